@@ -2,9 +2,9 @@
 //!
 //! A batch passes wholly or not at all, and a refusal names the column and the first row at fault, counting from 0.
 
-mod size;
-
+mod exact;
 mod row_size;
+mod size;
 
 use std::sync::Arc;
 
@@ -18,6 +18,7 @@ use arrow::datatypes::{
 };
 use arrow::util::display::array_value_to_string;
 use datafusion::common::ScalarValue;
+pub use exact::{IS_AMBIGUOUS, Rounding, UUID_EXTENSION, WOULD_ROUND};
 use repr::Time;
 pub use row_size::MAX_ROW_BYTES;
 pub use size::spelled_out_bytes;
@@ -31,6 +32,7 @@ use crate::{DIFF, Error, Layout, Relation, Result, SqlState, types};
 enum Conversion {
     Lossless,
     AsInsert { now: Option<Time> },
+    Exact { now: Option<Time>, rounding: Rounding },
 }
 
 impl Relation {
@@ -45,6 +47,19 @@ impl Relation {
     /// `now` is needed only if [`Self::has_default_of_now`].
     pub fn assign(&self, batch: &RecordBatch, now: Option<Time>) -> Result<RecordBatch> {
         self.signed(batch, Conversion::AsInsert { now })
+    }
+
+    /// As [`Self::assign`], for the rows of a file or an ingest: a value is stored exactly, or refused. A refusal counts
+    /// rows from `first_row`.
+    pub fn import(&self, batch: &RecordBatch, first_row: u64, now: Option<Time>, rounding: Rounding) -> Result<RecordBatch> {
+        self.signed(batch, Conversion::Exact { now, rounding }).map_err(|error| {
+            let renumbered = || {
+                let (column, rest) = error.message.split_once(", but row ")?;
+                let (row, value) = rest.split_once(' ')?;
+                Some(format!("{column}, but row {} {value}", first_row + row.parse::<u64>().ok()?))
+            };
+            Error { message: renumbered().unwrap_or(error.message), ..error }
+        })
     }
 
     pub fn has_default_of_now(&self) -> bool {
@@ -69,15 +84,15 @@ impl Relation {
         let mut given = vec![None; width + 1];
         for (field, array) in batch.schema_ref().fields().iter().zip(batch.columns()) {
             let position = if field.name() == DIFF { width } else { self.position(field.name())? };
-            if given[position].replace(array).is_some() {
+            if given[position].replace((field.as_ref(), array)).is_some() {
                 return Err(Error::new(
                     SqlState::DUPLICATE_COLUMN,
                     format!("the batch has column \"{}\" twice", field.name()),
                 ));
             }
         }
-        let column = |(position, array): (usize, Option<&ArrayRef>)| match array {
-            Some(array) => self.converted(schema.field(position), array, conversion),
+        let column = |(position, array): (usize, Option<(&Field, &ArrayRef)>)| match array {
+            Some((source, array)) => self.converted(schema.field(position), source, array, conversion),
             None => self.absent(position, batch.num_rows(), conversion),
         };
         self.constrained(given.into_iter().enumerate().map(column).collect::<Result<_>>()?)
@@ -163,10 +178,10 @@ impl Relation {
         let repeated = |default: &Scalar| Ok(Evaluator::constant(default)?.to_array_of_size(rows)?);
         match (&rule.default, conversion) {
             (Some(default), _) if !default.uses_now() => repeated(default),
-            (Some(default), Conversion::AsInsert { now: Some(now) }) => {
+            (Some(default), Conversion::AsInsert { now: Some(now) } | Conversion::Exact { now: Some(now), .. }) => {
                 repeated(&default.at_time(&build::instant(now)))
             }
-            (None, Conversion::AsInsert { .. }) => Ok(new_null_array(field.data_type(), rows)),
+            (None, Conversion::AsInsert { .. } | Conversion::Exact { .. }) => Ok(new_null_array(field.data_type(), rows)),
             _ => {
                 let message = format!("the batch lacks column \"{}\" of table \"{}\"", field.name(), self.name);
                 Err(Error::new(SqlState::UNDEFINED_COLUMN, message))
@@ -174,17 +189,23 @@ impl Relation {
         }
     }
 
-    fn converted(&self, field: &Field, array: &ArrayRef, conversion: Conversion) -> Result<ArrayRef> {
-        let (from, to) = (types::canonical(array.data_type()), field.data_type());
-        let parsed = conversion != Conversion::Lossless && (from == DataType::Utf8 || *to == DataType::Utf8);
-        if types::common(&from, to).is_none() && !parsed {
-            let (name, table, to, from) = (field.name(), &self.name, types::name(to), array.data_type());
-            let message = format!("column \"{name}\" of table \"{table}\" is {to}, but the batch holds {from} there");
+    fn converted(&self, field: &Field, source: &Field, array: &ArrayRef, conversion: Conversion) -> Result<ArrayRef> {
+        let from = types::canonical(array.data_type());
+        let to = field.data_type();
+        let is_convertible = match conversion {
+            Conversion::Lossless => types::common(&from, to).is_some(),
+            Conversion::AsInsert { .. } => from == DataType::Utf8 || types::assignable(&from, to),
+            Conversion::Exact { .. } => exact::is_convertible(source, array, to),
+        };
+        if !is_convertible {
+            let held = source.extension_type_name().map_or_else(|| array.data_type().to_string(), str::to_owned);
+            let message = format!("column \"{}\" of table \"{}\" is {}, but the batch holds {held} there", field.name(), self.name, types::name(to));
             return Err(Error::new(SqlState::DATATYPE_MISMATCH, message));
         }
         let attempt = |array: &ArrayRef| match conversion {
             Conversion::Lossless => losslessly(array, to),
             Conversion::AsInsert { .. } => require_whole_microseconds(array).and_then(|()| convert(array, to)),
+            Conversion::Exact { rounding, .. } => exact::exactly(array, to, rounding),
         };
         attempt(array).map_err(|error| {
             let (mut row, mut end) = (0, array.len());
@@ -196,6 +217,10 @@ impl Relation {
             let mut value = String::from_iter(value.chars().take(100));
             if row < end && require_whole_microseconds(&array.slice(row, 1)).is_err() {
                 value.push_str(", which must be rounded to microseconds first");
+            } else if row < end
+                && let Err(Error { hint: Some(why), sqlstate: SqlState::DATA_EXCEPTION, .. }) = attempt(&array.slice(row, 1))
+            {
+                value = format!("{value}, {why}");
             }
             self.fault(error.sqlstate, field, &types::name(to), row, &value)
         })

@@ -1,24 +1,27 @@
 //! `deltrie load`: files into a table, or a dump into a cluster. Running it again finishes it, and doubles nothing.
 //!
-//! A file's load is named after its table, its own name and its first row. See `send` for what that name is good for.
+//! `identity` gives each file's load a name. See `send` for what that name is good for.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail, ensure};
 use arrow::array::{AsArray, RecordBatch};
 use arrow::datatypes::{DataType, Int64Type};
 use client::Cluster;
-use xxhash_rust::xxh3::Xxh3;
 
+use super::fit::Fitter;
+use super::folders::{self, Input};
+use super::identity::{Names, Stops};
+use super::options::Options;
 use super::refills::Refills;
-use super::send::{Tally, first_producer, send};
-use super::{Definition, Format, definitions, is_empty, read, report_loaded, restore};
+use super::send::{self, Tally, first_producer, has_begun, send, stopped};
+use super::{Definition, Format, Manifest, definitions, is_empty, read, report_loaded, restore};
 use crate::output::remark;
 use crate::remote::Remote;
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// The folder that `deltrie dump` made, or with --table any number of files
+    /// The folder that `deltrie dump` made, or with --table any number of files, and folders of them
     #[arg(required = true)]
     paths: Vec<PathBuf>,
     /// The table that the files' rows go into. Columns are matched by name, and _diff is a row's signed count
@@ -31,15 +34,17 @@ pub struct Arguments {
     #[arg(long, default_value = "", hide_default_value = true)]
     label: String,
     #[command(flatten)]
+    options: Options,
+    #[command(flatten)]
     remote: Remote,
 }
 
-pub async fn run(Arguments { paths, table, format, label, remote }: Arguments) -> Result<()> {
+pub async fn run(Arguments { paths, table, format, label, options, remote }: Arguments) -> Result<()> {
     for path in &paths {
         let is_folder = path.metadata().with_context(|| format!("cannot find {}", path.display()))?.is_dir();
         match (is_folder, &table) {
-            (true, Some(_)) => {
-                bail!("{} is a folder. Name its files, or to restore a dump leave --table out", path.display())
+            (true, Some(_)) if path.join(Manifest::FILE).exists() => {
+                bail!("{} is a dump. Name one of its files, or to restore it leave --table out", path.display())
             }
             (false, None) => bail!("{} is a file; give --table to say where its rows go", path.display()),
             _ => {}
@@ -54,13 +59,14 @@ pub async fn run(Arguments { paths, table, format, label, remote }: Arguments) -
     let table = known.iter().find(|it| it.name == name);
     let table = table.with_context(|| format!("there is no table \"{name}\"; create it first"))?;
     ensure!(table.is_table, "\"{name}\" is a view or an index; load the table that it is made from");
+    let inputs = folders::inputs(&paths, format)?;
+    let mut names = Names::new(table, &label);
     // A table that is slow to read can still be loaded, and rows that are passed over are reported in any case.
-    let emptied = if paths.len() > 1 { time_if_empty(&cluster, &name).await.unwrap_or(None) } else { None };
-    for path in paths {
-        let format = format.map_or_else(|| Format::of(&path), Ok)?;
-        let tally = load(&cluster, table, &path, format, &label, emptied).await;
-        let tally = tally.with_context(|| format!("cannot load {}", path.display()))?;
-        report_loaded(&tally, &path, &name);
+    let emptied = if inputs.len() > 1 { time_if_empty(&cluster, &name).await.unwrap_or(None) } else { None };
+    for input in inputs {
+        let tally = load(&cluster, table, &input, &options, &mut names, emptied).await;
+        let tally = tally.with_context(|| format!("cannot load {}", input.path.display()))?;
+        report_loaded(&tally, &input.path, &name);
         if tally.before > 0 {
             remark!("Those are not added again, even if they were deleted since. A new --label loads the whole file.");
         }
@@ -79,16 +85,21 @@ async fn time_if_empty(cluster: &Cluster, table: &str) -> Result<Option<u64>> {
 async fn load(
     cluster: &Cluster,
     definition: &Definition,
-    path: &Path,
-    format: Format,
-    label: &str,
+    input: &Input,
+    options: &Options,
+    names: &mut Names<'_>,
     emptied: Option<u64>,
 ) -> Result<Tally> {
     let table = definition.table()?;
-    let mut parts = read::parts(path, format, &table)?;
-    let Some(first) = parts.next().transpose()? else { return Ok(Tally::default()) };
-    let first_row = first.rows.slice(0, first.rows.num_rows().min(1));
-    let name = definition.load_name(&format!("{:032x}", identity(path, label, &first_row)?));
+    let mut parts = read::parts(&input.path, input.format, &input.partitions, &table, options)?;
+    let mut fitter = Fitter::new(&input.path, &table, options, input.partitions.clone());
+    let refused = |error| stopped(error, 0);
+    let Some(first) = parts.next().transpose().map_err(refused)? else { return Ok(Tally::default()) };
+    let spelled_row = first.rows.slice(0, 1);
+    let first = fitter.fit(first).map_err(refused)?;
+    let first_row = send::signed(&table, &first.rows.slice(0, 1), 0, Some(node::Time(0)), options.rounding());
+    let name = names.of(cluster, &input.path, &first_row.map_err(refused)?, &spelled_row).await?;
+    let stops = Stops::of(cluster, names, input).await?;
     let mut client = cluster.client(0);
     // Finishing a load whose rows are gone would report success for them.
     if let Some((_, loaded_at)) = client.last_batch(&first_producer(&name)).await? {
@@ -103,23 +114,25 @@ async fn load(
                 table.name
             );
         }
+    } else if stops.is_open() && !is_empty(cluster, &table.name).await? {
+        bail!(
+            "a load of a file with this name stopped half way, and this one has another first row. If it is that \
+             file, its first rows would be doubled. To load all of it even so, give it a --label"
+        );
     }
-    send(cluster, &name, definition, Box::new(std::iter::once(Ok(first)).chain(parts)), None).await
+    let parts = Box::new(std::iter::once(Ok(first)).chain(fitter.fit_all(parts)));
+    let outcome = send(cluster, &name, definition, parts, options.rounding(), None).await;
+    match &outcome {
+        Ok(_) => stops.set_open(cluster, false).await?,
+        Err(error) if error.is::<send::Stopped>() && has_begun(cluster, &name).await? => {
+            stops.set_open(cluster, true).await?;
+        }
+        Err(_) => {}
+    }
+    outcome
 }
 
 fn retracts(rows: &RecordBatch) -> bool {
     let counts = rows.column_by_name(sql::DIFF).and_then(|counts| sql::convert(counts, &DataType::Int64).ok());
     counts.is_some_and(|counts| counts.as_primitive::<Int64Type>().iter().flatten().any(|count| count < 0))
-}
-
-/// Tells one file from another, wherever it is kept, and though rows further on have been corrected or added.
-fn identity(path: &Path, label: &str, first_rows: &RecordBatch) -> Result<u128> {
-    let (mut hash, mut text) = (Xxh3::new(), bytes::BytesMut::new());
-    hash.update(format!("{:?} {label:?}", path.file_name()).as_bytes());
-    let columns = first_rows.columns().iter().map(gateway::text::Column::new).collect::<Result<Vec<_>, _>>()?;
-    for row in 0..first_rows.num_rows() {
-        gateway::text::Dialect::csv().put_row(&columns, row, 0, &mut bytes::BytesMut::new(), &mut text);
-    }
-    hash.update(&text);
-    Ok(hash.digest128())
 }

@@ -6,7 +6,11 @@
 mod digest;
 pub mod dump;
 mod exact;
+mod fit;
+mod folders;
+mod identity;
 pub mod load;
+mod options;
 mod read;
 mod refills;
 mod restore;

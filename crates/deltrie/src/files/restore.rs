@@ -12,6 +12,8 @@ use sql::{Alter, Catalog, Statement};
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::digest::{Digest, checksum};
+use super::fit::Fitter;
+use super::options::Options;
 use super::read::{self, Parts};
 use super::refills::Refills;
 use super::send::{first_producer, has_begun, send};
@@ -209,14 +211,16 @@ impl Restore<'_> {
 
     async fn fill(&self, definition: &Definition, files: &[String]) -> Result<String> {
         let table = definition.table()?;
+        let options = Options::of_dump();
         let mut parts: Parts = Box::new(std::iter::empty());
         for path in files.iter().map(|file| self.dir.join(file)) {
-            let more = read::parts(&path, Format::of(&path)?, &table);
+            let more = read::parts(&path, Format::of(&path)?, &[], &table, &options);
+            let more = more.map(|more| Fitter::new(&path, &table, &options, Vec::new()).fit_all(more));
             parts = Box::new(parts.chain(more.with_context(|| format!("cannot read {}", path.display()))?));
         }
         let Load { name, rows } = self.load_of(definition).await?;
         ensure!(rows != Rows::Foreign, has_foreign_rows(&table.name));
-        let tally = send(self.cluster, &name, definition, parts, Some(Digest::default())).await?;
+        let tally = send(self.cluster, &name, definition, parts, options.rounding(), Some(Digest::default())).await?;
         ensure!(
             tally.digest == Some(self.read_back(&table.name).await?),
             "it does not hold what the dump holds, as its rows have been changed since they were first loaded; \

@@ -9,9 +9,10 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use arrow::array::RecordBatch;
+use arrow::datatypes::Schema;
 use client::{Acknowledgements, Cluster, Failure, OutOfSequence, Producer};
 use indicatif::{HumanCount, ProgressBar};
-use sql::Relation;
+use sql::{Relation, Rounding};
 use tokio::sync::{mpsc, oneshot};
 
 use super::digest::Digest;
@@ -66,6 +67,7 @@ pub async fn send(
     load: &str,
     definition: &Definition,
     parts: Parts,
+    rounding: Rounding,
     digest: Option<Digest>,
 ) -> Result<Tally> {
     // A load is named after this very table. Rows that it sent to a later one would be sent again by the next run.
@@ -76,6 +78,7 @@ pub async fn send(
         parts,
         table: table.clone(),
         now: if table.has_default_of_now() { Some(first_time(cluster, load, table).await?) } else { None },
+        rounding,
         converted: VecDeque::new(),
         tally: Tally { digest, ..Tally::default() },
     };
@@ -132,6 +135,7 @@ struct Batches {
     table: Arc<Relation>,
     /// For a `DEFAULT now()`.
     now: Option<node::Time>,
+    rounding: Rounding,
     /// What is left of the last part.
     converted: VecDeque<Part>,
     tally: Tally,
@@ -143,14 +147,7 @@ impl Batches {
         let mut sent = 0;
         while sent < MAX_PRODUCER_BATCHES {
             let done = self.tally.before + self.tally.now;
-            let stopped = |error: anyhow::Error| match done {
-                0 => anyhow!("{error:#}. This run loaded nothing"),
-                _ => anyhow!(
-                    "{error:#}. The first {} rows are in; correct the rest, and run this again",
-                    HumanCount(done)
-                ),
-            };
-            let Some(Part { rows, share }) = self.next(done).map_err(stopped)? else { break };
+            let Some(Part { rows, share }) = self.next(done).map_err(|error| stopped(error, done))? else { break };
             let count = rows.num_rows() as u64;
             sent += 1;
             *(if sent <= saved { &mut self.tally.before } else { &mut self.tally.now }) += count;
@@ -166,24 +163,44 @@ impl Batches {
         if self.converted.is_empty()
             && let Some(Part { rows, share }) = self.parts.next().transpose()?
         {
-            let signed = self.table.assign(&self.decoded(&rows)?, self.now);
-            let signed = signed.map_err(|error| anyhow!(renumbered(error.message, rows_before)))?;
+            let signed = signed(&self.table, &rows, rows_before, self.now, self.rounding)?;
             self.converted.extend(cut_to_size(signed).into_iter().map(|rows| Part { rows, share }));
         }
         Ok(self.converted.pop_front())
     }
+}
 
-    fn decoded(&self, rows: &RecordBatch) -> Result<RecordBatch> {
-        let mut columns = Vec::new();
-        for (field, column) in rows.schema_ref().fields().iter().zip(rows.columns()) {
-            let column = match self.table.schema.field_with_name(field.name()) {
-                Ok(target) => exact::decode(column, target.data_type())?,
-                Err(_) => column.clone(),
-            };
-            columns.push((field.name(), column));
-        }
-        Ok(RecordBatch::try_from_iter(columns)?)
+/// Some rows of a file, whose columns have the table's names, as a signed batch of the table.
+pub fn signed(table: &Relation, rows: &RecordBatch, rows_before: u64, now: Option<node::Time>, rounding: Rounding) -> Result<RecordBatch> {
+    let mut fields = Vec::new();
+    let mut columns = Vec::new();
+    for (field, column) in rows.schema_ref().fields().iter().zip(rows.columns()) {
+        let column = match table.schema.field_with_name(field.name()) {
+            Ok(target) => exact::decode(column, target.data_type())?,
+            Err(_) => column.clone(),
+        };
+        fields.push(field.as_ref().clone().with_data_type(column.data_type().clone()).with_nullable(true));
+        columns.push(column);
     }
+    let decoded = RecordBatch::try_new(Arc::new(Schema::new(fields)), columns)?;
+    table.import(&decoded, rows_before + 1, now, rounding).map_err(|error| match error.message {
+        message if message.ends_with(sql::WOULD_ROUND) => anyhow!("{message}; --round allows that"),
+        message if message.ends_with(sql::IS_AMBIGUOUS) => anyhow!("{message}; give --date-order dmy or mdy"),
+        message => anyhow!(message),
+    })
+}
+
+/// A load has stopped at a fault in its file.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct Stopped(String);
+
+/// Adds how far a load has come to the reason why it has stopped.
+pub fn stopped(error: anyhow::Error, rows_in: u64) -> anyhow::Error {
+    anyhow!(Stopped(match rows_in {
+        0 => format!("{error:#}. This run loaded nothing of it"),
+        _ => format!("{error:#}. The first {} rows are in; correct the rest, and run this again", HumanCount(rows_in)),
+    }))
 }
 
 /// One row is never too large, since a table takes none that a batch could not hold.
@@ -193,16 +210,6 @@ fn cut_to_size(rows: RecordBatch) -> Vec<RecordBatch> {
         return vec![rows];
     }
     [rows.slice(0, half), rows.slice(half, rows.num_rows() - half)].into_iter().flat_map(cut_to_size).collect()
-}
-
-/// A table counts the rows of a batch from 0. People count those of a file from 1.
-fn renumbered(message: String, rows_before: u64) -> String {
-    let renumber = || {
-        let (column, rest) = message.split_once(", but row ")?;
-        let (row, value) = rest.split_once(' ')?;
-        Some(format!("{column}, but row {} {value}", rows_before + row.parse::<u64>().ok()? + 1))
-    };
-    renumber().unwrap_or(message)
 }
 
 /// Passes each batch's time to whoever sent it.

@@ -1,0 +1,159 @@
+//! Fits the rows of a file, in any format, to their table: each column gets the table's name for it, partitions become
+//! columns, and dates and numbers are respelled as the user's options say.
+//!
+//! A column that is left out, on either side, is named in a remark or by `--ignore`.
+
+use std::borrow::Cow;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Result, anyhow, bail, ensure};
+use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, StringArray};
+use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
+use sql::Relation;
+
+use super::folders::Partition;
+use super::options::{DateOrder, DecimalMark, Options};
+use super::read::{Part, Parts, text_field};
+use crate::output::remark;
+
+pub struct Fitter {
+    path: PathBuf,
+    table: String,
+    columns: SchemaRef,
+    options: Options,
+    partitions: Vec<Partition>,
+    fitted_rows: usize,
+}
+
+impl Fitter {
+    pub fn new(path: &Path, table: &Relation, options: &Options, partitions: Vec<Partition>) -> Self {
+        Self { path: path.to_owned(), table: table.name.clone(), columns: table.signed_schema(), options: options.clone(), partitions, fitted_rows: 0 }
+    }
+
+    pub fn fit_all(mut self, parts: Parts) -> Parts {
+        Box::new(parts.map(move |part| self.fit(part?)))
+    }
+
+    pub fn fit(&mut self, Part { rows, share }: Part) -> Result<Part> {
+        let mut given: Vec<Option<(Field, ArrayRef)>> = vec![None; self.columns.fields().len()];
+        for (index, (field, values)) in rows.schema_ref().fields().iter().zip(rows.columns()).enumerate() {
+            let name = field.name();
+            match position_of(&self.columns, name) {
+                _ if self.options.ignores(name) => {}
+                Some(position) => {
+                    let earlier = given[position].replace((field.as_ref().clone(), values.clone()));
+                    ensure!(earlier.is_none(), "it has column \"{}\" twice", self.columns.field(position).name());
+                }
+                None if is_unnamed_index(name, index) => {
+                    self.remark(&format!("column {}, \"{name}\", is left out as a data frame's index", index + 1));
+                }
+                None if name.trim().is_empty() => self.require_empty(values, index)?,
+                None => return Err(unknown_column(&self.table, name)),
+            }
+        }
+        for Partition { column, value, was_typed } in &self.partitions {
+            match position_of(&self.columns, column) {
+                _ if self.options.ignores(column) => {}
+                Some(position) if given[position].is_none() => {
+                    let values = StringArray::from_iter(std::iter::repeat_n(value.as_ref(), rows.num_rows()));
+                    given[position] = Some((text_field(column), Arc::new(values)));
+                }
+                Some(_) => self.remark(&format!("it has its own column \"{column}\", so its folder's is not used")),
+                None if *was_typed => self.remark(&format!("its folder's \"{column}\" is no column, and is left out")),
+                None => return Err(unknown_column(&self.table, column)),
+            }
+        }
+        let mut fields = Vec::new();
+        let mut columns = Vec::new();
+        for (target, given) in self.columns.fields().iter().zip(given) {
+            let name = target.name();
+            if let Some((field, values)) = given {
+                let values = self.respelled(values, target.data_type())?;
+                fields.push(field.with_name(name).with_data_type(values.data_type().clone()).with_nullable(true));
+                columns.push(values);
+            } else if name != sql::DIFF {
+                self.remark(&format!("it has no column \"{name}\", which gets its default, or NULL"));
+            }
+        }
+        ensure!(!columns.is_empty(), "it has no column of table \"{}\"", self.table);
+        self.fitted_rows += rows.num_rows();
+        Ok(Part { rows: RecordBatch::try_new(Arc::new(Schema::new(fields)), columns)?, share })
+    }
+
+    /// Every batch of a file has the same columns, so only the first is remarked on.
+    fn remark(&self, what: &str) {
+        if self.fitted_rows == 0 {
+            remark!("{}: {what}", self.path.display());
+        }
+    }
+
+    fn require_empty(&self, values: &ArrayRef, index: usize) -> Result<()> {
+        let is_empty_text = |row| values.as_string_opt::<i32>().is_some_and(|texts| texts.value(row).is_empty());
+        match (0..values.len()).find(|&row| values.is_valid(row) && !is_empty_text(row)) {
+            Some(row) => bail!("column {} has no name, but row {} has a value there", index + 1, self.fitted_rows + row + 1),
+            None => Ok(()),
+        }
+    }
+
+    fn respelled(&self, values: ArrayRef, to: &DataType) -> Result<ArrayRef> {
+        if sql::canonical(values.data_type()) != DataType::Utf8 {
+            return Ok(values);
+        }
+        let respell: fn(&str) -> Option<String> = match (to, self.options.date_order) {
+            (DataType::Date32 | DataType::Timestamp(..), Some(DateOrder::Dmy)) => |text| year_first(text, DateOrder::Dmy),
+            (DataType::Date32 | DataType::Timestamp(..), Some(DateOrder::Mdy)) => |text| year_first(text, DateOrder::Mdy),
+            _ if is_number(to) && self.options.decimal_mark == Some(DecimalMark::Comma) => with_decimal_point,
+            _ => return Ok(values),
+        };
+        let texts = sql::convert(&values, &DataType::Utf8)?;
+        let respelled = |text| respell(text).map_or(Cow::Borrowed(text), Cow::Owned);
+        Ok(Arc::new(StringArray::from_iter(texts.as_string::<i32>().iter().map(|text| text.map(respelled)))))
+    }
+}
+
+pub fn is_number(data_type: &DataType) -> bool {
+    data_type.is_numeric()
+}
+
+/// The column with exactly this name, or else the only one that differs just in case, or by spaces around it.
+pub fn position_of(columns: &Schema, name: &str) -> Option<usize> {
+    if let Some((position, _)) = columns.column_with_name(name) {
+        return Some(position);
+    }
+    let folded = name.trim().to_lowercase();
+    let mut alike = (0..columns.fields().len()).filter(|&position| columns.field(position).name().to_lowercase() == folded);
+    alike.next().filter(|_| alike.next().is_none())
+}
+
+pub fn unknown_column(table: &str, name: &str) -> anyhow::Error {
+    anyhow!("table \"{table}\" has no column \"{name:.100}\"; to leave it out, name it with --ignore")
+}
+
+/// Whether pandas gives this name, at this position, to an index that has none of its own.
+fn is_unnamed_index(name: &str, position: usize) -> bool {
+    name.starts_with("__index_level_") || name == "Unnamed: 0" || position == 0 && name.is_empty()
+}
+
+/// `01/02/2024 10:30` as `2024-02-01 10:30`. A year of two digits is left to be refused, as its century is unknown.
+fn year_first(text: &str, order: DateOrder) -> Option<String> {
+    let text = text.trim();
+    let separator = text.chars().find(|character| !character.is_ascii_digit()).filter(|it| "-/.".contains(*it))?;
+    let (first, rest) = text.split_once(separator)?;
+    let (second, rest) = rest.split_once(separator)?;
+    let (year, time) = rest.split_at(rest.bytes().take_while(u8::is_ascii_digit).count());
+    (first.len() <= 2 && second.len() <= 2 && year.len() == 4).then(|| match order {
+        DateOrder::Dmy => format!("{year}-{second:0>2}-{first:0>2}{time}"),
+        DateOrder::Mdy => format!("{year}-{first:0>2}-{second:0>2}{time}"),
+    })
+}
+
+/// A point would part thousands there. It becomes a comma, which no number may have.
+fn with_decimal_point(text: &str) -> Option<String> {
+    let swap = |character| match character {
+        ',' => '.',
+        '.' => ',',
+        other => other,
+    };
+    text.contains([',', '.']).then(|| text.chars().map(swap).collect())
+}

@@ -1,0 +1,297 @@
+//! Converts the values of a file or an ingest exactly, or says why one can't be.
+//!
+//! A typed value means what its text means, so a column gives the same result from CSV, Parquet and Arrow. Text is
+//! read as a cast reads it, except that whatever a cast would round, drop or guess is refused.
+
+use std::fmt::Write;
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, AsArray, Date32Array, StringArray, StringBuilder, new_null_array};
+use arrow::compute::cast_with_options;
+use arrow::compute::kernels::cmp::distinct;
+use arrow::compute::kernels::zip::zip;
+use arrow::datatypes::{DataType, Date32Type, Field, Float32Type, Float64Type};
+
+use super::require_whole_microseconds;
+use crate::kernel::decimal::Decimal;
+use crate::kernel::{STRICT, convert};
+use crate::{Error, Result, SqlState, print, types};
+
+/// The name that Arrow's metadata gives to a column of UUIDs.
+pub const UUID_EXTENSION: &str = "arrow.uuid";
+const JSON_EXTENSION: &str = "arrow.json";
+/// A double keeps any number of this many digits.
+const KEPT_DIGITS: usize = 15;
+/// Programs write up to this many digits to name one double.
+const NAMING_DIGITS: usize = 17;
+const MICROSECOND_DIGITS: usize = 6;
+
+/// Whether a number may be rounded to fit its column.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Rounding {
+    #[default]
+    Refused,
+    Allowed,
+}
+
+/// Whether a column of type `to` can take the values of `source` with their meaning. An extension type has another
+/// meaning than what stores it: a month of pandas is stored as an integer.
+pub(super) fn is_convertible(source: &Field, array: &ArrayRef, to: &DataType) -> bool {
+    let from = types::canonical(source.data_type());
+    match source.extension_type_name() {
+        _ if array.logical_null_count() == array.len() => true,
+        Some(UUID_EXTENSION) => *source.data_type() == DataType::FixedSizeBinary(16) && *to == DataType::Utf8,
+        Some(JSON_EXTENSION) => from == DataType::Utf8 && *to == DataType::Utf8,
+        Some(_) => false,
+        None if from == DataType::Utf8 => true,
+        None if *to == DataType::Utf8 => is_number(&from) || from.is_temporal() || from == DataType::Boolean,
+        None if *to == DataType::Boolean => from == *to || from.is_integer(),
+        None => is_number(&from) && is_number(to) || types::common(&from, to).is_some(),
+    }
+}
+
+/// `array` must have passed [`is_convertible`]. An error's hint, if any, goes on from the value: "1.5, which ...".
+pub(super) fn exactly(array: &ArrayRef, to: &DataType, rounding: Rounding) -> Result<ArrayRef> {
+    let from = array.data_type();
+    match from {
+        DataType::Dictionary(_, values) => return exactly(&cast_with_options(array, values, &STRICT)?, to, rounding),
+        DataType::RunEndEncoded(_, values) => {
+            return exactly(&cast_with_options(array, values.data_type(), &STRICT)?, to, rounding);
+        }
+        _ => require_whole_microseconds(array)?,
+    }
+    match (from, to) {
+        _ if from == to => Ok(array.clone()),
+        _ if array.logical_null_count() == array.len() => Ok(new_null_array(to, array.len())),
+        (DataType::FixedSizeBinary(_), _) => Ok(uuid_texts(array)),
+        _ if types::canonical(from) == DataType::Utf8 => from_text(&convert(array, &DataType::Utf8)?, to, rounding),
+        _ if is_number(from) => from_number(array, to, rounding),
+        (DataType::Timestamp(_, zone), DataType::Date32) => dates_of_midnights(array, zone.as_deref()),
+        (DataType::Timestamp(_, Some(zone)), DataType::Timestamp(_, None)) => {
+            let readings = convert(array, to)?;
+            require(are_equal(&instants_in(&readings, Some(zone))?, &readings)?, HAS_ZONE)?;
+            Ok(readings)
+        }
+        _ => convert(array, to),
+    }
+}
+
+/// How the refusal of a number with too many digits ends.
+pub const WOULD_ROUND: &str = "which would have to be rounded";
+const HAS_TIME: &str = "whose time of day would be lost";
+const HAS_ZONE: &str = "whose time zone would be lost, as it is not UTC";
+const IS_TOO_FINE: &str = "which must be rounded to microseconds first";
+/// How the refusal of a date such as 01/02/2024 ends.
+pub const IS_AMBIGUOUS: &str = "which is ambiguous, as a date that does not start with its year";
+
+fn require(is_exact: bool, why_not: &str) -> Result<()> {
+    match is_exact {
+        true => Ok(()),
+        false => Err(Error::new(SqlState::DATA_EXCEPTION, "the value would change").with_hint(why_not)),
+    }
+}
+
+fn is_number(data_type: &DataType) -> bool {
+    data_type.is_numeric()
+}
+
+fn are_equal(left: &ArrayRef, right: &ArrayRef) -> Result<bool> {
+    Ok(distinct(left, right)?.true_count() == 0)
+}
+
+fn from_number(numbers: &ArrayRef, to: &DataType, rounding: Rounding) -> Result<ArrayRef> {
+    let from = numbers.data_type();
+    let widened = types::canonical(from);
+    let is_cast_exactly = match to {
+        _ if *from == DataType::UInt64 || !is_number(to) => false,
+        DataType::Float64 if from.is_integer() => are_small_integers(numbers)?,
+        DataType::Float64 => {
+            let is_short = |digits: types::Digits| usize::from(digits.whole + digits.scale) <= KEPT_DIGITS;
+            from.is_floating() || types::Digits::of(&widened).is_some_and(is_short)
+        }
+        _ if from.is_floating() => to.is_integer() && are_small_integers(numbers)?,
+        DataType::Decimal128(_, places) if matches!(widened, DataType::Decimal128(_, own) if own <= *places) => true,
+        _ => from.is_integer(),
+    };
+    if is_cast_exactly {
+        return convert(numbers, to);
+    }
+    if matches!(widened, DataType::Decimal128(..))
+        && !to.is_floating()
+        && is_number(to)
+        && let Ok(converted) = super::losslessly(numbers, to)
+    {
+        return Ok(converted);
+    }
+    let texts = match from {
+        DataType::UInt64 => cast_with_options(numbers, &DataType::Utf8, &STRICT)?,
+        DataType::Float32 => real_texts(numbers)?,
+        _ => convert(numbers, &DataType::Utf8)?,
+    };
+    if from.is_floating() && is_number(to) && rounding == Rounding::Refused {
+        require_all_digits(numbers, texts.as_string())?;
+    }
+    from_text(&texts, to, rounding)
+}
+
+/// Whether each number is whole, and so small that a double tells it from its neighbours.
+fn are_small_integers(numbers: &ArrayRef) -> Result<bool> {
+    let limit = (1_u64 << f64::MANTISSA_DIGITS) as f64;
+    let doubles = convert(numbers, &DataType::Float64)?;
+    Ok(doubles.as_primitive::<Float64Type>().iter().flatten().all(|x| x.abs() < limit && x as i64 as f64 == x))
+}
+
+/// The shortest text of a large float ends in zeros that are not its value's, and it is unknown which of the two is meant.
+fn require_all_digits(floats: &ArrayRef, texts: &StringArray) -> Result<()> {
+    let limit = f64::from(1_u32 << f32::MANTISSA_DIGITS);
+    let doubles = convert(floats, &DataType::Float64)?;
+    let pairs = doubles.as_primitive::<Float64Type>().iter().flatten().zip(texts.iter().flatten());
+    let mut large = pairs.filter(|(x, _)| x.abs() > limit && x.fract() == 0.0);
+    let agree = large.all(|(x, text)| Decimal::significant_digits(&format!("{x:.0}")) == Decimal::significant_digits(text));
+    require(agree, "which is too large a float for its last digits to be known")
+}
+
+fn real_texts(reals: &ArrayRef) -> Result<ArrayRef> {
+    let mut texts = StringBuilder::new();
+    for real in reals.as_primitive::<Float32Type>() {
+        let printed = real.map(|real| print::real(&mut texts, real)).transpose().map_err(Error::internal)?;
+        texts.append_option(printed.map(|()| ""));
+    }
+    Ok(Arc::new(texts.finish()))
+}
+
+fn uuid_texts(uuids: &ArrayRef) -> ArrayRef {
+    let spell = |bytes: &[u8]| {
+        let mut text = String::new();
+        for (index, byte) in bytes.iter().enumerate() {
+            let dash = if matches!(index, 4 | 6 | 8 | 10) { "-" } else { "" };
+            write!(text, "{dash}{byte:02x}").expect("a string takes any text");
+        }
+        text
+    };
+    Arc::new(uuids.as_fixed_size_binary().iter().map(|uuid| uuid.map(spell)).collect::<StringArray>())
+}
+
+fn from_text(array: &ArrayRef, to: &DataType, rounding: Rounding) -> Result<ArrayRef> {
+    let texts = array.as_string::<i32>();
+    let all = |test: &dyn Fn(&str) -> bool| texts.iter().flatten().all(test);
+    let may_round = rounding == Rounding::Allowed;
+    if matches!(to, DataType::Date32 | DataType::Timestamp(..)) {
+        require(all(&|text| !is_ambiguous_date(text)), IS_AMBIGUOUS)?;
+    }
+    let values = match convert(array, to) {
+        // A data frame writes 12.0 for an integer, once its column has a NULL.
+        Err(_) if to.is_integer() => {
+            convert(&from_text(array, &DataType::Decimal128(types::MAX_DIGITS, 0), rounding)?, to)
+        }
+        values => values,
+    }?;
+    match to {
+        DataType::Decimal128(_, places) => require(may_round || all(&|text| fits_places(text, *places)), WOULD_ROUND)?,
+        DataType::Float64 => {
+            let mut pairs = texts.iter().flatten().zip(values.as_primitive::<Float64Type>().iter().flatten());
+            require(may_round || pairs.all(|(text, double)| names_double(text, double)), WOULD_ROUND)?;
+        }
+        DataType::Date32 if !all(&|text| !has_time(text)) => {
+            let timed: ArrayRef = Arc::new(StringArray::from_iter(texts.iter().map(|it| it.filter(|it| has_time(it)))));
+            let midnights = convert(&convert(&timed, to)?, &types::TIMESTAMP)?;
+            let are_midnights = are_equal(&convert(&timed, &types::TIMESTAMP)?, &midnights)?;
+            require(are_midnights && all(&has_whole_microseconds), HAS_TIME)?;
+        }
+        DataType::Timestamp(_, None) if !all(&|text| !may_name_zone(text)) => {
+            let instants = convert(&convert(array, &types::timestamptz())?, to)?;
+            require(are_equal(&instants, &values)?, HAS_ZONE)?;
+        }
+        _ => {}
+    }
+    if matches!(to, DataType::Timestamp(..) | DataType::Interval(_)) {
+        require(all(&has_whole_microseconds), IS_TOO_FINE)?;
+    }
+    Ok(values)
+}
+
+/// Whether a valid number has only zeros beyond so many places.
+fn fits_places(text: &str, places: i8) -> bool {
+    let text = text.trim_end();
+    let last_digits = text.bytes().rev().take_while(u8::is_ascii_digit).count();
+    match text.as_bytes()[..text.len() - last_digits] {
+        [] | [b'-'] => return true,
+        [.., b'.'] if last_digits as i64 <= i64::from(places) => return true,
+        _ => {}
+    }
+    let (mantissa, exponent) = text.split_once(['e', 'E']).unwrap_or((text, "0"));
+    let Some(last) = mantissa.bytes().rposition(|byte| matches!(byte, b'1'..=b'9')) else { return true };
+    let point = mantissa.find('.').unwrap_or(mantissa.len());
+    let last_place = last as i64 - point as i64 + i64::from(last < point);
+    exponent.parse::<i32>().is_ok_and(|exponent| last_place - i64::from(exponent) <= i64::from(places))
+}
+
+/// Whether `text` is a way to write `double`, and not a more precise number that is merely near it.
+fn names_double(text: &str, double: f64) -> bool {
+    if text.len() <= KEPT_DIGITS || !double.is_finite() {
+        return true;
+    }
+    let has_fraction = double.abs() < (1_u64 << (f64::MANTISSA_DIGITS - 1)) as f64 && double as i64 as f64 != double;
+    if has_fraction && text.trim_start_matches(['-', '0', '.']).len() <= NAMING_DIGITS + usize::from(double.abs() >= 1.0) {
+        return true;
+    }
+    let digits = Decimal::significant_digits(text);
+    let places = digits.len().saturating_sub(1);
+    digits == Decimal::significant_digits(&format!("{double:e}"))
+        || places < usize::from(u16::MAX) && digits == Decimal::significant_digits(&format!("{double:.places$e}"))
+}
+
+/// As `01/02/2024`, `1.2.24` and `010224` are.
+fn is_ambiguous_date(text: &str) -> bool {
+    let text = text.trim_start().as_bytes();
+    match text.iter().take_while(|byte| byte.is_ascii_digit()).count() {
+        digits @ (1 | 2) => matches!(text.get(digits), Some(b'-' | b'/' | b'.')),
+        6 => !matches!(text.get(6), Some(b'-' | b'/' | b'.')),
+        _ => false,
+    }
+}
+
+fn has_time(date: &str) -> bool {
+    let starts_time = |pair: &[u8]| !b"0123456789-/.".contains(&pair[0]) && pair[1].is_ascii_digit();
+    date.len() > "2024-01-31".len() && date.trim().as_bytes().windows(2).any(starts_time)
+}
+
+fn may_name_zone(stamp: &str) -> bool {
+    match stamp.as_bytes() {
+        [_, _, _, _, b'-', _, _, b'-', _, b'0'..=b'9'] => false,
+        [_, _, _, _, b'-', _, _, b'-', _, b'0'..=b'9', b' ' | b'T', time @ ..] => {
+            !time.iter().all(|byte| matches!(byte, b'0'..=b':' | b'.'))
+        }
+        _ => true,
+    }
+}
+
+fn has_whole_microseconds(text: &str) -> bool {
+    text.as_bytes().split(|&byte| byte == b'.').skip(1).all(|fraction| {
+        fraction.iter().take_while(|byte| byte.is_ascii_digit()).skip(MICROSECOND_DIGITS).all(|&digit| digit == b'0')
+    })
+}
+
+/// The instants, as timestamps in UTC, at which the clocks of `zone` show these dates or timestamps.
+fn instants_in(readings: &ArrayRef, zone: Option<&str>) -> Result<ArrayRef> {
+    let readings = convert(readings, &types::TIMESTAMP)?;
+    let Some(zone) = zone.filter(|zone| *zone != "UTC") else { return Ok(readings) };
+    let texts = convert(&readings, &DataType::Utf8)?;
+    let zoned = texts.as_string::<i32>().iter().map(|text| text.map(|text| format!("{text} {zone}")));
+    let zoned: ArrayRef = Arc::new(zoned.collect::<StringArray>());
+    convert(&convert(&zoned, &types::timestamptz())?, &types::TIMESTAMP)
+}
+
+/// The day that starts in `zone` at each instant. That is the instant's day in UTC or, east of Greenwich, the next.
+fn dates_of_midnights(stamps: &ArrayRef, zone: Option<&str>) -> Result<ArrayRef> {
+    let instants = convert(stamps, &types::TIMESTAMP)?;
+    let same_days = convert(&instants, &DataType::Date32)?;
+    let is_next = distinct(&instants_in(&same_days, zone)?, &instants)?;
+    if is_next.true_count() == 0 {
+        return Ok(same_days);
+    }
+    let next_days: Date32Array = same_days.as_primitive::<Date32Type>().unary(|day| day.wrapping_add(1));
+    let days = zip(&is_next, &next_days, &same_days)?;
+    require(are_equal(&instants_in(&days, zone)?, &instants)?, HAS_TIME)?;
+    Ok(days)
+}
