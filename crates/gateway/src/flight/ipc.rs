@@ -8,7 +8,7 @@ use std::io::{self, Read};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, RecordBatch};
+use arrow::array::{Array, ArrayRef, AsArray, RecordBatch};
 use arrow::buffer::Buffer;
 use arrow::datatypes::{DataType, FieldRef, Schema, SchemaRef};
 use arrow::ipc::writer::{DictionaryTracker, IpcDataGenerator, IpcWriteContext, IpcWriteOptions};
@@ -201,11 +201,9 @@ impl Encoder {
 
     /// Gives at least one batch. `metadata` is told whether its batch is the last.
     pub fn encode(&mut self, batch: &RecordBatch, metadata: impl Fn(bool) -> String) -> Result<Vec<FlightData>> {
-        let (rows, mut messages) = (batch.num_rows(), Vec::new());
-        let bytes: usize = batch.columns().iter().map(|column| slice_bytes(column)).sum();
-        let piece_rows = rows.div_ceil(bytes / SENT_BATCH_BYTES + 1).max(1);
-        for start in (0..rows.max(1)).step_by(piece_rows) {
-            let piece = batch.slice(start, piece_rows.min(rows - start));
+        let mut messages = Vec::new();
+        let mut pieces = cut_to_size(batch.clone()).into_iter().peekable();
+        while let Some(piece) = pieces.next() {
             let (dictionaries, piece) = IpcDataGenerator {}.encode(
                 &piece,
                 &mut self.dictionaries,
@@ -213,15 +211,40 @@ impl Encoder {
                 &mut IpcWriteContext::default(),
             )?;
             messages.extend(dictionaries.into_iter().map(FlightData::from));
-            messages.push(FlightData::from(piece).with_app_metadata(metadata(start + piece_rows >= rows)));
+            messages.push(FlightData::from(piece).with_app_metadata(metadata(pieces.peek().is_none())));
         }
         Ok(messages)
     }
 }
 
+/// Each piece fits [`SENT_BATCH_BYTES`], or is one row. Long rows may lie together, so each piece is measured again.
+fn cut_to_size(batch: RecordBatch) -> Vec<RecordBatch> {
+    let rows = batch.num_rows();
+    let bytes: usize = batch.columns().iter().map(|column| sent_bytes(column)).sum();
+    if rows <= 1 || bytes <= SENT_BATCH_BYTES {
+        return vec![batch];
+    }
+    let piece_rows = rows.div_ceil(bytes.div_ceil(SENT_BATCH_BYTES));
+    let pieces = (0..rows).step_by(piece_rows).map(|start| batch.slice(start, piece_rows.min(rows - start)));
+    pieces.flat_map(cut_to_size).collect()
+}
+
+/// A slice of a list holds the items of other rows too, which are not sent. A dictionary is sent apart.
+fn sent_bytes(array: &dyn Array) -> usize {
+    if let Some(dictionary) = array.as_any_dictionary_opt() {
+        return slice_bytes(dictionary.keys());
+    }
+    let Some(lists) = array.as_list_opt::<i32>() else { return slice_bytes(array) };
+    let offsets = lists.value_offsets();
+    let items = offsets[0] as usize..offsets[lists.len()] as usize;
+    size_of_val(offsets) + sent_bytes(&lists.values().slice(items.start, items.len()))
+}
+
 #[cfg(test)]
 mod tests {
-    use arrow::array::{DictionaryArray, Int32Array, Int64Array, StringArray};
+    use arrow::array::{DictionaryArray, Int32Array, Int64Array, ListArray, StringArray};
+    use arrow::buffer::OffsetBuffer;
+    use arrow::datatypes::Field;
     use proptest::prelude::*;
 
     use super::*;
@@ -243,6 +266,19 @@ mod tests {
         let metadata: Vec<_> = messages[1..].iter().map(|data| data.app_metadata.clone()).collect();
         assert_eq!(metadata, ["false", "false", "true"]);
         assert_eq!(rows(&messages), Ok(600_000));
+    }
+
+    #[test]
+    fn long_rows_that_lie_together_make_no_large_message() {
+        let texts = StringArray::from_iter_values((0..5200).map(|row| "x".repeat(if row < 5000 { 5 } else { 100_000 })));
+        let item = Arc::new(Field::new_list_field(DataType::Utf8, true));
+        let lists = ListArray::new(item, OffsetBuffer::from_lengths([1; 5200]), Arc::new(texts.clone()), None);
+        for messages in [messages(texts), messages(lists)] {
+            assert!(messages.iter().all(|data| data.data_body.len() < SENT_BATCH_BYTES + 4096));
+            assert!(messages.len() < 40, "{}", messages.len());
+            assert_eq!(messages.iter().position(|data| data.app_metadata == "true"), Some(messages.len() - 1));
+            assert_eq!(rows(&messages), Ok(5200));
+        }
     }
 
     #[test]

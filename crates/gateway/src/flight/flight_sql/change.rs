@@ -10,7 +10,7 @@ use futures::stream::BoxStream;
 use futures::{Stream, TryStreamExt};
 use session::pg_types::postgres_type;
 use session::transaction::Transaction;
-use sql::{Altered, Change, Error, Result, Rights, SqlState, Statement};
+use sql::{Altered, Change, Error, Result, Rights, Rounding, SqlState, Statement};
 
 use super::{Call, listing, only_statement, types};
 
@@ -74,7 +74,7 @@ impl Call {
             (true, _) if !may_append => return Err(already_exists(name)),
             (false, Some(first)) if options.if_not_exist() == TableNotExistOption::Create => {
                 self.frontend.access.require(&self.caller, Rights::Administer)?;
-                Some(only_statement(&create_table(name, &first.schema()))?)
+                Some(only_statement(&create_table(name, &first.schema())?)?)
             }
             _ => None,
         };
@@ -87,9 +87,12 @@ impl Call {
         let table = transaction.preview(&catalog)?.table(name)?.clone();
         let now = transaction.time_for(&table).await?;
         while let Some(some) = batch {
-            rows += some.num_rows() as u64;
             self.frontend.access.require(&self.caller, Rights::Write)?;
-            transaction.insert(&table, &some, now)?;
+            let converting = self.frontend.charge(table.conversion_bytes(&some).min(isize::MAX as usize))?;
+            let signed = table.import(&some, rows, now, Rounding::Refused)?;
+            drop(converting);
+            transaction.write(&table, signed)?;
+            rows += some.num_rows() as u64;
             batch = batches.try_next().await?;
         }
         let node = self.frontend.node.clone();
@@ -128,15 +131,22 @@ fn already_exists(name: &str) -> Error {
     Error::new(SqlState::DUPLICATE_TABLE, format!("relation \"{name}\" already exists"))
 }
 
-fn create_table(name: &str, schema: &Schema) -> String {
-    let columns = schema.fields().iter().filter(|field| field.name() != sql::DIFF);
-    let columns =
-        columns.map(|field| format!("{} {}", sql::quote_identifier(field.name()), column_type(field.data_type())));
-    format!("CREATE TABLE {} ({})", sql::quote_identifier(name), Vec::from_iter(columns).join(", "))
+fn create_table(name: &str, schema: &Schema) -> Result<String> {
+    let mut columns = Vec::new();
+    for field in schema.fields().iter().filter(|field| field.name() != sql::DIFF) {
+        let extension = field.extension_type_name();
+        let Some(sql_type) = column_type(field.data_type()).filter(|_| extension.is_none()) else {
+            let unknown = extension.map_or_else(|| field.data_type().to_string(), str::to_owned);
+            let error = Error::unsupported(format!("the type {unknown} of column \"{}\"", field.name()));
+            return Err(error.with_hint("Convert the column to a type that a table can have, such as text."));
+        };
+        columns.push(format!("{} {sql_type}", sql::quote_identifier(field.name())));
+    }
+    Ok(format!("CREATE TABLE {} ({})", sql::quote_identifier(name), columns.join(", ")))
 }
 
 /// A decimal keeps all its places, so a value that has too many digits is refused, and never rounded.
-fn column_type(data_type: &DataType) -> String {
+fn column_type(data_type: &DataType) -> Option<String> {
     use DataType::{Decimal32, Decimal64, Decimal128, Decimal256, Dictionary, RunEndEncoded};
     match data_type {
         Dictionary(_, values) => column_type(values),
@@ -147,9 +157,12 @@ fn column_type(data_type: &DataType) -> String {
         | Decimal256(precision, scale) => {
             let whole_digits = (i16::from(*precision) - i16::from(*scale)).max(0);
             let places = i16::from(*scale).max(0);
-            format!("DECIMAL({}, {places})", (whole_digits + places).min(DECIMAL128_MAX_PRECISION.into()))
+            Some(format!("DECIMAL({}, {places})", (whole_digits + places).min(DECIMAL128_MAX_PRECISION.into())))
         }
-        DataType::Float16 | DataType::Float32 => "DOUBLE PRECISION".to_owned(),
-        other => postgres_type(other).name().to_owned(),
+        DataType::Float16 | DataType::Float32 => Some("DOUBLE PRECISION".to_owned()),
+        DataType::Time32(_) | DataType::Time64(_) => None,
+        DataType::Null | DataType::Utf8 | DataType::LargeUtf8 | DataType::Utf8View => Some("TEXT".to_owned()),
+        known if *known == DataType::Boolean || known.is_primitive() => Some(postgres_type(known).name().to_owned()),
+        _ => None,
     }
 }

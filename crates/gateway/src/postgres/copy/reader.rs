@@ -17,13 +17,13 @@ use crate::postgres::value::decode_binary;
 use crate::postgres::wire::{Fields, utf8};
 
 const BAD_FORMAT: SqlState = SqlState::new(b"22P04");
+/// The upper half of a binary header's flags says that the rows have another format, and may not be ignored.
+const CRITICAL_FLAG_BYTES: usize = 2;
 const BATCH_ROWS: usize = 32 << 10;
 const BATCH_BYTES: usize = 4 << 20;
 
 pub struct Reader {
     dialect: Dialect,
-    /// As written.
-    max_row_bytes: usize,
     columns: Vec<Gathered>,
     input: BytesMut,
     /// How much of `input` is known not to end the line, and whether that point is inside quotes.
@@ -57,7 +57,6 @@ impl Reader {
         Self {
             awaits_header: dialect.header || dialect.syntax == Syntax::Binary,
             dialect,
-            max_row_bytes: sql::MAX_ROW_BYTES,
             columns: fields.iter().map(gathered).collect(),
             input: BytesMut::new(),
             scanned: (0, false),
@@ -68,10 +67,6 @@ impl Reader {
             rows_gathered: 0,
             bytes_gathered: 0,
         }
-    }
-
-    pub fn with_max_row_bytes(self, max_row_bytes: usize) -> Self {
-        Self { max_row_bytes, ..self }
     }
 
     pub fn push(&mut self, bytes: &[u8]) {
@@ -121,14 +116,14 @@ impl Reader {
                 return Err(Error::new(BAD_FORMAT, "data follows the trailer"));
             }
             _ if self.saw_end_marker || self.input.is_empty() => return Ok(false),
-            Syntax::Binary => self.binary_length(),
+            Syntax::Binary => self.binary_length().transpose()?,
             _ => self.line_length(input_ended)?.or((input_ended && !self.scanned.1).then_some(self.input.len())),
         };
         let Some(length) = length else {
             return match self.input.len() {
                 _ if input_ended => Err(Error::new(BAD_FORMAT, "the data ends inside a field")),
-                length if length >= self.max_row_bytes => {
-                    let message = format!("a row is longer than {} MiB", self.max_row_bytes >> 20);
+                length if length >= sql::MAX_ROW_BYTES => {
+                    let message = format!("a row is longer than {} MiB", sql::MAX_ROW_BYTES >> 20);
                     Err(Error::new(SqlState::LIMIT_EXCEEDED, message))
                 }
                 _ => Ok(false),
@@ -140,6 +135,9 @@ impl Reader {
         match self.dialect.syntax {
             Syntax::Binary if is_header && !record.starts_with(SIGNATURE) => {
                 return Err(Error::new(BAD_FORMAT, "the data does not start with binary COPY's signature"));
+            }
+            Syntax::Binary if is_header && record[SIGNATURE.len()..][..CRITICAL_FLAG_BYTES] != [0, 0] => {
+                return Err(Error::new(BAD_FORMAT, "the header has critical flags that are not supported"));
             }
             _ if is_header => self.bytes_gathered = 0,
             Syntax::Binary => self.gather_binary(record)?,
@@ -193,7 +191,8 @@ impl Reader {
         strip(line, b"\r").unwrap_or(line)
     }
 
-    fn binary_length(&self) -> Option<usize> {
+    /// `None` until the whole header or row has arrived.
+    fn binary_length(&self) -> Option<Result<usize>> {
         let mut rest = &self.input[..];
         let fields = if self.awaits_header {
             // The header ends as a field does, with a length and that many bytes.
@@ -203,10 +202,13 @@ impl Reader {
             rest.try_get_i16().ok()?
         };
         for _ in 0..fields {
-            let length = usize::try_from(rest.try_get_i32().ok()?).unwrap_or(0);
-            rest = rest.get(length..)?;
+            match rest.try_get_i32().ok()? {
+                length @ 0.. => rest = rest.get(length as usize..)?,
+                -1 if !self.awaits_header => {}
+                length => return Some(Err(Error::new(BAD_FORMAT, format!("a field has the length {length}")))),
+            }
         }
-        Some(self.input.len() - rest.len())
+        Some(Ok(self.input.len() - rest.len()))
     }
 
     fn gather_binary(&mut self, record: Bytes) -> Result<()> {
@@ -413,6 +415,19 @@ mod tests {
             for message_bytes in [1, 99] {
                 assert_eq!(read(binary.clone(), &data, message_bytes).unwrap_err().sqlstate, BAD_FORMAT);
             }
+        }
+    }
+
+    #[test]
+    fn binary_data_with_a_critical_flag_or_a_negative_length_is_refused() {
+        let read_one = |flags: u32, extension_bytes: i32, length: i32| {
+            let header = [&SIGNATURE[..], &flags.to_be_bytes(), &extension_bytes.to_be_bytes()].concat();
+            let data = [&header[..], &[0, 2], &length.to_be_bytes(), &[0xff; 6]].concat();
+            read(Dialect { syntax: Syntax::Binary, ..Dialect::csv() }, &data, 1).map_err(|error| error.sqlstate)
+        };
+        assert_eq!(read_one(0xffff, 0, -1), Ok(vec![[None, None]]));
+        for (flags, extension_bytes, length) in [(1 << 16, 0, -1), (1 << 31, 0, -1), (0, -1, -1), (0, 0, -2)] {
+            assert_eq!(read_one(flags, extension_bytes, length), Err(BAD_FORMAT));
         }
     }
 
