@@ -10,6 +10,7 @@ mod demo;
 mod drain;
 mod files;
 mod local_cluster;
+mod local_paths;
 mod output;
 mod process;
 mod remote;
@@ -20,7 +21,7 @@ mod up;
 
 use std::process::ExitCode;
 
-use clap::{CommandFactory, Parser, Subcommand};
+use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 
 #[global_allocator]
 static ALLOCATOR: heap::Allocator = heap::Allocator;
@@ -75,8 +76,10 @@ impl Command {
 }
 
 fn main() -> ExitCode {
-    let outcome = config_file::adopt(CommandLine::command()).and_then(|()| {
-        let command = CommandLine::parse().command;
+    // It reads the environment as it is built, so it is built again once the file has added to that.
+    let grammar = || local_paths::only(CommandLine::command());
+    let outcome = config_file::adopt(grammar()).and_then(|()| {
+        let command = CommandLine::from_arg_matches(&grammar().get_matches())?.command;
         let runtime =
             process::runtime(if let Command::Node(node) = &command { node.cores() } else { process::cores() })?;
         let outcome = runtime.block_on(command.run());
