@@ -5,6 +5,8 @@
 //! than they are. Such joins go first, the smallest first. Others follow the order of the statement, and a cross
 //! product comes only when no equality is left.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use super::pushdown::{push, take_within};
 use super::{JoinKey, JoinKind, Origin, Tree};
 use crate::scalar::{Column, Columns, Scalar};
@@ -35,9 +37,13 @@ pub(super) fn order(inputs: Vec<Tree>, mut predicates: Vec<Scalar>) -> Tree {
 }
 
 fn guess_sizes(parts: &mut [Part], predicates: &[Scalar]) {
-    let refers = |from: &Part, to: &Part| to.is_met_on_key(from, predicates) && !from.is_met_on_key(to, predicates);
-    let references: Vec<_> = pairs(parts.len()).flat_map(|(a, b)| [(a, b), (b, a)]).collect();
-    let references: Vec<_> = references.into_iter().filter(|&(from, to)| refers(&parts[from], &parts[to])).collect();
+    let mut references = Vec::new();
+    for ((first, second), tests) in links(parts, predicates) {
+        let refers = |&(from, to): &(usize, usize)| {
+            parts[to].is_met_on_key(&parts[from], &tests) && !parts[from].is_met_on_key(&parts[to], &tests)
+        };
+        references.extend([(first, second), (second, first)].into_iter().filter(refers));
+    }
     for _ in 0..parts.len() {
         for &(from, to) in &references {
             parts[from].rows = parts[from].rows.max(parts[to].rows * FAN_OUT);
@@ -45,12 +51,24 @@ fn guess_sizes(parts: &mut [Part], predicates: &[Scalar]) {
     }
 }
 
-fn pairs(count: usize) -> impl Iterator<Item = (usize, usize)> {
-    (0..count).flat_map(move |first| (first + 1..count).map(move |second| (first, second)))
+/// The edges of the join graph: for each pair of parts, in order, the predicates that use both and no third.
+fn links(parts: &[Part], predicates: &[Scalar]) -> BTreeMap<(usize, usize), Vec<Scalar>> {
+    let mut owners = BTreeMap::new();
+    for (index, part) in parts.iter().enumerate() {
+        owners.extend(part.columns.iter().map(|column| (column, index)));
+    }
+    let mut links = BTreeMap::<_, Vec<_>>::new();
+    for predicate in predicates {
+        let used = BTreeSet::from_iter(predicate.columns().iter().filter_map(|column| owners.get(column).copied()));
+        if let [first, second] = Vec::from_iter(used)[..] {
+            links.entry((first, second)).or_default().push(predicate.clone());
+        }
+    }
+    links
 }
 
 fn next_pair(parts: &[Part], predicates: &[Scalar]) -> Option<(usize, usize)> {
-    let cost = |(first, second): (usize, usize)| {
+    let cost = |(first, second): (usize, usize), predicates: &[Scalar]| {
         let (a, b) = (&parts[first], &parts[second]);
         let both = &a.columns | &b.columns;
         let relates = |p: &Scalar| p.uses_only(&both) && p.uses_any(&a.columns) && p.uses_any(&b.columns);
@@ -62,7 +80,12 @@ fn next_pair(parts: &[Part], predicates: &[Scalar]) -> Option<(usize, usize)> {
             _ => (3, 0.0),
         }
     };
-    let costs = pairs(parts.len()).map(|pair| (cost(pair), pair));
+    let mut candidates = links(parts, predicates);
+    if parts.len() > 1 {
+        // The cross product, for when nothing better is left.
+        candidates.entry((0, 1)).or_default();
+    }
+    let costs = candidates.iter().map(|(&pair, tests)| (cost(pair, tests), pair));
     costs.min_by(|(a, _), (b, _)| a.0.cmp(&b.0).then(a.1.total_cmp(&b.1))).map(|(_, pair)| pair)
 }
 

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use arrow::datatypes::{Field, Schema};
+use arrow::datatypes::{Field, Schema, SchemaRef};
 use dataflow::{Expression, Flow, Origin, Plan, Reducer};
 use repr::ArrangementId;
 
@@ -166,11 +166,12 @@ impl Rows {
         // Filters that can't fail go in an order of their own, so that views which differ only in theirs can share.
         filters.sort_by_cached_key(|filter| (filter.can_fail(), (!filter.can_fail()).then(|| filter.to_string())));
         filters.dedup();
+        let schema = self.positional_schema();
         let mut flow = self.base.clone();
         for step in self.filter_steps(&mut filters) {
-            flow = flow.filter(self.compile(&build::and(step.iter().cloned()))?)?;
+            flow = flow.filter(compile(&build::and(step.iter().cloned()), &schema)?)?;
         }
-        Ok(flow.map(outputs.iter().map(|output| self.compile(output)).collect::<Result<_>>()?)?)
+        Ok(flow.map(outputs.iter().map(|output| compile(output, &schema)).collect::<Result<_>>()?)?)
     }
 
     /// Cuts `filters`, of which those that can't fail come first, into a bounded number of steps. A join applies a step to
@@ -188,14 +189,19 @@ impl Rows {
         steps
     }
 
-    fn compile(&self, resolved: &Scalar) -> Result<Expression> {
-        if resolved.uses_now() {
-            return Err(unmaintainable("now(), other than in a comparison,").with_hint(super::temporal::HINT));
-        }
+    /// The columns of `base`, under the names that resolved expressions use.
+    fn positional_schema(&self) -> SchemaRef {
         let field = |(position, field): (usize, &Arc<Field>)| {
             field.as_ref().clone().with_name(Column::at(position, field.data_type()).field_name())
         };
         let fields: Vec<_> = self.base.columns().fields().iter().enumerate().map(field).collect();
-        resolved.physical(&Arc::new(Schema::new(fields)), Room::VIEW)
+        Arc::new(Schema::new(fields))
     }
+}
+
+fn compile(resolved: &Scalar, schema: &SchemaRef) -> Result<Expression> {
+    if resolved.uses_now() {
+        return Err(unmaintainable("now(), other than in a comparison,").with_hint(super::temporal::HINT));
+    }
+    resolved.physical(schema, Room::VIEW)
 }

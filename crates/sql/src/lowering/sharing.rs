@@ -5,6 +5,8 @@
 //! So one view pays for no more than it uses, and any number of views on one key keep at most two copies.
 //! The filters that an arrangement lacks go above the join, which applies them to its rows before it pairs them.
 
+use std::collections::BTreeMap;
+
 use dataflow::Plan;
 use repr::ArrangementId;
 use serde::{Deserialize, Serialize};
@@ -129,7 +131,13 @@ impl Maintainer<'_> {
             used.into_iter().map(|position| rows.at(position)).filter(|v| !outputs.contains(v)).collect();
         outputs.extend(values);
         let id = self.plan.derive(rows.flow_resolved(&outputs)?, keys.len(), None)?;
-        let moved = |position| outputs.iter().position(|output| *output == rows.at(position));
+        let mut new_positions = BTreeMap::new();
+        for (position, output) in outputs.iter().enumerate() {
+            if let Some(column) = output.as_column() {
+                new_positions.entry(column.id).or_insert(position);
+            }
+        }
+        let moved = |position| new_positions.get(&position).copied();
         Ok(Rows { filters: Vec::new(), ..rows.clone() }.moved_to(Rows::stored(self.plan, id)?, moved))
     }
 }

@@ -263,3 +263,23 @@ fn a_chain_of_over_a_thousand_levels_is_refused_but_one_that_was_saved_still_loa
     assert_eq!(loaded.plan().arrangement(arrangement).unwrap().stage, 1001);
     alter(&loaded, "CREATE MATERIALIZED VIEW beside AS SELECT a + 1 AS a FROM v1").unwrap();
 }
+
+#[test]
+fn a_view_may_join_as_many_tables_as_a_query() {
+    let each = |from: usize, part: &dyn Fn(usize) -> String, separator: &str| {
+        Vec::from_iter((from..64).map(part)).join(separator)
+    };
+    let table =
+        |n| format!("CREATE TABLE t{n} (a INT PRIMARY KEY, b INT, x TEXT); INSERT INTO t{n} VALUES (1, 1, '{n}')");
+    let outputs = each(0, &|n| format!("t{n}.a AS a{n}, t{n}.b AS b{n}, t{n}.x AS x{n}"), ", ");
+    for joins in [
+        each(1, &|n| format!("JOIN t{n} ON t{}.b = t{n}.a", n - 1), " "),
+        each(1, &|n| format!("JOIN t{n} ON t0.b = t{n}.a"), " "),
+        each(1, &|n| format!("JOIN t{n} ON t{}.b = t{n}.b", n / 2), " "),
+        each(1, &|n| format!("LEFT JOIN t{n} ON t{}.b = t{n}.a", n - 1), " "),
+    ] {
+        let mut engine = Engine::new(&each(0, &table, "; "));
+        engine.rows(&format!("CREATE MATERIALIZED VIEW v AS SELECT {outputs} FROM t0 {joins}"));
+        assert_eq!(engine.rows("SELECT * FROM v"), each(0, &|n| format!("1|1|{n}"), "|"));
+    }
+}
