@@ -39,7 +39,10 @@ impl Binder<'_> {
             let bound = self.group_key(key, outputs)?.unmarked().clone();
             if self.scope().has_sets {
                 let output = self.output_named_by(key, outputs)?;
-                spellings.push((bound.clone(), spelling(output.map_or(Some(key), |output| written[output]))));
+                let spelled = spelling(output.map_or(Some(key), |output| written[output]));
+                // A key that names no output stands for the first that equals it.
+                let output = output.or_else(|| outputs.iter().position(|(_, scalar)| *scalar.unmarked() == bound));
+                spellings.push((bound.clone(), (spelled, output)));
             }
             Ok(bound)
         };
@@ -60,7 +63,8 @@ impl Binder<'_> {
             };
             sets = product(&sets, &choices)?;
         }
-        // Keys are found by what they compute, so `a` and `+a` would be one, and never NULL apart.
+        // Keys are found by what they compute, so `a` and `+a` would be one, and never NULL apart. So would two
+        // outputs of one expression.
         let is_respelled = |(key, spelled): &(Scalar, _)| {
             spellings.iter().find(|(other, _)| other == key).is_some_and(|(_, first)| first != spelled)
         };

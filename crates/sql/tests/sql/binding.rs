@@ -114,6 +114,9 @@ fn grouping_sets_whose_keys_cannot_be_told_apart_are_refused() {
             "SELECT a, +a FROM t GROUP BY ROLLUP (1, 2)",
             "SELECT a > 1 FROM t GROUP BY CUBE (a > 1, NOT NOT a > 1)",
             "SELECT 0 AS x, 0 AS y FROM t GROUP BY ROLLUP (1)",
+            "SELECT a AS x, a AS y FROM t GROUP BY x, ROLLUP (y)",
+            "SELECT a, a AS y FROM t GROUP BY CUBE (a, y)",
+            "SELECT a + 1, a + 1 FROM t GROUP BY GROUPING SETS ((1), (2))",
         ],
     );
 }
