@@ -1,6 +1,7 @@
 //! Matching text against patterns, and taking it apart by them. Each is compiled once for a run of rows that share it.
 
 mod cache;
+mod classes;
 mod dialect;
 mod lines;
 mod preference;

@@ -87,6 +87,33 @@ fn a_pattern_that_postgresql_reads_otherwise_is_refused() {
     assert_eq!(engine.rows(r"SELECT 'a\b' ~ 'a\\b', 'a--b&&' ~ '^a--b&&$'"), "t|t");
 }
 
+/// The answers are PostgreSQL's, in the locale C.UTF-8.
+#[test]
+fn classes_of_characters_know_unicode() {
+    let mut engine = Engine::new("");
+    for (class, flags, members) in [
+        ("alpha", "g", "aZéÉ中٣"),
+        ("alnum", "g", "aZéÉ中7٣"),
+        ("word", "g", "aZéÉ中7٣_"),
+        ("lower", "g", "aé"),
+        ("upper", "g", "ZÉ"),
+        ("upper", "gi", "aZéÉ中٣"),
+        ("digit", "g", "7"),
+        ("xdigit", "g", "a7"),
+        ("punct", "g", "_+€«\u{a0}"),
+        ("space", "g", " \u{2003}"),
+        ("blank", "g", " "),
+        ("cntrl", "g", "\u{85}"),
+        ("graph", "g", "aZéÉ中7٣_+€«\u{a0}"),
+        ("print", "g", "aZéÉ中7٣_+€« \u{a0}\u{2003}"),
+    ] {
+        let query =
+            format!("SELECT regexp_replace('aZéÉ中7٣_+€« \u{a0}\u{2003}\u{85}', '[^[:{class}:]]', '', '{flags}')");
+        assert_eq!(engine.rows(&query), members, "{class}");
+    }
+    assert_eq!(engine.rows("SELECT 'é' SIMILAR TO '[[:alpha:]]', 'é' ~ '^[[:alnum:]._-]{1,255}$'"), "t|t");
+}
+
 /// In PostgreSQL the blank counts or not by the type that the client declares.
 #[test]
 fn a_char_does_not_meet_a_parameter_that_ends_in_a_blank() {

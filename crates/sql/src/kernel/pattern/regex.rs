@@ -65,12 +65,13 @@ impl Regex {
         // Only counted repetition and Unicode's classes can make a short pattern's automaton large.
         if pattern.len() > MAX_QUICK_PATTERN_BYTES
             || pattern.contains('{')
-            || pattern.matches('\\').count() > MAX_QUICK_ESCAPES
+            || pattern.matches('\\').count() + pattern.matches("[:").count() > MAX_QUICK_ESCAPES
         {
             budget::before_slow_step()?;
         }
         budget::after_slow_step();
         super::dialect::check(pattern)?;
+        let pattern = &*super::classes::in_unicode(pattern);
         let pattern = &*super::lines::within_lines(pattern);
         let syntax = regex_syntax::parse(pattern)
             .map_err(|error| invalid(error.to_string().lines().last().unwrap_or_default()))?;
@@ -305,7 +306,7 @@ fn check_size(pattern: &str) -> Result<()> {
     let has_flag = |after: &str| after.chars().take_while(|c| c.is_alphabetic() || *c == '-').any(|c| c == 'i');
     let folds_case = pattern.split("(?").skip(1).any(has_flag);
     if pattern.len() > MAX_PATTERN_BYTES
-        || follows(b'\\', b"pPwW") > MAX_CLASSES
+        || follows(b'\\', b"pPwW") + follows(b'[', b":") > MAX_CLASSES
         || (folds_case && follows(b'\\', b"pP") + pattern.matches('[').count() > MAX_FOLDED_CLASSES)
     {
         return Err(invalid("it is too large"));
