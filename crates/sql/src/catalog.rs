@@ -71,6 +71,16 @@ pub enum Edition {
 impl Edition {
     /// That of new relations, and of one-off statements.
     pub const CURRENT: Self = Self::Second;
+
+    /// As SQL and dumps name it.
+    pub fn number(self) -> i16 {
+        self as i16 + 1
+    }
+
+    pub(crate) fn numbered(number: &str) -> Result<Self> {
+        let known = [Self::First, Self::Second].into_iter().find(|edition| number.parse() == Ok(edition.number()));
+        known.ok_or_else(|| Error::unsupported(format!("EDITION {number}")))
+    }
 }
 
 /// All that is saved of a relation.
@@ -144,9 +154,14 @@ pub enum Rights {
 }
 
 impl Catalog {
-    /// The rules that statements are bound by: the current ones, but while a stored definition is planned again.
+    /// The rules that statements are bound by: the current ones, but while a definition of another edition is planned.
     pub fn edition(&self) -> Edition {
         self.edition
+    }
+
+    /// The rules under which a relation was defined.
+    pub fn edition_of(&self, id: RelationId) -> Option<Edition> {
+        self.definitions.get(&id).map(|definition| definition.edition)
     }
 
     /// Every arrangement that a relation needs.
@@ -209,9 +224,11 @@ impl Catalog {
         let mut catalog = self.clone();
         catalog.next_id.0 += 1;
         Arc::make_mut(&mut catalog.plan).limit_weight(MAX_VIEW_WEIGHT);
+        catalog.edition = statement.edition;
         // The text is what every node will plan from, so it is what is planned here.
         let ((relation, accepted), steps) = Planning::Definition
             .run(|| Ok((catalog.plan_relation(id, &name, &statement.text, &self.offers())?, budget::steps_taken())))?;
+        catalog.edition = Edition::CURRENT;
         let stored = relation.layout.as_ref().and_then(|layout| catalog.plan.arrangement(layout.arrangement));
         if stored.is_some_and(|stored| stored.stage > MAX_LEVELS) {
             return Err(Error::new(
@@ -224,7 +241,7 @@ impl Catalog {
         let weight = MAX_VIEW_WEIGHT - catalog.plan.weight_left().unwrap_or(MAX_VIEW_WEIGHT);
         let arrangements = catalog.plan.arrangements().count() - self.plan.arrangements().count();
         let mut definition = Definition {
-            edition: Edition::CURRENT,
+            edition: statement.edition,
             id,
             name,
             sql: relation.sql.clone(),
@@ -271,8 +288,8 @@ impl Catalog {
 
     /// Gives a table another name, and the statement to go with it. Its arrangement stays.
     fn rename(&mut self, table: Definition) -> Result<()> {
-        let (relation, _) =
-            Planning::Replay.run(|| Self::default().plan_relation(table.id, &table.name, &table.sql, &[]))?;
+        let mut apart = Self { edition: table.edition, ..Self::default() };
+        let (relation, _) = Planning::Replay.run(|| apart.plan_relation(table.id, &table.name, &table.sql, &[]))?;
         self.remove(table.id);
         self.relations.insert(table.id, Arc::new(relation));
         self.insert(table);

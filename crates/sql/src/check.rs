@@ -51,7 +51,13 @@ impl Relation {
 
     /// As [`Self::assign`], for the rows of a file or an ingest: a value is stored exactly, or refused. A refusal counts
     /// rows from `first_row`.
-    pub fn import(&self, batch: &RecordBatch, first_row: u64, now: Option<Time>, rounding: Rounding) -> Result<RecordBatch> {
+    pub fn import(
+        &self,
+        batch: &RecordBatch,
+        first_row: u64,
+        now: Option<Time>,
+        rounding: Rounding,
+    ) -> Result<RecordBatch> {
         self.signed(batch, Conversion::Exact { now, rounding }).map_err(|error| {
             let renumbered = || {
                 let (column, rest) = error.message.split_once(", but row ")?;
@@ -181,7 +187,9 @@ impl Relation {
             (Some(default), Conversion::AsInsert { now: Some(now) } | Conversion::Exact { now: Some(now), .. }) => {
                 repeated(&default.at_time(&build::instant(now)))
             }
-            (None, Conversion::AsInsert { .. } | Conversion::Exact { .. }) => Ok(new_null_array(field.data_type(), rows)),
+            (None, Conversion::AsInsert { .. } | Conversion::Exact { .. }) => {
+                Ok(new_null_array(field.data_type(), rows))
+            }
             _ => {
                 let message = format!("the batch lacks column \"{}\" of table \"{}\"", field.name(), self.name);
                 Err(Error::new(SqlState::UNDEFINED_COLUMN, message))
@@ -199,7 +207,12 @@ impl Relation {
         };
         if !is_convertible {
             let held = source.extension_type_name().map_or_else(|| array.data_type().to_string(), str::to_owned);
-            let message = format!("column \"{}\" of table \"{}\" is {}, but the batch holds {held} there", field.name(), self.name, types::name(to));
+            let message = format!(
+                "column \"{}\" of table \"{}\" is {}, but the batch holds {held} there",
+                field.name(),
+                self.name,
+                types::name(to)
+            );
             return Err(Error::new(SqlState::DATATYPE_MISMATCH, message));
         }
         let attempt = |array: &ArrayRef| match conversion {
@@ -218,7 +231,8 @@ impl Relation {
             if row < end && require_whole_microseconds(&array.slice(row, 1)).is_err() {
                 value.push_str(", which must be rounded to microseconds first");
             } else if row < end
-                && let Err(Error { hint: Some(why), sqlstate: SqlState::DATA_EXCEPTION, .. }) = attempt(&array.slice(row, 1))
+                && let Err(Error { hint: Some(why), sqlstate: SqlState::DATA_EXCEPTION, .. }) =
+                    attempt(&array.slice(row, 1))
             {
                 value = format!("{value}, {why}");
             }

@@ -33,7 +33,9 @@ pub use catalog::{
     Altered, Applied, Catalog, Change, Created, Deferred, Edition, Kind, Layout, Relation, Rights, Staging, User,
 };
 pub use check::spelled_out_bytes;
-pub use check::{MAX_ROW_BYTES, IS_AMBIGUOUS, Rounding, UUID_EXTENSION, WOULD_ROUND, can_be_stored, require_whole_microseconds};
+pub use check::{
+    IS_AMBIGUOUS, MAX_ROW_BYTES, Rounding, UUID_EXTENSION, WOULD_ROUND, can_be_stored, require_whole_microseconds,
+};
 pub use evaluator::evaluator_id;
 pub use identity::Identity;
 pub use kernel::{Syntax, convert, text_bytes};

@@ -22,7 +22,7 @@ pub use spelling::{printable, quote_identifier, quote_literal, with_name};
 pub use user::{Password, UserAction, UserChange};
 
 use crate::budget::{self, Planning};
-use crate::{Error, Result, SqlState, ast};
+use crate::{Edition, Error, Result, SqlState, ast};
 
 #[derive(Clone, Debug)]
 pub enum Statement {
@@ -109,6 +109,8 @@ pub struct Alter {
     pub ast: Box<ast::Statement>,
     /// The statement as it was written, which is what the catalog keeps.
     pub(crate) text: String,
+    /// The current one, unless the statement starts as `EDITION 1 CREATE` does. That is no part of `text`.
+    pub(crate) edition: Edition,
 }
 
 /// `COPY table (columns) FROM STDIN`.
@@ -192,6 +194,13 @@ fn parse_one(text: &str, tokens: &[TokenWithSpan]) -> Result<Statement> {
         _ if user::is_user_change(tokens) => user::parse(tokens).map(Statement::User),
         [first, second, rest @ ..] if is_word(first, "drop") && is_word(second, "producer") => {
             producer::parse(rest).map(Statement::DropProducer)
+        }
+        [first, number, second, ..] if is_word(first, "edition") && is_word(second, "create") => {
+            let edition = Edition::numbered(&number.token.to_string())?;
+            match parse_one(text, &tokens[2..])? {
+                Statement::Alter(create) => Ok(Statement::Alter(Alter { edition, ..create })),
+                _ => Err(Error::new(SqlState::SYNTAX_ERROR, "only a table, a view or an index has an EDITION")),
+            }
         }
         [first, rest @ ..] if is_word(first, "subscribe") => parse_subscribe(text, rest),
         [first, rest @ ..] if is_word(first, "explain") => parse_explain(text, rest),
@@ -343,7 +352,7 @@ impl Statement {
             Ast::Drop { object_type: ObjectType::Index, .. } => "DROP INDEX",
             _ => return Ok(Self::Other(Box::new(statement))),
         };
-        Ok(Self::Alter(Alter { tag, ast: Box::new(statement), text: text() }))
+        Ok(Self::Alter(Alter { tag, ast: Box::new(statement), text: text(), edition: Edition::CURRENT }))
     }
 
     /// As in PostgreSQL, `STDIN` and `STDOUT` both mean the client, and only `TO` or `FROM` says which way rows go.

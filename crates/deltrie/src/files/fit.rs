@@ -28,7 +28,14 @@ pub struct Fitter {
 
 impl Fitter {
     pub fn new(path: &Path, table: &Relation, options: &Options, partitions: Vec<Partition>) -> Self {
-        Self { path: path.to_owned(), table: table.name.clone(), columns: table.signed_schema(), options: options.clone(), partitions, fitted_rows: 0 }
+        Self {
+            path: path.to_owned(),
+            table: table.name.clone(),
+            columns: table.signed_schema(),
+            options: options.clone(),
+            partitions,
+            fitted_rows: 0,
+        }
     }
 
     pub fn fit_all(mut self, parts: Parts) -> Parts {
@@ -91,7 +98,9 @@ impl Fitter {
     fn require_empty(&self, values: &ArrayRef, index: usize) -> Result<()> {
         let is_empty_text = |row| values.as_string_opt::<i32>().is_some_and(|texts| texts.value(row).is_empty());
         match (0..values.len()).find(|&row| values.is_valid(row) && !is_empty_text(row)) {
-            Some(row) => bail!("column {} has no name, but row {} has a value there", index + 1, self.fitted_rows + row + 1),
+            Some(row) => {
+                bail!("column {} has no name, but row {} has a value there", index + 1, self.fitted_rows + row + 1)
+            }
             None => Ok(()),
         }
     }
@@ -101,8 +110,12 @@ impl Fitter {
             return Ok(values);
         }
         let respell: fn(&str) -> Option<String> = match (to, self.options.date_order) {
-            (DataType::Date32 | DataType::Timestamp(..), Some(DateOrder::Dmy)) => |text| year_first(text, DateOrder::Dmy),
-            (DataType::Date32 | DataType::Timestamp(..), Some(DateOrder::Mdy)) => |text| year_first(text, DateOrder::Mdy),
+            (DataType::Date32 | DataType::Timestamp(..), Some(DateOrder::Dmy)) => {
+                |text| year_first(text, DateOrder::Dmy)
+            }
+            (DataType::Date32 | DataType::Timestamp(..), Some(DateOrder::Mdy)) => {
+                |text| year_first(text, DateOrder::Mdy)
+            }
             _ if is_number(to) && self.options.decimal_mark == Some(DecimalMark::Comma) => with_decimal_point,
             _ => return Ok(values),
         };
@@ -122,7 +135,8 @@ pub fn position_of(columns: &Schema, name: &str) -> Option<usize> {
         return Some(position);
     }
     let folded = name.trim().to_lowercase();
-    let mut alike = (0..columns.fields().len()).filter(|&position| columns.field(position).name().to_lowercase() == folded);
+    let mut alike =
+        (0..columns.fields().len()).filter(|&position| columns.field(position).name().to_lowercase() == folded);
     alike.next().filter(|_| alike.next().is_none())
 }
 

@@ -31,7 +31,13 @@ impl<'a> Names<'a> {
     }
 
     /// `first_row` is as the table will hold it, and `spelled_row` as the file has it.
-    pub async fn of(&mut self, cluster: &Cluster, path: &Path, first_row: &RecordBatch, spelled_row: &RecordBatch) -> Result<String> {
+    pub async fn of(
+        &mut self,
+        cluster: &Cluster,
+        path: &Path,
+        first_row: &RecordBatch,
+        spelled_row: &RecordBatch,
+    ) -> Result<String> {
         let hash = self.hash(path, first_row)?;
         // Two files of one run are two loads, however alike they are.
         let alike = self.files.entry(hash).or_default();
@@ -41,7 +47,9 @@ impl<'a> Names<'a> {
             alike.push(real_path);
         }
         // The first release knew a file by its spelling, and clusters and dumps remember its loads.
-        if earlier == 0 && let Ok(hash) = self.hash(path, spelled_row) {
+        if earlier == 0
+            && let Ok(hash) = self.hash(path, spelled_row)
+        {
             let name = self.table.load_name(&format!("{hash:032x}"));
             if has_begun(cluster, &name).await? {
                 return Ok(name);

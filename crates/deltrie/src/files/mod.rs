@@ -76,7 +76,8 @@ struct Manifest {
 
 impl Manifest {
     const FILE: &str = "dump.json";
-    const FORMAT: u32 = 1;
+    /// Format 1 differs only in that it names no editions.
+    const FORMAT: u32 = 2;
 }
 
 /// A table, a view or an index.
@@ -91,6 +92,9 @@ struct Definition {
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     is_set_aside: bool,
     sql: String,
+    /// The number of the rules by which `sql` is read.
+    #[serde(default = "first_edition")]
+    edition: i16,
     /// In a dump, the files that hold a table's rows.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     files: Vec<String>,
@@ -99,26 +103,36 @@ struct Definition {
     loaded: Vec<String>,
 }
 
+fn first_edition() -> i16 {
+    sql::Edition::First.number()
+}
+
 impl Definition {
+    /// Creates the relation with the meaning that it had, whatever the defaults have become.
+    fn statement(&self) -> String {
+        format!("EDITION {} {}", self.edition, self.sql)
+    }
+
     /// The name under which the rows of the file with this `identity` are sent to the table.
     fn load_name(&self, identity: &str) -> String {
         format!("load {} {identity}", self.oid)
     }
 
-    /// The table as the cluster knows it, so that values are converted here just as `COPY` would convert them there.
+    /// The table as the cluster knows it, so that values can be converted here.
     fn table(&self) -> Result<Arc<Relation>> {
-        let Some(Statement::Alter(create)) = sql::parse(&self.sql)?.pop() else { bail!("it creates nothing") };
+        let Some(Statement::Alter(create)) = sql::parse(&self.statement())?.pop() else { bail!("it creates nothing") };
         let catalog = Catalog::default().alter(&create)?.catalog.context("it creates nothing")?;
         Ok(catalog.table(&self.name)?.clone())
     }
 }
 
 async fn definitions(client: &mut Client) -> Result<Vec<Definition>> {
-    let query = "SELECT oid, name, kind, definition FROM pg_catalog.pg_definitions ORDER BY oid";
+    let query = "SELECT oid, name, kind, definition, edition FROM pg_catalog.pg_definitions ORDER BY oid";
     let definition = |row: Vec<String>| {
-        let [oid, name, kind, sql] = row.try_into().ok()?;
+        let [oid, name, kind, sql, edition] = row.try_into().ok()?;
+        let edition = edition.parse().ok()?;
         let (is_table, is_set_aside) = (kind == "r", kind == "set aside");
-        Some(Definition { oid, name, is_table, is_set_aside, sql, files: Vec::new(), loaded: Vec::new() })
+        Some(Definition { oid, name, is_table, is_set_aside, sql, edition, files: Vec::new(), loaded: Vec::new() })
     };
     let rows = client.execute_anywhere(query).await.context("cannot list the tables")?;
     rows.into_iter().map(definition).collect::<Option<_>>().context("the cluster's catalog has other columns")

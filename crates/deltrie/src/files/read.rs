@@ -36,12 +36,20 @@ pub struct Part {
 
 pub type Parts = Box<dyn Iterator<Item = Result<Part>> + Send>;
 
-pub fn parts(path: &Path, format: Format, partitions: &[Partition], table: &Relation, options: &Options) -> Result<Parts> {
+pub fn parts(
+    path: &Path,
+    format: Format,
+    partitions: &[Partition],
+    table: &Relation,
+    options: &Options,
+) -> Result<Parts> {
     ensure!(path.metadata()?.is_file(), "it is not a plain file, which resuming needs; a pipe can go to COPY");
     let file = File::open(path)?;
     match format {
         Format::Csv => with_shares(file.try_clone()?, csv::batches(Text::new(file)?, path, table, options)?),
-        Format::Jsonl => with_shares(file.try_clone()?, json::batches(Text::new(file)?, path, partitions, table, options)),
+        Format::Jsonl => {
+            with_shares(file.try_clone()?, json::batches(Text::new(file)?, path, partitions, table, options))
+        }
         Format::Parquet => parquet::parts(file),
     }
 }
@@ -78,7 +86,11 @@ impl Text {
     /// What is left at least doubles, so that to parse a long row again from its start takes linear time in all.
     fn read_more(&mut self) -> Result<()> {
         self.bytes.drain(..std::mem::take(&mut self.taken_bytes));
-        ensure!(self.bytes.len() < MAX_ROW_BYTES, "a row is longer than {} MiB, or a quote is left open", MAX_ROW_BYTES >> 20);
+        ensure!(
+            self.bytes.len() < MAX_ROW_BYTES,
+            "a row is longer than {} MiB, or a quote is left open",
+            MAX_ROW_BYTES >> 20
+        );
         let wanted_bytes = self.bytes.len().max(READ_BYTES).min(MAX_ROW_BYTES - self.bytes.len());
         self.bytes.reserve(wanted_bytes);
         self.is_last = (&self.file).take(wanted_bytes as u64).read_to_end(&mut self.bytes)? < wanted_bytes;

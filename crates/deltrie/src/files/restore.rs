@@ -149,7 +149,7 @@ pub async fn run(cluster: &Cluster, dir: &Path, label: &str) -> Result<()> {
             return Ok(());
         }
         say!("Creating {}", relation.name);
-        let creating = async { client.session().await?.execute_unless_silent(&relation.sql).await };
+        let creating = async { client.session().await?.execute_unless_silent(&relation.statement()).await };
         let failed = || format!("cannot create {} by its statement in {}", relation.name, Manifest::FILE);
         creating.await.map(drop).with_context(failed)
     };
@@ -310,6 +310,9 @@ fn manifest(dir: &Path) -> Result<Manifest> {
     let json: serde_json::Value =
         serde_json::from_slice(&bytes).with_context(|| format!("{} is damaged", path.display()))?;
     let (found, known) = (&json["format"], Manifest::FORMAT);
-    ensure!(*found == known, "the dump has format {found}, and this version reads {known}; use the one that wrote it");
+    ensure!(
+        (1..=known).any(|format| *found == format),
+        "the dump has format {found}, and this version reads 1 to {known}; use the one that wrote it"
+    );
     serde_json::from_value(json).with_context(|| format!("{} is damaged", path.display()))
 }

@@ -171,7 +171,13 @@ impl Batches {
 }
 
 /// Some rows of a file, whose columns have the table's names, as a signed batch of the table.
-pub fn signed(table: &Relation, rows: &RecordBatch, rows_before: u64, now: Option<node::Time>, rounding: Rounding) -> Result<RecordBatch> {
+pub fn signed(
+    table: &Relation,
+    rows: &RecordBatch,
+    rows_before: u64,
+    now: Option<node::Time>,
+    rounding: Rounding,
+) -> Result<RecordBatch> {
     let mut fields = Vec::new();
     let mut columns = Vec::new();
     for (field, column) in rows.schema_ref().fields().iter().zip(rows.columns()) {

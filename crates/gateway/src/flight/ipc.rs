@@ -270,7 +270,8 @@ mod tests {
 
     #[test]
     fn long_rows_that_lie_together_make_no_large_message() {
-        let texts = StringArray::from_iter_values((0..5200).map(|row| "x".repeat(if row < 5000 { 5 } else { 100_000 })));
+        let texts =
+            StringArray::from_iter_values((0..5200).map(|row| "x".repeat(if row < 5000 { 5 } else { 100_000 })));
         let item = Arc::new(Field::new_list_field(DataType::Utf8, true));
         let lists = ListArray::new(item, OffsetBuffer::from_lengths([1; 5200]), Arc::new(texts.clone()), None);
         for messages in [messages(texts), messages(lists)] {

@@ -10,7 +10,7 @@ use datafusion::catalog::{MemorySchemaProvider, SchemaProvider};
 use datafusion::datasource::MemTable;
 use datafusion_pg_catalog::pg_catalog::PG_CATALOG_TABLES;
 use pgwire::api::Type;
-use sql::{Catalog, Kind, Relation, Result, Rights, TextType};
+use sql::{Catalog, Edition, Kind, Relation, Result, Rights, TextType};
 
 use super::{Context, rewrite, system};
 use crate::access::ADMINISTRATOR;
@@ -122,7 +122,7 @@ pub fn of(context: &Context) -> Result<Arc<dyn SchemaProvider>> {
         column::<StringArray, _, _>("setting", &context.settings, |(_, value)| value.clone()),
     ];
     let tables = [
-        ("relations", relations(&classes)),
+        ("relations", relations(&classes, &context.catalog)),
         ("set_aside", set_aside(&context.catalog)),
         ("system_relations", system_relations()),
         ("columns", columns(&classes)),
@@ -148,7 +148,7 @@ where
     (name, Arc::new(A::from(rows.iter().map(value).collect())), true)
 }
 
-fn relations(classes: &[Class]) -> Vec<Column> {
+fn relations(classes: &[Class], catalog: &Catalog) -> Vec<Column> {
     let has_index = |class: &Class| classes.iter().any(|index| index.on.map(oid) == Some(class.oid));
     vec![
         column::<Int32Array, _, _>("oid", classes, |class| class.oid),
@@ -157,6 +157,9 @@ fn relations(classes: &[Class]) -> Vec<Column> {
         column::<Int16Array, _, _>("column_count", classes, |class| class.fields().len() as i16),
         column::<BooleanArray, _, _>("has_index", classes, has_index),
         column::<StringArray, _, _>("options", classes, Class::options),
+        column::<Int16Array, _, _>("edition", classes, |class| {
+            catalog.edition_of(class.relation.id).map(Edition::number)
+        }),
         column::<StringArray, _, _>("sql", classes, |class| {
             (!class.is_primary_key()).then(|| sql::with_name(&class.relation.sql, &class.relation.name))
         }),
@@ -168,6 +171,7 @@ fn set_aside(catalog: &Catalog) -> Vec<Column> {
     vec![
         column::<Int32Array, _, _>("oid", &rows, |(id, ..)| FIRST_OID + 2 * id.0 as i32),
         column::<StringArray, _, _>("name", &rows, |(_, name, _)| *name),
+        column::<Int16Array, _, _>("edition", &rows, |(id, ..)| catalog.edition_of(*id).map(Edition::number)),
         column::<StringArray, _, _>("sql", &rows, |(_, name, sql)| sql::with_name(sql, name)),
     ]
 }

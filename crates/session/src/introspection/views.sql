@@ -112,9 +112,10 @@ SELECT 'public' AS schemaname, r.name AS tablename, i.name AS indexname, NULL::T
     pg_get_indexdef(i.oid) AS indexdef
 FROM own.indexes i JOIN own.relations r ON r.oid = i.relation;
 
--- Not PostgreSQL's: the statement that made each relation. In the order of oid, they make the same again.
-CREATE VIEW pg_definitions AS SELECT oid, name, kind, sql AS definition FROM own.relations WHERE sql IS NOT NULL
-UNION ALL SELECT oid, name, 'set aside', sql FROM own.set_aside;
+-- Not PostgreSQL's: the statement that made each relation. In the order of oid, and each in its edition, they
+-- make the same again.
+CREATE VIEW pg_definitions AS SELECT oid, name, kind, sql AS definition, edition FROM own.relations WHERE sql IS NOT NULL
+UNION ALL SELECT oid, name, 'set aside', sql, edition FROM own.set_aside;
 
 CREATE VIEW information_schema.schemata AS
 SELECT 'deltrie' AS catalog_name, column1 AS schema_name, 'deltrie' AS schema_owner

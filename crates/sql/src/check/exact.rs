@@ -147,7 +147,8 @@ fn require_all_digits(floats: &ArrayRef, texts: &StringArray) -> Result<()> {
     let doubles = convert(floats, &DataType::Float64)?;
     let pairs = doubles.as_primitive::<Float64Type>().iter().flatten().zip(texts.iter().flatten());
     let mut large = pairs.filter(|(x, _)| x.abs() > limit && x.fract() == 0.0);
-    let agree = large.all(|(x, text)| Decimal::significant_digits(&format!("{x:.0}")) == Decimal::significant_digits(text));
+    let agree =
+        large.all(|(x, text)| Decimal::significant_digits(&format!("{x:.0}")) == Decimal::significant_digits(text));
     require(agree, "which is too large a float for its last digits to be known")
 }
 
@@ -232,7 +233,9 @@ fn names_double(text: &str, double: f64) -> bool {
         return true;
     }
     let has_fraction = double.abs() < (1_u64 << (f64::MANTISSA_DIGITS - 1)) as f64 && double as i64 as f64 != double;
-    if has_fraction && text.trim_start_matches(['-', '0', '.']).len() <= NAMING_DIGITS + usize::from(double.abs() >= 1.0) {
+    if has_fraction
+        && text.trim_start_matches(['-', '0', '.']).len() <= NAMING_DIGITS + usize::from(double.abs() >= 1.0)
+    {
         return true;
     }
     let digits = Decimal::significant_digits(text);

@@ -23,7 +23,12 @@ const DELIMITERS: [u8; 4] = [b',', b'\t', b';', b'|'];
 const MAX_TITLE_LINES: usize = 20;
 const NOT_UTF8: &str = "its encoding is not UTF-8; save the file as UTF-8";
 
-pub(super) fn batches(mut text: Text, path: &Path, table: &Relation, options: &Options) -> Result<impl Iterator<Item = Result<RecordBatch>> + use<>> {
+pub(super) fn batches(
+    mut text: Text,
+    path: &Path,
+    table: &Relation,
+    options: &Options,
+) -> Result<impl Iterator<Item = Result<RecordBatch>> + use<>> {
     let columns = table.signed_schema();
     let Header { dialect, names, .. } = Header::take(&mut text, path, table, options)?;
     let types = Vec::from_iter(names.iter().map(|name| Some(columns.field(position_of(&columns, name)?).data_type())));
@@ -85,12 +90,17 @@ impl Header {
             text.taken_bytes += first.length_bytes;
             return Ok(first);
         }
-        let complaint =
-            format!("its first line must name columns, but table \"{}\" has no column \"{:.100}\"", table.name, first.names[0]);
+        let complaint = format!(
+            "its first line must name columns, but table \"{}\" has no column \"{:.100}\"",
+            table.name, first.names[0]
+        );
         for skipped in lines + 1..=lines + MAX_TITLE_LINES {
             text.taken_bytes += next_line(text)?.len();
             if Self::best(text, usual_delimiter, &columns).is_some_and(|header| header.known > 0) {
-                bail!("{complaint}. If that is a title above the header in line {}, give --skip-lines {skipped}", skipped + 1);
+                bail!(
+                    "{complaint}. If that is a title above the header in line {}, give --skip-lines {skipped}",
+                    skipped + 1
+                );
             }
         }
         bail!(complaint)
@@ -199,12 +209,20 @@ impl Reader {
             return Ok(());
         }
         if fields.len() != self.columns.len() {
-            bail!("{}: the row has {} fields, and the header has {}", self.position(fields.len()), fields.len(), self.columns.len());
+            bail!(
+                "{}: the row has {} fields, and the header has {}",
+                self.position(fields.len()),
+                fields.len(),
+                self.columns.len()
+            );
         }
         for (index, (field, column)) in fields.iter().zip(&self.columns).enumerate() {
             let value = value(line, field);
             if column.may_part_thousands && looks_like_thousands(&value) {
-                bail!("{}: the point in {value} may be decimal or part thousands; give --decimal-mark", self.position(index));
+                bail!(
+                    "{}: the point in {value} may be decimal or part thousands; give --decimal-mark",
+                    self.position(index)
+                );
             }
             let is_null = value.is_empty() && !(field.is_quoted && column.is_text);
             self.batch.push(index, (!is_null).then_some(&value));
@@ -221,7 +239,11 @@ impl Reader {
         self.rows += 1;
         self.undecided_rows -= 1;
         if !std::mem::replace(&mut self.has_remarked, true) {
-            remark!("{}: row {} is empty, and such rows are loaded as NULLs unless --empty-rows says skip", self.path.display(), self.rows);
+            remark!(
+                "{}: row {} is empty, and such rows are loaded as NULLs unless --empty-rows says skip",
+                self.path.display(),
+                self.rows
+            );
         }
     }
 

@@ -20,9 +20,16 @@ use crate::files::options::Options;
 use crate::output::remark;
 
 /// Each batch has all the table's columns.
-pub(super) fn batches(mut text: Text, path: &Path, partitions: &[Partition], table: &Relation, options: &Options) -> impl Iterator<Item = Result<RecordBatch>> + use<> {
+pub(super) fn batches(
+    mut text: Text,
+    path: &Path,
+    partitions: &[Partition],
+    table: &Relation,
+    options: &Options,
+) -> impl Iterator<Item = Result<RecordBatch>> + use<> {
     let columns = table.signed_schema();
-    let mut fallbacks = Vec::from_iter(columns.fields().iter().map(|field| (field.name() == DIFF).then(|| "1".to_owned())));
+    let mut fallbacks =
+        Vec::from_iter(columns.fields().iter().map(|field| (field.name() == DIFF).then(|| "1".to_owned())));
     for partition in partitions.iter().rev() {
         if let Some(position) = position_of(&columns, &partition.column) {
             fallbacks[position].clone_from(&partition.value);
@@ -99,7 +106,9 @@ impl Reader {
                 b'[' | b'{' => bail!("column \"{key}\" holds an array or an object, which no column can"),
                 b'"' if json.contains('\\') => {
                     let text = serde_json::from_str(json).ok();
-                    Some(Cow::Owned(text.with_context(|| format!("column \"{key}\" has an escape that is no character"))?))
+                    Some(Cow::Owned(
+                        text.with_context(|| format!("column \"{key}\" has an escape that is no character"))?,
+                    ))
                 }
                 b'"' => Some(Cow::Borrowed(&json[1..json.len() - 1])),
                 _ => Some(Cow::Borrowed(json)),

@@ -5,7 +5,9 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use arrow::array::{ArrayRef, AsArray, Int64Array, RecordBatch};
-use arrow::datatypes::{DataType, Field, FieldRef, Schema, TimeUnit, TimestampMicrosecondType, TimestampNanosecondType};
+use arrow::datatypes::{
+    DataType, Field, FieldRef, Schema, TimeUnit, TimestampMicrosecondType, TimestampNanosecondType,
+};
 use parquet::arrow::ProjectionMask;
 use parquet::arrow::arrow_reader::{
     ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReader, ParquetRecordBatchReaderBuilder,
@@ -142,7 +144,10 @@ impl RangeIndex {
 fn check_counts(metadata: &ParquetMetaData) -> Result<()> {
     let stated = metadata.file_metadata().num_rows();
     let in_groups: i128 = metadata.row_groups().iter().map(|group| i128::from(group.num_rows())).sum();
-    ensure!(in_groups == stated.into(), "it is damaged: it says that it has {stated} rows, and its groups say {in_groups}");
+    ensure!(
+        in_groups == stated.into(),
+        "it is damaged: it says that it has {stated} rows, and its groups say {in_groups}"
+    );
     for group in metadata.row_groups() {
         for column in group.columns().iter().filter(|column| column.column_descr().max_rep_level() == 0) {
             ensure!(
@@ -166,7 +171,10 @@ fn annotated_fields(file: &ArrowReaderMetadata) -> Result<Vec<FieldRef>> {
         match (leaf.logical_type_ref(), leaf.converted_type()) {
             // The reader has no way to read all three parts of one.
             (_, ConvertedType::INTERVAL) => {
-                bail!("column \"{}\" has Parquet's type INTERVAL, which is not supported; write it as text", field.name())
+                bail!(
+                    "column \"{}\" has Parquet's type INTERVAL, which is not supported; write it as text",
+                    field.name()
+                )
             }
             (_, ConvertedType::ENUM) if *field.data_type() == DataType::Binary => field.set_data_type(DataType::Utf8),
             (Some(LogicalType::Uuid), _) => {
