@@ -208,6 +208,17 @@ def test_nothing_is_made_null_in_silence(t):
     assert t.rows() == [(1, None), (2, None), (3, "c"), (None, None)]
 
 
+def test_a_blank_line_of_a_lone_column_is_named_or_skipped(t):
+    t.create("s TEXT")
+    path = t.file("t.csv", "s\na\n  \n\nb\n")
+    t.load(path, "--empty-rows", "skip")
+    assert t.rows() == [("a",), ("b",)]
+    t.create("s TEXT")
+    remarks = t.load(path)
+    assert "row 2 has only spaces" in remarks and "row 3 is empty" in remarks
+    assert t.rows() == [("  ",), ("a",), ("b",), (None,)]
+
+
 def test_long_files_keep_every_value_wherever_they_are_cut_for_reading(t):
     rows = [(n, -n / 7e9, 'é"\r\n,' * (n % 9) + "x") for n in range(70_000)]
     pandas.DataFrame(rows, columns=list("nfs")).to_csv(t.folder / "t.csv", index=False, lineterminator="\r\n")
@@ -268,6 +279,15 @@ def test_a_file_that_another_program_has_corrected_doubles_nothing(t):
     t.load(t.file("t.csv", "id\n-1\n"))
 
 
+def test_a_parquet_page_with_a_wrong_checksum_is_refused(t):
+    t.create("s TEXT")
+    path = t.folder / "t.parquet"
+    parquet.write_table(pa.table({"s": ["a", "paid", "z"]}), path, compression="none", write_page_checksum=True)
+    path.write_bytes(path.read_bytes().replace(b"paid", b"void"))
+    assert "checksum" in t.refusal(path)
+    assert t.rows() == []
+
+
 def test_a_parquet_file_whose_counts_disagree_is_refused(t):
     t.create("n BIGINT")
     path = t.folder / "t.parquet"
@@ -290,7 +310,7 @@ def test_a_parquet_file_whose_counts_disagree_is_refused(t):
         (["load", "file:///t.csv", "--table", "t"], {}),
         (["status", "--config", "s3://bucket/node.env"], {}),
         (["status"], {"DELTRIE_CREDENTIALS": "s3://bucket/keys"}),
-        (["credentials", "s3://bucket/keys"], {}),
+        (["credentials", "--dir", "s3://bucket/keys"], {}),
     ],
 )
 def test_a_url_is_not_taken_for_a_path(cluster, tmp_path, arguments, environment):

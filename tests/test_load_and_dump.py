@@ -215,8 +215,6 @@ def test_a_dump_that_is_unfinished_or_of_another_format_or_in_the_way_touches_no
         ("t.csv", "n\n1\n", None, "give --table"),
         ("t.csv", "n\n1\n", "v", "is a view"),
         ("t.csv", "1\n2\n", "t", "first line must name columns"),
-        ("t.csv", "\nn\n1\n", "t", "it is blank"),
-        ("t.csv", "\ufeff\r\nn\r\n1\r\n", "t", "it is blank"),
         ("t.csv", "n\n1\nx\n", "t", "row 2 holds x. This run loaded nothing"),
         ("t.json", '[{"n": 1}]', "t", "each line must be one JSON object"),
     ],

@@ -116,17 +116,13 @@ impl Fitter {
             (DataType::Date32 | DataType::Timestamp(..), Some(DateOrder::Mdy)) => {
                 |text| year_first(text, DateOrder::Mdy)
             }
-            _ if is_number(to) && self.options.decimal_mark == Some(DecimalMark::Comma) => with_decimal_point,
+            _ if to.is_numeric() && self.options.decimal_mark == Some(DecimalMark::Comma) => with_decimal_point,
             _ => return Ok(values),
         };
         let texts = sql::convert(&values, &DataType::Utf8)?;
         let respelled = |text| respell(text).map_or(Cow::Borrowed(text), Cow::Owned);
         Ok(Arc::new(StringArray::from_iter(texts.as_string::<i32>().iter().map(|text| text.map(respelled)))))
     }
-}
-
-pub fn is_number(data_type: &DataType) -> bool {
-    data_type.is_numeric()
 }
 
 /// The column with exactly this name, or else the only one that differs just in case, or by spaces around it.

@@ -13,7 +13,7 @@ use sql::Relation;
 
 use super::records::{Dialect, Field, Record};
 use super::{Text, TextBatch};
-use crate::files::fit::{is_number, position_of};
+use crate::files::fit::position_of;
 use crate::files::folders::is_tsv;
 use crate::files::options::{EmptyRows, Options};
 use crate::output::remark;
@@ -37,7 +37,7 @@ pub(super) fn batches(
     let may_part_thousands = |to: &DataType| match dialect.delimiter {
         _ if options.decimal_mark.is_some() => false,
         b',' => false,
-        b';' => is_number(to),
+        b';' => to.is_numeric(),
         _ => to.is_integer(),
     };
     let column = |(name, to): (String, Option<&DataType>)| Column {
@@ -55,7 +55,8 @@ pub(super) fn batches(
         batch,
         rows: 0,
         undecided_rows: 0,
-        has_remarked: false,
+        has_remarked_on_nulls: false,
+        has_remarked_on_spaces: false,
     };
     Ok(std::iter::from_fn(move || reader.next_batch().transpose()))
 }
@@ -167,7 +168,8 @@ struct Reader {
     /// Empty rows since the last that had a value. They are rows of NULLs if another follows. At the end of a file they
     /// may as well be what an editor or a spreadsheet left there.
     undecided_rows: u64,
-    has_remarked: bool,
+    has_remarked_on_nulls: bool,
+    has_remarked_on_spaces: bool,
 }
 
 impl Reader {
@@ -197,7 +199,10 @@ impl Reader {
             let column = fields.iter().take_while(|field| field.span.end <= error.valid_up_to()).count();
             anyhow!("{}: {NOT_UTF8}", self.position(column))
         })?;
-        let is_blank = fields.len() < self.columns.len() && line.trim_ascii().is_empty();
+        let has_only_spaces = line.trim_ascii().is_empty();
+        // In a file of one column, such a line may be a value.
+        let is_blank =
+            has_only_spaces && (fields.len() < self.columns.len() || self.empty_rows == Some(EmptyRows::Skip));
         let is_empty = fields.iter().all(|field| field.span.is_empty() && !field.is_quoted);
         if is_blank || is_empty && self.empty_rows != Some(EmptyRows::Null) {
             self.undecided_rows += u64::from(!is_blank && self.empty_rows.is_none());
@@ -214,6 +219,13 @@ impl Reader {
                 self.position(fields.len()),
                 fields.len(),
                 self.columns.len()
+            );
+        }
+        if has_only_spaces && !is_empty && !std::mem::replace(&mut self.has_remarked_on_spaces, true) {
+            remark!(
+                "{}: row {} has only spaces, and such rows are values unless --empty-rows says skip",
+                self.path.display(),
+                self.rows + 1
             );
         }
         for (index, (field, column)) in fields.iter().zip(&self.columns).enumerate() {
@@ -238,7 +250,7 @@ impl Reader {
         self.batch.rows += 1;
         self.rows += 1;
         self.undecided_rows -= 1;
-        if !std::mem::replace(&mut self.has_remarked, true) {
+        if !std::mem::replace(&mut self.has_remarked_on_nulls, true) {
             remark!(
                 "{}: row {} is empty, and such rows are loaded as NULLs unless --empty-rows says skip",
                 self.path.display(),

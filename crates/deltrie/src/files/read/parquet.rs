@@ -65,6 +65,14 @@ impl Reader {
                 if let Some(nanos) = nanos_reader.as_mut().and_then(Iterator::next) {
                     require_same_times(&rows.project(&self.int96)?, &nanos?, self.read_rows)?;
                 }
+                // A group's last rows are given only once it is known that no more follow.
+                let ends_group = self.read_rows + rows.num_rows() == self.opened_rows;
+                ensure!(
+                    !ends_group || reader.next().is_none(),
+                    "it is damaged: row group {} goes on after its last row, {}",
+                    self.opened_groups,
+                    self.opened_rows
+                );
                 let rows = self.completed(&rows)?;
                 self.read_rows += rows.num_rows();
                 let may_go_on = rows.num_rows() == BATCH_ROWS && self.read_rows < self.opened_rows;

@@ -30,8 +30,8 @@ const MAX_FOLDED_CLASSES: usize = 100;
 /// A pattern within both of these compiles in a few milliseconds.
 const MAX_QUICK_PATTERN_BYTES: usize = 256;
 const MAX_QUICK_ESCAPES: usize = 8;
-/// As in the `regex` crate. `\w{200}` just fits.
-const MAX_AUTOMATON_BYTES: usize = 10 << 20;
+/// `\w{255}` just fits, and PostgreSQL allows no higher count.
+const MAX_AUTOMATON_BYTES: usize = 13 << 20;
 /// To find groups, a search keeps their positions for each state. So this bounds the automaton's size times their number.
 const MAX_SEARCH_BYTES: usize = 32 << 20;
 /// Following one position of the pattern over one byte takes as long as this many steps of a DFA.
