@@ -8,12 +8,11 @@ import uuid
 from decimal import Decimal
 
 import adbc_driver_flightsql.dbapi as adbc
-import duckdb
 import pandas
 import pyarrow as pa
-import pyarrow.parquet as parquet
 import pytest
 from harness import BINARY, deltrie
+from pyarrow import parquet
 
 MARCH_1 = datetime.date(2024, 3, 1)
 
@@ -80,7 +79,7 @@ def as_files(t, values):
         ("FLOAT8", pa.array([2**60]), 2.0**60),
         ("DATE", stamp("2024-03-01"), MARCH_1),
         *(("DATE", stamp("2024-03-01", zone), MARCH_1) for zone in ["Europe/Berlin", "America/Lima", "+14:00"]),
-        ("TIMESTAMP", stamp("2024-03-01 10:00", "UTC"), datetime.datetime(2024, 3, 1, 10)),
+        ("TIMESTAMP", stamp("2024-03-01 10:00", "UTC"), pandas.Timestamp("2024-03-01 10:00")),
         ("TIMESTAMPTZ", stamp("2024-03-01 10:00", "Asia/Tokyo"), datetime.datetime(2024, 3, 1, 1, tzinfo=datetime.UTC)),
         ("TEXT", pa.array([uuid.UUID(int=2**100).bytes], pa.uuid()), str(uuid.UUID(int=2**100))),
     ],
@@ -316,7 +315,8 @@ def test_a_parquet_file_whose_counts_disagree_is_refused(t):
 def test_a_url_is_not_taken_for_a_path(cluster, tmp_path, arguments, environment):
     at = [] if arguments[0] == "credentials" else ["--at", cluster[0].address]
     command = [BINARY, *arguments, *at]
-    done = subprocess.run(command, cwd=tmp_path, env=os.environ | environment, capture_output=True, text=True)
+    environment = os.environ | environment
+    done = subprocess.run(command, cwd=tmp_path, env=environment, capture_output=True, text=True, check=False)
     assert done.returncode != 0 and "it is a URL" in done.stderr, done.stderr
     assert list(tmp_path.iterdir()) == []
 
