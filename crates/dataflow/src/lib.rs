@@ -49,5 +49,5 @@ pub use routes::Routes;
 pub use saved::SpineId;
 pub use worker::{
     ArrangementStats, Event, Fallback, Image, Input, Overflow, Recomputation, SavedViews, ShardSize, Shortage,
-    SnapshotPlan, Step, StoredBatch, StoredSnapshot, Tuning, Worker,
+    SnapshotPlan, Step, StoredBatch, StoredShard, StoredSnapshot, Tail, TailEnds, TailExtension, Tuning, Worker,
 };

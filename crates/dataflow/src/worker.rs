@@ -15,6 +15,7 @@ mod restore;
 mod reviews;
 mod shedding;
 mod stats;
+mod tail;
 mod view_states;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -45,11 +46,12 @@ pub(crate) use layout::Holdings;
 pub use recovery::Recomputation;
 use recovery::Recovery;
 use reopening::Reopening;
-pub use restore::{StoredBatch, StoredSnapshot};
+pub use restore::{StoredBatch, StoredShard, StoredSnapshot};
 use reviews::Review;
 use shedding::Shed;
 pub use shedding::{Overflow, Shortage};
 pub use stats::ArrangementStats;
+pub use tail::{Tail, TailEnds, TailExtension};
 
 /// Lagging views get the time in which a tick waits. So that they catch up on a worker that never waits, they also
 /// get a turn for each so many updates of a tick's input, and one step in `BACKGROUND_SPACING` takes such a turn.

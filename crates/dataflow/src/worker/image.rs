@@ -94,22 +94,22 @@ pub struct Image {
     through: Time,
     /// Those of which it has every row of every table.
     key_hashes: HashRanges,
-    arrangements: Vec<ArrangementImage>,
+    pub(super) arrangements: Vec<ArrangementImage>,
 }
 
-struct ArrangementImage {
-    id: ArrangementId,
+pub(super) struct ArrangementImage {
+    pub id: ArrangementId,
     /// `None` for a table.
-    layout: Option<Layout>,
+    pub layout: Option<Layout>,
     built_at: Time,
     /// Nobody will read earlier times than this.
     since: Time,
-    spines: Vec<SpineImage>,
+    pub spines: Vec<SpineImage>,
 }
 
-struct SpineImage {
+pub(super) struct SpineImage {
     part: Part,
-    snapshot: Snapshot,
+    pub snapshot: Snapshot,
     /// The share of its bytes that would be left once everything had merged.
     live_share: f64,
 }
@@ -182,7 +182,7 @@ impl ArrangementImage {
     }
 
     /// Whether its changes since `after` can be told from what came before, and lead on from what was saved then.
-    fn can_follow(&self, after: Time) -> bool {
+    pub fn can_follow(&self, after: Time) -> bool {
         // A generation that starts at a checkpoint may build a view anew that has been saved for it already.
         self.built_at < after && self.spines.iter().all(|spine| spine.snapshot.since() <= after)
     }

@@ -58,6 +58,25 @@ impl Layout {
         self.backfills.reaches(&range.into(), self.frontier).iter().map(|(reach, _)| reach.complete_through()).min()?
     }
 
+    /// That of key hashes which are complete through `time`, and have nothing later.
+    pub fn as_of(&self, time: Time) -> Layout {
+        Layout {
+            frontier: time,
+            backfills: Backfills::default(),
+            hot: self.hot.between(Time::MIN, time),
+            inputs: self.inputs.iter().map(|keys| keys.between(Time::MIN, time)).collect(),
+            program: self.program,
+        }
+    }
+
+    /// Whether spines of the `later` layout held the same as its own, from `since` to its frontier.
+    pub fn leads_to(&self, later: &Layout, since: Time) -> bool {
+        let splits = |layout: &Layout| {
+            Vec::from_iter(layout.inputs.iter().chain([&layout.hot]).map(|keys| keys.between(since, self.frontier)))
+        };
+        since <= self.frontier && self.program == later.program && splits(self) == splits(later)
+    }
+
     /// Whether it laid the view out as `other` did, as far as both go. Both must have forgotten the same.
     fn agrees_with(&self, other: &Layout) -> bool {
         let through = self.frontier.min(other.frontier);

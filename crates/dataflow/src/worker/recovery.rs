@@ -80,6 +80,11 @@ impl Recovery {
         self.offers.entry(view).or_default().push(offer);
     }
 
+    /// The time from which the view that its snapshots and tails take least far must be brought up to date.
+    pub fn earliest_offer(&self) -> Option<Time> {
+        self.offered_before(Time::MAX).into_values().min()
+    }
+
     /// The views that its snapshots have as of a time before `since`, each with the earliest such time.
     fn offered_before(&self, since: Time) -> BTreeMap<ArrangementId, Time> {
         let earliest = |offers: &[Offer]| offers.iter().map(|offer| offer.layout.earliest()).fold(since, Time::min);

@@ -2,9 +2,9 @@
 //!
 //! The tables go into the spines at once, and the log after the snapshots is then loaded as usual. The views are only
 //! offered: the generation's first exchange decides whether they fit what the other workers have. Those that do are
-//! brought up to date from the history since the checkpoint. The rest are computed from the tables.
+//! brought up to date from where their tails end, or else from the checkpoint. The rest are computed from the tables.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use repr::{ArrangementId, HashRange, HashRanges, Time};
 use trace::{Batch, Chunk, ChunkLoader, ChunkSource, ChunkSummary, Schema};
@@ -13,8 +13,17 @@ use super::Worker;
 use super::image::{SavedView, SavedViews};
 use super::layout::Layout;
 use super::recovery::Offer;
+use super::tail::Tail;
 use crate::saved::SpineId;
 use crate::shards::Part;
+
+/// What a replica has of a shard, besides the log.
+pub struct StoredShard {
+    pub range: HashRange,
+    /// A base, and the increments that follow it.
+    pub chain: Vec<StoredSnapshot>,
+    pub tail: Tail,
+}
 
 /// One of a chain of snapshots, as [`SnapshotPlan`](super::SnapshotPlan) had it.
 pub struct StoredSnapshot {
@@ -34,7 +43,7 @@ pub struct StoredBatch {
 struct Gathered {
     key_hashes: HashRanges,
     since: Time,
-    /// By the snapshots' checkpoint, the part, and whether there is more than one time. Different shards' batches of one
+    /// By the end of the snapshot or tail segment, the part, and whether there is more than one time. Different shards' batches of one
     /// kind are laid end to end, so that a spine gets no more runs for taking over many shards than for one.
     runs: BTreeMap<(Time, Part, bool), Vec<Vec<Chunk>>>,
 }
@@ -67,15 +76,19 @@ impl Worker {
         lacking.fold(self.missing(), |all, lacking| all.union(&lacking)).difference(&self.restored)
     }
 
-    /// Takes what it lacks of some shards, in order of key hash, each from a base and the increments that follow it. If
-    /// it fails, it has taken nothing.
+    /// The earliest time as of which it has restored a view, until `rebuild` is called.
+    pub fn views_restored_through(&self) -> Option<Time> {
+        self.recovery.earliest_offer()
+    }
+
+    /// Takes what it lacks of some shards, in order of key hash. If it fails, it has taken nothing.
     ///
     /// Gives the means to load the chunks ahead of need, those that are likeliest to be needed first.
-    pub fn restore(&mut self, shards: Vec<(HashRange, Vec<StoredSnapshot>)>) -> trace::Result<Vec<ChunkLoader>> {
-        let key_hashes = HashRanges::from_iter(shards.iter().map(|(range, _)| *range));
+    pub fn restore(&mut self, shards: Vec<StoredShard>) -> trace::Result<Vec<ChunkLoader>> {
+        let key_hashes = HashRanges::from_iter(shards.iter().map(|shard| shard.range));
         let mut gathered = BTreeMap::new();
-        for (range, chain) in shards {
-            self.gather(range, chain, &mut gathered)?;
+        for shard in shards {
+            self.gather(shard, &mut gathered)?;
         }
         self.restored = self.restored.union(&key_hashes);
         let mut chunks = Vec::new();
@@ -105,18 +118,26 @@ impl Worker {
 
     fn gather(
         &self,
-        range: HashRange,
-        chain: Vec<StoredSnapshot>,
+        StoredShard { range, chain, tail }: StoredShard,
         gathered: &mut BTreeMap<(ArrangementId, Option<Layout>), Gathered>,
     ) -> trace::Result<()> {
         assert!(!self.restored.overlaps(range), "{range} is restored twice");
         // For each arrangement that is taken, its layout if it is a view, and the first snapshot that counts.
         let mut taken = BTreeMap::new();
-        for (view, first) in whole_views(&chain) {
+        let mut with_tails = BTreeSet::new();
+        for (mut view, first) in whole_views(&chain) {
             if self.arrangements.get(view.id).is_some()
                 && self.recovery.lacking(view.id, &self.arrangements).covers(range)
             {
+                let mut batches = Vec::new();
+                if let Some(tail) = tail.after(&view, &self.arrangements[view.id].program.parts, self.time) {
+                    with_tails.insert(view.id);
+                    view.layout = tail.end.layout;
+                    view.since = tail.end.since;
+                    batches = tail.batches;
+                }
                 let into = gathered.entry((view.id, Some(view.layout.clone()))).or_default();
+                batches.into_iter().for_each(|(through, part, batch)| into.add(through, part, batch.slice(range)));
                 into.key_hashes.insert(range);
                 into.since = into.since.max(view.since);
                 taken.insert(view.id, (Some(view.layout), first));
@@ -136,7 +157,8 @@ impl Worker {
                 let schema = self.arrangements[id].program.parts.get(part.index());
                 let batch = open(schema.ok_or(trace::Error::Damaged("it is of no spine"))?, chunks)?;
                 let complete = views.0.iter().find(|view| view.id == id).and_then(|view| view.complete_through);
-                if position < last && complete.is_some_and(|complete| batch.min_time() > complete) {
+                let is_continued = position < last || with_tails.contains(&id);
+                if is_continued && complete.is_some_and(|complete| batch.min_time() > complete) {
                     continue;
                 }
                 gathered.entry((id, layout.clone())).or_default().add(through, part, batch.slice(range));

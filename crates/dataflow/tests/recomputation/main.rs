@@ -51,7 +51,7 @@ fn views_are_right_in_any_order_of_steps_over_any_hops_and_credits() {
 #[test]
 fn views_are_right_when_workers_are_lost_and_shards_move_in_mid_round() {
     let seen = run(Weather { failures: true, absences: false, new_views: false, tuning: Tuning::default() });
-    assert!(seen.increments > 0 && seen.restored_views > 0);
+    assert!(seen.increments > 0 && seen.restored_views > 0 && seen.restored_tails > 0);
 }
 
 #[test]
@@ -94,7 +94,7 @@ fn hot_keys_stay_right_through_failures_new_views_and_lagging() {
 fn hot_keys_stay_right_when_workers_return_and_rebuilds_are_cut_short() {
     let seen = run(Weather { failures: true, absences: true, new_views: false, tuning: feverish(Tuning::default()) });
     assert!(seen.returns > 0 && seen.cut_rebuilds > 0 && seen.spread > 0 && seen.gathered > 0);
-    assert!(seen.resumed_builds > 0);
+    assert!(seen.resumed_builds > 0 && seen.restored_tails > 0);
 }
 
 #[test]

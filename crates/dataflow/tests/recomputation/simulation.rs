@@ -4,6 +4,7 @@ mod absences;
 mod checkpoints;
 mod shortages;
 mod storms;
+mod tails;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -46,6 +47,8 @@ pub struct Seen {
     pub restored_views: u64,
     /// Views that a worker went on building from where an earlier generation had stopped.
     pub resumed_builds: usize,
+    /// Workers whose tails took every view that they restored past the checkpoint.
+    pub restored_tails: usize,
     pub spread: usize,
     pub gathered: usize,
     pub spread_in_tables: usize,
@@ -89,6 +92,7 @@ pub struct Simulation<'a> {
     committed: Vec<World>,
     uncommitted: VecDeque<Tick>,
     disks: checkpoints::Disks,
+    tails: tails::Tails,
     clock: u64,
     /// `None` if memory never runs short.
     memory: Option<Arc<shortages::Fickle>>,
@@ -112,6 +116,7 @@ impl<'a> Simulation<'a> {
             committed: vec![World::default()],
             uncommitted: VecDeque::new(),
             disks: Default::default(),
+            tails: tails::Tails::new(seed),
             clock: 0,
             memory: None,
         };
@@ -221,6 +226,7 @@ impl<'a> Simulation<'a> {
             worker.set_checkpoints(self.disks.saved, self.disks.target);
             worker.commit(time, since, &BTreeMap::new());
         }
+        self.send_tails();
         self.seen.lagging += self.workers[0].stats().iter().filter(|stats| stats.lagging).count();
         if self.weather.new_views && self.uncommitted.is_empty() && self.random.random_bool(0.7) {
             self.replan();

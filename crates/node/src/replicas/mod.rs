@@ -10,6 +10,7 @@
 //! | `unsent` | spares the disk those reads, where memory allows |
 //! | `unstored` | a replica that is not whole is filled from the owner's memory, if the owner can't write a snapshot |
 //! | `refusal` | a node whose disk keeps failing to save a new copy asks that another take it |
+//! | `tails` | every other replica keeps the views' changes since the last checkpoint in memory |
 //! | `restore` | a new owner opens its own replica, without reading the snapshots |
 //! | `load` | one that has no snapshots to open reads the tables from whatever disks have them |
 //! | `keeper` | runs the first two, and the scrub |
@@ -23,6 +24,7 @@ mod replication;
 mod restore;
 mod schedule;
 mod supply;
+mod tails;
 mod unsent;
 mod unstored;
 
@@ -38,6 +40,7 @@ pub use load::load;
 pub use replication::Replication;
 pub use restore::restore;
 pub use supply::pages;
+pub use tails::send_tails;
 
 use crate::core::{LocalTopology, blocking};
 
@@ -60,6 +63,7 @@ impl std::error::Error for NoRoom {}
 fn serve(core: &Arc<Replication>) {
     supply::serve(core);
     mirror::serve(core);
+    tails::serve(core);
     unstored::serve(core);
 }
 

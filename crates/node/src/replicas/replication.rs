@@ -11,6 +11,7 @@ use store::{Folder, Store, TickRecord, Usage};
 use tokio::sync::watch;
 
 use super::keeper::Keeping;
+use super::tails::Tails;
 use crate::core::{Core, Progress, blocking};
 use crate::memory::{Mark, Memory};
 use crate::workers::Workers;
@@ -39,6 +40,7 @@ pub struct Replication {
     pub(super) memory: Arc<Memory>,
     pub(super) store: Store,
     pub(super) keeping: Mutex<Keeping>,
+    pub(super) tails: Tails,
     /// Weighed after each tick's record, and a few times a second besides.
     pub(super) disk: Mutex<Usage>,
     pub(super) folder: Folder,
@@ -63,6 +65,7 @@ impl Replication {
             control: core.control.clone(),
             progress: core.progress.subscribe(),
             keeping: Mutex::default(),
+            tails: Tails::default(),
             disk: Mutex::default(),
             last_room_bytes: Mutex::default(),
             last_sync_micros: AtomicU64::new(0),

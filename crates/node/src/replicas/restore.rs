@@ -1,21 +1,23 @@
 //! Takes shards over from this node's own replicas, at a cost that does not follow their size.
 //!
 //! A replica that is behind first gets what it lacks from the others, which costs less than computing the views again.
-//! Only the log since the last checkpoint is read. The snapshots' chunks go to the workers unread, and are then loaded in
+//! Only the log since the last checkpoint is read, and the views' tails are in memory already.
+//!
+//! The snapshots' chunks go to the workers unread, and are then loaded in
 //! the background, or by whoever needs one first. Their memory counts from the start. If one turns out to be damaged, the
 //! node throws away all that its workers have, and says that it is unfit. From then on it reads snapshots first, since
 //! each further piece of damage would cost another generation.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use control::Shard;
-use dataflow::{Plan, StoredBatch, StoredSnapshot};
+use dataflow::{Plan, StoredBatch, StoredShard, StoredSnapshot};
 use futures::future::join_all;
 use futures::{StreamExt, stream};
-use repr::{HashRange, HashRanges, Time};
+use repr::{HashRanges, Time};
 use store::{Snapshot, StoredChunk};
 use trace::{ChunkLoader, ChunkSource};
 
@@ -49,6 +51,7 @@ async fn restore_worker(
     worker: usize,
 ) -> HashRanges {
     let LocalTopology { topology, .. } = local_topology;
+    let began = Instant::now();
     let (missing, wanted) = core
         .workers
         .ask(worker, |worker_state| (worker_state.worker.missing(), worker_state.worker.restorable()))
@@ -64,19 +67,25 @@ async fn restore_worker(
     };
     let opened = stream::iter(shards).map(open).buffered(SHARDS_AT_ONCE_A_WORKER).collect::<Vec<_>>().await;
     let (shards, logs): (Vec<_>, Vec<_>) = opened.into_iter().flatten().unzip();
-    let key_hashes = HashRanges::from_iter(shards.iter().map(|(range, _)| *range));
+    let key_hashes = HashRanges::from_iter(shards.iter().map(|shard| shard.range));
+    let count = shards.len();
     let generation = topology.generation;
     let restored = core.workers.ask(worker, move |worker_state| {
         if worker_state.generation != generation {
-            return Ok(Vec::new());
+            return Ok((Vec::new(), None));
         }
         let loaders = worker_state.worker.restore(shards)?;
         // A view that trails may need all the history that the snapshots have.
         logs.into_iter().flatten().for_each(|log| log.load_into(&mut worker_state.worker, Time::MIN));
-        Ok::<_, trace::Error>(loaders)
+        Ok::<_, trace::Error>((loaders, worker_state.worker.views_restored_through()))
     });
     match restored.await {
-        Ok(loaders) => {
+        Ok((loaders, views_through)) => {
+            if let Some(views_through) = views_through {
+                let log_ms = topology.start.0.saturating_sub(topology.checkpoints.saved.0);
+                let views_behind_ms = topology.start.0.saturating_sub(views_through.0);
+                tracing::info!(worker, count, log_ms, views_behind_ms, took = ?began.elapsed(), "took shards over");
+            }
             // The chunks outlive the generation, and so does this.
             tokio::spawn(warm_up(core.memory.clone(), loaders));
             missing.difference(&key_hashes)
@@ -95,7 +104,7 @@ async fn open(
     plan: &Arc<Plan>,
     shard: Shard,
     needs_tables: bool,
-) -> Option<((HashRange, Vec<StoredSnapshot>), Option<Tables>)> {
+) -> Option<(StoredShard, Option<Tables>)> {
     let range = shard.range;
     if core.workers.have_met_damage.load(Relaxed) {
         let chain = core.store.chain(range);
@@ -118,13 +127,17 @@ async fn open(
         return None;
     }
     let owner = core.clone();
-    let snapshots = blocking(move || chain.iter().map(|snapshot| unread(&owner, snapshot)).collect()).await;
+    let stored = blocking(move || {
+        let chain = chain.iter().map(|snapshot| unread(&owner, snapshot)).collect();
+        StoredShard { range, chain, tail: owner.tails.of(range) }
+    })
+    .await;
     if !needs_tables {
-        return Some(((range, snapshots), None));
+        return Some((stored, None));
     }
     for _ in 0..LOG_ATTEMPTS {
         if let Ok(log) = read_log(core, local_topology, plan, &shard, through).await {
-            return Some(((range, snapshots), Some(log)));
+            return Some((stored, Some(log)));
         }
         tokio::time::sleep(LOG_RETRY).await;
     }

@@ -100,6 +100,7 @@ pub fn begin(
     };
     let channel = mesh.channel();
     tasks.spawn(recover(parts.clone(), local_topology.clone(), plan.clone(), trouble.clone()));
+    tasks.spawn(replicas::send_tails(parts.replication.clone(), local_topology.clone()));
     tasks.spawn(async move {
         let (peer, error) = mesh.broken().await;
         // A peer that has entered the next generation first closes its links too.

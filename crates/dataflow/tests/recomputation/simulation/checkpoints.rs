@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use dataflow::{SavedViews, SpineId, StoredBatch, StoredSnapshot};
+use dataflow::{SavedViews, SpineId, StoredBatch, StoredShard, StoredSnapshot};
 use rand::prelude::*;
 use repr::{HashRange, Time};
 use trace::{Batch, Chunk, ChunkSource};
@@ -27,6 +27,12 @@ pub struct Disks {
     pub target: Time,
     /// Whether checkpoints are taken only when the test says, and are then always written and used.
     pub is_scripted: bool,
+}
+
+impl Disks {
+    pub fn saved_views(&self, shard: usize) -> SavedViews {
+        self.chains[shard].last().map(|last| last.views.clone()).unwrap_or_default()
+    }
 }
 
 struct InMemory(Bytes);
@@ -55,7 +61,7 @@ impl Snapshot {
     }
 }
 
-fn ranges() -> impl Iterator<Item = (usize, HashRange)> {
+pub fn ranges() -> impl Iterator<Item = (usize, HashRange)> {
     HashRange::ALL.split(SHARDS).enumerate()
 }
 
@@ -109,7 +115,8 @@ impl Simulation<'_> {
             for (shard, range) in ranges().filter(|(_, range)| wanted.covers(*range)) {
                 let chain = &self.disks.chains[shard];
                 if self.disks.is_scripted || self.random.random_bool(restoring) {
-                    restored.push((range, chain.iter().map(Snapshot::unread).collect()));
+                    let chain = chain.iter().map(Snapshot::unread).collect();
+                    restored.push(StoredShard { range, chain, tail: self.tails.held[shard].clone() });
                     continue;
                 }
                 for Snapshot { since, batches, .. } in chain {
@@ -124,6 +131,7 @@ impl Simulation<'_> {
                 }
             }
             worker.restore(restored).unwrap();
+            self.seen.restored_tails += usize::from(worker.views_restored_through() > Some(self.disks.saved));
             for (shard, range) in ranges().filter(|(_, range)| wanted.covers(*range)) {
                 let after = end_of(&self.disks.chains[shard]);
                 for (spine, batch) in self.disks.log.iter().filter(|(_, batch)| batch.max_time() > after) {

@@ -1,0 +1,209 @@
+//! A shard's *tail*: what has changed in its views since its last snapshot, as a replica keeps it in memory.
+//!
+//! For each view it is a list of segments, each with all the view's updates between two committed times, at their own
+//! times. So a snapshot and any prefix of the list are the view, with its history, as the owner had it at the prefix's end.
+//!
+//! A [`Layout`] and the committed tables decide what a view's spines hold. A segment therefore follows whatever ends
+//! within its times with the same layout, whichever owner or generation made either. Nothing's safety depends on a tail:
+//! where one ends early, the rest is computed from the inputs' history.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use bytes::Bytes;
+use repr::{ArrangementId, HashRange, Time};
+use serde::{Deserialize, Serialize};
+use trace::{Batch, Read, Schema, Snapshot};
+
+use super::image::{ArrangementImage, Image, SavedView, SavedViews};
+use super::layout::Layout;
+use crate::shards::Part;
+
+/// The tail of one shard. Its clones share their chunks.
+#[derive(Clone, Default)]
+pub struct Tail(BTreeMap<ArrangementId, VecDeque<TailSegment>>);
+
+/// How far a replica has each view of a shard, in its snapshots and its tail.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct TailEnds(BTreeMap<ArrangementId, ViewEnd>);
+
+/// What an owner sends to a replica that has told its [`TailEnds`].
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct TailExtension(BTreeMap<ArrangementId, TailSegment>);
+
+/// A shard of a view that is complete through its layout's frontier, and can be read from `since`.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) struct ViewEnd {
+    pub layout: Layout,
+    pub since: Time,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct TailSegment {
+    after: Time,
+    end: ViewEnd,
+    /// The chunks of one batch for each of the view's spines.
+    parts: Vec<Vec<Bytes>>,
+}
+
+impl ViewEnd {
+    fn of(view: &SavedView) -> Option<ViewEnd> {
+        Some(ViewEnd { layout: view.layout.as_of(view.complete_through?), since: view.since })
+    }
+
+    fn time(&self) -> Time {
+        self.layout.frontier
+    }
+
+    fn leads_to(&self, later: &ViewEnd) -> bool {
+        self.time() < later.time() && self.layout.leads_to(&later.layout, self.since.max(later.since))
+    }
+}
+
+impl TailSegment {
+    /// `None` if the view has come no further than `known`, can't tell what has changed since, or has over `max_bytes` to tell.
+    fn of(view: &ArrangementImage, range: HashRange, known: &ViewEnd, max_bytes: usize) -> Option<TailSegment> {
+        let layout = view.layout.as_ref()?;
+        // A later `since` than the spines' own would deny the history to a new owner of another shard, which has no tail.
+        let since = view.spines[Part::ROWS.index()].snapshot.since();
+        let end = ViewEnd { layout: layout.as_of(layout.complete_through(range)?), since };
+        if !view.can_follow(known.time()) || !known.leads_to(&end) {
+            return None;
+        }
+        let mut spare_bytes = max_bytes;
+        let mut parts = Vec::new();
+        for spine in &view.spines {
+            let mut chunks = Vec::new();
+            for chunk in spine.snapshot.compact(range, Read::changes(known.time(), end.time())).flatten() {
+                let bytes = chunk.as_bytes();
+                spare_bytes = spare_bytes.checked_sub(bytes.len())?;
+                chunks.push(bytes);
+            }
+            parts.push(chunks);
+        }
+        Some(TailSegment { after: known.time(), end, parts })
+    }
+
+    fn follows(&self, known: &ViewEnd) -> bool {
+        self.after <= known.time() && known.leads_to(&self.end)
+    }
+
+    fn is_empty(&self) -> bool {
+        self.parts.iter().all(Vec::is_empty)
+    }
+
+    fn size_bytes(&self) -> usize {
+        self.parts.iter().flatten().map(Bytes::len).sum()
+    }
+
+    /// Its updates that are later than `after`.
+    fn decode(&self, schemas: &[Schema], after: Time) -> trace::Result<Vec<(Part, Batch)>> {
+        if self.parts.len() != schemas.len() {
+            return Err(trace::Error::Damaged("it is of other spines"));
+        }
+        let mut batches = Vec::new();
+        for ((part, schema), chunks) in (0..).map(Part).zip(schemas).zip(&self.parts) {
+            let mut batch = Batch::decode(schema, chunks.iter().cloned())?;
+            if batch.min_time() <= after {
+                let later = Snapshot::of(schema, [batch]).compact(HashRange::ALL, Read::changes(after, Time::MAX));
+                batch = Batch::from_chunks(schema, later.flatten().collect())?;
+            }
+            batches.push((part, batch));
+        }
+        Ok(batches)
+    }
+}
+
+impl TailExtension {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn size_bytes(&self) -> usize {
+        self.0.values().map(TailSegment::size_bytes).sum()
+    }
+}
+
+impl Image {
+    /// What a replica of `range` lacks of its views. Those that would take it past `max_bytes` are left out.
+    pub fn extend_tail(&self, range: HashRange, ends: &TailEnds, max_bytes: usize) -> TailExtension {
+        assert!(self.covers(range), "{range} would be sent without its rows");
+        let mut extension = TailExtension::default();
+        let mut spare_bytes = max_bytes;
+        for view in &self.arrangements {
+            let Some(known) = ends.0.get(&view.id) else { continue };
+            if let Some(segment) = TailSegment::of(view, range, known, spare_bytes) {
+                spare_bytes -= segment.size_bytes();
+                extension.0.insert(view.id, segment);
+            }
+        }
+        extension
+    }
+}
+
+impl Tail {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn size_bytes(&self) -> usize {
+        self.0.values().flatten().map(TailSegment::size_bytes).sum()
+    }
+
+    /// Keeps only what leads on from `saved`, the views in the shard's last snapshot, and says where that ends.
+    pub fn trim(&mut self, saved: &SavedViews) -> TailEnds {
+        let mut untrimmed = std::mem::take(&mut self.0);
+        let mut ends = TailEnds::default();
+        for view in &saved.0 {
+            let Some(mut end) = ViewEnd::of(view) else { continue };
+            let mut segments = untrimmed.remove(&view.id).unwrap_or_default();
+            while segments.pop_front_if(|first| first.end.time() <= end.time()).is_some() {}
+            if segments.front().is_some_and(|first| first.follows(&end)) {
+                end = segments[segments.len() - 1].end.clone();
+                self.0.insert(view.id, segments);
+            }
+            ends.0.insert(view.id, end);
+        }
+        ends
+    }
+
+    /// Adds as much of `extension` as leads on from `saved` and itself. So extensions may be lost, repeated or late.
+    pub fn extend(&mut self, saved: &SavedViews, extension: TailExtension) {
+        let TailEnds(ends) = self.trim(saved);
+        for (id, mut segment) in extension.0 {
+            if !ends.get(&id).is_some_and(|end| segment.follows(end)) {
+                continue;
+            }
+            let segments = self.0.entry(id).or_default();
+            // A view that does not change keeps two segments. Only the first's `since` is early enough to follow the snapshot.
+            if segments.len() > 1
+                && let Some(empty) = segments.pop_back_if(|last| last.is_empty())
+            {
+                segment.after = segment.after.min(empty.after);
+                segment.end.since = segment.end.since.max(empty.end.since);
+            }
+            segments.push_back(segment);
+        }
+    }
+
+    /// What it adds to a `saved` view, whose spines have `schemas`, without passing `start`.
+    pub(super) fn after(&self, saved: &SavedView, schemas: &[Schema], start: Time) -> Option<ViewTail> {
+        let mut tail = ViewTail { end: ViewEnd::of(saved)?, batches: Vec::new() };
+        let saved_time = tail.end.time();
+        for segment in self.0.get(&saved.id)?.iter().filter(|segment| segment.end.time() > saved_time) {
+            if segment.end.time() > start || !segment.follows(&tail.end) {
+                break;
+            }
+            let Ok(batches) = segment.decode(schemas, tail.end.time()) else { break };
+            tail.batches.extend(batches.into_iter().map(|(part, batch)| (segment.end.time(), part, batch)));
+            tail.end = ViewEnd { layout: segment.end.layout.clone(), since: tail.end.since.max(segment.end.since) };
+        }
+        (tail.end.time() > saved_time).then_some(tail)
+    }
+}
+
+/// What a new owner takes of one view's tail.
+pub(super) struct ViewTail {
+    pub end: ViewEnd,
+    /// Each with the time at which its segment ends.
+    pub batches: Vec<(Time, Part, Batch)>,
+}

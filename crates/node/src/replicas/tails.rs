@@ -1,0 +1,184 @@
+//! Keeps each replica's views within about half a second of their owner's, so that a takeover has little to compute.
+//!
+//! An owner asks its replicas where their [`Tail`]s end, and sends them the rest. Only the replica remembers anything, so one
+//! procedure serves a routine round, a lost message, a new replica and a new owner. Tails are a cache in memory: nothing is
+//! synced, no tick waits for them, and they are the first thing that a node short of memory lets go.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use control::{NodeId, Owner};
+use dataflow::{Image, SavedViews, Tail, TailEnds, TailExtension};
+use exchange::Call;
+use futures::future::join_all;
+use parking_lot::Mutex;
+use repr::{HashRange, Time};
+use serde::{Deserialize, Serialize};
+
+use super::Replication;
+use super::checkpoint::{build_id, views_of};
+use crate::core::{LocalTopology, blocking};
+use crate::memory::Mark;
+use crate::read::ticks;
+use crate::system::thread_cpu_time;
+
+const ENDS: Call<Vec<HashRange>, Vec<TailEnds>> = Call::bulk("node.tail-ends");
+const EXTEND: Call<TailDelivery, ()> = Call::bulk("node.extend-tails");
+
+const PERIOD: Duration = Duration::from_millis(500);
+/// A replica that does not answer holds up the others' tails for this long.
+const TIMEOUT: Duration = Duration::from_secs(1);
+/// A round lasts at least this many times as long as any worker's tails took to make, so they cost at most 3% of its core.
+const PERIOD_PER_CPU_TIME: u32 = 33;
+/// What one round may carry of a shard, which is about half a million updates. A view with more waits for a checkpoint.
+const MAX_EXTENSION_BYTES: usize = 4 << 20;
+/// The share of a node's memory that tails may take. Checkpoints trim them long before that, unless they are held up.
+const MAX_MEMORY_PERCENT: usize = 10;
+
+/// The tails of the shards of which this node is a replica.
+#[derive(Default)]
+pub(super) struct Tails(Mutex<BTreeMap<HashRange, Tail>>);
+
+#[derive(Serialize, Deserialize)]
+struct TailDelivery {
+    /// The [`build_id`] of the owner's program.
+    build: u64,
+    shards: Vec<(HashRange, TailExtension)>,
+}
+
+impl Tails {
+    pub fn of(&self, range: HashRange) -> Tail {
+        self.0.lock().get(&range).cloned().unwrap_or_default()
+    }
+}
+
+pub fn serve(core: &Arc<Replication>) {
+    let replica = core.clone();
+    core.network.serve(ENDS, move |_, ranges| {
+        let replica = replica.clone();
+        blocking(move || ends(&replica, ranges))
+    });
+    let replica = core.clone();
+    core.network.serve(EXTEND, move |_, delivery| {
+        let replica = replica.clone();
+        blocking(move || extend(&replica, delivery))
+    });
+    tokio::spawn(keep_trimmed(core.clone()));
+}
+
+fn saved_views(core: &Replication, range: HashRange) -> SavedViews {
+    core.store.chain(range).last().map(views_of).unwrap_or_default()
+}
+
+/// A node that has no room for more gives none, and is then sent nothing.
+fn ends(core: &Replication, ranges: Vec<HashRange>) -> Vec<TailEnds> {
+    let mut tails = core.tails.0.lock();
+    let max_bytes = core.memory.limit_bytes() as usize / 100 * MAX_MEMORY_PERCENT;
+    if core.memory.is_past(Mark::Tidy) || tails.values().map(Tail::size_bytes).sum::<usize>() > max_bytes {
+        return Vec::new();
+    }
+    ranges.into_iter().map(|range| tails.entry(range).or_default().trim(&saved_views(core, range))).collect()
+}
+
+fn extend(core: &Replication, TailDelivery { build, shards }: TailDelivery) {
+    for (range, extension) in shards.into_iter().filter(|_| build == build_id()) {
+        core.tails.0.lock().entry(range).or_default().extend(&saved_views(core, range), extension);
+    }
+}
+
+/// Runs for as long as the node. It frees what no owner asks about any more, and everything if memory is short.
+async fn keep_trimmed(core: Arc<Replication>) {
+    loop {
+        tokio::time::sleep(PERIOD).await;
+        let core = core.clone();
+        blocking(move || {
+            let is_short = core.memory.is_past(Mark::Tidy);
+            core.tails.0.lock().retain(|&range, tail| {
+                tail.trim(&saved_views(&core, range));
+                !is_short && !tail.is_empty()
+            });
+        })
+        .await;
+    }
+}
+
+/// Extends the tails of this node's shards on their other replicas, until it is dropped at the generation's end.
+pub async fn send_tails(core: Arc<Replication>, local_topology: LocalTopology) {
+    let mut sent = local_topology.topology.start;
+    loop {
+        let progress = core.until(|progress| progress.committed > sent).await;
+        let began = Instant::now();
+        // All end at one time, since a takeover makes a pass for each time at which some shard stands.
+        sent = progress.committed;
+        let send = |worker| send_owned(&core, &local_topology, worker, progress.checkpoints.saved, sent);
+        let cpu = join_all((0..core.workers.count()).map(send)).await.into_iter().max().unwrap_or_default();
+        tokio::time::sleep_until((began + PERIOD.max(cpu * PERIOD_PER_CPU_TIME)).into()).await;
+    }
+}
+
+/// Takes the tails of one worker's shards up to the committed time `through`. Returns the CPU time that making them took.
+async fn send_owned(
+    core: &Replication,
+    LocalTopology { topology, me, .. }: &LocalTopology,
+    worker: usize,
+    saved: Time,
+    through: Time,
+) -> Duration {
+    if core.memory.is_past(Mark::Inserts) {
+        return Duration::ZERO;
+    }
+    let owner = Owner { node: *me, worker: worker as u32 };
+    let mut replicas = BTreeMap::<NodeId, Vec<HashRange>>::new();
+    for shard in topology.shards.iter().filter(|shard| shard.owner == owner) {
+        for replica in shard.copies.iter().filter(|replica| replica.node != *me) {
+            replicas.entry(replica.node).or_default().push(shard.range);
+        }
+    }
+    if replicas.is_empty() {
+        return Duration::ZERO;
+    }
+    let image = core.workers.ask(worker, move |worker_state| worker_state.worker.image(through)).await;
+    let has_changed = |image: &Image| image.changed(HashRange::ALL, saved).any(|id| id != ticks::TABLE);
+    let Some(image) = image.filter(has_changed) else { return Duration::ZERO };
+
+    let ask = |(&node, ranges)| core.network.call(&topology.member(node).address, ENDS, ranges, TIMEOUT);
+    let answers = join_all(replicas.iter().map(ask)).await;
+    let mut wanted = BTreeMap::<_, Vec<NodeId>>::new();
+    for ((node, ranges), ends) in replicas.into_iter().zip(answers) {
+        for shard in ranges.into_iter().zip(ends.unwrap_or_default()) {
+            wanted.entry(shard).or_default().push(node);
+        }
+    }
+    let (deliveries, cpu) = blocking(move || {
+        let before = thread_cpu_time();
+        (deliveries(&image, wanted), thread_cpu_time().saturating_sub(before))
+    })
+    .await;
+    let deliver = |(node, delivery)| core.network.call(&topology.member(node).address, EXTEND, &delivery, TIMEOUT);
+    join_all(deliveries.into_iter().map(deliver)).await;
+    cpu
+}
+
+/// Replicas whose tails of a shard end alike, as they usually do, share one extension.
+fn deliveries(image: &Image, wanted: BTreeMap<(HashRange, TailEnds), Vec<NodeId>>) -> BTreeMap<NodeId, TailDelivery> {
+    let mut deliveries = BTreeMap::new();
+    for ((range, ends), nodes) in wanted.into_iter().filter(|((range, _), _)| image.covers(*range)) {
+        let extension = image.extend_tail(range, &ends, MAX_EXTENSION_BYTES);
+        for node in nodes.into_iter().filter(|_| !extension.is_empty()) {
+            let delivery = deliveries.entry(node).or_insert(TailDelivery { build: build_id(), shards: Vec::new() });
+            delivery.shards.push((range, extension.clone()));
+        }
+    }
+    deliveries
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_encoding_is_that_of_the_samples() {
+        samples::Samples::default().of::<TailEnds>("ends").of::<TailDelivery>("delivery").assert_unchanged("tails");
+    }
+}
