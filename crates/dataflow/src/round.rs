@@ -206,10 +206,15 @@ impl Round {
         arrangements: &mut Arrangements,
         links: &mut Links,
     ) -> Result<Progress<Milestone>> {
-        let began = self.allowance.is_limited().then(self.tuning.clock);
+        let is_limited = self.allowance.is_limited();
+        let began = (is_limited || self.members.passes.is_some()).then(self.tuning.clock);
         let progress = self.step_phase(may_compute, arrangements, links)?;
         if let Some(began) = began {
-            self.allowance.charge_step((self.tuning.clock)().saturating_sub(began));
+            let cpu = (self.tuning.clock)().saturating_sub(began);
+            match &mut self.members.passes {
+                Some(passes) => passes.cpu += cpu,
+                None => self.allowance.charge_step(cpu),
+            }
         }
         Ok(progress)
     }

@@ -76,6 +76,8 @@ pub(crate) struct Shards {
     pub program: Arc<Program>,
     pub incarnation: Incarnation,
     pub view_state: ViewState,
+    /// Whether it has finished a tick, and overrun none since. If it is behind all the same, a change of owners is to blame.
+    pub keeps_pace: bool,
     /// The time through which it is complete, except in its backfills. `None` until its build has ended a pass.
     pub frontier: Option<Time>,
     /// The key hashes, on any worker, that have not come as far as that.
@@ -171,6 +173,11 @@ impl Shards {
     pub fn own_failure(&self) -> Option<&str> {
         let emptied = self.failure.as_ref().filter(|_| self.complete_through().is_none());
         self.fault.as_ref().map(|fault| &fault.0).or(emptied.map(|(why, _)| why)).map(String::as_str)
+    }
+
+    /// Whether it is out of the tick only because shards have changed owners.
+    pub fn is_recovering(&self) -> bool {
+        self.keeps_pace && self.view_state != ViewState::Live
     }
 
     /// The latest time at which it has all its key hashes.
@@ -351,6 +358,7 @@ impl Arrangements {
             program,
             incarnation: Incarnation(self.incarnations),
             view_state: ViewState::Trying,
+            keeps_pace: false,
             frontier: None,
             backfills: Backfills::default(),
             built_at: Time::MIN,

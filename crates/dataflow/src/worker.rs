@@ -16,6 +16,7 @@ mod reviews;
 mod shedding;
 mod stats;
 mod tail;
+mod time_share;
 mod view_states;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -52,11 +53,7 @@ use shedding::Shed;
 pub use shedding::{Overflow, Shortage};
 pub use stats::ArrangementStats;
 pub use tail::{Tail, TailEnds, TailExtension};
-
-/// Lagging views get the time in which a tick waits. So that they catch up on a worker that never waits, they also
-/// get a turn for each so many updates of a tick's input, and one step in `BACKGROUND_SPACING` takes such a turn.
-const UPDATES_PER_BACKGROUND_TURN: usize = 8_000;
-const BACKGROUND_SPACING: u64 = 3;
+use time_share::{TimeShare, Turn};
 
 /// Rows written to a table.
 #[derive(Clone, Debug)]
@@ -114,7 +111,7 @@ pub struct Tuning {
     /// The history since the last checkpoint may take this share of a worker's live bytes. With the insertions that it
     /// keeps from cancelling, and the usual garbage, a half keeps the worker within three times its live size.
     pub held_history_percent: usize,
-    /// What one pass of a background round may cost a worker, in rows read. It is a tenth of a second, or half a second of slow work.
+    /// What one pass of a background round may cost a worker, in rows of slow work. It is half a second.
     pub pass_updates: usize,
     /// Tells slow expressions from fast ones. The default stands still, so that a run can be replayed.
     pub clock: Clock,
@@ -185,9 +182,7 @@ struct Rounds {
     /// The last tick's review, with what all workers saw.
     review: Option<(Review, Box<StageSummary>)>,
     evenness: Evenness,
-    steps: u64,
-    /// The steps that background rounds may still take ahead of the current tick.
-    background_turns: usize,
+    time_share: TimeShare,
     /// What the steps that held up the current tick have taken.
     tick_cpu: Duration,
 }
@@ -231,8 +226,7 @@ impl Worker {
             in_background: BTreeSet::new(),
             review: None,
             evenness: Evenness::default(),
-            steps: 0,
-            background_turns: 0,
+            time_share: TimeShare::default(),
             tick_cpu: Duration::ZERO,
         });
         self.follow(plan);
@@ -426,16 +420,25 @@ impl Worker {
 
     fn step_rounds(&mut self) -> Result<bool> {
         let Some(rounds) = &mut self.rounds else { return Ok(false) };
-        rounds.steps += 1;
-        let background_first = rounds.background_turns > 0 && rounds.steps.is_multiple_of(BACKGROUND_SPACING);
-        rounds.background_turns -= usize::from(background_first);
+        let background_first = rounds.time_share.puts_background_first();
         let began = (self.tuning.clock)();
-        if background_first && self.step_background()? || self.step_foreground()? {
-            let cpu = (self.tuning.clock)().saturating_sub(began);
-            self.rounds.iter_mut().for_each(|rounds| rounds.tick_cpu += cpu);
-            return Ok(true);
+        let turn = if background_first && self.step_background()? {
+            Turn::AheadOfTick
+        } else if self.step_foreground()? {
+            Turn::Tick
+        } else if self.step_background()? {
+            Turn::WhileTickWaits
+        } else {
+            return self.prepare_next();
+        };
+        let cpu = (self.tuning.clock)().saturating_sub(began);
+        if let Some(rounds) = &mut self.rounds {
+            rounds.time_share.charge(turn, cpu);
+            if turn != Turn::WhileTickWaits {
+                rounds.tick_cpu += cpu;
+            }
         }
-        Ok(self.step_background()? || self.prepare_next()?)
+        Ok(true)
     }
 
     /// Fills a wait for other workers with sorting the next tick's input.
@@ -486,7 +489,8 @@ impl Worker {
                 let reopened = rounds.reopening.take().filter(|_| stage_summary.may_predate_reopening);
                 stage_summary.in_background.extend(reopened.iter().flat_map(Reopening::left));
                 rounds.in_background.clone_from(&stage_summary.in_background);
-                rounds.background_turns = 1 + stage_summary.input_updates / UPDATES_PER_BACKGROUND_TURN;
+                let is_recovering = arrangements.iter().any(|(_, shards)| shards.is_recovering());
+                rounds.time_share.begin_tick(stage_summary.input_updates, is_recovering);
                 view_states::enter_tick(round, &stage_summary, self.tuning.allowance_updates, arrangements);
                 self.shed.hear(&stage_summary, self.time, &self.plan, arrangements);
                 rounds.review =

@@ -34,6 +34,8 @@ pub struct WorkerState {
     pub effort: Effort,
     /// How many times a generation has begun by computing some of an index or view from its inputs' rows.
     pub recomputations: u64,
+    /// When the generation's tables were loaded, while its views have yet to return to the tick.
+    recovering_since: Option<Instant>,
     readers: Vec<WaitingReader>,
     overflow: Overflow,
     /// What [`Memory::set_shedding`] was last told.
@@ -133,7 +135,7 @@ impl Workers {
             let work = async move {
                 dataflow::observe_work(observer);
                 // Every worker knows the same, so the first speaks for the node.
-                let on_loaded = if index == 0 { WorkerState::log_recomputations } else { |_: &WorkerState| {} };
+                let on_loaded = if index == 0 { WorkerState::log_start_of_recovery } else { |_: &mut WorkerState| {} };
                 run(queue, step_memory, &woken, &under_way, before_step, on_loaded, report).await;
             };
             let builder = thread::Builder::new().name(format!("worker {index}")).stack_size(sql::budget::STACK_BYTES);
@@ -263,7 +265,14 @@ impl WorkerState {
         overflow_bytes[index].store(self.overflow.gained_bytes(), Relaxed);
     }
 
-    fn log_recomputations(&self) {
+    fn log_end_of_recovery(&mut self) {
+        if let Some(since) = self.recovering_since.take_if(|_| self.loaded && !self.worker.is_recovering()) {
+            tracing::info!(generation = %self.generation, took = ?since.elapsed(), "the views have caught up");
+        }
+    }
+
+    fn log_start_of_recovery(&mut self) {
+        self.recovering_since = self.worker.is_recovering().then(Instant::now);
         for Recomputation { view, why, built_share } in self.worker.recomputations() {
             let kept = format_args!("{:.0}%", 100.0 * built_share);
             tracing::info!(generation = %self.generation, %view, %kept, %why, "a view is computed from its tables");
@@ -323,7 +332,7 @@ async fn run(
     wake: &Wake,
     under_way: &Mutex<Option<StepUnderWay>>,
     mut before_step: impl FnMut(&mut WorkerState),
-    on_loaded: impl Fn(&WorkerState),
+    on_loaded: impl Fn(&mut WorkerState),
     report: impl Fn(Generation, Event),
 ) {
     let _guard = AbortOnPanic;
@@ -356,8 +365,9 @@ async fn run(
             if matches!(event, Event::Loaded) {
                 worker_state.loaded = true;
                 worker_state.recomputations += worker_state.worker.recomputations().len() as u64;
-                on_loaded(&worker_state);
+                on_loaded(&mut worker_state);
             }
+            worker_state.log_end_of_recovery();
             report(worker_state.generation, event);
         }
         worker_state.answer_readers();

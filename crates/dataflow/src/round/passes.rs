@@ -3,9 +3,12 @@
 //! Which pass comes next follows from the backfills and the stage summaries alone, so all workers run the same ones. How much a worker
 //! covers in a pass is its own choice, which it makes from what its last pass cost and tells in its stage summaries.
 
+use std::time::Duration;
+
 use repr::{HashRanges, Time};
 use trace::Read;
 
+use super::allowance::TIME_PER_UPDATE;
 use crate::backfills::{Backfills, Pass, Work};
 use crate::program::Program;
 use crate::shards::{Arrangements, Shards};
@@ -21,6 +24,13 @@ const MAX_GROWTH: u128 = 16;
 /// hundreds, and none is long beside the time that the round has lasted.
 const MIN_GROWTH_DIVISOR: u128 = 16;
 
+/// A pass ends with a wait for every worker, so it is sized by its time. Still, it reads at most this many times the rows of
+/// its budget, which bounds what it holds.
+const MAX_ROWS_FACTOR: u64 = 8;
+/// A view that keeps pace computes some milliseconds of changes in no more than that. So its first scan needs no trial, and
+/// covers the changes of this many times its budget's time, which is two seconds.
+const PACED_SCAN_FACTOR: u128 = 4;
+
 pub(crate) struct Passes {
     backfills: Backfills,
     frontier: Time,
@@ -31,6 +41,8 @@ pub(crate) struct Passes {
     pub covered: HashRanges,
     /// What the view had cost on this worker when the current pass began.
     work_updates: u64,
+    /// What the current pass has taken of this worker.
+    pub cpu: Duration,
     /// How many key hashes it has covered in earlier passes of the same kind and times.
     earlier_width: u128,
 }
@@ -46,6 +58,7 @@ impl Passes {
             share: None,
             covered: HashRanges::empty(),
             work_updates: 0,
+            cpu: Duration::ZERO,
             earlier_width: 0,
         })
     }
@@ -58,7 +71,8 @@ impl Passes {
     /// Chooses this worker's share of the current pass, to cost about `budget_updates`.
     pub fn begin(&mut self, view: &Shards, arrangements: &Arrangements, budget_updates: usize) {
         let last_width = self.share.take().map_or(0, |share| share.width());
-        let last_cost = view.work_updates - std::mem::replace(&mut self.work_updates, view.work_updates);
+        let last_updates = view.work_updates - std::mem::replace(&mut self.work_updates, view.work_updates);
+        let last_cost = cost_updates(last_updates, std::mem::take(&mut self.cpu));
         let (open, min_width) = match &self.current.work {
             Work::Scan { unscanned, .. } => {
                 let inputs = view.program.inputs.iter().filter_map(|input| arrangements.get(*input));
@@ -80,8 +94,16 @@ impl Passes {
             0 if self.current.from.complete_through().is_some() => u128::MAX,
             _ => last_width * budget_updates as u128 / u128::from(last_cost.max(1)),
         };
+        let paced_width = match self.current.from.complete_through() {
+            Some(after) if view.keeps_pace && last_width == 0 => {
+                let budget_ns = PACED_SCAN_FACTOR * TIME_PER_UPDATE.as_nanos() * budget_updates as u128;
+                let span_ns = Duration::from_millis(self.current.upper.0 - after.0).as_nanos();
+                arrangements.owned.width().saturating_mul(budget_ns) / span_ns.max(1)
+            }
+            _ => 0,
+        };
         self.earlier_width += last_width;
-        let min_width = min_width.max(self.earlier_width / MIN_GROWTH_DIVISOR);
+        let min_width = min_width.max(paced_width).max(self.earlier_width / MIN_GROWTH_DIVISOR);
         self.share = Some(open.prefix(affordable_width.min(MAX_GROWTH * last_width).max(min_width)));
     }
 
@@ -101,6 +123,14 @@ impl Passes {
         self.current = next;
         true
     }
+}
+
+/// What a pass that read so many `updates` in `cpu` counts as. Where the clock stands still, only rows count.
+fn cost_updates(updates: u64, cpu: Duration) -> u64 {
+    if cpu.is_zero() {
+        return updates;
+    }
+    (cpu.div_duration_f64(TIME_PER_UPDATE) as u64).clamp(updates.div_ceil(MAX_ROWS_FACTOR), updates)
 }
 
 /// How much of `key_hashes`, over which `all_updates` are spread, has about so many `updates`, and at least one.

@@ -27,6 +27,8 @@ pub(super) struct CheckpointHold {
     pub target: Option<Time>,
     /// The last checkpoint that the node has told of.
     pub told: Time,
+    /// How long the last one took that began and ended in one generation.
+    pub took_ms: u64,
     /// Why the history since then has been let go, if it has.
     pub lost: Option<Fallback>,
 }
@@ -136,6 +138,9 @@ impl Worker {
         if std::mem::replace(&mut self.hold.told, saved) != saved {
             self.hold.saved = Some(saved);
             self.hold.lost = None;
+            if self.is_settled && self.rounds.as_ref().is_some_and(|rounds| rounds.background.start < saved) {
+                self.hold.took_ms = self.time.0.saturating_sub(saved.0);
+            }
         }
         if target > saved && self.hold.target != Some(target) {
             // A run with times on both sides would be read for this increment, and again for the next.

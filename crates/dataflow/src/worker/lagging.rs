@@ -67,15 +67,23 @@ impl Worker {
         let is_due = |(began, is_build)| {
             let age_ms = elapsed_ms(if is_build { began } else { background.start });
             let max_ms = (age_ms / UNSAVED_WORK_DIVISOR).clamp(MIN_UNSAVED_WORK_MS, MAX_UNSAVED_WORK_MS);
-            unsaved_ms.min(elapsed_ms(began)) >= max_ms
+            // Checkpoints that followed one another with no pause would leave the round a third of its speed.
+            let spacing_ms = (2 * self.hold.took_ms).min(MAX_UNSAVED_WORK_MS);
+            unsaved_ms.min(elapsed_ms(began)) >= max_ms.max(spacing_ms)
         };
         background.unfinished(&self.arrangements).any(is_due)
             || unsaved_ms >= MIN_OUTDATED_HOLD_MS && self.lagging.is_outdated(&self.arrangements)
     }
 
-    /// Whether the generation's views lack only their latest changes, so that a checkpoint would do well to wait.
+    /// Whether the generation's views lack only their latest changes, so that checkpoints and repair would do well to wait.
     pub fn is_taking_over(&self) -> bool {
         let is_building = self.arrangements.iter().any(|(_, shards)| shards.backfills.is_building());
-        !is_building && self.rounds.as_ref().is_some_and(|rounds| rounds.background.is_rebuilding())
+        let is_rebuilding = self.rounds.as_ref().is_some_and(|rounds| rounds.background.is_rebuilding());
+        !is_building && (is_rebuilding || self.is_recovering())
+    }
+
+    /// Whether a change of owners has taken some view out of the tick, and it has yet to return.
+    pub fn is_recovering(&self) -> bool {
+        self.arrangements.iter().any(|(_, shards)| shards.is_recovering())
     }
 }

@@ -133,6 +133,8 @@ pub(crate) struct Holdings {
     pub offered: BTreeMap<Layout, HashRanges>,
     /// The latest time before which one of them has merged any of its spines. A reducer's state keeps the least history.
     pub state_since: Time,
+    /// Whether one of them has seen it keep pace with the ticks.
+    pub keeps_pace: bool,
 }
 
 /// The most that can be made of some [`Holdings`].
@@ -153,7 +155,11 @@ impl Holdings {
                 *known = known.union(&key_hashes);
             }
         }
-        Holdings { state_since: self.state_since.max(other.state_since), ..self }
+        Holdings {
+            state_since: self.state_since.max(other.state_since),
+            keeps_pace: self.keeps_pace || other.keeps_pace,
+            ..self
+        }
     }
 
     /// Puts together all that fits what is kept, or else the latest snapshots. Every worker has the view's own history

@@ -122,7 +122,9 @@ impl Recovery {
                 let kept = self.kept.get(&id).cloned().into_iter().collect();
                 let offered = offers.iter().map(|offer| (offer.layout.clone(), offer.key_hashes.clone())).collect();
                 let state_since = shards.spines().map(|(_, spine)| spine.since()).fold(Time::MIN, Time::max);
-                stage_summary.holdings.insert(id, Holdings { kept, offered, state_since });
+                stage_summary
+                    .holdings
+                    .insert(id, Holdings { kept, offered, state_since, keeps_pace: shards.keeps_pace });
             } else if shards.program.may_spread {
                 // The record is at one key hash, so only its owner has anything to say.
                 let splits = hot::record::read(&shards.snapshot(Part::SPLITS), start)?;
@@ -161,6 +163,7 @@ impl Recovery {
             let since = program.inputs.iter().map(|input| readable[input]).fold(latest, Time::max);
             readable.insert(id, since);
             let holdings = stage_summary.holdings.remove(&id).unwrap_or_default();
+            let keeps_pace = holdings.keeps_pace;
             let Assembly { layout, cuts, fallback } = holdings.assemble(&arrangements[id], latest, since, arrangements);
             if layout.as_ref().is_none_or(|layout| !layout.backfills.lost().is_empty()) {
                 let why =
@@ -181,6 +184,7 @@ impl Recovery {
             }
             let is_current = arrangements[id].is_complete_through(start)
                 && program.inputs.iter().all(|input| arrangements[*input].view_state == ViewState::Live);
+            arrangements[id].keeps_pace = keeps_pace || is_current;
             arrangements[id].view_state = if is_current { ViewState::Live } else { ViewState::Waiting };
         }
         recomputations

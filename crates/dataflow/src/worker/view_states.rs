@@ -69,9 +69,14 @@ pub(super) fn leave_tick(tick: &Round, arrangements: &mut Arrangements) {
         shards.view_state = match (shards.view_state, tick.members.all.contains_key(&id)) {
             (ViewState::Trying, true) => {
                 shards.failure = None;
+                shards.keeps_pace = true;
                 ViewState::Live
             }
-            (ViewState::Live | ViewState::Trying, false) => ViewState::Waiting,
+            (ViewState::Live, false) => {
+                shards.keeps_pace = false;
+                ViewState::Waiting
+            }
+            (ViewState::Trying, false) => ViewState::Waiting,
             (view_state, _) => view_state,
         };
     }
