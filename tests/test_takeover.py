@@ -76,6 +76,35 @@ def test_views_are_not_computed_again_after_a_failure_a_return_a_join_or_a_cold_
         assert not shop.was_recomputed(), event
 
 
+def test_a_takeover_does_not_go_through_the_changes_since_the_checkpoint_again(shop):
+    changed_rows = 20_000
+
+    def work_updates():
+        """Of each node that is up."""
+        return {
+            node["address"]: sum(part["work_updates"] for worker in node["workers"] for part in worker["arrangements"])
+            for node in shop.status()["nodes"]
+            if node["up"]
+        }
+
+    def change_what_only_tails_have():
+        before = shop.status()["time"]
+        shop.run(f"UPDATE orders SET cents = cents + 1 WHERE id <= {changed_rows}")
+        written = shop.status()["time"]
+        eventually(lambda: shop.status()["time"] > written + 5000, what="several rounds of tails")
+        status = shop.status()
+        return status["checkpoint"] <= before and all(node["tail_bytes"] for node in status["nodes"])
+
+    eventually(change_what_only_tails_have, what="a change that no checkpoint follows")
+    before = work_updates()
+    shop.cluster[3].kill()
+    shop.cluster.wait_settled()
+    shop.check()
+    # Without tails, each of the views goes through a retraction and an insertion for each row.
+    assert sum(work - before[node] for node, work in work_updates().items()) < changed_rows
+    assert not shop.was_recomputed()
+
+
 def test_a_node_that_returns_keeps_the_snapshots_that_are_still_good(shop):
     node = shop.cluster[3]
     node.kill()

@@ -20,7 +20,7 @@ mod stage;
 mod stage_summary;
 mod stage_task;
 
-use allowance::Allowance;
+use allowance::{Account, Allowance};
 pub(crate) use entry::Entry;
 use members::Members;
 pub(crate) use merge_buffer::MergeBuffer;
@@ -316,7 +316,8 @@ impl Round {
         stage_summary.left = std::mem::take(&mut self.overran);
         stage_summary.covered =
             self.members.passes.as_ref().and_then(|passes| passes.share.clone()).unwrap_or_default();
-        let mut is_only_for_behind = true;
+        // The stage's wait is charged to the first account that needs it.
+        let mut account = Account::Lagging;
         let is_given_up = |id: &ArrangementId| self.unsent.as_ref().is_some_and(|unsent| unsent.left.contains(id));
         for (&id, member) in &self.members.all {
             if self.members.shards(id, arrangements).is_none()
@@ -329,9 +330,9 @@ impl Round {
             for (_, stage_task) in stage_tasks.filter(|(stage, _)| *stage == self.stage) {
                 let Some(context) = self.context(id, arrangements, links) else { continue };
                 let (span, wanted) = (context.span, context.wanted.cloned());
-                is_only_for_behind &= member.behind;
+                account = account.min(member.account);
                 let fits = |allowance| span.lower.is_some() || input_updates(member, arrangements) <= allowance;
-                let job = self.allowance.updates(member.behind).is_some_and(fits).then(|| stage_task.job(&context));
+                let job = self.allowance.updates(member.account).is_some_and(fits).then(|| stage_task.job(&context));
                 match self.members.contain(id, job.transpose(), arrangements)?.flatten() {
                     Some(mut job) => {
                         job.wanted = wanted;
@@ -348,7 +349,7 @@ impl Round {
             let shuffle = Shuffle::local(self.members.round, self.stage, stage_summary);
             self.phase = Phase::Sending(Sending::new(jobs, self.tuning, shuffle));
         } else {
-            self.allowance.charge_stage(is_only_for_behind);
+            self.allowance.charge_stage(account);
             self.send(jobs, stage_summary, links);
         }
         Ok(())

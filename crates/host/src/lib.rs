@@ -32,6 +32,8 @@ pub enum Bug {
     EarlyDeletion,
     /// Saved views are taken to be as new as the tables.
     StaleViews,
+    /// What both a view's snapshot and its tail have is taken twice.
+    OverlappingTail,
     /// A file gets its final name without having been synced.
     UnsyncedPublication,
 }

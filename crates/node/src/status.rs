@@ -95,6 +95,8 @@ pub struct NodeStatus {
     pub resident_bytes: u64,
     pub memory_limit_bytes: Option<u64>,
     pub disk_bytes: u64,
+    /// What it keeps in memory of other nodes' views, since the last checkpoint.
+    pub tail_bytes: u64,
     /// Input that is admitted and not yet acknowledged.
     pub queued_bytes: u64,
     /// Updates acknowledged by this node since its process started.
@@ -162,6 +164,8 @@ pub struct ArrangementStatus {
     pub built_at: u64,
     /// How many of its keys are spread over all workers.
     pub hot_keys: usize,
+    /// The updates that this worker has gone through to compute it.
+    pub work_updates: u64,
 }
 
 /// Figures that the node's tasks keep up to date.
@@ -216,6 +220,7 @@ impl Parts {
             resident_bytes: resident_bytes(),
             memory_limit_bytes: Some(self.memory.limit_bytes()),
             disk_bytes: disk.log_bytes + disk.snapshot_bytes,
+            tail_bytes: self.replication.tail_bytes(),
             queued_bytes: admission.queued_bytes(),
             acknowledged_updates: admission.acknowledged_updates,
             ticks: self.meters.ticks.load(Relaxed),
@@ -400,6 +405,7 @@ fn worker_status(worker_state: &WorkerState, catalog: &Catalog) -> WorkerStatus 
         built_share: stats.built_share,
         built_at: stats.built_at.0,
         hot_keys: stats.hot_keys,
+        work_updates: stats.work_updates,
         frontier: worker_state.worker.frontier(stats.id).map(|time| time.0),
         failure: stats.failure,
     };

@@ -76,6 +76,11 @@ mod planted {
     }
 
     #[test]
+    fn a_tail_that_repeats_some_of_its_snapshot_is_caught() {
+        is_caught("OverlappingTail");
+    }
+
+    #[test]
     fn a_file_that_is_published_before_it_is_synced_is_caught() {
         is_caught("UnsyncedPublication");
     }

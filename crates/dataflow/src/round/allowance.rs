@@ -3,6 +3,9 @@
 //! Each job and reducer has the same allowance at first. It shrinks as the tick takes time, so that costly views leave
 //! before cheap ones, and in the end it is nothing. Views that are trying to catch up share a smaller limit, since
 //! they lose little by going on in the background. The time is the worker's own, whatever its steps spent it on.
+//!
+//! Views that return from a change of owners have an account of their own, which is as long as the tick's. So their work
+//! is seldom thrown away, and it never pushes another view out.
 
 use std::time::Duration;
 
@@ -19,15 +22,32 @@ const MAX_TIME: Duration = Duration::from_secs(1);
 /// A stage waits for every worker, which no CPU clock shows. This is about that wait among busy machines.
 const STAGE_TIME: Duration = Duration::from_millis(2);
 
+/// A recovering view has several ticks' changes to go through, so it starts with this many times the allowance.
+const RECOVERY_FACTOR: usize = 16;
+
+/// What a member's time is charged to.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Account {
+    /// It follows its inputs through one tick.
+    #[default]
+    Live,
+    /// It kept pace until shards changed owners.
+    Recovering,
+    /// It is new, or has overrun a tick.
+    Lagging,
+}
+
 /// What one round's members may still cost.
 pub(crate) struct Allowance {
     /// For each job and reducer, at first. `None` where there is no limit, as for tables and in the background.
     updates: Option<usize>,
+    /// On all but recovering members.
     spent: Duration,
-    /// How much of that was for members that are behind.
-    spent_behind: Duration,
-    /// Whether the step under way is for such a member.
-    is_for_behind: bool,
+    /// How much of that was for lagging ones.
+    spent_lagging: Duration,
+    spent_recovering: Duration,
+    /// That of the step under way.
+    account: Account,
     pub longest_step: Duration,
 }
 
@@ -35,8 +55,9 @@ impl Allowance {
     pub const UNLIMITED: Allowance = Allowance {
         updates: None,
         spent: Duration::ZERO,
-        spent_behind: Duration::ZERO,
-        is_for_behind: false,
+        spent_lagging: Duration::ZERO,
+        spent_recovering: Duration::ZERO,
+        account: Account::Live,
         longest_step: Duration::ZERO,
     };
 
@@ -50,31 +71,66 @@ impl Allowance {
     }
 
     /// What one job or reducer may cost in all, as a number of rows read. `None` if its member must leave.
-    pub(super) fn updates(&self, is_behind: bool) -> Option<usize> {
+    pub(super) fn updates(&self, account: Account) -> Option<usize> {
         let Some(updates) = self.updates else { return Some(usize::MAX) };
         let period = TIME_PER_UPDATE.saturating_mul(updates.try_into().unwrap_or(u32::MAX)).max(MIN_PERIOD);
-        let periods = self.spent.div_duration_f64(period) as u32;
-        let is_over = self.spent >= MAX_TIME || is_behind && self.spent_behind > period;
+        let (updates, spent) = match account {
+            Account::Recovering => (updates.saturating_mul(RECOVERY_FACTOR), self.spent_recovering),
+            Account::Live | Account::Lagging => (updates, self.spent),
+        };
+        let periods = spent.div_duration_f64(period) as u32;
+        let is_over = spent >= MAX_TIME || account == Account::Lagging && self.spent_lagging > period;
         (!is_over).then(|| updates / SHRINKAGE.pow(periods))
     }
 
     /// Says which kind of member the step under way is for.
-    pub(super) fn turn_to(&mut self, is_behind: bool) {
-        self.is_for_behind = is_behind;
+    pub(super) fn turn_to(&mut self, account: Account) {
+        self.account = account;
     }
 
     pub(super) fn charge_step(&mut self, time: Duration) {
-        self.spent += time;
         self.longest_step = self.longest_step.max(time);
-        if std::mem::take(&mut self.is_for_behind) {
-            self.spent_behind += time;
+        match std::mem::take(&mut self.account) {
+            Account::Live => self.spent += time,
+            Account::Recovering => self.spent_recovering += time,
+            Account::Lagging => {
+                self.spent += time;
+                self.spent_lagging += time;
+            }
         }
     }
 
     /// Counts the wait for a stage that the step under way starts.
-    pub(super) fn charge_stage(&mut self, is_only_for_behind: bool) {
-        self.turn_to(is_only_for_behind);
+    pub(super) fn charge_stage(&mut self, account: Account) {
+        self.turn_to(account);
         self.charge_step(STAGE_TIME);
-        self.turn_to(is_only_for_behind);
+        self.turn_to(account);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const UPDATES: usize = 500_000;
+
+    fn after_spending(account: Account, time: Duration) -> Allowance {
+        let mut allowance = Allowance::UNLIMITED;
+        allowance.limit(Some(UPDATES));
+        allowance.turn_to(account);
+        allowance.charge_step(time);
+        allowance
+    }
+
+    #[test]
+    fn a_recovering_view_goes_on_where_a_lagging_one_would_leave() {
+        let left = |account| after_spending(account, 2 * MIN_PERIOD).updates(account);
+        assert_eq!((left(Account::Recovering), left(Account::Lagging)), (Some(UPDATES), None));
+    }
+
+    #[test]
+    fn a_recovery_that_overruns_takes_nothing_from_the_views_in_the_tick() {
+        let allowance = after_spending(Account::Recovering, MAX_TIME);
+        assert_eq!((allowance.updates(Account::Recovering), allowance.updates(Account::Live)), (None, Some(UPDATES)));
     }
 }

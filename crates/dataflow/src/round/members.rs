@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use repr::{ArrangementId, RoundId, Time};
 
+use super::allowance::Account;
 use super::passes::Passes;
 use crate::backfills::{Backfills, Reach};
 use crate::fault::Result;
@@ -17,11 +18,15 @@ use crate::program::Program;
 use crate::shards::{Arrangements, Incarnation, Shards, ViewState};
 use crate::span::Span;
 
+/// A view that is further behind would seldom catch up within a tick, so its attempt is kept as short as any other's.
+const MAX_RECOVERING_LAG_MS: u64 = 10_000;
+
 pub(crate) struct Member {
     pub program: Arc<Program>,
     incarnation: Incarnation,
     /// Whether it has more to do than follow its inputs through one tick.
     pub behind: bool,
+    pub account: Account,
     /// Whether it has no rows on any worker yet, and should be searched for hot keys first.
     pub sampled: bool,
     /// Whether an input has not come as far as the round on this worker.
@@ -65,10 +70,17 @@ impl Members {
             let backfills = Backfills::everywhere(frontier.map_or(Reach::Nothing, Reach::Through), self.upper);
             self.passes = Passes::new(backfills, self.upper, program);
         }
+        let is_near = frontier.is_some_and(|frontier| self.upper.0.saturating_sub(frontier.0) <= MAX_RECOVERING_LAG_MS);
+        let account = match view_state {
+            ViewState::Live => Account::Live,
+            _ if is_near && arrangements[id].is_recovering() => Account::Recovering,
+            _ => Account::Lagging,
+        };
         let member = Member {
             program: program.clone(),
             incarnation: *incarnation,
             behind: *view_state != ViewState::Live,
+            account,
             sampled: frontier.is_none() && program.may_spread,
             lacks_input: false,
         };
@@ -142,8 +154,8 @@ impl Members {
         arrangements.get(id).filter(|shards| shards.incarnation == member.incarnation && shards.fault.is_none())
     }
 
-    pub fn is_behind(&self, id: ArrangementId) -> bool {
-        self.all.get(&id).is_some_and(|member| member.behind)
+    pub fn account(&self, id: ArrangementId) -> Account {
+        self.all.get(&id).map_or(Account::Live, |member| member.account)
     }
 
     /// The times over which a member advances, if this worker can still advance it.

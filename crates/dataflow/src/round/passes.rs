@@ -29,7 +29,7 @@ const MIN_GROWTH_DIVISOR: u128 = 16;
 const MAX_ROWS_FACTOR: u64 = 8;
 /// A view that keeps pace computes some milliseconds of changes in no more than that. So its first scan needs no trial, and
 /// covers the changes of this many times its budget's time, which is two seconds.
-const PACED_SCAN_FACTOR: u128 = 4;
+const PACED_SCAN_FACTOR: f64 = 4.0;
 
 pub(crate) struct Passes {
     backfills: Backfills,
@@ -80,7 +80,14 @@ impl Passes {
                     Read { after: self.current.from.complete_through(), ..Read::contents(self.current.upper) };
                 let spines = inputs.flat_map(Shards::spines);
                 let updates = spines.map(|(_, spine)| spine.snapshot().stored_updates(&changes)).sum();
-                let min_width = width_of(budget_updates / FIRST_SCAN_DIVISOR, updates, &arrangements.owned);
+                let first_updates = match self.current.from.complete_through() {
+                    Some(after) if view.keeps_pace && last_width == 0 => {
+                        paced_updates(updates, Duration::from_millis(self.current.upper.0 - after.0), budget_updates)
+                    }
+                    _ => 0,
+                };
+                let min_updates = first_updates.max(budget_updates / FIRST_SCAN_DIVISOR);
+                let min_width = width_of(min_updates, updates, &arrangements.owned);
                 (unscanned.intersection(&arrangements.owned), min_width)
             }
             Work::Reduce => {
@@ -94,16 +101,8 @@ impl Passes {
             0 if self.current.from.complete_through().is_some() => u128::MAX,
             _ => last_width * budget_updates as u128 / u128::from(last_cost.max(1)),
         };
-        let paced_width = match self.current.from.complete_through() {
-            Some(after) if view.keeps_pace && last_width == 0 => {
-                let budget_ns = PACED_SCAN_FACTOR * TIME_PER_UPDATE.as_nanos() * budget_updates as u128;
-                let span_ns = Duration::from_millis(self.current.upper.0 - after.0).as_nanos();
-                arrangements.owned.width().saturating_mul(budget_ns) / span_ns.max(1)
-            }
-            _ => 0,
-        };
         self.earlier_width += last_width;
-        let min_width = min_width.max(paced_width).max(self.earlier_width / MIN_GROWTH_DIVISOR);
+        let min_width = min_width.max(self.earlier_width / MIN_GROWTH_DIVISOR);
         self.share = Some(open.prefix(affordable_width.min(MAX_GROWTH * last_width).max(min_width)));
     }
 
@@ -131,6 +130,12 @@ fn cost_updates(updates: u64, cpu: Duration) -> u64 {
         return updates;
     }
     (cpu.div_duration_f64(TIME_PER_UPDATE) as u64).clamp(updates.div_ceil(MAX_ROWS_FACTOR), updates)
+}
+
+/// How many of the `updates` that came within `span` the first scan of a view that keeps pace may read.
+fn paced_updates(updates: usize, span: Duration, budget_updates: usize) -> usize {
+    let share = PACED_SCAN_FACTOR * budget_updates as f64 * TIME_PER_UPDATE.div_duration_f64(span);
+    ((share * updates as f64) as usize).min(budget_updates)
 }
 
 /// How much of `key_hashes`, over which `all_updates` are spread, has about so many `updates`, and at least one.

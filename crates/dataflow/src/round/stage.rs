@@ -129,14 +129,14 @@ impl Sending {
         let Some((id, job)) = self.jobs.front_mut() else { return Ok(false) };
         let id = *id;
         observer::turn_to(id);
-        allowance.turn_to(members.is_behind(id));
+        allowance.turn_to(members.account(id));
         let fits = |allowance| {
             let is_crowded_out =
                 self.slow_updates > allowance / 2 && job.slow_updates > allowance / CROWDED_ALLOWANCE_DIVISOR;
             job.read_updates <= allowance && !is_crowded_out
         };
         let is_allowed =
-            |view: &Shards| view.program.is_table() || allowance.updates(members.is_behind(id)).is_some_and(fits);
+            |view: &Shards| view.program.is_table() || allowance.updates(members.account(id)).is_some_and(fits);
         let going = members.shards(id, arrangements).is_some_and(is_allowed);
         let cost_before = job.read_updates;
         match going.then(|| members.attempt(id, || job.step(), arrangements)).transpose()?.flatten() {
@@ -182,7 +182,7 @@ impl Landing {
         }
         let Some((target @ (id, part), mut merge_buffer)) = self.merge_buffers.pop_first() else { return Ok(false) };
         let Some(span) = members.span(id, arrangements) else { return Ok(true) };
-        allowance.turn_to(members.is_behind(id));
+        allowance.turn_to(members.account(id));
         let is_staging = members.passes.as_ref().is_some_and(Passes::is_staging);
         let staged = arrangements[id].program.staged.filter(|_| is_staging && part == Part::ROWS);
         let Some(closed) = members.attempt(id, || Ok(merge_buffer.close()), arrangements)? else { return Ok(true) };
@@ -208,7 +208,7 @@ impl Landing {
         allowance: &mut Allowance,
         arrangements: &mut Arrangements,
     ) -> Result<()> {
-        allowance.turn_to(members.is_behind(id));
+        allowance.turn_to(members.account(id));
         let cost_before = reduction.read_updates();
         let outcome = members.attempt(id, || reduction.step(), arrangements)?;
         arrangements[id].work_updates += (reduction.read_updates() - cost_before) as u64;
@@ -217,7 +217,7 @@ impl Landing {
             Some(Some(batches)) => {
                 batches.into_iter().for_each(|(part, batch)| self.land((id, part), batch, arrangements))
             }
-            Some(None) if may_overrun && Some(reduction.read_updates()) > allowance.updates(members.is_behind(id)) => {
+            Some(None) if may_overrun && Some(reduction.read_updates()) > allowance.updates(members.account(id)) => {
                 self.overran.insert(id);
             }
             Some(None) => self.reduction = Some((id, reduction)),

@@ -103,7 +103,7 @@ impl TailSegment {
         let mut batches = Vec::new();
         for ((part, schema), chunks) in (0..).map(Part).zip(schemas).zip(&self.parts) {
             let mut batch = Batch::decode(schema, chunks.iter().cloned())?;
-            if batch.min_time() <= after {
+            if batch.min_time() <= after && !host::is_planted(host::Bug::OverlappingTail) {
                 let later = Snapshot::of(schema, [batch]).compact(HashRange::ALL, Read::changes(after, Time::MAX));
                 batch = Batch::from_chunks(schema, later.flatten().collect())?;
             }

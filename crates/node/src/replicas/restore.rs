@@ -3,10 +3,9 @@
 //! A replica that is behind first gets what it lacks from the others, which costs less than computing the views again.
 //! Only the log since the last checkpoint is read, and the views' tails are in memory already.
 //!
-//! The snapshots' chunks go to the workers unread, and are then loaded in
-//! the background, or by whoever needs one first. Their memory counts from the start. If one turns out to be damaged, the
-//! node throws away all that its workers have, and says that it is unfit. From then on it reads snapshots first, since
-//! each further piece of damage would cost another generation.
+//! The snapshots' chunks go to the workers unread, and are then loaded in the background, or by whoever needs one first.
+//! Their memory counts from the start. If one turns out to be damaged, the node throws away all that its workers have, and
+//! says that it is unfit. From then on it reads snapshots first, since each further piece of damage would cost another generation.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;

@@ -6,7 +6,8 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
 
 use control::{NodeId, Owner};
 use dataflow::{Image, SavedViews, Tail, TailEnds, TailExtension};
@@ -26,7 +27,10 @@ use crate::system::thread_cpu_time;
 const ENDS: Call<Vec<HashRange>, Vec<TailEnds>> = Call::bulk("node.tail-ends");
 const EXTEND: Call<TailDelivery, ()> = Call::bulk("node.extend-tails");
 
-const PERIOD: Duration = Duration::from_millis(500);
+/// In the ticks' time.
+const PERIOD_MS: u64 = 500;
+/// Owners trim the tails that they extend. The rest are looked at once in so many periods.
+const PERIODS_PER_TRIM: u64 = 10;
 /// A replica that does not answer holds up the others' tails for this long.
 const TIMEOUT: Duration = Duration::from_secs(1);
 /// A round lasts at least this many times as long as any worker's tails took to make, so they cost at most 3% of its core.
@@ -34,11 +38,15 @@ const PERIOD_PER_CPU_TIME: u32 = 33;
 /// What one round may carry of a shard, which is about half a million updates. A view with more waits for a checkpoint.
 const MAX_EXTENSION_BYTES: usize = 4 << 20;
 /// The share of a node's memory that tails may take. Checkpoints trim them long before that, unless they are held up.
-const MAX_MEMORY_PERCENT: usize = 10;
+const MAX_MEMORY_PERCENT: u64 = 10;
 
 /// The tails of the shards of which this node is a replica.
 #[derive(Default)]
-pub(super) struct Tails(Mutex<BTreeMap<HashRange, Tail>>);
+pub(super) struct Tails {
+    by_shard: Mutex<BTreeMap<HashRange, Tail>>,
+    /// As of their last change, so that it can be read without a wait.
+    size_bytes: AtomicU64,
+}
 
 #[derive(Serialize, Deserialize)]
 struct TailDelivery {
@@ -49,7 +57,21 @@ struct TailDelivery {
 
 impl Tails {
     pub fn of(&self, range: HashRange) -> Tail {
-        self.0.lock().get(&range).cloned().unwrap_or_default()
+        self.by_shard.lock().get(&range).cloned().unwrap_or_default()
+    }
+
+    fn change<T>(&self, change: impl FnOnce(&mut BTreeMap<HashRange, Tail>) -> T) -> T {
+        let mut tails = self.by_shard.lock();
+        let outcome = change(&mut tails);
+        self.size_bytes.store(tails.values().map(Tail::size_bytes).sum::<usize>() as u64, Relaxed);
+        outcome
+    }
+}
+
+impl Replication {
+    /// The memory that other nodes' tails take here.
+    pub fn tail_bytes(&self) -> u64 {
+        self.tails.size_bytes.load(Relaxed)
     }
 }
 
@@ -73,31 +95,38 @@ fn saved_views(core: &Replication, range: HashRange) -> SavedViews {
 
 /// A node that has no room for more gives none, and is then sent nothing.
 fn ends(core: &Replication, ranges: Vec<HashRange>) -> Vec<TailEnds> {
-    let mut tails = core.tails.0.lock();
-    let max_bytes = core.memory.limit_bytes() as usize / 100 * MAX_MEMORY_PERCENT;
-    if core.memory.is_past(Mark::Tidy) || tails.values().map(Tail::size_bytes).sum::<usize>() > max_bytes {
+    let max_bytes = core.memory.limit_bytes() / 100 * MAX_MEMORY_PERCENT;
+    if core.memory.is_past(Mark::GiveBack) || core.tail_bytes() > max_bytes {
         return Vec::new();
     }
-    ranges.into_iter().map(|range| tails.entry(range).or_default().trim(&saved_views(core, range))).collect()
+    core.tails.change(|tails| {
+        ranges.into_iter().map(|range| tails.entry(range).or_default().trim(&saved_views(core, range))).collect()
+    })
 }
 
 fn extend(core: &Replication, TailDelivery { build, shards }: TailDelivery) {
-    for (range, extension) in shards.into_iter().filter(|_| build == build_id()) {
-        core.tails.0.lock().entry(range).or_default().extend(&saved_views(core, range), extension);
-    }
+    core.tails.change(|tails| {
+        for (range, extension) in shards.into_iter().filter(|_| build == build_id()) {
+            tails.entry(range).or_default().extend(&saved_views(core, range), extension);
+        }
+    });
 }
 
 /// Runs for as long as the node. It frees what no owner asks about any more, and everything if memory is short.
 async fn keep_trimmed(core: Arc<Replication>) {
-    loop {
-        tokio::time::sleep(PERIOD).await;
+    for period in 0_u64.. {
+        tokio::time::sleep(Duration::from_millis(PERIOD_MS)).await;
+        let is_short = core.memory.is_past(Mark::GiveBack);
+        if !is_short && !period.is_multiple_of(PERIODS_PER_TRIM) {
+            continue;
+        }
         let core = core.clone();
         blocking(move || {
-            let is_short = core.memory.is_past(Mark::Tidy);
-            core.tails.0.lock().retain(|&range, tail| {
-                tail.trim(&saved_views(&core, range));
-                !is_short && !tail.is_empty()
-            });
+            let is_kept = |range: &HashRange, tail: &mut Tail| {
+                tail.trim(&saved_views(&core, *range));
+                !tail.is_empty()
+            };
+            core.tails.change(|tails| if is_short { tails.clear() } else { tails.retain(is_kept) });
         })
         .await;
     }
@@ -105,15 +134,15 @@ async fn keep_trimmed(core: Arc<Replication>) {
 
 /// Extends the tails of this node's shards on their other replicas, until it is dropped at the generation's end.
 pub async fn send_tails(core: Arc<Replication>, local_topology: LocalTopology) {
-    let mut sent = local_topology.topology.start;
+    let mut due = Time(local_topology.topology.start.0 + 1);
     loop {
-        let progress = core.until(|progress| progress.committed > sent).await;
-        let began = Instant::now();
-        // All end at one time, since a takeover makes a pass for each time at which some shard stands.
-        sent = progress.committed;
-        let send = |worker| send_owned(&core, &local_topology, worker, progress.checkpoints.saved, sent);
+        let progress = core.until(|progress| progress.committed >= due).await;
+        let through = progress.committed;
+        let send = |worker| send_owned(&core, &local_topology, worker, progress.checkpoints.saved, through);
         let cpu = join_all((0..core.workers.count()).map(send)).await.into_iter().max().unwrap_or_default();
-        tokio::time::sleep_until((began + PERIOD.max(cpu * PERIOD_PER_CPU_TIME)).into()).await;
+        // A takeover makes a pass for each time at which some tail ends, so all nodes aim at the same ticks.
+        let rest_ms = (cpu * PERIOD_PER_CPU_TIME).as_millis() as u64;
+        due = Time((through.0 + 1 + rest_ms).next_multiple_of(PERIOD_MS));
     }
 }
 
