@@ -58,6 +58,25 @@ impl Layout {
         self.backfills.reaches(&range.into(), self.frontier).iter().map(|(reach, _)| reach.complete_through()).min()?
     }
 
+    /// That of key hashes which are complete through `time`, and have nothing later.
+    pub fn as_of(&self, time: Time) -> Layout {
+        Layout {
+            frontier: time,
+            backfills: Backfills::default(),
+            hot: self.hot.between(Time::MIN, time),
+            inputs: self.inputs.iter().map(|keys| keys.between(Time::MIN, time)).collect(),
+            program: self.program,
+        }
+    }
+
+    /// Whether spines of the `later` layout held the same as its own, from `since` to its frontier.
+    pub fn leads_to(&self, later: &Layout, since: Time) -> bool {
+        let splits = |layout: &Layout| {
+            Vec::from_iter(layout.inputs.iter().chain([&layout.hot]).map(|keys| keys.between(since, self.frontier)))
+        };
+        since <= self.frontier && self.program == later.program && splits(self) == splits(later)
+    }
+
     /// Whether it laid the view out as `other` did, as far as both go. Both must have forgotten the same.
     fn agrees_with(&self, other: &Layout) -> bool {
         let through = self.frontier.min(other.frontier);
@@ -114,6 +133,8 @@ pub(crate) struct Holdings {
     pub offered: BTreeMap<Layout, HashRanges>,
     /// The latest time before which one of them has merged any of its spines. A reducer's state keeps the least history.
     pub state_since: Time,
+    /// Whether one of them has seen it keep pace with the ticks.
+    pub keeps_pace: bool,
 }
 
 /// The most that can be made of some [`Holdings`].
@@ -134,7 +155,11 @@ impl Holdings {
                 *known = known.union(&key_hashes);
             }
         }
-        Holdings { state_since: self.state_since.max(other.state_since), ..self }
+        Holdings {
+            state_since: self.state_since.max(other.state_since),
+            keeps_pace: self.keeps_pace || other.keeps_pace,
+            ..self
+        }
     }
 
     /// Puts together all that fits what is kept, or else the latest snapshots. Every worker has the view's own history
