@@ -22,8 +22,7 @@ def init(node, expect):
 
 
 def assert_unfounded(nodes):
-    for node in nodes:
-        eventually(lambda: "founded only by `deltrie init`" in (node.status()["waiting"] or ""))
+    eventually(lambda: all("founded only by `deltrie init`" in (node.status()["waiting"] or "") for node in nodes))
     # A founder forgets the signs of an old cluster in five seconds.
     time.sleep(7)
     assert [node.status()["generation"] for node in nodes] == [0] * len(nodes)
