@@ -1,12 +1,14 @@
 //! A transaction, on any port: the time that it reads, and the writes that it has yet to commit.
 //!
-//! Writes stay here until the commit, and then take effect at one time. Reads share one time, and see those writes in
+//! Writes stay here until the commit, and then take effect at one time. Reads see those writes in
 //! tables. Only the cluster could bring a view of a written table up to date, so to read one is refused after `BEGIN`, and
 //! otherwise runs its query.
 //!
-//! `UPDATE` and `DELETE` lock their tables until the commit and move the time to after the lock, which makes them
-//! serializable. Under `REPEATABLE READ` and `SERIALIZABLE` the time can't move once it is taken. They then go on
-//! without a lock, and [`validate`] finds out at the commit whether that did any harm.
+//! The levels are PostgreSQL's. Under `READ COMMITTED` each statement reads the latest time. `UPDATE` and `DELETE` first
+//! lock their tables until the commit, so they lose no update. Under `REPEATABLE READ` and `SERIALIZABLE` the time can't
+//! move once it is taken. They then go on without a lock, and [`validate`] finds out at the commit whether that did harm.
+//!
+//! At every level `now()` is the first time that the transaction read.
 //!
 //! Changes to the catalog wait here too, and the transaction sees the catalog as they will leave it.
 
@@ -47,10 +49,10 @@ const NO_SUCH_SAVEPOINT: SqlState = SqlState::new(b"3B001");
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Isolation {
-    /// Reads share one time until a lock moves it.
-    #[default]
-    Usual,
+    /// Differs from `ReadCommitted` only in name, as in PostgreSQL.
+    ReadUncommitted,
     /// Each statement reads the latest time.
+    #[default]
     ReadCommitted,
     /// Reads share one time, and the commit fails if another has since changed a row that this one writes.
     RepeatableRead,
@@ -94,8 +96,8 @@ struct State {
     reading: Option<Arc<Reading>>,
     /// Whether the statement now running comes in pieces, which must read one time.
     in_pieces: bool,
-    /// Whether any statement has taken a time, after which the isolation level is settled.
-    has_read: bool,
+    /// The first time that a statement took, which is `now()` for all. It also settles the isolation level.
+    now: Option<Time>,
     /// Whether `reading` is older than a change that this transaction has made to the catalog.
     catalog_changed: bool,
     /// Kept only at the levels that repeat reads.
@@ -216,14 +218,10 @@ impl Transaction {
     }
 
     pub fn set_mode(&mut self, mode: Mode) -> Result<()> {
-        let now = self.mode().isolation;
-        if self.state.has_read && mode.isolation != now && (now.repeats_reads() || mode.isolation.repeats_reads()) {
+        if self.state.now.is_some() && mode.isolation != self.mode().isolation {
             return Err(Error::new(ACTIVE, "SET TRANSACTION ISOLATION LEVEL must be called before any query"));
         }
         self.state.mode = Some(mode);
-        if !self.shares_time() {
-            self.state.reading = None;
-        }
         Ok(())
     }
 
@@ -366,8 +364,18 @@ impl Transaction {
         }
         let reading = self.node.read(None).await?;
         self.state.reading = self.shares_time().then(|| reading.clone());
-        self.state.has_read = true;
+        self.state.now.get_or_insert(reading.time());
         Ok(reading)
+    }
+
+    /// What `now()` is, once a statement has taken a time.
+    pub fn now(&self) -> Option<Time> {
+        self.state.now
+    }
+
+    /// Before a statement whose commit failed is run again. `now` is what [`Self::now`] was before its first run.
+    pub fn restart(&mut self, now: Option<Time>) {
+        self.state.now = now;
     }
 
     /// Moves to the latest time if the transaction would have gone just the same had it begun then. Otherwise it stays,
@@ -387,8 +395,7 @@ impl Transaction {
     }
 
     pub fn shares_time(&self) -> bool {
-        let isolation = self.mode().isolation;
-        self.state.in_pieces || isolation.repeats_reads() || self.state.explicit && isolation == Isolation::Usual
+        self.state.in_pieces || self.mode().isolation.repeats_reads()
     }
 
     pub fn set_in_pieces(&mut self, in_pieces: bool) {
@@ -400,7 +407,10 @@ impl Transaction {
 
     /// What `now()` is in the defaults of `table`, if they use it.
     pub async fn time_for(&mut self, table: &Relation) -> Result<Option<Time>> {
-        Ok(if table.has_default_of_now() { Some(self.reading().await?.time()) } else { None })
+        if table.has_default_of_now() && self.state.now.is_none() {
+            self.reading().await?;
+        }
+        Ok(self.state.now)
     }
 
     /// What `plan_for` makes of the catalog of `reading`, as this transaction sees it.
@@ -439,7 +449,8 @@ impl Transaction {
         }
         let writes = self.state.writes.iter().filter(|(table, _)| tables.contains_key(&table.id));
         let reads = self.mode().isolation.repeats_reads().then(|| self.state.reads.clone());
-        Ok(Arc::new(Overlay::new(reading, coalesced(writes.cloned().collect())?, reads)))
+        let now = self.state.now.unwrap_or(reading.time());
+        Ok(Arc::new(Overlay::new(reading, now, coalesced(writes.cloned().collect())?, reads)))
     }
 
     fn note_use(&mut self, relation: &Relation) -> Result<()> {

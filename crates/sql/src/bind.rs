@@ -81,8 +81,10 @@ pub struct Binder<'a> {
     pub parameter_texts: &'a [Option<crate::TextType>],
     /// The parameters' values, if the statement is about to run.
     pub parameters: Option<&'a [ScalarValue]>,
-    /// What `now()` is, if the statement is about to run.
+    /// The time that the statement reads, if it is about to run.
     pub time: Option<Time>,
+    /// What `now()` is then.
+    pub transaction_time: Option<Time>,
     pub asked_for_time: bool,
     /// Whether a materialized view whose rows wait for its transaction's commit stands for its query.
     pub computes_unbuilt_views: bool,
@@ -111,6 +113,7 @@ impl<'a> Binder<'a> {
             parameter_texts: &[],
             parameters: None,
             time: None,
+            transaction_time: None,
             asked_for_time: false,
             computes_unbuilt_views: session.is_some(),
             drawn_constants: 0,

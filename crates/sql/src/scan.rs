@@ -35,6 +35,11 @@ pub type SignedStream = BoxStream<'static, Result<RecordBatch>>;
 pub trait Source: Send + Sync {
     fn time(&self) -> Time;
 
+    /// What `now()` is. A transaction keeps it fixed while its statements read later times.
+    fn now(&self) -> Time {
+        self.time()
+    }
+
     /// Says that a statement is computing, and may yet scan, until what this gives is dropped.
     fn in_use(&self) -> Box<dyn Send> {
         Box::new(())

@@ -27,7 +27,6 @@ use datafusion::logical_expr::LogicalPlan;
 use datafusion::prelude::SessionConfig;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryFutureExt, TryStreamExt};
-use repr::Time;
 
 use crate::bind::{Binder, Bound, BoundWrite, QueryClauses};
 use crate::budget::{self, Kept, Planning};
@@ -307,14 +306,16 @@ impl Prepared {
         self.target.as_ref()
     }
 
-    fn with_values(&self, time: Option<Time>, parameters: &[ScalarValue]) -> Result<Bound> {
+    fn with_values(&self, source: Option<&dyn Source>, parameters: &[ScalarValue]) -> Result<Bound> {
         if self.parameter_types.is_empty() && !self.uses_now && !self.draws_constants {
             return Ok(self.bound.clone());
         }
         let mut binder = Binder::new(&self.catalog, Some(&self.state));
         binder.parameter_types = self.parameter_types.iter().cloned().map(Some).collect();
         binder.parameter_texts = &self.parameter_texts;
-        (binder.parameters, binder.time) = (Some(parameters), time);
+        binder.parameters = Some(parameters);
+        binder.time = source.map(Source::time);
+        binder.transaction_time = source.map(Source::now);
         binder.moves_keys = self.moves_keys;
         Ok(bind(&mut binder, &self.statement)?.0)
     }
@@ -362,7 +363,7 @@ impl Prepared {
         let _in_use = used.as_ref().map(|source| source.in_use());
         let announced = (scales == Scales::Announced).then(|| self.schema_for(parameters)).transpose()?;
         let bind = || {
-            let bound = self.with_values(source.as_ref().map(|source| source.time()), parameters)?;
+            let bound = self.with_values(source.as_deref(), parameters)?;
             let schema = announced.unwrap_or(self.schema_of_answer(&bound)?);
             Ok((negative::probes(&self.catalog, &bound)?, bound, schema))
         };

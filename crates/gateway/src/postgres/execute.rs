@@ -214,7 +214,7 @@ impl Connection {
             };
             return Ok(Rows::new(
                 plan.schema(),
-                self.interrupt.guard(&mut self.wire, plan.run(time, parameters)).await?,
+                self.interrupt.guard(&mut self.wire, plan.run(time, self.transaction.now(), parameters)).await?,
             ));
         }
         let (plan, source) = match subject {
@@ -334,11 +334,15 @@ impl Connection {
         if !(is_last && self.transaction.is_blank()) {
             return self.write(parsed, subject, parameters).await;
         }
+        let now = self.transaction.now();
         let mut attempt = 1;
         loop {
             let rows = self.write(parsed, subject, parameters).await?;
             match self.transaction.commit().await {
-                Err(error) if error.sqlstate == SqlState::SERIALIZATION_FAILURE && attempt < ATTEMPTS => attempt += 1,
+                Err(error) if error.sqlstate == SqlState::SERIALIZATION_FAILURE && attempt < ATTEMPTS => {
+                    self.transaction.restart(now);
+                    attempt += 1;
+                }
                 Err(error) => return Err(error),
                 Ok(()) => {
                     self.interrupt.mark_committed();

@@ -19,7 +19,7 @@ const DEFAULT_ISOLATION: &str = "default_transaction_isolation";
 const DEFAULT_READ_ONLY: &str = "default_transaction_read_only";
 const ISOLATIONS: [(Isolation, &str); 4] = [
     (Isolation::ReadCommitted, "read committed"),
-    (Isolation::ReadCommitted, "read uncommitted"),
+    (Isolation::ReadUncommitted, "read uncommitted"),
     (Isolation::RepeatableRead, "repeatable read"),
     (Isolation::Serializable, "serializable"),
 ];
@@ -266,7 +266,8 @@ fn with_modes(mode: Mode, changes: &[TransactionMode]) -> Mode {
                 TransactionIsolationLevel::RepeatableRead | TransactionIsolationLevel::Snapshot => {
                     Isolation::RepeatableRead
                 }
-                _ => Isolation::ReadCommitted,
+                TransactionIsolationLevel::ReadCommitted => Isolation::ReadCommitted,
+                TransactionIsolationLevel::ReadUncommitted => Isolation::ReadUncommitted,
             };
             Mode { isolation, ..mode }
         }

@@ -92,12 +92,14 @@ impl Plan {
         matches!(&self.planned, Planned::Engine { prepared, follows_ticks: true } if prepared.needs_source())
     }
 
-    pub async fn run(&self, tick: Option<Time>, parameters: &[ScalarValue]) -> Result<RowStream> {
+    /// `now` is the transaction's, if it has one yet.
+    pub async fn run(&self, tick: Option<Time>, now: Option<Time>, parameters: &[ScalarValue]) -> Result<RowStream> {
         let rows = match &self.planned {
             Planned::Engine { prepared, .. } => {
                 let clock = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
-                let now = Moment(tick.unwrap_or(Time(clock.as_millis() as u64)));
-                prepared.query_in_any_scale(Some(Arc::new(now)), parameters).await?
+                let time = tick.unwrap_or(Time(clock.as_millis() as u64));
+                let moment = Moment { time, now: now.unwrap_or(time) };
+                prepared.query_in_any_scale(Some(Arc::new(moment)), parameters).await?
             }
             Planned::ForTools { rows, .. } => rows.stream().err_into().boxed(),
         };
@@ -119,11 +121,18 @@ fn refuse_columns_of_rules(query: &ast::Query) -> Result<()> {
 }
 
 /// A time at which there are no tables.
-struct Moment(Time);
+struct Moment {
+    time: Time,
+    now: Time,
+}
 
 impl Source for Moment {
     fn time(&self) -> Time {
-        self.0
+        self.time
+    }
+
+    fn now(&self) -> Time {
+        self.now
     }
 
     fn scan(&self, _: Arc<Scan>) -> SignedStream {

@@ -17,6 +17,7 @@ use super::validate::ReadSet;
 
 pub struct Overlay {
     committed: Arc<dyn Source>,
+    now: Time,
     writes: Vec<(Arc<Relation>, RecordBatch)>,
     /// Where its scans are noted, if they must be checked later.
     reads: Option<Arc<ReadSet>>,
@@ -37,16 +38,21 @@ type BatchAndRow = (usize, usize);
 impl Overlay {
     pub fn new(
         committed: Arc<dyn Source>,
+        now: Time,
         writes: Vec<(Arc<Relation>, RecordBatch)>,
         reads: Option<Arc<ReadSet>>,
     ) -> Self {
-        Self { committed, writes, reads }
+        Self { committed, now, writes, reads }
     }
 }
 
 impl Source for Overlay {
     fn time(&self) -> Time {
         self.committed.time()
+    }
+
+    fn now(&self) -> Time {
+        self.now
     }
 
     fn in_use(&self) -> Box<dyn Send> {

@@ -127,8 +127,8 @@ impl Binder<'_> {
             Some((Op::Quoted(text), _)) => Evaluator::cast(&text.as_str().into(), data_type).map(Scalar::Literal),
             Some((Op::Numeral(text), _)) => approximate(text, data_type),
             // Materialize's `mz_now()` is a timestamp beside timestamps, and milliseconds elsewhere.
-            Some((Op::Now, _)) if data_type.is_temporal() => Ok(self.now()),
-            Some((Op::Now, _)) => Ok(build::tick_of(self.now())),
+            Some((Op::Now, _)) if data_type.is_temporal() => Ok(self.read_time()),
+            Some((Op::Now, _)) => Ok(build::tick_of(self.read_time())),
             Some((&Op::Parameter(index), _)) => {
                 let guess = if is_decimal { LOOSE_DECIMAL } else { data_type.clone() };
                 let decided = self.parameter_types[index].get_or_insert(guess).clone();

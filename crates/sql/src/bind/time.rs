@@ -1,4 +1,4 @@
-//! Functions of dates and times. The time zone is always UTC, and `now()` is the time that the statement reads at.
+//! Functions of dates and times. The time zone is always UTC, and `now()` is fixed for the whole transaction.
 
 use arrow::datatypes::DataType;
 use datafusion::common::ScalarValue;
@@ -23,10 +23,11 @@ impl Binder<'_> {
     /// Binds the call if `name` is a function of time.
     pub(super) fn time_function(&mut self, name: &str, args: &[Scalar]) -> Result<Option<Scalar>> {
         Ok(Some(match (name, args) {
-            ("now" | "current_timestamp" | "transaction_timestamp" | "statement_timestamp", []) => self.now(),
+            ("now" | "current_timestamp" | "transaction_timestamp", []) => self.now(),
+            ("statement_timestamp", []) => self.read_time(),
             ("localtimestamp", []) => build::cast(self.now(), &TIMESTAMP),
             ("current_date", []) => build::cast(self.now(), &DataType::Date32),
-            ("current_tick", []) => build::tick_of(self.now()),
+            ("current_tick", []) => build::tick_of(self.read_time()),
             ("mz_now", []) => build::call(Op::Now, Vec::new(), DataType::Null),
             // PostgreSQL rounds twice: the microseconds, and then their quotient.
             ("date_part", [field, stamp])
@@ -129,8 +130,17 @@ impl Binder<'_> {
     }
 
     pub(super) fn now(&mut self) -> Scalar {
+        self.clock(self.transaction_time)
+    }
+
+    /// The time that the statement reads, as a timestamp. In a view it is the same as `now()`.
+    pub(super) fn read_time(&mut self) -> Scalar {
+        self.clock(self.time)
+    }
+
+    fn clock(&mut self, time: Option<Time>) -> Scalar {
         self.asked_for_time = true;
-        match self.time {
+        match time {
             Some(time) => build::instant(time),
             None => build::call(Op::Now, Vec::new(), timestamptz()),
         }
