@@ -84,7 +84,7 @@ class TransactionReader(Client):
 
     def step(self):
         with self.attempt("read"), contextlib.closing(self.nodes.postgres(self.node)) as connection:
-            self.execute(connection, "BEGIN")
+            self.execute(connection, "BEGIN ISOLATION LEVEL REPEATABLE READ")
             ((time,),) = self.execute(connection, "SELECT current_tick()")
             fixed = self.start_s
             for sql, meaning in self.random.sample(list(workload.QUESTIONS.items()), 3):

@@ -150,11 +150,9 @@ def test_rows_for_a_new_table_never_go_to_another_of_its_name(db, other, writes_
     assert rows(db, "SELECT * FROM u") == [(7,)]
 
 
-def test_a_new_relation_moves_the_transactions_time_and_a_new_user_does_not(db, other):
+def test_what_is_copied_into_a_new_table_has_the_rows_since_an_earlier_read(db, other):
     db.execute("BEGIN; SELECT * FROM t")
     other.execute("INSERT INTO t VALUES (2)")
-    db.execute("CREATE USER passer PASSWORD 'secret'")
-    assert rows(db, "SELECT * FROM t") == [(1,)]
     db.execute("CREATE TABLE u (a INTEGER); INSERT INTO u SELECT a FROM t")
     assert rows(db, "SELECT * FROM u") == [(1,), (2,)]
 

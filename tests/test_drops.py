@@ -353,7 +353,7 @@ def test_a_transaction_that_has_lost_its_table_to_a_replacement_is_told_to_run_a
     db.execute("CREATE TABLE log (a INTEGER); CREATE VIEW v AS SELECT a FROM t")
     replacement = "CREATE TABLE t (a INTEGER); CREATE VIEW v AS SELECT a FROM t"
     for successor, error in [(replacement, errors.SerializationFailure), ("", errors.UndefinedTable)]:
-        db.execute("BEGIN; SELECT * FROM log")
+        db.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT * FROM log")
         other.execute(f"DROP TABLE t CASCADE; {successor}")
         db.execute("SELECT * FROM pg_class")
         with pytest.raises(error):
@@ -370,7 +370,7 @@ def test_a_transaction_never_goes_on_with_the_successor_of_a_table_that_it_has_u
     """PostgreSQL would make the replacement wait. Under `READ COMMITTED`, to read the successor after a read is right."""
     db.execute(f"CREATE TABLE log (a INTEGER); {VIEWS}")
     firsts = ["INSERT INTO t VALUES (2)", "DELETE FROM t WHERE a = 0"]
-    firsts += [] if level == "READ COMMITTED" else ["INSERT INTO log SELECT a FROM v"]
+    firsts += [] if level in ("", "READ COMMITTED") else ["INSERT INTO log SELECT a FROM v"]
     seconds = ["SELECT * FROM t", "SELECT * FROM v", "SELECT * FROM m", "INSERT INTO t VALUES (3)"]
     seconds += ["UPDATE t SET a = 4", "DELETE FROM log; SELECT * FROM t", "DROP TABLE t CASCADE"]
     outcomes = {}

@@ -27,6 +27,17 @@ def create(db, definition=TABLES[0]):
     db.execute(f"CREATE TABLE t {definition}; INSERT INTO t VALUES (1, 10), (2, 20)")
 
 
+@pytest.mark.parametrize("level", ["", "read committed", "read uncommitted"])
+def test_each_statement_sees_what_was_committed_before_it_unless_more_is_asked_for(db, other, level):
+    create(db)
+    db.execute(f"CREATE TABLE filed {TABLES[0]}; COMMIT; BEGIN {level and 'ISOLATION LEVEL'} {level}; SELECT * FROM t")
+    assert rows(db, "SHOW transaction_isolation") == [(level or "read committed",)]
+    other.execute("INSERT INTO t VALUES (3, 30)")
+    assert rows(db, "SELECT statement_timestamp() > now()") == [(True,)]
+    db.execute("INSERT INTO filed SELECT * FROM t; DELETE FROM t; COMMIT")
+    assert rows(db, "SELECT * FROM filed") == [(1, 10), (2, 20), (3, 30)]
+
+
 @pytest.mark.parametrize("level", LEVELS)
 @pytest.mark.parametrize(
     ("definition", "write"),

@@ -242,7 +242,7 @@ def test_readers_that_stall_keep_no_memory_from_writers(start_small):
                 flight.Ticket(json.dumps({"sql": "SELECT * FROM t"}))
             ).read_chunk()
             stalled.enter_context(Subscriber(node, "SELECT * FROM t")).reader.read_chunk()
-        stalled.enter_context(node.connect()).execute("BEGIN; SELECT count(*) FROM t")
+        stalled.enter_context(node.connect()).execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT count(*) FROM t")
         # More history than the node could hold.
         for number in range(120):
             write(node, [number + 20])

@@ -1,5 +1,6 @@
 """Statements and transactions take effect at one time, and read at one time."""
 
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -59,9 +60,9 @@ def test_read_only_that_is_set_after_a_savepoint_ends_with_it(db, ending):
     assert rows(db, "SELECT * FROM t") == [(1,)]
 
 
-def test_a_read_only_transaction_reads_one_time_and_refuses_writes(cluster, db):
+def test_a_read_only_repeatable_read_reads_one_time_and_refuses_writes(cluster, db):
     db.execute("CREATE TABLE t (a INTEGER); INSERT INTO t VALUES (1)")
-    db.execute("BEGIN READ ONLY")
+    db.execute("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY")
     before = rows(db, "SELECT current_tick(), count(*) FROM t")
     cluster[1].sql("INSERT INTO t VALUES (2)")
     assert rows(db, "SELECT current_tick(), count(*) FROM t") == before
@@ -139,6 +140,39 @@ def test_a_long_insert_and_a_long_copy_each_read_one_time(db):
     with db.cursor().copy("COPY t (a) FROM STDIN") as copy:
         copy.write("-1\n" * 200_000)
     assert rows(db, "SELECT count(DISTINCT b), count(DISTINCT c) FROM t") == [(1, 2)]
+
+
+@pytest.mark.parametrize("level", ["", "ISOLATION LEVEL REPEATABLE READ", "ISOLATION LEVEL SERIALIZABLE"])
+def test_now_is_fixed_for_a_transaction_wherever_it_is_used(db, level):
+    db.execute("CREATE TABLE t (k INTEGER PRIMARY KEY, at TIMESTAMPTZ DEFAULT now()); INSERT INTO t (k) VALUES (1), (2)")
+    db.execute(f"CREATE VIEW clock AS SELECT current_timestamp AS at; COMMIT; BEGIN {level}")
+    now = rows(db, "SELECT now()")
+    for statement in [
+        "INSERT INTO t (k) VALUES (3)",
+        "UPDATE t SET at = now() WHERE k = 1",
+        "UPDATE t SET at = DEFAULT WHERE k + 0 = 2",
+        "CREATE TABLE u (a INTEGER)",
+        "INSERT INTO t SELECT 4, at FROM clock",
+        "SAVEPOINT s; ROLLBACK TO s; INSERT INTO t VALUES (5, transaction_timestamp())",
+    ]:
+        time.sleep(0.15)
+        db.execute(statement)
+    with db.cursor().copy("COPY t (k) FROM STDIN") as copy:
+        copy.write_row([6])
+    assert rows(db, "SELECT at FROM t") == now * 6
+    assert rows(db, "SELECT now() FROM pg_class WHERE relname = 't'") == now
+    db.execute("COMMIT")
+    assert rows(db, "SELECT now()") > now
+
+
+def test_archiving_by_age_loses_no_row(db):
+    db.execute("CREATE TABLE visits (id INTEGER PRIMARY KEY, at TIMESTAMPTZ); CREATE TABLE attic (id INTEGER)")
+    db.execute("INSERT INTO visits SELECT g, now() + g * INTERVAL '1 millisecond' FROM generate_series(1, 30000) g")
+    with db.transaction():
+        db.execute("INSERT INTO attic SELECT id FROM visits WHERE at < now()")
+        time.sleep(0.15)
+        db.execute("DELETE FROM visits WHERE at < now()")
+    assert rows(db, "SELECT id FROM visits UNION ALL SELECT id FROM attic") == [(n,) for n in range(1, 30001)]
 
 
 def test_a_cursor_that_has_failed_stays_failed_after_a_rollback_to_a_savepoint(db):

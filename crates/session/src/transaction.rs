@@ -176,7 +176,7 @@ impl Transaction {
         // What is copied into a new table should not lack the rows since some earlier read.
         if let Change::Relation(_) = change {
             self.state.used.check_all(latest)?;
-            self.forget_time();
+            self.state.catalog_changed = self.has_fixed_time();
         }
         let charged_bytes = self.deferred_bytes();
         let notices = self.state.deferred.push(latest, change)?;
@@ -339,15 +339,6 @@ impl Transaction {
             if self.state.catalog_confirmed { self.node.known_catalog() } else { self.node.catalog().await? };
         self.state.catalog_confirmed = true;
         self.preview(&catalog)
-    }
-
-    /// Has the next read take a new time, as it must to see a change to the catalog, if the isolation level allows.
-    fn forget_time(&mut self) {
-        if self.has_fixed_time() {
-            self.state.catalog_changed = true;
-        } else {
-            self.state.reading = None;
-        }
     }
 
     fn has_fixed_time(&self) -> bool {
