@@ -138,7 +138,7 @@ impl Binder<'_> {
         self.clock(self.time)
     }
 
-    fn clock(&mut self, time: Option<Time>) -> Scalar {
+    fn clock(&mut self, time: Option<repr::Time>) -> Scalar {
         self.asked_for_time = true;
         match time {
             Some(time) => build::instant(time),
