@@ -145,7 +145,7 @@ def test_a_long_insert_and_a_long_copy_each_read_one_time(db):
 @pytest.mark.parametrize("level", ["", "ISOLATION LEVEL REPEATABLE READ", "ISOLATION LEVEL SERIALIZABLE"])
 def test_now_is_fixed_for_a_transaction_wherever_it_is_used(db, level):
     db.execute("CREATE TABLE t (k INTEGER PRIMARY KEY, at TIMESTAMPTZ DEFAULT now()); INSERT INTO t (k) VALUES (1), (2)")
-    db.execute(f"CREATE VIEW clock AS SELECT current_timestamp AS at; COMMIT; BEGIN {level}")
+    db.execute(f"CREATE VIEW clock AS SELECT now() AS at FROM t WHERE k = 1; COMMIT; BEGIN {level}")
     now = rows(db, "SELECT now()")
     for statement in [
         "INSERT INTO t (k) VALUES (3)",
