@@ -46,13 +46,15 @@ impl Errors {
         self.rows.stored_updates(&Read::all()) == 0
     }
 
+    fn first(&self, read: Read) -> Option<String> {
+        self.rows.read(read).find_map(|found| match found {
+            Ok(errors) => errors.columns[0].as_string::<i32>().iter().flatten().next().map(str::to_owned),
+            Err(error) => Some(error.to_string()),
+        })
+    }
+
     fn at(&self, time: Time) -> Option<String> {
-        let find = || {
-            self.rows.read(Read::contents(time)).find_map(|found| match found {
-                Ok(errors) => errors.columns[0].as_string::<i32>().iter().flatten().next().map(str::to_owned),
-                Err(error) => Some(error.to_string()),
-            })
-        };
+        let find = || self.first(Read::contents(time));
         let has_later_updates = self.rows.stored_updates(&Read::net_changes(time, Time::MAX)) > 0;
         if has_later_updates { find() } else { self.latest.get_or_init(find).clone() }
     }
@@ -123,6 +125,11 @@ impl Reader {
             return self.failure.clone();
         }
         self.errors.iter().find_map(|errors| errors.at(time))
+    }
+
+    /// The same for one that comes or goes in `(after, through]`.
+    pub fn error_between(&self, after: Time, through: Time) -> Option<String> {
+        self.errors.iter().find_map(|errors| errors.first(Read::changes(after, through)))
     }
 }
 

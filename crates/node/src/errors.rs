@@ -60,6 +60,17 @@ pub(crate) fn other_evaluator(time: Time) -> Error {
     .with_hint("Changes might not add up with the rows of that time. Subscribe again, with a snapshot.")
 }
 
+pub(crate) fn never_committed(time: Time, last_before: Time) -> Error {
+    Error::new(OUT_OF_RANGE, format!("time {time} was never committed here; the last before it is {last_before}"))
+        .with_detail("If a subscriber was given that time, it came from another cluster, or from writes that are lost.")
+        .with_hint("Subscribe again, with a snapshot.")
+}
+
+pub(crate) fn failed_meanwhile(after: Time, failure: &Error) -> Error {
+    Error::new(OUT_OF_RANGE, format!("some times after {after} can't be given: {}", failure.message))
+        .with_hint("That has been put right since. Subscribe again with a snapshot, or skip them with merge = true.")
+}
+
 pub(crate) fn dropped(name: &str) -> Error {
     Error::new(SqlState::UNDEFINED_TABLE, format!("relation \"{name}\" has been dropped"))
 }

@@ -13,6 +13,7 @@ use datafusion::logical_expr::Operator;
 use futures::stream::BoxStream;
 use repr::{ArrangementId, RelationId, Time};
 use serde::{Deserialize, Serialize};
+use trace::Updates;
 
 use crate::budget::{Planning, refusable};
 use crate::check::diff_field;
@@ -68,7 +69,7 @@ pub struct Scan {
     schema: SchemaRef,
 }
 
-/// What is sent to other nodes. The ids of columns are their positions in SQL's order, and the count comes last.
+/// What is sent to other nodes. The ids of columns are their positions in SQL's order. The count follows, and then the time.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 struct Request {
     relation: RelationId,
@@ -126,7 +127,9 @@ impl Scan {
         let scalars = request.outputs.iter().map(|(_, output)| output).chain([&request.filter]);
         let fields = relation.schema.fields();
         let count = Column::at(fields.len(), diff_field().data_type());
-        let used = Vec::from_iter(with_used(&Columns::new(), scalars).into_iter().filter(|column| *column != count));
+        let mut used = Vec::from_iter(with_used(&Columns::new(), scalars));
+        let time = Some(time_column(&relation)).filter(|time| used.contains(time));
+        used.retain(|column| *column != count && Some(column) != time.as_ref());
         if used.iter().any(|column| fields.get(column.id).is_none_or(|field| *field.data_type() != column.data_type)) {
             return Err(Error::internal(format!("a scan uses columns that \"{}\" does not have", relation.name)));
         }
@@ -137,7 +140,7 @@ impl Scan {
             .iter()
             .map(|column| (column.id, columns.partition_point(|&c| c < layout.columns[column.id])))
             .collect();
-        let input_schema = schema_of(used.iter().chain([&count]));
+        let input_schema = schema_of(used.iter().chain([&count]).chain(&time));
         let compile = |scalar: &Scalar| Evaluator::new(scalar, &input_schema);
         let field = |(name, output): &(String, Scalar)| Field::new(name, output.data_type(), true);
         let equality = |conjunct: Scalar| match &allowed(&conjunct)? {
@@ -253,6 +256,18 @@ impl Scan {
         Self::compile(request, self.relation.clone(), self.relation.clone())
     }
 
+    /// The same rows, each with the time of its change in one more column, just before the count.
+    pub fn with_times(&self) -> Result<Self> {
+        let mut request = self.request.clone();
+        request.outputs.push(("_time".to_owned(), time_column(&self.relation).scalar()));
+        Planning::Statement.run(|| Self::compile(request, self.relation.clone(), self.through.clone()))
+    }
+
+    /// Whether it was made by [`Self::with_times`], and so wants each change at its own time.
+    pub fn has_times(&self) -> bool {
+        self.input_schema.fields().len() > self.inputs.len() + 1
+    }
+
     /// The table or materialized view that the query names.
     pub fn relation(&self) -> &Arc<Relation> {
         &self.relation
@@ -295,25 +310,30 @@ impl Scan {
     /// Whether distinct rows stay distinct. If not, a subscription has to consolidate the output.
     pub fn keeps_rows_distinct(&self) -> bool {
         let kept =
-            self.request.outputs.iter().filter_map(|(_, output)| Some(self.layout.columns[output.as_column()?.id]));
+            self.request.outputs.iter().filter_map(|(_, output)| self.layout.columns.get(output.as_column()?.id).copied());
         let kept = Vec::from_iter(kept.chain(self.equalities.iter().map(|(column, _)| *column)));
         (0..self.layout.width).all(|column| kept.contains(&column))
     }
 
-    /// Filters and projects rows, given as the arrays of [`Self::columns`] and their counts.
-    pub fn apply(&self, columns: &[ArrayRef], diffs: &[i64]) -> Result<RecordBatch> {
-        let inputs = self.inputs.iter().map(|&(_, index)| columns[index].clone());
-        refusable(|| self.evaluate(inputs, Arc::new(Int64Array::from(diffs.to_vec()))))
+    /// Filters and projects `updates`, which have the arrangement's [`Self::columns`].
+    pub fn apply(&self, updates: &Updates) -> Result<RecordBatch> {
+        let mut inputs = Vec::from_iter(self.inputs.iter().map(|&(_, index)| updates.columns[index].clone()));
+        inputs.push(Arc::new(Int64Array::from(updates.diffs.to_vec())));
+        if self.has_times() {
+            let times = (0..updates.len()).map(|row| updates.times.get(row).0.cast_signed());
+            inputs.push(Arc::new(Int64Array::from_iter_values(times)));
+        }
+        refusable(|| self.evaluate(inputs))
     }
 
     /// Filters and projects a signed batch of the relation.
     pub fn apply_to(&self, signed: &RecordBatch) -> Result<RecordBatch> {
         let inputs = self.inputs.iter().map(|&(column, _)| signed.column(column).clone());
-        self.evaluate(inputs, signed.column(signed.num_columns() - 1).clone())
+        self.evaluate(inputs.chain([signed.column(signed.num_columns() - 1).clone()]).collect())
     }
 
-    fn evaluate(&self, inputs: impl Iterator<Item = ArrayRef>, diffs: ArrayRef) -> Result<RecordBatch> {
-        let mut rows = RecordBatch::try_new(self.input_schema.clone(), inputs.chain([diffs]).collect())?;
+    fn evaluate(&self, inputs: Vec<ArrayRef>) -> Result<RecordBatch> {
+        let mut rows = RecordBatch::try_new(self.input_schema.clone(), inputs)?;
         if let Some(filter) = self.filter.as_ref().filter(|_| rows.num_rows() > 0) {
             rows = filter_record_batch(&rows, filter.evaluate(&rows)?.as_boolean())?;
         }
@@ -324,6 +344,10 @@ impl Scan {
         let outputs = outputs.chain([Ok(rows.column(self.inputs.len()).clone())]).collect::<Result<_>>()?;
         Ok(RecordBatch::try_new(self.schema(), outputs)?)
     }
+}
+
+fn time_column(relation: &Relation) -> Column {
+    Column::at(relation.schema.fields().len() + 1, &DataType::Int64)
 }
 
 fn all_columns(relation: &Relation) -> Vec<(String, Scalar)> {

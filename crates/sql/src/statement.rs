@@ -7,6 +7,7 @@ mod depth;
 mod dialect;
 mod producer;
 mod spelling;
+mod subscribe;
 mod tokens;
 mod user;
 
@@ -19,6 +20,7 @@ use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
 pub use producer::DropProducer;
 use repr::Time;
 pub use spelling::{printable, quote_identifier, quote_literal, with_name};
+pub use subscribe::Subscribe;
 pub use user::{Password, UserAction, UserChange};
 
 use crate::budget::{self, Planning};
@@ -48,12 +50,6 @@ pub enum Statement {
 pub struct Query {
     pub query: Box<ast::Query>,
     pub as_of: Option<Moment>,
-}
-
-#[derive(Clone, Debug)]
-pub struct Subscribe {
-    pub query: Box<ast::Query>,
-    pub after: Option<Moment>,
 }
 
 /// An `INSERT`, `UPDATE` or `DELETE`.
@@ -193,7 +189,7 @@ fn parse_one(text: &str, tokens: &[TokenWithSpan]) -> Result<Statement> {
         [first, second, rest @ ..] if is_word(first, "drop") && is_word(second, "producer") => {
             producer::parse(rest).map(Statement::DropProducer)
         }
-        [first, rest @ ..] if is_word(first, "subscribe") => parse_subscribe(text, rest),
+        [first, rest @ ..] if is_word(first, "subscribe") => subscribe::parse(text, rest),
         [first, rest @ ..] if is_word(first, "explain") => parse_explain(text, rest),
         [first, open, rest @ ..] if is_word(first, "copy") && open.token == Token::LParen => parse_copy_to(text, rest),
         [first, ..] if is_word(first, "refresh") => {
@@ -249,24 +245,6 @@ fn parse_query(text: &str) -> Result<Box<ast::Query>> {
     Ok(Parser::new(&PostgreSqlDialect {}).try_with_sql(text)?.parse_query()?)
 }
 
-fn parse_subscribe(text: &str, tokens: &[TokenWithSpan]) -> Result<Statement> {
-    let (tokens, after) = match tokens {
-        [rest @ .., word, time] if is_word(word, "after") => (rest, Some(Moment::from_token(&time.token)?)),
-        _ => (tokens, None),
-    };
-    let query = match tokens {
-        [to, name @ ..] if is_word(to, "to") => select_all(text, name)?,
-        [first, ..] if first.token == Token::LParen || is_word(first, "select") => {
-            match parse_standard(tokens.to_vec())? {
-                ast::Statement::Query(query) => query,
-                _ => return Err(Error::new(SqlState::SYNTAX_ERROR, "SUBSCRIBE takes a name or a SELECT")),
-            }
-        }
-        name => select_all(text, name)?,
-    };
-    Ok(Statement::Subscribe(Subscribe { query, after }))
-}
-
 fn select_all(text: &str, name: &[TokenWithSpan]) -> Result<Box<ast::Query>> {
     let mut parser = Parser::new(&PostgreSqlDialect {}).with_tokens_with_locations(name.to_vec());
     parser.parse_object_name(false)?;
@@ -283,7 +261,7 @@ fn parse_explain(text: &str, tokens: &[TokenWithSpan]) -> Result<Statement> {
     let noise = ["verbose", "materialized", "view", "index"];
     let tokens = &tokens[tokens.iter().take_while(|token| noise.iter().any(|word| is_word(token, word))).count()..];
     let subject = match tokens {
-        [_] => parse_subscribe(text, tokens),
+        [_] => subscribe::parse(text, tokens),
         [first, ..] if is_word(first, "explain") => Err(Error::unsupported("EXPLAIN EXPLAIN")),
         _ => parse_one(text, tokens),
     };

@@ -29,6 +29,7 @@ struct Ticket {
     subscribe: Option<String>,
     after: Option<u64>,
     snapshot: Option<bool>,
+    merge: Option<bool>,
 }
 
 pub fn answer(
@@ -38,16 +39,16 @@ pub fn answer(
     ticket: &[u8],
 ) -> Result<BoxStream<'static, Result<FlightData>>> {
     match from_json("the ticket", ticket)? {
-        Ticket { sql: Some(text), as_of, subscribe: None, after: None, .. } => {
+        Ticket { sql: Some(text), as_of, subscribe: None, after: None, merge: None, .. } => {
             Ok(query(frontend, caller, text, Vec::new(), as_of.map(Time)).boxed())
         }
-        Ticket { subscribe: Some(text), after, snapshot, sql: None, as_of: None } => {
+        Ticket { subscribe: Some(text), after, snapshot, merge, sql: None, as_of: None } => {
             let fresh = if snapshot == Some(false) { Start::Now } else { Start::Snapshot };
             let start = after.map_or(fresh, |time| Start::After(Time(time)));
-            Ok(node::streamed_request(subscription(frontend, caller, contact, text, start)).boxed())
+            Ok(node::streamed_request(subscription(frontend, caller, contact, text, start, merge.unwrap_or(false))).boxed())
         }
         _ => {
-            Err(invalid(r#"a ticket has "sql" and perhaps "as_of", or "subscribe" and perhaps "after" or "snapshot""#))
+            Err(invalid(r#"a ticket has "sql" and perhaps "as_of", or "subscribe" and perhaps "after", "snapshot" or "merge""#))
         }
     }
 }
@@ -118,6 +119,7 @@ fn subscription(
     contact: Contact,
     text: String,
     start: Start,
+    merge: bool,
 ) -> impl Stream<Item = Result<FlightData>> {
     async_stream::try_stream! {
         let _memory = frontend.memory_for(&text)?;
@@ -125,7 +127,7 @@ fn subscription(
         let planning = frontend.spawn_sql(async move {
             let plan = plan_subscription(&session, &catalog, &text)?;
             let scan = Arc::new(plan.subscription(&[])?);
-            Ok(node::Subscribe { scan, named: plan.named().to_vec(), start, contact })
+            Ok(node::Subscribe { scan, named: plan.named().to_vec(), start, merge, contact })
         });
         let request = planning.await?;
         let (mut encoder, schema) = Encoder::new(&request.scan.schema());
@@ -146,7 +148,7 @@ fn plan_subscription(session: &Session, catalog: &Arc<Catalog>, text: &str) -> R
     let sql::Query { query, as_of: None } = only_select(text)? else {
         return Err(invalid(r#"a subscription starts "after" a time, and not AS OF one"#));
     };
-    session.prepare(catalog, &Statement::Subscribe(sql::Subscribe { query, after: None }), &[])
+    session.prepare(catalog, &Statement::Subscribe(sql::Subscribe { query, after: None, merge: false }), &[])
 }
 
 fn only_select(text: &str) -> Result<sql::Query> {

@@ -1,4 +1,4 @@
-//! Answers a poll: the net changes of this node's key hashes, for many subscribers at once.
+//! Answers a poll: the changes of this node's key hashes, for many subscribers at once.
 //!
 //! Each ask has an answer of its own, so one that fails, or has too many rows, costs the others nothing.
 
@@ -13,9 +13,9 @@ use dataflow::Reader;
 use parking_lot::Mutex;
 use repr::{HashRange, HashRanges, Time};
 use sql::budget::{self, Budget};
-use sql::{Catalog, Result, Scan, SqlState};
+use sql::{Catalog, Error, Result, Scan, SqlState};
 use tokio::time::timeout;
-use trace::{Read, Updates};
+use trace::Updates;
 
 use super::Serving;
 use super::bundle::{Changed, Polled};
@@ -23,7 +23,7 @@ use super::owner::{SILENCE, check_errors, check_history, cursor};
 use super::protocol::{Ask, POLL_BYTES, Span, Subject};
 use super::relay::Answers;
 use super::sieve::{Needle, Sieve};
-use crate::errors::from_trace;
+use crate::errors::{failed_meanwhile, from_trace};
 
 /// On a small node an answer to a poll is smaller, so that this many would fit.
 const POLLS_IN_MEMORY: u64 = 128;
@@ -124,9 +124,10 @@ impl Selection<'_> {
     fn add(&mut self, updates: &Updates, columns: &[usize]) {
         let Ok(selected) = &mut self.rows else { return };
         let column = |wanted: &usize| column_of(updates, columns, *wanted);
-        let inputs = Vec::from_iter(self.scan.columns().iter().map(column));
+        let inputs = self.scan.columns().iter().map(column).collect();
+        let inputs = Updates::new(inputs, updates.times.clone(), updates.diffs.clone());
         let began = Instant::now();
-        let rows = Budget::default().for_at_most(self.time_left).run(|| self.scan.apply(&inputs, &updates.diffs));
+        let rows = Budget::default().for_at_most(self.time_left).run(|| self.scan.apply(&inputs));
         self.time_left = self.time_left.saturating_sub(began.elapsed());
         match rows {
             _ if self.time_left.is_zero() => self.rows = Err(Polled::Many),
@@ -146,6 +147,12 @@ impl Selection<'_> {
 /// A poll goes only to the `key_hashes` that it names, and its answers are not added up across owners.
 fn can_poll(readers: &[(Reader, HashRanges)], scan: &Scan, key_hashes: &HashRanges, span: Span) -> Result<(), Polled> {
     check_history(readers, span.oldest()).map_err(Polled::Failed)?;
+    if scan.has_times()
+        && let Some(text) = readers.iter().find_map(|(reader, _)| reader.error_between(span.oldest(), span.through))
+    {
+        let failure = Error::from_error_row(&scan.relation().name, &text);
+        return Err(Polled::Failed(failed_meanwhile(span.oldest(), &failure)));
+    }
     let Some((reader, _)) = readers.first() else { return Ok(()) };
     match span.hot_keys(reader, scan).map_err(Polled::Failed)? {
         hot if !hot.is_empty() && !key_hashes.covers(HashRange::ALL) => Err(Polled::Spread),
@@ -169,10 +176,10 @@ fn changes_for_all(
         time_left: MAX_SCAN_TIME,
         room_bytes: &room_bytes,
     }));
-    let mut sharing = BTreeMap::<Time, Vec<&mut Selection>>::new();
+    let mut sharing = BTreeMap::<(Time, bool), Vec<&mut Selection>>::new();
     for selection in selections.iter_mut().filter(|selection| selection.rows.is_ok()) {
         if selection.scan.keys().is_none() {
-            sharing.entry(selection.after).or_default().push(selection);
+            sharing.entry((selection.after, selection.scan.has_times())).or_default().push(selection);
             continue;
         }
         let mut cursor = cursor(readers, selection.scan, Span::changes(selection.after, through))?;
@@ -182,10 +189,10 @@ fn changes_for_all(
             selection.add(&updates.map_err(from_trace)?, selection.scan.columns());
         }
     }
-    for (after, mut group) in sharing {
+    for ((after, _), mut group) in sharing {
         let columns = BTreeSet::from_iter(group.iter().flat_map(|selection| selection.scan.columns()).copied());
         let columns = Vec::from_iter(columns);
-        let read = Read::net_changes(after, through).project(columns.clone());
+        let read = Span::changes(after, through).read(group[0].scan).project(columns.clone());
         let mut cursor =
             readers.iter().flat_map(|(reader, key_hashes)| reader.read(read.clone().within(key_hashes.clone())));
         let needles = Vec::from_iter(group.iter().map(|selection| Needle::of(selection.scan)));

@@ -20,6 +20,8 @@ use crate::memory::{Mark, Memory};
 
 /// Each pass reads all the rows again. With this many, even a node that is short of memory adds up as much as it has.
 const MAX_PASSES: u128 = 256;
+/// So few rows are added up in less time than it takes to hand them to another thread.
+const MAX_INLINE_ROWS: usize = 256;
 
 /// `rows` have `schema`, whose last column is the count. `again` gives rows with the same sum.
 pub fn consolidate(
@@ -64,6 +66,9 @@ impl Tally {
     /// Adds `rows`. If it is full, it first gives up the upper half of its hashes. The caller must then go through
     /// the rows again, for the [`Self::next_hashes`].
     pub async fn add_or_narrow(mut self, rows: RecordBatch, memory: &Memory) -> Result<Self> {
+        if rows.num_rows() + self.spine.stats().stored_updates <= MAX_INLINE_ROWS && !self.is_full(memory) {
+            return self.push(&rows);
+        }
         if !self.is_full(memory) {
             return blocking(move || self.push(&rows)).await;
         }

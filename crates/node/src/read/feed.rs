@@ -25,7 +25,7 @@ use crate::core::{LocalTopology, Progress};
 use crate::deadline::{self, Wait};
 use crate::errors::{UNAVAILABLE, unavailable};
 
-/// Ticks that follow each other faster than this are shown as one.
+/// Ticks that follow each other faster than this share a poll.
 const MIN_SPACING: Duration = Duration::from_millis(20);
 /// How long the subscribers that a poll has served are given to come back, so that they don't miss the next.
 const RETURN_TIME: Duration = Duration::from_millis(5);
@@ -55,7 +55,7 @@ struct Ticket {
     reply: oneshot::Sender<(Time, Polled)>,
 }
 
-/// The net changes up to `through`, unless they are too many to be had at once.
+/// The changes up to `through`, unless they are too many to be had at once.
 pub struct News {
     pub through: Time,
     pub rows: Option<Changed>,

@@ -363,6 +363,17 @@ impl Serving {
         }
     }
 
+    /// The ticks in `(after, through]`, which is committed.
+    pub(super) async fn ticks_between(self: &Arc<Self>, after: Time, through: Time) -> Result<Vec<Time>> {
+        if let Some(ticks) = self.recent_ticks.between(after, through) {
+            return Ok(ticks);
+        }
+        let span = Span::changes(after, through);
+        let question = Question { arrangement: ticks::TABLE, name: "ticks".into(), span, want: Want::Ticks };
+        let answers = self.clone().ask_owners(question, ticks::key_hash().into());
+        answers.map_ok(|rows| if let Rows::Ticks(ticks) = rows { ticks } else { Vec::new() }).try_concat().await
+    }
+
     fn ask_owners(self: Arc<Self>, question: Question, key_hashes: HashRanges) -> BoxStream<'static, Result<Rows>> {
         self.clone().patiently_each(self.ask_until_answered(question, key_hashes))
     }

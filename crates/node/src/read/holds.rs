@@ -7,14 +7,15 @@
 //! A subscriber's hold also covers the times from which it may resume. What it was sent proves nothing, since the way to
 //! it can be cut in silence. So the hold starts shortly before its last [`Contact`], but never trails by more than the
 //! window in which it may resume. Its node may be gone before that is over, so each generation begins with the
-//! holds of the last.
+//! holds of the last. A subscriber that waits for a lagging view is prompt, so its window counts from the end of that wait,
+//! however old its time is.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
-use control::{Headroom, Resource, Topology};
+use control::{Commit, Headroom, Resource, Topology};
 use dataflow::{ArrangementStats, Plan};
 use futures::future::join_all;
 use parking_lot::Mutex;
@@ -27,6 +28,8 @@ use crate::core::Progress;
 const LEASE: Duration = Duration::from_secs(20);
 /// The same while writes have no room, which the history may be taking. A disk that has stayed full is not helped by it.
 pub const SHORT_LEASE: Duration = Duration::from_secs(3);
+/// How often a reader that waits renews its lease.
+const RENEWAL_SPACING: Duration = Duration::from_secs(1);
 /// How long one time can be held, however busy its reader.
 const LONGEST: Duration = Duration::from_secs(600);
 /// A subscriber has 15 s to resume. The rest is for its request, and the new hold, to arrive.
@@ -80,7 +83,7 @@ impl Contact {
     }
 
     /// A copy that later confirmations leave alone.
-    pub(super) fn frozen(&self) -> Self {
+    fn frozen(&self) -> Self {
         Self(Arc::new(Mutex::new(*self.0.lock())))
     }
 
@@ -95,6 +98,8 @@ pub struct Hold {
     lease: Mutex<Lease>,
     /// Only a subscriber's hold has one.
     contact: Option<Contact>,
+    /// The times at which a subscriber has lately had a long wait for its view, and until when.
+    waits: Mutex<BTreeMap<Time, Instant>>,
     /// How many [`InUse`] it has.
     users: AtomicUsize,
 }
@@ -113,12 +118,14 @@ struct Lease {
     time: Time,
     taken: Instant,
     renewed: Instant,
+    /// Whether a subscriber is going through past times one by one, as it has been since `taken`.
+    is_catching_up: bool,
 }
 
 impl Lease {
     fn new(time: Time) -> Self {
         let now = Instant::now();
-        Self { time, taken: now, renewed: now }
+        Self { time, taken: now, renewed: now, is_catching_up: false }
     }
 }
 
@@ -129,6 +136,19 @@ pub(crate) fn inherited_holds(topology: &Topology) -> BTreeMap<ArrangementId, Ti
         Time(topology.start.0.saturating_sub((RESUME_WINDOW + MAX_RESUMABLE_LAG).as_millis() as u64));
     let holds = topology.holds.iter().filter(|(what, _)| **what != EVERYTHING);
     holds.map(|(what, time)| (ArrangementId(*what), oldest_resumable.max(*time))).collect()
+}
+
+/// The holds of `commit`. For the generation's first seconds, those that nodes still vote for as inherited have their full
+/// age, which a subscriber of a lagging view needs. No vote carries that age, so no later generation inherits it.
+pub(crate) fn holds_in_force(commit: &Commit, topology: &Topology, first_commit: Time) -> control::Holds {
+    let mut holds = control::Holds::clone(&commit.holds);
+    let age = Duration::from_millis(commit.time.0 - first_commit.0);
+    if age < RESUME_WINDOW && lease_for(commit.pressure.inserts) == LEASE {
+        for (what, held) in topology.holds.iter().filter(|(what, _)| **what != EVERYTHING) {
+            holds.entry(*what).and_modify(|time| *time = Time::min(*held, *time));
+        }
+    }
+    holds
 }
 
 fn lease_for(room: Headroom) -> Duration {
@@ -223,8 +243,15 @@ impl Holds {
         self.add(arrangement.0, time, Some(contact))
     }
 
+    /// The same for a subscriber that had `hold`, and has left. The last committed time is `committed`.
+    pub fn hold_for_resuming(&self, hold: &Hold, committed: Time) -> Arc<Hold> {
+        let successor = self.add(hold.what, committed, hold.contact.as_ref().map(Contact::frozen));
+        *successor.waits.lock() = hold.waits.lock().clone();
+        successor
+    }
+
     fn add(&self, what: u64, time: Time, contact: Option<Contact>) -> Arc<Hold> {
-        let hold = Arc::new(Hold { what, lease: Mutex::new(Lease::new(time)), contact, users: AtomicUsize::new(0) });
+        let hold = Arc::new(Hold { what, lease: Mutex::new(Lease::new(time)), contact, waits: Mutex::default(), users: AtomicUsize::new(0) });
         self.holds.lock().push(Arc::downgrade(&hold));
         hold
     }
@@ -259,10 +286,13 @@ impl Holds {
     /// `length` is how long a lease lasts, which also bounds the window for resuming.
     fn oldest(&self, now: Instant, length: Duration, plan: &Plan) -> control::Holds {
         let commits = self.commits.lock();
-        let resumable_from = |contact: &Contact, length| {
-            let age = contact.silence(now).min(RESUME_WINDOW).min(length) + MAX_RESUMABLE_LAG;
+        let resumable_from = |hold: &Hold, length| {
+            let age = hold.contact.as_ref()?.silence(now).min(RESUME_WINDOW).min(length) + MAX_RESUMABLE_LAG;
             let old_enough = commits.partition_point(|(at, _)| *at + age <= now);
-            commits.get(old_enough.saturating_sub(1)).map(|(_, time)| *time)
+            let committed = commits.get(old_enough.saturating_sub(1)).map(|(_, time)| time);
+            let mut waits = hold.waits.lock();
+            waits.retain(|_, until| now < *until + age);
+            waits.keys().chain(committed).min().copied()
         };
         let mut oldest = control::Holds::new();
         let mut read_times = BTreeSet::new();
@@ -271,8 +301,10 @@ impl Holds {
             let lease = hold.lease.lock();
             let length = self.lease_of(hold.what, length);
             let is_active = hold.users.load(Relaxed) > 0 || now < lease.renewed + length;
-            if is_active && now < lease.taken + LONGEST {
-                let resumable = hold.contact.as_ref().and_then(|contact| resumable_from(contact, length));
+            // One that reads more slowly than others write makes progress, and yet pins ever more.
+            let longest = if lease.is_catching_up && length < LEASE { length } else { LONGEST };
+            if is_active && now < lease.taken + longest {
+                let resumable = resumable_from(&hold, length);
                 match hold.what {
                     EVERYTHING => _ = read_times.insert(lease.time),
                     what => hold_back(&mut oldest, what, resumable.map_or(lease.time, |time| time.min(lease.time))),
@@ -328,18 +360,35 @@ impl Hold {
 
     /// Keeps the lease while the reader waits for the cluster, which is not the reader's fault.
     pub async fn during<T>(&self, wait: impl Future<Output = T>) -> T {
+        self.renewing(wait, || {}).await
+    }
+
+    /// The same for a subscriber that has been given all there is, and waits for its view to move.
+    pub async fn while_prompt<T>(&self, wait: impl Future<Output = T>) -> T {
+        let time = self.lease.lock().time;
+        self.renewing(wait, || _ = self.waits.lock().insert(time, Instant::now() + RENEWAL_SPACING)).await
+    }
+
+    async fn renewing<T>(&self, wait: impl Future<Output = T>, still_waiting: impl Fn()) -> T {
         let mut wait = std::pin::pin!(wait);
         loop {
             self.renew();
-            if let Ok(outcome) = tokio::time::timeout(SHORT_LEASE / 3, &mut wait).await {
+            if let Ok(outcome) = tokio::time::timeout(RENEWAL_SPACING, &mut wait).await {
                 return outcome;
             }
+            still_waiting();
         }
     }
 
     /// Lets go of everything before `time`.
     pub fn advance(&self, time: Time) {
         *self.lease.lock() = Lease::new(time);
+    }
+
+    /// The same for a subscriber that has later times still to go through. The lease is no younger for it.
+    pub fn pass(&self, time: Time) {
+        let mut lease = self.lease.lock();
+        *lease = Lease { taken: lease.taken, is_catching_up: true, ..Lease::new(time) };
     }
 }
 
@@ -387,7 +436,7 @@ mod tests {
             let now = start + Duration::from_secs(second);
             let committed_ms = 1000 * (3600 + second);
             let hold = holds.hold(None, Time(1000 * read_s));
-            *hold.lease.lock() = Lease { time: Time(1000 * read_s), taken: now, renewed: now };
+            *hold.lease.lock() = Lease { taken: now, renewed: now, ..Lease::new(Time(1000 * read_s)) };
             holds.note_commit(now, Time(committed_ms));
             let vote = holds.oldest(now, LEASE, &plan);
             let held_ms = |what| vote.get(&what).map_or(u64::MAX, |time| time.0);
@@ -435,6 +484,32 @@ mod tests {
     }
 
     #[test]
+    fn a_subscriber_that_left_while_it_waited_for_its_view_keeps_its_own_time_for_the_whole_window() {
+        let holds = Holds::default();
+        let left = Instant::now();
+        holds.note_commit(left, Time(90_000));
+        let hold = holds.hold_for_subscriber(PLAIN, Time(5), Contact::default());
+        hold.waits.lock().insert(Time(5), left);
+        let _successor = holds.hold_for_resuming(&hold, Time(90_000));
+        drop(hold);
+        let held_after = |ms| holds.oldest(left + Duration::from_millis(ms), LEASE, &Plan::default())[&PLAIN.0];
+        assert_eq!(held_after(16_000), Time(5));
+        assert_eq!(held_after(19_500), Time(90_000));
+    }
+
+    #[test]
+    fn a_subscriber_that_is_slowly_catching_up_loses_heavy_history_when_writes_need_the_room() {
+        let holds = Holds::default();
+        holds.heavy.lock().insert(PLAIN);
+        let hold = holds.hold_for_subscriber(PLAIN, Time(5), Contact::default());
+        hold.pass(Time(6));
+        let later = Instant::now() + 2 * SHORT_LEASE;
+        hold.lease.lock().renewed = later;
+        assert_eq!(holds.oldest(later, LEASE, &Plan::default())[&PLAIN.0], Time(6));
+        assert!(holds.oldest(later, SHORT_LEASE, &Plan::default()).is_empty());
+    }
+
+    #[test]
     fn a_full_disk_leaves_a_subscriber_its_whole_window() {
         assert!(lease_for(Headroom::Full(Resource::Disk)) >= RESUME_WINDOW);
         assert_eq!(lease_for(Headroom::Full(Resource::Memory)), SHORT_LEASE);
@@ -449,7 +524,7 @@ mod tests {
         let hold = holds.hold_for_subscriber(ArrangementId(16), Time(0), contact.clone());
         for second in 0..60 {
             holds.note_commit(at(second), Time(second));
-            *hold.lease.lock() = Lease { time: Time(second), taken: at(second), renewed: at(second) };
+            *hold.lease.lock() = Lease { taken: at(second), renewed: at(second), ..Lease::new(Time(second)) };
             *contact.0.lock() = Some(at(second.min(30)));
             let expected = match second {
                 ..=30 => second.saturating_sub(3),

@@ -18,6 +18,7 @@ mod stalls;
 mod starts;
 mod subscribe;
 pub(crate) mod ticks;
+mod timeline;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -30,7 +31,7 @@ use tokio::sync::Semaphore;
 
 pub(crate) use feed::is_shown;
 pub use holds::Contact;
-pub(crate) use holds::{EVERYTHING, inherited_holds};
+pub(crate) use holds::{EVERYTHING, holds_in_force, inherited_holds};
 pub(crate) use owner::unless_unreadable;
 pub use subscribe::{Change, Start, Subscribe};
 
@@ -49,6 +50,7 @@ pub(crate) struct Serving {
     scanning: Semaphore,
     starts: starts::Starts,
     holds: holds::Holds,
+    recent_ticks: ticks::RecentTicks,
     feeds: feed::Feeds,
     relay: relay::Relay,
     scans: changes::Scans,
@@ -62,6 +64,7 @@ impl Serving {
             scanning: Semaphore::new(workers.count() + 1),
             starts: starts::Starts::new(memory.limit_bytes()),
             holds: Default::default(),
+            recent_ticks: Default::default(),
             feeds: Default::default(),
             relay: Default::default(),
             scans: Default::default(),
@@ -74,6 +77,11 @@ impl Serving {
         owner::serve(&serving);
         tokio::spawn(serving.clone().weigh_histories());
         serving
+    }
+
+    /// Notes that the tick at `time`, which follows that at `previous`, has committed.
+    pub fn note_tick(&self, previous: Time, time: Time) {
+        self.recent_ticks.push(previous, time);
     }
 
     pub fn subscribers(&self) -> usize {

@@ -143,6 +143,14 @@ impl Serving {
                         yield Some(Rows::Tick(unless_unreadable(read)?));
                     }
                 }
+                Want::Ticks => {
+                    for (reader, _) in readers {
+                        let read = move || ticks::read_between(&reader, span.oldest(), span.through).map_err(from_trace);
+                        for some in read_chunks(read).await?.chunks(STEP_BYTES / size_of::<Time>()) {
+                            yield Some(Rows::Ticks(some.to_vec()));
+                        }
+                    }
+                }
                 Want::Scan(scan, expected) => {
                     let (budget, _stop) = Budget::until_dropped();
                     let scan = Arc::new(self.decode(scan, &budget).await?);
@@ -177,7 +185,7 @@ type Cursor = Box<dyn Iterator<Item = trace::Result<Updates>> + Send>;
 pub(super) fn cursor(readers: &[(Reader, HashRanges)], scan: &Scan, span: Span) -> Result<Cursor> {
     let mut cursors = Vec::<Cursor>::new();
     for (reader, key_hashes) in readers {
-        let read = span.read().within(key_hashes.clone()).project(scan.columns());
+        let read = span.read(scan).within(key_hashes.clone()).project(scan.columns());
         cursors.push(match scan.keys() {
             Some(keys) => {
                 let probe = reader.probe(keys, keys.first().map_or(1, |key| key.len()), read);
@@ -299,7 +307,7 @@ fn step(cursor: &mut Cursor, scan: &Scan) -> Result<(Option<Packed>, bool)> {
     let (started, mut selected, mut bytes) = (Instant::now(), Vec::new(), 0);
     let more = loop {
         let Some(updates) = cursor.next().transpose().map_err(from_trace)? else { break false };
-        let rows = scan.apply(&updates.columns, &updates.diffs)?;
+        let rows = scan.apply(&updates)?;
         if rows.num_rows() > 0 {
             bytes += rows.get_array_memory_size();
             selected.push(rows);

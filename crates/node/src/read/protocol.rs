@@ -24,7 +24,7 @@ pub const POLL: Call<Poll, Result<Option<Bundle>>> = Call::bulk("node.poll");
 /// The most that one answer to a poll carries, for all its scans together.
 pub const POLL_BYTES: usize = 16 << 20;
 
-/// An arrangement's contents at `through`, or its net changes since `after`.
+/// An arrangement's contents at `through`, or its changes since `after`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Span {
     pub after: Option<Time>,
@@ -51,8 +51,13 @@ impl Span {
         Ok(if hot.is_empty() { hot } else { hot.among(&homes(reader.schema(), scan)?) })
     }
 
-    pub fn read(self) -> Read {
-        Read { after: self.after, ..Read::contents(self.through) }
+    /// Changes are added up, unless `scan` wants their times.
+    pub fn read(self, scan: &Scan) -> Read {
+        match self.after {
+            Some(after) if scan.has_times() => Read::changes(after, self.through),
+            Some(after) => Read::net_changes(after, self.through),
+            None => Read::contents(self.through),
+        }
     }
 }
 
@@ -96,6 +101,8 @@ pub enum Want {
     Saved(String),
     /// The time of the last tick.
     Tick,
+    /// The time of each tick in the span.
+    Ticks,
     /// The last number of every producer.
     LastNumbers,
 }
@@ -106,6 +113,7 @@ pub enum Rows {
     HotKeys(HotKeys),
     Saved(Vec<Saved>),
     Tick(Time),
+    Ticks(Vec<Time>),
     LastNumbers(Vec<(String, u64)>),
 }
 

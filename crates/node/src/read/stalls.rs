@@ -1,7 +1,7 @@
 //! Tells a subscriber that reads slowly from one that has stopped, and frees what the second keeps.
 //!
 //! Changes are handed over in small pieces, so even a slow subscriber comes back for more well within its lease. One that
-//! stops in the middle of a time keeps one piece. The rest of that time stays here, where it can be dropped.
+//! stops keeps one piece. The rest of what was fetched for it stays here, where it can be dropped.
 
 use std::sync::{Arc, Weak};
 use std::task::{Poll, ready};
@@ -28,7 +28,7 @@ type Changes = BoxStream<'static, Result<Change>>;
 struct Watched {
     /// `None` once they have been dropped.
     changes: Option<Changes>,
-    /// When the subscriber took part of a time, unless it has come back for more.
+    /// When the subscriber took part of what was fetched, unless it has come back for more.
     away_since: Option<Instant>,
 }
 
@@ -56,7 +56,7 @@ pub fn must_give_way(stall: Duration, lease: Duration, is_past: impl Fn(Mark) ->
     stall >= lease && is_past(Mark::Tidy) || stall >= SHORT_LEASE && is_past(Mark::Inserts)
 }
 
-/// `changes`, which are dropped and end in an error if their subscriber's stall within one time `is_too_long`.
+/// `changes`, which are dropped and end in an error if their subscriber's stall, while rows wait for it, `is_too_long`.
 pub fn unless_stalled(changes: Changes, is_too_long: impl Fn(Duration) -> bool + Send + 'static) -> Changes {
     let watched = Arc::new(Mutex::new(Watched { changes: Some(changes), away_since: None }));
     // Most subscribers get each time in one piece, and need no watching.
@@ -69,7 +69,7 @@ pub fn unless_stalled(changes: Changes, is_too_long: impl Fn(Duration) -> bool +
             return Poll::Ready(Some(Err(let_go())));
         };
         let change = ready!(changes.poll_next_unpin(context));
-        if matches!(change, Some(Ok(Change { complete: false, .. }))) {
+        if matches!(change, Some(Ok(Change { has_more: true, .. }))) {
             watched.away_since = Some(Instant::now());
             drop(unstarted.take().map(tokio::spawn));
         }
@@ -129,7 +129,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn only_a_long_stall_within_a_time_frees_its_rows_and_ends_the_subscription() {
         let rows = numbers(1);
-        let change = |complete| Ok(Change { time: Time(1), complete, rows: rows.clone() });
+        let change = |complete: bool| Ok(Change { time: Time(1), complete, rows: rows.clone(), has_more: !complete });
         let changes = stream::iter([false, true, false, true].map(change)).boxed();
         let mut changes = unless_stalled(changes, |stall| stall >= Duration::from_secs(3));
         for stall_s in [2, 60, 5] {

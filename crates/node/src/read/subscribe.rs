@@ -1,10 +1,13 @@
-//! A subscription: the contents at one committed time, then the net changes from each such time to a later one.
+//! A subscription: the contents at one committed time, then each later change at its own time.
+//!
+//! Changes are fetched a stretch of ticks at a time. A subscriber is given each tick of it that changed its rows, and the last
+//! in any case. One that asks to merge is given only the last, with the net changes.
 //!
 //! Each stretch begins where the last one ended, so there is no gap and no repeat, and the subscriber's position is
 //! just a time. That is why it can resume on any node, and why it outlives a generation.
 //!
 //! It ends when a relation that it names is dropped, before it gives that time or any later one. Indexes come and go
-//! unnoticed. It can't resume from a time at which the cluster evaluated SQL differently.
+//! unnoticed. It can't resume from a time that was never committed, or at which the cluster evaluated SQL differently.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -13,8 +16,8 @@ use std::time::Duration;
 use arrow::array::RecordBatch;
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt, TryStreamExt};
-use repr::Time;
-use sql::{Relation, Result, Scan, SignedStream, SqlState};
+use repr::{HashRange, Time};
+use sql::{Relation, Result, Scan, SqlState};
 
 use super::Serving;
 use super::bundle::Changed;
@@ -25,12 +28,17 @@ use super::holds::{Contact, Hold, RESUME_WINDOW};
 use super::owner::STEP_BYTES;
 use super::protocol::Span;
 use super::stalls::{must_give_way, pieces, unless_stalled};
+use super::timeline::{TimeChanges, Timeline, without_times};
 use crate::core::Progress;
 use crate::deadline;
-use crate::errors::other_evaluator;
+use crate::errors::{never_committed, other_evaluator};
 
 /// A subscriber is owed a time each second. An index that takes longer is being built, or has fallen behind.
 const MAX_INDEX_WAIT: Duration = Duration::from_secs(1);
+/// One subscriber's rows may take one part in this many of the node's memory while they are sorted by time,
+const SORTING_SHARE: u64 = 32;
+/// and no more than this.
+const MAX_SORTING_BYTES: u64 = 256 << 20;
 
 /// Where a subscription begins.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -49,6 +57,8 @@ pub struct Change {
     /// Whether these are the last of that time. Only then may `rows` be empty.
     pub complete: bool,
     pub rows: RecordBatch,
+    /// Whether more rows, of this time or of later ones, have been fetched and wait for the subscriber.
+    pub(super) has_more: bool,
 }
 
 /// What a client asks to follow.
@@ -57,18 +67,23 @@ pub struct Subscribe {
     /// The relations that its query names. One may be a plain view, of which the scan knows nothing.
     pub named: Vec<Arc<Relation>>,
     pub start: Start,
+    /// Whether several times may be given as their net changes, at the last of them.
+    pub merge: bool,
     pub contact: Contact,
 }
 
 struct Subscription {
     serving: Arc<Serving>,
     named: Vec<Arc<Relation>>,
+    /// As the client asked for it. A route's scan may have times as well.
+    scan: Arc<Scan>,
+    /// Whether its relation can have changes between two ticks.
+    follows_the_clock: bool,
     /// Reads the relation itself. Only its history is held.
     direct: Route,
     /// Asks fewer owners for the same rows.
     indexed: Option<Route>,
     hold: Arc<Hold>,
-    contact: Contact,
 }
 
 /// One way to a subscription's rows.
@@ -82,8 +97,7 @@ impl Drop for Subscription {
         self.serving.subscribers.fetch_sub(1, Ordering::Relaxed);
         // Only the connection may have failed, which the coordinator does not hear of.
         let committed = self.serving.core.progress.borrow().committed;
-        let hold =
-            self.serving.holds.hold_for_subscriber(self.direct.scan.arrangement(), committed, self.contact.frozen());
+        let hold = self.serving.holds.hold_for_resuming(&self.hold, committed);
         if let Ok(runtime) = tokio::runtime::Handle::try_current() {
             runtime.spawn(tokio::time::sleep(RESUME_WINDOW).map(move |()| drop(hold)));
         }
@@ -92,31 +106,38 @@ impl Drop for Subscription {
 
 impl Serving {
     pub(crate) async fn subscribe(self: &Arc<Self>, request: Subscribe) -> Result<BoxStream<'static, Result<Change>>> {
-        let Subscribe { scan, named, start, contact } = request;
+        let Subscribe { scan, named, start, merge, contact } = request;
         let Progress { committed: latest, catalog, local_topology, .. } = self.core.latest().await?;
-        let asked = match start {
+        let position = match start {
             Start::Snapshot | Start::Now => latest,
             Start::After(time) => super::complete(time, latest)?,
         };
-        catalog.check_existed(&named, asked)?;
+        catalog.check_existed(&named, position)?;
         let evaluator_changed =
             local_topology.map_or(latest, |local_topology| local_topology.topology.evaluator_changed);
-        if matches!(start, Start::After(_)) && asked <= evaluator_changed && !scan.evaluates_nothing() {
-            return Err(other_evaluator(asked));
+        if matches!(start, Start::After(_)) && position <= evaluator_changed && !scan.evaluates_nothing() {
+            return Err(other_evaluator(position));
         }
-        let direct = Route::new(self, if scan.uses_index() { Arc::new(scan.without_index()?) } else { scan.clone() })?;
+        let polled = if merge { scan.clone() } else { Arc::new(scan.with_times()?) };
+        let direct = if polled.uses_index() { Arc::new(polled.without_index()?) } else { polled.clone() };
+        let direct = Route::new(self, direct)?;
         // The index may have been dropped since the scan was planned.
-        let indexed = if scan.uses_index() { Route::new(self, scan).ok() } else { None };
+        let indexed = if polled.uses_index() { Route::new(self, polled).ok() } else { None };
         let arrangement = direct.scan.arrangement();
-        let may_be_between_ticks = asked != latest && catalog.plan().follows_the_clock(arrangement);
-        let position = if may_be_between_ticks { self.tick_at(asked).await? } else { asked };
+        if position != latest && !self.recent_ticks.contains(position) {
+            let last_tick = self.tick_at(position).await?;
+            if last_tick != position {
+                return Err(never_committed(position, last_tick));
+            }
+        }
         if position != latest && self.seems_gone(arrangement, position).await? {
             self.check_readable(&direct.scan, Span::changes(position, latest)).await?;
         }
 
-        let hold = self.holds.hold_for_subscriber(arrangement, position, contact.clone());
+        let hold = self.holds.hold_for_subscriber(arrangement, position, contact);
         self.subscribers.fetch_add(1, Ordering::Relaxed);
-        let subscription = Subscription { serving: self.clone(), named, direct, indexed, hold, contact };
+        let follows_the_clock = catalog.plan().follows_the_clock(arrangement);
+        let subscription = Subscription { serving: self.clone(), named, scan, follows_the_clock, direct, indexed, hold };
         let serving = self.clone();
         let is_too_long = move |stall| must_give_way(stall, serving.lease(), |mark| serving.memory.is_past(mark));
         Ok(unless_stalled(subscription.follow(position, start == Start::Snapshot), is_too_long))
@@ -125,85 +146,120 @@ impl Serving {
 
 impl Route {
     fn new(serving: &Serving, scan: Arc<Scan>) -> Result<Self> {
+        let mut key_hashes = serving.key_hashes_of(&scan)?;
+        // Only the owner of the error rows knows of a time at which the view failed.
+        if scan.has_times() && !scan.fallible().is_empty() {
+            key_hashes.insert(HashRange::new(dataflow::error_key_hash(), dataflow::error_key_hash()));
+        }
         let interest = Interest {
             arrangement: scan.arrangement(),
             name: scan.relation().name.clone(),
             scan: scan.encode()?.into(),
-            key_hashes: serving.key_hashes_of(&scan)?,
+            key_hashes,
         };
         Ok(Self { scan, interest: Arc::new(interest) })
     }
 
-    async fn next_stretch(&mut self, serving: &Arc<Serving>, after: Time) -> Result<(Time, SignedStream)> {
-        let News { through, rows } = serving.news(&mut self.interest, after).await?;
-        let rows = match rows {
-            Some(Changed { rows, size_bytes }) if rows.len() > 1 && size_bytes <= STEP_BYTES => {
-                stream::iter([Ok(arrow::compute::concat_batches(&self.scan.schema(), &rows)?)]).boxed()
-            }
-            Some(Changed { rows, .. }) => stream::iter(rows.into_iter().flat_map(pieces)).boxed(),
-            None => serving.gather(self.scan.clone(), Span::changes(after, through)),
-        };
-        Ok((through, rows))
+    /// Also gives the scan that the news are of.
+    async fn news(&mut self, serving: &Arc<Serving>, after: Time) -> Result<(News, Arc<Scan>)> {
+        Ok((serving.news(&mut self.interest, after).await?, self.scan.clone()))
     }
 }
 
 impl Subscription {
     fn follow(mut self, mut position: Time, snapshot: bool) -> BoxStream<'static, Result<Change>> {
         let changes = async_stream::try_stream! {
-            let scan = self.indexed.as_ref().unwrap_or(&self.direct).scan.clone();
-            let mut rows = snapshot.then(|| self.serving.gather(scan, Span::contents(position)));
-            let mut span = Span::contents(position);
             let hold = self.hold.clone();
-            loop {
-                if let Some(rows) = rows {
-                    for await change in self.one_time(span, rows) {
-                        yield change?;
-                    }
-                    // Not sooner: the wait for the first time counts with the waits to subscribe.
-                    deadline::next_request();
+            if snapshot {
+                let rows = self.serving.gather(self.scan.clone(), Span::contents(position));
+                for await change in self.one_time(None, TimeChanges { time: position, rows, may_repeat: false }) {
+                    yield change?;
                 }
+                // Not sooner: the wait for the first time counts with the waits to subscribe.
+                deadline::next_request();
+            }
+            loop {
                 hold.advance(position);
-                let (through, changed) = hold.during(self.next_stretch(position)).await?;
+                let (news, scan) = hold.while_prompt(self.news(position)).await?;
+                let through = news.through;
                 // This node's catalog is at least as new as any time that it shows.
                 let catalog = self.serving.core.progress.borrow().catalog.clone();
                 catalog.check_existed(&self.named, through)?;
-                span = Span::changes(position, through);
-                (position, rows) = (through, Some(changed));
+                let mut times = hold.during(self.times(scan, position, news)).await?;
+                while position < through {
+                    let unchanged = || TimeChanges { time: through, rows: stream::empty().boxed(), may_repeat: false };
+                    let changes = hold.during(times.try_next()).await?.unwrap_or_else(unchanged);
+                    let after = std::mem::replace(&mut position, changes.time);
+                    assert!(after < position && position <= through, "time {position} is not in ({after}, {through}]");
+                    for await change in self.one_time(Some(after), changes) {
+                        let change = change?;
+                        yield Change { has_more: change.has_more || position < through, ..change };
+                    }
+                    hold.pass(position);
+                    deadline::next_request();
+                }
             }
         };
         changes.boxed()
     }
 
-    async fn next_stretch(&mut self, after: Time) -> Result<(Time, SignedStream)> {
+    async fn news(&mut self, after: Time) -> Result<(News, Arc<Scan>)> {
         if let Some(indexed) = &mut self.indexed {
-            match tokio::time::timeout(MAX_INDEX_WAIT, indexed.next_stretch(&self.serving, after)).await {
+            match tokio::time::timeout(MAX_INDEX_WAIT, indexed.news(&self.serving, after)).await {
                 Ok(Err(error)) if error.sqlstate == SqlState::UNDEFINED_TABLE => self.indexed = None,
                 Ok(Err(error)) if may_be_the_index(&error) => {}
                 Ok(outcome) => return outcome,
                 Err(_late) => {}
             }
         }
-        self.direct.next_stretch(&self.serving, after).await
+        self.direct.news(&self.serving, after).await
     }
 
-    /// The `rows` of `span` as the changes at its end, each row once, with the last batch marked.
-    fn one_time(&self, span: Span, rows: SignedStream) -> BoxStream<'static, Result<Change>> {
-        let time = span.through;
-        let (schema, hold) = (self.direct.scan.schema(), self.hold.clone());
-        let mut rows = if self.direct.scan.keeps_rows_distinct() {
-            rows
-        } else {
-            let (serving, scan) = (self.serving.clone(), self.direct.scan.clone());
-            consolidate(self.serving.memory.clone(), schema.clone(), rows, move || serving.gather(scan.clone(), span))
+    /// The `news` of `scan`, in the order of their times. A time without changes may be left out.
+    async fn times(&self, scan: Arc<Scan>, after: Time, news: News) -> Result<BoxStream<'static, Result<TimeChanges>>> {
+        let News { through, rows } = news;
+        let serving = self.serving.clone();
+        let rows = match rows {
+            Some(Changed { rows, .. }) if rows.is_empty() => return Ok(stream::empty().boxed()),
+            Some(Changed { rows, size_bytes }) if rows.len() > 1 && size_bytes <= STEP_BYTES => {
+                stream::iter([Ok(arrow::compute::concat_batches(&scan.schema(), &rows)?)]).boxed()
+            }
+            Some(Changed { rows, .. }) => stream::iter(rows.into_iter().flat_map(pieces)).boxed(),
+            None => serving.gather(scan.clone(), Span::changes(after, through)),
         };
+        let at_once = |rows| stream::iter([Ok(TimeChanges { time: through, rows, may_repeat: false })]).boxed();
+        if !scan.has_times() {
+            return Ok(at_once(rows));
+        }
+        let ticks = if self.follows_the_clock { Some(serving.ticks_between(after, through).await?) } else { None };
+        if ticks.is_none() && serving.recent_ticks.between(after, through).is_some_and(|ticks| ticks == [through]) {
+            return Ok(at_once(rows.map_ok(without_times).boxed()));
+        }
+        let max_bytes = MAX_SORTING_BYTES.min(serving.memory.limit_bytes() / SORTING_SHARE) as usize;
+        let fetch = move |span| serving.gather(scan.clone(), span);
+        Ok(Timeline { fetch, ticks, max_bytes }.in_order(after, rows))
+    }
+
+    /// `changes` with each row once, and the last batch marked. They are all that has changed `after` a time.
+    fn one_time(&self, after: Option<Time>, changes: TimeChanges) -> BoxStream<'static, Result<Change>> {
+        let TimeChanges { time, mut rows, may_repeat } = changes;
+        let schema = self.scan.schema();
+        if may_repeat || !self.direct.scan.keeps_rows_distinct() {
+            let serving = self.serving.clone();
+            let scan = self.scan.clone();
+            let again = move || serving.gather(scan.clone(), Span { after, through: time });
+            rows = consolidate(self.serving.memory.clone(), schema.clone(), rows, again);
+        }
+        let hold = self.hold.clone();
         let changes = async_stream::try_stream! {
             let mut last = None;
             while let Some(next) = hold.during(rows.try_next()).await? {
                 if next.num_rows() > 0 && let Some(rows) = last.replace(next) {
-                    yield Change { time, complete: false, rows };
+                    yield Change { time, complete: false, rows, has_more: true };
                 }
             }
-            yield Change { time, complete: true, rows: last.unwrap_or_else(|| RecordBatch::new_empty(schema)) };
+            let rows = last.unwrap_or_else(|| RecordBatch::new_empty(schema));
+            yield Change { time, complete: true, rows, has_more: false };
         };
         changes.boxed()
     }

@@ -95,6 +95,7 @@ pub enum Action {
     },
     /// Tell the workers of a commit. `since` is the coordinator's, and `readable` allows for holds on everything.
     Commit {
+        previous: Time,
         time: Time,
         since: Time,
         readable: Time,

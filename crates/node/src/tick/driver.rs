@@ -36,6 +36,7 @@ struct Run {
     local_topology: LocalTopology,
     readiness: Readiness,
     entered: Instant,
+    first_commit: Option<Time>,
     has_reported_lost_chunks: bool,
     has_blamed_disputed_view: bool,
     open: VecDeque<OpenTick>,
@@ -223,6 +224,7 @@ impl Driver {
             local_topology,
             readiness: Readiness::default(),
             entered: now,
+            first_commit: None,
             has_reported_lost_chunks: false,
             has_blamed_disputed_view: false,
             open: VecDeque::new(),
@@ -284,14 +286,17 @@ impl Driver {
 
     fn commit(&mut self, now: Instant, commit: Commit) {
         let Commit { time, since, checkpoints, .. } = commit;
-        let Some(tick) = self.run.as_ref().and_then(|run| run.open.front()) else { return };
+        let Some(run) = &mut self.run else { return };
+        let Some(tick) = run.open.front() else { return };
         assert!(tick.time == time && tick.voted, "tick {time} was committed without this node's vote");
         self.intake.observe(tick.updates, tick.backlog, commit.cost);
+        let first_commit = *run.first_commit.get_or_insert(time);
+        let held = read::holds_in_force(&commit, &run.local_topology.topology, first_commit);
         // Whatever is held can be read `AS OF` a time, which takes the record of ticks.
-        let for_ticks = commit.holds.values().min().map(|time| (ticks::TABLE, *time));
-        let holds = commit.holds.iter().map(|(id, time)| (ArrangementId(*id), *time)).chain(for_ticks).collect();
+        let for_ticks = held.values().min().map(|time| (ticks::TABLE, *time));
+        let holds = held.iter().map(|(id, time)| (ArrangementId(*id), *time)).chain(for_ticks).collect();
         let readable = oldest_readable(since, &commit.holds);
-        self.actions.push(Action::Commit { time, since, readable, holds, checkpoints });
+        self.actions.push(Action::Commit { previous: tick.previous, time, since, readable, holds, checkpoints });
 
         let Some(edit) = &commit.catalog else { return self.show(now, &commit) };
         let mut saved = self.saved_catalog.clone();

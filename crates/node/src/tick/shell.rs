@@ -140,9 +140,10 @@ impl Shell {
                 };
                 core.control.vote(generation, time, vote);
             }
-            Action::Commit { time, since, readable, holds, checkpoints } => {
+            Action::Commit { previous, time, since, readable, holds, checkpoints } => {
                 self.gauge.since = since;
                 let holds = Arc::new(holds);
+                serving.note_tick(previous, time);
                 serving.note_kept(readable, Arc::clone(&holds));
                 workers.tell_all(move |worker_state| {
                     worker_state.worker.set_checkpoints(checkpoints.saved, checkpoints.target);

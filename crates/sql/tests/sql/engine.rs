@@ -40,7 +40,8 @@ impl Source for Contents {
         let scan = Scan::decode(&self.catalog, &scan.encode().unwrap()).unwrap();
         let apply = |updates: &Updates| {
             let updates = scan.keys().map_or_else(|| updates.clone(), |keys| under(keys, updates));
-            scan.apply(&Vec::from_iter(scan.columns().iter().map(|&c| updates.columns[c].clone())), &updates.diffs)
+            let columns = scan.columns().iter().map(|&column| updates.columns[column].clone()).collect();
+            scan.apply(&trace::Updates { columns, ..updates })
         };
         stream::iter(match &self.arrangements[&scan.arrangement()] {
             Ok(all) => all.iter().map(apply).collect(),

@@ -1,0 +1,180 @@
+"""A subscriber hears each change at its own time, unless it asks to merge, and resumes only where it can."""
+
+import contextlib
+import shutil
+import time
+
+import psycopg
+import pytest
+from harness import Producer, Subscriber, eventually, expect_status
+from test_hot_keys import hot_keys
+
+KEPT = "WITH (retain = '10 minutes')"
+# It compiles a pattern for each row, which takes milliseconds.
+SLOW = r"regexp_replace('call ' || id, '\w{0,20}' || id || '\w{0,20}', '*')"
+
+
+def latest(node):
+    return node.sql("SELECT current_tick()")[0][0]
+
+
+def heard(subscriber, end):
+    """The changes of each time that has any, as far as `end`."""
+    times = {}
+    while subscriber.time < end:
+        if changes := subscriber.next():
+            times[subscriber.time] = changes
+    return times
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT id FROM alerts",
+        f"SELECT id FROM alerts WHERE id IN ({', '.join(map(str, range(100)))})",
+        "SELECT id FROM alerts WHERE site = 7",
+        "SELECT id FROM alerts WHERE level = 1",
+        "SELECT id FROM counted",
+    ],
+    ids=["table", "keys", "index", "filter", "view"],
+)
+def test_each_short_lived_row_is_heard_at_its_own_times_live_and_after_resuming(cluster, query):
+    cluster[0].sql(f"""CREATE TABLE alerts (id BIGINT, site BIGINT, level BIGINT) WITH (key = 'id');
+        CREATE INDEX ON alerts (site);
+        CREATE MATERIALIZED VIEW counted {KEPT} AS SELECT id, sum(level) FROM alerts GROUP BY id""")
+    began, expected = latest(cluster[0]), {}
+    with Subscriber(cluster[1], query, after=began) as live, Producer(cluster[0], "alerts") as producer:
+        for seq in range(200):
+            row, diff = seq // 2, -1 if seq % 2 else 1
+            end = producer.write(seq + 1, {"id": [row], "site": [7], "level": [1], "_diff": [diff]})["time"]
+            expected[end] = {(row,): diff}
+        assert heard(live, end) == expected
+    with Subscriber(cluster[2], query, after=began) as resumed:
+        assert heard(resumed, end) == expected
+    with Subscriber(cluster[2], query, after=began, merge=True) as merged:
+        assert heard(merged, end) == {}
+
+
+def test_in_sql_times_are_merged_only_on_request(db):
+    db.execute(f"CREATE TABLE alerts (id INT) {KEPT}")
+    ((began,),) = db.execute("SELECT current_tick()")
+    for statement in ["INSERT INTO alerts VALUES (1)", "DELETE FROM alerts", "INSERT INTO alerts VALUES (2)"]:
+        db.execute(statement)
+    ((end,),) = db.execute("SELECT current_tick()")
+
+    def changes(statement):
+        with contextlib.closing(db.cursor().stream(statement)) as rows:
+            for at, complete, *change in rows:
+                if not complete:
+                    yield tuple(change)
+                elif at >= end:
+                    return
+
+    for options in ["", "WITH (merge = false)"]:
+        assert list(changes(f"SUBSCRIBE alerts AFTER {began} {options}")) == [(1, 1), (-1, 1), (1, 2)]
+    assert list(changes(f"SUBSCRIBE alerts AFTER {began} WITH (merge = true)")) == [(1, 2)]
+    assert list(changes(f"SUBSCRIBE (SELECT id FROM alerts) WITH (MERGE) AFTER {began}")) == [(1, 2)]
+    for options in ["merge = 7", "marge = true", "merge = true, merge = false", ""]:
+        with pytest.raises(psycopg.errors.InvalidParameterValue, match="merge"):
+            db.execute(f"SUBSCRIBE alerts WITH ({options})")
+
+
+def test_more_history_than_a_node_can_sort_at_once_comes_time_by_time(start_cluster):
+    node = start_cluster(nodes=1, workers=2, flags=["--copies", 1, "--memory", "512MiB"])[0]
+    node.sql(f"CREATE TABLE t (id BIGINT) {KEPT}")
+    began, expected = latest(node), {}
+    with Producer(node, "t") as producer:
+        for seq, count in enumerate([1000] * 20 + [25_000] + [1000] * 20, 1):
+            ids = range(seq * 100_000, seq * 100_000 + count)
+            end = producer.write(seq, {"id": ids})["time"]
+            expected[end] = set(ids)
+    with Subscriber(node, "SELECT id, repeat('x', 1000) FROM t", after=began) as resumed:
+        assert {at: {row[0] for row in rows} for at, rows in heard(resumed, end).items()} == expected
+
+
+def test_rows_that_move_with_a_hot_key_are_not_heard_of(cluster):
+    cluster[0].sql("CREATE TABLE t (k BIGINT, id BIGINT) WITH (key = 'k', retain = '10 minutes')")
+    began, expected = latest(cluster[0]), {}
+    with Producer(cluster[0], "t") as producer:
+        for seq, ids in enumerate([range(10), range(10, 90_000), range(90_000, 90_010)], 1):
+            if seq == 3:
+                eventually(lambda: hot_keys(cluster, "t") == 1)
+            end = producer.write(seq, {"k": [7] * len(ids), "id": ids})["time"]
+            expected[end] = {(7, row): 1 for row in ids}
+    with Subscriber(cluster[1], "SELECT * FROM t WHERE k = 7", after=began) as resumed:
+        assert heard(resumed, end) == expected
+
+
+def test_a_time_at_which_a_view_failed_is_skipped_only_on_request(cluster):
+    node = cluster[0]
+    node.sql("CREATE TABLE t (k INT, n INT) WITH (key = 'k')")
+    node.sql("CREATE MATERIALIZED VIEW v WITH (key = 'k', retain = '1 minute') AS SELECT k, 6 / n AS n FROM t")
+    began = latest(node)
+    node.sql("INSERT INTO t VALUES (1, 0)")
+    node.sql("UPDATE t SET n = 2")
+    # Most of the keys have another owner than the errors.
+    for query in ["SELECT * FROM v"] + [f"SELECT * FROM v WHERE k = {key}" for key in range(12)]:
+        with expect_status("OUT_OF_RANGE", "division by zero"), Subscriber(node, query, after=began) as resumed:
+            resumed.next()
+    with Subscriber(node, "SELECT * FROM v", after=began, merge=True) as merged:
+        assert merged.next() == {(1, 3): 1}
+
+
+def test_a_rebuilt_view_of_the_clock_changes_at_the_ticks_at_which_it_first_did(start_cluster):
+    cluster = start_cluster(nodes=1, workers=1, flags=["--copies", 1])
+    node = cluster[0]
+    node.sql("CREATE TABLE jobs (id INT, due TIMESTAMPTZ)")
+    node.sql(f"""CREATE MATERIALIZED VIEW running {KEPT} AS
+        SELECT id FROM jobs WHERE due <= now() AND now() < due + INTERVAL '0.15 seconds'""")
+    began = latest(node)
+    with Subscriber(node, "SELECT * FROM running", after=began) as live:
+        node.sql("INSERT INTO jobs SELECT g, now() + g * INTERVAL '0.02 seconds' FROM generate_series(1, 100) g")
+        end = latest(node) + 2500
+        expected = heard(live, end)
+    assert len(expected) > 2
+    cluster.restart_all()
+    with Subscriber(node, "SELECT * FROM running", after=began) as resumed:
+        assert heard(resumed, end) == expected
+
+
+def test_a_subscriber_that_left_while_its_view_lagged_resumes_and_hears_each_time(start_cluster):
+    node = start_cluster(nodes=1, workers=1, flags=["--copies", 1])[0]
+    node.sql(f"CREATE TABLE t (id INT); CREATE MATERIALIZED VIEW v AS SELECT id, {SLOW} FROM t")
+    began = time.monotonic()
+    node.sql("INSERT INTO t SELECT * FROM generate_series(1, 200)")
+    node.sql("SELECT count(*) FROM v")
+    # Work for longer than any history is kept without a hold.
+    count = int(200 * 9 / (time.monotonic() - began))
+    with Subscriber(node, "SELECT id FROM v") as subscriber:
+        subscriber.next()
+        node.sql("INSERT INTO t VALUES (0)")
+        node.sql(f"INSERT INTO t SELECT * FROM generate_series(1001, {1000 + count})")
+        time.sleep(5)
+    node.sql("SELECT count(*) FROM v")
+    end = latest(node)
+    eventually(lambda: latest(node) > end + 1000)
+    with Subscriber(node, "SELECT id FROM v", after=subscriber.time) as resumed:
+        assert [len(rows) for rows in heard(resumed, end).values()] == [1, count]
+
+
+def test_no_subscriber_resumes_from_a_time_that_a_rolled_back_disk_never_saw(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=1, workers=1, flags=["--copies", 1])
+    node = cluster[0]
+    node.sql(f"CREATE TABLE t (id INT) {KEPT}")
+    kept = latest(node)
+    node.kill()
+    shutil.copytree(node.dir, tmp_path / "old")
+    node.start()
+    cluster.wait_ready()
+    node.sql("INSERT INTO t VALUES (1)")
+    with Subscriber(node, "SELECT * FROM t") as misled:
+        assert misled.next() == {(1,): 1}
+    node.wipe()
+    shutil.copytree(tmp_path / "old", node.dir, dirs_exist_ok=True)
+    node.start()
+    cluster.wait_ready()
+    for merge in [False, True]:
+        with expect_status("OUT_OF_RANGE", "never committed"):
+            Subscriber(node, "SELECT * FROM t", after=misled.time, merge=merge).next()
+    with Subscriber(node, "SELECT * FROM t", after=kept) as resumed:
+        assert resumed.next() == {}
