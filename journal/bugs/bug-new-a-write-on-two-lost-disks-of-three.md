@@ -26,7 +26,8 @@ The nodes start with the same bytes, flags and clocks in both, so they do the sa
 to stop whenever one of three machines is down, or every cold start would have to wait for an operator.
 
 Nor can a client show them the difference. A producer that goes on is told of the gap in its numbers. But a reader can only name the lost
-write's time, and in the first history that is a time between two ticks, which must be read as the earlier one.
+write's time, and in the first history that is a time between two ticks, which must be read as the earlier one. A subscriber was only
+ever given ticks, so one that resumes from that time is [refused](../330-how-does-a-subscriber-hear-every-time.md).
 
 The test is `test_a_write_that_was_only_on_two_disks_that_went_back_is_not_given_up_in_silence`, which is expected to fail. Nodes that keep
 `--expect` have [the same limit for two empty disks](bug-new-empty-seeds-with-expect-found-a-new-cluster.md).

@@ -21,7 +21,7 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use repr::{ArrangementId, Generation, Time};
 
-use super::Serving;
+use super::{Serving, ticks};
 use crate::core::Progress;
 
 /// How long a hold outlasts its reader's last progress.
@@ -98,7 +98,7 @@ pub struct Hold {
     lease: Mutex<Lease>,
     /// Only a subscriber's hold has one.
     contact: Option<Contact>,
-    /// The times at which a subscriber has lately had a long wait for its view, and until when.
+    /// For each of a subscriber's recent long waits for its view, the time from which it may resume, and the wait's end.
     waits: Mutex<BTreeMap<Time, Instant>>,
     /// How many [`InUse`] it has.
     users: AtomicUsize,
@@ -135,12 +135,18 @@ pub(crate) fn inherited_holds(topology: &Topology) -> BTreeMap<ArrangementId, Ti
     let oldest_resumable =
         Time(topology.start.0.saturating_sub((RESUME_WINDOW + MAX_RESUMABLE_LAG).as_millis() as u64));
     let holds = topology.holds.iter().filter(|(what, _)| **what != EVERYTHING);
-    holds.map(|(what, time)| (ArrangementId(*what), oldest_resumable.max(*time))).collect()
+    with_ticks(holds.map(|(what, time)| (*what, oldest_resumable.max(*time))).collect())
+}
+
+/// To read a held time, or to resume from it, also takes the record of ticks.
+fn with_ticks(holds: control::Holds) -> BTreeMap<ArrangementId, Time> {
+    let for_ticks = holds.values().min().map(|time| (ticks::TABLE, *time));
+    holds.into_iter().map(|(id, time)| (ArrangementId(id), time)).chain(for_ticks).collect()
 }
 
 /// The holds of `commit`. For the generation's first seconds, those that nodes still vote for as inherited have their full
 /// age, which a subscriber of a lagging view needs. No vote carries that age, so no later generation inherits it.
-pub(crate) fn holds_in_force(commit: &Commit, topology: &Topology, first_commit: Time) -> control::Holds {
+pub(crate) fn holds_in_force(commit: &Commit, topology: &Topology, first_commit: Time) -> BTreeMap<ArrangementId, Time> {
     let mut holds = control::Holds::clone(&commit.holds);
     let age = Duration::from_millis(commit.time.0 - first_commit.0);
     if age < RESUME_WINDOW && lease_for(commit.pressure.inserts) == LEASE {
@@ -148,7 +154,7 @@ pub(crate) fn holds_in_force(commit: &Commit, topology: &Topology, first_commit:
             holds.entry(*what).and_modify(|time| *time = Time::min(*held, *time));
         }
     }
-    holds
+    with_ticks(holds)
 }
 
 fn lease_for(room: Headroom) -> Duration {
@@ -365,7 +371,8 @@ impl Hold {
 
     /// The same for a subscriber that has been given all there is, and waits for its view to move.
     pub async fn while_prompt<T>(&self, wait: impl Future<Output = T>) -> T {
-        let time = self.lease.lock().time;
+        // As ever, its client may be a little behind what it was given.
+        let time = Time(self.lease.lock().time.0.saturating_sub(MAX_RESUMABLE_LAG.as_millis() as u64));
         self.renewing(wait, || _ = self.waits.lock().insert(time, Instant::now() + RENEWAL_SPACING)).await
     }
 

@@ -291,10 +291,7 @@ impl Driver {
         assert!(tick.time == time && tick.voted, "tick {time} was committed without this node's vote");
         self.intake.observe(tick.updates, tick.backlog, commit.cost);
         let first_commit = *run.first_commit.get_or_insert(time);
-        let held = read::holds_in_force(&commit, &run.local_topology.topology, first_commit);
-        // Whatever is held can be read `AS OF` a time, which takes the record of ticks.
-        let for_ticks = held.values().min().map(|time| (ticks::TABLE, *time));
-        let holds = held.iter().map(|(id, time)| (ArrangementId(*id), *time)).chain(for_ticks).collect();
+        let holds = read::holds_in_force(&commit, &run.local_topology.topology, first_commit);
         let readable = oldest_readable(since, &commit.holds);
         self.actions.push(Action::Commit { previous: tick.previous, time, since, readable, holds, checkpoints });
 
