@@ -12,6 +12,8 @@ use sql::{Alter, Catalog, Statement};
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::digest::{Digest, checksum};
+use super::fit::Fitter;
+use super::options::Options;
 use super::read::{self, Parts};
 use super::refills::Refills;
 use super::send::{first_producer, has_begun, send};
@@ -147,7 +149,7 @@ pub async fn run(cluster: &Cluster, dir: &Path, label: &str) -> Result<()> {
             return Ok(());
         }
         say!("Creating {}", relation.name);
-        let creating = async { client.session().await?.execute_unless_silent(&relation.sql).await };
+        let creating = async { client.session().await?.execute_unless_silent(&relation.statement()).await };
         let failed = || format!("cannot create {} by its statement in {}", relation.name, Manifest::FILE);
         creating.await.map(drop).with_context(failed)
     };
@@ -209,14 +211,16 @@ impl Restore<'_> {
 
     async fn fill(&self, definition: &Definition, files: &[String]) -> Result<String> {
         let table = definition.table()?;
+        let options = Options::of_dump();
         let mut parts: Parts = Box::new(std::iter::empty());
         for path in files.iter().map(|file| self.dir.join(file)) {
-            let more = read::parts(&path, Format::of(&path)?, &table);
+            let more = read::parts(&path, Format::of(&path)?, &[], &table, &options);
+            let more = more.map(|more| Fitter::new(&path, &table, &options, Vec::new()).fit_all(more));
             parts = Box::new(parts.chain(more.with_context(|| format!("cannot read {}", path.display()))?));
         }
         let Load { name, rows } = self.load_of(definition).await?;
         ensure!(rows != Rows::Foreign, has_foreign_rows(&table.name));
-        let tally = send(self.cluster, &name, definition, parts, Some(Digest::default())).await?;
+        let tally = send(self.cluster, &name, definition, parts, options.rounding(), Some(Digest::default())).await?;
         ensure!(
             tally.digest == Some(self.read_back(&table.name).await?),
             "it does not hold what the dump holds, as its rows have been changed since they were first loaded; \
@@ -306,6 +310,9 @@ fn manifest(dir: &Path) -> Result<Manifest> {
     let json: serde_json::Value =
         serde_json::from_slice(&bytes).with_context(|| format!("{} is damaged", path.display()))?;
     let (found, known) = (&json["format"], Manifest::FORMAT);
-    ensure!(*found == known, "the dump has format {found}, and this version reads {known}; use the one that wrote it");
+    ensure!(
+        (1..=known).any(|format| *found == format),
+        "the dump has format {found}, and this version reads 1 to {known}; use the one that wrote it"
+    );
     serde_json::from_value(json).with_context(|| format!("{} is damaged", path.display()))
 }
