@@ -309,8 +309,11 @@ impl Scan {
 
     /// Whether distinct rows stay distinct. If not, a subscription has to consolidate the output.
     pub fn keeps_rows_distinct(&self) -> bool {
-        let kept =
-            self.request.outputs.iter().filter_map(|(_, output)| self.layout.columns.get(output.as_column()?.id).copied());
+        let kept = self
+            .request
+            .outputs
+            .iter()
+            .filter_map(|(_, output)| self.layout.columns.get(output.as_column()?.id).copied());
         let kept = Vec::from_iter(kept.chain(self.equalities.iter().map(|(column, _)| *column)));
         (0..self.layout.width).all(|column| kept.contains(&column))
     }

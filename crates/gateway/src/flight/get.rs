@@ -45,11 +45,12 @@ pub fn answer(
         Ticket { subscribe: Some(text), after, snapshot, merge, sql: None, as_of: None } => {
             let fresh = if snapshot == Some(false) { Start::Now } else { Start::Snapshot };
             let start = after.map_or(fresh, |time| Start::After(Time(time)));
-            Ok(node::streamed_request(subscription(frontend, caller, contact, text, start, merge.unwrap_or(false))).boxed())
+            Ok(node::streamed_request(subscription(frontend, caller, contact, text, start, merge.unwrap_or(false)))
+                .boxed())
         }
-        _ => {
-            Err(invalid(r#"a ticket has "sql" and perhaps "as_of", or "subscribe" and perhaps "after", "snapshot" or "merge""#))
-        }
+        _ => Err(invalid(
+            r#"a ticket has "sql" and perhaps "as_of", or "subscribe" and perhaps "after", "snapshot" or "merge""#,
+        )),
     }
 }
 

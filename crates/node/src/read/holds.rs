@@ -146,7 +146,11 @@ fn with_ticks(holds: control::Holds) -> BTreeMap<ArrangementId, Time> {
 
 /// The holds of `commit`. For the generation's first seconds, those that nodes still vote for as inherited have their full
 /// age, which a subscriber of a lagging view needs. No vote carries that age, so no later generation inherits it.
-pub(crate) fn holds_in_force(commit: &Commit, topology: &Topology, first_commit: Time) -> BTreeMap<ArrangementId, Time> {
+pub(crate) fn holds_in_force(
+    commit: &Commit,
+    topology: &Topology,
+    first_commit: Time,
+) -> BTreeMap<ArrangementId, Time> {
     let mut holds = control::Holds::clone(&commit.holds);
     let age = Duration::from_millis(commit.time.0 - first_commit.0);
     if age < RESUME_WINDOW && lease_for(commit.pressure.inserts) == LEASE {
@@ -257,7 +261,13 @@ impl Holds {
     }
 
     fn add(&self, what: u64, time: Time, contact: Option<Contact>) -> Arc<Hold> {
-        let hold = Arc::new(Hold { what, lease: Mutex::new(Lease::new(time)), contact, waits: Mutex::default(), users: AtomicUsize::new(0) });
+        let hold = Arc::new(Hold {
+            what,
+            lease: Mutex::new(Lease::new(time)),
+            contact,
+            waits: Mutex::default(),
+            users: AtomicUsize::new(0),
+        });
         self.holds.lock().push(Arc::downgrade(&hold));
         hold
     }

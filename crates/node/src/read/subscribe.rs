@@ -137,7 +137,8 @@ impl Serving {
         let hold = self.holds.hold_for_subscriber(arrangement, position, contact);
         self.subscribers.fetch_add(1, Ordering::Relaxed);
         let follows_the_clock = catalog.plan().follows_the_clock(arrangement);
-        let subscription = Subscription { serving: self.clone(), named, scan, follows_the_clock, direct, indexed, hold };
+        let subscription =
+            Subscription { serving: self.clone(), named, scan, follows_the_clock, direct, indexed, hold };
         let serving = self.clone();
         let is_too_long = move |stall| must_give_way(stall, serving.lease(), |mark| serving.memory.is_past(mark));
         Ok(unless_stalled(subscription.follow(position, start == Start::Snapshot), is_too_long))
