@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use control::{Attachment, Checkpoints, Commit, Directive, Headroom, Open, Preparation, RoundCost, Topology, Trouble};
 use dataflow::{Plan, SpineId};
 use exchange::Address;
-use repr::{ArrangementId, Generation, Time};
+use repr::{Generation, Time};
 use sql::Catalog;
 use trace::Batch;
 
