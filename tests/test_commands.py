@@ -195,6 +195,24 @@ def test_a_node_that_waits_for_its_cluster_is_alive_but_not_ready(start_cluster)
     assert cluster.wait_ready()[0].http("/ready")
 
 
+def test_a_node_answers_its_checks_while_it_reads_its_folder_and_other_requests_afterwards(start_cluster):
+    (node,) = start_cluster(nodes=1, workers=1).nodes
+    node.kill()
+    # A pipe in the place of a file holds the start up for as long as we like.
+    identity = node.dir / "identity"
+    identity.unlink()
+    os.mkfifo(identity)
+    node.start()
+    assert eventually(lambda: node.http("/health")) == "alive\n"
+    with socket.create_connection((node.host, node.port + 2), timeout=60) as early:
+        early.sendall(b"GET /status HTTP/1.0\r\n\r\n")
+        with pytest.raises(urllib.error.HTTPError, match="503"):
+            node.http("/ready")
+        with open(identity, "w"):
+            identity.unlink()
+        assert b" 200 " in early.recv(100)
+
+
 @pytest.mark.parametrize("offset", range(4))
 def test_a_port_in_use_is_named(tmp_path, port, offset):
     with socket.create_server(("127.0.0.1", port + offset)):

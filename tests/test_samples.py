@@ -4,7 +4,8 @@ import json
 
 import pytest
 from harness import Producer, deltrie, eventually
-from samples import ARCHIVES, EARLY_ROWS, LATE_ROWS, SCHEMA, format_of, lone_node, unpack
+from samples import ARCHIVES, EARLY_ROWS, LATE_ROWS, PROBES, SCHEMA, UNSTAMPED
+from samples import answers, behaviour, format_of, loader, lone_node, unpack
 
 QUERIES = [
     "SELECT * FROM kinds",
@@ -25,9 +26,9 @@ def expected(cluster):
     """What the statements that made the samples give now."""
     for statements in (SCHEMA, EARLY_ROWS, "INSERT INTO latest VALUES (0, 'produced')", LATE_ROWS):
         cluster[0].sql(statements)
-    answers = contents(cluster[0])
+    rows = contents(cluster[0])
     cluster[0].sql("DROP TABLE kinds, latest CASCADE")
-    return answers
+    return rows
 
 
 @pytest.mark.parametrize("archive", ARCHIVES, ids=lambda archive: archive.name)
@@ -36,6 +37,13 @@ def test_the_dump_of_every_format_loads(archive, cluster, expected, tmp_path):
     loaded = deltrie("load", dump, "--at", cluster[0].address)
     assert loaded.returncode == 0, loaded.stderr
     assert contents(cluster[0]) == expected
+
+
+def test_what_is_loaded_from_a_dump_behaves_as_it_did(cluster, tmp_path):
+    _, dump = unpack(ARCHIVES[-1], tmp_path)
+    loaded = deltrie("load", dump, "--at", cluster[0].address)
+    assert loaded.returncode == 0, loaded.stderr
+    assert answers(cluster[0], PROBES) == json.loads((tmp_path / "behaviour.json").read_text())["administrator"]
 
 
 def test_a_dump_of_the_first_format_takes_the_producers_numbers_by_hand_and_loads_twice(cluster, expected, tmp_path):
@@ -50,7 +58,7 @@ def test_a_dump_of_the_first_format_takes_the_producers_numbers_by_hand_and_load
         assert producer.last_saved()["seq"] == 41
 
 
-def test_a_folder_of_this_format_is_read_and_those_of_others_are_refused_untouched(cluster, expected, tmp_path):
+def test_a_folder_of_this_format_behaves_as_it_did_and_those_of_others_are_refused_untouched(cluster, expected, tmp_path):
     folders = [unpack(archive, tmp_path / archive.name)[0] for archive in ARCHIVES]
     folders = {format_of(folder): folder for folder in folders}
     node = lone_node(folders.pop(format_of(cluster[0].dir)))
@@ -58,15 +66,18 @@ def test_a_folder_of_this_format_is_read_and_those_of_others_are_refused_untouch
     try:
         eventually(lambda: node.status()["ready"])
         assert contents(node) == expected
-        with Producer(node, "latest", "loader") as producer:
+        with loader(node) as producer:
             assert producer.last_saved()["seq"] == 1
+        assert behaviour(node) == json.loads(node.dir.with_name("behaviour.json").read_text())
         assert "damaged" not in node.log()
     finally:
         node.kill()
 
-    for folder in folders.values():
+    advice = dict.fromkeys(folders.values(), "dump it with the release that wrote it")
+    advice[unpack(UNSTAMPED, tmp_path / "unstamped")[0]] = "dump the cluster with c356bd0"
+    for folder, words in advice.items():
         before = {path: path.read_bytes() for path in folder.rglob("*") if path.is_file()}
         refused = deltrie(*lone_node(folder).arguments())
         assert refused.returncode == 1
-        assert "dump it with the release that wrote it" in refused.stderr
+        assert words in refused.stderr
         assert {path: path.read_bytes() for path in folder.rglob("*") if path.is_file()} == before

@@ -1,6 +1,6 @@
 # A file of another cluster can pass for a node's own
 
-**Open, for what 1e53fc6 and earlier builds wrote.** It is what remains of [two](bug-new-a-file-that-was-copied-in-was-read.md) wider [bugs](bug-new-a-file-of-a-clone-was-read.md).
+This concerned what 1e53fc6 and earlier builds wrote. It was what remained of [two](bug-new-a-file-that-was-copied-in-was-read.md) wider [bugs](bug-new-a-file-of-a-clone-was-read.md).
 
 **Shows as:** a store that claims the ticks of a file from another cluster. A cold start can then serve that cluster's rows in place of its own.
 Somebody must have copied the file into `tables/`, and all of these must hold:
@@ -26,7 +26,11 @@ of two that disagree either may be the foreign one. Comparing them at a start wa
 That holds for a file that came before the upgrade. One that comes later could be shown up by a record, made at the upgrade, of the files without stamps. That was not built either:
 it would disown a node's own files when they are put back from a backup, or written after a downgrade.
 
-**To avoid it:** copy only whole folders, and only into empty ones. If single files may have been copied in, start that node on an empty folder.
+**Fix:** None of those builds was released, so stamps are now mandatory. A folder that has a file without one is refused before anything in it is
+written. A ledger that lacks a field is refused too. The excuses went: a missing stamp that matched any, fields that read as their defaults after any
+decoding error, and the list's names of older files.
 
-**Test:** `crates/store/src/tests/cases.rs`, `a_file_of_another_cluster_that_came_before_the_list_is_not_read`, and for the second harm
-`ticks_that_an_earlier_build_wrote_beside_a_foreign_file_are_claimed`. Both are expected to fail.
+**Cost:** One more read of each file at a start. A cluster of those builds must be dumped with c356bd0, and loaded anew.
+
+**Test:** `crates/store/src/tests/cases.rs`, `a_folder_with_a_file_that_has_no_stamp_is_refused_and_left_untouched`, and `tests/test_samples.py`
+with a folder that such a build wrote.

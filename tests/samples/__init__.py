@@ -1,14 +1,20 @@
 """A node's folder and its dump, for each format that a release has had.
 
 `python -m samples` adds those of the current format. It replaces none: a change that can't read them needs a new number.
+Its arguments go to the node. Format 1 was written by f0d07c3, and format 2 by c356bd0.
 """
 
+import base64
 import tarfile
 from pathlib import Path
 
-from harness import Node
+import psycopg
+from harness import Node, Producer, deltrie
+from pyarrow.flight import FlightCallOptions
 
 ARCHIVES = sorted(Path(__file__).parent.glob("format-*.tar.xz"))
+# Of format 2, by an unreleased build.
+UNSTAMPED = Path(__file__).with_name("unstamped.tar.xz")
 # A folder knows its node's address, so this can't be any free port.
 PORT = 7390
 
@@ -27,12 +33,64 @@ EARLY_ROWS = """
     INSERT INTO latest SELECT id, 'note ' || id % 7 FROM generate_series(1, 2000) AS id"""
 LATE_ROWS = """
     INSERT INTO kinds (t, i, _diff) VALUES ('twice', 5, 2);
-    INSERT INTO latest VALUES (1, 'changed');
+    UPDATE latest SET note = 'changed' WHERE id = 1;
     DELETE FROM latest WHERE id > 1990"""
+
+# Definitions that lean on their release's defaults. The samples have them from format 2 on.
+DEFAULTS = """
+    CREATE TABLE prices (item TEXT PRIMARY KEY, price NUMERIC, rate DECIMAL(12, 4), at TIMESTAMPTZ);
+    CREATE VIEW dear AS SELECT item, price * 2 AS doubled, price / 3 AS third FROM prices WHERE price > 1;
+    CREATE MATERIALIZED VIEW days AS SELECT at::date AS day, sum(price) AS total, avg(rate) AS mean,
+        max(rate::numeric) AS highest FROM prices GROUP BY 1;
+    CREATE INDEX by_price ON prices (price);
+    INSERT INTO prices VALUES ('pin', 0.1234567890123456789, 1.5, '2027-01-04 23:30+00'),
+        ('pen', 12.5, 0.3333, '2027-01-04 01:00+00'), ('ink', 1000000, NULL, NULL)"""
+USER = "CREATE USER clerk PASSWORD 'never granted anything'"
+# What the release that wrote a sample answered to these is kept with it.
+PROBES = [
+    "SELECT * FROM prices",
+    "SELECT * FROM days",
+    "INSERT INTO prices VALUES ('pen', 2.0000000000000000005, 7, '2027-01-05 00:00+00')",
+    "INSERT INTO prices (item, price) VALUES ('moon', 1e35)",
+    "INSERT INTO latest VALUES (2, 'again')",
+    "SELECT * FROM prices",
+    "SELECT item FROM prices WHERE price = 1000000",
+    "SELECT * FROM dear",
+    "SELECT * FROM days",
+    "SELECT * FROM latest WHERE note = 'again'",
+    "SELECT * FROM notes",
+]
+USERS_PROBES = ["SELECT count(*) FROM latest", "SELECT * FROM notes", "DELETE FROM latest", "CREATE TABLE mine (a INT)"]
+
+
+def answers(node, statements, **login):
+    """For each statement, its rows as text, its tag, or the code of its error."""
+
+    def answer(statement):
+        try:
+            cursor = connection.execute(statement)
+        except psycopg.Error as error:
+            return error.sqlstate
+        return sorted([*map(str, row)] for row in cursor) if cursor.description else cursor.statusmessage
+
+    with node.connect(**login) as connection:
+        return [[statement, answer(statement)] for statement in statements]
+
+
+def behaviour(node):
+    clerks = answers(node, USERS_PROBES, user="clerk", password="never granted anything")
+    return {"clerk": clerks, "administrator": answers(node, PROBES)}
 
 
 def lone_node(folder):
-    return Node(PORT, folder, ["--seeds", f"127.0.0.1:{PORT}", "--copies", 1, "--workers", 2], expect=1)
+    credentials = folder.with_suffix(".credentials")
+    deltrie("credentials", "--dir", credentials).check_returncode()
+    return Node(PORT, folder, ["--seeds", f"127.0.0.1:{PORT}", "--copies", 1, "--workers", 2], credentials, expect=1)
+
+
+def loader(node):
+    login = b"Basic " + base64.b64encode(f"deltrie:{node.password()}".encode())
+    return Producer(node, "latest", "loader", FlightCallOptions(headers=[(b"authorization", login)]))
 
 
 def format_of(folder):

@@ -1,33 +1,45 @@
+import contextlib
+import json
+import shutil
+import sys
 import tarfile
 import tempfile
 from pathlib import Path
 
 import pyarrow as pa
-from harness import Producer, deltrie, eventually
+from harness import deltrie, eventually
 
-from . import EARLY_ROWS, LATE_ROWS, SCHEMA, format_of, lone_node
+from . import DEFAULTS, EARLY_ROWS, LATE_ROWS, SCHEMA, USER, behaviour, format_of, loader, lone_node
 
 
-def write(scratch):
-    node = lone_node(scratch / "folder")
+@contextlib.contextmanager
+def running(folder):
+    node = lone_node(folder)
+    node.flags += sys.argv[1:]
     node.start()
     try:
         eventually(lambda: node.status()["ready"])
-        node.sql(SCHEMA)
-        node.sql(EARLY_ROWS)
-        with Producer(node, "latest", "loader") as producer:
-            written = producer.write(1, pa.record_batch({"id": [0], "note": ["produced"]}))["time"]
-        # The first format had no checkpoints.
-        eventually(lambda: node.status().get("checkpoint", written) >= written)
-        node.sql(LATE_ROWS)
-        deltrie("dump", scratch / "dump", "--at", node.address).check_returncode()
+        yield node
     finally:
         node.kill()
+
+
+def write(scratch):
+    with running(scratch / "folder") as node:
+        for statements in (SCHEMA, DEFAULTS, USER, EARLY_ROWS):
+            node.sql(statements)
+        with loader(node) as producer:
+            written = producer.write(1, pa.record_batch({"id": [0], "note": ["produced"]}))["time"]
+        eventually(lambda: node.status()["checkpoint"] >= written)
+        node.sql(LATE_ROWS)
+        deltrie("dump", scratch / "dump", "--at", node.address, "--credentials", node.credentials).check_returncode()
+    with running(shutil.copytree(scratch / "folder", scratch / "copy")) as node:
+        (scratch / "behaviour.json").write_text(json.dumps(behaviour(node)))
 
 
 with tempfile.TemporaryDirectory() as name:
     scratch = Path(name)
     write(scratch)
     with tarfile.open(Path(__file__).with_name(f"format-{format_of(scratch / 'folder')}.tar.xz"), "x:xz") as archive:
-        for part in ("folder", "dump"):
+        for part in ("folder", "dump", "behaviour.json"):
             archive.add(scratch / part, part)

@@ -166,9 +166,14 @@ impl<M> Clone for Log<M> {
     }
 }
 
-fn read_folder(config: &Config) -> Result<(Folder, Option<Charter>, Contents, Heard), Error> {
+fn read_folder<M: Machine>(config: &Config) -> Result<(Folder, Option<Charter>, Contents, Heard), Error> {
     let folder = Folder::open(config)?;
     let (charter, contents) = (folder.read_charter()?, folder.read_log()?);
+    if !replica::is_readable::<M>(&contents) {
+        let problem = "its log has records that this release can't read, as unreleased builds from before c356bd0 left \
+                       them; dump the cluster with the build that ran it last, and load the dump into a new cluster";
+        return Err(Error::Folder { path: config.dir.clone(), problem: problem.to_owned() });
+    }
     let cluster = charter.as_ref().map(|charter| charter.cluster).or(config.cluster);
     let claims = [config.cluster, contents.cluster.filter(|_| contents.has_had_leader())];
     if cluster.is_some() && claims.iter().any(|claim| claim.is_some() && *claim != cluster) {
@@ -190,7 +195,7 @@ impl<M: Machine> Log<M> {
     /// Reads the folder and returns at once. Joining and recovery go on in the background.
     pub async fn start(config: Config, network: Network) -> Result<Self, Error> {
         let reading = config.clone();
-        let read = host::spawn_blocking(move || read_folder(&reading)).await;
+        let read = host::spawn_blocking(move || read_folder::<M>(&reading)).await;
         let (folder, charter, contents, heard) =
             read.map_err(|error| Error::Folder { path: config.dir.clone(), problem: error.to_string() })??;
         let shared = Arc::new(Shared {

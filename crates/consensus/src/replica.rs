@@ -76,6 +76,16 @@ impl Applied {
     }
 }
 
+/// Whether the snapshot and every command, confirmed or not, can be decoded.
+pub(crate) fn is_readable<M: Machine>(contents: &Contents) -> bool {
+    let is_state = |snapshot: &Snapshot| postcard::from_bytes::<(Vec<Position>, M)>(&snapshot.state).is_ok();
+    contents.snapshot.iter().all(is_state)
+        && contents.entries.iter().all(|entry| match &entry.payload {
+            EntryPayload::Normal(command) => postcard::from_bytes::<M::Command>(&command.0).is_ok(),
+            _ => true,
+        })
+}
+
 /// The machine as of the last entry that a log knows to be confirmed.
 pub(crate) fn confirmed_state<M: Machine>(contents: &Contents) -> postcard::Result<M> {
     let mut state = M::default();

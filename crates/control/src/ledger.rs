@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use exchange::Address;
 use repr::{Generation, Lineage, Stamp, Time};
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::{Deserialize, Serialize};
 
 use crate::retention::Retention;
 use crate::{Catalog, Checkpoints, Edit, Holds, Incarnation, Member, NodeId, Shard, Shed, Topology};
@@ -29,13 +29,9 @@ pub(crate) struct Ledger {
     pub drained: Arc<Vec<Incarnation>>,
     /// How many commands have taken effect.
     pub applied: u64,
-    #[serde(deserialize_with = "default_if_missing")]
     evaluator: Evaluator,
-    /// An earlier build drops this when it stores the ledger. Times then have no stamp, and never a wrong one.
-    #[serde(deserialize_with = "default_if_missing")]
     lineage: Arc<Lineage>,
     /// See [`Draft::passed_over`].
-    #[serde(deserialize_with = "default_if_missing")]
     pub passed_over: Arc<BTreeSet<Address>>,
     /// The topology of the last commit, since later ones forget which of their holders were whole then. It only says whom to try
     /// first, and is not stored: a voter lacks it from when it loads a snapshot until the next commit.
@@ -49,11 +45,6 @@ struct Evaluator {
     id: u64,
     /// See [`Topology::evaluator_changed`].
     changed: Time,
-}
-
-/// For a field that was added at the very end of what is stored. Builds from before it neither write it nor look for it.
-fn default_if_missing<'a, D: Deserializer<'a>, T: Deserialize<'a> + Default>(rest: D) -> Result<T, D::Error> {
-    Ok(T::deserialize(rest).unwrap_or_default())
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -98,12 +89,9 @@ pub(crate) struct Draft {
     pub shards: Vec<Shard>,
     pub copies: u32,
     pub writable: bool,
-    #[serde(deserialize_with = "default_if_missing")]
     pub evaluator: u64,
-    #[serde(deserialize_with = "default_if_missing")]
     pub stamp: Stamp,
     /// Members that are given no new copies, because their disks have failed to take some.
-    #[serde(deserialize_with = "default_if_missing")]
     pub passed_over: BTreeSet<Address>,
 }
 
@@ -257,22 +245,23 @@ mod tests {
     #[test]
     fn a_committed_time_keeps_its_stamp_also_after_a_snapshot() {
         let mut ledger = Ledger::default();
-        for (generation, stamp, end) in [(1, 0, 10), (2, 7, 20), (3, 8, 20), (4, 7, 30), (5, 0, 40), (6, 9, 50)] {
+        for (generation, stamp, end) in [(1, 1, 10), (2, 7, 20), (3, 8, 20), (4, 7, 30), (5, 2, 40), (6, 9, 50)] {
             ledger.apply(begin(generation, stamp)).unwrap();
             ledger.committed = Time(end);
             ledger = postcard::from_bytes(&postcard::to_stdvec(&ledger).unwrap()).unwrap();
         }
         ledger.apply(begin(7, 6)).unwrap();
         let lineage = &ledger.topology.unwrap().lineage;
-        assert_eq!([10, 11, 21, 30, 31, 41, 50, 51].map(|time| lineage.at(Time(time)).0), [0, 7, 7, 7, 0, 9, 9, 6]);
+        assert_eq!(
+            [10, 11, 21, 30, 31, 41, 50, 51].map(|time| lineage.at(Time(time)).unwrap().0),
+            [1, 7, 7, 7, 2, 9, 9, 6]
+        );
     }
 
     /// These bytes are in users' folders, so they are never renewed.
     #[test]
-    fn what_earlier_builds_stored_is_read() {
-        let stored =
-            [include_str!("../samples/ledger-of-protocol-4.txt"), include_str!("../samples/ledger-of-protocol-6.txt")];
-        for sample in stored.into_iter().flat_map(str::lines) {
+    fn what_c356bd0_stored_is_read() {
+        for sample in include_str!("../samples/ledger-of-c356bd0.txt").lines() {
             let (kind, hex) = sample.split_once(' ').unwrap();
             let byte = |start| u8::from_str_radix(&hex[start..start + 2], 16).unwrap();
             let stored = Vec::from_iter((0..hex.len()).step_by(2).map(byte));
@@ -280,9 +269,7 @@ mod tests {
                 "command" => postcard::to_stdvec(&postcard::from_bytes::<Command>(&stored).unwrap()),
                 _ => postcard::to_stdvec(&postcard::from_bytes::<Ledger>(&stored).unwrap()),
             };
-            let again = again.unwrap();
-            let added = again.strip_prefix(&stored[..]).unwrap_or_else(|| panic!("{sample} is misread"));
-            assert!(added.iter().all(|byte| *byte == 0), "{sample}");
+            assert_eq!(again.unwrap(), stored, "{sample} is misread");
         }
     }
 

@@ -95,8 +95,8 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     };
     let (secure, sql_runtime) = (credentials.is_some(), process::sql_runtime(arguments.cores())?);
     let interface = if arguments.listen_everywhere { "0.0.0.0" } else { &arguments.host };
-    let ports = Ports::bind(interface, &address, gateway::Config { credentials, limits, sql_runtime }).await?;
-    let node = Node::start(config).await.map_err(in_full)?;
+    let mut ports = Ports::bind(interface, &address, gateway::Config { credentials, limits, sql_runtime }).await?;
+    let node = ports.answer_checks_during(Node::start(config)).await.map_err(in_full)?;
     tracing::info!(%address, secure, version = env!("CARGO_PKG_VERSION"), "listening");
     tokio::select! {
         outcome = ports.serve(node.clone()) => outcome.context("a port has failed"),

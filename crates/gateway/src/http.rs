@@ -6,9 +6,9 @@
 
 mod console;
 mod metrics;
+mod server;
 
 use std::convert::Infallible;
-use std::io;
 use std::net::IpAddr;
 use std::sync::Arc;
 
@@ -21,19 +21,16 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Extension, Json, Router};
 use futures::StreamExt;
-use futures::stream::{self, BoxStream};
-use hyper_util::rt::{TokioIo, TokioTimer};
-use hyper_util::service::TowerToHyperService;
+use futures::stream;
 use serde_json::json;
+pub use server::Server;
 use session::Frontend;
 use session::access::{Caller, NOT_AUTHENTICATED, Purpose};
 use sql::{Error, Result, Rights, SqlState};
-use tower::Layer;
 
-use crate::listener::{GREETING_TIME, Guest, Socket};
+use crate::listener::Guest;
 use crate::postgres::{self, Reply};
 
-const HEAD_LIMIT_BYTES: usize = 64 << 10;
 const BODY_LIMIT_BYTES: usize = 256 << 10;
 const REPLIES_A_WRITE: usize = 256;
 
@@ -49,28 +46,16 @@ struct Statements {
     sql: String,
 }
 
-pub async fn serve(
-    frontend: Arc<Frontend>,
-    mut sockets: BoxStream<'static, Socket>,
-    local_host: Option<String>,
-) -> io::Result<()> {
+/// All but the two checks, which the [`Server`] answers itself.
+pub fn routes(frontend: Arc<Frontend>, local_host: Option<String>) -> Router {
     let admitting = |purpose| middleware::from_fn_with_state((frontend.clone(), purpose), admit);
     let acting = Router::new().route("/sql", post(run_sql)).route("/drain", post(drain)).route("/init", post(init));
     let watching = console::routes().route("/status", get(status)).route("/metrics", get(metrics));
-    let router = (acting.route_layer(admitting(Purpose::Data)))
+    (acting.route_layer(admitting(Purpose::Data)))
         .merge(watching.route_layer(admitting(Purpose::Watching)))
         .route_layer(middleware::from_fn_with_state(local_host, check_host))
-        .route("/health", get(async || "alive\n"))
-        .route("/ready", get(ready))
         .layer(DefaultBodyLimit::max(BODY_LIMIT_BYTES))
-        .with_state(frontend);
-    let mut http = hyper::server::conn::http1::Builder::new();
-    http.timer(TokioTimer::new()).header_read_timeout(GREETING_TIME).max_buf_size(HEAD_LIMIT_BYTES);
-    while let Some(socket) = sockets.next().await {
-        let service = Extension(socket.guest.clone()).layer(router.clone());
-        tokio::spawn(http.serve_connection(TokioIo::new(socket), TowerToHyperService::new(service)));
-    }
-    Ok(())
+        .with_state(frontend)
 }
 
 async fn admit(
@@ -182,12 +167,4 @@ async fn status(State(frontend): State<Arc<Frontend>>) -> Json<node::Status> {
 async fn metrics(State(frontend): State<Arc<Frontend>>) -> impl IntoResponse {
     let content_type = [(header::CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")];
     (content_type, metrics::render(&frontend).await)
-}
-
-async fn ready(State(frontend): State<Arc<Frontend>>) -> (StatusCode, &'static str) {
-    if frontend.node.is_ready() {
-        (StatusCode::OK, "ready\n")
-    } else {
-        (StatusCode::SERVICE_UNAVAILABLE, "not ready\n")
-    }
 }

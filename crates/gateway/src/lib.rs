@@ -62,6 +62,7 @@ pub struct Ports {
     postgres: Listener,
     flight: Listener,
     http: Listener,
+    http_server: http::Server,
     config: Config,
     /// The node's host, if all that protects it is that it listens on loopback.
     local_host: Option<String>,
@@ -77,7 +78,16 @@ impl Ports {
         let flight = bind("Flight", FLIGHT_PORT_OFFSET, 0).await?.reading_from_strangers(flight::STRANGER_BYTES);
         let http = bind("HTTP", HTTP_PORT_OFFSET, 0).await?;
         let local_host = (config.credentials.is_none() && http.is_loopback()).then(|| host.to_owned());
-        Ok(Self { postgres, flight, http, config, local_host })
+        let http_server = http::Server::new(config.credentials.as_ref().map(|it| it.acceptor("http/1.1")));
+        Ok(Self { postgres, flight, http, http_server, config, local_host })
+    }
+
+    /// Answers `/health` and `/ready` until `start` is done. Other clients wait for [`Self::serve`].
+    pub async fn answer_checks_during<T>(&mut self, start: impl Future<Output = T>) -> T {
+        tokio::select! {
+            started = start => started,
+            never = self.http_server.accept(&mut self.http) => match never {},
+        }
     }
 
     /// Serves until dropped, or until a port fails.
@@ -89,11 +99,12 @@ impl Ports {
         let tls = |protocol| credentials.as_ref().map(|credentials| credentials.acceptor(protocol));
         let administrator = credentials.as_ref().map(|credentials| credentials.administrator.clone());
         let frontend = Arc::new(Frontend::new(node, administrator, limits.query_time, sql_runtime));
+        self.http_server.set_started(frontend.node.clone(), http::routes(frontend.clone(), self.local_host));
         tokio::select! {
             never = postgres::serve(frontend.clone(), self.postgres, limits.connections, tls("postgresql")) => match never {},
             never = staged::sweep(frontend.clone()) => match never {},
             outcome = flight::serve(frontend.clone(), self.flight.sockets(tls("h2"))) => outcome,
-            outcome = http::serve(frontend, self.http.sockets(tls("http/1.1")), self.local_host) => outcome,
+            never = self.http_server.accept(&mut self.http) => match never {},
         }
     }
 }

@@ -196,11 +196,7 @@ impl Listener {
     /// For protocols that start with TLS if they use it.
     pub fn sockets(self, tls: Option<TlsAcceptor>) -> BoxStream<'static, Socket> {
         let accepted = stream::unfold(self, async |mut listener| Some((listener.accept().await, listener)));
-        let Some(tls) = tls else { return accepted.boxed() };
-        let handshakes = accepted.map(move |socket| {
-            let tls = tls.clone();
-            async move { tokio::time::timeout(GREETING_TIME, socket.encrypt(&tls)).await.ok()?.ok() }
-        });
+        let handshakes = accepted.map(move |socket| socket.shake_hands(tls.clone()));
         handshakes.buffer_unordered(usize::MAX).filter_map(std::future::ready).boxed()
     }
 }
@@ -230,6 +226,12 @@ impl Socket {
 
     pub async fn encrypt(self, tls: &TlsAcceptor) -> io::Result<Self> {
         Ok(Self { io: Box::new(tls.accept(self.io).await?), ..self })
+    }
+
+    /// For protocols that start with TLS if they use it. A client that fails at that, or is too slow, is dropped.
+    pub async fn shake_hands(self, tls: Option<TlsAcceptor>) -> Option<Self> {
+        let Some(tls) = tls else { return Some(self) };
+        tokio::time::timeout(GREETING_TIME, self.encrypt(&tls)).await.ok()?.ok()
     }
 
     /// A connection within the process, on behalf of a client that has a place on another port.

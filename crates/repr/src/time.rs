@@ -38,13 +38,8 @@ impl fmt::Display for Generation {
 }
 
 /// Drawn at random by each process that may coordinate. Files bear it, to say in which history their ticks committed.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Stamp(pub u64);
-
-impl Stamp {
-    /// Of what builds from before there were stamps have written or committed.
-    pub const NONE: Self = Self(0);
-}
 
 /// The stamp of every time in one cluster's history. A clone shares it only up to the time when it was made.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -54,14 +49,14 @@ impl Lineage {
     /// Gives `stamp` to all times after `start`, which is no earlier than any start before.
     pub fn push(&mut self, start: Time, stamp: Stamp) {
         self.0.pop_if(|(last, _)| *last == start);
-        if self.at(Time::MAX) != stamp {
+        if self.at(Time::MAX) != Some(stamp) {
             self.0.push((start, stamp));
         }
     }
 
-    /// The stamp of the tick at `time`.
-    pub fn at(&self, time: Time) -> Stamp {
+    /// The stamp of the tick at `time`. There is none before the first tick.
+    pub fn at(&self, time: Time) -> Option<Stamp> {
         let entries = self.0.partition_point(|(start, _)| *start < time);
-        self.0[..entries].last().map_or(Stamp::NONE, |(_, stamp)| *stamp)
+        self.0[..entries].last().map(|(_, stamp)| *stamp)
     }
 }

@@ -26,9 +26,9 @@ pub enum Error {
     #[error("{0} and {1} are of two folders; restore the whole folder from one, or empty it")]
     TwoNodes(PathBuf, PathBuf),
     #[error(
-        "{0} names none of the files beside it; remove it if they were restored from a backup of this node, and otherwise empty the folder"
+        "{0} has no stamp, so it was written by an unreleased build from before c356bd0. Nothing was changed. If it was copied in, remove it; otherwise dump the cluster with c356bd0, and load the dump into a new cluster"
     )]
-    Unlisted(PathBuf),
+    Unstamped(PathBuf),
     #[error(
         "{0} was written by another cluster, or by a clone of this one; move it out of the folder, and restart this node"
     )]

@@ -15,6 +15,7 @@ use crate::disk;
 use crate::error::{Error, Result, during};
 use crate::space::{Ballast, Usage};
 use crate::store::Store;
+use crate::survey;
 
 /// Of the identity, and of a store's files and the chunks in them. The Raft log has a number of its own.
 const FORMAT: u32 = 2;
@@ -53,6 +54,7 @@ impl Folder {
         if let Some(other) = found.iter().flatten().find(|identity| identity.format != FORMAT) {
             return Err(Error::Format { path, found: other.format, supported: FORMAT });
         }
+        survey::require_stamps(&path.join(TABLES))?;
         let identity = Identity { format: FORMAT, cluster: found.iter().flatten().find_map(|found| found.cluster) };
         if found.iter().flatten().any(|other| other.cluster.is_some() && *other != identity) {
             return Err(Error::TwoClusters(path));

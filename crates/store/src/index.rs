@@ -38,7 +38,7 @@ pub(crate) struct Listing {
     pub file: Arc<RecordFile>,
     pub kind: Kind,
     pub origin: Origin,
-    pub stamp: Stamp,
+    pub stamp: Option<Stamp>,
     pub bytes: u64,
     pub ticks: u64,
     /// What the file is kept for.
@@ -57,7 +57,7 @@ impl Listing {
             file,
             kind,
             origin,
-            stamp: Stamp::NONE,
+            stamp: None,
             bytes: 0,
             ticks: 0,
             spans: Spans::default(),
@@ -96,9 +96,7 @@ impl Listing {
             Kind::Snapshot if committed > end => return true,
             Kind::Snapshot => committed,
         };
-        // After a downgrade, a build without stamps may save a checkpoint that was begun before it.
-        let is_excused = self.stamp == Stamp::NONE && time <= start;
-        ![self.stamp, Stamp::NONE].contains(&lineage.at(time)) && !is_excused
+        self.stamp != lineage.at(time)
     }
 
     /// For a snapshot, the times that it was written for. They can be read only all together.

@@ -23,6 +23,7 @@ mod snapshot;
 mod space;
 mod span;
 mod store;
+mod survey;
 #[cfg(test)]
 mod tests;
 mod writer;

@@ -84,7 +84,7 @@ impl Segment {
     }
 
     /// Writes and syncs. A failure consumes the segment, so it can't be tried again.
-    pub fn append(mut self, origin: Origin, stamp: Stamp, record: &TickRecord) -> Result<Self> {
+    pub fn append(mut self, origin: Origin, stamp: Option<Stamp>, record: &TickRecord) -> Result<Self> {
         let &TickRecord { previous, time, ref held, ref parts, .. } = record;
         let chunks: Vec<_> = parts.iter().flat_map(|part| &part.batch).collect();
         let parts =

@@ -10,7 +10,7 @@
 //! that landed in the wrong key hash can pass for one.
 //!
 //! A large record's head ends in zeros, so that the record ends with a block and can go past the page cache.
-//! Earlier builds pass over the stamp as they do over those zeros, and their own records read as having none.
+//! The stamp is zero in all but the first of a snapshot's records.
 
 use std::fs::{self, File};
 use std::hash::{BuildHasher, RandomState};
@@ -137,7 +137,7 @@ impl RecordFile {
         file: &File,
         offset: u64,
         head: &impl Serialize,
-        stamp: Stamp,
+        stamp: Option<Stamp>,
         chunks: &[&Bytes],
     ) -> Result<u64> {
         let is_large = chunks.iter().map(|chunk| chunk.len()).sum::<usize>() >= LARGE_BYTES;
@@ -154,13 +154,14 @@ impl RecordFile {
         &self,
         offset: u64,
         head: H,
-        stamp: Stamp,
+        stamp: Option<Stamp>,
         chunks: &[&Bytes],
         is_padded: impl FnOnce(u64) -> bool,
     ) -> (Bytes, Record<H>) {
         let sums: Vec<_> = chunks.iter().map(|chunk| (chunk.len() as u64, checksum(chunk))).collect();
+        let stamp_or_zero = stamp.map_or(0, |stamp| stamp.0);
         let mut bytes =
-            postcard::to_extend(&(&head, &sums, stamp), vec![0; PREFIX_BYTES]).expect("heads are plain data");
+            postcard::to_extend(&(&head, &sums, stamp_or_zero), vec![0; PREFIX_BYTES]).expect("heads are plain data");
         let end = offset + bytes.len() as u64 + sums.iter().map(|(bytes, _)| bytes).sum::<u64>();
         if is_padded(end) {
             bytes.resize(bytes.len() + end.wrapping_neg() as usize % disk::BLOCK_BYTES, 0);
@@ -248,7 +249,7 @@ pub(crate) struct Extent {
 
 pub(crate) struct Record<H> {
     pub head: H,
-    pub stamp: Stamp,
+    pub stamp: Option<Stamp>,
     pub chunks: Vec<Extent>,
     /// Where the next record starts. It is beyond the file's end if this one is cut short.
     pub end: u64,
@@ -276,7 +277,7 @@ impl Source {
         let head_start = offset + PREFIX_BYTES as u64;
         let head = self.read(head_start, head_bytes).filter(|head| head_checksum(head, offset) == sum)?;
         let ((head, sums), rest) = postcard::take_from_bytes::<(H, Vec<(u64, u32)>)>(&head).ok()?;
-        let stamp = postcard::from_bytes(rest).unwrap_or(Stamp::NONE);
+        let stamp = postcard::from_bytes(rest).ok().filter(|&number| number != 0).map(Stamp);
         let (chunks, end) = extents(head_start + head_bytes, sums)?;
         Some(Record { head, stamp, chunks, end })
     }

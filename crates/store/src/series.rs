@@ -2,15 +2,13 @@
 //!
 //! A file's records are bound to the marker in its name, so it can be read only under a name like the one that it was given.
 //! Each store numbers its files within a *series* of its own, drawn at random. A small file, the *list*, bears the
-//! series' first number, and names the files that were there before it. Any other file is set aside unread.
+//! series' first number. A file of any other series is set aside unread.
 //!
 //! A store whose list is missing or damaged takes all the files that it finds for its own, unless they are of two series, so
-//! damage to the list costs no data. A build that knows no series numbers its files on from the highest, and so it too
-//! stays within the series, unless it finds a file of a higher one. Then what it writes is set aside with that file.
+//! damage to the list costs no data.
 //!
 //! What passes here is still checked against the cluster's history, by [`Store::enter`](crate::Store::enter).
 
-use std::collections::BTreeSet;
 use std::fs;
 use std::hash::{BuildHasher, RandomState};
 use std::ops::Range;
@@ -30,27 +28,19 @@ const SERIES: Range<u64> = 1 << 24..1 << 27;
 
 /// Those of `files` that are the store's own. The list is among them, so that numbers go on from it.
 pub(crate) fn keep_own(directory: &Path, mut files: Vec<RecordFile>) -> Result<Vec<RecordFile>> {
-    let lists = Vec::from_iter(files.iter().filter_map(|file| Some((file, read_list(file)?))));
-    let (path, series, earlier) = match &lists[..] {
+    let series = match Vec::from_iter(files.iter().filter(|file| is_sound_list(file)))[..] {
         [] => {
-            let mut numbered = files.iter().filter(|file| series_of(file) >= SERIES.start);
-            if let Some(one) = numbered.next()
-                && let Some(other) = numbered.find(|file| series_of(file) != series_of(one))
-            {
-                return Err(Error::TwoNodes(one.path(), other.path()));
+            if let Some(other) = files.iter().find(|file| series_of(file) != series_of(&files[0])) {
+                return Err(Error::TwoNodes(files[0].path(), other.path()));
             }
-            files.push(begin(directory, &files));
+            let drawn = || SERIES.start + RandomState::new().hash_one(()) % (SERIES.end - SERIES.start);
+            files.push(write_list(directory, files.first().map_or_else(drawn, series_of)));
             return Ok(files);
         }
-        [(list, earlier)] => (list.path(), series_of(list), BTreeSet::from_iter(earlier.split(' ').map(str::to_owned))),
-        [(one, _), (other, _), ..] => return Err(Error::TwoNodes(one.path(), other.path())),
+        [list] => series_of(list),
+        [one, other, ..] => return Err(Error::TwoNodes(one.path(), other.path())),
     };
-    let (own, foreign): (Vec<_>, Vec<_>) =
-        files.into_iter().partition(|file| series_of(file) == series || earlier.contains(&file.stem()));
-    // A backup from before there were lists, copied into a folder that has only been started, looks like this.
-    if own.len() == 1 && foreign.iter().any(|file| series_of(file) < SERIES.start) {
-        return Err(Error::Unlisted(path));
-    }
+    let (own, foreign): (Vec<_>, Vec<_>) = files.into_iter().partition(|file| series_of(file) == series);
     foreign.iter().for_each(|file| set_aside(&file.path()));
     Ok(own)
 }
@@ -59,20 +49,16 @@ fn series_of(file: &RecordFile) -> u64 {
     file.number / FILES_A_SERIES
 }
 
-/// The stems that `file` names, if it is a sound list. Its own comes first.
-fn read_list(file: &RecordFile) -> Option<String> {
-    let path = Some(file.path()).filter(|path| path.extension().is_some_and(|it| it == EXTENSION))?;
-    let text = fs::read_to_string(path).ok()?;
-    unsealed(&text).filter(|stems| stems.starts_with(&file.stem())).map(str::to_owned)
+fn is_sound_list(file: &RecordFile) -> bool {
+    let path = file.path();
+    let names_itself = |text: String| unsealed(&text).is_some_and(|line| line.starts_with(&file.stem()));
+    path.extension().is_some_and(|it| it == EXTENSION) && fs::read_to_string(path).is_ok_and(names_itself)
 }
 
-/// Writes a list that takes in all of `files`. If the disk refuses, the next start tries again.
-fn begin(directory: &Path, files: &[RecordFile]) -> RecordFile {
-    let drawn = || SERIES.start + RandomState::new().hash_one(()) % (SERIES.end - SERIES.start);
-    let series = files.iter().map(series_of).max().filter(|&highest| highest >= SERIES.start).unwrap_or_else(drawn);
+/// If the disk refuses, the next start tries again.
+fn write_list(directory: &Path, series: u64) -> RecordFile {
     let list = RecordFile::name_with_marker(directory, series * FILES_A_SERIES, 0, EXTENSION);
-    let earlier = files.iter().filter(|file| series_of(file) != series);
-    let text = sealed(&Vec::from_iter([&list].into_iter().chain(earlier).map(RecordFile::stem)).join(" "));
+    let text = sealed(&list.stem());
     let path = list.path();
     let written = disk::create(&path).and_then(|file| {
         disk::write_all(&file, &[text.as_bytes()]).map_err(during("write", &path))?;

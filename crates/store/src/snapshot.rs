@@ -89,7 +89,7 @@ pub(crate) struct Contents {
     /// In which its maker was.
     pub generation: Generation,
     /// That of its checkpoint.
-    pub stamp: Stamp,
+    pub stamp: Option<Stamp>,
     pub description: Description,
     pub pages: Vec<PageIndex>,
     /// They lie end to end from the file's start, and there is at least one.

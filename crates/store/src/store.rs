@@ -28,6 +28,7 @@ use crate::series;
 use crate::snapshot::{self, Description, SnapshotHead, SnapshotId};
 use crate::space::Usage;
 use crate::span::Span;
+use crate::survey::{self, Survey};
 use crate::writer::SnapshotWriter;
 
 /// The log is freed a segment at a time, so a segment is a small share of all that the store holds.
@@ -84,41 +85,39 @@ impl Store {
     pub fn open(directory: impl Into<PathBuf>) -> Result<Self> {
         let directory = directory.into();
         let files = list_files(&directory)?;
-        Self::open_under(Quota::new(directory.clone()), directory, files)
+        Self::open_under(Quota::new(directory.clone()), directory, files, 1)
     }
 
     /// Opens the store of a node's folder, whose other files share any quota with it. Files that were copied in are set aside.
     pub fn open_in(folder: &Folder) -> Result<Self> {
         let directory = folder.tables()?;
         let files = series::keep_own(&directory, list_files(&directory)?)?;
-        Self::open_under(Quota::new(folder.path().to_owned()), directory, files)
+        Self::open_under(Quota::new(folder.path().to_owned()), directory, files, survey::READERS)
     }
 
-    fn open_under(quota: Quota, directory: PathBuf, files: Vec<RecordFile>) -> Result<Self> {
+    fn open_under(quota: Quota, directory: PathBuf, files: Vec<RecordFile>, readers: usize) -> Result<Self> {
         let (mut index, mut reports) = (Index::default(), Vec::new());
         let mut listings = Vec::new();
-        for file in files.into_iter().map(Arc::new) {
+        let files = Vec::from_iter(files.into_iter().map(Arc::new));
+        let surveys = survey::of_all(&files, readers);
+        for (file, survey) in files.into_iter().zip(surveys) {
             index.next_number = index.next_number.max(file.number.saturating_add(1));
             let path = file.path();
-            let survey = match path.extension().and_then(|extension| extension.to_str()) {
-                Some(log::EXTENSION) => log::survey,
-                Some(snapshot::EXTENSION) => snapshot::survey,
-                Some(snapshot::PENDING_EXTENSION) => {
-                    // One that is not sound is made again.
-                    let listing = snapshot::survey(file.clone(), &mut Vec::new()).ok();
-                    match listing.filter(|listing| !listing.readable.is_empty() && !file.is_suspect()) {
-                        Some(listing) => index.add_pending(listing),
-                        None => file.set_discarded(true),
-                    }
-                    continue;
-                }
-                other => {
-                    file.set_discarded(other == Some(snapshot::DRAFT_EXTENSION));
-                    continue;
-                }
+            let extension = path.extension().unwrap_or_default();
+            let Some(Survey { listing, damage }) = survey else {
+                file.set_discarded(extension == snapshot::DRAFT_EXTENSION);
+                continue;
             };
-            match survey(file.clone(), &mut reports).and_then(|listing| require_whole_reading(&file).map(|()| listing))
-            {
+            if extension == snapshot::PENDING_EXTENSION {
+                // One that is not sound is made again.
+                match listing.ok().filter(|listing| !listing.readable.is_empty() && !file.is_suspect()) {
+                    Some(listing) => index.add_pending(listing),
+                    None => file.set_discarded(true),
+                }
+                continue;
+            }
+            reports.extend(damage);
+            match listing.and_then(|listing| require_whole_reading(&file).map(|()| listing)) {
                 // It is left as it is, since it may be readable another time.
                 Err(error) if error.blames_the_file() && !error.may_be_of_every_file() => {
                     tracing::warn!(%error);
@@ -258,7 +257,7 @@ impl Store {
         Ok(())
     }
 
-    fn segment_with_room(&self, current: Option<Segment>, origin: Origin, stamp: Stamp) -> Result<Segment> {
+    fn segment_with_room(&self, current: Option<Segment>, origin: Origin, stamp: Option<Stamp>) -> Result<Segment> {
         let mut index = self.0.index.lock();
         let max_bytes = (index.bytes(Kind::Segment) + index.bytes(Kind::Snapshot)) / SEGMENTS_A_STORE;
         let max_bytes = host::scaled(max_bytes.clamp(MIN_SEGMENT_BYTES, MAX_SEGMENT_BYTES));

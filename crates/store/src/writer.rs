@@ -60,7 +60,7 @@ impl SnapshotWriter {
 
     /// Adds a page, which should hold at most a megabyte or so. Gives the section that it completes, if any.
     pub fn write(&mut self, Page { spine, chunks, summaries, last }: Page) -> Result<Option<WrittenSection>> {
-        self.record(SnapshotHead::Page { spine, summaries, last }, Stamp::NONE, &chunks)
+        self.record(SnapshotHead::Page { spine, summaries, last }, None, &chunks)
     }
 
     /// Adds the next section of the snapshot that it is a copy of, as [`Snapshot::read_section`](crate::Snapshot) gave it.
@@ -78,7 +78,7 @@ impl SnapshotWriter {
 
     /// Ends a snapshot that was written from its pages, syncs it, and leaves it pending. See [`Store::promote`].
     pub fn finish(mut self) -> Result<()> {
-        self.record(SnapshotHead::End, Stamp::NONE, &[])?;
+        self.record(SnapshotHead::End, None, &[])?;
         self.publish()
     }
 
@@ -113,7 +113,7 @@ impl SnapshotWriter {
     pub(crate) fn record(
         &mut self,
         head: SnapshotHead,
-        stamp: Stamp,
+        stamp: Option<Stamp>,
         chunks: &[Bytes],
     ) -> Result<Option<WrittenSection>> {
         self.step(|writer| {

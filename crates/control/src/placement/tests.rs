@@ -41,7 +41,7 @@ fn topology(members: Vec<Member>, copies: u32, key_hash: impl FnOnce(&Site) -> V
         copies,
         writable: true,
         evaluator: 0,
-        stamp: repr::Stamp::NONE,
+        stamp: repr::Stamp(1),
         passed_over: BTreeSet::new(),
     };
     let mut ledger = Ledger::default();

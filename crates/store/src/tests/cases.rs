@@ -484,16 +484,7 @@ fn a_base_that_is_read_again_takes_its_times_back_from_an_older_one() {
 
 /// Opens the store as a node does.
 fn open_folder(directory: &TempDir) -> Store {
-    let store = Store::open_in(&crate::Folder::open(directory.path()).unwrap()).unwrap();
-    store.enter(FIRST, Time::MIN, &Default::default(), |_| Time::MIN).unwrap();
-    store
-}
-
-/// The same as a build that knows no series does.
-fn open_without_series(directory: &TempDir) -> Store {
-    let store = Store::open(directory.path().join("tables")).unwrap();
-    store.enter(FIRST, Time::MIN, &Default::default(), |_| Time::MIN).unwrap();
-    store
+    open_stamped(directory, 1)
 }
 
 /// Opens the folder of a new cluster whose coordinator has drawn `stamp`.
@@ -574,16 +565,14 @@ fn copy_in(from: &TempDir, extension: &str, to: &TempDir) {
 
 #[test]
 fn a_file_that_is_copied_in_from_another_folder_is_set_aside() {
-    let builds = [open_folder, open_without_series];
-    let others = [|directory: &TempDir| open_stamped(directory, 7), open_folder, open_without_series];
-    for (open_own, open_other) in builds.into_iter().flat_map(|own| others.map(|other| (own, other))) {
+    for stamp in [1, 7] {
         for (extension, replaces) in ["log", "snapshot", "pending"].into_iter().flat_map(|it| [(it, false), (it, true)])
         {
             let [own, other] = [(); 2].map(|()| tempdir().unwrap());
-            append(&open_own(&own), 1..=3);
-            append(&open_own(&own), 4..=4);
+            append(&open_folder(&own), 1..=3);
+            append(&open_folder(&own), 4..=4);
             assert_eq!(holdings(&open_folder(&own)), [(ALL, 0, 4)]);
-            let store = open_other(&other);
+            let store = open_stamped(&other, stamp);
             append(&store, 1..=6);
             save_base(&store, ALL, 4);
             begin_snapshot(&store, ALL, 4, 5).finish().unwrap();
@@ -591,8 +580,8 @@ fn a_file_that_is_copied_in_from_another_folder_is_set_aside() {
                 fs::remove_file(table_file(&own, "log")).unwrap();
             }
             copy_in(&other, extension, &own);
-            for open in builds {
-                let store = open(&own);
+            for _ in 0..2 {
+                let store = open_folder(&own);
                 assert_eq!(holdings(&store), [(ALL, if replaces { 3 } else { 0 }, 4)], "{extension}");
                 assert!(store.pending(ALL, Time(5)).is_none());
             }
@@ -603,14 +592,9 @@ fn a_file_that_is_copied_in_from_another_folder_is_set_aside() {
 }
 
 #[test]
-fn no_file_of_its_own_is_set_aside_whichever_build_wrote_it_and_whatever_befalls_the_list() {
-    let steps: [fn(&TempDir) -> Store; 5] = [
+fn no_file_of_its_own_is_set_aside_whatever_befalls_the_list() {
+    let steps: [fn(&TempDir) -> Store; 3] = [
         open_folder,
-        open_without_series,
-        |directory| {
-            drop(open_folder(directory));
-            open_without_series(directory)
-        },
         |directory| {
             drop(open_folder(directory));
             edit(&table_file(directory, "series"), |bytes| bytes[25] ^= 1);
@@ -619,7 +603,7 @@ fn no_file_of_its_own_is_set_aside_whichever_build_wrote_it_and_whatever_befalls
         |directory| {
             drop(open_folder(directory));
             fs::remove_file(table_file(directory, "series")).unwrap();
-            open_without_series(directory)
+            open_folder(directory)
         },
     ];
     for choice in 0..steps.len().pow(3) {
@@ -644,24 +628,13 @@ fn a_folder_with_the_lists_of_two_nodes_is_refused() {
 }
 
 #[test]
-fn a_backup_without_a_list_is_not_set_aside_by_a_folder_that_holds_nothing_else() {
-    let [backup, new] = [(); 2].map(|()| tempdir().unwrap());
-    append(&open_without_series(&backup), 1..=3);
-    drop(open_folder(&new));
-    copy_in(&backup, "log", &new);
-    let before = files(&new.path().join("tables"));
-    assert!(matches!(Store::open_in(&crate::Folder::open(new.path()).unwrap()), Err(Error::Unlisted(_))));
-    assert_eq!(files(&new.path().join("tables")), before);
-    fs::remove_file(table_file(&new, "series")).unwrap();
-    assert_eq!(holdings(&open_folder(&new)), [(ALL, 0, 3)]);
-}
-
-#[test]
 fn ticks_that_two_segments_hold_count_as_damage() {
     let [own, other] = [(); 2].map(|()| tempdir().unwrap());
-    append(&open_without_series(&own), 1..=5);
-    append(&open_without_series(&other), 1..=2);
-    let store = open_without_series(&other);
+    append(&open_folder(&own), 1..=5);
+    drop(crate::Folder::open(other.path()).unwrap());
+    copy_in(&own, "series", &other);
+    append(&open_folder(&other), 1..=2);
+    let store = open_folder(&other);
     fs::remove_file(table_file(&other, "log")).unwrap();
     append(&store, 3..=4);
     copy_in(&other, "log", &own);
@@ -674,20 +647,20 @@ fn ticks_that_two_segments_hold_count_as_damage() {
 
 #[test]
 fn a_file_of_another_cluster_that_is_renamed_into_the_series_is_refused() {
-    for (extension, stamp) in EXTENSIONS.into_iter().flat_map(|it| [(it, 0), (it, 8)]) {
+    for extension in EXTENSIONS {
         let [own, other] = [(); 2].map(|()| tempdir().unwrap());
         run_in(&own, &[(0, 7)], 5, "log");
-        run_in(&other, &[(0, stamp)], 5, extension);
+        run_in(&other, &[(0, 8)], 5, extension);
         assert_refused_for(&smuggle(&other, extension, &own), &own, &[(0, 7), (5, 9)], 5);
     }
 }
 
 #[test]
 fn a_file_of_another_cluster_is_refused_though_the_list_and_all_other_files_are_lost() {
-    for (extension, stamp) in EXTENSIONS.into_iter().flat_map(|it| [(it, 0), (it, 8)]) {
+    for extension in EXTENSIONS {
         let [own, other] = [(); 2].map(|()| tempdir().unwrap());
         run_in(&own, &[(0, 7)], 5, "log");
-        run_in(&other, &[(0, stamp)], 5, extension);
+        run_in(&other, &[(0, 8)], 5, extension);
         ["series", "log"].into_iter().for_each(|it| fs::remove_file(table_file(&own, it)).unwrap());
         assert_refused_for(&smuggle(&other, extension, &own), &own, &[(0, 7), (5, 9)], 0);
     }
@@ -695,9 +668,9 @@ fn a_file_of_another_cluster_is_refused_though_the_list_and_all_other_files_are_
 
 #[test]
 fn a_file_that_a_clone_wrote_after_they_parted_is_refused() {
-    // The original may have gone on under the same coordinator, and either may be from before there were stamps.
+    // The original may have gone on under the same coordinator.
     for (extension, [first, theirs]) in
-        EXTENSIONS.into_iter().flat_map(|it| [[7, 8], [7, 7], [0, 8], [0, 0]].map(|stamps| (it, stamps)))
+        EXTENSIONS.into_iter().flat_map(|it| [[7, 8], [7, 7]].map(|stamps| (it, stamps)))
     {
         let [own, clone] = [(); 2].map(|()| tempdir().unwrap());
         run_in(&own, &[(0, first)], 2, "log");
@@ -710,44 +683,50 @@ fn a_file_that_a_clone_wrote_after_they_parted_is_refused() {
 }
 
 #[test]
-fn a_file_without_a_stamp_is_refused_if_its_generation_had_other_times() {
+fn a_file_with_the_right_stamp_is_refused_if_its_generation_had_other_times() {
     for extension in EXTENSIONS {
         let [own, other] = [(); 2].map(|()| tempdir().unwrap());
-        let generations = [(0, 0), (2, 0), (4, 0), (9, 9)];
+        let generations = [(0, 7), (2, 7), (4, 7), (9, 9)];
         (1..=3).for_each(|count| run_in(&own, &generations[..count], generations[count].0, "log"));
-        run_in(&other, &[(0, 0), (3, 0)], 8, extension);
+        run_in(&other, &[(0, 7), (3, 7)], 8, extension);
         assert_refused_for(&smuggle(&other, extension, &own), &own, &generations, 9);
     }
 }
 
 #[test]
-fn no_file_of_its_own_is_refused_whichever_builds_ran_and_whatever_the_ledger_forgot() {
-    for choice in 0..3u64.pow(4) {
-        let directory = tempdir().unwrap();
-        let mut generations = Vec::new();
-        for step in 0..4 {
-            let kind = choice / 3u64.pow(step as u32) % 3;
-            if kind == 2 {
-                // An earlier build has stored the ledger.
-                generations.iter_mut().for_each(|(_, stamp)| *stamp = 0);
-            }
-            let (start, stamp) = (3 * step, if kind == 0 { 0 } else { step + 1 });
-            generations.push((start, stamp));
-            // This one commits nothing, and saves an earlier checkpoint. An earlier build knows no stamp to give it.
-            let known = Vec::from_iter(generations.iter().map(|&(start, it)| (start, if kind == 0 { 0 } else { it })));
-            let store = start_in(&directory, &known).unwrap();
-            store.append(&TickRecord { generation: Generation(2 * step + 1), ..tick(start + 1) }).unwrap();
-            if step > 0 {
-                save_base(&store, LEFT, start - 1);
-            }
-            drop(store);
-            generations.push((start, 9 * stamp));
-            run_in(&directory, &generations, start + 3, "log");
-        }
-        generations.push((12, 5));
-        let held = start_in(&directory, &generations).unwrap().holdings(FIRST).unwrap();
-        assert!(crate::cover(ALL, Time(12), &[held]).is_ok(), "{choice}");
+fn a_folder_with_a_file_that_has_no_stamp_is_refused_and_left_untouched() {
+    for extension in EXTENSIONS {
+        let [own, other] = [(); 2].map(|()| tempdir().unwrap());
+        run_in(&own, &[(0, 7)], 5, "log");
+        // A stamp of zero is written as none.
+        run_in(&other, &[(0, 0)], 5, extension);
+        let unstamped = smuggle(&other, extension, &own);
+        fs::remove_file(own.path().join("tables/identity")).unwrap();
+        let before = files(&own.path().join("tables"));
+        assert!(matches!(crate::Folder::open(own.path()), Err(Error::Unstamped(path)) if path == unstamped));
+        assert_eq!(files(&own.path().join("tables")), before);
     }
+}
+
+#[test]
+fn no_file_of_its_own_is_refused_though_generations_commit_nothing_and_save_earlier_checkpoints() {
+    let directory = tempdir().unwrap();
+    let mut generations = Vec::new();
+    for step in 0..4 {
+        let (start, stamp) = (3 * step, step + 1);
+        generations.push((start, stamp));
+        let store = start_in(&directory, &generations).unwrap();
+        store.append(&TickRecord { generation: Generation(2 * step + 1), ..tick(start + 1) }).unwrap();
+        if step > 0 {
+            save_base(&store, LEFT, start - 1);
+        }
+        drop(store);
+        generations.push((start, 9 * stamp));
+        run_in(&directory, &generations, start + 3, "log");
+    }
+    generations.push((12, 5));
+    let held = start_in(&directory, &generations).unwrap().holdings(FIRST).unwrap();
+    assert!(crate::cover(ALL, Time(12), &[held]).is_ok());
 }
 
 #[test]
@@ -770,7 +749,7 @@ fn folders_in_order() -> [TempDir; 2] {
 }
 
 #[test]
-fn a_file_of_a_higher_series_keeps_no_store_from_opening_though_it_has_no_stamp() {
+fn a_file_of_a_higher_series_keeps_no_store_from_opening() {
     for is_damaged in [false, true] {
         let [own, other] = folders_in_order();
         append(&open_folder(&own), 1..=2);
@@ -781,45 +760,6 @@ fn a_file_of_a_higher_series_keeps_no_store_from_opening_though_it_has_no_stamp(
         copy_in(&other, "log", &own);
         assert_eq!(holdings(&open_folder(&own)), [(ALL, 0, 2)]);
     }
-}
-
-#[test]
-fn files_that_an_earlier_build_numbered_on_from_a_foreign_one_are_neither_claimed_nor_lost() {
-    for stamp in [0, 8] {
-        let [own, other] = folders_in_order();
-        append(&open_folder(&own), 1..=2);
-        append(&open_stamped(&other, stamp), 1..=1);
-        copy_in(&other, "log", &own);
-        append(&open_without_series(&own), 3..=4);
-        let contents = || Vec::from_iter(files(&own.path().join("tables")).iter().map(|it| fs::read(it).unwrap()));
-        let before = contents();
-        assert_eq!(holdings(&open_folder(&own)), [(ALL, 0, 2)]);
-        assert_eq!(contents(), before);
-    }
-}
-
-#[test]
-#[should_panic(expected = "the folder's own newer ticks were set aside")]
-fn ticks_that_an_earlier_build_wrote_beside_a_foreign_file_are_claimed() {
-    let [own, other] = folders_in_order();
-    append(&open_folder(&own), 1..=2);
-    append(&open_folder(&other), 1..=1);
-    copy_in(&other, "log", &own);
-    append(&open_without_series(&own), 3..=4);
-    let held = holdings(&open_folder(&own));
-    assert!(held != [(ALL, 0, 2)], "the folder's own newer ticks were set aside");
-    assert_eq!(held, [(ALL, 0, 4)]);
-}
-
-#[test]
-#[should_panic(expected = "it was taken for the folder's own")]
-fn a_file_of_another_cluster_that_came_before_the_list_is_not_read() {
-    let [own, other] = [(); 2].map(|()| tempdir().unwrap());
-    [&own, &other].into_iter().for_each(|directory| append(&open_without_series(directory), 1..=3));
-    fs::remove_file(table_file(&own, "log")).unwrap();
-    copy_in(&other, "log", &own);
-    let is_read = start_in(&own, &[(0, 0), (3, 9)]).is_ok_and(|store| !holdings(&store).is_empty());
-    assert!(!is_read, "it was taken for the folder's own");
 }
 
 #[test]
@@ -837,11 +777,12 @@ fn a_folder_that_has_lost_its_list_and_has_files_of_two_series_is_refused() {
 fn what_is_written_after_a_list_could_not_be_is_kept() {
     for failing in 0.. {
         let directory = tempdir().unwrap();
-        append(&open_without_series(&directory), 1..=1);
+        append(&open_folder(&directory), 1..=1);
+        fs::remove_file(table_file(&directory, "series")).unwrap();
         let folder = crate::Folder::open(directory.path()).unwrap();
         let (opened, calls) = with_failure(Some(failing), || Store::open_in(&folder));
         let store = opened.or_else(|_| Store::open_in(&folder)).unwrap();
-        store.enter(FIRST, Time::MIN, &Default::default(), |_| Time::MIN).unwrap();
+        store.enter(FIRST, Time::MIN, &lineage(&[(0, 1)]), |_| Time::MIN).unwrap();
         append(&store, 2..=2);
         drop((store, folder));
         assert_eq!(holdings(&open_folder(&directory)), [(ALL, 0, 2)]);
