@@ -146,7 +146,7 @@ def test_a_copy_that_its_client_abandons_changes_nothing(db):
         ("INSERT INTO t (missing) VALUES (1)", "42703"),
         ("COPY t FROM '/etc/passwd'", "0A000"),
         ("COPY t TO PROGRAM 'id'", "0A000"),
-        ("SET TIME ZONE 'Europe/Paris'", "0A000"),
+        ("SET TIME ZONE 'Europe/Nowhere'", "22023"),
         ("SHOW nonsense", "42704"),
         ("LISTEN channel", "0A000"),
     ],
@@ -249,9 +249,7 @@ def test_a_date_style_that_would_read_dates_in_another_order_is_refused(db):
     ("variable", "other", "same"),
     [
         ("PGDATESTYLE", "ISO, DMY", "ISO"),
-        ("PGTZ", "Asia/Tokyo", "Etc/UTC"),
         ("PGOPTIONS", "-c DateStyle=German", "-c DateStyle=ISO,MDY"),
-        ("PGOPTIONS", "-c TimeZone=Asia/Tokyo", "-c TimeZone=utc"),
         ("PGOPTIONS", "--standard-conforming-strings=off", "-c standard_conforming_strings=on -c jit=off"),
     ],
 )
@@ -267,8 +265,6 @@ def test_a_connection_that_asks_for_literals_to_be_read_otherwise_is_refused(clu
 @pytest.mark.parametrize(
     ("name", "same", "other"),
     [
-        ("TimeZone", "UCT Etc/Zulu Greenwich :UTC posix/UTC", "Europe/London GMT0BST Etc/ UTC,Japan"),
-        ("TimeZone", "GMT+0 Etc/GMT-0 UTC+00:00 -00:00 +0000 0.0 <+00>-00", "GMT+10 +00:30 0.5 UTC+ <+00>-01"),
         ("standard_conforming_strings", "t yes 1", "f no 0"),
         ("DateStyle", "US ISO,", "YMD ,DMY"),
     ],

@@ -96,7 +96,11 @@ async fn admit(
 ) -> std::result::Result<http::Response<Body>, Infallible> {
     let authorization = request.headers().get(http::header::AUTHORIZATION).map(|value| value.as_bytes());
     let guest = request.extensions().get::<Arc<Guest>>().expect("every socket has a guest");
-    match frontend.access.admit(guest.as_ref(), authorization, Purpose::Data).await {
+    let check = |(name, value): (&http::HeaderName, &http::HeaderValue)| {
+        crate::postgres::check_header(name.as_str(), &String::from_utf8_lossy(value.as_bytes()))
+    };
+    let admitted = frontend.access.admit(guest.as_ref(), authorization, Purpose::Data).await;
+    match admitted.and_then(|caller| request.headers().iter().try_for_each(check).map(|()| caller)) {
         Ok(caller) => {
             request.extensions_mut().insert(caller);
             server.oneshot(inbox::divert(request)).await

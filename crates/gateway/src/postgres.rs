@@ -25,6 +25,7 @@ use std::sync::Arc;
 
 pub use inner_client::{Reply, ask};
 use session::Frontend;
+pub(crate) use settings::check_header;
 use tokio::sync::Semaphore;
 use tokio_rustls::TlsAcceptor;
 

@@ -198,10 +198,10 @@ impl Node {
     }
 
     /// The lines of `EXPLAIN subject`, with the keys that are hot now.
-    pub async fn explain(&self, subject: &sql::Statement) -> Result<Vec<String>> {
+    pub async fn explain(&self, subject: &sql::Statement, zone: &sql::Zone) -> Result<Vec<String>> {
         let catalog = self.catalog().await?;
         let hot = self.0.hot_keys().await.into_iter().map(|(id, keys)| (id, keys.to_string()));
-        catalog.explain(subject, &hot.collect())
+        catalog.explain(subject, zone, &hot.collect())
     }
 
     /// Holds the latest complete time, or `as_of`, for reading.

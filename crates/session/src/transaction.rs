@@ -16,6 +16,7 @@ mod validate;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use arrow::array::{Array, RecordBatch};
 use datafusion::common::ScalarValue;
@@ -75,6 +76,8 @@ pub struct Transaction {
     node: Node,
     /// Fails once the statement now running has been cancelled, or has timed out.
     is_wanted: Box<dyn Fn() -> Result<()> + Send + Sync>,
+    /// The longest that it may wait for any one lock.
+    lock_timeout: Option<Duration>,
     caller: Caller,
     memory: MemoryReservation,
     /// What the connection's default was at the transaction's first statement.
@@ -129,6 +132,7 @@ impl Transaction {
             frontend: frontend.clone(),
             node: frontend.node.clone(),
             is_wanted: Box::new(|| Ok(())),
+            lock_timeout: None,
             caller,
             memory,
             default_mode: Mode::default(),
@@ -139,6 +143,10 @@ impl Transaction {
     /// Lets `is_wanted` end a commit that waits for another's lock.
     pub fn while_wanted(self, is_wanted: impl Fn() -> Result<()> + Send + Sync + 'static) -> Self {
         Self { is_wanted: Box::new(is_wanted), ..self }
+    }
+
+    pub fn set_lock_timeout(&mut self, limit: Option<Duration>) {
+        self.lock_timeout = limit;
     }
 
     pub fn set_caller(&mut self, caller: Caller) {
@@ -489,7 +497,7 @@ impl Transaction {
         if tables.is_empty() {
             return Ok(());
         }
-        let lock = self.node.lock(&tables.values().cloned().collect::<Vec<_>>(), &self.state.locks).await?;
+        let lock = self.lock_while_wanted(&tables.values().cloned().collect::<Vec<_>>(), &self.state.locks).await?;
         self.state.locks.push(lock);
         self.state.locked.extend(tables.keys());
         self.state.reading = None;

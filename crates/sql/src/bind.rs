@@ -30,6 +30,7 @@ mod time;
 mod window;
 mod with;
 mod write;
+mod zoned;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -84,6 +85,9 @@ pub struct Binder<'a> {
     /// What `now()` is, if the statement is about to run.
     pub time: Option<Time>,
     pub asked_for_time: bool,
+    zones: zoned::Zones,
+    /// Whether anything has been bound otherwise than it would be in UTC.
+    pub asked_for_zone: bool,
     /// Whether a materialized view whose rows wait for its transaction's commit stands for its query.
     pub computes_unbuilt_views: bool,
     /// How many counts of rows or ends of series depend on `random()`. If any does, each run binds the statement anew.
@@ -112,6 +116,8 @@ impl<'a> Binder<'a> {
             parameters: None,
             time: None,
             asked_for_time: false,
+            zones: zoned::Zones::default(),
+            asked_for_zone: false,
             computes_unbuilt_views: session.is_some(),
             drawn_constants: 0,
             moves_keys: false,

@@ -12,6 +12,7 @@ mod lifetime;
 mod options;
 mod relation;
 mod set_aside;
+mod zone;
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::sync::Arc;
@@ -210,8 +211,12 @@ impl Catalog {
         catalog.next_id.0 += 1;
         Arc::make_mut(&mut catalog.plan).limit_weight(MAX_VIEW_WEIGHT);
         // The text is what every node will plan from, so it is what is planned here.
-        let ((relation, accepted), steps) = Planning::Definition
-            .run(|| Ok((catalog.plan_relation(id, &name, &statement.text, &self.offers())?, budget::steps_taken())))?;
+        let ((relation, accepted), steps) = Planning::Definition.run(|| {
+            Ok((
+                catalog.plan_relation(id, &name, &self.text_with_zone(statement), &self.offers())?,
+                budget::steps_taken(),
+            ))
+        })?;
         let stored = relation.layout.as_ref().and_then(|layout| catalog.plan.arrangement(layout.arrangement));
         if stored.is_some_and(|stored| stored.stage > MAX_LEVELS) {
             return Err(Error::new(

@@ -21,6 +21,7 @@ mod spread;
 mod storable;
 mod template;
 mod text;
+mod zoned;
 
 use std::sync::Arc;
 
@@ -43,7 +44,8 @@ pub use room::{Room, VIEW_BYTES, longest_text_bytes, text_bytes};
 pub use spread::{FLOAT_PIECES, Spread};
 pub use storable::storable;
 pub use template::check_template;
-pub use text::invalid as invalid_text;
+pub use text::{invalid as invalid_text, parse_instants};
+pub use zoned::{FUTURE, Zoned};
 
 use crate::{Error, Result, SqlState, types};
 
@@ -102,6 +104,12 @@ pub enum Kernel {
     Age,
     /// Of a zone's name and a timestamp.
     AtZone,
+    /// Of a zone's name, an interval and a timestamp.
+    Zoned(Zoned),
+    /// Of the same: the argument at which that function crosses the timestamp, after so many earlier crossings. NULL if none.
+    Crossing(Zoned, u8),
+    /// Of a zone's name, and an instant to print or a text to read as one.
+    ZonedText,
     /// Of a template and a timestamp.
     Print,
     /// Of a template and a text.
@@ -117,7 +125,7 @@ pub enum Kernel {
 impl Kernel {
     /// Whether it may give NULL although no argument is.
     pub fn makes_nulls(self) -> bool {
-        matches!(self, Self::Spread(Spread::Variance { .. }) | Self::Captured { .. })
+        matches!(self, Self::Spread(Spread::Variance { .. }) | Self::Captured { .. } | Self::Crossing(_, 1..))
     }
 
     /// Whether its first argument is a pattern. That may be given once for all rows.
@@ -166,6 +174,11 @@ impl Kernel {
             (Self::Truncate(period), [value]) => period.starts(value),
             (Self::Age, [end, start]) => calendar::ages(end, start),
             (Self::AtZone, [zone, value]) => calendar::at_zones(zone, value, result),
+            (Self::Zoned(function), [zone, by, value]) => function.apply(None, [zone, by, value], result),
+            (Self::Crossing(function, index), [zone, by, bound]) => {
+                function.apply(Some(index), [zone, by, bound], result)
+            }
+            (Self::ZonedText, [zone, value]) => zoned::convert_text(zone, value),
             (Self::Print, [template, value]) => {
                 room.take(4 * text_bytes(template)).and_then(|()| template::print(template, value))
             }

@@ -27,6 +27,7 @@ mod statement;
 mod types;
 pub mod under_way;
 pub mod visit;
+mod zone;
 
 pub use bind::{Environment, OwnRules};
 pub use catalog::{
@@ -44,6 +45,7 @@ pub use statement::{Alter, CopyFrom, CopyOptions, CopyTo, Moment, Query, Stateme
 pub use statement::{DropProducer, Password, UserAction, UserChange, identifier, parse_expression};
 pub use statement::{printable, quote_identifier, quote_literal, with_name};
 pub use types::{TextType, canonical};
+pub use zone::{Zone, zone_data_version};
 
 /// The syntax tree that statements are made of.
 pub use datafusion::sql::sqlparser::ast;

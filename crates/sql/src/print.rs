@@ -8,6 +8,7 @@ use std::ops::Range;
 use arrow::datatypes::IntervalMonthDayNano;
 use chrono::{Datelike, NaiveDate};
 
+use crate::Zone;
 use crate::kernel::{CYCLE_DAYS, MICROS_PER_DAY};
 
 pub fn real(output: &mut impl Write, value: f32) -> Result {
@@ -79,11 +80,36 @@ pub fn date(output: &mut impl Write, days: i32) -> Result {
     output.write_str(era)
 }
 
-pub fn timestamp(output: &mut impl Write, micros: i64, zone: &str) -> Result {
-    let era = day(output, micros.div_euclid(MICROS_PER_DAY))?;
+pub fn timestamp(output: &mut impl Write, micros: i64) -> Result {
+    let era = day_and_clock(output, micros, 0)?;
+    output.write_str(era)
+}
+
+/// A `TIMESTAMPTZ`, as the clocks of `zone` show it.
+pub fn instant(output: &mut impl Write, micros: i64, zone: &Zone) -> Result {
+    let ahead_micros = zone.rules().ahead_micros(micros);
+    let era = day_and_clock(output, micros, ahead_micros)?;
+    offset(output, ahead_micros / 1_000_000)?;
+    output.write_str(era)
+}
+
+/// Such as `+09` or `-03:30`.
+pub(crate) fn offset(output: &mut impl Write, seconds_east: i64) -> Result {
+    let seconds = seconds_east.unsigned_abs();
+    write!(output, "{}{:02}", if seconds_east < 0 { '-' } else { '+' }, seconds / 3600)?;
+    match (seconds / 60 % 60, seconds % 60) {
+        (0, 0) => Ok(()),
+        (minutes, 0) => write!(output, ":{minutes:02}"),
+        (minutes, seconds) => write!(output, ":{minutes:02}:{seconds:02}"),
+    }
+}
+
+/// Returns the same as [`day`]. The sum of the two times need not fit 64 bits.
+fn day_and_clock(output: &mut impl Write, micros: i64, ahead_micros: i64) -> std::result::Result<&'static str, Error> {
+    let of_day = micros.rem_euclid(MICROS_PER_DAY) + ahead_micros;
+    let era = day(output, micros.div_euclid(MICROS_PER_DAY) + of_day.div_euclid(MICROS_PER_DAY))?;
     output.write_char(' ')?;
-    clock(output, micros.rem_euclid(MICROS_PER_DAY).unsigned_abs())?;
-    write!(output, "{zone}{era}")
+    clock(output, of_day.rem_euclid(MICROS_PER_DAY).unsigned_abs()).map(|()| era)
 }
 
 /// Returns what must follow the whole value.
@@ -160,8 +186,8 @@ mod tests {
         assert_eq!(printed(|text| date(text, 0)), "1970-01-01");
         assert_eq!(printed(|text| date(text, -719_163)), "0001-12-31 BC");
         assert_eq!(printed(|text| date(text, i32::MAX)), "5881580-07-11");
-        assert_eq!(printed(|text| timestamp(text, -500_000, "+00")), "1969-12-31 23:59:59.5+00");
-        assert_eq!(printed(|text| timestamp(text, 946_684_800_000_010, "")), "2000-01-01 00:00:00.00001");
+        assert_eq!(printed(|text| instant(text, -500_000, &Zone::default())), "1969-12-31 23:59:59.5+00");
+        assert_eq!(printed(|text| timestamp(text, 946_684_800_000_010)), "2000-01-01 00:00:00.00001");
     }
 
     #[test]

@@ -38,7 +38,7 @@ use crate::scalar::{Scalar, build};
 use crate::statement::write_in;
 use crate::types::TextType;
 use crate::{
-    Catalog, Error, Kind, Moment, Relation, Result, Scan, Source, SqlState, Statement, Verb, Write, ast, types,
+    Catalog, Error, Kind, Moment, Relation, Result, Scan, Source, SqlState, Statement, Verb, Write, Zone, ast, types,
 };
 use execute::Executor;
 use pace::run_plan;
@@ -48,6 +48,7 @@ pub type RowStream = BoxStream<'static, Result<RecordBatch>>;
 /// What one-off statements run in.
 #[derive(Clone)]
 pub struct Session {
+    zone: Zone,
     state: Arc<SessionState>,
 }
 
@@ -55,6 +56,7 @@ pub struct Session {
 pub struct Prepared {
     catalog: Arc<Catalog>,
     state: Arc<SessionState>,
+    zone: Zone,
     statement: Statement,
     /// With its parameters and the time unknown.
     bound: Bound,
@@ -124,11 +126,22 @@ impl Default for Session {
         options.optimizer.enable_dynamic_filter_pushdown = false;
         let state = SessionStateBuilder::new_with_default_features().with_config(config);
         let state = state.with_physical_optimizer_rules(rules::all());
-        Self { state: Arc::new(state.with_runtime_env(runtime.expect("with no disk, nothing can fail")).build()) }
+        Self {
+            zone: Zone::default(),
+            state: Arc::new(state.with_runtime_env(runtime.expect("with no disk, nothing can fail")).build()),
+        }
     }
 }
 
 impl Session {
+    pub fn set_zone(&mut self, zone: Zone) {
+        self.zone = zone;
+    }
+
+    pub fn zone(&self) -> &Zone {
+        &self.zone
+    }
+
     /// A session whose queries can use `environment` too.
     pub fn with_environment(&self, environment: crate::Environment) -> Self {
         let mut session = self.clone();
@@ -167,7 +180,7 @@ impl Session {
         declared: &[Option<DataType>],
         texts: &[Option<TextType>],
     ) -> Result<Prepared> {
-        let mut binder = Binder::new(catalog, Some(&self.state));
+        let mut binder = Binder::new(catalog, Some(&self.state)).in_zone(&self.zone);
         binder.parameter_texts = texts;
         binder.parameter_types = declared.iter().map(|declared| declared.as_ref().map(types::of_parameter)).collect();
         let (bound, target) = bind(&mut binder, statement)?;
@@ -196,6 +209,7 @@ impl Session {
             catalog: catalog.clone(),
             statement: statement.clone(),
             state: self.state.clone(),
+            zone: self.zone.clone(),
             bound,
             target,
             size_bytes: 0,
@@ -259,6 +273,11 @@ impl Prepared {
         Ok(Arc::new(Schema::new(Vec::from_iter(fields))))
     }
 
+    /// The zone that it was prepared in.
+    pub fn zone(&self) -> &Zone {
+        &self.zone
+    }
+
     /// The memory that it keeps.
     pub fn size_bytes(&self) -> usize {
         self.size_bytes
@@ -311,7 +330,7 @@ impl Prepared {
         if self.parameter_types.is_empty() && !self.uses_now && !self.draws_constants {
             return Ok(self.bound.clone());
         }
-        let mut binder = Binder::new(&self.catalog, Some(&self.state));
+        let mut binder = Binder::new(&self.catalog, Some(&self.state)).in_zone(&self.zone);
         binder.parameter_types = self.parameter_types.iter().cloned().map(Some).collect();
         binder.parameter_texts = &self.parameter_texts;
         (binder.parameters, binder.time) = (Some(parameters), time);

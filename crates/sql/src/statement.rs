@@ -18,6 +18,7 @@ use datafusion::sql::sqlparser::parser::Parser;
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
 pub use producer::DropProducer;
 use repr::Time;
+pub(crate) use spelling::with_option;
 pub use spelling::{printable, quote_identifier, quote_literal, with_name};
 pub use user::{Password, UserAction, UserChange};
 
@@ -109,6 +110,8 @@ pub struct Alter {
     pub ast: Box<ast::Statement>,
     /// The statement as it was written, which is what the catalog keeps.
     pub(crate) text: String,
+    /// That of the session which runs it.
+    pub zone: crate::Zone,
 }
 
 /// `COPY table (columns) FROM STDIN`.
@@ -343,7 +346,7 @@ impl Statement {
             Ast::Drop { object_type: ObjectType::Index, .. } => "DROP INDEX",
             _ => return Ok(Self::Other(Box::new(statement))),
         };
-        Ok(Self::Alter(Alter { tag, ast: Box::new(statement), text: text() }))
+        Ok(Self::Alter(Alter { tag, ast: Box::new(statement), text: text(), zone: crate::Zone::default() }))
     }
 
     /// As in PostgreSQL, `STDIN` and `STDOUT` both mean the client, and only `TO` or `FROM` says which way rows go.

@@ -18,7 +18,8 @@ impl Connection {
     /// `is_last` says that an implicit transaction ends with this statement.
     pub async fn alter(&mut self, statement: &Alter, is_last: bool) -> Result<()> {
         self.begin_change(Rights::Administer).await?;
-        self.change_catalog(Change::Relation(statement.clone()), is_last).await
+        let statement = Alter { zone: self.session.zone().clone(), ..statement.clone() };
+        self.change_catalog(Change::Relation(statement), is_last).await
     }
 
     pub async fn change_catalog(&mut self, change: Change, is_last: bool) -> Result<()> {

@@ -22,10 +22,10 @@ use super::execute::Outcome;
 use super::interrupt::Interrupt;
 use super::long_insert;
 use super::rows::{Layout, Rows, describe};
-use super::settings::Settings;
+use super::settings::{Settings, TIME_ZONE};
 use super::statement::Parsed;
 use super::value::{decode_parameter, decoding_bytes};
-use super::wire::{Bind, CONNECTION_FAILURE, Formats, Request, Subject, Wire, utf8, violation};
+use super::wire::{Bind, CONNECTION_FAILURE, Formats, Frame, Request, Subject, Wire, utf8, violation};
 
 const MAX_STATEMENTS: usize = 10_000;
 const MAX_PORTALS: usize = 256;
@@ -39,6 +39,9 @@ const FREE_PARAMETER_BYTES: usize = 256 << 10;
 
 const NO_SUCH_STATEMENT: SqlState = SqlState::new(b"26000");
 const NO_SUCH_PORTAL: SqlState = SqlState::new(b"34000");
+const IDLE_IN_TRANSACTION: SqlState = SqlState::new(b"25P03");
+const IDLE_SESSION: SqlState = SqlState::new(b"57P05");
+const DUPLICATE_CURSOR: SqlState = SqlState::new(b"42P03");
 const DUPLICATE_STATEMENT: SqlState = SqlState::new(b"42P05");
 
 pub struct Connection {
@@ -46,6 +49,8 @@ pub struct Connection {
     pub caller: Caller,
     pub wire: Wire,
     pub settings: Settings,
+    /// In the zone that the settings had when the statement began.
+    pub session: sql::Session,
     pub interrupt: Interrupt,
     pub transaction: Transaction,
     pub statements: HashMap<String, Arc<Parsed>>,
@@ -74,7 +79,8 @@ impl Connection {
     pub fn new(frontend: Arc<Frontend>, caller: Caller, wire: Wire, settings: Settings, interrupt: Interrupt) -> Self {
         let transaction = Transaction::new(&frontend, caller.clone()).while_wanted(interrupt.is_wanted());
         let (statements, portals) = (HashMap::new(), HashMap::new());
-        Self { frontend, caller, wire, settings, interrupt, transaction, statements, portals }
+        let session = frontend.session.clone();
+        Self { frontend, caller, wire, settings, session, interrupt, transaction, statements, portals }
     }
 
     /// Returns when the client says goodbye, or with what ended the connection.
@@ -87,7 +93,7 @@ impl Connection {
         self.put_ready();
         let (mut idle, mut skipping) = (true, false);
         loop {
-            let frame = self.wire.frame().await?;
+            let frame = if idle { self.frame_after_idling().await? } else { self.wire.frame().await? };
             if std::mem::take(&mut idle) {
                 self.interrupt.forget_requests();
                 node::next_request();
@@ -121,6 +127,30 @@ impl Connection {
                 self.wire.flush().await?;
             }
         }
+    }
+
+    /// The client's next message, unless it stays idle for longer than it has asked to be allowed.
+    async fn frame_after_idling(&mut self) -> Result<Frame> {
+        let (setting, sqlstate) = match self.transaction.is_explicit() {
+            true => ("idle_in_transaction_session_timeout", IDLE_IN_TRANSACTION),
+            false => ("idle_session_timeout", IDLE_SESSION),
+        };
+        let Some(limit) = self.settings.limit(setting) else { return self.wire.frame().await };
+        // A client that is still being sent its answer is not idle.
+        self.wire.flush().await?;
+        tokio::time::timeout(limit, self.wire.frame()).await.unwrap_or_else(|_| {
+            self.transaction.roll_back();
+            Err(Error::new(sqlstate, format!("terminating connection due to {setting}")))
+        })
+    }
+
+    /// Hands the settings to the parts that act on them.
+    pub fn apply_settings(&mut self) {
+        if self.settings.chosen(TIME_ZONE).unwrap_or("UTC") != self.session.zone().name() {
+            self.session.set_zone(self.settings.zone());
+        }
+        self.transaction.set_lock_timeout(self.settings.limit("lock_timeout"));
+        self.wire.mute(self.settings.muted_severities());
     }
 
     fn put_ready(&mut self) {
@@ -209,7 +239,9 @@ impl Connection {
 
     /// The command's tag, unless the limit was reached first.
     async fn send(&mut self, rows: &mut Rows, formats: &Formats, row_limit: Option<u64>) -> Result<Option<String>> {
-        let count = rows.send(&mut self.wire, &mut self.interrupt, Layout::Rows(formats), row_limit).await?;
+        let count = rows
+            .send(&mut self.wire, &mut self.interrupt, Layout::Rows(formats), self.session.zone(), row_limit)
+            .await?;
         Ok((Some(count) != row_limit).then(|| rows.tag(count)))
     }
 
@@ -217,7 +249,9 @@ impl Connection {
         let Some(Portal { progress: Progress::Suspended(rows), .. }) = self.portals.get_mut(cursor) else {
             return Err(no_such_portal(cursor));
         };
-        let count = rows.send(&mut self.wire, &mut self.interrupt, Layout::Rows(formats), row_limit).await?;
+        let count = rows
+            .send(&mut self.wire, &mut self.interrupt, Layout::Rows(formats), self.session.zone(), row_limit)
+            .await?;
         Ok(format!("FETCH {count}"))
     }
 
@@ -292,6 +326,9 @@ impl Connection {
     }
 
     pub fn open_portal(&mut self, name: String, mut portal: Portal) -> Result<()> {
+        if !name.is_empty() && self.portals.contains_key(&name) {
+            return Err(Error::new(DUPLICATE_CURSOR, format!("cursor \"{name}\" already exists")));
+        }
         if self.portals.len() >= MAX_PORTALS && !self.portals.contains_key(&name) {
             return Err(too_many(MAX_PORTALS, "portals and cursors"));
         }

@@ -48,6 +48,7 @@ impl Connection {
         let limits = [self.settings.limit("statement_timeout"), (!endless).then_some(self.frontend.query_time)];
         self.interrupt.start_clock(limits.into_iter().flatten().min());
         self.transaction.start(self.default_mode());
+        self.apply_settings();
         self.transaction.check_alive()?;
         self.require(Rights::Read)
     }
@@ -114,9 +115,9 @@ impl Connection {
             Statement::Explain(subject) => {
                 self.begin_statement(false)?;
                 let lines = if self.transaction.has_deferred() {
-                    self.transaction.catalog().await?.explain(subject, &Default::default())?
+                    self.transaction.catalog().await?.explain(subject, self.session.zone(), &Default::default())?
                 } else {
-                    self.frontend.node.explain(subject).await?
+                    self.frontend.node.explain(subject, self.session.zone()).await?
                 };
                 self.require(Rights::Read)?;
                 Rows::text("EXPLAIN", vec![(PLAN_COLUMN.to_owned(), lines)]).map(Outcome::Rows)
@@ -131,7 +132,7 @@ impl Connection {
 
     /// Asks the cluster only if the statement makes no sense with the catalog at hand.
     async fn plan(&mut self, parsed: &Parsed, subject: &Statement) -> Result<Arc<Prepared>> {
-        let (node, session) = (&self.frontend.node, &self.frontend.session);
+        let (node, session) = (&self.frontend.node, &self.session);
         if let Ok(plan) = parsed.plan(session, &self.transaction.preview(&node.known_catalog())?, subject) {
             return Ok(plan);
         }
@@ -168,13 +169,8 @@ impl Connection {
         }
         let settings = self.settings.all().chain(self.transaction_settings());
         let settings = settings.map(|(name, value)| (name, value.to_owned())).collect();
-        let context = Context {
-            catalog,
-            facts,
-            user: self.caller.name.clone(),
-            settings,
-            session: self.frontend.session.clone(),
-        };
+        let context =
+            Context { catalog, facts, user: self.caller.name.clone(), settings, session: self.session.clone() };
         Ok(Some((context, query)))
     }
 
@@ -182,8 +178,7 @@ impl Connection {
     async fn read(&mut self, parsed: &Parsed, subject: &Statement) -> Result<(Arc<Prepared>, Arc<dyn Source>)> {
         let reading = self.interrupt.guard(&mut self.wire, self.transaction.reading()).await?;
         self.require(Rights::Read)?;
-        let plan =
-            self.transaction.plan_at(&reading, |catalog| parsed.plan(&self.frontend.session, catalog, subject))?;
+        let plan = self.transaction.plan_at(&reading, |catalog| parsed.plan(&self.session, catalog, subject))?;
         let source = self.transaction.source(reading, &plan)?;
         Ok((plan, source))
     }
@@ -226,8 +221,7 @@ impl Connection {
                 let reading = self.frontend.node.read(Some(moment.time(parameters)?));
                 let reading: Arc<Reading> = self.interrupt.guard(&mut self.wire, reading).await?;
                 self.require(Rights::Read)?;
-                let plan =
-                    parsed.plan(&self.frontend.session, &self.transaction.preview(reading.catalog())?, subject)?;
+                let plan = parsed.plan(&self.session, &self.transaction.preview(reading.catalog())?, subject)?;
                 refuse_provisional(plan.named().iter())?;
                 (plan, Some(reading as _))
             }
@@ -363,10 +357,7 @@ impl Connection {
         }
         let (frontend, caller, schema) = (&self.frontend, &self.caller, plan.schema());
         let plan_again = |catalog: &_| {
-            frontend
-                .access
-                .require(caller, Rights::Write)
-                .and_then(|()| parsed.plan(&frontend.session, catalog, subject))
+            frontend.access.require(caller, Rights::Write).and_then(|()| parsed.plan(&self.session, catalog, subject))
         };
         let change = self.transaction.change(plan, plan_again, parameters);
         let (rows, returned) = self.interrupt.guard(&mut self.wire, change).await?;
@@ -388,7 +379,8 @@ impl Connection {
         if let Some(header) = dialect.header(fields.iter().map(|field| field.name().as_str())) {
             self.wire.put_with(b'd', |output| output.put_slice(&header));
         }
-        let count = rows.send(&mut self.wire, &mut self.interrupt, Layout::Copy(&dialect), None).await?;
+        let count =
+            rows.send(&mut self.wire, &mut self.interrupt, Layout::Copy(&dialect), self.session.zone(), None).await?;
         if let Some(trailer) = dialect.trailer(count) {
             self.wire.put_with(b'd', |output| output.put_slice(&trailer));
         }
@@ -420,6 +412,7 @@ impl Connection {
             memory.try_resize(reader.held_bytes().next_multiple_of(COPY_CHARGE_BYTES)).map_err(|_| out_of_memory())?;
             while let Some(batch) = reader.next_batch(ended)? {
                 self.require(Rights::Write)?;
+                let batch = table.settle_zone(batch, self.session.zone(), now)?;
                 self.transaction.insert(&table, &batch, now).map_err(|error| {
                     match reader.rows() - batch.num_rows() {
                         0 => error,

@@ -12,7 +12,7 @@ use futures::{StreamExt, TryStreamExt};
 use node::Change;
 use pgwire::messages::data::{FieldDescription, RowDescription};
 use sql::budget::Kept;
-use sql::{Error, Result, RowStream, Verb};
+use sql::{Error, Result, RowStream, Verb, Zone};
 
 use super::copy::Dialect;
 use super::interrupt::Interrupt;
@@ -100,11 +100,11 @@ impl Rows {
     }
 
     /// Says whether there was one.
-    async fn next_batch(&mut self) -> Result<bool> {
+    async fn next_batch(&mut self, zone: &Zone) -> Result<bool> {
         self.failure.clone().map_or(Ok(()), Err)?;
         self.columns.clear();
         let Some(batch) = self.batches.try_next().await? else { return Ok(false) };
-        self.columns = batch.columns().iter().map(Column::new).collect::<Result<_>>()?;
+        self.columns = batch.columns().iter().map(|array| Column::new(array, zone)).collect::<Result<_>>()?;
         self.unsent = 0..batch.num_rows();
         Ok(true)
     }
@@ -115,12 +115,13 @@ impl Rows {
         wire: &mut Wire,
         interrupt: &mut Interrupt,
         layout: Layout<'_>,
+        zone: &Zone,
         limit: Option<u64>,
     ) -> Result<u64> {
         let (mut count, mut scratch) = (0, BytesMut::new());
         while Some(count) != limit {
             let Some(row) = self.unsent.next() else {
-                match interrupt.guard(wire, self.next_batch()).await {
+                match interrupt.guard(wire, self.next_batch(zone)).await {
                     Ok(true) => continue,
                     Ok(false) => break,
                     Err(error) => return Err(self.failure.insert(error).clone()),

@@ -155,6 +155,15 @@ impl Connection {
                 let value = (!is_default).then_some(&*value);
                 self.change_setting(&variable.to_string(), value, *scope == Some(ast::ContextModifier::Local))
             }
+            ast::Set::SetTimeZone { local, value: ast::Expr::Interval(interval) } => {
+                let unit = interval.leading_field.as_ref().filter(|_| interval.last_field.is_none());
+                let text = format!(
+                    "{} {}",
+                    setting_value(&interval.value),
+                    unit.map_or_else(String::new, ToString::to_string)
+                );
+                self.change_setting("timezone", Some(sql::Zone::of_interval(&text)?.name()), *local)
+            }
             ast::Set::SetTimeZone { local, value } => {
                 let is_default = ["default", "local"].iter().any(|word| value.to_string().eq_ignore_ascii_case(word));
                 self.change_setting("timezone", (!is_default).then_some(&*setting_value(value)), *local)
@@ -226,9 +235,6 @@ impl Connection {
             return Err(Error::unsupported("a cursor outside a transaction"));
         }
         let (name, query) = cursor_query(cursors)?;
-        if self.portals.contains_key(&name) {
-            return Err(Error::new(SqlState::new(b"42P03"), format!("cursor \"{name}\" already exists")));
-        }
         self.begin_statement(false)?;
         let rows = self.open(parsed, &query, parameters).await?;
         let mut parsed = Parsed::new(Some(query), &[]);

@@ -1,12 +1,14 @@
-//! What `SET` and `SHOW` reach. A setting that would change what answers mean is refused, never ignored.
+//! What `SET` and `SHOW` reach. Each value that a client asks for is honoured or refused, and never ignored.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use session::SERVER_VERSION;
-use sql::{Error, Result, SqlState};
+use sql::{Error, Result, SqlState, Zone};
 
 use super::session_commands::isolation_named;
+
+pub const TIME_ZONE: &str = "TimeZone";
 
 const UNDEFINED_OBJECT: SqlState = SqlState::new(b"42704");
 
@@ -16,10 +18,16 @@ enum Rule {
     Boolean,
     Milliseconds,
     IsolationLevel,
-    /// Only spellings of the initial value are accepted: any list that has one of these.
+    /// Only spellings of the initial value are accepted, such as these.
     Fixed(&'static [&'static str]),
     /// A list of a format and an order of fields, each of which must be the initial one.
     DateStyle,
+    OneOf(&'static [&'static str]),
+    /// A list of schemas that leads to `public`. As in PostgreSQL, those that don't exist are passed over.
+    SearchPath,
+    TimeZone,
+    /// The release of the time zone data, which can only be shown.
+    ZoneData,
 }
 
 struct Setting {
@@ -38,31 +46,41 @@ const SETTINGS: &[Setting] = &[
     setting("application_name", "", Rule::Free, true),
     setting("bytea_output", "hex", Rule::Fixed(&[]), false),
     setting("client_encoding", "UTF8", Rule::Fixed(&["utf8", "utf-8", "unicode", "sql_ascii"]), true),
-    setting("client_min_messages", "notice", Rule::Free, false),
+    setting("client_min_messages", "notice", Rule::OneOf(&MESSAGE_LEVELS), false),
     setting("DateStyle", "ISO, MDY", Rule::DateStyle, true),
     setting("default_transaction_isolation", "read committed", Rule::IsolationLevel, false),
     setting("default_transaction_read_only", "off", Rule::Boolean, true),
-    setting("extra_float_digits", "1", Rule::Free, false),
+    // Each of these asks for the shortest text that is exact.
+    setting("extra_float_digits", "1", Rule::OneOf(&["1", "2", "3"]), false),
     setting("idle_in_transaction_session_timeout", "0", Rule::Milliseconds, false),
+    setting("idle_session_timeout", "0", Rule::Milliseconds, false),
     setting("in_hot_standby", "off", Rule::Fixed(&[]), true),
     setting("integer_datetimes", "on", Rule::Fixed(&[]), true),
     setting("IntervalStyle", "postgres", Rule::Fixed(&[]), true),
+    setting("jit", "off", Rule::Fixed(&[]), false),
     setting("lc_collate", "C", Rule::Fixed(&[]), false),
     setting("lock_timeout", "0", Rule::Milliseconds, false),
     setting("max_identifier_length", "63", Rule::Fixed(&[]), false),
     setting("max_index_keys", "32", Rule::Fixed(&[]), false),
-    setting("search_path", "public", Rule::Fixed(&["public"]), false),
+    // There are no policies for it to apply.
+    setting("row_security", "on", Rule::Boolean, false),
+    setting("search_path", "public", Rule::SearchPath, false),
     setting("server_encoding", "UTF8", Rule::Fixed(&[]), true),
     setting("server_version", SERVER_VERSION, Rule::Fixed(&[]), true),
     setting("server_version_num", "150000", Rule::Fixed(&[]), false),
-    setting("standard_conforming_strings", "on", Rule::Fixed(&["true", "t", "yes", "y", "1"]), true),
+    setting("standard_conforming_strings", "on", Rule::Fixed(&[]), true),
     setting("statement_timeout", "0", Rule::Milliseconds, false),
+    // Each value allows a commit to wait for every copy, as all do.
     setting("synchronous_commit", "on", Rule::Free, false),
-    setting("TimeZone", "UTC", Rule::Fixed(&[]), true),
+    setting(TIME_ZONE, "UTC", Rule::TimeZone, true),
+    setting("timezone_data", "", Rule::ZoneData, false),
 ];
 
 const DATE_STYLE_PARTS: [&str; 7] = ["iso", "mdy", "us", "noneuro", "noneuropean", "default", ""];
-const NAMES_OF_UTC: [&str; 8] = ["utc", "uct", "gmt", "greenwich", "universal", "zulu", "z", "<+00>"];
+const MESSAGE_LEVELS: [&str; 11] =
+    ["debug5", "debug4", "debug3", "debug2", "debug1", "debug", "log", "info", "notice", "warning", "error"];
+/// The schemas whose tables must be named in full.
+const UNSEARCHED_SCHEMAS: [&str; 2] = ["information_schema", "system"];
 
 /// The settings that have been chosen. The others have their initial values.
 type Chosen = BTreeMap<&'static str, String>;
@@ -130,10 +148,22 @@ impl Settings {
             (Some(value), Rule::DateStyle) => {
                 value.to_lowercase().split(',').try_for_each(|part| setting.check_same(part, &DATE_STYLE_PARTS))?;
             }
+            (Some(value), _) if value.len() > 256 => return Err(setting.invalid_value()),
+            (Some(value), Rule::TimeZone) => drop(in_force.insert(setting.name, Zone::parse(value)?.name().to_owned())),
+            (Some(_), Rule::ZoneData) => return Err(Error::unsupported("changing timezone_data")),
+            (Some(value), Rule::OneOf(values)) => {
+                let refusal = || Error::unsupported(format!("a {} other than {}", setting.name, values.join(", ")));
+                let known = values.iter().find(|known| known.eq_ignore_ascii_case(value)).ok_or_else(refusal)?;
+                in_force.insert(setting.name, (*known).to_owned());
+            }
+            (Some(value), Rule::SearchPath) if !leads_to_public(value) => {
+                return Err(
+                    Error::unsupported("a search_path other than public").with_hint("All tables are in that schema.")
+                );
+            }
             (Some(value), rule) => {
-                let too_long = value.len() > 256;
                 let is_no_level = matches!(rule, Rule::IsolationLevel) && isolation_named(value).is_none();
-                if too_long || is_no_level || matches!(rule, Rule::Milliseconds) && duration(value).is_none() {
+                if is_no_level || matches!(rule, Rule::Milliseconds) && duration(value).is_none() {
                     return Err(setting.invalid_value());
                 }
                 in_force.insert(setting.name, value.to_owned());
@@ -189,6 +219,19 @@ impl Settings {
         duration(self.current.in_force.get(name)?).filter(|limit| !limit.is_zero())
     }
 
+    pub fn zone(&self) -> Zone {
+        self.chosen(TIME_ZONE).map_or_else(Zone::default, |name| Zone::parse(name).expect("a zone's name is valid"))
+    }
+
+    /// Those of the notices that the client does not want.
+    pub fn muted_severities(&self) -> &'static [&'static str] {
+        match self.chosen("client_min_messages") {
+            Some("error") => &["NOTICE", "WARNING"],
+            Some("warning") => &["NOTICE"],
+            _ => &[],
+        }
+    }
+
     pub fn all(&self) -> impl Iterator<Item = (&'static str, &str)> {
         SETTINGS.iter().map(|setting| (setting.name, self.value(setting)))
     }
@@ -198,6 +241,9 @@ impl Settings {
     }
 
     fn value(&self, setting: &Setting) -> &str {
+        if let Rule::ZoneData = setting.rule {
+            return sql::zone_data_version();
+        }
         self.current.in_force.get(setting.name).map_or(setting.initial, String::as_str)
     }
 }
@@ -209,8 +255,8 @@ impl Setting {
 
     fn check_same(&self, value: &str, spellings: &[&str]) -> Result<()> {
         let same = value.eq_ignore_ascii_case(self.initial)
-            || value.split(',').any(|item| spellings.contains(&item.trim_matches([' ', '"', '\''])))
-            || self.initial == "UTC" && is_utc(value);
+            || spellings.contains(&value.trim_matches([' ', '"', '\'']))
+            || on_or_off(value) == Some(self.initial);
         if same { Ok(()) } else { Err(Error::unsupported(format!("a {} other than {}", self.name, self.initial))) }
     }
 }
@@ -220,12 +266,42 @@ fn find(name: &str) -> Result<&'static Setting> {
     found.ok_or_else(|| Error::new(UNDEFINED_OBJECT, format!("unrecognized configuration parameter \"{name}\"")))
 }
 
-/// Whether `zone`, in lower case, is a name of UTC, an offset of zero, or the one and then the other.
-fn is_utc(zone: &str) -> bool {
-    let zone = [":", "posix/", "etc/"].iter().fold(zone, |zone, prefix| zone.strip_prefix(prefix).unwrap_or(zone));
-    let offset = NAMES_OF_UTC.iter().find_map(|name| zone.strip_prefix(name)).unwrap_or(zone);
-    let digits = offset.strip_prefix(['+', '-']).unwrap_or(offset);
-    NAMES_OF_UTC.contains(&zone) || digits.starts_with('0') && digits.trim_matches(['0', ':', '.']).is_empty()
+fn leads_to_public(path: &str) -> bool {
+    let name = |written: &str| match written.trim().strip_prefix('"') {
+        Some(quoted) => quoted.trim_end_matches('"').to_owned(),
+        None => written.trim().to_lowercase(),
+    };
+    let mut schemas = path.split(',').map(name);
+    schemas.clone().any(|schema| schema == "public") && !schemas.any(|schema| UNSEARCHED_SCHEMAS.contains(&&*schema))
+}
+
+/// There is one database, which tools also know as `postgres`.
+pub fn check_database(name: &str) -> Result<()> {
+    if ["deltrie", "postgres"].contains(&name) {
+        return Ok(());
+    }
+    Err(Error::new(SqlState::new(b"3D000"), format!("database \"{name}\" does not exist"))
+        .with_hint("A cluster has one database, called deltrie."))
+}
+
+/// For a header of a call that has no session. If it names a database, a schema or a setting, it must ask for what holds.
+pub fn check_header(name: &str, value: &str) -> Result<()> {
+    let name = match &*name.replace('-', "_") {
+        "database" | "dbname" | "catalog" => return check_database(value),
+        "schema" | "search_path" => return Settings::default().set("search_path", Some(value)),
+        "time_zone" => TIME_ZONE.to_owned(),
+        other => other.to_owned(),
+    };
+    let Ok(setting) = find(&name) else { return Ok(()) };
+    let mut asked = Settings::default();
+    asked.set(&name, Some(value))?;
+    let holds = match setting.rule {
+        Rule::Free => true,
+        Rule::TimeZone => asked.zone().is_utc(),
+        _ => asked.value(setting) == setting.initial,
+    };
+    let refusal = Error::unsupported(format!("on this port, a {name} other than {}", setting.initial));
+    if holds { Ok(()) } else { Err(refusal.with_hint("Use the Postgres port, which has sessions.")) }
 }
 
 /// As in PostgreSQL, any start of one of these words will do, unless it could have either meaning.

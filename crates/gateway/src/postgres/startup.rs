@@ -14,7 +14,7 @@ use sql::{Error, Result, SqlState};
 
 use super::Port;
 use super::connection::Connection;
-use super::settings::{Settings, on_or_off};
+use super::settings::{Settings, check_database, on_or_off};
 use super::wire::{Fields, Greeting, Request, Wire, violation};
 use crate::listener::{GREETING_TIME, Socket};
 
@@ -24,7 +24,6 @@ const CONNECTION_BYTES: usize = 128 << 10;
 /// So many are let in however full the node is, so that somebody can delete or drop.
 const ASSURED_CONNECTIONS: usize = 32;
 const MECHANISM: &str = "SCRAM-SHA-256";
-const SETTINGS_OF_LITERALS: [&str; 3] = ["datestyle", "standard_conforming_strings", "timezone"];
 const INVALID_AUTHORIZATION: SqlState = SqlState::new(b"28000");
 const TOO_MANY_CONNECTIONS: SqlState = SqlState::new(b"53300");
 
@@ -134,38 +133,53 @@ async fn password_message(wire: &mut Wire) -> Result<Bytes> {
     }
 }
 
-/// Drivers send their own time zone and more unasked, so what can't be set is passed over. They are told what holds.
-/// But a setting of transactions with a value that means nothing is refused: to pass it over would weaken them.
-/// So is one that the user has chosen, and that would change what a literal means.
-/// So is another user's role, which would leave the connection with more rights than it asked for.
+/// Fails unless all that the connection asks for will hold.
 fn initial_settings(parameters: &Parameters) -> Result<Settings> {
-    let words = parameters.get("options").map_or_else(Vec::new, |options| split_options(options));
-    let options =
-        words.iter().filter_map(|word| word.trim_start_matches("-c").trim_start_matches("--").split_once('='));
+    let options = parameters.get("options").map_or(Ok(Vec::new()), |options| settings_in(options))?;
     let mut settings = Settings::default();
-    // JDBC always sends its machine's zone as `TimeZone`. `PGTZ` comes as `timezone`.
-    let others = parameters.iter().map(|(name, value)| (name.as_str(), value.as_str(), name != "TimeZone"));
-    for (name, value, is_chosen) in options.map(|(name, value)| (name, value, true)).chain(others) {
-        let mut name = name.replace('-', "_").to_lowercase();
-        let names_user = name == "session_authorization" || name == "role" && value != "none";
-        if names_user && parameters.get("user").is_none_or(|user| user != value) {
-            return Err(Error::unsupported("taking another user's role").with_hint("Sign in as that user."));
-        }
-        // There is no transaction yet, so it can only mean those to come.
-        if name == "transaction_read_only" && on_or_off(value) != Some("off") {
-            name.insert_str(0, "default_");
-        }
-        match settings.set(&name, Some(value)) {
-            Err(error) if is_chosen && SETTINGS_OF_LITERALS.contains(&name.as_str()) => {
-                return Err(error.with_hint("Look in the connection's options, PGOPTIONS, PGDATESTYLE and PGTZ."));
+    for (name, value) in options.iter().map(|(name, value)| (name, value)).chain(parameters) {
+        match &*name.replace('-', "_").to_lowercase() {
+            "user" | "options" if parameters.get(name) == Some(value) => {}
+            // The client has been told that these extensions are not known.
+            name if name.starts_with("_pq_.") => {}
+            "database" if value.is_empty() => {}
+            "database" => check_database(value)?,
+            "role" if value == "none" => {}
+            "role" | "session_authorization" if parameters.get("user") == Some(value) => {}
+            "role" | "session_authorization" => {
+                return Err(Error::unsupported("taking another user's role").with_hint("Sign in as that user."));
             }
-            Err(error) if error.sqlstate == SqlState::INVALID_PARAMETER_VALUE && name.contains("transaction") => {
-                return Err(error);
+            "replication" | "transaction_read_only" if on_or_off(value) == Some("off") => {}
+            "replication" => return Err(Error::unsupported("a replication connection").with_hint("Use SUBSCRIBE.")),
+            // There is no transaction yet, so these can only mean those to come.
+            name @ ("transaction_read_only" | "transaction_isolation") => {
+                settings.set(&format!("default_{name}"), Some(value))?;
             }
-            _ => {}
+            name => settings.set(name, Some(value)).map_err(|error| {
+                error.with_detail(
+                    "The connection asked for it. Look in its options, and in variables such as PGOPTIONS.",
+                )
+            })?,
         }
     }
     Ok(settings.with_these_as_defaults())
+}
+
+/// The names and values in `options`, each written as `-c name=value` or `--name=value`.
+fn settings_in(options: &str) -> Result<Vec<(String, String)>> {
+    let mut words = split_options(options).into_iter().filter(|word| !word.is_empty());
+    let mut settings = Vec::new();
+    while let Some(mut word) = words.next() {
+        if word == "-c" {
+            word.extend(words.next());
+        }
+        let setting = word.strip_prefix("-c").or(word.strip_prefix("--")).and_then(|setting| setting.split_once('='));
+        let (name, value) = setting.ok_or_else(|| {
+            Error::unsupported(format!("the connection option \"{word}\"")).with_hint("Write each as -c name=value.")
+        })?;
+        settings.push((name.to_owned(), value.to_owned()));
+    }
+    Ok(settings)
 }
 
 /// Splits at spaces, except those after a backslash, as in `-c default_transaction_isolation=repeatable\ read`.

@@ -90,9 +90,14 @@ impl Parsed {
         }
     }
 
-    /// Plans `subject`, which is this statement or the query within it, unless that was last done for this catalog.
+    /// Plans `subject`, which is this statement or the query within it, unless that was last done for this catalog and zone.
     pub fn plan(&self, session: &Session, catalog: &Arc<Catalog>, subject: &Statement) -> Result<Arc<Prepared>> {
-        if let Some((_, plan)) = self.plan.lock().as_ref().filter(|(planned, _)| Arc::ptr_eq(planned, catalog)) {
+        if let Some((_, plan)) = self
+            .plan
+            .lock()
+            .as_ref()
+            .filter(|(planned, plan)| Arc::ptr_eq(planned, catalog) && plan.zone() == session.zone())
+        {
             return Ok(plan.clone());
         }
         let texts = Vec::from_iter(self.declared_oids.iter().map(|&oid| text_type(&Type::from_oid(oid)?)));

@@ -111,12 +111,22 @@ pub struct Wire {
     /// The turn of a long message that is arriving, and of the last one until it is ended or the next is asked for.
     arriving: Option<Turn>,
     arrived: Option<Turn>,
+    muted_severities: &'static [&'static str],
 }
 
 impl Wire {
     pub fn new(socket: Socket) -> Self {
         let (input, output) = (BytesMut::new(), BytesMut::new());
-        Self { socket, input, output, limit_bytes: GREETING_LIMIT_BYTES, lanes: None, arriving: None, arrived: None }
+        Self {
+            socket,
+            input,
+            output,
+            limit_bytes: GREETING_LIMIT_BYTES,
+            lanes: None,
+            arriving: None,
+            arrived: None,
+            muted_severities: &[],
+        }
     }
 
     /// Long messages take turns in `lanes`.
@@ -244,8 +254,15 @@ impl Wire {
         self.put(ErrorResponse::new(report(severity, error)));
     }
 
+    /// Notices of these severities are no longer sent.
+    pub fn mute(&mut self, severities: &'static [&'static str]) {
+        self.muted_severities = severities;
+    }
+
     pub fn put_notice(&mut self, severity: &str, message: &str) {
-        self.put(NoticeResponse::new(report(severity, &Error::new(SqlState::new(b"00000"), message))));
+        if !self.muted_severities.contains(&severity) {
+            self.put(NoticeResponse::new(report(severity, &Error::new(SqlState::new(b"00000"), message))));
+        }
     }
 
     pub fn is_full(&self) -> bool {

@@ -19,6 +19,7 @@ use crate::replaced;
 
 /// How often a commit that waits for a lock asks whether it is still wanted.
 const WANTED_PERIOD: Duration = Duration::from_millis(50);
+const LOCK_NOT_AVAILABLE: SqlState = SqlState::new(b"55P03");
 
 type Writes = Vec<(Arc<Relation>, RecordBatch)>;
 
@@ -135,11 +136,12 @@ impl Transaction {
         Ok(())
     }
 
-    async fn lock_while_wanted(&self, tables: &[Arc<Relation>], held: &[Lock]) -> Result<Lock> {
+    pub(super) async fn lock_while_wanted(&self, tables: &[Arc<Relation>], held: &[Lock]) -> Result<Lock> {
         tokio::select! {
             biased;
             lock = self.node.lock(tables, held) => lock,
             error = self.unwanted(|| true) => Err(error),
+            error = self.lock_timed_out(|| tables.iter().any(|table| self.node.is_locked(table.id))) => Err(error),
         }
     }
 
@@ -154,7 +156,11 @@ impl Transaction {
         };
         let is_held_back = || locks.is_empty() && writes.iter().any(|(table, _)| self.node.is_locked(table.id));
         let withdraw = async {
-            _ = withdrawal.set(self.unwanted(is_held_back).await);
+            _ = withdrawal.set(tokio::select! {
+                biased;
+                error = self.unwanted(is_held_back) => error,
+                error = self.lock_timed_out(is_held_back) => error,
+            });
             std::future::pending::<Infallible>().await
         };
         tokio::select! {
@@ -162,6 +168,18 @@ impl Transaction {
             outcome = self.node.write(writes.clone(), locks, permission) => outcome.map(drop),
             never = withdraw => match never {},
         }
+    }
+
+    /// Returns once `is_held_back` has been true for as long as `lock_timeout`. To wait for a tick does not count.
+    async fn lock_timed_out(&self, is_held_back: impl Fn() -> bool) -> Error {
+        let Some(mut left) = self.lock_timeout else { return std::future::pending().await };
+        while !left.is_zero() {
+            tokio::time::sleep(WANTED_PERIOD).await;
+            if is_held_back() {
+                left = left.saturating_sub(WANTED_PERIOD);
+            }
+        }
+        Error::new(LOCK_NOT_AVAILABLE, "canceling statement due to lock timeout")
     }
 
     /// Returns once the statement has been cancelled or has timed out, and `may_stop`.

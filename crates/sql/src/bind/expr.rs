@@ -124,6 +124,9 @@ impl Binder<'_> {
         match scalar.as_call() {
             Some((Op::Quoted(text), _)) if is_decimal => self.decide(numeric(text), data_type),
             Some((Op::Quoted(text), _)) if let DataType::List(item) = data_type => self.spelled_array(text, item),
+            Some((Op::Quoted(text), _)) if let DataType::Timestamp(_, Some(_)) = data_type => {
+                self.instant_literal(text)
+            }
             Some((Op::Quoted(text), _)) => Evaluator::cast(&text.as_str().into(), data_type).map(Scalar::Literal),
             Some((Op::Numeral(text), _)) => approximate(text, data_type),
             // Materialize's `mz_now()` is a timestamp beside timestamps, and milliseconds elsewhere.
@@ -163,7 +166,7 @@ impl Binder<'_> {
             let message = format!("expected a value of type {}, but got {}", types::name(to), types::name(&from));
             return Err(Error::new(SqlState::DATATYPE_MISMATCH, message).with_hint("Add a cast."));
         }
-        Ok(build::cast(scalar.unmarked().clone(), to))
+        Ok(self.convert(scalar.unmarked().clone(), to))
     }
 
     /// Converts `scalars` to one type.
@@ -182,7 +185,8 @@ impl Binder<'_> {
         let text_type = self.common_text_type(&scalars);
         let scalars = scalars.into_iter().map(|scalar| self.decide(scalar, &known)).collect::<Result<Vec<_>>>()?;
         let common = common(&scalars)?;
-        scalars.into_iter().map(|scalar| self.convert_text(build::cast(scalar, &common), text_type)).collect()
+        let scalars = Vec::from_iter(scalars.into_iter().map(|scalar| self.convert(scalar, &common)));
+        scalars.into_iter().map(|scalar| self.convert_text(scalar, text_type)).collect()
     }
 
     /// Prepares the items of a list for comparison with a value of type `like`: they are read as values of the type that
@@ -220,10 +224,14 @@ impl Binder<'_> {
             }
             (&(Declared::Varchar(Some(length)) | Declared::Char(length)), _) => {
                 let length = build::literal(i64::try_from(length).unwrap_or(i64::MAX));
-                let text = self.call("left", vec![build::cast(value, &to), length])?;
+                let text = self.convert(value, &to);
+                let text = self.call("left", vec![text, length])?;
                 self.convert_text(text, declared.text_type())
             }
-            _ => self.convert_text(build::cast(value, &to), declared.text_type()),
+            _ => {
+                let value = self.convert(value, &to);
+                self.convert_text(value, declared.text_type())
+            }
         }
     }
 

@@ -121,8 +121,15 @@ impl Binder<'_> {
             };
             values.push(self.offset(offset)?);
         }
+        let has_days =
+            |value: &ScalarValue| matches!(value, ScalarValue::IntervalMonthDayNano(Some(by)) if by.days != 0);
         let has_months =
             |value: &ScalarValue| matches!(value, ScalarValue::IntervalMonthDayNano(Some(by)) if by.months != 0);
+        let has_equal_days = self.zones.of_operations.rules().is_fixed();
+        if self.is_zoned(key) && values.iter().any(|value| has_months(value) || has_days(value) && !has_equal_days) {
+            return Err(Error::unsupported("a RANGE of days or months over TIMESTAMPTZ, in a zone other than UTC,")
+                .with_hint("Give it in hours, order by the column cast to TIMESTAMP, or SET TIME ZONE 'UTC'."));
+        }
         match key_type {
             DataType::Float64 => {
                 let is_finite = |value: &ScalarValue| matches!(value, ScalarValue::Float64(Some(x)) if x.is_finite());

@@ -217,7 +217,13 @@ impl Binder<'_> {
     fn expand(&mut self, view: &Relation) -> Result<Bound> {
         let query = view.query()?.ok_or_else(|| Error::internal(&view.sql))?;
         let around = (std::mem::take(&mut self.scopes), std::mem::take(&mut self.with), self.named.clone());
+        let zones = self.zones.clone();
+        self.zones.of_literals = view.zone.clone();
+        if view.kind == Kind::MaterializedView {
+            self.zones.of_operations = view.zone.clone();
+        }
         let bound = self.query(&query);
+        self.zones = zones;
         (self.scopes, self.with, self.named) = around;
         let mut bound = bound?;
         bound.outputs.iter_mut().zip(view.schema.fields()).for_each(|((name, _), field)| name.clone_from(field.name()));

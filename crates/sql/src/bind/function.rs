@@ -184,7 +184,8 @@ impl Binder<'_> {
                 self.fill(if name == "lpad" { Fill::Before } else { Fill::After }, text, count, filler.first())
             }
             ("concat" | "concat_ws", [_, ..]) => {
-                let texts = args.into_iter().map(|arg| Ok(as_output(self.decide(arg, &DataType::Utf8)?)));
+                let texts =
+                    args.into_iter().map(|arg| self.decide(arg, &DataType::Utf8).map(|arg| as_output(self, arg)));
                 borrowed(name, texts.collect::<Result<_>>()?)
             }
             _ => self.library_function(name, args),
@@ -396,9 +397,9 @@ fn finite(floats: Vec<Scalar>, result: Scalar) -> Scalar {
 }
 
 /// A value as a client would see it, which for a boolean is not what a cast gives.
-fn as_output(value: Scalar) -> Scalar {
+fn as_output(binder: &mut Binder, value: Scalar) -> Scalar {
     if value.data_type() != DataType::Boolean {
-        return build::cast(value, &DataType::Utf8);
+        return binder.convert(value, &DataType::Utf8);
     }
     let arms = [(value.clone(), build::literal("t")), (build::not(value), build::literal("f"))];
     build::case(arms, build::null(&DataType::Utf8))

@@ -126,7 +126,7 @@ impl Binder<'_> {
                 if left.data_type() != DataType::Utf8 && right.data_type() != DataType::Utf8 {
                     return Err(build::no_operator(&left, "||", &right));
                 }
-                let texts = [left, right].map(|side| build::cast(side, &DataType::Utf8));
+                let texts = [left, right].map(|side| self.convert(side, &DataType::Utf8));
                 Ok(build::call(Op::Infix(Operator::StringConcat), texts.into(), DataType::Utf8))
             }
             Sql::PGLikeMatch => self.matches(left, Operator::LikeMatch, right),
@@ -163,7 +163,7 @@ impl Binder<'_> {
         let is_clock = matches!(left.as_call(), Some((Op::Now, _))) && right.data_type() != INTERVAL;
         let left = self.decide(left, &if is_clock { DataType::Int64 } else { guess(&right) })?;
         let right = self.decide(right, &guess(&left))?;
-        tiny_result(&left, op, &right).map_or_else(|| build::arithmetic(left, op, right), Ok)
+        tiny_result(&left, op, &right).map_or_else(|| self.calculate(left, op, right), Ok)
     }
 
     fn bitwise(&mut self, left: Scalar, operator: Operator, right: Scalar) -> Result<Scalar> {
@@ -185,6 +185,7 @@ impl Binder<'_> {
         let text_type = self.compared_text_type(&left, &right);
         let left = self.decide(left, &right.data_type()).and_then(|left| self.decide(left, &DataType::Utf8))?;
         let right = self.decide(right, &left.data_type())?;
+        let [left, right] = self.as_instants([left, right]);
         if text_type != TextType::Char {
             return build::compare(left.unmarked().clone(), operator, right.unmarked().clone());
         }

@@ -119,7 +119,7 @@ impl Binder<'_> {
         while next.as_literal().is_some_and(|value| value.partial_cmp(&values[1]) != Some(past)) {
             refuse(&[(series.len() == MAX_SERIES, &format!("here, a series of more than {MAX_SERIES} rows"))])?;
             series.push(next.clone());
-            next = build::cast(build::arithmetic(next, Add, step.clone())?, &data_type);
+            next = build::cast(self.calculate(next, Add, step.clone())?, &data_type);
         }
         Ok(in_order(self.column_of(&data_type, series)))
     }
@@ -157,7 +157,7 @@ impl Binder<'_> {
             size_micros % slide_micros != 0 || hops > MAX_HOPS,
             &format!("a window that is not from 1 to {MAX_HOPS} slides"),
         )])?;
-        let mut start = self.bucket(&slide, &time, super::expr::quoted("1970-01-01".to_owned()))?;
+        let mut start = self.bucket(&slide, &time, super::expr::quoted("1970-01-01 00:00Z".to_owned()))?;
         if hops > 1 {
             let back = (0..hops).map(|hop| build::arithmetic(slide.clone(), Multiply, build::literal(hop)));
             let back = self.rows(vec![back.collect::<Result<_>>()?]);

@@ -1,4 +1,4 @@
-//! Functions of dates and times. The time zone is always UTC, and `now()` is the time that the statement reads at.
+//! Functions of dates and times. An instant is taken apart in the binder's zone, and `now()` is the time that the statement reads at.
 
 use arrow::datatypes::DataType;
 use datafusion::common::ScalarValue;
@@ -9,12 +9,12 @@ use super::expr::quoted;
 use super::function::borrowed;
 use crate::kernel::Arithmetic::{Add, Divide, Multiply, Remainder, Subtract};
 use crate::kernel::interval::{IntervalPart, Unit};
-use crate::kernel::{Kernel, Limit, MICROS_PER_DAY, Period, check_template};
+use crate::kernel::{FUTURE, Kernel, Limit, MICROS_PER_DAY, Period, check_template};
 use crate::scalar::{Evaluator, Op, Scalar, build};
 use crate::types::{self, INTERVAL, TIMESTAMP, timestamptz};
 use crate::{Error, Result, SqlState};
 
-/// Buckets count from a Monday, so that weeks start on one.
+/// Buckets count from a Monday, so that weeks start on one. Those of instants count from its midnight in UTC.
 const BUCKET_ORIGIN: &str = "2000-01-03";
 /// PostgreSQL counts from 2000, which decides how it rounds a float to a microsecond.
 const SECONDS_TO_2000: i64 = 946_684_800;
@@ -24,8 +24,8 @@ impl Binder<'_> {
     pub(super) fn time_function(&mut self, name: &str, args: &[Scalar]) -> Result<Option<Scalar>> {
         Ok(Some(match (name, args) {
             ("now" | "current_timestamp" | "transaction_timestamp" | "statement_timestamp", []) => self.now(),
-            ("localtimestamp", []) => build::cast(self.now(), &TIMESTAMP),
-            ("current_date", []) => build::cast(self.now(), &DataType::Date32),
+            ("localtimestamp", []) => self.local_now(),
+            ("current_date", []) => build::cast(self.local_now(), &DataType::Date32),
             ("current_tick", []) => build::tick_of(self.now()),
             ("mz_now", []) => build::call(Op::Now, Vec::new(), DataType::Null),
             // PostgreSQL rounds twice: the microseconds, and then their quotient.
@@ -44,7 +44,7 @@ impl Binder<'_> {
                 let (unit, value) = (self.word(unit, "day")?.to_lowercase(), self.instant(value)?);
                 let unknown =
                     || Error::new(SqlState::INVALID_PARAMETER_VALUE, format!("unit \"{unit}\" not recognized"));
-                build::truncated(value, Period::named(&unit).ok_or_else(unknown)?)
+                self.truncate(value, Period::named(&unit).ok_or_else(unknown)?)?
             }
             ("date_trunc", [unit, value, zone]) => {
                 let instant = self.implicit(value.clone(), &timestamptz())?;
@@ -60,23 +60,24 @@ impl Binder<'_> {
             }
             ("date", [value]) => self.cast(value.clone(), &types::Declared::Exactly(DataType::Date32))?,
             ("age", [start]) => {
-                let today = build::cast(self.now(), &DataType::Date32);
+                let today = build::cast(self.local_now(), &DataType::Date32);
                 self.call(name, vec![today, start.clone()])?
             }
             ("age", [end, start]) => {
                 let end = self.instant_beside(end, start)?;
                 let start = self.decide(start.clone(), &end.data_type())?;
-                build::kernel(Kernel::Age, vec![end, self.instant(&start)?], INTERVAL)
+                let [end, start] = self.as_instants([end, start]);
+                build::kernel(Kernel::Age, vec![self.local(&end)?, self.local(&start)?], INTERVAL)
             }
             ("to_char", [value, template]) if value.data_type().is_temporal() && value.data_type() != INTERVAL => {
-                let args = vec![self.template(template)?, self.instant(value)?];
+                let args = vec![self.template(template)?, self.local(value)?];
                 let text = build::kernel(Kernel::Print, args, DataType::Utf8);
                 if template.as_text() != Some("") { text } else { build::null(&DataType::Utf8) }
             }
             ("to_timestamp" | "to_date", [text, template]) => {
                 let args = vec![self.template(template)?, self.implicit(text.clone(), &DataType::Utf8)?];
-                let instant = build::kernel(Kernel::Read, args, timestamptz());
-                if name == "to_date" { build::cast(instant, &DataType::Date32) } else { instant }
+                let local = build::kernel(Kernel::Read, args, TIMESTAMP);
+                self.convert(local, &if name == "to_date" { DataType::Date32 } else { timestamptz() })
             }
             ("make_timestamp" | "make_timestamptz", [year, month, day, hour, minute, second]) => {
                 let date = self.call("make_date", vec![year.clone(), month.clone(), day.clone()])?;
@@ -90,11 +91,12 @@ impl Binder<'_> {
                 let hours = build::arithmetic(micros, Divide, build::literal(3.6e9))?;
                 let time = build::kernel(Kernel::Within(Limit::Clock(24)), vec![hours, time], INTERVAL);
                 let stamp = build::arithmetic(date, Add, time)?;
-                if name == "make_timestamp" { stamp } else { build::cast(stamp, &timestamptz()) }
+                if name == "make_timestamp" { stamp } else { self.convert(stamp, &timestamptz()) }
             }
             ("make_interval", parts) if parts.len() <= 7 => self.interval_of(parts, 0)?,
             ("date_bin" | "time_bucket", [stride, value, origin @ ..]) if origin.len() < 2 => {
-                let origin = origin.first().cloned().unwrap_or_else(|| quoted(BUCKET_ORIGIN.to_owned()));
+                let zone = if value.data_type() == DataType::Date32 { "" } else { " UTC" };
+                let origin = origin.first().cloned().unwrap_or_else(|| quoted(format!("{BUCKET_ORIGIN}{zone}")));
                 self.bucket(stride, value, origin)?
             }
             ("to_timestamp", [seconds]) => {
@@ -134,6 +136,39 @@ impl Binder<'_> {
             Some(time) => build::instant(time),
             None => build::call(Op::Now, Vec::new(), timestamptz()),
         }
+    }
+
+    fn local_now(&mut self) -> Scalar {
+        let now = self.now();
+        self.convert(now, &TIMESTAMP)
+    }
+
+    /// A date or a time as a `TIMESTAMP`.
+    fn local(&mut self, value: &Scalar) -> Result<Scalar> {
+        let value = if value.data_type() == DataType::Date32 { value.clone() } else { self.instant(value)? };
+        Ok(self.convert(value, &TIMESTAMP))
+    }
+
+    fn truncate(&mut self, value: Scalar, period: Period) -> Result<Scalar> {
+        if !self.is_zoned(&value) {
+            return Ok(build::truncated(value, period));
+        }
+        let local = self.local(&value)?;
+        let start = build::truncated(local.clone(), period);
+        let Period::Micros { length: length @ ..MICROS_PER_DAY, .. } = period else {
+            return Ok(self.convert(start, &timestamptz()));
+        };
+        // A view can compare with `now()` cut to equal periods, which these are if clocks will change only by whole ones.
+        if value.uses_now() && value.columns().is_empty() {
+            let rules = self.zone().rules();
+            let origin_at = |instant| (-rules.ahead_micros(instant)).rem_euclid(length);
+            let origin = origin_at(FUTURE.0);
+            if rules.transitions(FUTURE.0, FUTURE.1).into_iter().all(|instant| origin_at(instant) == origin) {
+                return Ok(build::truncated(value, Period::Micros { length, origin }));
+            }
+        }
+        // An hour that the clocks show twice starts twice, so its start is found without the zone.
+        build::arithmetic(value, Subtract, build::arithmetic(local, Subtract, start)?)
     }
 
     /// A timestamp as it is, and anything else as a `TIMESTAMPTZ`.
@@ -190,7 +225,7 @@ impl Binder<'_> {
         let value = self.instant_beside(value, &origin)?;
         let origin = self.decide(origin, &value.data_type())?;
         let value =
-            build::cast(value.clone(), &types::common(&value.data_type(), &origin.data_type()).unwrap_or(TIMESTAMP));
+            self.convert(value.clone(), &types::common(&value.data_type(), &origin.data_type()).unwrap_or(TIMESTAMP));
         let origin = self.implicit(origin, &value.data_type())?;
         if let Some(&ScalarValue::TimestampMicrosecond(Some(origin), _)) = origin.as_literal() {
             return Ok(build::truncated(value, Period::Micros { length, origin }));
@@ -205,13 +240,26 @@ impl Binder<'_> {
         if value.data_type() == INTERVAL {
             return extract_from_interval(field, &value);
         }
-        let value = build::cast(self.instant(&value)?, &TIMESTAMP);
+        let given = if value.data_type() == DataType::Date32 { self.local(&value)? } else { self.instant(&value)? };
+        let micros = |stamp: &Scalar| build::cast(build::cast(stamp.clone(), &TIMESTAMP), &DataType::Int64);
+        if field.trim_end_matches('s') == "epoch" {
+            return shifted(micros(&given), 6);
+        }
+        let value = self.local(&given)?;
         // DataFusion would give NULL for a time that is too far away.
         let near = build::within(Limit::Calendar, value.clone());
         let part = |name: &str| borrowed("date_part", vec![build::literal(name), near.clone()]);
         let whole = |number| build::cast(number, &DataType::Decimal128(10, 0));
         match field.trim_end_matches('s') {
-            "epoch" => shifted(build::cast(value.clone(), &DataType::Int64), 6),
+            name @ ("timezone" | "timezone_hour" | "timezone_minute") if given.data_type() != TIMESTAMP => {
+                let ahead = build::arithmetic(micros(&value), Subtract, micros(&given))?;
+                let count = |seconds: i64| build::arithmetic(ahead, Divide, build::literal(seconds * 1_000_000));
+                Ok(whole(match name {
+                    "timezone" => count(1)?,
+                    "timezone_hour" => count(3600)?,
+                    _ => build::arithmetic(count(60)?, Remainder, build::literal(60))?,
+                }))
+            }
             // There is no year 0: the year before 1 is -1, and so is its century.
             name @ ("year" | "isoyear" | "decade" | "century" | "millennium") => {
                 let (years, after, before) = match name {

@@ -328,9 +328,18 @@ impl Binder<'_> {
     }
 
     /// The position after the last column is that of `_diff`.
-    fn default(&mut self, table: &Relation, position: usize) -> Result<Scalar> {
+    pub(crate) fn default(&mut self, table: &Relation, position: usize) -> Result<Scalar> {
         table.rules.get(position).and_then(|rule| rule.default_error.clone()).map_or(Ok(()), Err)?;
         let value = match table.rules.get(position).map(|rule| &rule.default) {
+            // As in PostgreSQL, `current_date` is the writer's.
+            Some(Some(default)) if default.uses_now() && table.zone != self.zones.of_operations => {
+                let written = crate::parse_expression(table.rules[position].default_sql.as_deref().unwrap_or("NULL"))?;
+                let field = table.schema.field(position);
+                let around = std::mem::replace(&mut self.zones.of_literals, table.zone.clone());
+                let default = self.column_default(&written, field.name(), field.data_type());
+                self.zones.of_literals = around;
+                default?
+            }
             Some(Some(default)) if default.uses_now() => default.at_time(&self.now()),
             Some(Some(default)) => default.clone(),
             Some(None) => build::null(&DataType::Null),
@@ -358,7 +367,7 @@ impl Binder<'_> {
             let message = format!("column \"{name}\" is of type {to} but expression is of type {from}");
             return Err(Error::new(SqlState::DATATYPE_MISMATCH, message).with_hint("Add a cast."));
         }
-        Ok(build::cast(value.unmarked().clone(), to))
+        Ok(self.convert(value.unmarked().clone(), to))
     }
 }
 

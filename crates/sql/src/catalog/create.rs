@@ -15,7 +15,7 @@ use crate::lowering::{Maintainer, Offer};
 use crate::scalar::Scalar;
 use crate::statement::{identifier, printable, relation_name};
 use crate::types::{self, Declared, INTERVAL};
-use crate::{DIFF, Error, Result, SqlState, Statement, ast, budget, parse};
+use crate::{DIFF, Error, Result, SqlState, Statement, Zone, ast, budget, parse};
 
 /// Subscriptions add columns with these names.
 const RESERVED_NAMES: [&str; 3] = [DIFF, "_time", "_complete"];
@@ -58,6 +58,7 @@ impl Catalog {
             layout: None,
             retain: None,
             sql: sql.to_owned(),
+            zone: Zone::default(),
             depends_on: Vec::new(),
             rules: Vec::new(),
             offers: Vec::new(),
@@ -74,9 +75,10 @@ impl Catalog {
 
     fn define_table(&mut self, table: &mut Relation, statement: &ast::CreateTable) -> Result<()> {
         let (options, primary) = (Options::parse(&statement.table_options)?, primary_key(statement)?);
+        table.zone = options.zone.clone().unwrap_or_default();
         let mut fields = Vec::new();
         for column in &statement.columns {
-            let (field, rule) = self.define_column(column)?;
+            let (field, rule) = self.define_column(column, &table.zone)?;
             let in_primary = primary.as_ref().is_some_and(|key| key.contains(field.name()));
             if in_primary && *field.data_type() == INTERVAL {
                 return Err(Error::unsupported("an INTERVAL in a PRIMARY KEY")
@@ -112,7 +114,7 @@ impl Catalog {
         Ok(())
     }
 
-    fn define_column(&self, column: &ast::ColumnDef) -> Result<(Field, Rule)> {
+    fn define_column(&self, column: &ast::ColumnDef, zone: &Zone) -> Result<(Field, Rule)> {
         let (name, declared) = (identifier(&column.name), Declared::of(&column.data_type)?);
         let max_characters =
             if let Declared::Varchar(Some(length)) | Declared::Char(length) = declared { Some(length) } else { None };
@@ -123,7 +125,7 @@ impl Catalog {
                 ast::ColumnOption::Null | ast::ColumnOption::PrimaryKey(_) => {}
                 ast::ColumnOption::NotNull => nullable = false,
                 ast::ColumnOption::Collation(collation) if collation.to_string() == "\"C\"" => {}
-                ast::ColumnOption::Default(value) => match self.bind_default(value, &name, &declared) {
+                ast::ColumnOption::Default(value) => match self.bind_default(value, &name, &declared, zone) {
                     Ok(bound) => {
                         (default_sql, default, default_error) = (shown_default(value, &bound), Some(bound), None)
                     }
@@ -143,8 +145,8 @@ impl Catalog {
         Ok((Field::new(name, declared.data_type(), nullable), rule))
     }
 
-    fn bind_default(&self, value: &ast::Expr, column: &str, declared: &Declared) -> Result<Scalar> {
-        let bound = Binder::new(self, None).column_default(value, column, &declared.data_type())?;
+    fn bind_default(&self, value: &ast::Expr, column: &str, declared: &Declared, zone: &Zone) -> Result<Scalar> {
+        let bound = Binder::new(self, None).in_zone(zone).column_default(value, column, &declared.data_type())?;
         refuse(&[(bound.is_volatile(), "a DEFAULT that is random")])?;
         Ok(bound)
     }
@@ -157,7 +159,8 @@ impl Catalog {
         offers: &[Offer],
     ) -> Result<Vec<Offer>> {
         let options = Options::parse(&statement.options)?;
-        let mut binder = Binder::new(self, None);
+        view.zone = options.zone.clone().unwrap_or_default();
+        let mut binder = Binder::new(self, None).in_zone(&view.zone);
         let bound = binder.plan(&statement.query)?;
         let rule = |(_, column): &(String, crate::scalar::Column)| Rule {
             default: None,

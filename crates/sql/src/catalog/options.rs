@@ -7,12 +7,13 @@ use datafusion::common::ScalarValue;
 use crate::scalar::{Evaluator, build};
 use crate::statement::identifier;
 use crate::types::INTERVAL;
-use crate::{Error, Result, SqlState, ast};
+use crate::{Error, Result, SqlState, Zone, ast};
 
 #[derive(Default)]
 pub struct Options {
     pub key: Option<Vec<String>>,
     pub retain: Option<Duration>,
+    pub zone: Option<Zone>,
 }
 
 impl Options {
@@ -33,6 +34,7 @@ impl Options {
             };
             let text = value.value.clone().into_string().ok_or_else(invalid)?;
             match identifier(key).as_str() {
+                "timezone" if parsed.zone.is_none() => parsed.zone = Some(Zone::parse(&text)?),
                 "key" if parsed.key.is_none() => parsed.key = Some(text.split(',').map(column_name).collect()),
                 "retain" if parsed.retain.is_none() => parsed.retain = Some(duration(&text).ok_or_else(invalid)?),
                 _ => return Err(invalid()),

@@ -40,6 +40,8 @@ pub struct Relation {
     pub retain: Option<Duration>,
     /// The statement that created it.
     pub sql: String,
+    /// The zone that the statement is read in.
+    pub(crate) zone: crate::Zone,
     /// The relations that the statement names.
     pub depends_on: Vec<RelationId>,
     /// One for each column of a table or a view. A view's say only which type of text it is.

@@ -2,20 +2,17 @@
 
 use std::sync::Arc;
 
-use arrow::array::timezone::Tz;
 use arrow::array::{ArrayRef, AsArray, IntervalMonthDayNanoArray, TimestampMicrosecondArray};
 use arrow::datatypes::{DataType, IntervalMonthDayNano, TimestampMicrosecondType};
-use chrono::{DateTime, Datelike, NaiveDate, NaiveDateTime, NaiveTime, Offset, TimeDelta, TimeZone};
+use chrono::{DateTime, Datelike, NaiveDate, NaiveDateTime, NaiveTime};
 use serde::{Deserialize, Serialize};
 
-use super::datetime::{MICROS_PER_HOUR, MICROS_PER_SECOND};
 use super::out_of_range;
+use crate::Result;
 use crate::types::TIMESTAMP;
-use crate::{Error, Result, SqlState};
+use crate::zone::Rules;
 
 pub const MICROS_PER_DAY: i64 = 86_400_000_000;
-/// The tables of time zones list no change of clocks from this year on.
-const END_OF_ZONES: i32 = 2100;
 
 /// Cuts time into equal periods, one of which starts at `origin`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -110,68 +107,10 @@ pub(super) fn ages(ends: &ArrayRef, starts: &ArrayRef) -> Result<ArrayRef> {
     Ok(Arc::new(pairs.collect::<Result<IntervalMonthDayNanoArray>>()?))
 }
 
-/// The abbreviations of zones that mean one thing, with their hours east of Greenwich. None has summer time.
-#[rustfmt::skip]
-const ABBREVIATIONS: [(&str, i64); 14] = [
-    ("UTC", 0), ("GMT", 0), ("Z", 0), ("CET", 1), ("CEST", 2), ("JST", 9), ("EST", -5),
-    ("EDT", -4), ("CST", -6), ("CDT", -5), ("MST", -7), ("MDT", -6), ("PST", -8), ("PDT", -7),
-];
-
-#[derive(Clone, Copy)]
-pub(super) enum Zone {
-    Fixed { ahead_micros: i64 },
-    Place(Tz),
-}
-
-impl Zone {
-    /// A name such as `+02` is refused, since PostgreSQL reads it as west of Greenwich.
-    pub fn named(name: &str) -> Result<Self> {
-        if let Some((_, hours)) = ABBREVIATIONS.iter().find(|(known, _)| name.eq_ignore_ascii_case(known)) {
-            return Ok(Self::Fixed { ahead_micros: hours * MICROS_PER_HOUR });
-        }
-        let place = name.parse().ok().filter(|_| name.contains('/'));
-        let message = || format!("time zone \"{name}\" not recognized: use a name such as Europe/Paris");
-        place.map(Self::Place).ok_or_else(|| Error::new(SqlState::INVALID_PARAMETER_VALUE, message()))
-    }
-
-    /// What the zone's clocks show at an instant.
-    fn shown_at(self, instant: i64) -> Option<i64> {
-        instant.checked_add(match self {
-            Self::Fixed { ahead_micros } => ahead_micros,
-            Self::Place(place) => ahead_micros(place, in_a_known_year(civil(instant).ok()?)?),
-        })
-    }
-
-    /// A reading that comes twice is the later instant, and one that is skipped counts as before the change.
-    pub fn instant_of(self, shown: i64) -> Option<i64> {
-        shown.checked_sub(match self {
-            Self::Fixed { ahead_micros } => ahead_micros,
-            Self::Place(place) => {
-                let shown = in_a_known_year(civil(shown).ok()?)?;
-                let instant = place.from_local_datetime(&shown).latest().map(|instant| instant.naive_utc());
-                ahead_micros(place, instant.or(shown.checked_sub_signed(TimeDelta::days(1)))?)
-            }
-        })
-    }
-}
-
-fn ahead_micros(place: Tz, instant: NaiveDateTime) -> i64 {
-    i64::from(place.offset_from_utc_datetime(&instant).fix().local_minus_utc()) * MICROS_PER_SECOND
-}
-
-/// Past the end of the zones' tables, clocks change as they do in a late year that has the same calendar.
-fn in_a_known_year(at: NaiveDateTime) -> Option<NaiveDateTime> {
-    if at.year() < END_OF_ZONES {
-        return Some(at);
-    }
-    let mut late = (END_OF_ZONES - 40..END_OF_ZONES).rev().filter_map(|year| at.with_year(year));
-    late.find(|other| (other.weekday(), other.date().leap_year()) == (at.weekday(), at.date().leap_year()))
-}
-
 /// `AT TIME ZONE`: instants as the clocks of a zone show them, or such readings as instants, as `result` asks.
 pub(super) fn at_zones(zones: &ArrayRef, stamps: &ArrayRef, result: &DataType) -> Result<ArrayRef> {
     let shifted = |(name, micros): (&str, i64)| {
-        let zone = Zone::named(name)?;
+        let zone = Rules::named(name)?;
         let shifted = if *result == TIMESTAMP { zone.shown_at(micros) } else { zone.instant_of(micros) };
         shifted.ok_or_else(|| out_of_range(result))
     };

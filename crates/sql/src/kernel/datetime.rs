@@ -6,7 +6,7 @@
 use chrono::NaiveDate;
 
 use super::MICROS_PER_DAY;
-use super::calendar::Zone;
+use crate::zone::Rules;
 
 pub(super) const MICROS_PER_SECOND: i64 = 1_000_000;
 pub(super) const MICROS_PER_MINUTE: i64 = 60 * MICROS_PER_SECOND;
@@ -67,13 +67,13 @@ pub(super) struct DateTime {
     pub days: i64,
     /// Since midnight, up to a whole day.
     micros: i64,
-    zone: Option<Zone>,
+    zone: Option<Rules>,
 }
 
 impl DateTime {
     pub fn parse(text: &str) -> Option<Self> {
         if text.eq_ignore_ascii_case("epoch") {
-            return Some(Self { days: 0, micros: 0, zone: None });
+            return Some(Self { days: 0, micros: 0, zone: Some(Rules::default()) });
         }
         let mut text = Cursor(text);
         let [year, month, day] = date_fields(&mut text)?;
@@ -84,7 +84,7 @@ impl DateTime {
         let mut afternoon = None;
         while !text.skip_separators().is_empty() {
             let is_repeated = if let Some(sign) = text.sign() {
-                zone.replace(Zone::Fixed { ahead_micros: sign * offset_micros(&mut text)? }).is_some()
+                zone.replace(Rules::Fixed { ahead_micros: sign * offset_micros(&mut text)? }).is_some()
             } else {
                 let word = text.take_while(|byte| !byte.is_ascii_whitespace());
                 let is = |name| word.eq_ignore_ascii_case(name);
@@ -93,7 +93,7 @@ impl DateTime {
                 } else if has_time && (is("am") || is("pm")) {
                     afternoon.replace(is("pm")).is_some()
                 } else {
-                    zone.replace(Zone::named(word).ok()?).is_some()
+                    zone.replace(Rules::named(word).ok()?).is_some()
                 }
             };
             if is_repeated {
@@ -111,11 +111,12 @@ impl DateTime {
         Some(Self { days, micros, zone })
     }
 
-    /// Microseconds since 1970, if they fit. A timestamp without a time zone ignores the one that its text names.
-    pub fn timestamp(&self, zoned: bool) -> Option<i64> {
+    /// Microseconds since 1970, if they fit. An instant has a zone that is `assumed` unless its text names one.
+    /// A timestamp without a time zone has none, and ignores that of its text.
+    pub fn timestamp(&self, assumed: Option<&Rules>) -> Option<i64> {
         let shown = i128::from(self.days) * i128::from(MICROS_PER_DAY) + i128::from(self.micros);
         let shown = shown.try_into().ok()?;
-        self.zone.filter(|_| zoned).map_or(Some(shown), |zone| zone.instant_of(shown))
+        assumed.map_or(Some(shown), |assumed| self.zone.as_ref().unwrap_or(assumed).instant_of(shown))
     }
 }
 

@@ -1,4 +1,4 @@
-//! Values to and from text, spelled as PostgreSQL spells them with the time zone set to UTC.
+//! Values to and from text, spelled as PostgreSQL spells them. The time zone is UTC unless one is given.
 
 use std::fmt;
 use std::sync::Arc;
@@ -16,7 +16,8 @@ use super::datetime::DateTime;
 use super::decimal::{Decimal, scale_of};
 use super::interval::{self, Qualifier};
 use super::{STRICT, convert, one_nan_and_zero, out_of_range};
-use crate::{Error, Result, SqlState, print, types};
+use crate::zone::Rules;
+use crate::{Error, Result, SqlState, Zone, print, types};
 
 pub fn parse(texts: &StringArray, to: &DataType) -> Result<ArrayRef> {
     match to {
@@ -41,7 +42,11 @@ pub fn parse(texts: &StringArray, to: &DataType) -> Result<ArrayRef> {
             Some(DateTime::parse(text)?.days.try_into().map_err(|_| out_of_range(to)))
         }),
         DataType::Timestamp(_, zone) => parse_each::<TimestampMicrosecondType>(texts, to, to, |text| {
-            Some(DateTime::parse(text)?.timestamp(zone.is_some()).ok_or_else(|| out_of_range(to)))
+            Some(
+                DateTime::parse(text)?
+                    .timestamp(zone.as_ref().map(|_| Rules::default()).as_ref())
+                    .ok_or_else(|| out_of_range(to)),
+            )
         }),
         DataType::Interval(_) => {
             parse_each::<IntervalMonthDayNanoType>(texts, to, to, |text| interval::parse(text, Qualifier::NONE))
@@ -97,13 +102,22 @@ pub fn print(array: &ArrayRef) -> Result<ArrayRef> {
         DataType::Float64 => print_each::<Float64Type>(array, print::double),
         DataType::Interval(_) => print_each::<IntervalMonthDayNanoType>(array, print::interval),
         DataType::Date32 => print_each::<Date32Type>(array, print::date),
-        DataType::Timestamp(_, zone) => {
-            let zone = if zone.is_some() { "+00" } else { "" };
-            print_each::<TimestampMicrosecondType>(array, |texts, micros| print::timestamp(texts, micros, zone))
-        }
+        DataType::Timestamp(_, Some(_)) => print_instants(array, &Zone::default()),
+        DataType::Timestamp(_, None) => print_each::<TimestampMicrosecondType>(array, print::timestamp),
         DataType::List(_) => Err(Error::unsupported("an array as text")),
         _ => Ok(cast_with_options(array, &DataType::Utf8, &STRICT)?),
     }
+}
+
+pub fn parse_instants(texts: &StringArray, zone: &Zone) -> Result<ArrayRef> {
+    let to = &types::timestamptz();
+    parse_each::<TimestampMicrosecondType>(texts, to, to, |text| {
+        Some(DateTime::parse(text)?.timestamp(Some(zone.rules())).ok_or_else(|| out_of_range(to)))
+    })
+}
+
+pub fn print_instants(array: &ArrayRef, zone: &Zone) -> Result<ArrayRef> {
+    print_each::<TimestampMicrosecondType>(array, |texts, micros| print::instant(texts, micros, zone))
 }
 
 fn print_each<T: ArrowPrimitiveType>(

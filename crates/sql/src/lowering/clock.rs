@@ -4,12 +4,13 @@ use arrow::datatypes::{DataType, IntervalMonthDayNano};
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::Operator;
 
+use crate::Zone;
 use crate::kernel::Arithmetic::{Add, Divide, Multiply, Subtract};
-use crate::kernel::{Kernel, MICROS_PER_DAY, Period};
+use crate::kernel::{Kernel, MICROS_PER_DAY, Period, Zoned};
 use crate::scalar::{Op, Scalar, build};
 use crate::types::{self, Digits};
 
-/// `test`, with each comparison of the time cut to a period, or moved by months, said in plainer comparisons.
+/// `test`, with each comparison of the time cut to a period, moved by months or put in a zone, said in plainer comparisons.
 pub fn without_calendar(test: &Scalar) -> Scalar {
     test.rewrite(&|part| {
         let is_unknown = |(clock, operator, bound): (&Scalar, Operator, &Scalar)| {
@@ -50,7 +51,7 @@ fn uses_calendar(clock: &Scalar) -> bool {
 }
 
 fn is_calendar(part: &Scalar) -> bool {
-    matches!(part.as_call(), Some((Op::Kernel(Kernel::Truncate(_)), _)))
+    matches!(part.as_call(), Some((Op::Kernel(Kernel::Truncate(_) | Kernel::Zoned(_)), _)))
         || shift(part).is_some_and(|(_, by)| by.months != 0)
 }
 
@@ -128,12 +129,41 @@ fn reaches(clock: &Scalar, bound: Scalar) -> Option<Scalar> {
             let (before, length) = (build::truncated(moved(&bound, 0, 0, -1)?, period), period.length());
             reaches(inner, moved(&before, length.months, length.days, length.nanoseconds / 1000)?)
         }
+        ((&Op::Kernel(Kernel::Zoned(function)), [zone, by, inner]), _) => {
+            reaches_in_zone(function, [zone, by, inner], bound)
+        }
         (_, Some((inner, by))) => {
             let bound = moved(&bound, 0, by.days.checked_neg()?, -(by.nanoseconds / 1000))?;
             if by.months == 0 { reaches(inner, bound) } else { reaches_by_months(inner, by.months, bound) }
         }
         _ => Some(build::test(clock.clone(), Operator::GtEq, bound)),
     }
+}
+
+/// That `function` of a zone, an interval and a clock is at least `bound`: from its first crossing on, but for the
+/// stretches in which it has fallen back.
+fn reaches_in_zone(function: Zoned, [name, by, clock]: [&Scalar; 3], bound: Scalar) -> Option<Scalar> {
+    let zone = Zone::parse(name.as_text()?).ok()?;
+    let &ScalarValue::IntervalMonthDayNano(Some(interval)) = by.as_literal()? else { return None };
+    if function == Zoned::Instant && is_midnight(clock) {
+        // A later day always starts later.
+        let day = day_of(build::in_zone(Zoned::Local, &zone, bound.clone()));
+        let is_enough = build::test(build::in_zone(Zoned::Instant, &zone, day.clone()), Operator::GtEq, bound);
+        return reaches(clock, day_of(build::case([(is_enough, day.clone())], moved(&day, 0, 1, 0)?)));
+    }
+    // No zone's clocks still go back from one day into the day before.
+    let is_steady = function == Zoned::Local && is_midnight(&bound);
+    let setbacks = if is_steady { 0 } else { function.max_setbacks(zone.rules(), interval) };
+    let has_crossed = |index| {
+        let args = vec![name.clone(), by.clone(), bound.clone()];
+        reaches(clock, build::kernel(Kernel::Crossing(function, index), args, clock.data_type()))
+    };
+    let mut tests = vec![has_crossed(0)?];
+    for setback in 1..=setbacks {
+        let is_below = build::and([has_crossed(2 * setback - 1)?, build::not(has_crossed(2 * setback)?)]);
+        tests.push(build::not(build::coalesce(is_below, build::boolean(false))));
+    }
+    Some(build::and(tests))
 }
 
 /// Adding months keeps the time of day, and up to four days land on the last of a month. So the sum can go back: on

@@ -9,9 +9,9 @@ use datafusion::logical_expr::Operator;
 
 use super::compile::SHORT_TEXT_BYTES;
 use super::{Evaluator, Op, Scalar};
-use crate::kernel::{Arithmetic, Kernel, Limit, PACKED, Period, Room};
+use crate::kernel::{Arithmetic, Kernel, Limit, PACKED, Period, Room, Zoned};
 use crate::types::{self, Digits, INTERVAL, MAX_DIGITS, TIMESTAMP};
-use crate::{Error, Result, SqlState, budget};
+use crate::{Error, Result, SqlState, Zone, budget};
 
 /// The type of an interval's length in nanoseconds.
 pub const SPAN: DataType = DataType::Decimal128(MAX_DIGITS, 0);
@@ -205,6 +205,12 @@ pub fn no_operator(left: &Scalar, symbol: &str, right: &Scalar) -> Error {
 pub fn truncated(stamp: Scalar, period: Period) -> Scalar {
     let data_type = stamp.data_type();
     kernel(Kernel::Truncate(period), vec![stamp], data_type)
+}
+
+/// A timestamp to or from the local time of `zone`.
+pub fn in_zone(direction: Zoned, zone: &Zone, stamp: Scalar) -> Scalar {
+    let args = vec![literal(zone.name()), literal(ScalarValue::new_interval_mdn(0, 0, 0)), stamp];
+    kernel(Kernel::Zoned(direction), args, if direction == Zoned::Local { TIMESTAMP } else { types::timestamptz() })
 }
 
 /// `current_tick()`, given `now()`.

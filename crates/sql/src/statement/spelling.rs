@@ -36,6 +36,24 @@ pub fn with_name(statement: &str, name: &str) -> String {
     }
 }
 
+/// A `CREATE` of a table or a view, with one more option in its `WITH`.
+pub fn with_option(statement: &str, option: &str) -> String {
+    let tokens = super::tokens::tokenize(statement).unwrap_or_default();
+    let mut depth = 0;
+    let clause = tokens.iter().position(|token| {
+        depth += i32::from(token.token == Token::LParen) - i32::from(token.token == Token::RParen);
+        depth == 0 && (is_word(token, "with") || is_word(token, "as"))
+    });
+    let text = |tokens| source_text(statement, tokens);
+    match clause.map(|position| tokens.split_at(position)) {
+        Some((before, [with, _, after @ ..])) if is_word(with, "with") => {
+            format!("{} WITH ({option}, {}", text(before), text(after))
+        }
+        Some((before, after)) => format!("{} WITH ({option}) {}", text(before), text(after)),
+        None => format!("{statement} WITH ({option})"),
+    }
+}
+
 /// A copy of `part` that is only good for printing. The parser's own printer does not escape all quotes in texts.
 pub fn printable<T: Clone + crate::visit::Syntax>(part: &T) -> T {
     let mut copy = part.clone();

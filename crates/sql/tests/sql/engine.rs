@@ -128,9 +128,12 @@ impl Engine {
                 }
                 Ok(Vec::new())
             }
-            Statement::Explain(subject) => {
-                Ok(self.catalog.explain(subject, &Default::default())?.into_iter().map(|line| vec![line]).collect())
-            }
+            Statement::Explain(subject) => Ok(self
+                .catalog
+                .explain(subject, &sql::Zone::default(), &Default::default())?
+                .into_iter()
+                .map(|line| vec![line])
+                .collect()),
             _ => self.run_prepared(&self.session.prepare(&self.catalog, statement, &[])?, parameters),
         }
     }

@@ -9,7 +9,7 @@ use arrow::util::display::{ArrayFormatter, FormatOptions};
 use bytes::{BufMut, BytesMut};
 use pgwire::api::Type;
 use session::pg_types::{arrow_type, item_type, postgres_type};
-use sql::{Result, print};
+use sql::{Result, Zone, print};
 
 use super::{EPOCH_DAYS, EPOCH_MICROS, numeric};
 use crate::postgres::wire::{Format, with_length};
@@ -31,13 +31,14 @@ enum Values {
     Bytea(BinaryArray),
     Date(Date32Array),
     Time(Time64MicrosecondArray),
-    Timestamp { micros: TimestampMicrosecondArray, zone: &'static str },
+    Timestamp(TimestampMicrosecondArray),
+    Instant(TimestampMicrosecondArray, Zone),
     Interval(IntervalMonthDayNanoArray),
     Array { lists: ListArray, items: Box<Column>, item_oid: u32 },
 }
 
 impl Column {
-    pub fn new(array: &ArrayRef) -> Result<Self> {
+    pub fn new(array: &ArrayRef, zone: &Zone) -> Result<Self> {
         let postgres = postgres_type(array.data_type());
         let exact = CastOptions { safe: false, ..CastOptions::default() };
         let twin = || cast_with_options(array, &arrow_type(&postgres).unwrap_or(DataType::Utf8), &exact);
@@ -52,12 +53,12 @@ impl Column {
             Type::BYTEA => Values::Bytea(downcast_array(&twin()?)),
             Type::DATE => Values::Date(downcast_array(&twin()?)),
             Type::TIME => Values::Time(downcast_array(&twin()?)),
-            Type::TIMESTAMP => Values::Timestamp { micros: downcast_array(&twin()?), zone: "" },
-            Type::TIMESTAMPTZ => Values::Timestamp { micros: downcast_array(&twin()?), zone: "+00" },
+            Type::TIMESTAMP => Values::Timestamp(downcast_array(&twin()?)),
+            Type::TIMESTAMPTZ => Values::Instant(downcast_array(&twin()?), zone.clone()),
             Type::INTERVAL => Values::Interval(downcast_array(&twin()?)),
             _ => match (array.as_list_opt::<i32>(), item_type(&postgres)) {
                 (Some(lists), Some(item)) => {
-                    let items = Box::new(Self::new(lists.values())?);
+                    let items = Box::new(Self::new(lists.values(), zone)?);
                     Values::Array { lists: lists.clone(), items, item_oid: item.oid() }
                 }
                 _ => Values::Text(as_text(array)?),
@@ -93,7 +94,8 @@ impl Column {
                 .and_then(|()| values.value(row).iter().try_for_each(|byte| write!(output, "{byte:02x}"))),
             Values::Date(days) => print::date(output, days.value(row)),
             Values::Time(micros) => print::clock(output, micros.value(row).unsigned_abs()),
-            Values::Timestamp { micros, zone } => print::timestamp(output, micros.value(row), zone),
+            Values::Timestamp(micros) => print::timestamp(output, micros.value(row)),
+            Values::Instant(micros, zone) => print::instant(output, micros.value(row), zone),
             Values::Interval(values) => print::interval(output, values.value(row)),
             Values::Array { lists, items, .. } => items.put_array_text(items_of(lists, row), output),
         };
@@ -113,7 +115,9 @@ impl Column {
             Values::Bytea(values) => output.put_slice(values.value(row)),
             Values::Date(days) => output.put_i32(days.value(row).saturating_sub(EPOCH_DAYS)),
             Values::Time(micros) => output.put_i64(micros.value(row)),
-            Values::Timestamp { micros, .. } => output.put_i64(micros.value(row).saturating_sub(EPOCH_MICROS)),
+            Values::Timestamp(micros) | Values::Instant(micros, _) => {
+                output.put_i64(micros.value(row).saturating_sub(EPOCH_MICROS))
+            }
             Values::Interval(values) => {
                 let interval = values.value(row);
                 output.put_i64(interval.nanoseconds / 1000);

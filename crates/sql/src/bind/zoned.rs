@@ -1,0 +1,115 @@
+//! The conversions and sums whose results depend on the time zone.
+//!
+//! Each names its zone in the plan, so nothing after binding knows of a session. In UTC each is the plain operation.
+
+use arrow::datatypes::DataType;
+use datafusion::common::ScalarValue;
+
+use super::Binder;
+use crate::kernel::{Arithmetic, Kernel, Zoned};
+use crate::scalar::{Evaluator, Scalar, build};
+use crate::types::{INTERVAL, TIMESTAMP, timestamptz};
+use crate::{Result, Zone};
+
+/// The zones that a query is bound in. They differ within a plain view, as in PostgreSQL: its literals were read when
+/// it was created, and the rest is computed for whoever reads it.
+#[derive(Clone, Default)]
+pub struct Zones {
+    pub of_literals: Zone,
+    pub of_operations: Zone,
+}
+
+impl Binder<'_> {
+    pub fn in_zone(self, zone: &Zone) -> Self {
+        Self { zones: Zones { of_literals: zone.clone(), of_operations: zone.clone() }, ..self }
+    }
+
+    /// The zone of operations, for one whose result depends on it.
+    pub(super) fn zone(&mut self) -> &Zone {
+        self.asked_for_zone = true;
+        &self.zones.of_operations
+    }
+
+    /// Whether `value` is an instant, and the zone is not UTC.
+    pub(super) fn is_zoned(&self, value: &Scalar) -> bool {
+        !self.zones.of_operations.is_utc() && matches!(value.data_type(), DataType::Timestamp(_, Some(_)))
+    }
+
+    /// A quoted `TIMESTAMPTZ`.
+    pub(super) fn instant_literal(&mut self, text: &str) -> Result<Scalar> {
+        let in_utc = Evaluator::cast(&text.into(), &timestamptz())?;
+        if self.zones.of_literals.is_utc() {
+            return Ok(Scalar::Literal(in_utc));
+        }
+        let args = vec![build::literal(self.zones.of_literals.name()), build::literal(text)];
+        let instant = Evaluator::constant(&build::kernel(Kernel::ZonedText, args, timestamptz()))?;
+        self.asked_for_zone |= instant != in_utc;
+        Ok(Scalar::Literal(instant))
+    }
+
+    /// As [`build::cast`], in the zone.
+    pub(super) fn convert(&mut self, value: Scalar, to: &DataType) -> Scalar {
+        use DataType::{Date32, Timestamp, Utf8};
+        match (&value.data_type(), to) {
+            _ if self.zones.of_operations.is_utc() => build::cast(value, to),
+            (Timestamp(_, Some(_)), Timestamp(_, None) | Date32) => {
+                build::cast(build::in_zone(Zoned::Local, self.zone(), value), to)
+            }
+            (Timestamp(_, None) | Date32, Timestamp(_, Some(_))) => {
+                build::in_zone(Zoned::Instant, self.zone(), build::cast(value, &TIMESTAMP))
+            }
+            (Timestamp(_, Some(_)), Utf8) | (Utf8, Timestamp(_, Some(_))) => {
+                build::kernel(Kernel::ZonedText, vec![build::literal(self.zone().name()), value], to.clone())
+            }
+            _ => build::cast(value, to),
+        }
+    }
+
+    /// Makes an instant of a date or a `TIMESTAMP` that meets one.
+    pub(super) fn as_instants(&mut self, operands: [Scalar; 2]) -> [Scalar; 2] {
+        if !operands.iter().any(|operand| self.is_zoned(operand)) {
+            return operands;
+        }
+        operands.map(|operand| match operand.data_type() {
+            DataType::Date32 | DataType::Timestamp(..) => self.convert(operand, &timestamptz()),
+            _ => operand,
+        })
+    }
+
+    /// As [`build::arithmetic`], in the zone, where a day may not have 24 hours.
+    pub(super) fn calculate(&mut self, left: Scalar, op: Arithmetic, right: Scalar) -> Result<Scalar> {
+        let moves_left = self.is_zoned(&left) && right.data_type() == INTERVAL;
+        match op {
+            Arithmetic::Add if moves_left => self.add_interval(left, right),
+            Arithmetic::Add if self.is_zoned(&right) && left.data_type() == INTERVAL => self.add_interval(right, left),
+            Arithmetic::Subtract if moves_left => self.add_interval(left, build::negate(right)?),
+            _ => {
+                let [left, right] = self.as_instants([left, right]);
+                build::arithmetic(left, op, right)
+            }
+        }
+    }
+
+    /// A literal is added a part at a time, so that only the parts that need the zone use it.
+    fn add_interval(&mut self, mut instant: Scalar, interval: Scalar) -> Result<Scalar> {
+        let has_equal_days = self.zones.of_operations.rules().is_fixed();
+        let mut add = |instant, by| {
+            let args = vec![build::literal(self.zone().name()), by, instant];
+            build::kernel(Kernel::Zoned(Zoned::Add), args, timestamptz())
+        };
+        let Scalar::Literal(ScalarValue::IntervalMonthDayNano(Some(mut rest))) = interval else {
+            return Ok(add(instant, interval));
+        };
+        let part = |months, days, nanos| build::literal(ScalarValue::new_interval_mdn(months, days, nanos));
+        if rest.months != 0 {
+            instant = add(instant, part(rest.months, 0, 0));
+        }
+        if rest.days != 0 && !has_equal_days {
+            instant = add(instant, part(0, std::mem::take(&mut rest.days), 0));
+        }
+        if rest.days == 0 && rest.nanoseconds == 0 {
+            return Ok(instant);
+        }
+        build::arithmetic(instant, Arithmetic::Add, part(0, rest.days, rest.nanoseconds))
+    }
+}

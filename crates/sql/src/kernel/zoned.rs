@@ -1,0 +1,179 @@
+//! What depends on the zone of a session or a view. The zone's name is each kernel's first argument, so a plan means
+//! the same on every node.
+
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, AsArray, TimestampMicrosecondArray};
+use arrow::datatypes::{DataType, IntervalMonthDayNano as Interval, IntervalMonthDayNanoType};
+use chrono::Months;
+use serde::{Deserialize, Serialize};
+
+use super::calendar::{civil, micros, micros_of};
+use super::datetime::MICROS_PER_HOUR;
+use super::{MICROS_PER_DAY, out_of_range, text};
+use crate::zone::Rules;
+use crate::{Result, Zone};
+
+/// From 2027 to 2100: times that `now()` may have, with each calendar that a year can have.
+pub const FUTURE: (i64, i64) = (1_798_761_600_000_000, 4_102_444_800_000_000);
+
+/// A function of timestamps. It rises as its argument does, but for jumps where clocks change or a month ends.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Zoned {
+    /// An instant as the zone's clocks show it.
+    Local,
+    /// The instant at which they show a time.
+    Instant,
+    /// An instant plus an interval, whose months and days are those of the zone's calendar.
+    Add,
+}
+
+impl Zoned {
+    fn of(self, rules: &Rules, by: Interval, stamp: i64) -> Option<i64> {
+        match self {
+            Self::Local => rules.shown_at(stamp),
+            Self::Instant => rules.instant_of(stamp),
+            Self::Add => {
+                let mut instant = stamp;
+                if by.months != 0 {
+                    instant = rules.instant_of(add_months(rules.shown_at(instant)?, by.months)?)?;
+                }
+                if by.days != 0 {
+                    instant = rules.instant_of(add_days(rules.shown_at(instant)?, by.days)?)?;
+                }
+                instant.checked_add(by.nanoseconds / 1000)
+            }
+        }
+    }
+
+    /// The arguments at which the function reaches `bound`, falls below it, reaches it again and so on, in order.
+    /// `by` has only months, or only days.
+    fn crossings(self, rules: &Rules, by: Interval, bound: i64) -> Option<Vec<i64>> {
+        // Each step is undone in turn. It can cross a value only where it gives that value, or jumps.
+        let mut candidates = vec![bound];
+        if self != Self::Local {
+            let (offsets, transitions) = near(rules, bound);
+            let instants = transitions.into_iter().chain([bound]);
+            candidates = instants.flat_map(|at| offsets.map(|ahead| at.saturating_add(ahead))).collect();
+            candidates.dedup();
+        }
+        if self == Self::Add {
+            let starts = candidates.iter().map(|&sum| starts_of(sum, by));
+            candidates = starts.collect::<Option<Vec<_>>>()?.concat();
+        }
+        if self != Self::Instant {
+            let instants = |shown: i64| {
+                let (offsets, transitions) = near(rules, shown);
+                transitions.into_iter().chain(offsets.map(|ahead| shown.saturating_sub(ahead)))
+            };
+            candidates = candidates.into_iter().flat_map(instants).collect();
+        }
+        candidates.sort_unstable();
+        candidates.dedup();
+        let has_reached = |at| self.of(rules, by, at) >= Some(bound);
+        candidates.retain(|&at| has_reached(at) != has_reached(at.saturating_sub(1)));
+        Some(candidates).filter(|crossings| !crossings.is_empty())
+    }
+
+    /// The most times that the function of `now()` falls back below a value that it has reached.
+    pub(crate) fn max_setbacks(self, rules: &Rules, by: Interval) -> u8 {
+        let transitions = rules.transitions(FUTURE.0, FUTURE.1);
+        let lands_on_another = |&at: &i64| {
+            let is_near = |sum: i64| transitions.iter().any(|other| other.abs_diff(sum) <= 2 * MICROS_PER_HOUR as u64);
+            self.of(rules, by, at).is_some_and(is_near)
+        };
+        match self {
+            Self::Local => u8::from(!transitions.is_empty()),
+            Self::Instant => u8::from(!rules.is_fixed()),
+            Self::Add => {
+                let earliest = self.of(rules, by, FUTURE.0).map_or(FUTURE.0, |sum| sum.min(FUTURE.0));
+                let by_clocks = u8::from(!rules.transitions(earliest, FUTURE.1).is_empty());
+                // Up to four days land on the last of a month.
+                by_clocks + if by.months != 0 { 3 } else { u8::from(transitions.iter().any(lands_on_another)) }
+            }
+        }
+    }
+
+    /// Of a zone, an interval and a timestamp: the function's value, or else its `crossing` of that number.
+    pub(super) fn apply(self, crossing: Option<u8>, args: [&ArrayRef; 3], result: &DataType) -> Result<ArrayRef> {
+        let [zones, intervals, stamps] = args;
+        let zone = first(zones)?;
+        let value = |(by, stamp)| match crossing {
+            None => self.of(zone.rules(), by, stamp).map(Some),
+            Some(index) => self.crossings(zone.rules(), by, stamp).map(|all| all.get(usize::from(index)).copied()),
+        };
+        let pairs = intervals.as_primitive::<IntervalMonthDayNanoType>().iter().zip(micros(stamps));
+        let values = pairs.map(|(by, stamp)| by.zip(stamp).map_or(Some(None), value));
+        let values = values.collect::<Option<TimestampMicrosecondArray>>().ok_or_else(|| out_of_range(result))?;
+        Ok(Arc::new(values.with_data_type(result.clone())))
+    }
+}
+
+/// Instants as text, or text as instants.
+pub(super) fn convert_text(zones: &ArrayRef, values: &ArrayRef) -> Result<ArrayRef> {
+    let zone = first(zones)?;
+    match values.as_string_opt() {
+        Some(texts) => text::parse_instants(texts, &zone),
+        None => text::print_instants(values, &zone),
+    }
+}
+
+/// Every row has the same zone.
+fn first(zones: &ArrayRef) -> Result<Zone> {
+    zones.as_string::<i32>().iter().flatten().next().map_or_else(|| Ok(Zone::default()), Zone::parse)
+}
+
+/// The offsets before and after the days around `time`, and the changes of clocks in them.
+fn near(rules: &Rules, time: i64) -> ([i64; 2], Vec<i64>) {
+    let [start, end] = [-2, 2].map(|days| time.saturating_add(days * MICROS_PER_DAY));
+    let offsets = [start, end].map(|at| rules.ahead_micros(at));
+    (offsets, if offsets[0] == offsets[1] { Vec::new() } else { rules.transitions(start, end) })
+}
+
+/// The local times that may give `sum` when `by` is added, and the midnights among them at which the sum may jump.
+fn starts_of(sum: i64, by: Interval) -> Option<Vec<i64>> {
+    if by.months == 0 {
+        return Some(vec![add_days(sum, by.days.checked_neg()?)?]);
+    }
+    let start = add_months(sum, by.months.checked_neg()?)?;
+    let midnight = start - start.rem_euclid(MICROS_PER_DAY);
+    (0..=4).flat_map(|days| [add_days(start, days), add_days(midnight, days)]).collect()
+}
+
+fn add_days(shown: i64, days: i32) -> Option<i64> {
+    shown.checked_add(i64::from(days).checked_mul(MICROS_PER_DAY)?)
+}
+
+fn add_months(shown: i64, months: i32) -> Option<i64> {
+    let start = civil(shown).ok()?;
+    let count = Months::new(months.unsigned_abs());
+    if months < 0 { start.checked_sub_months(count) } else { start.checked_add_months(count) }.map(micros_of)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn crossings_are_those_that_a_walk_through_time_finds() {
+        const STEP: i64 = MICROS_PER_HOUR / 2;
+        let sums = [(0, -1), (0, 7), (0, -217), (0, 147), (-1, 0), (4, 0)].map(|by| (Zoned::Add, by));
+        for name in ["Europe/Paris", "America/Nuuk", "America/Havana", "Australia/Lord_Howe", "Pacific/Auckland"] {
+            let rules = Rules::named(name).unwrap();
+            for (function, (months, days)) in [(Zoned::Local, (0, 0)), (Zoned::Instant, (0, 0))].iter().chain(&sums) {
+                let by = Interval::new(*months, *days, 0);
+                let value = |at| function.of(&rules, by, at).unwrap();
+                let max_crossings = 1 + 2 * usize::from(function.max_setbacks(&rules, by));
+                let transitions = rules.transitions(FUTURE.0, FUTURE.0 + 730 * MICROS_PER_DAY);
+                let centres = transitions.into_iter().flat_map(|at| [at, value(at)]);
+                for bound in centres.flat_map(|centre| (-3..=3).map(move |steps| centre + steps * STEP)) {
+                    let middle = 2 * bound - value(bound);
+                    let times = (-300..300).map(|steps| middle + steps * STEP);
+                    let walked = Vec::from_iter(times.filter(|at| (value(*at) >= bound) != (value(at - 1) >= bound)));
+                    assert!(walked.len() <= max_crossings, "{name} {function:?} {by:?} {bound}");
+                    assert_eq!(function.crossings(&rules, by, bound), Some(walked), "{name} {function:?} {by:?}");
+                }
+            }
+        }
+    }
+}

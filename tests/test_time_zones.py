@@ -1,0 +1,172 @@
+"""A session's time zone means what it does in PostgreSQL, and a materialized view keeps that of its creator."""
+
+import contextlib
+import datetime
+
+import psycopg
+import pytest
+from harness import eventually
+from psycopg import errors
+from random_sql import engines
+
+ZONES = ["Asia/Tokyo", "europe/paris", "America/Sao_Paulo", "Australia/Lord_Howe", "Asia/Kathmandu", "CET"]
+ZONES += ["GMT-09:00", "+05:30", "-3.5", "Etc/GMT+5", "UTC"]
+# The days on which Paris, São Paulo and Lord Howe changed their clocks in 2018.
+CHANGES = ["2018-03-25", "2018-10-28", "2018-02-18", "2018-11-04", "2018-04-01", "2018-10-07"]
+TIMES = [
+    str(datetime.datetime.fromisoformat(day) + datetime.timedelta(minutes=minutes))
+    for day in CHANGES
+    for minutes in range(-2100, 1700, 45)
+] + ["1850-01-01 00:00:00.5", "1969-12-31 23:59:59.999999", "2500-07-01 12:00", "12345-07-01 12:00", "0044-03-15 BC"]
+EXPRESSIONS = """
+    i; i::text; i::varchar(16); i::date; i::timestamp; l::timestamptz; d::timestamptz; s::timestamptz; 'at ' || i
+    concat(i, l); i = l; l < i; d >= i; i - l; d - i; i IN (l, d); coalesce(l, i); greatest(d, i); nullif(i, l)
+    i BETWEEN '2018-03-25' AND '2018-10-28 02:30'; i IN ('2018-03-25 01:00', '2018-10-28 02:30'); i > DATE '2018-04-01'
+    i = ANY ('{2018-03-25 01:00}'); i IN (SELECT l FROM t); CASE WHEN id % 2 = 0 THEN i ELSE d END
+    i + INTERVAL '1 day'; i - INTERVAL '1 day'; INTERVAL '24 hours' + i; i - INTERVAL '7 months 3 days 1 hour'
+    i + id % 3 * INTERVAL '1 day'; i - id % 3 * INTERVAL '1 month'; d + INTERVAL '1 day'; date(i)
+    date_trunc('day', i); date_trunc('hour', i); date_trunc('minute', i); date_trunc('week', i); date_trunc('month', d)
+    date_trunc('day', l); date_trunc('day', i, 'America/Denver'); date_trunc('hour', l, 'Asia/Kolkata')
+    extract(hour FROM i); extract(dow FROM i); extract(day FROM d); extract(epoch FROM i); extract(epoch FROM l)
+    extract(epoch FROM d); extract(timezone FROM i); extract(timezone_hour FROM i); extract(timezone_minute FROM i)
+    date_part('epoch', i); date_part('minute', i); age(i, '2017-12-31 23:00'); age(d, i); age(l, l); age(l, i)
+    to_char(i, 'YYYY-MM-DD HH24:MI'); to_char(d, 'YYYY-MM-DD'); to_timestamp('2018-10-28 02:30', 'YYYY-MM-DD HH24:MI')
+    to_date('2018-10-28', 'YYYY-MM-DD'); to_timestamp(id); make_timestamptz(2018, 3, 25, id % 24, 30, 0)
+    i AT TIME ZONE 'UTC'; l AT TIME ZONE 'UTC'; i AT TIME ZONE 'CET'; l AT TIME ZONE 'asia/tokyo'; d AT TIME ZONE 'UTC'
+    date_bin('1 day', i, '2001-01-01'); date_bin('1 day', l, TIMESTAMPTZ '2001-01-01'); TIMESTAMPTZ 'epoch'
+"""
+
+
+@pytest.fixture(scope="module")
+def postgres():
+    with engines.postgres() as address:
+        yield address
+
+
+@pytest.mark.parametrize("zone", ZONES)
+def test_queries_and_views_give_what_postgresql_gives(cluster, postgres, zone):
+    ours, theirs, other = engines.connect(cluster[0]), engines.Connection(postgres), engines.connect(cluster[1])
+    rows = ", ".join(f"({number}, '{at} UTC', '{at}', '{at}', '{at}')" for number, at in enumerate(TIMES))
+    for db in (ours, theirs):
+        db.must("DROP TABLE IF EXISTS t; CREATE TABLE t (id INT, i TIMESTAMPTZ, l TIMESTAMP, d DATE, s TEXT)")
+        db.must(f"SET TimeZone = '{zone}'; INSERT INTO t VALUES {rows}")
+    expressions = [each.strip() for each in EXPRESSIONS.strip().replace("\n", ";").split(";")]
+    queries = [f"SELECT id, {expression} FROM t ORDER BY id" for expression in expressions]
+    queries += ["SELECT i FROM t UNION SELECT l FROM t ORDER BY 1"]
+    queries += ["SELECT a.id, b.id FROM t a JOIN (SELECT id, l AS i FROM t) b USING (i) ORDER BY 1, 2"]
+    queries += ["SELECT * FROM generate_series(TIMESTAMPTZ '2018-03-20', '2018-04-05', '1 day')"]
+    queries += ["SELECT lag(i, 1, l) OVER (ORDER BY id) FROM t ORDER BY id"]
+    assert [query for query in queries if ours.run(query).rows != theirs.must(query)] == []
+
+    columns = ", ".join(f"({expression})::text AS c{number}" for number, expression in enumerate(expressions))
+    ours.must(f"CREATE MATERIALIZED VIEW v AS SELECT id, {columns} FROM t")
+    assert other.must("SELECT * FROM v ORDER BY id") == theirs.must(f"SELECT id, {columns} FROM t ORDER BY id")
+    for db in (ours, theirs, other):
+        db.close()
+
+
+def test_the_rules_are_current_and_named(db):
+    hour = "SELECT extract(hour FROM TIMESTAMPTZ '2026-12-15 19:00Z' AT TIME ZONE %s)::int"
+    assert db.execute(hour, ["America/Vancouver"]).fetchone() == (12,)
+    assert db.execute(hour, ["America/Edmonton"]).fetchone() == (13,)
+    assert db.execute("SHOW timezone_data").fetchone()[0] >= "2026f"
+
+
+@pytest.mark.parametrize(
+    ("zone", "shown"),
+    [
+        ("9", "09:00:00+09"),
+        ("-0.5", "23:30:00-00:30"),
+        ("'UTC+3'", "21:00:00-03"),
+        ("INTERVAL '+05:30' HOUR TO MINUTE", "05:30:00+05:30"),
+        ("INTERVAL '2' HOUR", "02:00:00+02"),
+        *((f"'{name}'", "00:00:00+00") for name in ("UCT", ":UTC", "posix/UTC", "Z", "-00:00", "+0000", "<+00>-00")),
+    ],
+)
+def test_a_zone_may_be_spelled_in_many_ways(db, zone, shown):
+    db.execute(f"SET TIME ZONE {zone}")
+    assert db.execute("SELECT substr(TIMESTAMPTZ '2024-01-02 00:00Z'::text, 12)").fetchone() == (shown,)
+
+
+@pytest.mark.parametrize("zone", ["Europe/Nowhere", "Etc/", "UTC,Japan", "UTC+", "1e30", "nan", "../../etc/localtime"])
+def test_an_unknown_zone_is_refused(cluster, zone):
+    with pytest.raises(psycopg.OperationalError, match="not recognized"):
+        cluster[0].connect(options=f"-c TimeZone={zone}")
+
+
+def test_a_prepared_statement_follows_the_zone_and_a_rollback_undoes_it(cluster):
+    with contextlib.closing(cluster[0].connect(options="-c TimeZone=asia/tokyo")) as db:
+
+        def hour():
+            return db.execute("SELECT extract(hour FROM to_timestamp(0))::int", prepare=True).fetchone()[0]
+
+        assert (hour(), db.info.parameter_status("TimeZone")) == (9, "Asia/Tokyo")
+        db.execute("BEGIN; SET TIME ZONE 'Europe/Paris'")
+        assert (hour(), db.info.parameter_status("TimeZone")) == (1, "Europe/Paris")
+        db.execute("ROLLBACK")
+        assert (hour(), db.info.parameter_status("TimeZone")) == (9, "Asia/Tokyo")
+
+
+def test_writes_and_their_defaults_are_in_the_writers_zone(db):
+    db.execute("SET TIME ZONE 'America/Phoenix'")
+    db.execute("""CREATE TABLE t (
+        at TIMESTAMPTZ, fixed TIMESTAMPTZ DEFAULT '2024-01-01', local TIMESTAMP DEFAULT now(), now TIMESTAMPTZ DEFAULT now()
+    )""")
+    db.execute("SET TIME ZONE 'Asia/Tokyo'")
+    db.execute("INSERT INTO t (at) VALUES ('2024-01-01 09:00'), (%s)", ["2024-01-01 09:00"])
+    db.execute("INSERT INTO t (at) VALUES (%b)", [datetime.datetime(2024, 1, 1, 9)])
+    with db.cursor().copy("COPY t (at) FROM STDIN") as copy:
+        copy.write("2024-01-01 09:00\n2024-01-01 01:00+01\n")
+    with db.cursor().copy("COPY t (at) TO STDOUT") as copy:
+        assert b"".join(copy) == b"2024-01-01 09:00:00+09\n" * 5
+    db.execute("SET TIME ZONE 'UTC'")
+    rows = db.execute("SELECT at::text, fixed::text, (local - now)::text FROM t").fetchall()
+    assert rows == [("2024-01-01 00:00:00+00", "2024-01-01 07:00:00+00", "09:00:00")] * 5
+
+
+def test_a_plain_view_has_its_creators_literals_and_its_readers_zone(db):
+    db.execute("CREATE TABLE t (a INT); INSERT INTO t VALUES (1); SET TIME ZONE 'Asia/Tokyo'")
+    db.execute("CREATE VIEW v AS SELECT TIMESTAMPTZ '2024-01-01 09:00'::text AS shown FROM t")
+    db.execute("SET TIME ZONE 'Europe/Paris'")
+    assert db.execute("SELECT * FROM v").fetchone() == ("2024-01-01 01:00:00+01",)
+
+
+def test_a_materialized_view_keeps_its_creators_zone_through_a_restart(start_cluster):
+    cluster = start_cluster()
+    cluster[0].sql("""
+        SET TIME ZONE 'Asia/Tokyo'; CREATE TABLE t (at TIMESTAMPTZ); INSERT INTO t VALUES ('2024-03-01 20:00Z');
+        CREATE MATERIALIZED VIEW v (day, n) WITH (key = 'day') AS SELECT at::date::text, count(*) FROM t GROUP BY 1""")
+    for node in cluster:
+        node.kill()
+    for node in cluster:
+        node.start()
+    cluster.wait_ready()
+    cluster[1].sql("INSERT INTO t VALUES ('2024-03-01 21:00')")
+    assert [node.sql("SELECT * FROM v") for node in cluster] == [[("2024-03-02", 2)]] * 3
+
+
+def test_views_that_compare_with_now_are_right_as_the_clocks_go_back(db):
+    """The zone is made up: its clocks go back by two seconds, a few seconds from now."""
+    db.execute("CREATE TABLE t (id INT, i TIMESTAMPTZ, l TIMESTAMP)")
+    (start,) = db.execute("SELECT date_trunc('second', localtimestamp)").fetchone()
+    change = start + datetime.timedelta(seconds=10)
+    day = change.timetuple().tm_yday - 1
+    db.execute(f"SET TIME ZONE 'AAA0BBB-0:00:02,{(day + 180) % 365},{day}/{change.time()}'")
+    db.execute(f"""INSERT INTO t SELECT n, at AT TIME ZONE 'UTC', at FROM (
+        SELECT n, TIMESTAMP '{start}' + n * INTERVAL '0.25 seconds' - back AS at FROM generate_series(-20, 80) AS n,
+        (VALUES (INTERVAL '0'), (INTERVAL '1 day'), (INTERVAL '1 month')) AS ago (back)) AS times""")
+    tests = ["l <= localtimestamp", "i > now() - INTERVAL '1 day'", "i >= now() - INTERVAL '1 month'"]
+    tests += ["i::date = current_date", "i >= date_trunc('day', now()) - INTERVAL '1 day'", "i >= current_date - 1"]
+    tests += ["i >= date_trunc('hour', now())", "l > now() - INTERVAL '1 day 1 second'"]
+    for number, test in enumerate(tests):
+        db.execute(f"CREATE MATERIALIZED VIEW v{number} AS SELECT id FROM t WHERE {test}")
+
+    def agree_until_the_change_is_over():
+        for number, test in enumerate(tests):
+            both = f"SELECT (SELECT sum(id + 99) FROM v{number}), (SELECT sum(id + 99) FROM t WHERE {test})"
+            kept, computed = db.execute(both).fetchone()
+            if kept != computed:
+                pytest.fail(f"{test}: the view has {kept}, and its query gives {computed}")
+        return db.execute("SELECT localtimestamp").fetchone()[0] > change + datetime.timedelta(seconds=2)
+
+    eventually(agree_until_the_change_is_over)
