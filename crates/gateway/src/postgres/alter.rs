@@ -18,7 +18,8 @@ impl Connection {
     /// `is_last` says that an implicit transaction ends with this statement.
     pub async fn alter(&mut self, statement: &Alter, is_last: bool) -> Result<()> {
         self.begin_change(Rights::Administer).await?;
-        let statement = Alter { zone: self.session.zone().clone(), ..statement.clone() };
+        let mut statement = statement.clone();
+        statement.zone = self.session.zone().clone();
         self.change_catalog(Change::Relation(statement), is_last).await
     }
 

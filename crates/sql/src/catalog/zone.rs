@@ -13,7 +13,7 @@ use super::{Catalog, Relation};
 use crate::bind::Binder;
 use crate::budget::Planning;
 use crate::kernel::parse_instants;
-use crate::scalar::Evaluator;
+use crate::scalar::{Evaluator, build};
 use crate::statement::with_option;
 use crate::types::{Declared, timestamptz};
 use crate::{Alter, Result, Zone, ast, quote_literal};
@@ -67,11 +67,13 @@ impl Relation {
         }
         let catalog = Catalog::default();
         let mut binder = Binder::new(&catalog, None).in_zone(zone);
-        binder.time = now;
-        binder.transaction_time = now;
         for (position, (field, rule)) in self.schema.fields().iter().zip(&self.rules).enumerate() {
-            if rule.default.as_ref().is_some_and(|it| it.uses_now()) && rows.column_by_name(field.name()).is_none() {
-                let value = Planning::Statement.run(|| Evaluator::constant(&binder.default(self, position)?))?;
+            if let Some(now) = now
+                && rule.default.as_ref().is_some_and(|it| it.uses_now())
+                && rows.column_by_name(field.name()).is_none()
+            {
+                let value = Planning::Statement
+                    .run(|| Evaluator::constant(&binder.default(self, position)?.at_time(&build::instant(now))))?;
                 columns.push((field.name().clone(), value.to_array_of_size(rows.num_rows())?, true));
             }
         }
