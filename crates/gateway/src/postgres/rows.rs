@@ -104,7 +104,7 @@ impl Rows {
         self.failure.clone().map_or(Ok(()), Err)?;
         self.columns.clear();
         let Some(batch) = self.batches.try_next().await? else { return Ok(false) };
-        self.columns = batch.columns().iter().map(|array| Column::new(array, zone)).collect::<Result<_>>()?;
+        self.columns = batch.columns().iter().map(|array| Column::in_zone(array, zone)).collect::<Result<_>>()?;
         self.unsent = 0..batch.num_rows();
         Ok(true)
     }

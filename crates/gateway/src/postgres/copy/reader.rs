@@ -446,7 +446,7 @@ mod tests {
             message_bytes in 1..9usize,
         ) {
             let column = |index: usize| Arc::new(rows.iter().map(|row| row[index].clone()).collect::<StringArray>());
-            let columns = [0, 1].map(|index| Column::new(&(column(index) as ArrayRef), &sql::Zone::default()).unwrap());
+            let columns = [0, 1].map(|index| Column::new(&(column(index) as ArrayRef)).unwrap());
             let mut bytes = dialect.header(["a", "b"].into_iter()).unwrap_or_default();
             (0..rows.len()).for_each(|row| dialect.put_row(&columns, row, row as u64, &mut BytesMut::new(), &mut bytes));
             bytes.extend(dialect.trailer(rows.len() as u64).unwrap_or_default());

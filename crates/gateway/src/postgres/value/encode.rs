@@ -38,7 +38,12 @@ enum Values {
 }
 
 impl Column {
-    pub fn new(array: &ArrayRef, zone: &Zone) -> Result<Self> {
+    /// Its instants are written in UTC.
+    pub fn new(array: &ArrayRef) -> Result<Self> {
+        Self::in_zone(array, &Zone::default())
+    }
+
+    pub fn in_zone(array: &ArrayRef, zone: &Zone) -> Result<Self> {
         let postgres = postgres_type(array.data_type());
         let exact = CastOptions { safe: false, ..CastOptions::default() };
         let twin = || cast_with_options(array, &arrow_type(&postgres).unwrap_or(DataType::Utf8), &exact);
@@ -58,7 +63,7 @@ impl Column {
             Type::INTERVAL => Values::Interval(downcast_array(&twin()?)),
             _ => match (array.as_list_opt::<i32>(), item_type(&postgres)) {
                 (Some(lists), Some(item)) => {
-                    let items = Box::new(Self::new(lists.values(), zone)?);
+                    let items = Box::new(Self::in_zone(lists.values(), zone)?);
                     Values::Array { lists: lists.clone(), items, item_oid: item.oid() }
                 }
                 _ => Values::Text(as_text(array)?),
