@@ -27,6 +27,8 @@ pub(super) struct CheckpointHold {
     pub target: Option<Time>,
     /// The last checkpoint that the node has told of.
     pub told: Time,
+    /// How long the last one took that began and ended in one generation.
+    pub took_ms: u64,
     /// Why the history since then has been let go, if it has.
     pub lost: Option<Fallback>,
 }
@@ -94,22 +96,22 @@ pub struct Image {
     through: Time,
     /// Those of which it has every row of every table.
     key_hashes: HashRanges,
-    arrangements: Vec<ArrangementImage>,
+    pub(super) arrangements: Vec<ArrangementImage>,
 }
 
-struct ArrangementImage {
-    id: ArrangementId,
+pub(super) struct ArrangementImage {
+    pub id: ArrangementId,
     /// `None` for a table.
-    layout: Option<Layout>,
+    pub layout: Option<Layout>,
     built_at: Time,
     /// Nobody will read earlier times than this.
     since: Time,
-    spines: Vec<SpineImage>,
+    pub spines: Vec<SpineImage>,
 }
 
-struct SpineImage {
+pub(super) struct SpineImage {
     part: Part,
-    snapshot: Snapshot,
+    pub snapshot: Snapshot,
     /// The share of its bytes that would be left once everything had merged.
     live_share: f64,
 }
@@ -136,6 +138,9 @@ impl Worker {
         if std::mem::replace(&mut self.hold.told, saved) != saved {
             self.hold.saved = Some(saved);
             self.hold.lost = None;
+            if self.is_settled && self.rounds.as_ref().is_some_and(|rounds| rounds.background.start < saved) {
+                self.hold.took_ms = self.time.0.saturating_sub(saved.0);
+            }
         }
         if target > saved && self.hold.target != Some(target) {
             // A run with times on both sides would be read for this increment, and again for the next.
@@ -182,7 +187,7 @@ impl ArrangementImage {
     }
 
     /// Whether its changes since `after` can be told from what came before, and lead on from what was saved then.
-    fn can_follow(&self, after: Time) -> bool {
+    pub fn can_follow(&self, after: Time) -> bool {
         // A generation that starts at a checkpoint may build a view anew that has been saved for it already.
         self.built_at < after && self.spines.iter().all(|spine| spine.snapshot.since() <= after)
     }
