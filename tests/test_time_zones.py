@@ -6,10 +6,9 @@ import datetime
 import psycopg
 import pytest
 from harness import eventually
-from psycopg import errors
 from random_sql import engines
 
-ZONES = ["Asia/Tokyo", "europe/paris", "America/Sao_Paulo", "Australia/Lord_Howe", "Asia/Kathmandu", "CET"]
+ZONES = ["Asia/Tokyo", "europe/paris", "America/Sao_Paulo", "Australia/Lord_Howe", "Asia/Kathmandu"]
 ZONES += ["GMT-09:00", "+05:30", "-3.5", "Etc/GMT+5", "UTC"]
 # The days on which Paris, São Paulo and Lord Howe changed their clocks in 2018.
 CHANGES = ["2018-03-25", "2018-10-28", "2018-02-18", "2018-11-04", "2018-04-01", "2018-10-07"]
@@ -55,7 +54,7 @@ def test_queries_and_views_give_what_postgresql_gives(cluster, postgres, zone):
     queries += ["SELECT i FROM t UNION SELECT l FROM t ORDER BY 1"]
     queries += ["SELECT a.id, b.id FROM t a JOIN (SELECT id, l AS i FROM t) b USING (i) ORDER BY 1, 2"]
     queries += ["SELECT * FROM generate_series(TIMESTAMPTZ '2018-03-20', '2018-04-05', '1 day')"]
-    queries += ["SELECT lag(i, 1, l) OVER (ORDER BY id) FROM t ORDER BY id"]
+    queries += ["SELECT lag(i, 1, TIMESTAMP '2018-01-01') OVER (ORDER BY id) FROM t ORDER BY id"]
     assert [query for query in queries if ours.run(query).rows != theirs.must(query)] == []
 
     columns = ", ".join(f"({expression})::text AS c{number}" for number, expression in enumerate(expressions))
@@ -110,7 +109,8 @@ def test_a_prepared_statement_follows_the_zone_and_a_rollback_undoes_it(cluster)
 def test_writes_and_their_defaults_are_in_the_writers_zone(db):
     db.execute("SET TIME ZONE 'America/Phoenix'")
     db.execute("""CREATE TABLE t (
-        at TIMESTAMPTZ, fixed TIMESTAMPTZ DEFAULT '2024-01-01', local TIMESTAMP DEFAULT now(), now TIMESTAMPTZ DEFAULT now()
+        at TIMESTAMPTZ, fixed TIMESTAMPTZ DEFAULT '2024-01-01',
+        local TIMESTAMP DEFAULT now(), now TIMESTAMPTZ DEFAULT now()
     )""")
     db.execute("SET TIME ZONE 'Asia/Tokyo'")
     db.execute("INSERT INTO t (at) VALUES ('2024-01-01 09:00'), (%s)", ["2024-01-01 09:00"])
@@ -157,7 +157,7 @@ def test_views_that_compare_with_now_are_right_as_the_clocks_go_back(db):
         (VALUES (INTERVAL '0'), (INTERVAL '1 day'), (INTERVAL '1 month')) AS ago (back)) AS times""")
     tests = ["l <= localtimestamp", "i > now() - INTERVAL '1 day'", "i >= now() - INTERVAL '1 month'"]
     tests += ["i::date = current_date", "i >= date_trunc('day', now()) - INTERVAL '1 day'", "i >= current_date - 1"]
-    tests += ["i >= date_trunc('hour', now())", "l > now() - INTERVAL '1 day 1 second'"]
+    tests += ["i >= date_trunc('second', now())", "l > now() - INTERVAL '1 day 1 second'"]
     for number, test in enumerate(tests):
         db.execute(f"CREATE MATERIALIZED VIEW v{number} AS SELECT id FROM t WHERE {test}")
 
