@@ -82,8 +82,10 @@ pub struct Binder<'a> {
     pub parameter_texts: &'a [Option<crate::TextType>],
     /// The parameters' values, if the statement is about to run.
     pub parameters: Option<&'a [ScalarValue]>,
-    /// What `now()` is, if the statement is about to run.
+    /// The time that the statement reads, if it is about to run.
     pub time: Option<Time>,
+    /// What `now()` is then.
+    pub transaction_time: Option<Time>,
     pub asked_for_time: bool,
     zones: zoned::Zones,
     /// Whether anything has been bound otherwise than it would be in UTC.
@@ -115,6 +117,7 @@ impl<'a> Binder<'a> {
             parameter_texts: &[],
             parameters: None,
             time: None,
+            transaction_time: None,
             asked_for_time: false,
             zones: zoned::Zones::default(),
             asked_for_zone: false,

@@ -9,10 +9,10 @@ use std::{
     time::{Duration, Instant},
 };
 
-use consensus::{Config, Error, Log, Machine, Node, Standing, Status, Term, seats::Role};
+use consensus::{Config, Error, Init, Log, Machine, Node, Standing, Status, Term, seats::Role};
 use exchange::{Address, Network, NetworkConfig};
 use serde::{Deserialize, Serialize};
-use tokio::runtime::Runtime;
+use tokio::{runtime::Runtime, task::JoinSet};
 
 /// Long enough for a loaded machine. Only a failing test waits this long.
 const TIME_LIMIT: Duration = Duration::from_secs(30);
@@ -32,6 +32,14 @@ impl Machine for Numbers {
     }
 }
 
+/// As `deltrie init` does, but without end.
+pub async fn keep_asking<M: Machine>(log: Log<M>, request: Init) {
+    loop {
+        log.init(request).await;
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+}
+
 struct Process {
     log: Log<Numbers>,
     network: Network,
@@ -46,7 +54,10 @@ pub struct Cluster {
     pub nodes: Vec<Node>,
     pub seeds: usize,
     pub expect: usize,
+    /// Whether nodes that start are asked, for as long as they run, to found a cluster and to accept any loss.
     pub may_found: bool,
+    /// Those requests. They reach all the voters, so a start without `may_found` ends them.
+    requests: JoinSet<()>,
     pub bad_disks: usize,
     pub disks_never_go_back: bool,
     processes: BTreeMap<usize, Process>,
@@ -77,6 +88,7 @@ impl Cluster {
             seeds: machines.len().min(3),
             expect: machines.len(),
             may_found: true,
+            requests: JoinSet::new(),
             bad_disks: 2,
             disks_never_go_back: false,
             processes: BTreeMap::new(),
@@ -115,13 +127,18 @@ impl Cluster {
             dir: self.dir(node),
             me: self.nodes[node].clone(),
             seeds: self.nodes[..self.seeds].iter().map(|seed| seed.address.clone()).collect(),
-            expect: self.may_found.then_some(self.expect),
             bad_disks: self.bad_disks,
             disk_never_goes_back: self.disks_never_go_back,
             cluster: None,
         };
         let network = runtime.block_on(Network::bind(NetworkConfig::new(config.me.address.clone()))).unwrap();
         let log = runtime.block_on(Log::start(config, network.clone()))?;
+        if self.may_found {
+            let request = Init { expect: self.expect, accept_loss: true };
+            self.requests.spawn_on(keep_asking(log.clone(), request), runtime.handle());
+        } else {
+            self.requests.abort_all();
+        }
         self.processes.insert(node, Process { log, network, runtime });
         Ok(())
     }
@@ -315,14 +332,19 @@ impl Cluster {
     pub fn assert_waits_for_lost_disks(&mut self, lost: [usize; 2]) {
         let names_them = |node| {
             let said = self.status(node).waiting_for.unwrap_or_default();
-            said.contains("--expect") && lost.iter().all(|it| said.contains(&self.nodes[*it].address.to_string()))
+            said.contains("--accept-loss") && lost.iter().all(|it| said.contains(&self.nodes[*it].address.to_string()))
         };
         self.until("word of the lost disks", || self.all().all(names_them).then_some(()));
+        self.init(lost[0], false);
         self.assert_nobody_leads_for_a_while();
-        self.kill(lost);
-        self.may_found = true;
-        self.start(lost);
+        self.init(self.all().find(|node| !lost.contains(node)).unwrap(), true);
         self.write(1);
+    }
+
+    /// Asks one node until it is killed, or the result is aborted.
+    pub fn init(&self, node: usize, accept_loss: bool) -> tokio::task::JoinHandle<()> {
+        let request = Init { expect: self.expect, accept_loss };
+        self.processes[&node].runtime.spawn(keep_asking(self.log(node).clone(), request))
     }
 
     pub fn assert_nobody_leads_for_a_while(&self) {
