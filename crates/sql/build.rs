@@ -1,4 +1,4 @@
-//! Digests all that decides what SQL evaluates to: the sources of this crate and of `dataflow`, and their libraries.
+//! Digests all that decides what SQL evaluates to: the sources of this crate, `dataflow` and `repr`, and their libraries.
 
 use std::collections::BTreeSet;
 use std::fs;
@@ -6,7 +6,7 @@ use std::path::Path;
 
 use xxhash_rust::xxh3::Xxh3;
 
-const SOURCES: [&str; 2] = ["src", "../dataflow/src"];
+const SOURCES: [&str; 3] = ["src", "../dataflow/src", "../repr/src"];
 const LOCK_FILE: &str = "../../Cargo.lock";
 
 fn main() {

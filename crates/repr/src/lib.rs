@@ -1,4 +1,4 @@
-//! The ids, times and errors that every other crate shares.
+//! The ids, times, errors and SQL types that every other crate shares.
 //!
 //! It is below all of them, and small, so that the crates that never see a row build without Arrow or DataFusion.
 
@@ -6,10 +6,14 @@ mod error;
 mod exchange;
 mod hash_range;
 mod ids;
+#[cfg(feature = "datafusion")]
+mod sql_type;
 mod time;
 
 pub use error::{Error, OUT_OF_MEMORY_MARK, Result, SqlState};
 pub use exchange::{Exchange, Frame, Received, RoundId, Stream};
 pub use hash_range::{HashRange, HashRanges};
 pub use ids::{ArrangementId, RelationId, WorkerId};
+#[cfg(feature = "datafusion")]
+pub use sql_type::{SqlType, TimeZone};
 pub use time::{Generation, Lineage, Stamp, Time};

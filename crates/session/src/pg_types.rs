@@ -1,10 +1,8 @@
-//! PostgreSQL's type for each of Arrow's, and the reverse.
+//! PostgreSQL's type for each of ours, and the reverse.
 
-use std::sync::Arc;
-
-use arrow::datatypes::{DataType, Field, IntervalUnit, TimeUnit};
+use arrow::datatypes::{DataType, TimeUnit};
 use postgres_types::Type;
-use sql::TextType;
+use repr::{SqlType, TimeZone};
 
 /// Each Postgres type that is sent, the type of an array of it, and its size in bytes if that is fixed.
 const TYPES: [(Type, Type, i16); 14] = [
@@ -25,27 +23,32 @@ const TYPES: [(Type, Type, i16); 14] = [
 ];
 
 /// The type that clients are told. What has no twin in Postgres is text.
-pub fn postgres_type(data_type: &DataType) -> Type {
+pub fn postgres_type(data_type: &SqlType) -> Type {
     match data_type {
-        DataType::Boolean => Type::BOOL,
-        DataType::Int8 | DataType::UInt8 | DataType::Int16 => Type::INT2,
-        DataType::UInt16 | DataType::Int32 => Type::INT4,
-        DataType::UInt32 | DataType::Int64 | DataType::UInt64 => Type::INT8,
-        DataType::Float16 | DataType::Float32 => Type::FLOAT4,
-        DataType::Float64 => Type::FLOAT8,
-        DataType::Binary | DataType::LargeBinary | DataType::BinaryView | DataType::FixedSizeBinary(_) => Type::BYTEA,
-        DataType::Date32 | DataType::Date64 => Type::DATE,
-        DataType::Time32(_) | DataType::Time64(_) => Type::TIME,
-        DataType::Timestamp(_, None) => Type::TIMESTAMP,
-        DataType::Timestamp(_, Some(_)) => Type::TIMESTAMPTZ,
-        DataType::Interval(_) | DataType::Duration(_) => Type::INTERVAL,
-        DataType::Dictionary(_, values) => postgres_type(values),
-        DataType::List(item) => {
-            let item = postgres_type(item.data_type());
+        SqlType::Boolean => Type::BOOL,
+        SqlType::Int16 => Type::INT2,
+        SqlType::Int32 => Type::INT4,
+        SqlType::Int64 => Type::INT8,
+        SqlType::Float64 => Type::FLOAT8,
+        SqlType::Decimal(..) | SqlType::WideDecimal(..) => Type::NUMERIC,
+        SqlType::Unknown | SqlType::Text => Type::TEXT,
+        SqlType::Varchar => Type::VARCHAR,
+        SqlType::Char => Type::BPCHAR,
+        SqlType::Date => Type::DATE,
+        SqlType::Timestamp(TimeZone::Without) => Type::TIMESTAMP,
+        SqlType::Timestamp(TimeZone::With) => Type::TIMESTAMPTZ,
+        SqlType::Interval => Type::INTERVAL,
+        SqlType::Array(item) => {
+            let item = postgres_type(&item.or_plain_text());
             TYPES.into_iter().find(|(scalar, ..)| *scalar == item).map_or(Type::TEXT, |(_, array, _)| array)
         }
-        decimal if decimal.is_decimal() => Type::NUMERIC,
-        _ => Type::TEXT,
+        SqlType::Foreign(DataType::Float16 | DataType::Float32) => Type::FLOAT4,
+        SqlType::Foreign(DataType::Time32(_) | DataType::Time64(_)) => Type::TIME,
+        SqlType::Foreign(bytes) if bytes.is_binary() => Type::BYTEA,
+        SqlType::Foreign(arrow) => match SqlType::holding(arrow) {
+            SqlType::Foreign(_) => Type::TEXT,
+            ours => postgres_type(&ours),
+        },
     }
 }
 
@@ -54,42 +57,34 @@ pub fn size_bytes(postgres: &Type) -> i16 {
 }
 
 /// A decimal's precision and scale, packed as Postgres does.
-pub fn modifier(data_type: &DataType) -> i32 {
+pub fn modifier(data_type: &SqlType) -> i32 {
     match data_type {
-        DataType::Decimal128(precision, scale @ 0..) => (i32::from(*precision) << 16 | i32::from(*scale)) + 4,
+        SqlType::Decimal(precision, scale @ 0..) => (i32::from(*precision) << 16 | i32::from(*scale)) + 4,
         _ => -1,
     }
 }
 
-/// The Arrow type that values of a Postgres type have. A NUMERIC's scale comes with each value.
-pub fn arrow_type(postgres: &Type) -> Option<DataType> {
+/// Our type for values of a Postgres type. A NUMERIC's scale comes with each value.
+pub fn sql_type(postgres: &Type) -> Option<SqlType> {
     Some(match *postgres {
-        Type::BOOL => DataType::Boolean,
-        Type::INT2 => DataType::Int16,
-        Type::INT4 => DataType::Int32,
-        Type::INT8 | Type::OID => DataType::Int64,
-        Type::FLOAT4 => DataType::Float32,
-        Type::FLOAT8 => DataType::Float64,
-        Type::NUMERIC => DataType::Decimal128(38, 9),
-        Type::TEXT | Type::VARCHAR | Type::BPCHAR | Type::NAME | Type::CHAR => DataType::Utf8,
-        Type::BYTEA => DataType::Binary,
-        Type::DATE => DataType::Date32,
-        Type::TIME => DataType::Time64(TimeUnit::Microsecond),
-        Type::TIMESTAMP => DataType::Timestamp(TimeUnit::Microsecond, None),
-        Type::TIMESTAMPTZ => DataType::Timestamp(TimeUnit::Microsecond, Some("UTC".into())),
-        Type::INTERVAL => DataType::Interval(IntervalUnit::MonthDayNano),
-        _ => DataType::List(Arc::new(Field::new_list_field(arrow_type(item_type(postgres)?)?, true))),
+        Type::BOOL => SqlType::Boolean,
+        Type::INT2 => SqlType::Int16,
+        Type::INT4 => SqlType::Int32,
+        Type::INT8 | Type::OID => SqlType::Int64,
+        Type::FLOAT4 => SqlType::Foreign(DataType::Float32),
+        Type::FLOAT8 => SqlType::Float64,
+        Type::NUMERIC => SqlType::Decimal(38, 9),
+        Type::TEXT | Type::NAME | Type::CHAR => SqlType::Text,
+        Type::VARCHAR => SqlType::Varchar,
+        Type::BPCHAR => SqlType::Char,
+        Type::BYTEA => SqlType::Foreign(DataType::Binary),
+        Type::DATE => SqlType::Date,
+        Type::TIME => SqlType::Foreign(DataType::Time64(TimeUnit::Microsecond)),
+        Type::TIMESTAMP => SqlType::Timestamp(TimeZone::Without),
+        Type::TIMESTAMPTZ => SqlType::Timestamp(TimeZone::With),
+        Type::INTERVAL => SqlType::Interval,
+        _ => sql_type(item_type(postgres)?)?.array(),
     })
-}
-
-/// That of a value of this type, or of its items.
-pub fn text_type(postgres: &Type) -> Option<TextType> {
-    match *item_type(postgres).unwrap_or(postgres) {
-        Type::TEXT | Type::NAME | Type::CHAR => Some(TextType::Text),
-        Type::VARCHAR => Some(TextType::Varchar),
-        Type::BPCHAR => Some(TextType::Char),
-        _ => None,
-    }
 }
 
 pub fn item_type(postgres: &Type) -> Option<&Type> {

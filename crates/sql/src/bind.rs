@@ -34,9 +34,10 @@ mod write;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
+use arrow::datatypes::{Schema, SchemaRef};
 use datafusion::common::ScalarValue;
 use datafusion::execution::SessionState;
+use repr::SqlType;
 use repr::{RelationId, Time};
 
 pub use environment::{Environment, OwnRules};
@@ -76,9 +77,9 @@ pub struct Binder<'a> {
     /// Only a one-off statement has one, and only it may have parameters and table functions.
     session: Option<&'a SessionState>,
     /// Each parameter's type, once the client or its context has decided it.
-    pub parameter_types: Vec<Option<DataType>>,
-    /// Which type of text the client has declared each parameter, or its items, to be.
-    pub parameter_texts: &'a [Option<crate::TextType>],
+    pub parameter_types: Vec<Option<SqlType>>,
+    /// The types that the client itself has declared.
+    pub declared_types: &'a [Option<SqlType>],
     /// The parameters' values, if the statement is about to run.
     pub parameters: Option<&'a [ScalarValue]>,
     /// What `now()` is, if the statement is about to run.
@@ -108,7 +109,7 @@ impl<'a> Binder<'a> {
             catalog,
             session,
             parameter_types: Vec::new(),
-            parameter_texts: &[],
+            declared_types: &[],
             parameters: None,
             time: None,
             asked_for_time: false,
@@ -183,7 +184,6 @@ impl<'a> Binder<'a> {
     fn new_column(&mut self, scalar: Scalar, name: &str, computed: &mut Vec<(Column, Scalar)>) -> Column {
         let column = self.ids.column(name, scalar.data_type());
         self.extents.insert(column.id, self.extent(&scalar));
-        self.follow_text_type(&column, &scalar);
         computed.push((column.clone(), scalar));
         column
     }
@@ -194,8 +194,9 @@ impl Bound {
         self.outputs.iter().map(|(_, column)| column.clone()).collect()
     }
 
+    /// Clients are told of one type of text.
     pub fn schema(&self) -> SchemaRef {
-        let field = |(name, column): &(String, Column)| Field::new(name, column.data_type.clone(), true);
+        let field = |(name, column): &(String, Column)| column.data_type.or_plain_text().field(name);
         Arc::new(Schema::new(self.outputs.iter().map(field).collect::<Vec<_>>()))
     }
 

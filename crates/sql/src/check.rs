@@ -18,7 +18,7 @@ use arrow::datatypes::{
 };
 use arrow::util::display::array_value_to_string;
 use datafusion::common::ScalarValue;
-use repr::Time;
+use repr::{SqlType, Time};
 pub use row_size::MAX_ROW_BYTES;
 pub use size::spelled_out_bytes;
 use trace::Updates;
@@ -89,7 +89,7 @@ impl Relation {
         for position in (0..columns.len()).rev() {
             let field = schema.field(position);
             columns[position] = storable(&columns[position]).map_err(|(row, holds)| {
-                self.fault(SqlState::DATETIME_OVERFLOW, field, &types::name(field.data_type()), row, holds)
+                self.fault(SqlState::DATETIME_OVERFLOW, field, &SqlType::of_field(field).to_string(), row, holds)
             })?;
             if !field.is_nullable() && columns[position].null_count() > 0 {
                 columns[position] = self.without_nulls(field, position, &columns)?;
@@ -132,7 +132,7 @@ impl Relation {
         {
             return Err(self.fault(SqlState::new(b"22021"), field, "TEXT", row, "a NUL character"));
         }
-        if self.rules.get(position).is_some_and(|rule| rule.text_type == crate::types::TextType::Char)
+        if SqlType::of_field(field) == SqlType::Char
             && let Some(row) = first_added(|text| text.ends_with(' '))
         {
             let error = self.fault(SqlState::DATA_EXCEPTION, field, "CHAR", row, "text that ends in a blank");
@@ -175,10 +175,10 @@ impl Relation {
     }
 
     fn converted(&self, field: &Field, array: &ArrayRef, conversion: Conversion) -> Result<ArrayRef> {
-        let (from, to) = (types::canonical(array.data_type()), field.data_type());
-        let parsed = conversion != Conversion::Lossless && (from == DataType::Utf8 || *to == DataType::Utf8);
+        let (from, to) = (SqlType::holding(array.data_type()), &SqlType::of_field(field));
+        let parsed = conversion != Conversion::Lossless && (from.is_text() || to.is_text());
         if types::common(&from, to).is_none() && !parsed {
-            let (name, table, to, from) = (field.name(), &self.name, types::name(to), array.data_type());
+            let (name, table, from) = (field.name(), &self.name, array.data_type());
             let message = format!("column \"{name}\" of table \"{table}\" is {to}, but the batch holds {from} there");
             return Err(Error::new(SqlState::DATATYPE_MISMATCH, message));
         }
@@ -197,7 +197,7 @@ impl Relation {
             if row < end && require_whole_microseconds(&array.slice(row, 1)).is_err() {
                 value.push_str(", which must be rounded to microseconds first");
             }
-            self.fault(error.sqlstate, field, &types::name(to), row, &value)
+            self.fault(error.sqlstate, field, &to.to_string(), row, &value)
         })
     }
 
@@ -246,21 +246,21 @@ pub fn require_whole_microseconds(array: &ArrayRef) -> Result<()> {
 }
 
 /// Converts, and makes sure of it by converting back.
-fn losslessly(array: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
+fn losslessly(array: &ArrayRef, to: &SqlType) -> Result<ArrayRef> {
     let array = match array.data_type() {
         DataType::Dictionary(_, values) => &cast_with_options(array, values, &STRICT)?,
         DataType::RunEndEncoded(_, values) => &cast_with_options(array, values.data_type(), &STRICT)?,
         DataType::UInt64 => &cast_with_options(array, &DataType::Decimal128(20, 0), &STRICT)?,
         _ => array,
     };
-    let (from, converted) = (array.data_type(), convert(array, to)?);
-    if let DataType::Decimal128(precision, _) = to {
+    let (from, converted) = (&SqlType::of(array.data_type()), convert(array, to)?);
+    if let SqlType::Decimal(precision, _) = to {
         converted.as_primitive::<Decimal128Type>().validate_decimal_precision(*precision)?;
     }
-    let floats = from.is_floating() && to.is_floating();
+    let floats = array.data_type().is_floating() && to.is_floating();
     let sure = floats
-        || from.is_null()
-        || *to == DataType::Utf8
+        || *from == SqlType::Unknown
+        || to.is_text()
         || (!to.is_floating() && from.is_numeric() && types::always_converts(from, to));
     if sure || from == to || distinct(&convert(&converted, from)?, array)?.true_count() == 0 {
         return Ok(converted);

@@ -5,8 +5,8 @@
 //! of the code that evaluates (see `build.rs`), and builds may have different names though they agree on everything.
 //! A few results are added for what that code does not settle: the compiler, its library, and the processor.
 
-use arrow::datatypes::DataType;
 use datafusion::common::ScalarValue;
+use repr::SqlType;
 
 use crate::bind::Binder;
 use crate::budget::Planning;
@@ -33,7 +33,7 @@ fn samples() -> impl Iterator<Item = String> {
 fn evaluate(expression: &str) -> Result<ScalarValue> {
     let expression = parse_expression(&format!("({expression})::text"))?;
     Planning::Statement.run(|| {
-        let scalar = Binder::new(&Catalog::default(), None).column_default(&expression, "sample", &DataType::Utf8)?;
+        let scalar = Binder::new(&Catalog::default(), None).column_default(&expression, "sample", &SqlType::Text)?;
         Evaluator::constant(&scalar)
     })
 }

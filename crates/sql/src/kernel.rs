@@ -26,7 +26,8 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, Float64Array};
 use arrow::compute::kernels::concat_elements::concat_elements_dyn;
-use arrow::datatypes::{DataType, Decimal128Type, Float64Type, Int64Type};
+use arrow::datatypes::{Decimal128Type, Float64Type, Int64Type};
+use repr::SqlType;
 use serde::{Deserialize, Serialize};
 
 pub use arithmetic::Arithmetic;
@@ -45,7 +46,7 @@ pub use storable::storable;
 pub use template::check_template;
 pub use text::invalid as invalid_text;
 
-use crate::{Error, Result, SqlState, types};
+use crate::{Error, Result, SqlState};
 
 /// Each gives NULL where its last argument is NULL.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -126,7 +127,7 @@ impl Kernel {
     }
 
     /// Applies the kernel to equally long columns.
-    pub fn apply(self, args: &[ArrayRef], result: &DataType, mut room: Room) -> Result<ArrayRef> {
+    pub fn apply(self, args: &[ArrayRef], result: &SqlType, mut room: Room) -> Result<ArrayRef> {
         match (self, args) {
             (Self::Arithmetic(arithmetic), [left, right]) => arithmetic.apply(left, right, result),
             (Self::Cast, [value]) => convert(value, result),
@@ -194,7 +195,7 @@ fn finite(arguments: &[ArrayRef], values: &ArrayRef) -> Result<ArrayRef> {
 fn exponential(exponent: f64) -> Result<f64> {
     let result = math::exp(exponent);
     if (result.is_infinite() || result == 0.0) && exponent.is_finite() {
-        return Err(out_of_range(&DataType::Float64));
+        return Err(out_of_range(&SqlType::Float64));
     }
     Ok(one_nan_and_zero(result))
 }
@@ -217,7 +218,7 @@ fn power(base: f64, exponent: f64) -> Result<f64> {
     let result = libm::pow(base, exponent);
     let has_underflowed = result == 0.0 && base != 0.0;
     if (result.is_infinite() || has_underflowed) && base.is_finite() && exponent.is_finite() {
-        return Err(out_of_range(&DataType::Float64));
+        return Err(out_of_range(&SqlType::Float64));
     }
     Ok(one_nan_and_zero(result))
 }
@@ -245,7 +246,7 @@ fn ordinal(values: &ArrayRef) -> ArrayRef {
     }
 }
 
-pub fn out_of_range(data_type: &DataType) -> Error {
+pub fn out_of_range(data_type: &SqlType) -> Error {
     let sqlstate = if data_type.is_numeric() { SqlState::NUMERIC_OUT_OF_RANGE } else { SqlState::DATETIME_OVERFLOW };
-    Error::new(sqlstate, format!("{} out of range", types::name(data_type).to_lowercase()))
+    Error::new(sqlstate, format!("{} out of range", data_type.to_string().to_lowercase()))
 }

@@ -37,13 +37,12 @@ pub use check::{MAX_ROW_BYTES, can_be_stored, require_whole_microseconds};
 pub use evaluator::evaluator_id;
 pub use identity::Identity;
 pub use kernel::{Syntax, convert, text_bytes};
-pub use repr::{Error, Result, SqlState};
+pub use repr::{Error, Result, SqlState, SqlType};
 pub use scan::{Scan, SignedStream, Source};
 pub use session::{Changes, Prepared, RowStream, Session, answer};
 pub use statement::{Alter, CopyFrom, CopyOptions, CopyTo, Moment, Query, Statement, Subscribe, Verb, Write, parse};
 pub use statement::{DropProducer, Password, UserAction, UserChange, identifier, parse_expression};
 pub use statement::{printable, quote_identifier, quote_literal, with_name};
-pub use types::{TextType, canonical};
 
 /// The syntax tree that statements are made of.
 pub use datafusion::sql::sqlparser::ast;

@@ -19,18 +19,17 @@ mod witness;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use arrow::datatypes::DataType;
 use dataflow::Ranking;
 use datafusion::catalog::TableProvider;
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::{AggregateUDF, Operator, WindowFrame, WindowFrameUnits, WindowUDF};
+use repr::SqlType;
 
 pub use decorrelate::Dependent;
 pub use weigh::Counts;
 
 use crate::Relation;
 use crate::scalar::{Column, Columns, Scalar, build};
-use crate::types::TextType;
 
 #[derive(Clone, Debug)]
 pub enum Tree {
@@ -194,7 +193,7 @@ impl Top {
 
     /// The same, as the start of a new operator that may be copied.
     pub fn numbered(ids: &mut Ids) -> Self {
-        Self { number: Some(ids.column("", DataType::Null).id), ..Self::fence() }
+        Self { number: Some(ids.column("", SqlType::Unknown).id), ..Self::fence() }
     }
 
     /// Whether it keeps all rows and adds nothing, as `OFFSET 0` does. Only a filter that can fail stays above it.
@@ -241,8 +240,6 @@ pub struct Ids {
     last: usize,
     /// For each column of a [`Tree::renamed`] copy, the id of the column that it stands for.
     originals: BTreeMap<usize, usize>,
-    /// By the ids of columns. A text that is not here is a `TEXT`.
-    pub text_types: BTreeMap<usize, TextType>,
 }
 
 impl Ids {
@@ -251,16 +248,14 @@ impl Ids {
         Self { last: usize::MAX / 2, ..Self::default() }
     }
 
-    pub fn column(&mut self, name: &str, data_type: DataType) -> Column {
+    pub fn column(&mut self, name: &str, data_type: SqlType) -> Column {
         crate::budget::step();
         self.last += 1;
         Column { id: self.last, name: name.into(), data_type }
     }
 
     pub fn copy(&mut self, column: &Column) -> Column {
-        let copy = self.column(&column.name, column.data_type.clone());
-        self.text_types.extend(self.text_types.get(&column.id).map(|&text_type| (copy.id, text_type)));
-        copy
+        self.column(&column.name, column.data_type.clone())
     }
 
     fn renamed(&mut self, column: &Column) -> Column {

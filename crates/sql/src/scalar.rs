@@ -2,6 +2,9 @@
 //!
 //! A [`Scalar`] needs no further coercion: every conversion in it is explicit, and [`build`] has folded its constants.
 //! Two that are equal compute the same thing, which is how `GROUP BY` finds its keys and views find what they share.
+//!
+//! A kernel is told the SQL type of its result, but sees only the Arrow types of its arguments. Where types that share
+//! an Arrow type differ in an operation, [`build`] therefore chooses a kernel for each.
 
 pub mod build;
 mod compile;
@@ -14,15 +17,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::sync::Arc;
 
-use arrow::datatypes::DataType;
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::{Operator, ScalarUDF};
+use repr::SqlType;
 use serde::{Deserialize, Serialize};
 
 pub use compile::{Evaluator, batch_of, builtin, schema_of};
 
 use crate::kernel::Kernel;
-use crate::types::TextType;
 use crate::{budget, types};
 
 /// No expression is deeper, so every recursion over one has a bound, whoever made it and on whichever thread.
@@ -36,15 +38,14 @@ pub struct Column {
     pub id: usize,
     /// For `EXPLAIN` only.
     pub name: Arc<str>,
-    #[serde(with = "wire::data_type")]
-    pub data_type: DataType,
+    pub data_type: SqlType,
 }
 
 pub type Columns = BTreeSet<Column>;
 
 impl Column {
     /// The column at `index` of a batch.
-    pub fn at(index: usize, data_type: &DataType) -> Self {
+    pub fn at(index: usize, data_type: &SqlType) -> Self {
         Self { id: index, name: format!("#{index}").into(), data_type: data_type.clone() }
     }
 
@@ -56,17 +57,17 @@ impl Column {
 #[derive(Clone, Debug, Eq, Serialize, Deserialize)]
 pub enum Scalar {
     Column(Column),
-    Literal(#[serde(with = "wire::value")] ScalarValue),
+    Literal(#[serde(with = "wire::value")] ScalarValue, SqlType),
     Call(Arc<Call>),
 }
 
-/// DataFusion takes timestamps for equal whatever their time zones, but their types differ.
+/// Comparing is a step of planning.
 impl PartialEq for Scalar {
     fn eq(&self, other: &Self) -> bool {
         budget::step();
         match (self, other) {
             (Self::Column(a), Self::Column(b)) => a == b,
-            (Self::Literal(a), Self::Literal(b)) => a == b && a.data_type() == b.data_type(),
+            (Self::Literal(a, a_type), Self::Literal(b, b_type)) => a == b && a_type == b_type,
             (Self::Call(a), Self::Call(b)) => a == b,
             _ => false,
         }
@@ -79,8 +80,7 @@ pub struct Call {
     parts: u32,
     pub op: Op,
     pub args: Vec<Scalar>,
-    #[serde(with = "wire::data_type")]
-    pub data_type: DataType,
+    pub data_type: SqlType,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -110,14 +110,16 @@ pub enum Op {
     Quoted(String),
     /// A number that no decimal holds exactly. Its type is not decided yet.
     Numeral(String),
-    /// Its argument, marked for the binder as a text of this type, or as a parameter that may be of any.
+    /// Its argument as another type of text. If it is `open`, it is a parameter that may be of any.
     #[serde(skip)]
-    Typed(Option<TextType>),
+    Relabel {
+        open: bool,
+    },
 }
 
 impl Scalar {
     /// A call as it is given. Too large a one ends the planning.
-    fn call(op: Op, args: Vec<Self>, data_type: DataType) -> Self {
+    fn call(op: Op, args: Vec<Self>, data_type: SqlType) -> Self {
         budget::step();
         let size = |arg: &Self| if let Self::Call(call) = arg { (call.depth, call.parts) } else { (0, 1) };
         let depth = 1 + args.iter().map(|arg| size(arg).0).max().unwrap_or(0);
@@ -128,20 +130,20 @@ impl Scalar {
         Self::Call(Arc::new(Call { depth, parts, op, args, data_type }))
     }
 
-    pub fn data_type(&self) -> DataType {
+    pub fn data_type(&self) -> SqlType {
         budget::step();
         match self {
             Self::Column(column) => column.data_type.clone(),
-            Self::Literal(value) => value.data_type(),
+            Self::Literal(_, data_type) => data_type.clone(),
             Self::Call(call) => call.data_type.clone(),
         }
     }
 
     pub fn is_text(&self) -> bool {
         match self {
-            Self::Column(column) => column.data_type == DataType::Utf8,
-            Self::Literal(value) => matches!(value, ScalarValue::Utf8(_)),
-            Self::Call(call) => call.data_type == DataType::Utf8,
+            Self::Column(column) => column.data_type.is_text(),
+            Self::Literal(_, data_type) => data_type.is_text(),
+            Self::Call(call) => call.data_type.is_text(),
         }
     }
 
@@ -150,30 +152,32 @@ impl Scalar {
     }
 
     pub fn as_literal(&self) -> Option<&ScalarValue> {
-        if let Self::Literal(value) = self { Some(value) } else { None }
+        if let Self::Literal(value, _) = self { Some(value) } else { None }
     }
 
     /// The text of a literal, whether or not its type is decided.
     pub fn as_text(&self) -> Option<&str> {
         match self.as_call() {
             Some((Op::Quoted(text), _)) => Some(text),
-            _ => self.unmarked().as_literal()?.try_as_str().flatten(),
+            _ => self.unmarked().as_literal().filter(|_| self.is_text())?.try_as_str().flatten(),
         }
     }
 
-    /// This text within an [`Op::Typed`].
-    pub fn marked(self, text_type: Option<TextType>) -> Self {
-        Self::call(Op::Typed(text_type), vec![self], DataType::Utf8)
+    /// This text within an [`Op::Relabel`].
+    pub fn marked(self, text_type: Option<SqlType>) -> Self {
+        Self::call(Op::Relabel { open: text_type.is_none() }, vec![self], text_type.unwrap_or(SqlType::Text))
     }
 
-    /// This value without an [`Op::Typed`] around it.
+    /// This value without an [`Op::Relabel`] around it.
     pub fn unmarked(&self) -> &Self {
-        if let Some((Op::Typed(_), [value])) = self.as_call() { value } else { self }
+        if let Some((Op::Relabel { .. }, [value])) = self.as_call() { value } else { self }
     }
 
     /// The same with none inside it either.
     pub fn without_marks(&self) -> Self {
-        self.rewrite(&|part| matches!(part.as_call(), Some((Op::Typed(_), _))).then(|| part.unmarked().without_marks()))
+        self.rewrite(&|part| {
+            matches!(part.as_call(), Some((Op::Relabel { .. }, _))).then(|| part.unmarked().without_marks())
+        })
     }
 
     pub fn as_call(&self) -> Option<(&Op, &[Scalar])> {
@@ -336,11 +340,10 @@ impl fmt::Display for Scalar {
         budget::step();
         let call = match self {
             Self::Column(column) => return column.fmt(f),
-            Self::Literal(value) if value.is_null() => return f.write_str("NULL"),
-            Self::Literal(value) => {
-                let text = Evaluator::cast(value, &DataType::Utf8).unwrap_or_else(|_| value.clone());
-                let quote =
-                    if value.data_type().is_numeric() || value.data_type() == DataType::Boolean { "" } else { "'" };
+            Self::Literal(value, _) if value.is_null() => return f.write_str("NULL"),
+            Self::Literal(value, data_type) => {
+                let text = Evaluator::cast(value, &SqlType::Text).unwrap_or_else(|_| value.clone());
+                let quote = if data_type.is_numeric() || *data_type == SqlType::Boolean { "" } else { "'" };
                 return write!(f, "{quote}{text}{quote}");
             }
             Self::Call(call) => call,
@@ -353,10 +356,10 @@ impl fmt::Display for Scalar {
             (Op::In, [value, list @ ..]) => write!(f, "({value} IN ({}))", listed(list, ", ")),
             (Op::Infix(operator), [left, right]) => write!(f, "({left} {operator} {right})"),
             (Op::Kernel(Kernel::Arithmetic(op)), [left, right]) => write!(f, "({left} {} {right})", op.symbol()),
-            (Op::Kernel(Kernel::Cast), [value]) => write!(f, "{value}::{}", types::name(&call.data_type)),
+            (Op::Kernel(Kernel::Cast), [value]) => write!(f, "{value}::{}", call.data_type),
             (Op::Kernel(kernel), args) => write!(f, "{}({})", format!("{kernel:?}").to_lowercase(), listed(args, ", ")),
             (Op::Function(udf), args) => write!(f, "{}({})", udf.name(), listed(args, ", ")),
-            (Op::Typed(_), [value]) => value.fmt(f),
+            (Op::Relabel { .. }, [value]) => value.fmt(f),
             (Op::Random(_), _) => f.write_str("random()"),
             (Op::Parameter(index), _) => write!(f, "${}", index + 1),
             (op, args) => write!(f, "{}({})", format!("{op:?}").to_lowercase(), listed(args, ", ")),

@@ -7,10 +7,11 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, Int64Array, RecordBatch};
 use arrow::compute::filter_record_batch;
-use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
+use arrow::datatypes::{Schema, SchemaRef};
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::Operator;
 use futures::stream::BoxStream;
+use repr::SqlType;
 use repr::{ArrangementId, RelationId, Time};
 use serde::{Deserialize, Serialize};
 
@@ -115,7 +116,7 @@ impl Scan {
 
     /// Those of its rows whose count is negative.
     pub(crate) fn only_negative(self) -> Result<Self> {
-        let count = Column::at(self.relation.schema.fields().len(), diff_field().data_type());
+        let count = Column::at(self.relation.schema.fields().len(), &SqlType::Int64);
         let is_negative = build::test(count.scalar(), Operator::Lt, build::literal(0_i64));
         let filter = build::and([is_negative, self.request.filter]);
         Self::compile(Request { filter, ..self.request }, self.relation, self.through)
@@ -125,9 +126,12 @@ impl Scan {
         let layout = through.stored()?.clone();
         let scalars = request.outputs.iter().map(|(_, output)| output).chain([&request.filter]);
         let fields = relation.schema.fields();
-        let count = Column::at(fields.len(), diff_field().data_type());
+        let count = Column::at(fields.len(), &SqlType::Int64);
         let used = Vec::from_iter(with_used(&Columns::new(), scalars).into_iter().filter(|column| *column != count));
-        if used.iter().any(|column| fields.get(column.id).is_none_or(|field| *field.data_type() != column.data_type)) {
+        if used
+            .iter()
+            .any(|column| fields.get(column.id).is_none_or(|field| SqlType::of_field(field) != column.data_type))
+        {
             return Err(Error::internal(format!("a scan uses columns that \"{}\" does not have", relation.name)));
         }
         let mut columns = Vec::from_iter(used.iter().map(|column| layout.columns[column.id]));
@@ -139,7 +143,7 @@ impl Scan {
             .collect();
         let input_schema = schema_of(used.iter().chain([&count]));
         let compile = |scalar: &Scalar| Evaluator::new(scalar, &input_schema);
-        let field = |(name, output): &(String, Scalar)| Field::new(name, output.data_type(), true);
+        let field = |(name, output): &(String, Scalar)| output.data_type().or_plain_text().field(name);
         let equality = |conjunct: Scalar| match &allowed(&conjunct)? {
             (column, values) if values.len() == 1 => Some((*layout.columns.get(*column)?, values[0].clone())),
             _ => None,
@@ -215,7 +219,7 @@ impl Scan {
     fn matching_keys(relation: &Arc<Relation>, signed: Option<&[RecordBatch]>) -> Result<Self> {
         let mut conditions = Vec::new();
         for (&position, signed) in relation.stored()?.key.iter().zip(signed.into_iter().cycle()) {
-            let data_type = relation.schema.field(position).data_type();
+            let data_type = &SqlType::of_field(relation.schema.field(position));
             let arrays = Vec::from_iter(signed.iter().map(|batch| batch.column(position)));
             let bytes = arrays.iter().map(|array| array.to_data().get_slice_memory_size()).sum::<Result<usize, _>>()?;
             // `IN` finds no NULL, and is not to be trusted with NaN.
@@ -226,10 +230,10 @@ impl Scan {
             let mut list = vec![Column::at(position, data_type).scalar()];
             for array in arrays {
                 for row in 0..array.len() {
-                    list.push(Scalar::Literal(ScalarValue::try_from_array(array, row)?));
+                    list.push(Scalar::Literal(ScalarValue::try_from_array(array, row)?, data_type.clone()));
                 }
             }
-            conditions.push(build::call(Op::In, list, DataType::Boolean));
+            conditions.push(build::call(Op::In, list, SqlType::Boolean));
         }
         let filter = build::and(conditions);
         let request = Request { relation: relation.id, through: relation.id, filter, outputs: all_columns(relation) };
@@ -328,7 +332,7 @@ impl Scan {
 
 fn all_columns(relation: &Relation) -> Vec<(String, Scalar)> {
     let fields = relation.schema.fields().iter().enumerate();
-    fields.map(|(index, field)| (field.name().clone(), Column::at(index, field.data_type()).scalar())).collect()
+    fields.map(|(index, field)| (field.name().clone(), Column::at(index, &SqlType::of_field(field)).scalar())).collect()
 }
 
 /// A column, and the only values of it for which `test` is true. There is at least one, and none is NULL.

@@ -27,7 +27,7 @@ use datafusion::logical_expr::LogicalPlan;
 use datafusion::prelude::SessionConfig;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryFutureExt, TryStreamExt};
-use repr::Time;
+use repr::{SqlType, Time};
 
 use crate::bind::{Binder, Bound, BoundWrite, QueryClauses};
 use crate::budget::{self, Kept, Planning};
@@ -36,7 +36,6 @@ use crate::kernel::{convert, text_bytes};
 use crate::logical_plan::{Counts, Origin, Tree};
 use crate::scalar::{Scalar, build};
 use crate::statement::write_in;
-use crate::types::TextType;
 use crate::{
     Catalog, Error, Kind, Moment, Relation, Result, Scan, Source, SqlState, Statement, Verb, Write, ast, types,
 };
@@ -61,8 +60,8 @@ pub struct Prepared {
     uses_now: bool,
     draws_constants: bool,
     moves_keys: bool,
-    parameter_types: Vec<DataType>,
-    parameter_texts: Vec<Option<TextType>>,
+    parameter_types: Vec<SqlType>,
+    declared_types: Vec<Option<SqlType>>,
     reads: Vec<Arc<Relation>>,
     /// The relations that it names, plain views among them. What those are made from is older, and outlives them.
     named: Vec<Arc<Relation>>,
@@ -141,34 +140,17 @@ impl Session {
         &self,
         catalog: &Arc<Catalog>,
         statement: &Statement,
-        declared: &[Option<DataType>],
-    ) -> Result<Prepared> {
-        self.prepare_with_texts(catalog, statement, declared, &[])
-    }
-
-    /// The same for a client that tells `TEXT`, `VARCHAR` and `CHAR` apart. `texts` has an entry for each parameter.
-    pub fn prepare_with_texts(
-        &self,
-        catalog: &Arc<Catalog>,
-        statement: &Statement,
-        declared: &[Option<DataType>],
-        texts: &[Option<TextType>],
+        declared: &[Option<SqlType>],
     ) -> Result<Prepared> {
         let (prepared, size_bytes) =
-            budget::measured(|| Planning::Statement.run(|| self.bind(catalog, statement, declared, texts)));
+            budget::measured(|| Planning::Statement.run(|| self.bind(catalog, statement, declared)));
         let prepared = prepared?;
         Ok(Prepared { size_bytes, _memory: Kept::of(size_bytes)?, ..prepared })
     }
 
-    fn bind(
-        &self,
-        catalog: &Arc<Catalog>,
-        statement: &Statement,
-        declared: &[Option<DataType>],
-        texts: &[Option<TextType>],
-    ) -> Result<Prepared> {
+    fn bind(&self, catalog: &Arc<Catalog>, statement: &Statement, declared: &[Option<SqlType>]) -> Result<Prepared> {
         let mut binder = Binder::new(catalog, Some(&self.state));
-        binder.parameter_texts = texts;
+        binder.declared_types = declared;
         binder.parameter_types = declared.iter().map(|declared| declared.as_ref().map(types::of_parameter)).collect();
         let (bound, target) = bind(&mut binder, statement)?;
         let mut parameter_types = binder.parameter_types;
@@ -176,7 +158,7 @@ impl Session {
         | Statement::Subscribe(crate::Subscribe { after: Some(Moment::Parameter(index)), .. }) = statement
         {
             parameter_types.resize(parameter_types.len().max(index + 1), None);
-            parameter_types[*index].get_or_insert(DataType::Int64);
+            parameter_types[*index].get_or_insert(SqlType::Int64);
         }
         let reads = bound.tree.operators().into_iter().filter_map(|operator| match operator {
             Tree::Get {
@@ -191,8 +173,8 @@ impl Session {
             uses_now: binder.asked_for_time,
             draws_constants: binder.drawn_constants > 0,
             moves_keys: binder.moves_keys,
-            parameter_types: parameter_types.into_iter().map(|decided| decided.unwrap_or(DataType::Utf8)).collect(),
-            parameter_texts: texts.to_vec(),
+            parameter_types: parameter_types.into_iter().map(|decided| decided.unwrap_or(SqlType::Text)).collect(),
+            declared_types: declared.to_vec(),
             catalog: catalog.clone(),
             statement: statement.clone(),
             state: self.state.clone(),
@@ -251,7 +233,9 @@ impl Prepared {
         let computed = self.schema_of_answer(&bound)?;
         let pairs = promised.fields().iter().zip(&computed.fields()[self.written_columns()..]);
         let fields = pairs.map(|(promised, computed)| match (promised.data_type(), computed.data_type()) {
-            (guess @ DataType::Decimal128(..), needed) if !types::always_converts(needed, guess) => {
+            (guess @ DataType::Decimal128(..), needed)
+                if !types::always_converts(&SqlType::of(needed), &SqlType::of(guess)) =>
+            {
                 Arc::new(promised.as_ref().clone().with_data_type(needed.clone()))
             }
             _ => promised.clone(),
@@ -283,7 +267,7 @@ impl Prepared {
     }
 
     /// A value may be given in this type, as a decimal of any scale, or as text, which is read as a quoted literal is.
-    pub fn parameter_types(&self) -> &[DataType] {
+    pub fn parameter_types(&self) -> &[SqlType] {
         &self.parameter_types
     }
 
@@ -313,7 +297,7 @@ impl Prepared {
         }
         let mut binder = Binder::new(&self.catalog, Some(&self.state));
         binder.parameter_types = self.parameter_types.iter().cloned().map(Some).collect();
-        binder.parameter_texts = &self.parameter_texts;
+        binder.declared_types = &self.declared_types;
         (binder.parameters, binder.time) = (Some(parameters), time);
         binder.moves_keys = self.moves_keys;
         Ok(bind(&mut binder, &self.statement)?.0)
@@ -374,8 +358,11 @@ impl Prepared {
         let plan = Planning::Statement.run(|| Executor::new(&self.catalog, &self.state, source, counts).plan(bound))?;
         let batches = run_plan(&plan, &self.state).await?;
         let promised = move |batch: RecordBatch| {
-            let columns =
-                batch.columns().iter().zip(schema.fields()).map(|(array, field)| convert(array, field.data_type()));
+            let columns = batch
+                .columns()
+                .iter()
+                .zip(schema.fields())
+                .map(|(array, field)| convert(array, &SqlType::of(field.data_type())));
             let rows = RecordBatchOptions::new().with_row_count(Some(batch.num_rows()));
             Ok(RecordBatch::try_new_with_options(schema.clone(), columns.collect::<Result<_>>()?, &rows)?)
         };
@@ -496,7 +483,7 @@ impl Prepared {
                     let schema = self.schema_for(parameters)?;
                     let promised = outputs.into_iter().zip(schema.fields());
                     let outputs =
-                        promised.map(|((name, output), field)| (name, build::cast(output, field.data_type())));
+                        promised.map(|((name, output), field)| (name, build::cast(output, &SqlType::of_field(field))));
                     return Scan::of(&self.catalog, relation, columns, filters, outputs.collect());
                 }
                 Tree::Join(_) => return Err(refusal("a join or a subquery")),

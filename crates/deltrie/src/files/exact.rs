@@ -15,6 +15,7 @@ use arrow::ipc::writer::StreamWriter;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::BytesMut;
 use gateway::text::Column;
+use sql::SqlType;
 
 const PREFIX: &str = "arrow:";
 
@@ -44,7 +45,7 @@ pub fn decode(column: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
     }
     let others = replace_rows(column, &rows, &StringArray::new_null(rows.len()))?;
     // The table refuses a bad value with a better message, which names its row.
-    let Ok(others) = sql::convert(&others, to) else { return Ok(others) };
+    let Ok(others) = sql::convert(&others, &SqlType::of(to)) else { return Ok(others) };
     let value = |row: &usize| from_stream(texts.value(*row), to).context("a value that starts with arrow: is damaged");
     let values = rows.iter().map(value).collect::<Result<Vec<_>>>()?;
     replace_rows(&others, &rows, &arrow::compute::concat(&Vec::from_iter(values.iter().map(AsRef::as_ref)))?)
@@ -69,7 +70,9 @@ fn usual_spelling(values: &ArrayRef) -> Result<ArrayRef> {
 /// Adds those of `rows` whose text does not give their value, in order. Halving finds a few among many quickly.
 fn find_misread(values: &ArrayRef, texts: &ArrayRef, rows: Range<usize>, misread: &mut Vec<usize>) {
     let to = values.data_type();
-    let read = decode(&texts.slice(rows.start, rows.len()), to).ok().and_then(|texts| sql::convert(&texts, to).ok());
+    let read = decode(&texts.slice(rows.start, rows.len()), to)
+        .ok()
+        .and_then(|texts| sql::convert(&texts, &SqlType::of(to)).ok());
     if read.is_some_and(|read| *read == *values.slice(rows.start, rows.len())) {
         return;
     }
@@ -101,7 +104,7 @@ fn from_stream(text: &str, to: &DataType) -> Result<ArrayRef> {
     let bytes = BASE64_STANDARD.decode(&text[PREFIX.len()..])?;
     let batch = StreamReader::try_new(&bytes[..], None)?.next().context("it is empty")??;
     ensure!(batch.num_columns() == 1 && batch.num_rows() == 1, "it is not one value");
-    Ok(sql::convert(batch.column(0), to)?)
+    Ok(sql::convert(batch.column(0), &SqlType::of(to))?)
 }
 
 #[cfg(test)]

@@ -108,7 +108,7 @@ async fn load(
 }
 
 fn retracts(rows: &RecordBatch) -> bool {
-    let counts = rows.column_by_name(sql::DIFF).and_then(|counts| sql::convert(counts, &DataType::Int64).ok());
+    let counts = rows.column_by_name(sql::DIFF).and_then(|counts| sql::convert(counts, &sql::SqlType::Int64).ok());
     counts.is_some_and(|counts| counts.as_primitive::<Int64Type>().iter().flatten().any(|count| count < 0))
 }
 

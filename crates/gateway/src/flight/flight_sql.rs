@@ -9,7 +9,7 @@ mod listing;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, RecordBatch};
-use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
+use arrow::datatypes::{DataType, Schema, SchemaRef};
 use arrow::ipc::writer::IpcWriteOptions;
 use arrow_flight::sql::{
     ActionCreatePreparedStatementResult, Any, Command, CommandPreparedStatementQuery, DoPutPreparedStatementResult,
@@ -23,7 +23,7 @@ use futures::{FutureExt, StreamExt, TryStreamExt};
 use prost::Message;
 use session::access::Caller;
 use session::{Frontend, timed_out};
-use sql::{Error, Result, Statement};
+use sql::{Error, Result, SqlType, Statement};
 
 use super::inbox::Inbox;
 use super::ipc::{self, Decoder, Encoder};
@@ -150,7 +150,7 @@ impl Call {
             let mut prepared = ActionCreatePreparedStatementResult::default();
             if let statement @ (Statement::Query(_) | Statement::Write(_)) = only_statement(&text)? {
                 let plan = frontend.session.prepare(&frontend.node.catalog().await?, &statement, &[])?;
-                let field = |(number, kind): (u32, &DataType)| Field::new(format!("${number}"), kind.clone(), true);
+                let field = |(number, kind): (u32, &SqlType)| kind.field(format!("${number}"));
                 let parameters = Schema::new(Vec::from_iter((1..).zip(plan.parameter_types()).map(field)));
                 (prepared.dataset_schema, prepared.parameter_schema) =
                     (encoded(&plan.schema())?, encoded(&parameters)?);
@@ -253,8 +253,9 @@ fn row_of(batch: &RecordBatch, row: usize) -> Result<Vec<ScalarValue>> {
 }
 
 /// Text and NULL leave a parameter's type to the statement, as a quoted literal does.
-pub fn types(values: &[ScalarValue]) -> Vec<Option<DataType>> {
-    values.iter().map(|value| Some(value.data_type()).filter(|kind| !kind.is_null() && !kind.is_string())).collect()
+pub fn types(values: &[ScalarValue]) -> Vec<Option<SqlType>> {
+    let declared = |kind: DataType| (!kind.is_null() && !kind.is_string()).then(|| SqlType::of(&kind));
+    values.iter().map(ScalarValue::data_type).map(declared).collect()
 }
 
 fn only_statement(text: &str) -> Result<Statement> {

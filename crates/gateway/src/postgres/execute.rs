@@ -76,7 +76,7 @@ impl Connection {
         &mut self,
         parsed: &Parsed,
         subject: &Statement,
-    ) -> Result<(Vec<DataType>, Option<Arc<Schema>>)> {
+    ) -> Result<(Vec<sql::SqlType>, Option<Arc<Schema>>)> {
         self.begin_statement(false)?;
         if let Some((context, query)) = self.introspection(subject).await? {
             let plan = context.plan(query, &parsed.declared, &[]).await?;

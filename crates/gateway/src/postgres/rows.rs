@@ -104,7 +104,9 @@ impl Rows {
         self.failure.clone().map_or(Ok(()), Err)?;
         self.columns.clear();
         let Some(batch) = self.batches.try_next().await? else { return Ok(false) };
-        self.columns = batch.columns().iter().map(Column::new).collect::<Result<_>>()?;
+        let types = batch.schema_ref().fields().iter().map(|field| sql::SqlType::of_field(field));
+        let columns = batch.columns().iter().zip(types).map(|(array, data_type)| Column::of_type(array, &data_type));
+        self.columns = columns.collect::<Result<_>>()?;
         self.unsent = 0..batch.num_rows();
         Ok(true)
     }
@@ -170,9 +172,9 @@ fn change_batches(schema: &SchemaRef, change: &Change) -> Vec<Result<RecordBatch
 
 pub fn describe(schema: &Schema, formats: &Formats) -> RowDescription {
     let field = |(index, field): (usize, &Arc<Field>)| {
-        let postgres = session::pg_types::postgres_type(field.data_type());
-        let (size, modifier) =
-            (session::pg_types::size_bytes(&postgres), session::pg_types::modifier(field.data_type()));
+        let data_type = sql::SqlType::of_field(field);
+        let postgres = session::pg_types::postgres_type(&data_type);
+        let (size, modifier) = (session::pg_types::size_bytes(&postgres), session::pg_types::modifier(&data_type));
         let name = field.name().replace('\0', "");
         FieldDescription::new(name, 0, 0, postgres.oid(), size, modifier, formats.of(index) as i16)
     };

@@ -3,12 +3,12 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use arrow::datatypes::{DataType, FieldRef, Schema, SchemaRef};
+use arrow::datatypes::{FieldRef, Schema, SchemaRef};
 use datafusion::execution::memory_pool::MemoryReservation;
 use parking_lot::Mutex;
 use pgwire::api::Type;
-use session::pg_types::{arrow_type, postgres_type, text_type};
-use sql::{Catalog, Error, Prepared, Result, Session, Statement};
+use session::pg_types::{postgres_type, sql_type};
+use sql::{Catalog, Error, Prepared, Result, Session, SqlType, Statement};
 
 use super::wire::Format;
 
@@ -19,14 +19,14 @@ pub struct Parsed {
     pub parameter_types: Vec<Type>,
     /// The columns that the client has been told to expect.
     pub schema: Option<SchemaRef>,
-    pub declared: Vec<Option<DataType>>,
+    pub declared: Vec<Option<SqlType>>,
     /// What a long statement takes, for as long as it is kept.
     pub memory: Option<MemoryReservation>,
     pub size_bytes: usize,
     /// What the client declared, which may be types that are not known here.
     declared_oids: Vec<u32>,
     /// The parameters' types in the first plan, of which the client has been told.
-    described: Vec<DataType>,
+    described: Vec<SqlType>,
     /// How often the text names each parameter, by its number.
     uses: BTreeMap<u16, usize>,
     plan: Mutex<Option<(Arc<Catalog>, Arc<Prepared>)>>,
@@ -34,9 +34,9 @@ pub struct Parsed {
 
 impl Parsed {
     pub fn new(statement: Option<Statement>, parameter_oids: &[u32]) -> Self {
-        let known = |oid: &u32| Type::from_oid(*oid).filter(|postgres| arrow_type(postgres).is_some());
+        let known = |oid: &u32| Type::from_oid(*oid).filter(|postgres| sql_type(postgres).is_some());
         let parameter_types: Vec<_> = parameter_oids.iter().map(|oid| known(oid).unwrap_or(Type::UNKNOWN)).collect();
-        let declared = parameter_types.iter().map(arrow_type).collect();
+        let declared = parameter_types.iter().map(sql_type).collect();
         Self {
             statement,
             parameter_types,
@@ -80,7 +80,7 @@ impl Parsed {
     }
 
     /// Fills in the types of parameters that the client left open.
-    pub fn resolve_parameters(&mut self, found: &[DataType]) {
+    pub fn resolve_parameters(&mut self, found: &[SqlType]) {
         self.described = found.to_vec();
         self.parameter_types.resize(self.parameter_types.len().max(found.len()), Type::UNKNOWN);
         for (index, postgres) in self.parameter_types.iter_mut().enumerate() {
@@ -95,17 +95,16 @@ impl Parsed {
         if let Some((_, plan)) = self.plan.lock().as_ref().filter(|(planned, _)| Arc::ptr_eq(planned, catalog)) {
             return Ok(plan.clone());
         }
-        let texts = Vec::from_iter(self.declared_oids.iter().map(|&oid| text_type(&Type::from_oid(oid)?)));
-        let mut plan = session.prepare_with_texts(catalog, subject, &self.declared, &texts)?;
+        let mut plan = session.prepare(catalog, subject, &self.declared)?;
         // A table may have been made again with other types, but the client goes on sending those that it was told.
         // Text stays open, as it can be read as any type.
         if self.described.iter().zip(plan.parameter_types()).any(|(told, now)| told != now) {
-            let told = |(index, told): (usize, &DataType)| {
+            let told = |(index, told): (usize, &SqlType)| {
                 let declared = self.declared.get(index).cloned().flatten();
-                declared.or_else(|| (*told != DataType::Utf8).then(|| told.clone()))
+                declared.or_else(|| (*told != SqlType::Text).then(|| told.clone()))
             };
             let declared = Vec::from_iter(self.described.iter().enumerate().map(told));
-            plan = session.prepare_with_texts(catalog, subject, &declared, &texts)?;
+            plan = session.prepare(catalog, subject, &declared)?;
         }
         let plan = Arc::new(plan);
         *self.plan.lock() = Some((catalog.clone(), plan.clone()));
@@ -118,7 +117,7 @@ impl Parsed {
 
     /// A table may have been dropped, and made again with other columns, since the statement was described.
     pub fn check_unchanged(&self, now: &Schema) -> Result<()> {
-        let column = |field: &FieldRef| (field.name().clone(), postgres_type(field.data_type()));
+        let column = |field: &FieldRef| (field.name().clone(), postgres_type(&SqlType::of_field(field)));
         let columns = |schema: &Schema| Vec::from_iter(schema.fields().iter().map(column));
         if self.schema.as_deref().map(columns) == Some(columns(now)) {
             return Ok(());

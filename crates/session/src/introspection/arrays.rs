@@ -19,7 +19,7 @@ use datafusion::logical_expr::{
 };
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::parser::Parser;
-use sql::{Error, Result, SqlState, budget, convert};
+use sql::{Error, Result, SqlState, SqlType, budget, convert};
 
 use super::limits::unsupported;
 
@@ -271,7 +271,7 @@ fn parts_of_name(text: &str) -> Result<Vec<Item>> {
 /// That of a column which has one row.
 fn value_of(column: &ArrayRef) -> Result<Value> {
     let texts = |values: &ArrayRef| -> Result<Vec<Item>> {
-        Ok(convert(values, &DataType::Utf8)?.as_string::<i32>().iter().map(|text| text.map(String::from)).collect())
+        Ok(convert(values, &SqlType::Text)?.as_string::<i32>().iter().map(|text| text.map(String::from)).collect())
     };
     Ok(match column.as_list_opt::<i32>() {
         Some(lists) if lists.is_null(0) => One(None),
@@ -285,7 +285,7 @@ fn column_of(values: &[Value], data_type: &DataType) -> Result<ArrayRef> {
         let texts: ArrayRef = Arc::new(texts);
         Ok(match to {
             DataType::Null => arrow::array::new_null_array(to, texts.len()),
-            _ => cast(&convert(&texts, &sql::canonical(to))?, to)?,
+            _ => cast(&convert(&texts, &SqlType::holding(to))?, to)?,
         })
     };
     let DataType::List(field) = data_type else {

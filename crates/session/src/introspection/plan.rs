@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use arrow::array::{RecordBatch, RecordBatchOptions};
-use arrow::datatypes::{DataType, Schema, SchemaRef};
+use arrow::datatypes::{Schema, SchemaRef};
 use datafusion::catalog::TableProvider;
 use datafusion::catalog::streaming::StreamingTable;
 use datafusion::common::ScalarValue;
@@ -17,6 +17,7 @@ use datafusion::prelude::{DataFrame, SQLOptions};
 use datafusion::sql::parser::Statement;
 use futures::{StreamExt, TryStreamExt, stream};
 use node::Time;
+use repr::SqlType;
 use sql::budget::{Kept, Planning, aside};
 use sql::{Environment, Error, Prepared, Result, RowStream, Scan, SignedStream, Source, ast};
 
@@ -45,7 +46,7 @@ impl Context {
     pub async fn plan(
         self,
         query: &ast::Query,
-        declared: &[Option<DataType>],
+        declared: &[Option<SqlType>],
         parameters: &[ScalarValue],
     ) -> Result<Plan> {
         refuse_columns_of_rules(query)?;
@@ -73,10 +74,10 @@ impl Context {
 }
 
 impl Plan {
-    pub fn parameter_types(&self) -> Vec<DataType> {
+    pub fn parameter_types(&self) -> Vec<SqlType> {
         match &self.planned {
             Planned::Engine { prepared, .. } => prepared.parameter_types().to_vec(),
-            Planned::ForTools { parameter_count, .. } => vec![DataType::Utf8; *parameter_count],
+            Planned::ForTools { parameter_count, .. } => vec![SqlType::Text; *parameter_count],
         }
     }
 

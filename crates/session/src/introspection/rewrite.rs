@@ -9,10 +9,10 @@ use std::collections::{HashMap, HashSet};
 use std::ops::ControlFlow;
 use std::sync::LazyLock;
 
-use arrow::datatypes::DataType;
 use datafusion::common::ScalarValue;
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::parser::Parser;
+use repr::SqlType;
 use sql::ast::{self, BinaryOperator, Expr, Ident, Query, SelectItem, SetExpr, TableFactor, VisitorMut};
 use sql::{Error, Result, identifier};
 
@@ -62,7 +62,7 @@ pub static VIEWS: LazyLock<HashMap<String, Box<Query>>> = LazyLock::new(|| {
 });
 
 struct Rewriter<'a> {
-    declared: &'a [Option<DataType>],
+    declared: &'a [Option<SqlType>],
     parameters: &'a [ScalarValue],
     parameter_count: usize,
     queries: usize,
@@ -73,7 +73,7 @@ struct Rewriter<'a> {
 /// Also counts the parameters. Those without a value are NULL.
 pub fn for_datafusion(
     query: &Query,
-    declared: &[Option<DataType>],
+    declared: &[Option<SqlType>],
     parameters: &[ScalarValue],
 ) -> Result<(Box<Query>, usize)> {
     limits::check_query(query)?;
@@ -125,8 +125,8 @@ impl Rewriter<'_> {
         self.parameter_count = self.parameter_count.max(index + 1);
         let value = literal(self.parameters.get(index).unwrap_or(&ScalarValue::Null))?;
         *expression = match self.declared.get(index) {
-            Some(Some(scalar)) if !scalar.is_nested() => {
-                fill(format!("CAST($1 AS {})", postgres_type(scalar).name()), &[&value])?
+            Some(Some(scalar)) if scalar.item().is_none() => {
+                fill(format!("CAST($1 AS {})", postgres_type(&scalar.or_plain_text()).name()), &[&value])?
             }
             _ => value,
         };

@@ -10,7 +10,7 @@ use datafusion::catalog::{MemorySchemaProvider, SchemaProvider};
 use datafusion::datasource::MemTable;
 use datafusion_pg_catalog::pg_catalog::PG_CATALOG_TABLES;
 use pgwire::api::Type;
-use sql::{Catalog, Kind, Relation, Result, Rights, TextType};
+use sql::{Catalog, Kind, Relation, Result, Rights, SqlType};
 
 use super::{Context, rewrite, system};
 use crate::access::ADMINISTRATOR;
@@ -211,12 +211,10 @@ fn columns(classes: &[Class]) -> Vec<Column> {
 
 /// The type of a column of `owner`, and its modifier.
 fn declared_type(owner: Option<&Relation>, field: &FieldRef) -> (Type, i32) {
-    let of_length = |length: Option<u64>| length.and_then(|it| i32::try_from(it).ok()?.checked_add(4)).unwrap_or(-1);
-    match owner.and_then(|owner| owner.declared_text(field.name())) {
-        Some((TextType::Varchar, length)) => (Type::VARCHAR, of_length(length)),
-        Some((TextType::Char, length)) => (Type::BPCHAR, of_length(length)),
-        _ => (postgres_type(field.data_type()), modifier(field.data_type())),
-    }
+    let data_type = SqlType::of_field(field);
+    let length = owner.and_then(|owner| owner.max_characters(field.name()));
+    let of_length = length.and_then(|length| i32::try_from(length).ok()?.checked_add(4));
+    (postgres_type(&data_type), of_length.unwrap_or_else(|| modifier(&data_type)))
 }
 
 fn indexes(classes: &[Class]) -> Vec<Column> {

@@ -3,9 +3,9 @@
 //! `FILTER` makes the argument NULL, which all four pass over. An average is a sum over a count, `bool_and` asks
 //! whether anything false was counted, and a variance comes from sums of values and of their squares.
 
-use arrow::datatypes::DataType;
 use datafusion::functions_aggregate::{array_agg::array_agg_udaf, string_agg::string_agg_udaf};
 use datafusion::logical_expr::Operator;
+use repr::SqlType;
 
 use super::call::CallClauses;
 use super::function::{arguments, borrowed, no_function};
@@ -33,7 +33,7 @@ pub struct Call {
 }
 
 /// Gives the column that holds an aggregate of the given type.
-pub type Compute<'a> = dyn FnMut(Aggregate, DataType) -> Result<Scalar> + 'a;
+pub type Compute<'a> = dyn FnMut(Aggregate, SqlType) -> Result<Scalar> + 'a;
 
 impl Binder<'_> {
     /// An aggregate belongs to the innermost query whose columns it uses, and is a constant to any inside that one.
@@ -53,7 +53,6 @@ impl Binder<'_> {
             scope.references > before || scope.names.iter().any(|name| used.contains(&name.column))
         });
         let level = level.unwrap_or(self.scopes.len() - 1);
-        let text_type = self.result_text_type(name, call.args.first());
         let scope = &mut self.scopes[level];
         let misplaced = || Error::new(SqlState::GROUPING_ERROR, format!("the aggregate {name}() is not allowed here"));
         let grouping = scope.grouping.as_mut().ok_or_else(misplaced)?;
@@ -69,7 +68,6 @@ impl Binder<'_> {
                 return Ok(column.scalar());
             }
             let column = self.ids.column(&aggregate.to_string(), data_type);
-            self.ids.text_types.extend(text_type.map(|text_type| (column.id, text_type)));
             grouping.aggregates.push((column.clone(), aggregate));
             Ok(column.scalar())
         })
@@ -79,7 +77,7 @@ impl Binder<'_> {
     fn spelled_out(&mut self, fields: Vec<Scalar>) -> Result<Scalar> {
         let mut parts = Vec::new();
         for field in fields {
-            let text = build::cast(build::sortable(self.decide(field, &DataType::Utf8)?), &DataType::Utf8);
+            let text = build::cast(build::sortable(self.decide(field, &SqlType::Text)?), &SqlType::Text);
             parts.extend([
                 self.call("octet_length", vec![text.clone()])?,
                 build::literal(":"),
@@ -141,7 +139,7 @@ impl Call {
         let Self { args, distinct, order } = self;
         let mut parts = Parts { distinct, compute };
         match (name, &args[..]) {
-            ("count", []) => parts.of(Aggregator::Count, Vec::new(), DataType::Int64),
+            ("count", []) => parts.of(Aggregator::Count, Vec::new(), SqlType::Int64),
             ("count", [value]) => parts.count(build::sortable(value.clone())),
             ("sum" | "avg", [value]) if value.data_type() == INTERVAL => {
                 refuse(&[(distinct, "DISTINCT with a sum of intervals")])?;
@@ -156,31 +154,30 @@ impl Call {
             ("avg", [value]) => parts.average(value),
             ("min" | "any_value", [value]) => parts.extreme(Aggregator::Min, value),
             ("max", [value]) => parts.extreme(Aggregator::Max, value),
-            ("bool_and" | "every" | "bool_or", [value]) if value.data_type() == DataType::Boolean => {
+            ("bool_and" | "every" | "bool_or", [value]) if value.data_type() == SqlType::Boolean => {
                 parts.distinct = false;
                 parts.connect(value, name == "bool_or")
             }
             (_, [value]) if SPREADS.contains(&name) && value.data_type().is_numeric() => {
-                refuse(&[(distinct && value.data_type() == DataType::Float64, "DISTINCT with a variance of floats")])?;
+                refuse(&[(distinct && value.data_type() == SqlType::Float64, "DISTINCT with a variance of floats")])?;
                 let variance = parts.variance(value, !name.ends_with("_pop"))?;
                 if name.starts_with("stddev") { borrowed("sqrt", vec![variance]) } else { Ok(variance) }
             }
-            ("string_agg", [_, _]) if args.iter().any(|arg| arg.data_type() != DataType::Utf8) => {
+            ("string_agg", [_, _]) if args.iter().any(|arg| !arg.data_type().is_text()) => {
                 Err(no_function(name, &args))
             }
-            ("array_agg", [value]) if value.data_type().is_nested() => Err(Error::unsupported("an array of arrays")),
+            ("array_agg", [value]) if value.data_type().item().is_some() => {
+                Err(Error::unsupported("an array of arrays"))
+            }
             ("array_agg", [value]) if distinct && value.data_type() == INTERVAL => {
                 Err(Error::unsupported("DISTINCT with an array of intervals"))
             }
             ("string_agg", [_, _]) | ("array_agg", [_]) => {
                 let udaf = if name == "string_agg" { string_agg_udaf() } else { array_agg_udaf() };
-                let data_type = udaf.return_type(&Vec::from_iter(args.iter().map(Scalar::data_type)))?;
+                let item = args[0].data_type().or_plain_text();
+                let data_type = if name == "string_agg" { item } else { item.array() };
                 let (keys, directions): (Vec<_>, _) = order.into_iter().unzip();
-                parts.of(
-                    Aggregator::Other(udaf, directions),
-                    [args, keys].concat(),
-                    crate::types::canonical(&data_type),
-                )
+                parts.of(Aggregator::Other(udaf, directions), [args, keys].concat(), data_type)
             }
             _ => Err(no_function(name, &args)),
         }
@@ -193,21 +190,21 @@ struct Parts<'a, 'b> {
 }
 
 impl Parts<'_, '_> {
-    fn of(&mut self, function: Aggregator, args: Vec<Scalar>, data_type: DataType) -> Result<Scalar> {
+    fn of(&mut self, function: Aggregator, args: Vec<Scalar>, data_type: SqlType) -> Result<Scalar> {
         (self.compute)(Aggregate { function, args, distinct: self.distinct }, data_type)
     }
 
     fn count(&mut self, value: Scalar) -> Result<Scalar> {
-        self.of(Aggregator::Count, vec![value], DataType::Int64)
+        self.of(Aggregator::Count, vec![value], SqlType::Int64)
     }
 
     fn sum(&mut self, value: &Scalar) -> Result<Scalar> {
         let value = value.clone();
         let data_type = match value.data_type() {
-            DataType::Int16 | DataType::Int32 => DataType::Int64,
-            DataType::Int64 => DataType::Decimal128(MAX_DIGITS, 0),
-            DataType::Decimal128(_, scale) => DataType::Decimal128(MAX_DIGITS, scale),
-            wide @ (DataType::Float64 | DataType::Decimal256(..)) => wide,
+            SqlType::Int16 | SqlType::Int32 => SqlType::Int64,
+            SqlType::Int64 => SqlType::Decimal(MAX_DIGITS, 0),
+            SqlType::Decimal(_, scale) => SqlType::Decimal(MAX_DIGITS, scale),
+            wide @ (SqlType::Float64 | SqlType::WideDecimal(..)) => wide,
             _ => return Err(no_function("sum", &[value])),
         };
         self.of(Aggregator::Sum, vec![value], data_type)
@@ -216,15 +213,16 @@ impl Parts<'_, '_> {
     /// DataFusion's extremes of floats depend on where a NaN comes among them, so floats are compared as ordinals.
     fn extreme(&mut self, function: Aggregator, value: &Scalar) -> Result<Scalar> {
         self.distinct = false;
-        if value.data_type() == DataType::Float64 {
-            let ordinal = build::kernel(Kernel::Ordinal, vec![value.clone()], DataType::Int64);
-            let extreme = self.of(function, vec![ordinal], DataType::Int64)?;
-            return Ok(build::kernel(Kernel::Ordinal, vec![extreme], DataType::Float64));
+        if value.data_type() == SqlType::Float64 {
+            let ordinal = build::kernel(Kernel::Ordinal, vec![value.clone()], SqlType::Int64);
+            let extreme = self.of(function, vec![ordinal], SqlType::Int64)?;
+            return Ok(build::kernel(Kernel::Ordinal, vec![extreme], SqlType::Float64));
         }
         if value.data_type() == INTERVAL {
             return self.of(function, vec![build::packed(value.clone())], PACKED).map(build::packed);
         }
-        self.of(function, vec![value.clone()], value.data_type())
+        let result = Some(value.data_type()).filter(|own| *own != SqlType::Varchar).unwrap_or(SqlType::Text);
+        self.of(function, vec![value.clone()], result)
     }
 
     /// An exact average has from 12 to 16 places as there is room, and at least six more than its argument.
@@ -233,10 +231,10 @@ impl Parts<'_, '_> {
         let (sum, count, data_type) = match Digits::of(&value.data_type()) {
             Some(Digits { whole, scale }) => {
                 let result = Digits { whole, scale: MAX_DIGITS.saturating_sub(whole).clamp(12, 16).max(scale + 6) };
-                let sum = build::cast(sum, &DataType::Decimal128(MAX_DIGITS, scale as i8));
-                (sum, build::cast(count, &DataType::Decimal128(19, 0)), result.data_type())
+                let sum = build::cast(sum, &SqlType::Decimal(MAX_DIGITS, scale as i8));
+                (sum, build::cast(count, &SqlType::Decimal(19, 0)), result.data_type())
             }
-            None => (sum, build::cast(count, &DataType::Float64), DataType::Float64),
+            None => (sum, build::cast(count, &SqlType::Float64), SqlType::Float64),
         };
         Ok(build::kernel(Kernel::Arithmetic(Arithmetic::Divide), vec![sum, count], data_type))
     }
@@ -244,7 +242,7 @@ impl Parts<'_, '_> {
     /// `bool_or`, which one true value decides, or `bool_and`, which one false value does.
     fn connect(&mut self, value: &Scalar, decisive: bool) -> Result<Scalar> {
         let deciding = if decisive { value.clone() } else { build::not(value.clone()) };
-        let found = self.sum(&build::cast(deciding, &DataType::Int32))?;
+        let found = self.sum(&build::cast(deciding, &SqlType::Int32))?;
         Ok(build::test(found, if decisive { Operator::Gt } else { Operator::LtEq }, build::literal(0_i64)))
     }
 
@@ -254,10 +252,10 @@ impl Parts<'_, '_> {
         let summed = match Digits::of(&value.data_type()) {
             Some(digits) => {
                 let exact = build::cast(value.clone(), &digits.data_type());
-                let square = part(Spread::Square, &exact, DataType::Decimal256(76, 2 * digits.scale as i8));
+                let square = part(Spread::Square, &exact, SqlType::WideDecimal(76, 2 * digits.scale as i8));
                 vec![exact, square]
             }
-            None => (0..FLOAT_PIECES).map(|piece| part(Spread::Piece(piece), value, DataType::Float64)).collect(),
+            None => (0..FLOAT_PIECES).map(|piece| part(Spread::Piece(piece), value, SqlType::Float64)).collect(),
         };
         let mut args = vec![self.count(summed[0].clone())?];
         for each in &summed {
@@ -271,6 +269,6 @@ impl Parts<'_, '_> {
                 args.push(self.sum(&build::only_if(side, summed[1].clone()))?);
             }
         }
-        Ok(build::kernel(Kernel::Spread(Spread::Variance { sample }), args, DataType::Float64))
+        Ok(build::kernel(Kernel::Spread(Spread::Variance { sample }), args, SqlType::Float64))
     }
 }

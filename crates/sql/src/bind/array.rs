@@ -4,8 +4,9 @@ use std::sync::Arc;
 
 use arrow::array::{Array, ListArray, new_empty_array};
 use arrow::buffer::OffsetBuffer;
-use arrow::datatypes::{DataType, FieldRef};
+use arrow::datatypes::Field;
 use datafusion::common::ScalarValue;
+use repr::SqlType;
 
 use super::Binder;
 use super::expr::quoted;
@@ -18,23 +19,23 @@ pub struct Items {
     /// `None` if the array is NULL.
     pub items: Option<Vec<Scalar>>,
     /// What a cast or the client says that the items are. It is open if neither does.
-    pub item_type: DataType,
+    pub item_type: SqlType,
 }
 
 impl Binder<'_> {
     /// The items of an array that is compared with a value of type `like`. A NULL array acts as one of a NULL.
-    pub(super) fn array_items(&mut self, array: &ast::Expr, like: &DataType) -> Result<Vec<Scalar>> {
+    pub(super) fn array_items(&mut self, array: &ast::Expr, like: &SqlType) -> Result<Vec<Scalar>> {
         let Items { items, item_type } = self.array(array, like)?;
         let mut items = items.unwrap_or_else(|| vec![build::null(&item_type)]);
-        self.alike(&DataType::Null, items.iter_mut().collect())?;
-        if *like == DataType::Utf8 || items.iter().any(Scalar::is_text) {
+        self.alike(&SqlType::Unknown, items.iter_mut().collect())?;
+        if like.is_text() || items.iter().any(Scalar::is_text) {
             self.unify_texts(None, items.iter_mut().collect())?;
         }
         Ok(items)
     }
 
     /// A parameter whose type is open becomes an array of `like`.
-    pub(super) fn array(&mut self, array: &ast::Expr, like: &DataType) -> Result<Items> {
+    pub(super) fn array(&mut self, array: &ast::Expr, like: &SqlType) -> Result<Items> {
         use ast::{ArrayElemTypeDef::SquareBracket, Expr, Value};
         let refusal = || Error::unsupported(format!("the array {array}"));
         let items = match array {
@@ -54,13 +55,12 @@ impl Binder<'_> {
             },
             _ => return Err(refusal()),
         };
-        Ok(Items { items, item_type: DataType::Null })
+        Ok(Items { items, item_type: SqlType::Unknown })
     }
 
     /// A quoted literal that meets the result of `array_agg`.
-    pub(super) fn spelled_array(&mut self, text: &str, item: &FieldRef) -> Result<Scalar> {
+    pub(super) fn spelled_array(&mut self, text: &str, item_type: &SqlType) -> Result<Scalar> {
         let refusal = || Error::unsupported(format!("the array '{text:.100}'"));
-        let item_type = item.data_type();
         let mut values = Vec::new();
         for spelled in spelled_items(text).ok_or_else(refusal)? {
             let value = self.decide(spelled, item_type)?;
@@ -68,23 +68,25 @@ impl Binder<'_> {
             let value = if value.data_type() == *item_type { Some(value) } else { build::narrowed(&value, item_type) };
             values.push(value.as_ref().and_then(Scalar::as_literal).ok_or_else(refusal)?.clone());
         }
-        let values = if values.is_empty() { new_empty_array(item_type) } else { ScalarValue::iter_to_array(values)? };
-        let list = ListArray::try_new(item.clone(), OffsetBuffer::from_lengths([values.len()]), values, None)?;
-        Ok(Scalar::Literal(ScalarValue::List(Arc::new(list))))
+        let values =
+            if values.is_empty() { new_empty_array(&item_type.arrow()) } else { ScalarValue::iter_to_array(values)? };
+        let item = Arc::new(Field::new_list_field(item_type.arrow(), true));
+        let list = ListArray::try_new(item, OffsetBuffer::from_lengths([values.len()]), values, None)?;
+        Ok(Scalar::Literal(ScalarValue::List(Arc::new(list)), item_type.clone().array()))
     }
 
     /// Each item is read as a parameter of the array's own type would be, whatever it is then compared with.
-    fn given_items(&mut self, name: &str, like: &DataType) -> Result<Items> {
+    fn given_items(&mut self, name: &str, like: &SqlType) -> Result<Items> {
         let (index, value) = self.look_up(name)?;
         let no_array = || Error::new(SqlState::DATATYPE_MISMATCH, format!("{name} is not an array"));
-        let guess = if *like == DataType::Null { DataType::Utf8 } else { like.clone() };
-        let item_type = match self.parameter_types[index].get_or_insert_with(|| DataType::new_list(guess, true)) {
-            DataType::List(item) => types::of_parameter(item.data_type()),
+        let guess = if *like == SqlType::Unknown { SqlType::Text } else { like.or_plain_text() };
+        let item_type = match self.parameter_types[index].get_or_insert_with(|| guess.array()) {
+            SqlType::Array(item) => types::of_parameter(item),
             _ if value.as_ref().is_none_or(ScalarValue::is_null) => types::of_parameter(like),
             _ => return Err(no_array()),
         };
         let items = match value {
-            None if item_type == DataType::Null => return Err(no_array()),
+            None if item_type == SqlType::Unknown => return Err(no_array()),
             None => Some(vec![build::call(Op::Parameter(index), Vec::new(), item_type.clone())]),
             Some(value) if value.is_null() => None,
             Some(ScalarValue::List(list)) => {
@@ -105,7 +107,7 @@ impl Binder<'_> {
 fn spelled_items(text: &str) -> Option<Vec<Scalar>> {
     let items = text.trim().strip_prefix('{')?.strip_suffix('}').filter(|items| !items.contains(['"', '\\', '{']))?;
     let item = |item: &str| match item.trim() {
-        null if null.eq_ignore_ascii_case("null") => build::null(&DataType::Null),
+        null if null.eq_ignore_ascii_case("null") => build::null(&SqlType::Unknown),
         text => quoted(text.to_owned()),
     };
     Some(items.trim().split_terminator(',').map(item).collect())

@@ -1,29 +1,31 @@
-//! `TEXT`, `VARCHAR` and `CHAR(n)`, which are one type outside the binder. A `CHAR` is text that never ends in a blank.
+//! `TEXT`, `VARCHAR` and `CHAR(n)`, whose values are held alike. A `CHAR` is text that never ends in a blank.
 //!
 //! PostgreSQL ignores the last blanks of a `CHAR`, so here a text loses them wherever PostgreSQL would convert it to one.
-//! The binder knows which of the three each value is: a column by its id, and any other by a mark around it
-//! ([`Op::Typed`]). What has neither is a `TEXT`. A call drops the marks of its arguments, and a plan has none.
+//! Any other conversion among the three changes no value, and is only a mark around it ([`Op::Relabel`]). A call drops
+//! the marks of its arguments, and a plan has none.
 
-use arrow::datatypes::DataType;
+use repr::SqlType;
 
 use super::Binder;
-use crate::scalar::{Column, Op, Scalar, build};
-use crate::types::TextType;
-use crate::{Error, Relation, Result};
+use crate::scalar::{Op, Scalar, build};
+use crate::{Error, Result};
 
 impl Binder<'_> {
     /// `None` if the type of `value` is open, or is none of the three.
-    pub fn text_type(&self, value: &Scalar) -> Option<TextType> {
+    pub fn text_type(&self, value: &Scalar) -> Option<SqlType> {
         match value.as_call() {
-            Some((&Op::Typed(marked), _)) => marked,
-            _ if !value.is_text() => None,
-            _ => value.as_column().and_then(|it| self.ids.text_types.get(&it.id).copied()).or(Some(TextType::Text)),
+            Some((Op::Relabel { open: true }, _)) => None,
+            _ => value.is_text().then(|| value.data_type()),
         }
     }
 
     /// `value` as one of the type `to`. If that is `CHAR`, it must not end in a blank.
-    pub(super) fn marked(&mut self, value: Scalar, to: Option<TextType>) -> Scalar {
-        let value = value.unmarked().clone();
+    pub(super) fn marked(&mut self, value: Scalar, to: Option<SqlType>) -> Scalar {
+        let value = match (value, &to) {
+            (Scalar::Literal(text, from), Some(to)) if from.is_text() => return Scalar::Literal(text, to.clone()),
+            (call @ Scalar::Call(_), _) => call.unmarked().clone(),
+            (plain, _) => plain,
+        };
         if !value.is_text() || self.text_type(&value) == to {
             return value;
         }
@@ -33,46 +35,29 @@ impl Binder<'_> {
 
     /// `value`, which the parameter at `index` gives, with the type of text that the client has declared.
     pub(super) fn as_declared(&mut self, value: Scalar, index: usize) -> Result<Scalar> {
-        match self.parameter_texts.get(index) {
-            Some(&Some(declared)) => self.convert_text(value, declared),
+        let declared = self.declared_types.get(index).and_then(Option::as_ref);
+        match declared.map(|declared| declared.item().unwrap_or(declared)) {
+            Some(declared) if declared.is_text() => self.convert_text(value, declared.clone()),
             _ => Ok(self.marked(value, None)),
         }
     }
 
-    /// Notes that `column` is of the same type as `source`.
-    pub(super) fn follow_text_type(&mut self, column: &Column, source: &Scalar) {
-        self.ids.text_types.extend(self.text_type(source).map(|text_type| (column.id, text_type)));
-    }
-
-    /// Notes that `columns` are of the types that those of `relation` have.
-    pub(super) fn declare_text_types(&mut self, columns: &[Column], relation: &Relation) {
-        self.ids.text_types.extend(columns.iter().zip(&relation.rules).map(|(it, rule)| (it.id, rule.text_type)));
-    }
-
-    /// The type of the text that an aggregate or a window function makes of its `first` argument.
-    pub(super) fn result_text_type(&self, function: &str, first: Option<&Scalar>) -> Option<TextType> {
-        match (function, self.text_type(first?)?) {
-            ("string_agg", _) | ("min" | "max", TextType::Varchar) => Some(TextType::Text),
-            (_, own) => Some(own),
-        }
-    }
-
     /// The type that texts have in common, which is that of the first that has one.
-    pub fn common_text_type<'a>(&self, values: impl IntoIterator<Item = &'a Scalar>) -> TextType {
-        values.into_iter().find_map(|value| self.text_type(value)).unwrap_or(TextType::Text)
+    pub fn common_text_type<'a>(&self, values: impl IntoIterator<Item = &'a Scalar>) -> SqlType {
+        values.into_iter().find_map(|value| self.text_type(value)).unwrap_or(SqlType::Text)
     }
 
     /// The type in which two texts are compared.
-    pub(super) fn compared_text_type(&self, left: &Scalar, right: &Scalar) -> TextType {
+    pub(super) fn compared_text_type(&self, left: &Scalar, right: &Scalar) -> SqlType {
         let types = [self.text_type(left), self.text_type(right)];
-        let as_chars = types.contains(&Some(TextType::Char)) && !types.contains(&Some(TextType::Text));
-        if as_chars { TextType::Char } else { TextType::Text }
+        let as_chars = types.contains(&Some(SqlType::Char)) && !types.contains(&Some(SqlType::Text));
+        if as_chars { SqlType::Char } else { SqlType::Text }
     }
 
     /// Converts `value`, if it is a text. Its type must be decided.
-    pub(super) fn convert_text(&mut self, value: Scalar, to: TextType) -> Result<Scalar> {
+    pub(super) fn convert_text(&mut self, value: Scalar, to: SqlType) -> Result<Scalar> {
         let from = self.text_type(&value);
-        if !value.is_text() || to != TextType::Char || from == Some(to) {
+        if !value.is_text() || to != SqlType::Char || from.as_ref() == Some(&to) {
             return Ok(self.marked(value, Some(to)));
         }
         // The blank of a parameter that is not declared would count if another of its uses made it a `TEXT`.
@@ -90,11 +75,11 @@ impl Binder<'_> {
     /// Converts those of `items` that are texts to the type that they have in common with `first`.
     pub(super) fn unify_texts(&mut self, first: Option<&Scalar>, items: Vec<&mut Scalar>) -> Result<()> {
         let common = self.common_text_type(first.into_iter().chain(items.iter().map(|item| &**item)));
-        for item in items.into_iter().filter(|item| matches!(item.data_type(), DataType::Utf8 | DataType::Null)) {
-            let text = self.decide(item.clone(), &DataType::Utf8)?;
+        for item in items.into_iter().filter(|item| item.is_text() || item.data_type() == SqlType::Unknown) {
+            let text = self.decide(item.clone(), &SqlType::Text)?;
             // Unless it has just been decided, one that has no type is a parameter, which may be of any.
-            if common != TextType::Text || self.text_type(&text).is_some() {
-                *item = self.convert_text(text, common)?;
+            if common != SqlType::Text || self.text_type(&text).is_some() {
+                *item = self.convert_text(text, common.clone())?;
             }
         }
         Ok(())

@@ -1,8 +1,8 @@
 //! `INSERT ... ON CONFLICT`, as a join of the new rows with the table. What comes out replaces by key like any row.
 
-use arrow::datatypes::DataType;
 use datafusion::functions_window::row_number::row_number_udwf;
 use datafusion::logical_expr::{Operator, WindowFrame};
+use repr::SqlType;
 
 use super::scope::{Scope, name_all};
 use super::select::Selection;
@@ -43,7 +43,6 @@ impl Binder<'_> {
             let first = rows.first(new_key, order, &mut self.ids);
             return Ok(Bound { tree: first.join(JoinKind::Anti, existing, on), ..new });
         };
-        self.declare_text_types(&columns, table);
         let excluded = table.schema.fields().iter().map(|field| field.name().clone()).zip(columns.clone());
         let names = [
             name_all(Some(name), None, old.outputs)?,
@@ -58,8 +57,8 @@ impl Binder<'_> {
             let is_new = build::is_null(old_columns[key[0]].scalar());
             let choose = |(new, updated): (&Column, Scalar)| build::case([(is_new.clone(), new.scalar())], updated);
             let mut values = Vec::from_iter(columns.iter().zip(updated).map(choose));
-            let (count, diff) = (binder.ids.column("rows", DataType::Int64), columns[values.len()].scalar());
-            values.push(build::kernel(Kernel::Within(Limit::RowsOfKey), vec![count.scalar(), diff], DataType::Int64));
+            let (count, diff) = (binder.ids.column("rows", SqlType::Int64), columns[values.len()].scalar());
+            values.push(build::kernel(Kernel::Within(Limit::RowsOfKey), vec![count.scalar(), diff], SqlType::Int64));
             if binder.moves_keys {
                 values.extend(old_columns.iter().map(Column::scalar));
             }
@@ -90,7 +89,7 @@ impl Binder<'_> {
         if !order.is_empty() {
             return (rows, order);
         }
-        let number = self.ids.column("row", DataType::Int64);
+        let number = self.ids.column("row", SqlType::Int64);
         let by_number = vec![(number.clone(), Direction::ASCENDING)];
         if number_literals(&mut rows, &number) {
             return (rows, by_number);
@@ -143,14 +142,14 @@ fn among_literals(rows: &Tree, column: &Column, stored: &Column) -> Option<Scala
     let values = match rows {
         Tree::Rows { columns, rows } => {
             let at = columns.iter().position(|each| each == column)?;
-            rows.iter().map(|row| Scalar::Literal(row[at].clone())).collect()
+            rows.iter().map(|row| Scalar::Literal(row[at].clone(), column.data_type.clone())).collect()
         }
         Tree::Map { input, computed } => match computed.iter().find(|(defined, _)| defined == column) {
-            Some((_, value)) => vec![Scalar::Literal(value.unmarked().as_literal()?.clone())],
+            Some((_, value)) => vec![Scalar::Literal(value.unmarked().as_literal()?.clone(), column.data_type.clone())],
             None => return among_literals(input, column, stored),
         },
         _ => return None,
     };
     let list = [vec![stored.scalar()], values].concat();
-    (stored.data_type != DataType::Float64).then(|| build::call(Op::In, list, DataType::Boolean))
+    (stored.data_type != SqlType::Float64).then(|| build::call(Op::In, list, SqlType::Boolean))
 }

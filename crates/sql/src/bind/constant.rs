@@ -5,8 +5,8 @@
 
 use std::hash::{BuildHasher, RandomState};
 
-use arrow::datatypes::DataType;
 use datafusion::common::ScalarValue;
+use repr::SqlType;
 
 use super::{Binder, refuse};
 use crate::Result;
@@ -32,7 +32,7 @@ impl Binder<'_> {
         let drawn = scalar.rewrite(&|part| {
             let (&Op::Random(number), _) = part.as_call()? else { return None };
             let salt = vec![build::literal(seed), build::literal(number as u64)];
-            Some(build::kernel(Kernel::Draw, salt, DataType::Float64))
+            Some(build::kernel(Kernel::Draw, salt, SqlType::Float64))
         });
         Evaluator::constant(&drawn).map(Some)
     }

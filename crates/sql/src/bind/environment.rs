@@ -6,13 +6,13 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use arrow::datatypes::DataType;
 use datafusion::catalog::TableProvider;
 use datafusion::common::config::ConfigOptions;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, ScalarValue};
 use datafusion::logical_expr::expr_rewriter::FunctionRewrite;
 use datafusion::logical_expr::{Expr, ExprSchemable, Operator, ScalarUDF, WindowFrameBound, cast};
+use repr::SqlType;
 
 use super::{Binder, Bound};
 use crate::logical_plan::Origin;
@@ -48,7 +48,7 @@ impl Binder<'_> {
         let mut rows = self.get(Origin::Foreign { name: name.to_string(), provider }, &schema);
         let (available, mut computed) = (rows.tree.columns(), Vec::new());
         for (name, column) in &mut rows.outputs {
-            let value = build::cast(column.scalar(), &types::canonical(&column.data_type));
+            let value = build::cast(column.scalar(), &SqlType::holding(&column.data_type.arrow()));
             *column = self.column_for(value, name, &available, &mut computed);
         }
         Some(Bound { tree: rows.tree.map(computed), ..rows })
@@ -58,9 +58,9 @@ impl Binder<'_> {
         let Some(function) = self.environment().and_then(|known| known.functions.get(name).cloned()) else {
             return Ok(None);
         };
-        let args = args.iter().map(|arg| self.decide(arg.clone(), &DataType::Utf8)).collect::<Result<Vec<_>>>()?;
-        let data_type = function.return_type(&Vec::from_iter(args.iter().map(Scalar::data_type)))?;
-        Ok(Some(build::call(Op::Function(function), args, data_type)))
+        let args = args.iter().map(|arg| self.decide(arg.clone(), &SqlType::Text)).collect::<Result<Vec<_>>>()?;
+        let data_type = function.return_type(&Vec::from_iter(args.iter().map(|arg| arg.data_type().arrow())))?;
+        Ok(Some(build::call(Op::Function(function), args, SqlType::of(&data_type))))
     }
 }
 
@@ -106,7 +106,7 @@ fn differing(expr: &Expr) -> Option<String> {
     let has_offset = |bound: &WindowFrameBound| *bound != WindowFrameBound::CurrentRow && !bound.is_unbounded();
     match expr {
         Expr::Literal(ScalarValue::Float64(_) | ScalarValue::UInt64(_), _) => Some("a decimal number".to_owned()),
-        Expr::Literal(value, _) if value.data_type() == types::INTERVAL => Some("an interval".to_owned()),
+        Expr::Literal(value, _) if value.data_type() == types::INTERVAL.arrow() => Some("an interval".to_owned()),
         Expr::Cast(cast) if cast.field.data_type().is_decimal() => Some("a decimal number".to_owned()),
         Expr::AggregateFunction(call) => aggregate(call.func.name()),
         Expr::WindowFunction(call) => {
@@ -156,8 +156,8 @@ fn rebound(expr: &Expr, schema: &DFSchema) -> Option<Expr> {
         }
         Expr::Negative(value) => build::negate(operands.add(value)?),
         Expr::Cast(cast) => {
-            let (value, to) = (operands.add(&cast.expr)?, types::canonical(cast.field.data_type()));
-            (value.data_type() != to && !to.is_nested()).then(|| binder.cast(value, &Declared::Exactly(to)))?
+            let (value, to) = (operands.add(&cast.expr)?, SqlType::holding(cast.field.data_type()));
+            (value.data_type() != to && !to.arrow().is_nested()).then(|| binder.cast(value, &Declared::Exactly(to)))?
         }
         Expr::ScalarFunction(call) if call.name() != "coalesce" && builtin(call.name()).is_some() => {
             binder.call(call.name(), call.args.iter().map(|arg| operands.add(arg)).collect::<Option<_>>()?)
@@ -165,19 +165,19 @@ fn rebound(expr: &Expr, schema: &DFSchema) -> Option<Expr> {
         _ => return None,
     };
     let (result, expected) = (result.ok()?, expr.get_type(schema).ok()?);
-    types::common(&result.data_type(), &types::canonical(&expected))?;
+    types::common(&result.data_type(), &SqlType::holding(&expected))?;
     // DataFusion's type would drop a fraction, or a time zone.
-    let is_other_time = expected.is_temporal() && types::canonical(&expected) != result.data_type();
+    let is_other_time = expected.is_temporal() && SqlType::holding(&expected) != result.data_type();
     if is_other_time || expected.is_integer() && !result.data_type().is_integer() {
         return None;
     }
-    let lowered = build::cast(result, &types::canonical(&expected)).expr().ok()?;
+    let lowered = build::cast(result, &SqlType::holding(&expected)).expr().ok()?;
     let filled = lowered.transform_up(|part| match &part {
         Expr::Column(column) => Ok(Transformed::yes(operands.columns[&column.name].clone())),
         _ => Ok(Transformed::no(part)),
     });
     Some(filled.ok()?.data)
-        .map(|ours| if types::canonical(&expected) == expected { ours } else { cast(ours, expected) })
+        .map(|ours| if SqlType::holding(&expected).arrow() == expected { ours } else { cast(ours, expected) })
 }
 
 /// DataFusion's expressions as columns that ours can use.
@@ -195,8 +195,9 @@ impl Operands<'_> {
             return Some(super::expr::quoted(text.clone()));
         }
         let own = expr.get_type(self.schema).ok().filter(|own| !own.is_nested())?;
-        let column = Column::at(self.columns.len(), &types::canonical(&own));
-        let value = if own == column.data_type { expr.clone() } else { cast(expr.clone(), column.data_type.clone()) };
+        let column = Column::at(self.columns.len(), &SqlType::holding(&own));
+        let value =
+            if own == column.data_type.arrow() { expr.clone() } else { cast(expr.clone(), column.data_type.arrow()) };
         self.columns.insert(column.field_name(), value);
         Some(column.scalar())
     }

@@ -1,8 +1,8 @@
 //! Expressions, and the deciding of types that are open: those of `NULL`, quoted literals and parameters.
 
-use arrow::datatypes::DataType;
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::Operator;
+use repr::SqlType;
 
 use super::literal::{approximate, is_finer_than_float, number, numeric, refuse_numerals};
 use super::{Binder, last_name};
@@ -67,14 +67,14 @@ impl Binder<'_> {
 
     pub(super) fn condition(&mut self, expr: &ast::Expr) -> Result<Scalar> {
         let condition = self.expr(expr)?;
-        self.implicit(condition, &DataType::Boolean)
+        self.implicit(condition, &SqlType::Boolean)
     }
 
     fn value(&mut self, value: &ast::Value) -> Result<Scalar> {
         match value {
             ast::Value::Number(digits, _) => Ok(number(digits)),
             ast::Value::Boolean(value) => Ok(build::boolean(*value)),
-            ast::Value::Null => Ok(build::null(&DataType::Null)),
+            ast::Value::Null => Ok(build::null(&SqlType::Unknown)),
             ast::Value::Placeholder(name) => self.parameter(name),
             ast::Value::HexStringLiteral(_) | ast::Value::SingleQuotedByteStringLiteral(_) => {
                 Err(Error::unsupported(value))
@@ -93,7 +93,7 @@ impl Binder<'_> {
 
     fn parameter(&mut self, name: &str) -> Result<Scalar> {
         let (index, value) = self.look_up(name)?;
-        let data_type = self.parameter_types[index].clone().unwrap_or(DataType::Null);
+        let data_type = self.parameter_types[index].clone().unwrap_or(SqlType::Unknown);
         let value = match value {
             Some(value) => self.given(&value, &data_type)?,
             None => build::call(Op::Parameter(index), Vec::new(), data_type),
@@ -101,30 +101,31 @@ impl Binder<'_> {
         self.as_declared(value, index)
     }
 
-    pub(super) fn given(&mut self, value: &ScalarValue, data_type: &DataType) -> Result<Scalar> {
+    pub(super) fn given(&mut self, value: &ScalarValue, data_type: &SqlType) -> Result<Scalar> {
         match value.try_as_str().flatten() {
             _ if value.is_null() => Ok(build::null(data_type)),
             Some(text) if *data_type == LOOSE_DECIMAL => Ok(numeric(text)),
             Some(text) => self.decide(quoted(text.to_owned()), data_type),
-            None if *data_type == LOOSE_DECIMAL => self.given(&Evaluator::cast(value, &DataType::Utf8)?, data_type),
-            None if *data_type == DataType::Null => self.given(value, &types::canonical(&value.data_type())),
-            None => Ok(Scalar::Literal(match Evaluator::cast(value, data_type)? {
-                ScalarValue::Float64(float) => ScalarValue::Float64(float.map(one_nan_and_zero)),
+            None if *data_type == LOOSE_DECIMAL => self.given(&Evaluator::cast(value, &SqlType::Text)?, data_type),
+            None if *data_type == SqlType::Unknown => self.given(value, &SqlType::holding(&value.data_type())),
+            None => Ok(match build::converted(value, data_type)? {
+                Scalar::Literal(ScalarValue::Float64(float), _) => build::literal(float.map(one_nan_and_zero)),
                 other => other,
-            })),
+            }),
         }
     }
 
     /// Gives `scalar` the type `data_type` if its own is open. A decimal keeps the digits that it is written with.
-    pub(super) fn decide(&mut self, scalar: Scalar, data_type: &DataType) -> Result<Scalar> {
-        if scalar.data_type() != DataType::Null || *data_type == DataType::Null {
+    pub(super) fn decide(&mut self, scalar: Scalar, data_type: &SqlType) -> Result<Scalar> {
+        if scalar.data_type() != SqlType::Unknown || *data_type == SqlType::Unknown {
             return Ok(scalar);
         }
-        let is_decimal = matches!(data_type, DataType::Decimal128(..));
+        let data_type = &data_type.or_plain_text();
+        let is_decimal = matches!(data_type, SqlType::Decimal(..));
         match scalar.as_call() {
             Some((Op::Quoted(text), _)) if is_decimal => self.decide(numeric(text), data_type),
-            Some((Op::Quoted(text), _)) if let DataType::List(item) = data_type => self.spelled_array(text, item),
-            Some((Op::Quoted(text), _)) => Evaluator::cast(&text.as_str().into(), data_type).map(Scalar::Literal),
+            Some((Op::Quoted(text), _)) if let SqlType::Array(item) = data_type => self.spelled_array(text, item),
+            Some((Op::Quoted(text), _)) => build::converted(&text.as_str().into(), data_type),
             Some((Op::Numeral(text), _)) => approximate(text, data_type),
             // Materialize's `mz_now()` is a timestamp beside timestamps, and milliseconds elsewhere.
             Some((Op::Now, _)) if data_type.is_temporal() => Ok(self.now()),
@@ -139,16 +140,16 @@ impl Binder<'_> {
     }
 
     /// As [`Self::decide`], for a value that is about to be converted to `data_type`, and so may be rounded to it.
-    pub(super) fn decide_to_store(&mut self, scalar: Scalar, data_type: &DataType) -> Result<Scalar> {
+    pub(super) fn decide_to_store(&mut self, scalar: Scalar, data_type: &SqlType) -> Result<Scalar> {
         match (scalar.as_call(), data_type) {
-            (Some((Op::Quoted(text) | Op::Numeral(text), _)), DataType::Decimal128(..)) => match numeric(text) {
-                exact @ Scalar::Literal(_) => Ok(exact),
-                _ => Evaluator::cast(&text.as_str().into(), data_type).map(Scalar::Literal),
+            (Some((Op::Quoted(text) | Op::Numeral(text), _)), SqlType::Decimal(..)) => match numeric(text) {
+                exact @ Scalar::Literal(..) => Ok(exact),
+                _ => build::converted(&text.as_str().into(), data_type),
             },
             (Some((Op::Numeral(text), _)), _) if data_type.is_integer() => {
-                Evaluator::cast(&text.as_str().into(), &DataType::Decimal128(types::MAX_DIGITS, 0)).map(Scalar::Literal)
+                build::converted(&text.as_str().into(), &SqlType::Decimal(types::MAX_DIGITS, 0))
             }
-            (Some((Op::Numeral(text), _)), DataType::Utf8) if !text.contains(['e', 'E']) => {
+            (Some((Op::Numeral(text), _)), SqlType::Text) if !text.contains(['e', 'E']) => {
                 Ok(build::literal(text.as_str()))
             }
             _ => self.decide(scalar, data_type),
@@ -156,11 +157,11 @@ impl Binder<'_> {
     }
 
     /// Converts `scalar` where PostgreSQL does so unasked: to a wider type of its kind.
-    pub(super) fn implicit(&mut self, scalar: Scalar, to: &DataType) -> Result<Scalar> {
+    pub(super) fn implicit(&mut self, scalar: Scalar, to: &SqlType) -> Result<Scalar> {
         let scalar = self.decide(scalar, to)?;
         let from = scalar.data_type();
         if types::common(&from, to).as_ref() != Some(to) {
-            let message = format!("expected a value of type {}, but got {}", types::name(to), types::name(&from));
+            let message = format!("expected a value of type {to}, but got {from}");
             return Err(Error::new(SqlState::DATATYPE_MISMATCH, message).with_hint("Add a cast."));
         }
         Ok(build::cast(scalar.unmarked().clone(), to))
@@ -169,7 +170,7 @@ impl Binder<'_> {
     /// Converts `scalars` to one type.
     pub(super) fn unify(&mut self, context: &str, scalars: Vec<Scalar>) -> Result<Vec<Scalar>> {
         let common = |scalars: &[Scalar]| {
-            scalars.iter().map(Scalar::data_type).try_fold(DataType::Null, |so_far, next| {
+            scalars.iter().map(Scalar::data_type).try_fold(SqlType::Unknown, |so_far, next| {
                 types::common(&so_far, &next).ok_or_else(|| types::mismatch(context, &so_far, &next))
             })
         };
@@ -178,22 +179,22 @@ impl Binder<'_> {
         {
             return Err(refusal);
         }
-        let known = Some(common(&scalars)?).filter(|known| *known != DataType::Null).unwrap_or(DataType::Utf8);
+        let known = Some(common(&scalars)?).filter(|known| *known != SqlType::Unknown).unwrap_or(SqlType::Text);
         let text_type = self.common_text_type(&scalars);
         let scalars = scalars.into_iter().map(|scalar| self.decide(scalar, &known)).collect::<Result<Vec<_>>>()?;
         let common = common(&scalars)?;
-        scalars.into_iter().map(|scalar| self.convert_text(build::cast(scalar, &common), text_type)).collect()
+        scalars.into_iter().map(|scalar| self.convert_text(build::cast(scalar, &common), text_type.clone())).collect()
     }
 
     /// Prepares the items of a list for comparison with a value of type `like`: they are read as values of the type that
     /// all have in common, if there is one. Exact numbers compare alike in any type, and so keep their own.
-    pub(super) fn alike(&mut self, like: &DataType, mut items: Vec<&mut Scalar>) -> Result<()> {
+    pub(super) fn alike(&mut self, like: &SqlType, mut items: Vec<&mut Scalar>) -> Result<()> {
         let common = items.iter().try_fold(like.clone(), |so_far, item| types::common(&so_far, &item.data_type()));
         // A text that is left open is compared in the other side's type of text.
-        let Some(common) = common.filter(|common| *common != DataType::Utf8) else { return Ok(()) };
+        let Some(common) = common.filter(|common| !common.is_text()) else { return Ok(()) };
         for item in &mut items {
             let decided = self.decide((**item).clone(), &common)?;
-            **item = if common == DataType::Float64 { build::cast(decided, &common) } else { decided };
+            **item = if common == SqlType::Float64 { build::cast(decided, &common) } else { decided };
         }
         Ok(())
     }
@@ -210,20 +211,20 @@ impl Binder<'_> {
         };
         let (from, to) = (value.data_type(), declared.data_type());
         if !types::castable(&from, &to) {
-            let message = format!("cannot cast type {} to {}", types::name(&from), types::name(&to));
+            let message = format!("cannot cast type {from} to {to}");
             return Err(Error::new(SqlState::new(b"42846"), message));
         }
         match (declared, Digits::of(&from)) {
             (Declared::AnyDecimal, Some(digits)) => Ok(build::cast(value, &digits.data_type())),
-            (Declared::AnyDecimal, None) if from == DataType::Utf8 => {
+            (Declared::AnyDecimal, None) if from == SqlType::Text => {
                 Ok(build::kernel(crate::kernel::Kernel::ExactDecimal, vec![value], to))
             }
             (&(Declared::Varchar(Some(length)) | Declared::Char(length)), _) => {
                 let length = build::literal(i64::try_from(length).unwrap_or(i64::MAX));
                 let text = self.call("left", vec![build::cast(value, &to), length])?;
-                self.convert_text(text, declared.text_type())
+                self.convert_text(text, to)
             }
-            _ => self.convert_text(build::cast(value, &to), declared.text_type()),
+            _ => self.convert_text(build::cast(value, &to), to),
         }
     }
 
@@ -241,8 +242,7 @@ impl Binder<'_> {
                     let value = self.expr(&arm.condition)?;
                     // A quoted operand is a `TEXT` beside any text.
                     let is_text = value.is_text();
-                    let operand =
-                        if is_text { self.decide(operand.clone(), &DataType::Utf8)? } else { operand.clone() };
+                    let operand = if is_text { self.decide(operand.clone(), &SqlType::Text)? } else { operand.clone() };
                     self.compare(operand, Operator::Eq, value)?
                 }
                 None => self.condition(&arm.condition)?,
@@ -250,7 +250,7 @@ impl Binder<'_> {
             results.push(self.expr(&arm.result)?);
         }
         // The type of the `ELSE` counts first.
-        results.insert(0, otherwise.map_or(Ok(build::null(&DataType::Null)), |otherwise| self.expr(otherwise))?);
+        results.insert(0, otherwise.map_or(Ok(build::null(&SqlType::Unknown)), |otherwise| self.expr(otherwise))?);
         let mut results = self.unify("CASE", results)?;
         let otherwise = results.remove(0);
         let text_type = self.text_type(&otherwise);
@@ -259,5 +259,5 @@ impl Binder<'_> {
 }
 
 pub fn quoted(text: String) -> Scalar {
-    build::call(Op::Quoted(text), Vec::new(), DataType::Null)
+    build::call(Op::Quoted(text), Vec::new(), SqlType::Unknown)
 }

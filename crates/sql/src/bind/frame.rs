@@ -3,9 +3,9 @@
 //! DataFusion finds the ends of a `RANGE` frame by adding its offsets to the window's key, in the key's type. Both are
 //! therefore given a type in which that sum is exact and can't overflow.
 
-use arrow::datatypes::DataType;
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::{Operator, WindowFrame, WindowFrameBound, WindowFrameUnits};
+use repr::SqlType;
 
 use super::{Binder, refuse};
 use crate::kernel::{Arithmetic, MICROS_PER_DAY};
@@ -76,11 +76,11 @@ impl Binder<'_> {
 
     /// The offset of a `ROWS` or `GROUPS` frame.
     fn rows_away(&mut self, offset: Scalar) -> Result<ScalarValue> {
-        let offset = self.decide(offset, &DataType::Int64)?;
+        let offset = self.decide(offset, &SqlType::Int64)?;
         if !offset.data_type().is_numeric() {
-            return Err(types::mismatch("frame", &offset.data_type(), &DataType::Int64));
+            return Err(types::mismatch("frame", &offset.data_type(), &SqlType::Int64));
         }
-        let ScalarValue::Int64(Some(rows)) = self.offset(build::cast(offset, &DataType::Int64))? else {
+        let ScalarValue::Int64(Some(rows)) = self.offset(build::cast(offset, &SqlType::Int64))? else {
             return Err(Error::internal("an offset is no BIGINT"));
         };
         Ok(rows.unsigned_abs().min(MAX_OFFSET_ROWS).into())
@@ -89,12 +89,12 @@ impl Binder<'_> {
     /// The value of an offset. One that is known only when the statement runs is zero until then.
     fn offset(&mut self, offset: Scalar) -> Result<ScalarValue> {
         refuse(&[(offset.is_volatile(), "a frame's offset that is not constant")])?;
-        let zero = ScalarValue::new_zero(&offset.data_type())?;
-        let Some(value) = self.constant(&offset, "a frame's offset")? else { return Ok(zero) };
+        let zero = build::zero(&offset.data_type())?;
+        let Some(value) = self.constant(&offset, "a frame's offset")? else { return Evaluator::constant(&zero) };
         if value.is_null() {
             return Err(Error::new(SqlState::new(b"22004"), "a frame's offset must not be null"));
         }
-        let is_negative = build::compare(Scalar::Literal(value.clone()), Operator::Lt, Scalar::Literal(zero))?;
+        let is_negative = build::compare(Scalar::Literal(value.clone(), offset.data_type()), Operator::Lt, zero)?;
         if is_negative == build::boolean(true) {
             return Err(Error::new(SqlState::new(b"22013"), "a frame's offset must not be negative"));
         }
@@ -105,9 +105,7 @@ impl Binder<'_> {
     fn distances(&mut self, key: &mut Scalar, offsets: Vec<Scalar>) -> Result<Vec<ScalarValue>> {
         let key_type = key.data_type();
         let wanted = if key_type.is_temporal() { &INTERVAL } else { &key_type };
-        let refusal = |offset: &DataType| {
-            Error::unsupported(format!("a RANGE of {} over {}", types::name(offset), types::name(&key_type)))
-        };
+        let refusal = |offset: &SqlType| Error::unsupported(format!("a RANGE of {offset} over {key_type}"));
         let mut values = Vec::new();
         for offset in offsets {
             let offset = self.decide(offset, wanted)?;
@@ -115,8 +113,8 @@ impl Binder<'_> {
             let common = types::common(&given, wanted).filter(|common| common.is_numeric() || *common == INTERVAL);
             let common = common.ok_or_else(|| refusal(&given))?;
             let offset = match common {
-                DataType::Float64 if key_type != common => return Err(refusal(&given)),
-                DataType::Float64 => build::cast(offset, &common),
+                SqlType::Float64 if key_type != common => return Err(refusal(&given)),
+                SqlType::Float64 => build::cast(offset, &common),
                 _ => offset,
             };
             values.push(self.offset(offset)?);
@@ -124,12 +122,12 @@ impl Binder<'_> {
         let has_months =
             |value: &ScalarValue| matches!(value, ScalarValue::IntervalMonthDayNano(Some(by)) if by.months != 0);
         match key_type {
-            DataType::Float64 => {
+            SqlType::Float64 => {
                 let is_finite = |value: &ScalarValue| matches!(value, ScalarValue::Float64(Some(x)) if x.is_finite());
                 refuse(&[(!values.iter().all(is_finite), "a RANGE that is not finite")])?;
                 return Ok(values);
             }
-            DataType::Date32 | DataType::Timestamp(..) if values.iter().any(has_months) => {
+            SqlType::Date | SqlType::Timestamp(..) if values.iter().any(has_months) => {
                 for value in &values {
                     let goes_back = is_shorter(value, &ScalarValue::new_interval_mdn(0, 0, 0))?;
                     refuse(&[(goes_back, "a RANGE that goes back")])?;
@@ -137,14 +135,14 @@ impl Binder<'_> {
                 *key = within_reach(build::cast(key.clone(), &types::TIMESTAMP), &values)?;
                 return Ok(values);
             }
-            DataType::Date32 | DataType::Timestamp(..) => {
-                let micros = build::cast(build::cast(key.clone(), &types::TIMESTAMP), &DataType::Int64);
+            SqlType::Date | SqlType::Timestamp(..) => {
+                let micros = build::cast(build::cast(key.clone(), &types::TIMESTAMP), &SqlType::Int64);
                 *key =
                     build::arithmetic(build::cast(micros, &build::SPAN), Arithmetic::Multiply, build::literal(1000))?;
             }
             _ => *key = build::sortable(key.clone()),
         }
-        let offsets = Vec::from_iter(values.into_iter().map(|value| build::sortable(Scalar::Literal(value))));
+        let offsets = Vec::from_iter(values.into_iter().map(|value| build::sortable(build::literal(value))));
         let digits = offsets
             .iter()
             .try_fold(build::digits(key)?, |most, each| Ok::<_, Error>(most.max(build::digits(each)?)))?;
@@ -180,11 +178,11 @@ fn is_shorter(first: &ScalarValue, second: &ScalarValue) -> Result<bool> {
     Ok(in_february)
 }
 
-fn with_room_for_a_sum(Digits { whole, scale }: Digits) -> DataType {
+fn with_room_for_a_sum(Digits { whole, scale }: Digits) -> SqlType {
     if whole + scale < MAX_DIGITS {
-        DataType::Decimal128(MAX_DIGITS, scale as i8)
+        SqlType::Decimal(MAX_DIGITS, scale as i8)
     } else {
-        DataType::Decimal256(76, scale as i8)
+        SqlType::WideDecimal(76, scale as i8)
     }
 }
 
@@ -193,7 +191,7 @@ fn within_reach(stamp: Scalar, offsets: &[ScalarValue]) -> Result<Scalar> {
     let mut reached = Vec::new();
     for offset in offsets {
         for op in [Arithmetic::Add, Arithmetic::Subtract] {
-            let moved = build::arithmetic(stamp.clone(), op, Scalar::Literal(offset.clone()))?;
+            let moved = build::arithmetic(stamp.clone(), op, build::literal(offset.clone()))?;
             reached.push(build::not(build::is_null(moved)));
         }
     }

@@ -205,11 +205,7 @@ impl Binder<'_> {
             Kind::MaterializedView if self.catalog.awaits_commit(relation.id) && self.computes_unbuilt_views => {
                 self.compute(relation)
             }
-            _ => {
-                let rows = self.get(Origin::Relation(relation.clone()), &relation.schema);
-                self.declare_text_types(&rows.columns(), relation);
-                Ok(rows)
-            }
+            _ => Ok(self.get(Origin::Relation(relation.clone()), &relation.schema)),
         }
     }
 
@@ -234,7 +230,6 @@ impl Binder<'_> {
         tree.choose_as_a_view(&values, &mut self.ids);
         // A view of this one breaks ties in the order of these columns.
         let columns = Vec::from_iter(values.iter().map(|value| self.ids.copy(value)));
-        self.declare_text_types(&columns, view);
         let tree = tree.map(definitions(&columns, &values));
         Ok(Bound { tree, outputs: outputs.into_iter().map(|(name, _)| name).zip(columns).collect(), order: Vec::new() })
     }
@@ -242,7 +237,7 @@ impl Binder<'_> {
     pub(super) fn get(&mut self, origin: Origin, schema: &Schema) -> Bound {
         let fields = schema.fields().iter();
         let columns: Vec<Column> =
-            fields.map(|field| self.ids.column(field.name(), field.data_type().clone())).collect();
+            fields.map(|field| self.ids.column(field.name(), repr::SqlType::of_field(field))).collect();
         let outputs = columns.iter().map(|column| (column.name.to_string(), column.clone())).collect();
         Bound { tree: Tree::Get { origin, columns }, outputs, order: Vec::new() }
     }

@@ -2,10 +2,11 @@
 
 use std::sync::Arc;
 
-use arrow::datatypes::{DataType, Field};
+use arrow::datatypes::Field;
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::type_coercion::functions::fields_with_udf;
 use datafusion::logical_expr::{Operator, ReturnFieldArgs};
+use repr::SqlType;
 
 use super::call::CallClauses;
 use super::literal::refuse_numerals;
@@ -111,8 +112,8 @@ impl Binder<'_> {
         }
         match (name, &args[..]) {
             ("random", []) => {
-                let number = self.ids.column(name, DataType::Float64).id;
-                Ok(build::call(Op::Random(number), Vec::new(), DataType::Float64))
+                let number = self.ids.column(name, SqlType::Float64).id;
+                Ok(build::call(Op::Random(number), Vec::new(), SqlType::Float64))
             }
             ("mod", [left, right]) => self.arithmetic(left.clone(), Arithmetic::Remainder, right.clone()),
             ("div", [left, right]) => {
@@ -122,19 +123,19 @@ impl Binder<'_> {
                 let right = exact(&self.decide(right.clone(), &types::LOOSE_DECIMAL)?)?;
                 let remainder = build::arithmetic(left.clone(), Arithmetic::Remainder, right.clone())?;
                 let even = build::arithmetic(left, Arithmetic::Subtract, remainder)?;
-                Ok(build::cast(build::arithmetic(even, Arithmetic::Divide, right)?, &DataType::Decimal128(38, 0)))
+                Ok(build::cast(build::arithmetic(even, Arithmetic::Divide, right)?, &SqlType::Decimal(38, 0)))
             }
             ("num_nulls" | "num_nonnulls", [_, ..]) => args.into_iter().try_fold(build::literal(0), |count, arg| {
-                let null = build::is_null(self.decide(arg, &DataType::Utf8)?);
+                let null = build::is_null(self.decide(arg, &SqlType::Text)?);
                 let counted = if name == "num_nulls" { null } else { build::not(null) };
-                build::arithmetic(count, Arithmetic::Add, build::cast(counted, &DataType::Int32))
+                build::arithmetic(count, Arithmetic::Add, build::cast(counted, &SqlType::Int32))
             }),
-            ("to_hex", [value]) if value.data_type() == DataType::Int32 => {
-                let unsigned = vec![build::cast(value.clone(), &DataType::Int64), build::literal(i64::from(u32::MAX))];
-                borrowed(name, vec![build::call(Op::Infix(Operator::BitwiseAnd), unsigned, DataType::Int64)])
+            ("to_hex", [value]) if value.data_type() == SqlType::Int32 => {
+                let unsigned = vec![build::cast(value.clone(), &SqlType::Int64), build::literal(i64::from(u32::MAX))];
+                borrowed(name, vec![build::call(Op::Infix(Operator::BitwiseAnd), unsigned, SqlType::Int64)])
             }
-            ("power" | "pow", [base, Scalar::Literal(ScalarValue::Int32(Some(exponent @ 1..=4)))])
-                if matches!(base.data_type(), DataType::Decimal128(..)) =>
+            ("power" | "pow", [base, Scalar::Literal(ScalarValue::Int32(Some(exponent @ 1..=4)), _)])
+                if matches!(base.data_type(), SqlType::Decimal(..)) =>
             {
                 (1..*exponent)
                     .try_fold(base.clone(), |power, _| build::arithmetic(power, Arithmetic::Multiply, base.clone()))
@@ -145,46 +146,46 @@ impl Binder<'_> {
                 if places.len() < 2 =>
             {
                 // In PostgreSQL only a `NUMERIC` is rounded to places.
-                let guess = if places.is_empty() { DataType::Float64 } else { types::LOOSE_DECIMAL };
+                let guess = if places.is_empty() { SqlType::Float64 } else { types::LOOSE_DECIMAL };
                 let value = self.decide(value.clone(), &guess)?;
                 self.rounding(name, value, places.first())
             }
             ("substr" | "substring", [text, start, length @ ..]) if length.len() < 2 => {
-                let start = self.implicit(start.clone(), &DataType::Int64)?;
+                let start = self.implicit(start.clone(), &SqlType::Int64)?;
                 let end = match length.first() {
                     Some(length) => self.arithmetic(start.clone(), Arithmetic::Add, length.clone())?,
                     None => build::literal(i64::MAX),
                 };
                 let args =
-                    vec![start, self.implicit(end, &DataType::Int64)?, self.implicit(text.clone(), &DataType::Utf8)?];
-                Ok(build::kernel(Kernel::Substring, args, DataType::Utf8))
+                    vec![start, self.implicit(end, &SqlType::Int64)?, self.implicit(text.clone(), &SqlType::Text)?];
+                Ok(build::kernel(Kernel::Substring, args, SqlType::Text))
             }
-            ("gcd" | "lcm", [_, _]) if args.iter().all(|arg| arg.data_type() != DataType::Int64) => {
-                Ok(build::cast(self.library_function(name, args)?, &DataType::Int32))
+            ("gcd" | "lcm", [_, _]) if args.iter().all(|arg| arg.data_type() != SqlType::Int64) => {
+                Ok(build::cast(self.library_function(name, args)?, &SqlType::Int32))
             }
             ("split_part", [text, delimiter, field]) => {
                 let args = vec![
-                    self.implicit(delimiter.clone(), &DataType::Utf8)?,
-                    self.implicit(field.clone(), &DataType::Int64)?,
-                    self.implicit(text.clone(), &DataType::Utf8)?,
+                    self.implicit(delimiter.clone(), &SqlType::Text)?,
+                    self.implicit(field.clone(), &SqlType::Int64)?,
+                    self.implicit(text.clone(), &SqlType::Text)?,
                 ];
-                Ok(build::kernel(Kernel::SplitPart, args, DataType::Utf8))
+                Ok(build::kernel(Kernel::SplitPart, args, SqlType::Text))
             }
             ("chr", [code]) => {
-                let code = self.implicit(code.clone(), &DataType::Int64)?;
+                let code = self.implicit(code.clone(), &SqlType::Int64)?;
                 self.library_function(name, vec![build::within(Limit::CharacterCode, code)])
             }
             ("log", [_]) => self.library_function("log10", args),
             ("replace", [text, old, new]) => {
-                let texts = [old, new, text].map(|arg| self.implicit(arg.clone(), &DataType::Utf8));
-                Ok(build::kernel(Kernel::Substitute, texts.into_iter().collect::<Result<_>>()?, DataType::Utf8))
+                let texts = [old, new, text].map(|arg| self.implicit(arg.clone(), &SqlType::Text));
+                Ok(build::kernel(Kernel::Substitute, texts.into_iter().collect::<Result<_>>()?, SqlType::Text))
             }
             ("repeat", [text, count]) => self.fill(Fill::Repeat, text, count, None),
             ("lpad" | "rpad", [text, count, filler @ ..]) if filler.len() < 2 => {
                 self.fill(if name == "lpad" { Fill::Before } else { Fill::After }, text, count, filler.first())
             }
             ("concat" | "concat_ws", [_, ..]) => {
-                let texts = args.into_iter().map(|arg| Ok(as_output(self.decide(arg, &DataType::Utf8)?)));
+                let texts = args.into_iter().map(|arg| Ok(as_output(self.decide(arg, &SqlType::Text)?)));
                 borrowed(name, texts.collect::<Result<_>>()?)
             }
             _ => self.library_function(name, args),
@@ -205,15 +206,15 @@ impl Binder<'_> {
                 let equal = self.compare(value.clone(), Operator::Eq, other.clone())?;
                 let text_type = self.compared_text_type(value, other);
                 let value =
-                    self.decide(value.clone(), &other.data_type()).and_then(|v| self.decide(v, &DataType::Utf8))?;
+                    self.decide(value.clone(), &other.data_type()).and_then(|v| self.decide(v, &SqlType::Text))?;
                 // The result is the left operand as `=` takes it. Only integers and times are compared across types.
                 let other = self.decide(other.clone(), &value.data_type())?;
                 let value = match other.data_type() {
-                    DataType::Float64 => build::cast(value, &DataType::Float64),
-                    DataType::Decimal128(..) if value.data_type().is_integer() => {
+                    SqlType::Float64 => build::cast(value, &SqlType::Float64),
+                    SqlType::Decimal(..) if value.data_type().is_integer() => {
                         self.cast(value, &Declared::AnyDecimal)?
                     }
-                    _ => self.convert_text(value, text_type)?,
+                    _ => self.convert_text(value, text_type.clone())?,
                 };
                 (build::case([(equal, build::null(&value.data_type()))], value), text_type)
             }
@@ -233,11 +234,11 @@ impl Binder<'_> {
     fn width_bucket(&mut self, value: &Scalar, low: &Scalar, high: &Scalar, count: &Scalar) -> Result<Scalar> {
         use Arithmetic::{Add, Divide, Multiply, Subtract};
         let mut reals = vec![value.clone(), low.clone(), high.clone()];
-        if reals.iter().all(|real| real.data_type() == DataType::Null) && refuse_numerals(&reals).is_ok() {
-            reals[0] = self.decide(value.clone(), &DataType::Float64)?;
+        if reals.iter().all(|real| real.data_type() == SqlType::Unknown) && refuse_numerals(&reals).is_ok() {
+            reals[0] = self.decide(value.clone(), &SqlType::Float64)?;
         }
         let mut reals = self.unify("width_bucket", reals)?;
-        let count = &self.decide(count.clone(), &DataType::Int32)?;
+        let count = &self.decide(count.clone(), &SqlType::Int32)?;
         let rising = self.compare(reals[1].clone(), Operator::Lt, reals[2].clone())? == build::boolean(true);
         let positive = self.compare(count.clone(), Operator::Gt, build::literal(0))? == build::boolean(true);
         refuse(&[(!rising || !positive, "width_bucket() without rising literal bounds and a positive literal count")])?;
@@ -246,21 +247,21 @@ impl Binder<'_> {
         }
         if reals[1..]
             .iter()
-            .any(|bound| matches!(bound, Scalar::Literal(ScalarValue::Float64(Some(x))) if !x.is_finite()))
+            .any(|bound| matches!(bound, Scalar::Literal(ScalarValue::Float64(Some(x)), _) if !x.is_finite()))
         {
             return Err(Error::new(SqlState::new(b"2201G"), "lower and upper bounds must be finite"));
         }
         if reals[0].data_type().is_integer() {
-            reals = reals.into_iter().map(|whole| build::cast(whole, &DataType::Float64)).collect();
+            reals = reals.into_iter().map(|whole| build::cast(whole, &SqlType::Float64)).collect();
         }
         let from_low = |at: usize| build::arithmetic(reals[at].clone(), Subtract, reals[1].clone());
         let share = build::arithmetic(build::arithmetic(from_low(0)?, Multiply, count.clone())?, Divide, from_low(2)?)?;
-        let after = |number: Scalar| build::arithmetic(build::cast(number, &DataType::Int32), Add, build::literal(1));
+        let after = |number: Scalar| build::arithmetic(build::cast(number, &SqlType::Int32), Add, build::literal(1));
         let below = (build::test(reals[0].clone(), Operator::Lt, reals[1].clone()), build::literal(0));
         let above = (build::test(reals[0].clone(), Operator::GtEq, reals[2].clone()), after(count.clone())?);
         // As in PostgreSQL, one is added first. That rounds up a float that has missed a bucket's edge by a bit.
         let bucket = self.call("floor", vec![build::arithmetic(share, Add, build::literal(1))?])?;
-        Ok(build::case([below, above], build::cast(bucket, &DataType::Int32)))
+        Ok(build::case([below, above], build::cast(bucket, &SqlType::Int32)))
     }
 
     fn format(&mut self, template: &Scalar, values: &[Scalar]) -> Result<Scalar> {
@@ -280,9 +281,9 @@ impl Binder<'_> {
         let found = BORROWED.iter().find(|(kinds, names)| names.contains(&name) && args.len() <= kinds.len());
         let (kinds, _) = found.ok_or_else(|| no_function(name, &args))?;
         let convert = |(arg, kind)| match kind {
-            't' => self.implicit(arg, &DataType::Utf8),
-            'i' => self.implicit(arg, &DataType::Int64),
-            _ => self.implicit(arg, &DataType::Float64),
+            't' => self.implicit(arg, &SqlType::Text),
+            'i' => self.implicit(arg, &SqlType::Int64),
+            _ => self.implicit(arg, &SqlType::Float64),
         };
         let mistyped = |error: Error| {
             if error.sqlstate == SqlState::DATATYPE_MISMATCH {
@@ -294,62 +295,62 @@ impl Binder<'_> {
         let args =
             args.iter().cloned().zip(kinds.chars()).map(convert).collect::<Result<Vec<_>>>().map_err(mistyped)?;
         match (name, args.len()) {
-            ("pow" | "power", 2) => return Ok(build::kernel(Kernel::Power, args, DataType::Float64)),
-            ("exp", 1) => return Ok(build::kernel(Kernel::Exponential, args, DataType::Float64)),
+            ("pow" | "power", 2) => return Ok(build::kernel(Kernel::Power, args, SqlType::Float64)),
+            ("exp", 1) => return Ok(build::kernel(Kernel::Exponential, args, SqlType::Float64)),
             _ => {}
         }
         let result = match Math::named(name, args.len()) {
-            Some(math) => build::kernel(Kernel::Math(math), args.clone(), DataType::Float64),
+            Some(math) => build::kernel(Kernel::Math(math), args.clone(), SqlType::Float64),
             None => borrowed(name, args.clone())?,
         };
-        Ok(if result.data_type() == DataType::Float64 { finite(args, result) } else { result })
+        Ok(if result.data_type() == SqlType::Float64 { finite(args, result) } else { result })
     }
 
     fn fill(&mut self, fill: Fill, text: &Scalar, count: &Scalar, filler: Option<&Scalar>) -> Result<Scalar> {
         let args = vec![
-            self.implicit(filler.cloned().unwrap_or_else(|| build::literal(" ")), &DataType::Utf8)?,
-            self.implicit(count.clone(), &DataType::Int64)?,
-            self.implicit(text.clone(), &DataType::Utf8)?,
+            self.implicit(filler.cloned().unwrap_or_else(|| build::literal(" ")), &SqlType::Text)?,
+            self.implicit(count.clone(), &SqlType::Int64)?,
+            self.implicit(text.clone(), &SqlType::Text)?,
         ];
-        Ok(build::kernel(Kernel::Fill(fill), args, DataType::Utf8))
+        Ok(build::kernel(Kernel::Fill(fill), args, SqlType::Text))
     }
 
     /// `abs`, `sign`, and the functions that drop digits. An exact number stays exact.
     fn rounding(&mut self, name: &str, value: Scalar, places: Option<&Scalar>) -> Result<Scalar> {
         let data_type = value.data_type();
         let against_zero = |operator| build::compare(value.clone(), operator, build::literal(0));
-        let constant = |number: i32| build::cast(build::literal(number), &DataType::Int32);
+        let constant = |number: i32| build::cast(build::literal(number), &SqlType::Int32);
         match (name, places, &data_type) {
             ("abs", None, _) => Ok(build::case([(against_zero(Operator::Lt)?, build::negate(value.clone())?)], value)),
             ("sign", None, _) => {
                 let signs = [(Operator::Lt, -1), (Operator::Gt, 1), (Operator::Eq, 0)];
                 let arms = signs.into_iter().map(|(operator, sign)| Ok((against_zero(operator)?, constant(sign))));
-                let not_a_number = (data_type == DataType::Float64)
+                let not_a_number = (data_type == SqlType::Float64)
                     .then(|| Ok((build::test(value.clone(), Operator::Eq, build::literal(f64::NAN)), constant(0))));
                 let sign = build::case(
                     not_a_number.into_iter().chain(arms).collect::<Result<Vec<_>>>()?,
-                    build::null(&DataType::Int32),
+                    build::null(&SqlType::Int32),
                 );
-                let is_decimal = matches!(data_type, DataType::Decimal128(..));
-                Ok(build::cast(sign, if is_decimal { &DataType::Decimal128(1, 0) } else { &DataType::Float64 }))
+                let is_decimal = matches!(data_type, SqlType::Decimal(..));
+                Ok(build::cast(sign, if is_decimal { &SqlType::Decimal(1, 0) } else { &SqlType::Float64 }))
             }
-            (_, None, DataType::Decimal128(..)) => round_exactly(name, value, 0),
+            (_, None, SqlType::Decimal(..)) => round_exactly(name, value, 0),
             ("round", None, _) => {
-                Ok(build::kernel(Kernel::RoundEven, vec![self.implicit(value, &DataType::Float64)?], DataType::Float64))
+                Ok(build::kernel(Kernel::RoundEven, vec![self.implicit(value, &SqlType::Float64)?], SqlType::Float64))
             }
             (_, None, _) => {
-                let whole = borrowed(name.trim_end_matches("ing"), vec![self.implicit(value, &DataType::Float64)?])?;
-                Ok(build::kernel(Kernel::RoundEven, vec![whole], DataType::Float64))
+                let whole = borrowed(name.trim_end_matches("ing"), vec![self.implicit(value, &SqlType::Float64)?])?;
+                Ok(build::kernel(Kernel::RoundEven, vec![whole], SqlType::Float64))
             }
-            ("round", Some(places), DataType::Float64) => {
-                let rounded = borrowed(name, vec![value.clone(), self.implicit(places.clone(), &DataType::Int64)?])?;
+            ("round", Some(places), SqlType::Float64) => {
+                let rounded = borrowed(name, vec![value.clone(), self.implicit(places.clone(), &SqlType::Int64)?])?;
                 Ok(finite(vec![value], rounded))
             }
-            ("round" | "trunc", Some(places), _) => match self.implicit(places.clone(), &DataType::Int64)? {
-                Scalar::Literal(ScalarValue::Int64(Some(places @ -37..=37))) => {
+            ("round" | "trunc", Some(places), _) => match self.implicit(places.clone(), &SqlType::Int64)? {
+                Scalar::Literal(ScalarValue::Int64(Some(places @ -37..=37)), _) => {
                     round_exactly(name, value, places as i8)
                 }
-                null @ Scalar::Literal(ScalarValue::Int64(None)) => {
+                null @ Scalar::Literal(ScalarValue::Int64(None), _) => {
                     Ok(build::cast(null, &build::digits(&value)?.data_type()))
                 }
                 // Until the statement runs, it is promised all the places that it has.
@@ -372,7 +373,7 @@ fn round_exactly(name: &str, value: Scalar, places: i8) -> Result<Scalar> {
     if places >= digits.scale as i8 || (name == "round" && places >= 0) {
         return Ok(build::cast(value, &result));
     }
-    let amount = |units, scale| Scalar::Literal(Decimal::new(units, scale).literal().unwrap_or(ScalarValue::Null));
+    let amount = |units, scale| build::literal(Decimal::new(units, scale).literal().unwrap_or(ScalarValue::Null));
     let remainder = build::arithmetic(value.clone(), Arithmetic::Remainder, amount(1, places))?;
     let truncated = build::cast(build::arithmetic(value, Arithmetic::Subtract, remainder.clone())?, &result);
     let steps = match name {
@@ -392,32 +393,36 @@ fn round_exactly(name: &str, value: Scalar, places: i8) -> Result<Scalar> {
 }
 
 fn finite(floats: Vec<Scalar>, result: Scalar) -> Scalar {
-    build::kernel(Kernel::Finite, [floats, vec![result]].concat(), DataType::Float64)
+    build::kernel(Kernel::Finite, [floats, vec![result]].concat(), SqlType::Float64)
 }
 
 /// A value as a client would see it, which for a boolean is not what a cast gives.
 fn as_output(value: Scalar) -> Scalar {
-    if value.data_type() != DataType::Boolean {
-        return build::cast(value, &DataType::Utf8);
+    if value.data_type() != SqlType::Boolean {
+        return build::cast(value, &SqlType::Text);
     }
     let arms = [(value.clone(), build::literal("t")), (build::not(value), build::literal("f"))];
-    build::case(arms, build::null(&DataType::Utf8))
+    build::case(arms, build::null(&SqlType::Text))
 }
 
 /// Calls one of DataFusion's functions. The arguments are converted as it asks, and the result to one of SQL's types.
 pub fn borrowed(name: &str, args: Vec<Scalar>) -> Result<Scalar> {
     let udf = builtin(name).ok_or_else(|| no_function(name, &args))?;
-    let given: Vec<_> = args.iter().map(|arg| Arc::new(Field::new("", arg.data_type(), true))).collect();
+    let given: Vec<_> = args.iter().map(|arg| Arc::new(Field::new("", arg.data_type().arrow(), true))).collect();
     let wanted = fields_with_udf(&given, udf.as_ref()).map_err(|_| no_function(udf.name(), &args))?;
-    let args: Vec<_> = args.into_iter().zip(&wanted).map(|(arg, field)| build::cast(arg, field.data_type())).collect();
+    let as_wanted = |(arg, wanted): (Scalar, &Arc<Field>)| match wanted.data_type() {
+        same if *same == arg.data_type().arrow() => arg,
+        other => build::cast(arg, &SqlType::of(other)),
+    };
+    let args: Vec<_> = args.into_iter().zip(&wanted).map(as_wanted).collect();
     let literals: Vec<_> = args.iter().map(Scalar::as_literal).collect();
     let result = udf.return_field_from_args(ReturnFieldArgs { arg_fields: &wanted, scalar_arguments: &literals })?;
-    let call = build::call(Op::Function(udf.clone()), args, result.data_type().clone());
-    Ok(build::cast(call, &types::canonical(result.data_type())))
+    let call = build::call(Op::Function(udf.clone()), args, SqlType::of(result.data_type()));
+    Ok(build::cast(call, &SqlType::holding(result.data_type())))
 }
 
 pub fn no_function(name: &str, args: &[Scalar]) -> Error {
-    let types = listed(args.iter().map(|arg| types::name(&arg.data_type())), ", ");
+    let types = listed(args.iter().map(Scalar::data_type), ", ");
     Error::new(SqlState::UNDEFINED_FUNCTION, format!("the function {name}({types}) is not supported"))
 }
 

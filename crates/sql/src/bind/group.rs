@@ -2,7 +2,7 @@
 
 use std::ops::ControlFlow;
 
-use arrow::datatypes::DataType;
+use repr::SqlType;
 
 use super::function::arguments;
 use super::scope::Grouping;
@@ -92,7 +92,7 @@ impl Binder<'_> {
     pub(super) fn grouping_bits(&mut self, args: &[ast::FunctionArg]) -> Result<Scalar> {
         let args = arguments(args)?.into_iter().map(|arg| Ok(self.decided(arg)?.unmarked().clone()));
         let args = args.collect::<Result<Vec<_>>>()?;
-        let column = self.ids.column("grouping", DataType::Int32);
+        let column = self.ids.column("grouping", SqlType::Int32);
         let grouping = self.scope().grouping.as_mut().filter(|_| args.len() < 32);
         let grouping = grouping.ok_or_else(|| Error::new(SqlState::GROUPING_ERROR, "GROUPING is not allowed here"))?;
         let known = grouping.bits.iter().find(|(_, other)| *other == args).map(|(known, _)| known.scalar());
@@ -149,7 +149,6 @@ impl Binder<'_> {
             if defined.iter().all(|(_, other)| other != key) {
                 let own = key.as_column().filter(|column| available.contains(column) && sets.len() == 1).cloned();
                 let column = own.unwrap_or_else(|| self.ids.column(&key.to_string(), key.data_type()));
-                self.follow_text_type(&column, key);
                 defined.push((column, key.clone()));
             }
         }
@@ -239,7 +238,7 @@ fn in_terms_of(keys: &[(Column, Scalar)], in_every_set: bool, scalar: &Scalar) -
                     part.as_call().filter(|(own, all)| *own == op && some.iter().all(|one| all.contains(one)))?;
                 let rest = all.iter().filter(|one| !some.contains(one)).cloned();
                 let operands = [column.scalar()].into_iter().chain(rest).collect();
-                Some(in_terms_of(keys, true, &build::call(op.clone(), operands, DataType::Boolean)))
+                Some(in_terms_of(keys, true, &build::call(op.clone(), operands, SqlType::Boolean)))
             }
             _ => None,
         })

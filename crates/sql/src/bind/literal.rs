@@ -3,14 +3,14 @@
 //! A number is never rounded before it is known what for. One that no decimal holds exactly stays as it is written,
 //! as an [`Op::Numeral`], until its context says which type it is wanted in.
 
-use arrow::datatypes::DataType;
 use datafusion::common::ScalarValue;
+use repr::SqlType;
 
 use super::Binder;
 use crate::kernel::decimal::Decimal;
 use crate::kernel::interval::{self, Qualifier, Unit};
 use crate::kernel::{Arithmetic, invalid_text};
-use crate::scalar::{Evaluator, Op, Scalar, build};
+use crate::scalar::{Op, Scalar, build};
 use crate::types::{Declared, Digits, INTERVAL, LOOSE_DECIMAL, MAX_DIGITS};
 use crate::{Error, Result, SqlState, ast};
 
@@ -33,14 +33,14 @@ pub fn number(digits: &str) -> Scalar {
 /// A `NUMERIC` with the digits that it is written with.
 pub fn numeric(text: &str) -> Scalar {
     match Decimal::parse(text).and_then(Decimal::literal) {
-        Some(exact) => Scalar::Literal(exact),
-        None => build::call(Op::Numeral(text.trim().to_owned()), Vec::new(), DataType::Null),
+        Some(exact) => build::literal(exact),
+        None => build::call(Op::Numeral(text.trim().to_owned()), Vec::new(), SqlType::Unknown),
     }
 }
 
 /// A numeral that meets a value of type `beside`, as a float. Unless that is a float too, no digit may be lost.
-pub fn approximate(text: &str, beside: &DataType) -> Result<Scalar> {
-    if *beside != DataType::Float64 {
+pub fn approximate(text: &str, beside: &SqlType) -> Result<Scalar> {
+    if *beside != SqlType::Float64 {
         if !text.ends_with(|last: char| last.is_ascii_digit() || last == '.') {
             return Err(invalid_text(text, &LOOSE_DECIMAL));
         }
@@ -48,7 +48,7 @@ pub fn approximate(text: &str, beside: &DataType) -> Result<Scalar> {
             return Err(too_long(text));
         }
     }
-    Evaluator::cast(&text.into(), &DataType::Float64).map(Scalar::Literal)
+    build::converted(&text.into(), &SqlType::Float64)
 }
 
 /// Refuses a numeral among `values`, whose exact digits matter, unless a float among them makes all approximate.
@@ -56,7 +56,7 @@ pub fn refuse_numerals<'a>(values: impl IntoIterator<Item = &'a Scalar>) -> Resu
     let mut numeral = None;
     for value in values {
         match value.as_call() {
-            _ if value.data_type() == DataType::Float64 => return Ok(()),
+            _ if value.data_type() == SqlType::Float64 => return Ok(()),
             Some((Op::Numeral(text), _)) => numeral = Some(text),
             _ => {}
         }
@@ -67,7 +67,7 @@ pub fn refuse_numerals<'a>(values: impl IntoIterator<Item = &'a Scalar>) -> Resu
 /// Whether `value` is an exact number that may have more digits than a float keeps.
 pub fn is_finer_than_float(value: &Scalar) -> bool {
     let Some(Digits { whole, scale }) = Digits::of(&value.data_type()) else { return false };
-    let digits = match build::cast(value.clone(), &DataType::Utf8).as_text() {
+    let digits = match build::cast(value.clone(), &SqlType::Text).as_text() {
         Some(text) => Decimal::significant_digits(text).len(),
         None => usize::from(whole + scale),
     };
@@ -88,7 +88,7 @@ pub fn tiny_result(left: &Scalar, op: Arithmetic, right: &Scalar) -> Option<Scal
         ScalarValue::Decimal128(Some(units), _, scale) => Some(Decimal::new(units, scale)),
         _ => None,
     };
-    let is_decimal = |number: &Scalar| matches!(number, Scalar::Literal(ScalarValue::Decimal128(..)));
+    let is_decimal = |number: &Scalar| matches!(number, Scalar::Literal(ScalarValue::Decimal128(..), _));
     if !is_decimal(left) && !is_decimal(right) || left.as_literal().is_none() || right.as_literal().is_none() {
         return None;
     }
@@ -125,6 +125,6 @@ impl Binder<'_> {
         let last = unit(last_field.as_ref().unwrap_or(first))?;
         let qualifier = Qualifier { first: unit(first)?, last, places: places as u32 };
         let parsed = interval::parse(text.trim(), qualifier).ok_or_else(|| invalid_text(text, &INTERVAL))??;
-        Ok(Scalar::Literal(ScalarValue::IntervalMonthDayNano(Some(parsed))))
+        Ok(build::literal(ScalarValue::IntervalMonthDayNano(Some(parsed))))
     }
 }

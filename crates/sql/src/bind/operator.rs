@@ -1,7 +1,7 @@
 //! Operators, and the tests that SQL spells with keywords.
 
-use arrow::datatypes::DataType;
 use datafusion::logical_expr::Operator;
+use repr::SqlType;
 
 use super::call::args_of;
 use super::function::arguments;
@@ -10,7 +10,7 @@ use super::select::without_parentheses;
 use super::{Binder, syntax};
 use crate::kernel::Arithmetic;
 use crate::scalar::{Columns, Op, Scalar, build};
-use crate::types::{self, INTERVAL, TextType};
+use crate::types::INTERVAL;
 use crate::{Error, Result, ast};
 
 impl Binder<'_> {
@@ -83,12 +83,12 @@ impl Binder<'_> {
     /// Binds an expression that is text unless it has a type of its own.
     pub(super) fn decided(&mut self, expr: &ast::Expr) -> Result<Scalar> {
         let scalar = self.expr(expr)?;
-        self.decide(scalar, &DataType::Utf8)
+        self.decide(scalar, &SqlType::Text)
     }
 
     /// Whether each field of a row is NULL.
     fn nulls(&mut self, row: &ast::Expr) -> Result<Vec<Scalar>> {
-        self.row(row)?.into_iter().map(|field| self.decide(field, &DataType::Utf8).map(build::is_null)).collect()
+        self.row(row)?.into_iter().map(|field| self.decide(field, &SqlType::Text).map(build::is_null)).collect()
     }
 
     fn unary(&mut self, op: &ast::UnaryOperator, operand: &ast::Expr) -> Result<Scalar> {
@@ -99,7 +99,7 @@ impl Binder<'_> {
                 ast::Expr::Value(ast::ValueWithSpan { value: ast::Value::Number(digits, _), span: _ }),
             ) => Ok(number(&format!("-{digits}"))),
             (ast::UnaryOperator::Minus | ast::UnaryOperator::Plus, _) => {
-                let value = self.expr(operand).and_then(|value| self.decide(value, &DataType::Float64))?;
+                let value = self.expr(operand).and_then(|value| self.decide(value, &SqlType::Float64))?;
                 if *op == ast::UnaryOperator::Minus { build::negate(value) } else { Ok(value) }
             }
             (ast::UnaryOperator::PGAbs, _) => self.call_with("abs", [operand]),
@@ -122,12 +122,12 @@ impl Binder<'_> {
             Sql::Modulo => self.arithmetic(left, Arithmetic::Remainder, right),
             Sql::PGExp => self.call("power", vec![left, right]),
             Sql::StringConcat => {
-                let (left, right) = (self.decide(left, &DataType::Utf8)?, self.decide(right, &DataType::Utf8)?);
-                if left.data_type() != DataType::Utf8 && right.data_type() != DataType::Utf8 {
+                let (left, right) = (self.decide(left, &SqlType::Text)?, self.decide(right, &SqlType::Text)?);
+                if !left.data_type().is_text() && !right.data_type().is_text() {
                     return Err(build::no_operator(&left, "||", &right));
                 }
-                let texts = [left, right].map(|side| build::cast(side, &DataType::Utf8));
-                Ok(build::call(Op::Infix(Operator::StringConcat), texts.into(), DataType::Utf8))
+                let texts = [left, right].map(|side| build::cast(side, &SqlType::Text));
+                Ok(build::call(Op::Infix(Operator::StringConcat), texts.into(), SqlType::Text))
             }
             Sql::PGLikeMatch => self.matches(left, Operator::LikeMatch, right),
             Sql::PGILikeMatch => self.matches(left, Operator::ILikeMatch, right),
@@ -155,13 +155,13 @@ impl Binder<'_> {
             refuse_numerals([&left, &right])?;
         }
         let guess = |other: &Scalar| match (other.data_type(), op) {
-            (DataType::Timestamp(..), Arithmetic::Add) => INTERVAL,
-            (DataType::Date32, Arithmetic::Add) | (DataType::Null, _) => DataType::Int32,
-            (DataType::Interval(_), Arithmetic::Multiply | Arithmetic::Divide) => DataType::Float64,
+            (SqlType::Timestamp(..), Arithmetic::Add) => INTERVAL,
+            (SqlType::Date, Arithmetic::Add) | (SqlType::Unknown, _) => SqlType::Int32,
+            (SqlType::Interval, Arithmetic::Multiply | Arithmetic::Divide) => SqlType::Float64,
             (data_type, _) => data_type,
         };
         let is_clock = matches!(left.as_call(), Some((Op::Now, _))) && right.data_type() != INTERVAL;
-        let left = self.decide(left, &if is_clock { DataType::Int64 } else { guess(&right) })?;
+        let left = self.decide(left, &if is_clock { SqlType::Int64 } else { guess(&right) })?;
         let right = self.decide(right, &guess(&left))?;
         tiny_result(&left, op, &right).map_or_else(|| build::arithmetic(left, op, right), Ok)
     }
@@ -176,19 +176,19 @@ impl Binder<'_> {
 
     /// A `SMALLINT` is shifted as an `INTEGER`, and must then fit.
     fn shift(&mut self, value: Scalar, operator: Operator, places: Scalar) -> Result<Scalar> {
-        let value = self.decide(value, &DataType::Int32)?;
-        let (data_type, places) = (value.data_type(), self.implicit(places, &DataType::Int32)?);
+        let value = self.decide(value, &SqlType::Int32)?;
+        let (data_type, places) = (value.data_type(), self.implicit(places, &SqlType::Int32)?);
         Ok(build::cast(self.bitwise(value, operator, places)?, &data_type))
     }
 
     pub(super) fn compare(&mut self, left: Scalar, operator: Operator, right: Scalar) -> Result<Scalar> {
         let text_type = self.compared_text_type(&left, &right);
-        let left = self.decide(left, &right.data_type()).and_then(|left| self.decide(left, &DataType::Utf8))?;
+        let left = self.decide(left, &right.data_type()).and_then(|left| self.decide(left, &SqlType::Text))?;
         let right = self.decide(right, &left.data_type())?;
-        if text_type != TextType::Char {
+        if text_type != SqlType::Char {
             return build::compare(left.unmarked().clone(), operator, right.unmarked().clone());
         }
-        let (left, right) = (self.convert_text(left, text_type)?, self.convert_text(right, text_type)?);
+        let (left, right) = (self.convert_text(left, SqlType::Char)?, self.convert_text(right, SqlType::Char)?);
         build::compare(left.unmarked().clone(), operator, right.unmarked().clone())
     }
 
@@ -245,9 +245,8 @@ impl Binder<'_> {
                 self.in_list(vec![value], items.map(|item| vec![item]).collect()).map(build::not)
             }
             _ => {
-                let test = |item| {
-                    self.binary(value.clone(), op, item).and_then(|test| self.implicit(test, &DataType::Boolean))
-                };
+                let test =
+                    |item| self.binary(value.clone(), op, item).and_then(|test| self.implicit(test, &SqlType::Boolean));
                 let tests = items.map(test).collect::<Result<Vec<_>>>()?;
                 Ok(if all { build::and(tests) } else { build::or(tests) })
             }
@@ -260,7 +259,7 @@ impl Binder<'_> {
         self.decide_listed_texts(value, list)?;
         let mut constants = Vec::from_iter(list.iter_mut().flatten().filter(|item| item.columns().is_empty()));
         let like = value.data_type();
-        if like == DataType::Null && constants.len() > 1 {
+        if like == SqlType::Unknown && constants.len() > 1 {
             constants.push(value);
         }
         self.alike(&like, constants)
@@ -285,7 +284,7 @@ impl Binder<'_> {
         for item in list {
             let equal = self.compare_rows(value.clone(), Operator::Eq, item)?;
             match (&value[..], equal.as_call()) {
-                ([value], Some((_, [left, right @ Scalar::Literal(_)])))
+                ([value], Some((_, [left, right @ Scalar::Literal(..)])))
                     if left == value.unmarked() && is_hashable(value) =>
                 {
                     literals.push(right.clone());
@@ -296,15 +295,14 @@ impl Binder<'_> {
         match &literals[..] {
             [] => {}
             [only] => others.push(build::test(value[0].clone(), Operator::Eq, only.clone())),
-            _ => others.push(build::call(Op::In, [value, literals].concat(), DataType::Boolean)),
+            _ => others.push(build::call(Op::In, [value, literals].concat(), SqlType::Boolean)),
         }
         Ok(build::or(others))
     }
 }
 
 fn is_hashable(value: &Scalar) -> bool {
-    let data_type = value.data_type();
-    data_type != DataType::Float64 && types::canonical(&data_type) == data_type
+    !matches!(value.data_type(), SqlType::Float64 | SqlType::Foreign(_))
 }
 
 pub fn comparison(op: &ast::BinaryOperator) -> Option<Operator> {

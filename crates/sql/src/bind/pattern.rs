@@ -1,7 +1,7 @@
 //! Matching text: `LIKE`, `SIMILAR TO` and regular expressions.
 
-use arrow::datatypes::DataType;
 use datafusion::logical_expr::Operator;
+use repr::SqlType;
 
 use super::Binder;
 use super::call::args_of;
@@ -13,14 +13,14 @@ use crate::{Error, Result, SqlState, ast};
 impl Binder<'_> {
     pub(super) fn matches(&mut self, text: Scalar, operator: Operator, pattern: Scalar) -> Result<Scalar> {
         let is_like = matches!(operator, Operator::LikeMatch | Operator::ILikeMatch);
-        let pattern = if is_like { self.implicit(pattern, &DataType::Utf8)? } else { self.regex(pattern)? };
-        Ok(build::test(self.implicit(text, &DataType::Utf8)?, operator, pattern))
+        let pattern = if is_like { self.implicit(pattern, &SqlType::Text)? } else { self.regex(pattern)? };
+        Ok(build::test(self.implicit(text, &SqlType::Text)?, operator, pattern))
     }
 
     /// In PostgreSQL a dot matches the end of a line too.
     fn regex(&mut self, pattern: Scalar) -> Result<Scalar> {
-        let parts = vec![build::literal("(?s)"), self.implicit(pattern, &DataType::Utf8)?];
-        let regex = build::call(Op::Infix(Operator::StringConcat), parts, DataType::Utf8);
+        let parts = vec![build::literal("(?s)"), self.implicit(pattern, &SqlType::Text)?];
+        let regex = build::call(Op::Infix(Operator::StringConcat), parts, SqlType::Text);
         regex.as_text().map_or(Ok(()), check_regex)?;
         Ok(regex)
     }
@@ -37,11 +37,11 @@ impl Binder<'_> {
             None => "\\".to_owned(),
             Some(escape) => {
                 let escape = self.expr(&ast::Expr::Value(escape.clone()))?;
-                let escape = self.implicit(escape, &DataType::Utf8)?;
+                let escape = self.implicit(escape, &SqlType::Text)?;
                 let Some(written) = escape.as_text() else {
                     // It is NULL, or a parameter that has no value yet.
                     self.matches(text, Operator::LikeMatch, pattern)?;
-                    return Ok(build::null(&DataType::Boolean));
+                    return Ok(build::null(&SqlType::Boolean));
                 };
                 written.to_owned()
             }
@@ -65,7 +65,7 @@ impl Binder<'_> {
     /// Binds the call if `name` is a function of a regular expression.
     pub(super) fn pattern_function(&mut self, name: &str, args: &[Scalar]) -> Result<Option<Scalar>> {
         let is_text = |arg: &Scalar| {
-            matches!((arg.data_type(), arg.as_call()), (DataType::Utf8, _) | (_, Some((Op::Quoted(_), _))))
+            matches!((arg.data_type(), arg.as_call()), (SqlType::Text, _) | (_, Some((Op::Quoted(_), _))))
         };
         Ok(Some(match (name, args) {
             ("regexp_like", [text, pattern, flags @ ..]) if flags.len() < 2 => {
@@ -78,8 +78,8 @@ impl Binder<'_> {
                 return Err(Error::unsupported("substring() with a pattern and an escape character"));
             }
             ("regexp_count", [text, pattern]) => {
-                let args = vec![self.regex(pattern.clone())?, self.implicit(text.clone(), &DataType::Utf8)?];
-                build::kernel(Kernel::Count, args, DataType::Int32)
+                let args = vec![self.regex(pattern.clone())?, self.implicit(text.clone(), &SqlType::Text)?];
+                build::kernel(Kernel::Count, args, SqlType::Int32)
             }
             ("regexp_replace", [text, pattern, replacement, flags @ ..]) if flags.len() < 2 => {
                 let mut pattern = self.regex(pattern.clone())?;
@@ -87,12 +87,12 @@ impl Binder<'_> {
                     pattern = build::call(
                         Op::Infix(Operator::StringConcat),
                         vec![build::literal("(?i)"), pattern],
-                        DataType::Utf8,
+                        SqlType::Text,
                     );
                 }
-                let mut text_of = |arg: &Scalar| self.implicit(arg.clone(), &DataType::Utf8);
+                let mut text_of = |arg: &Scalar| self.implicit(arg.clone(), &SqlType::Text);
                 let args = vec![pattern, text_of(replacement)?, text_of(text)?];
-                build::kernel(Kernel::Replace { all: has_flag(flags, "cgi", 'g')? }, args, DataType::Utf8)
+                build::kernel(Kernel::Replace { all: has_flag(flags, "cgi", 'g')? }, args, SqlType::Text)
             }
             _ => return Ok(None),
         }))
@@ -111,8 +111,8 @@ impl Binder<'_> {
     }
 
     fn captured(&mut self, text: &Scalar, pattern: &Scalar, group: Option<u8>) -> Result<Scalar> {
-        let args = vec![self.regex(pattern.clone())?, self.implicit(text.clone(), &DataType::Utf8)?];
-        Ok(build::kernel(Kernel::Captured { group }, args, DataType::Utf8))
+        let args = vec![self.regex(pattern.clone())?, self.implicit(text.clone(), &SqlType::Text)?];
+        Ok(build::kernel(Kernel::Captured { group }, args, SqlType::Text))
     }
 }
 

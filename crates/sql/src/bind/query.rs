@@ -1,9 +1,9 @@
 //! Whole queries: set operations, `VALUES`, and the `ORDER BY` and `LIMIT` around them.
 
-use arrow::datatypes::DataType;
 use dataflow::Ranking;
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::Operator;
+use repr::SqlType;
 
 use super::scope::Scope;
 use super::select::Selection;
@@ -140,7 +140,7 @@ impl Binder<'_> {
     fn row_count(&mut self, count: Option<&ast::Expr>) -> Result<Option<u64>> {
         let Some(count) = count else { return Ok(None) };
         let count = self.within(Scope::default(), |binder| binder.expr(count))?;
-        let count = build::cast(self.decide(count, &DataType::Int64)?, &DataType::Int64);
+        let count = build::cast(self.decide(count, &SqlType::Int64)?, &SqlType::Int64);
         // Any count will do to settle the statement's types.
         let Some(count) = self.constant(&count, "a LIMIT or OFFSET")? else { return Ok(Some(1)) };
         let ScalarValue::Int64(Some(count)) = count else { return Ok(None) };
@@ -207,9 +207,7 @@ impl Binder<'_> {
     /// The rows whose cells are given column by column. There is at least one.
     pub(super) fn rows(&mut self, cells: Vec<Vec<Scalar>>) -> Branch {
         let column = |(index, cells): (usize, &Vec<Scalar>)| {
-            let column = self.ids.column(&format!("column{}", index + 1), cells[0].data_type());
-            self.follow_text_type(&column, &cells[0]);
-            column
+            self.ids.column(&format!("column{}", index + 1), cells[0].data_type())
         };
         let columns: Vec<_> = cells.iter().enumerate().map(column).collect();
         let rows = 0..cells.first().map_or(1, Vec::len);
@@ -218,7 +216,7 @@ impl Binder<'_> {
             return Branch { tree: Tree::Rows { columns: columns.clone(), rows }, columns };
         }
         // One numbered row for each, and for each column a CASE that picks its cell.
-        let number = self.ids.column("row", DataType::Int64);
+        let number = self.ids.column("row", SqlType::Int64);
         let numbers = rows.map(|row| vec![ScalarValue::from(row as i64)]).collect();
         let is = |row: usize| build::test(number.scalar(), Operator::Eq, build::literal(row as i64));
         let pick = |cells: Vec<Scalar>| match &cells[..] {
@@ -248,7 +246,6 @@ impl Binder<'_> {
                 "INTERSECT ALL or EXCEPT ALL of intervals",
             )])?;
             let column = self.ids.column(name, first.data_type());
-            self.follow_text_type(&column, &both[0]);
             columns.push(column);
         }
         let outputs = columns.iter().map(|column| (column.name.to_string(), column.scalar())).collect();
@@ -282,7 +279,7 @@ impl Binder<'_> {
         let keys =
             sides.iter().enumerate().flat_map(|(side, rows)| rows.order.iter().map(move |key| (side, key.clone())));
         let keys = Vec::from_iter(keys);
-        let mut order = vec![(self.ids.column("side", DataType::Int32), Direction::ASCENDING)];
+        let mut order = vec![(self.ids.column("side", SqlType::Int32), Direction::ASCENDING)];
         order.extend(keys.iter().map(|(_, (key, direction))| (self.ids.copy(key), *direction)));
         columns.extend(order.iter().map(|(key, _)| key.clone()));
         let mut branches = Vec::new();
@@ -304,12 +301,12 @@ impl Binder<'_> {
         let (mut tags, mut counts, mut predicates) = (Vec::new(), Vec::new(), Vec::new());
         for (side, wanted) in [true, in_second].into_iter().enumerate() {
             for (index, branch) in branches.iter_mut().enumerate() {
-                let tag = self.ids.column("side", DataType::Int32);
+                let tag = self.ids.column("side", SqlType::Int32);
                 let tree = std::mem::replace(&mut branch.tree, Tree::unit());
                 branch.tree = tree.map(vec![(tag.clone(), build::literal(i32::from(index == side)))]);
                 branch.columns.push(tag);
             }
-            let (tag, count) = (self.ids.column("side", DataType::Int32), self.ids.column("rows", DataType::Int64));
+            let (tag, count) = (self.ids.column("side", SqlType::Int32), self.ids.column("rows", SqlType::Int64));
             let operator = if wanted { Operator::Gt } else { Operator::LtEq };
             predicates.push(build::test(count.scalar(), operator, build::literal(0_i64)));
             counts.push((count, Aggregate::of(Aggregator::Sum, vec![tag.scalar()])));

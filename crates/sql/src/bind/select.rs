@@ -1,6 +1,6 @@
 //! One `SELECT`, clause by clause: `FROM`, `WHERE`, groups, windows, `DISTINCT` and `ORDER BY`.
 
-use arrow::datatypes::DataType;
+use repr::SqlType;
 
 use super::from::Source;
 use super::group::Sets;
@@ -62,7 +62,7 @@ impl Binder<'_> {
     pub(super) fn present(&mut self, Selection { tree, outputs, order }: Selection) -> Result<Bound> {
         let (available, mut computed, mut columns) = (tree.columns(), Vec::new(), Vec::new());
         for (name, scalar) in outputs {
-            let scalar = self.decide(scalar, &DataType::Utf8)?;
+            let scalar = self.decide(scalar, &SqlType::Text)?;
             let mut column = self.column_for(scalar.clone(), &name, &available, &mut computed);
             // Equal outputs are still two: a grouping set further out may make just one of them NULL.
             if columns.iter().any(|(_, earlier)| *earlier == column) {
@@ -273,7 +273,7 @@ impl Binder<'_> {
             _ => None,
         };
         let key = found.cloned().map_or_else(|| self.expr(key), Ok)?;
-        self.decide(key, &DataType::Utf8)
+        self.decide(key, &SqlType::Text)
     }
 
     /// Applies an `ORDER BY` that can see only the outputs.
@@ -294,7 +294,7 @@ impl Binder<'_> {
     fn distinct(&mut self, tree: Tree, mut clauses: Clauses) -> Result<Selection> {
         let (available, mut keys) = (tree.columns(), Vec::<(Column, Scalar)>::new());
         for (name, output) in &mut clauses.outputs {
-            let key = self.decide(output.clone(), &DataType::Utf8)?;
+            let key = self.decide(output.clone(), &SqlType::Text)?;
             let own = self.column_for(key.clone(), name, &available, &mut keys);
             if keys.iter().all(|(column, _)| *column != own) {
                 keys.push((own.clone(), key));

@@ -2,8 +2,8 @@
 //!
 //! `IN`, `ANY` and `ALL` become `EXISTS`: of a row for which the comparison is true, and of one for which it is NULL.
 
-use arrow::datatypes::DataType;
 use datafusion::logical_expr::Operator;
+use repr::SqlType;
 
 use super::guard::{self, Reach};
 use super::operator::{comparison, operands};
@@ -151,7 +151,7 @@ impl Binder<'_> {
             let guard = guard_with(Some(&given));
             if guard != build::boolean(true) {
                 let only_connectives = guard_with(None) == build::boolean(true);
-                let reached = self.ids.column("reached", DataType::Boolean);
+                let reached = self.ids.column("reached", SqlType::Boolean);
                 guard::apply(&mut rows.tree, &reached.scalar(), only_connectives);
                 if rows.tree.free_columns().contains(&reached) {
                     if (&guard.columns() & &tree.columns()).is_subset(&source.columns()) {
@@ -186,7 +186,7 @@ impl Binder<'_> {
     pub(super) fn truth(&mut self, Test { witnesses, doubts, negated }: Test) -> Scalar {
         let operands = witnesses.free_columns();
         let mut exists = |tree| {
-            Subquery::new(Branch { tree, columns: Vec::new() }, self.ids.column("exists", DataType::Boolean), true)
+            Subquery::new(Branch { tree, columns: Vec::new() }, self.ids.column("exists", SqlType::Boolean), true)
         };
         let mut parts = Vec::from_iter([witnesses].into_iter().chain(doubts).map(&mut exists));
         let columns: Columns = parts.iter().map(|part| part.column.clone()).collect();
@@ -201,7 +201,7 @@ impl Binder<'_> {
             subquery.read_through.extend(columns.iter().cloned());
         }
         earlier.append(&mut parts);
-        let truth = build::or([holds, build::and([doubted, build::null(&DataType::Boolean)])]);
+        let truth = build::or([holds, build::and([doubted, build::null(&SqlType::Boolean)])]);
         if negated { build::not(truth) } else { truth }
     }
 

@@ -2,10 +2,10 @@
 
 use std::cmp::Ordering;
 
-use arrow::datatypes::DataType;
 use datafusion::catalog::TableFunctionArgs;
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::{Expr, Operator};
+use repr::SqlType;
 
 use super::function::{arguments, no_function};
 use super::scope::{Scope, name_all};
@@ -60,14 +60,14 @@ impl Binder<'_> {
     }
 
     pub(super) fn unnest(&mut self, array: &ast::Expr) -> Result<Bound> {
-        let array = self.array(array, &DataType::Null)?;
+        let array = self.array(array, &SqlType::Unknown)?;
         refuse(&[(!self.scope().subqueries.is_empty(), "a subquery here")])?;
         let items = self.unify("ARRAY", array.items.unwrap_or_default())?;
         let data_type = items.first().map_or(array.item_type, Scalar::data_type);
-        Ok(self.column_of(if data_type == DataType::Null { &DataType::Utf8 } else { &data_type }, items))
+        Ok(self.column_of(if data_type == SqlType::Unknown { &SqlType::Text } else { &data_type }, items))
     }
 
-    fn column_of(&mut self, data_type: &DataType, values: Vec<Scalar>) -> Bound {
+    fn column_of(&mut self, data_type: &SqlType, values: Vec<Scalar>) -> Bound {
         let kept = build::boolean(!values.is_empty());
         let values = if values.is_empty() { vec![build::null(data_type)] } else { values };
         let Branch { tree, columns } = self.rows(vec![values]);
@@ -95,8 +95,8 @@ impl Binder<'_> {
         let Some(values) = values.collect::<Result<Vec<_>>>()?.into_iter().collect::<Option<Vec<_>>>() else {
             return Ok(self.column_of(&data_type, Vec::new()));
         };
-        let (step, zero) =
-            (Scalar::Literal(values[2].clone()), Scalar::Literal(ScalarValue::new_zero(&args[2].data_type())?));
+        let step = Scalar::Literal(values[2].clone(), args[2].data_type());
+        let zero = build::zero(&step.data_type())?;
         let holds = |a: &Scalar, operator, b: &Scalar| {
             Ok::<_, Error>(build::compare(a.clone(), operator, b.clone())? == build::boolean(true))
         };
@@ -115,7 +115,7 @@ impl Binder<'_> {
             return self.streamed_series(&values, &data_type).map(in_order);
         }
         let past = if descending { Ordering::Less } else { Ordering::Greater };
-        let (mut next, mut series) = (Scalar::Literal(values[0].clone()), Vec::new());
+        let (mut next, mut series) = (Scalar::Literal(values[0].clone(), data_type.clone()), Vec::new());
         while next.as_literal().is_some_and(|value| value.partial_cmp(&values[1]) != Some(past)) {
             refuse(&[(series.len() == MAX_SERIES, &format!("here, a series of more than {MAX_SERIES} rows"))])?;
             series.push(next.clone());
@@ -124,13 +124,13 @@ impl Binder<'_> {
         Ok(in_order(self.column_of(&data_type, series)))
     }
 
-    fn streamed_series(&mut self, values: &[ScalarValue], data_type: &DataType) -> Result<Bound> {
+    fn streamed_series(&mut self, values: &[ScalarValue], data_type: &SqlType) -> Result<Bound> {
         let session = self.session.ok_or_else(|| Error::internal("a series is streamed with no session"))?;
-        let wide = |value: &ScalarValue| Ok(Expr::Literal(value.cast_to(&DataType::Int64)?, None));
+        let wide = |value: &ScalarValue| Ok(Expr::Literal(value.cast_to(&SqlType::Int64.arrow())?, None));
         let values = values.iter().map(wide).collect::<Result<Vec<_>>>()?;
         let provider = session.table_functions()["generate_series"]
             .create_table_provider_with_args(TableFunctionArgs::new(&values, session))?;
-        let (wide, column) = (self.ids.column("series", DataType::Int64), self.ids.column("series", data_type.clone()));
+        let (wide, column) = (self.ids.column("series", SqlType::Int64), self.ids.column("series", data_type.clone()));
         let origin = Origin::Foreign { name: "generate_series()".to_owned(), provider };
         let tree = Tree::Get { origin, columns: vec![wide.clone()] };
         let tree = tree.map(vec![(column.clone(), build::cast(wide.scalar(), data_type))]);
@@ -148,7 +148,7 @@ impl Binder<'_> {
         let ast::Expr::Identifier(name) = rows else { return Err(Error::unsupported(format!("windows of {rows}"))) };
         let Bound { mut tree, mut outputs, order } = self.named(&ast::ObjectName::from(vec![name.clone()]))?;
         let time = self.within(Scope::of(name_all(None, None, outputs.clone())?), |binder| binder.cell(time))?;
-        let time = if time.data_type() == DataType::Date32 { build::cast(time, &types::TIMESTAMP) } else { time };
+        let time = if time.data_type() == SqlType::Date { build::cast(time, &types::TIMESTAMP) } else { time };
         let (slide, size) = (self.cell(slide)?, self.cell(size)?);
         let (slide, size) = (self.implicit(slide, &INTERVAL)?, self.implicit(size, &INTERVAL)?);
         let (slide_micros, size_micros) = (self.stride_micros(&slide)?, self.stride_micros(&size)?);

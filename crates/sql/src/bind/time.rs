@@ -1,8 +1,8 @@
 //! Functions of dates and times. The time zone is always UTC, and `now()` is the time that the statement reads at.
 
-use arrow::datatypes::DataType;
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::Operator;
+use repr::SqlType;
 
 use super::Binder;
 use super::expr::quoted;
@@ -25,20 +25,20 @@ impl Binder<'_> {
         Ok(Some(match (name, args) {
             ("now" | "current_timestamp" | "transaction_timestamp" | "statement_timestamp", []) => self.now(),
             ("localtimestamp", []) => build::cast(self.now(), &TIMESTAMP),
-            ("current_date", []) => build::cast(self.now(), &DataType::Date32),
+            ("current_date", []) => build::cast(self.now(), &SqlType::Date),
             ("current_tick", []) => build::tick_of(self.now()),
-            ("mz_now", []) => build::call(Op::Now, Vec::new(), DataType::Null),
+            ("mz_now", []) => build::call(Op::Now, Vec::new(), SqlType::Unknown),
             // PostgreSQL rounds twice: the microseconds, and then their quotient.
             ("date_part", [field, stamp])
                 if field.as_text().is_some_and(|field| field.eq_ignore_ascii_case("epoch"))
-                    && matches!(stamp.data_type(), DataType::Timestamp(..)) =>
+                    && matches!(stamp.data_type(), SqlType::Timestamp(..)) =>
             {
-                let micros = build::cast(build::cast(stamp.clone(), &DataType::Int64), &DataType::Float64);
+                let micros = build::cast(build::cast(stamp.clone(), &SqlType::Int64), &SqlType::Float64);
                 build::arithmetic(micros, Divide, build::literal(1e6))?
             }
             ("date_part", [field, value]) => build::cast(
                 self.word(field, "day").and_then(|field| self.extract(&field.to_lowercase(), value.clone()))?,
-                &DataType::Float64,
+                &SqlType::Float64,
             ),
             ("date_trunc", [unit, value]) => {
                 let (unit, value) = (self.word(unit, "day")?.to_lowercase(), self.instant(value)?);
@@ -58,9 +58,9 @@ impl Binder<'_> {
                     _ => self.call("timezone", vec![zone.clone(), start])?,
                 }
             }
-            ("date", [value]) => self.cast(value.clone(), &types::Declared::Exactly(DataType::Date32))?,
+            ("date", [value]) => self.cast(value.clone(), &types::Declared::Exactly(SqlType::Date))?,
             ("age", [start]) => {
-                let today = build::cast(self.now(), &DataType::Date32);
+                let today = build::cast(self.now(), &SqlType::Date);
                 self.call(name, vec![today, start.clone()])?
             }
             ("age", [end, start]) => {
@@ -70,23 +70,23 @@ impl Binder<'_> {
             }
             ("to_char", [value, template]) if value.data_type().is_temporal() && value.data_type() != INTERVAL => {
                 let args = vec![self.template(template)?, self.instant(value)?];
-                let text = build::kernel(Kernel::Print, args, DataType::Utf8);
-                if template.as_text() != Some("") { text } else { build::null(&DataType::Utf8) }
+                let text = build::kernel(Kernel::Print, args, SqlType::Text);
+                if template.as_text() != Some("") { text } else { build::null(&SqlType::Text) }
             }
             ("to_timestamp" | "to_date", [text, template]) => {
-                let args = vec![self.template(template)?, self.implicit(text.clone(), &DataType::Utf8)?];
+                let args = vec![self.template(template)?, self.implicit(text.clone(), &SqlType::Text)?];
                 let instant = build::kernel(Kernel::Read, args, timestamptz());
-                if name == "to_date" { build::cast(instant, &DataType::Date32) } else { instant }
+                if name == "to_date" { build::cast(instant, &SqlType::Date) } else { instant }
             }
             ("make_timestamp" | "make_timestamptz", [year, month, day, hour, minute, second]) => {
                 let date = self.call("make_date", vec![year.clone(), month.clone(), day.clone()])?;
                 let mut field = |field: &Scalar, to, most| {
                     self.implicit(field.clone(), to).map(|field| build::within(Limit::Clock(most), field))
                 };
-                let (whole, float) = (&DataType::Int32, &DataType::Float64);
+                let (whole, float) = (&SqlType::Int32, &SqlType::Float64);
                 let fields = [field(hour, whole, 24)?, field(minute, whole, 59)?, field(second, float, 60)?];
                 let time = self.interval_of(&fields, 4)?;
-                let micros = build::kernel(Kernel::Part(IntervalPart::Micros), vec![time.clone()], DataType::Int64);
+                let micros = build::kernel(Kernel::Part(IntervalPart::Micros), vec![time.clone()], SqlType::Int64);
                 let hours = build::arithmetic(micros, Divide, build::literal(3.6e9))?;
                 let time = build::kernel(Kernel::Within(Limit::Clock(24)), vec![hours, time], INTERVAL);
                 let stamp = build::arithmetic(date, Add, time)?;
@@ -98,12 +98,12 @@ impl Binder<'_> {
                 self.bucket(stride, value, origin)?
             }
             ("to_timestamp", [seconds]) => {
-                let seconds = self.decide(seconds.clone(), &DataType::Float64)?;
+                let seconds = self.decide(seconds.clone(), &SqlType::Float64)?;
                 let micros_of = |seconds| {
                     build::arithmetic(seconds, Multiply, build::literal(1_000_000_i64))
-                        .map(|micros| build::cast(micros, &DataType::Int64))
+                        .map(|micros| build::cast(micros, &SqlType::Int64))
                 };
-                let micros = if seconds.data_type() == DataType::Float64 {
+                let micros = if seconds.data_type() == SqlType::Float64 {
                     let since_2000 = micros_of(build::arithmetic(seconds, Subtract, build::literal(SECONDS_TO_2000))?)?;
                     build::arithmetic(since_2000, Add, micros_of(build::literal(SECONDS_TO_2000))?)?
                 } else {
@@ -113,7 +113,7 @@ impl Binder<'_> {
             }
             ("make_date", [year, month, day]) => self.date_of(year, month, day)?,
             ("timezone", [zone, value]) => {
-                let (zone, value) = (self.implicit(zone.clone(), &DataType::Utf8)?, self.instant(value)?);
+                let (zone, value) = (self.implicit(zone.clone(), &SqlType::Text)?, self.instant(value)?);
                 let other = if value.data_type() == TIMESTAMP { timestamptz() } else { TIMESTAMP };
                 if zone.as_text().is_some_and(|zone| zone.eq_ignore_ascii_case("utc")) {
                     return Ok(Some(build::cast(value, &other)));
@@ -150,9 +150,9 @@ impl Binder<'_> {
 
     /// The year before 1 is -1 here, and 0 to DataFusion.
     fn date_of(&mut self, year: &Scalar, month: &Scalar, day: &Scalar) -> Result<Scalar> {
-        let mut whole = |field: &Scalar| self.implicit(field.clone(), &DataType::Int32);
+        let mut whole = |field: &Scalar| self.implicit(field.clone(), &SqlType::Int32);
         let year = build::within(Limit::Year, whole(year)?);
-        let is_before = build::cast(build::test(year.clone(), Operator::Lt, build::literal(0)), &DataType::Int32);
+        let is_before = build::cast(build::test(year.clone(), Operator::Lt, build::literal(0)), &SqlType::Int32);
         borrowed("make_date", vec![build::arithmetic(year, Add, is_before)?, whole(month)?, whole(day)?])
     }
 
@@ -162,7 +162,7 @@ impl Binder<'_> {
         for (amount, unit) in amounts.iter().zip(&["year", "month", "week", "day", "hour", "minute", "second"][first..])
         {
             let amount =
-                self.implicit(amount.clone(), if *unit == "second" { &DataType::Float64 } else { &DataType::Int32 })?;
+                self.implicit(amount.clone(), if *unit == "second" { &SqlType::Float64 } else { &SqlType::Int32 })?;
             let unit = self.decide(quoted(format!("1 {unit}")), &INTERVAL)?;
             sum = build::arithmetic(sum, Add, build::arithmetic(unit, Multiply, amount)?)?;
         }
@@ -171,7 +171,7 @@ impl Binder<'_> {
 
     pub(super) fn stride_micros(&mut self, stride: &Scalar) -> Result<i64> {
         let micros = match self.implicit(stride.clone(), &INTERVAL)? {
-            Scalar::Literal(ScalarValue::IntervalMonthDayNano(Some(stride))) if stride.months == 0 => {
+            Scalar::Literal(ScalarValue::IntervalMonthDayNano(Some(stride)), _) if stride.months == 0 => {
                 i64::from(stride.days).saturating_mul(MICROS_PER_DAY).saturating_add(stride.nanoseconds / 1000)
             }
             open if matches!(open.as_call(), Some((Op::Parameter(_), _))) => 1,
@@ -195,7 +195,7 @@ impl Binder<'_> {
         if let Some(&ScalarValue::TimestampMicrosecond(Some(origin), _)) = origin.as_literal() {
             return Ok(build::truncated(value, Period::Micros { length, origin }));
         }
-        let micros = |stamp: &Scalar| build::cast(stamp.clone(), &DataType::Int64);
+        let micros = |stamp: &Scalar| build::cast(stamp.clone(), &SqlType::Int64);
         let since = build::cast(build::arithmetic(micros(&value), Subtract, micros(&origin))?, &TIMESTAMP);
         let whole = build::truncated(since, Period::Micros { length, origin: 0 });
         Ok(build::cast(build::arithmetic(micros(&whole), Add, micros(&origin))?, &value.data_type()))
@@ -209,9 +209,9 @@ impl Binder<'_> {
         // DataFusion would give NULL for a time that is too far away.
         let near = build::within(Limit::Calendar, value.clone());
         let part = |name: &str| borrowed("date_part", vec![build::literal(name), near.clone()]);
-        let whole = |number| build::cast(number, &DataType::Decimal128(10, 0));
+        let whole = |number| build::cast(number, &SqlType::Decimal(10, 0));
         match field.trim_end_matches('s') {
-            "epoch" => shifted(build::cast(value.clone(), &DataType::Int64), 6),
+            "epoch" => shifted(build::cast(value.clone(), &SqlType::Int64), 6),
             // There is no year 0: the year before 1 is -1, and so is its century.
             name @ ("year" | "isoyear" | "decade" | "century" | "millennium") => {
                 let (years, after, before) = match name {
@@ -233,13 +233,13 @@ impl Binder<'_> {
                 let sunday = build::test(part("dow")?, Operator::Eq, build::literal(0));
                 Ok(whole(build::case([(sunday, build::literal(7))], part("dow")?)))
             }
-            _ => Err(Error::unsupported(format!("extracting {field} from {}", types::name(&value.data_type())))),
+            _ => Err(Error::unsupported(format!("extracting {field} from {}", value.data_type()))),
         }
     }
 
     /// A literal text, such as a unit's name. For a parameter whose value is not known yet, it is `stand_in`.
     fn word(&mut self, word: &Scalar, stand_in: &str) -> Result<String> {
-        let word = self.implicit(word.clone(), &DataType::Utf8)?;
+        let word = self.implicit(word.clone(), &SqlType::Text)?;
         let text = if let Some((Op::Parameter(_), _)) = word.as_call() { Some(stand_in) } else { word.as_text() };
         text.map(str::to_owned).ok_or_else(|| Error::unsupported("a unit or a template that is not a literal"))
     }
@@ -259,14 +259,14 @@ fn shifted(count: Scalar, places: i8) -> Result<Scalar> {
 /// Each field comes from one of the interval's three parts, and has that part's sign.
 fn extract_from_interval(field: &str, interval: &Scalar) -> Result<Scalar> {
     use IntervalPart::{Days, Micros, Months};
-    let part = |part| build::kernel(Kernel::Part(part), vec![interval.clone()], DataType::Int64);
+    let part = |part| build::kernel(Kernel::Part(part), vec![interval.clone()], SqlType::Int64);
     let by = |value: Scalar, op, amount: i64| build::arithmetic(value, op, build::literal(amount));
     if field == "epoch" {
         // A year of an interval lasts 365.25 days here, which is 5.25 more than twelve times 30.
-        let years = build::cast(by(part(Months), Divide, 12)?, &DataType::Decimal128(10, 0));
+        let years = build::cast(by(part(Months), Divide, 12)?, &SqlType::Decimal(10, 0));
         let extra_nanos = by(years, Multiply, 21 * MICROS_PER_DAY / 4 * 1000)?;
         let nanos = build::arithmetic(build::sortable(interval.clone()), Add, extra_nanos)?;
-        return Ok(build::cast(shifted(nanos, 9)?, &DataType::Decimal128(25, 6)));
+        return Ok(build::cast(shifted(nanos, 9)?, &SqlType::Decimal(25, 6)));
     }
     let unit = Unit::named(field).filter(|unit| *unit != Unit(Days, 7));
     let Unit(of, size) = unit.ok_or_else(|| Error::unsupported(format!("extracting {field} from INTERVAL")))?;
@@ -274,10 +274,10 @@ fn extract_from_interval(field: &str, interval: &Scalar) -> Result<Scalar> {
         (Months, 1) => by(part(Months), Remainder, 12)?,
         (Micros, 60_000_000) => by(by(part(Micros), Divide, size)?, Remainder, 60)?,
         (Micros, ..=1_000_000) => {
-            let in_minute = build::cast(by(part(Micros), Remainder, 60_000_000)?, &DataType::Int32);
+            let in_minute = build::cast(by(part(Micros), Remainder, 60_000_000)?, &SqlType::Int32);
             return shifted(in_minute, size.ilog10() as i8);
         }
         _ => by(part(of), Divide, size)?,
     };
-    Ok(build::cast(count, &DataType::Decimal128(10, 0)))
+    Ok(build::cast(count, &SqlType::Decimal(10, 0)))
 }

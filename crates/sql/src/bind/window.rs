@@ -1,11 +1,11 @@
 //! Window functions. Ranks become a [`Top`] with no limit yet, which a filter on the rank gives it later.
 
-use arrow::datatypes::{DataType, Field};
 use dataflow::Ranking;
 use datafusion::common::ScalarValue;
 use datafusion::functions_window::all_default_window_functions;
 use datafusion::logical_expr::WindowFrame;
 use datafusion::logical_expr::function::WindowUDFFieldArgs;
+use repr::SqlType;
 
 use super::aggregate::is_aggregate;
 use super::call::CallClauses;
@@ -15,7 +15,7 @@ use super::{Binder, refuse};
 use crate::logical_plan::{Aggregator, Direction, Order, Top, Tree, Window, WindowFunction};
 use crate::scalar::{Column, Evaluator, Scalar, build};
 use crate::statement::identifier;
-use crate::{Error, Result, SqlState, ast, types};
+use crate::{Error, Result, SqlState, ast};
 
 /// A window function whose column expressions use, and which is not computed yet.
 pub struct Windowed {
@@ -68,7 +68,6 @@ impl Binder<'_> {
         let over = self.over(over)?;
         let mut add = |binder: &mut Self, computation, args: Vec<Scalar>, data_type| {
             let column = binder.ids.column(name, data_type);
-            binder.ids.text_types.extend(binder.result_text_type(name, args.first()).map(|it| (column.id, it)));
             windows.push(Windowed { column: column.clone(), computation, args, over: over.clone() });
             column.scalar()
         };
@@ -76,9 +75,9 @@ impl Binder<'_> {
             "row_number" | "rank" | "dense_rank" if !call.plain_args()?.is_empty() => {
                 return Err(Error::unsupported(format!("{name}() with arguments")));
             }
-            "row_number" => add(self, Computation::Rank(Ranking::RowNumber), Vec::new(), DataType::Int64),
-            "rank" => add(self, Computation::Rank(Ranking::Rank), Vec::new(), DataType::Int64),
-            "dense_rank" => add(self, Computation::Rank(Ranking::DenseRank), Vec::new(), DataType::Int64),
+            "row_number" => add(self, Computation::Rank(Ranking::RowNumber), Vec::new(), SqlType::Int64),
+            "rank" => add(self, Computation::Rank(Ranking::Rank), Vec::new(), SqlType::Int64),
+            "dense_rank" => add(self, Computation::Rank(Ranking::DenseRank), Vec::new(), SqlType::Int64),
             _ if is_aggregate(name) => self.aggregate_call(call)?.expand(name, &mut |aggregate, data_type| {
                 let other = matches!(aggregate.function, Aggregator::Other(..));
                 refuse(&[(aggregate.distinct, "DISTINCT in a window"), (other, &format!("{name}() over a window"))])?;
@@ -87,7 +86,7 @@ impl Binder<'_> {
             })?,
             _ => {
                 let (function, args, data_type) = self.window_function(name, call.plain_args()?)?;
-                let result = if name == "ntile" { DataType::Int32 } else { types::canonical(&data_type) };
+                let result = if name == "ntile" { SqlType::Int32 } else { data_type.clone() };
                 build::cast(add(self, Computation::Function(function), args, data_type), &result)
             }
         };
@@ -100,21 +99,21 @@ impl Binder<'_> {
         &mut self,
         name: &str,
         args: &[ast::FunctionArg],
-    ) -> Result<(WindowFunction, Vec<Scalar>, DataType)> {
+    ) -> Result<(WindowFunction, Vec<Scalar>, SqlType)> {
         let mut args = arguments(args)?.into_iter().map(|arg| self.expr(arg)).collect::<Result<Vec<_>>>()?;
         match &mut args[..] {
             [value, _, otherwise] => {
                 let both = self.unify(name, vec![value.clone(), otherwise.clone()])?;
                 (*value, *otherwise) = (both[0].clone(), both[1].clone());
             }
-            [count] if name == "ntile" => *count = self.decide(count.clone(), &DataType::Int32)?,
-            [value, ..] => *value = self.decide(value.clone(), &DataType::Utf8)?,
+            [count] if name == "ntile" => *count = self.decide(count.clone(), &SqlType::Int32)?,
+            [value, ..] => *value = self.decide(value.clone(), &SqlType::Text)?,
             [] => {}
         }
         if let Some(offset) = args.get_mut(1) {
-            *offset = self.implicit(offset.clone(), &DataType::Int64)?;
+            *offset = self.implicit(offset.clone(), &SqlType::Int64)?;
             // PostgreSQL's offset is an INTEGER. DataFusion would overflow on a much larger one.
-            offset.as_literal().map(|offset| Evaluator::cast(offset, &DataType::Int32)).transpose()?;
+            offset.as_literal().map(|offset| Evaluator::cast(offset, &SqlType::Int32)).transpose()?;
             match offset.as_literal() {
                 Some(ScalarValue::Int64(None)) => return Err(Error::unsupported(format!("{name}() at NULL"))),
                 Some(ScalarValue::Int64(Some(..=0))) if name == "nth_value" => {
@@ -127,9 +126,12 @@ impl Binder<'_> {
         refuse(&[(!constant, &format!("{name}() with an offset or a default that is not constant"))])?;
         let udwf = all_default_window_functions().into_iter().find(|udwf| udwf.name() == name);
         let udwf = udwf.ok_or_else(|| no_function(name, &args))?;
-        let fields: Vec<_> = args.iter().map(|arg| Field::new("", arg.data_type(), true).into()).collect();
+        let fields: Vec<_> = args.iter().map(|arg| arg.data_type().field("").into()).collect();
         datafusion::logical_expr::type_coercion::functions::fields_with_udf(&fields, udwf.as_ref())?;
-        let data_type = udwf.field(WindowUDFFieldArgs::new(&fields, name))?.data_type().clone();
+        let data_type = match args.first() {
+            Some(value) if name != "ntile" => value.data_type(),
+            _ => SqlType::of(udwf.field(WindowUDFFieldArgs::new(&fields, name))?.data_type()),
+        };
         Ok((WindowFunction::Other(udwf), args, data_type))
     }
 
@@ -197,7 +199,7 @@ impl Binder<'_> {
             } else if window.depends_on_ties() && windows.as_slice().iter().any(is_peer) {
                 let mut number = window.column.clone();
                 if let Computation::Function(_) = window.computation {
-                    number = self.ids.column("row_number", DataType::Int64);
+                    number = self.ids.column("row_number", SqlType::Int64);
                     let computation = Computation::Rank(Ranking::RowNumber);
                     let over = window.over.clone();
                     let numbering = Windowed { column: number.clone(), computation, args: Vec::new(), over };

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use arrow::datatypes::DataType;
+use repr::SqlType;
 
 use super::from::{Mention, Source, both};
 use super::query::{QueryClauses, rows_of};
@@ -199,7 +199,6 @@ impl Binder<'_> {
         }
         let names = table.schema.fields().iter().map(|field| field.name().clone());
         let columns = rows.columns().split_off(first);
-        self.declare_text_types(&columns, &table);
         let names = name_all(Some(name), None, names.zip(columns).collect())?;
         self.within(Scope::of(names), |binder| {
             let mut returned = Vec::new();
@@ -293,7 +292,7 @@ impl Binder<'_> {
             ));
         }
         // As a subquery, the condition would be evaluated once for rows that look alike. Each pair needs its own draw.
-        let copy = self.ids.column("copy", DataType::Int64);
+        let copy = self.ids.column("copy", SqlType::Int64);
         let top = Top { partition: columns.to_vec(), rank: Some(copy.clone()), ..Top::numbered(&mut self.ids) };
         let pairs = Tree::Top { input: Box::new(target), top }.join(JoinKind::Inner, others, Vec::new());
         Ok(self.filter(pairs, condition)?.first([columns, &[copy]].concat(), Vec::new(), &mut self.ids))
@@ -333,32 +332,32 @@ impl Binder<'_> {
         let value = match table.rules.get(position).map(|rule| &rule.default) {
             Some(Some(default)) if default.uses_now() => default.at_time(&self.now()),
             Some(Some(default)) => default.clone(),
-            Some(None) => build::null(&DataType::Null),
+            Some(None) => build::null(&SqlType::Unknown),
             None => build::literal(1_i64),
         };
         self.assigned(value, table, position)
     }
 
     /// Binds the `DEFAULT` of a column.
-    pub fn column_default(&mut self, default: &ast::Expr, name: &str, to: &DataType) -> Result<Scalar> {
+    pub fn column_default(&mut self, default: &ast::Expr, name: &str, to: &SqlType) -> Result<Scalar> {
         let value = self.cell(default)?;
-        self.convert_for(value, name, to)
+        Ok(self.convert_for(value, name, to)?.without_marks())
     }
 
     fn assigned(&mut self, value: Scalar, table: &Relation, position: usize) -> Result<Scalar> {
         let field = table.schema.fields().get(position);
-        let (name, to) = field.map_or((DIFF, &DataType::Int64), |field| (field.name(), field.data_type()));
-        self.convert_for(value, name, to)
+        let (name, to) = field.map_or((DIFF, SqlType::Int64), |field| (field.name(), SqlType::of_field(field)));
+        self.convert_for(value, name, &to)
     }
 
-    fn convert_for(&mut self, value: Scalar, name: &str, to: &DataType) -> Result<Scalar> {
+    fn convert_for(&mut self, value: Scalar, name: &str, to: &SqlType) -> Result<Scalar> {
         let value = self.decide_to_store(value, to)?;
         if !types::assignable(&value.data_type(), to) {
-            let (to, from) = (types::name(to), types::name(&value.data_type()));
+            let from = value.data_type();
             let message = format!("column \"{name}\" is of type {to} but expression is of type {from}");
             return Err(Error::new(SqlState::DATATYPE_MISMATCH, message).with_hint("Add a cast."));
         }
-        Ok(build::cast(value.unmarked().clone(), to))
+        Ok(self.marked(build::cast(value, to), Some(to.clone())))
     }
 }
 

@@ -5,7 +5,8 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use arrow::datatypes::{DataType, Field, Schema};
+use arrow::datatypes::{Field, Schema};
+use repr::SqlType;
 use repr::{ArrangementId, RelationId};
 
 use super::options::Options;
@@ -78,7 +79,7 @@ impl Catalog {
         for column in &statement.columns {
             let (field, rule) = self.define_column(column)?;
             let in_primary = primary.as_ref().is_some_and(|key| key.contains(field.name()));
-            if in_primary && *field.data_type() == INTERVAL {
+            if in_primary && SqlType::of_field(&field) == INTERVAL {
                 return Err(Error::unsupported("an INTERVAL in a PRIMARY KEY")
                     .with_hint("'1 month' equals '30 days', but is another value. Use a number, such as of seconds."));
             }
@@ -116,7 +117,6 @@ impl Catalog {
         let (name, declared) = (identifier(&column.name), Declared::of(&column.data_type)?);
         let max_characters =
             if let Declared::Varchar(Some(length)) | Declared::Char(length) = declared { Some(length) } else { None };
-        let text_type = declared.text_type();
         let (mut nullable, mut default, mut default_sql, mut default_error) = (true, None, None, None);
         for option in &column.options {
             match &option.option {
@@ -139,8 +139,8 @@ impl Catalog {
                 other => return Err(Error::unsupported(format!("the constraint {other}"))),
             }
         }
-        let rule = Rule { default, default_sql, default_error, max_characters, text_type };
-        Ok((Field::new(name, declared.data_type(), nullable), rule))
+        let rule = Rule { default, default_sql, default_error, max_characters };
+        Ok((declared.data_type().field(name).with_nullable(nullable), rule))
     }
 
     fn bind_default(&self, value: &ast::Expr, column: &str, declared: &Declared) -> Result<Scalar> {
@@ -159,21 +159,13 @@ impl Catalog {
         let options = Options::parse(&statement.options)?;
         let mut binder = Binder::new(self, None);
         let bound = binder.plan(&statement.query)?;
-        let rule = |(_, column): &(String, crate::scalar::Column)| Rule {
-            default: None,
-            default_sql: None,
-            default_error: None,
-            max_characters: None,
-            text_type: binder.common_text_type([&column.scalar()]),
-        };
-        view.rules = bound.outputs.iter().map(rule).collect();
         view.depends_on = binder.named.into_iter().collect();
         if statement.columns.len() > bound.outputs.len() {
             return Err(invalid("the view names more columns than its query has"));
         }
         let field = |(index, (name, column)): (usize, &(String, crate::scalar::Column))| {
             let name = statement.columns.get(index).map_or_else(|| name.clone(), |renamed| identifier(&renamed.name));
-            Field::new(name, column.data_type.clone(), true)
+            column.data_type.field(name)
         };
         view.schema = schema(bound.outputs.iter().enumerate().map(field).collect())?;
         if !statement.materialized {
@@ -233,11 +225,11 @@ fn shown_default(written: &ast::Expr, bound: &Scalar) -> Option<String> {
     let type_name = match bound.data_type() {
         _ if literal.value == ast::Value::Null => return None,
         _ if literal.value.clone().into_string().is_none() => return Some(written.to_string()),
-        DataType::Timestamp(_, None) => "timestamp without time zone".to_owned(),
-        DataType::Timestamp(..) => "timestamp with time zone".to_owned(),
-        DataType::Decimal128(..) => "numeric".to_owned(),
-        DataType::Boolean | DataType::Int32 => return Some(bound.to_string()),
-        other => types::name(&other).to_lowercase(),
+        types::TIMESTAMP => "timestamp without time zone".to_owned(),
+        SqlType::Timestamp(..) => "timestamp with time zone".to_owned(),
+        SqlType::Decimal(..) => "numeric".to_owned(),
+        SqlType::Boolean | SqlType::Int32 => return Some(bound.to_string()),
+        other => other.or_plain_text().to_string().to_lowercase(),
     };
     Some(format!("{}::{type_name}", printable(written)))
 }

@@ -12,7 +12,7 @@ use crate::bind::{Binder, Bound};
 use crate::budget::{self, Planning};
 use crate::logical_plan::{self, Tree};
 use crate::scalar::{build, listed};
-use crate::{Error, Result, Scan, Statement, types};
+use crate::{Error, Result, Scan, SqlType, Statement};
 
 /// What the running cluster has to say of some arrangements.
 type Remarks = BTreeMap<ArrangementId, String>;
@@ -103,7 +103,7 @@ impl Catalog {
             derived => derived.noun(),
         };
         let types =
-            |columns: &[trace::Column]| listed(columns.iter().map(|column| types::name(&column.data_type)), ", ");
+            |columns: &[trace::Column]| listed(columns.iter().map(|column| SqlType::of(&column.data_type)), ", ");
         let (key, value) = (types(arrangement.schema.key()), types(arrangement.schema.value()));
         let uses = |relation: &&Arc<Relation>| {
             budget::step();

@@ -9,7 +9,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::lowering::Offer;
 use crate::scalar::Scalar;
-use crate::types::TextType;
 use crate::{Error, Result, SqlState, Statement, ast, parse};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -42,7 +41,7 @@ pub struct Relation {
     pub sql: String,
     /// The relations that the statement names.
     pub depends_on: Vec<RelationId>,
-    /// One for each column of a table or a view. A view's say only which type of text it is.
+    /// One for each column of a table.
     pub(crate) rules: Vec<Rule>,
     /// What it has arranged that later views may use.
     pub(crate) offers: Vec<Offer>,
@@ -57,7 +56,6 @@ pub(crate) struct Rule {
     /// Why this release refuses a default that an earlier one accepted. Writes that need it fail with this.
     pub default_error: Option<Error>,
     pub max_characters: Option<u64>,
-    pub text_type: TextType,
 }
 
 /// How a relation's rows lie in an arrangement.
@@ -111,10 +109,9 @@ impl Relation {
         self.rules.iter().enumerate().filter_map(|(position, rule)| Some((position, rule.default_sql.as_deref()?)))
     }
 
-    /// The type of text that a table's column was declared with, and its most characters.
-    pub fn declared_text(&self, column: &str) -> Option<(TextType, Option<u64>)> {
-        let rule = self.rules.get(self.schema.index_of(column).ok()?).filter(|_| self.is_table())?;
-        Some((rule.text_type, rule.max_characters))
+    /// The most characters that a table's column was declared with.
+    pub fn max_characters(&self, column: &str) -> Option<u64> {
+        self.rules.get(self.schema.index_of(column).ok()?)?.max_characters
     }
 
     pub(crate) fn stored(&self) -> Result<&Layout> {

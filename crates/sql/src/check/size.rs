@@ -33,7 +33,7 @@ impl Relation {
                 Some(array) => {
                     let decoded_bytes = decoded_bytes(array.as_ref());
                     transient_bytes = decoded_bytes.max(transient_bytes);
-                    match crate::types::canonical(array.data_type()) {
+                    match repr::SqlType::holding(array.data_type()).arrow() {
                         _ if to.primitive_width().is_some() => 0,
                         DataType::Null | DataType::Utf8 => spelled_out_bytes(array.as_ref()),
                         _ => decoded_bytes.saturating_mul(2).max(rows.saturating_mul(MAX_PRINTED_BYTES)),
@@ -48,7 +48,7 @@ impl Relation {
 
     fn default_text_bytes(&self, position: usize) -> usize {
         match self.rules.get(position).and_then(|rule| rule.default.as_ref()) {
-            Some(default) if default.data_type().primitive_width().is_some() => 0,
+            Some(default) if default.data_type().arrow().primitive_width().is_some() => 0,
             Some(default) if default.uses_now() => MAX_PRINTED_BYTES,
             Some(default) => Evaluator::constant(default).map_or(0, |value| value.size() - size_of::<ScalarValue>()),
             None => 0,
@@ -61,7 +61,7 @@ fn decoded_bytes(array: &dyn Array) -> usize {
     let values = array.as_any_dictionary_opt().map(|dictionary| dictionary.values());
     let width = match array.data_type() {
         DataType::Null => 0,
-        other => crate::types::canonical(other).primitive_width().unwrap_or(0).max(MAX_WIDTH_BYTES / 2),
+        other => repr::SqlType::holding(other).arrow().primitive_width().unwrap_or(0).max(MAX_WIDTH_BYTES / 2),
     };
     let values_bytes = values.map_or(0, |values| spelled_out_bytes(values) + values.len() * MAX_WIDTH_BYTES);
     array.len().saturating_mul(width).saturating_add(spelled_out_bytes(array)).saturating_add(values_bytes)

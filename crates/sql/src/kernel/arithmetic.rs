@@ -6,10 +6,10 @@ use arrow::array::{Array, ArrayRef, ArrowPrimitiveType, AsArray, PrimitiveArray}
 use arrow::buffer::NullBuffer;
 use arrow::compute::kernels::numeric;
 use arrow::datatypes::{
-    DataType, Decimal128Type, Float64Type, IntervalMonthDayNano, IntervalMonthDayNanoType, TimestampMicrosecondType,
-    i256,
+    Decimal128Type, Float64Type, IntervalMonthDayNano, IntervalMonthDayNanoType, TimestampMicrosecondType, i256,
 };
 use arrow::error::ArrowError;
+use repr::SqlType;
 use serde::{Deserialize, Serialize};
 
 use super::convert::interval_of_span;
@@ -53,19 +53,19 @@ impl Arithmetic {
         }
     }
 
-    pub(super) fn apply(self, left: &ArrayRef, right: &ArrayRef, result: &DataType) -> Result<ArrayRef> {
-        match (left.data_type(), right.data_type(), result) {
-            (_, _, DataType::Float64) => {
+    pub(super) fn apply(self, left: &ArrayRef, right: &ArrayRef, result: &SqlType) -> Result<ArrayRef> {
+        match (SqlType::of(left.data_type()), SqlType::of(right.data_type()), result) {
+            (_, _, SqlType::Float64) => {
                 pairwise::<Float64Type, Float64Type, Float64Type>(left, right, result, |a, b| self.on_floats(a, b))
             }
-            (_, _, &DataType::Decimal128(precision, scale)) => self.on_decimals(left, right, precision, scale),
-            (DataType::Timestamp(..), DataType::Timestamp(..), _) => {
+            (_, _, &SqlType::Decimal(precision, scale)) => self.on_decimals(left, right, precision, scale),
+            (SqlType::Timestamp(..), SqlType::Timestamp(..), _) => {
                 type Stamp = TimestampMicrosecondType;
                 pairwise::<Stamp, Stamp, IntervalMonthDayNanoType>(left, right, result, |a, b| {
                     interval_of_span((i128::from(a) - i128::from(b)) * 1000).ok_or_else(|| out_of_range(result))
                 })
             }
-            (DataType::Interval(_), DataType::Float64, _) => {
+            (SqlType::Interval, SqlType::Float64, _) => {
                 type Interval = IntervalMonthDayNanoType;
                 pairwise::<Interval, Float64Type, Interval>(left, right, result, |a, b| self.scale_interval(a, b))
             }
@@ -90,13 +90,13 @@ impl Arithmetic {
         };
         let underflow = result == 0.0 && left != 0.0 && right != 0.0 && matches!(self, Self::Multiply | Self::Divide);
         if (result.is_infinite() || underflow) && left.is_finite() && right.is_finite() {
-            return Err(out_of_range(&DataType::Float64));
+            return Err(out_of_range(&SqlType::Float64));
         }
         Ok(one_nan_and_zero(result))
     }
 
     fn on_decimals(self, left: &ArrayRef, right: &ArrayRef, precision: u8, scale: i8) -> Result<ArrayRef> {
-        let result = DataType::Decimal128(precision, scale);
+        let result = SqlType::Decimal(precision, scale);
         let (left_scale, right_scale) = (scale_of(left.data_type()), scale_of(right.data_type()));
         let limit = 10_u128.pow(precision.into());
         let factor = |from: i8| 10_i128.pow(scale.abs_diff(from).into());
@@ -150,7 +150,7 @@ fn division_by_zero() -> Error {
 fn pairwise<A: ArrowPrimitiveType, B: ArrowPrimitiveType, Out: ArrowPrimitiveType>(
     left: &ArrayRef,
     right: &ArrayRef,
-    result: &DataType,
+    result: &SqlType,
     operation: impl Fn(A::Native, B::Native) -> Result<Out::Native>,
 ) -> Result<ArrayRef> {
     let nulls = NullBuffer::union(left.nulls(), right.nulls());
@@ -161,5 +161,5 @@ fn pairwise<A: ArrowPrimitiveType, B: ArrowPrimitiveType, Out: ArrowPrimitiveTyp
             values[row] = operation(a, b)?;
         }
     }
-    Ok(Arc::new(PrimitiveArray::<Out>::new(values.into(), nulls).with_data_type(result.clone())))
+    Ok(Arc::new(PrimitiveArray::<Out>::new(values.into(), nulls).with_data_type(result.arrow())))
 }

@@ -4,8 +4,9 @@ use std::sync::Arc;
 
 use arrow::array::timezone::Tz;
 use arrow::array::{ArrayRef, AsArray, IntervalMonthDayNanoArray, TimestampMicrosecondArray};
-use arrow::datatypes::{DataType, IntervalMonthDayNano, TimestampMicrosecondType};
+use arrow::datatypes::{IntervalMonthDayNano, TimestampMicrosecondType};
 use chrono::{DateTime, Datelike, NaiveDate, NaiveDateTime, NaiveTime, Offset, TimeDelta, TimeZone};
+use repr::SqlType;
 use serde::{Deserialize, Serialize};
 
 use super::datetime::{MICROS_PER_HOUR, MICROS_PER_SECOND};
@@ -169,7 +170,7 @@ fn in_a_known_year(at: NaiveDateTime) -> Option<NaiveDateTime> {
 }
 
 /// `AT TIME ZONE`: instants as the clocks of a zone show them, or such readings as instants, as `result` asks.
-pub(super) fn at_zones(zones: &ArrayRef, stamps: &ArrayRef, result: &DataType) -> Result<ArrayRef> {
+pub(super) fn at_zones(zones: &ArrayRef, stamps: &ArrayRef, result: &SqlType) -> Result<ArrayRef> {
     let shifted = |(name, micros): (&str, i64)| {
         let zone = Zone::named(name)?;
         let shifted = if *result == TIMESTAMP { zone.shown_at(micros) } else { zone.instant_of(micros) };
@@ -177,5 +178,5 @@ pub(super) fn at_zones(zones: &ArrayRef, stamps: &ArrayRef, result: &DataType) -
     };
     let pairs = zones.as_string::<i32>().iter().zip(micros(stamps));
     let shifted = pairs.map(|(zone, micros)| zone.zip(micros).map(shifted).transpose());
-    Ok(Arc::new(shifted.collect::<Result<TimestampMicrosecondArray>>()?.with_data_type(result.clone())))
+    Ok(Arc::new(shifted.collect::<Result<TimestampMicrosecondArray>>()?.with_data_type(result.arrow())))
 }

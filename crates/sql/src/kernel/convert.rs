@@ -13,6 +13,7 @@ use arrow::datatypes::{
     IntervalMonthDayNanoType, TimestampMicrosecondType,
 };
 use arrow::util::display::FormatOptions;
+use repr::SqlType;
 
 use super::decimal::Decimal;
 use super::{MICROS_PER_DAY, out_of_range, text};
@@ -24,56 +25,64 @@ pub const NANOS_PER_DAY: i64 = 86_400_000_000_000;
 /// Makes Arrow's casts fail where they would give NULL.
 pub const STRICT: CastOptions = CastOptions { safe: false, format_options: FormatOptions::new() };
 
-pub fn convert(array: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
-    use DataType::{Date32, Date64, Decimal128, Decimal256, Float64, Interval, Timestamp, Utf8};
+/// The values of `array` are taken to have the plainest type that its Arrow type holds. Text is thus parsed.
+pub fn convert(array: &ArrayRef, to: &SqlType) -> Result<ArrayRef> {
+    use SqlType::{Date, Decimal as Narrow, Float64, Foreign, Interval, Text, Timestamp, Unknown, WideDecimal};
     type Span = IntervalMonthDayNanoType;
     type Stamp = TimestampMicrosecondType;
-    let from = array.data_type();
-    let by_arrow = |array: &dyn Array, to| cast_with_options(array, to, &STRICT).map_err(|_| out_of_range(to));
+    let from = &SqlType::of(array.data_type());
+    let to = &to.or_plain_text();
+    let by_arrow =
+        |array: &dyn Array, to: &SqlType| cast_with_options(array, &to.arrow(), &STRICT).map_err(|_| out_of_range(to));
     match (from, to) {
         _ if from == to => Ok(array.clone()),
-        (DataType::Null, _) => by_arrow(array, to),
-        (Timestamp(unit, _), Timestamp(to_unit, _)) if unit == to_unit => {
-            Ok(make_array(array.to_data().into_builder().data_type(to.clone()).build()?))
+        (Unknown, _) => by_arrow(array, to),
+        _ if differ_only_in_zone(array.data_type(), &to.arrow()) => {
+            Ok(make_array(array.to_data().into_builder().data_type(to.arrow()).build()?))
         }
         // Arrow's cast would round towards 1970, and wrap around.
-        _ if *from != Date32 && types::canonical(from) == Date32 => {
+        (Foreign(arrow), _) if SqlType::holding(arrow) == Date => {
             let day_of = |millis: i64| millis.div_euclid(MICROS_PER_DAY / 1000).try_into().ok();
-            convert(&each::<Date64Type, Date32Type>(&by_arrow(array, &Date64)?, &Date32, day_of)?, to)
+            let millis = by_arrow(array, &Foreign(DataType::Date64))?;
+            convert(&each::<Date64Type, Date32Type>(&millis, &Date, day_of)?, to)
         }
-        _ if types::canonical(from) != *from => convert(&by_arrow(array, &types::canonical(from))?, to),
-        (Utf8, _) if types::canonical(to) == *to => text::parse(array.as_string(), to),
-        (_, Utf8) => text::print(array),
+        (Foreign(arrow), _) if SqlType::holding(arrow) != *from => {
+            convert(&by_arrow(array, &SqlType::holding(arrow))?, to)
+        }
+        (Text, _) => text::parse(array.as_string(), to),
+        (_, Text) => text::print(array),
         (Float64, _) if to.is_integer() => {
             let rounded: Float64Array = array.as_primitive::<Float64Type>().unary(f64::round_ties_even);
             by_arrow(&rounded, to)
         }
-        (Decimal128(..) | Decimal256(..), _) if to.is_integer() => {
-            by_arrow(&convert(array, &Decimal128(MAX_DIGITS, 0))?, to)
-        }
-        (Float64, &Decimal128(precision, scale)) => {
+        (Narrow(..) | WideDecimal(..), _) if to.is_integer() => by_arrow(&convert(array, &Narrow(MAX_DIGITS, 0))?, to),
+        (Float64, &Narrow(precision, scale)) => {
             each::<Float64Type, Decimal128Type>(array, to, |x| Decimal::from_float(x)?.fit(precision, scale))
         }
-        (&Decimal128(_, scale), Float64) => {
+        (&Narrow(_, scale), Float64) => {
             each::<Decimal128Type, Float64Type>(array, to, |units| Some(Decimal::new(units, scale).to_float()))
         }
-        (&Decimal256(_, scale), Float64) => each::<Decimal256Type, Float64Type>(array, to, |units| {
+        (&WideDecimal(_, scale), Float64) => each::<Decimal256Type, Float64Type>(array, to, |units| {
             Some(Decimal { units, scale: scale.into() }.to_float())
         }),
-        (&Decimal128(_, from_scale), &Decimal128(precision, scale)) if !types::always_converts(from, to) => {
+        (&Narrow(_, from_scale), &Narrow(precision, scale)) if !types::always_converts(from, to) => {
             let fit = |units| Decimal::new(units, from_scale).fit(precision, scale);
             each::<Decimal128Type, Decimal128Type>(array, to, fit)
         }
-        (Date32, Timestamp(arrow::datatypes::TimeUnit::Microsecond, _)) => {
+        (Date, Timestamp(_)) => {
             each::<Date32Type, Stamp>(array, to, |days| i64::from(days).checked_mul(MICROS_PER_DAY))
         }
-        (Timestamp(..), Date32) => {
+        (Timestamp(_), Date) => {
             each::<Stamp, Date32Type>(array, to, |micros| micros.div_euclid(MICROS_PER_DAY).try_into().ok())
         }
-        (Interval(_), Decimal128(..)) => each::<Span, Decimal128Type>(array, to, |interval| Some(span_of(interval))),
-        (Decimal128(..), Interval(_)) => each::<Decimal128Type, Span>(array, to, interval_of_span),
+        (Interval, Narrow(..)) => each::<Span, Decimal128Type>(array, to, |interval| Some(span_of(interval))),
+        (Narrow(..), Interval) => each::<Decimal128Type, Span>(array, to, interval_of_span),
         _ => Ok(by_arrow(array, to)?),
     }
+}
+
+fn differ_only_in_zone(from: &DataType, to: &DataType) -> bool {
+    matches!((from, to), (DataType::Timestamp(from, _), DataType::Timestamp(to, _)) if from == to)
 }
 
 pub(super) fn span_of(interval: IntervalMonthDayNano) -> i128 {
@@ -90,10 +99,10 @@ pub(super) fn interval_of_span(nanos: i128) -> Option<IntervalMonthDayNano> {
 
 fn each<From: ArrowPrimitiveType, To: ArrowPrimitiveType>(
     array: &ArrayRef,
-    to: &DataType,
+    to: &SqlType,
     convert: impl Fn(From::Native) -> Option<To::Native>,
 ) -> Result<ArrayRef> {
     let converted: PrimitiveArray<To> =
         array.as_primitive::<From>().try_unary(|value| convert(value).ok_or_else(|| out_of_range(to)))?;
-    Ok(Arc::new(converted.with_data_type(to.clone())))
+    Ok(Arc::new(converted.with_data_type(to.arrow())))
 }

@@ -7,6 +7,7 @@ use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::{
     ColumnarValue, Expr, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility,
 };
+use repr::SqlType;
 
 use super::pattern::too_slow;
 use super::room::count_steps;
@@ -19,7 +20,7 @@ const CHARACTERS_PER_STEP: usize = 8;
 #[derive(Debug, PartialEq, Eq, Hash)]
 pub struct Function {
     body: Body,
-    result: DataType,
+    result: SqlType,
     room: Room,
     /// Says all that its results depend on, since equal names share an arrangement.
     name: String,
@@ -34,15 +35,15 @@ enum Body {
 }
 
 impl Function {
-    pub fn kernel(kernel: Kernel, result: &DataType, room: Room) -> Self {
-        Self::new(format!("{kernel:?} as {result}"), Body::Kernel(kernel), result, room)
+    pub fn kernel(kernel: Kernel, result: &SqlType, room: Room) -> Self {
+        Self::new(format!("{kernel:?} as {result:?}"), Body::Kernel(kernel), result, room)
     }
 
-    pub fn borrowed(udf: &Arc<ScalarUDF>, result: &DataType, room: Room) -> Self {
+    pub fn borrowed(udf: &Arc<ScalarUDF>, result: &SqlType, room: Room) -> Self {
         Self::new(udf.name().to_owned(), Body::Borrowed(udf.clone()), result, room)
     }
 
-    fn new(name: String, body: Body, result: &DataType, room: Room) -> Self {
+    fn new(name: String, body: Body, result: &SqlType, room: Room) -> Self {
         Self { body, result: result.clone(), room, name, signature: Signature::variadic_any(Volatility::Immutable) }
     }
 
@@ -79,7 +80,7 @@ impl ScalarUDFImpl for Function {
     }
 
     fn return_type(&self, _: &[DataType]) -> Result<DataType> {
-        Ok(self.result.clone())
+        Ok(self.result.arrow())
     }
 
     fn return_field_from_args(&self, args: ReturnFieldArgs) -> Result<FieldRef> {
@@ -87,7 +88,7 @@ impl ScalarUDFImpl for Function {
             Body::Kernel(kernel) => kernel.makes_nulls() || args.arg_fields.iter().any(|field| field.is_nullable()),
             Body::Borrowed(udf) => udf.return_field_from_args(args)?.is_nullable(),
         };
-        Ok(Arc::new(Field::new(&self.name, self.result.clone(), nullable)))
+        Ok(Arc::new(Field::new(&self.name, self.result.arrow(), nullable)))
     }
 
     fn invoke_with_args(&self, call: ScalarFunctionArgs) -> Result<ColumnarValue> {

@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, Float64Array};
-use arrow::datatypes::{DataType, Float64Type, Int64Type};
+use arrow::datatypes::{Float64Type, Int64Type};
+use repr::SqlType;
 use serde::{Deserialize, Serialize};
 
 use super::calendar::civil;
@@ -30,7 +31,7 @@ impl Limit {
         // A fraction is rounded away from zero, so that it passes a limit that it is beyond.
         let outwards = |floats: &Float64Array| floats.unary::<_, Float64Type>(|x| x.abs().ceil().copysign(x));
         let rounded = amounts.as_primitive_opt().map(|floats| Arc::new(outwards(floats)) as ArrayRef);
-        let amounts = convert(rounded.as_ref().unwrap_or(amounts), &DataType::Int64)?;
+        let amounts = convert(rounded.as_ref().unwrap_or(amounts), &SqlType::Int64)?;
         let amounts = amounts.as_primitive::<Int64Type>();
         let ends = [arrow::compute::min(amounts), arrow::compute::max(amounts)];
         let is_within = |amount: i64| match self {

@@ -5,14 +5,15 @@
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, Decimal256Array, IntervalMonthDayNanoArray};
-use arrow::datatypes::{DataType, Decimal256Type, IntervalMonthDayNano, IntervalMonthDayNanoType, i256};
+use arrow::datatypes::{Decimal256Type, IntervalMonthDayNano, IntervalMonthDayNanoType, i256};
+use repr::SqlType;
 
 use super::convert::span_of;
 use super::out_of_range;
 use crate::Result;
 use crate::types::INTERVAL;
 
-pub const PACKED: DataType = DataType::Decimal256(76, 0);
+pub const PACKED: SqlType = SqlType::WideDecimal(76, 0);
 
 /// Packs intervals, or unpacks them.
 pub(super) fn apply(values: &ArrayRef) -> Result<ArrayRef> {
@@ -22,7 +23,7 @@ pub(super) fn apply(values: &ArrayRef) -> Result<ArrayRef> {
             i256::from_parts(0, span_of(interval)).wrapping_add(i256::from_i128(fields))
         };
         let packed: Decimal256Array = intervals.unary(pack);
-        return Ok(Arc::new(packed.with_data_type(PACKED)));
+        return Ok(Arc::new(packed.with_data_type(PACKED.arrow())));
     }
     let unpack = |packed: i256| {
         let fields = packed.to_parts().0.cast_signed();

@@ -41,7 +41,7 @@ impl Syntax {
     /// Whether `text` matches `pattern`, for a plan that DataFusion makes by itself.
     pub fn test(self, text: Expr, pattern: Expr) -> Expr {
         let args = [pattern, text].map(|arg| cast(arg, DataType::Utf8));
-        Function::kernel(Kernel::Matches(self), &DataType::Boolean, Room::ONE_OFF).call(args.into())
+        Function::kernel(Kernel::Matches(self), &repr::SqlType::Boolean, Room::ONE_OFF).call(args.into())
     }
 
     fn compile(self, pattern: &str) -> Result<Regex> {

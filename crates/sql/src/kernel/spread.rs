@@ -7,7 +7,8 @@
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, Decimal256Array, Float64Array};
-use arrow::datatypes::{DataType, Decimal128Type, Decimal256Type, Float64Type, Int64Type, i256};
+use arrow::datatypes::{Decimal128Type, Decimal256Type, Float64Type, Int64Type, i256};
+use repr::SqlType;
 use serde::{Deserialize, Serialize};
 
 use super::decimal::{Decimal, scale_of};
@@ -28,12 +29,12 @@ pub enum Spread {
 }
 
 impl Spread {
-    pub(super) fn apply(self, args: &[ArrayRef], result: &DataType) -> Result<ArrayRef> {
+    pub(super) fn apply(self, args: &[ArrayRef], result: &SqlType) -> Result<ArrayRef> {
         match (self, args) {
             (Self::Square, [values]) => {
                 let square = |units| i256::from_i128(units).wrapping_mul(i256::from_i128(units));
                 let squares: Decimal256Array = values.as_primitive::<Decimal128Type>().unary(square);
-                Ok(Arc::new(squares.with_data_type(result.clone())))
+                Ok(Arc::new(squares.with_data_type(result.arrow())))
             }
             (Self::Piece(index), [values]) => {
                 let pieces: Float64Array =
@@ -66,7 +67,7 @@ fn exact(count: i64, sums: &ArrayRef, squares: &[ArrayRef], row: usize) -> Resul
     let (total, squares) = (parts.fold(i256::ZERO, i256::wrapping_add), &squares[0]);
     let scaled = total.checked_mul(i256::from(count));
     let units = scaled.and_then(|scaled| scaled.checked_sub(sum.wrapping_mul(sum)));
-    let units = units.ok_or_else(|| out_of_range(squares.data_type()))?;
+    let units = units.ok_or_else(|| out_of_range(&SqlType::of(squares.data_type())))?;
     Ok(Decimal { units: units.max(i256::ZERO), scale: scale_of(squares.data_type()).into() }.to_float())
 }
 

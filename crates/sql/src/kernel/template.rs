@@ -6,9 +6,9 @@ use std::fmt::Write;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, StringArray, TimestampMicrosecondArray};
-use arrow::datatypes::DataType;
 use chrono::format::{Parsed, StrftimeItems};
 use chrono::{Datelike, NaiveDateTime, Timelike};
+use repr::SqlType;
 
 use super::calendar::{civil, micros, micros_of};
 use crate::{Error, Result, SqlState};
@@ -119,7 +119,7 @@ pub(super) fn print(templates: &ArrayRef, stamps: &ArrayRef) -> Result<ArrayRef>
 }
 
 /// The text must follow the template to the letter, and hold the year.
-pub(super) fn read(templates: &ArrayRef, texts: &ArrayRef, result: &DataType) -> Result<ArrayRef> {
+pub(super) fn read(templates: &ArrayRef, texts: &ArrayRef, result: &SqlType) -> Result<ArrayRef> {
     let format = |piece: &Piece| match *piece {
         Piece::Text(plain) => plain.replace('%', "%%"),
         Piece::Field { format, .. } => format.to_owned(),
@@ -147,5 +147,5 @@ pub(super) fn read(templates: &ArrayRef, texts: &ArrayRef, result: &DataType) ->
     let invalid = |text: &str| Error::new(SqlState::INVALID_TIME, format!("\"{text:.100}\" does not fit the template"));
     let stamps = texts.as_string::<i32>().iter().map(|text| text.map(|text| read(text).ok_or_else(|| invalid(text))));
     let stamps = stamps.map(Option::transpose).collect::<Result<TimestampMicrosecondArray>>()?;
-    Ok(Arc::new(stamps.with_data_type(result.clone())))
+    Ok(Arc::new(stamps.with_data_type(result.arrow())))
 }

@@ -8,9 +8,9 @@ use arrow::array::{
 };
 use arrow::compute::cast_with_options;
 use arrow::datatypes::{
-    DataType, Date32Type, Decimal128Type, Float64Type, Int64Type, IntervalMonthDayNanoType, TimestampMicrosecondType,
-    i256,
+    Date32Type, Decimal128Type, Float64Type, Int64Type, IntervalMonthDayNanoType, TimestampMicrosecondType, i256,
 };
+use repr::{SqlType, TimeZone};
 
 use super::datetime::DateTime;
 use super::decimal::{Decimal, scale_of};
@@ -18,41 +18,44 @@ use super::interval::{self, Qualifier};
 use super::{STRICT, convert, one_nan_and_zero, out_of_range};
 use crate::{Error, Result, SqlState, print, types};
 
-pub fn parse(texts: &StringArray, to: &DataType) -> Result<ArrayRef> {
+pub fn parse(texts: &StringArray, to: &SqlType) -> Result<ArrayRef> {
     match to {
-        DataType::Boolean => {
+        SqlType::Boolean => {
             let values = texts.iter().map(|text| text.map(|text| boolean(text).ok_or_else(|| invalid(text, to))));
             Ok(Arc::new(values.map(Option::transpose).collect::<Result<BooleanArray>>()?))
         }
-        _ if to.is_integer() => {
-            let whole = DataType::Decimal128(types::MAX_DIGITS, 0);
+        SqlType::Int16 | SqlType::Int32 | SqlType::Int64 => {
+            let whole = SqlType::Decimal(types::MAX_DIGITS, 0);
             let parsed = parse_each::<Decimal128Type>(texts, to, &whole, |text| Some(Ok(text.parse().ok()?)))?;
-            cast_with_options(&parsed, to, &STRICT).map_err(|_| out_of_range(to))
+            cast_with_options(&parsed, &to.arrow(), &STRICT).map_err(|_| out_of_range(to))
         }
-        &DataType::Decimal128(precision, scale) => parse_each::<Decimal128Type>(texts, to, to, |text| {
+        &SqlType::Decimal(precision, scale) => parse_each::<Decimal128Type>(texts, to, to, |text| {
             Some(Decimal::parse(text)?.fit(precision, scale).ok_or_else(|| out_of_range(to)))
         }),
-        DataType::Float64 => parse_each::<Float64Type>(texts, to, to, |text| match text.parse::<f64>().ok()? {
+        SqlType::Float64 => parse_each::<Float64Type>(texts, to, to, |text| match text.parse::<f64>().ok()? {
             value if value.is_infinite() && text.ends_with(|c: char| c.is_ascii_digit()) => Some(Err(out_of_range(to))),
             0.0 if !Decimal::significant_digits(text).is_empty() => Some(Err(out_of_range(to))),
             value => Some(Ok(one_nan_and_zero(value))),
         }),
-        DataType::Date32 => parse_each::<Date32Type>(texts, to, to, |text| {
+        SqlType::Date => parse_each::<Date32Type>(texts, to, to, |text| {
             Some(DateTime::parse(text)?.days.try_into().map_err(|_| out_of_range(to)))
         }),
-        DataType::Timestamp(_, zone) => parse_each::<TimestampMicrosecondType>(texts, to, to, |text| {
-            Some(DateTime::parse(text)?.timestamp(zone.is_some()).ok_or_else(|| out_of_range(to)))
+        SqlType::Timestamp(zone) => parse_each::<TimestampMicrosecondType>(texts, to, to, |text| {
+            Some(DateTime::parse(text)?.timestamp(*zone == TimeZone::With).ok_or_else(|| out_of_range(to)))
         }),
-        DataType::Interval(_) => {
+        SqlType::Interval => {
             parse_each::<IntervalMonthDayNanoType>(texts, to, to, |text| interval::parse(text, Qualifier::NONE))
         }
-        _ => Ok(cast_with_options(texts, to, &STRICT)?),
+        SqlType::Text | SqlType::Varchar | SqlType::Char => Ok(Arc::new(texts.clone())),
+        SqlType::Unknown | SqlType::WideDecimal(..) | SqlType::Array(_) | SqlType::Foreign(_) => {
+            Ok(cast_with_options(texts, &to.arrow(), &STRICT)?)
+        }
     }
 }
 
 /// As [`parse`] to a decimal type, but nothing is rounded.
-pub fn exact_decimals(texts: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
-    let places = i32::from(scale_of(to));
+pub fn exact_decimals(texts: &ArrayRef, to: &SqlType) -> Result<ArrayRef> {
+    let places = i32::from(scale_of(&to.arrow()));
     let is_too_fine = |text: &&str| {
         let mantissa = text.trim().split(['e', 'E']).next().unwrap_or_default();
         let last_zeros = mantissa.chars().rev().filter(|&c| c != '.').take_while(|&c| c == '0').count();
@@ -69,18 +72,18 @@ pub fn exact_decimals(texts: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
 /// `parse` gives `None` for text that does not spell a value of `to`.
 fn parse_each<T: ArrowPrimitiveType>(
     texts: &StringArray,
-    to: &DataType,
-    stored_as: &DataType,
+    to: &SqlType,
+    stored_as: &SqlType,
     parse: impl Fn(&str) -> Option<Result<T::Native>>,
 ) -> Result<ArrayRef> {
     let parse = |text: &str| parse(text.trim()).unwrap_or_else(|| Err(invalid(text, to)));
     let values = texts.iter().map(|text| text.map(parse).transpose()).collect::<Result<PrimitiveArray<T>>>()?;
-    Ok(Arc::new(values.with_data_type(stored_as.clone())))
+    Ok(Arc::new(values.with_data_type(stored_as.arrow())))
 }
 
-pub fn invalid(text: &str, to: &DataType) -> Error {
+pub fn invalid(text: &str, to: &SqlType) -> Error {
     let text: String = text.chars().take(100).collect();
-    let message = format!("invalid input syntax for type {}: \"{text}\"", types::name(to).to_lowercase());
+    let message = format!("invalid input syntax for type {}: \"{text}\"", to.to_string().to_lowercase());
     Error::new(if to.is_temporal() { SqlState::INVALID_TIME } else { SqlState::INVALID_TEXT }, message)
 }
 
@@ -93,16 +96,24 @@ fn boolean(text: &str) -> Option<bool> {
 }
 
 pub fn print(array: &ArrayRef) -> Result<ArrayRef> {
-    match array.data_type() {
-        DataType::Float64 => print_each::<Float64Type>(array, print::double),
-        DataType::Interval(_) => print_each::<IntervalMonthDayNanoType>(array, print::interval),
-        DataType::Date32 => print_each::<Date32Type>(array, print::date),
-        DataType::Timestamp(_, zone) => {
-            let zone = if zone.is_some() { "+00" } else { "" };
+    match SqlType::of(array.data_type()) {
+        SqlType::Float64 => print_each::<Float64Type>(array, print::double),
+        SqlType::Interval => print_each::<IntervalMonthDayNanoType>(array, print::interval),
+        SqlType::Date => print_each::<Date32Type>(array, print::date),
+        SqlType::Timestamp(zone) => {
+            let zone = if zone == TimeZone::With { "+00" } else { "" };
             print_each::<TimestampMicrosecondType>(array, |texts, micros| print::timestamp(texts, micros, zone))
         }
-        DataType::List(_) => Err(Error::unsupported("an array as text")),
-        _ => Ok(cast_with_options(array, &DataType::Utf8, &STRICT)?),
+        SqlType::Array(_) => Err(Error::unsupported("an array as text")),
+        SqlType::Text | SqlType::Varchar | SqlType::Char => Ok(array.clone()),
+        SqlType::Unknown
+        | SqlType::Boolean
+        | SqlType::Int16
+        | SqlType::Int32
+        | SqlType::Int64
+        | SqlType::Decimal(..)
+        | SqlType::WideDecimal(..)
+        | SqlType::Foreign(_) => Ok(cast_with_options(array, &SqlType::Text.arrow(), &STRICT)?),
     }
 }
 
@@ -120,7 +131,7 @@ fn print_each<T: ArrowPrimitiveType>(
 
 /// Fields count from 1, or from -1 at the end. Either way delimiters are found from the start, as they may overlap.
 pub fn split_part(delimiters: &ArrayRef, fields: &ArrayRef, texts: &ArrayRef) -> Result<ArrayRef> {
-    let fields = convert(fields, &DataType::Int64)?;
+    let fields = convert(fields, &SqlType::Int64)?;
     let choices = delimiters.as_string::<i32>().iter().zip(fields.as_primitive::<Int64Type>());
     let parts = texts.as_string::<i32>().iter().zip(choices).map(|(text, choice)| {
         let (Some(text), (Some(delimiter), Some(field))) = (text, choice) else { return Ok(None) };
@@ -139,7 +150,7 @@ pub fn split_part(delimiters: &ArrayRef, fields: &ArrayRef, texts: &ArrayRef) ->
 
 /// The characters from `starts` up to but without `ends`, counting from 1.
 pub fn substring(starts: &ArrayRef, ends: &ArrayRef, texts: &ArrayRef) -> Result<ArrayRef> {
-    let (starts, ends) = (convert(starts, &DataType::Int64)?, convert(ends, &DataType::Int64)?);
+    let (starts, ends) = (convert(starts, &SqlType::Int64)?, convert(ends, &SqlType::Int64)?);
     let bounds = starts.as_primitive::<Int64Type>().iter().zip(ends.as_primitive::<Int64Type>());
     let parts = texts.as_string::<i32>().iter().zip(bounds).map(|(text, bounds)| {
         let (Some(text), (Some(start), Some(end))) = (text, bounds) else { return Ok(None) };

@@ -10,8 +10,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use arrow::datatypes::DataType;
 use dataflow::Ranking;
+use repr::SqlType;
 
 use super::draw::number_of;
 use super::{Aggregator, Direction, Ids, JoinKind, Order, Top, Tree, with_used};
@@ -262,7 +262,7 @@ impl<'a> Copies<'a> {
         let columns = self.used_inputs(operator);
         let mut ordinal = build::literal(1_i64);
         if let [input] = &mut operator.inputs_mut()[..] {
-            let rank = self.ids.column("copy", DataType::Int64);
+            let rank = self.ids.column("copy", SqlType::Int64);
             ordinal = rank.scalar();
             let top = Top { partition: columns.clone(), rank: Some(rank), ..Top::fence() };
             **input = Tree::Top { input: Box::new(std::mem::replace(*input, Tree::unit())), top };
@@ -271,7 +271,7 @@ impl<'a> Copies<'a> {
             let number = number_of(part)?;
             let shared = self.draws.get(&number)?;
             let row = columns.iter().filter(|column| shared.contains(&self.ids.original(column))).map(Column::scalar);
-            Some(build::call(Op::Random(number), row.chain([ordinal.clone()]).collect(), DataType::Float64))
+            Some(build::call(Op::Random(number), row.chain([ordinal.clone()]).collect(), SqlType::Float64))
         };
         operator.scalars_mut().into_iter().for_each(|scalar| *scalar = scalar.rewrite(&hashed));
     }

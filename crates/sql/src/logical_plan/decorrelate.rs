@@ -7,8 +7,8 @@
 
 use std::collections::BTreeMap;
 
-use arrow::datatypes::DataType;
 use datafusion::logical_expr::Operator;
+use repr::SqlType;
 
 use super::{Aggregate, Aggregator, Branch, Ids, Join, JoinKind, Origin, Tree, definitions, same};
 use crate::kernel::{Kernel, Limit};
@@ -79,13 +79,13 @@ impl Dependent<'_> {
                 self.join(outer, JoinKind::Left, remap(core), Vec::new()).map(vec![(column, value)])
             }
             _ => {
-                let count = self.ids.column("rows", DataType::Int64);
+                let count = self.ids.column("rows", SqlType::Int64);
                 let data_type = value.data_type();
                 // DataFusion's least float is never above the largest finite one, so floats pass as ordinals.
-                let (value, least, restored) = if data_type == DataType::Float64 {
-                    let least = self.ids.column("least", DataType::Int64);
-                    let restored = build::kernel(Kernel::Ordinal, vec![least.scalar()], DataType::Float64);
-                    (build::kernel(Kernel::Ordinal, vec![value], DataType::Int64), least, restored)
+                let (value, least, restored) = if data_type == SqlType::Float64 {
+                    let least = self.ids.column("least", SqlType::Int64);
+                    let restored = build::kernel(Kernel::Ordinal, vec![least.scalar()], SqlType::Float64);
+                    (build::kernel(Kernel::Ordinal, vec![value], SqlType::Int64), least, restored)
                 } else {
                     let least = self.ids.copy(&column);
                     (value, least.clone(), least.scalar())

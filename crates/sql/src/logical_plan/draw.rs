@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use arrow::datatypes::DataType;
+use repr::SqlType;
 
 use super::{Ids, Tree};
 use crate::kernel::Kernel;
@@ -25,7 +25,7 @@ impl Tree {
             scalar.rewrite(&|part| {
                 let (&Op::Random(number), row @ [_, ..]) = part.as_call()? else { return None };
                 let salt = [build::literal(seed), build::literal(number as u64)];
-                Some(build::kernel(Kernel::Draw, [&salt, row].concat(), DataType::Float64))
+                Some(build::kernel(Kernel::Draw, [&salt, row].concat(), SqlType::Float64))
             })
         });
     }
@@ -53,7 +53,7 @@ impl Tree {
         }
         let mut calls = BTreeMap::new();
         for (number, call) in self.draws() {
-            calls.insert(columns.entry(number).or_insert_with(|| ids.column(DRAWN, DataType::Float64)).clone(), call);
+            calls.insert(columns.entry(number).or_insert_with(|| ids.column(DRAWN, SqlType::Float64)).clone(), call);
         }
         if calls.is_empty() || matches!(self, Self::Join(_)) {
             return;

@@ -6,8 +6,8 @@
 
 use std::sync::Arc;
 
-use arrow::datatypes::DataType;
 use datafusion::logical_expr::Operator;
+use repr::SqlType;
 
 use super::{Aggregate, Aggregator, Ids, Join, JoinKey, JoinKind, Origin, Tree, same};
 use crate::kernel::{Arithmetic, Kernel, decimal::scale_of};
@@ -107,7 +107,7 @@ impl Tree {
             Self::Get { origin, columns } => {
                 let Origin::Relation(relation) = origin else { return Ok(None) };
                 *origin = Origin::Signed(relation.clone());
-                columns.push(ids.column(crate::DIFF, DataType::Int64));
+                columns.push(ids.column(crate::DIFF, SqlType::Int64));
                 columns.last().map(Column::scalar)
             }
             Self::Map { input, .. } | Self::Filter { input, .. } | Self::Top { input, .. } => {
@@ -126,11 +126,11 @@ impl Tree {
                 }
                 for (branch, weight) in branches.iter_mut().zip(weights) {
                     let weight = weight.unwrap_or_else(|| build::literal(1_i64));
-                    let column = ids.column(crate::DIFF, DataType::Int64);
+                    let column = ids.column(crate::DIFF, SqlType::Int64);
                     branch.tree = std::mem::replace(&mut branch.tree, Self::unit()).map(vec![(column.clone(), weight)]);
                     branch.columns.push(column);
                 }
-                columns.push(ids.column(crate::DIFF, DataType::Int64));
+                columns.push(ids.column(crate::DIFF, SqlType::Int64));
                 columns.last().map(Column::scalar)
             }
             _ => None,
@@ -162,7 +162,7 @@ fn reduced_apart(
     ids: &mut Ids,
 ) -> Result<Tree> {
     let (mut linear, mut rest): (Vec<_>, Vec<_>) = aggregates.iter().cloned().partition(|(_, each)| each.is_linear());
-    let count = ids.column("count", DataType::Int64);
+    let count = ids.column("count", SqlType::Int64);
     linear.push((count.clone(), Aggregate::of(Aggregator::Count, Vec::new())));
     let mut groups = input.clone().reduce(keys.to_vec(), linear);
     groups.weigh_groups(ids, Counts::Signed)?;
@@ -205,7 +205,7 @@ struct Sums<'a> {
 }
 
 impl Sums<'_> {
-    fn of(&mut self, aggregate: Aggregate, data_type: &DataType) -> Scalar {
+    fn of(&mut self, aggregate: Aggregate, data_type: &SqlType) -> Scalar {
         // Sums of an INTEGER and of a BIGINT may have equal terms, and still differ in their types.
         let is_same = |(column, known): &&(Column, Aggregate)| *known == aggregate && column.data_type == *data_type;
         if let Some((column, _)) = self.aggregates.iter().find(is_same) {
@@ -220,7 +220,7 @@ impl Sums<'_> {
     fn count(&mut self, value: Option<&Scalar>) -> Scalar {
         let counted = |value: &Scalar| build::only_if(build::not(build::is_null(value.clone())), self.weight.clone());
         let weight = value.map_or_else(|| self.weight.clone(), counted);
-        build::coalesce(self.of(Aggregate::of(Aggregator::Sum, vec![weight]), &DataType::Int64), build::literal(0_i64))
+        build::coalesce(self.of(Aggregate::of(Aggregator::Sum, vec![weight]), &SqlType::Int64), build::literal(0_i64))
     }
 
     /// The aggregate's value, and its value for no rows.
@@ -244,11 +244,11 @@ impl Sums<'_> {
     /// What to sum for `value`. A float's product would be rounded, so its weight goes beside it.
     fn terms(&self, value: &Scalar) -> Vec<Scalar> {
         let (wide, whole) = match value.data_type() {
-            DataType::Float64 => return vec![value.clone(), self.weight.clone()],
-            DataType::Decimal128(29.., scale) | DataType::Decimal256(_, scale) => {
-                (DataType::Decimal256(76, scale), DataType::Decimal256(19, 0))
+            SqlType::Float64 => return vec![value.clone(), self.weight.clone()],
+            SqlType::Decimal(29.., scale) | SqlType::WideDecimal(_, scale) => {
+                (SqlType::WideDecimal(76, scale), SqlType::WideDecimal(19, 0))
             }
-            exact => (DataType::Decimal128(38, scale_of(&exact)), DataType::Decimal128(19, 0)),
+            exact => (SqlType::Decimal(38, scale_of(&exact.arrow())), SqlType::Decimal(19, 0)),
         };
         let factors = vec![build::cast(value.clone(), &wide), build::cast(self.weight.clone(), &whole)];
         vec![build::kernel(Kernel::Arithmetic(Arithmetic::Multiply), factors, wide)]

@@ -2,8 +2,8 @@
 //!
 //! `EXISTS (... b.v > a.v)` and `a.v >= ALL (...)` would otherwise pair each row with every row of its key.
 
-use arrow::datatypes::DataType;
 use datafusion::logical_expr::Operator;
+use repr::SqlType;
 
 use super::{Aggregate, Aggregator, Ids, JoinKey, Tree};
 use crate::kernel::Kernel;
@@ -26,7 +26,7 @@ pub(super) fn extremes(ids: &mut Ids, outer: &Columns, inner: &Tree, on: &[Scala
         _ => return None,
     };
     let ordinal = |value: &Scalar| match value.data_type() {
-        DataType::Float64 => build::kernel(Kernel::Ordinal, vec![value.clone()], DataType::Int64),
+        SqlType::Float64 => build::kernel(Kernel::Ordinal, vec![value.clone()], SqlType::Int64),
         _ => value.clone(),
     };
     let (value, mut groups, mut aggregates) = (ordinal(value), Vec::new(), Vec::new());
@@ -44,7 +44,7 @@ pub(super) fn extremes(ids: &mut Ids, outer: &Columns, inner: &Tree, on: &[Scala
         aggregates.push((ids.column(&aggregate.to_string(), value.data_type()), aggregate));
     }
     let restored = |extreme: Scalar| match bound.data_type() {
-        DataType::Float64 => build::kernel(Kernel::Ordinal, vec![extreme], DataType::Float64),
+        SqlType::Float64 => build::kernel(Kernel::Ordinal, vec![extreme], SqlType::Float64),
         _ => extreme,
     };
     on.push(build::or(

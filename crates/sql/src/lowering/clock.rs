@@ -1,8 +1,9 @@
 //! Solves a comparison with `now()` for the ticks at which it starts and stops holding, as expressions of the row.
 
-use arrow::datatypes::{DataType, IntervalMonthDayNano};
+use arrow::datatypes::IntervalMonthDayNano;
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::Operator;
+use repr::SqlType;
 
 use crate::kernel::Arithmetic::{Add, Divide, Multiply, Subtract};
 use crate::kernel::{Kernel, MICROS_PER_DAY, Period};
@@ -18,14 +19,14 @@ pub fn without_calendar(test: &Scalar) -> Scalar {
                 && bound.as_literal().is_some_and(ScalarValue::is_null)
         };
         if part.comparisons().into_iter().any(is_unknown) {
-            return Some(build::null(&DataType::Boolean));
+            return Some(build::null(&SqlType::Boolean));
         }
         let (clock, operator, bound) = part.comparisons().into_iter().find(|(clock, _, bound)| {
-            matches!(clock.data_type(), DataType::Timestamp(..) | DataType::Date32)
+            matches!(clock.data_type(), SqlType::Timestamp(..) | SqlType::Date)
                 && uses_calendar(clock)
                 && !bound.uses_now()
         })?;
-        let (reached, passed) = if clock.data_type() == DataType::Date32 {
+        let (reached, passed) = if clock.data_type() == SqlType::Date {
             let next = build::arithmetic(bound.clone(), Add, build::literal(1)).ok()?;
             (reaches_date(clock, bound.clone())?, reaches_date(clock, next)?)
         } else {
@@ -57,16 +58,17 @@ fn is_calendar(part: &Scalar) -> bool {
 /// The timestamp that `clock` adds a literal interval to, and that interval.
 fn shift(clock: &Scalar) -> Option<(&Scalar, IntervalMonthDayNano)> {
     match clock.as_call()? {
-        (Op::Kernel(Kernel::Arithmetic(op)), [inner, Scalar::Literal(ScalarValue::IntervalMonthDayNano(Some(by)))]) => {
-            Some((inner, if *op == Add { *by } else { by.checked_neg()? }))
-        }
+        (
+            Op::Kernel(Kernel::Arithmetic(op)),
+            [inner, Scalar::Literal(ScalarValue::IntervalMonthDayNano(Some(by)), _)],
+        ) => Some((inner, if *op == Add { *by } else { by.checked_neg()? })),
         _ => None,
     }
 }
 
 fn moved(stamp: &Scalar, months: i32, days: i32, micros: i64) -> Option<Scalar> {
     let by = ScalarValue::new_interval_mdn(months, days, micros.checked_mul(1000)?);
-    build::arithmetic(stamp.clone(), Add, Scalar::Literal(by)).ok()
+    build::arithmetic(stamp.clone(), Add, build::literal(by)).ok()
 }
 
 fn day_of(stamp: Scalar) -> Scalar {
@@ -82,8 +84,8 @@ fn rounded_up(stamp: Scalar) -> Option<Scalar> {
 fn is_midnight(stamp: &Scalar) -> bool {
     match (stamp.as_call(), shift(stamp)) {
         (Some((Op::Kernel(Kernel::Cast), [inner])), _) => match inner.data_type() {
-            DataType::Timestamp(..) => is_midnight(inner),
-            other => other == DataType::Date32,
+            SqlType::Timestamp(..) => is_midnight(inner),
+            other => other == SqlType::Date,
         },
         (Some((&Op::Kernel(Kernel::Truncate(period)), _)), _) => match period {
             Period::Micros { length, origin } => length % MICROS_PER_DAY == 0 && origin % MICROS_PER_DAY == 0,
@@ -103,12 +105,12 @@ fn uncast(value: &Scalar) -> Option<&Scalar> {
 fn reaches_date(clock: &Scalar, bound: Scalar) -> Option<Scalar> {
     let inner = uncast(clock)?;
     match (inner.data_type(), inner.as_call()?) {
-        (stamp @ DataType::Timestamp(..), _) => reaches(inner, build::cast(bound, &stamp)),
+        (stamp @ SqlType::Timestamp(..), _) => reaches(inner, build::cast(bound, &stamp)),
         // A date and a number of days.
-        (DataType::Int32, (&Op::Kernel(Kernel::Arithmetic(op @ (Add | Subtract))), [date, days]))
+        (SqlType::Int32, (&Op::Kernel(Kernel::Arithmetic(op @ (Add | Subtract))), [date, days]))
             if !days.uses_now() =>
         {
-            let date = uncast(date).filter(|date| date.data_type() == DataType::Date32)?;
+            let date = uncast(date).filter(|date| date.data_type() == SqlType::Date)?;
             reaches_date(date, build::arithmetic(bound, if op == Add { Subtract } else { Add }, days.clone()).ok()?)
         }
         _ => None,
@@ -118,11 +120,11 @@ fn reaches_date(clock: &Scalar, bound: Scalar) -> Option<Scalar> {
 /// That the timestamp `clock` is at least `bound`.
 fn reaches(clock: &Scalar, bound: Scalar) -> Option<Scalar> {
     match (clock.as_call()?, shift(clock)) {
-        ((Op::Kernel(Kernel::Cast), [inner]), _) if matches!(inner.data_type(), DataType::Timestamp(..)) => {
+        ((Op::Kernel(Kernel::Cast), [inner]), _) if matches!(inner.data_type(), SqlType::Timestamp(..)) => {
             reaches(inner, build::cast(bound, &inner.data_type()))
         }
-        ((Op::Kernel(Kernel::Cast), [inner]), _) if inner.data_type() == DataType::Date32 && uses_calendar(inner) => {
-            reaches_date(inner, build::cast(rounded_up(bound)?, &DataType::Date32))
+        ((Op::Kernel(Kernel::Cast), [inner]), _) if inner.data_type() == SqlType::Date && uses_calendar(inner) => {
+            reaches_date(inner, build::cast(rounded_up(bound)?, &SqlType::Date))
         }
         ((&Op::Kernel(Kernel::Truncate(period)), [inner]), _) => {
             let (before, length) = (build::truncated(moved(&bound, 0, 0, -1)?, period), period.length());
@@ -172,8 +174,8 @@ pub fn bounds(test: &Scalar) -> Option<(Option<Scalar>, Option<Scalar>)> {
 /// A value as a decimal: a timestamp's or an interval's microseconds, or a date's days.
 fn amount(value: &Scalar) -> Option<Scalar> {
     let number = match (value.data_type(), value.as_literal()) {
-        (DataType::Timestamp(..), _) => build::cast(value.clone(), &DataType::Int64),
-        (DataType::Date32, _) => build::cast(value.clone(), &DataType::Int32),
+        (SqlType::Timestamp(..), _) => build::cast(value.clone(), &SqlType::Int64),
+        (SqlType::Date, _) => build::cast(value.clone(), &SqlType::Int32),
         (_, Some(ScalarValue::IntervalMonthDayNano(Some(interval)))) if interval.months == 0 => build::literal(
             i64::from(interval.days).checked_mul(MICROS_PER_DAY)?.checked_add(interval.nanoseconds / 1000)?,
         ),
@@ -185,9 +187,9 @@ fn amount(value: &Scalar) -> Option<Scalar> {
 
 /// The first tick at which `clock` is at least `bound`, or `strictly` above it. Undoes one operation at a time.
 fn first_tick(clock: &Scalar, bound: Scalar, strictly: bool) -> Option<Scalar> {
-    use DataType::{Date32, Interval, Timestamp};
+    use SqlType::{Date, Interval, Timestamp};
     let apply = |bound, op, by: Scalar| build::arithmetic(bound, op, amount(&by)?).ok();
-    let whole = |bound| build::kernel(Kernel::FirstWhole { strictly }, vec![bound], DataType::Int64);
+    let whole = |bound| build::kernel(Kernel::FirstWhole { strictly }, vec![bound], SqlType::Int64);
     // A clock that counts whole units passes the bound when it reaches the first whole number that does.
     let counted =
         |inner, unit: Scalar| first_tick(inner, apply(amount(&whole(bound.clone()))?, Multiply, unit)?, false);
@@ -197,12 +199,10 @@ fn first_tick(clock: &Scalar, bound: Scalar, strictly: bool) -> Option<Scalar> {
     match clock.as_call()? {
         (Op::Now, _) => Some(whole(apply(bound, Multiply, thousandth)?)),
         (Op::Kernel(Kernel::Cast), [inner]) => match (inner.data_type(), clock.data_type()) {
-            (Timestamp(..), Date32) => counted(inner, build::literal(MICROS_PER_DAY)),
-            (Date32, Timestamp(..)) => {
-                first_tick(inner, apply(bound, Divide, build::literal(MICROS_PER_DAY))?, strictly)
-            }
-            (Interval(_), DataType::Decimal128(..)) => first_tick(inner, apply(bound, Multiply, thousandth)?, strictly),
-            (Timestamp(..), DataType::Int64) | (Date32, DataType::Int32) | (DataType::Int32, Date32) => {
+            (Timestamp(..), Date) => counted(inner, build::literal(MICROS_PER_DAY)),
+            (Date, Timestamp(..)) => first_tick(inner, apply(bound, Divide, build::literal(MICROS_PER_DAY))?, strictly),
+            (Interval, SqlType::Decimal(..)) => first_tick(inner, apply(bound, Multiply, thousandth)?, strictly),
+            (Timestamp(..), SqlType::Int64) | (Date, SqlType::Int32) | (SqlType::Int32, Date) => {
                 first_tick(inner, bound, strictly)
             }
             (from, to) if types::always_converts(&from, &to) && amount(clock).is_some() => {
@@ -232,5 +232,5 @@ fn first_tick(clock: &Scalar, bound: Scalar, strictly: bool) -> Option<Scalar> {
 /// Whether it is the time in some whole unit. Division rounds such a number down, and others towards zero.
 fn is_never_negative(clock: &Scalar) -> bool {
     let now = build::call(Op::Now, Vec::new(), types::timestamptz());
-    *clock == build::cast(now.clone(), &DataType::Int64) || *clock == build::tick_of(now)
+    *clock == build::cast(now.clone(), &SqlType::Int64) || *clock == build::tick_of(now)
 }

@@ -3,9 +3,9 @@
 //! A semijoin is an inner join with the distinct keys of its right side. An antijoin is its left side less the
 //! semijoin. An outer join is the inner join, with the antijoin padded by NULLs.
 
-use arrow::datatypes::DataType;
 use dataflow::{Flow, Reducer};
 use datafusion::common::ScalarValue;
+use repr::SqlType;
 
 use super::rows::Rows;
 use super::sharing::known_order;
@@ -155,7 +155,7 @@ impl Maintainer<'_> {
     }
 
     /// A column that no query has.
-    pub(super) fn scratch(&mut self, data_type: &DataType) -> Column {
+    pub(super) fn scratch(&mut self, data_type: &SqlType) -> Column {
         self.ids.column("", data_type.clone())
     }
 
@@ -214,7 +214,7 @@ impl Maintainer<'_> {
 
     /// Pairs `many` rows with a `single` one. With no key they would all be on one worker, so it is copied instead.
     fn with_single(&mut self, many: &Rows, single: &Rows, needed: &Columns) -> Result<Rows> {
-        let (bucket, copy) = (self.scratch(&DataType::Int32), self.scratch(&DataType::Int32));
+        let (bucket, copy) = (self.scratch(&SqlType::Int32), self.scratch(&SqlType::Int32));
         let numbers = Vec::from_iter((0..SPREAD).map(|number| vec![ScalarValue::from(number)]));
         let numbers = Rows::of(constant(std::slice::from_ref(&copy), &numbers)?, [&copy]);
         let copies = self.equijoin(single.clone(), numbers, &[], &with_used(needed, [&copy.scalar()]))?;
@@ -234,7 +234,7 @@ impl Maintainer<'_> {
 fn copies(many: &Rows, columns: &[Column], rows: &[Vec<ScalarValue>], needed: &Columns) -> Result<Rows> {
     let own = many.among(needed);
     let copy = |row: &Vec<ScalarValue>| {
-        many.flow(&Vec::from_iter(scalars(&own).into_iter().chain(row.iter().cloned().map(Scalar::Literal))))
+        many.flow(&Vec::from_iter(scalars(&own).into_iter().chain(row.iter().cloned().map(build::literal))))
     };
     Ok(Rows::of(Flow::union(rows.iter().map(copy).collect::<Result<_>>()?)?, own.iter().chain(columns)))
 }

@@ -2,10 +2,10 @@
 //!
 //! Values are cut into cells as wide as the range, which then touches at most two. A change meets only the rows of those.
 
-use arrow::datatypes::DataType;
 use dataflow::Flow;
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::Operator;
+use repr::SqlType;
 
 use super::Maintainer;
 use super::join::scalars;
@@ -39,21 +39,21 @@ impl Maintainer<'_> {
         let is_range = |(a, b): &(&Bound, &Bound)| a.is_lower && !b.is_lower && a.value == b.value && a.base == b.base;
         let Some((lower, upper)) = pairs.find(is_range) else { return Ok(None) };
         let cell = |number: &Scalar, offset: i128| {
-            let exact = |number: i128| Scalar::Literal(ScalarValue::Decimal128(Some(number), 20, 0));
-            let whole = if number.data_type() == DataType::Date32 {
-                build::cast(number.clone(), &DataType::Int32)
+            let exact = |number: i128| build::literal(ScalarValue::Decimal128(Some(number), 20, 0));
+            let whole = if number.data_type() == SqlType::Date {
+                build::cast(number.clone(), &SqlType::Int32)
             } else {
                 number.clone()
             };
-            let moved = build::arithmetic(build::cast(whole, &DataType::Int64), Arithmetic::Add, exact(offset))?;
-            let clamped = build::kernel(Kernel::FirstWhole { strictly: false }, vec![moved], DataType::Int64);
+            let moved = build::arithmetic(build::cast(whole, &SqlType::Int64), Arithmetic::Add, exact(offset))?;
+            let clamped = build::kernel(Kernel::FirstWhole { strictly: false }, vec![moved], SqlType::Int64);
             let width = (upper.offset - lower.offset).clamp(2, i64::MAX.into()) as i64;
             build::arithmetic(clamped, Arithmetic::Divide, build::literal(width))
         };
         let (first, columns) = (cell(lower.base, lower.offset)?, right.among(needed));
         let second = build::arithmetic(first.clone(), Arithmetic::Add, build::literal(1_i64))?;
         let copies = [first, second].map(|cell| right.flow(&[scalars(&columns), vec![cell]].concat()));
-        let key = self.scratch(&DataType::Int64);
+        let key = self.scratch(&SqlType::Int64);
         let copies = Rows::of(Flow::union(copies.into_iter().collect::<Result<_>>()?)?, columns.iter().chain([&key]));
         let key = JoinKey { left: cell(lower.value, 0)?, right: key.scalar(), nulls_match: false };
         self.equijoin(left.clone(), copies, &[key], needed).map(Some)
@@ -66,7 +66,7 @@ fn bound<'a>(test: &'a Scalar, left: &Rows, right: &Rows) -> Option<Bound<'a>> {
     let ((value, less), (base, more)) = (without_offset(value), without_offset(base));
     let is_whole = matches!(
         value.data_type(),
-        DataType::Int16 | DataType::Int32 | DataType::Int64 | DataType::Date32 | DataType::Timestamp(..)
+        SqlType::Int16 | SqlType::Int32 | SqlType::Int64 | SqlType::Date | SqlType::Timestamp(..)
     );
     (is_whole && !value.can_fail() && !base.can_fail() && (more - less).abs() < 1 << 61).then_some(Bound {
         value,
@@ -78,7 +78,7 @@ fn bound<'a>(test: &'a Scalar, left: &Rows, right: &Rows) -> Option<Bound<'a>> {
 
 /// Takes literal amounts off a whole number or a time, whose unit stays the same.
 fn without_offset(sum: &Scalar) -> (&Scalar, i128) {
-    use DataType::{Date32, Int32};
+    use SqlType::{Date, Int32};
     let amount = |literal: &ScalarValue| match *literal {
         ScalarValue::Int16(amount) => amount.map(i128::from),
         ScalarValue::Int32(amount) => amount.map(i128::from),
@@ -92,10 +92,10 @@ fn without_offset(sum: &Scalar) -> (&Scalar, i128) {
         Some((Op::Kernel(Kernel::Cast), [inner])) => {
             let (from, to) = (inner.data_type(), sum.data_type());
             let widens = types::always_converts(&from, &to) && (to.is_integer() || to.is_temporal());
-            (inner, (widens || matches!((from, to), (Date32, Int32) | (Int32, Date32))).then_some(0))
+            (inner, (widens || matches!((from, to), (Date, Int32) | (Int32, Date))).then_some(0))
         }
-        Some((Op::Kernel(Kernel::Arithmetic(Arithmetic::Add)), [inner, Scalar::Literal(by)])) => (inner, amount(by)),
-        Some((Op::Kernel(Kernel::Arithmetic(Arithmetic::Subtract)), [inner, Scalar::Literal(by)])) => {
+        Some((Op::Kernel(Kernel::Arithmetic(Arithmetic::Add)), [inner, Scalar::Literal(by, _)])) => (inner, amount(by)),
+        Some((Op::Kernel(Kernel::Arithmetic(Arithmetic::Subtract)), [inner, Scalar::Literal(by, _)])) => {
             (inner, amount(by).map(|by| -by))
         }
         _ => (sum, None),

@@ -4,9 +4,9 @@
 //! first cut into buckets by a hash, and the winners of 256 buckets meet at the next level. A change then reads a few
 //! hundred rows, even in a group of millions.
 
-use arrow::datatypes::DataType;
 use dataflow::{Extreme, Flow, Reducer};
 use datafusion::common::ScalarValue;
+use repr::SqlType;
 
 use super::join::scalars;
 use super::rows::Rows;
@@ -93,15 +93,15 @@ impl Maintainer<'_> {
     fn accumulate(&mut self, rows: &Rows, keys: &[Scalar], aggregates: &[Wanted]) -> Result<Rows> {
         let sums = aggregates.iter().filter(|(_, each)| each.function == Aggregator::Sum);
         let mut summed = Vec::from_iter(sums.map(|(column, each)| (each.args[0].clone(), column.data_type.clone())));
-        let find = |summed: &[(Scalar, DataType)], value: &Scalar| summed.iter().position(|(each, _)| each == value);
-        let presence = |value: &Scalar| build::cast(build::not(build::is_null(value.clone())), &DataType::Int32);
+        let find = |summed: &[(Scalar, SqlType)], value: &Scalar| summed.iter().position(|(each, _)| each == value);
+        let presence = |value: &Scalar| build::cast(build::not(build::is_null(value.clone())), &SqlType::Int32);
         for value in aggregates.iter().flat_map(|(_, each)| &each.args) {
             let resolved = rows.resolve(value);
             if (rows.is_nullable(&resolved) || resolved.can_fail()) && find(&summed, value).is_none() {
-                summed.push((presence(value), DataType::Int64));
+                summed.push((presence(value), SqlType::Int64));
             }
         }
-        let (values, types): (Vec<_>, Vec<_>) = summed.iter().cloned().unzip();
+        let (values, types): (Vec<_>, Vec<_>) = summed.iter().map(|(value, sum)| (value.clone(), sum.arrow())).unzip();
         let flow = rows.flow(&[keys, &values].concat())?;
         let nullable = Vec::from_iter(flow.columns().fields()[keys.len()..].iter().map(|field| field.is_nullable()));
         let id = self.plan.derive(flow, keys.len(), Some(Reducer::Accumulate(types)))?;
@@ -146,7 +146,7 @@ impl Maintainer<'_> {
         let id = self.plan.derive(flow, keys.len(), Some(Reducer::Concatenate(order)))?;
         let mut texts = Rows::stored(self.plan, id)?;
         let checked = vec![texts.at(keys.len() + 1), texts.at(keys.len())];
-        texts.defined.insert(column.clone(), build::kernel(Kernel::Within(Limit::TextBytes), checked, DataType::Utf8));
+        texts.defined.insert(column.clone(), build::kernel(Kernel::Within(Limit::TextBytes), checked, SqlType::Text));
         Ok(texts)
     }
 
@@ -202,10 +202,10 @@ fn or_empty_group(group: &Rows, aggregates: &[Wanted]) -> Result<Rows> {
     let columns = Vec::from_iter(aggregates.iter().map(|(column, _)| column.clone()));
     let of_nothing = |(column, each): &Wanted| match each.function {
         Aggregator::Count => Ok(ScalarValue::from(0_i64)),
-        _ => ScalarValue::try_from(&column.data_type),
+        _ => ScalarValue::try_from(column.data_type.arrow()),
     };
     let empty = aggregates.iter().map(of_nothing).collect::<Result<Vec<_>, _>>()?;
-    let displaced = group.flow(&Vec::from_iter(empty.iter().cloned().map(Scalar::Literal)))?.negate();
+    let displaced = group.flow(&Vec::from_iter(empty.iter().cloned().map(build::literal)))?.negate();
     let flows = vec![group.flow_of(&columns)?, constant(&columns, &[empty])?, displaced];
     Ok(Rows::of(Flow::union(flows)?, &columns).single_if(true))
 }

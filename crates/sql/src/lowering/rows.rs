@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use arrow::datatypes::{Field, Schema};
 use dataflow::{Expression, Flow, Origin, Plan, Reducer};
-use repr::ArrangementId;
+use repr::{ArrangementId, SqlType};
 
 use super::unmaintainable;
 use crate::Result;
@@ -94,7 +94,7 @@ impl Rows {
 
     /// The column of `base` at `position`.
     pub fn at(&self, position: usize) -> Scalar {
-        Column::at(position, self.base.columns().field(position).data_type()).scalar()
+        Column::at(position, &SqlType::of(self.base.columns().field(position).data_type())).scalar()
     }
 
     /// Says which columns of `base` are which of the query's.
@@ -193,7 +193,7 @@ impl Rows {
             return Err(unmaintainable("now(), other than in a comparison,").with_hint(super::temporal::HINT));
         }
         let field = |(position, field): (usize, &Arc<Field>)| {
-            field.as_ref().clone().with_name(Column::at(position, field.data_type()).field_name())
+            field.as_ref().clone().with_name(Column::at(position, &SqlType::of(field.data_type())).field_name())
         };
         let fields: Vec<_> = self.base.columns().fields().iter().enumerate().map(field).collect();
         resolved.physical(&Arc::new(Schema::new(fields)), Room::VIEW)

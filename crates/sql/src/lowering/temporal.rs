@@ -4,9 +4,9 @@
 //! tick is worked out from the row once, when it arrives, so passing time costs nothing until a row falls due. Where a
 //! filter requires such a comparison, it decides when the row is there. Anywhere else it becomes a column.
 
-use arrow::datatypes::DataType;
 use dataflow::Flow;
 use datafusion::logical_expr::Operator;
+use repr::SqlType;
 
 use super::clock::{bounds, without_calendar};
 use super::join::scalars;
@@ -41,7 +41,7 @@ impl Maintainer<'_> {
             // A comparison can be made plain only once those within its operand have become columns.
             users.iter_mut().filter(|user| user.uses_now()).for_each(|user| *user = without_calendar(user));
             let Some(test) = users.iter().find_map(innermost_comparison) else { return Ok(rows) };
-            let (mark, mut columns) = (self.scratch(&DataType::Boolean), {
+            let (mark, mut columns) = (self.scratch(&SqlType::Boolean), {
                 let others =
                     users.iter().map(|user| user.rewrite(&|part| (*part == test).then(|| build::boolean(true))));
                 rows.among(&with_used(needed, &Vec::from_iter(others)))
@@ -101,7 +101,7 @@ fn tightest(ticks: &[Scalar], tighter: Operator) -> Option<Scalar> {
     let (left, right) = ticks.split_at(ticks.len().div_ceil(2));
     let (a, b) = (tightest(left, tighter)?, tightest(right, tighter)?);
     let first = build::test(a.clone(), tighter, b.clone());
-    Some(build::case([(first.clone(), a), (build::not(first), b)], build::null(&DataType::Int64)))
+    Some(build::case([(first.clone(), a), (build::not(first), b)], build::null(&SqlType::Int64)))
 }
 
 /// The comparisons of `coalesce(a AND b, false)`, which is true just when a filter by them would keep the row.

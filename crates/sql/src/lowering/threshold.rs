@@ -4,9 +4,9 @@
 //! range of the value that they compare. Those in the threshold's own band are tested. The others pass or fail with
 //! their band, which is decided again only when the threshold moves to another.
 
-use arrow::datatypes::DataType;
 use dataflow::{Flow, Reducer};
 use datafusion::logical_expr::Operator;
+use repr::SqlType;
 
 use super::Maintainer;
 use super::join::{Condition, scalars};
@@ -107,12 +107,12 @@ pub fn inequality<'a>(test: &'a Scalar, left: &Rows, right: &Rows) -> Option<(&'
 /// A larger value is never in a lower band.
 fn band(value: &Scalar) -> Option<Scalar> {
     let number = match value.data_type() {
-        DataType::Date32 => build::cast(value.clone(), &DataType::Int32),
-        DataType::Timestamp(..) => build::cast(value.clone(), &DataType::Int64),
+        SqlType::Date => build::cast(value.clone(), &SqlType::Int32),
+        SqlType::Timestamp(..) => build::cast(value.clone(), &SqlType::Int64),
         number if number.is_numeric() => value.clone(),
         _ => return None,
     };
-    let ordinal = build::kernel(Kernel::Ordinal, vec![build::cast(number, &DataType::Float64)], DataType::Int64);
+    let ordinal = build::kernel(Kernel::Ordinal, vec![build::cast(number, &SqlType::Float64)], SqlType::Int64);
     let shift = Op::Infix(Operator::BitwiseShiftRight);
-    Some(build::call(shift, vec![ordinal, build::literal(BAND_BITS)], DataType::Int64))
+    Some(build::call(shift, vec![ordinal, build::literal(BAND_BITS)], SqlType::Int64))
 }

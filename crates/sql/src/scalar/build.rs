@@ -3,9 +3,9 @@
 //! A call whose arguments are all literals is replaced by its value. If that fails the call stays, to fail for the
 //! first row that reaches it: there may be none. It also stays if its value is a text much longer than they are.
 
-use arrow::datatypes::DataType;
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::Operator;
+use repr::SqlType;
 
 use super::compile::SHORT_TEXT_BYTES;
 use super::{Evaluator, Op, Scalar};
@@ -14,9 +14,9 @@ use crate::types::{self, Digits, INTERVAL, MAX_DIGITS, TIMESTAMP};
 use crate::{Error, Result, SqlState, budget};
 
 /// The type of an interval's length in nanoseconds.
-pub const SPAN: DataType = DataType::Decimal128(MAX_DIGITS, 0);
+pub const SPAN: SqlType = SqlType::Decimal(MAX_DIGITS, 0);
 
-pub fn call(op: Op, args: Vec<Scalar>, data_type: DataType) -> Scalar {
+pub fn call(op: Op, args: Vec<Scalar>, data_type: SqlType) -> Scalar {
     let args = Vec::from_iter(args.iter().map(Scalar::unmarked).cloned());
     let is_open = matches!(op, Op::Now | Op::Random(_) | Op::Parameter(_) | Op::Quoted(_) | Op::Numeral(_));
     let constant = !is_open && args.iter().all(|arg| arg.as_literal().is_some());
@@ -28,38 +28,56 @@ pub fn call(op: Op, args: Vec<Scalar>, data_type: DataType) -> Scalar {
     if given_bytes > SHORT_TEXT_BYTES {
         budget::after_slow_step();
     }
-    Evaluator::constant_within(&call, Room::fixed(given_bytes + SHORT_TEXT_BYTES)).map_or(call, Scalar::Literal)
+    match Evaluator::constant_within(&call, Room::fixed(given_bytes + SHORT_TEXT_BYTES)) {
+        Ok(value) => Scalar::Literal(value, call.data_type()),
+        Err(_) => call,
+    }
 }
 
-pub fn kernel(kernel: Kernel, args: Vec<Scalar>, data_type: DataType) -> Scalar {
+pub fn kernel(kernel: Kernel, args: Vec<Scalar>, data_type: SqlType) -> Scalar {
     call(Op::Kernel(kernel), args, data_type)
 }
 
+/// A literal of the plainest type that holds `value`.
 pub fn literal(value: impl Into<ScalarValue>) -> Scalar {
-    Scalar::Literal(value.into())
+    let value = value.into();
+    let data_type = SqlType::of(&value.data_type());
+    Scalar::Literal(value, data_type)
 }
 
 pub fn boolean(value: bool) -> Scalar {
     literal(value)
 }
 
-pub fn null(data_type: &DataType) -> Scalar {
-    Scalar::Literal(ScalarValue::try_from(data_type).unwrap_or(ScalarValue::Null))
+pub fn null(data_type: &SqlType) -> Scalar {
+    Scalar::Literal(ScalarValue::try_from(data_type.arrow()).unwrap_or(ScalarValue::Null), data_type.clone())
 }
 
-pub fn cast(value: Scalar, to: &DataType) -> Scalar {
-    if value.data_type() == *to { value } else { kernel(Kernel::Cast, vec![value], to.clone()) }
+/// The zero of a type of numbers, or of intervals.
+pub fn zero(data_type: &SqlType) -> Result<Scalar> {
+    Ok(Scalar::Literal(ScalarValue::new_zero(&data_type.arrow())?, data_type.clone()))
+}
+
+/// `value` as a literal of type `to`, or the error of that cast.
+pub fn converted(value: &ScalarValue, to: &SqlType) -> Result<Scalar> {
+    Ok(Scalar::Literal(Evaluator::cast(value, to)?, to.clone()))
+}
+
+/// A text stays as it is for any type of text, since only the binder tells those apart.
+pub fn cast(value: Scalar, to: &SqlType) -> Scalar {
+    let to = to.or_plain_text();
+    if value.data_type().or_plain_text() == to { value } else { kernel(Kernel::Cast, vec![value], to) }
 }
 
 pub fn not(value: Scalar) -> Scalar {
     match value.as_call() {
         Some((Op::Not, [negated])) => negated.clone(),
-        _ => call(Op::Not, vec![value], DataType::Boolean),
+        _ => call(Op::Not, vec![value], SqlType::Boolean),
     }
 }
 
 pub fn is_null(value: Scalar) -> Scalar {
-    call(Op::IsNull, vec![value], DataType::Boolean)
+    call(Op::IsNull, vec![value], SqlType::Boolean)
 }
 
 pub fn and(operands: impl IntoIterator<Item = Scalar>) -> Scalar {
@@ -84,7 +102,7 @@ fn connect(op: Op, mut operands: Vec<Scalar>, decisive: bool) -> Scalar {
         [] => boolean(!decisive),
         [only] => only.clone(),
         _ if operands.contains(&boolean(decisive)) => boolean(decisive),
-        _ => call(op, operands, DataType::Boolean),
+        _ => call(op, operands, SqlType::Boolean),
     }
 }
 
@@ -109,7 +127,7 @@ pub fn coalesce(first: Scalar, second: Scalar) -> Scalar {
 
 /// Both operands must have one type.
 pub fn test(left: Scalar, operator: Operator, right: Scalar) -> Scalar {
-    call(Op::Infix(operator), vec![left, right], DataType::Boolean)
+    call(Op::Infix(operator), vec![left, right], SqlType::Boolean)
 }
 
 /// Something that Arrow orders as PostgreSQL orders `value`.
@@ -130,11 +148,12 @@ pub fn within(limit: Limit, value: Scalar) -> Scalar {
 }
 
 /// The literal as a value of type `to`, if it is exactly one.
-pub fn narrowed(literal: &Scalar, to: &DataType) -> Option<Scalar> {
-    let value = literal.as_literal().filter(|value| value.data_type() != DataType::Float64)?;
-    types::common(&value.data_type(), to)?;
+pub fn narrowed(literal: &Scalar, to: &SqlType) -> Option<Scalar> {
+    let value = literal.as_literal()?;
+    let from = Some(literal.data_type()).filter(|from| !from.is_floating())?;
+    types::common(&from, to)?;
     let narrow = Evaluator::cast(value, to).ok()?;
-    (Evaluator::cast(&narrow, &value.data_type()).ok()? == *value).then_some(Scalar::Literal(narrow))
+    (Evaluator::cast(&narrow, &from).ok()? == *value).then(|| Scalar::Literal(narrow, to.or_plain_text()))
 }
 
 /// A literal takes the other side's type where it can, so that a column is compared, or looked up, as it is stored.
@@ -148,30 +167,30 @@ pub fn compare(left: Scalar, operator: Operator, right: Scalar) -> Result<Scalar
 
 pub fn arithmetic(left: Scalar, op: Arithmetic, right: Scalar) -> Result<Scalar> {
     use Arithmetic::{Add, Divide, Multiply, Subtract};
-    use DataType::{Date32, Decimal128, Float64, Int16, Int32, Int64, Interval, Timestamp};
-    let apply = |left, right, result: &DataType| kernel(Kernel::Arithmetic(op), vec![left, right], result.clone());
+    use SqlType::{Date, Decimal, Float64, Int16, Int32, Int64, Interval, Timestamp};
+    let apply = |left, right, result: &SqlType| kernel(Kernel::Arithmetic(op), vec![left, right], result.clone());
     let (left_type, right_type) = (left.data_type(), right.data_type());
     Ok(match (&left_type, op, &right_type, types::common(&left_type, &right_type)) {
-        (.., Some(Decimal128(..))) => {
+        (.., Some(Decimal(..))) => {
             let (left_digits, right_digits) = (digits(&left)?, digits(&right)?);
             let result = op.digits(left_digits, right_digits).data_type();
             apply(cast(left, &left_digits.data_type()), cast(right, &right_digits.data_type()), &result)
         }
         (.., Some(number)) if number.is_numeric() => apply(cast(left, &number), cast(right, &number), &number),
-        (Date32, Subtract, Date32, _) => apply(cast(left, &Int32), cast(right, &Int32), &Int32),
-        (Date32, Add | Subtract, Int16 | Int32 | Int64, _) => {
-            cast(apply(cast(left, &Int32), cast(right, &Int32), &Int32), &Date32)
+        (Date, Subtract, Date, _) => apply(cast(left, &Int32), cast(right, &Int32), &Int32),
+        (Date, Add | Subtract, Int16 | Int32 | Int64, _) => {
+            cast(apply(cast(left, &Int32), cast(right, &Int32), &Int32), &Date)
         }
         (_, Subtract, _, Some(stamp @ Timestamp(..))) => apply(cast(left, &stamp), cast(right, &stamp), &INTERVAL),
-        (Date32, Add | Subtract, Interval(_), _) => apply(cast(left, &TIMESTAMP), right, &TIMESTAMP),
-        (Timestamp(..) | Interval(_), Add | Subtract, Interval(_), _) => apply(left, right, &left_type),
-        (Interval(_), Multiply | Divide, number, _) if number.is_numeric() => {
+        (Date, Add | Subtract, Interval, _) => apply(cast(left, &TIMESTAMP), right, &TIMESTAMP),
+        (Timestamp(..) | Interval, Add | Subtract, Interval, _) => apply(left, right, &left_type),
+        (Interval, Multiply | Divide, number, _) if number.is_numeric() => {
             apply(left, cast(right, &Float64), &INTERVAL)
         }
-        (Int16 | Int32 | Int64, Add, Date32, _) | (Interval(_), Add, Date32 | Timestamp(..), _) => {
+        (Int16 | Int32 | Int64, Add, Date, _) | (Interval, Add, Date | Timestamp(..), _) => {
             arithmetic(right, op, left)?
         }
-        (number, Multiply, Interval(_), _) if number.is_numeric() => arithmetic(right, op, left)?,
+        (number, Multiply, Interval, _) if number.is_numeric() => arithmetic(right, op, left)?,
         _ => return Err(no_operator(&left, op.symbol(), &right)),
     })
 }
@@ -179,10 +198,9 @@ pub fn arithmetic(left: Scalar, op: Arithmetic, right: Scalar) -> Result<Scalar>
 pub fn negate(value: Scalar) -> Result<Scalar> {
     let data_type = value.data_type();
     if !data_type.is_numeric() && data_type != INTERVAL {
-        return Err(Error::new(SqlState::UNDEFINED_FUNCTION, format!("{} has no sign", types::name(&data_type))));
+        return Err(Error::new(SqlState::UNDEFINED_FUNCTION, format!("{data_type} has no sign")));
     }
-    let zero = Scalar::Literal(ScalarValue::new_zero(&data_type)?);
-    Ok(kernel(Kernel::Arithmetic(Arithmetic::Subtract), vec![zero, value], data_type))
+    Ok(kernel(Kernel::Arithmetic(Arithmetic::Subtract), vec![zero(&data_type)?, value], data_type))
 }
 
 /// The digits of an exact number. A whole literal has only those that it is written with.
@@ -191,13 +209,12 @@ pub fn digits(number: &Scalar) -> Result<Digits> {
         return Ok(Digits { whole: value.unsigned_abs().checked_ilog10().unwrap_or(0) as u8 + 1, scale: 0 });
     }
     let data_type = number.data_type();
-    Digits::of(&data_type).ok_or_else(|| {
-        Error::new(SqlState::UNDEFINED_FUNCTION, format!("expected a number, but got {}", types::name(&data_type)))
-    })
+    Digits::of(&data_type)
+        .ok_or_else(|| Error::new(SqlState::UNDEFINED_FUNCTION, format!("expected a number, but got {data_type}")))
 }
 
 pub fn no_operator(left: &Scalar, symbol: &str, right: &Scalar) -> Error {
-    let (left, right) = (types::name(&left.data_type()), types::name(&right.data_type()));
+    let (left, right) = (left.data_type(), right.data_type());
     Error::new(SqlState::UNDEFINED_FUNCTION, format!("operator does not exist: {left} {symbol} {right}"))
         .with_hint("Add a cast.")
 }
@@ -209,8 +226,8 @@ pub fn truncated(stamp: Scalar, period: Period) -> Scalar {
 
 /// `current_tick()`, given `now()`.
 pub fn tick_of(now: Scalar) -> Scalar {
-    let micros = cast(now, &DataType::Int64);
-    kernel(Kernel::Arithmetic(Arithmetic::Divide), vec![micros, literal(1000_i64)], DataType::Int64)
+    let micros = cast(now, &SqlType::Int64);
+    kernel(Kernel::Arithmetic(Arithmetic::Divide), vec![micros, literal(1000_i64)], SqlType::Int64)
 }
 
 /// `now()` at a known time.

@@ -4,11 +4,12 @@ use std::collections::HashMap;
 use std::sync::{Arc, LazyLock};
 
 use arrow::array::{ArrayRef, RecordBatch, RecordBatchOptions};
-use arrow::datatypes::{DataType, Field, FieldRef, Schema, SchemaRef};
+use arrow::datatypes::{Field, FieldRef, Schema, SchemaRef};
 use datafusion::common::ScalarValue;
 use datafusion::config::ConfigOptions;
 use datafusion::logical_expr::{Expr, Operator, ScalarUDF};
 use datafusion::physical_expr::{PhysicalExpr, ScalarFunctionExpr, expressions as physical};
+use repr::SqlType;
 
 use super::metered::Metered;
 use super::short_circuit::{Connective, ShortCircuit};
@@ -31,7 +32,7 @@ pub fn builtin(name: &str) -> Option<Arc<ScalarUDF>> {
 
 /// The schema under which DataFusion knows these columns.
 pub fn schema_of<'a>(columns: impl IntoIterator<Item = &'a Column>) -> SchemaRef {
-    let field = |column: &Column| Field::new(column.field_name(), column.data_type.clone(), true);
+    let field = |column: &Column| Field::new(column.field_name(), column.data_type.arrow(), true);
     Arc::new(Schema::new(columns.into_iter().map(field).collect::<Vec<_>>()))
 }
 
@@ -78,24 +79,24 @@ impl Compiler<'_> {
     fn for_each_row(&self, scalar: &Scalar, is_root: bool) -> Result<Compiled> {
         let is_short =
             scalar.as_literal().is_some() && scalar.as_text().is_none_or(|text| text.len() <= SHORT_TEXT_BYTES);
-        if scalar.data_type() != DataType::Utf8 || is_short || !scalar.uses_only(&Columns::new()) {
+        if !scalar.data_type().is_text() || is_short || !scalar.uses_only(&Columns::new()) {
             return self.compile(scalar, is_root);
         }
-        self.compile(&Scalar::call(Op::Kernel(Kernel::Repeated), vec![scalar.clone()], DataType::Utf8), is_root)
+        self.compile(&Scalar::call(Op::Kernel(Kernel::Repeated), vec![scalar.clone()], SqlType::Text), is_root)
     }
 
     fn compile(&self, scalar: &Scalar, is_root: bool) -> Result<Compiled> {
         budget::step();
         let call = match scalar {
             Scalar::Column(column) => return Ok(physical::col(&column.field_name(), self.schema)?),
-            Scalar::Literal(value) => return Ok(Arc::new(physical::Literal::new(value.clone()))),
+            Scalar::Literal(value, _) => return Ok(Arc::new(physical::Literal::new(value.clone()))),
             Scalar::Call(call) => call,
         };
         let picks_one = matches!(call.op, Op::Case | Op::Coalesce);
         let arg = |arg| if picks_one { self.for_each_row(arg, false) } else { self.compile(arg, false) };
         let args = call.args.iter().map(arg).collect::<Result<Vec<_>>>()?;
         let nullable = args.iter().map(|arg| arg.nullable(self.schema)).collect::<Result<Vec<_>, _>>()?;
-        let field = |nullable| Arc::new(Field::new("", call.data_type.clone(), nullable));
+        let field = |nullable| Arc::new(Field::new("", call.data_type.arrow(), nullable));
         let (inner, field) = match call.op {
             Op::And => short_circuit(Connective::And, call, args, field(nullable.contains(&true))),
             Op::Or => short_circuit(Connective::Or, call, args, field(nullable.contains(&true))),
@@ -115,7 +116,7 @@ impl Compiler<'_> {
             field,
             room: self.room,
             is_root,
-            reads_text: call.args.iter().any(|arg| arg.as_column().is_some() && arg.data_type() == DataType::Utf8),
+            reads_text: call.args.iter().any(|arg| arg.as_column().is_some() && arg.data_type().is_text()),
             selects_rows: picks_one || matches!(call.op, Op::And | Op::Or),
         }))
     }
@@ -139,11 +140,12 @@ impl Compiler<'_> {
                 physical::binary(left.clone(), *operator, right.clone(), self.schema)?
             }
             (Op::Kernel(Kernel::Cast), [value]) if widens_integer(&call.args[0].data_type(), &call.data_type) => {
-                physical::cast(value.clone(), self.schema, call.data_type.clone())?
+                physical::cast(value.clone(), self.schema, call.data_type.arrow())?
             }
             (&Op::Kernel(which), _) => kernel(which, args)?,
             (Op::Function(udf), _)
-                if call.args.iter().any(|arg| arg.data_type().is_string()) && call.data_type.is_string() =>
+                if call.args.iter().any(|arg| arg.data_type().arrow().is_string())
+                    && call.data_type.arrow().is_string() =>
             {
                 self.function(Function::borrowed(udf, &call.data_type, self.room).into(), args)?
             }
@@ -186,7 +188,7 @@ fn may_search(op: &Op) -> bool {
     }
 }
 
-fn widens_integer(from: &DataType, to: &DataType) -> bool {
+fn widens_integer(from: &SqlType, to: &SqlType) -> bool {
     from.is_integer() && to.is_integer() && types::always_converts(from, to)
 }
 
@@ -224,8 +226,8 @@ impl Evaluator {
         Ok(ScalarValue::try_from_array(&array, 0)?)
     }
 
-    pub fn cast(value: &ScalarValue, to: &DataType) -> Result<ScalarValue> {
-        if value.data_type() == *to {
+    pub fn cast(value: &ScalarValue, to: &SqlType) -> Result<ScalarValue> {
+        if SqlType::of(&value.data_type()) == to.or_plain_text() {
             return Ok(value.clone());
         }
         Ok(ScalarValue::try_from_array(&convert(&value.to_array()?, to)?, 0)?)

@@ -40,7 +40,8 @@ impl Scalar {
         let volatility = if self.is_volatile() { Volatility::Volatile } else { Volatility::Immutable };
         let signature = Signature::one_of(vec![TypeSignature::Nullary, TypeSignature::VariadicAny], volatility);
         let compiled = self.physical(&inputs, Room::ONE_OFF)?;
-        let function = ScalarUDF::new_from_impl(Opaque { compiled, inputs, result: self.data_type(), signature });
+        let function =
+            ScalarUDF::new_from_impl(Opaque { compiled, inputs, result: self.data_type().arrow(), signature });
         Ok(function.call(columns.iter().map(Column::expr).collect()))
     }
 }

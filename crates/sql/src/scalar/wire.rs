@@ -2,20 +2,6 @@
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser};
 
-pub mod data_type {
-    use arrow::datatypes::DataType;
-
-    use super::*;
-
-    pub fn serialize<S: Serializer>(data_type: &DataType, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.collect_str(data_type)
-    }
-
-    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<DataType, D::Error> {
-        String::deserialize(deserializer)?.parse().map_err(de::Error::custom)
-    }
-}
-
 pub mod value {
     use datafusion::common::ScalarValue;
     use datafusion::prelude::Expr;

@@ -18,6 +18,7 @@ use datafusion::functions_aggregate::{count::count_udaf, min_max, sum::sum_udaf}
 use datafusion::functions_window::{rank, row_number};
 use datafusion::logical_expr::expr::{AggregateFunction, WindowFunction as WindowCall};
 use datafusion::logical_expr::{self as logical, AggregateUDF, Expr, LogicalPlan, SortExpr, WindowFrame, lit};
+use repr::SqlType;
 
 use super::source::{Negative, Scanned};
 use super::stage::Stage;
@@ -66,7 +67,7 @@ impl<'a> Executor<'a> {
         self.project(rows, outputs)
     }
 
-    fn scratch(&mut self, data_type: &DataType) -> Column {
+    fn scratch(&mut self, data_type: &SqlType) -> Column {
         self.ids.column("", data_type.clone())
     }
 
@@ -75,7 +76,7 @@ impl<'a> Executor<'a> {
         let is_wide = input.schema().fields().len() > STAGE_COLUMNS && !input.inputs().is_empty();
         let input = if is_wide { self.staged(input)? } else { input };
         if outputs.is_empty() {
-            outputs.push((self.scratch(&DataType::Boolean), lit(true)));
+            outputs.push((self.scratch(&SqlType::Boolean), lit(true)));
         }
         let exprs = outputs
             .into_iter()
@@ -125,7 +126,7 @@ impl<'a> Executor<'a> {
         }
         let (kept, mut tree) = (needed & &tree.columns(), tree.clone());
         let Some(weight) = tree.weigh(&mut self.ids, self.counts)? else { return self.lower(&tree, needed) };
-        let (sum, count) = (self.scratch(&DataType::Int64), self.scratch(&DataType::Int64));
+        let (sum, count) = (self.scratch(&SqlType::Int64), self.scratch(&SqlType::Int64));
         let keys = Vec::from_iter(kept.iter().map(|column| (column.clone(), column.scalar())));
         let groups = tree.reduce(keys, vec![(sum.clone(), Aggregate::of(Aggregator::Sum, vec![weight]))]);
         let (groups, sum) = match needed == shown {
@@ -154,7 +155,7 @@ impl<'a> Executor<'a> {
         let minus = |left, right| build::arithmetic(left, Arithmetic::Subtract, right);
         let own = minus(count.clone(), at_most(count.clone(), build::literal(0_i64)))?;
         let mut summed = |input: Tree, value: Scalar, order: Order| {
-            let (column, function) = (self.scratch(&DataType::Int64), WindowFunction::Aggregate(Aggregator::Sum));
+            let (column, function) = (self.scratch(&SqlType::Int64), WindowFunction::Aggregate(Aggregator::Sum));
             let frame = WindowFrame::new((!order.is_empty()).then_some(true));
             let partition = Vec::from_iter(shown.iter().cloned());
             let window = Box::new(Window { function, args: vec![value], partition, order, ties: Vec::new(), frame });
@@ -250,7 +251,7 @@ impl<'a> Executor<'a> {
             Counts::Positive => Negative::PassedOver,
             Counts::Signed => Negative::Refused,
         };
-        let count = count.first().cloned().unwrap_or_else(|| self.scratch(&DataType::Int64));
+        let count = count.first().cloned().unwrap_or_else(|| self.scratch(&SqlType::Int64));
         let schema = schema_of(wanted.into_iter().chain([&count]));
         let scanned = Scanned { source, scan, schema: schema.clone(), negative };
         table(Arc::new(StreamingTable::try_new(schema, vec![Arc::new(scanned)])?))
@@ -261,7 +262,7 @@ impl<'a> Executor<'a> {
             return self.scan(relation, columns, predicates, needed);
         }
         if let Tree::Get { origin: Origin::Unsigned(relation), columns } = input {
-            let with_count = [&columns[..], &[self.scratch(&DataType::Int64)]].concat();
+            let with_count = [&columns[..], &[self.scratch(&SqlType::Int64)]].concat();
             return self.scan(relation, &with_count, predicates, needed);
         }
         filter(self.lower(input, &with_used(needed, predicates))?, predicates.to_vec())
@@ -362,19 +363,19 @@ impl<'a> Executor<'a> {
     /// DataFusion's sums wrap, so they are given a type with ten digits to spare, and their result is checked.
     fn call(&mut self, aggregate: &Aggregate, computed: &mut Vec<(Column, Scalar)>) -> (Arc<AggregateUDF>, Vec<Expr>) {
         let (function, mut args) = (&aggregate.function, aggregate.args.clone());
-        let exact = *function == Aggregator::Sum && args[0].data_type() == DataType::Float64;
+        let exact = *function == Aggregator::Sum && args[0].data_type() == SqlType::Float64;
         args.resize(args.len().max(if exact { 2 } else { 1 }), build::literal(1_i64));
         let roomy = |arg: &Scalar| match (function, arg.data_type()) {
             (_, data_type) if exact => data_type,
-            (Aggregator::Sum, DataType::Int16 | DataType::Int32) => DataType::Int64,
-            (Aggregator::Sum, narrow @ (DataType::Int64 | DataType::Decimal128(..=28, _))) => {
-                DataType::Decimal128(38, scale_of(&narrow))
+            (Aggregator::Sum, SqlType::Int16 | SqlType::Int32) => SqlType::Int64,
+            (Aggregator::Sum, narrow @ (SqlType::Int64 | SqlType::Decimal(..=28, _))) => {
+                SqlType::Decimal(38, scale_of(&narrow.arrow()))
             }
-            (Aggregator::Sum, DataType::Decimal128(_, scale)) => DataType::Decimal256(76, scale),
+            (Aggregator::Sum, SqlType::Decimal(_, scale)) => SqlType::WideDecimal(76, scale),
             (_, data_type) => data_type,
         };
         let argument = |arg: &Scalar| match build::cast(arg.clone(), &roomy(arg)) {
-            Scalar::Literal(value) if matches!(function, Aggregator::Other(..)) => lit(value),
+            Scalar::Literal(value, _) if matches!(function, Aggregator::Other(..)) => lit(value),
             value if let Some((column, _)) = computed.iter().find(|(_, known)| *known == value) => column.expr(),
             value => {
                 let column = self.scratch(&value.data_type());
@@ -389,7 +390,7 @@ impl<'a> Executor<'a> {
     fn except(&mut self, columns: &[Column], first: &Branch, second: &Branch) -> Tree {
         let copies = Vec::from_iter(columns.iter().map(|column| self.scratch(&column.data_type)));
         let mut numbered = |branch: &Branch, columns: &[Column]| {
-            let rank = self.scratch(&DataType::Int64);
+            let rank = self.scratch(&SqlType::Int64);
             // A union of one hides the branch's other columns, which the other side may have too.
             let input = Box::new(Tree::Union { columns: columns.to_vec(), branches: vec![branch.clone()] });
             let top = Top { partition: columns.to_vec(), rank: Some(rank.clone()), ..Top::fence() };
@@ -462,7 +463,7 @@ impl<'a> Executor<'a> {
         let (partition, order, frame) = (top.partition.clone(), top.order.clone(), WindowFrame::new(Some(true)));
         let function = WindowFunction::Other(function);
         let window = Window { function, args: Vec::new(), partition, order, ties: Vec::new(), frame };
-        let rank = top.rank.clone().unwrap_or_else(|| self.scratch(&DataType::Int64));
+        let rank = top.rank.clone().unwrap_or_else(|| self.scratch(&SqlType::Int64));
         let bounds = [(logical::Operator::Gt, Some(top.offset as i64)), (logical::Operator::LtEq, reach)];
         let bounds = bounds
             .into_iter()
@@ -530,7 +531,7 @@ fn filter(rows: LogicalPlan, predicates: Vec<Scalar>) -> Result<LogicalPlan> {
     Ok(LogicalPlan::Filter(logical::Filter::try_new(build::and(predicates).expr()?, Arc::new(rows))?))
 }
 
-fn cast(value: Expr, to: &DataType) -> Expr {
+fn cast(value: Expr, to: &SqlType) -> Expr {
     Function::kernel(Kernel::Cast, to, Room::ONE_OFF).call(vec![value])
 }
 

@@ -53,7 +53,7 @@ impl Sum {
 }
 
 fn rounded(total: &Exact) -> Result<f64> {
-    total.to_f64().ok_or_else(|| out_of_range(&DataType::Float64).raise())
+    total.to_f64().ok_or_else(|| out_of_range(&repr::SqlType::Float64).raise())
 }
 
 impl Accumulator for Sum {

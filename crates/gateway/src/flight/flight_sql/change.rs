@@ -150,6 +150,6 @@ fn column_type(data_type: &DataType) -> String {
             format!("DECIMAL({}, {places})", (whole_digits + places).min(DECIMAL128_MAX_PRECISION.into()))
         }
         DataType::Float16 | DataType::Float32 => "DOUBLE PRECISION".to_owned(),
-        other => postgres_type(other).name().to_owned(),
+        other => postgres_type(&sql::SqlType::of(other)).name().to_owned(),
     }
 }

@@ -50,7 +50,7 @@ impl Reader {
     pub fn new(dialect: Dialect, fields: &[Field]) -> Self {
         let gathered = |field: &Field| Gathered {
             name: field.name().clone(),
-            postgres: postgres_type(field.data_type()),
+            postgres: postgres_type(&sql::SqlType::of_field(field)),
             text: StringBuilder::with_capacity(0, 0),
             binary: Vec::new(),
         };

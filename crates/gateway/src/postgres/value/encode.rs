@@ -4,12 +4,11 @@ use std::fmt::{self, Write};
 
 use arrow::array::*;
 use arrow::compute::{CastOptions, cast_with_options};
-use arrow::datatypes::DataType;
 use arrow::util::display::{ArrayFormatter, FormatOptions};
 use bytes::{BufMut, BytesMut};
 use pgwire::api::Type;
-use session::pg_types::{arrow_type, item_type, postgres_type};
-use sql::{Result, print};
+use session::pg_types::{item_type, postgres_type, sql_type};
+use sql::{Result, SqlType, print};
 
 use super::{EPOCH_DAYS, EPOCH_MICROS, numeric};
 use crate::postgres::wire::{Format, with_length};
@@ -37,10 +36,15 @@ enum Values {
 }
 
 impl Column {
+    /// Values that are only written as text, which their Arrow type settles.
     pub fn new(array: &ArrayRef) -> Result<Self> {
-        let postgres = postgres_type(array.data_type());
+        Self::of_type(array, &SqlType::of(array.data_type()))
+    }
+
+    pub fn of_type(array: &ArrayRef, data_type: &SqlType) -> Result<Self> {
+        let postgres = postgres_type(data_type);
         let exact = CastOptions { safe: false, ..CastOptions::default() };
-        let twin = || cast_with_options(array, &arrow_type(&postgres).unwrap_or(DataType::Utf8), &exact);
+        let twin = || cast_with_options(array, &sql_type(&postgres).unwrap_or(SqlType::Text).arrow(), &exact);
         let values = match postgres {
             Type::BOOL => Values::Bool(downcast_array(&twin()?)),
             Type::INT2 => Values::Int2(downcast_array(&twin()?)),
@@ -57,7 +61,7 @@ impl Column {
             Type::INTERVAL => Values::Interval(downcast_array(&twin()?)),
             _ => match (array.as_list_opt::<i32>(), item_type(&postgres)) {
                 (Some(lists), Some(item)) => {
-                    let items = Box::new(Self::new(lists.values())?);
+                    let items = Box::new(Self::of_type(lists.values(), data_type.item().unwrap_or(&SqlType::Text))?);
                     Values::Array { lists: lists.clone(), items, item_oid: item.oid() }
                 }
                 _ => Values::Text(as_text(array)?),

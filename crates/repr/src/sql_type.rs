@@ -1,0 +1,224 @@
+//! The types of SQL's values, and how Arrow holds each.
+//!
+//! Every SQL type has one Arrow type, but several may share it. So an array does not say which type its values have.
+//! A [`Field`] does: [`SqlType::of_field`] gives back the type that [`SqlType::field`] made it from.
+//!
+//! To add a type, add its variant here. The compiler then lists the matches that must say what it does.
+
+use std::fmt;
+use std::sync::Arc;
+
+use datafusion_common::arrow::datatypes::{DataType, Field, IntervalUnit, TimeUnit};
+use serde::{Deserialize, Serialize};
+
+/// The key in a field's metadata that names its type, if its Arrow type alone would stand for another.
+const TYPE_KEY: &str = "sql_type";
+/// The types that need that key.
+const NAMED_IN_FIELDS: [SqlType; 2] = [SqlType::Varchar, SqlType::Char];
+
+/// A narrower integer is less than a wider one.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum SqlType {
+    /// That of `NULL`, a quoted literal or a parameter, until its context decides.
+    Unknown,
+    Boolean,
+    Int16,
+    Int32,
+    Int64,
+    Float64,
+    /// An exact number with a precision of up to 38 digits, and a scale.
+    Decimal(u8, i8),
+    /// The same of up to 76 digits. Only the planner makes one, as for a sum that must not overflow.
+    WideDecimal(u8, i8),
+    Text,
+    Varchar,
+    /// Text that never ends in a blank.
+    Char,
+    Date,
+    /// In microseconds.
+    Timestamp(TimeZone),
+    Interval,
+    /// Of one dimension.
+    Array(Arc<SqlType>),
+    /// An Arrow type that holds no SQL type as it is. A client, or one of DataFusion's functions, gives or takes it.
+    Foreign(#[serde(with = "by_name")] DataType),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum TimeZone {
+    Without,
+    With,
+}
+
+impl SqlType {
+    /// The Arrow type that holds its values: in expressions, in arrangements, and for Flight's clients.
+    pub fn arrow(&self) -> DataType {
+        match self {
+            Self::Unknown => DataType::Null,
+            Self::Boolean => DataType::Boolean,
+            Self::Int16 => DataType::Int16,
+            Self::Int32 => DataType::Int32,
+            Self::Int64 => DataType::Int64,
+            Self::Float64 => DataType::Float64,
+            Self::Decimal(precision, scale) => DataType::Decimal128(*precision, *scale),
+            Self::WideDecimal(precision, scale) => DataType::Decimal256(*precision, *scale),
+            Self::Text | Self::Varchar | Self::Char => DataType::Utf8,
+            Self::Date => DataType::Date32,
+            Self::Timestamp(TimeZone::Without) => DataType::Timestamp(TimeUnit::Microsecond, None),
+            Self::Timestamp(TimeZone::With) => DataType::Timestamp(TimeUnit::Microsecond, Some("UTC".into())),
+            Self::Interval => DataType::Interval(IntervalUnit::MonthDayNano),
+            Self::Array(item) => DataType::new_list(item.arrow(), true),
+            Self::Foreign(arrow) => arrow.clone(),
+        }
+    }
+
+    /// The plainest type whose [`Self::arrow`] is exactly `arrow`.
+    pub fn of(arrow: &DataType) -> Self {
+        let nearest = Self::holding(arrow);
+        if nearest.arrow() == *arrow { nearest } else { Self::Foreign(arrow.clone()) }
+    }
+
+    /// The type that values of `arrow` are converted to. It is foreign only if SQL has none for them.
+    pub fn holding(arrow: &DataType) -> Self {
+        match arrow {
+            DataType::Null => Self::Unknown,
+            DataType::Boolean => Self::Boolean,
+            DataType::Int8 | DataType::UInt8 | DataType::Int16 => Self::Int16,
+            DataType::UInt16 | DataType::Int32 => Self::Int32,
+            DataType::UInt32 | DataType::UInt64 | DataType::Int64 => Self::Int64,
+            DataType::Float16 | DataType::Float32 | DataType::Float64 => Self::Float64,
+            DataType::Decimal32(precision, scale)
+            | DataType::Decimal64(precision, scale)
+            | DataType::Decimal128(precision, scale) => Self::Decimal(*precision, *scale),
+            DataType::Decimal256(precision, scale) => Self::WideDecimal(*precision, *scale),
+            DataType::Utf8 | DataType::LargeUtf8 | DataType::Utf8View => Self::Text,
+            DataType::Date32 | DataType::Date64 => Self::Date,
+            DataType::Timestamp(_, None) => Self::Timestamp(TimeZone::Without),
+            DataType::Timestamp(_, Some(_)) => Self::Timestamp(TimeZone::With),
+            DataType::Interval(_) | DataType::Duration(_) => Self::Interval,
+            DataType::Dictionary(_, values) => Self::holding(values),
+            DataType::RunEndEncoded(_, values) => Self::holding(values.data_type()),
+            DataType::List(item) => Self::of(item.data_type()).array(),
+            other => Self::Foreign(other.clone()),
+        }
+    }
+
+    /// A field of this type that may be NULL.
+    pub fn field(&self, name: impl Into<String>) -> Field {
+        let field = Field::new(name, self.arrow(), true);
+        let scalar = self.item().unwrap_or(self);
+        if NAMED_IN_FIELDS.contains(scalar) {
+            return field.with_metadata([(TYPE_KEY.to_owned(), scalar.to_string())].into());
+        }
+        field
+    }
+
+    /// A name in the metadata counts only if it fits the field's Arrow type, since a client may have made it up.
+    pub fn of_field(field: &Field) -> Self {
+        let name = field.metadata().get(TYPE_KEY);
+        let named = name.and_then(|name| NAMED_IN_FIELDS.into_iter().find(|named| named.to_string() == *name));
+        let mut meant = named.into_iter().flat_map(|scalar| [scalar.clone(), scalar.array()]);
+        meant.find(|meant| meant.arrow() == *field.data_type()).unwrap_or_else(|| Self::of(field.data_type()))
+    }
+
+    /// The type of an array of these.
+    pub fn array(self) -> Self {
+        Self::Array(Arc::new(self))
+    }
+
+    /// The type of an array's items.
+    pub fn item(&self) -> Option<&Self> {
+        if let Self::Array(item) = self { Some(item) } else { None }
+    }
+
+    /// `TEXT` for any type of text, and otherwise this type.
+    pub fn or_plain_text(&self) -> Self {
+        if self.is_text() { Self::Text } else { self.clone() }
+    }
+
+    pub fn is_text(&self) -> bool {
+        matches!(self, Self::Text | Self::Varchar | Self::Char)
+    }
+
+    pub fn is_integer(&self) -> bool {
+        matches!(self, Self::Int16 | Self::Int32 | Self::Int64)
+    }
+
+    pub fn is_floating(&self) -> bool {
+        matches!(self, Self::Float64)
+    }
+
+    /// Whether it is exact, and may have a fraction.
+    pub fn is_decimal(&self) -> bool {
+        matches!(self, Self::Decimal(..) | Self::WideDecimal(..))
+    }
+
+    /// Whether it is any type of number.
+    pub fn is_numeric(&self) -> bool {
+        self.is_integer() || self.is_floating() || self.is_decimal()
+    }
+
+    pub fn is_temporal(&self) -> bool {
+        matches!(self, Self::Date | Self::Timestamp(_) | Self::Interval)
+    }
+}
+
+/// Its name in SQL.
+impl fmt::Display for SqlType {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::Unknown => "unknown",
+            Self::Boolean => "BOOLEAN",
+            Self::Int16 => "SMALLINT",
+            Self::Int32 => "INTEGER",
+            Self::Int64 => "BIGINT",
+            Self::Float64 => "DOUBLE PRECISION",
+            Self::Decimal(precision, scale) | Self::WideDecimal(precision, scale) => {
+                return write!(f, "DECIMAL({precision}, {scale})");
+            }
+            Self::Text => "TEXT",
+            Self::Varchar => "VARCHAR",
+            Self::Char => "CHAR",
+            Self::Date => "DATE",
+            Self::Timestamp(TimeZone::Without) => "TIMESTAMP",
+            Self::Timestamp(TimeZone::With) => "TIMESTAMPTZ",
+            Self::Interval => "INTERVAL",
+            Self::Array(item) => return write!(f, "{item}[]"),
+            Self::Foreign(arrow) => return arrow.fmt(f),
+        })
+    }
+}
+
+mod by_name {
+    use serde::{Deserialize, Deserializer, Serializer, de};
+
+    use super::DataType;
+
+    pub fn serialize<S: Serializer>(arrow: &DataType, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_str(arrow)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<DataType, D::Error> {
+        String::deserialize(deserializer)?.parse().map_err(de::Error::custom)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_field_tells_apart_the_types_that_share_an_arrow_type() {
+        for scalar in NAMED_IN_FIELDS.into_iter().chain([SqlType::Text, SqlType::Decimal(5, 2)]) {
+            for each in [scalar.clone(), scalar.array()] {
+                assert_eq!(SqlType::of_field(&each.field("a")), each);
+            }
+        }
+    }
+
+    #[test]
+    fn a_name_that_does_not_fit_its_field_is_ignored() {
+        let forged = SqlType::Char.field("a").with_data_type(DataType::Int32);
+        assert_eq!(SqlType::of_field(&forged), SqlType::Int32);
+    }
+}
