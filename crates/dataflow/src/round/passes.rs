@@ -3,9 +3,12 @@
 //! Which pass comes next follows from the backfills and the stage summaries alone, so all workers run the same ones. How much a worker
 //! covers in a pass is its own choice, which it makes from what its last pass cost and tells in its stage summaries.
 
+use std::time::Duration;
+
 use repr::{HashRanges, Time};
 use trace::Read;
 
+use super::allowance::TIME_PER_UPDATE;
 use crate::backfills::{Backfills, Pass, Work};
 use crate::program::Program;
 use crate::shards::{Arrangements, Shards};
@@ -21,6 +24,13 @@ const MAX_GROWTH: u128 = 16;
 /// hundreds, and none is long beside the time that the round has lasted.
 const MIN_GROWTH_DIVISOR: u128 = 16;
 
+/// A pass ends with a wait for every worker, so it is sized by its time. Still, it reads at most this many times the rows of
+/// its budget, which bounds what it holds.
+const MAX_ROWS_FACTOR: u64 = 8;
+/// A view that keeps pace computes some milliseconds of changes in no more than that. So its first scan needs no trial, and
+/// covers the changes of this many times its budget's time, which is two seconds.
+const PACED_SCAN_FACTOR: f64 = 4.0;
+
 pub(crate) struct Passes {
     backfills: Backfills,
     frontier: Time,
@@ -31,6 +41,8 @@ pub(crate) struct Passes {
     pub covered: HashRanges,
     /// What the view had cost on this worker when the current pass began.
     work_updates: u64,
+    /// What the current pass has taken of this worker.
+    pub cpu: Duration,
     /// How many key hashes it has covered in earlier passes of the same kind and times.
     earlier_width: u128,
 }
@@ -46,6 +58,7 @@ impl Passes {
             share: None,
             covered: HashRanges::empty(),
             work_updates: 0,
+            cpu: Duration::ZERO,
             earlier_width: 0,
         })
     }
@@ -58,7 +71,8 @@ impl Passes {
     /// Chooses this worker's share of the current pass, to cost about `budget_updates`.
     pub fn begin(&mut self, view: &Shards, arrangements: &Arrangements, budget_updates: usize) {
         let last_width = self.share.take().map_or(0, |share| share.width());
-        let last_cost = view.work_updates - std::mem::replace(&mut self.work_updates, view.work_updates);
+        let last_updates = view.work_updates - std::mem::replace(&mut self.work_updates, view.work_updates);
+        let last_cost = cost_updates(last_updates, std::mem::take(&mut self.cpu));
         let (open, min_width) = match &self.current.work {
             Work::Scan { unscanned, .. } => {
                 let inputs = view.program.inputs.iter().filter_map(|input| arrangements.get(*input));
@@ -66,7 +80,14 @@ impl Passes {
                     Read { after: self.current.from.complete_through(), ..Read::contents(self.current.upper) };
                 let spines = inputs.flat_map(Shards::spines);
                 let updates = spines.map(|(_, spine)| spine.snapshot().stored_updates(&changes)).sum();
-                let min_width = width_of(budget_updates / FIRST_SCAN_DIVISOR, updates, &arrangements.owned);
+                let first_updates = match self.current.from.complete_through() {
+                    Some(after) if view.keeps_pace && last_width == 0 => {
+                        paced_updates(updates, Duration::from_millis(self.current.upper.0 - after.0), budget_updates)
+                    }
+                    _ => 0,
+                };
+                let min_updates = first_updates.max(budget_updates / FIRST_SCAN_DIVISOR);
+                let min_width = width_of(min_updates, updates, &arrangements.owned);
                 (unscanned.intersection(&arrangements.owned), min_width)
             }
             Work::Reduce => {
@@ -101,6 +122,20 @@ impl Passes {
         self.current = next;
         true
     }
+}
+
+/// What a pass that read so many `updates` in `cpu` counts as. Where the clock stands still, only rows count.
+fn cost_updates(updates: u64, cpu: Duration) -> u64 {
+    if cpu.is_zero() {
+        return updates;
+    }
+    (cpu.div_duration_f64(TIME_PER_UPDATE) as u64).clamp(updates.div_ceil(MAX_ROWS_FACTOR), updates)
+}
+
+/// How many of the `updates` that came within `span` the first scan of a view that keeps pace may read.
+fn paced_updates(updates: usize, span: Duration, budget_updates: usize) -> usize {
+    let share = PACED_SCAN_FACTOR * budget_updates as f64 * TIME_PER_UPDATE.div_duration_f64(span);
+    ((share * updates as f64) as usize).min(budget_updates)
 }
 
 /// How much of `key_hashes`, over which `all_updates` are spread, has about so many `updates`, and at least one.
