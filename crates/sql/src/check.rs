@@ -208,7 +208,9 @@ impl Relation {
         if !is_convertible {
             let held = source.extension_type_name().map_or_else(|| array.data_type().to_string(), str::to_owned);
             let message = format!(
-                "column \"{}\" of table \"{}\" is {to}, but the batch holds {held} there", field.name(), self.name
+                "column \"{}\" of table \"{}\" is {to}, but the batch holds {held} there",
+                field.name(),
+                self.name
             );
             return Err(Error::new(SqlState::DATATYPE_MISMATCH, message));
         }

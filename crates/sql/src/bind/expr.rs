@@ -125,6 +125,7 @@ impl Binder<'_> {
         match scalar.as_call() {
             Some((Op::Quoted(text), _)) if is_decimal => self.decide(numeric(text), data_type),
             Some((Op::Quoted(text), _)) if let SqlType::Array(item) = data_type => self.spelled_array(text, item),
+            Some((Op::Quoted(text), _)) if *data_type == types::timestamptz() => self.instant_literal(text),
             Some((Op::Quoted(text), _)) => build::converted(&text.as_str().into(), data_type),
             Some((Op::Numeral(text), _)) => approximate(text, data_type),
             // Materialize's `mz_now()` is a timestamp beside timestamps, and milliseconds elsewhere.
@@ -164,7 +165,7 @@ impl Binder<'_> {
             let message = format!("expected a value of type {to}, but got {from}");
             return Err(Error::new(SqlState::DATATYPE_MISMATCH, message).with_hint("Add a cast."));
         }
-        Ok(build::cast(scalar.unmarked().clone(), to))
+        Ok(self.convert(scalar.unmarked().clone(), to))
     }
 
     /// Converts `scalars` to one type.
@@ -183,7 +184,8 @@ impl Binder<'_> {
         let text_type = self.common_text_type(&scalars);
         let scalars = scalars.into_iter().map(|scalar| self.decide(scalar, &known)).collect::<Result<Vec<_>>>()?;
         let common = common(&scalars)?;
-        scalars.into_iter().map(|scalar| self.convert_text(build::cast(scalar, &common), text_type.clone())).collect()
+        let scalars = Vec::from_iter(scalars.into_iter().map(|scalar| self.convert(scalar, &common)));
+        scalars.into_iter().map(|scalar| self.convert_text(scalar, text_type.clone())).collect()
     }
 
     /// Prepares the items of a list for comparison with a value of type `like`: they are read as values of the type that
@@ -221,10 +223,14 @@ impl Binder<'_> {
             }
             (&(Declared::Varchar(Some(length)) | Declared::Char(length)), _) => {
                 let length = build::literal(i64::try_from(length).unwrap_or(i64::MAX));
-                let text = self.call("left", vec![build::cast(value, &to), length])?;
+                let text = self.convert(value, &to);
+                let text = self.call("left", vec![text, length])?;
                 self.convert_text(text, to)
             }
-            _ => self.convert_text(build::cast(value, &to), to),
+            _ => {
+                let value = self.convert(value, &to);
+                self.convert_text(value, to)
+            }
         }
     }
 

@@ -62,8 +62,8 @@ pub(super) fn exactly(array: &ArrayRef, to: &SqlType, rounding: Rounding) -> Res
         _ => require_whole_microseconds(array)?,
     }
     match (from, to) {
-        _ if from == to => Ok(array.clone()),
-        _ if array.logical_null_count() == array.len() => Ok(new_null_array(to, array.len())),
+        _ if *from == to.arrow() => Ok(array.clone()),
+        _ if array.logical_null_count() == array.len() => Ok(new_null_array(&to.arrow(), array.len())),
         (DataType::FixedSizeBinary(_), _) => Ok(uuid_texts(array)),
         _ if SqlType::holding(from) == SqlType::Text => from_text(&convert(array, &SqlType::Text)?, to, rounding),
         _ if from.is_numeric() => from_number(array, to, rounding),
@@ -121,7 +121,7 @@ fn from_number(numbers: &ArrayRef, to: &SqlType, rounding: Rounding) -> Result<A
         return Ok(converted);
     }
     let texts = match from {
-        DataType::UInt64 => cast_with_options(numbers, &SqlType::Text, &STRICT)?,
+        DataType::UInt64 => cast_with_options(numbers, &DataType::Utf8, &STRICT)?,
         DataType::Float32 => real_texts(numbers)?,
         _ => convert(numbers, &SqlType::Text)?,
     };
@@ -179,9 +179,7 @@ fn from_text(array: &ArrayRef, to: &SqlType, rounding: Rounding) -> Result<Array
     }
     let values = match convert(array, to) {
         // A data frame writes 12.0 for an integer, once its column has a NULL.
-        Err(_) if to.is_integer() => {
-            convert(&from_text(array, &SqlType::Decimal(types::MAX_DIGITS, 0), rounding)?, to)
-        }
+        Err(_) if to.is_integer() => convert(&from_text(array, &SqlType::Decimal(types::MAX_DIGITS, 0), rounding)?, to),
         values => values,
     }?;
     match to {

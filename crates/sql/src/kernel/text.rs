@@ -1,4 +1,4 @@
-//! Values to and from text, spelled as PostgreSQL spells them with the time zone set to UTC.
+//! Values to and from text, spelled as PostgreSQL spells them. The time zone is UTC unless one is given.
 
 use std::fmt;
 use std::sync::Arc;
@@ -16,7 +16,8 @@ use super::datetime::DateTime;
 use super::decimal::{Decimal, scale_of};
 use super::interval::{self, Qualifier};
 use super::{STRICT, convert, one_nan_and_zero, out_of_range};
-use crate::{Error, Result, SqlState, print, types};
+use crate::zone::Rules;
+use crate::{Error, Result, SqlState, Zone, print, types};
 
 pub fn parse(texts: &StringArray, to: &SqlType) -> Result<ArrayRef> {
     match to {
@@ -41,7 +42,8 @@ pub fn parse(texts: &StringArray, to: &SqlType) -> Result<ArrayRef> {
             Some(DateTime::parse(text)?.days.try_into().map_err(|_| out_of_range(to)))
         }),
         SqlType::Timestamp(zone) => parse_each::<TimestampMicrosecondType>(texts, to, to, |text| {
-            Some(DateTime::parse(text)?.timestamp(*zone == TimeZone::With).ok_or_else(|| out_of_range(to)))
+            let utc = (*zone == TimeZone::With).then(Rules::default);
+            Some(DateTime::parse(text)?.timestamp(utc.as_ref()).ok_or_else(|| out_of_range(to)))
         }),
         SqlType::Interval => {
             parse_each::<IntervalMonthDayNanoType>(texts, to, to, |text| interval::parse(text, Qualifier::NONE))
@@ -100,10 +102,8 @@ pub fn print(array: &ArrayRef) -> Result<ArrayRef> {
         SqlType::Float64 => print_each::<Float64Type>(array, print::double),
         SqlType::Interval => print_each::<IntervalMonthDayNanoType>(array, print::interval),
         SqlType::Date => print_each::<Date32Type>(array, print::date),
-        SqlType::Timestamp(zone) => {
-            let zone = if zone == TimeZone::With { "+00" } else { "" };
-            print_each::<TimestampMicrosecondType>(array, |texts, micros| print::timestamp(texts, micros, zone))
-        }
+        SqlType::Timestamp(TimeZone::With) => print_instants(array, &Zone::default()),
+        SqlType::Timestamp(TimeZone::Without) => print_each::<TimestampMicrosecondType>(array, print::timestamp),
         SqlType::Array(_) => Err(Error::unsupported("an array as text")),
         SqlType::Text | SqlType::Varchar | SqlType::Char => Ok(array.clone()),
         SqlType::Unknown
@@ -115,6 +115,17 @@ pub fn print(array: &ArrayRef) -> Result<ArrayRef> {
         | SqlType::WideDecimal(..)
         | SqlType::Foreign(_) => Ok(cast_with_options(array, &SqlType::Text.arrow(), &STRICT)?),
     }
+}
+
+pub fn parse_instants(texts: &StringArray, zone: &Zone) -> Result<ArrayRef> {
+    let to = &types::timestamptz();
+    parse_each::<TimestampMicrosecondType>(texts, to, to, |text| {
+        Some(DateTime::parse(text)?.timestamp(Some(zone.rules())).ok_or_else(|| out_of_range(to)))
+    })
+}
+
+pub fn print_instants(array: &ArrayRef, zone: &Zone) -> Result<ArrayRef> {
+    print_each::<TimestampMicrosecondType>(array, |texts, micros| print::instant(texts, micros, zone))
 }
 
 fn print_each<T: ArrowPrimitiveType>(
