@@ -83,8 +83,10 @@ pub struct Binder<'a> {
     pub declared_types: &'a [Option<SqlType>],
     /// The parameters' values, if the statement is about to run.
     pub parameters: Option<&'a [ScalarValue]>,
-    /// What `now()` is, if the statement is about to run.
+    /// The time that the statement reads, if it is about to run.
     pub time: Option<Time>,
+    /// What `now()` is then.
+    pub transaction_time: Option<Time>,
     pub asked_for_time: bool,
     zones: zoned::Zones,
     /// Whether anything has been bound otherwise than it would be in UTC.
@@ -116,6 +118,7 @@ impl<'a> Binder<'a> {
             declared_types: &[],
             parameters: None,
             time: None,
+            transaction_time: None,
             asked_for_time: false,
             zones: zoned::Zones::default(),
             asked_for_zone: false,

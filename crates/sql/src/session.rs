@@ -27,7 +27,6 @@ use datafusion::logical_expr::LogicalPlan;
 use datafusion::prelude::SessionConfig;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryFutureExt, TryStreamExt};
-use repr::{SqlType, Time};
 
 use crate::bind::{Binder, Bound, BoundWrite, QueryClauses};
 use crate::budget::{self, Kept, Planning};
@@ -37,7 +36,8 @@ use crate::logical_plan::{Counts, Origin, Tree};
 use crate::scalar::{Scalar, build};
 use crate::statement::write_in;
 use crate::{
-    Catalog, Error, Kind, Moment, Relation, Result, Scan, Source, SqlState, Statement, Verb, Write, Zone, ast, types,
+    Catalog, Error, Kind, Moment, Relation, Result, Scan, Source, SqlState, SqlType, Statement, Verb, Write, Zone, ast,
+    types,
 };
 use execute::Executor;
 use pace::run_plan;
@@ -310,14 +310,16 @@ impl Prepared {
         self.target.as_ref()
     }
 
-    fn with_values(&self, time: Option<Time>, parameters: &[ScalarValue]) -> Result<Bound> {
+    fn with_values(&self, source: Option<&dyn Source>, parameters: &[ScalarValue]) -> Result<Bound> {
         if self.parameter_types.is_empty() && !self.uses_now && !self.draws_constants {
             return Ok(self.bound.clone());
         }
         let mut binder = Binder::new(&self.catalog, Some(&self.state)).in_zone(&self.zone);
         binder.parameter_types = self.parameter_types.iter().cloned().map(Some).collect();
         binder.declared_types = &self.declared_types;
-        (binder.parameters, binder.time) = (Some(parameters), time);
+        binder.parameters = Some(parameters);
+        binder.time = source.map(Source::time);
+        binder.transaction_time = source.map(Source::now);
         binder.moves_keys = self.moves_keys;
         Ok(bind(&mut binder, &self.statement)?.0)
     }
@@ -365,7 +367,7 @@ impl Prepared {
         let _in_use = used.as_ref().map(|source| source.in_use());
         let announced = (scales == Scales::Announced).then(|| self.schema_for(parameters)).transpose()?;
         let bind = || {
-            let bound = self.with_values(source.as_ref().map(|source| source.time()), parameters)?;
+            let bound = self.with_values(source.as_deref(), parameters)?;
             let schema = announced.unwrap_or(self.schema_of_answer(&bound)?);
             Ok((negative::probes(&self.catalog, &bound)?, bound, schema))
         };

@@ -129,8 +129,8 @@ impl Binder<'_> {
             Some((Op::Quoted(text), _)) => build::converted(&text.as_str().into(), data_type),
             Some((Op::Numeral(text), _)) => approximate(text, data_type),
             // Materialize's `mz_now()` is a timestamp beside timestamps, and milliseconds elsewhere.
-            Some((Op::Now, _)) if data_type.is_temporal() => Ok(self.now()),
-            Some((Op::Now, _)) => Ok(build::tick_of(self.now())),
+            Some((Op::Now, _)) if data_type.is_temporal() => Ok(self.read_time()),
+            Some((Op::Now, _)) => Ok(build::tick_of(self.read_time())),
             Some((&Op::Parameter(index), _)) => {
                 let guess = if is_decimal { LOOSE_DECIMAL } else { data_type.clone() };
                 let decided = self.parameter_types[index].get_or_insert(guess).clone();

@@ -56,7 +56,8 @@ impl Relation {
         }
         let mut columns = Vec::new();
         for (given, values) in rows.schema().fields().iter().zip(rows.columns()) {
-            let is_instant = self.schema.field_with_name(given.name()).is_ok_and(|it| *it.data_type() == timestamptz().arrow());
+            let is_instant =
+                self.schema.field_with_name(given.name()).is_ok_and(|it| *it.data_type() == timestamptz().arrow());
             let values = match values.as_string_opt() {
                 Some(texts) if is_instant => parse_instants(texts, zone).map_err(|error| {
                     error.with_detail(format!("It is in column \"{}\" of table \"{}\".", given.name(), self.name))
