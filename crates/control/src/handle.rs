@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use consensus::Log;
+use consensus::{Init, InitStage, Log};
 use exchange::{Address, ClusterId, Network};
 use repr::{Generation, HashRange, Time};
 use serde::{Deserialize, Serialize};
@@ -37,8 +37,6 @@ pub struct Config {
     /// How much its workers can store in memory. No drain or join gives it more.
     pub capacity_bytes: u64,
     pub seeds: Vec<Address>,
-    /// How many nodes a new cluster waits for. Without it, this node never founds one.
-    pub expect: Option<usize>,
     /// See [`consensus::Config::disk_never_goes_back`].
     pub disk_never_goes_back: bool,
     /// By default 3, or 2 on two machines. The cluster keeps the most that any of its nodes asks for.
@@ -119,10 +117,10 @@ impl Control {
     pub async fn start(config: Config, network: Network) -> Result<(Control, mpsc::Receiver<Directive>), Error> {
         let me = consensus::Node { address: config.address.clone(), machine: config.machine.clone() };
         let scratch = config.dir.join("sync-test");
-        let Config { dir, seeds, expect, disk_never_goes_back, cluster, .. } = config;
+        let Config { dir, seeds, disk_never_goes_back, cluster, .. } = config;
         // On two machines the default is one copy fewer, but their quorums are the same either way.
         let bad_disks = config.copies.unwrap_or(3).saturating_sub(1) as usize;
-        let log = consensus::Config { dir, me, seeds, expect, bad_disks, disk_never_goes_back, cluster };
+        let log = consensus::Config { dir, me, seeds, bad_disks, disk_never_goes_back, cluster };
         let log = Log::<Ledger>::start(log, network.clone()).await?;
         // The store knows only where generations began. A voter also knows how far the last one came.
         let known = log.last_known()?;
@@ -140,10 +138,14 @@ impl Control {
         let (directives, received) = mpsc::channel(MAX_DIRECTIVES);
         let (evaluator, stamp) = (network.evaluator(), repr::Stamp(member.incarnation.0));
         let shell = Shell::new(log, network, Membership::new(member, config.capacity_bytes, witnessed), directives);
-        let settings =
-            Settings { address: config.address, expect: expect.unwrap_or(1), fan_out: FAN_OUT, evaluator, stamp };
+        let settings = Settings { address: config.address, expect: 0, fan_out: FAN_OUT, evaluator, stamp };
         let task = tokio::spawn(shell.clone().run(settings, scratch));
         Ok((Self { shell, task: Arc::new(AbortOnDropHandle::new(task)) }, received))
+    }
+
+    /// Takes a founding, or the acceptance of a loss, one step further. Repeat it until the cluster is ready.
+    pub async fn init(&self, request: Init) -> InitStage {
+        self.shell.log.init(request).await
     }
 
     /// Waits until this node has founded its cluster or found it.
