@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
-use arrow::datatypes::{DataType, SchemaRef};
+use arrow::datatypes::SchemaRef;
 use datafusion::common::ScalarValue;
 use session::transaction::{Isolation, Mode};
 use sql::ast::{self, Statement as Ast, TransactionAccessMode, TransactionIsolationLevel, TransactionMode};
-use sql::{Error, Result, SqlState, Statement, identifier};
+use sql::{Error, Result, SqlState, SqlType, Statement, identifier};
 
 use super::connection::{Connection, Portal, Progress, no_such_portal, no_such_statement};
 use super::execute::{Outcome, text_schema};
@@ -25,11 +25,7 @@ const ISOLATIONS: [(Isolation, &str); 4] = [
 ];
 
 impl Connection {
-    pub async fn command_types(
-        &mut self,
-        parsed: &Parsed,
-        command: &Ast,
-    ) -> Result<(Vec<DataType>, Option<SchemaRef>)> {
+    pub async fn command_types(&mut self, parsed: &Parsed, command: &Ast) -> Result<(Vec<SqlType>, Option<SchemaRef>)> {
         Ok(match command {
             Ast::Declare { stmts } => (self.types_of(parsed, &cursor_query(stmts)?.1).await?.0, None),
             Ast::Fetch { name, .. } => (Vec::new(), self.cursor(&identifier(name))?.parsed.schema.clone()),

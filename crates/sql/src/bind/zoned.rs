@@ -2,8 +2,8 @@
 //!
 //! Each names its zone in the plan, so nothing after binding knows of a session. In UTC each is the plain operation.
 
-use arrow::datatypes::DataType;
 use datafusion::common::ScalarValue;
+use repr::{SqlType, TimeZone};
 
 use super::Binder;
 use crate::kernel::{Arithmetic, Kernel, Zoned};
@@ -32,33 +32,34 @@ impl Binder<'_> {
 
     /// Whether `value` is an instant, and the zone is not UTC.
     pub(super) fn is_zoned(&self, value: &Scalar) -> bool {
-        !self.zones.of_operations.is_utc() && matches!(value.data_type(), DataType::Timestamp(_, Some(_)))
+        !self.zones.of_operations.is_utc() && matches!(value.data_type(), SqlType::Timestamp(TimeZone::With))
     }
 
     /// A quoted `TIMESTAMPTZ`.
     pub(super) fn instant_literal(&mut self, text: &str) -> Result<Scalar> {
         let in_utc = Evaluator::cast(&text.into(), &timestamptz())?;
         if self.zones.of_literals.is_utc() {
-            return Ok(Scalar::Literal(in_utc));
+            return Ok(build::literal(in_utc));
         }
         let args = vec![build::literal(self.zones.of_literals.name()), build::literal(text)];
         let instant = Evaluator::constant(&build::kernel(Kernel::ZonedText, args, timestamptz()))?;
         self.asked_for_zone |= instant != in_utc;
-        Ok(Scalar::Literal(instant))
+        Ok(build::literal(instant))
     }
 
     /// As [`build::cast`], in the zone.
-    pub(super) fn convert(&mut self, value: Scalar, to: &DataType) -> Scalar {
-        use DataType::{Date32, Timestamp, Utf8};
-        match (&value.data_type(), to) {
+    pub(super) fn convert(&mut self, value: Scalar, to: &SqlType) -> Scalar {
+        use SqlType::{Date, Text, Timestamp};
+        let to = &to.or_plain_text();
+        match (&value.data_type().or_plain_text(), to) {
             _ if self.zones.of_operations.is_utc() => build::cast(value, to),
-            (Timestamp(_, Some(_)), Timestamp(_, None) | Date32) => {
+            (Timestamp(TimeZone::With), Timestamp(TimeZone::Without) | Date) => {
                 build::cast(build::in_zone(Zoned::Local, self.zone(), value), to)
             }
-            (Timestamp(_, None) | Date32, Timestamp(_, Some(_))) => {
+            (Timestamp(TimeZone::Without) | Date, Timestamp(TimeZone::With)) => {
                 build::in_zone(Zoned::Instant, self.zone(), build::cast(value, &TIMESTAMP))
             }
-            (Timestamp(_, Some(_)), Utf8) | (Utf8, Timestamp(_, Some(_))) => {
+            (Timestamp(TimeZone::With), Text) | (Text, Timestamp(TimeZone::With)) => {
                 build::kernel(Kernel::ZonedText, vec![build::literal(self.zone().name()), value], to.clone())
             }
             _ => build::cast(value, to),
@@ -71,7 +72,7 @@ impl Binder<'_> {
             return operands;
         }
         operands.map(|operand| match operand.data_type() {
-            DataType::Date32 | DataType::Timestamp(..) => self.convert(operand, &timestamptz()),
+            SqlType::Date | SqlType::Timestamp(..) => self.convert(operand, &timestamptz()),
             _ => operand,
         })
     }
@@ -97,7 +98,7 @@ impl Binder<'_> {
             let args = vec![build::literal(self.zone().name()), by, instant];
             build::kernel(Kernel::Zoned(Zoned::Add), args, timestamptz())
         };
-        let Scalar::Literal(ScalarValue::IntervalMonthDayNano(Some(mut rest))) = interval else {
+        let Scalar::Literal(ScalarValue::IntervalMonthDayNano(Some(mut rest)), _) = interval else {
             return Ok(add(instant, interval));
         };
         let part = |months, days, nanos| build::literal(ScalarValue::new_interval_mdn(months, days, nanos));

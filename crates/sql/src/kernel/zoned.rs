@@ -4,8 +4,9 @@
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, TimestampMicrosecondArray};
-use arrow::datatypes::{DataType, IntervalMonthDayNano as Interval, IntervalMonthDayNanoType};
+use arrow::datatypes::{IntervalMonthDayNano as Interval, IntervalMonthDayNanoType};
 use chrono::Months;
+use repr::SqlType;
 use serde::{Deserialize, Serialize};
 
 use super::calendar::{civil, micros, micros_of};
@@ -95,7 +96,7 @@ impl Zoned {
     }
 
     /// Of a zone, an interval and a timestamp: the function's value, or else its `crossing` of that number.
-    pub(super) fn apply(self, crossing: Option<u8>, args: [&ArrayRef; 3], result: &DataType) -> Result<ArrayRef> {
+    pub(super) fn apply(self, crossing: Option<u8>, args: [&ArrayRef; 3], result: &SqlType) -> Result<ArrayRef> {
         let [zones, intervals, stamps] = args;
         let zone = first(zones)?;
         let value = |(by, stamp)| match crossing {
@@ -105,7 +106,7 @@ impl Zoned {
         let pairs = intervals.as_primitive::<IntervalMonthDayNanoType>().iter().zip(micros(stamps));
         let values = pairs.map(|(by, stamp)| by.zip(stamp).map_or(Some(None), value));
         let values = values.collect::<Option<TimestampMicrosecondArray>>().ok_or_else(|| out_of_range(result))?;
-        Ok(Arc::new(values.with_data_type(result.clone())))
+        Ok(Arc::new(values.with_data_type(result.arrow())))
     }
 }
 
