@@ -252,6 +252,11 @@ impl Control {
         self.shell.set_disk(disk);
     }
 
+    /// Says which key hashes this node's disk has snapshots of. If it returns to the cluster, it is given those again.
+    pub fn set_held(&self, held: repr::HashRanges) {
+        self.shell.tell(Event::Held(held));
+    }
+
     /// While this is set, the copies that this node has yet to fill go to other nodes, if any can take them.
     pub fn set_refuses_replicas(&self, refuses: bool) {
         self.shell.meter.refuses_replicas.store(refuses, std::sync::atomic::Ordering::Relaxed);

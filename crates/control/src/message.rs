@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use exchange::Address;
-use repr::{Generation, HashRange, Time};
+use repr::{Generation, HashRange, HashRanges, Time};
 use serde::{Deserialize, Serialize};
 
 use crate::ledger::ReplicaReport;
@@ -202,6 +202,8 @@ pub(crate) struct Status {
     pub measurements: Measurements,
     /// See [`crate::Config::capacity_bytes`].
     pub capacity_bytes: u64,
+    /// The key hashes that its disk has snapshots of. It says so only while it sees no ticks.
+    pub held: HashRanges,
     /// Those of [`Notice::must_reach`] that have just answered.
     pub reached: Vec<Address>,
     /// The view that was under way, for each time that the node has lately crashed or been stuck.

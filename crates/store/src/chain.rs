@@ -6,14 +6,15 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use repr::{HashRange, HashRanges};
 use trace::ChunkSummary;
 
 use crate::Store;
 use crate::disk::Hint;
 use crate::error::{Error, Result};
-use crate::index::Listing;
+use crate::index::{Kind, Listing};
 use crate::record::{Extent, RecordFile};
-use crate::snapshot::{Contents, Description, SnapshotHead};
+use crate::snapshot::{Contents, Description, SnapshotHead, SnapshotId};
 
 /// One whole snapshot. Cheap to clone.
 #[derive(Clone)]
@@ -35,6 +36,24 @@ pub struct StoredBatch {
 pub struct StoredChunk {
     snapshot: Snapshot,
     extent: Extent,
+}
+
+impl Store {
+    /// The sound snapshots that have all of `range`: those in its chain, those after a break in it, and pending ones.
+    pub fn snapshot_ids(&self, range: HashRange) -> Vec<SnapshotId> {
+        let index = self.index();
+        let listings = index.of_kind(Kind::Snapshot).chain(index.pending.values());
+        let sound = listings.filter(|listing| listing.readable.covers(range));
+        sound.filter_map(|listing| Some(listing.contents.as_ref()?.description.id)).collect()
+    }
+
+    /// The key hashes of which it has a base, however old. Until it has entered a generation, that is only a hint.
+    pub fn key_hashes_with_bases(&self) -> HashRanges {
+        let index = self.index();
+        let is_base = |listing: &&Listing| listing.contents.as_ref().is_some_and(|it| it.description.parent.is_none());
+        let bases = index.of_kind(Kind::Snapshot).filter(is_base);
+        bases.flat_map(|base| Vec::from(base.readable.key_hashes())).collect()
+    }
 }
 
 impl Snapshot {

@@ -306,7 +306,8 @@ impl Index {
             let mut runs: Vec<(Time, Time, Time)> = Vec::new();
             for (kind, span) in spans.iter().filter(|(_, span)| span.key_hashes.covers(range)) {
                 match (runs.last_mut(), kind) {
-                    (Some((_, through, snapshot)), Kind::Snapshot)
+                    // Increments without a base stay apart, so that another disk can be joined at any of their starts.
+                    (Some((Time::MIN, through, snapshot)), Kind::Snapshot)
                         if (*through, *snapshot) == (span.after, span.after) =>
                     {
                         *through = span.through;

@@ -484,6 +484,10 @@ impl Store {
         Ok(Usage { log_bytes, snapshot_bytes, free_bytes, capacity_bytes })
     }
 
+    pub(crate) fn index(&self) -> parking_lot::MutexGuard<'_, Index> {
+        self.0.index.lock()
+    }
+
     /// Changes the index, then deletes the files that are no longer needed.
     pub(crate) fn change<T>(&self, change: impl FnOnce(&mut Index) -> T) -> T {
         let mut index = self.0.index.lock();

@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use exchange::Address;
+use repr::HashRanges;
 
 use super::{Coordinator, Phase};
 use crate::ledger::Draft;
@@ -17,13 +18,16 @@ use crate::{Edit, Member, NodeId, Shed, Topology};
 const LONGEST_REST: Duration = Duration::from_secs(20);
 /// A checkpoint is fresh for this long after it is saved.
 const FRESH: Duration = Duration::from_millis(500);
+/// A switch pauses the ticks. So while some shards are still filling, a generation lasts this long before the rest switch.
+const PARTIAL_SWITCH_GAP: Duration = Duration::from_secs(10);
 const MAX_ABSENT: usize = 256;
 
-/// Decides when moving shards switch owners. They all do at once, just after a checkpoint, so that their new owners have
-/// next to nothing to recompute.
+/// Decides when moving shards switch owners. They do so just after a checkpoint, so that their new owners have next to
+/// nothing to recompute. One is asked for once all are filled. Until then, those that are go with any that comes.
 #[derive(Default)]
 pub(super) struct Moves {
     not_before: Duration,
+    no_part_before: Duration,
     fresh_until: Duration,
 }
 
@@ -31,6 +35,7 @@ impl Moves {
     /// Input piles up during a pause, and should be worked off before the next.
     pub fn recovered(&mut self, now: Duration, took: Duration) {
         self.not_before = now + (2 * took).min(LONGEST_REST);
+        self.no_part_before = now + PARTIAL_SWITCH_GAP;
     }
 
     pub fn checkpoint_saved(&mut self, now: Duration) {
@@ -42,7 +47,8 @@ impl Moves {
     }
 
     pub fn is_due(&self, now: Duration, topology: &Topology) -> bool {
-        (self.not_before..self.fresh_until).contains(&now) && placement::can_switch(topology)
+        let is_part_due = || now >= self.no_part_before && placement::can_switch_an_owner(topology);
+        (self.not_before..self.fresh_until).contains(&now) && (placement::can_switch(topology) || is_part_due())
     }
 }
 
@@ -83,8 +89,9 @@ impl Coordinator {
         let members = draft.members.iter().map(|member| &member.address);
         draft.passed_over = members.filter(|address| passed_over.contains(address)).cloned().collect();
         draft.shards = if must_repair || to_pass_over.is_some() {
-            placement::repair(old, &self.site(&draft), &self.concerns.stall.unloadable())
-        } else if !failed && placement::can_switch(old) {
+            let site = Site { returning: self.returning(old, &draft.members), ..self.site(&draft) };
+            placement::repair(old, &site, &self.concerns.stall.unloadable())
+        } else if !failed && (placement::can_switch(old) || self.moves.is_due(now, old)) {
             placement::switch(old)
         } else {
             old.shards.clone()
@@ -129,7 +136,14 @@ impl Coordinator {
     fn site<'a>(&self, draft: &'a Draft) -> Site<'a> {
         let Draft { members, draining, copies, passed_over, .. } = draft;
         let is_uneven = !passed_over.is_empty() || !self.ledger.passed_over.is_empty();
-        Site { members, draining, copies: *copies, passed_over, is_uneven }
+        Site { members, draining, copies: *copies, passed_over, is_uneven, returning: Vec::new() }
+    }
+
+    /// See [`Site::returning`].
+    fn returning(&self, old: &Topology, members: &[Member]) -> Vec<(NodeId, HashRanges)> {
+        let stayed = BTreeSet::from_iter(old.members.iter().map(|member| &member.address));
+        let arrivals = members.iter().zip(0..).filter(|(member, _)| !stayed.contains(&member.address));
+        arrivals.filter_map(|(member, id)| Some((NodeId(id), self.roster.answer(&member.address)?.held.clone()))).collect()
     }
 
     /// Whether shards that don't fit in their owner's memory have somewhere better to go.

@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use exchange::Address;
-use repr::{Generation, HashRange, Time};
+use repr::{Generation, HashRange, HashRanges, Time};
 
 use crate::clock::{Awake, Every, HEARTBEAT, Now, time_limit};
 use crate::message::{CallId, CatalogAt, Down, Message, Notice, Status, ToCoordinator, ToMember};
@@ -41,6 +41,8 @@ pub(crate) enum Event {
     Call(CallId, Call),
     /// See [`Status::blamed_views`].
     Blame(Vec<u64>),
+    /// See [`Status::held`].
+    Held(HashRanges),
     /// The node has carried out [`Directive::Prepare`].
     Prepared,
     /// The node's word about a generation, which counts only while that generation lasts.
@@ -93,6 +95,7 @@ pub(crate) struct Membership {
     /// The uptime at the last answer of each node that a notice has named.
     reached: BTreeMap<Address, Duration>,
     blamed_views: Vec<u64>,
+    held: HashRanges,
     /// The last catalog that the node was told to prepare for, and the last that it has.
     preparing: CatalogAt,
     prepared: CatalogAt,
@@ -118,6 +121,7 @@ impl Membership {
             notice: None,
             reached: BTreeMap::new(),
             blamed_views: Vec::new(),
+            held: HashRanges::empty(),
             preparing: CatalogAt::default(),
             prepared: CatalogAt::default(),
             heartbeat: Every::default(),
@@ -138,6 +142,7 @@ impl Membership {
             Event::Message(message) => self.receive(now, awake, message, &mut out),
             Event::Wake => self.has_input = true,
             Event::Blame(views) => self.blamed_views = views,
+            Event::Held(held) => self.held = held,
             Event::Prepared => {
                 self.prepared = self.preparing;
                 out.extend(self.part.is_none().then(|| Action::Hello(self.me.clone())));
@@ -237,6 +242,7 @@ impl Membership {
             voted: self.part.as_ref().and_then(Part::voted),
             measurements: self.measurements,
             capacity_bytes: self.capacity_bytes,
+            held: if self.is_ready(now) { HashRanges::empty() } else { self.held.clone() },
             reached: self.reached.keys().cloned().collect(),
             blamed_views: self.blamed_views.clone(),
             prepared: self.prepared,

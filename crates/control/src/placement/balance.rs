@@ -1,10 +1,10 @@
 //! Evens out how much of the space of key hashes each worker owns, moving few shards.
 //!
-//! Workers give up their most isolated shards first, and the shards that move are dealt out in order. So a worker's
-//! shards tend to be contiguous, and a node that returns gets back the range that it left.
+//! Moves that need little copying are made first. After those, workers give up their most isolated shards, and the shards
+//! that move are dealt out in order. So a worker's shards tend to be contiguous.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use repr::HashRange;
 
@@ -19,6 +19,13 @@ fn weight(range: HashRange) -> u64 {
 /// Whether moving `weight` narrows a `gap` between two loads. The twentieth allows for rounding.
 fn is_worth_moving(gap: u64, weight: u64) -> bool {
     gap > weight + weight / 20
+}
+
+/// A node that could take a shard cheaply.
+pub(super) struct Offer {
+    /// A position among the shards.
+    pub shard: usize,
+    pub to: NodeId,
 }
 
 /// How much each worker owns.
@@ -80,8 +87,16 @@ impl Loads {
     }
 
     /// The owner that each shard should have, given the one that it has. The loads must be those of `shards`.
-    pub fn balance(mut self, shards: &[(HashRange, Owner)]) -> Vec<Owner> {
+    pub fn balance(mut self, shards: &[(HashRange, Owner)], offers: &[Offer]) -> Vec<Owner> {
+        let mut owners: Vec<_> = shards.iter().map(|(_, owner)| *owner).collect();
+        let mut accepted = self.accept(shards, offers);
+        accepted.sort_by_key(|(_, to)| *to);
+        for moves in accepted.chunk_by(|a, b| a.1.node == b.1.node) {
+            deal(shards, moves.to_vec(), &mut owners);
+        }
+
         let mut spare = most_isolated_last(shards);
+        spare.iter_mut().for_each(|(owner, spare)| spare.retain(|shard| owners[*shard] == *owner));
         let mut moves = Vec::new();
         for owner in self.draining.keys().copied().collect::<Vec<_>>() {
             for shard in spare.remove(&owner).unwrap_or_default() {
@@ -101,14 +116,29 @@ impl Loads {
             self.add(to, shards[shard].0);
             moves.push((shard, to));
         }
-
-        // Among shards of one width it makes no difference to the loads who gets which.
-        let mut by_key_hash = moves.clone();
-        by_key_hash.sort_by_key(|(shard, _)| (weight(shards[*shard].0), *shard));
-        moves.sort_by_key(|(shard, to)| (weight(shards[*shard].0), *to));
-        let mut owners: Vec<_> = shards.iter().map(|(_, owner)| *owner).collect();
-        by_key_hash.into_iter().zip(moves).for_each(|((shard, _), (_, to))| owners[shard] = to);
+        deal(shards, moves, &mut owners);
         owners
+    }
+
+    /// Takes the `offers` that move a shard from a worker with more than its share to one with less.
+    fn accept(&mut self, shards: &[(HashRange, Owner)], offers: &[Offer]) -> Vec<(usize, Owner)> {
+        let fair_share = self.fair_share();
+        let mut moved = BTreeSet::new();
+        let mut moves = Vec::new();
+        for offer in offers {
+            let (range, from) = shards[offer.shard];
+            let to = self.least_loaded_of(&[offer.to]);
+            let rounding = weight(range) / 20;
+            let Some(&load) = self.staying.get(&to).filter(|load| **load + rounding < fair_share) else { continue };
+            let can_give =
+                |giver: &u64| *giver > fair_share + rounding && is_worth_moving(giver - load, weight(range));
+            if to.node != from.node && self.staying.get(&from).is_none_or(can_give) && moved.insert(offer.shard) {
+                self.staying.entry(from).and_modify(|load| *load -= weight(range));
+                self.add(to, range);
+                moves.push((offer.shard, to));
+            }
+        }
+        moves
     }
 
     /// The least and the most loaded of the workers that are staying.
@@ -119,10 +149,22 @@ impl Loads {
     }
 }
 
+/// Makes the `moves`, but in order: among shards of one width it makes no difference to the loads who gets which.
+fn deal(shards: &[(HashRange, Owner)], mut moves: Vec<(usize, Owner)>, owners: &mut [Owner]) {
+    let mut by_key_hash = moves.clone();
+    by_key_hash.sort_by_key(|(shard, _)| (weight(shards[*shard].0), *shard));
+    moves.sort_by_key(|(shard, to)| (weight(shards[*shard].0), *to));
+    by_key_hash.into_iter().zip(moves).for_each(|((shard, _), (_, to))| owners[shard] = to);
+}
+
+/// For each shard, how many contiguous shards of one worker it is among.
+pub(super) fn run_lengths(shards: &[(HashRange, Owner)]) -> Vec<usize> {
+    shards.chunk_by(|a, b| a.1 == b.1).flat_map(|run| std::iter::repeat_n(run.len(), run.len())).collect()
+}
+
 /// Each worker's shards, with those of its longest contiguous run first.
 fn most_isolated_last(shards: &[(HashRange, Owner)]) -> BTreeMap<Owner, Vec<usize>> {
-    let runs = shards.chunk_by(|a, b| a.1 == b.1).flat_map(|run| std::iter::repeat_n(run.len(), run.len()));
-    let mut order: Vec<_> = runs.map(Reverse).zip(0..).collect();
+    let mut order: Vec<_> = run_lengths(shards).into_iter().map(Reverse).zip(0..).collect();
     order.sort();
     let mut owned = BTreeMap::<_, Vec<_>>::new();
     for (_, shard) in order {

@@ -5,6 +5,7 @@
 //! Copies are on different machines, except that a moving shard keeps its old ones until it switches, and that an
 //! owner which can't save its own has a stand-in ([`stand_ins`]).
 
+mod affinity;
 mod balance;
 mod neighbours;
 mod stand_ins;
@@ -40,6 +41,8 @@ pub(crate) struct Site<'a> {
     pub passed_over: &'a BTreeSet<Address>,
     /// Whether some are passed over, or were in the last generation. Shares may be uneven then.
     pub is_uneven: bool,
+    /// Members that were not in the last generation, with the key hashes that their disks have snapshots of.
+    pub returning: Vec<(NodeId, HashRanges)>,
 }
 
 impl<'a> Site<'a> {
@@ -52,6 +55,7 @@ impl<'a> Site<'a> {
             copies: topology.copies,
             passed_over,
             is_uneven,
+            returning: Vec::new(),
         }
     }
 }
@@ -80,6 +84,8 @@ pub(crate) fn repair(old: &Topology, site: &Site, unloadable: &HashRanges) -> Ve
     let holders = |shard: &Shard| Holders {
         copies: shard.copies.iter().filter_map(|it| Some(Replica { node: renamed[it.node.index()]?, ..*it })).collect(),
         former: shard.former.iter().filter_map(|address| ids.get(address).copied()).collect(),
+        goal_owner: shard.goal.as_ref().and_then(|goal| renamed[goal.owner.node.index()]),
+        goal_replicas: shard.goal.iter().flat_map(|goal| &goal.copies).filter_map(|it| renamed[it.index()]).collect(),
     };
     let holders: Vec<_> = old.shards.iter().map(holders).collect();
 
@@ -130,6 +136,12 @@ pub(crate) fn can_switch(topology: &Topology) -> bool {
         && topology.shards.iter().all(|shard| shard.goal.is_none() || is_filled(topology, shard))
 }
 
+/// Whether some shard has every copy that it needs to go to another owner.
+pub(crate) fn can_switch_an_owner(topology: &Topology) -> bool {
+    let changes_owner = |shard: &&Shard| shard.goal.as_ref().is_some_and(|goal| goal.owner != shard.owner);
+    topology.shards.iter().filter(changes_owner).any(|shard| is_filled(topology, shard))
+}
+
 /// Switches filled shards to their goals.
 pub(crate) fn switch(topology: &Topology) -> Vec<Shard> {
     let mut shards = topology.shards.clone();
@@ -159,6 +171,9 @@ fn is_filled(topology: &Topology, shard: &Shard) -> bool {
 struct Holders {
     copies: Vec<Replica>,
     former: Vec<NodeId>,
+    /// Where it was moving, if it was.
+    goal_owner: Option<NodeId>,
+    goal_replicas: Vec<NodeId>,
 }
 
 impl Holders {
@@ -225,7 +240,8 @@ fn set_goals<'a>(
         let pieces = shard.range.split(loads.pieces_for(shard.range));
         split.extend(pieces.map(|range| (Shard { range, ..shard.clone() }, held)));
     }
-    let mut owners = loads.balance(&split.iter().map(|(shard, _)| (shard.range, shard.owner)).collect::<Vec<_>>());
+    let owned = Vec::from_iter(split.iter().map(|(shard, _)| (shard.range, shard.owner)));
+    let mut owners = loads.balance(&owned, &affinity::offers(site, ring, &split));
     // A whole copy that the repair has left out comes back as it was.
     let as_held = |(shard, held): &(Shard, &Holders)| Shard { copies: held.copies.clone(), ..shard.clone() };
     let as_held = Vec::from_iter(split.iter().map(as_held));
@@ -233,7 +249,10 @@ fn set_goals<'a>(
     let holding = |(shard, held): &(Shard, &Holders)| {
         held.best_first().chain(shard.copies.iter().map(|copy| copy.node)).collect::<Vec<_>>()
     };
-    let mut sets = ring.ideal(owners.iter().map(|owner| owner.node).zip(split.iter().map(holding)).collect());
+    let preferred = |(owner, (shard, held)): (&Owner, &(Shard, &Holders))| {
+        (owner.node, affinity::replicas(site, shard, held, owner.node))
+    };
+    let mut sets = ring.ideal(owners.iter().zip(&split).map(preferred).collect());
     let mut uses = BTreeMap::new();
     for ((shard, holders), set) in as_held.iter().zip(split.iter().map(holding)).zip(&mut sets) {
         stand_ins::amend_replicas(site, shard, set, &holders, ring.neighbours(set[0]), &mut uses);

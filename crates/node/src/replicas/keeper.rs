@@ -1,14 +1,14 @@
 //! Keeps this node's replicas whole and small, in the background.
 //!
-//! This node logs every tick of its replicas, so any later snapshot joins up with its log. A replica that lacks something
-//! therefore copies its owner's chain, and asks for a checkpoint if that is not enough. If the owner can't write its snapshot
-//! for that, the replica is filled from its memory. The store frees what a snapshot replaces only once that is synced, so a
-//! replica that is whole never stops being so.
+//! This node logs every tick of its replicas, and takes every snapshot of them before it is done with a checkpoint. So a
+//! replica that is still filling holds up no part of the log, and is not behind once it is filled. One that has missed ticks
+//! asks for a checkpoint. If the owner can't write its snapshot for that, the replica is filled from its memory. The store
+//! frees what a snapshot replaces only once that is synced, so a replica that is whole never stops being so.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use control::{CheckpointVote, Checkpoints, Shard};
+use control::{CheckpointVote, Checkpoints, NodeId, Shard};
 use futures::{StreamExt, stream};
 use repr::{Generation, HashRanges, Time};
 
@@ -19,9 +19,7 @@ use super::unsent::UnsentSections;
 use super::{SHARDS_AT_ONCE_A_WORKER, checkpoint, end_of, promote, report_replicas, schedule, unstored, wholeness};
 use crate::core::{LocalTopology, Progress, blocking};
 
-const PERIOD: Duration = Duration::from_millis(500);
-/// New replicas are filled once the views are fresh again, or after this long. Filling takes tens of seconds anyway.
-const MAX_REPAIR_DELAY: Duration = Duration::from_secs(3);
+pub(super) const PERIOD: Duration = Duration::from_millis(500);
 const SCRUB_BYTES_A_PERIOD: u64 = 2 << 20;
 /// The least time from the start of one pass of the scrub to the start of the next.
 const SCRUB_SPACING: Duration = Duration::from_secs(10);
@@ -88,28 +86,33 @@ impl Keeping {
 
 /// Runs until it is dropped, at the end of `generation`.
 pub async fn keep(core: Arc<Replication>, generation: Generation) {
-    tokio::join!(take_checkpoints(&core, generation), repair(&core, generation), scrub(&core));
+    tokio::join!(take_checkpoints(&core, generation), keep_reviewing(&core, generation), scrub(&core));
+}
+
+/// Ticks have begun only if every shard has been loaded. Until then, what looks spare may be the only copy.
+pub(super) fn has_committed(progress: &Progress) -> bool {
+    progress.local_topology.as_ref().is_some_and(|it| progress.committed > it.topology.start)
 }
 
 /// Waits until `generation` has committed a tick and `holds` is true. Never returns if the generation is over.
-///
-/// Ticks have begun only if every shard has been loaded. Until then, what looks spare may be the only copy.
 async fn committing(
     core: &Replication,
     generation: Generation,
     holds: impl Fn(&Progress) -> bool,
 ) -> (LocalTopology, Progress) {
-    let has_committed = |progress: &Progress| {
-        let topology = progress.local_topology.as_ref().map(|local_topology| &local_topology.topology);
-        topology.is_some_and(|topology| topology.generation == generation && progress.committed > topology.start)
-    };
-    let progress = core.until(|progress| has_committed(progress) && holds(progress)).await;
+    let is_current =
+        |progress: &Progress| progress.local_topology.as_ref().is_some_and(|it| it.topology.generation == generation);
+    let progress = core.until(|progress| is_current(progress) && has_committed(progress) && holds(progress)).await;
     (progress.local_topology.clone().expect("it was waited for"), progress)
 }
 
-/// The shards of which this node is a replica and not the owner.
-fn mirrored(LocalTopology { topology, me, .. }: &LocalTopology) -> Vec<Shard> {
-    topology.shards.iter().filter(|shard| shard.replica_on(*me).is_some() && shard.owner.node != *me).cloned().collect()
+/// Whether `node` has a replica of `shard`, and is not its owner.
+pub(super) fn is_mirrored(shard: &Shard, node: NodeId) -> bool {
+    shard.replica_on(node).is_some() && shard.owner.node != node
+}
+
+pub(super) fn mirrored(LocalTopology { topology, me, .. }: &LocalTopology) -> Vec<Shard> {
+    topology.shards.iter().filter(|shard| is_mirrored(shard, *me)).cloned().collect()
 }
 
 /// Each owner writes its shards in order of key hash, and all owners at once. A replica that fetches them in the same order
@@ -135,24 +138,27 @@ async fn take_checkpoints(core: &Arc<Replication>, generation: Generation) {
             core.keeping.lock().written = checkpoints.target;
         };
         let mirrored = in_order_of_writing(&local_topology, mirrored(&local_topology));
-        let copy = |shard| copy_for_checkpoint(core, &local_topology, shard, checkpoints.target);
+        let copy = |shard| copy_for_checkpoint(core, &local_topology, shard, checkpoints);
         let copies = stream::iter(Vec::from_iter(mirrored.iter().map(copy)));
         tokio::join!(write, copies.buffer_unordered(SHARDS_AT_ONCE_A_WORKER * core.workers.count()).count());
         tracing::debug!(time = %checkpoints.target, took = ?began.elapsed(), "done with a checkpoint");
         core.keeping.lock().vote.done = Some(checkpoints.target);
         core.control.wake();
 
-        let (_, progress) = committing(core, generation, |it| it.checkpoints.saved >= checkpoints.target).await;
+        let (local_topology, progress) = committing(core, generation, |it| it.checkpoints.saved >= checkpoints.target).await;
         core.keeping.lock().unsent = UnsentSections::default();
         promote(core, progress.checkpoints.saved).await;
+        // Shards can move after this very checkpoint, if the coordinator hears at once which replicas it has made whole.
+        _ = report_replicas(core, &local_topology, progress.committed, progress.checkpoints.saved);
     }
 }
 
-async fn copy_for_checkpoint(core: &Replication, local_topology: &LocalTopology, shard: &Shard, target: Time) {
+async fn copy_for_checkpoint(core: &Replication, local_topology: &LocalTopology, shard: &Shard, checkpoints: Checkpoints) {
+    let Checkpoints { saved, target, .. } = checkpoints;
     fetch(core, local_topology, shard, Wanted::Pending(target)).await;
     let is_lacking = || {
         let committed = core.progress.borrow().committed;
-        wholeness(core, &local_topology.topology, committed).is_ok_and(|is_whole| !is_whole(shard.range))
+        wholeness(core, local_topology, committed, saved).is_ok_and(|is_whole| !is_whole(shard))
     };
     if core.store.pending(shard.range, target).is_none()
         && is_lacking()
@@ -163,46 +169,19 @@ async fn copy_for_checkpoint(core: &Replication, local_topology: &LocalTopology,
     }
 }
 
-async fn fetch(core: &Replication, local_topology: &LocalTopology, shard: &Shard, wanted: Wanted) {
+pub(super) async fn fetch(core: &Replication, local_topology: &LocalTopology, shard: &Shard, wanted: Wanted) {
     if let Err(error) = mirror::fetch(core, &local_topology.topology, shard.owner.node, shard, wanted).await {
         tracing::warn!(range = %shard.range, error = format!("{error:#}"), "a snapshot was not copied");
         core.keeping.lock().refusal.note(Instant::now(), shard.range, &error);
     }
 }
 
-async fn repair(core: &Replication, generation: Generation) {
-    tokio::join!(
-        async {
-            checkpoint::give_way_to_takeover(core, 0, MAX_REPAIR_DELAY).await;
-            loop {
-                catch_up(core, generation).await;
-                tokio::time::sleep(PERIOD).await;
-            }
-        },
-        async {
-            loop {
-                if let Err(error) = review(core, generation).await {
-                    tracing::warn!(%error, "the disk can't be weighed");
-                }
-                tokio::time::sleep(PERIOD).await;
-            }
+async fn keep_reviewing(core: &Replication, generation: Generation) {
+    loop {
+        if let Err(error) = review(core, generation).await {
+            tracing::warn!(%error, "the disk can't be weighed");
         }
-    );
-}
-
-/// Copies the snapshots that this node's replicas lack, up to the last checkpoint.
-async fn catch_up(core: &Replication, generation: Generation) {
-    let (local_topology, _) = committing(core, generation, |_| true).await;
-    for shard in mirrored(&local_topology) {
-        let saved = core.progress.borrow().checkpoints.saved;
-        if core.store.pending(shard.range, saved).is_none() && end_of(&core.store.chain(shard.range)) < saved {
-            let started = Instant::now();
-            fetch(core, &local_topology, &shard, Wanted::Chain).await;
-            let saved = core.progress.borrow().checkpoints.saved;
-            promote(core, saved).await;
-            // It rests for as long as it works, which leaves the ticks their share of the disk and the network.
-            tokio::time::sleep(started.elapsed()).await;
-        }
+        tokio::time::sleep(PERIOD).await;
     }
 }
 
@@ -213,7 +192,7 @@ async fn review(core: &Replication, generation: Generation) -> store::Result<()>
     let kept = HashRanges::from_iter(local_topology.topology.kept_by(local_topology.me).map(|shard| shard.range));
     blocking(move || store.forget(generation, &kept.complement())).await;
     promote(core, checkpoints.saved).await;
-    let lacking = report_replicas(core, &local_topology, committed)?;
+    let lacking = report_replicas(core, &local_topology, committed, checkpoints.saved)?;
     core.control.set_refuses_replicas(core.keeping.lock().refusal.review(Instant::now(), &lacking));
 
     let usage = core.store.usage()?;
@@ -222,8 +201,9 @@ async fn review(core: &Replication, generation: Generation) -> store::Result<()>
     if checkpoints.is_under_way() || since.elapsed() < PERIOD {
         return Ok(());
     }
+    // A replica that has every snapshot and is not whole has missed ticks, which only the next checkpoint makes up for.
     let is_saved = |range| end_of(&core.store.chain(range)) == checkpoints.saved;
-    let is_due = (!lacking.is_empty() && lacking.into_iter().all(is_saved))
+    let is_due = lacking.into_iter().any(is_saved)
         || schedule::log_is_due(core.store.logged_bytes() - logged_before, usage)
         || (is_crowded && !checkpoints.is_tables_only)
         || checkpoint::is_due(core, &local_topology, checkpoints, since.elapsed()).await;

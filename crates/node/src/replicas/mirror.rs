@@ -40,7 +40,7 @@ struct Request {
 pub enum Wanted {
     /// The source's chain.
     Chain,
-    /// Its snapshot for the checkpoint that is being taken, if that is a base or follows one that the replica has.
+    /// Its snapshot for the checkpoint that is being taken.
     Pending(Time),
 }
 
@@ -69,13 +69,9 @@ pub async fn fetch(
     shard: &Shard,
     wanted: Wanted,
 ) -> Result<()> {
-    let mut has = core.store.chain(shard.range);
-    let base = base_of(&has);
+    let has = core.store.snapshot_ids(shard.range);
+    let base = base_of(&core.store.chain(shard.range));
     let mut room = ReplicaHeadroom::new(core, topology, shard);
-    if let Wanted::Pending(target) = wanted {
-        has.extend(core.store.pending(shard.range, target));
-    }
-    let has = has.iter().map(|snapshot| snapshot.description().id).collect();
     let request = Request { generation: topology.generation, range: shard.range, wanted, has, base };
     let mut items = core.network.stream(&topology.member(source).address, SNAPSHOTS, &request, TIMEOUT)?;
     let mut writer = None;
@@ -92,6 +88,9 @@ pub async fn fetch(
             (Item::End, Some(writer)) => blocking(move || writer.finish_copy().map(|()| None)).await?,
             _ => bail!("its parts are out of order"),
         };
+    }
+    if matches!(wanted, Wanted::Chain) {
+        tracing::debug!(range = %shard.range, bytes = room.net_size.written_bytes, "fetched what a replica lacked");
     }
     writer.is_none().then_some(()).context("it was cut short")
 }
@@ -158,8 +157,7 @@ fn supply(core: Arc<Replication>, request: Request) -> impl Stream<Item = WithBy
                         yield (Item::Waiting, Bytes::new());
                     }
                 }
-                let follows = |it: &Snapshot| it.description().parent.is_none_or(|(parent, _)| has.contains(&parent));
-                Vec::from_iter(core.store.pending(range, target).filter(follows))
+                Vec::from_iter(core.store.pending(range, target))
             }
         };
         snapshots.retain(|snapshot| !has.contains(&snapshot.description().id));

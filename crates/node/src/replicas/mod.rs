@@ -7,7 +7,8 @@
 //! | --- | --- |
 //! | `checkpoint`, `schedule` | an owner writes the next snapshot of each of its shards, when `schedule` says |
 //! | `mirror` | every other replica copies the snapshots that it lacks from the owner's disk |
-//! | `unsent` | spares the disk those reads, where memory allows |
+//! | `fill` | chooses which of the replicas that are behind do so first |
+//! | `unsent` | spares the owner's disk the reads, where memory allows |
 //! | `unstored` | a replica that is not whole is filled from the owner's memory, if the owner can't write a snapshot |
 //! | `refusal` | a node whose disk keeps failing to save a new copy asks that another take it |
 //! | `restore` | a new owner opens its own replica, without reading the snapshots |
@@ -15,6 +16,7 @@
 //! | `keeper` | runs the first two, and the scrub |
 
 mod checkpoint;
+mod fill;
 mod keeper;
 mod load;
 mod mirror;
@@ -28,7 +30,7 @@ mod unstored;
 
 use std::sync::Arc;
 
-use control::Topology;
+use control::{Shard, Topology};
 use repr::{HashRange, Time};
 use store::{Holding, cover};
 
@@ -70,8 +72,9 @@ pub async fn enter(core: &Replication, local_topology: &LocalTopology) -> store:
         store.enter(topology.generation, topology.start, &topology.lineage, |generation| topology.ended_at(generation))
     })
     .await?;
-    promote(core, local_topology.topology.checkpoints.saved).await;
-    report_replicas(core, local_topology, local_topology.topology.start).map(drop)
+    let saved = local_topology.topology.checkpoints.saved;
+    promote(core, saved).await;
+    report_replicas(core, local_topology, local_topology.topology.start, saved).map(drop)
 }
 
 /// Lets the snapshots of checkpoints up to `saved` replace the log. Until that succeeds, the log is still there.
@@ -127,27 +130,42 @@ fn end_of(chain: &[store::Snapshot]) -> Time {
     chain.last().map_or(Time::MIN, |last| last.description().through)
 }
 
-/// Tells of any range whether this node's disk has all of it through `time`.
-fn wholeness(core: &Replication, topology: &Topology, time: Time) -> store::Result<impl Fn(HashRange) -> bool + use<>> {
+/// Tells of any shard whether this node's replica is whole: whether its disk has all of the shard through `time`.
+///
+/// To become whole it also needs a chain that reaches the checkpoint `saved`, or else a takeover would compute the views
+/// from the tables. That is waived for a shard with no whole replica, where the data is all that matters.
+fn wholeness<'a>(
+    core: &'a Replication,
+    LocalTopology { topology, me, .. }: &'a LocalTopology,
+    time: Time,
+    saved: Time,
+) -> store::Result<impl Fn(&Shard) -> bool + 'a> {
     // A snapshot may have come from an owner that heard of a commit sooner than this node did.
     let time = time.max(core.store.witnessed().1);
     let holdings: [Vec<Holding>; 1] = [core.store.holdings(topology.generation)?];
-    Ok(move |range| cover(range, time, &holdings).is_ok())
+    Ok(move |shard: &Shard| {
+        let is_listed = shard.replica_on(*me).is_some_and(|copy| copy.whole);
+        let needs_chain = !is_listed && shard.copies.iter().any(|copy| copy.whole);
+        cover(shard.range, time, &holdings).is_ok() && (!needs_chain || end_of(&core.store.chain(shard.range)) >= saved)
+    })
 }
 
 /// Compares each of this node's copies with what the topology says of it. Returns those that are not whole through `time`.
 fn report_replicas(
     core: &Replication,
-    LocalTopology { topology, me, .. }: &LocalTopology,
+    local_topology: &LocalTopology,
     time: Time,
+    saved: Time,
 ) -> store::Result<Vec<HashRange>> {
     for damage in core.store.take_damage() {
         tracing::warn!(%damage, "the disk holds less than was written to it");
     }
-    let is_whole = wholeness(core, topology, time)?;
+    let LocalTopology { topology, me, .. } = local_topology;
+    let is_whole = wholeness(core, local_topology, time, saved)?;
     let mut lacking = Vec::new();
-    for (range, copy) in topology.shards.iter().filter_map(|shard| Some((shard.range, shard.replica_on(*me)?))) {
-        let whole = is_whole(range);
+    for (shard, copy) in topology.shards.iter().filter_map(|shard| Some((shard, shard.replica_on(*me)?))) {
+        let range = shard.range;
+        let whole = is_whole(shard);
         match (copy.whole, whole) {
             (true, false) => core.control.replica_lost(topology.generation, range),
             (false, true) => core.control.replica_in_sync(topology.generation, range),

@@ -77,6 +77,7 @@ impl Replication {
         tokio::spawn(replication.clone().watch_disk());
         tokio::spawn(replication.clone().watch_quota());
         tokio::spawn(replication.clone().retry_failed_reads());
+        tokio::spawn(super::fill::fill_replicas(replication.clone()));
         super::serve(&replication);
         replication
     }
@@ -155,6 +156,7 @@ impl Replication {
     /// Runs for as long as the node. A disk that is too full for the consensus log gets no ticks to weigh it by.
     async fn watch_disk(self: Arc<Self>) {
         loop {
+            self.control.set_held(self.store.key_hashes_with_bases());
             let replication = self.clone();
             _ = blocking(move || replication.weigh_disk()).await;
             self.report_space();
