@@ -18,8 +18,10 @@ use crate::{Edit, Member, NodeId, Shed, Topology};
 const LONGEST_REST: Duration = Duration::from_secs(20);
 /// A checkpoint is fresh for this long after it is saved.
 const FRESH: Duration = Duration::from_millis(500);
-/// A switch pauses the ticks. So while some shards are still filling, a generation lasts this long before the rest switch.
-const PARTIAL_SWITCH_GAP: Duration = Duration::from_secs(10);
+/// By this long after a checkpoint, members have said which replicas it has made whole.
+const REPORTS_WAIT: Duration = Duration::from_millis(300);
+/// A switch pauses the ticks. So while most shards are still filling, a generation lasts this long before the rest switch.
+const MINORITY_WAIT: Duration = Duration::from_secs(10);
 const MAX_ABSENT: usize = 256;
 
 /// Decides when moving shards switch owners. They do so just after a checkpoint, so that their new owners have next to
@@ -27,7 +29,7 @@ const MAX_ABSENT: usize = 256;
 #[derive(Default)]
 pub(super) struct Moves {
     not_before: Duration,
-    no_part_before: Duration,
+    no_minority_before: Duration,
     fresh_until: Duration,
 }
 
@@ -35,7 +37,7 @@ impl Moves {
     /// Input piles up during a pause, and should be worked off before the next.
     pub fn recovered(&mut self, now: Duration, took: Duration) {
         self.not_before = now + (2 * took).min(LONGEST_REST);
-        self.no_part_before = now + PARTIAL_SWITCH_GAP;
+        self.no_minority_before = now + MINORITY_WAIT;
     }
 
     pub fn checkpoint_saved(&mut self, now: Duration) {
@@ -47,7 +49,11 @@ impl Moves {
     }
 
     pub fn is_due(&self, now: Duration, topology: &Topology) -> bool {
-        let is_part_due = || now >= self.no_part_before && placement::can_switch_an_owner(topology);
+        let is_part_due = || {
+            let (filled, filling) = placement::filled_and_filling(topology);
+            let is_worth_a_pause = filled > 0 && (filled >= filling || now >= self.no_minority_before);
+            is_worth_a_pause && now + FRESH >= self.fresh_until + REPORTS_WAIT
+        };
         (self.not_before..self.fresh_until).contains(&now) && (placement::can_switch(topology) || is_part_due())
     }
 }
@@ -143,7 +149,9 @@ impl Coordinator {
     fn returning(&self, old: &Topology, members: &[Member]) -> Vec<(NodeId, HashRanges)> {
         let stayed = BTreeSet::from_iter(old.members.iter().map(|member| &member.address));
         let arrivals = members.iter().zip(0..).filter(|(member, _)| !stayed.contains(&member.address));
-        arrivals.filter_map(|(member, id)| Some((NodeId(id), self.roster.answer(&member.address)?.held.clone()))).collect()
+        arrivals
+            .filter_map(|(member, id)| Some((NodeId(id), self.roster.answer(&member.address)?.held.clone())))
+            .collect()
     }
 
     /// Whether shards that don't fit in their owner's memory have somewhere better to go.

@@ -4,10 +4,10 @@
 //! trouble undoes no filling. These are only preferences: shares stay as even as without them, and a replica counts as
 //! whole only when its node says so.
 
+use super::Holders;
 use super::Site;
 use super::balance::{Offer, run_lengths};
 use super::neighbours::Ring;
-use super::Holders;
 use crate::{NodeId, Shard};
 
 /// The members that are returning with snapshots of `shard`.

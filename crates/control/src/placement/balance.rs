@@ -130,8 +130,7 @@ impl Loads {
             let to = self.least_loaded_of(&[offer.to]);
             let rounding = weight(range) / 20;
             let Some(&load) = self.staying.get(&to).filter(|load| **load + rounding < fair_share) else { continue };
-            let can_give =
-                |giver: &u64| *giver > fair_share + rounding && is_worth_moving(giver - load, weight(range));
+            let can_give = |giver: &u64| *giver > fair_share + rounding && is_worth_moving(giver - load, weight(range));
             if to.node != from.node && self.staying.get(&from).is_none_or(can_give) && moved.insert(offer.shard) {
                 self.staying.entry(from).and_modify(|load| *load -= weight(range));
                 self.add(to, range);

@@ -136,10 +136,12 @@ pub(crate) fn can_switch(topology: &Topology) -> bool {
         && topology.shards.iter().all(|shard| shard.goal.is_none() || is_filled(topology, shard))
 }
 
-/// Whether some shard has every copy that it needs to go to another owner.
-pub(crate) fn can_switch_an_owner(topology: &Topology) -> bool {
+/// Of the shards that are to change owners: how many have every copy that they need, and how many don't.
+pub(crate) fn filled_and_filling(topology: &Topology) -> (usize, usize) {
     let changes_owner = |shard: &&Shard| shard.goal.as_ref().is_some_and(|goal| goal.owner != shard.owner);
-    topology.shards.iter().filter(changes_owner).any(|shard| is_filled(topology, shard))
+    let moving = topology.shards.iter().filter(changes_owner);
+    let filled = moving.clone().filter(|shard| is_filled(topology, shard)).count();
+    (filled, moving.count() - filled)
 }
 
 /// Switches filled shards to their goals.

@@ -24,8 +24,14 @@ fn members(numbers: impl IntoIterator<Item = u16>, a_machine: u16, workers: u32)
 
 fn topology(members: Vec<Member>, copies: u32, key_hash: impl FnOnce(&Site) -> Vec<Shard>) -> Topology {
     let draining = BTreeSet::new();
-    let shards =
-        key_hash(&Site { members: &members, draining: &draining, copies, passed_over: &draining, is_uneven: false, returning: Vec::new() });
+    let shards = key_hash(&Site {
+        members: &members,
+        draining: &draining,
+        copies,
+        passed_over: &draining,
+        is_uneven: false,
+        returning: Vec::new(),
+    });
     let draft = Draft {
         set_aside: Default::default(),
         generation: Generation(1),

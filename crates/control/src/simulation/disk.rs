@@ -35,6 +35,10 @@ impl Disk {
         self.stretches(range).map(|stretch| stretch.holding).collect()
     }
 
+    pub fn key_hashes_with_bases(&self) -> HashRanges {
+        self.stretches.iter().filter(|it| it.holding.after == Time::MIN).map(|it| it.holding.range).collect()
+    }
+
     pub fn is_whole(&self, range: HashRange, through: Time) -> bool {
         store::cover(range, through, &[self.holdings(range)]).is_ok()
     }

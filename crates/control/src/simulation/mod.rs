@@ -11,6 +11,7 @@ mod history;
 mod log;
 mod node;
 mod refusals;
+mod repair;
 mod stragglers;
 mod tests;
 
@@ -128,6 +129,10 @@ struct World {
     planning_takes: Duration,
     /// For an owner to load shards that are not in its memory. A new generation starts that again.
     loading_takes: Duration,
+    /// For a node to fetch one replica of which it has no base. If it is zero, all are filled at once, at a random time.
+    fetching_takes: Duration,
+    /// Whether members ask for one checkpoint after another.
+    wants_checkpoints: bool,
     /// For a node to give up on a link that carries nothing.
     link_report_takes: Duration,
     /// For a large edit of the catalog to reach the last host.
@@ -190,6 +195,8 @@ impl World {
             bug,
             planning_takes: ms(50),
             loading_takes: Duration::ZERO,
+            fetching_takes: Duration::ZERO,
+            wants_checkpoints: false,
             link_report_takes: Duration::ZERO,
             large_edit_takes: Duration::ZERO,
             filling_needs_ticks: false,
@@ -320,6 +327,9 @@ impl World {
                 let jitter = self.up_to(ms(2));
                 self.after_on(BEAT + jitter, host, Local::Beat);
                 self.measure(host)?;
+                if self.work(host).generation().is_none() {
+                    self.tell(host, membership::Event::Held(self.hosts[host].disk.key_hashes_with_bases()))?;
+                }
                 self.tell(host, membership::Event::Beat)?;
                 self.tell_coordinator(host, None, coordinator::Event::Beat)?;
                 self.serve_clients(host)

@@ -150,7 +150,8 @@ impl World {
         *known = topology.clone();
         let kept = if forgetful { work.held.clone() } else { key_hashes(topology.kept_by(*me)) };
         if !std::mem::replace(&mut work.is_filling, true) {
-            self.soon(3000, host, topology.generation, Step::Fill);
+            let most_ms = if self.fetching_takes.is_zero() { 3000 } else { 1000 };
+            self.soon(most_ms, host, topology.generation, Step::Fill);
         }
         self.hosts[host].disk.retain(&kept);
     }
@@ -258,23 +259,30 @@ impl World {
         if more {
             self.soon(5, host, topology.generation, Step::Round);
         }
-        let vote = Vote { updates: self.rng.random_range(0..5000), ..Vote::default() };
+        let mut vote = Vote { updates: self.rng.random_range(0..5000), ..Vote::default() };
+        vote.checkpoint.wanted_after = self.wants_checkpoints.then_some(self.log.ledger.checkpoints.saved);
         self.report(host, topology, Report::Vote(open.time, vote))
     }
 
     /// Pulls snapshots of some filling copies from their owners.
     fn fill(&mut self, host: HostId, topology: &Topology, me: NodeId) -> Checked {
-        let filling: Vec<_> =
+        let mut filling: Vec<_> =
             topology.shards.iter().filter(|it| it.replica_on(me).is_some_and(|copy| !copy.whole)).collect();
         self.work(host).is_filling = !filling.is_empty();
-        if !filling.is_empty() {
+        if filling.is_empty() {
+            return Ok(());
+        }
+        if self.fetching_takes.is_zero() {
             self.soon(2000, host, topology.generation, Step::Fill);
+        } else {
+            self.after_on(self.fetching_takes, host, Local::Work(topology.generation, Step::Fill));
+            super::repair::keep_one_turn(&mut filling, &self.hosts[host].disk.key_hashes_with_bases());
         }
         let through = self.work(host).committed;
         if self.filling_needs_ticks && through == topology.start {
             return Ok(());
         }
-        if self.hosts[host].fails_snapshots && !filling.is_empty() {
+        if self.hosts[host].fails_snapshots {
             let process = self.hosts[host].process.as_mut().expect("only a running host fills");
             process.refuses_replicas_until = self.now + super::refusals::REFUSAL;
             return Ok(());

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use control::{NodeId, Owner, Shard};
+use control::{Checkpoints, NodeId, Owner, Shard};
 use repr::HashRange;
 use tokio::task::JoinSet;
 
@@ -89,6 +89,9 @@ fn most_urgent_first(local_topology: &LocalTopology) -> Vec<(Fill, Shard)> {
     let LocalTopology { topology, me, .. } = local_topology;
     let mirrored = keeper::mirrored(local_topology).into_iter();
     let mut fills = Vec::from_iter(mirrored.map(|shard| (Fill::of(&shard, *me, topology.copies), shard)));
+    // A node that has returned may have made its replacement needless.
+    let is_dropped = |shard: &Shard| shard.goal.as_ref().is_some_and(|goal| !goal.copies.contains(me));
+    fills.retain(|(fill, shard)| fill.urgency != Urgency::Move || !is_dropped(shard));
     // Among equals, those that this node is to own relieve the others soonest.
     let is_for_another = |shard: &Shard| shard.goal.as_ref().is_none_or(|goal| goal.owner.node != *me);
     fills.sort_by_key(|(fill, shard)| (fill.urgency, is_for_another(shard)));
@@ -96,8 +99,9 @@ fn most_urgent_first(local_topology: &LocalTopology) -> Vec<(Fill, Shard)> {
 }
 
 fn is_behind(core: &Replication, range: HashRange) -> bool {
-    let saved = core.progress.borrow().checkpoints.saved;
-    core.store.pending(range, saved).is_none() && end_of(&core.store.chain(range)) < saved
+    let Checkpoints { saved, target, .. } = core.progress.borrow().checkpoints;
+    let has_new_base = core.store.pending(range, target).is_some_and(|next| next.description().parent.is_none());
+    !has_new_base && core.store.pending(range, saved).is_none() && end_of(&core.store.chain(range)) < saved
 }
 
 async fn run(core: Arc<Replication>, local_topology: LocalTopology, shard: Shard, urgency: Urgency) -> HashRange {
@@ -106,7 +110,8 @@ async fn run(core: Arc<Replication>, local_topology: LocalTopology, shard: Shard
         let mut parts = topology.shards_in(shard.range).iter();
         parts.any(|part| keeper::is_mirrored(part, *me)) && topology.members.contains(source)
     };
-    let is_over = |progress: &Progress| !progress.local_topology.as_ref().is_some_and(is_of_use);
+    // Between two generations there is no topology.
+    let is_over = |progress: &Progress| !progress.local_topology.as_ref().is_none_or(is_of_use);
     tokio::select! {
         biased;
         _ = core.until(is_over) => {}
@@ -122,8 +127,11 @@ async fn fetch_chain(core: &Replication, local_topology: &LocalTopology, shard: 
         Urgency::Move => MAX_MOVE_DELAY,
     };
     checkpoint::give_way_to_takeover(core, 0, max_delay).await;
+    if !is_behind(core, shard.range) {
+        return;
+    }
     let started = Instant::now();
-    keeper::fetch(core, local_topology, shard, Wanted::Chain).await;
+    _ = keeper::fetch(core, local_topology, shard, Wanted::Chain).await;
     let saved = core.progress.borrow().checkpoints.saved;
     promote(core, saved).await;
     if urgency == Urgency::Move {

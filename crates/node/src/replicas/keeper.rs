@@ -20,6 +20,9 @@ use super::{SHARDS_AT_ONCE_A_WORKER, checkpoint, end_of, promote, report_replica
 use crate::core::{LocalTopology, Progress, blocking};
 
 pub(super) const PERIOD: Duration = Duration::from_millis(500);
+/// A replica that gave up at once on an owner which has just died could get a checkpoint saved without that owner's shards.
+const COPY_ATTEMPTS: usize = 3;
+const COPY_RETRY: Duration = Duration::from_millis(250);
 const SCRUB_BYTES_A_PERIOD: u64 = 2 << 20;
 /// The least time from the start of one pass of the scrub to the start of the next.
 const SCRUB_SPACING: Duration = Duration::from_secs(10);
@@ -145,7 +148,8 @@ async fn take_checkpoints(core: &Arc<Replication>, generation: Generation) {
         core.keeping.lock().vote.done = Some(checkpoints.target);
         core.control.wake();
 
-        let (local_topology, progress) = committing(core, generation, |it| it.checkpoints.saved >= checkpoints.target).await;
+        let (local_topology, progress) =
+            committing(core, generation, |it| it.checkpoints.saved >= checkpoints.target).await;
         core.keeping.lock().unsent = UnsentSections::default();
         promote(core, progress.checkpoints.saved).await;
         // Shards can move after this very checkpoint, if the coordinator hears at once which replicas it has made whole.
@@ -153,9 +157,19 @@ async fn take_checkpoints(core: &Arc<Replication>, generation: Generation) {
     }
 }
 
-async fn copy_for_checkpoint(core: &Replication, local_topology: &LocalTopology, shard: &Shard, checkpoints: Checkpoints) {
+async fn copy_for_checkpoint(
+    core: &Replication,
+    local_topology: &LocalTopology,
+    shard: &Shard,
+    checkpoints: Checkpoints,
+) {
     let Checkpoints { saved, target, .. } = checkpoints;
-    fetch(core, local_topology, shard, Wanted::Pending(target)).await;
+    for _ in 0..COPY_ATTEMPTS {
+        match fetch(core, local_topology, shard, Wanted::Pending(target)).await {
+            Err(error) if error.is::<exchange::Error>() => tokio::time::sleep(COPY_RETRY).await,
+            _ => break,
+        }
+    }
     let is_lacking = || {
         let committed = core.progress.borrow().committed;
         wholeness(core, local_topology, committed, saved).is_ok_and(|is_whole| !is_whole(shard))
@@ -169,11 +183,17 @@ async fn copy_for_checkpoint(core: &Replication, local_topology: &LocalTopology,
     }
 }
 
-pub(super) async fn fetch(core: &Replication, local_topology: &LocalTopology, shard: &Shard, wanted: Wanted) {
-    if let Err(error) = mirror::fetch(core, &local_topology.topology, shard.owner.node, shard, wanted).await {
+/// Fetches from the owner, and notes any failure.
+pub(super) async fn fetch(
+    core: &Replication,
+    local_topology: &LocalTopology,
+    shard: &Shard,
+    wanted: Wanted,
+) -> anyhow::Result<()> {
+    mirror::fetch(core, &local_topology.topology, shard.owner.node, shard, wanted).await.inspect_err(|error| {
         tracing::warn!(range = %shard.range, error = format!("{error:#}"), "a snapshot was not copied");
-        core.keeping.lock().refusal.note(Instant::now(), shard.range, &error);
-    }
+        core.keeping.lock().refusal.note(Instant::now(), shard.range, error);
+    })
 }
 
 async fn keep_reviewing(core: &Replication, generation: Generation) {

@@ -2,7 +2,8 @@
 //!
 //! Checkpoints are due by the work that they save a new owner, and by what they free. Bases keep a disk within three times
 //! its live data. Each checkpoint replaces just enough of a worker's chains, the most wasteful first, to leave room for the
-//! log and for the snapshots that are pending. So they are never all rewritten at once.
+//! log and for the snapshots that are pending. A base lies beside its chain until the checkpoint is saved, so those that
+//! can wait are capped at a fifth of the chains' size.
 
 use std::time::Duration;
 
@@ -28,6 +29,8 @@ const SHORT_LOG_BYTES: u64 = 2 << 20;
 /// little over twice that size, and each byte is written about twice.
 const MAX_CHAIN_RATIO: f64 = 1.7;
 const MAX_THRIFTY_CHAIN_RATIO: f64 = 1.05;
+/// This lets a steady churn be kept up with, and data that has shrunk to a third be rewritten at once.
+const CHAIN_BYTES_A_REWRITTEN_BYTE: f64 = 5.0;
 /// Chains that are so many times over that limit, because the live data has shrunk, call for a checkpoint themselves.
 const WASTEFUL_FACTOR: f64 = 1.15;
 /// Each snapshot is a run or two more in every spine of a new owner. A shard's own limit is between these two.
@@ -55,16 +58,22 @@ pub struct OwnedShard {
 
 impl OwnedShard {
     fn must_have_base(&self) -> bool {
+        !self.is_saved || self.size.base_bytes < host::scaled(SMALL_BASE_BYTES)
+    }
+
+    fn is_too_long(&self) -> bool {
         let (least, greatest) = CHAIN_LENGTHS;
         let share = xxhash_rust::xxh3::xxh3_64(&self.range.first.to_le_bytes()) as f64 / u64::MAX as f64;
-        let max_length = least + share * (greatest - least);
-        !self.is_saved
-            || self.size.base_bytes < host::scaled(SMALL_BASE_BYTES)
-            || self.chain_length as f64 >= max_length
+        self.chain_length as f64 >= least + share * (greatest - least)
     }
 
     fn base_bytes(&self) -> f64 {
         (self.size.base_bytes + host::scaled(OVERHEAD_BYTES)) as f64
+    }
+
+    /// How much more a base writes than an increment.
+    fn rewritten_bytes(&self) -> f64 {
+        self.size.base_bytes.saturating_sub(self.size.increment_bytes) as f64
     }
 
     /// The size of its chain with one more increment.
@@ -81,14 +90,18 @@ fn max_chain_bytes(shards: &[OwnedShard], is_thrifty: bool) -> f64 {
 /// Those of one worker's shards that the next checkpoint saves as bases. `is_thrifty` if some disk is nearly full.
 pub fn choose_bases(shards: &[OwnedShard], is_thrifty: bool) -> Vec<HashRange> {
     let (mut bases, mut extended): (Vec<&OwnedShard>, Vec<_>) = shards.iter().partition(|it| it.must_have_base());
-    let waste = |shard: &OwnedShard| shard.extended_bytes() / shard.base_bytes();
+    let waste = |it: &OwnedShard| if it.is_too_long() { f64::INFINITY } else { it.extended_bytes() / it.base_bytes() };
     extended.sort_by(|left, right| waste(left).total_cmp(&waste(right)));
     let base_bytes: f64 = bases.iter().map(|shard| shard.base_bytes()).sum();
     let extended_bytes: f64 = extended.iter().map(|shard| shard.extended_bytes()).sum();
     let mut excess_bytes = base_bytes + extended_bytes - max_chain_bytes(shards, is_thrifty);
-    while excess_bytes > 0.0
-        && let Some(shard) = extended.pop()
+    // A disk that is nearly full needs the room now, and weighs each snapshot as it is written.
+    let max_rewritten_bytes = if is_thrifty { f64::INFINITY } else { extended_bytes / CHAIN_BYTES_A_REWRITTEN_BYTE };
+    let mut rewritten_bytes = 0.0;
+    while rewritten_bytes < max_rewritten_bytes
+        && let Some(shard) = extended.pop_if(|shard| excess_bytes > 0.0 || shard.is_too_long())
     {
+        rewritten_bytes += shard.rewritten_bytes();
         excess_bytes -= shard.extended_bytes() - shard.base_bytes();
         bases.push(shard);
     }

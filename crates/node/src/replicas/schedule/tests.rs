@@ -121,3 +121,15 @@ fn the_disk_stays_within_three_times_the_live_data_as_it_churns_and_after_it_shr
     assert_eq!(churn.base_bytes + churn.increment_bytes, written_bytes, "a quiet store is left alone");
     cover(HashRange::ALL, churn.time, &[churn.store.holdings(FIRST).unwrap()]).unwrap();
 }
+
+#[test]
+fn one_checkpoint_rewrites_a_fifth_of_the_chains_size_unless_a_disk_is_nearly_full() {
+    let bases = |chain_bytes, chain_length, is_thrifty| {
+        let size = ShardSize { base_bytes: 10 * MIB, increment_bytes: 0 };
+        let shard = |range| OwnedShard { range, size, chain_bytes, chain_length, is_saved: true, has_changed: true };
+        choose_bases(&Vec::from_iter(HashRange::ALL.split(20).map(shard)), is_thrifty).len()
+    };
+    assert_eq!(bases(10 * MIB, 50, false), 4, "chains that are all too long");
+    assert_eq!(bases(30 * MIB, 5, false), 12, "chains that are all wasteful");
+    assert_eq!(bases(30 * MIB, 5, true), 20);
+}

@@ -1,0 +1,115 @@
+//! Troubles that don't wait for repair, in a cluster whose replicas take time to fill.
+
+use std::time::Duration;
+
+use rand::Rng;
+use repr::HashRanges;
+
+use super::faults::Fault;
+use super::tests::shape;
+use super::{Event, HostId, Shape, World, ms};
+use crate::Shard;
+
+const NODES: usize = 12;
+/// What a replica has missed in a short absence is this many times smaller than all of it.
+const CATCH_UPS_A_FETCH: usize = 10;
+
+fn whole_copies(shard: &Shard) -> usize {
+    shard.copies.iter().filter(|copy| copy.whole).count()
+}
+
+/// Leaves those of a node's `filling` replicas that it can fill in the time of one fetch, the most endangered first.
+pub(super) fn keep_one_turn(filling: &mut Vec<&Shard>, with_bases: &HashRanges) {
+    filling.sort_by_key(|shard| whole_copies(shard));
+    let mut spent = 0;
+    filling.retain(|shard| {
+        let has_time = spent < CATCH_UPS_A_FETCH;
+        spent += if with_bases.covers(shard.range) { 1 } else { CATCH_UPS_A_FETCH };
+        has_time
+    });
+}
+
+/// Each node has 48 replicas, so an empty one needs 48 times `fetching_takes`.
+fn cluster(seed: u64, spares: usize, fetching_takes: Duration) -> World {
+    let mut world = World::new(seed, Shape { workers: 2, spares, ..shape(NODES) }, None);
+    world.await_repair(ms(30_000)).unwrap();
+    world.fetching_takes = fetching_takes;
+    world.filling_needs_ticks = true;
+    world
+}
+
+/// The worst that was seen of the shards.
+#[derive(Debug)]
+struct Exposure {
+    longest_short: Duration,
+    fewest_whole: usize,
+}
+
+impl World {
+    fn plan_fault(&mut self, second: u64, fault: Fault) {
+        self.after(Duration::from_secs(second), Event::Fault(fault));
+    }
+
+    fn plan_restart(&mut self, second: u64, host: HostId) {
+        self.plan_fault(second, Fault::Kill { host, refuses: true });
+        self.plan_fault(second + 3, Fault::Start(host));
+    }
+
+    fn watch_replicas(&mut self, seconds: u64) -> Exposure {
+        let mut exposure = Exposure { longest_short: Duration::ZERO, fewest_whole: usize::MAX };
+        let mut last_whole = self.now;
+        for _ in 0..10 * seconds {
+            self.run_for(ms(100)).unwrap();
+            let fewest = self.topology().shards.iter().map(whole_copies).min().unwrap();
+            if self.topology().shards_short_of_copies() == 0 {
+                last_whole = self.now;
+            }
+            exposure.fewest_whole = exposure.fewest_whole.min(fewest);
+            exposure.longest_short = exposure.longest_short.max(self.now - last_whole);
+        }
+        exposure
+    }
+}
+
+#[test]
+fn a_rolling_restart_never_leaves_a_shard_with_one_whole_copy() {
+    for seed in 0..10 {
+        let mut world = cluster(seed, 0, ms(500));
+        (0..NODES).for_each(|host| world.plan_restart(9 * host as u64, host));
+        let exposure = world.watch_replicas(9 * NODES as u64);
+        println!("seed {seed}: {exposure:?}");
+        assert!(exposure.fewest_whole == 2 && exposure.longest_short <= ms(9000), "seed {seed}: {exposure:?}");
+        world.await_repair(ms(30_000)).unwrap();
+    }
+}
+
+#[test]
+fn copies_are_whole_within_twenty_seconds_of_three_troubles_that_overlap() {
+    for seed in 0..20 {
+        let mut world = cluster(seed, 0, ms(500));
+        // They are neighbours, so they share shards. The one that is lost for good is no voter.
+        let first = world.rng.random_range(1..NODES - 2);
+        let [pause_at, restart_at, loss_at] = [(); 3].map(|()| world.rng.random_range(0..6));
+        world.plan_fault(pause_at, Fault::Pause(first, ms(4000)));
+        world.plan_restart(restart_at, first + 1);
+        world.plan_fault(loss_at, Fault::Kill { host: first + 2, refuses: false });
+        let exposure = world.watch_replicas(40);
+        println!("seed {seed}: {exposure:?}");
+        assert!((ms(1)..=ms(20_000)).contains(&exposure.longest_short), "seed {seed}: {exposure:?}");
+        world.await_repair(ms(30_000)).unwrap();
+    }
+}
+
+#[test]
+fn a_new_node_takes_shards_over_while_others_are_still_filling() {
+    let mut world = cluster(0, 1, ms(2000));
+    world.wants_checkpoints = true;
+    world.start(NODES);
+    world.time_until(|world| {
+        let topology = world.topology();
+        topology.shards.iter().any(|shard| topology.member(shard.owner.node).address == world.hosts[NODES].address)
+    });
+    assert!(world.topology().shards_moving() > 0);
+    let (generations, _) = world.count_during(ms(100_000));
+    assert!(generations <= 10 && world.unrepaired().is_none(), "{generations}: {:?}", world.unrepaired());
+}
