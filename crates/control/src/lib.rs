@@ -12,9 +12,11 @@
 //! | `message`, `tree` | what they say, and along which links |
 //! | `placement` | which node holds which shard |
 //! | `measurements` | what a node measures of itself, by which stragglers are found |
+//! | `backoff` | how long a node that keeps causing trouble is left alone |
 //! | `shell`, `meter` | the network, the log, the clocks and the operating system |
 //! | `simulation` | the state machines under seeded faults, in tests |
 
+mod backoff;
 mod catalog;
 mod checkpoint;
 mod clock;
@@ -35,6 +37,7 @@ mod topology;
 mod transfers;
 mod tree;
 
+pub use backoff::Backoff;
 pub use catalog::{Catalog, CatalogEntry, Edit, EditedEntries};
 pub use checkpoint::{CheckpointVote, Checkpoints};
 pub use clock::OVERDUE_TICK;

@@ -15,10 +15,12 @@ use exchange::Address;
 use super::Action;
 use crate::clock::{Every, HEARTBEAT, SILENCE, min_silence_of_dead, time_limit};
 use crate::message::Status;
-use crate::{Member, Topology};
+use crate::{Backoff, Member, Topology};
 
 /// A member that has caused no trouble for this long is forgiven.
 pub(super) const GOOD_STANDING: Duration = Duration::from_secs(30);
+/// A ban is a multiple of this, by its offence.
+const BANS: Backoff = Backoff { min: Duration::from_secs(1), max: Duration::from_secs(64), forgiveness: GOOD_STANDING };
 /// However long the last coordinator was silent before the election, it has a heartbeat's time to answer the new one.
 const MAX_HEAD_START: Duration = Duration::from_millis(800);
 /// A process that dies sooner than this after it was let in is probably crashing because of that.
@@ -65,7 +67,8 @@ struct Contact {
     /// How long it had been silent before it was first probed.
     head_start: Duration,
     probe_again: Every,
-    strikes: u32,
+    /// The last step of [`BANS`], unless it has been forgiven.
+    ban_step: Option<Duration>,
     ban: Option<(Duration, Offence)>,
 }
 
@@ -229,21 +232,20 @@ impl Roster {
         if contact.ban.as_ref().is_some_and(|(until, _)| now < *until) {
             return;
         }
-        if now > contact.admitted + GOOD_STANDING {
-            contact.strikes = 0;
-        }
+        let step = BANS.next(now, contact.ban_step.map(|last| (last, contact.admitted)));
+        contact.ban_step.take_if(|_| step == BANS.min);
         // A death that is seen at once costs the others little, and the node is worth more in than out.
         if matches!(offence, Offence::Died) && contact.refused && now >= contact.admitted + MIN_USEFUL_MEMBERSHIP {
             return contact.ban = Some((now, offence));
         }
-        let seconds = match offence {
+        let length = match offence {
             // A restart or two is ordinary, and should cost no more than it must.
-            Offence::Died => (1 << contact.strikes.min(6)) / 4,
-            Offence::CutOffFrom(_) => 2 << contact.strikes.min(5),
-            Offence::Unfit(_) | Offence::Stalled => 8 << contact.strikes.min(3),
+            Offence::Died => Duration::from_secs(step.as_secs() / 4),
+            Offence::CutOffFrom(_) => 2 * step,
+            Offence::Unfit(_) | Offence::Stalled => 8 * step,
         };
-        contact.strikes += 1;
-        contact.ban = Some((now + Duration::from_secs(seconds), offence));
+        contact.ban_step = Some(step);
+        contact.ban = Some((now + length.min(BANS.max), offence));
     }
 
     /// A node stays out while its disk is slow, or it can't reach the members that it was cut off from.

@@ -5,19 +5,20 @@
 
 use std::time::{Duration, Instant};
 
+use control::Backoff;
 use repr::HashRange;
 
 /// A disk that fails for less than this is waited for.
 const TIME_LIMIT: Duration = Duration::from_secs(5);
-const MIN_REFUSAL: Duration = Duration::from_secs(30);
-const MAX_REFUSAL: Duration = Duration::from_secs(960);
+const REFUSALS: Backoff =
+    Backoff { min: Duration::from_secs(30), max: Duration::from_secs(960), forgiveness: Duration::from_secs(960) };
 
 #[derive(Default)]
 pub(super) struct Refusal {
     /// For each copy, when the disk first and last failed to save it.
     failures: Vec<(HashRange, Instant, Instant)>,
-    /// When the last refusal ends, and how long after the failures that is.
-    last: Option<(Instant, Duration)>,
+    /// How long after the failures the last refusal ends, and when that is.
+    last: Option<(Duration, Instant)>,
 }
 
 impl Refusal {
@@ -37,13 +38,12 @@ impl Refusal {
         self.failures.retain(|(range, ..)| lacking.contains(range));
         if self.failures.iter().any(|(_, first, last)| *last >= *first + TIME_LIMIT) {
             let length = match self.last {
-                Some((end, length)) if now < end => length,
-                Some((end, length)) if now < end + MAX_REFUSAL => MAX_REFUSAL.min(2 * length),
-                _ => MIN_REFUSAL,
+                Some((length, end)) if now < end => length,
+                last => REFUSALS.next(now, last),
             };
-            self.last = Some((now + length, length));
+            self.last = Some((length, now + length));
         }
-        self.last.is_some_and(|(end, _)| now < end)
+        self.last.is_some_and(|(_, end)| now < end)
     }
 }
 
@@ -80,7 +80,7 @@ mod tests {
         let (mut refusal, mut now, full) = (Refusal::default(), Instant::now(), NoRoom("full").into());
         let lengths = [10; 7].map(|seconds| fail(&mut refusal, &mut now, seconds, &full, &[ALL]));
         assert_eq!(lengths, [30, 60, 120, 240, 480, 960, 960]);
-        now += MAX_REFUSAL;
+        now += REFUSALS.forgiveness;
         assert_eq!(fail(&mut refusal, &mut now, 10, &full, &[ALL]), 30);
     }
 

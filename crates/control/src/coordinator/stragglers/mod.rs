@@ -18,7 +18,7 @@ use exchange::Address;
 
 use crate::measurements::WINDOW;
 use crate::topology::machines;
-use crate::{Measurements, Member, NodeId, Remedy, Shed, Slowness, Straggler, Topology};
+use crate::{Backoff, Measurements, Member, NodeId, Remedy, Shed, Slowness, Straggler, Topology};
 
 /// Ticks are late when the newest committed one was opened this long ago. An idle cluster's are 250 ms apart.
 const LATE: Duration = Duration::from_millis(400);
@@ -39,12 +39,13 @@ const BLAME_TO_REPORT_S: f64 = 1.0;
 const MAX_REPORTED: usize = 16;
 /// At most one node in this many is shed. More would cost the others more than they gain.
 const NODES_FOR_ONE_SHED: usize = 4;
-/// With the [`WINDOW`], this outlasts the gaps of any trouble that can add up to [`BLAME_TO_SHED_S`] in two stalls.
-const MIN_PROBATION_S: u32 = 12;
-/// A trouble that shows only under load then costs a few seconds in every quarter of an hour.
-const MAX_PROBATION_S: u32 = 768;
-/// A node that has been a member for this long starts again from the shortest probation.
-const FORGIVENESS: Duration = Duration::from_secs(600);
+const PROBATION: Backoff = Backoff {
+    // With the `WINDOW`, this outlasts the gaps of any trouble that can add up to `BLAME_TO_SHED_S` in two stalls.
+    min: Duration::from_secs(12),
+    // A trouble that shows only under load then costs a few seconds in every quarter of an hour.
+    max: Duration::from_secs(768),
+    forgiveness: Duration::from_secs(600),
+};
 
 /// How far the generation has come.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -81,7 +82,7 @@ struct Record {
     /// When its disk was last failing, but no more than the others'.
     failed_with_others_at: Option<Duration>,
     /// Its last probation, and when it was last out.
-    last_shed: Option<(u32, Duration)>,
+    last_shed: Option<(Duration, Duration)>,
     /// While it is shed: when it was last unwell or silent, and when its disk was last failing.
     unwell_at: Option<Duration>,
     failing_at: Option<Duration>,
@@ -93,8 +94,7 @@ impl Record {
     }
 
     fn next_probation_s(&self, now: Duration) -> u32 {
-        let last = self.last_shed.filter(|(_, at)| now < *at + FORGIVENESS);
-        last.map_or(MIN_PROBATION_S, |(probation_s, _)| probation_s.saturating_mul(2).min(MAX_PROBATION_S))
+        PROBATION.next(now, self.last_shed).as_secs() as u32
     }
 }
 
@@ -262,7 +262,7 @@ impl Stragglers {
         self.on_probation.clear();
         for shed in &topology.shed {
             let record = self.nodes.entry(shed.member.address.clone()).or_default();
-            record.last_shed = Some((shed.probation_s, now));
+            record.last_shed = Some((Duration::from_secs(shed.probation_s.into()), now));
             let own = record.recent(now);
             if record.unwell_at.is_none() || !own.is_some_and(|own| diagnosis::is_well(&own, median, shed.slowness)) {
                 record.unwell_at = Some(now);
