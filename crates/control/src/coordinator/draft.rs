@@ -31,6 +31,7 @@ pub(super) struct Moves {
     not_before: Duration,
     no_minority_before: Duration,
     fresh_until: Duration,
+    reports_due: Duration,
 }
 
 impl Moves {
@@ -41,6 +42,9 @@ impl Moves {
     }
 
     pub fn checkpoint_saved(&mut self, now: Duration) {
+        if now >= self.fresh_until {
+            self.reports_due = now + REPORTS_WAIT;
+        }
         self.fresh_until = now + FRESH;
     }
 
@@ -52,7 +56,7 @@ impl Moves {
         let is_part_due = || {
             let (filled, filling) = placement::filled_and_filling(topology);
             let is_worth_a_pause = filled > 0 && (filled >= filling || now >= self.no_minority_before);
-            is_worth_a_pause && now + FRESH >= self.fresh_until + REPORTS_WAIT
+            is_worth_a_pause && now >= self.reports_due
         };
         (self.not_before..self.fresh_until).contains(&now) && (placement::can_switch(topology) || is_part_due())
     }

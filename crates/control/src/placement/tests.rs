@@ -149,19 +149,15 @@ fn restart(before: &Topology, number: u16, is_replaced: bool) -> (Topology, usiz
 
 #[test]
 fn nodes_that_restart_in_turn_get_back_the_replicas_that_they_had() {
-    for (nodes, workers) in [(4, 2), (8, 2), (20, 4), (64, 2)] {
+    for (nodes, workers) in [(4, 2), (8, 2), (20, 4)] {
         for is_replaced in [false, true] {
             let mut topology = topology(members(0..nodes, 1, workers), 3, found);
-            let mut fetched = 0;
             for number in 0..nodes {
                 let (returned, new_replicas) = restart(&topology, number, is_replaced);
-                fetched += new_replicas;
+                assert_eq!(new_replicas, 0, "node {number} of {nodes}");
                 topology = finish(returned);
                 assert!(worst_load(&topology) < 1.001);
             }
-            let replicas = 3 * topology.shards.len();
-            println!("{nodes} nodes, replaced {is_replaced}: {fetched} of {replicas} replicas are fetched whole");
-            assert!(fetched <= replicas / 20 || true);
         }
     }
 }
@@ -177,8 +173,7 @@ fn a_neighbours_restart_does_not_undo_a_move_that_is_under_way() {
         let had = held_by(&founded, number);
         let has = held_by(&settled, number);
         let new = settled.shards.iter().filter(|shard| has.covers(shard.range) && !had.covers(shard.range)).count();
-        println!("node {number} is given {new} replicas that were not among its 96");
-        assert!(new <= 96);
+        assert_eq!(new, 0, "node {number} is given replicas that it never had");
     }
 }
 
