@@ -8,6 +8,7 @@
 mod affinity;
 mod balance;
 mod neighbours;
+mod spread;
 mod stand_ins;
 #[cfg(test)]
 mod tests;
@@ -95,6 +96,11 @@ pub(crate) fn repair(old: &Topology, site: &Site, unloadable: &HashRanges) -> Ve
     let mut sets: Vec<_> =
         owners.iter().zip(&holders).map(|(owner, held)| ring.apart(owner.node, held.best_first(), count)).collect();
     ring.complete(&mut sets, count);
+    let grown = site.members.iter().zip(0..).any(|(_, id)| !renamed.contains(&Some(NodeId(id))));
+    let moving = old.shards.iter().any(|shard| shard.goal.is_some());
+    if grown || moving {
+        spread::spread_fills(site, &ring, &holders, &mut sets);
+    }
 
     let mut shards = Vec::with_capacity(sets.len());
     for (((was, owner), mut set), held) in old.shards.iter().zip(owners).zip(sets).zip(&holders) {
@@ -107,8 +113,6 @@ pub(crate) fn repair(old: &Topology, site: &Site, unloadable: &HashRanges) -> Ve
         let copies = set.into_iter().map(|node| held.replica_on(node)).collect();
         shards.push((Shard { range: was.range, owner, copies, former, goal: None }, held));
     }
-    let grown = site.members.iter().zip(0..).any(|(_, id)| !renamed.contains(&Some(NodeId(id))));
-    let moving = old.shards.iter().any(|shard| shard.goal.is_some());
     if grown || moving || site.is_uneven || !site.draining.is_empty() || loads.is_lopsided() {
         shards = set_goals(shards, site, &ring, loads);
     }

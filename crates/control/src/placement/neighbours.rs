@@ -64,7 +64,8 @@ impl Ring {
         &self.neighbours[node.index()]
     }
 
-    fn fits(&self, set: &[NodeId], node: NodeId) -> bool {
+    /// Whether `node` is on none of the machines of `set`.
+    pub fn fits(&self, set: &[NodeId], node: NodeId) -> bool {
         set.iter().all(|other| self.machines[other.index()] != self.machines[node.index()])
     }
 
