@@ -110,6 +110,8 @@ fn a_new_node_takes_shards_over_while_others_are_still_filling() {
         topology.shards.iter().any(|shard| topology.member(shard.owner.node).address == world.hosts[NODES].address)
     });
     assert!(world.topology().shards_moving() > 0);
-    let (generations, _) = world.count_during(ms(100_000));
-    assert!(generations <= 10 && world.unrepaired().is_none(), "{generations}: {:?}", world.unrepaired());
+    let first = world.topology().generation;
+    let took = world.time_until(|world| world.unrepaired().is_none());
+    let switches = (world.topology().generation.0 - first.0) as u32;
+    assert!(took / switches >= ms(5000), "{switches} switches paused the ticks in {took:?}");
 }
