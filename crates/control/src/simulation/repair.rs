@@ -29,11 +29,11 @@ pub(super) fn keep_one_turn(filling: &mut Vec<&Shard>, with_bases: &HashRanges) 
     });
 }
 
-/// Each node has 48 replicas, so an empty one needs 48 times `fetching_takes`.
-fn cluster(seed: u64, spares: usize, fetching_takes: Duration) -> World {
+/// Each node has 48 replicas, so an empty one needs about half a minute.
+fn cluster(seed: u64, spares: usize) -> World {
     let mut world = World::new(seed, Shape { workers: 2, spares, ..shape(NODES) }, None);
     world.await_repair(ms(30_000)).unwrap();
-    world.fetching_takes = fetching_takes;
+    world.fetching_takes = ms(500);
     world.filling_needs_ticks = true;
     world
 }
@@ -74,7 +74,7 @@ impl World {
 #[test]
 fn a_rolling_restart_never_leaves_a_shard_with_one_whole_copy() {
     for seed in 0..10 {
-        let mut world = cluster(seed, 0, ms(500));
+        let mut world = cluster(seed, 0);
         (0..NODES).for_each(|host| world.plan_restart(9 * host as u64, host));
         let exposure = world.watch_replicas(9 * NODES as u64);
         println!("seed {seed}: {exposure:?}");
@@ -86,7 +86,7 @@ fn a_rolling_restart_never_leaves_a_shard_with_one_whole_copy() {
 #[test]
 fn copies_are_whole_within_twenty_seconds_of_three_troubles_that_overlap() {
     for seed in 0..20 {
-        let mut world = cluster(seed, 0, ms(500));
+        let mut world = cluster(seed, 0);
         // They are neighbours, so they share shards. The one that is lost for good is no voter.
         let first = world.rng.random_range(1..NODES - 2);
         let [pause_at, restart_at, loss_at] = [(); 3].map(|()| world.rng.random_range(0..6));
@@ -102,7 +102,7 @@ fn copies_are_whole_within_twenty_seconds_of_three_troubles_that_overlap() {
 
 #[test]
 fn a_new_node_takes_shards_over_while_others_are_still_filling() {
-    let mut world = cluster(0, 1, ms(2000));
+    let mut world = cluster(0, 1);
     world.wants_checkpoints = true;
     world.start(NODES);
     world.time_until(|world| {
