@@ -28,17 +28,20 @@ pub(super) fn offers(site: &Site, ring: &Ring, shards: &[(Shard, &Holders)]) -> 
     let mut returns = Vec::new();
     for (position, (shard, held)) in shards.iter().enumerate() {
         let offer = |to| Offer { shard: position, to };
-        begun.extend(held.goal_owner.filter(|node| *node != shard.owner.node).map(offer));
+        let middle = u128::from(shard.range.first) + shard.range.width() / 2;
+        let is_away = |node: NodeId| !homes[node.index()].contains(&middle);
+        let goal_owner = held.goal_owner.filter(|node| *node != shard.owner.node);
+        begun.extend(goal_owner.map(|node| (is_away(node), offer(node))));
         for node in returning(site, shard) {
             // A node's own shards were backed by its neighbours, and now lie apart from the rest of their owners'.
             let strangers = held.copies.iter().filter(|copy| !ring.neighbours(node).contains(&copy.node)).count();
             let is_with_stranger = !ring.neighbours(node).contains(&shard.owner.node);
-            let is_away = !homes[node.index()].contains(&(u128::from(shard.range.first) + shard.range.width() / 2));
-            returns.push(((is_with_stranger, is_away, runs[position], strangers), offer(node)));
+            returns.push(((is_with_stranger, is_away(node), runs[position], strangers), offer(node)));
         }
     }
     returns.sort_by_key(|(cost, _)| *cost);
-    begun.into_iter().chain(returns.into_iter().map(|(_, offer)| offer)).collect()
+    begun.sort_by_key(|(cost, _)| *cost);
+    begun.into_iter().map(|(_, offer)| offer).chain(returns.into_iter().map(|(_, offer)| offer)).collect()
 }
 
 /// The key hashes that each member would own in a new cluster. Unless the members have changed, it owned those before.
