@@ -9,7 +9,9 @@ mod credentials;
 mod demo;
 mod drain;
 mod files;
+mod init;
 mod local_cluster;
+mod local_paths;
 mod output;
 mod process;
 mod remote;
@@ -20,7 +22,7 @@ mod up;
 
 use std::process::ExitCode;
 
-use clap::{CommandFactory, Parser, Subcommand};
+use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 
 #[global_allocator]
 static ALLOCATOR: heap::Allocator = heap::Allocator;
@@ -44,6 +46,8 @@ enum Command {
     Up(up::Arguments),
     /// Run one node of a cluster
     Node(serve::Arguments),
+    /// Found a cluster, once its nodes are running
+    Init(init::Arguments),
     /// Show a cluster's state
     Status(status::Arguments),
     /// Move everything off a node, so that it can be stopped
@@ -64,6 +68,7 @@ impl Command {
             Self::Demo(arguments) => demo::run(arguments).await,
             Self::Up(arguments) => up::run(arguments).await,
             Self::Node(arguments) => serve::run(arguments).await,
+            Self::Init(arguments) => init::run(arguments).await,
             Self::Status(arguments) => status::run(arguments).await,
             Self::Drain(arguments) => drain::run(arguments).await,
             Self::Load(arguments) => files::load::run(arguments).await,
@@ -75,8 +80,10 @@ impl Command {
 }
 
 fn main() -> ExitCode {
-    let outcome = config_file::adopt(CommandLine::command()).and_then(|()| {
-        let command = CommandLine::parse().command;
+    // It reads the environment as it is built, so it is built again once the file has added to that.
+    let grammar = || local_paths::only(CommandLine::command());
+    let outcome = config_file::adopt(grammar()).and_then(|()| {
+        let command = CommandLine::from_arg_matches(&grammar().get_matches())?.command;
         let runtime =
             process::runtime(if let Command::Node(node) = &command { node.cores() } else { process::cores() })?;
         let outcome = runtime.block_on(command.run());

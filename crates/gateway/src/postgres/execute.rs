@@ -214,7 +214,7 @@ impl Connection {
             };
             return Ok(Rows::new(
                 plan.schema(),
-                self.interrupt.guard(&mut self.wire, plan.run(time, parameters)).await?,
+                self.interrupt.guard(&mut self.wire, plan.run(time, self.transaction.now(), parameters)).await?,
             ));
         }
         let (plan, source) = match subject {
@@ -269,8 +269,10 @@ impl Connection {
         let plan = self.plan_confirmed(parsed, subject).await?;
         refuse_provisional(plan.named().iter())?;
         let (scan, columns) = (Arc::new(plan.subscription(values)?), plan.schema_for(values)?);
+        let merge = matches!(subject, Statement::Subscribe(sql::Subscribe { merge: true, .. }));
         // In this protocol a client says nothing while it receives, so there is never any contact.
-        let request = node::Subscribe { scan, named: plan.named().to_vec(), start, contact: node::Contact::default() };
+        let request =
+            node::Subscribe { scan, named: plan.named().to_vec(), start, merge, contact: node::Contact::default() };
         let changes = self.frontend.node.subscribe(request);
         let changes = self.interrupt.guard(&mut self.wire, changes).await?;
         Ok(Rows::subscription(&columns, self.while_allowed(changes)))
@@ -334,11 +336,15 @@ impl Connection {
         if !(is_last && self.transaction.is_blank()) {
             return self.write(parsed, subject, parameters).await;
         }
+        let now = self.transaction.now();
         let mut attempt = 1;
         loop {
             let rows = self.write(parsed, subject, parameters).await?;
             match self.transaction.commit().await {
-                Err(error) if error.sqlstate == SqlState::SERIALIZATION_FAILURE && attempt < ATTEMPTS => attempt += 1,
+                Err(error) if error.sqlstate == SqlState::SERIALIZATION_FAILURE && attempt < ATTEMPTS => {
+                    self.transaction.restart(now);
+                    attempt += 1;
+                }
                 Err(error) => return Err(error),
                 Ok(()) => {
                     self.interrupt.mark_committed();
