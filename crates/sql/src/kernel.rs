@@ -21,12 +21,14 @@ mod spread;
 mod storable;
 mod template;
 mod text;
+mod zoned;
 
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, Float64Array};
 use arrow::compute::kernels::concat_elements::concat_elements_dyn;
-use arrow::datatypes::{DataType, Decimal128Type, Float64Type, Int64Type};
+use arrow::datatypes::{Decimal128Type, Float64Type, Int64Type};
+use repr::SqlType;
 use serde::{Deserialize, Serialize};
 
 pub use arithmetic::Arithmetic;
@@ -43,9 +45,10 @@ pub use room::{Room, VIEW_BYTES, longest_text_bytes, text_bytes};
 pub use spread::{FLOAT_PIECES, Spread};
 pub use storable::storable;
 pub use template::check_template;
-pub use text::invalid as invalid_text;
+pub use text::{invalid as invalid_text, parse_instants};
+pub use zoned::{FUTURE, Zoned};
 
-use crate::{Error, Result, SqlState, types};
+use crate::{Error, Result, SqlState};
 
 /// Each gives NULL where its last argument is NULL.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -102,6 +105,12 @@ pub enum Kernel {
     Age,
     /// Of a zone's name and a timestamp.
     AtZone,
+    /// Of a zone's name, an interval and a timestamp.
+    Zoned(Zoned),
+    /// Of the same: the argument at which that function crosses the timestamp, after so many earlier crossings. NULL if none.
+    Crossing(Zoned, u8),
+    /// Of a zone's name, and an instant to print or a text to read as one.
+    ZonedText,
     /// Of a template and a timestamp.
     Print,
     /// Of a template and a text.
@@ -117,7 +126,7 @@ pub enum Kernel {
 impl Kernel {
     /// Whether it may give NULL although no argument is.
     pub fn makes_nulls(self) -> bool {
-        matches!(self, Self::Spread(Spread::Variance { .. }) | Self::Captured { .. })
+        matches!(self, Self::Spread(Spread::Variance { .. }) | Self::Captured { .. } | Self::Crossing(_, 1..))
     }
 
     /// Whether its first argument is a pattern. That may be given once for all rows.
@@ -126,7 +135,7 @@ impl Kernel {
     }
 
     /// Applies the kernel to equally long columns.
-    pub fn apply(self, args: &[ArrayRef], result: &DataType, mut room: Room) -> Result<ArrayRef> {
+    pub fn apply(self, args: &[ArrayRef], result: &SqlType, mut room: Room) -> Result<ArrayRef> {
         match (self, args) {
             (Self::Arithmetic(arithmetic), [left, right]) => arithmetic.apply(left, right, result),
             (Self::Cast, [value]) => convert(value, result),
@@ -166,6 +175,11 @@ impl Kernel {
             (Self::Truncate(period), [value]) => period.starts(value),
             (Self::Age, [end, start]) => calendar::ages(end, start),
             (Self::AtZone, [zone, value]) => calendar::at_zones(zone, value, result),
+            (Self::Zoned(function), [zone, by, value]) => function.apply(None, [zone, by, value], result),
+            (Self::Crossing(function, index), [zone, by, bound]) => {
+                function.apply(Some(index), [zone, by, bound], result)
+            }
+            (Self::ZonedText, [zone, value]) => zoned::convert_text(zone, value),
             (Self::Print, [template, value]) => {
                 room.take(4 * text_bytes(template)).and_then(|()| template::print(template, value))
             }
@@ -194,7 +208,7 @@ fn finite(arguments: &[ArrayRef], values: &ArrayRef) -> Result<ArrayRef> {
 fn exponential(exponent: f64) -> Result<f64> {
     let result = math::exp(exponent);
     if (result.is_infinite() || result == 0.0) && exponent.is_finite() {
-        return Err(out_of_range(&DataType::Float64));
+        return Err(out_of_range(&SqlType::Float64));
     }
     Ok(one_nan_and_zero(result))
 }
@@ -217,7 +231,7 @@ fn power(base: f64, exponent: f64) -> Result<f64> {
     let result = libm::pow(base, exponent);
     let has_underflowed = result == 0.0 && base != 0.0;
     if (result.is_infinite() || has_underflowed) && base.is_finite() && exponent.is_finite() {
-        return Err(out_of_range(&DataType::Float64));
+        return Err(out_of_range(&SqlType::Float64));
     }
     Ok(one_nan_and_zero(result))
 }
@@ -245,7 +259,7 @@ fn ordinal(values: &ArrayRef) -> ArrayRef {
     }
 }
 
-pub fn out_of_range(data_type: &DataType) -> Error {
+pub fn out_of_range(data_type: &SqlType) -> Error {
     let sqlstate = if data_type.is_numeric() { SqlState::NUMERIC_OUT_OF_RANGE } else { SqlState::DATETIME_OVERFLOW };
-    Error::new(sqlstate, format!("{} out of range", types::name(data_type).to_lowercase()))
+    Error::new(sqlstate, format!("{} out of range", data_type.to_string().to_lowercase()))
 }

@@ -9,8 +9,9 @@ use std::sync::Arc;
 
 use anyhow::{Result, anyhow, bail, ensure};
 use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, StringArray};
-use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
-use sql::Relation;
+use arrow::datatypes::{Field, Schema, SchemaRef};
+
+use sql::{Relation, SqlType};
 
 use super::folders::Partition;
 use super::options::{DateOrder, DecimalMark, Options};
@@ -76,7 +77,7 @@ impl Fitter {
         for (target, given) in self.columns.fields().iter().zip(given) {
             let name = target.name();
             if let Some((field, values)) = given {
-                let values = self.respelled(values, target.data_type())?;
+                let values = self.respelled(values, &SqlType::of_field(target))?;
                 fields.push(field.with_name(name).with_data_type(values.data_type().clone()).with_nullable(true));
                 columns.push(values);
             } else if name != sql::DIFF {
@@ -105,21 +106,17 @@ impl Fitter {
         }
     }
 
-    fn respelled(&self, values: ArrayRef, to: &DataType) -> Result<ArrayRef> {
-        if sql::canonical(values.data_type()) != DataType::Utf8 {
+    fn respelled(&self, values: ArrayRef, to: &SqlType) -> Result<ArrayRef> {
+        if SqlType::holding(values.data_type()) != SqlType::Text {
             return Ok(values);
         }
         let respell: fn(&str) -> Option<String> = match (to, self.options.date_order) {
-            (DataType::Date32 | DataType::Timestamp(..), Some(DateOrder::Dmy)) => {
-                |text| year_first(text, DateOrder::Dmy)
-            }
-            (DataType::Date32 | DataType::Timestamp(..), Some(DateOrder::Mdy)) => {
-                |text| year_first(text, DateOrder::Mdy)
-            }
+            (SqlType::Date | SqlType::Timestamp(..), Some(DateOrder::Dmy)) => |text| year_first(text, DateOrder::Dmy),
+            (SqlType::Date | SqlType::Timestamp(..), Some(DateOrder::Mdy)) => |text| year_first(text, DateOrder::Mdy),
             _ if to.is_numeric() && self.options.decimal_mark == Some(DecimalMark::Comma) => with_decimal_point,
             _ => return Ok(values),
         };
-        let texts = sql::convert(&values, &DataType::Utf8)?;
+        let texts = sql::convert(&values, &SqlType::Text)?;
         let respelled = |text| respell(text).map_or(Cow::Borrowed(text), Cow::Owned);
         Ok(Arc::new(StringArray::from_iter(texts.as_string::<i32>().iter().map(|text| text.map(respelled)))))
     }

@@ -11,6 +11,7 @@ use arrow::compute::cast_with_options;
 use arrow::compute::kernels::cmp::distinct;
 use arrow::compute::kernels::zip::zip;
 use arrow::datatypes::{DataType, Date32Type, Field, Float32Type, Float64Type};
+use repr::SqlType;
 
 use super::require_whole_microseconds;
 use crate::kernel::decimal::Decimal;
@@ -36,22 +37,22 @@ pub enum Rounding {
 
 /// Whether a column of type `to` can take the values of `source` with their meaning. An extension type has another
 /// meaning than what stores it: a month of pandas is stored as an integer.
-pub(super) fn is_convertible(source: &Field, array: &ArrayRef, to: &DataType) -> bool {
-    let from = types::canonical(source.data_type());
+pub(super) fn is_convertible(source: &Field, array: &ArrayRef, to: &SqlType) -> bool {
+    let from = SqlType::holding(source.data_type());
     match source.extension_type_name() {
         _ if array.logical_null_count() == array.len() => true,
-        Some(UUID_EXTENSION) => *source.data_type() == DataType::FixedSizeBinary(16) && *to == DataType::Utf8,
-        Some(JSON_EXTENSION) => from == DataType::Utf8 && *to == DataType::Utf8,
+        Some(UUID_EXTENSION) => *source.data_type() == DataType::FixedSizeBinary(16) && *to == SqlType::Text,
+        Some(JSON_EXTENSION) => from == SqlType::Text && *to == SqlType::Text,
         Some(_) => false,
-        None if from == DataType::Utf8 => true,
-        None if *to == DataType::Utf8 => is_number(&from) || from.is_temporal() || from == DataType::Boolean,
-        None if *to == DataType::Boolean => from == *to || from.is_integer(),
-        None => is_number(&from) && is_number(to) || types::common(&from, to).is_some(),
+        None if from == SqlType::Text => true,
+        None if *to == SqlType::Text => from.is_numeric() || from.is_temporal() || from == SqlType::Boolean,
+        None if *to == SqlType::Boolean => from == *to || from.is_integer(),
+        None => from.is_numeric() && to.is_numeric() || types::common(&from, to).is_some(),
     }
 }
 
 /// `array` must have passed [`is_convertible`]. An error's hint, if any, goes on from the value: "1.5, which ...".
-pub(super) fn exactly(array: &ArrayRef, to: &DataType, rounding: Rounding) -> Result<ArrayRef> {
+pub(super) fn exactly(array: &ArrayRef, to: &SqlType, rounding: Rounding) -> Result<ArrayRef> {
     let from = array.data_type();
     match from {
         DataType::Dictionary(_, values) => return exactly(&cast_with_options(array, values, &STRICT)?, to, rounding),
@@ -61,13 +62,13 @@ pub(super) fn exactly(array: &ArrayRef, to: &DataType, rounding: Rounding) -> Re
         _ => require_whole_microseconds(array)?,
     }
     match (from, to) {
-        _ if from == to => Ok(array.clone()),
-        _ if array.logical_null_count() == array.len() => Ok(new_null_array(to, array.len())),
+        _ if *from == to.arrow() => Ok(array.clone()),
+        _ if array.logical_null_count() == array.len() => Ok(new_null_array(&to.arrow(), array.len())),
         (DataType::FixedSizeBinary(_), _) => Ok(uuid_texts(array)),
-        _ if types::canonical(from) == DataType::Utf8 => from_text(&convert(array, &DataType::Utf8)?, to, rounding),
-        _ if is_number(from) => from_number(array, to, rounding),
-        (DataType::Timestamp(_, zone), DataType::Date32) => dates_of_midnights(array, zone.as_deref()),
-        (DataType::Timestamp(_, Some(zone)), DataType::Timestamp(_, None)) => {
+        _ if SqlType::holding(from) == SqlType::Text => from_text(&convert(array, &SqlType::Text)?, to, rounding),
+        _ if from.is_numeric() => from_number(array, to, rounding),
+        (DataType::Timestamp(_, zone), SqlType::Date) => dates_of_midnights(array, zone.as_deref()),
+        (DataType::Timestamp(_, Some(zone)), &types::TIMESTAMP) => {
             let readings = convert(array, to)?;
             require(are_equal(&instants_in(&readings, Some(zone))?, &readings)?, HAS_ZONE)?;
             Ok(readings)
@@ -91,34 +92,30 @@ fn require(is_exact: bool, why_not: &str) -> Result<()> {
     }
 }
 
-fn is_number(data_type: &DataType) -> bool {
-    data_type.is_numeric()
-}
-
 fn are_equal(left: &ArrayRef, right: &ArrayRef) -> Result<bool> {
     Ok(distinct(left, right)?.true_count() == 0)
 }
 
-fn from_number(numbers: &ArrayRef, to: &DataType, rounding: Rounding) -> Result<ArrayRef> {
+fn from_number(numbers: &ArrayRef, to: &SqlType, rounding: Rounding) -> Result<ArrayRef> {
     let from = numbers.data_type();
-    let widened = types::canonical(from);
+    let widened = SqlType::holding(from);
     let is_cast_exactly = match to {
-        _ if *from == DataType::UInt64 || !is_number(to) => false,
-        DataType::Float64 if from.is_integer() => are_small_integers(numbers)?,
-        DataType::Float64 => {
+        _ if *from == DataType::UInt64 || !to.is_numeric() => false,
+        SqlType::Float64 if from.is_integer() => are_small_integers(numbers)?,
+        SqlType::Float64 => {
             let is_short = |digits: types::Digits| usize::from(digits.whole + digits.scale) <= KEPT_DIGITS;
             from.is_floating() || types::Digits::of(&widened).is_some_and(is_short)
         }
         _ if from.is_floating() => to.is_integer() && are_small_integers(numbers)?,
-        DataType::Decimal128(_, places) if matches!(widened, DataType::Decimal128(_, own) if own <= *places) => true,
+        SqlType::Decimal(_, places) if matches!(widened, SqlType::Decimal(_, own) if own <= *places) => true,
         _ => from.is_integer(),
     };
     if is_cast_exactly {
         return convert(numbers, to);
     }
-    if matches!(widened, DataType::Decimal128(..))
+    if matches!(widened, SqlType::Decimal(..))
         && !to.is_floating()
-        && is_number(to)
+        && to.is_numeric()
         && let Ok(converted) = super::losslessly(numbers, to)
     {
         return Ok(converted);
@@ -126,9 +123,9 @@ fn from_number(numbers: &ArrayRef, to: &DataType, rounding: Rounding) -> Result<
     let texts = match from {
         DataType::UInt64 => cast_with_options(numbers, &DataType::Utf8, &STRICT)?,
         DataType::Float32 => real_texts(numbers)?,
-        _ => convert(numbers, &DataType::Utf8)?,
+        _ => convert(numbers, &SqlType::Text)?,
     };
-    if from.is_floating() && is_number(to) && rounding == Rounding::Refused {
+    if from.is_floating() && to.is_numeric() && rounding == Rounding::Refused {
         require_all_digits(numbers, texts.as_string())?;
     }
     from_text(&texts, to, rounding)
@@ -137,14 +134,14 @@ fn from_number(numbers: &ArrayRef, to: &DataType, rounding: Rounding) -> Result<
 /// Whether each number is whole, and so small that a double tells it from its neighbours.
 fn are_small_integers(numbers: &ArrayRef) -> Result<bool> {
     let limit = (1_u64 << f64::MANTISSA_DIGITS) as f64;
-    let doubles = convert(numbers, &DataType::Float64)?;
+    let doubles = convert(numbers, &SqlType::Float64)?;
     Ok(doubles.as_primitive::<Float64Type>().iter().flatten().all(|x| x.abs() < limit && x as i64 as f64 == x))
 }
 
 /// The shortest text of a large float ends in zeros that are not its value's, and it is unknown which of the two is meant.
 fn require_all_digits(floats: &ArrayRef, texts: &StringArray) -> Result<()> {
     let limit = f64::from(1_u32 << f32::MANTISSA_DIGITS);
-    let doubles = convert(floats, &DataType::Float64)?;
+    let doubles = convert(floats, &SqlType::Float64)?;
     let pairs = doubles.as_primitive::<Float64Type>().iter().flatten().zip(texts.iter().flatten());
     let mut large = pairs.filter(|(x, _)| x.abs() > limit && x.fract() == 0.0);
     let agree =
@@ -173,39 +170,37 @@ fn uuid_texts(uuids: &ArrayRef) -> ArrayRef {
     Arc::new(uuids.as_fixed_size_binary().iter().map(|uuid| uuid.map(spell)).collect::<StringArray>())
 }
 
-fn from_text(array: &ArrayRef, to: &DataType, rounding: Rounding) -> Result<ArrayRef> {
+fn from_text(array: &ArrayRef, to: &SqlType, rounding: Rounding) -> Result<ArrayRef> {
     let texts = array.as_string::<i32>();
     let all = |test: &dyn Fn(&str) -> bool| texts.iter().flatten().all(test);
     let may_round = rounding == Rounding::Allowed;
-    if matches!(to, DataType::Date32 | DataType::Timestamp(..)) {
+    if matches!(to, SqlType::Date | SqlType::Timestamp(..)) {
         require(all(&|text| !is_ambiguous_date(text)), IS_AMBIGUOUS)?;
     }
     let values = match convert(array, to) {
         // A data frame writes 12.0 for an integer, once its column has a NULL.
-        Err(_) if to.is_integer() => {
-            convert(&from_text(array, &DataType::Decimal128(types::MAX_DIGITS, 0), rounding)?, to)
-        }
+        Err(_) if to.is_integer() => convert(&from_text(array, &SqlType::Decimal(types::MAX_DIGITS, 0), rounding)?, to),
         values => values,
     }?;
     match to {
-        DataType::Decimal128(_, places) => require(may_round || all(&|text| fits_places(text, *places)), WOULD_ROUND)?,
-        DataType::Float64 => {
+        SqlType::Decimal(_, places) => require(may_round || all(&|text| fits_places(text, *places)), WOULD_ROUND)?,
+        SqlType::Float64 => {
             let mut pairs = texts.iter().flatten().zip(values.as_primitive::<Float64Type>().iter().flatten());
             require(may_round || pairs.all(|(text, double)| names_double(text, double)), WOULD_ROUND)?;
         }
-        DataType::Date32 if !all(&|text| !has_time(text)) => {
+        SqlType::Date if !all(&|text| !has_time(text)) => {
             let timed: ArrayRef = Arc::new(StringArray::from_iter(texts.iter().map(|it| it.filter(|it| has_time(it)))));
             let midnights = convert(&convert(&timed, to)?, &types::TIMESTAMP)?;
             let are_midnights = are_equal(&convert(&timed, &types::TIMESTAMP)?, &midnights)?;
             require(are_midnights && all(&has_whole_microseconds), HAS_TIME)?;
         }
-        DataType::Timestamp(_, None) if !all(&|text| !may_name_zone(text)) => {
+        &types::TIMESTAMP if !all(&|text| !may_name_zone(text)) => {
             let instants = convert(&convert(array, &types::timestamptz())?, to)?;
             require(are_equal(&instants, &values)?, HAS_ZONE)?;
         }
         _ => {}
     }
-    if matches!(to, DataType::Timestamp(..) | DataType::Interval(_)) {
+    if matches!(to, SqlType::Timestamp(..) | SqlType::Interval) {
         require(all(&has_whole_microseconds), IS_TOO_FINE)?;
     }
     Ok(values)
@@ -279,7 +274,7 @@ fn has_whole_microseconds(text: &str) -> bool {
 fn instants_in(readings: &ArrayRef, zone: Option<&str>) -> Result<ArrayRef> {
     let readings = convert(readings, &types::TIMESTAMP)?;
     let Some(zone) = zone.filter(|zone| *zone != "UTC") else { return Ok(readings) };
-    let texts = convert(&readings, &DataType::Utf8)?;
+    let texts = convert(&readings, &SqlType::Text)?;
     let zoned = texts.as_string::<i32>().iter().map(|text| text.map(|text| format!("{text} {zone}")));
     let zoned: ArrayRef = Arc::new(zoned.collect::<StringArray>());
     convert(&convert(&zoned, &types::timestamptz())?, &types::TIMESTAMP)
@@ -288,7 +283,7 @@ fn instants_in(readings: &ArrayRef, zone: Option<&str>) -> Result<ArrayRef> {
 /// The day that starts in `zone` at each instant. That is the instant's day in UTC or, east of Greenwich, the next.
 fn dates_of_midnights(stamps: &ArrayRef, zone: Option<&str>) -> Result<ArrayRef> {
     let instants = convert(stamps, &types::TIMESTAMP)?;
-    let same_days = convert(&instants, &DataType::Date32)?;
+    let same_days = convert(&instants, &SqlType::Date)?;
     let is_next = distinct(&instants_in(&same_days, zone)?, &instants)?;
     if is_next.true_count() == 0 {
         return Ok(same_days);

@@ -162,7 +162,9 @@ fn column_type(data_type: &DataType) -> Option<String> {
         DataType::Float16 | DataType::Float32 => Some("DOUBLE PRECISION".to_owned()),
         DataType::Time32(_) | DataType::Time64(_) => None,
         DataType::Null | DataType::Utf8 | DataType::LargeUtf8 | DataType::Utf8View => Some("TEXT".to_owned()),
-        known if *known == DataType::Boolean || known.is_primitive() => Some(postgres_type(known).name().to_owned()),
+        known if *known == DataType::Boolean || known.is_primitive() => {
+            Some(postgres_type(&sql::SqlType::of(known)).name().to_owned())
+        }
         _ => None,
     }
 }
