@@ -137,6 +137,7 @@ wrong. An entry describes the commit that it names, and is not kept up to date.
 - [285](285-why-did-leaders-resign-on-an-overloaded-machine.md) Why did leaders resign on an overloaded machine?
 - [340](340-who-may-found-a-cluster.md) Who may found a cluster?
 - [330](330-how-does-a-subscriber-hear-every-time.md) How does a subscriber hear every time?
+- [370](370-how-does-a-view-keep-its-time-zone.md) How does a view keep its time zone?
 
 ## Bugs
 
