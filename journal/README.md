@@ -136,6 +136,8 @@ wrong. An entry describes the commit that it names, and is not kept up to date.
 - [240](240-how-is-a-statement-stopped-at-its-memory.md) How is a statement stopped at its memory?
 - [285](285-why-did-leaders-resign-on-an-overloaded-machine.md) Why did leaders resign on an overloaded machine?
 - [340](340-who-may-found-a-cluster.md) Who may found a cluster?
+- [350](350-how-does-a-value-of-a-file-arrive-exactly.md) How does a value of a file arrive exactly?
+- [351](351-why-could-a-view-not-join-forty-tables.md) Why could a view not join forty tables?
 - [330](330-how-does-a-subscriber-hear-every-time.md) How does a subscriber hear every time?
 - [370](370-how-does-a-view-keep-its-time-zone.md) How does a view keep its time zone?
 
