@@ -1,9 +1,9 @@
 //! One request to a node's HTTP port. A failure says which of the address, the node and the credentials to look at.
 
-use std::io::ErrorKind;
+use std::io::{self, ErrorKind};
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Result, anyhow, bail};
 use bytes::Bytes;
 use client::Login;
 use gateway::{HTTP_PORT_OFFSET, NODE_NAME};
@@ -39,7 +39,8 @@ pub async fn is_ready(address: &str, login: Option<&Login>) -> bool {
 }
 
 async fn text(address: &str, login: Option<&Login>, path: &str, body: Option<&Value>) -> Result<String> {
-    let target = http_port_of(address).with_context(|| format!("\"{address}\" is not a node's name. {NAMING}"))?;
+    let target =
+        http_port_of(address).ok_or_else(|| Refused(format!("\"{address}\" is not a node's name. {NAMING}")))?;
     let response = timeout(TIME_LIMIT, send(address, &target, login, request(&target, login, path, body)?)).await;
     let (status, body) =
         response.map_err(|_| anyhow!("node {address} did not answer in {TIME_LIMIT:?}; ask another"))??;
@@ -59,7 +60,7 @@ fn http_port_of(address: &str) -> Option<String> {
 }
 
 fn stranger(address: &str) -> anyhow::Error {
-    anyhow!("{address} is not a Deltrie node. {NAMING}")
+    Refused(format!("{address} is not a Deltrie node. {NAMING}")).into()
 }
 
 fn request(target: &str, login: Option<&Login>, path: &str, body: Option<&Value>) -> Result<Request<String>> {
@@ -89,19 +90,26 @@ async fn send(
             let look = |bytes: &[u8]| _ = speaks_tls.get_or_insert(bytes.starts_with(TLS_ALERT));
             let response = exchange(InspectReader::new(socket, look), request).await;
             if speaks_tls == Some(true) {
-                bail!("node {address} speaks TLS; give --credentials");
+                bail!(Refused(format!("node {address} speaks TLS; give --credentials")));
             }
             response
         }
         Some(login) => {
-            let advice = || format!("{address} is not a node that was started with these --credentials");
-            exchange(login.secure(socket, NODE_NAME).await.with_context(advice)?, request).await
+            let secured = login.secure(socket, NODE_NAME).await;
+            exchange(secured.map_err(|error| failed_handshake(address, error))?, request).await
         }
     };
     response.map_err(|error| match error.is_parse() {
         true => stranger(address),
         false => anyhow!("{address} hung up ({error}), so it has just stopped, or is no node. {NAMING}"),
     })
+}
+
+/// Only what TLS itself objects to is final. The connection may also have broken because the node stopped.
+fn failed_handshake(address: &str, error: anyhow::Error) -> anyhow::Error {
+    let why = format!("{address} is not a node that was started with these --credentials: {error}");
+    let is_final = error.downcast_ref().is_some_and(|error: &io::Error| error.kind() == ErrorKind::InvalidData);
+    if is_final { Refused(why).into() } else { anyhow!(why) }
 }
 
 async fn exchange(
