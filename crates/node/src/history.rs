@@ -20,7 +20,7 @@ const MIN_PAUSE: Duration = Duration::from_secs(1);
 const MAX_SAMPLES: usize = 900;
 const MAX_EVENTS: usize = 200;
 
-/// One second. The five parts of `freshness_ms` are those of its slowest tick.
+/// One second. The parts of `freshness_ms` are those of its slowest tick.
 #[derive(Clone, Copy, Debug, Default, Serialize)]
 pub struct Sample {
     /// When it ended, by this node's clock.
@@ -30,7 +30,7 @@ pub struct Sample {
     pub ticks: u32,
     /// Ticks that left input waiting, on any node.
     pub full_ticks: u32,
-    /// The longest from a write's arrival, at any node, to its commit. With no commit, the time since the last.
+    /// The longest from a write's arrival, at any node, until every view has it. With no commit, the time since the last.
     pub freshness_ms: f64,
     /// Waiting for a tick to open.
     pub queued_ms: f64,
@@ -40,6 +40,8 @@ pub struct Sample {
     pub saving_ms: f64,
     /// From then until every node was done, and the commit was agreed.
     pub committing_ms: f64,
+    /// By how much the stalest view was behind that commit. One in its first build does not count.
+    pub lagging_ms: f64,
     /// With no commit at all.
     pub stalled_ms: f64,
 }
@@ -117,16 +119,18 @@ impl History {
         self.note(severity, format!("Generation {}: {}", topology.generation, topology.cause));
     }
 
-    /// Counts a tick that has committed.
-    pub fn count(&mut self, demand: Demand, timing: Timing) {
+    /// Counts a tick that has committed, while the stalest view was behind by `lag`.
+    pub fn count(&mut self, demand: Demand, timing: Timing, lag: Duration) {
         let (sample, updates) = &mut self.current;
         *updates += demand.updates.saturating_sub(std::mem::replace(&mut self.generation_updates, demand.updates));
         sample.ticks += 1;
         sample.full_ticks += u32::from(demand.backlog);
         let queued_ms = f64::from(demand.waited_ms).max(millis(timing.waited));
-        if queued_ms + millis(timing.committed) > sample.freshness_ms {
+        let freshness_ms = queued_ms + millis(timing.committed + lag);
+        if freshness_ms > sample.freshness_ms {
             *sample = Sample {
-                freshness_ms: queued_ms + millis(timing.committed),
+                freshness_ms,
+                lagging_ms: millis(lag),
                 queued_ms,
                 computing_ms: millis(timing.computed),
                 saving_ms: millis(timing.voted.saturating_sub(timing.computed)),
@@ -217,13 +221,14 @@ mod tests {
     fn a_second_has_the_sum_of_its_ticks_updates_and_the_parts_of_the_slowest() {
         let (mut history, ms) = (History::default(), Duration::from_millis);
         let timing = |committed| Timing { waited: ms(1), computed: ms(10), voted: ms(12), committed: ms(committed) };
-        history.count(Demand { updates: 100, waited_ms: 70, backlog: true }, timing(20));
-        history.count(Demand { updates: 300, waited_ms: 5, backlog: false }, timing(60));
+        history.count(Demand { updates: 100, waited_ms: 70, backlog: true }, timing(20), ms(500));
+        history.count(Demand { updates: 300, waited_ms: 5, backlog: false }, timing(60), ms(0));
         history.end_sample(ms(2000), ms(1));
         history.end_sample(ms(1000), ms(1001));
 
         let [busy, stalled] = history.samples()[..] else { panic!("two seconds have ended") };
-        assert_eq!((busy.updates_per_s, busy.ticks, busy.full_ticks, busy.freshness_ms), (150.0, 2, 1, 90.0));
+        assert_eq!((busy.updates_per_s, busy.ticks, busy.full_ticks, busy.freshness_ms), (150.0, 2, 1, 590.0));
+        assert_eq!(busy.lagging_ms, 500.0);
         assert_eq!([busy.queued_ms, busy.computing_ms, busy.saving_ms, busy.committing_ms], [70.0, 10.0, 2.0, 8.0]);
         assert_eq!((stalled.updates_per_s, stalled.freshness_ms, stalled.stalled_ms), (0.0, 1001.0, 1001.0));
     }

@@ -232,6 +232,11 @@ impl Node {
         self.0.ingest.admission.lock().is_locked(table)
     }
 
+    /// Whether a lock or a lagging view does.
+    pub fn holds_back(&self, table: repr::RelationId) -> bool {
+        self.0.ingest.admission.lock().holds_back(table)
+    }
+
     /// Takes over the producer called `name`, ending its older streams on every node.
     pub async fn producer(&self, name: &str, permission: Permission) -> Result<Producer> {
         Producer::claim(self.0.ingest.clone(), name, permission).await

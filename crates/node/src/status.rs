@@ -154,6 +154,12 @@ pub struct ArrangementStatus {
     pub batches: usize,
     /// The time through which it is complete. It is `None` while it is being built.
     pub frontier: Option<u64>,
+    /// By how much that is behind the last commit.
+    pub lag_ms: Option<u64>,
+    /// The CPU time that has gone into computing it since the process started.
+    pub cpu_seconds: f64,
+    /// The share of a core that has in the last few seconds.
+    pub cpu_share: f64,
     /// Why it can't be read, if it has failed or a row makes it fail. Only one worker knows of such a row.
     pub failure: Option<String>,
     /// Whether it is being built or caught up outside the tick.
@@ -392,6 +398,7 @@ async fn with_errors_of_rows(mut status: WorkerStatus, views: Vec<(ArrangementId
 
 fn worker_status(worker_state: &WorkerState, catalog: &Catalog) -> WorkerStatus {
     let names = relation_names(catalog);
+    let effort = |id| worker_state.effort_by_arrangement.get(&id).copied().unwrap_or_default();
     let describe = |stats: dataflow::ArrangementStats| ArrangementStatus {
         id: stats.id.to_string(),
         relation: names.get(&stats.id).map(|name| name.to_string()),
@@ -407,6 +414,9 @@ fn worker_status(worker_state: &WorkerState, catalog: &Catalog) -> WorkerStatus 
         hot_keys: stats.hot_keys,
         work_updates: stats.work_updates,
         frontier: worker_state.worker.frontier(stats.id).map(|time| time.0),
+        lag_ms: worker_state.worker.frontier(stats.id).map(|time| worker_state.committed.0.saturating_sub(time.0)),
+        cpu_seconds: effort(stats.id).total_cpu.as_secs_f64(),
+        cpu_share: effort(stats.id).shares().0,
         failure: stats.failure,
     };
     let arrangements = Vec::from_iter(worker_state.worker.stats().into_iter().map(describe));

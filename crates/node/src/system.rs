@@ -12,6 +12,8 @@ pub struct Effort {
     as_of: Option<Instant>,
     cpu_share: f64,
     busy_share: f64,
+    /// All of it, however long ago.
+    pub total_cpu: Duration,
 }
 
 impl Effort {
@@ -21,8 +23,12 @@ impl Effort {
     pub fn add(&mut self, began: Instant, cpu: Duration) {
         let (now, (cpu_share, busy_share)) = (Instant::now(), self.shares());
         let share = |time: Duration| 1.0 - Self::fading(time);
-        *self =
-            Self { as_of: Some(now), cpu_share: cpu_share + share(cpu), busy_share: busy_share + share(now - began) };
+        *self = Self {
+            as_of: Some(now),
+            cpu_share: cpu_share + share(cpu),
+            busy_share: busy_share + share(now - began),
+            total_cpu: self.total_cpu + cpu,
+        };
     }
 
     /// Of recent time, the share that it ran, and the share in which it had work.

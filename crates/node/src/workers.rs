@@ -3,6 +3,7 @@
 //! A step is short, so no call waits long. Everything that a worker reports names its generation, so that what was
 //! on its way when a generation ended is recognised.
 
+use std::collections::BTreeMap;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, mpsc};
@@ -32,6 +33,8 @@ pub struct WorkerState {
     pub plan: Arc<Plan>,
     pub longest_step: Duration,
     pub effort: Effort,
+    /// The part of that which went into computing each arrangement. Merging is not in it.
+    pub effort_by_arrangement: BTreeMap<ArrangementId, Effort>,
     /// How many times a generation has begun by computing some of an index or view from its inputs' rows.
     pub recomputations: u64,
     /// When the generation's tables were loaded, while its views have yet to return to the tick.
@@ -96,6 +99,7 @@ pub struct StepUnderWay {
     began: Instant,
     /// The view that it computes, if it computes one.
     pub relation: Option<RelationId>,
+    arrangement: Option<ArrangementId>,
 }
 
 impl Workers {
@@ -165,7 +169,7 @@ impl Workers {
         let step_of = |handle: &Handle| {
             let mut step = handle.step.lock();
             if step.is_none() && handle.wake.is_pending.load(Relaxed) {
-                *step = Some(StepUnderWay { began: Instant::now(), relation: None });
+                *step = Some(StepUnderWay { began: Instant::now(), relation: None, arrangement: None });
             }
             *step
         };
@@ -311,7 +315,9 @@ fn observer(causes: Arc<Causes>, step: Arc<Mutex<Option<StepUnderWay>>>) -> impl
     move |arrangement| {
         let relation = causes.of(arrangement);
         sql::under_way::set(relation);
-        step.lock().iter_mut().for_each(|step| step.relation = relation);
+        step.lock()
+            .iter_mut()
+            .for_each(|step| *step = StepUnderWay { relation, arrangement: Some(arrangement), ..*step });
     }
 }
 
@@ -347,7 +353,7 @@ async fn run(
     loop {
         let (before, began) = (thread_cpu_time(), Instant::now());
         wake.is_pending.store(false, Relaxed);
-        *under_way.lock() = Some(StepUnderWay { began, relation: None });
+        *under_way.lock() = Some(StepUnderWay { began, relation: None, arrangement: None });
         loop {
             match queue.try_recv() {
                 Ok(job) => _ = worker_state.unless_unreadable(job),
@@ -374,6 +380,9 @@ async fn run(
         let cpu = thread_cpu_time().saturating_sub(before);
         worker_state.longest_step = worker_state.longest_step.max(cpu);
         worker_state.effort.add(began, cpu);
+        if let Some(arrangement) = under_way.lock().and_then(|step| step.arrangement) {
+            worker_state.effort_by_arrangement.entry(arrangement).or_default().add(began, cpu);
+        }
         if step == Step::Idle {
             *under_way.lock() = None;
             heap::tidy_this_thread();

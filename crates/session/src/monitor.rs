@@ -5,6 +5,7 @@
 
 mod findings;
 mod survey;
+mod views;
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -14,6 +15,7 @@ use node::{Event, Node, Sample, Status};
 use parking_lot::Mutex;
 pub use survey::Survey;
 use tokio::sync::watch;
+pub use views::View;
 
 const MIN_SURVEY_LIFE: Duration = Duration::from_millis(900);
 /// So however many people watch through one node, it asks at most a hundred others a second.

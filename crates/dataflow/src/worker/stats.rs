@@ -1,5 +1,7 @@
 //! What a worker says about its arrangements. Asking reads no rows.
 
+use std::collections::BTreeMap;
+
 use repr::{ArrangementId, Time};
 use trace::SpineStats;
 
@@ -31,6 +33,16 @@ pub struct ArrangementStats {
 }
 
 impl Worker {
+    /// The arrangements that are outside the tick and have not failed, each with its frontier unless it is being built.
+    pub fn lagging_views(&self) -> BTreeMap<ArrangementId, Option<Time>> {
+        let failures = self.arrangements.failures();
+        let lagging = self.arrangements.iter().filter(|(_, shards)| shards.view_state != ViewState::Live);
+        lagging
+            .filter(|(id, _)| !failures.contains_key(id))
+            .map(|(id, shards)| (id, shards.complete_through()))
+            .collect()
+    }
+
     pub fn stats(&self) -> Vec<ArrangementStats> {
         let failures = self.arrangements.failures();
         let stats = self.arrangements.iter().map(|(id, shards)| ArrangementStats {

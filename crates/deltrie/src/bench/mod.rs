@@ -135,9 +135,14 @@ async fn measure(flags: &Flags, target: &Target) -> Result<()> {
     if std::io::stderr().is_terminal() {
         _ = write!(std::io::stderr(), "{CLEAR_LINE}");
     }
-    let record = record?;
+    let record = record.unwrap_or_else(|why| monitor.abandoned(&why));
     if let Some(path) = &flags.record {
         write_json(path, &record)?;
+    }
+    if let Some((_, why)) = &record.abandoned
+        && (flags.load_machines > 1 || record.phases.is_empty())
+    {
+        bail!("{why}");
     }
     if flags.load_machines > 1 {
         say!("This load machine is done. Give all their records to `deltrie bench report`.");
@@ -178,6 +183,9 @@ fn conclude(report: &Report, status_at_end: Value, json: Option<&Path>) -> Resul
     }
     output::answer(report)?;
     json.map_or(Ok(()), |path| write_json(path, &Json { report, status_at_end }))?;
+    if let Some(why) = report.answers.abandoned.first() {
+        bail!("{why}");
+    }
     ensure!(report.answers.right, "an answer was wrong, which voids the run");
     Ok(())
 }

@@ -86,7 +86,7 @@ async fn read(
     let (mut decoder, mut ended) = (Decoder::default(), producer.ended());
     let node = frontend.node.clone();
     let table_id = table.id;
-    input.watch_lock(move || node.is_locked(table_id));
+    input.watch_lock(move || node.holds_back(table_id));
 
     let mut message = Some(first);
     while let Some(data) = message {

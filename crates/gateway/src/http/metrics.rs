@@ -8,6 +8,7 @@ use prometheus_client::encoding::{DescriptorEncoder, text};
 use prometheus_client::metrics::MetricType::{self, Counter, Gauge};
 use prometheus_client::registry::Registry;
 use session::Frontend;
+use session::monitor::View;
 
 /// A name, its type, its help, and how to read it.
 type Metric<T> = (&'static str, MetricType, &'static str, fn(&T) -> f64);
@@ -60,11 +61,18 @@ const ARRANGEMENT: [Metric<ArrangementStatus>; 7] = [
     ("negative_rows", Gauge, "Negative rows, as of the last full merge", |part| part.negative_rows as f64),
 ];
 
+const VIEW: [Metric<View>; 4] = [
+    ("view_building", Gauge, "1 while it is computed from its tables", |view| u8::from(view.lag_ms.is_none()).into()),
+    ("view_lag_seconds", Gauge, "How far it is behind, once built", |view| view.lag_ms.unwrap_or(0) as f64 / 1e3),
+    ("view_cpu_seconds", Counter, "CPU time that it has taken on this node", |view| view.cpu_seconds),
+    ("view_stored_bytes", Gauge, "Bytes on this node, with those that it shares", |view| view.stored_bytes as f64),
+];
+
 /// A scrape that comes at least this often misses no slow second.
 const RECENT_SAMPLES: usize = 15;
 
 const RECENT: [Metric<Vec<Sample>>; 2] = [
-    ("freshness_seconds", Gauge, "The longest from a write's arrival to its commit, in the last 15 s", |samples| {
+    ("freshness_seconds", Gauge, "The longest from a write's arrival to its views, in the last 15 s", |samples| {
         samples.iter().map(|sample| sample.freshness_ms / 1e3).fold(0.0, f64::max)
     }),
     ("cluster_updates_per_second", Gauge, "The whole cluster's rate, in the last 15 s", |samples| {
@@ -81,6 +89,7 @@ const PORTS: [Metric<Scrape>; 2] = [
 struct Scrape {
     cluster: Status,
     node: NodeStatus,
+    views: Vec<View>,
     recent: Vec<Sample>,
     query_memory_bytes: usize,
     refused_sign_ins: u64,
@@ -88,10 +97,18 @@ struct Scrape {
 
 pub async fn render(frontend: &Frontend) -> String {
     let (cluster, node) = (frontend.node.outline(), frontend.node.own_status().await);
+    let views = View::all(&frontend.node.known_catalog(), &node.workers);
     let mut registry = Registry::with_prefix("deltrie");
     let recent = frontend.node.samples().into_iter().rev().take(RECENT_SAMPLES).collect();
     let (query_memory_bytes, refused_sign_ins) = (frontend.memory.reserved(), frontend.access.refusals());
-    registry.register_collector(Box::new(Scrape { cluster, node, recent, query_memory_bytes, refused_sign_ins }));
+    registry.register_collector(Box::new(Scrape {
+        cluster,
+        node,
+        views,
+        recent,
+        query_memory_bytes,
+        refused_sign_ins,
+    }));
     let mut page = String::new();
     text::encode(&mut page, &registry).expect("a string takes what is written");
     page
@@ -104,7 +121,7 @@ impl Collector for Scrape {
         let mut arrangements = Vec::new();
         for (labels, worker) in &workers {
             for part in &worker.arrangements {
-                let relation = part.relation.as_deref().unwrap_or_default().replace(['"', '\\', '\n'], "_");
+                let relation = label(part.relation.as_deref().unwrap_or_default());
                 let own = [("arrangement", part.id.clone()), ("relation", relation)];
                 arrangements.push(([labels, &own[..]].concat(), part));
             }
@@ -113,9 +130,15 @@ impl Collector for Scrape {
         put(&mut encoder, &NODE, &[(Vec::new(), &self.node)])?;
         put(&mut encoder, &RECENT, &[(Vec::new(), &self.recent)])?;
         put(&mut encoder, &PORTS, &[(Vec::new(), self)])?;
+        let views = Vec::from_iter(self.views.iter().map(|view| (vec![("view", label(&view.name))], view)));
+        put(&mut encoder, &VIEW, &views)?;
         put(&mut encoder, &WORKER, &workers)?;
         put(&mut encoder, &ARRANGEMENT, &arrangements)
     }
+}
+
+fn label(name: &str) -> String {
+    name.replace(['"', '\\', '\n'], "_")
 }
 
 fn put<T>(encoder: &mut DescriptorEncoder, metrics: &[Metric<T>], subjects: &[(Labels, &T)]) -> fmt::Result {

@@ -58,6 +58,11 @@ impl Monitor {
         Ok(Self(Arc::new(Ledger { settings, epoch: Instant::now(), epoch_ms, state: Mutex::new(state) })))
     }
 
+    /// All that was recorded of a run that has just failed.
+    pub fn abandoned(&self, why: &anyhow::Error) -> Record {
+        Record { abandoned: Some((self.0.now_ms(), format!("{why:#}"))), ..self.0.record() }
+    }
+
     pub fn progress(&self) -> Progress {
         let (now_ms, state) = (self.0.now_ms(), self.0.lock());
         let record = &state.record;

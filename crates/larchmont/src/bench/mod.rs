@@ -10,6 +10,7 @@ mod lookups;
 mod meeting;
 mod outlet;
 mod phase;
+mod pin;
 mod print;
 mod record;
 mod report;
@@ -84,11 +85,14 @@ impl Run {
     pub async fn phase(&mut self, phase: Phase, give_up_ms: u64) -> Result<()> {
         self.ledger.enter(Stage::Running(phase));
         let start_ms = self.next_start_ms;
-        let finished = self.background.guard(self.load.offer(phase, start_ms, give_up_ms)).await?;
-        let end_ms = (start_ms + phase.seconds * 1_000).min(if finished { u64::MAX } else { self.ledger.now_ms() });
+        let outcome = self.background.guard(self.load.offer(phase, start_ms, give_up_ms)).await;
+        let finished = matches!(outcome, Ok(true));
+        let end_ms = (start_ms + phase.seconds * 1_000)
+            .min(if finished { u64::MAX } else { self.ledger.now_ms() })
+            .max(start_ms);
         self.ledger.write(|record| record.phases.push(PhaseRecord { phase, start_ms, end_ms, finished }));
         self.next_start_ms = end_ms;
-        Ok(())
+        outcome.map(drop)
     }
 
     /// Waits until all that was sent has reached every subscriber here. The next phase starts afresh.

@@ -32,13 +32,20 @@ impl Display for Report {
         self.interruptions.iter().try_for_each(|(kind, count)| writeln!(f, "Interrupted {count} times: {kind}"))?;
         answers.times_missed.iter().try_for_each(|why| writeln!(f, "A time could not be checked: {why}"))?;
         answers.wrong.iter().try_for_each(|wrong| writeln!(f, "WRONG: {wrong}"))?;
+        answers.abandoned.iter().try_for_each(|why| writeln!(f, "ABANDONED: {why}"))?;
+        let verdict = match (answers.right, answers.wrong.is_empty()) {
+            (true, _) => "all right",
+            (false, true) => "NOT ALL CHECKED",
+            (false, false) => "WRONG",
+        };
+        let last_check = match answers.abandoned.is_empty() {
+            true => format!("one at the end, of {} parcels", grouped(answers.parcels as u64)),
+            false => "none at the end".to_owned(),
+        };
         writeln!(
             f,
-            "Answers: {}. Checks: one at the end, of {} parcels; {} under load; {} of subscribers' rows",
-            if answers.right { "all right" } else { "WRONG" },
-            grouped(answers.parcels as u64),
-            answers.times_checked_under_load,
-            answers.subscribers_checked,
+            "Answers: {verdict}. Checks: {last_check}; {} under load; {} of subscribers' rows",
+            answers.times_checked_under_load, answers.subscribers_checked,
         )?;
         let Some(phase) = self.headline() else { return Ok(()) };
         write!(

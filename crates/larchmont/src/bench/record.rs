@@ -57,6 +57,8 @@ pub struct Record {
     /// Why checks under load did not happen.
     pub missed_samples: Vec<String>,
     pub last_sample: Option<Sample>,
+    /// If the run was cut short, as by a subscriber that gave up: when, and why.
+    pub abandoned: Option<(u64, String)>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -117,6 +119,7 @@ impl Record {
             samples: Vec::new(),
             missed_samples: Vec::new(),
             last_sample: None,
+            abandoned: None,
         }
     }
 

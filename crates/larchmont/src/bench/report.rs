@@ -116,12 +116,17 @@ impl Report {
         for (kind, count) in records.0.iter().flat_map(|record| &record.interruptions) {
             *interruptions.entry(kind.clone()).or_default() += count;
         }
+        let phase_count = records.0.iter().map(|record| record.phases.len()).min().unwrap_or(0);
         let seconds = first.start_ms / 1_000..first.phases.last().map_or(0, |phase| phase.end_ms.div_ceil(1_000));
         Ok(Self {
             settings: first.settings,
             preload_ms: records.0.iter().map(|record| record.preload_ms).max().unwrap_or_default(),
             searched: first.searched,
-            phases: first.phases.iter().enumerate().map(|(index, phase)| records.phase(index, phase)).collect(),
+            phases: first.phases[..phase_count]
+                .iter()
+                .enumerate()
+                .map(|(index, phase)| records.phase(index, phase))
+                .collect(),
             answers: Verdict::of(records.0),
             interruptions,
             nodes_when_empty: weighed().next().cloned().unwrap_or_default(),
@@ -167,7 +172,9 @@ fn check_that_they_belong_together(first: &Record, records: &[Record]) -> Result
     );
     for record in records {
         let same_settings = Settings { machine: first.settings.machine, ..record.settings } == first.settings;
-        let same_phases = record.phases.iter().map(|it| it.phase).eq(first.phases.iter().map(|it| it.phase));
+        let may_lack_phases = record.abandoned.is_some() || first.abandoned.is_some();
+        let same_phases = record.phases.iter().zip(&first.phases).all(|(one, other)| one.phase == other.phase)
+            && (may_lack_phases || record.phases.len() == first.phases.len());
         let same_run = same_settings && same_phases && record.start_ms == first.start_ms;
         ensure!(same_run, "load machine {} had other flags, or was part of another run", record.settings.machine);
     }
@@ -178,9 +185,12 @@ fn check_that_they_belong_together(first: &Record, records: &[Record]) -> Result
 struct Records<'a>(&'a [Record]);
 
 impl<'a> Records<'a> {
-    /// Of the batches that were due in `due_ms`. One that a subscriber never held is as stale as can be.
+    /// Of the batches that were due in `due_ms`. One that a subscriber never held is as stale as can be, or as it
+    /// was when the run was abandoned.
     fn freshness(self, due_ms: Range<u64>) -> Spread {
-        let held_ms = |time| self.0.iter().map(|record| record.held_ms(time).unwrap_or(u64::MAX)).max().unwrap_or(0);
+        let never = |record: &Record| record.abandoned.as_ref().map_or(u64::MAX, |(at_ms, _)| *at_ms);
+        let held_ms =
+            |time| self.0.iter().map(|record| record.held_ms(time).unwrap_or(never(record))).max().unwrap_or(0);
         let batches = self.0.iter().flat_map(|record| record.batches.range(due_ms.clone()));
         Spread::of(batches.flat_map(|(&due_ms, times)| {
             times.iter().map(move |(&time, &count)| (held_ms(time).saturating_sub(due_ms), count.into()))

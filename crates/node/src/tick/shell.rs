@@ -150,9 +150,16 @@ impl Shell {
                     worker_state.worker.commit(time, readable, &holds);
                     worker_state.committed = time;
                 });
+                let parts = self.parts.clone();
+                // Any worker knows how far a view has come on all of them.
+                workers.tell(0, move |worker_state| {
+                    let lagging = worker_state.worker.lagging_views();
+                    parts.ingest.admission.lock().backpressure.observe(time, &worker_state.plan, &lagging);
+                });
             }
             Action::SetPlan(plan) => workers.tell_all(move |worker_state| {
                 worker_state.worker.set_plan(plan.clone());
+                worker_state.effort_by_arrangement.retain(|id, _| plan.arrangement(*id).is_some());
                 worker_state.plan = plan;
             }),
             Action::Publish(progress) => core.progress.send_modify(|published| {
@@ -164,7 +171,8 @@ impl Shell {
             Action::Acknowledge { time, demand, timing, writes_stand_still } => {
                 core.pulse.lock().commit(Instant::now(), writes_stand_still);
                 ingest.admission.lock().commit(time);
-                history.lock().count(demand, timing);
+                let lag = ingest.admission.lock().backpressure.lag();
+                history.lock().count(demand, timing, lag);
                 meters.ticks.fetch_add(1, Relaxed);
                 meters.last_tick_micros.store(timing.committed.as_micros() as u64, Relaxed);
             }

@@ -9,7 +9,7 @@
 //! A write that is *attached* to a change to the catalog does not queue. It is sealed into the tick that has the change,
 //! or else the change is struck from that tick. So what becomes of the change is what becomes of the write.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::{HashMap, HashSet, VecDeque};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
@@ -21,6 +21,7 @@ use tokio::sync::oneshot;
 use trace::{Batch, Updates};
 
 use super::Permission;
+use super::backpressure::Backpressure;
 use super::broadcasts::{Asked, BroadcastCommand, Claim, Number, Purpose};
 use super::budget::Reservation;
 use super::locks::{Locks, Ticket};
@@ -36,6 +37,8 @@ const MIN_TICK_BYTES_A_WORKER: u64 = 64 << 10;
 /// How long a write to several tables waits for all of them to be free at once. Most locks are gone far sooner, and
 /// then the write has held nobody up with a lock of its own.
 const MAX_WAIT_FOR_SEVERAL_TABLES: Duration = Duration::from_secs(1);
+/// A write that holds locks waits no longer for a lagging view, since others wait for it, and its locks expire.
+const MAX_WAIT_UNDER_LOCKS: Duration = Duration::from_secs(2);
 /// A small delete that a disk has no room for waits this long for snapshots to free some, as it would with no room at all.
 const MAX_WAIT_FOR_DISK: Duration = Duration::from_secs(10);
 
@@ -58,6 +61,16 @@ pub struct Part {
     pub updates: Updates,
     /// In place of `updates`, if they were very many.
     pub presorted: Option<Batch>,
+}
+
+impl Part {
+    fn len(&self) -> usize {
+        self.updates.len() + self.presorted.as_ref().map_or(0, Batch::len)
+    }
+
+    fn arrangement(&self) -> ArrangementId {
+        ArrangementId(self.table.id.0)
+    }
 }
 
 /// Updates that take effect at one time, or not at all.
@@ -171,6 +184,7 @@ pub struct Admission {
     asked: HashMap<u64, (Asked, oneshot::Sender<Result<()>>)>,
     next_number: u64,
     pub acknowledged_updates: u64,
+    pub backpressure: Backpressure,
 }
 
 impl Admission {
@@ -186,6 +200,7 @@ impl Admission {
             asked: HashMap::new(),
             next_number: 0,
             acknowledged_updates: 0,
+            backpressure: Backpressure::default(),
         }
     }
 
@@ -216,6 +231,11 @@ impl Admission {
 
     pub fn is_locked(&self, table: RelationId) -> bool {
         self.locks.closes(table, &[])
+    }
+
+    /// Whether writes to `table` may have to wait while those to other tables go on.
+    pub fn holds_back(&self, table: RelationId) -> bool {
+        self.is_locked(table) || self.backpressure.slows(ArrangementId(table.0))
     }
 
     /// Whether this node has seen every tick since `claim`, and no other claim of its producer in them.
@@ -278,7 +298,7 @@ impl Admission {
             match max_bytes.and_then(|bytes| Ok((self.may_seal(&write, catalog, writable)?, bytes))) {
                 Ok((true, bytes)) => {
                     if bytes > 0 {
-                        self.seal(&write, &mut sealed);
+                        self.seal(&write, tick.time, &mut sealed);
                         sealed.has_attachment = true;
                     }
                     // It is needed again if this tick had no room, or is discarded.
@@ -288,17 +308,22 @@ impl Admission {
                 Err(why) => write.fail(why),
             }
         }
+        let mut slowed_producers = HashSet::new();
         while sealed.updates < quota.updates
             && let Some(mut write) = self.waiting.pop_front()
         {
             let max_bytes = quota.bytes_for(&write, earlier_bytes + sealed.bytes);
             match max_bytes.and_then(|bytes| Ok((self.may_seal(&write, catalog, writable)?, bytes))) {
+                Ok((true, _)) if self.is_slowed(&write, tick.time, &mut slowed_producers) => {
+                    write.reservation.iter_mut().for_each(Reservation::block);
+                    held_back.push(write);
+                }
                 Ok((true, bytes)) if sealed.bytes >= bytes => {
                     self.waiting.push_front(write);
                     break;
                 }
                 Ok((true, _)) => {
-                    self.seal(&write, &mut sealed);
+                    self.seal(&write, tick.time, &mut sealed);
                     writes.push(write);
                 }
                 Ok((false, _)) if write.needs_lock() => write.fail(needs_lock()),
@@ -415,6 +440,22 @@ impl Admission {
         Ok(!write.parts.iter().any(|part| self.locks.closes(part.table.id, &own)))
     }
 
+    /// Whether `write` must wait for a view to catch up. If a producer's batch does, so must its later ones.
+    fn is_slowed(&self, write: &Write, time: Time, slowed_producers: &mut HashSet<Arc<str>>) -> bool {
+        let is_allowed = write.parts.iter().all(|part| self.backpressure.allows(part.arrangement(), part.len(), time));
+        match &write.author {
+            Author::Statement { locks } => {
+                !is_allowed && (locks.is_empty() || write.arrived.elapsed() < MAX_WAIT_UNDER_LOCKS)
+            }
+            Author::Producer { claim, .. } => {
+                if !is_allowed {
+                    slowed_producers.insert(claim.producer.clone());
+                }
+                slowed_producers.contains(&claim.producer)
+            }
+        }
+    }
+
     fn ticket_if_held(&self, lock: Number) -> Result<Ticket> {
         let local_topology = self.local_topology.filter(|(generation, _)| *generation == lock.generation);
         let ticket = local_topology.map(|(_, node)| Ticket { node, number: lock.number });
@@ -427,7 +468,7 @@ impl Admission {
         Ok(Lease { generation: lock.generation, end })
     }
 
-    fn seal(&self, write: &Write, sealed: &mut Sealed) {
+    fn seal(&mut self, write: &Write, time: Time, sealed: &mut Sealed) {
         let producer = match &write.author {
             Author::Statement { .. } => &self.statement_author,
             Author::Producer { claim, .. } => &claim.producer,
@@ -444,6 +485,7 @@ impl Admission {
             sealed.updates += updates.len() + presorted.as_ref().map_or(0, Batch::len);
         }
         sealed.bytes += write.size_bytes as u64;
+        write.parts.iter().for_each(|part| self.backpressure.admit(part.arrangement(), part.len(), time));
     }
 }
 

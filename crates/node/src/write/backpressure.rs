@@ -6,9 +6,9 @@
 //! the view's speed × the target lag ÷ its lag
 //! ```
 //!
-//! so the rounds settle at a length of about 0.7 of the target. The speed is that of its last round, or what was admitted on
-//! average since its frontier, if that is less. Both count this node's writes only, and every node knows every view's frontier, so
-//! nodes need not talk. Other tables are never slowed, and no table is for a view that is being built or has failed.
+//! so the rounds settle at a length of about 0.7 of the target. The speed is that of its last round, and counts only this node's
+//! writes. Every node knows every view's frontier, so nodes need not talk. Nobody is slowed for a view that is being built, that
+//! has failed, or that has been gaining on its tables ever since it fell behind, as after a build or a failure.
 //!
 //! All durations are differences of ticks' times.
 
@@ -52,8 +52,10 @@ struct CatchUp {
     round_began: Time,
     /// What it had `reached` before its last round, and how long that took.
     last_round: Option<(Time, u64)>,
-    /// Its shortest round. Fewer writes might not make one any shorter. Before the first, half of the lag that it began with.
-    shortest_round_ms: u64,
+    /// Its shortest round. Fewer writes might not make one any shorter.
+    shortest_round_ms: Option<u64>,
+    /// Whether each round so far has taken less time than it covers.
+    is_gaining: bool,
 }
 
 #[derive(Default)]
@@ -158,13 +160,13 @@ impl LaggingView {
             reached: frontier.max(previous),
             round_began: now,
             last_round: None,
-            shortest_round_ms: elapsed_ms(frontier, now) / 2,
+            shortest_round_ms: None,
+            is_gaining: true,
         });
+        let round_ms = elapsed_ms(catch_up.round_began, now).max(1);
+        catch_up.is_gaining &= round_ms <= elapsed_ms(catch_up.frontier, catch_up.round_began);
         if frontier > std::mem::replace(&mut catch_up.frontier, frontier) {
-            let round_ms = elapsed_ms(catch_up.round_began, now).max(1);
-            if catch_up.last_round.is_none() || round_ms < catch_up.shortest_round_ms {
-                catch_up.shortest_round_ms = round_ms;
-            }
+            catch_up.shortest_round_ms = Some(catch_up.shortest_round_ms.unwrap_or(round_ms).min(round_ms));
             catch_up.last_round = Some((catch_up.reached, round_ms));
             catch_up.reached = catch_up.reached.max(frontier);
             catch_up.round_began = now;
@@ -176,18 +178,16 @@ impl CatchUp {
     /// The rate at which it lets this node write to `table`.
     fn updates_per_ms(&self, now: Time, table: &Table) -> f64 {
         let lag_ms = elapsed_ms(self.reached, now);
-        if lag_ms < MIN_LAG_MS {
+        if self.is_gaining || lag_ms < MIN_LAG_MS {
             return f64::INFINITY;
         }
         let backlog = table.admitted_after(self.reached);
-        let mut speed = backlog as f64 / lag_ms as f64;
-        if let Some((from, round_ms)) = self.last_round
-            && table.admitted_after(from) > backlog
-        {
-            speed = speed.min((table.admitted_after(from) - backlog) as f64 / round_ms as f64);
-        }
-        // Lag peaks at two rounds, so a view whose rounds are getting shorter stays within this.
-        let target_ms = MIN_TARGET_LAG_MS.max(2 * self.shortest_round_ms);
+        let last_round = self.last_round.map(|(from, round_ms)| (table.admitted_after(from) - backlog, round_ms));
+        // Failing that, it is known to be slower than its backlog came in.
+        let (updates, took_ms) = last_round.filter(|(updates, _)| *updates > 0).unwrap_or((backlog, lag_ms));
+        let speed = updates as f64 / took_ms as f64;
+        // Lag peaks at two rounds, and a target that can't be met would starve the writes.
+        let target_ms = MIN_TARGET_LAG_MS.max(2 * self.shortest_round_ms.unwrap_or(0));
         speed * target_ms as f64 / lag_ms as f64
     }
 }

@@ -1,6 +1,6 @@
 //! Bounds the bytes of producers' batches that are not yet answered.
 //!
-//! Batches that wait for a table's lock have a budget of their own, so they can't keep out the producers of other
+//! Batches that wait for a table's lock, or its views, have a budget of their own, so they can't keep out the producers of other
 //! tables. Statements take from neither: their rows are already counted in the memory for queries, and the holder of a
 //! lock must never wait for the batches that it holds back. Small batches have a reserve besides, so that they need not
 //! queue behind one that takes the whole budget.

@@ -1,6 +1,7 @@
 //! The way in: producers' batches and statements' changes, from their arrival to their acknowledgement.
 
 mod admission;
+mod backpressure;
 mod broadcasts;
 mod budget;
 mod content;
@@ -111,7 +112,7 @@ impl Ingest {
         let reserve = async || match author {
             Author::Statement { .. } => Ok(None),
             Author::Producer { .. } => {
-                let is_blocked = || batches.iter().any(|(table, _)| self.admission.lock().is_locked(table.id));
+                let is_blocked = || batches.iter().any(|(table, _)| self.admission.lock().holds_back(table.id));
                 self.core.patiently(self.budget.reserve(size_bytes, is_blocked)).await.map(Some)
             }
         };

@@ -16,7 +16,7 @@ pub const SCHEMA: &str = "system";
 
 /// Each table's name, and its columns: a type, and the names of those that have it.
 #[rustfmt::skip]
-fn definitions() -> [(&'static str, Vec<(DataType, &'static str)>); 8] {
+fn definitions() -> [(&'static str, Vec<(DataType, &'static str)>); 9] {
     [
         ("cluster", vec![
             (Boolean, "ready"),
@@ -27,7 +27,7 @@ fn definitions() -> [(&'static str, Vec<(DataType, &'static str)>); 8] {
         ("events", vec![(Int64, "time"), (Utf8, "severity what")]),
         ("history", vec![
             (Int64, "time ticks full_ticks"),
-            (Float64, "updates_per_s freshness_ms queued_ms computing_ms saving_ms committing_ms stalled_ms"),
+            (Float64, "updates_per_s freshness_ms queued_ms computing_ms saving_ms committing_ms stalled_ms lagging_ms"),
         ]),
         ("nodes", vec![
             (Utf8, "address machine"),
@@ -49,11 +49,16 @@ fn definitions() -> [(&'static str, Vec<(DataType, &'static str)>); 8] {
             (Float64, "built_share"),
             (Utf8, "failure"),
         ]),
+        ("views", vec![
+            (Utf8, "name kind state"),
+            (Int64, "lag_ms stored_bytes live_bytes"),
+            (Float64, "cpu_share cpu_seconds"),
+        ]),
         ("hot_keys", vec![(Utf8, "arrangement relation key"), (Int64, "stored_updates")]),
     ]
 }
 
-pub static TABLES: LazyLock<[(&str, SchemaRef); 8]> = LazyLock::new(|| {
+pub static TABLES: LazyLock<[(&str, SchemaRef); 9]> = LazyLock::new(|| {
     let fields =
         |(of, names): (DataType, &'static str)| names.split(' ').map(move |name| Field::new(name, of.clone(), true));
     definitions()
@@ -72,6 +77,7 @@ pub fn of(facts: &Facts) -> Result<Arc<dyn SchemaProvider>> {
             "nodes" => rows.serialize(&survey.nodes),
             "workers" => rows.serialize(&survey.workers),
             "arrangements" => rows.serialize(&survey.arrangements),
+            "views" => rows.serialize(&survey.views),
             "hot_keys" => rows.serialize(&survey.hot_keys),
             _ => Ok(()),
         }?;

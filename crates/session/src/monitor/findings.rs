@@ -7,6 +7,7 @@ use node::{NodeStatus, Sample, Severity, Status};
 use serde::Serialize;
 
 use super::survey::{Arrangement, Survey, Worker};
+use super::views::State;
 
 /// The cluster is behind when its freshness has been over this for most of the last few seconds.
 const BEHIND_MS: f64 = 1000.0;
@@ -60,7 +61,8 @@ fn all_is_well(survey: &Survey, samples: &[Sample]) -> Finding {
     }
     let freshness_ms = last(samples, RECENT_SAMPLES).iter().map(|sample| sample.freshness_ms).fold(0.0, f64::max);
     let busiest = percent(survey.workers.iter().map(|worker| worker.busy_share).fold(0.0, f64::max));
-    let detail = format!("Every write is committed within {freshness_ms:.0} ms. The busiest worker is {busiest} busy.");
+    let detail =
+        format!("Every write is in its views within {freshness_ms:.0} ms. The busiest worker is {busiest} busy.");
     finding(Severity::Good, "Keeping up", detail)
 }
 
@@ -112,6 +114,13 @@ fn lateness(survey: &Survey, samples: &[Sample]) -> Option<Finding> {
 fn cause_of_lateness(survey: &Survey, samples: &[Sample]) -> (&'static str, String) {
     if let Some(memory) = memory(survey) {
         return ("writes are held back for want of memory", memory.detail);
+    }
+    let is_lagging = last(samples, RECENT_SAMPLES).iter().any(|sample| sample.lagging_ms > BEHIND_MS);
+    let behind = survey.views.iter().filter(|view| matches!(view.state, State::Lagging | State::Building));
+    let names = Vec::from_iter(behind.map(|view| view.name.as_str()));
+    if is_lagging && !names.is_empty() {
+        let advice = "Unless it catches up, writes to its tables are slowed. Add nodes, or make it cheaper.";
+        return ("a view lags", format!("{}. {advice}", listed(&names)));
     }
     let mut workers = Vec::from_iter(&survey.workers);
     workers.sort_by(|one, other| one.busy_share.total_cmp(&other.busy_share));
@@ -226,11 +235,7 @@ fn arrangements(survey: &Survey, is_idle: bool) -> impl Iterator<Item = Finding>
         Some(listed(&Vec::from_iter(names))).filter(|names| !names.is_empty())
     };
     let trailing = named(|each| each.trailing).map(|names| {
-        finding(
-            Severity::Notice,
-            format!("Building or catching up: {names}"),
-            "Its readers wait. Writes and other views don't.",
-        )
+        finding(Severity::Notice, format!("Building or catching up: {names}"), "Its readers wait. Other views don't.")
     });
     let negative = named(|each| each.negative_rows > 0 && each.inputs.is_empty()).filter(|_| is_idle).map(|names| {
         let detail = "Rows were retracted more often than inserted. SELECT * FROM negative_rows('table') lists them.";

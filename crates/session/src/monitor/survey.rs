@@ -7,6 +7,8 @@ use node::{ArrangementStatus, NodeStatus, Status};
 use serde::Serialize;
 use sql::Catalog;
 
+use super::View;
+
 #[derive(Default, Serialize)]
 pub struct Survey {
     /// When it was taken, by this node's clock.
@@ -17,6 +19,7 @@ pub struct Survey {
     /// Each comes after those that it reads.
     pub arrangements: Vec<Arrangement>,
     pub relations: Vec<Relation>,
+    pub views: Vec<View>,
     /// The largest few of each arrangement.
     pub hot_keys: Vec<HotKey>,
 }
@@ -80,6 +83,7 @@ pub struct Relation {
 
 impl Survey {
     pub fn of(status: Status, catalog: &Catalog) -> Self {
+        let views = View::all(catalog, status.nodes.iter().flat_map(|node| &node.workers));
         let (mut nodes, mut workers, mut arrangements) = (status.nodes, Vec::new(), arrangements(catalog));
         let mut by_id = HashMap::<_, _>::from_iter(arrangements.iter_mut().map(|each| (each.id.clone(), each)));
         // A node keeps its place in the list when it goes down.
@@ -121,7 +125,7 @@ impl Survey {
             })
         });
         let time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
-        Self { time, nodes, workers, arrangements, relations, hot_keys: hot_keys.collect() }
+        Self { time, nodes, workers, arrangements, relations, views, hot_keys: hot_keys.collect() }
     }
 }
 

@@ -19,6 +19,7 @@ import {
 import { drawWorkers } from "./workers.js";
 
 const MOST_NODES = 8;
+const MOST_VIEWS = 8;
 const MOST_HOT_KEYS = 6;
 const RECENT_SAMPLES = 3;
 const FRESHNESS = [
@@ -26,6 +27,7 @@ const FRESHNESS = [
   { field: "computing_ms", name: "Computing", colour: "computing" },
   { field: "saving_ms", name: "Saving", colour: "saving" },
   { field: "committing_ms", name: "Committing", colour: "committing" },
+  { field: "lagging_ms", name: "A view lags", colour: "lagging" },
   { field: "stalled_ms", name: "No commit", colour: "stalled" },
 ];
 const RATE = [{ field: "updates_per_s", name: "Whole cluster", colour: "rate" }];
@@ -56,6 +58,7 @@ export function draw(facts) {
   drawEvents(events);
   if (drawn.survey !== survey || drawn.width !== innerWidth) {
     drawWorkers(survey);
+    drawViews(survey);
     drawNodes(facts);
     drawHotKeys(survey);
   }
@@ -148,6 +151,27 @@ function drawNodes({ cluster, survey }) {
     : `those that are down or busiest; system.nodes has all ${survey.nodes.length}`;
   find("#nodes .rows").replaceChildren(
     table(["Node", "Machine", "#Busiest worker", "#Memory", "#Disk", "#Queued", "#Last sync"], listed.map(row)),
+  );
+}
+
+/** The stalest first, and then the costliest. */
+function drawViews({ views }) {
+  const severities = { current: "good", lagging: "warning", building: "notice", failed: "critical" };
+  const staleness = ({ state, lag_ms }) => (state === "failed" || lag_ms === null ? Number.MAX_VALUE : lag_ms);
+  const listed = views.toSorted((a, b) => staleness(b) - staleness(a) || b.cpu_share - a.cpu_share);
+  const row = ({ name, state, lag_ms, cpu_share, stored_bytes }) => [
+    link(`#dataflow/${encodeURIComponent(name)}`, "a", name),
+    element(`span.state.${severities[state]}`, state),
+    lag_ms === null ? "" : duration(lag_ms),
+    cpu_share.toFixed(2),
+    bytes(stored_bytes),
+  ];
+  find("#views h2 small").textContent =
+    views.length > MOST_VIEWS ? `the stalest and costliest; system.views has all ${views.length}` : "";
+  find("#views .rows").replaceChildren(
+    views.length
+      ? table(["Name", "State", "#Lag", "#Cores", "#Memory"], listed.slice(0, MOST_VIEWS).map(row))
+      : element("p.empty", "There are no materialized views or indexes yet."),
   );
 }
 

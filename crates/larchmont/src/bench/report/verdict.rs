@@ -21,14 +21,18 @@ pub struct Verdict {
     /// The table's size at the end.
     pub parcels: i64,
     pub wrong: Vec<String>,
+    /// Why load machines stopped before the last check.
+    pub abandoned: Vec<String>,
 }
 
 impl Verdict {
     pub(super) fn of(records: &[Record]) -> Self {
         let times_missed = records.iter().flat_map(|record| record.missed_samples.clone()).collect();
-        let mut verdict = Self { times_missed, ..Self::default() };
+        let abandoned = records.iter().filter_map(|record| Some(record.abandoned.clone()?.1)).collect();
+        let mut verdict = Self { times_missed, abandoned, ..Self::default() };
         let batches = records.iter().flat_map(|record| record.batches.values());
-        let changed: BTreeSet<u64> = batches.flat_map(|times| times.keys().copied()).collect();
+        let has_restarts = records.iter().flat_map(|it| it.seconds.values()).any(|it| it.restarted_subscribers > 0);
+        let changed: BTreeSet<u64> = batches.filter(|_| has_restarts).flat_map(|times| times.keys().copied()).collect();
         for time in records[0].samples.iter().map(|sample| sample.time) {
             let parts = records.iter().map(|record| record.samples.iter().find(|sample| sample.time == time));
             if let Some(parts) = parts.collect::<Option<Vec<_>>>() {
@@ -44,7 +48,7 @@ impl Verdict {
         verdict
     }
 
-    /// `changed` has the times at which any batch took effect.
+    /// `changed` has the times at which a batch took effect that some subscriber may not have heard of.
     fn compare(&mut self, record: &Record, parts: &[&Sample], changed: &BTreeSet<u64>) {
         let time = parts[0].time;
         let expected: Answers = parts.iter().map(|part| part.expected).sum();
@@ -53,7 +57,7 @@ impl Verdict {
             self.expect(relation.name(), time, expected[relation], found[relation]);
         }
         for (&subscriber, &(held, found)) in parts.iter().flat_map(|part| &part.found_by_subscriber) {
-            // A subscriber whose times were merged across this one never held what the oracle computed.
+            // A subscriber that started again from a later snapshot never held what the oracle computed.
             if changed.range(held + 1..).next().is_none_or(|&next| next > time) {
                 let expected = parts.iter().filter_map(|part| part.expected_by_subscriber.get(subscriber as usize));
                 let query = Interest::of(subscriber, &record.settings).query(&record.settings);

@@ -1,0 +1,77 @@
+//! Each materialized view's and index's figures, from those of the arrangements that it is made of.
+//!
+//! Tables are left out. An arrangement that several need counts for each of them.
+
+use std::collections::HashMap;
+
+use node::WorkerStatus;
+use serde::Serialize;
+use sql::Catalog;
+
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct View {
+    pub name: String,
+    pub kind: &'static str,
+    pub state: State,
+    /// By how much it is behind the last commit. `None` while it is being built.
+    pub lag_ms: Option<u64>,
+    /// How many cores it has kept busy in the last few seconds.
+    pub cpu_share: f64,
+    /// Since each worker's process started.
+    pub cpu_seconds: f64,
+    pub stored_bytes: u64,
+    pub live_bytes: u64,
+}
+
+/// A view is in the worst state of any of its parts.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum State {
+    #[default]
+    Current,
+    Lagging,
+    Building,
+    Failed,
+}
+
+impl View {
+    /// Over the given `workers`, and in the order of creation.
+    pub fn all<'a>(catalog: &Catalog, workers: impl IntoIterator<Item = &'a WorkerStatus>) -> Vec<Self> {
+        let mut by_arrangement = HashMap::<&str, Self>::new();
+        for part in workers.into_iter().flat_map(|worker| &worker.arrangements) {
+            let state = match (&part.failure, part.frontier) {
+                (Some(_), _) => State::Failed,
+                (None, None) => State::Building,
+                _ if part.trailing => State::Lagging,
+                _ => State::Current,
+            };
+            by_arrangement.entry(&part.id).or_default().add(&Self {
+                state,
+                lag_ms: part.lag_ms,
+                cpu_share: part.cpu_share,
+                cpu_seconds: part.cpu_seconds,
+                stored_bytes: part.stored_bytes,
+                live_bytes: part.live_bytes,
+                ..Self::default()
+            });
+        }
+        let plan = catalog.plan();
+        let describe = |relation: &sql::Relation| {
+            let mut needed = plan.upstream(relation.layout.as_ref()?.arrangement);
+            needed.retain(|id| plan.arrangement(*id).is_some_and(|it| it.stage > 0));
+            let mut view = Self { name: relation.name.clone(), kind: relation.kind.noun(), ..Self::default() };
+            needed.iter().filter_map(|id| by_arrangement.get(id.to_string().as_str())).for_each(|part| view.add(part));
+            Some(Self { lag_ms: (view.state != State::Building).then_some(view.lag_ms.unwrap_or(0)), ..view })
+        };
+        catalog.relations().filter(|relation| !relation.is_table()).filter_map(|relation| describe(relation)).collect()
+    }
+
+    fn add(&mut self, part: &Self) {
+        self.state = self.state.max(part.state);
+        self.lag_ms = self.lag_ms.max(part.lag_ms);
+        self.cpu_share += part.cpu_share;
+        self.cpu_seconds += part.cpu_seconds;
+        self.stored_bytes += part.stored_bytes;
+        self.live_bytes += part.live_bytes;
+    }
+}
