@@ -137,7 +137,7 @@ def test_every_column_of_the_system_tables_has_values(cluster, db):
     db.execute(SCHEMA)
     eventually(lambda: cluster[0].sql("SELECT count(*) > 0 FROM system.arrangements WHERE relation = 'regions'")[0][0])
     eventually(lambda: cluster[0].sql("SELECT * FROM system.history"))
-    for table in ("cluster", "findings", "events", "history", "nodes", "workers", "arrangements"):
+    for table in ("cluster", "findings", "events", "history", "nodes", "workers", "arrangements", "views"):
         cursor = db.execute(f"SELECT * FROM system.{table}")
         columns = zip(cursor.description, zip(*cursor.fetchall()), strict=True)
         assert {column.name for column, values in columns if all(value is None for value in values)} <= {

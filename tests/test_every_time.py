@@ -1,12 +1,16 @@
 """A subscriber hears each change at its own time, unless it asks to merge, and resumes only where it can."""
 
 import contextlib
+import itertools
 import shutil
+import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pytest
 from harness import Producer, Subscriber, eventually, expect_status
+from pyarrow import flight
 from test_hot_keys import hot_keys
 
 KEPT = "WITH (retain = '10 minutes')"
@@ -178,3 +182,84 @@ def test_no_subscriber_resumes_from_a_time_that_a_rolled_back_disk_never_saw(sta
             Subscriber(node, "SELECT * FROM t", after=misled.time, merge=merge).next()
     with Subscriber(node, "SELECT * FROM t", after=kept) as resumed:
         assert resumed.next() == {}
+
+
+def test_a_rolling_restart_under_load_ends_no_subscription_for_good_and_loses_no_time(start_cluster):
+    cluster = start_cluster(workers=1)
+    cluster[0].sql("""CREATE TABLE t (id BIGINT, lane BIGINT) WITH (key = 'id');
+        CREATE MATERIALIZED VIEW sums AS SELECT lane, sum(id)::bigint AS id FROM t GROUP BY lane""")
+    began, stop, times = latest(cluster[0]), threading.Event(), {}
+    lanes = range(100)
+
+    def changes(seq):
+        """Each batch replaces the one row of each lane."""
+        return {(100 * n + lane, lane): diff for n, diff in [(seq, 1), (seq - 1, -1)] if n for lane in lanes}
+
+    def on_any_node(first, attempt):
+        """Goes from node to node until `attempt` returns. Only an outage may interrupt it."""
+        deadline = time.monotonic() + 240
+        for node in itertools.islice(itertools.cycle(cluster.nodes), first, None):
+            with contextlib.suppress(flight.FlightUnavailableError):
+                return attempt(node)
+            assert time.monotonic() < deadline
+            time.sleep(0.05)
+
+    def produce(node):
+        with Producer(node, "t", "rolling") as producer:
+            while True:
+                seq = len(times) + 1
+                ids, of_lanes = zip(*changes(seq))
+                rows = {"id": ids, "lane": of_lanes, "_diff": list(changes(seq).values())}
+                times[seq] = producer.write(seq, rows)["time"]
+                if stop.is_set():
+                    return times[seq]
+
+    def follow(first, relation):
+        found, position = {}, [began]
+
+        def attempt(node):
+            with Subscriber(node, f"SELECT id, lane FROM {relation}", after=position[0]) as subscriber:
+                while not last_time.done() or subscriber.time < last_time.result():
+                    if rows := subscriber.next():
+                        found[subscriber.time] = rows
+                    position[0] = subscriber.time
+
+        on_any_node(first, attempt)
+        return found
+
+    with ThreadPoolExecutor(7) as pool:
+        last_time = pool.submit(on_any_node, 0, produce)
+        followers = [pool.submit(follow, first, relation) for first in range(3) for relation in ["t", "sums"]]
+        try:
+            for node in cluster.nodes:
+                node.restart()
+                cluster.wait_ready().wait_whole()
+                enough = len(times) + 20
+                eventually(lambda enough=enough: len(times) > enough)
+        finally:
+            stop.set()
+    expected = {at: changes(seq) for seq, at in times.items()}
+    assert all(follower.result() == expected for follower in followers)
+
+
+def test_a_cursor_fetches_a_subscription_without_waiting_for_more_than_a_complete_time(cluster, db):
+    db.execute(f"CREATE TABLE t (id INT) {KEPT}; INSERT INTO t VALUES (1), (2), (3)")
+    began = latest(cluster[0])
+    with db.transaction(), db.cursor("changes") as cursor:
+        cursor.execute("SUBSCRIBE (SELECT id FROM t WHERE id > %s)", [1])
+        rows = cursor.fetchmany(1)
+        assert len(rows) == 1
+        cluster[1].sql("INSERT INTO t VALUES (4)")
+        cluster[1].sql("DELETE FROM t WHERE id > 2")
+        end = latest(cluster[1])
+        while not (rows[-1][1] and rows[-1][0] >= end):
+            rows += cursor.fetchmany(1000)
+            assert rows[-1][1]
+        assert all(complete for _, complete, *_ in cursor.fetchall())
+        db.execute(f"DECLARE past CURSOR FOR SELECT count(*) FROM t AS OF {began}")
+        assert db.execute("FETCH past").fetchall() == [(3,)]
+    by_time = itertools.groupby((row for row in rows if not row[1]), key=lambda row: row[0])
+    assert [{row[2:] for row in rows} for _, rows in by_time] == [{(1, 2), (1, 3)}, {(1, 4)}, {(-1, 3), (-1, 4)}]
+    for wrong in ["DELETE FROM t", "DECLARE d CURSOR FOR SELECT 1", ""]:
+        with pytest.raises(psycopg.errors.SyntaxError), db.transaction():
+            db.execute(f"DECLARE c CURSOR FOR {wrong}")

@@ -66,6 +66,7 @@ fn a_benchmark_stays_right_when_a_node_is_killed_under_its_load() {
     finish(bench);
     let report = report(dir.path());
     assert_eq!(report["answers"]["right"], true);
+    assert_eq!(report["answers"]["times_missed"], serde_json::json!([]));
     assert!(!report["interruptions"].as_object().unwrap().is_empty());
 }
 
@@ -130,4 +131,23 @@ fn the_demo_stops_offering_the_pid_of_a_node_that_has_died() {
     // The demo ends once no one reads.
     drop(footers);
     finish(demo);
+}
+
+#[tokio::test]
+async fn a_run_whose_subscriber_gives_up_fails_but_leaves_its_record_and_its_report() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut bench = start(dir.path(), &format!("{SMALL} --nodes 1 --seconds 600 --record record --json report.json"));
+    let mut progress = BufReader::new(bench.stderr.as_mut().unwrap()).lines();
+    let address = progress.next().unwrap().unwrap().split_whitespace().nth(1).unwrap().to_owned();
+    assert!(progress.map(Result::unwrap).filter(|line| line.starts_with("standard")).nth(1).is_some());
+    let operator = Cluster::new(&[address], None).unwrap().client(0);
+    operator.execute("DROP MATERIALIZED VIEW late_parcels").await.unwrap();
+    assert!(!bench.wait_with_output().unwrap().status.success());
+
+    let report = report(dir.path());
+    assert_eq!(report["answers"]["right"], false);
+    assert_eq!(report["phases"][0]["finished"], false);
+    assert!(report["phases"][0]["freshness_ms"]["count"].as_u64().unwrap() > 0);
+    let again = String::from_utf8(start(dir.path(), "bench report record").wait_with_output().unwrap().stdout).unwrap();
+    assert!(again.contains("ABANDONED: ") && again.contains("late_parcels"), "{again}");
 }

@@ -42,7 +42,9 @@ pub use kernel::{Syntax, convert, text_bytes};
 pub use repr::{Error, Result, SqlState};
 pub use scan::{Scan, SignedStream, Source};
 pub use session::{Changes, Prepared, RowStream, Session, answer};
-pub use statement::{Alter, CopyFrom, CopyOptions, CopyTo, Moment, Query, Statement, Subscribe, Verb, Write, parse};
+pub use statement::{
+    Alter, CopyFrom, CopyOptions, CopyTo, Declare, Moment, Query, Statement, Subscribe, Verb, Write, parse,
+};
 pub use statement::{DropProducer, Password, UserAction, UserChange, identifier, parse_expression};
 pub use statement::{printable, quote_identifier, quote_literal, with_name};
 pub use types::{TextType, canonical};

@@ -3,6 +3,7 @@
 //! Parsing needs no catalog. It sorts statements by who runs them, and refuses any that would touch the server's files.
 
 mod clauses;
+mod declare;
 mod depth;
 mod dialect;
 mod producer;
@@ -17,6 +18,7 @@ use datafusion::common::ScalarValue;
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::parser::Parser;
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
+pub use declare::Declare;
 pub use producer::DropProducer;
 use repr::Time;
 pub use spelling::{printable, quote_identifier, quote_literal, with_name};
@@ -40,6 +42,7 @@ pub enum Statement {
     Explain(Box<Statement>),
     CopyFrom(CopyFrom),
     CopyTo(CopyTo),
+    Declare(Declare),
     User(UserChange),
     DropProducer(DropProducer),
     /// What concerns a connection and not the data (`BEGIN`, `SET`, `SHOW`), or is not supported at all.
@@ -199,6 +202,7 @@ fn parse_one(text: &str, tokens: &[TokenWithSpan]) -> Result<Statement> {
             }
         }
         [first, rest @ ..] if is_word(first, "subscribe") => subscribe::parse(text, rest),
+        [first, ..] if is_word(first, "declare") => declare::parse(text, tokens),
         [first, rest @ ..] if is_word(first, "explain") => parse_explain(text, rest),
         [first, open, rest @ ..] if is_word(first, "copy") && open.token == Token::LParen => parse_copy_to(text, rest),
         [first, ..] if is_word(first, "refresh") => {

@@ -63,7 +63,8 @@ impl Connection {
             None
             | Some(Statement::Alter(_) | Statement::CopyFrom(_) | Statement::User(_) | Statement::DropProducer(_)) => {}
             Some(Statement::Explain(_)) => schema = Some(text_schema([PLAN_COLUMN.to_owned()])),
-            Some(Statement::Other(command)) => (parameters, schema) = self.command_types(parsed, command).await?,
+            Some(Statement::Other(command)) => (parameters, schema) = self.command_types(command)?,
+            Some(Statement::Declare(cursor)) => parameters = self.types_of(parsed, &cursor.rows).await?.0,
             Some(Statement::CopyTo(copy)) => parameters = self.types_of(parsed, &copy.rows).await?.0,
             Some(statement) => (parameters, schema) = self.types_of(parsed, statement).await?,
         }
@@ -98,7 +99,10 @@ impl Connection {
     pub async fn execute(&mut self, parsed: &Parsed, parameters: &[ScalarValue], is_last: bool) -> Result<Outcome> {
         let Some(statement) = &parsed.statement else { return Ok(Outcome::Done(String::new())) };
         match statement {
-            Statement::Other(command) => self.command(parsed, command, parameters).await,
+            Statement::Other(command) => self.command(command).await,
+            Statement::Declare(cursor) => {
+                self.declare(parsed, cursor, parameters).await.map(|()| Outcome::Done("DECLARE CURSOR".into()))
+            }
             Statement::Query(_) | Statement::Subscribe(_) => {
                 self.rows(parsed, statement, parameters).await.map(Outcome::Rows)
             }

@@ -4,11 +4,11 @@
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, BooleanArray, Int64Array, RecordBatch, StringArray, new_null_array};
+use arrow::array::{ArrayRef, AsArray, BooleanArray, Int64Array, RecordBatch, StringArray, new_null_array};
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use bytes::{BufMut, BytesMut};
 use futures::stream::{self, BoxStream};
-use futures::{StreamExt, TryStreamExt};
+use futures::{FutureExt, StreamExt, TryStreamExt};
 use node::Change;
 use pgwire::messages::data::{FieldDescription, RowDescription};
 use sql::budget::Kept;
@@ -19,6 +19,8 @@ use super::interrupt::Interrupt;
 use super::value::Column;
 use super::wire::{Formats, Wire};
 
+const COMPLETE: &str = "_complete";
+
 pub struct Rows {
     schema: SchemaRef,
     kind: Kind,
@@ -26,6 +28,8 @@ pub struct Rows {
     /// The batch being sent, and those of its rows that are still to go.
     columns: Vec<Column>,
     unsent: std::ops::Range<usize>,
+    /// Whether that batch is a subscription's word that a time is complete.
+    completes_time: bool,
     /// Rows were lost with it, so a cursor that outlives it by a savepoint must not go on.
     failure: Option<Error>,
 }
@@ -34,6 +38,8 @@ pub struct Rows {
 enum Kind {
     Query,
     Subscription,
+    /// A subscription that is read with `FETCH`.
+    FetchedSubscription,
     Returning(Verb),
     /// The answer of a command with this tag.
     Text(&'static str),
@@ -48,7 +54,15 @@ pub enum Layout<'a> {
 
 impl Rows {
     pub fn new(schema: SchemaRef, batches: RowStream) -> Self {
-        Self { schema, kind: Kind::Query, batches: batches.fuse(), columns: Vec::new(), unsent: 0..0, failure: None }
+        Self {
+            schema,
+            kind: Kind::Query,
+            batches: batches.fuse(),
+            columns: Vec::new(),
+            unsent: 0..0,
+            completes_time: false,
+            failure: None,
+        }
     }
 
     /// `columns` holds a name and the values for each.
@@ -83,6 +97,11 @@ impl Rows {
         Self { kind: Kind::Returning(verb), ..self }
     }
 
+    /// The same rows, to be fetched. A subscription then gives fewer than were asked for, rather than wait after a complete time.
+    pub fn for_cursor(self) -> Self {
+        if self.kind == Kind::Subscription { Self { kind: Kind::FetchedSubscription, ..self } } else { self }
+    }
+
     pub fn schema(&self) -> &SchemaRef {
         &self.schema
     }
@@ -95,7 +114,7 @@ impl Rows {
         match self.kind {
             Kind::Text(tag) => tag.to_owned(),
             Kind::Returning(verb) => verb.tag(count),
-            Kind::Query | Kind::Subscription => format!("SELECT {count}"),
+            Kind::Query | Kind::Subscription | Kind::FetchedSubscription => format!("SELECT {count}"),
         }
     }
 
@@ -106,6 +125,7 @@ impl Rows {
         let Some(batch) = self.batches.try_next().await? else { return Ok(false) };
         self.columns = batch.columns().iter().map(Column::new).collect::<Result<_>>()?;
         self.unsent = 0..batch.num_rows();
+        self.completes_time = self.kind == Kind::FetchedSubscription && batch[COMPLETE].as_boolean().has_true();
         Ok(true)
     }
 
@@ -120,7 +140,15 @@ impl Rows {
         let (mut count, mut scratch) = (0, BytesMut::new());
         while Some(count) != limit {
             let Some(row) = self.unsent.next() else {
-                match interrupt.guard(wire, self.next_batch()).await {
+                let may_stop = count > 0 && self.completes_time;
+                let next = async {
+                    if may_stop {
+                        self.next_batch().now_or_never().unwrap_or(Ok(false))
+                    } else {
+                        self.next_batch().await
+                    }
+                };
+                match interrupt.guard(wire, next).await {
                     Ok(true) => continue,
                     Ok(false) => break,
                     Err(error) => return Err(self.failure.insert(error).clone()),
@@ -147,7 +175,7 @@ impl Rows {
 }
 
 pub fn subscription_schema(columns: &Schema) -> SchemaRef {
-    let own = [("_time", DataType::Int64), ("_complete", DataType::Boolean), (sql::DIFF, DataType::Int64)];
+    let own = [("_time", DataType::Int64), (COMPLETE, DataType::Boolean), (sql::DIFF, DataType::Int64)];
     let own = own.map(|(name, data_type)| Field::new(name, data_type, true));
     let columns = columns.fields().iter().map(|field| field.as_ref().clone().with_nullable(true));
     Arc::new(Schema::new(own.into_iter().chain(columns).collect::<Vec<_>>()))

@@ -25,13 +25,8 @@ const ISOLATIONS: [(Isolation, &str); 4] = [
 ];
 
 impl Connection {
-    pub async fn command_types(
-        &mut self,
-        parsed: &Parsed,
-        command: &Ast,
-    ) -> Result<(Vec<DataType>, Option<SchemaRef>)> {
+    pub fn command_types(&mut self, command: &Ast) -> Result<(Vec<DataType>, Option<SchemaRef>)> {
         Ok(match command {
-            Ast::Declare { stmts } => (self.types_of(parsed, &cursor_query(stmts)?.1).await?.0, None),
             Ast::Fetch { name, .. } => (Vec::new(), self.cursor(&identifier(name))?.parsed.schema.clone()),
             Ast::ShowVariable { variable } => {
                 (Vec::new(), Some(text_schema(self.show(variable)?.into_iter().map(|(name, _)| name))))
@@ -40,7 +35,7 @@ impl Connection {
         })
     }
 
-    pub async fn command(&mut self, parsed: &Parsed, command: &Ast, parameters: &[ScalarValue]) -> Result<Outcome> {
+    pub async fn command(&mut self, command: &Ast) -> Result<Outcome> {
         if let Some(tag) = self.end_transaction(command).await? {
             return Ok(Outcome::Done(tag.into()));
         }
@@ -70,7 +65,6 @@ impl Connection {
                 "RESET"
             }
             Ast::ShowVariable { variable } => return Rows::text("SHOW", self.show(variable)?).map(Outcome::Rows),
-            Ast::Declare { stmts } => self.declare(parsed, stmts, parameters).await.map(|()| "DECLARE CURSOR")?,
             Ast::Fetch { name, direction, into: None, .. } => {
                 return Ok(Outcome::Fetch { cursor: identifier(name), row_limit: fetch_limit(direction)? });
             }
@@ -221,17 +215,17 @@ impl Connection {
         self.portals.get(name).ok_or_else(|| no_such_portal(name))
     }
 
-    async fn declare(&mut self, parsed: &Parsed, cursors: &[ast::Declare], parameters: &[ScalarValue]) -> Result<()> {
+    pub async fn declare(&mut self, parsed: &Parsed, cursor: &sql::Declare, parameters: &[ScalarValue]) -> Result<()> {
+        self.begin_statement(false)?;
         if !self.transaction.is_explicit() {
             return Err(Error::unsupported("a cursor outside a transaction"));
         }
-        let (name, query) = cursor_query(cursors)?;
+        let name = kept_name(cursor.name.clone())?;
         if self.portals.contains_key(&name) {
             return Err(Error::new(SqlState::new(b"42P03"), format!("cursor \"{name}\" already exists")));
         }
-        self.begin_statement(false)?;
-        let rows = self.open(parsed, &query, parameters).await?;
-        let mut parsed = Parsed::new(Some(query), &[]);
+        let rows = self.open(parsed, &cursor.rows, parameters).await?.for_cursor();
+        let mut parsed = Parsed::new(Some(Statement::clone(&cursor.rows)), &[]);
         parsed.schema = Some(rows.schema().clone());
         let (parsed, progress) = (Arc::new(parsed), Progress::Suspended(rows));
         let savepoints_made = self.transaction.savepoints_made();
@@ -279,18 +273,6 @@ fn setting_value(value: &ast::Expr) -> String {
         ast::Expr::Identifier(word) => word.value.clone(),
         ast::Expr::Value(literal) => literal.value.clone().into_string().unwrap_or_else(|| literal.to_string()),
         other => other.to_string(),
-    }
-}
-
-fn cursor_query(cursors: &[ast::Declare]) -> Result<(String, Statement)> {
-    match cursors {
-        [ast::Declare { names, for_query: Some(query), hold, scroll, binary, .. }]
-            if ![hold, scroll, binary].contains(&&Some(true)) =>
-        {
-            let query = Statement::Query(sql::Query { query: query.clone(), as_of: None });
-            Ok((kept_name(names.iter().map(identifier).collect())?, query))
-        }
-        _ => Err(Error::unsupported("a cursor that is BINARY, SCROLL or WITH HOLD")),
     }
 }
 

@@ -44,7 +44,6 @@ pub fn check(statement: &ast::Statement) -> Result<()> {
         }
         Ast::Rollback { chain, savepoint: _ } => refuse(&[(*chain, "AND CHAIN")]),
         Ast::Set(set) => self::set(set),
-        Ast::Declare { stmts } => stmts.iter().try_for_each(declare),
         Ast::Fetch { name: _, direction: _, position: _, into } => refuse_foreign(&[into.is_some()]),
         // Any other has no clause but those that it is run by, does nothing, or is refused as a whole.
         _ => Ok(()),
@@ -190,20 +189,4 @@ fn set(set: &ast::Set) -> Result<()> {
         ast::Set::SetNames { charset_name: _, collation_name } => refuse_foreign(&[collation_name.is_some()]),
         _ => Ok(()),
     }
-}
-
-/// Every cursor is insensitive.
-fn declare(cursor: &ast::Declare) -> Result<()> {
-    let ast::Declare {
-        names: _,
-        data_type,
-        assignment,
-        declare_type: _,
-        binary: _,
-        sensitive: _,
-        scroll: _,
-        hold: _,
-        for_query: _,
-    } = cursor;
-    refuse_foreign(&[data_type.is_some(), assignment.is_some()])
 }
