@@ -12,6 +12,7 @@ mod lifetime;
 mod options;
 mod relation;
 mod set_aside;
+mod zone;
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::sync::Arc;
@@ -226,8 +227,12 @@ impl Catalog {
         Arc::make_mut(&mut catalog.plan).limit_weight(MAX_VIEW_WEIGHT);
         catalog.edition = statement.edition;
         // The text is what every node will plan from, so it is what is planned here.
-        let ((relation, accepted), steps) = Planning::Definition
-            .run(|| Ok((catalog.plan_relation(id, &name, &statement.text, &self.offers())?, budget::steps_taken())))?;
+        let ((relation, accepted), steps) = Planning::Definition.run(|| {
+            Ok((
+                catalog.plan_relation(id, &name, &self.text_with_zone(statement), &self.offers())?,
+                budget::steps_taken(),
+            ))
+        })?;
         catalog.edition = Edition::CURRENT;
         let stored = relation.layout.as_ref().and_then(|layout| catalog.plan.arrangement(layout.arrangement));
         if stored.is_some_and(|stored| stored.stage > MAX_LEVELS) {

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail, ensure};
 use arrow::array::{AsArray, RecordBatch};
-use arrow::datatypes::{DataType, Int64Type};
+use arrow::datatypes::Int64Type;
 use client::Cluster;
 
 use super::fit::Fitter;
@@ -133,6 +133,6 @@ async fn load(
 }
 
 fn retracts(rows: &RecordBatch) -> bool {
-    let counts = rows.column_by_name(sql::DIFF).and_then(|counts| sql::convert(counts, &DataType::Int64).ok());
+    let counts = rows.column_by_name(sql::DIFF).and_then(|counts| sql::convert(counts, &sql::SqlType::Int64).ok());
     counts.is_some_and(|counts| counts.as_primitive::<Int64Type>().iter().flatten().any(|count| count < 0))
 }

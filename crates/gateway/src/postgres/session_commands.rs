@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
-use arrow::datatypes::{DataType, SchemaRef};
+use arrow::datatypes::SchemaRef;
 use datafusion::common::ScalarValue;
 use session::transaction::{Isolation, Mode};
 use sql::ast::{self, Statement as Ast, TransactionAccessMode, TransactionIsolationLevel, TransactionMode};
-use sql::{Error, Result, SqlState, Statement, identifier};
+use sql::{Error, Result, SqlState, SqlType, Statement, identifier};
 
 use super::connection::{Connection, Portal, Progress, no_such_portal, no_such_statement};
 use super::execute::{Outcome, text_schema};
@@ -25,7 +25,7 @@ const ISOLATIONS: [(Isolation, &str); 4] = [
 ];
 
 impl Connection {
-    pub fn command_types(&mut self, command: &Ast) -> Result<(Vec<DataType>, Option<SchemaRef>)> {
+    pub fn command_types(&mut self, command: &Ast) -> Result<(Vec<SqlType>, Option<SchemaRef>)> {
         Ok(match command {
             Ast::Fetch { name, .. } => (Vec::new(), self.cursor(&identifier(name))?.parsed.schema.clone()),
             Ast::ShowVariable { variable } => {
@@ -149,6 +149,15 @@ impl Connection {
                 let value = (!is_default).then_some(&*value);
                 self.change_setting(&variable.to_string(), value, *scope == Some(ast::ContextModifier::Local))
             }
+            ast::Set::SetTimeZone { local, value: ast::Expr::Interval(interval) } => {
+                let unit = interval.leading_field.as_ref().filter(|_| interval.last_field.is_none());
+                let text = format!(
+                    "{} {}",
+                    setting_value(&interval.value),
+                    unit.map_or_else(String::new, ToString::to_string)
+                );
+                self.change_setting("timezone", Some(sql::Zone::of_interval(&text)?.name()), *local)
+            }
             ast::Set::SetTimeZone { local, value } => {
                 let is_default = ["default", "local"].iter().any(|word| value.to_string().eq_ignore_ascii_case(word));
                 self.change_setting("timezone", (!is_default).then_some(&*setting_value(value)), *local)
@@ -221,9 +230,6 @@ impl Connection {
             return Err(Error::unsupported("a cursor outside a transaction"));
         }
         let name = kept_name(cursor.name.clone())?;
-        if self.portals.contains_key(&name) {
-            return Err(Error::new(SqlState::new(b"42P03"), format!("cursor \"{name}\" already exists")));
-        }
         let rows = self.open(parsed, &cursor.rows, parameters).await?.for_cursor();
         let mut parsed = Parsed::new(Some(Statement::clone(&cursor.rows)), &[]);
         parsed.schema = Some(rows.schema().clone());
