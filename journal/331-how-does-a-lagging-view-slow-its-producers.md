@@ -30,7 +30,7 @@ two copies, a debug build, a busy machine, one run each. Sizes are peaks over th
 
 | | Updates a second | Worst lag | Stored | Disk, less 32 MiB |
 | --- | --- | --- | --- | --- |
-| Before | BEFORE |
+| Before | 122,000 | 19.6 s, and rising | 4.7 | 6.8 |
 | After | 37,000 | 2.5 s | 1.9 | 1.7 |
 
 ## What it does not bound
