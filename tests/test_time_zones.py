@@ -27,7 +27,8 @@ EXPRESSIONS = """
     date_trunc('day', i); date_trunc('hour', i); date_trunc('minute', i); date_trunc('week', i); date_trunc('month', d)
     date_trunc('day', l); date_trunc('day', i, 'America/Denver'); date_trunc('hour', l, 'Asia/Kolkata')
     extract(hour FROM i); extract(dow FROM i); extract(day FROM d); extract(epoch FROM i); extract(epoch FROM l)
-    extract(epoch FROM d); extract(timezone FROM i); extract(timezone_hour FROM i); extract(timezone_minute FROM i)
+    extract(epoch FROM d)::int8
+    extract(timezone FROM i); extract(timezone_hour FROM i); extract(timezone_minute FROM i)
     date_part('epoch', i); date_part('minute', i); age(i, '2017-12-31 23:00'); age(d, i); age(l, l); age(l, i)
     to_char(i, 'YYYY-MM-DD HH24:MI'); to_char(d, 'YYYY-MM-DD'); to_timestamp('2018-10-28 02:30', 'YYYY-MM-DD HH24:MI')
     to_date('2018-10-28', 'YYYY-MM-DD'); to_timestamp(id); make_timestamptz(2018, 3, 25, id % 24, 30, 0)
@@ -59,7 +60,9 @@ def test_queries_and_views_give_what_postgresql_gives(cluster, postgres, zone):
 
     columns = ", ".join(f"({expression})::text AS c{number}" for number, expression in enumerate(expressions))
     ours.must(f"CREATE MATERIALIZED VIEW v AS SELECT id, {columns} FROM t")
-    assert other.must("SELECT * FROM v ORDER BY id") == theirs.must(f"SELECT id, {columns} FROM t ORDER BY id")
+    kept, expected = other.must("SELECT * FROM v ORDER BY id"), theirs.must(f"SELECT id, {columns} FROM t ORDER BY id")
+    for row, expected_row in zip(kept, expected, strict=True):
+        assert row == expected_row
     for db in (ours, theirs, other):
         db.close()
 

@@ -1,4 +1,4 @@
-//! Functions of dates and times. An instant is taken apart in the binder's zone, and `now()` is fixed for the whole transaction.
+//! Functions of dates and times, in the binder's zone. `now()` is fixed for the whole transaction.
 
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::Operator;
