@@ -20,7 +20,7 @@ groups:
         expr: min(deltrie_freshness_seconds) > 2
         for: 2m
         labels: {severity: page}
-        annotations: {summary: "Writes take {{ $value | humanizeDuration }} to commit. The console names the cause."}
+        annotations: {summary: "Writes take {{ $value | humanizeDuration }} to reach their views. The console names the cause."}
       - alert: DeltrieNodeDown
         expr: up{job="deltrie"} == 0 or deltrie_ready == 0
         for: 5m
