@@ -3,6 +3,7 @@
 //! Parsing needs no catalog. It sorts statements by who runs them, and refuses any that would touch the server's files.
 
 mod clauses;
+mod declare;
 mod depth;
 mod dialect;
 mod producer;
@@ -17,8 +18,10 @@ use datafusion::common::ScalarValue;
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::parser::Parser;
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
+pub use declare::Declare;
 pub use producer::DropProducer;
 use repr::Time;
+pub(crate) use spelling::with_option;
 pub use spelling::{printable, quote_identifier, quote_literal, with_name};
 pub use subscribe::Subscribe;
 pub use user::{Password, UserAction, UserChange};
@@ -40,6 +43,7 @@ pub enum Statement {
     Explain(Box<Statement>),
     CopyFrom(CopyFrom),
     CopyTo(CopyTo),
+    Declare(Declare),
     User(UserChange),
     DropProducer(DropProducer),
     /// What concerns a connection and not the data (`BEGIN`, `SET`, `SHOW`), or is not supported at all.
@@ -105,6 +109,8 @@ pub struct Alter {
     pub ast: Box<ast::Statement>,
     /// The statement as it was written, which is what the catalog keeps.
     pub(crate) text: String,
+    /// That of the session which runs it.
+    pub zone: crate::Zone,
     /// The current one, unless the statement starts as `EDITION 1 CREATE` does. That is no part of `text`.
     pub(crate) edition: Edition,
 }
@@ -199,6 +205,7 @@ fn parse_one(text: &str, tokens: &[TokenWithSpan]) -> Result<Statement> {
             }
         }
         [first, rest @ ..] if is_word(first, "subscribe") => subscribe::parse(text, rest),
+        [first, ..] if is_word(first, "declare") => declare::parse(text, tokens),
         [first, rest @ ..] if is_word(first, "explain") => parse_explain(text, rest),
         [first, open, rest @ ..] if is_word(first, "copy") && open.token == Token::LParen => parse_copy_to(text, rest),
         [first, ..] if is_word(first, "refresh") => {
@@ -330,7 +337,13 @@ impl Statement {
             Ast::Drop { object_type: ObjectType::Index, .. } => "DROP INDEX",
             _ => return Ok(Self::Other(Box::new(statement))),
         };
-        Ok(Self::Alter(Alter { tag, ast: Box::new(statement), text: text(), edition: Edition::CURRENT }))
+        Ok(Self::Alter(Alter {
+            tag,
+            ast: Box::new(statement),
+            text: text(),
+            zone: crate::Zone::default(),
+            edition: Edition::CURRENT,
+        }))
     }
 
     /// As in PostgreSQL, `STDIN` and `STDOUT` both mean the client, and only `TO` or `FROM` says which way rows go.

@@ -5,7 +5,8 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use arrow::datatypes::{DataType, Field, Schema};
+use arrow::datatypes::{Field, Schema};
+use repr::SqlType;
 use repr::{ArrangementId, RelationId};
 
 use super::options::Options;
@@ -15,7 +16,7 @@ use crate::lowering::{Maintainer, Offer};
 use crate::scalar::Scalar;
 use crate::statement::{identifier, printable, relation_name};
 use crate::types::{self, Declared, INTERVAL};
-use crate::{DIFF, Error, Result, SqlState, Statement, ast, budget, parse};
+use crate::{DIFF, Error, Result, SqlState, Statement, Zone, ast, budget, parse};
 
 /// Subscriptions add columns with these names.
 const RESERVED_NAMES: [&str; 3] = [DIFF, "_time", "_complete"];
@@ -58,6 +59,7 @@ impl Catalog {
             layout: None,
             retain: None,
             sql: sql.to_owned(),
+            zone: Zone::default(),
             depends_on: Vec::new(),
             rules: Vec::new(),
             offers: Vec::new(),
@@ -74,11 +76,12 @@ impl Catalog {
 
     fn define_table(&mut self, table: &mut Relation, statement: &ast::CreateTable) -> Result<()> {
         let (options, primary) = (Options::parse(&statement.table_options)?, primary_key(statement)?);
+        table.zone = options.zone.clone().unwrap_or_default();
         let mut fields = Vec::new();
         for column in &statement.columns {
-            let (field, rule) = self.define_column(column)?;
+            let (field, rule) = self.define_column(column, &table.zone)?;
             let in_primary = primary.as_ref().is_some_and(|key| key.contains(field.name()));
-            if in_primary && *field.data_type() == INTERVAL {
+            if in_primary && SqlType::of_field(&field) == INTERVAL {
                 return Err(Error::unsupported("an INTERVAL in a PRIMARY KEY")
                     .with_hint("'1 month' equals '30 days', but is another value. Use a number, such as of seconds."));
             }
@@ -112,18 +115,17 @@ impl Catalog {
         Ok(())
     }
 
-    fn define_column(&self, column: &ast::ColumnDef) -> Result<(Field, Rule)> {
+    fn define_column(&self, column: &ast::ColumnDef, zone: &Zone) -> Result<(Field, Rule)> {
         let (name, declared) = (identifier(&column.name), Declared::of(&column.data_type)?);
         let max_characters =
             if let Declared::Varchar(Some(length)) | Declared::Char(length) = declared { Some(length) } else { None };
-        let text_type = declared.text_type();
         let (mut nullable, mut default, mut default_sql, mut default_error) = (true, None, None, None);
         for option in &column.options {
             match &option.option {
                 ast::ColumnOption::Null | ast::ColumnOption::PrimaryKey(_) => {}
                 ast::ColumnOption::NotNull => nullable = false,
                 ast::ColumnOption::Collation(collation) if collation.to_string() == "\"C\"" => {}
-                ast::ColumnOption::Default(value) => match self.bind_default(value, &name, &declared) {
+                ast::ColumnOption::Default(value) => match self.bind_default(value, &name, &declared, zone) {
                     Ok(bound) => {
                         (default_sql, default, default_error) = (shown_default(value, &bound), Some(bound), None)
                     }
@@ -139,12 +141,12 @@ impl Catalog {
                 other => return Err(Error::unsupported(format!("the constraint {other}"))),
             }
         }
-        let rule = Rule { default, default_sql, default_error, max_characters, text_type };
-        Ok((Field::new(name, declared.data_type(), nullable), rule))
+        let rule = Rule { default, default_sql, default_error, max_characters };
+        Ok((declared.data_type().field(name).with_nullable(nullable), rule))
     }
 
-    fn bind_default(&self, value: &ast::Expr, column: &str, declared: &Declared) -> Result<Scalar> {
-        let bound = Binder::new(self, None).column_default(value, column, &declared.data_type())?;
+    fn bind_default(&self, value: &ast::Expr, column: &str, declared: &Declared, zone: &Zone) -> Result<Scalar> {
+        let bound = Binder::new(self, None).in_zone(zone).column_default(value, column, &declared.data_type())?;
         refuse(&[(bound.is_volatile(), "a DEFAULT that is random")])?;
         Ok(bound)
     }
@@ -157,23 +159,16 @@ impl Catalog {
         offers: &[Offer],
     ) -> Result<Vec<Offer>> {
         let options = Options::parse(&statement.options)?;
-        let mut binder = Binder::new(self, None);
+        view.zone = options.zone.clone().unwrap_or_default();
+        let mut binder = Binder::new(self, None).in_zone(&view.zone);
         let bound = binder.plan(&statement.query)?;
-        let rule = |(_, column): &(String, crate::scalar::Column)| Rule {
-            default: None,
-            default_sql: None,
-            default_error: None,
-            max_characters: None,
-            text_type: binder.common_text_type([&column.scalar()]),
-        };
-        view.rules = bound.outputs.iter().map(rule).collect();
         view.depends_on = binder.named.into_iter().collect();
         if statement.columns.len() > bound.outputs.len() {
             return Err(invalid("the view names more columns than its query has"));
         }
         let field = |(index, (name, column)): (usize, &(String, crate::scalar::Column))| {
             let name = statement.columns.get(index).map_or_else(|| name.clone(), |renamed| identifier(&renamed.name));
-            Field::new(name, column.data_type.clone(), true)
+            column.data_type.field(name)
         };
         view.schema = schema(bound.outputs.iter().enumerate().map(field).collect())?;
         if !statement.materialized {
@@ -233,11 +228,11 @@ fn shown_default(written: &ast::Expr, bound: &Scalar) -> Option<String> {
     let type_name = match bound.data_type() {
         _ if literal.value == ast::Value::Null => return None,
         _ if literal.value.clone().into_string().is_none() => return Some(written.to_string()),
-        DataType::Timestamp(_, None) => "timestamp without time zone".to_owned(),
-        DataType::Timestamp(..) => "timestamp with time zone".to_owned(),
-        DataType::Decimal128(..) => "numeric".to_owned(),
-        DataType::Boolean | DataType::Int32 => return Some(bound.to_string()),
-        other => types::name(&other).to_lowercase(),
+        types::TIMESTAMP => "timestamp without time zone".to_owned(),
+        SqlType::Timestamp(..) => "timestamp with time zone".to_owned(),
+        SqlType::Decimal(..) => "numeric".to_owned(),
+        SqlType::Boolean | SqlType::Int32 => return Some(bound.to_string()),
+        other => other.or_plain_text().to_string().to_lowercase(),
     };
     Some(format!("{}::{type_name}", printable(written)))
 }
