@@ -13,6 +13,7 @@
 //! ```
 
 mod backfills;
+mod conditional;
 mod fault;
 mod fingerprint;
 mod flow;
@@ -36,6 +37,7 @@ mod sorter;
 mod span;
 mod worker;
 
+pub use conditional::{ConditionalWrites, Edit, Editor, Insert, Outcomes, Refusal, WriteId};
 pub use flow::{Expression, Flow, Side};
 pub use hot::HotKeys;
 pub use linear::{Clock, count_work, is_overdue, panic_is_contained};

@@ -11,6 +11,7 @@ mod replay;
 mod side_filter;
 mod source;
 
+pub(crate) use expression::contain_panic;
 pub use expression::panic_is_contained;
 pub use pace::{Clock, count_work, is_overdue};
 

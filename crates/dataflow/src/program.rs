@@ -1,10 +1,12 @@
 //! An arrangement's definition, compiled once into what a round runs.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use repr::ArrangementId;
 use trace::Schema;
 
+use crate::conditional::{Edit, Insert};
 use crate::fault::Result;
 use crate::hot;
 use crate::linear::{Branch, Source};
@@ -41,6 +43,8 @@ pub(crate) struct Program {
     pub parts: Vec<Schema>,
     /// What is exchanged on its way to the rows: the rows themselves, or their reducer's input.
     incoming: Schema,
+    /// If it is an upsert table, how its conditional writes are exchanged.
+    conditional: BTreeMap<Part, Schema>,
 }
 
 impl Program {
@@ -58,11 +62,16 @@ impl Program {
             staged: None,
             parts: vec![rows.clone(), error_schema()],
             incoming: rows.clone(),
+            conditional: BTreeMap::new(),
         };
         match &arrangement.origin {
             Origin::Table if arrangement.may_spread => program.parts.extend([salted(rows)?, hot::record::schema()]),
             Origin::Table => {}
-            Origin::Upsert => (program.method, program.incoming) = (Some(Method::Upsert), ordered_schema(rows)?),
+            Origin::Upsert => {
+                program.method = Some(Method::Upsert);
+                program.incoming = ordered_schema(rows)?;
+                program.conditional = [(Part::EDITS, Edit::schema(rows)?), (Part::INSERTS, Insert::schema(rows)?)].into();
+            }
             Origin::Derived { flow, reducer } => {
                 program.branches = Branch::all_of(flow)?.into_iter().map(Arc::new).collect();
                 program.keeps_key = flow.copies_key(&Vec::from_iter(0..rows.key().len()), plan);
@@ -133,7 +142,12 @@ impl Program {
 
     /// The schema of the batches that are exchanged for `part`.
     pub fn exchanged(&self, part: Part) -> Option<&Schema> {
-        if part == Part::ROWS { Some(&self.incoming) } else { self.parts.get(part.index()) }
+        if part == Part::ROWS { Some(&self.incoming) } else { self.parts.get(part.index()).or(self.conditional.get(&part)) }
+    }
+
+    /// Whether what is exchanged for `part` are conditional writes.
+    pub fn takes_conditionally(&self, part: Part) -> bool {
+        self.conditional.contains_key(&part)
     }
 }
 

@@ -7,6 +7,7 @@
 mod accumulate;
 mod combine;
 mod concatenate;
+pub(crate) mod conditional;
 mod distinct;
 mod exact;
 mod extremes;

@@ -19,6 +19,7 @@ mod shuffle;
 mod stage;
 mod stage_summary;
 mod stage_task;
+mod verdict;
 
 use allowance::{Account, Allowance};
 pub(crate) use entry::Entry;
@@ -29,9 +30,11 @@ pub(crate) use shuffle::Links;
 pub(crate) use stage_summary::StageSummary;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
 
 use trace::Batch;
 
+use crate::conditional::{Editor, Outcomes};
 use crate::fault::Result;
 use crate::linear::Context;
 use crate::saved::SpineId;
@@ -42,6 +45,7 @@ use members::Member;
 use shuffle::{Shuffle, Target};
 use stage::{Landing, Sending, Unsent};
 use stage_task::{STAGES_PER_LEVEL, StageTask};
+use verdict::Verdict;
 
 /// The exchange for what the last local stages have to tell. It follows every stage that a plan can have.
 const CLOSING_STAGE: u16 = u16::MAX - 1;
@@ -56,6 +60,8 @@ pub(crate) enum Progress<T> {
 
 /// A point in a round at which the worker has something to decide.
 pub(crate) enum Milestone {
+    /// The tick's conditional writes are decided. Stage zero goes on.
+    Decided(Outcomes),
     /// Stage zero is over. The round has yet to be given its views.
     Opened { stage_summary: Box<StageSummary>, tables: Vec<(SpineId, Batch)> },
     /// Every remaining member is up to date on this worker.
@@ -83,6 +89,9 @@ pub(crate) struct Round {
     unsent: Option<Unsent>,
     /// What stage zero has brought for views.
     early_merge_buffers: BTreeMap<Target, MergeBuffer>,
+    editor: Option<Arc<dyn Editor>>,
+    /// What stage zero's landing must wait for.
+    verdict: Option<Verdict>,
 }
 
 impl Round {
@@ -98,6 +107,8 @@ impl Round {
             overran: BTreeSet::new(),
             unsent: None,
             early_merge_buffers: BTreeMap::new(),
+            editor: None,
+            verdict: None,
         }
     }
 
@@ -114,8 +125,13 @@ impl Round {
         }
         let tables = BTreeSet::from_iter(entry.tables().chain(self.members.changed.iter().copied()));
         let early_jobs = self.early_jobs(&entry, &mut stage_summary, arrangements, links);
+        self.editor = entry.editor.take();
+        stage_summary.has_conditional_writes = !entry.conditional.is_empty();
+        let conditional_jobs = std::mem::take(&mut entry.conditional).into_iter().filter_map(|(id, writes)| {
+            Some((id, Job::admit_conditional(&arrangements.get(id)?.program, writes, links.me, self.members.upper)))
+        });
         let job = |id| Some((id, entry.take_job(&self.context(id, arrangements, links)?)));
-        let jobs = tables.into_iter().filter_map(job).chain(early_jobs).collect();
+        let jobs = tables.into_iter().filter_map(job).chain(conditional_jobs).chain(early_jobs).collect();
         // Other workers may derive views that this one can't.
         let carried =
             arrangements.iter().filter(|(_, shards)| shards.program.is_table() || shards.program.follows_input);
@@ -241,7 +257,20 @@ impl Round {
                             self.set_early_views_aside(&mut landing);
                         }
                         self.hear(&landing.stage_summary, links.workers, arrangements);
+                        if landing.stage_summary.has_conditional_writes {
+                            self.verdict = Some(Verdict::new(&mut landing, self.editor.as_ref(), &self.members, arrangements));
+                        }
                         self.phase = Phase::Landing(landing);
+                    }
+                }
+            }
+            Phase::Landing(landing) if let Some(verdict) = &mut self.verdict => {
+                match verdict.step(landing, &self.members, arrangements, links)? {
+                    Progress::Blocked => return Ok(Progress::Blocked),
+                    Progress::Moved => {}
+                    Progress::Done(outcomes) => {
+                        self.verdict = None;
+                        return Ok(Progress::Done(Milestone::Decided(outcomes)));
                     }
                 }
             }

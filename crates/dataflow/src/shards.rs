@@ -45,6 +45,9 @@ impl Part {
     pub const SPREAD: Part = Part(2);
     /// The record of a table's splits. A table has no broadcast rows.
     pub const SPLITS: Part = Part(3);
+    /// The conditional writes to an upsert table. They are only exchanged, and have no spines.
+    pub const EDITS: Part = Part(2);
+    pub const INSERTS: Part = Part(3);
 
     pub fn index(self) -> usize {
         self.0.into()

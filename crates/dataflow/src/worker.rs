@@ -26,6 +26,7 @@ use std::time::Duration;
 use repr::{ArrangementId, Exchange, HashRanges, RoundId, Time, WorkerId};
 use trace::{Batch, CompactionMode, Updates};
 
+use crate::conditional::{ConditionalWrites, Editor, Outcomes};
 use crate::fault::{Fault, Result};
 use crate::fingerprint;
 use crate::linear::Clock;
@@ -77,6 +78,8 @@ pub enum Event {
     Loaded,
     /// The views that the generation began without are rebuilt on this worker, or have failed.
     Rebuilt,
+    /// The answers to this worker's edits, and all workers' refusals. If there are any, it comes before [`Event::Tables`].
+    Decided { time: Time, outcomes: Outcomes },
     /// The plain signed updates that the tick made to this worker's shards of tables, at most one batch
     /// a spine and none empty. Comes once a tick, before the views are computed.
     Tables { time: Time, batches: Vec<(SpineId, Batch)> },
@@ -300,6 +303,12 @@ impl Worker {
         self.queue(Queued::Tick(time, Entry::new(time, inputs, &self.plan, me)));
     }
 
+    /// The same, for a tick in which any worker may have conditional writes. They must be to upsert tables.
+    pub fn open_with(&mut self, time: Time, inputs: Vec<Input>, writes: ConditionalWrites, editor: Arc<dyn Editor>) {
+        let Some(me) = self.rounds.as_ref().map(|rounds| rounds.links.me) else { return };
+        self.queue(Queued::Tick(time, Entry::new(time, inputs, &self.plan, me).with_conditional(writes, editor)));
+    }
+
     /// Says that `time` is committed, and that history before `since` may go, except what `retain_ms`,
     /// `holds` and lagging views need. These hold back everything upstream too.
     pub fn commit(&mut self, time: Time, since: Time, holds: &BTreeMap<ArrangementId, Time>) {
@@ -482,6 +491,10 @@ impl Worker {
         }
         let arrangements = &mut self.arrangements;
         match (round.members.round, milestone) {
+            (_, Milestone::Decided(outcomes)) => {
+                let has_any = !outcomes.answers.is_empty() || !outcomes.refusals.is_empty();
+                self.events.extend(has_any.then_some(Event::Decided { time: round.members.upper, outcomes }));
+            }
             (RoundId::Tick(time), Milestone::Opened { mut stage_summary, tables }) => {
                 rounds.evenness.hear(&stage_summary, &tables);
                 self.shed.see(time, &tables);

@@ -10,6 +10,7 @@ mod execute;
 mod inner_client;
 mod interrupt;
 mod long_insert;
+mod pipeline;
 mod producers;
 mod rows;
 mod session_commands;

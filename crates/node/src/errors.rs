@@ -12,8 +12,10 @@ pub const UNAVAILABLE: SqlState = SqlState::CANNOT_CONNECT_NOW;
 pub const SUPERSEDED: SqlState = SqlState::new(b"57P01");
 /// A gap in a producer's numbers, a number too old to check, or a used number with other content.
 pub const OUT_OF_SEQUENCE: SqlState = SqlState::new(b"55000");
-/// A statement's write took no effect, and must lock all its tables before it is tried again.
+/// A statement's write took no effect, and must lock all that it writes before it is tried again.
 pub const NEEDS_LOCK: SqlState = SqlState::new(b"55P03");
+/// A lock was refused, since waiting for it would never end.
+pub const DEADLOCK: SqlState = SqlState::new(b"40P01");
 /// A time that can't be read: it is too old, or not yet complete.
 pub const OUT_OF_RANGE: SqlState = SqlState::SNAPSHOT_TOO_OLD;
 
@@ -32,17 +34,21 @@ pub(crate) fn restore_unfinished(producer: &str) -> Error {
 }
 
 pub(crate) fn deadlock() -> Error {
-    Error::new(SqlState::new(b"40P01"), "deadlock detected")
-        .with_detail("Another transaction has locked a table that this one needs, and waits for one that this one has.")
+    Error::new(DEADLOCK, "deadlock detected")
+        .with_detail("Another transaction has locked rows that this one needs, and waits for some that this one has.")
         .with_hint("Nothing was applied. Run the transaction again.")
 }
 
 pub(crate) fn needs_lock() -> Error {
-    Error::new(NEEDS_LOCK, "another transaction has locked a table that this one writes")
+    Error::new(NEEDS_LOCK, "another transaction has locked rows that this one writes")
+}
+
+pub(crate) fn lock_not_available() -> Error {
+    Error::new(NEEDS_LOCK, "could not obtain lock on a row, since another transaction has it")
 }
 
 pub(crate) fn lock_lost() -> Error {
-    Error::new(SqlState::SERIALIZATION_FAILURE, "the lock on the tables was lost, so nothing was applied")
+    Error::new(SqlState::SERIALIZATION_FAILURE, "the transaction's lock was lost, so nothing was applied")
         .with_detail("A lock lasts for 20 s, and ends when nodes join or leave.")
         .with_hint("Run the transaction again.")
 }

@@ -28,12 +28,12 @@ use std::time::Duration;
 
 use arrow::array::RecordBatch;
 use futures::stream::BoxStream;
-use sql::{Altered, Catalog, Relation, Result};
+use sql::{Altered, Catalog, Changes, KeyedWrite, Relation, Result};
 
 pub use crate::core::in_place;
 pub use dataflow::panic_is_contained;
 pub use deadline::{next_request, request, streamed_request};
-pub use errors::{NEEDS_LOCK, OUT_OF_RANGE, OUT_OF_SEQUENCE, SUPERSEDED, UNAVAILABLE};
+pub use errors::{DEADLOCK, NEEDS_LOCK, OUT_OF_RANGE, OUT_OF_SEQUENCE, SUPERSEDED, UNAVAILABLE};
 pub use exchange::{Address, Tls};
 pub use history::{Event, Sample, Severity};
 pub use hot_keys::{HotKeyStatus, HotKeysStatus};
@@ -41,7 +41,7 @@ pub use memory::{Mark, Memory};
 pub use read::{Change, Contact, Reading, Start, Subscribe};
 pub use repr::Time;
 pub use status::{ArrangementStatus, NodeStatus, Status, WorkerStatus};
-pub use write::{Ack, Lock, Permission, Producer, Receipt, SHARED_PRODUCER_PREFIX};
+pub use write::{Ack, IfLocked, Lock, LockSet, Permission, Producer, Receipt, SHARED_PRODUCER_PREFIX};
 
 use crate::core::Progress;
 use crate::errors::{from_control, outcome_unknown};
@@ -108,28 +108,27 @@ impl Node {
 
     /// Commits what `change` makes of the current catalog, calling it again if another change comes first.
     pub async fn alter(&self, change: impl Fn(&Catalog) -> Result<Altered> + Send + Sync) -> Result<Altered> {
-        self.alter_and_write(&[], &[], change).await
+        self.alter_and_write(&[], None, change).await
     }
 
     /// As [`Self::alter`] and [`Self::write`] in one tick: both take effect, or neither. The tables of the `batches` must
-    /// exist already. If another has locked one, it fails with [`NEEDS_LOCK`]. If one of the `locks` no longer holds, it fails
-    /// with SQLSTATE 40001. They are to be dropped afterwards.
+    /// exist already. If another has locked one, it fails with [`NEEDS_LOCK`]. If the `lock` no longer holds, it fails
+    /// with SQLSTATE 40001. That is to be dropped afterwards.
     pub async fn alter_and_write(
         &self,
         batches: &[(Arc<Relation>, RecordBatch)],
-        locks: &[Lock],
+        lock: Option<&Lock>,
         change: impl Fn(&Catalog) -> Result<Altered> + Send + Sync,
     ) -> Result<Altered> {
-        let mut write = if batches.is_empty() { None } else { Some(self.0.ingest.attach(batches, locks).await?) };
+        let mut write = if batches.is_empty() { None } else { Some(self.0.ingest.attach(batches, lock).await?) };
         let attachment = write.as_ref().map(|write| write.attachment);
-        locks.iter().try_for_each(Lock::pin)?;
+        lock.map_or(Ok(()), Lock::pin)?;
         loop {
             if let Some(write) = &mut write {
                 write.ready().await?;
             }
             let (latest, altered) = self.draft_change(&change).await?;
-            let leases = locks.iter().map(Lock::lease).collect::<Result<Vec<_>>>()?;
-            let lease = leases.into_iter().min_by_key(|lease| lease.end);
+            let lease = lock.map(Lock::lease).transpose()?;
             if altered.catalog.is_none() && write.is_none() {
                 return Ok(altered);
             }
@@ -214,21 +213,37 @@ impl Node {
     pub async fn write(
         &self,
         batches: Vec<(Arc<Relation>, RecordBatch)>,
-        locks: &[Lock],
+        lock: Option<&Lock>,
         permission: Permission,
     ) -> Result<Time> {
-        self.0.ingest.write(&batches, locks, permission).await
+        self.0.ingest.write(&batches, lock, permission).await
     }
 
-    /// Holds back all other writes to the tables that `relations` are made from, until the lock is dropped or 20 s
-    /// have passed. Read after this returns, then write with the lock. A write with a lock that has been lost takes no
-    /// effect, and fails with SQLSTATE 40001. `held` are the caller's other locks. If waiting would never end, this
-    /// fails with 40P01.
-    pub async fn lock(&self, relations: &[Arc<Relation>], held: &[Lock]) -> Result<Lock> {
-        self.0.ingest.lock(relations, held).await
+    /// As [`Self::write`], for rows of tables with a primary key, each with a count of one. If a table has one of their
+    /// keys, or they have one twice, none is written, and it fails with SQLSTATE 23505.
+    pub async fn insert(
+        &self,
+        batches: Vec<(Arc<Relation>, RecordBatch)>,
+        lock: Option<&Lock>,
+        permission: Permission,
+    ) -> Result<Time> {
+        self.0.ingest.insert(&batches, lock, permission).await
     }
 
-    /// Whether a transaction's lock holds back writes to `table`.
+    /// Has the owner of its key carry out `write`, in one tick. Gives `None`, with nothing done, if that would take
+    /// a worker too long.
+    pub async fn write_by_key(&self, write: &KeyedWrite, permission: Permission) -> Result<Option<Changes>> {
+        write.read_answer(&self.0.ingest.edit(write, permission).await?)
+    }
+
+    /// Makes or extends a transaction's `lock`, which then holds back all other writes to what is `wanted`, until it is
+    /// dropped or its lease ends. Read after this returns, then write with the lock. A lock that has been lost makes that
+    /// write, or this call, fail with SQLSTATE 40001. If waiting would never end, this fails with 40P01.
+    pub async fn lock(&self, lock: &mut Option<Lock>, wanted: LockSet, if_locked: IfLocked) -> Result<()> {
+        self.0.ingest.lock(lock, wanted, if_locked).await
+    }
+
+    /// Whether a transaction's lock holds back any writes to `table`.
     pub fn is_locked(&self, table: repr::RelationId) -> bool {
         self.0.ingest.admission.lock().is_locked(table)
     }

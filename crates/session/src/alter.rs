@@ -44,7 +44,7 @@ impl Frontend {
             let what = created.map_or(what, |relation| relation.name.clone());
             Ok((altered, vec![(tag, what)]))
         };
-        self.alter_and_log(caller, change.rights(&caller.name), &[], &[], apply).await
+        self.alter_and_log(caller, change.rights(&caller.name), &[], None, apply).await
     }
 
     /// Stages the `wanted` among a transaction's new tables.
@@ -62,18 +62,18 @@ impl Frontend {
             *staged.lock() = tables;
             Ok((Altered { catalog: Some(catalog), created, notices: Vec::new() }, Vec::new()))
         };
-        self.alter_and_log(caller, Rights::Administer, &[], &[], change).await?;
+        self.alter_and_log(caller, Rights::Administer, &[], None, change).await?;
         Ok(staged.into_inner())
     }
 
-    /// Makes all of a transaction's changes and `writes` at one time and under its `locks`, though the client has left or cancelled.
+    /// Makes all of a transaction's changes and `writes` at one time and under its `lock`, though the client has left or cancelled.
     pub async fn alter_all(
         &self,
         caller: &Caller,
         deferred: &Deferred,
         staged: &Created,
         writes: &[(Arc<Relation>, RecordBatch)],
-        locks: &[Lock],
+        lock: Option<&Lock>,
     ) -> Result<Created> {
         let all_created = Mutex::new(Created::new());
         let change = |catalog: &Catalog| {
@@ -87,7 +87,7 @@ impl Frontend {
             Ok((Altered { catalog, created, notices: Vec::new() }, made.into_iter().map(line).collect()))
         };
         let needed = deferred.rights(&caller.name).max(if writes.is_empty() { Rights::Read } else { Rights::Write });
-        self.alter_and_log(caller, needed, writes, locks, change).await?;
+        self.alter_and_log(caller, needed, writes, lock, change).await?;
         Ok(all_created.into_inner())
     }
 
@@ -96,11 +96,11 @@ impl Frontend {
         caller: &Caller,
         needed: Rights,
         writes: &[(Arc<Relation>, RecordBatch)],
-        locks: &[Lock],
+        lock: Option<&Lock>,
         change: impl Fn(&Catalog) -> Result<(Altered, Vec<(&'static str, String)>)> + Send + Sync,
     ) -> Result<Altered> {
         let mut log = Log { caller, proposed: Mutex::default(), is_confirmed: false };
-        let outcome = self.node.alter_and_write(writes, locks, |catalog| {
+        let outcome = self.node.alter_and_write(writes, lock, |catalog| {
             self.access.require(caller, needed)?;
             let (altered, lines) = change(catalog)?;
             *log.proposed.lock() = if altered.catalog.is_some() { lines } else { Vec::new() };

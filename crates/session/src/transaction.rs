@@ -5,22 +5,24 @@
 //! otherwise runs its query.
 //!
 //! The levels are PostgreSQL's. Under `READ COMMITTED` each statement reads the latest time. `UPDATE` and `DELETE` first
-//! lock their tables until the commit, so they lose no update. Under `REPEATABLE READ` and `SERIALIZABLE` the time can't
+//! lock what they read until the commit, so they lose no update. Under `REPEATABLE READ` and `SERIALIZABLE` the time can't
 //! move once it is taken. They then go on without a lock, and [`validate`] finds out at the commit whether that did harm.
 //!
 //! At every level `now()` is the first time that the transaction read.
 //!
 //! Changes to the catalog wait here too, and the transaction sees the catalog as they will leave it.
 
+mod change;
 mod commit;
 mod overlay;
+mod unique;
 mod validate;
+mod write_set;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use arrow::array::{Array, RecordBatch};
-use datafusion::common::ScalarValue;
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
 use node::{Lock, Node, Reading, Time};
 use repr::RelationId;
@@ -29,8 +31,10 @@ use sql::{Catalog, Change, Deferred, Error, Prepared, Relation, Result, Source, 
 use crate::Frontend;
 use crate::access::Caller;
 use crate::replaced::{self, Used};
+use change::Fetched;
 use overlay::Overlay;
 use validate::{Checks, ReadSet};
+use write_set::WriteSet;
 
 /// The most that one statement or transaction may write, as Arrow holds it.
 const WRITE_LIMIT_BYTES: usize = 1 << 30;
@@ -106,10 +110,12 @@ struct State {
     touched_a_row: bool,
     /// The tables that it has written, and what it has read unless each statement reads the latest time.
     used: Used,
-    writes: Vec<(Arc<Relation>, RecordBatch)>,
+    writes: WriteSet,
     deferred: Deferred,
-    locks: Vec<Lock>,
-    locked: Vec<RelationId>,
+    lock: Option<Lock>,
+    /// Whether rows under the lock may have changed since `reading`.
+    locked_after_snapshot: bool,
+    fetched: Fetched,
     savepoints: Vec<Savepoint>,
     savepoints_made: u64,
 }
@@ -153,8 +159,8 @@ impl Transaction {
 
     /// Whether a statement run now, and committed at once, could be run again if that failed.
     pub fn is_blank(&self) -> bool {
-        let State { explicit, mode, reading, locks, .. } = &self.state;
-        !explicit && mode.is_none() && reading.is_none() && !self.has_changes() && locks.is_empty()
+        let State { explicit, mode, reading, lock, .. } = &self.state;
+        !explicit && mode.is_none() && reading.is_none() && !self.has_changes() && lock.is_none()
     }
 
     pub fn has_changes(&self) -> bool {
@@ -319,8 +325,7 @@ impl Transaction {
         self.state.deferred.truncate(self.state.savepoints[index].deferred_before);
         self.state.used.roll_back_to(self.state.savepoints[index].number);
         self.state.failed = false;
-        let written_bytes: usize = self.state.writes.iter().map(|(_, batch)| kept_bytes(batch)).sum();
-        self.memory.resize(written_bytes + self.deferred_bytes());
+        self.memory.resize(self.state.writes.size_bytes() + self.deferred_bytes());
         Ok(self.state.savepoints[index].number)
     }
 
@@ -364,8 +369,9 @@ impl Transaction {
         self.state.now
     }
 
-    /// Before a statement whose commit failed is run again. `now` is what [`Self::now`] was before its first run.
+    /// Before a lone statement that failed is run again. `now` is what [`Self::now`] was before its first run.
     pub fn restart(&mut self, now: Option<Time>) {
+        self.roll_back();
         self.state.now = now;
     }
 
@@ -376,7 +382,7 @@ impl Transaction {
         let has_no_cursor = Arc::strong_count(&self.state.reads) == 1;
         let Some(snapshot) = self.state.reading.as_ref().filter(|_| has_no_cursor) else { return Ok(()) };
         let latest = self.node.read(None).await?;
-        let checks = Checks::new(Some(&self.state.reads), &self.state.writes);
+        let checks = Checks::new(Some(&self.state.reads), &self.state.writes.all());
         match checks.run(snapshot, &latest, &self.memory).await {
             Ok(()) => self.state.reading = Some(latest),
             Err(error) if error.sqlstate == SqlState::SERIALIZATION_FAILURE => {}
@@ -415,14 +421,14 @@ impl Transaction {
         if self.state.explicit || self.stale_view(&catalog, &plan).is_none() {
             return Ok(plan);
         }
-        let catalog = Arc::new(catalog.after_writes_to(self.state.writes.iter().map(|(table, _)| table.id)));
+        let catalog = Arc::new(catalog.after_writes_to(self.state.writes.tables()));
         let hint = "After writes that were sent with it, a view is read by running its query. COMMIT first.";
         plan_for(&catalog).map_err(|error| error.with_hint(hint))
     }
 
     /// A view that `plan` reads, and that the uncommitted writes would change.
     fn stale_view<'a>(&self, catalog: &Catalog, plan: &'a Prepared) -> Option<&'a Relation> {
-        let written = |table: &RelationId| self.state.writes.iter().any(|(relation, _)| relation.id == *table);
+        let written = |table: &RelationId| self.state.writes.has(*table);
         let mut views = plan.reads().iter().filter(|relation| !relation.is_table());
         views.find(|view| tables_under(catalog, [*view]).keys().any(written)).map(Arc::as_ref)
     }
@@ -438,64 +444,17 @@ impl Transaction {
         for relation in plan.named().iter().chain(plan.reads()).chain(tables.values()) {
             if self.shares_time() { self.note_use(relation) } else { self.state.used.check(relation) }?;
         }
-        let writes = self.state.writes.iter().filter(|(table, _)| tables.contains_key(&table.id));
+        let mut writes = BTreeMap::new();
+        for &table in tables.keys() {
+            writes.extend(self.state.writes.of(table)?.map(|writes| (table, writes)));
+        }
         let reads = self.mode().isolation.repeats_reads().then(|| self.state.reads.clone());
         let now = self.state.now.unwrap_or(reading.time());
-        Ok(Arc::new(Overlay::new(reading, now, coalesced(writes.cloned().collect())?, reads)))
+        Ok(Arc::new(Overlay::new(reading, now, writes, reads)))
     }
 
     fn note_use(&mut self, relation: &Relation) -> Result<()> {
         self.state.used.add(relation, self.state.savepoints_made)
-    }
-
-    /// Works out an `INSERT`, `UPDATE` or `DELETE`, and keeps its changes. Gives how many rows, and what it returns.
-    /// If it reads, it is planned again for the catalog of its time.
-    pub async fn change(
-        &mut self,
-        mut plan: Arc<Prepared>,
-        plan_again: impl Fn(&Arc<Catalog>) -> Result<Arc<Prepared>>,
-        parameters: &[ScalarValue],
-    ) -> Result<(u64, Vec<RecordBatch>)> {
-        let table = plan.target().ok_or_else(|| Error::internal("a write has no table"))?.clone();
-        self.note_use(&table)?;
-        let mut source = None;
-        if plan.needs_lock()
-            && !self.has_fixed_time()
-            && let Err(error) = self.lock(&self.node.known_catalog(), &plan).await
-        {
-            return Err(replaced::explain(&self.node, &plan, error).await);
-        }
-        if plan.needs_lock() || plan.needs_source() {
-            let reading = self.reading().await?;
-            let latest = self.plan_at(&reading, plan_again)?;
-            if latest.target().map(|latest| latest.id) != Some(table.id) {
-                return Err(Error::new(SqlState::SERIALIZATION_FAILURE, "the table was replaced during the statement"));
-            }
-            (source, plan) = (Some(self.source(reading, &latest)?), latest);
-        }
-        let changes = match plan.write(source, parameters, self.room_bytes()).await {
-            Ok(changes) => changes,
-            Err(error) => return Err(replaced::explain(&self.node, &plan, error).await),
-        };
-        if self.mode().isolation == Isolation::RepeatableRead && !self.state.touched_a_row {
-            self.state.touched_a_row = changes.leaves_a_row_unchanged()?;
-        }
-        changes.batches.into_iter().try_for_each(|batch| self.write(&table, batch))?;
-        Ok((changes.rows, changes.returned))
-    }
-
-    /// Locks the tables that `plan` writes and reads.
-    async fn lock(&mut self, catalog: &Catalog, plan: &Prepared) -> Result<()> {
-        let mut tables = tables_under(catalog, plan.reads().iter().chain(plan.target()));
-        tables.retain(|table, _| !table.is_provisional() && !self.state.locked.contains(table));
-        if tables.is_empty() {
-            return Ok(());
-        }
-        let lock = self.node.lock(&tables.values().cloned().collect::<Vec<_>>(), &self.state.locks).await?;
-        self.state.locks.push(lock);
-        self.state.locked.extend(tables.keys());
-        self.state.reading = None;
-        Ok(())
     }
 
     /// How much more may be written.
@@ -509,25 +468,35 @@ impl Transaction {
         converting.try_grow(table.conversion_bytes(rows).min(isize::MAX as usize)).map_err(|_| out_of_memory())?;
         let signed = table.assign(rows, now)?;
         drop(converting);
-        self.write(table, signed)
+        self.keep(table, signed, table.refuses_duplicates && rows.column_by_name(sql::DIFF).is_none())
     }
 
     /// The signed batches that wait for the commit.
     pub fn written(&self) -> Vec<RecordBatch> {
-        self.state.writes.iter().map(|(_, signed)| signed.clone()).collect()
+        self.state.writes.all().into_iter().map(|(_, signed)| signed).collect()
     }
 
+    /// Keeps a signed batch, whose rows replace by primary key.
     pub fn write(&mut self, table: &Arc<Relation>, signed: RecordBatch) -> Result<()> {
+        self.keep(table, signed, false)
+    }
+
+    fn keep(&mut self, table: &Arc<Relation>, signed: RecordBatch, needs_new_keys: bool) -> Result<()> {
         self.note_use(table)?;
-        let bytes = kept_bytes(&signed);
-        if bytes > self.room_bytes() {
+        if kept_bytes(&signed) > self.room_bytes() {
             let message = "a transaction may write at most 1 GiB";
             return Err(Error::new(SqlState::LIMIT_EXCEEDED, message).with_hint(WRITE_IN_PARTS));
         }
-        self.memory.try_grow(bytes).map_err(|_| out_of_memory())?;
         self.state.deferred.note_write();
-        self.state.writes.extend((signed.num_rows() > 0).then(|| (table.clone(), signed)));
-        Ok(())
+        if signed.num_rows() > 0 {
+            self.state.writes.push(table, signed, needs_new_keys);
+        }
+        self.charge()
+    }
+
+    /// Charges for all that waits for the commit. After a failure, the statement must be undone.
+    fn charge(&mut self) -> Result<()> {
+        self.memory.try_resize(self.state.writes.size_bytes() + self.deferred_bytes()).map_err(|_| out_of_memory())
     }
 }
 
@@ -551,18 +520,6 @@ pub fn out_of_memory() -> Error {
 pub fn kept_bytes(batch: &RecordBatch) -> usize {
     let bytes = |column: &dyn Array| column.to_data().get_slice_memory_size().unwrap_or(0) + COLUMN_OVERHEAD_BYTES;
     batch.columns().iter().map(|column| bytes(column)).sum()
-}
-
-/// Joins each run of small batches for one table, as a driver's many single rows make. The order is kept.
-fn coalesced(writes: Vec<(Arc<Relation>, RecordBatch)>) -> Result<Vec<(Arc<Relation>, RecordBatch)>> {
-    const SMALL_ROWS: usize = 256;
-    let small = |(_, batch): &(Arc<Relation>, RecordBatch)| batch.num_rows() < SMALL_ROWS;
-    let runs = writes.chunk_by(|a, b| a.0.id == b.0.id && small(a) && small(b)).flat_map(|run| run.chunks(SMALL_ROWS));
-    runs.map(|run| match run {
-        [single] => Ok(single.clone()),
-        _ => Ok((run[0].0.clone(), arrow::compute::concat_batches(&run[0].1.schema(), run.iter().map(|w| &w.1))?)),
-    })
-    .collect()
 }
 
 /// The tables that `relations` are, or are made from.

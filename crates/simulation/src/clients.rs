@@ -189,7 +189,7 @@ impl Clients {
         let table = node.catalog().await?.table("notes")?.clone();
         let id = self.state().history.begin_insert();
         let batch = table.check(&record_batch(&table.signed_schema(), &[(vec![id], 1)]))?;
-        let written = node.write(vec![(table, batch)], &[], Arc::new(|_| Ok(()))).await;
+        let written = node.write(vec![(table, batch)], None, Arc::new(|_| Ok(()))).await;
         let outcome = match &written {
             Ok(time) => Insert::Applied(*time),
             Err(error) if error.sqlstate == OUTCOME_UNKNOWN => Insert::Unknown,

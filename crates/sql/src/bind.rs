@@ -10,6 +10,7 @@ mod call;
 mod character;
 mod conflict;
 mod constant;
+mod effects;
 mod environment;
 mod expr;
 mod frame;
@@ -39,6 +40,7 @@ use datafusion::common::ScalarValue;
 use datafusion::execution::SessionState;
 use repr::{RelationId, Time};
 
+pub use effects::{Effects, RowChange};
 pub use environment::{Environment, OwnRules};
 pub use query::QueryClauses;
 pub use write::BoundWrite;
@@ -92,6 +94,7 @@ pub struct Binder<'a> {
     pub drawn_constants: usize,
     /// Whether `ON CONFLICT` may change a key. Each row to insert is then followed by the row that it replaces, or NULLs.
     pub moves_keys: bool,
+    pub effects: Effects,
     /// The relations that the statement names itself.
     pub named: BTreeSet<RelationId>,
     pub ids: Ids,
@@ -118,6 +121,7 @@ impl<'a> Binder<'a> {
             computes_unbuilt_views: session.is_some(),
             drawn_constants: 0,
             moves_keys: false,
+            effects: Effects::default(),
             named: BTreeSet::new(),
             ids: Ids::default(),
             scopes: Vec::new(),

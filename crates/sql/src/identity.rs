@@ -72,7 +72,7 @@ pub(crate) async fn check_unique(
     let mut must_be_free = HashSet::new();
     for (batch, keys) in new.iter().zip(&new_keys) {
         if let Some(row) = keys.iter().position(|key| !must_be_free.insert(key.data())) {
-            return Err(duplicate(table, &identity, batch, row));
+            return Err(table.duplicate_key(batch, row));
         }
     }
     for batch in old {
@@ -84,7 +84,7 @@ pub(crate) async fn check_unique(
     let mut stored = source.scan(Arc::new(Scan::near(table, new)?));
     while let Some(batch) = stored.try_next().await? {
         if let Some(row) = identity.of(&batch)?.iter().position(|key| must_be_free.contains(key.data())) {
-            return Err(duplicate(table, &identity, &batch, row));
+            return Err(table.duplicate_key(&batch, row));
         }
     }
     Ok(())
@@ -98,14 +98,34 @@ pub(crate) fn removal_of(table: &Relation, columns: &[ArrayRef]) -> Result<Recor
     table.constrained(columns)
 }
 
-fn duplicate(table: &Relation, identity: &Identity, batch: &RecordBatch, row: usize) -> Error {
-    let name = |&column: &usize| table.schema.field(column).name().as_str();
+impl Relation {
+    fn key(&self) -> &[usize] {
+        self.layout.as_ref().map_or(&[], |layout| &layout.key)
+    }
+
+    /// The key's columns in `rows`, which have the relation's own.
+    pub fn keys_of(&self, rows: &RecordBatch) -> Vec<ArrayRef> {
+        self.key().iter().map(|&column| rows.column(column).clone()).collect()
+    }
+
+    /// The hash under which each of `keys` is stored.
+    pub fn key_hashes(&self, keys: &[ArrayRef]) -> Result<Vec<u64>> {
+        let fields = self.key().iter().map(|&column| self.schema.field(column));
+        let key = fields.map(|field| trace::Column::new(field.data_type().clone(), field.is_nullable())).collect();
+        let rows = keys.first().map_or(0, |column| column.len());
+        trace::Schema::new(key, Vec::new()).and_then(|schema| schema.key_hashes(keys, rows)).map_err(Error::internal)
+    }
+
+    /// The error for a `row` of `batch` whose primary key is taken.
+    pub fn duplicate_key(&self, batch: &RecordBatch, row: usize) -> Error {
+    let name = |&column: &usize| self.schema.field(column).name().as_str();
     let value = |&column: &usize| {
         let text = array_value_to_string(batch.column(column), row).unwrap_or_default();
         String::from_iter(text.chars().take(MAX_SHOWN_CHARACTERS))
     };
-    let names = Vec::from_iter(identity.columns.iter().map(name)).join(", ");
-    let values = Vec::from_iter(identity.columns.iter().map(value)).join(", ");
-    Error::new(UNIQUE_VIOLATION, format!("duplicate key value violates unique constraint \"{}_pkey\"", table.name))
+    let names = Vec::from_iter(self.key().iter().map(name)).join(", ");
+    let values = Vec::from_iter(self.key().iter().map(value)).join(", ");
+    Error::new(UNIQUE_VIOLATION, format!("duplicate key value violates unique constraint \"{}_pkey\"", self.name))
         .with_detail(format!("Key ({names})=({values}) already exists."))
+}
 }

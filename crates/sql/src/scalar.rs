@@ -8,7 +8,7 @@ mod compile;
 mod metered;
 mod opaque;
 mod short_circuit;
-mod wire;
+pub mod wire;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
@@ -19,7 +19,7 @@ use datafusion::common::ScalarValue;
 use datafusion::logical_expr::{Operator, ScalarUDF};
 use serde::{Deserialize, Serialize};
 
-pub use compile::{Evaluator, batch_of, builtin, schema_of};
+pub use compile::{Evaluator, batch_of, builtin, may_search, schema_of};
 
 use crate::kernel::Kernel;
 use crate::types::TextType;

@@ -8,6 +8,9 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, AsArray, Int64Array, RecordBatch};
 use arrow::compute::filter_record_batch;
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
+use arrow::ipc::reader::StreamReader;
+use arrow::ipc::writer::StreamWriter;
+use bytes::Bytes;
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::Operator;
 use futures::stream::BoxStream;
@@ -80,6 +83,8 @@ struct Request {
     through: RelationId,
     filter: Scalar,
     outputs: Vec<(String, Scalar)>,
+    /// The only keys to read, in Arrow's IPC format, if the filter does not say them.
+    keys: Option<Bytes>,
 }
 
 impl Scan {
@@ -101,7 +106,7 @@ impl Scan {
         let through =
             ways.find(|way| way.layout.iter().any(|layout| keys(&filter, &layout.key).is_some())).unwrap_or(relation);
         Self::compile(
-            Request { relation: relation.id, through: through.id, filter, outputs },
+            Request { relation: relation.id, through: through.id, filter, outputs, keys: None },
             relation.clone(),
             through.clone(),
         )
@@ -150,7 +155,7 @@ impl Scan {
             _ => None,
         };
         Ok(Self {
-            keys: keys(&request.filter, &layout.key),
+            keys: request.keys.as_deref().map(decode_keys).transpose()?.or_else(|| keys(&request.filter, &layout.key)),
             equalities: request.filter.conjuncts().into_iter().filter_map(equality).collect(),
             filter: (request.filter != build::boolean(true)).then(|| compile(&request.filter)).transpose()?,
             outputs: request.outputs.iter().map(|(_, output)| compile(output)).collect::<Result<_>>()?,
@@ -211,6 +216,18 @@ impl Scan {
         Self::matching_keys(relation, None)
     }
 
+    /// The whole rows under `keys`, which are distinct, and are the columns of the relation's key.
+    pub fn of_keys(relation: &Arc<Relation>, keys: &[ArrayRef]) -> Result<Self> {
+        let request = Request {
+            relation: relation.id,
+            through: relation.id,
+            filter: build::boolean(true),
+            outputs: all_columns(relation),
+            keys: Some(encode_keys(keys)?),
+        };
+        Self::compile(request, relation.clone(), relation.clone())
+    }
+
     /// Whole rows of `relation`: all that have the key of a row in `signed`, and perhaps others.
     pub fn near(relation: &Arc<Relation>, signed: &[RecordBatch]) -> Result<Self> {
         let rows: usize = signed.iter().map(RecordBatch::num_rows).sum();
@@ -237,7 +254,7 @@ impl Scan {
             conditions.push(build::call(Op::In, list, DataType::Boolean));
         }
         let filter = build::and(conditions);
-        let request = Request { relation: relation.id, through: relation.id, filter, outputs: all_columns(relation) };
+        let request = Request { relation: relation.id, through: relation.id, filter, outputs: all_columns(relation), keys: None };
         Self::compile(request, relation.clone(), relation.clone())
     }
 
@@ -329,6 +346,18 @@ impl Scan {
         let outputs = outputs.chain([Ok(rows.column(self.inputs.len()).clone())]).collect::<Result<_>>()?;
         Ok(RecordBatch::try_new(self.schema(), outputs)?)
     }
+}
+
+fn encode_keys(keys: &[ArrayRef]) -> Result<Bytes> {
+    let keys = RecordBatch::try_from_iter(keys.iter().map(|column| ("", column.clone())))?;
+    let mut writer = StreamWriter::try_new(Vec::new(), keys.schema_ref())?;
+    writer.write(&keys)?;
+    Ok(writer.into_inner()?.into())
+}
+
+fn decode_keys(bytes: &[u8]) -> Result<Vec<ArrayRef>> {
+    let keys = StreamReader::try_new(bytes, None)?.next().ok_or_else(|| Error::internal("a scan's keys are missing"))?;
+    Ok(keys?.columns().to_vec())
 }
 
 fn all_columns(relation: &Relation) -> Vec<(String, Scalar)> {

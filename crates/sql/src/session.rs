@@ -7,6 +7,7 @@ mod execute;
 mod float_sum;
 mod negative;
 mod pace;
+mod reach;
 mod rules;
 mod self_sorting;
 mod source;
@@ -28,7 +29,7 @@ use datafusion::prelude::SessionConfig;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryFutureExt, TryStreamExt};
 
-use crate::bind::{Binder, Bound, BoundWrite, QueryClauses};
+use crate::bind::{Binder, Bound, BoundWrite, Effects, QueryClauses};
 use crate::budget::{self, Kept, Planning};
 use crate::identity::{check_unique, removal_of};
 use crate::kernel::{convert, text_bytes};
@@ -41,6 +42,10 @@ use crate::{
 };
 use execute::Executor;
 use pace::run_plan;
+pub use reach::Reach;
+
+/// An `INSERT` of more rows of literals than this is run like any other, in steps.
+const MAX_LITERAL_ROWS: usize = 1_000;
 
 pub type RowStream = BoxStream<'static, Result<RecordBatch>>;
 
@@ -60,6 +65,7 @@ pub struct Prepared {
     uses_now: bool,
     draws_constants: bool,
     moves_keys: bool,
+    effects: Effects,
     parameter_types: Vec<DataType>,
     parameter_texts: Vec<Option<TextType>>,
     reads: Vec<Arc<Relation>>,
@@ -79,7 +85,7 @@ enum Scales {
 }
 
 /// What a write does to its table.
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub struct Changes {
     /// Signed batches, as [`Relation::check`] gives. Their order matters to a table with a primary key.
     pub batches: Vec<RecordBatch>,
@@ -190,6 +196,7 @@ impl Session {
             uses_now: binder.asked_for_time,
             draws_constants: binder.drawn_constants > 0,
             moves_keys: binder.moves_keys,
+            effects: Effects { row_change: None, ..binder.effects },
             parameter_types: parameter_types.into_iter().map(|decided| decided.unwrap_or(DataType::Utf8)).collect(),
             parameter_texts: texts.to_vec(),
             catalog: catalog.clone(),
@@ -225,13 +232,17 @@ fn with_room_to_send(batches: RowStream) -> RowStream {
 }
 
 fn bind(binder: &mut Binder, statement: &Statement) -> Result<(Bound, Option<Arc<Relation>>)> {
-    let (bound, target) = match statement {
+    let (bound, target) = bind_unoptimized(binder, statement)?;
+    Ok((binder.optimized(bound), target))
+}
+
+fn bind_unoptimized(binder: &mut Binder, statement: &Statement) -> Result<(Bound, Option<Arc<Relation>>)> {
+    Ok(match statement {
         Statement::Query(query) => (binder.query(&query.query)?, None),
         Statement::Subscribe(subscribe) => (binder.query(&subscribe.query)?, None),
         Statement::Write(write) => binder.write(&write.ast).map(|BoundWrite { table, rows }| (rows, Some(table)))?,
         _ => return Err(Error::internal("only a query, a write or a subscription can be prepared")),
-    };
-    Ok((binder.optimized(bound), target))
+    })
 }
 
 impl Prepared {
@@ -301,6 +312,24 @@ impl Prepared {
         self.uses_now || !self.reads.is_empty()
     }
 
+    pub fn uses_now(&self) -> bool {
+        self.uses_now
+    }
+
+    /// Whether it is an `INSERT` that must fail if one of its primary keys exists. [`Self::write`] does not check that.
+    pub fn needs_new_keys(&self) -> bool {
+        self.effects.needs_new_keys
+    }
+
+    /// Whether it has `FOR UPDATE`.
+    pub fn locks_rows(&self) -> bool {
+        self.effects.locks_rows
+    }
+
+    pub fn waits_for_locks(&self) -> bool {
+        !self.effects.fails_if_locked
+    }
+
     /// The table that it writes.
     pub fn target(&self) -> Option<&Arc<Relation>> {
         self.target.as_ref()
@@ -310,14 +339,19 @@ impl Prepared {
         if self.parameter_types.is_empty() && !self.uses_now && !self.draws_constants {
             return Ok(self.bound.clone());
         }
+        let mut binder = self.binder(parameters);
+        binder.time = source.map(Source::time);
+        binder.transaction_time = source.map(Source::now);
+        Ok(bind(&mut binder, &self.statement)?.0)
+    }
+
+    fn binder<'a>(&'a self, parameters: &'a [ScalarValue]) -> Binder<'a> {
         let mut binder = Binder::new(&self.catalog, Some(&self.state));
         binder.parameter_types = self.parameter_types.iter().cloned().map(Some).collect();
         binder.parameter_texts = &self.parameter_texts;
         binder.parameters = Some(parameters);
-        binder.time = source.map(Source::time);
-        binder.transaction_time = source.map(Source::now);
         binder.moves_keys = self.moves_keys;
-        Ok(bind(&mut binder, &self.statement)?.0)
+        binder
     }
 
     /// The answer, in the types of [`Self::schema_for`].
@@ -368,6 +402,12 @@ impl Prepared {
             Ok((negative::probes(&self.catalog, &bound)?, bound, schema))
         };
         let (probes, bound, schema) = Planning::Statement.run(bind)?;
+        if let Some(rows) = self.target.as_ref().and_then(|_| bound.literal_rows(MAX_LITERAL_ROWS)).filter(|rows| !rows.is_empty()) {
+            let column = |index: usize| ScalarValue::iter_to_array(rows.iter().filter_map(|row| row[index].as_literal()).cloned());
+            let columns = schema.fields().iter().enumerate().map(|(index, field)| convert(&column(index)?, field.data_type()));
+            let batch = RecordBatch::try_new(schema.clone(), columns.collect::<Result<_>>()?)?;
+            return Ok(futures::stream::iter([Ok(batch)]).boxed());
+        }
         let counts = match &source {
             Some(source) => negative::counts(&**source, probes).await?,
             None => Counts::Positive,
@@ -485,6 +525,7 @@ impl Prepared {
         let (mut tree, mut filters) = (&bound.tree, &[][..]);
         loop {
             match tree {
+                _ if self.locks_rows() => return Err(refusal("FOR UPDATE")),
                 _ if self.uses_now => return Err(refusal("now()")),
                 _ if self.has_order_by() => return Err(refusal("ORDER BY")),
                 Tree::Map { input, computed } if filters.is_empty() => {

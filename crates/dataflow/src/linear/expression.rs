@@ -33,6 +33,14 @@ pub fn panic_is_contained() -> bool {
     IS_EVALUATING.get()
 }
 
+/// Runs a client's expressions. They must not stop a worker, even through a bug in a scalar function.
+pub(crate) fn contain_panic<T>(evaluate: impl FnOnce() -> T) -> std::thread::Result<T> {
+    IS_EVALUATING.set(true);
+    let outcome = catch_unwind(AssertUnwindSafe(evaluate));
+    IS_EVALUATING.set(false);
+    outcome
+}
+
 /// An expression, rewritten to read a batch of only the columns that it uses.
 #[derive(Clone)]
 pub(super) struct Evaluator {
@@ -115,14 +123,10 @@ impl Evaluator {
     }
 
     fn attempt(&self, batch: &RecordBatch, slice: &mut Slice) -> Result<ArrayRef, Failure> {
-        // A client's row must not stop a worker, even through a bug in a scalar function.
-        let evaluate = AssertUnwindSafe(|| match self.expression.evaluate(batch)? {
+        let outcome = contain_panic(|| match self.expression.evaluate(batch)? {
             ColumnarValue::Scalar(value) if !slice.fits(value.size().saturating_mul(batch.num_rows())) => Ok(None),
             value => value.into_array(batch.num_rows()).map(Some),
         });
-        IS_EVALUATING.set(true);
-        let outcome = catch_unwind(evaluate);
-        IS_EVALUATING.set(false);
         match outcome {
             Ok(Ok(values)) => values.ok_or(Failure::TooCostly),
             Err(cause) if cause.is::<heap::Refused>() => resume_unwind(cause),

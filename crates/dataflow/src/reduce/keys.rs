@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use arrow::array::{ArrayRef, UInt32Array, make_comparator};
 use arrow::compute::{SortOptions, partition, take};
-use trace::Updates;
+use trace::{Batch, Read, Updates};
 
 use crate::fault::Result;
 use crate::sorter::size_bytes;
@@ -152,6 +152,20 @@ impl WholeKeys {
     fn take(&mut self) -> Vec<Updates> {
         std::mem::replace(self, WholeKeys::new(self.key_columns)).unfinished
     }
+}
+
+/// The updates of `batch`, in portions that hold all of each of their keys.
+pub(super) fn whole_keys(batch: &Batch) -> impl Iterator<Item = Result<Groups>> + Send + use<> {
+    let key_columns = batch.schema().key().len();
+    let mut keys = WholeKeys::new(key_columns);
+    let mut wholes = move |portion: Option<trace::Result<Updates>>| match portion {
+        Some(portion) => keys.push(portion?),
+        None => keys.finish(),
+    };
+    batch.read(Read::all()).map(Some).chain([None]).flat_map(move |portion| match wholes(portion) {
+        Ok(wholes) => Vec::from_iter(wholes.into_iter().map(|whole| whole.into_groups(key_columns))),
+        Err(fault) => vec![Err(fault)],
+    })
 }
 
 /// Whether `next` starts as `earlier` ends, in their first `columns`. Neither may be empty.

@@ -12,10 +12,10 @@ use arrow::array::{ArrayRef, AsArray, StringArray, UInt32Array, UInt64Array};
 use arrow::datatypes::{DataType, UInt64Type};
 use repr::WorkerId;
 use serde::{Deserialize, Serialize};
-use trace::{Batch, Column, Read, Schema, Snapshot, Updates};
+use trace::{Batch, Column, Schema, Snapshot, Updates};
 
 use super::Reduced;
-use super::keys::{Groups, WholeKeys};
+use super::keys::{Groups, whole_keys};
 use crate::fault::Result;
 use crate::span::Span;
 use crate::worker::Input;
@@ -87,18 +87,10 @@ pub(crate) fn last_writes(writes: Batch, aliases: &Aliases) -> Result<Batch> {
     if writes.len() - writes.keys() <= writes.len() / REPEATED_SHARE {
         return Ok(writes);
     }
-    let key_columns = writes.schema().key().len();
-    let mut keys = WholeKeys::new(key_columns);
     let mut kept = Vec::new();
-    for portion in writes.read(Read::all()).map(Some).chain([None]) {
-        let wholes = match portion {
-            Some(portion) => keys.push(portion?)?,
-            None => keys.finish()?,
-        };
-        for whole in wholes {
-            let groups = whole.into_groups(key_columns)?;
-            kept.push(groups.updates.take(&last(&groups, aliases).into())?);
-        }
+    for groups in whole_keys(&writes) {
+        let groups = groups?;
+        kept.push(groups.updates.take(&last(&groups, aliases).into())?);
     }
     Ok(Batch::sort(writes.schema(), &kept)?)
 }

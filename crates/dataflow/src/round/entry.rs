@@ -4,11 +4,13 @@
 //! the tick before, and throws the work away if a key has turned hot meanwhile.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use repr::{ArrangementId, Time, WorkerId};
 use trace::Batch;
 
 use super::job::Job;
+use crate::conditional::{ConditionalWrites, Editor};
 use crate::fault::Result;
 use crate::linear::Context;
 use crate::plan::{Origin, Plan};
@@ -29,6 +31,8 @@ pub(crate) struct Entry {
     pub aliases: Aliases,
     inputs: BTreeMap<ArrangementId, Vec<Input>>,
     begun: BTreeMap<ArrangementId, Job>,
+    pub(super) conditional: BTreeMap<ArrangementId, ConditionalWrites>,
+    pub(super) editor: Option<Arc<dyn Editor>>,
 }
 
 impl Entry {
@@ -42,6 +46,17 @@ impl Entry {
             entry.inputs.entry(input.table).or_default().push(input);
         }
         entry
+    }
+
+    pub fn with_conditional(mut self, writes: ConditionalWrites, editor: Arc<dyn Editor>) -> Entry {
+        self.updates += writes.updates();
+        for insert in writes.inserts {
+            self.conditional.entry(insert.table).or_default().inserts.push(insert);
+        }
+        for edit in writes.edits {
+            self.conditional.entry(edit.table).or_default().edits.push(edit);
+        }
+        Entry { editor: Some(editor), ..self }
     }
 
     /// Does a step of sorting, unless there is none left. `arrangements` must have the tick's plan.

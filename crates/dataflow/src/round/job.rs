@@ -4,10 +4,11 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use repr::{HashRanges, Time};
+use repr::{HashRanges, Time, WorkerId};
 use trace::{Batch, Read, Schema, Updates};
 
 use super::allowance::TIME_PER_UPDATE;
+use crate::conditional::{ConditionalWrites, Edit};
 use crate::fault::Result;
 use crate::hot::{self, HotKeys, Sample};
 use crate::linear::{Clock, Context, Outcome, Portion, in_key_hashes};
@@ -120,6 +121,17 @@ impl Job {
         let whole = |slice: Updates| Ok(Yield { read_updates: slice.len(), outputs: vec![(Part::ROWS, slice)] });
         let presorted = salts(presorted(&inputs), time);
         Job { presorted, aliases, ..Job::new(program, unsorted(program, inputs, time).map(whole)) }
+    }
+
+    /// Takes the conditional `writes` to one table into a tick.
+    pub fn admit_conditional(program: &Arc<Program>, writes: ConditionalWrites, me: WorkerId, time: Time) -> Job {
+        let key_columns = program.parts[Part::ROWS.index()].key().len();
+        let ConditionalWrites { inserts, edits } = writes;
+        let inserts = inserts.into_iter().flat_map(move |insert| insert.into_slices(key_columns, time));
+        let edits = (!edits.is_empty()).then(|| Edit::to_updates(&edits, me, time).map(|edits| (Part::EDITS, edits)));
+        let writes = inserts.map(|slice| Ok((Part::INSERTS, slice))).chain(edits);
+        let to_yield = |output: (Part, Updates)| Yield { read_updates: output.1.len(), outputs: vec![output] };
+        Job::new(program, writes.map(move |output| output.map(to_yield)))
     }
 
     /// Runs a derived arrangement's flow, and puts its hot keys' rows where they belong.
@@ -249,7 +261,7 @@ impl Job {
         if let Some((part, sorter)) = ripe.next() {
             let batch = sorter.flush()?;
             self.read_updates += (batch.size_bytes() / BYTES_PER_UPDATE).saturating_sub(batch.len());
-            let upsert = matches!(self.program.method, Some(Method::Upsert));
+            let upsert = *part == Part::ROWS && matches!(self.program.method, Some(Method::Upsert));
             return Ok(Some((*part, if upsert { last_writes(batch, &self.aliases)? } else { batch })));
         }
         let mut step_updates = 0;

@@ -9,6 +9,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
+use bytes::Bytes;
 use repr::{ArrangementId, Exchange, Frame, HashRange, HashRanges, Received, RoundId, Stream, Time, WorkerId};
 use trace::{Batch, Schema};
 
@@ -24,6 +25,9 @@ const FULL_HOP_BYTES: usize = 4 << 20;
 const RELAYED_UPDATES: usize = 64_000;
 /// Bounds the decoding done in one step.
 const RECEIVED_BYTES_A_STEP: usize = 4 << 20;
+
+/// Marks a frame as a message for one worker, whose number it has in place of an arrangement's.
+const MESSAGE_PART: u8 = u8::MAX;
 
 /// The spine that a batch is for.
 pub(super) type Target = (ArrangementId, Part);
@@ -90,6 +94,8 @@ pub(super) struct Shuffle {
     closed: bool,
     /// The batches whose key hashes this worker owns.
     pub arrived: Vec<(Target, Batch)>,
+    /// What was sent to this worker by its number.
+    pub messages: Vec<Bytes>,
     /// If it is local, the errors that it was given.
     pub unsent: Vec<(Target, Batch)>,
 }
@@ -104,7 +110,7 @@ impl Shuffle {
         links: &Links,
     ) -> Shuffle {
         let hops = links.next.iter().map(|_| Hop::default()).collect();
-        Shuffle { round, stage, programs, hops, stage_summary, closed: false, arrived: Vec::new(), unsent: Vec::new() }
+        Shuffle { programs, hops, ..Shuffle::local(round, stage, stage_summary) }
     }
 
     /// One that sends nothing and waits for nobody.
@@ -118,6 +124,7 @@ impl Shuffle {
             stage_summary,
             closed: false,
             arrived: Vec::new(),
+            messages: Vec::new(),
             unsent: Vec::new(),
         }
     }
@@ -142,6 +149,23 @@ impl Shuffle {
         } else {
             debug_assert_eq!(links.owned_updates(&batch), batch.len(), "{} was to keep its key", target.0);
             self.arrived.push((target, batch));
+        }
+    }
+
+    /// Sends `message` to one worker, which may be this one. Only a shuffle that carries no batches can.
+    pub fn send_to(&mut self, worker: WorkerId, message: Bytes, links: &Links) {
+        assert!(self.programs.is_empty(), "a message could be taken for a batch");
+        let frame = Frame { arrangement: ArrangementId(worker.0.into()), part: MESSAGE_PART, chunks: vec![message] };
+        self.forward(0, frame, links);
+    }
+
+    /// Queues a message for the first hop from `first_hop` on that takes it to another worker. If none does, it has arrived.
+    fn forward(&mut self, first_hop: usize, frame: Frame, links: &Links) {
+        let destination = WorkerId(frame.arrangement.0 as u32);
+        let mut steps = (first_hop..self.hops.len()).map(|hop| (hop, links.exchange.next(hop as u8, destination)));
+        match steps.find(|(_, next)| *next != links.me) {
+            Some((hop, next)) => self.hops[hop].queue(next, frame),
+            None => self.messages.extend(frame.chunks),
         }
     }
 
@@ -183,8 +207,7 @@ impl Shuffle {
                 self.take_in(hop, target, share);
             } else {
                 let frame = Frame { arrangement: target.0, part: target.1.0, chunks: share.to_bytes() };
-                self.hops[hop].waiting_bytes += frame.size_bytes();
-                self.hops[hop].waiting.entry(next).or_default().push_back(frame);
+                self.hops[hop].queue(next, frame);
             }
         }
     }
@@ -213,6 +236,9 @@ impl Shuffle {
                 break;
             }
             match links.exchange.receive(stream) {
+                Received::Frame(frame) if frame.part == MESSAGE_PART && self.programs.is_empty() => {
+                    self.forward(hop + 1, frame, links);
+                }
                 Received::Frame(frame) => {
                     received_bytes += frame.size_bytes();
                     let target = (frame.arrangement, Part(frame.part));
@@ -243,6 +269,11 @@ fn is_enough(batches: &[Batch]) -> bool {
 }
 
 impl Hop {
+    fn queue(&mut self, to: WorkerId, frame: Frame) {
+        self.waiting_bytes += frame.size_bytes();
+        self.waiting.entry(to).or_default().push_back(frame);
+    }
+
     fn send(&mut self, stream: Stream, exchange: &mut dyn Exchange) -> bool {
         let mut moved = false;
         self.waiting.retain(|&to, frames| {

@@ -9,6 +9,7 @@ use bytes::Bytes;
 use repr::{ArrangementId, HashRanges, Time, WorkerId};
 use serde::{Deserialize, Serialize};
 
+use crate::conditional::{Refusal, WriteId};
 use crate::fault::{Fault, Result};
 use crate::hot::{HotKeys, Weights};
 use crate::plan::Plan;
@@ -42,6 +43,10 @@ pub(crate) struct StageSummary {
     pub was_input_uneven: bool,
     /// A tick's first stage: the producers that some upserts name by an alias.
     pub aliases: Aliases,
+    /// A tick's first stage: whether some worker sent conditional writes.
+    pub has_conditional_writes: bool,
+    /// A tick's verdict: the inserts that some owner has refused.
+    pub refusals: BTreeMap<WriteId, Refusal>,
     /// The first stage after a change of plan: the workers that have each plan, by its fingerprint.
     pub plans: BTreeMap<u64, BTreeSet<WorkerId>>,
     /// A generation's first stage summary: the programs that the workers run.
@@ -84,6 +89,8 @@ impl StageSummary {
         self.underived.extend(other.underived);
         self.was_input_uneven |= other.was_input_uneven;
         self.aliases.merge(other.aliases);
+        self.has_conditional_writes |= other.has_conditional_writes;
+        merge_by(&mut self.refusals, other.refusals, Ord::max);
         other.plans.into_iter().for_each(|(plan, workers)| self.plans.entry(plan).or_default().extend(workers));
         self.programs.extend(other.programs);
         self.planned_by_all = self.planned_by_all.take().into_iter().chain(other.planned_by_all).reduce(|a, b| &a & &b);

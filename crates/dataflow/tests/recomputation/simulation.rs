@@ -208,6 +208,7 @@ impl<'a> Simulation<'a> {
                     let tick = at(time);
                     self.uncommitted[tick].done += 1;
                 }
+                Event::Decided { .. } => panic!("no write was conditional"),
                 Event::Failed { why } => panic!("{why}"),
                 Event::Disputed { arrangements } => panic!("the workers differ on {arrangements:?}"),
             }

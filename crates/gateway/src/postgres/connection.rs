@@ -24,7 +24,7 @@ use super::long_insert;
 use super::rows::{Layout, Rows, describe};
 use super::settings::Settings;
 use super::statement::Parsed;
-use super::value::{decode_parameter, decoding_bytes};
+use super::value::decoding_bytes;
 use super::wire::{Bind, CONNECTION_FAILURE, Formats, Request, Subject, Wire, utf8, violation};
 
 const MAX_STATEMENTS: usize = 10_000;
@@ -268,15 +268,7 @@ impl Connection {
         let bytes: usize = bind.parameters.iter().enumerate().map(bytes_of).sum();
         let is_free = bind.portal.is_empty() && bytes <= FREE_PARAMETER_BYTES;
         let _memory = (!is_free).then(|| self.frontend.charge(bytes)).transpose()?;
-        let parameters = bind.parameters.into_iter().zip(&parsed.parameter_types).enumerate();
-        let parameters = parameters
-            .map(|(index, (bytes, postgres))| match bytes {
-                None => Ok(ScalarValue::Null),
-                bytes => {
-                    decode_parameter(postgres, parsed.format_to_read(index, bind.parameter_formats.of(index))?, bytes)
-                }
-            })
-            .collect::<Result<_>>()?;
+        let parameters = parsed.decode_parameters(&bind)?;
         let savepoints_made = self.transaction.savepoints_made();
         let portal = Portal {
             parsed,

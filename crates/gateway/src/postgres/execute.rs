@@ -5,9 +5,11 @@
 
 use std::sync::Arc;
 
+use arrow::array::RecordBatch;
 use arrow::datatypes::{DataType, Field, Schema};
 use bytes::BufMut;
 use datafusion::common::ScalarValue;
+use datafusion::execution::memory_pool::MemoryReservation;
 use futures::StreamExt;
 use futures::stream::BoxStream;
 use node::{Reading, Start};
@@ -15,7 +17,7 @@ use pgwire::messages::copy::{CopyDone, CopyInResponse, CopyOutResponse};
 use session::introspection::{self, Context};
 use session::replaced;
 use session::transaction::{kept_bytes, out_of_memory, refuse_provisional};
-use sql::{CopyFrom, CopyTo, Error, Prepared, Relation, Result, Rights, Source, SqlState, Statement};
+use sql::{CopyFrom, CopyTo, Error, Prepared, Reach, Relation, Result, Rights, Source, SqlState, Statement};
 
 use super::connection::{Connection, Portal, Progress};
 use super::copy::{Dialect, Reader};
@@ -103,7 +105,10 @@ impl Connection {
                 self.rows(parsed, statement, parameters).await.map(Outcome::Rows)
             }
             Statement::CopyTo(copy) => self.copy_to(parsed, copy, parameters).await.map(Outcome::Done),
-            Statement::CopyFrom(copy) => self.copy_from(copy).await.map(Outcome::Done),
+            Statement::CopyFrom(copy) => {
+                let tag = self.copy_from(copy).await?;
+                self.check_inserts(is_last).await.map(|()| Outcome::Done(tag))
+            }
             Statement::Alter(alter) => self.alter(alter, is_last).await.map(|()| Outcome::Done(alter.tag.into())),
             Statement::User(change) => {
                 self.change_user(change, is_last).await.map(|()| Outcome::Done(change.tag.into()))
@@ -229,11 +234,17 @@ impl Connection {
                 let plan =
                     parsed.plan(&self.frontend.session, &self.transaction.preview(reading.catalog())?, subject)?;
                 refuse_provisional(plan.named().iter())?;
+                if plan.locks_rows() {
+                    return Err(Error::unsupported("FOR UPDATE with AS OF"));
+                }
                 (plan, Some(reading as _))
             }
             _ => match self.plan(parsed, subject).await? {
                 // A plain view may scan nothing, and yet have been replaced through another node.
                 plan if plan.needs_source() || !plan.named().is_empty() => {
+                    if plan.locks_rows() {
+                        self.lock_for_update(parsed, subject, parameters).await?;
+                    }
                     self.read(parsed, subject).await.map(|(plan, source)| (plan, Some(source)))?
                 }
                 plan => (plan, None),
@@ -242,6 +253,12 @@ impl Connection {
         let rows = replaced::answer(&self.frontend.node, &plan, plan.query_in_any_scale(source, parameters));
         let rows = self.interrupt.guard(&mut self.wire, rows).await?;
         Ok(Rows::new(plan.schema(), self.while_allowed(rows)))
+    }
+
+    async fn lock_for_update(&mut self, parsed: &Parsed, subject: &Statement, parameters: &[ScalarValue]) -> Result<()> {
+        let plan = self.plan_confirmed(parsed, subject).await?;
+        self.require(Rights::Write)?;
+        self.interrupt.guard(&mut self.wire, self.transaction.lock_for_update(&plan, parameters)).await
     }
 
     /// Ends `answer` with an error once its user may no longer read.
@@ -308,7 +325,16 @@ impl Connection {
         self.transaction.set_in_pieces(true);
         let rows = self.insert_each(pieces).await;
         self.transaction.set_in_pieces(false);
-        rows
+        let rows = rows?;
+        self.check_inserts(true).await.map(|()| rows)
+    }
+
+    /// Fails if a key that was just inserted exists. If a commit follows at once, that is left to find it.
+    async fn check_inserts(&mut self, is_last: bool) -> Result<()> {
+        if is_last && !self.transaction.is_explicit() {
+            return Ok(());
+        }
+        self.interrupt.guard(&mut self.wire, self.transaction.check_inserts()).await
     }
 
     async fn insert_each(&mut self, pieces: impl Iterator<Item = String>) -> Result<u64> {
@@ -316,7 +342,7 @@ impl Connection {
         for piece in pieces {
             let _memory = self.frontend.memory_for(&piece)?;
             for statement in sql::parse(&piece)? {
-                rows += self.write(&Parsed::new(None, &[]), &statement, &[]).await?.0;
+                rows += self.write(&Parsed::new(None, &[]), &statement, &[], false).await?.0;
             }
             tokio::task::yield_now().await;
         }
@@ -332,19 +358,27 @@ impl Connection {
     ) -> Result<(u64, Option<Rows>)> {
         self.begin_change(Rights::Write).await?;
         if !(is_last && self.transaction.is_blank()) {
-            return self.write(parsed, subject, parameters).await;
+            let (rows, answer) = self.write(parsed, subject, parameters, false).await?;
+            // The rows of a driver's batch share one lookup, and fail together.
+            if answer.is_some() || !self.is_bound_next(parsed) {
+                self.check_inserts(is_last && answer.is_none()).await?;
+            }
+            return Ok((rows, answer));
         }
         let now = self.transaction.now();
         let mut attempt = 1;
         loop {
-            let rows = self.write(parsed, subject, parameters).await?;
-            match self.transaction.commit().await {
+            let committed = async {
+                let rows = self.write(parsed, subject, parameters, true).await?;
+                self.transaction.commit().await.map(|()| rows)
+            };
+            match committed.await {
                 Err(error) if error.sqlstate == SqlState::SERIALIZATION_FAILURE && attempt < ATTEMPTS => {
                     self.transaction.restart(now);
                     attempt += 1;
                 }
                 Err(error) => return Err(error),
-                Ok(()) => {
+                Ok(rows) => {
                     self.interrupt.mark_committed();
                     return Ok(rows);
                 }
@@ -352,12 +386,13 @@ impl Connection {
         }
     }
 
-    /// The number of rows, and the answer if there is a `RETURNING`.
+    /// The number of rows, and the answer if there is a `RETURNING`. A statement that `is_alone` in its transaction may commit.
     async fn write(
         &mut self,
         parsed: &Parsed,
         subject: &Statement,
         parameters: &[ScalarValue],
+        is_alone: bool,
     ) -> Result<(u64, Option<Rows>)> {
         let plan = self.plan_confirmed(parsed, subject).await?;
         self.require(Rights::Write)?;
@@ -365,23 +400,27 @@ impl Connection {
         if parsed.schema.is_some() {
             parsed.check_unchanged(&plan.schema())?;
         }
-        let (frontend, caller, schema) = (&self.frontend, &self.caller, plan.schema());
+        let reach = self.interrupt.guard(&mut self.wire, self.transaction.reach(&plan, parameters)).await?;
+        if let Some(Reach::OneKey(write)) = &reach {
+            if !is_alone {
+                self.fetch_ahead(&plan, write).await?;
+            } else if let Some((rows, returned)) = self.transaction.commit_by_key(&plan, write).await? {
+                return Ok((rows, answer_of(&plan, returned, None)));
+            }
+        }
+        let (frontend, caller) = (&self.frontend, &self.caller);
         let plan_again = |catalog: &_| {
             frontend
                 .access
                 .require(caller, Rights::Write)
                 .and_then(|()| parsed.plan(&frontend.session, catalog, subject))
         };
-        let change = self.transaction.change(plan, plan_again, parameters);
+        let change = self.transaction.change(plan.clone(), reach, plan_again, parameters);
         let (rows, returned) = self.interrupt.guard(&mut self.wire, change).await?;
         // The answer waits here for as long as its client takes to read it.
         let bytes: usize = returned.iter().map(kept_bytes).sum();
         let memory = self.frontend.charge(bytes.saturating_sub(FREE_RETURNED_BYTES)).map_err(|_| out_of_memory())?;
-        let returned = futures::stream::iter(returned).map(move |batch| {
-            let _held = &memory;
-            Ok(batch)
-        });
-        Ok((rows, (!schema.fields().is_empty()).then(|| Rows::new(schema, returned.boxed()))))
+        Ok((rows, answer_of(&plan, returned, Some(memory))))
     }
 
     async fn copy_to(&mut self, parsed: &Parsed, copy: &CopyTo, parameters: &[ScalarValue]) -> Result<String> {
@@ -436,6 +475,16 @@ impl Connection {
         }
         Ok(format!("COPY {}", reader.rows()))
     }
+}
+
+/// The answer to a write, if it has `RETURNING`. It keeps `memory` until it has been sent.
+fn answer_of(plan: &Prepared, returned: Vec<RecordBatch>, memory: Option<MemoryReservation>) -> Option<Rows> {
+    let schema = Some(plan.schema()).filter(|schema| !schema.fields().is_empty())?;
+    let returned = futures::stream::iter(returned).map(move |batch| {
+        let _held = &memory;
+        Ok(batch)
+    });
+    Some(Rows::new(schema, returned.boxed()))
 }
 
 pub fn text_schema(names: impl IntoIterator<Item = String>) -> Arc<Schema> {

@@ -4,13 +4,15 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, FieldRef, Schema, SchemaRef};
+use datafusion::common::ScalarValue;
 use datafusion::execution::memory_pool::MemoryReservation;
 use parking_lot::Mutex;
 use pgwire::api::Type;
 use session::pg_types::{arrow_type, postgres_type, text_type};
 use sql::{Catalog, Error, Prepared, Result, Session, Statement};
 
-use super::wire::Format;
+use super::value::decode_parameter;
+use super::wire::{Bind, Format};
 
 pub struct Parsed {
     /// `None` if the text was empty.
@@ -63,6 +65,17 @@ impl Parsed {
     /// At least one, since even a parameter that is not used is decoded. `index` counts from 0.
     pub fn uses_of(&self, index: usize) -> usize {
         u16::try_from(index + 1).ok().and_then(|number| self.uses.get(&number)).copied().unwrap_or(1)
+    }
+
+    /// `bind` must have one for each.
+    pub fn decode_parameters(&self, bind: &Bind) -> Result<Vec<ScalarValue>> {
+        let parameters = bind.parameters.iter().zip(&self.parameter_types).enumerate();
+        parameters
+            .map(|(index, (bytes, postgres))| match bytes.clone() {
+                None => Ok(ScalarValue::Null),
+                bytes => decode_parameter(postgres, self.format_to_read(index, bind.parameter_formats.of(index))?, bytes),
+            })
+            .collect()
     }
 
     /// A parameter of a type that is not known here can be read as text. Its binary form is not that of any other type.

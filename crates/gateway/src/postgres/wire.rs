@@ -166,6 +166,22 @@ impl Wire {
         self.input.first().copied()
     }
 
+    /// The statement that the next message binds, if that much of a `Bind` has arrived.
+    pub fn next_bound_statement(&self) -> Option<&str> {
+        let body = self.input.get(5..).filter(|_| self.next_tag() == Some(b'B'))?;
+        str::from_utf8(body.split_inclusive(|&byte| byte == 0).nth(1)?.strip_suffix(&[0])?).ok()
+    }
+
+    /// Copies of the first messages that have arrived whole, and have yet to be taken.
+    pub fn arrived(&self) -> impl Iterator<Item = Request> + use<> {
+        let mut input = Bytes::copy_from_slice(&self.input[..self.input.len().min(BUFFER_BYTES)]);
+        std::iter::from_fn(move || {
+            let length = input.get(1..5)?.get_u32() as usize;
+            let mut frame = (4..input.len()).contains(&length).then(|| input.split_to(1 + length))?;
+            Frame { tag: frame[0], body: Fields(frame.split_off(5)) }.decode().ok()
+        })
+    }
+
     async fn frame_after(&mut self, tag_bytes: usize) -> Result<Bytes> {
         self.arrived = None;
         loop {

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use control::{Attachment, Checkpoints, Demand, Directive, Open, RoundCost, Trouble};
-use dataflow::{Input, Plan, SpineId};
+use dataflow::{ConditionalWrites, Input, Outcomes, Plan, SpineId};
 use repr::{ArrangementId, Generation, RelationId, Time};
 use sql::Catalog;
 use trace::Batch;
@@ -76,7 +76,11 @@ pub enum Action {
     Compute {
         time: Time,
         shares: Vec<Vec<Input>>,
+        conditional: Vec<ConditionalWrites>,
+        catalog: Arc<Catalog>,
     },
+    /// Tell admission what became of conditional writes, should their tick commit.
+    NoteOutcomes(Time, Outcomes),
     /// Save a tick's table batches on every replica. [`Report::Synced`] follows.
     Save {
         previous: Time,

@@ -252,7 +252,7 @@ impl Driver {
 
     fn open(&mut self, now: Instant, previous: Time, time: Time, sealed: Sealed) {
         let run = self.run.as_mut().expect("input is asked for only within a generation");
-        let Sealed { mut inputs, updates, backlog, waited, .. } = sealed;
+        let Sealed { mut inputs, conditional, updates, backlog, waited, .. } = sealed;
         if run
             .local_topology
             .topology
@@ -262,7 +262,7 @@ impl Driver {
         {
             inputs.push(ticks::input(previous, time));
         }
-        self.actions.push(Action::Compute { time, shares: self.intake.share(inputs) });
+        self.actions.push(Action::Compute { time, shares: self.intake.share(inputs), conditional: conditional.into_shares(self.workers), catalog: self.catalog.clone() });
         run.open.push_back(OpenTick {
             time,
             previous,
@@ -344,6 +344,7 @@ impl Driver {
                 }
                 self.announce_if_ready(now);
             }
+            Report::Worker(dataflow::Event::Decided { time, outcomes }) => self.actions.push(Action::NoteOutcomes(time, outcomes)),
             Report::Worker(dataflow::Event::Tables { time, batches }) => {
                 let tick = tick_at(&mut run.open, time);
                 tick.tables.extend(batches);

@@ -116,14 +116,17 @@ impl Shell {
             }
             Action::Seal { tick, attachment, quota, catalog, writable } => {
                 let sealed = ingest.admission.lock().open(&tick, attachment, quota, &catalog, writable);
+                ingest.send_turns();
                 return Ok(Some(Event::Sealed(sealed)));
             }
             Action::Strike(generation, time) => core.control.strike(generation, time),
-            Action::Compute { time, shares } => {
-                for (worker, inputs) in shares.into_iter().enumerate() {
-                    workers.tell(worker, move |worker_state| worker_state.worker.open(time, inputs));
+            Action::Compute { time, shares, conditional, catalog } => {
+                for (worker, (inputs, conditional)) in shares.into_iter().zip(conditional).enumerate() {
+                    let editor = catalog.clone();
+                    workers.tell(worker, move |worker_state| worker_state.worker.open_with(time, inputs, conditional, editor));
                 }
             }
+            Action::NoteOutcomes(time, outcomes) => ingest.admission.lock().note_outcomes(time, outcomes),
             Action::Save { previous, time, tables } => {
                 self.running.as_ref().expect("ticks are saved within a generation").saver.save(previous, time, tables);
             }
@@ -162,7 +165,9 @@ impl Shell {
             }),
             Action::Acknowledge { time, demand, timing, writes_stand_still } => {
                 core.pulse.lock().commit(Instant::now(), writes_stand_still);
-                ingest.admission.lock().commit(time);
+                if ingest.admission.lock().commit(time) {
+                    core.control.wake();
+                }
                 history.lock().count(demand, timing);
                 meters.ticks.fetch_add(1, Relaxed);
                 meters.last_tick_micros.store(timing.committed.as_micros() as u64, Relaxed);

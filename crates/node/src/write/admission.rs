@@ -6,94 +6,38 @@
 //! A producer's batches take effect in order, and once: only the node with the latest claim seals them, they leave
 //! the queue in order, and when one fails its claim ends, which fails all that follow it.
 //!
+//! A conditional write's outcome comes from this node's workers, before it votes. It counts only if that tick commits.
+//! Otherwise the write is decided anew in a later tick, so it too takes effect once.
+//!
 //! A write that is *attached* to a change to the catalog does not queue. It is sealed into the tick that has the change,
 //! or else the change is struck from that tick. So what becomes of the change is what becomes of the write.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use control::{Attachment, Headroom, Lease, NodeId, OVERDUE_TICK, Open, Pressure};
-use dataflow::Input;
+use dataflow::{ConditionalWrites, Edit, Input, Insert, Outcomes, Refusal, WriteId};
 use repr::{ArrangementId, Generation, RelationId, Time};
-use sql::{Catalog, Error, Relation, Result};
+use sql::{Catalog, Error, Result};
 use tokio::sync::oneshot;
-use trace::{Batch, Updates};
+use trace::Batch;
 
-use super::Permission;
 use super::broadcasts::{Asked, BroadcastCommand, Claim, Number, Purpose};
 use super::budget::Reservation;
-use super::locks::{Locks, Ticket};
+use super::locks::{Aim, Denial, IfLocked, Locks, Request, Ticket};
+use super::queued::{Author, Condition, Part, Write};
 use super::saved::{self, Saved};
 use crate::errors::{
-    SUPERSEDED, deadlock, dropped, full, lock_lost, needs_lock, outcome_unknown, too_large_for_disk, unavailable,
+    SUPERSEDED, deadlock, dropped, full, lock_lost, lock_not_available, needs_lock, outcome_unknown, too_large_for_disk, unavailable,
 };
 
 /// A tick takes at most this share of the room that is left. Three ticks are sealed before the first is seen to have
 /// taken any, and on its way a row is held several times over.
 const TICKS_TO_FILL: u64 = 12;
 const MIN_TICK_BYTES_A_WORKER: u64 = 64 << 10;
-/// How long a write to several tables waits for all of them to be free at once. Most locks are gone far sooner, and
-/// then the write has held nobody up with a lock of its own.
-const MAX_WAIT_FOR_SEVERAL_TABLES: Duration = Duration::from_secs(1);
 /// A small delete that a disk has no room for waits this long for snapshots to free some, as it would with no room at all.
 const MAX_WAIT_FOR_DISK: Duration = Duration::from_secs(10);
-
-pub enum Author {
-    Statement {
-        locks: Vec<Number>,
-    },
-    Producer {
-        claim: Arc<Claim>,
-        /// The number and hash that go into the producer's record. Dropping or trimming a producer has none.
-        batch: Option<(u64, u64)>,
-        /// The batches that leave its record.
-        forgets: Vec<Saved>,
-    },
-}
-
-/// Some of a write's updates to one table.
-pub struct Part {
-    pub table: Arc<Relation>,
-    pub updates: Updates,
-    /// In place of `updates`, if they were very many.
-    pub presorted: Option<Batch>,
-}
-
-/// Updates that take effect at one time, or not at all.
-pub struct Write {
-    pub parts: Vec<Part>,
-    pub updates: usize,
-    /// Whether any count is positive.
-    pub inserts: bool,
-    pub size_bytes: usize,
-    /// Whether it is so small that the disks' reserves allow for it, while they last.
-    pub is_small: bool,
-    pub author: Author,
-    pub permission: Permission,
-    /// When the request began that it is part of.
-    pub began: Instant,
-    pub arrived: Instant,
-    pub reply: oneshot::Sender<Result<Time>>,
-    pub reservation: Option<Reservation>,
-}
-
-impl Write {
-    /// Whether, being held back, it must join the queue for locks. A holder's wait could be part of a deadlock, which
-    /// only that queue would show. And each table is free between two of its locks, but several may never be at once.
-    fn needs_lock(&self) -> bool {
-        let Author::Statement { locks } = &self.author else { return false };
-        let has_several_tables = self.parts.windows(2).any(|pair| pair[0].table.id != pair[1].table.id);
-        !locks.is_empty() || has_several_tables && self.arrived.elapsed() >= MAX_WAIT_FOR_SEVERAL_TABLES
-    }
-
-    fn fail(self, why: Error) {
-        if let Author::Producer { claim, .. } = &self.author {
-            claim.end(why.clone());
-        }
-        _ = self.reply.send(Err(why));
-    }
-}
 
 /// How much this node may put into one tick. The write that reaches a bound still goes in whole.
 #[derive(Clone, Copy)]
@@ -141,6 +85,7 @@ impl Quota {
 #[derive(Default)]
 pub struct Sealed {
     pub inputs: Vec<Input>,
+    pub conditional: ConditionalWrites,
     pub updates: usize,
     pub bytes: u64,
     /// Whether writes were left waiting because the tick was full.
@@ -155,6 +100,7 @@ struct OpenTick {
     time: Time,
     opened: Instant,
     writes: Vec<Write>,
+    outcomes: Outcomes,
     granted: Vec<oneshot::Sender<Result<()>>>,
 }
 
@@ -168,6 +114,10 @@ pub struct Admission {
     attached: HashMap<Attachment, Write>,
     claims: HashMap<Arc<str>, Weak<Claim>>,
     locks: Locks,
+    /// The producers whose next batch a lock held back from the last tick.
+    held_producers: BTreeSet<Arc<str>>,
+    /// Requests for turns among the locks, which have yet to be broadcast.
+    pub unsent_turns: Vec<(Number, BroadcastCommand)>,
     asked: HashMap<u64, (Asked, oneshot::Sender<Result<()>>)>,
     next_number: u64,
     pub acknowledged_updates: u64,
@@ -183,6 +133,8 @@ impl Admission {
             attached: HashMap::new(),
             claims: HashMap::new(),
             locks: Locks::default(),
+            held_producers: BTreeSet::new(),
+            unsent_turns: Vec::new(),
             asked: HashMap::new(),
             next_number: 0,
             acknowledged_updates: 0,
@@ -214,8 +166,14 @@ impl Admission {
         writes.chain(self.attached.values()).map(|write| write.size_bytes as u64).sum()
     }
 
+    /// Whether any of `table` is locked.
     pub fn is_locked(&self, table: RelationId) -> bool {
-        self.locks.closes(table, &[])
+        self.locks.touches(table, None)
+    }
+
+    /// Whether a lock would hold back `producer`'s batch, or one that is ahead of it.
+    pub fn would_hold_back(&self, producer: &str, batch: &[Part]) -> bool {
+        self.held_producers.contains(producer) || batch.iter().any(|part| part.is_locked(&self.locks, None))
     }
 
     /// Whether this node has seen every tick since `claim`, and no other claim of its producer in them.
@@ -250,6 +208,7 @@ impl Admission {
         self.local_topology = Some((generation, me));
         self.locks = Locks::default();
         self.asked.clear();
+        self.held_producers.clear();
         if missed_ticks {
             for claim in self.claims.drain().filter_map(|(_, claim)| claim.upgrade()) {
                 claim.end(unavailable("this node was left out for a while"));
@@ -288,6 +247,7 @@ impl Admission {
                 Err(why) => write.fail(why),
             }
         }
+        self.held_producers.clear();
         while sealed.updates < quota.updates
             && let Some(mut write) = self.waiting.pop_front()
         {
@@ -298,12 +258,16 @@ impl Admission {
                     break;
                 }
                 Ok((true, _)) => {
+                    write.id = WriteId((writes.len() as u64) << u32::BITS | me.index() as u64);
                     self.seal(&write, &mut sealed);
                     writes.push(write);
                 }
                 Ok((false, _)) if write.needs_lock() => write.fail(needs_lock()),
                 Ok((false, _)) => {
                     write.reservation.iter_mut().for_each(Reservation::block);
+                    if write.producer().is_none_or(|producer| self.held_producers.insert(producer.clone())) {
+                        self.ask_for_turn(&mut write);
+                    }
                     held_back.push(write);
                 }
                 Err(why) => write.fail(why),
@@ -314,21 +278,60 @@ impl Admission {
         held_back.into_iter().rev().for_each(|write| self.waiting.push_front(write));
         sealed.inputs.extend(record(tick.time, &writes));
 
-        let own_locks = self.locks.grant(tick.time).into_iter().filter(|ticket| ticket.node == me);
-        granted.extend(own_locks.filter_map(|ticket| self.asked.remove(&ticket.number)).map(|(_, grant)| grant));
-        self.open.push_back(OpenTick { time: tick.time, opened: Instant::now(), writes, granted });
+        for (ticket, outcome) in self.locks.grant(tick.time).into_iter().filter(|(ticket, _)| ticket.node == me) {
+            match outcome {
+                Ok(()) => granted.extend(self.asked.remove(&ticket.number).map(|(_, grant)| grant)),
+                Err(denial) => self.deny(ticket.number, denial),
+            }
+        }
+        let outcomes = Outcomes::default();
+        self.open.push_back(OpenTick { time: tick.time, opened: Instant::now(), writes, outcomes, granted });
         sealed
     }
 
-    /// Acknowledges every open tick up to `through`.
-    pub fn commit(&mut self, through: Time) {
-        while let Some(tick) = self.open.pop_front_if(|tick| tick.time <= through) {
+    fn ask_for_turn(&mut self, write: &mut Write) {
+        if write.needs_turn()
+            && write.turn.is_none_or(|number| !self.asked.contains_key(&number))
+            && let Some((request @ Number { number, .. }, _)) = self.ask(Asked::Lock)
+        {
+            write.turn = Some(number);
+            let turn = BroadcastCommand::Lock { number, aim: Aim::Turn, wanted: write.lock_set(), if_locked: IfLocked::Wait };
+            self.unsent_turns.push((request, turn));
+        }
+    }
+
+    fn deny(&mut self, request: u64, denial: Denial) {
+        let Some((_, grant)) = self.asked.remove(&request) else { return };
+        _ = grant.send(Err(match denial {
+            Denial::Deadlock => deadlock(),
+            Denial::Lost => lock_lost(),
+            Denial::Locked => lock_not_available(),
+        }));
+    }
+
+    /// Takes what one worker has heard of the conditional writes in the open tick `time`.
+    pub fn note_outcomes(&mut self, time: Time, outcomes: Outcomes) {
+        let tick = self.open.iter_mut().find(|tick| tick.time == time).expect("a tick is open until it is voted on");
+        tick.outcomes.answers.extend(outcomes.answers);
+        tick.outcomes.refusals.extend(outcomes.refusals);
+    }
+
+    /// Acknowledges every open tick up to `through`. Says whether some of their writes need another.
+    pub fn commit(&mut self, through: Time) -> bool {
+        let waiting_before = self.waiting.len();
+        while let Some(mut tick) = self.open.pop_front_if(|tick| tick.time <= through) {
             for write in tick.writes {
-                self.acknowledged_updates += write.updates as u64;
-                _ = write.reply.send(Ok(tick.time));
+                match tick.outcomes.refusals.get(&write.id) {
+                    Some(Refusal::Contended) => self.waiting.push_back(write),
+                    refusal => {
+                        self.acknowledged_updates += if refusal.is_none() { write.updates as u64 } else { 0 };
+                        write.acknowledge(tick.time, &mut tick.outcomes);
+                    }
+                }
             }
             tick.granted.into_iter().for_each(|grant| _ = grant.send(Ok(())));
         }
+        self.waiting.len() > waiting_before
     }
 
     /// Answers each write that has waited too long for a commit with an error.
@@ -376,13 +379,12 @@ impl Admission {
                         granted.push(grant);
                     }
                 }
-                Ok(BroadcastCommand::Lock { number, tables, holds }) => {
-                    let ticket = |number| Ticket { node: *from, number };
-                    if self.locks.request(ticket(number), tables, holds.into_iter().map(ticket).collect()).is_err()
+                Ok(BroadcastCommand::Lock { number, aim, wanted, if_locked }) => {
+                    let ticket = Ticket { node: *from, number };
+                    if let Err(denial) = self.locks.request(Request { ticket, aim, wanted, if_locked })
                         && *from == me
-                        && let Some((_, grant)) = self.asked.remove(&number)
                     {
-                        _ = grant.send(Err(deadlock()));
+                        self.deny(number, denial);
                     }
                 }
                 Ok(BroadcastCommand::Unlock { number }) => {
@@ -400,10 +402,8 @@ impl Admission {
     /// Whether a write can go now, or must wait for another's lock.
     fn may_seal(&self, write: &Write, catalog: &Catalog, writable: bool) -> Result<bool> {
         let own = match &write.author {
-            Author::Producer { claim, .. } => claim.check().map(|()| Vec::new())?,
-            Author::Statement { locks } => {
-                locks.iter().map(|lock| self.ticket_if_held(*lock)).collect::<Result<_>>()?
-            }
+            Author::Producer { claim, .. } => claim.check().map(|()| None)?,
+            Author::Statement { lock, .. } => lock.map(|lock| self.ticket_if_held(lock)).transpose()?,
         };
         (write.permission)(catalog)?;
         if !writable {
@@ -412,7 +412,8 @@ impl Admission {
         if let Some(part) = write.parts.iter().find(|part| catalog.by_id(part.table.id).is_none()) {
             return Err(dropped(&part.table.name));
         }
-        Ok(!write.parts.iter().any(|part| self.locks.closes(part.table.id, &own)))
+        let is_behind_another = write.producer().is_some_and(|producer| self.held_producers.contains(producer));
+        Ok(!is_behind_another && !write.parts.iter().any(|part| part.is_locked(&self.locks, own)))
     }
 
     fn ticket_if_held(&self, lock: Number) -> Result<Ticket> {
@@ -428,19 +429,27 @@ impl Admission {
     }
 
     fn seal(&self, write: &Write, sealed: &mut Sealed) {
-        let producer = match &write.author {
-            Author::Statement { .. } => &self.statement_author,
-            Author::Producer { claim, .. } => &claim.producer,
+        let (producer, condition) = match &write.author {
+            Author::Statement { condition, .. } => (&self.statement_author, condition.as_ref()),
+            Author::Producer { claim, .. } => (&claim.producer, None),
         };
-        for Part { table, updates, presorted } in &write.parts {
-            let (table, ordinal) = (ArrangementId(table.id.0), sealed.updates as u64);
-            sealed.inputs.push(Input {
-                table,
-                updates: updates.clone(),
-                presorted: presorted.clone(),
-                producer: producer.clone(),
-                ordinal,
-            });
+        for Part { table, updates, presorted, .. } in &write.parts {
+            let table = ArrangementId(table.id.0);
+            match condition {
+                None => sealed.inputs.push(Input {
+                    table,
+                    updates: updates.clone(),
+                    presorted: presorted.clone(),
+                    producer: producer.clone(),
+                    ordinal: sealed.updates as u64,
+                }),
+                Some(Condition { program: None, .. }) => {
+                    sealed.conditional.inserts.push(Insert { id: write.id, table, rows: updates.clone() });
+                }
+                Some(Condition { program: Some(program), .. }) => {
+                    sealed.conditional.edits.push(Edit { id: write.id, table, key: updates.clone(), program: program.clone() });
+                }
+            }
             sealed.updates += updates.len() + presorted.as_ref().map_or(0, Batch::len);
         }
         sealed.bytes += write.size_bytes as u64;
@@ -473,12 +482,14 @@ mod tests {
                 inserts: false,
                 size_bytes: 3 << 20,
                 is_small: true,
-                author: Author::Statement { locks: Vec::new() },
+                author: Author::Statement { lock: None, condition: None },
                 permission: Arc::new(|_| Ok(())),
                 began: arrived,
                 arrived,
                 reply: oneshot::channel().0,
                 reservation: None,
+                id: WriteId(0),
+                turn: None,
             };
             let pressure =
                 Pressure { deletes: Headroom::BytesAWorker(1 << 20), spare_disk_bytes, ..Pressure::default() };

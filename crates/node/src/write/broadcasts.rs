@@ -5,10 +5,13 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use repr::{Generation, RelationId};
+use repr::Generation;
 use serde::{Deserialize, Serialize};
 use sql::{Error, Result};
 use tokio::sync::watch;
+
+use super::lock_set::LockSet;
+use super::locks::{Aim, IfLocked};
 
 /// The right of one stream to write as a producer.
 pub struct Claim {
@@ -55,12 +58,13 @@ pub enum BroadcastCommand {
         producer: String,
         purpose: Purpose,
     },
-    /// `holds` are the numbers of the locks that the same transaction has.
     Lock {
         number: u64,
-        tables: Vec<RelationId>,
-        holds: Vec<u64>,
+        aim: Aim,
+        wanted: LockSet,
+        if_locked: IfLocked,
     },
+    /// Withdraws that request, or ends the lock that it made.
     Unlock {
         number: u64,
     },

@@ -1,122 +1,218 @@
-//! Which tables are closed to writes while a statement reads them and works out its changes.
+//! Which tables and keys are closed to writes while a transaction reads them and works out its changes.
 //!
 //! Every node gets the same requests in the same ticks, and leases run on the ticks' times, so every node has the
-//! same table without a word between them. A lock is granted *after* its tick is sealed. Its holder therefore reads
+//! same locks without a word between them. A lock is granted *after* its tick is sealed. Its holder therefore reads
 //! all that came before, and writes that were held back get a tick between any two locks.
 //!
 //! Nobody waits in a circle. A request from a transaction that holds no lock queues, and can be in no circle. One from
 //! a holder waits only for other holders, and is refused if they wait for it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use control::NodeId;
 use repr::{RelationId, Time};
+use serde::{Deserialize, Serialize};
 
-/// How long a lock lasts, so that an idle transaction can't stop a table's producers for ever.
+use super::lock_set::{Extent, LockSet};
+
+/// How long a lock lasts, so that an idle transaction can't stop a table's producers for ever. While it has only keys,
+/// each grant starts that time anew.
 pub const LEASE_MS: u64 = 20_000;
 
-/// Names a request. The number is never reused by its node.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// Names a request, and a lock by its first request. The number is never reused by its node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Ticket {
     pub node: NodeId,
     pub number: u64,
 }
 
-struct Request {
-    ticket: Ticket,
-    tables: Vec<RelationId>,
-    /// The locks that its transaction already had.
-    holds: Vec<Ticket>,
-    granted: Option<Time>,
+/// What a request is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Aim {
+    NewLock,
+    /// To add to the same node's lock of that number.
+    Extend(u64),
+    /// Only to keep later requests back until nobody holds any of it, so that a write of many keys gets a tick.
+    Turn,
+}
+
+/// What a request does if another transaction holds some of what it wants.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum IfLocked {
+    Wait,
+    Fail,
+}
+
+pub struct Request {
+    pub ticket: Ticket,
+    pub aim: Aim,
+    pub wanted: LockSet,
+    pub if_locked: IfLocked,
 }
 
 impl Request {
-    fn overlaps(&self, other: &Self) -> bool {
-        self.tables.iter().any(|table| other.tables.contains(table))
+    /// The lock that it would make or extend.
+    fn lock(&self) -> Ticket {
+        if let Aim::Extend(number) = self.aim { Ticket { number, ..self.ticket } } else { self.ticket }
     }
 }
 
 /// Why a request was refused.
 #[derive(Debug, PartialEq, Eq)]
-pub struct Deadlock;
+pub enum Denial {
+    Deadlock,
+    /// The lock that it would extend has ended.
+    Lost,
+    /// It would have had to wait.
+    Locked,
+}
 
-/// One generation's locks, in the order in which they were asked for.
 #[derive(Default)]
-pub struct Locks(Vec<Request>);
+struct Held {
+    set: LockSet,
+    end: Time,
+}
+
+/// The locks on one table.
+#[derive(Default)]
+struct Holders {
+    all: BTreeSet<Ticket>,
+    of_table: Option<Ticket>,
+    of_keys: BTreeMap<u64, Ticket>,
+}
+
+/// One generation's locks.
+#[derive(Default)]
+pub struct Locks {
+    held: BTreeMap<Ticket, Held>,
+    by_table: BTreeMap<RelationId, Holders>,
+    /// In the order in which they came.
+    waiting: Vec<Request>,
+}
 
 impl Locks {
-    pub fn request(&mut self, ticket: Ticket, tables: Vec<RelationId>, holds: Vec<Ticket>) -> Result<(), Deadlock> {
-        let request = Request { ticket, tables, holds, granted: None };
-        if self.waits_for_itself(&request) {
-            return Err(Deadlock);
+    pub fn request(&mut self, request: Request) -> Result<(), Denial> {
+        if request.if_locked == IfLocked::Wait && self.waits_for_itself(&request) {
+            return Err(Denial::Deadlock);
         }
-        self.0.push(request);
+        self.waiting.push(request);
         Ok(())
     }
 
     fn waits_for_itself(&self, request: &Request) -> bool {
         let mut awaited = BTreeSet::new();
-        let mut waiters = Vec::from_iter((!request.holds.is_empty()).then_some(request));
+        let mut waiters = Vec::from_iter(matches!(request.aim, Aim::Extend(_)).then_some(request));
         while let Some(waiter) = waiters.pop() {
-            for (index, lock) in self.held().enumerate() {
-                if lock.overlaps(waiter) && awaited.insert(index) {
-                    if request.holds.contains(&lock.ticket) {
-                        return true;
-                    }
-                    waiters.extend(
-                        self.0.iter().filter(|next| next.granted.is_none() && next.holds.contains(&lock.ticket)),
-                    );
-                }
+            for lock in self.in_the_way(waiter).filter(|lock| awaited.insert(*lock)) {
+                waiters.extend(self.waiting.iter().filter(|next| next.lock() == lock));
             }
         }
-        false
+        awaited.contains(&request.lock())
     }
 
+    /// The other locks that have some of what `request` wants. One may come several times.
+    fn in_the_way(&self, request: &Request) -> impl Iterator<Item = Ticket> {
+        let tables = request.wanted.0.iter().filter_map(|(table, extent)| Some((self.by_table.get(table)?, extent)));
+        let locks = tables.flat_map(|(holders, extent)| {
+            let (all, keys) = match extent {
+                Extent::Table => (Some(&holders.all), None),
+                Extent::Keys(keys) => (None, Some(keys)),
+            };
+            let of_keys = keys.into_iter().flatten().filter_map(|key| holders.of_keys.get(key));
+            all.into_iter().flatten().chain(&holders.of_table).chain(of_keys)
+        });
+        locks.copied().filter(|lock| *lock != request.lock())
+    }
+
+    /// Withdraws the request `ticket` if it still waits, and ends the lock that it has made.
     pub fn release(&mut self, ticket: Ticket) {
-        self.0.retain(|request| request.ticket != ticket);
+        self.waiting.retain(|request| request.ticket != ticket);
+        for (table, extent) in self.held.remove(&ticket).unwrap_or_default().set.0 {
+            let holders = self.by_table.get_mut(&table).expect("each lock is listed under its tables");
+            holders.all.remove(&ticket);
+            match extent {
+                Extent::Keys(keys) if !holders.all.is_empty() => {
+                    keys.iter().for_each(|key| _ = holders.of_keys.remove(key));
+                }
+                _ => assert!(self.by_table.remove(&table).is_some_and(|it| it.all.is_empty()), "a lock was shared"),
+            }
+        }
     }
 
     pub fn expire(&mut self, now: Time) {
-        self.0.retain(|request| request.granted.is_none_or(|granted| now.0 < granted.0 + LEASE_MS));
+        let ended = self.held.iter().filter(|(_, held)| held.end <= now).map(|(ticket, _)| *ticket);
+        Vec::from_iter(ended).into_iter().for_each(|ticket| self.release(ticket));
     }
 
-    /// Grants each request that shares no table with a lock, nor with an earlier request unless it is a holder's.
-    /// Returns those that are new.
-    pub fn grant(&mut self, now: Time) -> Vec<Ticket> {
-        let mut granted = Vec::new();
-        for index in 0..self.0.len() {
-            let request = &self.0[index];
-            let earlier = if request.holds.is_empty() { &self.0[..index] } else { &[] };
-            if request.granted.is_none() && !earlier.iter().chain(self.held()).any(|other| other.overlaps(request)) {
-                granted.push(request.ticket);
-                self.0[index].granted = Some(now);
+    /// Grants each request that shares nothing with another's lock, nor with an earlier request unless it is a holder's.
+    /// Returns those that wait no longer.
+    pub fn grant(&mut self, now: Time) -> Vec<(Ticket, Result<(), Denial>)> {
+        let mut settled = Vec::new();
+        let mut awaited = LockSet::default();
+        for request in std::mem::take(&mut self.waiting) {
+            let extends = matches!(request.aim, Aim::Extend(_));
+            if extends && !self.is_held(request.lock()) {
+                settled.push((request.ticket, Err(Denial::Lost)));
+            } else if self.in_the_way(&request).next().is_none() && (extends || !request.wanted.overlaps(&awaited)) {
+                if request.aim != Aim::Turn {
+                    self.hold(request.lock(), &request.wanted, now);
+                }
+                settled.push((request.ticket, Ok(())));
+            } else if request.if_locked == IfLocked::Fail {
+                settled.push((request.ticket, Err(Denial::Locked)));
+            } else {
+                awaited.extend(&request.wanted);
+                self.waiting.push(request);
             }
         }
-        granted
+        settled
+    }
+
+    fn hold(&mut self, lock: Ticket, more: &LockSet, now: Time) {
+        let held = self.held.entry(lock).or_default();
+        if !held.set.has_whole_table() {
+            held.end = Time(now.0 + LEASE_MS);
+        }
+        held.set.extend(more);
+        for (&table, extent) in &more.0 {
+            let holders = self.by_table.entry(table).or_default();
+            holders.all.insert(lock);
+            match extent {
+                Extent::Table => holders.of_table = Some(lock),
+                Extent::Keys(keys) => holders.of_keys.extend(keys.iter().map(|&key| (key, lock))),
+            }
+        }
     }
 
     pub fn is_held(&self, ticket: Ticket) -> bool {
-        self.held().any(|request| request.ticket == ticket)
+        self.held.contains_key(&ticket)
     }
 
     /// The time from which a lock that is held will no longer be.
     pub fn end_of(&self, ticket: Ticket) -> Option<Time> {
-        let granted = self.0.iter().find(|request| request.ticket == ticket)?.granted?;
-        Some(Time(granted.0 + LEASE_MS))
+        self.held.get(&ticket).map(|held| held.end)
     }
 
-    /// Whether a lock other than `own` holds `table`.
-    pub fn closes(&self, table: RelationId, own: &[Ticket]) -> bool {
-        self.held().any(|request| !own.contains(&request.ticket) && request.tables.contains(&table))
+    /// Whether a lock other than `own` has any of `table`.
+    pub fn touches(&self, table: RelationId, own: Option<Ticket>) -> bool {
+        self.by_table.get(&table).is_some_and(|holders| holders.all.iter().any(|lock| Some(*lock) != own))
     }
 
-    fn held(&self) -> impl Iterator<Item = &Request> {
-        self.0.iter().filter(|request| request.granted.is_some())
+    /// Whether one has all of it.
+    pub fn closes_table(&self, table: RelationId, own: Option<Ticket>) -> bool {
+        self.by_table.get(&table).is_some_and(|holders| holders.of_table.is_some() && holders.of_table != own)
+    }
+
+    /// Whether one has this key of it.
+    pub fn closes_key(&self, table: RelationId, key_hash: u64, own: Option<Ticket>) -> bool {
+        let holder = self.by_table.get(&table).and_then(|holders| holders.of_keys.get(&key_hash));
+        holder.is_some_and(|lock| Some(*lock) != own)
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use super::Aim::{Extend, NewLock, Turn};
     use super::*;
 
     const A: RelationId = RelationId(16);
@@ -126,46 +222,98 @@ mod tests {
         Ticket { node: NodeId(0), number }
     }
 
+    fn tables(tables: &[RelationId]) -> LockSet {
+        LockSet(tables.iter().map(|table| (*table, Extent::Table)).collect())
+    }
+
+    fn keys(keys: &[u64]) -> LockSet {
+        LockSet([(A, Extent::Keys(keys.iter().copied().collect()))].into())
+    }
+
+    impl Locks {
+        fn ask(&mut self, number: u64, aim: Aim, wanted: LockSet) -> Result<(), Denial> {
+            self.request(Request { ticket: ticket(number), aim, wanted, if_locked: IfLocked::Wait })
+        }
+
+        fn granted(&mut self, now: u64) -> Vec<u64> {
+            self.grant(Time(now)).into_iter().map(|(ticket, outcome)| outcome.map(|()| ticket.number).unwrap()).collect()
+        }
+    }
+
     #[test]
     fn a_later_request_never_overtakes_one_that_shares_a_table() {
         let mut locks = Locks::default();
-        locks.request(ticket(1), vec![A], vec![]).unwrap();
-        locks.request(ticket(2), vec![A, B], vec![]).unwrap();
-        locks.request(ticket(3), vec![B], vec![]).unwrap();
-        assert_eq!(locks.grant(Time(1)), [ticket(1)]);
-        assert!(locks.closes(A, &[]) && !locks.closes(A, &[ticket(1)]) && !locks.closes(B, &[]));
+        locks.ask(1, NewLock, tables(&[A])).unwrap();
+        locks.ask(2, NewLock, tables(&[A, B])).unwrap();
+        locks.ask(3, NewLock, tables(&[B])).unwrap();
+        assert_eq!(locks.granted(1), [1]);
+        assert!(locks.closes_table(A, None) && !locks.closes_table(A, Some(ticket(1))) && !locks.touches(B, None));
         locks.release(ticket(1));
-        assert_eq!(locks.grant(Time(2)), [ticket(2)]);
+        assert_eq!(locks.granted(2), [2]);
+    }
+
+    #[test]
+    fn keys_hold_up_only_those_who_want_them_or_their_whole_table() {
+        let mut locks = Locks::default();
+        for (number, wanted) in [(1, keys(&[1])), (2, keys(&[1, 2])), (3, keys(&[3])), (4, tables(&[A]))] {
+            locks.ask(number, NewLock, wanted).unwrap();
+        }
+        assert_eq!(locks.granted(1), [1, 3]);
+        assert!(locks.closes_key(A, 1, None) && !locks.closes_key(A, 2, None) && !locks.closes_table(A, None));
+        locks.release(ticket(1));
+        assert_eq!(locks.granted(2), [2]);
+        locks.release(ticket(2));
+        assert!(locks.granted(3).is_empty() && !locks.closes_key(A, 1, None));
+        locks.release(ticket(3));
+        assert_eq!(locks.granted(4), [4]);
     }
 
     #[test]
     fn a_holder_passes_those_that_wait_for_it_and_is_refused_only_in_a_circle() {
         let mut locks = Locks::default();
-        locks.request(ticket(1), vec![A], vec![]).unwrap();
-        locks.request(ticket(2), vec![A, B], vec![]).unwrap();
-        assert_eq!(locks.grant(Time(1)), [ticket(1)]);
-        locks.request(ticket(3), vec![B], vec![ticket(1)]).unwrap();
-        assert_eq!(locks.grant(Time(2)), [ticket(3)]);
+        locks.ask(1, NewLock, tables(&[A])).unwrap();
+        locks.ask(2, NewLock, tables(&[A, B])).unwrap();
+        assert_eq!(locks.granted(1), [1]);
+        locks.ask(3, Extend(1), tables(&[B])).unwrap();
+        assert_eq!(locks.granted(2), [3]);
 
-        let mut locks = Locks::default();
-        locks.request(ticket(1), vec![A], vec![]).unwrap();
-        locks.request(ticket(2), vec![B], vec![]).unwrap();
-        locks.grant(Time(1));
-        locks.request(ticket(3), vec![B], vec![ticket(1)]).unwrap();
-        assert_eq!(locks.request(ticket(4), vec![A], vec![ticket(2)]), Err(Deadlock));
-        locks.release(ticket(2));
-        assert_eq!(locks.grant(Time(2)), [ticket(3)]);
+        for (first, second) in [(tables(&[A]), tables(&[B])), (keys(&[1]), keys(&[2]))] {
+            let mut locks = Locks::default();
+            locks.ask(1, NewLock, first.clone()).unwrap();
+            locks.ask(2, NewLock, second.clone()).unwrap();
+            locks.granted(1);
+            locks.ask(3, Extend(1), second).unwrap();
+            assert_eq!(locks.ask(4, Extend(2), first), Err(Denial::Deadlock));
+            locks.release(ticket(2));
+            assert_eq!(locks.granted(2), [3]);
+        }
     }
 
     #[test]
-    fn a_lease_runs_from_the_grant() {
+    fn a_turn_keeps_new_locks_off_its_keys_until_all_are_free() {
         let mut locks = Locks::default();
-        locks.request(ticket(1), vec![A], vec![]).unwrap();
-        locks.request(ticket(2), vec![A], vec![]).unwrap();
-        locks.grant(Time(5));
-        locks.expire(Time(4 + LEASE_MS));
+        locks.ask(1, NewLock, keys(&[1])).unwrap();
+        locks.ask(2, Turn, keys(&[1, 2])).unwrap();
+        locks.ask(3, NewLock, keys(&[2])).unwrap();
+        assert_eq!(locks.granted(1), [1]);
+        locks.release(ticket(1));
+        assert!(!locks.touches(A, None));
+        assert_eq!(locks.granted(2), [2, 3]);
+        assert!(!locks.closes_key(A, 1, None));
+    }
+
+    #[test]
+    fn a_lease_runs_from_the_last_grant_up_to_that_of_a_whole_table() {
+        let mut locks = Locks::default();
+        for (number, aim, wanted) in [(1, NewLock, keys(&[1])), (2, Extend(1), tables(&[A])), (3, Extend(1), tables(&[B]))] {
+            locks.ask(number, aim, wanted).unwrap();
+            assert_eq!(locks.granted(number), [number]);
+        }
+        locks.expire(Time(1 + LEASE_MS));
         assert!(locks.is_held(ticket(1)));
-        locks.expire(Time(5 + LEASE_MS));
-        assert_eq!(locks.grant(Time(5 + LEASE_MS)), [ticket(2)]);
+        locks.expire(Time(2 + LEASE_MS));
+        locks.ask(4, Extend(1), keys(&[2])).unwrap();
+        assert_eq!(locks.grant(Time(2 + LEASE_MS)), [(ticket(4), Err(Denial::Lost))]);
+        assert!(!locks.touches(A, None));
     }
 }

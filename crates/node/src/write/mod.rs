@@ -5,9 +5,12 @@ mod broadcasts;
 mod budget;
 mod content;
 mod idle;
+mod lock;
+mod lock_set;
 mod locks;
 mod presort;
 mod producer;
+mod queued;
 mod room;
 pub(crate) mod saved;
 mod statement;
@@ -15,21 +18,25 @@ mod statement;
 use std::sync::Arc;
 use std::time::Instant;
 
-use arrow::array::RecordBatch;
+use arrow::array::{ArrayRef, RecordBatch};
+use dataflow::WriteId;
 use parking_lot::Mutex;
 use repr::Time;
 use sql::{Catalog, Relation, Result};
 use tokio::sync::{Semaphore, oneshot};
 
-use admission::{Admission, Author, Part, Write};
+use admission::Admission;
+use queued::{Author, Part, Write};
 pub(crate) use admission::{Quota, Sealed};
 use broadcasts::{Asked, BroadcastCommand, Number};
 use budget::Budget;
 pub use producer::{Ack, Producer, Receipt, SHARED_PRODUCER_PREFIX};
 pub(crate) use statement::AttachedWrite;
-pub use statement::Lock;
+pub use lock::Lock;
+pub use lock_set::LockSet;
+pub use locks::IfLocked;
 
-use crate::core::Core;
+use crate::core::{Core, in_place};
 use crate::deadline::Wait;
 use crate::memory::Memory;
 use crate::read::Serving;
@@ -78,15 +85,25 @@ impl Ingest {
         self.admission.lock().give_up_if_stalled(is_overdue, || core.why_waiting());
     }
 
+    /// Broadcasts the requests of the writes that need a turn among the locks. Those that fail ask again.
+    pub fn send_turns(&self) {
+        let turns = std::mem::take(&mut self.admission.lock().unsent_turns);
+        for (number, turn) in turns {
+            if self.core.control.broadcast(number.generation, turn.encode()).is_err() {
+                self.admission.lock().forget(number);
+            }
+        }
+    }
+
     /// Queues a write for the next tick with room, waiting while too much is queued. An error means that it was not
     /// queued; otherwise the receiver gets its outcome.
     async fn submit(
         &self,
-        batches: &[(Arc<Relation>, RecordBatch)],
+        parts: Vec<Part>,
         author: Author,
         permission: Permission,
     ) -> Result<oneshot::Receiver<Result<Time>>> {
-        let (write, outcome) = self.prepare(batches, author, permission).await?;
+        let (write, outcome) = self.prepare(parts, author, permission).await?;
         self.admission.lock().submit(write);
         self.core.control.wake();
         Ok(outcome)
@@ -95,7 +112,7 @@ impl Ingest {
     /// Makes a write ready for a tick, once there is room for it.
     async fn prepare(
         &self,
-        batches: &[(Arc<Relation>, RecordBatch)],
+        mut parts: Vec<Part>,
         author: Author,
         permission: Permission,
     ) -> Result<(Write, oneshot::Receiver<Result<Time>>)> {
@@ -107,11 +124,14 @@ impl Ingest {
         };
         let mut parts = Vec::from_iter(batches.iter().map(part));
         let inserts = parts.iter().any(|part| part.updates.diffs.iter().any(|diff| *diff > 0));
-        let size_bytes = batches.iter().map(|(_, rows)| size_bytes(rows)).sum::<usize>();
-        let reserve = async || match author {
+        let size_bytes = parts.iter().map(|part| size_bytes(&part.updates.columns)).sum::<usize>();
+        let reserve = async |parts: &[Part]| match &author {
             Author::Statement { .. } => Ok(None),
-            Author::Producer { .. } => {
-                let is_blocked = || batches.iter().any(|(table, _)| self.admission.lock().is_locked(table.id));
+            Author::Producer { claim, .. } => {
+                // Here, so that the tick's driver need not hash them.
+                let locked = parts.iter().filter(|part| self.admission.lock().is_locked(part.table.id));
+                locked.for_each(|part| _ = in_place(size_bytes, || part.key_hashes()));
+                let is_blocked = || self.admission.lock().would_hold_back(&claim.producer, parts);
                 self.core.patiently(self.budget.reserve(size_bytes, is_blocked)).await.map(Some)
             }
         };
@@ -119,7 +139,7 @@ impl Ingest {
         self.wait_for_room(&parts, size_bytes, inserts).await?;
         let is_presorted = self.presort(&mut parts).await?;
         let reservation = loop {
-            let reservation = reserve().await?;
+            let reservation = reserve(&parts).await?;
             if is_presorted || self.claim_room(size_bytes) {
                 break reservation;
             }
@@ -142,6 +162,8 @@ impl Ingest {
             arrived,
             reply,
             reservation,
+            id: WriteId(0),
+            turn: None,
         };
         Ok((write, outcome))
     }
@@ -160,10 +182,14 @@ impl Ingest {
     }
 }
 
+fn parts_of(batches: &[(Arc<Relation>, RecordBatch)]) -> Vec<Part> {
+    batches.iter().map(|(table, signed)| Part::new(table.clone(), table.updates(signed, Time::MIN))).collect()
+}
+
 /// The bytes of the rows themselves, not of the buffers that they may share.
-fn size_bytes(rows: &RecordBatch) -> usize {
-    let column = |column: &arrow::array::ArrayRef| {
+fn size_bytes(columns: &[ArrayRef]) -> usize {
+    let column = |column: &ArrayRef| {
         column.to_data().get_slice_memory_size().unwrap_or_else(|_| column.get_array_memory_size())
     };
-    rows.columns().iter().map(column).sum()
+    columns.iter().map(column).sum()
 }

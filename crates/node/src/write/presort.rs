@@ -9,7 +9,7 @@ use repr::{ArrangementId, Time};
 use sql::{Error, Result};
 
 use super::Ingest;
-use super::admission::Part;
+use super::queued::Part;
 use crate::core::blocking;
 
 /// A worker sorts about so many values in a fifth of a second, which is what a full tick takes.

@@ -17,7 +17,7 @@ use repr::Time;
 use sql::{Catalog, Error, Relation, Result, SqlState};
 
 use super::Ingest;
-use super::admission::Author;
+use super::queued::Author;
 use super::broadcasts::{Asked, BroadcastCommand, Claim, Number, Purpose};
 use super::saved::{REMEMBERED, RESTORING_HASH, Saved, UNKNOWN_HASH};
 use super::{Permission, content};
@@ -114,7 +114,7 @@ impl Producer {
             Author::Producer { claim: self.claim.clone(), batch: Some((seq, hash)), forgets: Vec::from_iter(forgets) };
         let batches = [(table.clone(), signed)];
         let outcome = tokio::select! {
-            outcome = self.ingest.submit(&batches, author, self.permission.clone()) => outcome?,
+            outcome = self.ingest.submit(parts_of(&batches), author, self.permission.clone()) => outcome?,
             why = self.ended() => return Err(why),
         };
 
@@ -164,7 +164,7 @@ impl Producer {
     /// The stream must not be used afterwards.
     async fn change_record(&self, batch: Option<(u64, u64)>, forgets: Vec<Saved>) -> Result<()> {
         let author = Author::Producer { claim: self.claim.clone(), batch, forgets };
-        match self.ingest.submit(&[], author, self.permission.clone()).await?.await {
+        match self.ingest.submit(Vec::new(), author, self.permission.clone()).await?.await {
             Ok(Err(error)) if error.sqlstate == crate::UNAVAILABLE => Err(outcome_unknown(error)),
             Ok(outcome) => outcome.map(drop),
             Err(_) => Err(outcome_unknown("the node is stopping")),

@@ -9,7 +9,7 @@ use control::Headroom;
 use sql::{Error, Kind, Result, SqlState};
 
 use super::Ingest;
-use super::admission::Part;
+use super::queued::Part;
 use crate::memory::{LONGEST_WAIT, Mark, WAIT_STEP};
 
 /// Within its tick a write is also held in its table's batches, and in the messages to the replicas.

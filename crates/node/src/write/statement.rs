@@ -1,49 +1,18 @@
-//! Writes that come from SQL statements, and the locks that make reading and then writing serializable.
+//! Writes that come from SQL statements.
 
-use std::sync::{Arc, OnceLock};
-use std::time::Duration;
+use std::sync::Arc;
 
 use arrow::array::RecordBatch;
-use control::{Attachment, Headroom, Lease};
-use repr::{RelationId, Time};
-use sql::{Catalog, Relation, Result};
+use control::{Attachment, Headroom};
+use repr::Time;
+use sql::{KeyedWrite, Relation, Result};
 use tokio::sync::oneshot;
-use tokio::task::JoinSet;
+use trace::Updates;
 
-use super::Ingest;
-use super::Permission;
-use super::admission::Author;
-use super::broadcasts::{Asked, BroadcastCommand, Number};
-use super::locks::LEASE_MS;
+use super::queued::{Author, Condition, Decision, Part};
+use super::{Ingest, Lock, Permission, parts_of};
 use crate::core::Progress;
-use crate::errors::{lock_lost, outcome_unknown};
-
-/// Keeps other writers out of some tables, until it is dropped or its lease ends.
-pub struct Lock {
-    ingest: Arc<Ingest>,
-    number: Number,
-    /// Ends the lease by this node's steady clock, since the ticks' times stand nearly still after clocks are set back.
-    expiry: JoinSet<()>,
-    /// Set by whichever comes first: `expiry`, or a change to the catalog, which goes by the ticks' times alone.
-    is_pinned: Arc<OnceLock<bool>>,
-}
-
-impl Lock {
-    /// Keeps the lock from ending before its [`Self::lease`] does, unless it is dropped.
-    pub(crate) fn pin(&self) -> Result<()> {
-        if *self.is_pinned.get_or_init(|| true) { Ok(()) } else { Err(lock_lost()) }
-    }
-
-    pub(crate) fn lease(&self) -> Result<Lease> {
-        self.ingest.admission.lock().lease(self.number)
-    }
-}
-
-impl Drop for Lock {
-    fn drop(&mut self) {
-        self.ingest.unlock(self.number);
-    }
-}
+use crate::errors::outcome_unknown;
 
 /// A write that goes into the tick of a change to the catalog. Once this is dropped, no further tick takes it.
 pub(crate) struct AttachedWrite<'a> {
@@ -79,19 +48,53 @@ impl Drop for AttachedWrite<'_> {
 }
 
 impl Ingest {
-    fn unlock(&self, Number { generation, number }: Number) {
-        // If this fails, the generation is over and its locks with it; at worst the lease runs out.
-        _ = self.core.control.broadcast(generation, BroadcastCommand::Unlock { number }.encode());
-    }
-
     pub(crate) async fn write(
         &self,
         batches: &[(Arc<Relation>, RecordBatch)],
-        locks: &[Lock],
+        lock: Option<&Lock>,
         permission: Permission,
     ) -> Result<Time> {
-        let author = Author::Statement { locks: locks.iter().map(|lock| lock.number).collect() };
-        let outcome = self.submit(batches, author, permission).await?;
+        self.commit(parts_of(batches), lock, None, permission).await
+    }
+
+    pub(crate) async fn insert(
+        &self,
+        batches: &[(Arc<Relation>, RecordBatch)],
+        lock: Option<&Lock>,
+        permission: Permission,
+    ) -> Result<Time> {
+        assert!(batches.iter().all(|(table, _)| table.kind == sql::Kind::UpsertTable), "only a primary key is unique");
+        let (decision, mut decided) = oneshot::channel();
+        let time = self.commit(parts_of(batches), lock, Some(Condition { program: None, decision }), permission).await?;
+        let Ok(Decision::Duplicate { table: id, key_hash }) = decided.try_recv() else { return Ok(time) };
+        for (table, rows) in batches.iter().filter(|(table, _)| table.id == id) {
+            if let Some(row) = table.key_hashes(&table.keys_of(rows))?.iter().position(|&hash| hash == key_hash) {
+                return Err(table.duplicate_key(rows, row));
+            }
+        }
+        Err(sql::Error::internal("an insert was refused for a key that it does not have"))
+    }
+
+    /// Gives the owner's answer.
+    pub(crate) async fn edit(&self, write: &KeyedWrite, permission: Permission) -> Result<Vec<u8>> {
+        let key = Updates::new(write.key().to_vec(), Time::MIN, vec![if write.only_deletes() { -1 } else { 1 }]);
+        let (decision, mut decided) = oneshot::channel();
+        let condition = Condition { program: Some(write.program()?.into()), decision };
+        self.commit(vec![Part::new(write.table().clone(), key)], None, Some(condition), permission).await?;
+        match decided.try_recv() {
+            Ok(Decision::Answer(answer)) => Ok(answer),
+            _ => Err(outcome_unknown("the key's owner gave no answer")),
+        }
+    }
+
+    async fn commit(
+        &self,
+        parts: Vec<Part>,
+        lock: Option<&Lock>,
+        condition: Option<Condition>,
+        permission: Permission,
+    ) -> Result<Time> {
+        let outcome = self.submit(parts, Author::Statement { lock: lock.map(Lock::number), condition }, permission).await?;
         outcome.await.unwrap_or_else(|_| Err(outcome_unknown("the node is stopping")))
     }
 
@@ -99,58 +102,12 @@ impl Ingest {
     pub(crate) async fn attach(
         &self,
         batches: &[(Arc<Relation>, RecordBatch)],
-        locks: &[Lock],
+        lock: Option<&Lock>,
     ) -> Result<AttachedWrite<'_>> {
-        let author = Author::Statement { locks: locks.iter().map(|lock| lock.number).collect() };
-        let (write, refusal) = self.prepare(batches, author, Arc::new(|_| Ok(()))).await?;
+        let author = Author::Statement { lock: lock.map(Lock::number), condition: None };
+        let (write, refusal) = self.prepare(parts_of(batches), author, Arc::new(|_| Ok(()))).await?;
         let inserts = write.inserts;
         let attachment = self.admission.lock().attach(write);
         Ok(AttachedWrite { ingest: self, attachment, inserts, refusal })
     }
-
-    pub(crate) async fn lock(self: &Arc<Self>, relations: &[Arc<Relation>], held: &[Lock]) -> Result<Lock> {
-        let tables = tables_under(&self.core.progress.borrow().catalog, relations);
-        let locked = async {
-            loop {
-                // Made before the wait, so that a caller who gives up also withdraws the request.
-                let mut lock = None;
-                let broadcast = |number: Number| {
-                    lock =
-                        Some(Lock { ingest: self.clone(), number, expiry: JoinSet::new(), is_pinned: Arc::default() });
-                    let held = held.iter().map(|lock| lock.number).filter(|held| held.generation == number.generation);
-                    BroadcastCommand::Lock {
-                        number: number.number,
-                        tables: tables.clone(),
-                        holds: held.map(|held| held.number).collect(),
-                    }
-                };
-                if let Some(((), mut lock)) = self.ask(Asked::Lock, broadcast).await?.zip(lock) {
-                    let (ingest, number) = (self.clone(), lock.number);
-                    let is_pinned = lock.is_pinned.clone();
-                    lock.expiry.spawn(async move {
-                        tokio::time::sleep(Duration::from_millis(LEASE_MS)).await;
-                        if is_pinned.set(false).is_ok() {
-                            ingest.unlock(number);
-                        }
-                    });
-                    return Ok(lock);
-                }
-            }
-        };
-        self.core.patiently(locked).await?
-    }
-}
-
-/// The tables that `relations` are, or are made from.
-fn tables_under(catalog: &Catalog, relations: &[Arc<Relation>]) -> Vec<RelationId> {
-    let mut pending = relations.to_vec();
-    let mut seen = std::collections::BTreeSet::new();
-    let mut tables = Vec::new();
-    while let Some(relation) = pending.pop() {
-        if seen.insert(relation.id) {
-            tables.extend(relation.is_table().then_some(relation.id));
-            pending.extend(relation.depends_on.iter().filter_map(|id| catalog.by_id(*id).cloned()));
-        }
-    }
-    tables
 }

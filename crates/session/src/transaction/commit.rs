@@ -10,17 +10,17 @@ use std::time::Duration;
 
 use arrow::array::RecordBatch;
 use datafusion::execution::memory_pool::MemoryReservation;
-use node::Lock;
-use sql::{Created, Error, Relation, Result, SqlState, Staging};
+use node::{IfLocked, Lock, LockSet};
+use sql::{Created, Error, KeyedWrite, Prepared, Relation, Result, SqlState, Staging};
 
-use super::validate::Checks;
-use super::{Isolation, State, Transaction, coalesced, tables_under};
+use super::unique::refuse_stored;
+use super::validate::{Checks, conflict};
+use super::write_set::{WriteSet, Writes, coalesced};
+use super::{Isolation, State, Transaction};
 use crate::replaced;
 
 /// How often a commit that waits for a lock asks whether it is still wanted.
 const WANTED_PERIOD: Duration = Duration::from_millis(50);
-
-type Writes = Vec<(Arc<Relation>, RecordBatch)>;
 
 impl Transaction {
     /// Ends the transaction, whatever the outcome.
@@ -37,6 +37,17 @@ impl Transaction {
         }
     }
 
+    /// Runs and commits `write`, which is all of a [blank](Self::is_blank) transaction, in one tick and with no lock.
+    /// Gives how many rows, and what it returns. After `None`, nothing is done, and the transaction goes on.
+    pub async fn commit_by_key(&mut self, plan: &Prepared, write: &KeyedWrite) -> Result<Option<(u64, Vec<RecordBatch>)>> {
+        assert!(self.is_blank(), "a write by key commits alone");
+        let is_held_back = || self.node.is_locked(write.table().id);
+        match self.write_while_wanted(is_held_back, |permission| self.node.write_by_key(write, permission)).await {
+            Ok(changes) => Ok(changes.inspect(|_| self.roll_back()).map(|changes| (changes.rows, changes.returned))),
+            Err(error) => Err(replaced::explain(&self.node, plan, error).await),
+        }
+    }
+
     async fn try_commit(&mut self) -> Result<Vec<Arc<Relation>>> {
         let isolation = self.mode().isolation;
         let has_changes = self.has_changes();
@@ -49,15 +60,21 @@ impl Transaction {
         if !self.caller.is_administrator() && (state.explicit || !state.catalog_confirmed) {
             self.node.catalog().await?;
         }
-        let mut writes = std::mem::take(&mut state.writes);
+        let mut writes = state.writes.all();
         writes.retain(|(table, _)| !state.deferred.drops(table.id));
         let writes = coalesced(writes)?;
         // To create conflicts with no write.
         if isolation.repeats_reads() && (!writes.is_empty() || state.deferred.drops_anything()) {
             self.validate(&mut state, isolation, &writes, &memory).await?;
         }
+        // Owners can refuse inserts within their tick, but can't take back anything that goes with them.
+        let owners_check_keys = state.writes.has_only_inserts() && state.deferred.is_empty();
+        if !owners_check_keys {
+            self.claim_keys(&mut state).await?;
+        }
+        state.writes = WriteSet::default();
         if state.deferred.is_empty() {
-            return self.save(&mut state, writes).await.map(|()| Vec::new());
+            return self.save(&mut state, writes, owners_check_keys).await.map(|()| Vec::new());
         }
         self.save_and_alter(&mut state, writes).await.map(|created| created.into_values().collect())
     }
@@ -66,10 +83,10 @@ impl Transaction {
         // Once this is dropped, the tables that are still staged are swept up.
         let staging = self.frontend.stagings.begin(&self.node);
         let staged = self.stage(state, &mut writes, *staging).await?;
-        match self.frontend.alter_all(&self.caller, &state.deferred, &staged, &writes, &state.locks).await {
+        match self.frontend.alter_all(&self.caller, &state.deferred, &staged, &writes, state.lock.as_ref()).await {
             Err(error) if error.sqlstate == node::NEEDS_LOCK => {
                 self.lock_written(state, &writes).await?;
-                self.frontend.alter_all(&self.caller, &state.deferred, &staged, &writes, &state.locks).await
+                self.frontend.alter_all(&self.caller, &state.deferred, &staged, &writes, state.lock.as_ref()).await
             }
             outcome => outcome,
         }
@@ -101,65 +118,89 @@ impl Transaction {
         let Some(snapshot) = state.reading.take() else { return Ok(()) };
         let reads = (isolation == Isolation::Serializable || state.touched_a_row).then_some(&*state.reads);
         let checks = Checks::new(reads, writes);
-        let tables = tables_under(snapshot.catalog(), checks.relations());
-        // A lock that is held was taken before the snapshot, so nothing has changed under it.
-        if tables.keys().all(|table| state.locked.contains(table)) {
+        let wanted = checks.lock_set(snapshot.catalog());
+        let is_unchanged = |lock: &Lock| lock.covers(&wanted) && !state.locked_after_snapshot;
+        if wanted.is_empty() || state.lock.as_ref().is_some_and(is_unchanged) {
             return Ok(());
         }
-        // With no lock held, this can't be refused as a deadlock.
-        state.locks.clear();
-        state.locked = tables.keys().copied().collect();
-        state.locks.push(self.lock_while_wanted(&Vec::from_iter(tables.into_values()), &[]).await?);
+        match self.lock_while_wanted(state, wanted).await {
+            Err(error) if error.sqlstate == node::DEADLOCK => return Err(conflict("concurrent update", error.detail.unwrap_or_default())),
+            locked => locked?,
+        }
         checks.run(&snapshot, &*self.node.read(None).await?, memory).await
     }
 
-    async fn save(&self, state: &mut State, writes: Writes) -> Result<()> {
+    /// Locks the keys that must be new, and fails if one is stored.
+    async fn claim_keys(&self, state: &mut State) -> Result<()> {
+        let mut claims = state.writes.all_claims()?;
+        claims.retain(|(table, _)| !table.id.is_provisional() && !state.deferred.drops(table.id));
+        if claims.is_empty() {
+            return Ok(());
+        }
+        self.lock_written(state, &claims).await?;
+        refuse_stored(&*self.node.read(None).await?, claims).await
+    }
+
+    async fn save(&self, state: &mut State, writes: Writes, owners_check_keys: bool) -> Result<()> {
         if writes.is_empty() {
             return Ok(());
         }
-        match self.write_while_wanted(&writes, &state.locks).await {
+        match self.send(&writes, state.lock.as_ref(), owners_check_keys).await {
             Err(error) if error.sqlstate == node::NEEDS_LOCK => {
                 self.lock_written(state, &writes).await?;
-                self.write_while_wanted(&writes, &state.locks).await
+                self.send(&writes, state.lock.as_ref(), owners_check_keys).await
             }
             outcome => outcome,
         }
     }
 
-    /// Waits in turn for those tables of `writes` that are not locked yet.
-    async fn lock_written(&self, state: &mut State, writes: &Writes) -> Result<()> {
-        let mut tables = tables_under(&self.node.known_catalog(), writes.iter().map(|(table, _)| table));
-        tables.retain(|table, _| !state.locked.contains(table));
-        let lock = self.lock_while_wanted(&Vec::from_iter(tables.into_values()), &state.locks).await?;
-        state.locks.push(lock);
-        Ok(())
+    async fn send(&self, writes: &Writes, lock: Option<&Lock>, owners_check_keys: bool) -> Result<()> {
+        let is_held_back = || lock.is_none() && writes.iter().any(|(table, _)| self.node.is_locked(table.id));
+        let write = |permission| async move {
+            if owners_check_keys {
+                self.node.insert(writes.clone(), lock, permission).await
+            } else {
+                self.node.write(writes.clone(), lock, permission).await
+            }
+        };
+        self.write_while_wanted(is_held_back, write).await.map(drop)
     }
 
-    async fn lock_while_wanted(&self, tables: &[Arc<Relation>], held: &[Lock]) -> Result<Lock> {
+    /// Waits in turn for what `writes` change, unless it is locked already.
+    async fn lock_written(&self, state: &mut State, writes: &Writes) -> Result<()> {
+        let mut wanted = LockSet::default();
+        writes.iter().for_each(|(table, signed)| wanted.add_rows(table, signed));
+        self.lock_while_wanted(state, wanted).await
+    }
+
+    async fn lock_while_wanted(&self, state: &mut State, wanted: LockSet) -> Result<()> {
         tokio::select! {
             biased;
-            lock = self.node.lock(tables, held) => lock,
+            locked = self.node.lock(&mut state.lock, wanted, IfLocked::Wait) => locked,
             error = self.unwanted(|| true) => Err(error),
         }
     }
 
     /// A write that another's lock holds back is withdrawn by taking its permission away. That is asked for as the
     /// write goes into a tick, so one that is in a tick already runs to its end.
-    async fn write_while_wanted(&self, writes: &Writes, locks: &[Lock]) -> Result<()> {
+    async fn write_while_wanted<T, F: Future<Output = Result<T>>>(
+        &self,
+        is_held_back: impl Fn() -> bool,
+        write: impl FnOnce(node::Permission) -> F,
+    ) -> Result<T> {
         let withdrawal = Arc::new(OnceLock::<Error>::new());
         let permission: node::Permission = {
             let withdrawal = withdrawal.clone();
             let is_allowed = self.caller.permission();
             Arc::new(move |catalog| withdrawal.get().map_or_else(|| is_allowed(catalog), |why| Err(why.clone())))
         };
-        let is_held_back = || locks.is_empty() && writes.iter().any(|(table, _)| self.node.is_locked(table.id));
         let withdraw = async {
             _ = withdrawal.set(self.unwanted(is_held_back).await);
             std::future::pending::<Infallible>().await
         };
         tokio::select! {
             biased;
-            outcome = self.node.write(writes.clone(), locks, permission) => outcome.map(drop),
+            outcome = write(permission) => outcome,
             never = withdraw => match never {},
         }
     }

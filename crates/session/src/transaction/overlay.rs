@@ -3,22 +3,23 @@
 //! A scan gives exactly what it would if those writes had been committed at that time. So an expression that can
 //! fail sees no row that they have removed or replaced.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, Int64Array, RecordBatch};
 use arrow::compute::filter_record_batch;
 use arrow::datatypes::Int64Type;
 use futures::StreamExt;
-use node::Time;
+use repr::{RelationId, Time};
 use sql::{Error, Identity, Kind, Relation, Result, Scan, SignedStream, Source, SqlState};
 
 use super::validate::ReadSet;
+use super::write_set::TableWrites;
 
 pub struct Overlay {
     committed: Arc<dyn Source>,
     now: Time,
-    writes: Vec<(Arc<Relation>, RecordBatch)>,
+    writes: BTreeMap<RelationId, Arc<TableWrites>>,
     /// Where its scans are noted, if they must be checked later.
     reads: Option<Arc<ReadSet>>,
 }
@@ -39,7 +40,7 @@ impl Overlay {
     pub fn new(
         committed: Arc<dyn Source>,
         now: Time,
-        writes: Vec<(Arc<Relation>, RecordBatch)>,
+        writes: BTreeMap<RelationId, Arc<TableWrites>>,
         reads: Option<Arc<ReadSet>>,
     ) -> Self {
         Self { committed, now, writes, reads }
@@ -69,8 +70,10 @@ impl Source for Overlay {
 
     fn probe(&self, scan: Arc<Scan>) -> SignedStream {
         let is_new = scan.relation().id.is_provisional();
-        let writes = self.writes.iter().filter(|(table, _)| table.id == scan.relation().id);
-        let writes: Vec<_> = writes.map(|(_, batch)| batch.clone()).collect();
+        let writes = match self.writes.get(&scan.relation().id).map(|writes| writes.near(&scan)).transpose() {
+            Ok(writes) => writes.unwrap_or_default(),
+            Err(error) => return futures::stream::iter([Err(error)]).boxed(),
+        };
         if writes.is_empty() {
             return if is_new { futures::stream::empty().boxed() } else { self.committed.scan(scan) };
         }

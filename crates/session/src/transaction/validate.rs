@@ -1,6 +1,6 @@
 //! Finds out whether what others have committed since a transaction's snapshot conflicts with it.
 //!
-//! The transaction locks the tables concerned, reads their net changes since its snapshot, and writes under that lock.
+//! The transaction locks the keys and tables concerned, reads their net changes since its snapshot, and writes under that lock.
 //! If none is to a row that it replaces or removes, no update is lost: the first to commit wins. If none is selected by
 //! any of its scans either, it would have read the same at its commit, so transactions are serializable in the order of
 //! their commits. One that only reads takes its place at its snapshot, and never fails.
@@ -11,11 +11,12 @@ use std::sync::Arc;
 use arrow::array::RecordBatch;
 use datafusion::execution::memory_pool::MemoryReservation;
 use futures::{StreamExt, TryStreamExt, stream};
-use node::Reading;
+use node::{LockSet, Reading};
 use parking_lot::Mutex;
 use repr::RelationId;
-use sql::{Error, Identity, Kind, Relation, Result, Scan, Source, SqlState};
+use sql::{Catalog, Error, Identity, Kind, Relation, Result, Scan, Source, SqlState};
 
+use super::change::add_scan;
 use super::overlay::diffs;
 
 /// Beyond this many scans of one relation, or this many keys in them, all of it counts as read. That bounds a
@@ -62,8 +63,14 @@ impl Checks {
         checks
     }
 
-    pub fn relations(&self) -> impl Iterator<Item = &Arc<Relation>> {
-        self.scans.iter().map(|scan| scan.relation()).chain(self.writes.values().map(|(table, _)| table))
+    /// What must be locked for the outcome to stay true.
+    pub fn lock_set(&self, catalog: &Catalog) -> LockSet {
+        let mut set = LockSet::default();
+        self.scans.iter().for_each(|scan| add_scan(&mut set, scan, catalog));
+        for (table, batches) in self.writes.values() {
+            batches.iter().for_each(|signed| set.add_rows(table, signed));
+        }
+        set
     }
 
     /// Fails with SQLSTATE 40001 if any of it differs between the two times, or if that can no longer be told.
@@ -108,7 +115,7 @@ async fn check_writes(
     Ok(())
 }
 
-async fn check_scan(snapshot: &Reading, latest: &Reading, scan: &Arc<Scan>) -> Result<()> {
+pub async fn check_scan(snapshot: &Reading, latest: &Reading, scan: &Arc<Scan>) -> Result<()> {
     let mut changes = snapshot.changes_until(latest, scan.clone());
     while let Some(batch) = changes.try_next().await.map_err(unchecked)? {
         if batch.num_rows() > 0 {
@@ -127,7 +134,7 @@ fn unchecked(error: Error) -> Error {
     }
 }
 
-fn conflict(cause: &str, detail: String) -> Error {
+pub fn conflict(cause: &str, detail: String) -> Error {
     Error::new(SqlState::SERIALIZATION_FAILURE, format!("could not serialize access due to {cause}"))
         .with_detail(detail)
         .with_hint("Nothing was applied. Run the transaction again.")

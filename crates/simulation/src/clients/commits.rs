@@ -36,7 +36,12 @@ impl Clients {
 
     async fn check_and_commit(&self, node: &Node) -> Result<()> {
         let register = node.catalog().await?.table("register")?.clone();
-        let locks = if chance(0.3) { vec![node.lock(std::slice::from_ref(&register), &[]).await?] } else { Vec::new() };
+        let mut lock = None;
+        if chance(0.3) {
+            let mut wanted = node::LockSet::default();
+            wanted.add_table(register.id);
+            node.lock(&mut lock, wanted, node::IfLocked::Wait).await?;
+        }
         let reading = node.read(None).await?;
         let catalog = reading.catalog().clone();
         let guests = match catalog.table("guest") {
@@ -66,7 +71,7 @@ impl Clients {
             }
         }
         let change = |catalog: &Catalog| Ok(changed_to(deferred.apply(catalog, &staged)?.catalog));
-        let outcome = node.alter_and_write(&writes, &locks, change).await;
+        let outcome = node.alter_and_write(&writes, lock.as_ref(), change).await;
         if outcome.as_ref().is_err_and(|error| error.sqlstate != OUTCOME_UNKNOWN) {
             self.record(|state| state.history.end_insert(id, Insert::Refused));
         }

@@ -6,7 +6,7 @@ use datafusion::logical_expr::{Operator, WindowFrame};
 
 use super::scope::{Scope, name_all};
 use super::select::Selection;
-use super::{Binder, Bound};
+use super::{Binder, Bound, RowChange};
 use crate::kernel::{Kernel, Limit};
 use crate::logical_plan::{Aggregator, Direction, JoinKind, Order, Tree, Window, WindowFunction};
 use crate::scalar::{Column, Op, Scalar, build};
@@ -32,6 +32,7 @@ impl Binder<'_> {
         let on = key.iter().map(equal).collect();
         let listed = key.iter().filter_map(|&at| among_literals(&new.tree, &columns[at], &old_columns[at]));
         let existing = old.tree.filter(listed.collect());
+        let change = RowChange { stored: old_columns.clone(), proposed: Some(new.clone()), ..RowChange::default() };
         let new = if returned {
             let (tree, order) = self.ordered(new.tree, new.order);
             Bound { tree, order, ..new }
@@ -39,6 +40,7 @@ impl Binder<'_> {
             new
         };
         let ast::OnConflictAction::DoUpdate(ast::DoUpdate { assignments, selection }) = action else {
+            self.effects.row_change = Some(change);
             let (rows, order) = self.ordered(new.tree, new.order.clone());
             let first = rows.first(new_key, order, &mut self.ids);
             return Ok(Bound { tree: first.join(JoinKind::Anti, existing, on), ..new });
@@ -52,6 +54,8 @@ impl Binder<'_> {
         self.within(Scope::of(names.concat()), |binder| {
             let updated = binder.updated(table, &old_columns, assignments)?;
             let condition = selection.as_ref().map(|condition| binder.condition(condition)).transpose()?;
+            let conditions = Vec::from_iter(condition.clone());
+            binder.effects.row_change = Some(RowChange { conditions, updated: Some(updated.clone()), ..change });
             let keeps_key =
                 key.iter().all(|&at| [columns[at].scalar(), old_columns[at].scalar()].contains(&updated[at]));
             binder.moves_keys |= !keeps_key;

@@ -22,6 +22,7 @@ pub struct QueryClauses<'a> {
     offset: Option<&'a ast::Expr>,
     limit: Option<&'a ast::Expr>,
     fetch: Option<&'a ast::Fetch>,
+    lock: Option<&'a ast::LockClause>,
 }
 
 impl<'a> QueryClauses<'a> {
@@ -37,6 +38,7 @@ impl<'a> QueryClauses<'a> {
                 offset: only_one(all.offset, inner.offset, "OFFSET")?,
                 limit: only_one(all.limit, inner.limit, "LIMIT")?,
                 fetch: only_one(all.fetch, inner.fetch, "LIMIT")?,
+                lock: only_one(all.lock, inner.lock, "FOR UPDATE")?,
             };
         }
         Ok(all)
@@ -55,7 +57,12 @@ impl<'a> QueryClauses<'a> {
             format_clause,
             pipe_operators,
         } = query;
-        refuse(&[(!locks.is_empty(), "FOR UPDATE or FOR SHARE")])?;
+        refuse(&[
+            (locks.len() > 1, "more than one FOR UPDATE"),
+            (locks.iter().any(|lock| lock.lock_type == ast::LockType::Share), "FOR SHARE"),
+            (locks.iter().any(|lock| lock.nonblock == Some(ast::NonBlock::SkipLocked)), "SKIP LOCKED"),
+            (!locks.is_empty() && !matches!(**body, ast::SetExpr::Select(_) | ast::SetExpr::Query(_)), "FOR UPDATE of anything but a SELECT"),
+        ])?;
         refuse_foreign(&[
             for_clause.is_some(),
             settings.is_some(),
@@ -74,7 +81,7 @@ impl<'a> QueryClauses<'a> {
             }
             Some(other) => return Err(Error::unsupported(other)),
         };
-        Ok(Self { with: with.as_ref(), body, order_by, offset, limit, fetch: fetch.as_ref() })
+        Ok(Self { with: with.as_ref(), body, order_by, offset, limit, fetch: fetch.as_ref(), lock: locks.first() })
     }
 
     /// Whether it has `ORDER BY`, `OFFSET`, `LIMIT` or `FETCH`.
@@ -109,7 +116,13 @@ impl Binder<'_> {
     }
 
     fn limited(&mut self, clauses: &QueryClauses) -> Result<Selection> {
-        let QueryClauses { with: _, body, order_by, offset, limit, fetch } = *clauses;
+        let QueryClauses { with: _, body, order_by, offset, limit, fetch, lock } = *clauses;
+        // All that the statement reads is locked, whichever tables it is `of`.
+        if let Some(ast::LockClause { lock_type: _, of: _, nonblock }) = lock {
+            refuse(&[(self.session.is_none(), "FOR UPDATE in a view")])?;
+            self.effects.locks_rows = true;
+            self.effects.fails_if_locked |= nonblock.is_some();
+        }
         let mut selection = match body {
             ast::SetExpr::Select(select) => self.select(select, order_by)?,
             body => {

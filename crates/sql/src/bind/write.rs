@@ -8,7 +8,7 @@ use super::from::{Mention, Source, both};
 use super::query::{QueryClauses, rows_of};
 use super::scope::{Scope, name_all};
 use super::select::Selection;
-use super::{Binder, Bound, alias_name, column_name, last_name, refuse, refuse_foreign, syntax};
+use super::{Binder, Bound, RowChange, alias_name, column_name, last_name, refuse, refuse_foreign, syntax};
 use crate::logical_plan::{Branch, Dependent, JoinKind, Top, Tree};
 use crate::scalar::{Column, Scalar, build};
 use crate::statement::{identifier, relation_name};
@@ -178,10 +178,13 @@ impl Binder<'_> {
         }
         let name = alias.map_or_else(|| Ok(table.name.clone()), alias_name)?;
         let rows = self.present(Selection { tree, outputs: row, order })?;
+        let names_diff = targets.contains(&table.schema.fields().len());
+        self.effects.needs_new_keys = table.refuses_duplicates && on_conflict.is_none() && !names_diff;
         let rows = match on_conflict {
             None => rows,
             Some(clause) => self.on_conflict(&table, name.clone(), rows, clause, !returning.is_empty())?,
         };
+        self.effects.row_change.take_if(|_| names_diff);
         self.returning(table, name, rows, 0, returning)
     }
 
@@ -200,10 +203,14 @@ impl Binder<'_> {
         let names = table.schema.fields().iter().map(|field| field.name().clone());
         let columns = rows.columns().split_off(first);
         self.declare_text_types(&columns, &table);
-        let names = name_all(Some(name), None, names.zip(columns).collect())?;
+        let names = name_all(Some(name), None, names.zip(columns.clone()).collect())?;
         self.within(Scope::of(names), |binder| {
             let mut returned = Vec::new();
             items.iter().try_for_each(|item| binder.add_outputs(item, &mut returned))?;
+            if let Some(change) = &mut binder.effects.row_change {
+                change.returned_row = columns;
+                change.returned = returned.iter().map(|(_, value)| value.clone()).collect();
+            }
             let outputs =
                 rows.columns().iter().map(|column| (String::new(), column.scalar())).chain(returned).collect();
             refuse(&[(!binder.scope().subqueries.is_empty(), "a subquery in RETURNING")])?;
@@ -261,6 +268,7 @@ impl Binder<'_> {
                 binder.within(Scope::of(names), |binder| binder.matched(tree, &old, kind, others, condition))?
             };
             let new = assignments.map(|assignments| binder.updated(&table, &old, assignments)).transpose()?;
+            binder.note_change(&table, &tree, &old, new.as_deref());
             let subqueries = std::mem::take(&mut binder.scope().subqueries);
             let outputs =
                 old.iter().map(Column::scalar).chain(new.into_iter().flatten()).map(|value| (String::new(), value));
@@ -270,6 +278,21 @@ impl Binder<'_> {
         })?;
         let name = alias.as_ref().map_or_else(|| last_name(name), |alias| identifier(&alias.name));
         self.returning(table, name, rows, if assignments.is_some() { old.len() } else { 0 }, returning)
+    }
+
+    fn note_change(&mut self, table: &Relation, matched: &Tree, old: &[Column], new: Option<&[Scalar]>) {
+        let mut key = table.layout.iter().flat_map(|layout| &layout.key);
+        self.effects.assigns_key = new.is_some_and(|new| key.any(|&at| new[at].unmarked().as_column() != Some(&old[at])));
+        if let Tree::Filter { input, predicates } = matched
+            && let Tree::Get { .. } = **input
+        {
+            self.effects.row_change = Some(RowChange {
+                stored: old.to_vec(),
+                conditions: predicates.clone(),
+                updated: new.map(Vec::from),
+                ..RowChange::default()
+            });
+        }
     }
 
     /// The rows of `target` that match one of `others`. Each comes once, and beside any one match if `kind` is `Inner`.

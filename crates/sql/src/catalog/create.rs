@@ -9,7 +9,7 @@ use arrow::datatypes::{DataType, Field, Schema};
 use repr::{ArrangementId, RelationId};
 
 use super::options::Options;
-use super::{Catalog, Kind, Layout, Relation, Rule};
+use super::{Catalog, Edition, Kind, Layout, Relation, Rule};
 use crate::bind::{Binder, refuse};
 use crate::lowering::{Maintainer, Offer};
 use crate::scalar::Scalar;
@@ -20,6 +20,7 @@ use crate::{DIFF, Error, Result, SqlState, Statement, ast, budget, parse};
 /// Subscriptions add columns with these names.
 const RESERVED_NAMES: [&str; 3] = [DIFF, "_time", "_complete"];
 const MAX_COLUMNS: usize = 1_600;
+const ONLY_FOR_PRIMARY_KEYS: &str = "on_conflict is only for a table with a PRIMARY KEY";
 
 impl Catalog {
     /// The name that `statement` creates, and whether it says `IF NOT EXISTS`.
@@ -57,6 +58,7 @@ impl Catalog {
             schema: Arc::new(Schema::empty()),
             layout: None,
             retain: None,
+            refuses_duplicates: false,
             sql: sql.to_owned(),
             depends_on: Vec::new(),
             rules: Vec::new(),
@@ -89,6 +91,10 @@ impl Catalog {
         if primary.is_some() && options.key.is_some() && primary != options.key {
             return Err(invalid("a table with a PRIMARY KEY can have no other key"));
         }
+        if options.replaces.is_some() && primary.is_none() {
+            return Err(invalid(ONLY_FOR_PRIMARY_KEYS));
+        }
+        table.refuses_duplicates = primary.is_some() && !options.replaces.unwrap_or(self.edition() == Edition::First);
         let width = table.schema.fields().len();
         let key = primary
             .as_ref()
@@ -157,6 +163,9 @@ impl Catalog {
         offers: &[Offer],
     ) -> Result<Vec<Offer>> {
         let options = Options::parse(&statement.options)?;
+        if options.replaces.is_some() {
+            return Err(invalid(ONLY_FOR_PRIMARY_KEYS));
+        }
         let mut binder = Binder::new(self, None);
         let bound = binder.plan(&statement.query)?;
         let rule = |(_, column): &(String, crate::scalar::Column)| Rule {

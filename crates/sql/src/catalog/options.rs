@@ -1,4 +1,4 @@
-//! The options in `WITH (key = '...', retain = '...')`.
+//! The options in `WITH (key = '...', retain = '...', on_conflict = '...')`.
 
 use std::time::Duration;
 
@@ -13,6 +13,8 @@ use crate::{Error, Result, SqlState, ast};
 pub struct Options {
     pub key: Option<Vec<String>>,
     pub retain: Option<Duration>,
+    /// Whether `on_conflict` is `'replace'`, and not `'error'`.
+    pub replaces: Option<bool>,
 }
 
 impl Options {
@@ -35,6 +37,11 @@ impl Options {
             match identifier(key).as_str() {
                 "key" if parsed.key.is_none() => parsed.key = Some(text.split(',').map(column_name).collect()),
                 "retain" if parsed.retain.is_none() => parsed.retain = Some(duration(&text).ok_or_else(invalid)?),
+                "on_conflict" if parsed.replaces.is_none() => match text.to_ascii_lowercase().as_str() {
+                    "replace" => parsed.replaces = Some(true),
+                    "error" => parsed.replaces = Some(false),
+                    _ => return Err(invalid().with_hint("on_conflict is 'error' or 'replace'.")),
+                },
                 _ => return Err(invalid()),
             }
         }

@@ -38,6 +38,8 @@ pub struct Relation {
     pub layout: Option<Layout>,
     /// How long past times stay readable with no reader holding them.
     pub retain: Option<Duration>,
+    /// Whether a plain `INSERT` of a primary key that it has fails. Otherwise that replaces the row.
+    pub refuses_duplicates: bool,
     /// The statement that created it.
     pub sql: String,
     /// The relations that the statement names.

@@ -177,7 +177,7 @@ pub fn syntax_of(operator: Operator) -> Option<Syntax> {
     (is_like || matches!(operator, RegexMatch | RegexIMatch)).then_some(syntax)
 }
 
-fn may_search(op: &Op) -> bool {
+pub fn may_search(op: &Op) -> bool {
     match op {
         Op::Infix(operator) => syntax_of(*operator).is_some(),
         Op::Kernel(kernel) => kernel.searches(),

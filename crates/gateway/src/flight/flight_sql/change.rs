@@ -33,7 +33,8 @@ impl Call {
             if !plan.schema().fields().is_empty() {
                 return Err(Error::unsupported("RETURNING, in Flight SQL,"));
             }
-            rows += transaction.change(plan, plan_for, &values).await?.0;
+            let reach = transaction.reach(&plan, &values).await?;
+            rows += transaction.change(plan, reach, plan_for, &values).await?.0;
         }
         self.to_its_end(transaction.commit()).await.map(|()| rows)
     }

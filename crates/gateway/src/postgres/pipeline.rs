@@ -1,0 +1,56 @@
+//! Looks at the statements that a client has sent ahead, so that a run of writes by key waits for one lock and one read.
+//!
+//! Each statement is still run and answered in its turn.
+
+use session::replaced;
+use sql::{KeyedWrite, Prepared, Reach, Result, Statement};
+
+use super::connection::Connection;
+use super::wire::{Bind, Request};
+
+const MAX_STATEMENTS_AHEAD: usize = 1_000;
+
+impl Connection {
+    /// Locks and reads the key of `write`, and those of the writes by key that follow it without a break.
+    pub async fn fetch_ahead(&mut self, plan: &Prepared, write: &KeyedWrite) -> Result<()> {
+        if self.wire.next_tag() != Some(b'B') || !self.transaction.must_fetch(write)? {
+            return Ok(());
+        }
+        let mut ahead = Vec::new();
+        let mut bound = None;
+        for request in self.wire.arrived() {
+            match (request, bound.take()) {
+                (Request::Bind(bind), None) => bound = Some(bind),
+                (Request::Describe(_) | Request::Flush, bind) => bound = bind,
+                (Request::Execute { portal, .. }, Some(bind)) if portal == bind.portal && ahead.len() < MAX_STATEMENTS_AHEAD => {
+                    let Some(write) = self.keyed_write(&bind) else { break };
+                    ahead.push(write);
+                }
+                _ => break,
+            }
+        }
+        let writes = Vec::from_iter([write].into_iter().chain(&ahead));
+        match self.interrupt.guard(&mut self.wire, self.transaction.fetch(&writes)).await {
+            Err(error) => Err(replaced::explain(&self.frontend.node, plan, error).await),
+            fetched => fetched,
+        }
+    }
+
+    /// A statement that would fail gives `None`, and fails in its turn.
+    fn keyed_write(&mut self, bind: &Bind) -> Option<KeyedWrite> {
+        let parsed = self.statements.get(&bind.statement)?;
+        let subject = parsed.statement.as_ref().filter(|statement| matches!(statement, Statement::Write(_)))?;
+        let catalog = self.transaction.preview(&self.frontend.node.known_catalog()).ok()?;
+        let plan = parsed.plan(&self.frontend.session, &catalog, subject).ok().filter(|plan| plan.needs_lock())?;
+        match plan.reach(self.transaction.now(), &parsed.decode_parameters(bind).ok()?).ok()? {
+            Reach::OneKey(write) => Some(write),
+            Reach::Scans(_) => None,
+        }
+    }
+
+    /// Whether the client's next message binds `parsed` again, as in a driver's batch.
+    pub fn is_bound_next(&self, parsed: &super::statement::Parsed) -> bool {
+        let next = self.wire.next_bound_statement().and_then(|name| self.statements.get(name));
+        next.is_some_and(|next| std::ptr::eq(&raw const **next, parsed))
+    }
+}

@@ -1,0 +1,98 @@
+//! What a lock covers: whole tables, and single keys of tables that have a primary key.
+//!
+//! A key is known by its hash, so two keys may share a lock. That costs a wait, and never a wrong answer.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use arrow::array::{ArrayRef, RecordBatch};
+use repr::RelationId;
+use serde::{Deserialize, Serialize};
+use sql::{Kind, Relation};
+
+/// Every node gets each request. One that names more keys of a table than this asks for the whole table instead.
+const MAX_LOCKED_KEYS_A_REQUEST: usize = 4_096;
+/// Every node keeps each lock. A transaction that has this many keys of a table asks for the whole table next.
+const MAX_HELD_KEYS: usize = 100_000;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Extent {
+    Table,
+    Keys(BTreeSet<u64>),
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LockSet(pub(super) BTreeMap<RelationId, Extent>);
+
+impl LockSet {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// A table that only its own transaction can see yet needs no lock.
+    pub fn add_table(&mut self, table: RelationId) {
+        if !table.is_provisional() {
+            self.0.insert(table, Extent::Table);
+        }
+    }
+
+    /// Adds the rows under `keys`, which are the columns of the table's key. Without a primary key, it adds the table.
+    pub fn add_keys(&mut self, table: &Relation, keys: &[ArrayRef]) {
+        let count = keys.first().map_or(0, |column| column.len());
+        if table.id.is_provisional() || count == 0 {
+            return;
+        }
+        let extent = self.0.entry(table.id).or_insert(Extent::Keys(BTreeSet::new()));
+        if let Extent::Keys(known) = extent
+            && table.kind == Kind::UpsertTable
+            && known.len() + count <= MAX_LOCKED_KEYS_A_REQUEST
+            && let Ok(key_hashes) = table.key_hashes(keys)
+        {
+            known.extend(key_hashes);
+        } else {
+            *extent = Extent::Table;
+        }
+    }
+
+    /// Adds what a signed batch of `table` writes.
+    pub fn add_rows(&mut self, table: &Relation, signed: &RecordBatch) {
+        self.add_keys(table, &table.keys_of(signed));
+    }
+
+    /// What the holder of `held` must ask for, to have all of this.
+    pub(super) fn beyond(mut self, held: &LockSet) -> LockSet {
+        self.0.retain(|table, wanted| match (held.0.get(table), &mut *wanted) {
+            (Some(Extent::Table), _) => false,
+            (Some(Extent::Keys(held)), Extent::Keys(keys)) => {
+                keys.retain(|key| !held.contains(key));
+                let has_new_keys = !keys.is_empty();
+                if held.len() >= MAX_HELD_KEYS {
+                    *wanted = Extent::Table;
+                }
+                has_new_keys
+            }
+            _ => true,
+        });
+        self
+    }
+
+    pub(super) fn extend(&mut self, more: &LockSet) {
+        for (&table, extent) in &more.0 {
+            match (self.0.get_mut(&table), extent) {
+                (Some(Extent::Table), _) => {}
+                (Some(Extent::Keys(known)), Extent::Keys(keys)) => known.extend(keys),
+                _ => drop(self.0.insert(table, extent.clone())),
+            }
+        }
+    }
+
+    pub(super) fn overlaps(&self, other: &LockSet) -> bool {
+        self.0.iter().any(|(table, extent)| match (extent, other.0.get(table)) {
+            (Extent::Keys(keys), Some(Extent::Keys(others))) => !keys.is_disjoint(others),
+            (_, other) => other.is_some(),
+        })
+    }
+
+    pub(super) fn has_whole_table(&self) -> bool {
+        self.0.values().any(|extent| *extent == Extent::Table)
+    }
+}

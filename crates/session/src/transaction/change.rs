@@ -1,0 +1,194 @@
+//! Works out what a statement changes, under a lock on all that it reads.
+//!
+//! One that names its primary keys locks only those. Any other locks its tables.
+
+use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, RecordBatch};
+use datafusion::common::ScalarValue;
+use futures::TryStreamExt;
+use node::{IfLocked, LockSet};
+use repr::RelationId;
+use sql::{Catalog, Changes, Error, KeyedWrite, Prepared, Reach, Result, Scan, Source, SqlState};
+
+use super::overlay::diffs;
+use super::validate::check_scan;
+use super::{Isolation, Transaction, kept_bytes, tables_under};
+use crate::replaced;
+
+/// Rows that are fetched for writes by key are not charged for. If they take more than this, their statements' plans run.
+const MAX_FETCHED_BYTES: usize = 1 << 20;
+
+/// What is stored under some keys that the transaction has locked.
+pub type Fetched = HashMap<(RelationId, Vec<ScalarValue>), Option<RecordBatch>>;
+
+impl Transaction {
+    /// What the write `plan` must lock, if anything.
+    pub async fn reach(&mut self, plan: &Prepared, parameters: &[ScalarValue]) -> Result<Option<Reach>> {
+        if !plan.locks_rows() && (!plan.needs_lock() || self.has_fixed_time()) {
+            return Ok(None);
+        }
+        if plan.uses_now() && self.state.now.is_none() {
+            // This takes no snapshot, which is best taken under the lock.
+            self.state.now = Some(self.node.read(None).await?.time());
+        }
+        plan.reach(self.state.now, parameters).map(Some)
+    }
+
+    /// Works out an `INSERT`, `UPDATE` or `DELETE`, and keeps its changes. Gives how many rows, and what it returns.
+    /// If it reads, it is planned again for the catalog of its time. `reach` is from [`Self::reach`].
+    pub async fn change(
+        &mut self,
+        plan: Arc<Prepared>,
+        reach: Option<Reach>,
+        plan_again: impl Fn(&Arc<Catalog>) -> Result<Arc<Prepared>>,
+        parameters: &[ScalarValue],
+    ) -> Result<(u64, Vec<RecordBatch>)> {
+        let table = plan.target().ok_or_else(|| Error::internal("a write has no table"))?;
+        self.note_use(table)?;
+        let changes = match self.work_out(plan.clone(), reach, plan_again, parameters).await {
+            Ok(changes) => changes,
+            Err(error) => return Err(replaced::explain(&self.node, &plan, error).await),
+        };
+        if self.mode().isolation == Isolation::RepeatableRead && !self.state.touched_a_row {
+            self.state.touched_a_row = changes.leaves_a_row_unchanged()?;
+        }
+        changes.batches.into_iter().try_for_each(|batch| self.keep(table, batch, plan.needs_new_keys()))?;
+        Ok((changes.rows, changes.returned))
+    }
+
+    async fn work_out(
+        &mut self,
+        plan: Arc<Prepared>,
+        reach: Option<Reach>,
+        plan_again: impl Fn(&Arc<Catalog>) -> Result<Arc<Prepared>>,
+        parameters: &[ScalarValue],
+    ) -> Result<Changes> {
+        if !plan.needs_lock() && !plan.needs_source() {
+            return plan.write(None, parameters, self.room_bytes()).await;
+        }
+        if let Some(reach) = &reach {
+            self.lock(reach, &plan).await?;
+        }
+        // The other levels must note what is read, which a plan's scans do.
+        if let Some(Reach::OneKey(write)) = reach.filter(|_| !self.mode().isolation.repeats_reads())
+            && let Some(changes) = self.change_by_key(&write).await?
+        {
+            return Ok(changes);
+        }
+        let reading = self.reading().await?;
+        let latest = self.plan_at(&reading, plan_again)?;
+        if latest.target().map(|table| table.id) != plan.target().map(|table| table.id) {
+            return Err(Error::new(SqlState::SERIALIZATION_FAILURE, "the table was replaced during the statement"));
+        }
+        let source = self.source(reading, &latest)?;
+        latest.write(Some(source), parameters, self.room_bytes()).await
+    }
+
+    /// Before a query that has `FOR UPDATE` takes its time.
+    pub async fn lock_for_update(&mut self, plan: &Prepared, parameters: &[ScalarValue]) -> Result<()> {
+        self.check_writable()?;
+        plan.reads().iter().try_for_each(|relation| self.note_use(relation))?;
+        let Some(reach) = self.reach(plan, parameters).await? else { return Ok(()) };
+        self.lock(&reach, plan).await
+    }
+
+    async fn lock(&mut self, reach: &Reach, plan: &Prepared) -> Result<()> {
+        let mut wanted = LockSet::default();
+        match reach {
+            Reach::OneKey(write) => wanted.add_keys(write.table(), write.key()),
+            Reach::Scans(scans) => scans.iter().for_each(|scan| add_scan(&mut wanted, scan, &self.node.known_catalog())),
+        }
+        let if_locked = if plan.waits_for_locks() { IfLocked::Wait } else { IfLocked::Fail };
+        self.node.lock(&mut self.state.lock, wanted, if_locked).await?;
+        if !self.has_fixed_time() {
+            self.state.reading = None;
+        } else if let (Some(snapshot), Reach::Scans(scans)) = (&self.state.reading, reach) {
+            // The snapshot's rows would not be those that are locked.
+            self.state.locked_after_snapshot = true;
+            let latest = self.node.read(None).await?;
+            for scan in scans.iter().filter(|scan| !scan.relation().id.is_provisional()) {
+                check_scan(snapshot, &latest, &Arc::new(scan.whole_rows()?)).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// `None` if the row is too large for that.
+    async fn change_by_key(&mut self, write: &KeyedWrite) -> Result<Option<Changes>> {
+        let mut row = self.known_row(write)?;
+        if row.is_none() {
+            self.fetch(&[write]).await?;
+            row = self.known_row(write)?;
+        }
+        row.map_or(Ok(None), |row| write.apply(row.as_ref()))
+    }
+
+    /// What is under the key of `write`, if the transaction has written or fetched it.
+    fn known_row(&mut self, write: &KeyedWrite) -> Result<Option<Option<RecordBatch>>> {
+        let table = write.table().id;
+        let written = self.state.writes.of(table)?.map(|writes| writes.last_of(write.key())).transpose()?;
+        Ok(match written.flatten() {
+            Some(row) => Some(Some(row).filter(|row| diffs(row)[0] > 0)),
+            None if table.is_provisional() => Some(None),
+            None => self.state.fetched.get(&(table, values(write.key(), 0)?)).cloned(),
+        })
+    }
+
+    /// Whether `write` will wait for a lock and a read, which later statements could share through [`Self::fetch`].
+    pub fn must_fetch(&mut self, write: &KeyedWrite) -> Result<bool> {
+        Ok(!self.mode().isolation.repeats_reads() && self.known_row(write)?.is_none())
+    }
+
+    /// Locks the keys of `writes` in one tick, and reads their rows.
+    pub async fn fetch(&mut self, writes: &[&KeyedWrite]) -> Result<()> {
+        let mut wanted = LockSet::default();
+        let mut fetched = Fetched::new();
+        let mut by_table = BTreeMap::<_, Vec<&KeyedWrite>>::new();
+        for &write in writes {
+            if fetched.insert((write.table().id, values(write.key(), 0)?), None).is_none() {
+                wanted.add_keys(write.table(), write.key());
+                by_table.entry(write.table().id).or_default().push(write);
+            }
+        }
+        self.node.lock(&mut self.state.lock, wanted, IfLocked::Wait).await?;
+        let reading = self.reading().await?;
+        let mut fetched_bytes = 0;
+        by_table.retain(|table, _| !table.is_provisional());
+        for writes in by_table.into_values() {
+            let table = writes[0].table();
+            let mut stored = reading.scan(Arc::new(Scan::of_keys(table, &keys_of(&writes)?)?));
+            while let Some(rows) = stored.try_next().await? {
+                fetched_bytes += kept_bytes(&rows);
+                if fetched_bytes > MAX_FETCHED_BYTES {
+                    return Ok(());
+                }
+                let keys = table.keys_of(&rows);
+                for row in 0..rows.num_rows() {
+                    fetched.insert((table.id, values(&keys, row)?), Some(rows.slice(row, 1)));
+                }
+            }
+        }
+        self.state.fetched = fetched;
+        Ok(())
+    }
+}
+
+/// Adds to `set` what must be locked for the rows of `scan` to stay as they are.
+pub fn add_scan(set: &mut LockSet, scan: &Scan, catalog: &Catalog) {
+    match scan.keys().filter(|_| scan.relation().is_table() && !scan.uses_index()) {
+        Some(keys) => set.add_keys(scan.relation(), keys),
+        None => tables_under(catalog, [scan.relation()]).into_keys().for_each(|table| set.add_table(table)),
+    }
+}
+
+/// The keys of some `writes` to one table, as columns.
+fn keys_of(writes: &[&KeyedWrite]) -> Result<Vec<ArrayRef>> {
+    let column = |index: usize| arrow::compute::concat(&Vec::from_iter(writes.iter().map(|write| &*write.key()[index])));
+    Ok((0..writes[0].key().len()).map(column).collect::<Result<_, _>>()?)
+}
+
+fn values(columns: &[ArrayRef], row: usize) -> Result<Vec<ScalarValue>> {
+    Ok(columns.iter().map(|column| ScalarValue::try_from_array(column, row)).collect::<Result<_, _>>()?)
+}

@@ -1,0 +1,62 @@
+//! What the binder notes of a statement's effects, beside the rows that it computes.
+
+use super::Bound;
+use crate::logical_plan::Tree;
+use crate::scalar::{Column, Scalar};
+
+#[derive(Default)]
+pub struct Effects {
+    /// Whether it is an `INSERT` that must fail if one of its primary keys exists.
+    pub needs_new_keys: bool,
+    /// Whether it is an `UPDATE` that may change a primary key.
+    pub assigns_key: bool,
+    /// Whether it has `FOR UPDATE`.
+    pub locks_rows: bool,
+    /// Whether that has `NOWAIT`.
+    pub fails_if_locked: bool,
+    pub row_change: Option<RowChange>,
+}
+
+/// What an `UPDATE`, a `DELETE` or an `ON CONFLICT` does to each stored row. Subqueries appear as other columns.
+#[derive(Default)]
+pub struct RowChange {
+    pub stored: Vec<Column>,
+    /// The rows of an `INSERT`.
+    pub proposed: Option<Bound>,
+    pub conditions: Vec<Scalar>,
+    /// Each column's new value. `DELETE` and `DO NOTHING` have none.
+    pub updated: Option<Vec<Scalar>>,
+    /// The table's columns, as `RETURNING` knows them.
+    pub returned_row: Vec<Column>,
+    pub returned: Vec<Scalar>,
+}
+
+impl Bound {
+    /// Its rows, if it is a list of at most `max_rows` that has only literals.
+    pub fn literal_rows(&self, max_rows: usize) -> Option<Vec<Vec<Scalar>>> {
+        let mut outputs = Vec::from_iter(self.outputs.iter().map(|(_, column)| column.scalar()));
+        let mut tree = &self.tree;
+        while let Tree::Map { input, computed } = tree {
+            let definitions = computed.iter().cloned().collect();
+            for output in outputs.iter_mut().filter(|output| output.as_column().is_some()) {
+                *output = output.substitute(&definitions).unmarked().clone();
+            }
+            tree = input;
+        }
+        let Tree::Rows { columns, rows } = tree else { return None };
+        if rows.len() > max_rows || rows.len() > 1 && !self.order.is_empty() {
+            return None;
+        }
+        let mut literals = vec![Vec::with_capacity(outputs.len()); rows.len()];
+        for output in outputs {
+            if output.as_literal().is_some() {
+                literals.iter_mut().for_each(|row| row.push(output.clone()));
+            } else {
+                let position = columns.iter().position(|column| Some(column) == output.as_column())?;
+                let cells = rows.iter().map(|row| Scalar::Literal(row[position].clone()));
+                literals.iter_mut().zip(cells).for_each(|(row, cell)| row.push(cell));
+            }
+        }
+        Some(literals)
+    }
+}
