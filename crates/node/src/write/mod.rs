@@ -117,14 +117,8 @@ impl Ingest {
         permission: Permission,
     ) -> Result<(Write, oneshot::Receiver<Result<Time>>)> {
         let (began, arrived) = (Wait::begin().began, Instant::now());
-        let part = |(table, rows): &(Arc<Relation>, _)| Part {
-            table: table.clone(),
-            updates: table.updates(rows, Time::MIN),
-            presorted: None,
-        };
-        let mut parts = Vec::from_iter(batches.iter().map(part));
         let inserts = parts.iter().any(|part| part.updates.diffs.iter().any(|diff| *diff > 0));
-        let size_bytes = parts.iter().map(|part| size_bytes(&part.updates.columns)).sum::<usize>();
+        let size_bytes = parts.iter().map(|part| size_bytes(&part.updates.columns) + size_of_val(&*part.updates.diffs)).sum::<usize>();
         let reserve = async |parts: &[Part]| match &author {
             Author::Statement { .. } => Ok(None),
             Author::Producer { claim, .. } => {

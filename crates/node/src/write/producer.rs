@@ -98,7 +98,7 @@ impl Producer {
 
     /// Queues signed batch number `seq`, waiting while the cluster is busy. Await the receipts in order.
     pub async fn send(&mut self, seq: u64, table: &Arc<Relation>, signed: RecordBatch) -> Result<Receipt> {
-        let hash = in_place(super::size_bytes(&signed), || content::hash(table.id, &signed));
+        let hash = in_place(super::size_bytes(signed.columns()), || content::hash(table.id, &signed));
         if !self.expects(seq) {
             return match self.sent(seq).filter(|first| first.hash == hash) {
                 Some(first) => Ok(self.duplicate(seq, first, table.clone())),
@@ -114,7 +114,7 @@ impl Producer {
             Author::Producer { claim: self.claim.clone(), batch: Some((seq, hash)), forgets: Vec::from_iter(forgets) };
         let batches = [(table.clone(), signed)];
         let outcome = tokio::select! {
-            outcome = self.ingest.submit(parts_of(&batches), author, self.permission.clone()) => outcome?,
+            outcome = self.ingest.submit(super::parts_of(&batches), author, self.permission.clone()) => outcome?,
             why = self.ended() => return Err(why),
         };
 

@@ -101,7 +101,7 @@ fn changed_to(catalog: Catalog) -> Altered {
     Altered { catalog: Some(catalog), created: None, notices: Vec::new() }
 }
 
-async fn rows_of(reading: &Reading, table: &Arc<Relation>) -> Result<Rows> {
+pub(super) async fn rows_of(reading: &Reading, table: &Arc<Relation>) -> Result<Rows> {
     let batches: Vec<_> = reading.scan(Arc::new(Scan::everything(table)?)).try_collect().await?;
     Ok(each_once(&batches))
 }
