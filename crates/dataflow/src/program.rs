@@ -70,7 +70,8 @@ impl Program {
             Origin::Upsert => {
                 program.method = Some(Method::Upsert);
                 program.incoming = ordered_schema(rows)?;
-                program.conditional = [(Part::EDITS, Edit::schema(rows)?), (Part::INSERTS, Insert::schema(rows)?)].into();
+                program.conditional =
+                    [(Part::EDITS, Edit::schema(rows)?), (Part::INSERTS, Insert::schema(rows)?)].into();
             }
             Origin::Derived { flow, reducer } => {
                 program.branches = Branch::all_of(flow)?.into_iter().map(Arc::new).collect();
@@ -142,7 +143,11 @@ impl Program {
 
     /// The schema of the batches that are exchanged for `part`.
     pub fn exchanged(&self, part: Part) -> Option<&Schema> {
-        if part == Part::ROWS { Some(&self.incoming) } else { self.parts.get(part.index()).or(self.conditional.get(&part)) }
+        if part == Part::ROWS {
+            Some(&self.incoming)
+        } else {
+            self.parts.get(part.index()).or(self.conditional.get(&part))
+        }
     }
 
     /// Whether what is exchanged for `part` are conditional writes.

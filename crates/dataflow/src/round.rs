@@ -258,7 +258,8 @@ impl Round {
                         }
                         self.hear(&landing.stage_summary, links.workers, arrangements);
                         if landing.stage_summary.has_conditional_writes {
-                            self.verdict = Some(Verdict::new(&mut landing, self.editor.as_ref(), &self.members, arrangements));
+                            self.verdict =
+                                Some(Verdict::new(&mut landing, self.editor.as_ref(), &self.members, arrangements));
                         }
                         self.phase = Phase::Landing(landing);
                     }

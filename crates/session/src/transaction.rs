@@ -30,7 +30,7 @@ use sql::{Catalog, Change, Deferred, Error, Prepared, Relation, Result, Source, 
 
 use crate::Frontend;
 use crate::access::Caller;
-use crate::replaced::{self, Used};
+use crate::replaced::Used;
 use change::Fetched;
 use overlay::Overlay;
 use validate::{Checks, ReadSet};

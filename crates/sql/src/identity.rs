@@ -118,14 +118,14 @@ impl Relation {
 
     /// The error for a `row` of `batch` whose primary key is taken.
     pub fn duplicate_key(&self, batch: &RecordBatch, row: usize) -> Error {
-    let name = |&column: &usize| self.schema.field(column).name().as_str();
-    let value = |&column: &usize| {
-        let text = array_value_to_string(batch.column(column), row).unwrap_or_default();
-        String::from_iter(text.chars().take(MAX_SHOWN_CHARACTERS))
-    };
-    let names = Vec::from_iter(self.key().iter().map(name)).join(", ");
-    let values = Vec::from_iter(self.key().iter().map(value)).join(", ");
-    Error::new(UNIQUE_VIOLATION, format!("duplicate key value violates unique constraint \"{}_pkey\"", self.name))
-        .with_detail(format!("Key ({names})=({values}) already exists."))
-}
+        let name = |&column: &usize| self.schema.field(column).name().as_str();
+        let value = |&column: &usize| {
+            let text = array_value_to_string(batch.column(column), row).unwrap_or_default();
+            String::from_iter(text.chars().take(MAX_SHOWN_CHARACTERS))
+        };
+        let names = Vec::from_iter(self.key().iter().map(name)).join(", ");
+        let values = Vec::from_iter(self.key().iter().map(value)).join(", ");
+        Error::new(UNIQUE_VIOLATION, format!("duplicate key value violates unique constraint \"{}_pkey\"", self.name))
+            .with_detail(format!("Key ({names})=({values}) already exists."))
+    }
 }

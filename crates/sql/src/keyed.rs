@@ -33,19 +33,30 @@ impl KeyedWrite {
     pub(crate) fn new(table: &Arc<Relation>, change: RowChange, schema: SchemaRef) -> Option<Self> {
         let layout = table.layout.as_ref().filter(|_| table.kind == Kind::UpsertTable)?;
         let RowChange { stored, proposed, mut conditions, updated, returned_row, returned } = change;
-        let in_row = |(column, &position): (&Column, &usize)| (column.clone(), Column { id: position, ..column.clone() }.scalar());
+        let in_row = |(column, &position): (&Column, &usize)| {
+            (column.clone(), Column { id: position, ..column.clone() }.scalar())
+        };
         let rows = [&stored, &returned_row].into_iter().flat_map(|row| row.iter().zip(&layout.columns));
         let mut definitions = BTreeMap::from_iter(rows.map(in_row));
-        let returned = returned.iter().zip(schema.fields()).map(|(value, field)| build::cast(value.without_marks(), field.data_type()));
+        let returned = returned
+            .iter()
+            .zip(schema.fields())
+            .map(|(value, field)| build::cast(value.without_marks(), field.data_type()));
         let returning = returned.map(|value| defined(&value, &definitions)).collect::<Option<_>>()?;
 
         let mut if_absent = None;
         let key: Vec<Scalar> = match &proposed {
-            None => layout.key.iter().map(|&column| take_equality(&mut conditions, &stored[column])).collect::<Option<_>>()?,
+            None => layout
+                .key
+                .iter()
+                .map(|&column| take_equality(&mut conditions, &stored[column]))
+                .collect::<Option<_>>()?,
             Some(proposed) => {
                 let [row] = <[_; 1]>::try_from(proposed.literal_rows(1)?).ok()?;
                 let order = Layout::order(&layout.key, stored.len());
-                if_absent = Some(order.iter().map(|&column| row[column].as_literal().cloned().map(Value)).collect::<Option<_>>()?);
+                if_absent = Some(
+                    order.iter().map(|&column| row[column].as_literal().cloned().map(Value)).collect::<Option<_>>()?,
+                );
                 definitions.extend(proposed.columns().into_iter().zip(row.iter().cloned()));
                 layout.key.iter().map(|&column| row[column].clone()).collect()
             }
@@ -69,7 +80,8 @@ impl KeyedWrite {
         };
         let conditions = conditions.iter().map(|condition| defined(condition, &definitions)).collect::<Option<_>>()?;
         let program = Some(Program { if_absent, conditions, action, returning }).filter(Program::is_quick)?;
-        let to_array = |value: &Scalar| storable(&value.as_literal().filter(|value| !value.is_null())?.to_array().ok()?).ok();
+        let to_array =
+            |value: &Scalar| storable(&value.as_literal().filter(|value| !value.is_null())?.to_array().ok()?).ok();
         Some(Self { table: table.clone(), key: key.iter().map(to_array).collect::<Option<_>>()?, program, schema })
     }
 
@@ -152,7 +164,9 @@ fn take_equality(conditions: &mut Vec<Scalar>, column: &Column) -> Option<Scalar
     let equates = |&(left, operator, right): &(&Scalar, Operator, &Scalar)| {
         left.as_column() == Some(column) && operator == Operator::Eq && right.as_literal().is_some()
     };
-    let found = |(index, condition): (usize, &Scalar)| Some((index, condition.comparisons().into_iter().find(equates)?.2.clone()));
+    let found = |(index, condition): (usize, &Scalar)| {
+        Some((index, condition.comparisons().into_iter().find(equates)?.2.clone()))
+    };
     let (index, literal) = conditions.iter().enumerate().find_map(found)?;
     conditions.remove(index);
     Some(literal)

@@ -257,7 +257,8 @@ impl Scan {
             conditions.push(build::call(Op::In, list, DataType::Boolean));
         }
         let filter = build::and(conditions);
-        let request = Request { relation: relation.id, through: relation.id, filter, outputs: all_columns(relation), keys: None };
+        let request =
+            Request { relation: relation.id, through: relation.id, filter, outputs: all_columns(relation), keys: None };
         Self::compile(request, relation.clone(), relation.clone())
     }
 
@@ -379,7 +380,8 @@ fn encode_keys(keys: &[ArrayRef]) -> Result<Bytes> {
 }
 
 fn decode_keys(bytes: &[u8]) -> Result<Vec<ArrayRef>> {
-    let keys = StreamReader::try_new(bytes, None)?.next().ok_or_else(|| Error::internal("a scan's keys are missing"))?;
+    let keys =
+        StreamReader::try_new(bytes, None)?.next().ok_or_else(|| Error::internal("a scan's keys are missing"))?;
     Ok(keys?.columns().to_vec())
 }
 

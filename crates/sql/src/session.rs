@@ -402,9 +402,14 @@ impl Prepared {
             Ok((negative::probes(&self.catalog, &bound)?, bound, schema))
         };
         let (probes, bound, schema) = Planning::Statement.run(bind)?;
-        if let Some(rows) = self.target.as_ref().and_then(|_| bound.literal_rows(MAX_LITERAL_ROWS)).filter(|rows| !rows.is_empty()) {
-            let column = |index: usize| ScalarValue::iter_to_array(rows.iter().filter_map(|row| row[index].as_literal()).cloned());
-            let columns = schema.fields().iter().enumerate().map(|(index, field)| convert(&column(index)?, field.data_type()));
+        if let Some(rows) =
+            self.target.as_ref().and_then(|_| bound.literal_rows(MAX_LITERAL_ROWS)).filter(|rows| !rows.is_empty())
+        {
+            let column = |index: usize| {
+                ScalarValue::iter_to_array(rows.iter().filter_map(|row| row[index].as_literal()).cloned())
+            };
+            let columns =
+                schema.fields().iter().enumerate().map(|(index, field)| convert(&column(index)?, field.data_type()));
             let batch = RecordBatch::try_new(schema.clone(), columns.collect::<Result<_>>()?)?;
             return Ok(futures::stream::iter([Ok(batch)]).boxed());
         }

@@ -46,7 +46,8 @@ impl Verdict {
         let is_conditional = |(id, part): &&Target| arrangements[*id].program.takes_conditionally(*part);
         let tables = BTreeSet::from_iter(landing.merge_buffers.keys().filter(is_conditional).map(|(id, _)| *id));
         let resolution = |id: ArrangementId| {
-            let table = Table { id, stored: arrangements[id].snapshot(Part::ROWS), span: members.span(id, arrangements)? };
+            let table =
+                Table { id, stored: arrangements[id].snapshot(Part::ROWS), span: members.span(id, arrangements)? };
             let arrived = landing.merge_buffers.extract_if(.., |(of, _), _| *of == id);
             let arrived = arrived.map(|((_, part), batches)| (part, batches)).collect();
             Some(Resolution::new(table, arrived, landing.stage_summary.aliases.clone(), editor.cloned()))

@@ -255,7 +255,12 @@ impl Connection {
         Ok(Rows::new(plan.schema(), self.while_allowed(rows)))
     }
 
-    async fn lock_for_update(&mut self, parsed: &Parsed, subject: &Statement, parameters: &[ScalarValue]) -> Result<()> {
+    async fn lock_for_update(
+        &mut self,
+        parsed: &Parsed,
+        subject: &Statement,
+        parameters: &[ScalarValue],
+    ) -> Result<()> {
         let plan = self.plan_confirmed(parsed, subject).await?;
         self.require(Rights::Write)?;
         self.interrupt.guard(&mut self.wire, self.transaction.lock_for_update(&plan, parameters)).await

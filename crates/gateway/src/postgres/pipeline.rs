@@ -22,7 +22,9 @@ impl Connection {
             match (request, bound.take()) {
                 (Request::Bind(bind), None) => bound = Some(bind),
                 (Request::Describe(_) | Request::Flush, bind) => bound = bind,
-                (Request::Execute { portal, .. }, Some(bind)) if portal == bind.portal && ahead.len() < MAX_STATEMENTS_AHEAD => {
+                (Request::Execute { portal, .. }, Some(bind))
+                    if portal == bind.portal && ahead.len() < MAX_STATEMENTS_AHEAD =>
+                {
                     let Some(write) = self.keyed_write(&bind) else { break };
                     ahead.push(write);
                 }

@@ -73,7 +73,9 @@ impl Parsed {
         parameters
             .map(|(index, (bytes, postgres))| match bytes.clone() {
                 None => Ok(ScalarValue::Null),
-                bytes => decode_parameter(postgres, self.format_to_read(index, bind.parameter_formats.of(index))?, bytes),
+                bytes => {
+                    decode_parameter(postgres, self.format_to_read(index, bind.parameter_formats.of(index))?, bytes)
+                }
             })
             .collect()
     }

@@ -264,7 +264,12 @@ impl Driver {
         {
             inputs.push(ticks::input(previous, time));
         }
-        self.actions.push(Action::Compute { time, shares: self.intake.share(inputs), conditional: conditional.into_shares(self.workers), catalog: self.catalog.clone() });
+        self.actions.push(Action::Compute {
+            time,
+            shares: self.intake.share(inputs),
+            conditional: conditional.into_shares(self.workers),
+            catalog: self.catalog.clone(),
+        });
         run.open.push_back(OpenTick {
             time,
             previous,
@@ -346,7 +351,9 @@ impl Driver {
                 }
                 self.announce_if_ready(now);
             }
-            Report::Worker(dataflow::Event::Decided { time, outcomes }) => self.actions.push(Action::NoteOutcomes(time, outcomes)),
+            Report::Worker(dataflow::Event::Decided { time, outcomes }) => {
+                self.actions.push(Action::NoteOutcomes(time, outcomes))
+            }
             Report::Worker(dataflow::Event::Tables { time, batches }) => {
                 let tick = tick_at(&mut run.open, time);
                 tick.tables.extend(batches);

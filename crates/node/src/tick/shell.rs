@@ -123,7 +123,9 @@ impl Shell {
             Action::Compute { time, shares, conditional, catalog } => {
                 for (worker, (inputs, conditional)) in shares.into_iter().zip(conditional).enumerate() {
                     let editor = catalog.clone();
-                    workers.tell(worker, move |worker_state| worker_state.worker.open_with(time, inputs, conditional, editor));
+                    workers.tell(worker, move |worker_state| {
+                        worker_state.worker.open_with(time, inputs, conditional, editor)
+                    });
                 }
             }
             Action::NoteOutcomes(time, outcomes) => ingest.admission.lock().note_outcomes(time, outcomes),

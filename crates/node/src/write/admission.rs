@@ -29,7 +29,8 @@ use super::locks::{Aim, Denial, IfLocked, Locks, Request, Ticket};
 use super::queued::{Author, Condition, Part, Write};
 use super::saved::{self, Saved};
 use crate::errors::{
-    SUPERSEDED, deadlock, dropped, full, lock_lost, lock_not_available, needs_lock, outcome_unknown, too_large_for_disk, unavailable,
+    SUPERSEDED, deadlock, dropped, full, lock_lost, lock_not_available, needs_lock, outcome_unknown,
+    too_large_for_disk, unavailable,
 };
 
 /// A tick takes at most this share of the room that is left. Three ticks are sealed before the first is seen to have
@@ -295,7 +296,8 @@ impl Admission {
             && let Some((request @ Number { number, .. }, _)) = self.ask(Asked::Lock)
         {
             write.turn = Some(number);
-            let turn = BroadcastCommand::Lock { number, aim: Aim::Turn, wanted: write.lock_set(), if_locked: IfLocked::Wait };
+            let turn =
+                BroadcastCommand::Lock { number, aim: Aim::Turn, wanted: write.lock_set(), if_locked: IfLocked::Wait };
             self.unsent_turns.push((request, turn));
         }
     }
@@ -447,7 +449,12 @@ impl Admission {
                     sealed.conditional.inserts.push(Insert { id: write.id, table, rows: updates.clone() });
                 }
                 Some(Condition { program: Some(program), .. }) => {
-                    sealed.conditional.edits.push(Edit { id: write.id, table, key: updates.clone(), program: program.clone() });
+                    sealed.conditional.edits.push(Edit {
+                        id: write.id,
+                        table,
+                        key: updates.clone(),
+                        program: program.clone(),
+                    });
                 }
             }
             sealed.updates += updates.len() + presorted.as_ref().map_or(0, Batch::len);

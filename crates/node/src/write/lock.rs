@@ -84,7 +84,12 @@ impl Ingest {
         _ = self.core.control.broadcast(generation, BroadcastCommand::Unlock { number }.encode());
     }
 
-    pub(crate) async fn lock(self: &Arc<Self>, lock: &mut Option<Lock>, mut wanted: LockSet, if_locked: IfLocked) -> Result<()> {
+    pub(crate) async fn lock(
+        self: &Arc<Self>,
+        lock: &mut Option<Lock>,
+        mut wanted: LockSet,
+        if_locked: IfLocked,
+    ) -> Result<()> {
         let mut needs_renewal = false;
         if let Some(Lock { held, granted, .. }) = lock {
             wanted = wanted.beyond(held);
@@ -108,7 +113,12 @@ impl Ingest {
     }
 
     /// Asks in each generation, until one grants it. A lock that is to be `extended` does not outlast its own.
-    async fn request_lock(self: &Arc<Self>, extended: Option<Number>, wanted: &LockSet, if_locked: IfLocked) -> Result<Sent> {
+    async fn request_lock(
+        self: &Arc<Self>,
+        extended: Option<Number>,
+        wanted: &LockSet,
+        if_locked: IfLocked,
+    ) -> Result<Sent> {
         let aim = extended.map_or(Aim::NewLock, |lock| Aim::Extend(lock.number));
         loop {
             let mut sent = None;

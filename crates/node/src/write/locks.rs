@@ -236,7 +236,10 @@ mod tests {
         }
 
         fn granted(&mut self, now: u64) -> Vec<u64> {
-            self.grant(Time(now)).into_iter().map(|(ticket, outcome)| outcome.map(|()| ticket.number).unwrap()).collect()
+            self.grant(Time(now))
+                .into_iter()
+                .map(|(ticket, outcome)| outcome.map(|()| ticket.number).unwrap())
+                .collect()
         }
     }
 
@@ -305,7 +308,9 @@ mod tests {
     #[test]
     fn a_lease_runs_from_the_last_grant_up_to_that_of_a_whole_table() {
         let mut locks = Locks::default();
-        for (number, aim, wanted) in [(1, NewLock, keys(&[1])), (2, Extend(1), tables(&[A])), (3, Extend(1), tables(&[B]))] {
+        for (number, aim, wanted) in
+            [(1, NewLock, keys(&[1])), (2, Extend(1), tables(&[A])), (3, Extend(1), tables(&[B]))]
+        {
             locks.ask(number, aim, wanted).unwrap();
             assert_eq!(locks.granted(number), [number]);
         }

@@ -26,15 +26,15 @@ use sql::{Catalog, Relation, Result};
 use tokio::sync::{Semaphore, oneshot};
 
 use admission::Admission;
-use queued::{Author, Part, Write};
 pub(crate) use admission::{Quota, Sealed};
 use broadcasts::{Asked, BroadcastCommand, Number};
 use budget::Budget;
-pub use producer::{Ack, Producer, Receipt, SHARED_PRODUCER_PREFIX};
-pub(crate) use statement::AttachedWrite;
 pub use lock::Lock;
 pub use lock_set::LockSet;
 pub use locks::IfLocked;
+pub use producer::{Ack, Producer, Receipt, SHARED_PRODUCER_PREFIX};
+use queued::{Author, Part, Write};
+pub(crate) use statement::AttachedWrite;
 
 use crate::core::{Core, in_place};
 use crate::deadline::Wait;
@@ -118,7 +118,10 @@ impl Ingest {
     ) -> Result<(Write, oneshot::Receiver<Result<Time>>)> {
         let (began, arrived) = (Wait::begin().began, Instant::now());
         let inserts = parts.iter().any(|part| part.updates.diffs.iter().any(|diff| *diff > 0));
-        let size_bytes = parts.iter().map(|part| size_bytes(&part.updates.columns) + size_of_val(&*part.updates.diffs)).sum::<usize>();
+        let size_bytes = parts
+            .iter()
+            .map(|part| size_bytes(&part.updates.columns) + size_of_val(&*part.updates.diffs))
+            .sum::<usize>();
         let reserve = async |parts: &[Part]| match &author {
             Author::Statement { .. } => Ok(None),
             Author::Producer { claim, .. } => {
@@ -182,8 +185,7 @@ fn parts_of(batches: &[(Arc<Relation>, RecordBatch)]) -> Vec<Part> {
 
 /// The bytes of the rows themselves, not of the buffers that they may share.
 fn size_bytes(columns: &[ArrayRef]) -> usize {
-    let column = |column: &ArrayRef| {
-        column.to_data().get_slice_memory_size().unwrap_or_else(|_| column.get_array_memory_size())
-    };
+    let column =
+        |column: &ArrayRef| column.to_data().get_slice_memory_size().unwrap_or_else(|_| column.get_array_memory_size());
     columns.iter().map(column).sum()
 }

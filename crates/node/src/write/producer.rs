@@ -17,8 +17,8 @@ use repr::Time;
 use sql::{Catalog, Error, Relation, Result, SqlState};
 
 use super::Ingest;
-use super::queued::Author;
 use super::broadcasts::{Asked, BroadcastCommand, Claim, Number, Purpose};
+use super::queued::Author;
 use super::saved::{REMEMBERED, RESTORING_HASH, Saved, UNKNOWN_HASH};
 use super::{Permission, content};
 use crate::core::in_place;

@@ -65,7 +65,8 @@ impl Ingest {
     ) -> Result<Time> {
         assert!(batches.iter().all(|(table, _)| table.kind == sql::Kind::UpsertTable), "only a primary key is unique");
         let (decision, mut decided) = oneshot::channel();
-        let time = self.commit(parts_of(batches), lock, Some(Condition { program: None, decision }), permission).await?;
+        let time =
+            self.commit(parts_of(batches), lock, Some(Condition { program: None, decision }), permission).await?;
         let Ok(Decision::Duplicate { table: id, key_hash }) = decided.try_recv() else { return Ok(time) };
         for (table, rows) in batches.iter().filter(|(table, _)| table.id == id) {
             if let Some(row) = table.key_hashes(&table.keys_of(rows))?.iter().position(|&hash| hash == key_hash) {
@@ -94,7 +95,8 @@ impl Ingest {
         condition: Option<Condition>,
         permission: Permission,
     ) -> Result<Time> {
-        let outcome = self.submit(parts, Author::Statement { lock: lock.map(Lock::number), condition }, permission).await?;
+        let outcome =
+            self.submit(parts, Author::Statement { lock: lock.map(Lock::number), condition }, permission).await?;
         outcome.await.unwrap_or_else(|_| Err(outcome_unknown("the node is stopping")))
     }
 

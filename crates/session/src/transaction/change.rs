@@ -98,7 +98,9 @@ impl Transaction {
         let mut wanted = LockSet::default();
         match reach {
             Reach::OneKey(write) => wanted.add_keys(write.table(), write.key()),
-            Reach::Scans(scans) => scans.iter().for_each(|scan| add_scan(&mut wanted, scan, &self.node.known_catalog())),
+            Reach::Scans(scans) => {
+                scans.iter().for_each(|scan| add_scan(&mut wanted, scan, &self.node.known_catalog()))
+            }
         }
         let if_locked = if plan.waits_for_locks() { IfLocked::Wait } else { IfLocked::Fail };
         self.node.lock(&mut self.state.lock, wanted, if_locked).await?;
@@ -185,7 +187,8 @@ pub fn add_scan(set: &mut LockSet, scan: &Scan, catalog: &Catalog) {
 
 /// The keys of some `writes` to one table, as columns.
 fn keys_of(writes: &[&KeyedWrite]) -> Result<Vec<ArrayRef>> {
-    let column = |index: usize| arrow::compute::concat(&Vec::from_iter(writes.iter().map(|write| &*write.key()[index])));
+    let column =
+        |index: usize| arrow::compute::concat(&Vec::from_iter(writes.iter().map(|write| &*write.key()[index])));
     Ok((0..writes[0].key().len()).map(column).collect::<Result<_, _>>()?)
 }
 

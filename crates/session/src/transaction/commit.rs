@@ -39,7 +39,11 @@ impl Transaction {
 
     /// Runs and commits `write`, which is all of a [blank](Self::is_blank) transaction, in one tick and with no lock.
     /// Gives how many rows, and what it returns. After `None`, nothing is done, and the transaction goes on.
-    pub async fn commit_by_key(&mut self, plan: &Prepared, write: &KeyedWrite) -> Result<Option<(u64, Vec<RecordBatch>)>> {
+    pub async fn commit_by_key(
+        &mut self,
+        plan: &Prepared,
+        write: &KeyedWrite,
+    ) -> Result<Option<(u64, Vec<RecordBatch>)>> {
         assert!(self.is_blank(), "a write by key commits alone");
         let is_held_back = || self.node.is_locked(write.table().id);
         match self.write_while_wanted(is_held_back, |permission| self.node.write_by_key(write, permission)).await {
@@ -124,7 +128,9 @@ impl Transaction {
             return Ok(());
         }
         match self.lock_while_wanted(state, wanted).await {
-            Err(error) if error.sqlstate == node::DEADLOCK => return Err(conflict("concurrent update", error.detail.unwrap_or_default())),
+            Err(error) if error.sqlstate == node::DEADLOCK => {
+                return Err(conflict("concurrent update", error.detail.unwrap_or_default()));
+            }
             locked => locked?,
         }
         checks.run(&snapshot, &*self.node.read(None).await?, memory).await

@@ -55,7 +55,9 @@ impl Clients {
 
     async fn increment(&self, node: &Node, session: &Session) -> Result<()> {
         let key = draw(0..2_i64);
-        let text = format!("INSERT INTO counters VALUES ({key}, 1) ON CONFLICT (k) DO UPDATE SET n = counters.n + 1 RETURNING n");
+        let text = format!(
+            "INSERT INTO counters VALUES ({key}, 1) ON CONFLICT (k) DO UPDATE SET n = counters.n + 1 RETURNING n"
+        );
         let plan = session.prepare(&node.catalog().await?, &sql::parse(&text)?[0], &[])?;
         let Reach::OneKey(write) = plan.reach(None, &[])? else { panic!("it names one key") };
         let least = {
@@ -64,7 +66,8 @@ impl Clients {
             counter.possible += 1;
             counter.sums.last().map_or(1, |sum| sum + 1)
         };
-        let outcome = if chance(0.7) { node.write_by_key(&write, allowed()).await } else { under_lock(node, &write, key).await };
+        let outcome =
+            if chance(0.7) { node.write_by_key(&write, allowed()).await } else { under_lock(node, &write, key).await };
         self.record(|state| {
             let counter = state.told.counters.entry(key).or_default();
             match &outcome {
@@ -103,12 +106,18 @@ impl Clients {
         let known = self.state().told.bookings.clone();
         let seats = rows_of(&*node.read(None).await?, &table).await?;
         if context::is_alive() {
-            assert!(seats.keys().any(|row| wanted.contains(&row[0])), "booking {booking} did not get seats that are free");
+            assert!(
+                seats.keys().any(|row| wanted.contains(&row[0])),
+                "booking {booking} did not get seats that are free"
+            );
             let mut taken = BTreeMap::<usize, usize>::new();
             seats.keys().for_each(|row| *taken.entry(row[1] as usize).or_default() += 1);
             assert!(taken.values().all(|&seats| seats == SEATS_A_BOOKING), "a booking is not whole: {taken:?}");
             for (booking, took_effect) in known.into_iter().enumerate() {
-                assert!(took_effect.is_none_or(|it| it == taken.contains_key(&booking)), "booking {booking} was told wrongly");
+                assert!(
+                    took_effect.is_none_or(|it| it == taken.contains_key(&booking)),
+                    "booking {booking} was told wrongly"
+                );
             }
         }
         Ok(())
@@ -124,7 +133,8 @@ async fn under_lock(node: &Node, write: &KeyedWrite, key: i64) -> Result<Option<
     node.lock(&mut lock, wanted, IfLocked::Wait).await?;
     let stored = rows_of(&*node.read(None).await?, table).await?.into_iter().find(|(row, _)| row[0] == key);
     let changes = write.apply(stored.map(|row| record_batch(&table.signed_schema(), &[row])).as_ref())?;
-    let batches = changes.iter().flat_map(|changes| &changes.batches).map(|batch| (table.clone(), batch.clone())).collect();
+    let batches =
+        changes.iter().flat_map(|changes| &changes.batches).map(|batch| (table.clone(), batch.clone())).collect();
     node.write(batches, lock.as_ref(), allowed()).await.map(|_| changes)
 }
 

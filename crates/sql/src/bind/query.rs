@@ -61,7 +61,10 @@ impl<'a> QueryClauses<'a> {
             (locks.len() > 1, "more than one FOR UPDATE"),
             (locks.iter().any(|lock| lock.lock_type == ast::LockType::Share), "FOR SHARE"),
             (locks.iter().any(|lock| lock.nonblock == Some(ast::NonBlock::SkipLocked)), "SKIP LOCKED"),
-            (!locks.is_empty() && !matches!(**body, ast::SetExpr::Select(_) | ast::SetExpr::Query(_)), "FOR UPDATE of anything but a SELECT"),
+            (
+                !locks.is_empty() && !matches!(**body, ast::SetExpr::Select(_) | ast::SetExpr::Query(_)),
+                "FOR UPDATE of anything but a SELECT",
+            ),
         ])?;
         refuse_foreign(&[
             for_clause.is_some(),

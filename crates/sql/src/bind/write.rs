@@ -282,7 +282,8 @@ impl Binder<'_> {
 
     fn note_change(&mut self, table: &Relation, matched: &Tree, old: &[Column], new: Option<&[Scalar]>) {
         let mut key = table.layout.iter().flat_map(|layout| &layout.key);
-        self.effects.assigns_key = new.is_some_and(|new| key.any(|&at| new[at].unmarked().as_column() != Some(&old[at])));
+        self.effects.assigns_key =
+            new.is_some_and(|new| key.any(|&at| new[at].unmarked().as_column() != Some(&old[at])));
         if let Tree::Filter { input, predicates } = matched
             && let Tree::Get { .. } = **input
         {

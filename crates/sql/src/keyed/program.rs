@@ -41,7 +41,9 @@ pub enum Action {
 #[derive(Serialize, Deserialize)]
 pub enum Outcome {
     Unaffected,
-    Affected { returned: Vec<Value> },
+    Affected {
+        returned: Vec<Value>,
+    },
     /// There is too much text, so nothing was done.
     TooLarge,
 }

@@ -41,11 +41,16 @@ impl Prepared {
 
     fn add_scans(&self, tree: &Tree, scans: &mut Vec<Scan>) -> Result<()> {
         match tree {
-            Tree::Filter { input, predicates } if let Tree::Get { origin: Origin::Relation(relation), columns } = &**input => {
+            Tree::Filter { input, predicates }
+                if let Tree::Get { origin: Origin::Relation(relation), columns } = &**input =>
+            {
                 let known = Vec::from_iter(predicates.iter().filter(|it| !it.can_fail() && !it.uses_now()).cloned());
                 scans.push(Scan::of(&self.catalog, relation, columns, &known, Vec::new())?);
             }
-            Tree::Get { origin: Origin::Relation(relation) | Origin::Signed(relation) | Origin::Unsigned(relation), .. } => {
+            Tree::Get {
+                origin: Origin::Relation(relation) | Origin::Signed(relation) | Origin::Unsigned(relation),
+                ..
+            } => {
                 scans.push(Scan::everything(relation)?);
             }
             _ => tree.inputs().into_iter().try_for_each(|input| self.add_scans(input, scans))?,
