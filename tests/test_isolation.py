@@ -11,6 +11,7 @@ from psycopg import errors
 
 LEVELS = ["REPEATABLE READ", "SERIALIZABLE"]
 TABLES = ["(k INTEGER PRIMARY KEY, n INTEGER)", "(k INTEGER, n INTEGER) WITH (key = 'k')", "(k INTEGER, n INTEGER)"]
+REPLACING = f"{TABLES[0]} WITH (on_conflict = 'replace')"
 
 
 @pytest.fixture
@@ -44,8 +45,8 @@ def test_each_statement_sees_what_was_committed_before_it_unless_more_is_asked_f
     [
         *((definition, "UPDATE t SET n = n + 1 WHERE k = 1") for definition in TABLES),
         *((definition, "DELETE FROM t WHERE k = 1") for definition in TABLES),
-        (TABLES[0], "INSERT INTO t VALUES (1, 11)"),
-        (TABLES[0], "INSERT INTO t SELECT k, n + 1 FROM t"),
+        (REPLACING, "INSERT INTO t VALUES (1, 11)"),
+        (REPLACING, "INSERT INTO t SELECT k, n + 1 FROM t"),
         (TABLES[0], "INSERT INTO t VALUES (1, 0) ON CONFLICT (k) DO UPDATE SET n = t.n + 1"),
         (TABLES[0], "UPDATE t SET k = 3 WHERE k = 2"),
     ],

@@ -21,7 +21,8 @@ SCHEMA = """
     CREATE TABLE "All/types" (b BOOLEAN, s SMALLINT, i INTEGER, n BIGINT, d DECIMAL(38, 9), f DOUBLE PRECISION,
         "the text" TEXT, v VARCHAR(5), day DATE, at TIMESTAMP, atz TIMESTAMPTZ) WITH (key = 'n');
     CREATE MATERIALIZED VIEW sums AS SELECT b, sum(i) AS total FROM "All/types" GROUP BY b;
-    CREATE TABLE latest (id BIGINT PRIMARY KEY, note TEXT NOT NULL DEFAULT 'none') WITH (retain = '1 minute');
+    CREATE TABLE latest (id BIGINT PRIMARY KEY, note TEXT NOT NULL DEFAULT 'none')
+        WITH (retain = '1 minute', on_conflict = 'replace');
     CREATE TABLE empty (a TEXT);
     CREATE TABLE lines (a TEXT);
     CREATE INDEX by_note ON latest (note);

@@ -60,6 +60,7 @@ def test_a_folder_of_this_format_is_read_and_those_of_others_are_refused_untouch
         assert contents(node) == expected
         with Producer(node, "latest", "loader") as producer:
             assert producer.last_saved()["seq"] == 1
+        node.sql("INSERT INTO latest VALUES (1, 'a table of the first edition replaces')")
         assert "damaged" not in node.log()
     finally:
         node.kill()

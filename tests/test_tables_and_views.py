@@ -48,7 +48,7 @@ def test_a_retraction_may_come_before_its_insertion(cluster, db):
 
 def test_a_primary_key_makes_rows_replace_and_a_negative_count_delete(cluster, db):
     db.execute("CREATE TABLE t (k INTEGER PRIMARY KEY, v TEXT)")
-    db.execute("INSERT INTO t VALUES (1, 'a'), (2, 'b'), (1, 'c'), (3, 'd')")
+    db.execute("INSERT INTO t VALUES (2, 'b'), (1, 'c'), (3, 'd')")
     with Producer(cluster[1], "t") as producer:
         producer.send(1, {"k": [2, 3, 3], "v": ["other", "e", "f"], "_diff": [-1, 1, 1]})
         producer.send(2, {"k": [3, 9], "v": ["g", "absent"], "_diff": [1, -1]})

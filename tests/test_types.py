@@ -209,7 +209,8 @@ def test_the_last_flag_decides_whether_case_matters(cluster, postgres):
 def test_equal_values_are_never_two_keys(db):
     with pytest.raises(psycopg.errors.FeatureNotSupported):
         db.execute("CREATE TABLE plans (name TEXT, term INTERVAL, PRIMARY KEY (name, term))")
-    db.execute("CREATE TABLE points (x FLOAT8 PRIMARY KEY); INSERT INTO points VALUES (0), ('NaN')")
+    db.execute("CREATE TABLE points (x FLOAT8 PRIMARY KEY) WITH (on_conflict = 'replace')")
+    db.execute("INSERT INTO points VALUES (0), ('NaN')")
     with db.transaction():
         with db.cursor().copy("COPY points FROM STDIN (FORMAT BINARY)") as rows:
             rows.set_types(["float8"])

@@ -27,7 +27,7 @@ EARLY_ROWS = """
     INSERT INTO latest SELECT id, 'note ' || id % 7 FROM generate_series(1, 2000) AS id"""
 LATE_ROWS = """
     INSERT INTO kinds (t, i, _diff) VALUES ('twice', 5, 2);
-    INSERT INTO latest VALUES (1, 'changed');
+    UPDATE latest SET note = 'changed' WHERE id = 1;
     DELETE FROM latest WHERE id > 1990"""
 
 
