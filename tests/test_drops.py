@@ -148,7 +148,7 @@ def test_a_commit_whose_lock_was_lost_does_not_drop_the_rows_that_came_since(sta
         db.execute("BEGIN ISOLATION LEVEL SERIALIZABLE; DELETE FROM t; DROP TABLE t")
         cluster[2].kill()
         eventually(lambda: cluster[1].sql("INSERT INTO t VALUES (1) RETURNING a"))
-        with pytest.raises(errors.SerializationFailure, match="lock on the tables was lost"):
+        with pytest.raises(errors.SerializationFailure, match="lock was lost"):
             db.execute("COMMIT")
         assert rows(db, "SELECT DISTINCT a FROM t") == [(1,)]
 

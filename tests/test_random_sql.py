@@ -108,7 +108,7 @@ def test_random_queries_of_now_agree_with_postgresql_while_their_rows_fall_due(p
         for name, query in views.items():
             ours.must(f"CREATE MATERIALIZED VIEW {name} AS {query.sql()}")
         for _ in range(10):
-            ours.must("BEGIN")
+            ours.must("BEGIN ISOLATION LEVEL REPEATABLE READ")
             ((now,),) = ours.must("SELECT now()")
             for name, query in views.items():
                 timed = (

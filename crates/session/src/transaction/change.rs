@@ -40,14 +40,14 @@ impl Transaction {
     /// If it reads, it is planned again for the catalog of its time. `reach` is from [`Self::reach`].
     pub async fn change(
         &mut self,
-        plan: Arc<Prepared>,
+        mut plan: Arc<Prepared>,
         reach: Option<Reach>,
         plan_again: impl Fn(&Arc<Catalog>) -> Result<Arc<Prepared>>,
         parameters: &[ScalarValue],
     ) -> Result<(u64, Vec<RecordBatch>)> {
-        let table = plan.target().ok_or_else(|| Error::internal("a write has no table"))?;
+        let table = &plan.target().cloned().ok_or_else(|| Error::internal("a write has no table"))?;
         self.note_use(table)?;
-        let changes = match self.work_out(plan.clone(), reach, plan_again, parameters).await {
+        let changes = match self.work_out(&mut plan, reach, plan_again, parameters).await {
             Ok(changes) => changes,
             Err(error) => return Err(replaced::explain(&self.node, &plan, error).await),
         };
@@ -58,9 +58,10 @@ impl Transaction {
         Ok((changes.rows, changes.returned))
     }
 
+    /// Leaves in `plan` the one that it ran.
     async fn work_out(
         &mut self,
-        plan: Arc<Prepared>,
+        plan: &mut Arc<Prepared>,
         reach: Option<Reach>,
         plan_again: impl Fn(&Arc<Catalog>) -> Result<Arc<Prepared>>,
         parameters: &[ScalarValue],
@@ -69,7 +70,7 @@ impl Transaction {
             return plan.write(None, parameters, self.room_bytes()).await;
         }
         if let Some(reach) = &reach {
-            self.lock(reach, &plan).await?;
+            self.lock(reach, plan).await?;
         }
         // The other levels must note what is read, which a plan's scans do.
         if let Some(Reach::OneKey(write)) = reach.filter(|_| !self.mode().isolation.repeats_reads())
@@ -83,7 +84,8 @@ impl Transaction {
             return Err(Error::new(SqlState::SERIALIZATION_FAILURE, "the table was replaced during the statement"));
         }
         let source = self.source(reading, &latest)?;
-        latest.write(Some(source), parameters, self.room_bytes()).await
+        *plan = latest;
+        plan.write(Some(source), parameters, self.room_bytes()).await
     }
 
     /// Before a query that has `FOR UPDATE` takes its time.
