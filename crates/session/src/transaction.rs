@@ -17,10 +17,12 @@ mod commit;
 mod overlay;
 mod unique;
 mod validate;
+mod waits;
 mod write_set;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use arrow::array::{Array, RecordBatch};
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
@@ -34,6 +36,7 @@ use crate::replaced::Used;
 use change::Fetched;
 use overlay::Overlay;
 use validate::{Checks, ReadSet};
+use waits::Waits;
 use write_set::WriteSet;
 
 /// The most that one statement or transaction may write, as Arrow holds it.
@@ -79,8 +82,7 @@ pub struct Mode {
 pub struct Transaction {
     frontend: Arc<Frontend>,
     node: Node,
-    /// Fails once the statement now running has been cancelled, or has timed out.
-    is_wanted: Box<dyn Fn() -> Result<()> + Send + Sync>,
+    waits: Waits,
     caller: Caller,
     memory: MemoryReservation,
     /// What the connection's default was at the transaction's first statement.
@@ -136,7 +138,7 @@ impl Transaction {
         Self {
             frontend: frontend.clone(),
             node: frontend.node.clone(),
-            is_wanted: Box::new(|| Ok(())),
+            waits: Waits { node: frontend.node.clone(), is_wanted: Box::new(|| Ok(())), lock_timeout: None },
             caller,
             memory,
             default_mode: Mode::default(),
@@ -146,7 +148,11 @@ impl Transaction {
 
     /// Lets `is_wanted` end a commit that waits for another's lock.
     pub fn while_wanted(self, is_wanted: impl Fn() -> Result<()> + Send + Sync + 'static) -> Self {
-        Self { is_wanted: Box::new(is_wanted), ..self }
+        Self { waits: Waits { is_wanted: Box::new(is_wanted), ..self.waits }, ..self }
+    }
+
+    pub fn set_lock_timeout(&mut self, limit: Option<Duration>) {
+        self.waits.lock_timeout = limit;
     }
 
     pub fn set_caller(&mut self, caller: Caller) {

@@ -17,7 +17,7 @@ use repr::{ArrangementId, RelationId};
 use crate::bind::RowChange;
 use crate::kernel::storable;
 use crate::scalar::{Column, Scalar, build};
-use crate::{Catalog, Changes, Error, Kind, Layout, Relation, Result};
+use crate::{Catalog, Changes, Error, Kind, Layout, Relation, Result, SqlType};
 use program::{Action, Outcome, Program, Value};
 
 pub struct KeyedWrite {
@@ -41,7 +41,7 @@ impl KeyedWrite {
         let returned = returned
             .iter()
             .zip(schema.fields())
-            .map(|(value, field)| build::cast(value.without_marks(), field.data_type()));
+            .map(|(value, field)| build::cast(value.without_marks(), &SqlType::of_field(field)));
         let returning = returned.map(|value| defined(&value, &definitions)).collect::<Option<_>>()?;
 
         let mut if_absent = None;
@@ -71,7 +71,7 @@ impl KeyedWrite {
                         assignments.push((position, defined(value, &definitions)?));
                     }
                 }
-                if assignments.iter().any(|(position, value)| key.get(*position).is_some_and(|old| old != value)) {
+                if assignments.iter().any(|(position, value)| key.get(*position).is_some_and(|old| old.as_literal() != value.as_literal())) {
                     return None;
                 }
                 assignments.retain(|(position, _)| *position >= key.len());

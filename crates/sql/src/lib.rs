@@ -28,6 +28,7 @@ mod statement;
 mod types;
 pub mod under_way;
 pub mod visit;
+mod zone;
 
 pub use bind::{Environment, OwnRules};
 pub use catalog::{
@@ -41,13 +42,13 @@ pub use evaluator::evaluator_id;
 pub use identity::Identity;
 pub use kernel::{Syntax, convert, text_bytes};
 pub use keyed::KeyedWrite;
-pub use repr::{Error, Result, SqlState};
+pub use repr::{Error, Result, SqlState, SqlType};
 pub use scan::{Scan, SignedStream, Source};
 pub use session::{Changes, Prepared, Reach, RowStream, Session, answer};
 pub use statement::{Alter, CopyFrom, CopyOptions, CopyTo, Moment, Query, Statement, Subscribe, Verb, Write, parse};
 pub use statement::{DropProducer, Password, UserAction, UserChange, identifier, parse_expression};
 pub use statement::{printable, quote_identifier, quote_literal, with_name};
-pub use types::{TextType, canonical};
+pub use zone::{Zone, zone_data_version};
 
 /// The syntax tree that statements are made of.
 pub use datafusion::sql::sqlparser::ast;

@@ -36,9 +36,9 @@ use crate::kernel::{convert, text_bytes};
 use crate::logical_plan::{Counts, Origin, Tree};
 use crate::scalar::{Scalar, build};
 use crate::statement::write_in;
-use crate::types::TextType;
 use crate::{
-    Catalog, Error, Kind, Moment, Relation, Result, Scan, Source, SqlState, Statement, Verb, Write, ast, types,
+    Catalog, Error, Kind, Moment, Relation, Result, Scan, Source, SqlState, SqlType, Statement, Verb, Write, Zone, ast,
+    types,
 };
 use execute::Executor;
 use pace::run_plan;
@@ -52,6 +52,7 @@ pub type RowStream = BoxStream<'static, Result<RecordBatch>>;
 /// What one-off statements run in.
 #[derive(Clone)]
 pub struct Session {
+    zone: Zone,
     state: Arc<SessionState>,
 }
 
@@ -59,6 +60,7 @@ pub struct Session {
 pub struct Prepared {
     catalog: Arc<Catalog>,
     state: Arc<SessionState>,
+    zone: Zone,
     statement: Statement,
     /// With its parameters and the time unknown.
     bound: Bound,
@@ -66,8 +68,8 @@ pub struct Prepared {
     draws_constants: bool,
     moves_keys: bool,
     effects: Effects,
-    parameter_types: Vec<DataType>,
-    parameter_texts: Vec<Option<TextType>>,
+    parameter_types: Vec<SqlType>,
+    declared_types: Vec<Option<SqlType>>,
     reads: Vec<Arc<Relation>>,
     /// The relations that it names, plain views among them. What those are made from is older, and outlives them.
     named: Vec<Arc<Relation>>,
@@ -129,11 +131,22 @@ impl Default for Session {
         options.optimizer.enable_dynamic_filter_pushdown = false;
         let state = SessionStateBuilder::new_with_default_features().with_config(config);
         let state = state.with_physical_optimizer_rules(rules::all());
-        Self { state: Arc::new(state.with_runtime_env(runtime.expect("with no disk, nothing can fail")).build()) }
+        Self {
+            zone: Zone::default(),
+            state: Arc::new(state.with_runtime_env(runtime.expect("with no disk, nothing can fail")).build()),
+        }
     }
 }
 
 impl Session {
+    pub fn set_zone(&mut self, zone: Zone) {
+        self.zone = zone;
+    }
+
+    pub fn zone(&self) -> &Zone {
+        &self.zone
+    }
+
     /// A session whose queries can use `environment` too.
     pub fn with_environment(&self, environment: crate::Environment) -> Self {
         let mut session = self.clone();
@@ -146,34 +159,17 @@ impl Session {
         &self,
         catalog: &Arc<Catalog>,
         statement: &Statement,
-        declared: &[Option<DataType>],
-    ) -> Result<Prepared> {
-        self.prepare_with_texts(catalog, statement, declared, &[])
-    }
-
-    /// The same for a client that tells `TEXT`, `VARCHAR` and `CHAR` apart. `texts` has an entry for each parameter.
-    pub fn prepare_with_texts(
-        &self,
-        catalog: &Arc<Catalog>,
-        statement: &Statement,
-        declared: &[Option<DataType>],
-        texts: &[Option<TextType>],
+        declared: &[Option<SqlType>],
     ) -> Result<Prepared> {
         let (prepared, size_bytes) =
-            budget::measured(|| Planning::Statement.run(|| self.bind(catalog, statement, declared, texts)));
+            budget::measured(|| Planning::Statement.run(|| self.bind(catalog, statement, declared)));
         let prepared = prepared?;
         Ok(Prepared { size_bytes, _memory: Kept::of(size_bytes)?, ..prepared })
     }
 
-    fn bind(
-        &self,
-        catalog: &Arc<Catalog>,
-        statement: &Statement,
-        declared: &[Option<DataType>],
-        texts: &[Option<TextType>],
-    ) -> Result<Prepared> {
-        let mut binder = Binder::new(catalog, Some(&self.state));
-        binder.parameter_texts = texts;
+    fn bind(&self, catalog: &Arc<Catalog>, statement: &Statement, declared: &[Option<SqlType>]) -> Result<Prepared> {
+        let mut binder = Binder::new(catalog, Some(&self.state)).in_zone(&self.zone);
+        binder.declared_types = declared;
         binder.parameter_types = declared.iter().map(|declared| declared.as_ref().map(types::of_parameter)).collect();
         let (bound, target) = bind(&mut binder, statement)?;
         let mut parameter_types = binder.parameter_types;
@@ -181,7 +177,7 @@ impl Session {
         | Statement::Subscribe(crate::Subscribe { after: Some(Moment::Parameter(index)), .. }) = statement
         {
             parameter_types.resize(parameter_types.len().max(index + 1), None);
-            parameter_types[*index].get_or_insert(DataType::Int64);
+            parameter_types[*index].get_or_insert(SqlType::Int64);
         }
         let reads = bound.tree.operators().into_iter().filter_map(|operator| match operator {
             Tree::Get {
@@ -197,11 +193,12 @@ impl Session {
             draws_constants: binder.drawn_constants > 0,
             moves_keys: binder.moves_keys,
             effects: Effects { row_change: None, ..binder.effects },
-            parameter_types: parameter_types.into_iter().map(|decided| decided.unwrap_or(DataType::Utf8)).collect(),
-            parameter_texts: texts.to_vec(),
+            parameter_types: parameter_types.into_iter().map(|decided| decided.unwrap_or(SqlType::Text)).collect(),
+            declared_types: declared.to_vec(),
             catalog: catalog.clone(),
             statement: statement.clone(),
             state: self.state.clone(),
+            zone: self.zone.clone(),
             bound,
             target,
             size_bytes: 0,
@@ -261,12 +258,19 @@ impl Prepared {
         let computed = self.schema_of_answer(&bound)?;
         let pairs = promised.fields().iter().zip(&computed.fields()[self.written_columns()..]);
         let fields = pairs.map(|(promised, computed)| match (promised.data_type(), computed.data_type()) {
-            (guess @ DataType::Decimal128(..), needed) if !types::always_converts(needed, guess) => {
+            (guess @ DataType::Decimal128(..), needed)
+                if !types::always_converts(&SqlType::of(needed), &SqlType::of(guess)) =>
+            {
                 Arc::new(promised.as_ref().clone().with_data_type(needed.clone()))
             }
             _ => promised.clone(),
         });
         Ok(Arc::new(Schema::new(Vec::from_iter(fields))))
+    }
+
+    /// The zone that it was prepared in.
+    pub fn zone(&self) -> &Zone {
+        &self.zone
     }
 
     /// The memory that it keeps.
@@ -293,7 +297,7 @@ impl Prepared {
     }
 
     /// A value may be given in this type, as a decimal of any scale, or as text, which is read as a quoted literal is.
-    pub fn parameter_types(&self) -> &[DataType] {
+    pub fn parameter_types(&self) -> &[SqlType] {
         &self.parameter_types
     }
 
@@ -346,9 +350,9 @@ impl Prepared {
     }
 
     fn binder<'a>(&'a self, parameters: &'a [ScalarValue]) -> Binder<'a> {
-        let mut binder = Binder::new(&self.catalog, Some(&self.state));
+        let mut binder = Binder::new(&self.catalog, Some(&self.state)).in_zone(&self.zone);
         binder.parameter_types = self.parameter_types.iter().cloned().map(Some).collect();
-        binder.parameter_texts = &self.parameter_texts;
+        binder.declared_types = &self.declared_types;
         binder.parameters = Some(parameters);
         binder.moves_keys = self.moves_keys;
         binder
@@ -409,7 +413,7 @@ impl Prepared {
                 ScalarValue::iter_to_array(rows.iter().filter_map(|row| row[index].as_literal()).cloned())
             };
             let columns =
-                schema.fields().iter().enumerate().map(|(index, field)| convert(&column(index)?, field.data_type()));
+                schema.fields().iter().enumerate().map(|(index, field)| convert(&column(index)?, &SqlType::of(field.data_type())));
             let batch = RecordBatch::try_new(schema.clone(), columns.collect::<Result<_>>()?)?;
             return Ok(futures::stream::iter([Ok(batch)]).boxed());
         }
@@ -420,8 +424,11 @@ impl Prepared {
         let plan = Planning::Statement.run(|| Executor::new(&self.catalog, &self.state, source, counts).plan(bound))?;
         let batches = run_plan(&plan, &self.state).await?;
         let promised = move |batch: RecordBatch| {
-            let columns =
-                batch.columns().iter().zip(schema.fields()).map(|(array, field)| convert(array, field.data_type()));
+            let columns = batch
+                .columns()
+                .iter()
+                .zip(schema.fields())
+                .map(|(array, field)| convert(array, &SqlType::of(field.data_type())));
             let rows = RecordBatchOptions::new().with_row_count(Some(batch.num_rows()));
             Ok(RecordBatch::try_new_with_options(schema.clone(), columns.collect::<Result<_>>()?, &rows)?)
         };
@@ -543,7 +550,7 @@ impl Prepared {
                     let schema = self.schema_for(parameters)?;
                     let promised = outputs.into_iter().zip(schema.fields());
                     let outputs =
-                        promised.map(|((name, output), field)| (name, build::cast(output, field.data_type())));
+                        promised.map(|((name, output), field)| (name, build::cast(output, &SqlType::of_field(field))));
                     return Scan::of(&self.catalog, relation, columns, filters, outputs.collect());
                 }
                 Tree::Join(_) => return Err(refusal("a join or a subquery")),

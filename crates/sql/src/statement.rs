@@ -19,6 +19,7 @@ use datafusion::sql::sqlparser::parser::Parser;
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
 pub use producer::DropProducer;
 use repr::Time;
+pub(crate) use spelling::with_option;
 pub use spelling::{printable, quote_identifier, quote_literal, with_name};
 pub use subscribe::Subscribe;
 pub use user::{Password, UserAction, UserChange};
@@ -105,6 +106,8 @@ pub struct Alter {
     pub ast: Box<ast::Statement>,
     /// The statement as it was written, which is what the catalog keeps.
     pub(crate) text: String,
+    /// That of the session which runs it.
+    pub zone: crate::Zone,
     /// The current one, unless the statement starts as `EDITION 1 CREATE` does. That is no part of `text`.
     pub(crate) edition: Edition,
 }
@@ -330,7 +333,13 @@ impl Statement {
             Ast::Drop { object_type: ObjectType::Index, .. } => "DROP INDEX",
             _ => return Ok(Self::Other(Box::new(statement))),
         };
-        Ok(Self::Alter(Alter { tag, ast: Box::new(statement), text: text(), edition: Edition::CURRENT }))
+        Ok(Self::Alter(Alter {
+            tag,
+            ast: Box::new(statement),
+            text: text(),
+            zone: crate::Zone::default(),
+            edition: Edition::CURRENT,
+        }))
     }
 
     /// As in PostgreSQL, `STDIN` and `STDOUT` both mean the client, and only `TO` or `FROM` says which way rows go.

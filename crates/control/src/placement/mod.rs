@@ -5,8 +5,10 @@
 //! Copies are on different machines, except that a moving shard keeps its old ones until it switches, and that an
 //! owner which can't save its own has a stand-in ([`stand_ins`]).
 
+mod affinity;
 mod balance;
 mod neighbours;
+mod spread;
 mod stand_ins;
 #[cfg(test)]
 mod tests;
@@ -40,6 +42,8 @@ pub(crate) struct Site<'a> {
     pub passed_over: &'a BTreeSet<Address>,
     /// Whether some are passed over, or were in the last generation. Shares may be uneven then.
     pub is_uneven: bool,
+    /// Members that were not in the last generation, with the key hashes that their disks have snapshots of.
+    pub returning: Vec<(NodeId, HashRanges)>,
 }
 
 impl<'a> Site<'a> {
@@ -52,6 +56,7 @@ impl<'a> Site<'a> {
             copies: topology.copies,
             passed_over,
             is_uneven,
+            returning: Vec::new(),
         }
     }
 }
@@ -80,6 +85,8 @@ pub(crate) fn repair(old: &Topology, site: &Site, unloadable: &HashRanges) -> Ve
     let holders = |shard: &Shard| Holders {
         copies: shard.copies.iter().filter_map(|it| Some(Replica { node: renamed[it.node.index()]?, ..*it })).collect(),
         former: shard.former.iter().filter_map(|address| ids.get(address).copied()).collect(),
+        goal_owner: shard.goal.as_ref().and_then(|goal| renamed[goal.owner.node.index()]),
+        goal_replicas: shard.goal.iter().flat_map(|goal| &goal.copies).filter_map(|it| renamed[it.index()]).collect(),
     };
     let holders: Vec<_> = old.shards.iter().map(holders).collect();
 
@@ -89,6 +96,11 @@ pub(crate) fn repair(old: &Topology, site: &Site, unloadable: &HashRanges) -> Ve
     let mut sets: Vec<_> =
         owners.iter().zip(&holders).map(|(owner, held)| ring.apart(owner.node, held.best_first(), count)).collect();
     ring.complete(&mut sets, count);
+    let grown = site.members.iter().zip(0..).any(|(_, id)| !renamed.contains(&Some(NodeId(id))));
+    let moving = old.shards.iter().any(|shard| shard.goal.is_some());
+    if grown || moving {
+        spread::spread_fills(site, &ring, &holders, &mut sets);
+    }
 
     let mut shards = Vec::with_capacity(sets.len());
     for (((was, owner), mut set), held) in old.shards.iter().zip(owners).zip(sets).zip(&holders) {
@@ -101,8 +113,6 @@ pub(crate) fn repair(old: &Topology, site: &Site, unloadable: &HashRanges) -> Ve
         let copies = set.into_iter().map(|node| held.replica_on(node)).collect();
         shards.push((Shard { range: was.range, owner, copies, former, goal: None }, held));
     }
-    let grown = site.members.iter().zip(0..).any(|(_, id)| !renamed.contains(&Some(NodeId(id))));
-    let moving = old.shards.iter().any(|shard| shard.goal.is_some());
     if grown || moving || site.is_uneven || !site.draining.is_empty() || loads.is_lopsided() {
         shards = set_goals(shards, site, &ring, loads);
     }
@@ -128,6 +138,14 @@ pub(crate) fn can_relieve(topology: &Topology, unloadable: &HashRanges) -> bool 
 pub(crate) fn can_switch(topology: &Topology) -> bool {
     topology.shards.iter().any(|shard| shard.goal.is_some())
         && topology.shards.iter().all(|shard| shard.goal.is_none() || is_filled(topology, shard))
+}
+
+/// Of the shards that are to change owners: how many have every copy that they need, and how many don't.
+pub(crate) fn filled_and_filling(topology: &Topology) -> (usize, usize) {
+    let changes_owner = |shard: &&Shard| shard.goal.as_ref().is_some_and(|goal| goal.owner != shard.owner);
+    let moving = topology.shards.iter().filter(changes_owner);
+    let filled = moving.clone().filter(|shard| is_filled(topology, shard)).count();
+    (filled, moving.count() - filled)
 }
 
 /// Switches filled shards to their goals.
@@ -159,6 +177,9 @@ fn is_filled(topology: &Topology, shard: &Shard) -> bool {
 struct Holders {
     copies: Vec<Replica>,
     former: Vec<NodeId>,
+    /// Where it was moving, if it was.
+    goal_owner: Option<NodeId>,
+    goal_replicas: Vec<NodeId>,
 }
 
 impl Holders {
@@ -225,7 +246,8 @@ fn set_goals<'a>(
         let pieces = shard.range.split(loads.pieces_for(shard.range));
         split.extend(pieces.map(|range| (Shard { range, ..shard.clone() }, held)));
     }
-    let mut owners = loads.balance(&split.iter().map(|(shard, _)| (shard.range, shard.owner)).collect::<Vec<_>>());
+    let owned = Vec::from_iter(split.iter().map(|(shard, _)| (shard.range, shard.owner)));
+    let mut owners = loads.balance(&owned, &affinity::offers(site, ring, &split));
     // A whole copy that the repair has left out comes back as it was.
     let as_held = |(shard, held): &(Shard, &Holders)| Shard { copies: held.copies.clone(), ..shard.clone() };
     let as_held = Vec::from_iter(split.iter().map(as_held));
@@ -233,7 +255,10 @@ fn set_goals<'a>(
     let holding = |(shard, held): &(Shard, &Holders)| {
         held.best_first().chain(shard.copies.iter().map(|copy| copy.node)).collect::<Vec<_>>()
     };
-    let mut sets = ring.ideal(owners.iter().map(|owner| owner.node).zip(split.iter().map(holding)).collect());
+    let preferred = |(owner, (shard, held)): (&Owner, &(Shard, &Holders))| {
+        (owner.node, affinity::replicas(site, shard, held, owner.node))
+    };
+    let mut sets = ring.ideal(owners.iter().zip(&split).map(preferred).collect());
     let mut uses = BTreeMap::new();
     for ((shard, holders), set) in as_held.iter().zip(split.iter().map(holding)).zip(&mut sets) {
         stand_ins::amend_replicas(site, shard, set, &holders, ring.neighbours(set[0]), &mut uses);

@@ -28,6 +28,10 @@ impl LockSet {
         self.0.is_empty()
     }
 
+    pub fn tables(&self) -> impl Iterator<Item = RelationId> {
+        self.0.keys().copied()
+    }
+
     /// A table that only its own transaction can see yet needs no lock.
     pub fn add_table(&mut self, table: RelationId) {
         if !table.is_provisional() {

@@ -105,7 +105,7 @@ impl Transaction {
             }
         }
         let if_locked = if plan.waits_for_locks() { IfLocked::Wait } else { IfLocked::Fail };
-        self.node.lock(&mut self.state.lock, wanted, if_locked).await?;
+        self.waits.lock(&mut self.state.lock, wanted, if_locked).await?;
         if !self.has_fixed_time() {
             self.state.reading = None;
         } else if let (Some(snapshot), Reach::Scans(scans)) = (&self.state.reading, reach) {
@@ -156,7 +156,7 @@ impl Transaction {
                 by_table.entry(write.table().id).or_default().push(write);
             }
         }
-        self.node.lock(&mut self.state.lock, wanted, IfLocked::Wait).await?;
+        self.waits.lock(&mut self.state.lock, wanted, IfLocked::Wait).await?;
         let reading = self.reading().await?;
         let mut fetched_bytes = 0;
         by_table.retain(|table, _| !table.is_provisional());

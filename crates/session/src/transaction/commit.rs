@@ -4,9 +4,7 @@
 //! means that nothing was done.
 
 use std::collections::BTreeSet;
-use std::convert::Infallible;
-use std::sync::{Arc, OnceLock};
-use std::time::Duration;
+use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use datafusion::execution::memory_pool::MemoryReservation;
@@ -18,9 +16,6 @@ use super::validate::{Checks, conflict};
 use super::write_set::{WriteSet, Writes, coalesced};
 use super::{Isolation, State, Transaction};
 use crate::replaced;
-
-/// How often a commit that waits for a lock asks whether it is still wanted.
-const WANTED_PERIOD: Duration = Duration::from_millis(50);
 
 impl Transaction {
     /// Ends the transaction, whatever the outcome.
@@ -46,7 +41,7 @@ impl Transaction {
     ) -> Result<Option<(u64, Vec<RecordBatch>)>> {
         assert!(self.is_blank(), "a write by key commits alone");
         let is_held_back = || self.node.is_locked(write.table().id);
-        match self.write_while_wanted(is_held_back, |permission| self.node.write_by_key(write, permission)).await {
+        match self.waits.write(self.caller.permission(), is_held_back, |permission| self.node.write_by_key(write, permission)).await {
             Ok(changes) => Ok(changes.inspect(|_| self.roll_back()).map(|changes| (changes.rows, changes.returned))),
             Err(error) => Err(replaced::explain(&self.node, plan, error).await),
         }
@@ -127,7 +122,7 @@ impl Transaction {
         if wanted.is_empty() || state.lock.as_ref().is_some_and(is_unchanged) {
             return Ok(());
         }
-        match self.lock_while_wanted(state, wanted).await {
+        match self.waits.lock(&mut state.lock, wanted, IfLocked::Wait).await {
             Err(error) if error.sqlstate == node::DEADLOCK => {
                 return Err(conflict("concurrent update", error.detail.unwrap_or_default()));
             }
@@ -169,58 +164,14 @@ impl Transaction {
                 self.node.write(writes.clone(), lock, permission).await
             }
         };
-        self.write_while_wanted(is_held_back, write).await.map(drop)
+        self.waits.write(self.caller.permission(), is_held_back, write).await.map(drop)
     }
 
     /// Waits in turn for what `writes` change, unless it is locked already.
     async fn lock_written(&self, state: &mut State, writes: &Writes) -> Result<()> {
         let mut wanted = LockSet::default();
         writes.iter().for_each(|(table, signed)| wanted.add_rows(table, signed));
-        self.lock_while_wanted(state, wanted).await
-    }
-
-    async fn lock_while_wanted(&self, state: &mut State, wanted: LockSet) -> Result<()> {
-        tokio::select! {
-            biased;
-            locked = self.node.lock(&mut state.lock, wanted, IfLocked::Wait) => locked,
-            error = self.unwanted(|| true) => Err(error),
-        }
-    }
-
-    /// A write that another's lock holds back is withdrawn by taking its permission away. That is asked for as the
-    /// write goes into a tick, so one that is in a tick already runs to its end.
-    async fn write_while_wanted<T, F: Future<Output = Result<T>>>(
-        &self,
-        is_held_back: impl Fn() -> bool,
-        write: impl FnOnce(node::Permission) -> F,
-    ) -> Result<T> {
-        let withdrawal = Arc::new(OnceLock::<Error>::new());
-        let permission: node::Permission = {
-            let withdrawal = withdrawal.clone();
-            let is_allowed = self.caller.permission();
-            Arc::new(move |catalog| withdrawal.get().map_or_else(|| is_allowed(catalog), |why| Err(why.clone())))
-        };
-        let withdraw = async {
-            _ = withdrawal.set(self.unwanted(is_held_back).await);
-            std::future::pending::<Infallible>().await
-        };
-        tokio::select! {
-            biased;
-            outcome = write(permission) => outcome,
-            never = withdraw => match never {},
-        }
-    }
-
-    /// Returns once the statement has been cancelled or has timed out, and `may_stop`.
-    async fn unwanted(&self, may_stop: impl Fn() -> bool) -> Error {
-        loop {
-            tokio::time::sleep(WANTED_PERIOD).await;
-            if let Err(why) = (self.is_wanted)()
-                && may_stop()
-            {
-                return why;
-            }
-        }
+        self.waits.lock(&mut state.lock, wanted, IfLocked::Wait).await
     }
 }
 

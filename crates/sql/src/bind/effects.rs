@@ -53,7 +53,7 @@ impl Bound {
                 literals.iter_mut().for_each(|row| row.push(output.clone()));
             } else {
                 let position = columns.iter().position(|column| Some(column) == output.as_column())?;
-                let cells = rows.iter().map(|row| Scalar::Literal(row[position].clone()));
+                let cells = rows.iter().map(|row| Scalar::Literal(row[position].clone(), output.data_type()));
                 literals.iter_mut().zip(cells).for_each(|(row, cell)| row.push(cell));
             }
         }

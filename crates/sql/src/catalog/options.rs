@@ -7,7 +7,7 @@ use datafusion::common::ScalarValue;
 use crate::scalar::{Evaluator, build};
 use crate::statement::identifier;
 use crate::types::INTERVAL;
-use crate::{Error, Result, SqlState, ast};
+use crate::{Error, Result, SqlState, Zone, ast};
 
 #[derive(Default)]
 pub struct Options {
@@ -15,6 +15,7 @@ pub struct Options {
     pub retain: Option<Duration>,
     /// Whether `on_conflict` is `'replace'`, and not `'error'`.
     pub replaces: Option<bool>,
+    pub zone: Option<Zone>,
 }
 
 impl Options {
@@ -35,6 +36,7 @@ impl Options {
             };
             let text = value.value.clone().into_string().ok_or_else(invalid)?;
             match identifier(key).as_str() {
+                "timezone" if parsed.zone.is_none() => parsed.zone = Some(Zone::parse(&text)?),
                 "key" if parsed.key.is_none() => parsed.key = Some(text.split(',').map(column_name).collect()),
                 "retain" if parsed.retain.is_none() => parsed.retain = Some(duration(&text).ok_or_else(invalid)?),
                 "on_conflict" if parsed.replaces.is_none() => match text.to_ascii_lowercase().as_str() {

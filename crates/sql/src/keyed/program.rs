@@ -3,7 +3,6 @@
 //! A row has the columns of the table's arrangement, and expressions know them by those positions.
 
 use arrow::array::RecordBatch;
-use arrow::datatypes::DataType;
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::Operator;
 use serde::{Deserialize, Serialize};
@@ -103,12 +102,12 @@ impl Program {
 
 /// Whether one part of an expression costs about the size of its arguments, and gives the same on any node.
 fn is_quick(part: &Scalar) -> bool {
-    can_be_stored(&part.data_type())
+    can_be_stored(&part.data_type().arrow())
         && match part.as_call() {
             None => true,
             Some((Op::Now | Op::Random(_), _)) => false,
             Some((Op::Case | Op::Coalesce | Op::Infix(Operator::StringConcat) | Op::Kernel(Kernel::Cast), _)) => true,
-            Some((op, _)) => part.data_type() != DataType::Utf8 && !may_search(op),
+            Some((op, _)) => !part.is_text() && !may_search(op),
         }
 }
 
@@ -117,7 +116,7 @@ fn text_bytes<'a>(values: impl IntoIterator<Item = &'a ScalarValue>) -> usize {
 }
 
 fn evaluate(scalar: &Scalar, row: &[ScalarValue]) -> Result<ScalarValue> {
-    Evaluator::constant(&scalar.rewrite(&|part| Some(Scalar::Literal(row[part.as_column()?.id].clone()))))
+    Evaluator::constant(&scalar.rewrite(&|part| Some(Scalar::Literal(row[part.as_column()?.id].clone(), part.data_type()))))
 }
 
 /// `row` as a signed batch, if it keeps the table's constraints.

@@ -108,7 +108,7 @@ impl Reader {
         let mut fields = self.fields.clone();
         let mut columns = Vec::new();
         for (field, column) in fields.iter().zip(rows.columns()) {
-            columns.push(sql::convert(column, field.data_type())?);
+            columns.push(sql::convert(column, &sql::SqlType::of(field.data_type()))?);
         }
         if let Some(index) = &self.index {
             fields.push(Arc::new(Field::new(&index.name, DataType::Int64, false)));
