@@ -71,7 +71,9 @@ impl KeyedWrite {
                         assignments.push((position, defined(value, &definitions)?));
                     }
                 }
-                if assignments.iter().any(|(position, value)| key.get(*position).is_some_and(|old| old.as_literal() != value.as_literal())) {
+                if assignments.iter().any(|(position, value)| {
+                    key.get(*position).is_some_and(|old| old.as_literal() != value.as_literal())
+                }) {
                     return None;
                 }
                 assignments.retain(|(position, _)| *position >= key.len());

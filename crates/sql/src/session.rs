@@ -412,8 +412,11 @@ impl Prepared {
             let column = |index: usize| {
                 ScalarValue::iter_to_array(rows.iter().filter_map(|row| row[index].as_literal()).cloned())
             };
-            let columns =
-                schema.fields().iter().enumerate().map(|(index, field)| convert(&column(index)?, &SqlType::of(field.data_type())));
+            let columns = schema
+                .fields()
+                .iter()
+                .enumerate()
+                .map(|(index, field)| convert(&column(index)?, &SqlType::of(field.data_type())));
             let batch = RecordBatch::try_new(schema.clone(), columns.collect::<Result<_>>()?)?;
             return Ok(futures::stream::iter([Ok(batch)]).boxed());
         }

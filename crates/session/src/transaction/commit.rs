@@ -41,7 +41,11 @@ impl Transaction {
     ) -> Result<Option<(u64, Vec<RecordBatch>)>> {
         assert!(self.is_blank(), "a write by key commits alone");
         let is_held_back = || self.node.is_locked(write.table().id);
-        match self.waits.write(self.caller.permission(), is_held_back, |permission| self.node.write_by_key(write, permission)).await {
+        match self
+            .waits
+            .write(self.caller.permission(), is_held_back, |permission| self.node.write_by_key(write, permission))
+            .await
+        {
             Ok(changes) => Ok(changes.inspect(|_| self.roll_back()).map(|changes| (changes.rows, changes.returned))),
             Err(error) => Err(replaced::explain(&self.node, plan, error).await),
         }

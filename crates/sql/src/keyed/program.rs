@@ -116,7 +116,9 @@ fn text_bytes<'a>(values: impl IntoIterator<Item = &'a ScalarValue>) -> usize {
 }
 
 fn evaluate(scalar: &Scalar, row: &[ScalarValue]) -> Result<ScalarValue> {
-    Evaluator::constant(&scalar.rewrite(&|part| Some(Scalar::Literal(row[part.as_column()?.id].clone(), part.data_type()))))
+    Evaluator::constant(
+        &scalar.rewrite(&|part| Some(Scalar::Literal(row[part.as_column()?.id].clone(), part.data_type()))),
+    )
 }
 
 /// `row` as a signed batch, if it keeps the table's constraints.
