@@ -12,6 +12,7 @@ from .client import FAILURES, HASTY_S, Client, ticket
 GUEST, GUEST_PASSWORD = "guest", "may only read, and once could write"
 OPENING = [
     f"CREATE USER {GUEST} PASSWORD '{GUEST_PASSWORD}'",
+    f"GRANT READ TO {GUEST}",
     f"GRANT WRITE TO {GUEST}",
     f"REVOKE WRITE FROM {GUEST}",
 ]

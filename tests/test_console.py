@@ -96,7 +96,7 @@ def test_the_sql_box_follows_a_view_and_shows_markup_as_text(cluster, visit):
 def test_a_reader_can_watch_a_secure_cluster_but_not_write_to_it(start_cluster, tmp_path, visit):
     deltrie("credentials", "--dir", tmp_path / "credentials")
     cluster = start_cluster(workers=1, credentials=tmp_path / "credentials")
-    cluster[0].sql(f"{SCHEMA}; CREATE USER reader PASSWORD 'secret'")
+    cluster[0].sql(f"{SCHEMA}; CREATE USER reader PASSWORD 'secret'; GRANT READ TO reader")
     page = visit(cluster[1], "#sql", http_credentials={"username": "reader", "password": "secret"})
     expect(page.locator("#where")).to_contain_text("reader")
     submit(page, "#run", "DELETE FROM parcels")

@@ -197,7 +197,7 @@ def test_changes_that_wait_for_a_commit_count_as_memory_for_queries(start_cluste
 def test_a_password_is_not_kept_until_the_commit(start_cluster, tmp_path):
     credentials = make_credentials(tmp_path / "credentials")
     node = start_cluster(nodes=1, workers=1, flags=["--copies", 1, "--memory", "384MiB"], credentials=credentials)[0]
-    node.sql("CREATE USER reader PASSWORD 'reader secret'")
+    node.sql("CREATE USER reader PASSWORD 'reader secret'; GRANT READ TO reader")
     with contextlib.closing(connect(node, "reader")) as db:
         db.execute("BEGIN")
         before = node.peak_memory_bytes()
@@ -297,7 +297,7 @@ def test_a_transaction_block_cannot_drop_a_producer(cluster, db, other):
 
 
 def test_a_user_who_may_only_read_changes_its_password_at_the_commit_and_stays_signed_in(secure):  # noqa: F811
-    secure[0].sql("CREATE USER changer PASSWORD 'changer secret'")
+    secure[0].sql("CREATE USER changer PASSWORD 'changer secret'; GRANT READ TO changer")
     with contextlib.closing(connect(secure[1], "changer")) as db:
         db.execute("BEGIN; ALTER USER changer PASSWORD 'forgotten'; ROLLBACK")
         db.execute("BEGIN; ALTER USER changer PASSWORD 'new'; SELECT * FROM t")

@@ -34,7 +34,7 @@ def secure(tmp_path_factory):
         cluster.wait_ready()[0].sql("""
             CREATE TABLE t (a INTEGER);
             CREATE USER reader PASSWORD 'reader secret'; CREATE USER writer PASSWORD 'writer secret';
-            GRANT WRITE TO writer""")
+            GRANT READ TO reader; GRANT WRITE TO writer""")
         yield cluster
     finally:
         cluster.stop()
@@ -217,7 +217,7 @@ def test_strangers_who_say_nothing_keep_no_user_and_no_node_out(start_cluster, t
 
 
 def test_a_new_password_or_a_new_user_of_the_same_name_shuts_out_the_old(secure):
-    secure[0].sql("CREATE USER twice PASSWORD 'twice secret'")
+    secure[0].sql("CREATE USER twice PASSWORD 'twice secret'; GRANT READ TO twice")
     with connect(secure[1], "twice") as stolen, connect(secure[1], "twice") as own:
         assert secure[1].http("/status", ("twice", "twice secret"))
         own.execute("ALTER USER twice PASSWORD 'another'")
@@ -243,7 +243,7 @@ def test_a_new_password_or_a_new_user_of_the_same_name_shuts_out_the_old(secure)
     ],
 )
 def test_a_former_administrator_may_write_only_if_that_was_granted(secure, changes, rights):
-    secure[0].sql("DROP USER IF EXISTS former; CREATE USER former PASSWORD 'former secret'")
+    secure[0].sql("DROP USER IF EXISTS former; CREATE USER former PASSWORD 'former secret'; GRANT READ TO former")
     for change in changes:
         secure[0].sql(f"{change} former")
     secure[1].sql("REVOKE ADMINISTER FROM former")
@@ -355,7 +355,7 @@ def test_a_producer_belongs_to_its_user(secure):
 
 
 def test_taking_rights_away_reaches_what_is_already_open(secure):
-    secure[0].sql("CREATE USER brief PASSWORD 'brief secret'; GRANT WRITE TO brief")
+    secure[0].sql("CREATE USER brief PASSWORD 'brief secret'; GRANT READ TO brief; GRANT WRITE TO brief")
     with (
         connect(secure[1], "brief") as connection,
         Subscriber(secure[2], "SELECT * FROM t", as_user("brief")) as subscriber,

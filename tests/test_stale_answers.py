@@ -100,7 +100,7 @@ def test_a_connection_is_not_answered_by_an_old_catalog(
     cluster = start_cluster(
         workers=1, network=network, credentials=credentials
     ).wait_settled()
-    cluster[1].sql("CREATE TABLE old (a BIGINT); CREATE USER ada PASSWORD 'ada secret'")
+    cluster[1].sql("CREATE TABLE old (a BIGINT); CREATE USER ada PASSWORD 'ada secret'; GRANT READ TO ada")
     statements = [
         "INSERT INTO old VALUES (1)",
         "CREATE TABLE other (a BIGINT)",

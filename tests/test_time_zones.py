@@ -50,6 +50,8 @@ def test_queries_and_views_give_what_postgresql_gives(cluster, postgres, zone):
     for db in (ours, theirs):
         db.must("DROP TABLE IF EXISTS t; CREATE TABLE t (id INT, i TIMESTAMPTZ, l TIMESTAMP, d DATE, s TEXT)")
         db.must(f"SET TimeZone = '{zone}'; INSERT INTO t VALUES {rows}")
+    # Its merge join fails where the order of local times is not that of their instants.
+    theirs.must("SET enable_mergejoin = off")
     expressions = [each.strip() for each in EXPRESSIONS.strip().replace("\n", ";").split(";")]
     queries = [f"SELECT id, {expression} FROM t ORDER BY id" for expression in expressions]
     queries += ["SELECT i FROM t UNION SELECT l FROM t ORDER BY 1"]

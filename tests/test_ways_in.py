@@ -187,7 +187,7 @@ def test_idle_strangers_cannot_use_up_a_nodes_files(start_alone):
 
 def test_a_node_that_knows_no_users_yet_calls_no_password_wrong(start_cluster, tmp_path):
     cluster = start_cluster(workers=1, credentials=make_credentials(tmp_path / "credentials"))
-    cluster[0].sql("CREATE USER monitor PASSWORD 'secret'")
+    cluster[0].sql("CREATE USER monitor PASSWORD 'secret'; GRANT READ TO monitor")
     for node in cluster.nodes:
         node.kill()
     cluster[0].start()

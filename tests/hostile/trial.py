@@ -24,7 +24,7 @@ LOAD = """
     CREATE TABLE events (id BIGINT PRIMARY KEY, seq BIGINT);
     CREATE MATERIALIZED VIEW latest AS SELECT id % 10 AS lane, max(seq) AS seq FROM events GROUP BY 1"""
 USERS = f"""
-    CREATE USER reader PASSWORD '{attacks.PASSWORD}';
+    CREATE USER reader PASSWORD '{attacks.PASSWORD}'; GRANT READ TO reader;
     CREATE USER writer PASSWORD '{attacks.PASSWORD}'; GRANT WRITE TO writer"""
 
 

@@ -28,7 +28,7 @@ use serde::de::DeserializeOwned;
 use serde_json::json;
 use session::Frontend;
 use session::access::{Caller, NOT_AUTHENTICATED, Purpose};
-use sql::{Error, Result, Rights, SqlState};
+use sql::{Error, Need, Result, Rights, SqlState};
 use tonic::body::Body;
 use tonic::{Code, Request, Response, Status, Streaming};
 use tower::ServiceExt;
@@ -110,21 +110,22 @@ async fn admit(
 }
 
 impl Service {
-    /// The user that [`admit`] found, if it has `rights`.
-    fn caller(&self, extensions: &tonic::Extensions, rights: Rights) -> std::result::Result<Caller, Status> {
+    /// The user that [`admit`] found, if it has what is needed.
+    fn caller(&self, extensions: &tonic::Extensions, need: impl Into<Need>) -> std::result::Result<Caller, Status> {
         let caller = extensions.get::<Caller>().ok_or_else(|| status(Error::internal("a call was not admitted")))?;
-        self.frontend.access.require(caller, rights).map(|()| caller.clone()).map_err(status)
+        self.frontend.access.require(caller, need).map(|()| caller.clone()).map_err(status)
     }
 
     fn call(&self, extensions: &tonic::Extensions) -> std::result::Result<Call, Status> {
-        Ok(Call::new(self.frontend.clone(), self.caller(extensions, Rights::Read)?))
+        Ok(Call::new(self.frontend.clone(), self.caller(extensions, Rights::None)?))
     }
 
     fn room_for(&self, caller: &Caller) -> Room {
-        let may_write = self.frontend.access.require(caller, Rights::Write).is_ok();
-        let (room, rights) = if may_write { (&self.room, Rights::Write) } else { (&self.readers_room, Rights::Read) };
+        let may_write = self.frontend.access.require(caller, Need::AnyWrite).is_ok();
+        let (room, need) =
+            if may_write { (&self.room, Need::AnyWrite) } else { (&self.readers_room, Rights::None.into()) };
         let (frontend, caller) = (self.frontend.clone(), caller.clone());
-        room.of_user(&caller.name).while_allowed(move || frontend.access.require(&caller, rights))
+        room.of_user(&caller.name).while_allowed(move || frontend.access.require(&caller, need.clone()))
     }
 
     async fn do_put(&self, request: Request<Streaming<FlightData>>) -> Answer<Answers<PutResult>> {
@@ -135,7 +136,7 @@ impl Service {
             match first.flight_descriptor.as_ref().and_then(|descriptor| flight_sql::command(&descriptor.cmd)) {
                 Some(command) => yield call.put(command, first, input).await?,
                 None => {
-                    call.frontend.access.require(&call.caller, Rights::Write)?;
+                    call.frontend.access.require(&call.caller, Need::AnyWrite)?;
                     for await acknowledgement in put::acknowledgements(call.frontend, call.caller, first, input) {
                         yield acknowledgement?;
                     }
@@ -171,7 +172,8 @@ impl Service {
             let numbers = numbers::dump(&self.frontend, &request.get_ref().body).await.map_err(status)?;
             return answers(stream::iter(numbers.map(|number| Ok(arrow_flight::Result::new(number.to_string())))));
         }
-        let caller = self.caller(request.extensions(), Rights::Write)?;
+        let need = if request.get_ref().r#type == "producer" { Need::AnyWrite } else { Rights::Write.into() };
+        let caller = self.caller(request.extensions(), need)?;
         let body = self.act(&caller, request.into_inner()).await.map_err(status)?;
         answers(stream::iter([Ok(arrow_flight::Result::new(body.to_string()))]))
     }

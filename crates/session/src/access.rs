@@ -17,7 +17,7 @@ use node::{Node, SHARED_PRODUCER_PREFIX};
 use parking_lot::Mutex;
 use pgwire::api::auth::Password;
 use pgwire::api::auth::sasl::scram::{SCRAM_ITERATIONS, gen_salted_password};
-use sql::{Catalog, Error, Result, Rights, SqlState};
+use sql::{Catalog, Error, Need, Result, Rights, SqlState};
 use subtle::ConstantTimeEq;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
@@ -84,6 +84,9 @@ pub struct Verifier {
     salted_password: Vec<u8>,
 }
 
+/// No password matches it.
+static NO_VERIFIER: Verifier = Verifier { salt: Vec::new(), salted_password: Vec::new() };
+
 impl Access {
     pub fn new(node: Node, administrator: Option<Verifier>) -> Self {
         Self {
@@ -96,9 +99,11 @@ impl Access {
         }
     }
 
-    /// What every client is, if the node has no credentials.
-    pub fn anyone(&self) -> Option<Caller> {
-        self.administrator.is_none().then(|| Caller { name: ADMINISTRATOR.into(), verifier: Arc::default() })
+    /// The caller `name`, if it needs no password: on a node without credentials the administrator has none. A client that
+    /// names any other user is held to that user's password and rights.
+    pub fn without_password(&self, name: &str) -> Option<Caller> {
+        let is_open = self.administrator.is_none() && name == ADMINISTRATOR;
+        is_open.then(|| Caller { name: ADMINISTRATOR.into(), verifier: Arc::default() })
     }
 
     /// For an unknown user, one that no password matches.
@@ -120,7 +125,7 @@ impl Access {
     }
 
     fn verifier_in(&self, catalog: &Catalog, name: &str) -> Verifier {
-        let administrator = self.administrator.as_ref().expect("only a node with credentials asks for passwords");
+        let administrator = self.administrator.as_ref().unwrap_or(&NO_VERIFIER);
         if name == ADMINISTRATOR {
             return administrator.clone();
         }
@@ -128,18 +133,22 @@ impl Access {
         catalog.user(name).and_then(|user| Verifier::parse(&user.verifier)).unwrap_or(decoy)
     }
 
-    /// Checks the `authorization` header of an HTTP or Flight request. Every user may read.
+    /// Checks the `authorization` header of an HTTP or Flight request.
     pub async fn admit(&self, client: &dyn Client, header: Option<&[u8]>, purpose: Purpose) -> Result<Caller> {
-        let caller = match self.anyone() {
-            Some(anyone) => anyone,
-            None => self.sign_in(client, header, purpose).await.inspect_err(|_| client.turn_down())?,
+        let login = header.and_then(parse_authorization);
+        let caller = match self.without_password(login.as_ref().map_or(ADMINISTRATOR, |(name, _)| name)) {
+            Some(administrator) => administrator,
+            None => self.sign_in(client, login, purpose).await.inspect_err(|_| client.turn_down())?,
         };
         client.recognise(&caller);
+        if purpose == Purpose::Watching {
+            self.require(&caller, Rights::Read)?;
+        }
         Ok(caller)
     }
 
-    async fn sign_in(&self, client: &dyn Client, header: Option<&[u8]>, purpose: Purpose) -> Result<Caller> {
-        let (name, password) = header.and_then(parse_authorization).ok_or_else(|| {
+    async fn sign_in(&self, client: &dyn Client, login: Option<(String, String)>, purpose: Purpose) -> Result<Caller> {
+        let (name, password) = login.ok_or_else(|| {
             Error::new(NOT_AUTHENTICATED, "this node needs a user and a password, in a Basic authorization header")
         })?;
         let is_proven = |verifier: &Verifier| self.queue.is_proven(&name, &password, verifier);
@@ -182,8 +191,8 @@ impl Access {
         self.refusals.load(Relaxed)
     }
 
-    pub fn require(&self, caller: &Caller, needed: Rights) -> Result<()> {
-        if caller.is_administrator() { Ok(()) } else { caller.require(&self.node.known_catalog(), needed) }
+    pub fn require(&self, caller: &Caller, need: impl Into<Need>) -> Result<()> {
+        if caller.is_administrator() { Ok(()) } else { caller.require(&self.node.known_catalog(), &need.into()) }
     }
 }
 
@@ -232,28 +241,22 @@ impl Caller {
         !self.is_administrator() && catalog.user(&self.name).is_none_or(|user| user.verifier != *self.verifier)
     }
 
-    fn require(&self, catalog: &Catalog, needed: Rights) -> Result<()> {
-        if self.is_administrator() {
-            return Ok(());
-        }
-        let name = &*self.name;
-        let denied =
-            |why| Error::new(SqlState::INSUFFICIENT_PRIVILEGE, format!("permission denied: user \"{name}\" {why}"));
-        match catalog.user(name).filter(|user| user.verifier == *self.verifier) {
-            Some(user) if user.rights >= needed => Ok(()),
-            Some(_) => {
-                let right = format!("{needed:?}").to_uppercase();
-                Err(denied(format!("lacks {right}"))
-                    .with_hint(format!("An administrator can GRANT {right} TO {name}.")))
+    fn require(&self, catalog: &Catalog, need: &Need) -> Result<()> {
+        match catalog.user(&self.name).filter(|user| user.verifier == *self.verifier) {
+            _ if self.is_administrator() => Ok(()),
+            Some(user) => user.check(need),
+            None => {
+                let message = format!("permission denied: user \"{}\" was dropped, or has a new password", self.name);
+                Err(Error::new(SqlState::INSUFFICIENT_PRIVILEGE, message).with_hint("Sign in again."))
             }
-            None => Err(denied("was dropped, or has a new password".into()).with_hint("Sign in again.")),
         }
     }
 
     /// What goes with each of this user's writes, to be checked as it takes effect.
-    pub fn permission(&self) -> node::Permission {
+    pub fn permission(&self, need: impl Into<Need>) -> node::Permission {
         let caller = self.clone();
-        Arc::new(move |catalog| caller.require(catalog, Rights::Write))
+        let need = need.into();
+        Arc::new(move |catalog| caller.require(catalog, &need))
     }
 
     /// The name under which the cluster knows this user's producer `name`. Unless it is shared, no other user can reach

@@ -12,6 +12,7 @@ mod lifetime;
 mod options;
 mod relation;
 mod set_aside;
+mod users;
 mod zone;
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
@@ -24,11 +25,12 @@ use serde::{Deserialize, Serialize};
 pub use deferred::{Applied, Change, Created, Deferred, Staging};
 pub(crate) use relation::Rule;
 pub use relation::{Kind, Layout, Relation};
+pub use users::{Need, Privilege, Rights, User};
 
 use crate::budget::{self, Planning};
 use crate::lowering::Offer;
 use crate::statement::relation_name;
-use crate::{Alter, Error, Result, SqlState, UserAction, UserChange, ast};
+use crate::{Alter, Error, Result, SqlState, ast};
 
 /// Every worker compiles a new view between two ticks, in up to a microsecond for each unit of its
 /// [weight](dataflow::Flow::weight). This is enough for thousands of arrangements, for an outer join of the widest tables,
@@ -135,25 +137,6 @@ pub struct Altered {
     pub notices: Vec<String>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct User {
-    pub name: String,
-    /// What a password is checked against. It means nothing to this crate.
-    pub verifier: String,
-    pub rights: Rights,
-    /// Whether it is an administrator who was not granted `WRITE` itself, and so loses that with `ADMINISTER`.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub was_reader: bool,
-}
-
-/// Each includes those before it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Rights {
-    Read,
-    Write,
-    Administer,
-}
-
 impl Catalog {
     /// The rules that statements are bound by: the current ones, but while a definition of another edition is planned.
     pub fn edition(&self) -> Edition {
@@ -213,7 +196,9 @@ impl Catalog {
                 let refusal = |error: Error| error.with_hint("Only a view that nothing depends on can be replaced.");
                 crate::bind::refuse(&[(view.materialized, "replacing a materialized view")])?;
                 let dropped = self.drop("view", std::slice::from_ref(&view.name), false, false).map_err(refusal)?;
-                return dropped.catalog.ok_or_else(|| Error::internal(&name))?.alter(statement);
+                let mut catalog = dropped.catalog.ok_or_else(|| Error::internal(&name))?;
+                catalog.pass_on_privileges(self.definition(&name)?.id);
+                return catalog.alter(statement);
             }
             return Err(Error::new(SqlState::DUPLICATE_TABLE, message));
         }
@@ -348,59 +333,6 @@ impl Catalog {
         dropped.iter().for_each(|&id| catalog.remove(id));
         catalog.prune_plan();
         Ok(Altered { catalog: (!dropped.is_empty()).then_some(catalog), created: None, notices })
-    }
-
-    pub fn users(&self) -> impl Iterator<Item = &User> {
-        self.users.values().map(Arc::as_ref)
-    }
-
-    pub fn user(&self, name: &str) -> Option<&User> {
-        self.users.get(name).map(Arc::as_ref)
-    }
-
-    /// Adds `user`, or replaces the one with the same name.
-    pub fn with_user(&self, user: User) -> Self {
-        let mut catalog = self.clone();
-        catalog.users.insert(user.name.as_str().into(), Arc::new(user));
-        catalog
-    }
-
-    /// `verifier` stands for the password, if `change` sets one.
-    fn alter_user(&self, change: &UserChange, verifier: &str) -> Result<Altered> {
-        let UserChange { name, action, .. } = change;
-        let error = |code, what| Error::new(SqlState::new(code), format!("user \"{name}\" {what}"));
-        let verifier = verifier.to_owned();
-        let catalog = match (action, self.user(name).cloned()) {
-            (UserAction::Create(_), None) => {
-                self.with_user(User { name: name.clone(), verifier, rights: Rights::Read, was_reader: false })
-            }
-            (UserAction::Create(_), Some(_)) => return Err(error(b"42710", "already exists")),
-            (UserAction::SetPassword(_), Some(user)) => self.with_user(User { verifier, ..user }),
-            (UserAction::Grant(rights), Some(user)) => {
-                let was_reader = match rights {
-                    Rights::Read => user.was_reader,
-                    Rights::Write => false,
-                    Rights::Administer => user.was_reader || user.rights == Rights::Read,
-                };
-                self.with_user(User { rights: user.rights.max(*rights), was_reader, ..user })
-            }
-            (UserAction::Limit(rights), Some(user)) => {
-                let rights = if user.was_reader { Rights::Read } else { user.rights.min(*rights) };
-                self.with_user(User { rights, was_reader: false, ..user })
-            }
-            (UserAction::Drop { .. }, Some(_)) => self.without_user(name),
-            (UserAction::Drop { if_exists: true }, None) => {
-                return Ok(Altered { catalog: None, created: None, notices: Vec::new() });
-            }
-            (_, None) => return Err(error(b"42704", "does not exist")),
-        };
-        Ok(Altered { catalog: Some(catalog), created: None, notices: Vec::new() })
-    }
-
-    fn without_user(&self, name: &str) -> Self {
-        let mut catalog = self.clone();
-        catalog.users.remove(name);
-        catalog
     }
 }
 

@@ -32,7 +32,8 @@ mod zone;
 
 pub use bind::{Environment, OwnRules};
 pub use catalog::{
-    Altered, Applied, Catalog, Change, Created, Deferred, Edition, Kind, Layout, Relation, Rights, Staging, User,
+    Altered, Applied, Catalog, Change, Created, Deferred, Edition, Kind, Layout, Need, Privilege, Relation, Rights,
+    Staging, User,
 };
 pub use check::spelled_out_bytes;
 pub use check::{

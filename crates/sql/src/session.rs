@@ -37,8 +37,8 @@ use crate::logical_plan::{Counts, Origin, Tree};
 use crate::scalar::{Scalar, build};
 use crate::statement::write_in;
 use crate::{
-    Catalog, Error, Kind, Moment, Relation, Result, Scan, Source, SqlState, SqlType, Statement, Verb, Write, Zone, ast,
-    types,
+    Catalog, Error, Kind, Moment, Need, Privilege, Relation, Result, Scan, Source, SqlState, SqlType, Statement, Verb,
+    Write, Zone, ast, types,
 };
 use execute::Executor;
 use pace::run_plan;
@@ -332,6 +332,21 @@ impl Prepared {
 
     pub fn waits_for_locks(&self) -> bool {
         !self.effects.fails_if_locked
+    }
+
+    /// What its user must have been granted. To read a view takes nothing on what that is made from.
+    pub fn need(&self) -> Need {
+        let is_target = |relation: &Relation| self.target.as_ref().is_some_and(|table| table.id == relation.id);
+        let read = self.named.iter().filter(|relation| !is_target(relation));
+        let mut needs = Vec::from_iter(read.clone().map(|relation| (Privilege::Select, relation.clone())));
+        if self.locks_rows() {
+            needs.extend(read.map(|relation| (Privilege::Update, relation.clone())));
+        }
+        if let (Statement::Write(write), Some(table)) = (&self.statement, &self.target) {
+            let privileges = write.privileges(table, self.named.iter().any(|relation| is_target(relation)));
+            needs.extend(privileges.into_iter().map(|privilege| (privilege, table.clone())));
+        }
+        Need::Each(needs)
     }
 
     /// The table that it writes.

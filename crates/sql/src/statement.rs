@@ -22,7 +22,7 @@ use repr::Time;
 pub(crate) use spelling::with_option;
 pub use spelling::{printable, quote_identifier, quote_literal, with_name};
 pub use subscribe::Subscribe;
-pub use user::{Password, UserAction, UserChange};
+pub use user::{Objects, Password, UserAction, UserChange};
 
 use crate::budget::{self, Planning};
 use crate::{Edition, Error, Result, SqlState, ast};

@@ -13,7 +13,7 @@ use serde::Deserialize;
 use session::access::Caller;
 use session::replaced::{self, READ_ATTEMPTS};
 use session::{Frontend, timed_out};
-use sql::{Catalog, Error, Prepared, Result, Rights, Session, Source, SqlState, Statement};
+use sql::{Catalog, Error, Prepared, Result, Session, Source, SqlState, Statement};
 use tokio::sync::mpsc;
 
 use super::flight_sql::types;
@@ -93,6 +93,7 @@ async fn send_rows(
     let (prepared, time, mut rows) = loop {
         let reading = frontend.node.read(as_of).await?;
         let prepared = Arc::new(frontend.session.prepare(reading.catalog(), &query, &types(parameters))?);
+        frontend.access.require(caller, prepared.need())?;
         let time = reading.time();
         let rows = replaced::answer(&frontend.node, &prepared, prepared.query(Some(reading), parameters));
         match rows.and_then(replaced::begun).await {
@@ -106,7 +107,7 @@ async fn send_rows(
         Encoder::new(&prepared.schema_for(parameters)?.as_ref().clone().with_metadata(metadata));
     sender.send(schema).await.ok();
     while let Some(batch) = rows.next().await.transpose()? {
-        frontend.access.require(caller, Rights::Read)?;
+        frontend.access.require(caller, prepared.need())?;
         for message in encoder.encode(&batch, |_| String::new())? {
             sender.send(message).await.ok();
         }
@@ -128,14 +129,15 @@ fn subscription(
         let planning = frontend.spawn_sql(async move {
             let plan = plan_subscription(&session, &catalog, &text)?;
             let scan = Arc::new(plan.subscription(&[])?);
-            Ok(node::Subscribe { scan, named: plan.named().to_vec(), start, merge, contact })
+            Ok((plan.need(), node::Subscribe { scan, named: plan.named().to_vec(), start, merge, contact }))
         });
-        let request = planning.await?;
+        let (need, request) = planning.await?;
+        frontend.access.require(&caller, need.clone())?;
         let (mut encoder, schema) = Encoder::new(&request.scan.schema());
         let mut changes = frontend.node.subscribe(request).await?;
         yield schema;
         while let Some(change) = changes.next().await.transpose()? {
-            frontend.access.require(&caller, Rights::Read)?;
+            frontend.access.require(&caller, need.clone())?;
             let metadata = |last| format!(r#"{{"time": {}, "complete": {}}}"#, change.time.0, change.complete && last);
             for message in encoder.encode(&change.rows, metadata)? {
                 yield message;

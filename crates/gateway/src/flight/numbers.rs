@@ -52,7 +52,7 @@ pub async fn restore(frontend: &Frontend, caller: &Caller, body: &[u8], has_rows
         let goes_on =
             async || Result::<_>::Ok(node.last_number(&name).await?.is_some() && !node.is_being_restored(&name).await?);
         if seq > 0 && !(has_rows && goes_on().await?) {
-            let producer = node.producer(&name, caller.permission()).await?;
+            let producer = node.producer(&name, caller.permission(Rights::Write)).await?;
             if has_rows { producer.release(seq).await } else { producer.hold_back(seq).await }?;
         }
         let last = node.last_number(&name).await?.unwrap_or_default();

@@ -11,7 +11,7 @@ use node::{Ack, Receipt};
 use serde::Deserialize;
 use session::access::Caller;
 use session::{Frontend, introspection};
-use sql::{Error, Result, Rights, SqlState};
+use sql::{Error, Need, Result, Rights, SqlState};
 use tokio::sync::mpsc;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -81,8 +81,14 @@ async fn read(
         let message = format!("relation \"{}\" has been dropped, and another has its name", table.name);
         return Err(Error::new(SqlState::UNDEFINED_TABLE, message));
     }
-    let producer =
-        producer.insert(frontend.node.producer(&caller.producer(&command.producer)?, caller.permission()).await?);
+    // Whoever may use a shared producer can use up the numbers of batches for any table.
+    let need = match command.producer.starts_with(node::SHARED_PRODUCER_PREFIX) {
+        true => Need::Rights(Rights::Write),
+        false => Need::to_stream(&table, false),
+    };
+    frontend.access.require(caller, need.clone())?;
+    let name = caller.producer(&command.producer)?;
+    let producer = producer.insert(frontend.node.producer(&name, caller.permission(need)).await?);
     let (mut decoder, mut ended) = (Decoder::default(), producer.ended());
     let node = frontend.node.clone();
     let table_id = table.id;
@@ -91,7 +97,7 @@ async fn read(
     let mut message = Some(first);
     while let Some(data) = message {
         if let Some(batch) = input.decode(&mut decoder, &data).await? {
-            frontend.access.require(caller, Rights::Write)?;
+            frontend.access.require(caller, Need::to_stream(&table, batch.column_by_name(sql::DIFF).is_some()))?;
             let Numbered { seq } = from_json("a batch's metadata, such as {\"seq\": 1},", &data.app_metadata)?;
             let batch_bytes = data.data_body.len().max(batch.num_rows() * batch.num_columns());
             drop(data);

@@ -17,7 +17,7 @@ use pgwire::messages::copy::{CopyDone, CopyInResponse, CopyOutResponse};
 use session::introspection::{self, Context};
 use session::replaced;
 use session::transaction::{kept_bytes, out_of_memory, refuse_provisional};
-use sql::{CopyFrom, CopyTo, Error, Prepared, Reach, Relation, Result, Rights, Source, SqlState, Statement};
+use sql::{CopyFrom, CopyTo, Error, Need, Prepared, Reach, Relation, Result, Rights, Source, SqlState, Statement};
 
 use super::connection::{Connection, Portal, Progress};
 use super::copy::{Dialect, Reader};
@@ -52,11 +52,11 @@ impl Connection {
         self.transaction.start(self.default_mode());
         self.apply_settings();
         self.transaction.check_alive()?;
-        self.require(Rights::Read)
+        self.require(Rights::None)
     }
 
-    pub fn require(&self, rights: Rights) -> Result<()> {
-        self.frontend.access.require(&self.caller, rights)
+    pub fn require(&self, need: impl Into<Need>) -> Result<()> {
+        self.frontend.access.require(&self.caller, need)
     }
 
     /// Finds the types of a statement's parameters and answer, without running it.
@@ -166,7 +166,7 @@ impl Connection {
                 frontend.node.known_catalog()
             }
         };
-        self.require(Rights::Read)?;
+        self.require(if facts.is_some() { Rights::Read } else { Rights::None })?;
         let catalog = self.transaction.preview(&catalog)?;
         // A table whose name starts with `pg_` may have just been created through another node.
         if let introspection::Subject::Data = introspection::subject(query, &catalog) {
@@ -182,7 +182,6 @@ impl Connection {
     /// The time to read, and a plan for the catalog of that time.
     async fn read(&mut self, parsed: &Parsed, subject: &Statement) -> Result<(Arc<Prepared>, Arc<dyn Source>)> {
         let reading = self.interrupt.guard(&mut self.wire, self.transaction.reading()).await?;
-        self.require(Rights::Read)?;
         let plan = self.transaction.plan_at(&reading, |catalog| parsed.plan(&self.session, catalog, subject))?;
         let source = self.transaction.source(reading, &plan)?;
         Ok((plan, source))
@@ -225,7 +224,6 @@ impl Connection {
             Statement::Query(sql::Query { as_of: Some(moment), .. }) => {
                 let reading = self.frontend.node.read(Some(moment.time(parameters)?));
                 let reading: Arc<Reading> = self.interrupt.guard(&mut self.wire, reading).await?;
-                self.require(Rights::Read)?;
                 let plan = parsed.plan(&self.session, &self.transaction.preview(reading.catalog())?, subject)?;
                 refuse_provisional(plan.named().iter())?;
                 if plan.locks_rows() {
@@ -244,9 +242,10 @@ impl Connection {
                 plan => (plan, None),
             },
         };
+        self.require(plan.need())?;
         let rows = replaced::answer(&self.frontend.node, &plan, plan.query_in_any_scale(source, parameters));
         let rows = self.interrupt.guard(&mut self.wire, rows).await?;
-        Ok(Rows::new(plan.schema(), self.while_allowed(rows)))
+        Ok(Rows::new(plan.schema(), self.while_allowed(&plan, rows)))
     }
 
     async fn lock_for_update(
@@ -256,15 +255,20 @@ impl Connection {
         parameters: &[ScalarValue],
     ) -> Result<()> {
         let plan = self.plan_confirmed(parsed, subject).await?;
-        self.require(Rights::Write)?;
+        self.require(plan.need())?;
         self.interrupt.guard(&mut self.wire, self.transaction.lock_for_update(&plan, parameters)).await
     }
 
     /// Ends `answer` with an error once its user may no longer read.
-    fn while_allowed<T: 'static>(&self, answer: BoxStream<'static, Result<T>>) -> BoxStream<'static, Result<T>> {
+    fn while_allowed<T: 'static>(
+        &self,
+        plan: &Prepared,
+        answer: BoxStream<'static, Result<T>>,
+    ) -> BoxStream<'static, Result<T>> {
         let frontend = self.frontend.clone();
         let caller = self.caller.clone();
-        answer.map(move |item| frontend.access.require(&caller, Rights::Read).and(item)).boxed()
+        let need = plan.need();
+        answer.map(move |item| frontend.access.require(&caller, need.clone()).and(item)).boxed()
     }
 
     async fn subscribe(
@@ -283,6 +287,7 @@ impl Connection {
             self.transaction.let_go();
         }
         let plan = self.plan_confirmed(parsed, subject).await?;
+        self.require(plan.need())?;
         refuse_provisional(plan.named().iter())?;
         let (scan, columns) = (Arc::new(plan.subscription(values)?), plan.schema_for(values)?);
         let merge = matches!(subject, Statement::Subscribe(sql::Subscribe { merge: true, .. }));
@@ -291,15 +296,16 @@ impl Connection {
             node::Subscribe { scan, named: plan.named().to_vec(), start, merge, contact: node::Contact::default() };
         let changes = self.frontend.node.subscribe(request);
         let changes = self.interrupt.guard(&mut self.wire, changes).await?;
-        Ok(Rows::subscription(&columns, self.while_allowed(changes)))
+        Ok(Rows::subscription(&columns, self.while_allowed(&plan, changes)))
     }
 
-    pub async fn begin_change(&mut self, rights: Rights) -> Result<()> {
-        self.begin_statement(rights == Rights::Administer)?;
-        if self.require(rights).is_err() {
+    pub async fn begin_change(&mut self, need: impl Into<Need>) -> Result<()> {
+        let need = need.into();
+        self.begin_statement(matches!(need, Need::Rights(Rights::Administer)))?;
+        if self.require(need.clone()).is_err() {
             // They may have just been granted through another node.
             self.interrupt.guard(&mut self.wire, self.frontend.node.catalog()).await?;
-            self.require(rights)?;
+            self.require(need)?;
         }
         self.transaction.check_writable()?;
         self.open_bound_queries().await
@@ -322,7 +328,7 @@ impl Connection {
 
     /// Runs the `INSERT`s that a long one was cut into, as one statement.
     pub async fn insert_in_pieces(&mut self, pieces: impl Iterator<Item = String>) -> Result<u64> {
-        self.begin_change(Rights::Write).await?;
+        self.begin_change(Need::AnyWrite).await?;
         self.transaction.set_in_pieces(true);
         let rows = self.insert_each(pieces).await;
         self.transaction.set_in_pieces(false);
@@ -357,7 +363,7 @@ impl Connection {
         parameters: &[ScalarValue],
         is_last: bool,
     ) -> Result<(u64, Option<Rows>)> {
-        self.begin_change(Rights::Write).await?;
+        self.begin_change(Need::AnyWrite).await?;
         if !(is_last && self.transaction.is_blank()) {
             let (rows, answer) = self.write(parsed, subject, parameters, false).await?;
             // The rows of a driver's batch share one lookup, and fail together.
@@ -396,7 +402,7 @@ impl Connection {
         is_alone: bool,
     ) -> Result<(u64, Option<Rows>)> {
         let plan = self.plan_confirmed(parsed, subject).await?;
-        self.require(Rights::Write)?;
+        self.require(plan.need())?;
         // The write may be committed before its answer is sent, and from then on nothing may fail.
         if parsed.schema.is_some() {
             parsed.check_unchanged(&plan.schema())?;
@@ -411,7 +417,8 @@ impl Connection {
         }
         let (frontend, caller) = (&self.frontend, &self.caller);
         let plan_again = |catalog: &_| {
-            frontend.access.require(caller, Rights::Write).and_then(|()| parsed.plan(&self.session, catalog, subject))
+            let plan = parsed.plan(&self.session, catalog, subject)?;
+            frontend.access.require(caller, plan.need()).map(|()| plan)
         };
         let change = self.transaction.change(plan.clone(), reach, plan_again, parameters);
         let (rows, returned) = self.interrupt.guard(&mut self.wire, change).await?;
@@ -439,11 +446,12 @@ impl Connection {
     }
 
     async fn copy_from(&mut self, copy: &CopyFrom) -> Result<String> {
-        self.begin_change(Rights::Write).await?;
+        self.begin_change(Need::AnyWrite).await?;
         let dialect = Dialect::new(&copy.options)?;
         let latest = self.interrupt.guard(&mut self.wire, self.frontend.node.catalog()).await?;
         let table = self.transaction.preview(&latest)?.table(&copy.table)?.clone();
-        self.require(Rights::Write)?;
+        let need = Need::to_copy(&table, copy.columns.iter().any(|name| name == sql::DIFF));
+        self.require(need.clone())?;
         let now = self.interrupt.guard(&mut self.wire, self.transaction.time_for(&table)).await?;
         let (format, fields) = (dialect.format(), copied_fields(&table, &copy.columns)?);
         self.wire.put(CopyInResponse::new(format as i8, fields.len() as i16, vec![format as i16; fields.len()]));
@@ -461,7 +469,7 @@ impl Connection {
             }
             memory.try_resize(reader.held_bytes().next_multiple_of(COPY_CHARGE_BYTES)).map_err(|_| out_of_memory())?;
             while let Some(batch) = reader.next_batch(ended)? {
-                self.require(Rights::Write)?;
+                self.require(need.clone())?;
                 let batch = table.settle_zone(batch, self.session.zone(), now)?;
                 self.transaction.insert(&table, &batch, now).map_err(|error| {
                     match reader.rows() - batch.num_rows() {

@@ -30,7 +30,7 @@ impl Connection {
             self.wire.put_notice("NOTICE", &format!("{message}, skipping"));
             return Ok(());
         }
-        node.producer(&producer, caller.permission()).await?.erase().await?;
+        node.producer(&producer, caller.permission(needed)).await?.erase().await?;
         tracing::info!(by = &*caller.name, producer = name, user, "dropped a producer");
         Ok(())
     }

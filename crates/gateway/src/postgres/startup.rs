@@ -107,8 +107,8 @@ async fn admit(port: &Port, socket: Socket) -> Option<(Wire, Caller, Parameters)
 
 async fn authenticate(port: &Port, wire: &mut Wire, name: &str) -> Result<Caller> {
     let access = &port.frontend.access;
-    if let Some(anyone) = access.anyone() {
-        return Ok(anyone);
+    if let Some(administrator) = access.without_password(name) {
+        return Ok(administrator);
     }
     wire.put(Authentication::SASL(vec![MECHANISM.into()]));
     let mut first = Fields(password_message(wire).await?);

@@ -12,7 +12,7 @@ use datafusion::logical_expr::{
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::parser::Parser;
 use pgwire::api::Type;
-use sql::{Error, Rights, SqlState};
+use sql::{Error, Privilege, Rights, SqlState};
 
 use super::Context;
 use super::tables::{BUILT_IN, Class, SYSTEM_OIDS, classes, users};
@@ -203,17 +203,28 @@ fn pretty_size(bytes: &str) -> Option<String> {
     sizes.find(|(size, unit)| size.abs() < 10_240.0 || *unit == "PB").map(|(size, unit)| format!("{size} {unit}"))
 }
 
-/// A user has the same rights on everything. The arguments are perhaps a user, then an object, then privileges.
+/// The arguments are perhaps a user, then an object, then privileges.
 fn has_privilege(context: &Context, arguments: &[Option<String>]) -> Option<String> {
-    let (user, wanted) = match arguments {
-        [Some(_), Some(wanted)] => (&*context.user, wanted),
-        [Some(user), Some(_), Some(wanted)] => (user.as_str(), wanted),
+    let (user, object, wanted) = match arguments {
+        [Some(object), Some(wanted)] => (&*context.user, object, wanted),
+        [Some(user), Some(object), Some(wanted)] => (user.as_str(), object, wanted),
         _ => return None,
     };
-    let (.., rights) = users(&context.catalog).find(|(oid, name, _)| *name == user || user.parse() == Ok(*oid))?;
+    let (_, user, rights) = users(&context.catalog).find(|(oid, name, _)| *name == user || user.parse() == Ok(*oid))?;
+    let name = object.strip_prefix("public.").unwrap_or(object);
+    let is_meant = |relation: &&Arc<sql::Relation>| {
+        relation.name == name.to_lowercase()
+            || sql::quote_identifier(&relation.name) == name
+            || name.parse() == Ok(super::oid(relation))
+    };
+    let grantee = || context.catalog.user(user).zip(context.catalog.relations().find(is_meant));
+    let has = |privilege| grantee().is_some_and(|(user, relation)| user.has(privilege, relation.id));
     let is_held = |privilege: &str| match &*privilege.trim().to_lowercase() {
-        "select" | "usage" | "connect" => true,
-        "insert" | "update" | "delete" | "truncate" => rights != Rights::Read,
+        "usage" | "connect" => true,
+        "select" => rights >= Rights::Read || has(Privilege::Select),
+        "insert" => rights >= Rights::Write || has(Privilege::Insert),
+        "update" => rights >= Rights::Write || has(Privilege::Update),
+        "delete" | "truncate" => rights >= Rights::Write || has(Privilege::Delete),
         _ => rights == Rights::Administer,
     };
     Some(wanted.split(',').any(is_held).to_string())

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use arrow::array::RecordBatch;
 use datafusion::execution::memory_pool::MemoryReservation;
 use node::{IfLocked, Lock, LockSet};
-use sql::{Created, Error, KeyedWrite, Prepared, Relation, Result, SqlState, Staging};
+use sql::{Created, Error, KeyedWrite, Need, Prepared, Relation, Result, SqlState, Staging};
 
 use super::unique::refuse_stored;
 use super::validate::{Checks, conflict};
@@ -43,7 +43,9 @@ impl Transaction {
         let is_held_back = || self.node.is_locked(write.table().id);
         match self
             .waits
-            .write(self.caller.permission(), is_held_back, |permission| self.node.write_by_key(write, permission))
+            .write(self.caller.permission(plan.need()), is_held_back, |permission| {
+                self.node.write_by_key(write, permission)
+            })
             .await
         {
             Ok(changes) => Ok(changes.inspect(|_| self.roll_back()).map(|changes| (changes.rows, changes.returned))),
@@ -168,7 +170,8 @@ impl Transaction {
                 self.node.write(writes.clone(), lock, permission).await
             }
         };
-        self.waits.write(self.caller.permission(), is_held_back, write).await.map(drop)
+        let need = Need::AnyWriteTo(writes.iter().map(|(table, _)| table.id).collect());
+        self.waits.write(self.caller.permission(need), is_held_back, write).await.map(drop)
     }
 
     /// Waits in turn for what `writes` change, unless it is locked already.

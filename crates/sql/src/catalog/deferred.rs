@@ -90,7 +90,7 @@ impl Change {
 
     /// What `user` needs to make it.
     pub fn rights(&self, user: &str) -> Rights {
-        if self.new_verifier(user).is_some() { Rights::Read } else { Rights::Administer }
+        if self.new_verifier(user).is_some() { Rights::None } else { Rights::Administer }
     }
 }
 
@@ -126,7 +126,7 @@ impl Deferred {
 
     /// What `user` needs to make all the changes.
     pub fn rights(&self, user: &str) -> Rights {
-        self.changes().map(|change| change.rights(user)).max().unwrap_or(Rights::Read)
+        self.changes().map(|change| change.rights(user)).max().unwrap_or(Rights::None)
     }
 
     pub fn drops(&self, id: RelationId) -> bool {

@@ -6,8 +6,8 @@ use std::fmt;
 
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
 
-use super::{identifier, is_word};
-use crate::{Error, Result, Rights, SqlState};
+use super::{identifier, is_word, relation_name};
+use crate::{Error, Privilege, Result, Rights, SqlState, ast};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct UserChange {
@@ -19,16 +19,25 @@ pub struct UserChange {
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum UserAction {
-    /// A new user may read.
     Create(Password),
     SetPassword(Password),
     /// Raises the user's rights to at least these.
     Grant(Rights),
     /// Lowers the user's rights to at most these.
     Limit(Rights),
+    GrantOn(Vec<Privilege>, Objects),
+    RevokeOn(Vec<Privilege>, Objects),
     Drop {
         if_exists: bool,
     },
+}
+
+/// The relations that a grant is on.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Objects {
+    Named(Vec<String>),
+    /// The tables and views that exist at the time.
+    All,
 }
 
 #[derive(Clone, PartialEq, Eq)]
@@ -55,6 +64,9 @@ pub(super) fn is_user_change(tokens: &[TokenWithSpan]) -> bool {
 }
 
 pub(super) fn parse(tokens: &[TokenWithSpan]) -> Result<UserChange> {
+    if let Some(change) = grant_on_relations(tokens) {
+        return change;
+    }
     let has_option = |option| tokens.iter().skip(3).any(|token| is_word(token, option));
     let starts = |first, second| matches!(tokens, [one, two, ..] if is_word(one, first) && is_word(two, second));
     let takes_options = tokens.first().is_some_and(|first| is_word(first, "create") || is_word(first, "alter"));
@@ -86,12 +98,14 @@ pub(super) fn parse(tokens: &[TokenWithSpan]) -> Result<UserChange> {
         ["grant", "read", "to", name] => ("GRANT", name, UserAction::Grant(Rights::Read)),
         ["grant", "write", "to", name] => ("GRANT", name, UserAction::Grant(Rights::Write)),
         ["grant", "administer", "to", name] => ("GRANT", name, UserAction::Grant(Rights::Administer)),
+        ["revoke", "read", "from", name] => ("REVOKE", name, UserAction::Limit(Rights::None)),
         ["revoke", "write", "from", name] => ("REVOKE", name, UserAction::Limit(Rights::Read)),
         ["revoke", "administer", "from", name] => ("REVOKE", name, UserAction::Limit(Rights::Write)),
         _ => {
             return Err(Error::new(SqlState::SYNTAX_ERROR, "syntax error in a statement about users").with_hint(
                 "Write CREATE USER name PASSWORD '...', ALTER USER name PASSWORD '...', DROP USER name, \
-                 GRANT WRITE TO name, GRANT ADMINISTER TO name, or REVOKE either FROM name.",
+                 GRANT {READ | WRITE | ADMINISTER} TO name, \
+                 GRANT {SELECT | INSERT | UPDATE | DELETE | ALL} ON relation TO name, or REVOKE any of these FROM name.",
             ));
         }
     };
@@ -104,4 +118,57 @@ pub(super) fn parse(tokens: &[TokenWithSpan]) -> Result<UserChange> {
         return Err(Error::unsupported("a password that is already hashed").with_hint("Give the password itself."));
     }
     Ok(UserChange { tag, name: name.to_owned(), action })
+}
+
+/// `GRANT privileges ON objects TO user`, or its `REVOKE`. `None` for anything else.
+fn grant_on_relations(tokens: &[TokenWithSpan]) -> Option<Result<UserChange>> {
+    use Privilege::{Delete, Insert, Select, Update};
+    let [verb, middle @ .., direction, user] = tokens else { return None };
+    let grants = is_word(verb, "grant") && is_word(direction, "to");
+    let revokes = is_word(verb, "revoke") && is_word(direction, "from");
+    let on = middle.iter().position(|token| is_word(token, "on")).filter(|_| grants || revokes)?;
+    let all = [("select", Select), ("insert", Insert), ("update", Update), ("delete", Delete)];
+    let privileges = match &middle[..on] {
+        list if spells(list, "all") || spells(list, "all privileges") => all.map(|(_, privilege)| privilege).into(),
+        list => {
+            let named = |item| all.iter().find(|(word, _)| spells(item, word)).map(|(_, privilege)| *privilege);
+            split(list, Token::Comma).map(named).collect::<Option<_>>()?
+        }
+    };
+    let name = identifier(&only_name(std::slice::from_ref(user))?);
+    Some(objects(&middle[on + 1..])?.map(|objects| match grants {
+        true => UserChange { tag: "GRANT", name, action: UserAction::GrantOn(privileges, objects) },
+        false => UserChange { tag: "REVOKE", name, action: UserAction::RevokeOn(privileges, objects) },
+    }))
+}
+
+fn objects(tokens: &[TokenWithSpan]) -> Option<Result<Objects>> {
+    let list = match tokens {
+        [words @ .., schema] if spells(words, "all tables in schema") => {
+            let schema = identifier(&only_name(std::slice::from_ref(schema))?);
+            let missing = Error::new(SqlState::new(b"3F000"), format!("schema \"{schema}\" does not exist"));
+            return Some(if schema == "public" { Ok(Objects::All) } else { Err(missing) });
+        }
+        [noun, list @ ..] if is_word(noun, "table") => list,
+        list => list,
+    };
+    let name = |item| {
+        let parts = split(item, Token::Period).map(only_name).collect::<Option<Vec<_>>>()?;
+        Some(relation_name(&parts.into()))
+    };
+    Some(split(list, Token::Comma).map(name).collect::<Option<Result<_>>>()?.map(Objects::Named))
+}
+
+fn spells(tokens: &[TokenWithSpan], words: &str) -> bool {
+    tokens.len() == words.split(' ').count()
+        && tokens.iter().zip(words.split(' ')).all(|(token, word)| is_word(token, word))
+}
+
+fn split(tokens: &[TokenWithSpan], separator: Token) -> impl Iterator<Item = &[TokenWithSpan]> {
+    tokens.split(move |token| token.token == separator)
+}
+
+fn only_name(tokens: &[TokenWithSpan]) -> Option<ast::Ident> {
+    let [TokenWithSpan { token: Token::Word(word), span }] = tokens else { return None };
+    Some(word.to_ident(*span))
 }

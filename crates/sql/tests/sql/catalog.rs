@@ -79,7 +79,14 @@ fn a_decoded_catalog_has_the_same_plan_and_users() {
     let views =
         [join("a", "id", "note = 'é''s' -- comment\n"), join("b", "eta", "true"), "CREATE INDEX ON b (eta)".into()];
     let engine = Engine::new(&format!("{TABLES} {}", views.join(";")));
-    let ann = User { name: "ann".into(), verifier: "x".into(), rights: Rights::Administer, was_reader: true };
+    let ann = User {
+        name: "ann".into(),
+        verifier: "x".into(),
+        rights: Rights::Administer,
+        write_is_implied: true,
+        privileges: [(RelationId::FIRST, [sql::Privilege::Select].into())].into(),
+        ..User::default()
+    };
     let catalog = engine.catalog.with_user(ann);
     let decoded = follow(&Catalog::default(), &catalog.entries_since(&Catalog::default()), &[]).unwrap();
     assert_eq!(arrangements(&decoded), arrangements(&catalog));

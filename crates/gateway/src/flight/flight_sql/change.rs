@@ -10,7 +10,7 @@ use futures::stream::BoxStream;
 use futures::{Stream, TryStreamExt};
 use session::pg_types::postgres_type;
 use session::transaction::Transaction;
-use sql::{Altered, Change, Error, Result, Rights, Rounding, SqlState, Statement};
+use sql::{Altered, Change, Error, Need, Result, Rights, Rounding, SqlState, Statement};
 
 use super::{Call, listing, only_statement, types};
 
@@ -22,12 +22,12 @@ impl Call {
         mut parameters: impl Stream<Item = Result<Vec<ScalarValue>>> + Unpin,
     ) -> Result<u64> {
         let Statement::Write(_) = statement else { return self.to_its_end(self.alter(statement)).await.map(|()| 0) };
-        self.frontend.access.require(&self.caller, Rights::Write)?;
+        self.frontend.access.require(&self.caller, Need::AnyWrite)?;
         let (mut transaction, mut rows) = (Transaction::new(&self.frontend, self.caller.clone()), 0);
         while let Some(values) = parameters.try_next().await? {
             let plan_for = |catalog: &_| {
-                self.frontend.access.require(&self.caller, Rights::Write)?;
-                self.frontend.session.prepare(catalog, statement, &types(&values)).map(Arc::new)
+                let plan = self.frontend.session.prepare(catalog, statement, &types(&values))?;
+                self.frontend.access.require(&self.caller, plan.need()).map(|()| Arc::new(plan))
             };
             let plan = plan_for(&transaction.catalog().await?)?;
             if !plan.schema().fields().is_empty() {
@@ -60,7 +60,7 @@ impl Call {
         ingest: CommandStatementIngest,
         mut batches: BoxStream<'static, Result<RecordBatch>>,
     ) -> Result<u64> {
-        self.frontend.access.require(&self.caller, Rights::Write)?;
+        self.frontend.access.require(&self.caller, Need::AnyWrite)?;
         let (name, options) = (&ingest.table, ingest.table_definition_options.unwrap_or_default());
         refuse_other("catalog", ingest.catalog.as_deref(), listing::CATALOG)?;
         refuse_other("schema", ingest.schema.as_deref(), listing::SCHEMA)?;
@@ -88,7 +88,9 @@ impl Call {
         let table = transaction.preview(&catalog)?.table(name)?.clone();
         let now = transaction.time_for(&table).await?;
         while let Some(some) = batch {
-            self.frontend.access.require(&self.caller, Rights::Write)?;
+            self.frontend
+                .access
+                .require(&self.caller, Need::to_stream(&table, some.column_by_name(sql::DIFF).is_some()))?;
             let converting = self.frontend.charge(table.conversion_bytes(&some).min(isize::MAX as usize))?;
             let signed = table.import(&some, rows, now, Rounding::Refused)?;
             drop(converting);
