@@ -11,6 +11,7 @@ wrong. An entry describes the commit that it names, and is not kept up to date.
 - [065](065-who-runs-the-postgres-conversation.md) Who runs the Postgres conversation: pgwire's handlers, or a loop of our own?
 - [066](066-what-does-a-transaction-see.md) What does a transaction see of its own writes?
 - [093](093-how-is-a-time-between-two-ticks-read.md) How is a time between two ticks read?
+- [320](320-who-decides-a-write-by-key.md) Who decides a write by key?
 
 **Batches and spines**
 
