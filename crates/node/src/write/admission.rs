@@ -23,6 +23,7 @@ use sql::{Catalog, Error, Result};
 use tokio::sync::oneshot;
 use trace::Batch;
 
+use super::backpressure::Backpressure;
 use super::broadcasts::{Asked, BroadcastCommand, Claim, Number, Purpose};
 use super::budget::Reservation;
 use super::locks::{Aim, Denial, IfLocked, Locks, Request, Ticket};
@@ -37,6 +38,8 @@ use crate::errors::{
 /// taken any, and on its way a row is held several times over.
 const TICKS_TO_FILL: u64 = 12;
 const MIN_TICK_BYTES_A_WORKER: u64 = 64 << 10;
+/// A write that holds locks waits no longer for a lagging view, since others wait for it, and its locks expire.
+const MAX_WAIT_UNDER_LOCKS: Duration = Duration::from_secs(2);
 /// A small delete that a disk has no room for waits this long for snapshots to free some, as it would with no room at all.
 const MAX_WAIT_FOR_DISK: Duration = Duration::from_secs(10);
 
@@ -115,13 +118,14 @@ pub struct Admission {
     attached: HashMap<Attachment, Write>,
     claims: HashMap<Arc<str>, Weak<Claim>>,
     locks: Locks,
-    /// The producers whose next batch a lock held back from the last tick.
+    /// The producers whose next batch was held back from the last tick. Their later ones must not pass it.
     held_producers: BTreeSet<Arc<str>>,
     /// Requests for turns among the locks, which have yet to be broadcast.
     pub unsent_turns: Vec<(Number, BroadcastCommand)>,
     asked: HashMap<u64, (Asked, oneshot::Sender<Result<()>>)>,
     next_number: u64,
     pub acknowledged_updates: u64,
+    pub backpressure: Backpressure,
 }
 
 impl Admission {
@@ -139,6 +143,7 @@ impl Admission {
             asked: HashMap::new(),
             next_number: 0,
             acknowledged_updates: 0,
+            backpressure: Backpressure::default(),
         }
     }
 
@@ -172,9 +177,10 @@ impl Admission {
         self.locks.touches(table, None)
     }
 
-    /// Whether a lock would hold back `producer`'s batch, or one that is ahead of it.
+    /// Whether `producer`'s batch may have to wait, for a lock or a view, while other writes go on.
     pub fn would_hold_back(&self, producer: &str, batch: &[Part]) -> bool {
-        self.held_producers.contains(producer) || batch.iter().any(|part| part.is_locked(&self.locks, None))
+        let waits = |part: &Part| part.is_locked(&self.locks, None) || self.backpressure.slows(part.arrangement());
+        self.held_producers.contains(producer) || batch.iter().any(waits)
     }
 
     /// Whether this node has seen every tick since `claim`, and no other claim of its producer in them.
@@ -238,7 +244,7 @@ impl Admission {
             match max_bytes.and_then(|bytes| Ok((self.may_seal(&write, catalog, writable)?, bytes))) {
                 Ok((true, bytes)) => {
                     if bytes > 0 {
-                        self.seal(&write, &mut sealed);
+                        self.seal(&write, tick.time, &mut sealed);
                         sealed.has_attachment = true;
                     }
                     // It is needed again if this tick had no room, or is discarded.
@@ -254,16 +260,22 @@ impl Admission {
         {
             let max_bytes = quota.bytes_for(&write, earlier_bytes + sealed.bytes);
             match max_bytes.and_then(|bytes| Ok((self.may_seal(&write, catalog, writable)?, bytes))) {
+                Ok((true, _)) if self.is_slowed(&write, tick.time) => {
+                    self.held_producers.extend(write.producer().cloned());
+                    write.reservation.iter_mut().for_each(Reservation::block);
+                    held_back.push(write);
+                }
                 Ok((true, bytes)) if sealed.bytes >= bytes => {
                     self.waiting.push_front(write);
                     break;
                 }
                 Ok((true, _)) => {
                     write.id = WriteId((writes.len() as u64) << u32::BITS | me.index() as u64);
-                    self.seal(&write, &mut sealed);
+                    self.seal(&write, tick.time, &mut sealed);
                     writes.push(write);
                 }
-                Ok((false, _)) if write.needs_lock() => write.fail(needs_lock()),
+                // A holder's wait could be part of a deadlock, which only the queue for locks would show.
+                Ok((false, _)) if write.has_lock() => write.fail(needs_lock()),
                 Ok((false, _)) => {
                     write.reservation.iter_mut().for_each(Reservation::block);
                     if write.producer().is_none_or(|producer| self.held_producers.insert(producer.clone())) {
@@ -418,6 +430,12 @@ impl Admission {
         Ok(!is_behind_another && !write.parts.iter().any(|part| part.is_locked(&self.locks, own)))
     }
 
+    /// Whether `write` must wait for a view to catch up.
+    fn is_slowed(&self, write: &Write, time: Time) -> bool {
+        let is_allowed = write.parts.iter().all(|part| self.backpressure.allows(part.arrangement(), part.len(), time));
+        !is_allowed && (!write.has_lock() || write.arrived.elapsed() < MAX_WAIT_UNDER_LOCKS)
+    }
+
     fn ticket_if_held(&self, lock: Number) -> Result<Ticket> {
         let local_topology = self.local_topology.filter(|(generation, _)| *generation == lock.generation);
         let ticket = local_topology.map(|(_, node)| Ticket { node, number: lock.number });
@@ -430,7 +448,7 @@ impl Admission {
         Ok(Lease { generation: lock.generation, end })
     }
 
-    fn seal(&self, write: &Write, sealed: &mut Sealed) {
+    fn seal(&mut self, write: &Write, time: Time, sealed: &mut Sealed) {
         let (producer, condition) = match &write.author {
             Author::Statement { condition, .. } => (&self.statement_author, condition.as_ref()),
             Author::Producer { claim, .. } => (&claim.producer, None),
@@ -460,6 +478,7 @@ impl Admission {
             sealed.updates += updates.len() + presorted.as_ref().map_or(0, Batch::len);
         }
         sealed.bytes += write.size_bytes as u64;
+        write.parts.iter().for_each(|part| self.backpressure.admit(part.arrangement(), part.len(), time));
     }
 }
 

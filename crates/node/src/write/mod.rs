@@ -1,6 +1,7 @@
 //! The way in: producers' batches and statements' changes, from their arrival to their acknowledgement.
 
 mod admission;
+mod backpressure;
 mod broadcasts;
 mod budget;
 mod content;
