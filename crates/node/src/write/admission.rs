@@ -177,6 +177,11 @@ impl Admission {
         self.locks.touches(table, None)
     }
 
+    /// Whether writes to `table` may have to wait while those to other tables go on.
+    pub fn holds_back(&self, table: RelationId) -> bool {
+        self.is_locked(table) || self.backpressure.slows(ArrangementId(table.0))
+    }
+
     /// Whether `producer`'s batch may have to wait, for a lock or a view, while other writes go on.
     pub fn would_hold_back(&self, producer: &str, batch: &[Part]) -> bool {
         let waits = |part: &Part| part.is_locked(&self.locks, None) || self.backpressure.slows(part.arrangement());
