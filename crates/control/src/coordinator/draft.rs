@@ -18,8 +18,6 @@ use crate::{Edit, Member, NodeId, Shed, Topology};
 const LONGEST_REST: Duration = Duration::from_secs(20);
 /// A checkpoint is fresh for this long after it is saved.
 const FRESH: Duration = Duration::from_millis(500);
-/// And for this much longer it leaves new owners little to recompute.
-const RECENT: Duration = Duration::from_secs(5);
 /// By this long after a checkpoint, members have said which replicas it has made whole.
 const REPORTS_WAIT: Duration = Duration::from_millis(300);
 /// A switch pauses the ticks. So while most shards are still filling, a generation lasts this long before the rest switch.
@@ -52,11 +50,6 @@ impl Moves {
 
     pub fn wants_checkpoint(&self, now: Duration, topology: &Topology) -> bool {
         now >= self.not_before.max(self.fresh_until) && placement::can_switch(topology)
-    }
-
-    /// Whether filled shards switch in a generation that is planned anyway. If troubles come fast, there may be no other.
-    fn can_ride_along(&self, now: Duration) -> bool {
-        !self.fresh_until.is_zero() && now < self.fresh_until + RECENT
     }
 
     pub fn is_due(&self, now: Duration, topology: &Topology) -> bool {
@@ -107,9 +100,7 @@ impl Coordinator {
         draft.passed_over = members.filter(|address| passed_over.contains(address)).cloned().collect();
         draft.shards = if must_repair || to_pass_over.is_some() {
             let site = Site { returning: self.returning(old, &draft.members), ..self.site(&draft) };
-            let switches = !failed && self.moves.can_ride_along(now);
-            let switched = switches.then(|| Topology { shards: placement::switch(old), ..old.clone() });
-            placement::repair(switched.as_ref().unwrap_or(old), &site, &self.concerns.stall.unloadable())
+            placement::repair(old, &site, &self.concerns.stall.unloadable())
         } else if !failed && (placement::can_switch(old) || self.moves.is_due(now, old)) {
             placement::switch(old)
         } else {

@@ -43,7 +43,6 @@ fn cluster(seed: u64, spares: usize) -> World {
 struct Exposure {
     longest_short: Duration,
     fewest_whole: usize,
-    most_moving: usize,
 }
 
 impl World {
@@ -57,7 +56,7 @@ impl World {
     }
 
     fn watch_replicas(&mut self, seconds: u64) -> Exposure {
-        let mut exposure = Exposure { longest_short: Duration::ZERO, fewest_whole: usize::MAX, most_moving: 0 };
+        let mut exposure = Exposure { longest_short: Duration::ZERO, fewest_whole: usize::MAX };
         let mut last_whole = self.now;
         for _ in 0..10 * seconds {
             self.run_for(ms(100)).unwrap();
@@ -66,7 +65,6 @@ impl World {
                 last_whole = self.now;
             }
             exposure.fewest_whole = exposure.fewest_whole.min(fewest);
-            exposure.most_moving = exposure.most_moving.max(self.topology().shards_moving());
             exposure.longest_short = exposure.longest_short.max(self.now - last_whole);
         }
         exposure
@@ -116,15 +114,4 @@ fn a_new_node_takes_shards_over_while_others_are_still_filling() {
     let took = world.time_until(|world| world.unrepaired().is_none());
     let switches = (world.topology().generation.0 - first.0) as u32;
     assert!(took / switches >= ms(5000), "{switches} switches paused the ticks in {took:?}");
-}
-
-#[test]
-fn moves_do_not_pile_up_when_restarts_leave_no_time_to_rest() {
-    for seed in 0..5 {
-        let mut world = cluster(seed, 0);
-        (world.loading_takes, world.wants_checkpoints) = (ms(1500), true);
-        (0..NODES).for_each(|host| world.plan_restart(6 * host as u64, host));
-        let exposure = world.watch_replicas(6 * NODES as u64);
-        println!("seed {seed}: {exposure:?}");
-    }
 }
