@@ -20,7 +20,8 @@ const LONGEST_REST: Duration = Duration::from_secs(20);
 const FRESH: Duration = Duration::from_millis(500);
 /// By this long after a checkpoint, members have said which replicas it has made whole.
 const REPORTS_WAIT: Duration = Duration::from_millis(300);
-/// A switch pauses the ticks. So while most shards are still filling, a generation lasts this long before the rest switch.
+/// A switch pauses the ticks, and with them any repair. So while there is one, or most shards are still filling, a
+/// generation lasts this long before the rest switch.
 const MINORITY_WAIT: Duration = Duration::from_secs(10);
 const MAX_ABSENT: usize = 256;
 
@@ -55,7 +56,8 @@ impl Moves {
     pub fn is_due(&self, now: Duration, topology: &Topology) -> bool {
         let is_part_due = || {
             let (filled, filling) = placement::filled_and_filling(topology);
-            let is_worth_a_pause = filled > 0 && (filled >= filling || now >= self.no_minority_before);
+            let is_mostly_done = filled >= filling && topology.shards_short_of_copies() == 0;
+            let is_worth_a_pause = filled > 0 && (is_mostly_done || now >= self.no_minority_before);
             is_worth_a_pause && now >= self.reports_due
         };
         (self.not_before..self.fresh_until).contains(&now) && (placement::can_switch(topology) || is_part_due())

@@ -131,7 +131,7 @@ async fn fetch_chain(core: &Replication, local_topology: &LocalTopology, shard: 
         return;
     }
     let started = Instant::now();
-    _ = keeper::fetch(core, local_topology, shard, Wanted::Chain).await;
+    keeper::fetch(core, local_topology, shard, Wanted::Chain).await;
     let saved = core.progress.borrow().checkpoints.saved;
     promote(core, saved).await;
     if urgency == Urgency::Move {

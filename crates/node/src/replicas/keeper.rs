@@ -164,12 +164,7 @@ async fn copy_for_checkpoint(
     checkpoints: Checkpoints,
 ) {
     let Checkpoints { saved, target, .. } = checkpoints;
-    for _ in 0..COPY_ATTEMPTS {
-        match fetch(core, local_topology, shard, Wanted::Pending(target)).await {
-            Err(error) if error.is::<exchange::Error>() => tokio::time::sleep(COPY_RETRY).await,
-            _ => break,
-        }
-    }
+    fetch(core, local_topology, shard, Wanted::Pending(target)).await;
     let is_lacking = || {
         let committed = core.progress.borrow().committed;
         wholeness(core, local_topology, committed, saved).is_ok_and(|is_whole| !is_whole(shard))
@@ -184,16 +179,19 @@ async fn copy_for_checkpoint(
 }
 
 /// Fetches from the owner, and notes any failure.
-pub(super) async fn fetch(
-    core: &Replication,
-    local_topology: &LocalTopology,
-    shard: &Shard,
-    wanted: Wanted,
-) -> anyhow::Result<()> {
-    mirror::fetch(core, &local_topology.topology, shard.owner.node, shard, wanted).await.inspect_err(|error| {
+pub(super) async fn fetch(core: &Replication, local_topology: &LocalTopology, shard: &Shard, wanted: Wanted) {
+    let attempt = || mirror::fetch(core, &local_topology.topology, shard.owner.node, shard, wanted);
+    let mut outcome = attempt().await;
+    for _ in 1..COPY_ATTEMPTS {
+        if outcome.as_ref().is_err_and(|error| error.is::<exchange::Error>()) {
+            tokio::time::sleep(COPY_RETRY).await;
+            outcome = attempt().await;
+        }
+    }
+    if let Err(error) = outcome {
         tracing::warn!(range = %shard.range, error = format!("{error:#}"), "a snapshot was not copied");
-        core.keeping.lock().refusal.note(Instant::now(), shard.range, error);
-    })
+        core.keeping.lock().refusal.note(Instant::now(), shard.range, &error);
+    }
 }
 
 async fn keep_reviewing(core: &Replication, generation: Generation) {
