@@ -135,6 +135,7 @@ wrong. An entry describes the commit that it names, and is not kept up to date.
 - [246](246-how-small-can-an-idle-producers-record-be.md) How small can an idle producer's record be?
 - [240](240-how-is-a-statement-stopped-at-its-memory.md) How is a statement stopped at its memory?
 - [285](285-why-did-leaders-resign-on-an-overloaded-machine.md) Why did leaders resign on an overloaded machine?
+- [310](310-how-does-repair-outrun-trouble.md) How does repair outrun trouble?
 - [340](340-who-may-found-a-cluster.md) Who may found a cluster?
 - [350](350-how-does-a-value-of-a-file-arrive-exactly.md) How does a value of a file arrive exactly?
 - [351](351-why-could-a-view-not-join-forty-tables.md) Why could a view not join forty tables?
