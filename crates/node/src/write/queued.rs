@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use arrow::array::ArrayRef;
 use dataflow::{Outcomes, Refusal, WriteId};
-use repr::{RelationId, Time};
+use repr::{ArrangementId, RelationId, Time};
 use sql::{Error, Relation, Result};
 use tokio::sync::oneshot;
 use trace::{Batch, Updates};
@@ -66,6 +66,14 @@ impl Part {
         Self { table, updates, presorted: None, key_hashes: OnceLock::new(), locked_row: AtomicUsize::new(0) }
     }
 
+    pub fn len(&self) -> usize {
+        self.updates.len() + self.presorted.as_ref().map_or(0, Batch::len)
+    }
+
+    pub fn arrangement(&self) -> ArrangementId {
+        ArrangementId(self.table.id.0)
+    }
+
     fn keys(&self) -> &[ArrayRef] {
         &self.updates.columns[..self.table.layout.as_ref().map_or(0, |layout| layout.key.len())]
     }
@@ -114,9 +122,7 @@ impl Write {
         if let Author::Producer { claim, .. } = &self.author { Some(&claim.producer) } else { None }
     }
 
-    /// Whether, being held back, it must lock what it writes. A holder's wait could be part of a deadlock, which
-    /// only the queue for locks would show.
-    pub fn needs_lock(&self) -> bool {
+    pub fn has_lock(&self) -> bool {
         matches!(self.author, Author::Statement { lock: Some(_), .. })
     }
 
