@@ -21,12 +21,25 @@ pub struct Waits {
 
 impl Waits {
     pub async fn lock(&self, lock: &mut Option<Lock>, wanted: LockSet, if_locked: IfLocked) -> Result<()> {
-        let tables = Vec::from_iter(wanted.tables());
+        let Some(limit) = self.lock_timeout.filter(|_| if_locked == IfLocked::Wait) else {
+            return self.lock_while_wanted(lock, wanted, if_locked).await;
+        };
+        // Even a free lock takes a tick to get, so the clock starts only once another is known to be in the way.
+        match self.lock_while_wanted(lock, wanted.clone(), IfLocked::Fail).await {
+            Err(error) if error.sqlstate == LOCK_NOT_AVAILABLE => {
+                tokio::time::timeout(limit, self.lock_while_wanted(lock, wanted, if_locked))
+                    .await
+                    .map_err(|_| timed_out())?
+            }
+            outcome => outcome,
+        }
+    }
+
+    async fn lock_while_wanted(&self, lock: &mut Option<Lock>, wanted: LockSet, if_locked: IfLocked) -> Result<()> {
         tokio::select! {
             biased;
             locked = self.node.lock(lock, wanted, if_locked) => locked,
             error = self.unwanted(|| true) => Err(error),
-            error = self.lock_timed_out(|| tables.iter().any(|&table| self.node.is_locked(table))) => Err(error),
         }
     }
 
@@ -67,7 +80,7 @@ impl Waits {
                 left = left.saturating_sub(WANTED_PERIOD);
             }
         }
-        Error::new(LOCK_NOT_AVAILABLE, "canceling statement due to lock timeout")
+        timed_out()
     }
 
     /// Returns once the statement has been cancelled or has timed out, and `may_stop`.
@@ -81,4 +94,8 @@ impl Waits {
             }
         }
     }
+}
+
+fn timed_out() -> Error {
+    Error::new(LOCK_NOT_AVAILABLE, "canceling statement due to lock timeout")
 }

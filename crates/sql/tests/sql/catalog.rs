@@ -95,6 +95,15 @@ fn a_decoded_catalog_has_the_same_plan_and_users() {
     assert!(follow(&decoded, &[("relation/99".into(), Some("{".into()))], &[]).is_err());
 }
 
+#[test]
+fn a_user_as_the_first_edition_stored_it_keeps_read_when_it_loses_more() {
+    let stored = r#"{"name":"ann","verifier":"x","rights":"Administer","was_reader":true}"#;
+    let catalog = follow(&Catalog::default(), &[("user/ann".into(), Some(stored.into()))], &[]).unwrap();
+    let Some(sql::Statement::User(revoke)) = sql::parse("REVOKE ADMINISTER FROM ann").unwrap().pop() else { panic!() };
+    let catalog = sql::Change::User(revoke, String::new()).apply(&catalog).unwrap().catalog.unwrap();
+    assert_eq!(catalog.user("ann").unwrap().rights, Rights::Read);
+}
+
 fn follow(
     catalog: &Catalog,
     entries: &[(String, Option<bytes::Bytes>)],
