@@ -28,12 +28,12 @@ A dump records each relation's edition instead, and a restore runs `EDITION 1 CR
 Seconds of user CPU time in `deltrie load`, for 2 million rows of seven columns, in three runs on a busy machine. The table's count and
 sums were the same from each file.
 
-| File | e80c930 |
-| --- | --- |
-| CSV, 175 MB | 1.33 to 1.58 |
-| Parquet, 50 MB | 0.11 to 0.20 |
-| Parquet, with floats for a `DECIMAL` and an `INTEGER` | 0.48 to 0.54 |
-| JSON lines, 287 MB | 2.04 to 2.79 |
+| File | c356bd0 | e80c930 |
+| --- | --- | --- |
+| CSV, 175 MB | 1.72 to 1.80 | 1.33 to 1.58 |
+| Parquet, 50 MB | 0.12 to 0.18 | 0.11 to 0.20 |
+| Parquet, with floats for a `DECIMAL` and an `INTEGER` | 0.72 to 1.00 | 0.48 to 0.54 |
+| JSON lines, 287 MB | 2.02 to 2.81 | 2.04 to 2.79 |
 
 ## What failed
 
