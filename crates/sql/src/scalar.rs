@@ -11,7 +11,7 @@ mod compile;
 mod metered;
 mod opaque;
 mod short_circuit;
-mod wire;
+pub mod wire;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
@@ -22,7 +22,7 @@ use datafusion::logical_expr::{Operator, ScalarUDF};
 use repr::SqlType;
 use serde::{Deserialize, Serialize};
 
-pub use compile::{Evaluator, batch_of, builtin, schema_of};
+pub use compile::{Evaluator, batch_of, builtin, may_search, schema_of};
 
 use crate::kernel::Kernel;
 use crate::{budget, types};
