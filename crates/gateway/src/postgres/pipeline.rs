@@ -44,6 +44,7 @@ impl Connection {
         let subject = parsed.statement.as_ref().filter(|statement| matches!(statement, Statement::Write(_)))?;
         let catalog = self.transaction.preview(&self.frontend.node.known_catalog()).ok()?;
         let plan = parsed.plan(&self.session, &catalog, subject).ok().filter(|plan| plan.needs_lock())?;
+        self.require(plan.need()).ok()?;
         match plan.reach(self.transaction.now(), &parsed.decode_parameters(bind).ok()?).ok()? {
             Reach::OneKey(write) => Some(write),
             Reach::Scans(_) => None,
