@@ -17,6 +17,7 @@ mod check;
 mod evaluator;
 mod identity;
 mod kernel;
+mod keyed;
 mod logical_plan;
 mod lowering;
 pub mod print;
@@ -31,7 +32,8 @@ mod zone;
 
 pub use bind::{Environment, OwnRules};
 pub use catalog::{
-    Altered, Applied, Catalog, Change, Created, Deferred, Edition, Kind, Layout, Relation, Rights, Staging, User,
+    Altered, Applied, Catalog, Change, Created, Deferred, Edition, Kind, Layout, Need, Privilege, Relation, Rights,
+    Staging, User,
 };
 pub use check::spelled_out_bytes;
 pub use check::{
@@ -40,9 +42,10 @@ pub use check::{
 pub use evaluator::evaluator_id;
 pub use identity::Identity;
 pub use kernel::{Syntax, convert, text_bytes};
+pub use keyed::KeyedWrite;
 pub use repr::{Error, Result, SqlState, SqlType};
 pub use scan::{Scan, SignedStream, Source};
-pub use session::{Changes, Prepared, RowStream, Session, answer};
+pub use session::{Changes, Prepared, Reach, RowStream, Session, answer};
 pub use statement::{
     Alter, CopyFrom, CopyOptions, CopyTo, Declare, Moment, Query, Statement, Subscribe, Verb, Write, parse,
 };

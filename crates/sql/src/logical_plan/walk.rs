@@ -43,7 +43,7 @@ macro_rules! parts {
 }
 
 impl Tree {
-    parts!(pub(super) inputs, scalars, iter);
+    parts!(pub(crate) inputs, scalars, iter);
     parts!(pub(super) inputs_mut, scalars_mut, iter_mut, mut);
 
     /// Changes every expression in the tree.
