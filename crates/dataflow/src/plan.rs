@@ -389,6 +389,8 @@ impl Reducer {
 fn check_sum(input: &DataType, sum: &DataType) -> Result<(), PlanError> {
     use DataType::{Decimal128, Decimal256, Float64, Int16, Int32, Int64};
     match (input, sum) {
+        // Text is summed as the `NUMERIC`s that it holds.
+        (DataType::Utf8, DataType::Utf8) => Ok(()),
         (Float64, Float64) | (Int16 | Int32 | Int64, Int64 | Decimal128(_, 0) | Decimal256(_, 0)) => Ok(()),
         (Decimal128(_, from) | Decimal256(_, from), Decimal128(_, to) | Decimal256(_, to)) if from == to => Ok(()),
         _ => Err(PlanError::new(format!("{input} can't be summed into {sum}"))),

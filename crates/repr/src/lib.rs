@@ -6,6 +6,7 @@ mod error;
 mod exchange;
 mod hash_range;
 mod ids;
+mod numeric;
 #[cfg(feature = "datafusion")]
 mod sql_type;
 mod time;
@@ -14,6 +15,7 @@ pub use error::{Error, OUT_OF_MEMORY_MARK, Result, SqlState};
 pub use exchange::{Exchange, Frame, Received, RoundId, Stream};
 pub use hash_range::{HashRange, HashRanges};
 pub use ids::{ArrangementId, RelationId, WorkerId};
+pub use numeric::{Numeric, NumericSum, Rounding};
 #[cfg(feature = "datafusion")]
 pub use sql_type::{SqlType, TimeZone};
 pub use time::{Generation, Lineage, Stamp, Time};

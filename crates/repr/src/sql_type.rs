@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 /// The key in a field's metadata that names its type, if its Arrow type alone would stand for another.
 const TYPE_KEY: &str = "sql_type";
 /// The types that need that key.
-const NAMED_IN_FIELDS: [SqlType; 2] = [SqlType::Varchar, SqlType::Char];
+const NAMED_IN_FIELDS: [SqlType; 3] = [SqlType::Numeric, SqlType::Varchar, SqlType::Char];
 
 /// A narrower integer is less than a wider one.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -30,10 +30,13 @@ pub enum SqlType {
     Decimal(u8, i8),
     /// The same of up to 76 digits. Only the planner makes one, as for a sum that must not overflow.
     WideDecimal(u8, i8),
+    /// An exact number with a scale of its own; see [`crate::Numeric`].
+    Numeric,
     Text,
     Varchar,
     /// Text that never ends in a blank.
     Char,
+    Bytea,
     Date,
     /// In microseconds.
     Timestamp(TimeZone),
@@ -62,7 +65,8 @@ impl SqlType {
             Self::Float64 => DataType::Float64,
             Self::Decimal(precision, scale) => DataType::Decimal128(*precision, *scale),
             Self::WideDecimal(precision, scale) => DataType::Decimal256(*precision, *scale),
-            Self::Text | Self::Varchar | Self::Char => DataType::Utf8,
+            Self::Numeric | Self::Text | Self::Varchar | Self::Char => DataType::Utf8,
+            Self::Bytea => DataType::Binary,
             Self::Date => DataType::Date32,
             Self::Timestamp(TimeZone::Without) => DataType::Timestamp(TimeUnit::Microsecond, None),
             Self::Timestamp(TimeZone::With) => DataType::Timestamp(TimeUnit::Microsecond, Some("UTC".into())),
@@ -92,6 +96,9 @@ impl SqlType {
             | DataType::Decimal128(precision, scale) => Self::Decimal(*precision, *scale),
             DataType::Decimal256(precision, scale) => Self::WideDecimal(*precision, *scale),
             DataType::Utf8 | DataType::LargeUtf8 | DataType::Utf8View => Self::Text,
+            DataType::Binary | DataType::LargeBinary | DataType::BinaryView | DataType::FixedSizeBinary(_) => {
+                Self::Bytea
+            }
             DataType::Date32 | DataType::Date64 => Self::Date,
             DataType::Timestamp(_, None) => Self::Timestamp(TimeZone::Without),
             DataType::Timestamp(_, Some(_)) => Self::Timestamp(TimeZone::With),
@@ -150,12 +157,16 @@ impl SqlType {
 
     /// Whether it is exact, and may have a fraction.
     pub fn is_decimal(&self) -> bool {
-        matches!(self, Self::Decimal(..) | Self::WideDecimal(..))
+        matches!(self, Self::Decimal(..) | Self::WideDecimal(..) | Self::Numeric)
+    }
+
+    pub fn is_exact(&self) -> bool {
+        self.is_integer() || self.is_decimal()
     }
 
     /// Whether it is any type of number.
     pub fn is_numeric(&self) -> bool {
-        self.is_integer() || self.is_floating() || self.is_decimal()
+        self.is_exact() || self.is_floating()
     }
 
     pub fn is_temporal(&self) -> bool {
@@ -176,9 +187,11 @@ impl fmt::Display for SqlType {
             Self::Decimal(precision, scale) | Self::WideDecimal(precision, scale) => {
                 return write!(f, "DECIMAL({precision}, {scale})");
             }
+            Self::Numeric => "NUMERIC",
             Self::Text => "TEXT",
             Self::Varchar => "VARCHAR",
             Self::Char => "CHAR",
+            Self::Bytea => "BYTEA",
             Self::Date => "DATE",
             Self::Timestamp(TimeZone::Without) => "TIMESTAMP",
             Self::Timestamp(TimeZone::With) => "TIMESTAMPTZ",

@@ -30,10 +30,11 @@ pub fn postgres_type(data_type: &SqlType) -> Type {
         SqlType::Int32 => Type::INT4,
         SqlType::Int64 => Type::INT8,
         SqlType::Float64 => Type::FLOAT8,
-        SqlType::Decimal(..) | SqlType::WideDecimal(..) => Type::NUMERIC,
+        SqlType::Decimal(..) | SqlType::WideDecimal(..) | SqlType::Numeric => Type::NUMERIC,
         SqlType::Unknown | SqlType::Text => Type::TEXT,
         SqlType::Varchar => Type::VARCHAR,
         SqlType::Char => Type::BPCHAR,
+        SqlType::Bytea => Type::BYTEA,
         SqlType::Date => Type::DATE,
         SqlType::Timestamp(TimeZone::Without) => Type::TIMESTAMP,
         SqlType::Timestamp(TimeZone::With) => Type::TIMESTAMPTZ,
@@ -44,7 +45,6 @@ pub fn postgres_type(data_type: &SqlType) -> Type {
         }
         SqlType::Foreign(DataType::Float16 | DataType::Float32) => Type::FLOAT4,
         SqlType::Foreign(DataType::Time32(_) | DataType::Time64(_)) => Type::TIME,
-        SqlType::Foreign(bytes) if bytes.is_binary() => Type::BYTEA,
         SqlType::Foreign(arrow) => match SqlType::holding(arrow) {
             SqlType::Foreign(_) => Type::TEXT,
             ours => postgres_type(&ours),
@@ -64,7 +64,7 @@ pub fn modifier(data_type: &SqlType) -> i32 {
     }
 }
 
-/// Our type for values of a Postgres type. A NUMERIC's scale comes with each value.
+/// Our type for values of a Postgres type.
 pub fn sql_type(postgres: &Type) -> Option<SqlType> {
     Some(match *postgres {
         Type::BOOL => SqlType::Boolean,
@@ -73,11 +73,11 @@ pub fn sql_type(postgres: &Type) -> Option<SqlType> {
         Type::INT8 | Type::OID => SqlType::Int64,
         Type::FLOAT4 => SqlType::Foreign(DataType::Float32),
         Type::FLOAT8 => SqlType::Float64,
-        Type::NUMERIC => SqlType::Decimal(38, 9),
+        Type::NUMERIC => SqlType::Numeric,
         Type::TEXT | Type::NAME | Type::CHAR => SqlType::Text,
         Type::VARCHAR => SqlType::Varchar,
         Type::BPCHAR => SqlType::Char,
-        Type::BYTEA => SqlType::Foreign(DataType::Binary),
+        Type::BYTEA => SqlType::Bytea,
         Type::DATE => SqlType::Date,
         Type::TIME => SqlType::Foreign(DataType::Time64(TimeUnit::Microsecond)),
         Type::TIMESTAMP => SqlType::Timestamp(TimeZone::Without),

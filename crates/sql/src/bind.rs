@@ -6,6 +6,7 @@
 
 mod aggregate;
 mod array;
+mod bytes;
 mod call;
 mod character;
 mod conflict;
@@ -19,6 +20,7 @@ mod group;
 mod guard;
 mod literal;
 mod naming;
+mod numeric;
 mod operator;
 mod pattern;
 mod query;
@@ -48,7 +50,7 @@ pub use write::BoundWrite;
 use crate::budget::{self};
 use crate::logical_plan::{Branch, Ids, Order, Tree};
 use crate::scalar::{Column, Scalar};
-use crate::{Catalog, Error, Result, SqlState, ast};
+use crate::{Catalog, Edition, Error, Result, SqlState, ast};
 use scope::Scope;
 
 /// Bounds on what one statement may ask of the planner's stack and memory.
@@ -75,6 +77,8 @@ pub struct Bound {
 
 pub struct Binder<'a> {
     catalog: &'a Catalog,
+    /// That of the statement, or of the view that is being expanded within it.
+    edition: Edition,
     /// Only a one-off statement has one, and only it may have parameters and table functions.
     session: Option<&'a SessionState>,
     /// Each parameter's type, once the client or its context has decided it.
@@ -113,6 +117,7 @@ impl<'a> Binder<'a> {
     pub fn new(catalog: &'a Catalog, session: Option<&'a SessionState>) -> Self {
         Self {
             catalog,
+            edition: catalog.edition(),
             session,
             parameter_types: Vec::new(),
             declared_types: &[],

@@ -24,7 +24,7 @@ pub use row_size::MAX_ROW_BYTES;
 pub use size::spelled_out_bytes;
 use trace::Updates;
 
-use crate::kernel::{STRICT, convert, storable};
+use crate::kernel::{Precision, STRICT, convert, storable};
 use crate::scalar::{Evaluator, Scalar, build};
 use crate::{DIFF, Error, Layout, Relation, Result, SqlState, types};
 
@@ -98,7 +98,13 @@ impl Relation {
             }
         }
         let column = |(position, array): (usize, Option<(&Field, &ArrayRef)>)| match array {
-            Some((source, array)) => self.converted(schema.field(position), source, array, conversion),
+            Some((source, array)) => self.converted(
+                schema.field(position),
+                self.rules.get(position).and_then(|rule| rule.precision),
+                source,
+                array,
+                conversion,
+            ),
             None => self.absent(position, batch.num_rows(), conversion),
         };
         self.constrained(given.into_iter().enumerate().map(column).collect::<Result<_>>()?)
@@ -197,11 +203,18 @@ impl Relation {
         }
     }
 
-    fn converted(&self, field: &Field, source: &Field, array: &ArrayRef, conversion: Conversion) -> Result<ArrayRef> {
+    fn converted(
+        &self,
+        field: &Field,
+        precision: Option<Precision>,
+        source: &Field,
+        array: &ArrayRef,
+        conversion: Conversion,
+    ) -> Result<ArrayRef> {
         let from = SqlType::holding(array.data_type());
         let to = &SqlType::of_field(field).or_plain_text();
         let is_convertible = match conversion {
-            Conversion::Lossless => types::common(&from, to).is_some(),
+            Conversion::Lossless => types::common(&from, to).is_some() || from.arrow() == to.arrow(),
             Conversion::AsInsert { .. } => from.is_text() || types::assignable(&from, to),
             Conversion::Exact { .. } => exact::is_convertible(source, array, to),
         };
@@ -214,10 +227,17 @@ impl Relation {
             );
             return Err(Error::new(SqlState::DATATYPE_MISMATCH, message));
         }
-        let attempt = |array: &ArrayRef| match conversion {
+        let typed = |array: &ArrayRef| match conversion {
             Conversion::Lossless => losslessly(array, to),
             Conversion::AsInsert { .. } => require_whole_microseconds(array).and_then(|()| convert(array, to)),
             Conversion::Exact { rounding, .. } => exact::exactly(array, to, rounding),
+        };
+        let attempt = |array: &ArrayRef| match (precision, conversion) {
+            (None, _) => typed(array),
+            (Some(precision), Conversion::AsInsert { .. } | Conversion::Exact { rounding: Rounding::Allowed, .. }) => {
+                precision.round(&typed(array)?)
+            }
+            (Some(precision), _) => precision.fit_exactly(&typed(array)?),
         };
         attempt(array).map_err(|error| {
             let (mut row, mut end) = (0, array.len());
@@ -297,6 +317,7 @@ fn losslessly(array: &ArrayRef, to: &SqlType) -> Result<ArrayRef> {
     }
     let floats = array.data_type().is_floating() && to.is_floating();
     let sure = floats
+        || SqlType::holding(array.data_type()).is_text()
         || *from == SqlType::Unknown
         || to.is_text()
         || (!to.is_floating() && from.is_numeric() && types::always_converts(from, to));

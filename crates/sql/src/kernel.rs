@@ -4,6 +4,7 @@
 //! view that counts the error when the row arrives can take it back when the row leaves.
 
 mod arithmetic;
+mod bytes;
 mod calendar;
 mod convert;
 mod datetime;
@@ -14,8 +15,10 @@ mod grow;
 pub mod interval;
 mod limit;
 mod math;
+pub mod numeric;
 mod packed;
 mod pattern;
+mod precision;
 mod room;
 mod spread;
 mod storable;
@@ -32,6 +35,7 @@ use repr::SqlType;
 use serde::{Deserialize, Serialize};
 
 pub use arithmetic::Arithmetic;
+pub use bytes::{Encoding, OnBytes};
 pub use calendar::{MICROS_PER_DAY, Period};
 pub use convert::{STRICT, convert};
 pub use datetime::CYCLE_DAYS;
@@ -39,9 +43,11 @@ pub use function::Function;
 pub use grow::Fill;
 pub use limit::Limit;
 pub use math::Math;
+pub use numeric::OnNumerics;
 pub use packed::PACKED;
 pub use pattern::{Syntax, check_regex};
-pub use room::{Room, VIEW_BYTES, longest_text_bytes, text_bytes};
+pub use precision::Precision;
+pub use room::{Room, VIEW_BYTES, longest_text_bytes, text_bytes, value_bytes};
 pub use spread::{FLOAT_PIECES, Spread};
 pub use storable::storable;
 pub use template::check_template;
@@ -121,6 +127,14 @@ pub enum Kernel {
     Math(Math),
     /// A text as a decimal, or an error if that would drop a digit.
     ExactDecimal,
+    OnNumerics(OnNumerics),
+    OnBytes(OnBytes),
+    /// A `NUMERIC` as bytes that compare as it does.
+    SortKey,
+    /// A `NUMERIC` as bytes that sort as it does and keep its scale, or such bytes as the `NUMERIC` again.
+    PackNumeric,
+    /// A value with no more digits than its declaration allows.
+    Round(Precision),
 }
 
 impl Kernel {
@@ -186,6 +200,11 @@ impl Kernel {
             (Self::Read, [template, text]) => template::read(template, text, result),
             (Self::Math(math), _) => math.apply(args),
             (Self::ExactDecimal, [text]) => text::exact_decimals(text, result),
+            (Self::OnNumerics(function), _) => function.apply(args, room),
+            (Self::OnBytes(function), [value]) => function.apply(value, room),
+            (Self::SortKey, [value]) => Ok(numeric::sort_keys(value)),
+            (Self::PackNumeric, [value]) => numeric::pack(value),
+            (Self::Round(precision), [value]) => precision.round(value),
             (Self::Draw, _) => draw::apply(args),
             (Self::Spread(spread), _) => spread.apply(args, result),
             _ => Err(Error::internal(format!("{self:?} was given {} arguments", args.len()))),
@@ -242,6 +261,9 @@ pub fn one_nan_and_zero(float: f64) -> f64 {
 }
 
 fn first_whole(decimals: &ArrayRef, strictly: bool) -> ArrayRef {
+    if let Some(numerics) = decimals.as_string_opt() {
+        return numeric::first_whole(numerics, strictly);
+    }
     let one = 10_i128.pow(decimal::scale_of(decimals.data_type()).unsigned_abs().into());
     let first = |units: i128| (units - i128::from(!strictly)).div_euclid(one) + 1;
     let clamped = |units| first(units).clamp(i64::MIN.into(), i64::MAX.into()) as i64;

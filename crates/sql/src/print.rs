@@ -75,6 +75,15 @@ impl Decimal {
     }
 }
 
+pub fn bytes(output: &mut impl Write, bytes: &[u8]) -> Result {
+    output.write_str("\\x")?;
+    hex(output, bytes)
+}
+
+pub(crate) fn hex(output: &mut impl Write, bytes: &[u8]) -> Result {
+    output.write_str(&hex::encode(bytes))
+}
+
 pub fn date(output: &mut impl Write, days: i32) -> Result {
     let era = day(output, days.into())?;
     output.write_str(era)

@@ -3,8 +3,8 @@
 //! Preparing binds a statement with its parameters and the time unknown, which settles its types. Running binds it
 //! again with their values, so that they are literals like any others: a key among them is a lookup.
 
+mod exact_sum;
 mod execute;
-mod float_sum;
 mod negative;
 mod pace;
 mod rules;
@@ -70,14 +70,6 @@ pub struct Prepared {
     target: Option<Arc<Relation>>,
     size_bytes: usize,
     _memory: Kept,
-}
-
-/// Which scales the decimals of an answer have.
-#[derive(Clone, Copy, PartialEq)]
-enum Scales {
-    /// Those of [`Prepared::schema_for`].
-    Announced,
-    Computed,
 }
 
 /// What a write does to its table.
@@ -237,31 +229,6 @@ impl Prepared {
         Arc::new(Schema::new(&self.bound.schema().fields()[self.written_columns()..]))
     }
 
-    /// As [`Self::schema`], but a decimal has other digits if these values of the parameters need them.
-    pub fn schema_for(&self, parameters: &[ScalarValue]) -> Result<SchemaRef> {
-        let promised = self.schema();
-        if parameters.is_empty() || !promised.fields().iter().any(|field| field.data_type().is_decimal()) {
-            return Ok(promised);
-        }
-        let bound = Planning::Statement.run(|| self.with_values(None, parameters))?;
-        let computed = self.schema_of_answer(&bound)?;
-        let pairs = promised.fields().iter().zip(&computed.fields()[self.written_columns()..]);
-        let fields = pairs.map(|(promised, computed)| match (promised.data_type(), computed.data_type()) {
-            (guess @ DataType::Decimal128(..), needed)
-                if !types::always_converts(&SqlType::of(needed), &SqlType::of(guess)) =>
-            {
-                Arc::new(promised.as_ref().clone().with_data_type(needed.clone()))
-            }
-            _ => promised.clone(),
-        });
-        Ok(Arc::new(Schema::new(Vec::from_iter(fields))))
-    }
-
-    /// The zone that it was prepared in.
-    pub fn zone(&self) -> &Zone {
-        &self.zone
-    }
-
     /// The memory that it keeps.
     pub fn size_bytes(&self) -> usize {
         self.size_bytes
@@ -285,7 +252,7 @@ impl Prepared {
         !matches!(inner.unwrap_or(&write.ast), ast::Statement::Insert(insert) if insert.on.is_none() || self.reads.is_empty())
     }
 
-    /// A value may be given in this type, as a decimal of any scale, or as text, which is read as a quoted literal is.
+    /// A value may be given in this type, or as text, which is read as a quoted literal is.
     pub fn parameter_types(&self) -> &[SqlType] {
         &self.parameter_types
     }
@@ -324,54 +291,23 @@ impl Prepared {
         Ok(bind(&mut binder, &self.statement)?.0)
     }
 
-    /// The answer, in the types of [`Self::schema_for`].
+    /// The answer, in the types of [`Self::schema`].
     pub async fn query(&self, source: Option<Arc<dyn Source>>, parameters: &[ScalarValue]) -> Result<RowStream> {
-        budget::metered_rows(self.rows(source, parameters, Scales::Announced).map_ok(with_room_to_send)).await
+        budget::metered_rows(self.rows(source, parameters).map_ok(with_room_to_send)).await
     }
 
-    /// As [`Self::query`], for a client to which all decimals are one type. None is padded to the promised scale.
-    pub async fn query_in_any_scale(
-        &self,
-        source: Option<Arc<dyn Source>>,
-        parameters: &[ScalarValue],
-    ) -> Result<RowStream> {
-        budget::metered_rows(self.rows(source, parameters, Scales::Computed).map_ok(with_room_to_send)).await
-    }
-
-    /// A decimal parameter's digits are known only with its value, so a result's may not be those that were promised.
-    fn schema_of_answer(&self, bound: &Bound) -> Result<SchemaRef> {
-        let (mut fields, written) = (Vec::new(), self.written_columns());
-        for (promised, computed) in self.bound.schema().fields().iter().zip(bound.schema().fields()) {
-            fields.push(match (promised.data_type(), computed.data_type()) {
-                (DataType::Decimal128(..), DataType::Float64) => {
-                    let message = format!("a NUMERIC parameter needs more than {} digits", types::MAX_DIGITS);
-                    return Err(Error::new(SqlState::NUMERIC_OUT_OF_RANGE, message).with_hint("Add a cast."));
-                }
-                (DataType::Decimal128(..), DataType::Decimal128(..)) if fields.len() >= written => computed.clone(),
-                _ => promised.clone(),
-            });
-        }
-        Ok(Arc::new(Schema::new(fields)))
-    }
-
-    async fn rows(
-        &self,
-        source: Option<Arc<dyn Source>>,
-        parameters: &[ScalarValue],
-        scales: Scales,
-    ) -> Result<RowStream> {
+    async fn rows(&self, source: Option<Arc<dyn Source>>, parameters: &[ScalarValue]) -> Result<RowStream> {
         if let Some(source) = &source {
             self.catalog.check_existed(&self.named, source.time())?;
         }
         let used = source.clone();
         let _in_use = used.as_ref().map(|source| source.in_use());
-        let announced = (scales == Scales::Announced).then(|| self.schema_for(parameters)).transpose()?;
+        let schema = self.bound.schema();
         let bind = || {
             let bound = self.with_values(source.as_deref(), parameters)?;
-            let schema = announced.unwrap_or(self.schema_of_answer(&bound)?);
-            Ok((negative::probes(&self.catalog, &bound)?, bound, schema))
+            Ok((negative::probes(&self.catalog, &bound)?, bound))
         };
-        let (probes, bound, schema) = Planning::Statement.run(bind)?;
+        let (probes, bound) = Planning::Statement.run(bind)?;
         let counts = match &source {
             Some(source) => negative::counts(&**source, probes).await?,
             None => Counts::Positive,
@@ -379,11 +315,12 @@ impl Prepared {
         let plan = Planning::Statement.run(|| Executor::new(&self.catalog, &self.state, source, counts).plan(bound))?;
         let batches = run_plan(&plan, &self.state).await?;
         let promised = move |batch: RecordBatch| {
-            let columns = batch
-                .columns()
-                .iter()
-                .zip(schema.fields())
-                .map(|(array, field)| convert(array, &SqlType::of(field.data_type())));
+            let columns = batch.columns().iter().zip(schema.fields()).map(|(array, field)| {
+                match field.data_type() == array.data_type() {
+                    true => Ok(array.clone()),
+                    false => convert(array, &SqlType::of_field(field)),
+                }
+            });
             let rows = RecordBatchOptions::new().with_row_count(Some(batch.num_rows()));
             Ok(RecordBatch::try_new_with_options(schema.clone(), columns.collect::<Result<_>>()?, &rows)?)
         };
@@ -413,7 +350,7 @@ impl Prepared {
         let (Statement::Write(write), Some(table)) = (&self.statement, &self.target) else {
             return Err(Error::internal("the statement is not a write"));
         };
-        let mut batches = self.rows(source.clone(), parameters, Scales::Computed).await?;
+        let mut batches = self.rows(source.clone(), parameters).await?;
         let (mut removed, mut added, mut rows, mut bytes) = (Vec::new(), Vec::new(), 0, 0);
         let mut returned = Vec::new();
         let mut charge = |batch: &RecordBatch| {
@@ -501,7 +438,7 @@ impl Prepared {
                 }
                 Tree::Filter { input, predicates } if filters.is_empty() => (tree, filters) = (input, predicates),
                 Tree::Get { origin: Origin::Relation(relation), columns } => {
-                    let schema = self.schema_for(parameters)?;
+                    let schema = self.schema();
                     let promised = outputs.into_iter().zip(schema.fields());
                     let outputs =
                         promised.map(|((name, output), field)| (name, build::cast(output, &SqlType::of_field(field))));

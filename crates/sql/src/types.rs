@@ -1,13 +1,14 @@
 //! How statements spell SQL's types, and the rules by which those meet.
 
-use repr::{SqlType, TimeZone};
+use repr::{Numeric, SqlType, TimeZone};
 
-use crate::{Error, Result, SqlState, ast};
+use crate::kernel::Precision;
+use crate::{Edition, Error, Result, SqlState, ast};
 
 pub const MAX_DIGITS: u8 = 38;
 pub const TIMESTAMP: SqlType = SqlType::Timestamp(TimeZone::Without);
 pub const INTERVAL: SqlType = SqlType::Interval;
-/// What `NUMERIC` with no precision is, where no value says better.
+/// What `NUMERIC` with no precision is in the first edition, where no value says better.
 pub const LOOSE_DECIMAL: SqlType = SqlType::Decimal(MAX_DIGITS, 16);
 
 pub fn timestamptz() -> SqlType {
@@ -18,7 +19,9 @@ pub fn timestamptz() -> SqlType {
 #[derive(Clone, Debug, PartialEq)]
 pub enum Declared {
     Exactly(SqlType),
-    /// `NUMERIC` with no precision.
+    /// A type whose values are rounded to fewer digits than it has room for.
+    Rounded(SqlType, Precision),
+    /// `NUMERIC` with no precision, in the first edition.
     AnyDecimal,
     /// Text, perhaps of at most so many characters.
     Varchar(Option<u64>),
@@ -27,7 +30,7 @@ pub enum Declared {
 }
 
 impl Declared {
-    pub fn of(spelled: &ast::DataType) -> Result<Self> {
+    pub fn of(spelled: &ast::DataType, edition: Edition) -> Result<Self> {
         use ast::{CharacterLength::IntegerLength, DataType as Sql, TimezoneInfo};
         Ok(Self::Exactly(match spelled {
             Sql::Boolean | Sql::Bool => SqlType::Boolean,
@@ -39,7 +42,7 @@ impl Declared {
             Sql::Real | Sql::Float4 | Sql::Float(_) => {
                 return Err(Error::unsupported(format!("the type {spelled}")).with_hint("Use DOUBLE PRECISION."));
             }
-            Sql::Decimal(digits) | Sql::Numeric(digits) | Sql::Dec(digits) => return Self::decimal(*digits),
+            Sql::Decimal(digits) | Sql::Numeric(digits) | Sql::Dec(digits) => return Self::decimal(*digits, edition),
             Sql::Varchar(length) | Sql::CharacterVarying(length) => match length {
                 Some(IntegerLength { length, .. }) => return Ok(Self::Varchar(Some(*length))),
                 _ => return Ok(Self::Varchar(None)),
@@ -49,6 +52,7 @@ impl Declared {
                 _ => return Ok(Self::Char(1)),
             },
             Sql::Text => SqlType::Text,
+            Sql::Bytea => SqlType::Bytea,
             Sql::Date => SqlType::Date,
             Sql::Timestamp(None | Some(6), TimezoneInfo::None | TimezoneInfo::WithoutTimeZone) => TIMESTAMP,
             Sql::Timestamp(None | Some(6), _) => timestamptz(),
@@ -57,22 +61,31 @@ impl Declared {
         }))
     }
 
-    fn decimal(digits: ast::ExactNumberInfo) -> Result<Self> {
+    fn decimal(digits: ast::ExactNumberInfo, edition: Edition) -> Result<Self> {
         let (precision, scale) = match digits {
-            ast::ExactNumberInfo::None => return Ok(Self::AnyDecimal),
+            ast::ExactNumberInfo::None if edition == Edition::First => return Ok(Self::AnyDecimal),
+            ast::ExactNumberInfo::None => return Ok(Self::Exactly(SqlType::Numeric)),
             ast::ExactNumberInfo::Precision(precision) => (precision, 0),
             ast::ExactNumberInfo::PrecisionAndScale(precision, scale) => (precision, scale),
         };
-        if !(1..=u64::from(MAX_DIGITS)).contains(&precision) || !(0..=precision as i64).contains(&scale) {
-            return Err(Error::unsupported(format!("DECIMAL({precision}, {scale})"))
-                .with_hint("The precision is from 1 to 38, and the scale from 0 to the precision."));
+        if (1..=u64::from(MAX_DIGITS)).contains(&precision) && (0..=precision as i64).contains(&scale) {
+            return Ok(Self::Exactly(SqlType::Decimal(precision as u8, scale as i8)));
         }
-        Ok(Self::Exactly(SqlType::Decimal(precision as u8, scale as i8)))
+        let max = u64::from(Numeric::MAX_DIGITS);
+        if !(1..=max).contains(&precision) || scale.unsigned_abs() > max {
+            let message = format!("the precision of a NUMERIC is from 1 to {max}, and its scale from -{max} to {max}");
+            return Err(Error::new(SqlState::INVALID_PARAMETER_VALUE, message));
+        }
+        Ok(Self::Rounded(SqlType::Numeric, Precision::Digits { precision: precision as u16, scale: scale as i16 }))
+    }
+
+    pub fn precision(&self) -> Option<Precision> {
+        if let Self::Rounded(_, precision) = self { Some(*precision) } else { None }
     }
 
     pub fn data_type(&self) -> SqlType {
         match self {
-            Self::Exactly(data_type) => data_type.clone(),
+            Self::Exactly(data_type) | Self::Rounded(data_type, _) => data_type.clone(),
             Self::AnyDecimal => LOOSE_DECIMAL,
             Self::Varchar(_) => SqlType::Varchar,
             Self::Char(_) => SqlType::Char,
@@ -80,12 +93,15 @@ impl Declared {
     }
 }
 
-/// The type of a parameter that is declared so. A decimal's digits are known only with its value.
+/// The type of a parameter that a client declares so.
 pub fn of_parameter(declared: &SqlType) -> SqlType {
-    match declared {
-        SqlType::Foreign(arrow) if SqlType::holding(arrow) != *declared => of_parameter(&SqlType::holding(arrow)),
-        SqlType::Decimal(..) | SqlType::WideDecimal(..) => LOOSE_DECIMAL,
-        other => other.or_plain_text(),
+    match *declared {
+        SqlType::Foreign(ref arrow) if SqlType::holding(arrow) != *declared => of_parameter(&SqlType::holding(arrow)),
+        SqlType::Decimal(precision @ 1..=MAX_DIGITS, scale) if (0..=precision as i8).contains(&scale) => {
+            declared.clone()
+        }
+        SqlType::Decimal(..) | SqlType::WideDecimal(..) => SqlType::Numeric,
+        _ => declared.or_plain_text(),
     }
 }
 
@@ -129,6 +145,7 @@ pub fn common(left: &SqlType, right: &SqlType) -> Option<SqlType> {
         (Unknown, other) | (other, Unknown) => Some(other.clone()),
         _ if left.is_text() && right.is_text() => Some(SqlType::Text),
         (Float64, other) | (other, Float64) => other.is_numeric().then_some(Float64),
+        (SqlType::Numeric, other) | (other, SqlType::Numeric) => other.is_exact().then_some(SqlType::Numeric),
         (Date, stamp @ Timestamp(..)) | (stamp @ Timestamp(..), Date) => Some(stamp.clone()),
         (Timestamp(..), Timestamp(..)) => Some(timestamptz()),
         _ if left.is_integer() && right.is_integer() => Some(left.max(right).clone()),
@@ -149,7 +166,7 @@ pub fn always_converts(from: &SqlType, to: &SqlType) -> bool {
     match (Digits::of(from), Digits::of(to)) {
         (Some(_), Some(_)) if to.is_integer() => from.is_integer() && from <= to,
         (Some(from), Some(to)) => from.whole <= to.whole && from.scale <= to.scale,
-        (Some(_), None) => *to == SqlType::Float64 || to.is_text(),
+        (Some(_), None) => matches!(to, SqlType::Float64 | SqlType::Numeric) || to.is_text(),
         _ => from == to || matches!((from, to), (SqlType::Timestamp(..), SqlType::Timestamp(..))),
     }
 }
@@ -172,7 +189,7 @@ pub fn mismatch(context: &str, left: &SqlType, right: &SqlType) -> Error {
 
 /// What PostgreSQL calls the type inside, which is also the name of an output that is just a cast.
 pub fn short_name(spelled: &ast::DataType) -> String {
-    match Declared::of(spelled).map(|declared| declared.data_type()) {
+    match Declared::of(spelled, Edition::CURRENT).map(|declared| declared.data_type()) {
         Ok(SqlType::Boolean) => "bool".to_owned(),
         Ok(SqlType::Int16) => "int2".to_owned(),
         Ok(SqlType::Int32) => "int4".to_owned(),

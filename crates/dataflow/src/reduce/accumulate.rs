@@ -1,12 +1,12 @@
 //! Keeps each key's count and sums.
 //!
 //! A key's totals are its output row wherever they can be read back from it, so most views have no
-//! other state. The rest are kept exactly in the state spine: sums of floats, sums that don't fit their
+//! other state. The rest are kept exactly in the state spine: sums of floats and of `NUMERIC`s, sums that don't fit their
 //! type, and what negative rows leave behind.
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, BinaryArray, BooleanArray, PrimitiveArray, UInt32Array};
+use arrow::array::{Array, ArrayRef, AsArray, BinaryArray, BooleanArray, PrimitiveArray, StringArray, UInt32Array};
 use arrow::buffer::{BooleanBuffer, NullBuffer};
 use arrow::datatypes::{
     ArrowPrimitiveType, DataType, Decimal128Type, Decimal256Type, DecimalType, Float64Type, Int64Type,
@@ -173,7 +173,7 @@ impl Sums {
                 NullBuffer::new(present)
             });
             columns.push(render(sums, &total.output.data_type, present, &mut fits));
-            if total.output.data_type == DataType::Float64 {
+            if matches!(total.output.data_type, DataType::Float64 | DataType::Utf8) {
                 readable.fill(false);
             }
         }
@@ -273,6 +273,8 @@ pub(super) fn add_column(sums: &mut [Exact], column: &dyn Array, at: &[u32], tim
         terms.for_each(|((row, at), times)| sums[at].add_wide(values.value(row), times));
     } else if let Some(values) = column.as_primitive_opt::<Float64Type>() {
         terms.for_each(|((row, at), times)| sums[at].add_float(values.value(row), times));
+    } else if let Some(values) = column.as_string_opt::<i32>() {
+        terms.for_each(|((row, at), times)| sums[at].add_numeric(values.value(row), times));
     } else if let Some(values) = column.as_binary_opt::<i32>() {
         terms
             .try_for_each(|((row, at), times)| Exact::decode(values.value(row)).map(|sum| sums[at].add(&sum, times)))?;
@@ -297,6 +299,9 @@ fn render(sums: &[Exact], output: &DataType, present: Option<NullBuffer>, fits: 
         let values: Vec<T::Native> = sums.iter().enumerate().map(value).collect();
         Arc::new(PrimitiveArray::<T>::new(values.into(), present).with_data_type(output.clone()))
     }
+    if *output == DataType::Utf8 {
+        return render_numerics(sums, present.as_ref(), fits);
+    }
     let all = (sums, output, present, fits);
     match *output {
         DataType::Float64 => column::<Float64Type>(all, Exact::to_f64),
@@ -308,6 +313,15 @@ fn render(sums: &[Exact], output: &DataType, present: Option<NullBuffer>, fits: 
         }),
         _ => column::<Int64Type>(all, |sum| sum.to_i128()?.try_into().ok()),
     }
+}
+
+fn render_numerics(sums: &[Exact], present: Option<&NullBuffer>, fits: &mut [bool]) -> ArrayRef {
+    let text = |(at, sum): (usize, &Exact)| {
+        let sum = present.is_none_or(|present| present.is_valid(at)).then(|| sum.to_numeric())?;
+        fits[at] &= sum.is_some();
+        Some(sum.unwrap_or_default().to_string())
+    };
+    Arc::new(StringArray::from_iter(sums.iter().enumerate().map(text)))
 }
 
 /// An error row for each of the state's updates whose key is withheld for overflow.

@@ -2,6 +2,7 @@
 
 use arrow::datatypes::i256;
 use num_bigint::{BigInt, Sign};
+use repr::{Numeric, NumericSum};
 
 use crate::fault::{Fault, Result};
 
@@ -24,6 +25,8 @@ struct Large {
     mantissa: BigInt,
     exponent: i32,
     special: [i128; 3],
+    /// A sum of `NUMERIC`s has nothing else.
+    numerics: NumericSum,
 }
 
 impl Large {
@@ -36,6 +39,7 @@ impl Large {
         self.mantissa <<= self.exponent.abs_diff(lowest);
         self.mantissa += (&other.mantissa * times) << other.exponent.abs_diff(lowest);
         self.exponent = lowest;
+        self.numerics.add(&other.numerics, times);
         for (own, other) in self.special.iter_mut().zip(other.special) {
             *own = own.wrapping_add(other.wrapping_mul(times.into()));
         }
@@ -88,6 +92,11 @@ impl Exact {
         self.add_scaled(term, biased.max(1) - 1075, 1);
     }
 
+    /// Adds the `NUMERIC` that is held as `text`.
+    pub fn add_numeric(&mut self, text: &str, times: i64) {
+        self.large.get_or_insert_default().numerics.add_term(&Numeric::stored(text), times);
+    }
+
     pub fn add(&mut self, other: &Exact, times: i64) {
         self.add_scaled(other.small, other.exponent, times);
         if let Some(large) = &other.large {
@@ -117,7 +126,7 @@ impl Exact {
             return self.small == 0;
         }
         let sum = self.normal();
-        sum.mantissa.sign() == Sign::NoSign && sum.special == [0; 3]
+        sum.mantissa.sign() == Sign::NoSign && sum.special == [0; 3] && sum.numerics.is_empty()
     }
 
     #[inline]
@@ -138,6 +147,11 @@ impl Exact {
         let own = whole.to_signed_bytes_le();
         bytes.get_mut(..own.len())?.copy_from_slice(&own);
         Some(i256::from_le_bytes(bytes))
+    }
+
+    /// The sum of `NUMERIC`s, if it is within their limits.
+    pub fn to_numeric(&self) -> Option<Numeric> {
+        self.large.as_ref().map_or_else(Numeric::default, |large| large.numerics.total()).within_limits().ok()
     }
 
     /// The nearest float, unless finite terms add up to more than any.
@@ -168,25 +182,36 @@ impl Exact {
             encode((&odd.to_le_bytes()[..bytes], self.exponent + self.small.trailing_zeros() as i32, [0; 3]))
         } else {
             let sum = self.normal();
-            encode((&sum.mantissa.to_signed_bytes_le(), sum.exponent, sum.special))
+            let bytes = encode((&sum.mantissa.to_signed_bytes_le(), sum.exponent, sum.special));
+            if sum.numerics.is_empty() {
+                bytes
+            } else {
+                bytes.and_then(|bytes| postcard::to_extend(&sum.numerics, bytes))
+            }
         };
         encoded.expect("bytes and integers serialise")
     }
 
-    pub(super) fn decode(bytes: &[u8]) -> Result<Exact> {
-        match postcard::from_bytes::<(&[u8], i32, [i128; 3])>(bytes) {
-            Ok((mantissa @ [.., top], exponent, [0, 0, 0]))
+    pub fn decode(bytes: &[u8]) -> Result<Exact> {
+        let damaged = || Fault("a partial sum is damaged".into());
+        match postcard::take_from_bytes::<(&[u8], i32, [i128; 3])>(bytes) {
+            Ok(((mantissa @ [.., top], exponent, [0, 0, 0]), []))
                 if mantissa.len() <= 16 && exponent.unsigned_abs() <= EXPONENT_LIMIT =>
             {
                 let mut bytes = [(top.cast_signed() >> 7).cast_unsigned(); 16];
                 bytes[..mantissa.len()].copy_from_slice(mantissa);
                 Ok(Exact { small: i128::from_le_bytes(bytes), exponent, large: None })
             }
-            Ok((mantissa, exponent, special)) if exponent.unsigned_abs() <= EXPONENT_LIMIT => {
-                let large = Large { mantissa: BigInt::from_signed_bytes_le(mantissa), exponent, special };
+            Ok(((mantissa, exponent, special), rest)) if exponent.unsigned_abs() <= EXPONENT_LIMIT => {
+                let numerics = if rest.is_empty() {
+                    NumericSum::default()
+                } else {
+                    postcard::from_bytes(rest).map_err(|_| damaged())?
+                };
+                let large = Large { mantissa: BigInt::from_signed_bytes_le(mantissa), exponent, special, numerics };
                 Ok(Exact { large: Some(Box::new(large)), ..Exact::default() })
             }
-            _ => Err(Fault("a partial sum is damaged".into())),
+            _ => Err(damaged()),
         }
     }
 }

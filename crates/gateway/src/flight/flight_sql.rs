@@ -122,7 +122,7 @@ impl Call {
             let plan =
                 call.frontend.session.prepare(&call.frontend.node.catalog().await?, &statement, &types(&values))?;
             let ticket = CommandPreparedStatementQuery { prepared_statement_handle: handle.encode_to_vec().into() };
-            flight_info(&plan.schema_for(&values)?, ticket.as_any())
+            flight_info(&plan.schema(), ticket.as_any())
         })
         .await
     }

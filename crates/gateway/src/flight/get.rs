@@ -102,8 +102,7 @@ async fn send_rows(
     };
     let metadata = [("time".to_owned(), time.0.to_string())].into();
 
-    let (mut encoder, schema) =
-        Encoder::new(&prepared.schema_for(parameters)?.as_ref().clone().with_metadata(metadata));
+    let (mut encoder, schema) = Encoder::new(&prepared.schema().as_ref().clone().with_metadata(metadata));
     sender.send(schema).await.ok();
     while let Some(batch) = rows.next().await.transpose()? {
         frontend.access.require(caller, Rights::Read)?;

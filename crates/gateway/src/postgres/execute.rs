@@ -233,7 +233,7 @@ impl Connection {
                 plan => (plan, None),
             },
         };
-        let rows = replaced::answer(&self.frontend.node, &plan, plan.query_in_any_scale(source, parameters));
+        let rows = replaced::answer(&self.frontend.node, &plan, plan.query(source, parameters));
         let rows = self.interrupt.guard(&mut self.wire, rows).await?;
         Ok(Rows::new(plan.schema(), self.while_allowed(rows)))
     }
@@ -262,7 +262,7 @@ impl Connection {
         }
         let plan = self.plan_confirmed(parsed, subject).await?;
         refuse_provisional(plan.named().iter())?;
-        let (scan, columns) = (Arc::new(plan.subscription(values)?), plan.schema_for(values)?);
+        let (scan, columns) = (Arc::new(plan.subscription(values)?), plan.schema());
         let merge = matches!(subject, Statement::Subscribe(sql::Subscribe { merge: true, .. }));
         // In this protocol a client says nothing while it receives, so there is never any contact.
         let request =

@@ -100,7 +100,7 @@ impl Plan {
                 let clock = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
                 let time = tick.unwrap_or(Time(clock.as_millis() as u64));
                 let moment = Moment { time, now: now.unwrap_or(time) };
-                prepared.query_in_any_scale(Some(Arc::new(moment)), parameters).await?
+                prepared.query(Some(Arc::new(moment)), parameters).await?
             }
             Planned::ForTools { rows, .. } => rows.stream().err_into().boxed(),
         };

@@ -216,9 +216,8 @@ fn columns(classes: &[Class]) -> Vec<Column> {
 /// The type of a column of `owner`, and its modifier.
 fn declared_type(owner: Option<&Relation>, field: &FieldRef) -> (Type, i32) {
     let data_type = SqlType::of_field(field);
-    let length = owner.and_then(|owner| owner.max_characters(field.name()));
-    let of_length = length.and_then(|length| i32::try_from(length).ok()?.checked_add(4));
-    (postgres_type(&data_type), of_length.unwrap_or_else(|| modifier(&data_type)))
+    let declared = owner.and_then(|owner| owner.type_modifier(field.name()));
+    (postgres_type(&data_type), declared.unwrap_or_else(|| modifier(&data_type)))
 }
 
 fn indexes(classes: &[Class]) -> Vec<Column> {

@@ -5,17 +5,18 @@
 
 use datafusion::functions_aggregate::{array_agg::array_agg_udaf, string_agg::string_agg_udaf};
 use datafusion::logical_expr::Operator;
-use repr::SqlType;
+use repr::{Rounding, SqlType};
 
 use super::call::CallClauses;
 use super::function::{arguments, borrowed, no_function};
+use super::numeric::on_numerics;
 use super::select::sort_keys;
 use super::{Binder, refuse, syntax};
-use crate::kernel::{Arithmetic, FLOAT_PIECES, Kernel, PACKED, Spread};
+use crate::kernel::{Arithmetic, FLOAT_PIECES, Kernel, OnNumerics, Spread};
 use crate::logical_plan::{Aggregate, Aggregator, Direction, with_used};
 use crate::scalar::{Columns, Scalar, build};
 use crate::types::{Digits, INTERVAL, MAX_DIGITS};
-use crate::{Error, Result, SqlState, ast};
+use crate::{Edition, Error, Result, SqlState, ast};
 
 const SPREADS: [&str; 6] = ["variance", "var_samp", "var_pop", "stddev", "stddev_samp", "stddev_pop"];
 
@@ -30,6 +31,7 @@ pub struct Call {
     args: Vec<Scalar>,
     distinct: bool,
     order: Vec<(Scalar, Direction)>,
+    edition: Edition,
 }
 
 /// Gives the column that holds an aggregate of the given type.
@@ -129,18 +131,24 @@ impl Binder<'_> {
             }
         }
         let sortable = |(key, direction)| (if distinct { key } else { build::sortable(key) }, direction);
-        Ok(Call { args, distinct, order: order.into_iter().map(sortable).collect() })
+        Ok(Call { args, distinct, order: order.into_iter().map(sortable).collect(), edition: self.edition })
     }
 }
 
 impl Call {
     /// The call's value, as an expression of the aggregates that it asks `compute` for.
     pub fn expand(self, name: &str, compute: &mut Compute) -> Result<Scalar> {
-        let Self { args, distinct, order } = self;
+        let Self { args, distinct, order, edition } = self;
         let mut parts = Parts { distinct, compute };
         match (name, &args[..]) {
             ("count", []) => parts.of(Aggregator::Count, Vec::new(), SqlType::Int64),
-            ("count", [value]) => parts.count(build::sortable(value.clone())),
+            ("count", [value]) if distinct => parts.count(build::sortable(value.clone())),
+            ("count", [value]) => parts.count(value.clone()),
+            ("sum", [value]) if value.data_type() == SqlType::Numeric => parts.sum_of_numerics(value),
+            ("avg", [value]) if value.data_type() == SqlType::Numeric => {
+                let count = parts.count(parts.summed(value))?;
+                build::arithmetic(parts.sum_of_numerics(value)?, Arithmetic::Divide, count)
+            }
             ("sum" | "avg", [value]) if value.data_type() == INTERVAL => {
                 refuse(&[(distinct, "DISTINCT with a sum of intervals")])?;
                 let sum = build::packed(parts.sum(&build::packed(value.clone()))?);
@@ -158,6 +166,9 @@ impl Call {
                 parts.distinct = false;
                 parts.connect(value, name == "bool_or")
             }
+            (_, [value]) if SPREADS.contains(&name) && value.data_type().is_exact() && edition > Edition::First => {
+                parts.exact_spread(value, !name.ends_with("_pop"), name.starts_with("stddev"))
+            }
             (_, [value]) if SPREADS.contains(&name) && value.data_type().is_numeric() => {
                 refuse(&[(distinct && value.data_type() == SqlType::Float64, "DISTINCT with a variance of floats")])?;
                 let variance = parts.variance(value, !name.ends_with("_pop"))?;
@@ -171,6 +182,11 @@ impl Call {
             }
             ("array_agg", [value]) if distinct && value.data_type() == INTERVAL => {
                 Err(Error::unsupported("DISTINCT with an array of intervals"))
+            }
+            ("array_agg", [value]) if distinct && value.data_type() == SqlType::Numeric => {
+                let packed = build::packed(parts.summed(value));
+                let order = order.into_iter().map(|(_, direction)| (packed.clone(), direction)).collect();
+                Self { args: vec![packed], distinct, order, edition }.expand(name, compute).map(build::packed)
             }
             ("string_agg", [_, _]) | ("array_agg", [_]) => {
                 let udaf = if name == "string_agg" { string_agg_udaf() } else { array_agg_udaf() };
@@ -204,10 +220,26 @@ impl Parts<'_, '_> {
             SqlType::Int16 | SqlType::Int32 => SqlType::Int64,
             SqlType::Int64 => SqlType::Decimal(MAX_DIGITS, 0),
             SqlType::Decimal(_, scale) => SqlType::Decimal(MAX_DIGITS, scale),
-            wide @ (SqlType::Float64 | SqlType::WideDecimal(..)) => wide,
+            wide @ (SqlType::Float64 | SqlType::Numeric | SqlType::WideDecimal(..)) => wide,
             _ => return Err(no_function("sum", &[value])),
         };
         self.of(Aggregator::Sum, vec![value], data_type)
+    }
+
+    /// With `DISTINCT`, `NUMERIC`s that are equal must be the same.
+    fn summed(&self, value: &Scalar) -> Scalar {
+        let must_trim = self.distinct && value.data_type() == SqlType::Numeric;
+        if must_trim { on_numerics(OnNumerics::TrimScale, vec![value.clone()]) } else { value.clone() }
+    }
+
+    /// It has the largest scale among its terms.
+    fn sum_of_numerics(&mut self, value: &Scalar) -> Result<Scalar> {
+        let sum = self.sum(&self.summed(value))?;
+        if !self.distinct {
+            return Ok(sum);
+        }
+        let scale = Aggregate::of(Aggregator::Max, vec![on_numerics(OnNumerics::Scale, vec![value.clone()])]);
+        Ok(on_numerics(OnNumerics::Round(Rounding::Nearest), vec![(self.compute)(scale, SqlType::Int32)?, sum]))
     }
 
     /// DataFusion's extremes of floats depend on where a NaN comes among them, so floats are compared as ordinals.
@@ -218,8 +250,9 @@ impl Parts<'_, '_> {
             let extreme = self.of(function, vec![ordinal], SqlType::Int64)?;
             return Ok(build::kernel(Kernel::Ordinal, vec![extreme], SqlType::Float64));
         }
-        if value.data_type() == INTERVAL {
-            return self.of(function, vec![build::packed(value.clone())], PACKED).map(build::packed);
+        if build::has_spellings(&value.data_type()) {
+            let packed = build::packed(value.clone());
+            return self.of(function, vec![packed.clone()], packed.data_type()).map(build::packed);
         }
         let result = Some(value.data_type()).filter(|own| *own != SqlType::Varchar).unwrap_or(SqlType::Text);
         self.of(function, vec![value.clone()], result)
@@ -246,7 +279,27 @@ impl Parts<'_, '_> {
         Ok(build::test(found, if decisive { Operator::Gt } else { Operator::LtEq }, build::literal(0_i64)))
     }
 
+    /// A variance as a float.
     fn variance(&mut self, value: &Scalar, sample: bool) -> Result<Scalar> {
+        Ok(build::kernel(Kernel::Spread(Spread::Variance { sample }), self.moments(value)?, SqlType::Float64))
+    }
+
+    /// The variance of exact numbers, or its `root`.
+    fn exact_spread(&mut self, value: &Scalar, sample: bool, root: bool) -> Result<Scalar> {
+        let moments = self.moments(&self.summed(value))?;
+        let mut args = Vec::from_iter(moments.into_iter().map(|moment| build::cast(moment, &SqlType::Numeric)));
+        if self.distinct {
+            let zero = build::zero(&SqlType::Numeric)?;
+            let mut sides = args.split_off(2).into_iter().map(|side| build::coalesce(side, zero.clone()));
+            args.push(sides.try_fold(zero.clone(), |sum, side| build::arithmetic(sum, Arithmetic::Add, side))?);
+        }
+        let are_enough = build::compare(args[0].clone(), Operator::Gt, build::literal(i32::from(sample)))?;
+        args[0] = build::only_if(are_enough, args[0].clone());
+        Ok(on_numerics(OnNumerics::Variance { sample, root }, args))
+    }
+
+    /// The count of the values, their sum, and sums that add up to that of their squares.
+    fn moments(&mut self, value: &Scalar) -> Result<Vec<Scalar>> {
         let part =
             |spread, value: &Scalar, data_type| build::kernel(Kernel::Spread(spread), vec![value.clone()], data_type);
         let summed = match Digits::of(&value.data_type()) {
@@ -254,6 +307,9 @@ impl Parts<'_, '_> {
                 let exact = build::cast(value.clone(), &digits.data_type());
                 let square = part(Spread::Square, &exact, SqlType::WideDecimal(76, 2 * digits.scale as i8));
                 vec![exact, square]
+            }
+            None if value.data_type() == SqlType::Numeric => {
+                vec![value.clone(), build::arithmetic(value.clone(), Arithmetic::Multiply, value.clone())?]
             }
             None => (0..FLOAT_PIECES).map(|piece| part(Spread::Piece(piece), value, SqlType::Float64)).collect(),
         };
@@ -269,6 +325,6 @@ impl Parts<'_, '_> {
                 args.push(self.sum(&build::only_if(side, summed[1].clone()))?);
             }
         }
-        Ok(build::kernel(Kernel::Spread(Spread::Variance { sample }), args, SqlType::Float64))
+        Ok(args)
     }
 }

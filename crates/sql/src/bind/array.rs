@@ -42,7 +42,7 @@ impl Binder<'_> {
             Expr::Nested(inner) => return self.array(inner, like),
             Expr::Array(array) => Some(array.elem.iter().map(|item| self.expr(item)).collect::<Result<_>>()?),
             Expr::Cast { expr, data_type: ast::DataType::Array(SquareBracket(item, _)), .. } => {
-                let declared = Declared::of(item)?;
+                let declared = Declared::of(item, self.edition)?;
                 let items = self.array(expr, &declared.data_type())?.items;
                 let items = items.map(|items| items.into_iter().map(|item| self.cast(item, &declared)).collect());
                 return Ok(Items { items: items.transpose()?, item_type: declared.data_type() });
@@ -79,7 +79,11 @@ impl Binder<'_> {
     fn given_items(&mut self, name: &str, like: &SqlType) -> Result<Items> {
         let (index, value) = self.look_up(name)?;
         let no_array = || Error::new(SqlState::DATATYPE_MISMATCH, format!("{name} is not an array"));
-        let guess = if *like == SqlType::Unknown { SqlType::Text } else { like.or_plain_text() };
+        let guess = match like {
+            SqlType::Unknown => SqlType::Text,
+            SqlType::Decimal(..) => SqlType::Numeric,
+            _ => like.or_plain_text(),
+        };
         let item_type = match self.parameter_types[index].get_or_insert_with(|| guess.array()) {
             SqlType::Array(item) => types::of_parameter(item),
             _ if value.as_ref().is_none_or(ScalarValue::is_null) => types::of_parameter(like),

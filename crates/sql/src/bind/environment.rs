@@ -189,7 +189,7 @@ struct Operands<'a> {
 impl Operands<'_> {
     fn add(&mut self, expr: &Expr) -> Option<Scalar> {
         if let Expr::Literal(ScalarValue::Int64(Some(whole)), _) = expr {
-            return Some(super::literal::number(&whole.to_string()));
+            return super::literal::number(&whole.to_string(), crate::Edition::CURRENT).ok();
         }
         if let Expr::Literal(ScalarValue::Utf8(Some(text)), _) = expr {
             return Some(super::expr::quoted(text.clone()));

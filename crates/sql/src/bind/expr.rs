@@ -7,7 +7,7 @@ use repr::SqlType;
 use super::literal::{approximate, is_finer_than_float, number, numeric, refuse_numerals};
 use super::{Binder, last_name};
 use crate::kernel::decimal::Decimal;
-use crate::kernel::one_nan_and_zero;
+use crate::kernel::{Kernel, one_nan_and_zero};
 use crate::scalar::{Evaluator, Op, Scalar, build};
 use crate::statement::parameter_index;
 use crate::types::{self, Declared, Digits, LOOSE_DECIMAL};
@@ -41,7 +41,7 @@ impl Binder<'_> {
                     ast::DataType::Char(None) | ast::DataType::Character(None) => {
                         self.cast(text, &Declared::Char(u64::MAX))
                     }
-                    _ => self.cast(text, &Declared::of(&typed.data_type)?),
+                    _ => self.cast(text, &Declared::of(&typed.data_type, self.edition)?),
                 }
             }
             Expr::Interval(interval) => self.interval(interval),
@@ -53,7 +53,7 @@ impl Binder<'_> {
                 array: false,
             } => {
                 let value = self.expr(expr)?;
-                self.cast(value, &Declared::of(data_type)?)
+                self.cast(value, &Declared::of(data_type, self.edition)?)
             }
             Expr::Collate { expr, collation } if matches!(&*last_name(collation), "C" | "POSIX") => self.expr(expr),
             Expr::Case { case_token: _, end_token: _, operand, conditions, else_result } => self
@@ -72,7 +72,7 @@ impl Binder<'_> {
 
     fn value(&mut self, value: &ast::Value) -> Result<Scalar> {
         match value {
-            ast::Value::Number(digits, _) => Ok(number(digits)),
+            ast::Value::Number(digits, _) => number(digits, self.edition),
             ast::Value::Boolean(value) => Ok(build::boolean(*value)),
             ast::Value::Null => Ok(build::null(&SqlType::Unknown)),
             ast::Value::Placeholder(name) => self.parameter(name),
@@ -104,9 +104,7 @@ impl Binder<'_> {
     pub(super) fn given(&mut self, value: &ScalarValue, data_type: &SqlType) -> Result<Scalar> {
         match value.try_as_str().flatten() {
             _ if value.is_null() => Ok(build::null(data_type)),
-            Some(text) if *data_type == LOOSE_DECIMAL => Ok(numeric(text)),
             Some(text) => self.decide(quoted(text.to_owned()), data_type),
-            None if *data_type == LOOSE_DECIMAL => self.given(&Evaluator::cast(value, &SqlType::Text)?, data_type),
             None if *data_type == SqlType::Unknown => self.given(value, &SqlType::holding(&value.data_type())),
             None => Ok(match build::converted(value, data_type)? {
                 Scalar::Literal(ScalarValue::Float64(float), _) => build::literal(float.map(one_nan_and_zero)),
@@ -123,7 +121,7 @@ impl Binder<'_> {
         let data_type = &data_type.or_plain_text();
         let is_decimal = matches!(data_type, SqlType::Decimal(..));
         match scalar.as_call() {
-            Some((Op::Quoted(text), _)) if is_decimal => self.decide(numeric(text), data_type),
+            Some((Op::Quoted(text), _)) if is_decimal => self.decide(numeric(text, self.edition)?, data_type),
             Some((Op::Quoted(text), _)) if let SqlType::Array(item) = data_type => self.spelled_array(text, item),
             Some((Op::Quoted(text), _)) if *data_type == types::timestamptz() => self.instant_literal(text),
             Some((Op::Quoted(text), _)) => build::converted(&text.as_str().into(), data_type),
@@ -132,7 +130,7 @@ impl Binder<'_> {
             Some((Op::Now, _)) if data_type.is_temporal() => Ok(self.read_time()),
             Some((Op::Now, _)) => Ok(build::tick_of(self.read_time())),
             Some((&Op::Parameter(index), _)) => {
-                let guess = if is_decimal { LOOSE_DECIMAL } else { data_type.clone() };
+                let guess = if is_decimal { SqlType::Numeric } else { data_type.clone() };
                 let decided = self.parameter_types[index].get_or_insert(guess).clone();
                 Ok(build::call(Op::Parameter(index), Vec::new(), decided))
             }
@@ -143,10 +141,12 @@ impl Binder<'_> {
     /// As [`Self::decide`], for a value that is about to be converted to `data_type`, and so may be rounded to it.
     pub(super) fn decide_to_store(&mut self, scalar: Scalar, data_type: &SqlType) -> Result<Scalar> {
         match (scalar.as_call(), data_type) {
-            (Some((Op::Quoted(text) | Op::Numeral(text), _)), SqlType::Decimal(..)) => match numeric(text) {
-                exact @ Scalar::Literal(..) => Ok(exact),
-                _ => build::converted(&text.as_str().into(), data_type),
-            },
+            (Some((Op::Quoted(text) | Op::Numeral(text), _)), SqlType::Decimal(..)) => {
+                match numeric(text, self.edition)? {
+                    exact @ Scalar::Literal(..) => Ok(exact),
+                    _ => build::converted(&text.as_str().into(), data_type),
+                }
+            }
             (Some((Op::Numeral(text), _)), _) if data_type.is_integer() => {
                 build::converted(&text.as_str().into(), &SqlType::Decimal(types::MAX_DIGITS, 0))
             }
@@ -205,7 +205,7 @@ impl Binder<'_> {
         let value = match declared {
             Declared::AnyDecimal => match value.as_call() {
                 Some((Op::Quoted(text) | Op::Numeral(text), _)) if Decimal::parse(text).is_some() => {
-                    return Ok(numeric(text));
+                    return numeric(text, self.edition);
                 }
                 _ => self.decide(value, &LOOSE_DECIMAL)?,
             },
@@ -217,9 +217,12 @@ impl Binder<'_> {
             return Err(Error::new(SqlState::new(b"42846"), message));
         }
         match (declared, Digits::of(&from)) {
+            (&Declared::Rounded(_, precision), _) => {
+                Ok(build::kernel(Kernel::Round(precision), vec![self.convert(value, &to)], to))
+            }
             (Declared::AnyDecimal, Some(digits)) => Ok(build::cast(value, &digits.data_type())),
             (Declared::AnyDecimal, None) if from == SqlType::Text => {
-                Ok(build::kernel(crate::kernel::Kernel::ExactDecimal, vec![value], to))
+                Ok(build::kernel(Kernel::ExactDecimal, vec![value], to))
             }
             (&(Declared::Varchar(Some(length)) | Declared::Char(length)), _) => {
                 let length = build::literal(i64::try_from(length).unwrap_or(i64::MAX));

@@ -8,7 +8,7 @@ use datafusion::logical_expr::{Operator, WindowFrame, WindowFrameBound, WindowFr
 use repr::SqlType;
 
 use super::{Binder, refuse};
-use crate::kernel::{Arithmetic, MICROS_PER_DAY};
+use crate::kernel::{Arithmetic, Kernel, MICROS_PER_DAY};
 use crate::logical_plan::Direction;
 use crate::scalar::{Evaluator, Scalar, build};
 use crate::types::{self, Digits, INTERVAL, MAX_DIGITS};
@@ -115,6 +115,7 @@ impl Binder<'_> {
             let offset = match common {
                 SqlType::Float64 if key_type != common => return Err(refusal(&given)),
                 SqlType::Float64 => build::cast(offset, &common),
+                SqlType::Numeric => with_fixed_scale(offset),
                 _ => offset,
             };
             values.push(self.offset(offset)?);
@@ -147,6 +148,7 @@ impl Binder<'_> {
                 *key =
                     build::arithmetic(build::cast(micros, &build::SPAN), Arithmetic::Multiply, build::literal(1000))?;
             }
+            SqlType::Numeric => *key = with_fixed_scale(key.clone()),
             _ => *key = build::sortable(key.clone()),
         }
         let offsets = Vec::from_iter(values.into_iter().map(|value| build::sortable(build::literal(value))));
@@ -183,6 +185,12 @@ fn is_shorter(first: &ScalarValue, second: &ScalarValue) -> Result<bool> {
     let is_unclear = in_february != in_january || (!in_february && months < 0);
     refuse(&[(is_unclear, "a RANGE that weighs months against days")])?;
     Ok(in_february)
+}
+
+/// An exact number with 38 digits on each side of its point, or an error if it needs more.
+fn with_fixed_scale(number: Scalar) -> Scalar {
+    let fixed = SqlType::WideDecimal(2 * MAX_DIGITS, MAX_DIGITS as i8);
+    build::kernel(Kernel::ExactDecimal, vec![build::cast(number, &SqlType::Text)], fixed)
 }
 
 fn with_room_for_a_sum(Digits { whole, scale }: Digits) -> SqlType {

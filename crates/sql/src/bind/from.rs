@@ -218,7 +218,10 @@ impl Binder<'_> {
         if view.kind == Kind::MaterializedView {
             self.zones.of_operations = view.zone.clone();
         }
+        let edition =
+            std::mem::replace(&mut self.edition, self.catalog.edition_of(view.id).unwrap_or(crate::Edition::CURRENT));
         let bound = self.query(&query);
+        self.edition = edition;
         self.zones = zones;
         (self.scopes, self.with, self.named) = around;
         let mut bound = bound?;

@@ -107,6 +107,12 @@ impl Binder<'_> {
         if let Some(result) = self.time_function(name, &args)? {
             return Ok(result);
         }
+        if let Some(result) = self.numeric_function(name, &args)? {
+            return Ok(result);
+        }
+        if let Some(result) = self.bytes_function(name, &args)? {
+            return Ok(result);
+        }
         if let Some(result) = self.pattern_function(name, &args)? {
             return Ok(result);
         }
@@ -215,6 +221,7 @@ impl Binder<'_> {
                     SqlType::Decimal(..) if value.data_type().is_integer() => {
                         self.cast(value, &Declared::AnyDecimal)?
                     }
+                    SqlType::Numeric if value.data_type().is_integer() => build::cast(value, &SqlType::Numeric),
                     _ => self.convert_text(value, text_type.clone())?,
                 };
                 (build::case([(equal, build::null(&value.data_type()))], value), text_type)
@@ -222,7 +229,9 @@ impl Binder<'_> {
             ("greatest" | "least", [_, ..]) => {
                 let values = self.unify(&name.to_uppercase(), args.to_vec())?;
                 let extreme = match values[0].data_type() {
-                    types::INTERVAL => build::packed(borrowed(name, values.into_iter().map(build::packed).collect())?),
+                    data_type if build::has_spellings(&data_type) => {
+                        build::packed(borrowed(name, values.into_iter().map(build::packed).collect())?)
+                    }
                     data_type => build::cast(borrowed(name, values)?, &data_type),
                 };
                 (extreme, self.common_text_type(args))
@@ -258,8 +267,8 @@ impl Binder<'_> {
         let from_low = |at: usize| build::arithmetic(reals[at].clone(), Subtract, reals[1].clone());
         let share = build::arithmetic(build::arithmetic(from_low(0)?, Multiply, count.clone())?, Divide, from_low(2)?)?;
         let after = |number: Scalar| build::arithmetic(build::cast(number, &SqlType::Int32), Add, build::literal(1));
-        let below = (build::test(reals[0].clone(), Operator::Lt, reals[1].clone()), build::literal(0));
-        let above = (build::test(reals[0].clone(), Operator::GtEq, reals[2].clone()), after(count.clone())?);
+        let below = (build::compare(reals[0].clone(), Operator::Lt, reals[1].clone())?, build::literal(0));
+        let above = (build::compare(reals[0].clone(), Operator::GtEq, reals[2].clone())?, after(count.clone())?);
         // As in PostgreSQL, one is added first. That rounds up a float that has missed a bucket's edge by a bit.
         let bucket = self.call("floor", vec![build::arithmetic(share, Add, build::literal(1))?])?;
         Ok(build::case([below, above], build::cast(bucket, &SqlType::Int32)))
@@ -332,8 +341,7 @@ impl Binder<'_> {
                     not_a_number.into_iter().chain(arms).collect::<Result<Vec<_>>>()?,
                     build::null(&SqlType::Int32),
                 );
-                let is_decimal = matches!(data_type, SqlType::Decimal(..));
-                Ok(build::cast(sign, if is_decimal { &SqlType::Decimal(1, 0) } else { &SqlType::Float64 }))
+                Ok(build::cast(sign, if data_type.is_decimal() { &SqlType::Decimal(1, 0) } else { &SqlType::Float64 }))
             }
             (_, None, SqlType::Decimal(..)) => round_exactly(name, value, 0),
             ("round", None, _) => {

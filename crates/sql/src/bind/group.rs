@@ -9,11 +9,9 @@ use super::scope::Grouping;
 use super::select::without_parentheses;
 use super::subquery::Subquery;
 use super::{Binder, check_size, refuse};
-use crate::kernel::PACKED;
 use crate::logical_plan::{Aggregate, Aggregator, Branch, Origin, Tree};
 use crate::scalar::{Column, Columns, Op, Scalar, build};
 use crate::statement::identifier;
-use crate::types::INTERVAL;
 use crate::{Error, Kind, Result, SqlState, ast};
 
 const MAX_SETS: usize = 64;
@@ -193,7 +191,7 @@ impl Binder<'_> {
         check_size(&tree).map(|()| tree)
     }
 
-    /// Groups by `keys`. Intervals that differ can be equal, so they are grouped by span and one of them is shown.
+    /// Groups by `keys`. Of values that are equal and yet differ, the same one is shown whatever order they come in.
     pub(super) fn reduce(
         &mut self,
         input: Tree,
@@ -201,11 +199,15 @@ impl Binder<'_> {
         mut aggregates: Vec<(Column, Aggregate)>,
     ) -> Tree {
         let mut shown = Vec::new();
-        for (column, key) in keys.iter_mut().filter(|(column, _)| column.data_type == INTERVAL) {
-            let (span, least) = (self.ids.column("span", build::SPAN), self.ids.column("least", PACKED));
-            aggregates.push((least.clone(), Aggregate::of(Aggregator::Min, vec![build::packed(key.clone())])));
-            shown.push((std::mem::replace(column, span), build::packed(least.scalar())));
+        for (column, key) in keys.iter_mut().filter(|(column, _)| build::has_spellings(&column.data_type)) {
+            let packed = build::packed(key.clone());
+            let least = self.ids.column("least", packed.data_type());
+            aggregates.push((least.clone(), Aggregate::of(Aggregator::Min, vec![packed])));
             *key = build::sortable(key.clone());
+            shown.push((
+                std::mem::replace(column, self.ids.column("key", key.data_type())),
+                build::packed(least.scalar()),
+            ));
         }
         input.reduce(keys, aggregates).map(shown)
     }

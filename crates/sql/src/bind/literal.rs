@@ -1,18 +1,18 @@
 //! Literal numbers and intervals.
 //!
-//! A number is never rounded before it is known what for. One that no decimal holds exactly stays as it is written,
-//! as an [`Op::Numeral`], until its context says which type it is wanted in.
+//! A number is never rounded before it is known what for. One that no `DECIMAL` holds exactly is a `NUMERIC`. In the first
+//! edition it stays as it is written, as an [`Op::Numeral`], until its context says which type it is wanted in.
 
 use datafusion::common::ScalarValue;
 use repr::SqlType;
 
 use super::Binder;
-use crate::kernel::decimal::Decimal;
+use crate::kernel::decimal::{Decimal, scale_of};
 use crate::kernel::interval::{self, Qualifier, Unit};
 use crate::kernel::{Arithmetic, invalid_text};
 use crate::scalar::{Op, Scalar, build};
 use crate::types::{Declared, Digits, INTERVAL, LOOSE_DECIMAL, MAX_DIGITS};
-use crate::{Error, Result, SqlState, ast};
+use crate::{Edition, Error, Result, SqlState, ast};
 
 /// Any float can be written in this many significant digits. A number that has more was not meant as one.
 const MAX_FLOAT_DIGITS: usize = 17;
@@ -24,14 +24,26 @@ const QUOTIENT_DIGITS: i8 = 16;
 const TINY: f64 = 1e-8;
 
 /// A number is an `INTEGER` if it fits, or else a `BIGINT`, or else as [`numeric`] says.
-pub fn number(digits: &str) -> Scalar {
+pub fn number(digits: &str, edition: Edition) -> Result<Scalar> {
     let digits = digits.replace('_', "");
     let whole = digits.parse::<i32>().map(build::literal).or_else(|_| digits.parse::<i64>().map(build::literal));
-    whole.unwrap_or_else(|_| numeric(&digits))
+    whole.or_else(|_| numeric(&digits, edition))
 }
 
-/// A `NUMERIC` with the digits that it is written with.
-pub fn numeric(text: &str) -> Scalar {
+/// An exact number with the digits that it is written with.
+pub fn numeric(text: &str, edition: Edition) -> Result<Scalar> {
+    if edition == Edition::First {
+        return Ok(decimal_or_numeral(text));
+    }
+    let with_its_scale =
+        |number: Decimal| number.literal().filter(|exact| i32::from(scale_of(&exact.data_type())) >= number.scale);
+    match Decimal::parse(text).and_then(with_its_scale) {
+        Some(exact) => Ok(build::literal(exact)),
+        None => build::converted(&text.into(), &SqlType::Numeric),
+    }
+}
+
+fn decimal_or_numeral(text: &str) -> Scalar {
     match Decimal::parse(text).and_then(Decimal::literal) {
         Some(exact) => build::literal(exact),
         None => build::call(Op::Numeral(text.trim().to_owned()), Vec::new(), SqlType::Unknown),
@@ -106,7 +118,7 @@ pub fn tiny_result(left: &Scalar, op: Arithmetic, right: &Scalar) -> Option<Scal
     };
     let text = format!("{}e{}", result.units, -result.scale);
     let is_short = Decimal::significant_digits(&text).len() <= MAX_FLOAT_DIGITS;
-    (size != 0.0 && size.abs() < TINY && is_short).then(|| numeric(&text))
+    (size != 0.0 && size.abs() < TINY && is_short).then(|| decimal_or_numeral(&text))
 }
 
 impl Binder<'_> {

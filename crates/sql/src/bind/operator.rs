@@ -6,12 +6,13 @@ use repr::SqlType;
 use super::call::args_of;
 use super::function::arguments;
 use super::literal::{number, refuse_numerals, tiny_result};
+use super::numeric::lossless_arithmetic;
 use super::select::without_parentheses;
 use super::{Binder, syntax};
 use crate::kernel::Arithmetic;
 use crate::scalar::{Columns, Op, Scalar, build};
-use crate::types::INTERVAL;
-use crate::{Error, Result, ast};
+use crate::types::{self, INTERVAL};
+use crate::{Edition, Error, Result, ast};
 
 impl Binder<'_> {
     pub(super) fn operator(&mut self, expr: &ast::Expr) -> Result<Scalar> {
@@ -97,7 +98,7 @@ impl Binder<'_> {
             (
                 ast::UnaryOperator::Minus,
                 ast::Expr::Value(ast::ValueWithSpan { value: ast::Value::Number(digits, _), span: _ }),
-            ) => Ok(number(&format!("-{digits}"))),
+            ) => number(&format!("-{digits}"), self.edition),
             (ast::UnaryOperator::Minus | ast::UnaryOperator::Plus, _) => {
                 let value = self.expr(operand).and_then(|value| self.decide(value, &SqlType::Float64))?;
                 if *op == ast::UnaryOperator::Minus { build::negate(value) } else { Ok(value) }
@@ -121,6 +122,10 @@ impl Binder<'_> {
             Sql::Divide => self.arithmetic(left, Arithmetic::Divide, right),
             Sql::Modulo => self.arithmetic(left, Arithmetic::Remainder, right),
             Sql::PGExp => self.call("power", vec![left, right]),
+            Sql::StringConcat if types::common(&left.data_type(), &right.data_type()) == Some(SqlType::Bytea) => {
+                let both = self.unify("||", vec![left, right])?;
+                Ok(build::call(Op::Infix(Operator::StringConcat), both, SqlType::Bytea))
+            }
             Sql::StringConcat => {
                 let (left, right) = (self.decide(left, &SqlType::Text)?, self.decide(right, &SqlType::Text)?);
                 if !left.data_type().is_text() && !right.data_type().is_text() {
@@ -163,7 +168,10 @@ impl Binder<'_> {
         let is_clock = matches!(left.as_call(), Some((Op::Now, _))) && right.data_type() != INTERVAL;
         let left = self.decide(left, &if is_clock { SqlType::Int64 } else { guess(&right) })?;
         let right = self.decide(right, &guess(&left))?;
-        tiny_result(&left, op, &right).map_or_else(|| self.calculate(left, op, right), Ok)
+        match types::common(&left.data_type(), &right.data_type()) {
+            Some(SqlType::Decimal(..)) if self.edition > Edition::First => lossless_arithmetic(left, op, right),
+            _ => tiny_result(&left, op, &right).map_or_else(|| self.calculate(left, op, right), Ok),
+        }
     }
 
     fn bitwise(&mut self, left: Scalar, operator: Operator, right: Scalar) -> Result<Scalar> {
@@ -282,11 +290,12 @@ impl Binder<'_> {
 
     fn in_list(&mut self, value: Vec<Scalar>, list: Vec<Vec<Scalar>>) -> Result<Scalar> {
         let (mut literals, mut others) = (Vec::new(), Vec::new());
+        let compared = Vec::from_iter(value.iter().map(|field| build::sortable(field.unmarked().clone())));
         for item in list {
             let equal = self.compare_rows(value.clone(), Operator::Eq, item)?;
-            match (&value[..], equal.as_call()) {
-                ([value], Some((_, [left, right @ Scalar::Literal(..)])))
-                    if left == value.unmarked() && is_hashable(value) =>
+            match (&compared[..], equal.as_call()) {
+                ([value], Some((Op::Infix(Operator::Eq), [left, right @ Scalar::Literal(..)])))
+                    if left == value && is_hashable(value) =>
                 {
                     literals.push(right.clone());
                 }
@@ -295,8 +304,8 @@ impl Binder<'_> {
         }
         match &literals[..] {
             [] => {}
-            [only] => others.push(build::test(value[0].clone(), Operator::Eq, only.clone())),
-            _ => others.push(build::call(Op::In, [value, literals].concat(), SqlType::Boolean)),
+            [only] => others.push(build::test(compared[0].clone(), Operator::Eq, only.clone())),
+            _ => others.push(build::call(Op::In, [compared, literals].concat(), SqlType::Boolean)),
         }
         Ok(build::or(others))
     }

@@ -8,9 +8,11 @@ use repr::SqlType;
 use super::scope::Scope;
 use super::select::Selection;
 use super::{Binder, Bound, check_size, refuse, refuse_foreign, syntax};
-use crate::logical_plan::{Aggregate, Aggregator, Branch, Direction, Order, Top, Tree, definitions, with_used};
+use crate::logical_plan::{
+    Aggregate, Aggregator, Branch, Direction, JoinKind, Order, Top, Tree, definitions, with_used,
+};
 use crate::scalar::{Column, Scalar, build};
-use crate::{Error, Result, SqlState, ast, types};
+use crate::{Error, Result, SqlState, ast};
 
 /// A query's body, and what is written around it.
 ///
@@ -241,10 +243,6 @@ impl Binder<'_> {
         for ((name, first), (_, second)) in left.outputs.iter_mut().zip(&mut right.outputs) {
             let both = self.unify(&op.to_string(), vec![first.clone(), second.clone()])?;
             (*first, *second) = (both[0].clone(), both[1].clone());
-            refuse(&[(
-                first.data_type() == types::INTERVAL && op != ast::SetOperator::Union && all,
-                "INTERSECT ALL or EXCEPT ALL of intervals",
-            )])?;
             let column = self.ids.column(name, first.data_type());
             columns.push(column);
         }
@@ -262,12 +260,10 @@ impl Binder<'_> {
                 definitions(&columns, &columns),
                 Vec::new(),
             ),
-            (ast::SetOperator::Intersect, true) => {
-                let (left, missing) = (branches[0].clone(), Vec::from_iter(columns.iter().map(|c| self.ids.copy(c))));
-                let missing = Branch { tree: Tree::Except { columns: missing.clone(), branches }, columns: missing };
-                Tree::Except { columns, branches: vec![left, missing] }
+            (_, true) if columns.iter().any(|column| build::has_spellings(&column.data_type)) => {
+                self.by_counts_of_equals(columns, branches, op == ast::SetOperator::Intersect)
             }
-            (_, true) => Tree::Except { columns, branches },
+            (_, true) => self.by_counts(columns, branches, op == ast::SetOperator::Intersect),
             (_, false) => self.by_presence(columns, branches, op == ast::SetOperator::Intersect),
         };
         check_size(&tree)?;
@@ -294,6 +290,36 @@ impl Binder<'_> {
             branches.push(Branch { tree: tree.map(computed), columns });
         }
         (Tree::Union { columns, branches }, order)
+    }
+
+    /// `INTERSECT ALL`, or else `EXCEPT ALL`.
+    fn by_counts(&mut self, columns: Vec<Column>, branches: Vec<Branch>, in_second: bool) -> Tree {
+        if !in_second {
+            return Tree::Except { columns, branches };
+        }
+        let first = branches[0].clone();
+        let missing = Vec::from_iter(columns.iter().map(|column| self.ids.copy(column)));
+        let missing = Branch { tree: Tree::Except { columns: missing.clone(), branches }, columns: missing };
+        Tree::Except { columns, branches: vec![first, missing] }
+    }
+
+    /// The same for values that can be equal and yet differ. Their sort keys are counted, and each then gets a value back.
+    fn by_counts_of_equals(&mut self, columns: Vec<Column>, branches: Vec<Branch>, in_second: bool) -> Tree {
+        let first = Tree::Union { columns: columns.clone(), branches: vec![branches[0].clone()] };
+        let values = self.reduce(first, definitions(&columns, &columns), Vec::new());
+        let key_of = |column: &Column| build::sortable(column.scalar());
+        let keys = Vec::from_iter(columns.iter().map(|column| self.ids.column("key", key_of(column).data_type())));
+        let keyed = |branch: Branch| {
+            let own = Vec::from_iter(keys.iter().map(|key| self.ids.copy(key)));
+            Branch {
+                tree: branch.tree.map(own.iter().cloned().zip(branch.columns.iter().map(key_of)).collect()),
+                columns: own,
+            }
+        };
+        let branches = branches.into_iter().map(keyed).collect();
+        let same = |(key, column): (&Column, _)| build::test(key.scalar(), Operator::IsNotDistinctFrom, key_of(column));
+        let on = keys.iter().zip(&columns).map(same).collect();
+        self.by_counts(keys, branches, in_second).join(JoinKind::Inner, values, on)
     }
 
     /// The distinct rows that are in the first branch, and are or are not in the second.

@@ -1,7 +1,5 @@
 //! Functions in `FROM`: series, written-out arrays, windows of time, and rows with their counts.
 
-use std::cmp::Ordering;
-
 use datafusion::catalog::TableFunctionArgs;
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::{Expr, Operator};
@@ -114,9 +112,10 @@ impl Binder<'_> {
         if self.session.is_some() && data_type.is_integer() {
             return self.streamed_series(&values, &data_type).map(in_order);
         }
-        let past = if descending { Ordering::Less } else { Ordering::Greater };
+        let within = if descending { Operator::GtEq } else { Operator::LtEq };
+        let last = Scalar::Literal(values[1].clone(), data_type.clone());
         let (mut next, mut series) = (Scalar::Literal(values[0].clone(), data_type.clone()), Vec::new());
-        while next.as_literal().is_some_and(|value| value.partial_cmp(&values[1]) != Some(past)) {
+        while holds(&next, within, &last)? {
             refuse(&[(series.len() == MAX_SERIES, &format!("here, a series of more than {MAX_SERIES} rows"))])?;
             series.push(next.clone());
             next = build::cast(self.calculate(next, Add, step.clone())?, &data_type);

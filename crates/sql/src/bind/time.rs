@@ -296,7 +296,7 @@ impl Binder<'_> {
     }
 
     /// A literal text, such as a unit's name. For a parameter whose value is not known yet, it is `stand_in`.
-    fn word(&mut self, word: &Scalar, stand_in: &str) -> Result<String> {
+    pub(super) fn word(&mut self, word: &Scalar, stand_in: &str) -> Result<String> {
         let word = self.implicit(word.clone(), &SqlType::Text)?;
         let text = if let Some((Op::Parameter(_), _)) = word.as_call() { Some(stand_in) } else { word.as_text() };
         text.map(str::to_owned).ok_or_else(|| Error::unsupported("a unit or a template that is not a literal"))

@@ -9,6 +9,7 @@ use super::query::{QueryClauses, rows_of};
 use super::scope::{Scope, name_all};
 use super::select::Selection;
 use super::{Binder, Bound, alias_name, column_name, last_name, refuse, refuse_foreign, syntax};
+use crate::kernel::Kernel;
 use crate::logical_plan::{Branch, Dependent, JoinKind, Top, Tree};
 use crate::scalar::{Column, Scalar, build};
 use crate::statement::{identifier, relation_name};
@@ -356,7 +357,11 @@ impl Binder<'_> {
     fn assigned(&mut self, value: Scalar, table: &Relation, position: usize) -> Result<Scalar> {
         let field = table.schema.fields().get(position);
         let (name, to) = field.map_or((DIFF, SqlType::Int64), |field| (field.name(), SqlType::of_field(field)));
-        self.convert_for(value, name, &to)
+        let value = self.convert_for(value, name, &to)?;
+        Ok(match table.rules.get(position).and_then(|rule| rule.precision) {
+            Some(precision) => build::kernel(Kernel::Round(precision), vec![value], to),
+            None => value,
+        })
     }
 
     fn convert_for(&mut self, value: Scalar, name: &str, to: &SqlType) -> Result<Scalar> {

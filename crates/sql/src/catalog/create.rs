@@ -116,7 +116,7 @@ impl Catalog {
     }
 
     fn define_column(&self, column: &ast::ColumnDef, zone: &Zone) -> Result<(Field, Rule)> {
-        let (name, declared) = (identifier(&column.name), Declared::of(&column.data_type)?);
+        let (name, declared) = (identifier(&column.name), Declared::of(&column.data_type, self.edition)?);
         let max_characters =
             if let Declared::Varchar(Some(length)) | Declared::Char(length) = declared { Some(length) } else { None };
         let (mut nullable, mut default, mut default_sql, mut default_error) = (true, None, None, None);
@@ -141,7 +141,7 @@ impl Catalog {
                 other => return Err(Error::unsupported(format!("the constraint {other}"))),
             }
         }
-        let rule = Rule { default, default_sql, default_error, max_characters };
+        let rule = Rule { default, default_sql, default_error, max_characters, precision: declared.precision() };
         Ok((declared.data_type().field(name).with_nullable(nullable), rule))
     }
 
@@ -230,7 +230,7 @@ fn shown_default(written: &ast::Expr, bound: &Scalar) -> Option<String> {
         _ if literal.value.clone().into_string().is_none() => return Some(written.to_string()),
         types::TIMESTAMP => "timestamp without time zone".to_owned(),
         SqlType::Timestamp(..) => "timestamp with time zone".to_owned(),
-        SqlType::Decimal(..) => "numeric".to_owned(),
+        SqlType::Decimal(..) | SqlType::Numeric => "numeric".to_owned(),
         SqlType::Boolean | SqlType::Int32 => return Some(bound.to_string()),
         other => other.or_plain_text().to_string().to_lowercase(),
     };

@@ -7,6 +7,7 @@ use dataflow::Plan;
 use repr::{ArrangementId, RelationId};
 use serde::{Deserialize, Serialize};
 
+use crate::kernel::Precision;
 use crate::lowering::Offer;
 use crate::scalar::Scalar;
 use crate::{Error, Result, SqlState, Statement, ast, parse};
@@ -58,6 +59,7 @@ pub(crate) struct Rule {
     /// Why this release refuses a default that an earlier one accepted. Writes that need it fail with this.
     pub default_error: Option<Error>,
     pub max_characters: Option<u64>,
+    pub precision: Option<Precision>,
 }
 
 /// How a relation's rows lie in an arrangement.
@@ -111,9 +113,11 @@ impl Relation {
         self.rules.iter().enumerate().filter_map(|(position, rule)| Some((position, rule.default_sql.as_deref()?)))
     }
 
-    /// The most characters that a table's column was declared with.
-    pub fn max_characters(&self, column: &str) -> Option<u64> {
-        self.rules.get(self.schema.index_of(column).ok()?)?.max_characters
+    /// The length or the precision that a table's column has beyond its type, as PostgreSQL's catalog gives it.
+    pub fn type_modifier(&self, column: &str) -> Option<i32> {
+        let rule = self.rules.get(self.schema.index_of(column).ok()?)?;
+        let of_length = || i32::try_from(rule.max_characters?).ok()?.checked_add(4);
+        rule.precision.map(Precision::type_modifier).or_else(of_length)
     }
 
     pub(crate) fn stored(&self) -> Result<&Layout> {

@@ -62,7 +62,7 @@ pub(super) fn exactly(array: &ArrayRef, to: &SqlType, rounding: Rounding) -> Res
         _ => require_whole_microseconds(array)?,
     }
     match (from, to) {
-        _ if *from == to.arrow() => Ok(array.clone()),
+        _ if SqlType::of(from) == *to => Ok(array.clone()),
         _ if array.logical_null_count() == array.len() => Ok(new_null_array(&to.arrow(), array.len())),
         (DataType::FixedSizeBinary(_), _) => Ok(uuid_texts(array)),
         _ if SqlType::holding(from) == SqlType::Text => from_text(&convert(array, &SqlType::Text)?, to, rounding),

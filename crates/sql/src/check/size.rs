@@ -6,8 +6,10 @@
 use arrow::array::{Array, AsArray, RecordBatch, downcast_dictionary_array, downcast_run_array};
 use arrow::datatypes::{ArrowNativeType, DataType};
 use datafusion::common::ScalarValue;
+use repr::{Numeric, SqlType};
 
 use crate::Relation;
+use crate::kernel::Precision;
 use crate::scalar::Evaluator;
 
 /// The widest of a table's fixed types: a decimal, or an interval.
@@ -29,13 +31,18 @@ impl Relation {
             let to = field.data_type();
             let fixed_bytes = rows.saturating_mul(to.primitive_width().unwrap_or(size_of::<i32>()));
             let text_bytes = match given.get(field.name().as_str()) {
+                Some(array) if SqlType::of_field(field) == SqlType::Numeric => {
+                    let precision = self.rules.get(position).and_then(|rule| rule.precision);
+                    transient_bytes = decoded_bytes(array.as_ref()).max(transient_bytes);
+                    numeric_bytes(array.as_ref(), precision)
+                }
                 Some(array) if array.data_type() == to => continue,
                 Some(array) => {
                     let decoded_bytes = decoded_bytes(array.as_ref());
                     transient_bytes = decoded_bytes.max(transient_bytes);
-                    match repr::SqlType::holding(array.data_type()).arrow() {
+                    match SqlType::holding(array.data_type()).arrow() {
                         _ if to.primitive_width().is_some() => 0,
-                        DataType::Null | DataType::Utf8 => spelled_out_bytes(array.as_ref()),
+                        DataType::Null | DataType::Utf8 | DataType::Binary => spelled_out_bytes(array.as_ref()),
                         _ => decoded_bytes.saturating_mul(2).max(rows.saturating_mul(MAX_PRINTED_BYTES)),
                     }
                 }
@@ -56,12 +63,31 @@ impl Relation {
     }
 }
 
+/// The most that `array` takes as `NUMERIC`s, which spell out the zeros of an exponent and of a declared scale.
+fn numeric_bytes(array: &dyn Array, precision: Option<Precision>) -> usize {
+    let exponents = match array.as_string_opt::<i32>() {
+        Some(texts) => texts.iter().flatten().filter(|text| text.contains(['e', 'E'])).count(),
+        None if SqlType::holding(array.data_type()).is_exact() => 0,
+        None => array.len(),
+    };
+    let places = match precision {
+        Some(Precision::Digits { scale, .. }) => usize::from(scale.unsigned_abs()),
+        _ => 0,
+    };
+    let zeros = exponents.saturating_mul(Numeric::MAX_DIGITS as usize);
+    array
+        .len()
+        .saturating_mul(MAX_PRINTED_BYTES + places)
+        .saturating_add(spelled_out_bytes(array))
+        .saturating_add(zeros)
+}
+
 /// What `array` takes with one plain value for each row. A dictionary's values may all be converted, used or not.
 fn decoded_bytes(array: &dyn Array) -> usize {
     let values = array.as_any_dictionary_opt().map(|dictionary| dictionary.values());
     let width = match array.data_type() {
         DataType::Null => 0,
-        other => repr::SqlType::holding(other).arrow().primitive_width().unwrap_or(0).max(MAX_WIDTH_BYTES / 2),
+        other => SqlType::holding(other).arrow().primitive_width().unwrap_or(0).max(MAX_WIDTH_BYTES / 2),
     };
     let values_bytes = values.map_or(0, |values| spelled_out_bytes(values) + values.len() * MAX_WIDTH_BYTES);
     array.len().saturating_mul(width).saturating_add(spelled_out_bytes(array)).saturating_add(values_bytes)

@@ -58,6 +58,7 @@ impl Arithmetic {
             (_, _, SqlType::Float64) => {
                 pairwise::<Float64Type, Float64Type, Float64Type>(left, right, result, |a, b| self.on_floats(a, b))
             }
+            (_, _, SqlType::Numeric) => super::numeric::arithmetic(self, left, right),
             (_, _, &SqlType::Decimal(precision, scale)) => self.on_decimals(left, right, precision, scale),
             (SqlType::Timestamp(..), SqlType::Timestamp(..), _) => {
                 type Stamp = TimestampMicrosecondType;

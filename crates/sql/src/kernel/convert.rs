@@ -16,7 +16,7 @@ use arrow::util::display::FormatOptions;
 use repr::SqlType;
 
 use super::decimal::Decimal;
-use super::{MICROS_PER_DAY, out_of_range, text};
+use super::{MICROS_PER_DAY, numeric, out_of_range, text};
 use crate::Result;
 use crate::types::{self, MAX_DIGITS};
 
@@ -51,6 +51,11 @@ pub fn convert(array: &ArrayRef, to: &SqlType) -> Result<ArrayRef> {
         }
         (Text, _) => text::parse(array.as_string(), to),
         (_, Text) => text::print(array),
+        (Float64, SqlType::Numeric) => {
+            let floats = array.as_primitive::<Float64Type>();
+            numeric::each_row(std::slice::from_ref(array), |row| numeric::from_float(floats.value(row), f64::DIGITS))
+        }
+        (_, SqlType::Numeric) => convert(&text::print(array)?, to),
         (Float64, _) if to.is_integer() => {
             let rounded: Float64Array = array.as_primitive::<Float64Type>().unary(f64::round_ties_even);
             by_arrow(&rounded, to)

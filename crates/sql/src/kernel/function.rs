@@ -11,7 +11,7 @@ use repr::SqlType;
 
 use super::pattern::too_slow;
 use super::room::count_steps;
-use super::{Kernel, Room, longest_text_bytes, text_bytes};
+use super::{Kernel, Room, longest_text_bytes, text_bytes, value_bytes};
 use crate::Error;
 
 /// A processor compares about this many in one step of a search.
@@ -54,7 +54,7 @@ impl Function {
     /// `btrim` and its like compare each character that they take off with each that they may.
     fn check_trimming(&self, args: &[ColumnarValue]) -> crate::Result<()> {
         let longest = |arg: &ColumnarValue| match arg {
-            ColumnarValue::Scalar(value) => value.try_as_str().flatten().map_or(0, str::len),
+            ColumnarValue::Scalar(value) => value_bytes(value),
             ColumnarValue::Array(values) => longest_text_bytes(values),
         };
         let total = |arg: &ColumnarValue| {
@@ -100,7 +100,7 @@ impl ScalarUDFImpl for Function {
         let searches = matches!(self.body, Body::Kernel(kernel) if kernel.searches());
         let copies = |index: usize| if searches && index == 0 { 1 } else { rows };
         let bytes = |(index, arg): (usize, &ColumnarValue)| match (arg, &self.body) {
-            (ColumnarValue::Scalar(value), _) => value.try_as_str().flatten().map_or(0, str::len) * copies(index),
+            (ColumnarValue::Scalar(value), _) => value_bytes(value) * copies(index),
             (ColumnarValue::Array(values), Body::Borrowed(_)) => text_bytes(values),
             (ColumnarValue::Array(_), Body::Kernel(_)) => 0,
         };

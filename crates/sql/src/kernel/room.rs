@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, StringBuilder};
 use arrow::datatypes::DataType;
+use datafusion::common::ScalarValue;
 
 use crate::{Error, Result, SqlState, budget};
 
@@ -91,15 +92,28 @@ impl Room {
     }
 }
 
-/// The length of all the values together, if they are text.
+/// The length of all the values together, if they are text or bytes.
 pub fn text_bytes(values: &dyn Array) -> usize {
     match values.data_type() {
         DataType::Utf8 => {
             let offsets = values.as_string::<i32>().value_offsets();
             (offsets[offsets.len() - 1] - offsets[0]) as usize
         }
+        DataType::Binary => {
+            let offsets = values.as_binary::<i32>().value_offsets();
+            (offsets[offsets.len() - 1] - offsets[0]) as usize
+        }
+        DataType::BinaryView => values.as_binary_view().lengths().map(|length| length as usize).sum(),
         DataType::Utf8View => values.as_string_view().lengths().map(|length| length as usize).sum(),
         _ => 0,
+    }
+}
+
+/// The same for one value.
+pub fn value_bytes(value: &ScalarValue) -> usize {
+    match value {
+        ScalarValue::Binary(Some(bytes)) => bytes.len(),
+        _ => value.try_as_str().flatten().map_or(0, str::len),
     }
 }
 

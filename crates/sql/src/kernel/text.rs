@@ -10,12 +10,12 @@ use arrow::compute::cast_with_options;
 use arrow::datatypes::{
     Date32Type, Decimal128Type, Float64Type, Int64Type, IntervalMonthDayNanoType, TimestampMicrosecondType, i256,
 };
-use repr::{SqlType, TimeZone};
+use repr::{Numeric, Rounding, SqlType, TimeZone};
 
 use super::datetime::DateTime;
 use super::decimal::{Decimal, scale_of};
 use super::interval::{self, Qualifier};
-use super::{STRICT, convert, one_nan_and_zero, out_of_range};
+use super::{STRICT, bytes, convert, numeric, one_nan_and_zero, out_of_range};
 use crate::zone::Rules;
 use crate::{Error, Result, SqlState, Zone, print, types};
 
@@ -31,8 +31,16 @@ pub fn parse(texts: &StringArray, to: &SqlType) -> Result<ArrayRef> {
             cast_with_options(&parsed, &to.arrow(), &STRICT).map_err(|_| out_of_range(to))
         }
         &SqlType::Decimal(precision, scale) => parse_each::<Decimal128Type>(texts, to, to, |text| {
-            Some(Decimal::parse(text)?.fit(precision, scale).ok_or_else(|| out_of_range(to)))
+            let decimal = match Decimal::parse(text) {
+                Some(short) => Some(short),
+                None => Numeric::parse(text)?
+                    .ok()
+                    .and_then(|long| Decimal::parse(&long.rounded(scale.into(), Rounding::Nearest).to_string())),
+            };
+            Some(decimal.and_then(|decimal| decimal.fit(precision, scale)).ok_or_else(|| out_of_range(to)))
         }),
+        SqlType::Numeric => numeric::each_row(&[Arc::new(texts.clone())], |row| numeric::parse(texts.value(row))),
+        SqlType::Bytea => bytes::parse(texts),
         SqlType::Float64 => parse_each::<Float64Type>(texts, to, to, |text| match text.parse::<f64>().ok()? {
             value if value.is_infinite() && text.ends_with(|c: char| c.is_ascii_digit()) => Some(Err(out_of_range(to))),
             0.0 if !Decimal::significant_digits(text).is_empty() => Some(Err(out_of_range(to))),
@@ -58,12 +66,7 @@ pub fn parse(texts: &StringArray, to: &SqlType) -> Result<ArrayRef> {
 /// As [`parse`] to a decimal type, but nothing is rounded.
 pub fn exact_decimals(texts: &ArrayRef, to: &SqlType) -> Result<ArrayRef> {
     let places = i32::from(scale_of(&to.arrow()));
-    let is_too_fine = |text: &&str| {
-        let mantissa = text.trim().split(['e', 'E']).next().unwrap_or_default();
-        let last_zeros = mantissa.chars().rev().filter(|&c| c != '.').take_while(|&c| c == '0').count();
-        Decimal::parse(text)
-            .is_some_and(|number| number.units != i256::ZERO && number.scale - last_zeros as i32 > places)
-    };
+    let is_too_fine = |text: &&str| numeric::parse(text).is_ok_and(|number| number.trimmed().scale as i32 > places);
     if let Some(text) = texts.as_string::<i32>().iter().flatten().find(is_too_fine) {
         let message = format!("\"{text:.100}\" has more than {places} places: cast it to a NUMERIC with a scale");
         return Err(Error::new(SqlState::NUMERIC_OUT_OF_RANGE, message));
@@ -105,7 +108,8 @@ pub fn print(array: &ArrayRef) -> Result<ArrayRef> {
         SqlType::Timestamp(TimeZone::With) => print_instants(array, &Zone::default()),
         SqlType::Timestamp(TimeZone::Without) => print_each::<TimestampMicrosecondType>(array, print::timestamp),
         SqlType::Array(_) => Err(Error::unsupported("an array as text")),
-        SqlType::Text | SqlType::Varchar | SqlType::Char => Ok(array.clone()),
+        SqlType::Bytea => print_all(array.as_binary::<i32>(), print::bytes),
+        SqlType::Numeric | SqlType::Text | SqlType::Varchar | SqlType::Char => Ok(array.clone()),
         SqlType::Unknown
         | SqlType::Boolean
         | SqlType::Int16
@@ -132,8 +136,15 @@ fn print_each<T: ArrowPrimitiveType>(
     array: &ArrayRef,
     print: impl Fn(&mut StringBuilder, T::Native) -> fmt::Result,
 ) -> Result<ArrayRef> {
+    print_all(array.as_primitive::<T>(), print)
+}
+
+pub(super) fn print_all<T>(
+    values: impl IntoIterator<Item = Option<T>>,
+    print: impl Fn(&mut StringBuilder, T) -> fmt::Result,
+) -> Result<ArrayRef> {
     let mut texts = StringBuilder::new();
-    for value in array.as_primitive::<T>() {
+    for value in values {
         let printed = value.map(|value| print(&mut texts, value)).transpose().map_err(Error::internal)?;
         texts.append_option(printed.map(|()| ""));
     }

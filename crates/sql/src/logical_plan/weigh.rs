@@ -244,7 +244,7 @@ impl Sums<'_> {
     /// What to sum for `value`. A float's product would be rounded, so its weight goes beside it.
     fn terms(&self, value: &Scalar) -> Vec<Scalar> {
         let (wide, whole) = match value.data_type() {
-            SqlType::Float64 => return vec![value.clone(), self.weight.clone()],
+            SqlType::Float64 | SqlType::Numeric => return vec![value.clone(), self.weight.clone()],
             SqlType::Decimal(29.., scale) | SqlType::WideDecimal(_, scale) => {
                 (SqlType::WideDecimal(76, scale), SqlType::WideDecimal(19, 0))
             }

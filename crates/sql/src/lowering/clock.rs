@@ -3,7 +3,7 @@
 use arrow::datatypes::IntervalMonthDayNano;
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::Operator;
-use repr::SqlType;
+use repr::{Numeric, SqlType};
 
 use crate::Zone;
 use crate::kernel::Arithmetic::{Add, Divide, Multiply, Subtract};
@@ -204,6 +204,8 @@ pub fn bounds(test: &Scalar) -> Option<(Option<Scalar>, Option<Scalar>)> {
 /// A value as a decimal: a timestamp's or an interval's microseconds, or a date's days.
 fn amount(value: &Scalar) -> Option<Scalar> {
     let number = match (value.data_type(), value.as_literal()) {
+        (SqlType::Numeric, _) => return Some(value.clone()),
+        (SqlType::Bytea, _) => return of_sort_key(value),
         (SqlType::Timestamp(..), _) => build::cast(value.clone(), &SqlType::Int64),
         (SqlType::Date, _) => build::cast(value.clone(), &SqlType::Int32),
         (_, Some(ScalarValue::IntervalMonthDayNano(Some(interval)))) if interval.months == 0 => build::literal(
@@ -213,6 +215,19 @@ fn amount(value: &Scalar) -> Option<Scalar> {
     };
     let decimal = Digits::of(&number.data_type())?.data_type();
     Some(build::cast(number, &decimal))
+}
+
+/// The `NUMERIC` that `key` is the sort key of.
+fn of_sort_key(key: &Scalar) -> Option<Scalar> {
+    match (key.as_call(), key.as_literal()) {
+        (Some((Op::Kernel(Kernel::SortKey), [number])), _) => Some(number.clone()),
+        (_, Some(ScalarValue::Binary(None))) => Some(build::null(&SqlType::Numeric)),
+        (_, Some(ScalarValue::Binary(Some(key)))) => {
+            let number = Numeric::from_sort_key(key, Numeric::MAX_DIGITS)?.trimmed();
+            Some(Scalar::Literal(number.to_string().into(), SqlType::Numeric))
+        }
+        _ => None,
+    }
 }
 
 /// The first tick at which `clock` is at least `bound`, or `strictly` above it. Undoes one operation at a time.
@@ -227,6 +242,7 @@ fn first_tick(clock: &Scalar, bound: Scalar, strictly: bool) -> Option<Scalar> {
     let is_positive =
         |factor: &Scalar| build::compare(factor.clone(), Operator::Gt, build::literal(0)) == Ok(build::boolean(true));
     match clock.as_call()? {
+        (Op::Kernel(Kernel::SortKey), [inner]) => first_tick(inner, bound, strictly),
         (Op::Now, _) => Some(whole(apply(bound, Multiply, thousandth)?)),
         (Op::Kernel(Kernel::Cast), [inner]) => match (inner.data_type(), clock.data_type()) {
             (Timestamp(..), Date) => counted(inner, build::literal(MICROS_PER_DAY)),

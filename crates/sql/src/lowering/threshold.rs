@@ -12,7 +12,7 @@ use super::Maintainer;
 use super::join::{Condition, scalars};
 use super::rows::Rows;
 use crate::Result;
-use crate::kernel::Kernel;
+use crate::kernel::{Kernel, OnBytes};
 use crate::logical_plan::{JoinKey, with_used};
 use crate::scalar::{Column, Columns, Op, Scalar, build};
 
@@ -109,6 +109,9 @@ fn band(value: &Scalar) -> Option<Scalar> {
     let number = match value.data_type() {
         SqlType::Date => build::cast(value.clone(), &SqlType::Int32),
         SqlType::Timestamp(..) => build::cast(value.clone(), &SqlType::Int64),
+        SqlType::Bytea => {
+            return Some(build::kernel(Kernel::OnBytes(OnBytes::Prefix), vec![value.clone()], SqlType::Int64));
+        }
         number if number.is_numeric() => value.clone(),
         _ => return None,
     };

@@ -9,7 +9,7 @@ use repr::SqlType;
 
 use super::compile::SHORT_TEXT_BYTES;
 use super::{Evaluator, Op, Scalar};
-use crate::kernel::{Arithmetic, Kernel, Limit, PACKED, Period, Room, Zoned};
+use crate::kernel::{Arithmetic, Kernel, Limit, PACKED, Period, Room, Zoned, value_bytes};
 use crate::types::{self, Digits, INTERVAL, MAX_DIGITS, TIMESTAMP};
 use crate::{Error, Result, SqlState, Zone, budget};
 
@@ -20,7 +20,7 @@ pub fn call(op: Op, args: Vec<Scalar>, data_type: SqlType) -> Scalar {
     let args = Vec::from_iter(args.iter().map(Scalar::unmarked).cloned());
     let is_open = matches!(op, Op::Now | Op::Random(_) | Op::Parameter(_) | Op::Quoted(_) | Op::Numeral(_));
     let constant = !is_open && args.iter().all(|arg| arg.as_literal().is_some());
-    let given_bytes: usize = args.iter().filter_map(Scalar::as_text).map(str::len).sum();
+    let given_bytes: usize = args.iter().filter_map(Scalar::as_literal).map(value_bytes).sum();
     let call = Scalar::call(op, args, data_type);
     if !constant {
         return call;
@@ -55,7 +55,8 @@ pub fn null(data_type: &SqlType) -> Scalar {
 
 /// The zero of a type of numbers, or of intervals.
 pub fn zero(data_type: &SqlType) -> Result<Scalar> {
-    Ok(Scalar::Literal(ScalarValue::new_zero(&data_type.arrow())?, data_type.clone()))
+    let zero = if *data_type == SqlType::Numeric { "0".into() } else { ScalarValue::new_zero(&data_type.arrow())? };
+    Ok(Scalar::Literal(zero, data_type.clone()))
 }
 
 /// `value` as a literal of type `to`, or the error of that cast.
@@ -66,7 +67,12 @@ pub fn converted(value: &ScalarValue, to: &SqlType) -> Result<Scalar> {
 /// A text stays as it is for any type of text, since only the binder tells those apart.
 pub fn cast(value: Scalar, to: &SqlType) -> Scalar {
     let to = to.or_plain_text();
-    if value.data_type().or_plain_text() == to { value } else { kernel(Kernel::Cast, vec![value], to) }
+    match value.data_type().or_plain_text() {
+        from if from == to => value,
+        // The kernel reads it as text, which can't have a fraction if it is to be an integer.
+        SqlType::Numeric if to.is_integer() => cast(cast(value, &SqlType::Decimal(MAX_DIGITS, 0)), &to),
+        _ => kernel(Kernel::Cast, vec![value], to),
+    }
 }
 
 pub fn not(value: Scalar) -> Scalar {
@@ -130,15 +136,36 @@ pub fn test(left: Scalar, operator: Operator, right: Scalar) -> Scalar {
     call(Op::Infix(operator), vec![left, right], SqlType::Boolean)
 }
 
-/// Something that Arrow orders as PostgreSQL orders `value`.
-pub fn sortable(value: Scalar) -> Scalar {
-    if value.data_type() == INTERVAL { cast(value, &SPAN) } else { value }
+/// Whether two values of the type can be equal and yet differ, as `1.0` and `1.00` do, or a day and 24 hours.
+pub fn has_spellings(data_type: &SqlType) -> bool {
+    *data_type == INTERVAL || *data_type.item().unwrap_or(data_type) == SqlType::Numeric
 }
 
-/// An interval as a number that can be summed and compared, or that number as an interval.
+/// Something that Arrow orders, and takes for equal, as PostgreSQL does `value`.
+pub fn sortable(value: Scalar) -> Scalar {
+    match value.data_type() {
+        INTERVAL => cast(value, &SPAN),
+        own if has_spellings(&own) => kernel(Kernel::SortKey, vec![value], shaped_like(&own, SqlType::Bytea)),
+        _ => value,
+    }
+}
+
+/// A value that [`has_spellings`] as something that sorts as it does and loses nothing, or that as the value again.
+/// Packed intervals can also be summed.
 pub fn packed(value: Scalar) -> Scalar {
-    let result = if value.data_type() == INTERVAL { PACKED } else { INTERVAL };
-    kernel(Kernel::Pack, vec![value], result)
+    match value.data_type() {
+        INTERVAL => kernel(Kernel::Pack, vec![value], PACKED),
+        PACKED => kernel(Kernel::Pack, vec![value], INTERVAL),
+        own => {
+            let other = if has_spellings(&own) { SqlType::Bytea } else { SqlType::Numeric };
+            kernel(Kernel::PackNumeric, vec![value], shaped_like(&own, other))
+        }
+    }
+}
+
+/// `item`, or an array of that if `model` is an array.
+fn shaped_like(model: &SqlType, item: SqlType) -> SqlType {
+    if model.item().is_some() { item.array() } else { item }
 }
 
 /// `value`, or an error if it is outside `limit`.
@@ -149,11 +176,11 @@ pub fn within(limit: Limit, value: Scalar) -> Scalar {
 
 /// The literal as a value of type `to`, if it is exactly one.
 pub fn narrowed(literal: &Scalar, to: &SqlType) -> Option<Scalar> {
-    let value = literal.as_literal()?;
+    literal.as_literal()?;
     let from = Some(literal.data_type()).filter(|from| !from.is_floating())?;
     types::common(&from, to)?;
-    let narrow = Evaluator::cast(value, to).ok()?;
-    (Evaluator::cast(&narrow, &from).ok()? == *value).then(|| Scalar::Literal(narrow, to.or_plain_text()))
+    let narrow = cast(literal.clone(), to);
+    (sortable(cast(narrow.clone(), &from)) == sortable(literal.clone())).then_some(narrow)
 }
 
 /// A literal takes the other side's type where it can, so that a column is compared, or looked up, as it is stored.

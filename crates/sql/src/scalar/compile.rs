@@ -14,7 +14,7 @@ use repr::SqlType;
 use super::metered::Metered;
 use super::short_circuit::{Connective, ShortCircuit};
 use super::{Call, Column, Columns, Op, Scalar};
-use crate::kernel::{Function, Kernel, Room, Syntax, convert};
+use crate::kernel::{Function, Kernel, Room, Syntax, convert, value_bytes};
 use crate::{Error, Result, budget, types};
 
 /// A text of this length is not worth counting, even in every row of a batch.
@@ -77,12 +77,11 @@ struct Compiler<'a> {
 impl Compiler<'_> {
     /// DataFusion would copy a long constant for each row without asking for room.
     fn for_each_row(&self, scalar: &Scalar, is_root: bool) -> Result<Compiled> {
-        let is_short =
-            scalar.as_literal().is_some() && scalar.as_text().is_none_or(|text| text.len() <= SHORT_TEXT_BYTES);
-        if !scalar.data_type().is_text() || is_short || !scalar.uses_only(&Columns::new()) {
+        let is_short = scalar.as_literal().is_some_and(|value| value_bytes(value) <= SHORT_TEXT_BYTES);
+        if !may_be_long(&scalar.data_type()) || is_short || !scalar.uses_only(&Columns::new()) {
             return self.compile(scalar, is_root);
         }
-        self.compile(&Scalar::call(Op::Kernel(Kernel::Repeated), vec![scalar.clone()], SqlType::Text), is_root)
+        self.compile(&Scalar::call(Op::Kernel(Kernel::Repeated), vec![scalar.clone()], scalar.data_type()), is_root)
     }
 
     fn compile(&self, scalar: &Scalar, is_root: bool) -> Result<Compiled> {
@@ -116,7 +115,7 @@ impl Compiler<'_> {
             field,
             room: self.room,
             is_root,
-            reads_text: call.args.iter().any(|arg| arg.as_column().is_some() && arg.data_type().is_text()),
+            reads_text: call.args.iter().any(|arg| arg.as_column().is_some() && may_be_long(&arg.data_type())),
             selects_rows: picks_one || matches!(call.op, Op::And | Op::Or),
         }))
     }
@@ -186,6 +185,10 @@ fn may_search(op: &Op) -> bool {
         Op::Function(udf) => udf.name().ends_with("trim"),
         _ => false,
     }
+}
+
+fn may_be_long(data_type: &SqlType) -> bool {
+    data_type.is_text() || *data_type == SqlType::Bytea
 }
 
 fn widens_integer(from: &SqlType, to: &SqlType) -> bool {

@@ -16,7 +16,7 @@ use datafusion::logical_expr::ColumnarValue;
 use datafusion::physical_expr::PhysicalExpr;
 use datafusion::physical_expr::expressions::Column;
 
-use crate::kernel::{Room, VIEW_BYTES, text_bytes};
+use crate::kernel::{Room, VIEW_BYTES, text_bytes, value_bytes};
 use crate::{Error, SqlState, budget};
 
 /// What all its calls may read and make together. That takes about a second at worst.
@@ -67,7 +67,7 @@ impl Metered {
         let value = self.call.evaluate(batch)?;
         let made_bytes = match &value {
             ColumnarValue::Array(values) => text_bytes(values),
-            ColumnarValue::Scalar(value) => value.try_as_str().flatten().map_or(0, str::len),
+            ColumnarValue::Scalar(value) => value_bytes(value),
         };
         count(held_before + made_bytes, made_bytes).map(|()| value)
     }

@@ -48,7 +48,8 @@ impl Scalar {
 
 impl Opaque {
     fn evaluate(&self, columns: &[ArrayRef], rows: usize) -> Result<ColumnarValue> {
-        let views = columns.iter().filter(|column| *column.data_type() == DataType::Utf8View);
+        let views =
+            columns.iter().filter(|column| matches!(column.data_type(), DataType::Utf8View | DataType::BinaryView));
         let spelled_bytes: usize = views.map(|column| text_bytes(column)).sum();
         if spelled_bytes > MAX_SPELLED_BYTES && rows > 1 {
             let part = |offset, rows| {

@@ -22,7 +22,7 @@ use repr::SqlType;
 
 use super::source::{Negative, Scanned};
 use super::stage::Stage;
-use super::{float_sum, self_sorting};
+use super::{exact_sum, self_sorting};
 use crate::bind::Bound;
 use crate::kernel::decimal::scale_of;
 use crate::kernel::{Arithmetic, Function, Kernel, Room};
@@ -291,7 +291,8 @@ impl<'a> Executor<'a> {
         if !join.kind.keeps_right() && !rest.iter().any(Scalar::is_volatile) {
             right = self.distinct(right)?;
         }
-        let [left, right] = [left, right].map(|rows| with_texts_as(rows, &DataType::Utf8View).map(Arc::new));
+        let [left, right] =
+            [left, right].map(|rows| with_texts_as(rows, &DataType::Utf8View, &DataType::BinaryView).map(Arc::new));
         let (left, right) = (left?, right?);
         let kind = match join.kind {
             JoinKind::Inner => JoinType::Inner,
@@ -310,7 +311,7 @@ impl<'a> Executor<'a> {
             JoinKind::Mark(mark) => self.name_last(rows, mark)?,
             _ => rows,
         };
-        with_texts_as(rows, &DataType::Utf8)
+        with_texts_as(rows, &DataType::Utf8, &DataType::Binary)
     }
 
     fn distinct(&self, rows: LogicalPlan) -> Result<LogicalPlan> {
@@ -363,7 +364,7 @@ impl<'a> Executor<'a> {
     /// DataFusion's sums wrap, so they are given a type with ten digits to spare, and their result is checked.
     fn call(&mut self, aggregate: &Aggregate, computed: &mut Vec<(Column, Scalar)>) -> (Arc<AggregateUDF>, Vec<Expr>) {
         let (function, mut args) = (&aggregate.function, aggregate.args.clone());
-        let exact = *function == Aggregator::Sum && args[0].data_type() == SqlType::Float64;
+        let exact = *function == Aggregator::Sum && matches!(args[0].data_type(), SqlType::Float64 | SqlType::Numeric);
         args.resize(args.len().max(if exact { 2 } else { 1 }), build::literal(1_i64));
         let roomy = |arg: &Scalar| match (function, arg.data_type()) {
             (_, data_type) if exact => data_type,
@@ -383,7 +384,10 @@ impl<'a> Executor<'a> {
                 column.expr()
             }
         };
-        (if exact { float_sum::udaf() } else { udaf(function) }, args.iter().map(argument).collect())
+        (
+            if exact { exact_sum::udaf(&args[0].data_type()) } else { udaf(function) },
+            args.iter().map(argument).collect(),
+        )
     }
 
     /// Numbers equal rows on each side. What is left of the first are the numbers that the second does not reach.
@@ -512,13 +516,17 @@ fn operators_in(plan: &LogicalPlan) -> usize {
     1 + plan.inputs().into_iter().map(operators_in).sum::<usize>()
 }
 
-/// A join repeats rows. It is given texts as views, so that it copies none of them.
-fn with_texts_as(rows: LogicalPlan, text: &DataType) -> Result<LogicalPlan> {
-    if !rows.schema().fields().iter().any(|field| field.data_type().is_string()) {
+/// A join repeats rows. It is given texts and bytes as views, so that it copies none of them.
+fn with_texts_as(rows: LogicalPlan, text: &DataType, bytes: &DataType) -> Result<LogicalPlan> {
+    let wanted = |own: &DataType| match own {
+        DataType::Binary | DataType::BinaryView => Some(bytes.clone()),
+        _ => own.is_string().then(|| text.clone()),
+    };
+    if rows.schema().fields().iter().all(|field| wanted(field.data_type()).is_none()) {
         return Ok(rows);
     }
     let exprs = rows.schema().iter().map(|(qualifier, field)| match Expr::Column((qualifier, field).into()) {
-        column if field.data_type().is_string() => logical::cast(column, text.clone()).alias(field.name()),
+        column if let Some(wanted) = wanted(field.data_type()) => logical::cast(column, wanted).alias(field.name()),
         column => column,
     });
     Ok(LogicalPlan::Projection(logical::Projection::try_new(exprs.collect(), Arc::new(rows))?))

@@ -69,7 +69,8 @@ impl Paced {
 }
 
 fn spelled_bytes(batch: &RecordBatch) -> usize {
-    let views = batch.columns().iter().filter(|column| *column.data_type() == DataType::Utf8View);
+    let views =
+        batch.columns().iter().filter(|column| matches!(column.data_type(), DataType::Utf8View | DataType::BinaryView));
     views.map(|column| text_bytes(column)).sum()
 }
 

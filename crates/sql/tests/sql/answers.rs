@@ -10,7 +10,7 @@ use std::io::Write as _;
 use std::process::{Command, Stdio};
 
 use arrow::datatypes::DataType;
-use sql::{Result, SqlState};
+use sql::{Result, SqlState, SqlType};
 
 use crate::engine::{Engine, Rows};
 
@@ -110,21 +110,21 @@ fn read(path: &str) -> Vec<Case> {
 }
 
 fn columns(schema: &arrow::datatypes::Schema) -> String {
-    let name = |data_type: &DataType| match data_type {
+    let name = |field: &arrow::datatypes::Field| match field.data_type() {
+        _ if SqlType::of_field(field).is_decimal() => "numeric",
+        DataType::Binary => "bytea",
         DataType::Boolean => "boolean",
         DataType::Int16 => "smallint",
         DataType::Int32 => "integer",
         DataType::Int64 => "bigint",
         DataType::Float64 => "double precision",
-        DataType::Decimal128(..) => "numeric",
         DataType::Utf8 => "text",
         DataType::Date32 => "date",
         DataType::Timestamp(_, None) => "timestamp without time zone",
         DataType::Timestamp(..) => "timestamp with time zone",
         _ => "other",
     };
-    Vec::from_iter(schema.fields().iter().map(|field| format!("{} {}", field.name(), name(field.data_type()))))
-        .join(", ")
+    Vec::from_iter(schema.fields().iter().map(|field| format!("{} {}", field.name(), name(field)))).join(", ")
 }
 
 /// Whole numbers are compared exactly, and others to eleven digits.

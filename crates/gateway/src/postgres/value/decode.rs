@@ -20,7 +20,6 @@ pub fn decode_parameter(postgres: &Type, format: Format, bytes: Option<Bytes>) -
         (Some(bytes), Format::Text, None) => utf8(&bytes)?.into(),
     };
     Ok(match value {
-        ScalarValue::Utf8(Some(text)) if *postgres == Type::NUMERIC => exact_decimal(&text).unwrap_or(text.into()),
         ScalarValue::Utf8(Some(text)) if *postgres == Type::BPCHAR => text.trim_end_matches(' ').into(),
         value => value,
     })
@@ -47,14 +46,6 @@ pub fn decoding_bytes(postgres: &Type, format: Format, bytes: &[u8]) -> usize {
         rest = &after[length..];
     }
     total_bytes
-}
-
-/// Plain digits as a decimal of their own scale, so that none is rounded away.
-fn exact_decimal(text: &str) -> Option<ScalarValue> {
-    let (whole, fraction) = text.split_once('.').unwrap_or((text, ""));
-    let unscaled: i128 = format!("{whole}{fraction}").parse().ok()?;
-    let digits = unscaled.unsigned_abs().checked_ilog10().map_or(1, |power| power as usize + 1).max(fraction.len());
-    (digits <= 38).then_some(ScalarValue::Decimal128(Some(unscaled), digits as u8, fraction.len() as i8))
 }
 
 /// A NUMERIC comes out as its text, since values of one column may differ in scale.

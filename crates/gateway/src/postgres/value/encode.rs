@@ -94,9 +94,7 @@ impl Column {
             Values::Float4(values) => print::real(output, values.value(row)),
             Values::Float8(values) => print::double(output, values.value(row)),
             Values::Numeric(values) | Values::Text(values) => output.write_str(values.value(row)),
-            Values::Bytea(values) => output
-                .write_str("\\x")
-                .and_then(|()| values.value(row).iter().try_for_each(|byte| write!(output, "{byte:02x}"))),
+            Values::Bytea(values) => print::bytes(output, values.value(row)),
             Values::Date(days) => print::date(output, days.value(row)),
             Values::Time(micros) => print::clock(output, micros.value(row).unsigned_abs()),
             Values::Timestamp(micros) => print::timestamp(output, micros.value(row)),
