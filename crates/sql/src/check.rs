@@ -75,9 +75,11 @@ impl Relation {
     /// A signed batch of this table as updates of its arrangement. Nothing is copied.
     pub fn updates(&self, signed: &RecordBatch, time: Time) -> Updates {
         let width = self.schema.fields().len();
-        let order = Layout::order(self.layout.as_ref().map_or(&[], |layout| &layout.key), width);
-        let diffs = signed.column(width).as_primitive::<Int64Type>().values().clone();
-        Updates::new(order.into_iter().map(|column| signed.column(column).clone()).collect(), time, diffs)
+        let layout = self.layout.as_ref().expect("a table is stored");
+        let order = Layout::order(&layout.key, &layout.sort_keyed, width);
+        let mut columns = layout.keys_of(signed);
+        columns.extend(order[layout.key.len()..].iter().map(|&column| signed.column(column).clone()));
+        Updates::new(columns, time, signed.column(width).as_primitive::<Int64Type>().values().clone())
     }
 
     /// The schema of this relation's signed batches.

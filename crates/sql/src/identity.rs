@@ -10,7 +10,8 @@ use arrow::util::display::array_value_to_string;
 use datafusion::execution::memory_pool::MemoryReservation;
 use futures::TryStreamExt;
 
-use crate::{Error, Kind, Relation, Result, Scan, Source, SqlState};
+use crate::kernel::numeric::sort_keys;
+use crate::{Error, Kind, Relation, Result, Scan, Source, SqlState, SqlType};
 
 const UNIQUE_VIOLATION: SqlState = SqlState::new(b"23505");
 /// What an entry in a set of identities takes beside its bytes: an offset, and its slot in a table that doubles.
@@ -21,22 +22,28 @@ const MAX_SHOWN_CHARACTERS: usize = 100;
 /// Turns rows of one table into bytes that are equal if, and only if, they are the same row.
 pub struct Identity {
     columns: Vec<usize>,
+    sort_keyed: Vec<usize>,
     converter: RowConverter,
 }
 
 impl Identity {
     pub fn new(table: &Relation) -> Result<Self> {
-        let columns = match &table.layout {
-            Some(layout) if table.kind == Kind::UpsertTable => layout.key.clone(),
-            _ => (0..table.schema.fields().len()).collect(),
+        let by_key = table.layout.as_ref().filter(|_| table.kind == Kind::UpsertTable);
+        let columns = by_key.map_or_else(|| (0..table.schema.fields().len()).collect(), |layout| layout.key.clone());
+        let sort_keyed = by_key.map(|layout| layout.sort_keyed.clone()).unwrap_or_default();
+        let field = |column: &usize| match sort_keyed.contains(column) {
+            true => SortField::new(SqlType::Bytea.arrow()),
+            false => SortField::new(table.schema.field(*column).data_type().clone()),
         };
-        let fields = columns.iter().map(|&column| SortField::new(table.schema.field(column).data_type().clone()));
-        Ok(Self { converter: RowConverter::new(fields.collect())?, columns })
+        Ok(Self { converter: RowConverter::new(columns.iter().map(field).collect())?, columns, sort_keyed })
     }
 
     pub fn of(&self, rows: &RecordBatch) -> Result<Rows> {
-        let columns = Vec::from_iter(self.columns.iter().map(|&column| rows.column(column).clone()));
-        Ok(self.converter.convert_columns(&columns)?)
+        let compared = |column: &usize| match rows.column(*column) {
+            values if self.sort_keyed.contains(column) => sort_keys(values),
+            values => values.clone(),
+        };
+        Ok(self.converter.convert_columns(&Vec::from_iter(self.columns.iter().map(compared)))?)
     }
 
     /// The identities of each of `batches`. They, and a set of them, are charged to `memory`.

@@ -21,7 +21,7 @@ pub use sharing::Offer;
 
 use crate::bind::Bound;
 use crate::logical_plan::{Branch, Ids, Origin, Tree, with_used};
-use crate::scalar::{Column, Columns, Scalar, batch_of};
+use crate::scalar::{Column, Columns, Scalar, batch_of, build};
 use crate::{Error, Kind, Layout, Result, SqlState};
 use rows::Rows;
 
@@ -59,12 +59,17 @@ impl<'a> Maintainer<'a> {
         {
             return Ok(Layout::new(self.plan, id, positions, natural.clone()));
         }
+        let sort_keyed = Layout::needing_sort_keys(&bound.schema(), key.as_deref().unwrap_or_default());
         // Rows that keep the key they were computed under stay on their worker. A whole row is never a hot key.
         let key = key.or(natural.filter(|key| !key.is_empty())).unwrap_or_else(|| (0..columns.len()).collect());
-        let order = Layout::order(&key, columns.len());
-        let flow = rows.flow(&Vec::from_iter(order.iter().map(|&index| columns[index].scalar())))?;
+        let order = Layout::order(&key, &sort_keyed, columns.len());
+        let stored = |(position, column): (usize, &usize)| match columns[*column].scalar() {
+            value if position < key.len() && sort_keyed.contains(column) => build::sortable(value),
+            value => value,
+        };
+        let flow = rows.flow(&Vec::from_iter(order.iter().enumerate().map(stored)))?;
         let id = self.plan.derive(flow, key.len(), None)?;
-        Ok(Layout::new(self.plan, id, Layout::positions(&order), key))
+        Ok(Layout::keyed(self.plan, id, key, sort_keyed, columns.len()))
     }
 
     /// The rows of `tree`, with at least those of its columns that are `needed`.

@@ -18,6 +18,7 @@ use trace::Updates;
 
 use crate::budget::{Planning, refusable};
 use crate::check::diff_field;
+use crate::kernel::{Kernel, value_bytes};
 use crate::logical_plan::with_used;
 use crate::scalar::{Column, Columns, Evaluator, Op, Scalar, build, schema_of};
 use crate::{Catalog, Error, Kind, Layout, Relation, Result, SqlState};
@@ -101,7 +102,7 @@ impl Scan {
         let indexes = catalog.relations().filter(|index| index.kind == Kind::Index { on: relation.id });
         let mut ways = [relation].into_iter().chain(indexes.filter(|index| !index.id.is_provisional()));
         let through =
-            ways.find(|way| way.layout.iter().any(|layout| keys(&filter, &layout.key).is_some())).unwrap_or(relation);
+            ways.find(|way| way.layout.iter().any(|layout| keys(&filter, layout).is_some())).unwrap_or(relation);
         Self::compile(
             Request { relation: relation.id, through: through.id, filter, outputs },
             relation.clone(),
@@ -152,12 +153,12 @@ impl Scan {
         let input_schema = schema_of(used.iter().chain([&count]).chain(&time));
         let compile = |scalar: &Scalar| Evaluator::new(scalar, &input_schema);
         let field = |(name, output): &(String, Scalar)| output.data_type().or_plain_text().field(name);
-        let equality = |conjunct: Scalar| match &allowed(&conjunct)? {
-            (column, values) if values.len() == 1 => Some((*layout.columns.get(*column)?, values[0].clone())),
+        let equality = |conjunct: Scalar| match &allowed(&conjunct, &layout)? {
+            (position, values) if values.len() == 1 => Some((*position, values[0].clone())),
             _ => None,
         };
         Ok(Self {
-            keys: keys(&request.filter, &layout.key),
+            keys: keys(&request.filter, &layout),
             equalities: request.filter.conjuncts().into_iter().filter_map(equality).collect(),
             filter: (request.filter != build::boolean(true)).then(|| compile(&request.filter)).transpose()?,
             outputs: request.outputs.iter().map(|(_, output)| compile(output)).collect::<Result<_>>()?,
@@ -240,6 +241,9 @@ impl Scan {
                 for row in 0..array.len() {
                     list.push(Scalar::Literal(ScalarValue::try_from_array(array, row)?, data_type.clone()));
                 }
+            }
+            if relation.stored()?.sort_keyed.contains(&position) {
+                list = list.into_iter().map(build::sortable).collect();
             }
             conditions.push(build::call(Op::In, list, SqlType::Boolean));
         }
@@ -324,7 +328,10 @@ impl Scan {
             .iter()
             .filter_map(|(_, output)| self.layout.columns.get(output.as_column()?.id).copied());
         let kept = Vec::from_iter(kept.chain(self.equalities.iter().map(|(column, _)| *column)));
-        (0..self.layout.width).all(|column| kept.contains(&column))
+        let is_sort_key = |position: usize| {
+            self.layout.key.get(position).is_some_and(|column| self.layout.sort_keyed.contains(column))
+        };
+        (0..self.layout.width).all(|position| kept.contains(&position) || is_sort_key(position))
     }
 
     /// Filters and projects `updates`, which have the arrangement's [`Self::columns`].
@@ -367,13 +374,13 @@ fn all_columns(relation: &Relation) -> Vec<(String, Scalar)> {
     fields.map(|(index, field)| (field.name().clone(), Column::at(index, &SqlType::of_field(field)).scalar())).collect()
 }
 
-/// A column, and the only values of it for which `test` is true. There is at least one, and none is NULL.
-fn allowed(test: &Scalar) -> Option<(usize, Vec<ScalarValue>)> {
+/// An arrangement's column, and the only values of it for which `test` is true. There is at least one, and none is NULL.
+fn allowed(test: &Scalar, layout: &Layout) -> Option<(usize, Vec<ScalarValue>)> {
     let (column, values) = match test.as_call()? {
         (Op::In, [value, list @ ..]) => (value, list),
         (Op::Or, [first, others @ ..]) => {
-            return others.iter().try_fold(allowed(first)?, |(column, mut values), other| {
-                values.extend(allowed(other).filter(|(other, _)| *other == column)?.1);
+            return others.iter().try_fold(allowed(first, layout)?, |(column, mut values), other| {
+                values.extend(allowed(other, layout).filter(|(other, _)| *other == column)?.1);
                 Some((column, values))
             });
         }
@@ -385,22 +392,29 @@ fn allowed(test: &Scalar) -> Option<(usize, Vec<ScalarValue>)> {
         }
     };
     let values = Vec::from_iter(values.iter().filter_map(Scalar::as_literal).filter(|value| !value.is_null()).cloned());
-    Some((column.as_column()?.id, values)).filter(|(_, values)| !values.is_empty())
+    let position = match column.as_call() {
+        Some((Op::Kernel(Kernel::SortKey), [Scalar::Column(column)])) if layout.sort_keyed.contains(&column.id) => {
+            layout.key.iter().position(|&key| key == column.id)?
+        }
+        _ => *layout.columns.get(column.as_column()?.id)?,
+    };
+    Some((position, values)).filter(|(_, values)| !values.is_empty())
 }
 
-/// Every combination of the values that `filter` allows in the columns of `key`, if it limits all of them.
-fn keys(filter: &Scalar, key: &[usize]) -> Option<Vec<ArrayRef>> {
-    let limits = Vec::from_iter(filter.conjuncts().iter().filter_map(allowed));
+/// Every combination of the values that `filter` allows in the columns of the key, if it limits all of them.
+fn keys(filter: &Scalar, layout: &Layout) -> Option<Vec<ArrayRef>> {
+    let key = &layout.key;
+    let limits = Vec::from_iter(filter.conjuncts().iter().filter_map(|conjunct| allowed(conjunct, layout)));
     let mut choices = Vec::new();
-    for column in key {
+    for (index, column) in key.iter().enumerate() {
+        let position = if layout.sort_keyed.contains(column) { index } else { layout.columns[*column] };
         let (_, values) =
-            limits.iter().filter(|(limited, _)| limited == column).min_by_key(|(_, values)| values.len())?;
+            limits.iter().filter(|(limited, _)| *limited == position).min_by_key(|(_, values)| values.len())?;
         let mut seen = std::collections::HashSet::new();
         choices.push(Vec::from_iter(values.iter().filter(|&value| seen.insert(value))));
     }
     let count = choices.iter().try_fold(1, |count: usize, values| count.checked_mul(values.len()));
-    let longest =
-        |values: &Vec<&ScalarValue>| values.iter().map(|value| value.try_as_str().flatten().map_or(0, str::len)).max();
+    let longest = |values: &Vec<&ScalarValue>| values.iter().map(|value| value_bytes(value)).max();
     let key_bytes: usize = choices.iter().filter_map(longest).sum();
     let count = count.filter(|&count| count == 1 || count.saturating_mul(key_bytes) <= MAX_KEYS_BYTES);
     let (count, mut stride) = (count.filter(|&count| count <= MAX_KEYS && !key.is_empty())?, 1);

@@ -277,7 +277,8 @@ pub(super) fn add_column(sums: &mut [Exact], column: &dyn Array, at: &[u32], tim
         terms.for_each(|((row, at), times)| sums[at].add_numeric(values.value(row), times));
     } else if let Some(values) = column.as_binary_opt::<i32>() {
         terms
-            .try_for_each(|((row, at), times)| Exact::decode(values.value(row)).map(|sum| sums[at].add(&sum, times)))?;
+            .try_for_each(|((row, at), times)| Exact::decode(values.value(row)).map(|sum| sums[at].add(&sum, times)))
+            .ok_or_else(|| Fault("a partial sum is damaged".into()))?;
     } else {
         return Err(Fault(format!("{} can't be summed", column.data_type())));
     }

@@ -4,8 +4,6 @@ use arrow::datatypes::i256;
 use num_bigint::{BigInt, Sign};
 use repr::{Numeric, NumericSum};
 
-use crate::fault::{Fault, Result};
-
 /// Beyond any exponent that sums of floats and integers reach.
 const EXPONENT_LIMIT: u32 = 4096;
 
@@ -192,26 +190,22 @@ impl Exact {
         encoded.expect("bytes and integers serialise")
     }
 
-    pub fn decode(bytes: &[u8]) -> Result<Exact> {
-        let damaged = || Fault("a partial sum is damaged".into());
+    /// `None` if the bytes are damaged.
+    pub fn decode(bytes: &[u8]) -> Option<Exact> {
         match postcard::take_from_bytes::<(&[u8], i32, [i128; 3])>(bytes) {
             Ok(((mantissa @ [.., top], exponent, [0, 0, 0]), []))
                 if mantissa.len() <= 16 && exponent.unsigned_abs() <= EXPONENT_LIMIT =>
             {
                 let mut bytes = [(top.cast_signed() >> 7).cast_unsigned(); 16];
                 bytes[..mantissa.len()].copy_from_slice(mantissa);
-                Ok(Exact { small: i128::from_le_bytes(bytes), exponent, large: None })
+                Some(Exact { small: i128::from_le_bytes(bytes), exponent, large: None })
             }
             Ok(((mantissa, exponent, special), rest)) if exponent.unsigned_abs() <= EXPONENT_LIMIT => {
-                let numerics = if rest.is_empty() {
-                    NumericSum::default()
-                } else {
-                    postcard::from_bytes(rest).map_err(|_| damaged())?
-                };
+                let numerics = if rest.is_empty() { NumericSum::default() } else { postcard::from_bytes(rest).ok()? };
                 let large = Large { mantissa: BigInt::from_signed_bytes_le(mantissa), exponent, special, numerics };
-                Ok(Exact { large: Some(Box::new(large)), ..Exact::default() })
+                Some(Exact { large: Some(Box::new(large)), ..Exact::default() })
             }
-            _ => Err(damaged()),
+            _ => None,
         }
     }
 }

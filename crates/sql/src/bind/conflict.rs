@@ -27,8 +27,10 @@ impl Binder<'_> {
         let ast::OnConflict { conflict_target, action } = clause;
         let Some(key) = conflict_key(table, conflict_target.as_ref(), action)? else { return Ok(new) };
         let (old, columns) = (self.relation(table)?, new.columns());
-        let (old_columns, new_key) = (old.columns(), Vec::from_iter(key.iter().map(|&at| columns[at].clone())));
-        let equal = |&at: &usize| build::test(columns[at].scalar(), Operator::Eq, old_columns[at].scalar());
+        let old_columns = old.columns();
+        let [proposed, stored] =
+            [&columns, &old_columns].map(|row| Vec::from_iter(row.iter().map(Column::scalar).map(build::sortable)));
+        let equal = |&at: &usize| build::test(proposed[at].clone(), Operator::Eq, stored[at].clone());
         let on = key.iter().map(equal).collect();
         let listed = key.iter().filter_map(|&at| among_literals(&new.tree, &columns[at], &old_columns[at]));
         let existing = old.tree.filter(listed.collect());
@@ -38,9 +40,14 @@ impl Binder<'_> {
         } else {
             new
         };
+        let available = new.tree.columns();
+        let mut sort_keys = Vec::new();
+        let new_key = Vec::from_iter(
+            key.iter().map(|&at| self.column_for(proposed[at].clone(), "key", &available, &mut sort_keys)),
+        );
         let ast::OnConflictAction::DoUpdate(ast::DoUpdate { assignments, selection }) = action else {
             let (rows, order) = self.ordered(new.tree, new.order.clone());
-            let first = rows.first(new_key, order, &mut self.ids);
+            let first = rows.map(sort_keys).first(new_key, order, &mut self.ids);
             return Ok(Bound { tree: first.join(JoinKind::Anti, existing, on), ..new });
         };
         let excluded = table.schema.fields().iter().map(|field| field.name().clone()).zip(columns.clone());
@@ -71,7 +78,8 @@ impl Binder<'_> {
                 ties: Vec::new(),
                 frame: WindowFrame::new(None),
             };
-            let counted = Tree::Window { input: Box::new(new.tree), column: count, window: Box::new(window) };
+            let counted =
+                Tree::Window { input: Box::new(new.tree.map(sort_keys)), column: count, window: Box::new(window) };
             let kept = condition.map(|condition| build::case([(is_new.clone(), build::boolean(true))], condition));
             let mut subqueries = std::mem::take(&mut binder.scope().subqueries);
             for subquery in &mut subqueries {
@@ -150,6 +158,6 @@ fn among_literals(rows: &Tree, column: &Column, stored: &Column) -> Option<Scala
         },
         _ => return None,
     };
-    let list = [vec![stored.scalar()], values].concat();
+    let list = [vec![stored.scalar()], values].concat().into_iter().map(build::sortable).collect();
     (stored.data_type != SqlType::Float64).then(|| build::call(Op::In, list, SqlType::Boolean))
 }

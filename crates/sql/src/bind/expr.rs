@@ -8,7 +8,7 @@ use super::literal::{approximate, is_finer_than_float, number, numeric, refuse_n
 use super::{Binder, last_name};
 use crate::kernel::decimal::Decimal;
 use crate::kernel::{Kernel, one_nan_and_zero};
-use crate::scalar::{Evaluator, Op, Scalar, build};
+use crate::scalar::{Op, Scalar, build};
 use crate::statement::parameter_index;
 use crate::types::{self, Declared, Digits, LOOSE_DECIMAL};
 use crate::{Error, Result, SqlState, ast};

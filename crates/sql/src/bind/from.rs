@@ -195,7 +195,7 @@ impl Binder<'_> {
         self.relation(self.catalog.relation(&relation_name(name).map_err(unknown)?)?)
     }
 
-    pub(super) fn relation(&mut self, relation: &Arc<Relation>) -> Result<Bound> {
+    pub fn relation(&mut self, relation: &Arc<Relation>) -> Result<Bound> {
         self.named.insert(relation.id);
         match relation.kind {
             Kind::Index { .. } => {

@@ -97,12 +97,18 @@ impl Catalog {
             .as_ref()
             .or(options.key.as_ref())
             .map_or_else(|| Ok((0..width).collect()), |key| positions(table, key))?;
-        let order = Layout::order(&key, width);
+        let is_named = primary.is_some() || options.key.is_some();
+        let sort_keyed = if is_named { Layout::needing_sort_keys(&table.schema, &key) } else { Vec::new() };
+        let order = Layout::order(&key, &sort_keyed, width);
         let stored = |&column: &usize| {
             trace::Column::new(table.schema.field(column).data_type().clone(), table.schema.field(column).is_nullable())
         };
+        let in_key = |column: &usize| match sort_keyed.contains(column) {
+            true => trace::Column { data_type: SqlType::Bytea.arrow(), ..stored(column) },
+            false => stored(column),
+        };
         let stored =
-            trace::Schema::new(key.iter().map(stored).collect(), order[key.len()..].iter().map(stored).collect());
+            trace::Schema::new(key.iter().map(in_key).collect(), order[key.len()..].iter().map(stored).collect());
         let (stored, id) = (stored.map_err(Error::unsupported)?, ArrangementId(table.id.0));
         let plan = Arc::make_mut(&mut self.plan);
         if primary.is_some() {
@@ -111,7 +117,7 @@ impl Catalog {
         } else {
             plan.add_table(id, stored)?;
         }
-        table.layout = Some(Layout::new(plan, id, Layout::positions(&order), key));
+        table.layout = Some(Layout::keyed(plan, id, key, sort_keyed, width));
         Ok(())
     }
 
@@ -206,6 +212,12 @@ impl Catalog {
         let source = on.stored()?;
         (index.kind, index.schema) = (Kind::Index { on: on.id }, on.schema.clone());
         (index.depends_on, index.retain) = (vec![on.id], on.retain);
+        if !Layout::needing_sort_keys(&on.schema, &key).is_empty() {
+            let rows = Binder::new(self, None).relation(&on)?;
+            let layout = Maintainer::new(Arc::make_mut(&mut self.plan), &[]).view(&rows, Some(key))?;
+            index.layout = Some(Layout { fallible: source.fallible.clone(), ..layout });
+            return Ok(());
+        }
         let offer = Offer::whole(source.arrangement, key.iter().map(|&column| source.columns[column]).collect());
         let plan = Arc::make_mut(&mut self.plan);
         let (id, order) = offer.derive_unfiltered(plan)?;

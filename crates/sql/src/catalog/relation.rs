@@ -2,12 +2,13 @@
 
 use std::time::Duration;
 
-use arrow::datatypes::SchemaRef;
+use arrow::array::{ArrayRef, RecordBatch};
+use arrow::datatypes::{Schema, SchemaRef};
 use dataflow::Plan;
-use repr::{ArrangementId, RelationId};
+use repr::{ArrangementId, RelationId, SqlType};
 use serde::{Deserialize, Serialize};
 
-use crate::kernel::Precision;
+use crate::kernel::{Precision, numeric};
 use crate::lowering::Offer;
 use crate::scalar::Scalar;
 use crate::{Error, Result, SqlState, Statement, ast, parse};
@@ -72,6 +73,9 @@ pub struct Layout {
     pub width: usize,
     /// The SQL columns that make up the arrangement's key, in the key's order.
     pub key: Vec<usize>,
+    /// Those of them that the key holds as their sort keys, so that `1.0` and `1.00` are one key. Their values are
+    /// among the other columns.
+    pub(crate) sort_keyed: Vec<usize>,
     /// The arrangements, this one and those upstream, whose error rows make a read fail. Often there are none.
     pub fallible: Vec<ArrangementId>,
 }
@@ -81,19 +85,42 @@ impl Layout {
         let mut fallible = plan.upstream(arrangement);
         fallible.retain(|&id| plan.arrangement(id).is_some_and(|stored| stored.stage > 0));
         let width = plan.arrangement(arrangement).map_or(0, |stored| stored.schema.columns().len());
-        Self { arrangement, columns, width, key, fallible }
+        Self { arrangement, columns, width, key, sort_keyed: Vec::new(), fallible }
+    }
+
+    /// That of an arrangement whose columns are in the [`Self::order`] for the same arguments.
+    pub(crate) fn keyed(
+        plan: &Plan,
+        arrangement: ArrangementId,
+        key: Vec<usize>,
+        sort_keyed: Vec<usize>,
+        width: usize,
+    ) -> Self {
+        let mut columns = vec![0; width];
+        for (position, column) in Self::order(&key, &sort_keyed, width).into_iter().enumerate() {
+            columns[column] = position;
+        }
+        Self { sort_keyed, ..Self::new(plan, arrangement, columns, key) }
     }
 
     /// The SQL columns in the order of an arrangement that has `key` first, and then the rest of `width`.
-    pub(crate) fn order(key: &[usize], width: usize) -> Vec<usize> {
-        key.iter().copied().chain((0..width).filter(|column| !key.contains(column))).collect()
+    pub(crate) fn order(key: &[usize], sort_keyed: &[usize], width: usize) -> Vec<usize> {
+        let values = (0..width).filter(|column| !key.contains(column) || sort_keyed.contains(column));
+        key.iter().copied().chain(values).collect()
     }
 
-    /// For each SQL column, where it is in `order`.
-    pub(crate) fn positions(order: &[usize]) -> Vec<usize> {
-        let mut positions = Vec::from_iter(0..order.len());
-        positions.sort_by_key(|&position| order[position]);
-        positions
+    /// Which columns of a `key` that a statement names need sort keys.
+    pub(crate) fn needing_sort_keys(schema: &Schema, key: &[usize]) -> Vec<usize> {
+        key.iter().copied().filter(|&column| SqlType::of_field(schema.field(column)) == SqlType::Numeric).collect()
+    }
+
+    /// The arrangement's key for each of `rows`, which have the SQL columns.
+    pub(crate) fn keys_of(&self, rows: &RecordBatch) -> Vec<ArrayRef> {
+        let stored = |column: &usize| match rows.column(*column) {
+            values if self.sort_keyed.contains(column) => numeric::sort_keys(values),
+            values => values.clone(),
+        };
+        self.key.iter().map(stored).collect()
     }
 }
 

@@ -41,7 +41,11 @@ impl Catalog {
 fn bind_default(binder: &mut Binder, column: &ast::ColumnDef) -> Result<()> {
     for option in &column.options {
         if let ast::ColumnOption::Default(value) = &option.option {
-            binder.column_default(value, &column.name.value, &Declared::of(&column.data_type)?.data_type())?;
+            binder.column_default(
+                value,
+                &column.name.value,
+                &Declared::of(&column.data_type, crate::Edition::CURRENT)?.data_type(),
+            )?;
         }
     }
     Ok(())

@@ -8,7 +8,7 @@ use arrow::array::{
 };
 use arrow::compute::cast_with_options;
 use arrow::datatypes::{
-    Date32Type, Decimal128Type, Float64Type, Int64Type, IntervalMonthDayNanoType, TimestampMicrosecondType, i256,
+    Date32Type, Decimal128Type, Float64Type, Int64Type, IntervalMonthDayNanoType, TimestampMicrosecondType,
 };
 use repr::{Numeric, Rounding, SqlType, TimeZone};
 

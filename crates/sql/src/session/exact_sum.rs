@@ -96,7 +96,7 @@ impl Accumulator for Sum {
 
     fn merge_batch(&mut self, states: &[ArrayRef]) -> Result<()> {
         for part in states[0].as_binary::<i32>().iter().flatten() {
-            self.total.add(&Exact::decode(part).map_err(|fault| Error::internal(fault).raise())?, 1);
+            self.total.add(&Exact::decode(part).ok_or_else(|| Error::internal("a partial sum is damaged").raise())?, 1);
         }
         self.terms = states[1].as_primitive::<Int64Type>().iter().flatten().fold(self.terms, i64::saturating_add);
         Ok(())
