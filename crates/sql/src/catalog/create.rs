@@ -227,6 +227,7 @@ impl Catalog {
             columns: columns.collect(),
             width: order.len(),
             key,
+            sort_keyed: Vec::new(),
             fallible: source.fallible.clone(),
         });
         index.offers.push(offer);

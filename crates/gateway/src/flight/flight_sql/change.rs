@@ -3,14 +3,14 @@
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
-use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, Schema};
+use arrow::datatypes::{Field, Schema};
 use arrow_flight::sql::{CommandStatementIngest, TableExistsOption, TableNotExistOption};
 use datafusion::common::ScalarValue;
 use futures::stream::BoxStream;
 use futures::{Stream, TryStreamExt};
-use session::pg_types::postgres_type;
+
 use session::transaction::Transaction;
-use sql::{Altered, Change, Error, Result, Rights, Rounding, SqlState, Statement};
+use sql::{Altered, Change, Error, Result, Rights, Rounding, SqlState, SqlType, Statement};
 
 use super::{Call, listing, only_statement, types};
 
@@ -135,7 +135,7 @@ fn create_table(name: &str, schema: &Schema) -> Result<String> {
     let mut columns = Vec::new();
     for field in schema.fields().iter().filter(|field| field.name() != sql::DIFF) {
         let extension = field.extension_type_name();
-        let Some(sql_type) = column_type(field.data_type()).filter(|_| extension.is_none()) else {
+        let Some(sql_type) = column_type(field).filter(|_| extension.is_none()) else {
             let unknown = extension.map_or_else(|| field.data_type().to_string(), str::to_owned);
             let error = Error::unsupported(format!("the type {unknown} of column \"{}\"", field.name()));
             return Err(error.with_hint("Convert the column to a type that a table can have, such as text."));
@@ -145,26 +145,20 @@ fn create_table(name: &str, schema: &Schema) -> Result<String> {
     Ok(format!("CREATE TABLE {} ({})", sql::quote_identifier(name), columns.join(", ")))
 }
 
-/// A decimal keeps all its places, so a value that has too many digits is refused, and never rounded.
-fn column_type(data_type: &DataType) -> Option<String> {
-    use DataType::{Decimal32, Decimal64, Decimal128, Decimal256, Dictionary, RunEndEncoded};
-    match data_type {
-        Dictionary(_, values) => column_type(values),
-        RunEndEncoded(_, values) => column_type(values.data_type()),
-        Decimal32(precision, scale)
-        | Decimal64(precision, scale)
-        | Decimal128(precision, scale)
-        | Decimal256(precision, scale) => {
-            let whole_digits = (i16::from(*precision) - i16::from(*scale)).max(0);
-            let places = i16::from(*scale).max(0);
-            Some(format!("DECIMAL({}, {places})", (whole_digits + places).min(DECIMAL128_MAX_PRECISION.into())))
+/// `None` if no table can hold such values. A decimal keeps all its digits.
+fn column_type(field: &Field) -> Option<String> {
+    let own = match SqlType::of_field(field) {
+        SqlType::Foreign(arrow) => SqlType::holding(&arrow),
+        own => own,
+    };
+    match own {
+        SqlType::Decimal(precision, scale) | SqlType::WideDecimal(precision, scale) => {
+            let whole_digits = (i16::from(precision) - i16::from(scale)).max(0);
+            let places = i16::from(scale).max(0);
+            Some(format!("DECIMAL({}, {places})", whole_digits + places))
         }
-        DataType::Float16 | DataType::Float32 => Some("DOUBLE PRECISION".to_owned()),
-        DataType::Time32(_) | DataType::Time64(_) => None,
-        DataType::Null | DataType::Utf8 | DataType::LargeUtf8 | DataType::Utf8View => Some("TEXT".to_owned()),
-        known if *known == DataType::Boolean || known.is_primitive() => {
-            Some(postgres_type(&sql::SqlType::of(known)).name().to_owned())
-        }
-        _ => None,
+        SqlType::Unknown => Some(SqlType::Text.to_string()),
+        SqlType::Array(_) | SqlType::Foreign(_) => None,
+        plain => Some(plain.or_plain_text().to_string()),
     }
 }
