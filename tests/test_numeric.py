@@ -6,7 +6,7 @@ from decimal import Decimal
 
 import psycopg
 import pytest
-from harness import require
+from harness import Subscriber, read, require
 from random_sql import engines
 from random_sql.trial import difference
 
@@ -60,6 +60,7 @@ def test_decimals_lose_no_digit_in_any_operation(both):
     values = ["floor(price * power(10.0, places))", "round(price * 10.0 ^ places)", "wei / 1e18", "rate * rate"]
     values += ["sqrt(wei * wei)", "price / 3e30", "exp(ln(price))", "2.0 ^ 64", f"wei + {LONG}", "1e30 * 1e30"]
     values += ["round(price, places)", "round(rate, 50)", "1e40 + 1 - 1e40", "1e40 % 7", "wei::numeric * 1e37"]
+    values += ["1e-40 + places > places", "coalesce(wei::bigint, 1e40)", "1e40 + 1::float8", "least(1, 1e40)"]
     values += ["'0.1234567890123456789'::text::numeric", "1e-20::float8::numeric", "0.5" + "0" * 40]
     values += ["variance(wei)", "stddev(wei::bigint)", "var_pop(price)", "stddev_pop(rate)", "stddev(places)"]
     values += ["ln(price - price)", "sqrt(-price)", "log(1, price)", "0.0 ^ -1", "(-price) ^ 0.5", "wei / 0.0"]
@@ -145,3 +146,15 @@ def test_a_view_may_compare_the_time_with_a_numeric(db):
     for name, bound in [("plain", "due"), ("divided", "due / 3"), ("constant", "1 / 3.0 AND due < 2")]:
         db.execute(f"CREATE MATERIALIZED VIEW {name} AS SELECT due FROM t WHERE extract(epoch FROM now()) > {bound}")
         assert db.execute(f"SELECT count(*) FROM {name}").fetchone() == (2,)
+
+
+def test_flight_gives_what_is_computed_from_decimals_as_numbers_and_a_numeric_as_text(cluster, db):
+    db.execute("CREATE TABLE t (d DECIMAL(10, 2), n INT, x NUMERIC); INSERT INTO t VALUES (4, 3, 0.250)")
+    query = "SELECT d / n AS ratio, round(n::numeric / 7, 2) AS share, sqrt(d) AS root, x, sqrt(x) AS exact FROM t"
+    db.execute(f"CREATE MATERIALIZED VIEW v AS {query}; CREATE MATERIALIZED VIEW w AS SELECT * FROM v")
+    row = (Decimal("1." + "3" * 20), Decimal("0.43"), 2.0, "0.250", "0.50000000000000000")
+    for sql in [query, "SELECT * FROM v", "SELECT * FROM w"]:
+        time, rows = read(cluster[0], sql)
+        assert rows == [row]
+        with Subscriber(cluster[0], sql) as subscriber:
+            assert subscriber.through(time) == {row: 1}

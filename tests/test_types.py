@@ -140,23 +140,11 @@ def test_blanks_count_by_the_type_of_text_that_a_parameter_is_declared_to_be(clu
                 assert ours.run(query, parameters).rows == theirs.run(query, parameters).rows != [], parameters
 
 
-def test_a_number_that_no_decimal_holds_is_stored_with_all_the_digits_that_fit_or_refused(db):
+def test_a_number_that_no_decimal_holds_is_stored_with_all_the_digits_that_fit(db):
     db.execute("CREATE TABLE t (f FLOAT8, d DECIMAL(38, 30))")
     db.execute(f"INSERT INTO t VALUES (6.62607015e-34, 0.{'6' * 50})")
     assert db.execute("SELECT * FROM t").fetchall() == [(6.62607015e-34, Decimal(f"0.{'6' * 29}7"))]
-    with pytest.raises(psycopg.errors.NumericValueOutOfRange):
-        db.execute(f"SELECT {'1' * 41}2 - {'1' * 42}")
-
-
-def test_a_number_that_no_decimal_holds_makes_no_exact_number_lose_digits(db):
-    db.execute(TABLE)
-    for value in ["1e40 + 1 - 1e40", "1e-40 + id > id", "1e40 % 7", "mod(1e40, 7)", "coalesce(big, 1e40)"]:
-        with pytest.raises(psycopg.errors.NumericValueOutOfRange):
-            db.execute(f"SELECT {value} FROM t")
-    with pytest.raises(psycopg.errors.NumericValueOutOfRange):
-        db.execute("VALUES (9007199254740993), (1e40)")
-    floats = "1e40 + 1::float8, 2 * 1e40, coalesce(id, 1e40), least(10000000000, 1e40)"
-    assert db.execute(f"SELECT {floats} FROM t WHERE id = 1").fetchall() == [(1e40, 2e40, 1.0, 1e10)]
+    assert db.execute(f"SELECT {'1' * 41}2 - {'1' * 42}").fetchone() == (1,)
 
 
 def test_the_logarithm_of_a_whole_power_is_whole(cluster, postgres):

@@ -24,7 +24,6 @@ from .values import quoted
 REFUSALS = (
     "the statement is too complex",
     "a subquery that refers to both sides of a FULL join is not supported",
-    "INTERSECT ALL or EXCEPT ALL of intervals is not supported",
     "a RANGE that ends before it starts is not supported",
     "DISTINCT with a sum of intervals is not supported",
     "DISTINCT with a variance of floats is not supported",

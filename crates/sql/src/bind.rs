@@ -13,6 +13,7 @@ mod conflict;
 mod constant;
 mod environment;
 mod expr;
+mod for_arrow;
 mod frame;
 mod from;
 mod function;
@@ -44,6 +45,7 @@ use repr::SqlType;
 use repr::{RelationId, Time};
 
 pub use environment::{Environment, OwnRules};
+pub use for_arrow::parameter_for_arrow;
 pub use query::QueryClauses;
 pub use write::BoundWrite;
 
@@ -79,6 +81,8 @@ pub struct Binder<'a> {
     catalog: &'a Catalog,
     /// That of the statement, or of the view that is being expanded within it.
     edition: Edition,
+    /// Whether it binds only to find the types that Arrow's clients get.
+    is_for_arrow: bool,
     /// Only a one-off statement has one, and only it may have parameters and table functions.
     session: Option<&'a SessionState>,
     /// Each parameter's type, once the client or its context has decided it.
@@ -118,6 +122,7 @@ impl<'a> Binder<'a> {
         Self {
             catalog,
             edition: catalog.edition(),
+            is_for_arrow: false,
             session,
             parameter_types: Vec::new(),
             declared_types: &[],

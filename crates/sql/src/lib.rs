@@ -29,7 +29,7 @@ pub mod under_way;
 pub mod visit;
 mod zone;
 
-pub use bind::{Environment, OwnRules};
+pub use bind::{Environment, OwnRules, parameter_for_arrow};
 pub use catalog::{
     Altered, Applied, Catalog, Change, Created, Deferred, Edition, Kind, Layout, Relation, Rights, Staging, User,
 };

@@ -59,6 +59,8 @@ pub struct Prepared {
     statement: Statement,
     /// With its parameters and the time unknown.
     bound: Bound,
+    /// Those of `bound`, in the types that they are converted to at the end.
+    columns: SchemaRef,
     uses_now: bool,
     draws_constants: bool,
     moves_keys: bool,
@@ -184,6 +186,7 @@ impl Session {
             statement: statement.clone(),
             state: self.state.clone(),
             zone: self.zone.clone(),
+            columns: bound.schema(),
             bound,
             target,
             size_bytes: 0,
@@ -226,7 +229,29 @@ fn bind(binder: &mut Binder, statement: &Statement) -> Result<(Bound, Option<Arc
 impl Prepared {
     /// The answer's columns: for a write those of `RETURNING`, and for a subscription neither `_time` nor `_diff`.
     pub fn schema(&self) -> SchemaRef {
-        Arc::new(Schema::new(&self.bound.schema().fields()[self.written_columns()..]))
+        Arc::new(Schema::new(&self.columns.fields()[self.written_columns()..]))
+    }
+
+    /// The zone that it was prepared in.
+    pub fn zone(&self) -> &Zone {
+        &self.zone
+    }
+
+    /// The same statement, with its answer in the types that Arrow's clients get. `parameters` may be empty.
+    pub fn for_arrow(mut self, parameters: &[ScalarValue]) -> Result<Self> {
+        let (Statement::Query(crate::Query { query, .. }) | Statement::Subscribe(crate::Subscribe { query, .. })) =
+            &self.statement
+        else {
+            return Ok(self);
+        };
+        self.columns = Planning::Statement.run(|| {
+            let mut binder = Binder::new(&self.catalog, Some(&self.state));
+            binder.parameter_types = self.parameter_types.iter().cloned().map(Some).collect();
+            binder.declared_types = &self.declared_types;
+            binder.parameters = Some(parameters).filter(|values| !values.is_empty());
+            binder.schema_for_arrow(query, &self.columns)
+        })?;
+        Ok(self)
     }
 
     /// The memory that it keeps.
@@ -302,7 +327,7 @@ impl Prepared {
         }
         let used = source.clone();
         let _in_use = used.as_ref().map(|source| source.in_use());
-        let schema = self.bound.schema();
+        let schema = self.columns.clone();
         let bind = || {
             let bound = self.with_values(source.as_deref(), parameters)?;
             Ok((negative::probes(&self.catalog, &bound)?, bound))

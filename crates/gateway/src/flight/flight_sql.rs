@@ -122,7 +122,7 @@ impl Call {
             let plan =
                 call.frontend.session.prepare(&call.frontend.node.catalog().await?, &statement, &types(&values))?;
             let ticket = CommandPreparedStatementQuery { prepared_statement_handle: handle.encode_to_vec().into() };
-            flight_info(&plan.schema(), ticket.as_any())
+            flight_info(&plan.for_arrow(&values)?.schema(), ticket.as_any())
         })
         .await
     }
@@ -149,8 +149,9 @@ impl Call {
             let _memory = frontend.memory_for(&text)?;
             let mut prepared = ActionCreatePreparedStatementResult::default();
             if let statement @ (Statement::Query(_) | Statement::Write(_)) = only_statement(&text)? {
-                let plan = frontend.session.prepare(&frontend.node.catalog().await?, &statement, &[])?;
-                let field = |(number, kind): (u32, &SqlType)| kind.field(format!("${number}"));
+                let plan = frontend.session.prepare(&frontend.node.catalog().await?, &statement, &[])?.for_arrow(&[])?;
+                let field =
+                    |(number, kind): (u32, &SqlType)| sql::parameter_for_arrow(kind).field(format!("${number}"));
                 let parameters = Schema::new(Vec::from_iter((1..).zip(plan.parameter_types()).map(field)));
                 (prepared.dataset_schema, prepared.parameter_schema) =
                     (encoded(&plan.schema())?, encoded(&parameters)?);

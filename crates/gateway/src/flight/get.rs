@@ -92,7 +92,8 @@ async fn send_rows(
     let (query, mut attempt) = (Statement::Query(query), 1);
     let (prepared, time, mut rows) = loop {
         let reading = frontend.node.read(as_of).await?;
-        let prepared = Arc::new(frontend.session.prepare(reading.catalog(), &query, &types(parameters))?);
+        let prepared =
+            Arc::new(frontend.session.prepare(reading.catalog(), &query, &types(parameters))?.for_arrow(parameters)?);
         let time = reading.time();
         let rows = replaced::answer(&frontend.node, &prepared, prepared.query(Some(reading), parameters));
         match rows.and_then(replaced::begun).await {
@@ -148,7 +149,9 @@ fn plan_subscription(session: &Session, catalog: &Arc<Catalog>, text: &str) -> R
     let sql::Query { query, as_of: None } = only_select(text)? else {
         return Err(invalid(r#"a subscription starts "after" a time, and not AS OF one"#));
     };
-    session.prepare(catalog, &Statement::Subscribe(sql::Subscribe { query, after: None, merge: false }), &[])
+    session
+        .prepare(catalog, &Statement::Subscribe(sql::Subscribe { query, after: None, merge: false }), &[])?
+        .for_arrow(&[])
 }
 
 fn only_select(text: &str) -> Result<sql::Query> {

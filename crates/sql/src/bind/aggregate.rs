@@ -140,6 +140,7 @@ impl Call {
     pub fn expand(self, name: &str, compute: &mut Compute) -> Result<Scalar> {
         let Self { args, distinct, order, edition } = self;
         let mut parts = Parts { distinct, compute };
+        let has_exact_spread = |own: &SqlType| own.is_exact() && edition > Edition::First || *own == SqlType::Numeric;
         match (name, &args[..]) {
             ("count", []) => parts.of(Aggregator::Count, Vec::new(), SqlType::Int64),
             ("count", [value]) if distinct => parts.count(build::sortable(value.clone())),
@@ -166,7 +167,7 @@ impl Call {
                 parts.distinct = false;
                 parts.connect(value, name == "bool_or")
             }
-            (_, [value]) if SPREADS.contains(&name) && value.data_type().is_exact() && edition > Edition::First => {
+            (_, [value]) if SPREADS.contains(&name) && has_exact_spread(&value.data_type()) => {
                 parts.exact_spread(value, !name.ends_with("_pop"), name.starts_with("stddev"))
             }
             (_, [value]) if SPREADS.contains(&name) && value.data_type().is_numeric() => {

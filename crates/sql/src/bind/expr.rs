@@ -11,7 +11,7 @@ use crate::kernel::{Kernel, one_nan_and_zero};
 use crate::scalar::{Op, Scalar, build};
 use crate::statement::parameter_index;
 use crate::types::{self, Declared, Digits, LOOSE_DECIMAL};
-use crate::{Error, Result, SqlState, ast};
+use crate::{Edition, Error, Result, SqlState, ast};
 
 impl Binder<'_> {
     /// Binds an expression whose type may still be open.
@@ -104,6 +104,7 @@ impl Binder<'_> {
     pub(super) fn given(&mut self, value: &ScalarValue, data_type: &SqlType) -> Result<Scalar> {
         match value.try_as_str().flatten() {
             _ if value.is_null() => Ok(build::null(data_type)),
+            Some(text) if data_type.is_decimal() && self.is_for_arrow => numeric(text, Edition::CURRENT),
             Some(text) => self.decide(quoted(text.to_owned()), data_type),
             None if *data_type == SqlType::Unknown => self.given(value, &SqlType::holding(&value.data_type())),
             None => Ok(match build::converted(value, data_type)? {
@@ -221,9 +222,10 @@ impl Binder<'_> {
                 Ok(build::kernel(Kernel::Round(precision), vec![self.convert(value, &to)], to))
             }
             (Declared::AnyDecimal, Some(digits)) => Ok(build::cast(value, &digits.data_type())),
-            (Declared::AnyDecimal, None) if from == SqlType::Text => {
-                Ok(build::kernel(Kernel::ExactDecimal, vec![value], to))
+            (Declared::AnyDecimal, None) if self.is_for_arrow && !from.is_floating() => {
+                Ok(build::cast(value, &SqlType::Numeric))
             }
+            (Declared::AnyDecimal, None) if from.is_text() => Ok(build::kernel(Kernel::ExactDecimal, vec![value], to)),
             (&(Declared::Varchar(Some(length)) | Declared::Char(length)), _) => {
                 let length = build::literal(i64::try_from(length).unwrap_or(i64::MAX));
                 let text = self.convert(value, &to);

@@ -205,7 +205,10 @@ impl Binder<'_> {
             Kind::MaterializedView if self.catalog.awaits_commit(relation.id) && self.computes_unbuilt_views => {
                 self.compute(relation)
             }
-            _ => Ok(self.get(Origin::Relation(relation.clone()), &relation.schema)),
+            _ => {
+                let schema = if self.is_for_arrow { relation.schema_for_arrow() } else { &relation.schema };
+                Ok(self.get(Origin::Relation(relation.clone()), schema))
+            }
         }
     }
 
@@ -218,8 +221,8 @@ impl Binder<'_> {
         if view.kind == Kind::MaterializedView {
             self.zones.of_operations = view.zone.clone();
         }
-        let edition =
-            std::mem::replace(&mut self.edition, self.catalog.edition_of(view.id).unwrap_or(crate::Edition::CURRENT));
+        let edition = self.edition;
+        self.edition = self.catalog.edition_of(view.id).map_or(edition, |own| own.min(edition));
         let bound = self.query(&query);
         self.edition = edition;
         self.zones = zones;

@@ -15,7 +15,7 @@ impl Binder<'_> {
     pub(super) fn numeric_function(&mut self, name: &str, args: &[Scalar]) -> Result<Option<Scalar>> {
         let types = Vec::from_iter(args.iter().map(Scalar::data_type));
         let are_exact = types.iter().all(|each| each.is_exact() || *each == SqlType::Unknown);
-        if self.edition == Edition::First || !are_exact {
+        if self.edition == Edition::First && !types.contains(&SqlType::Numeric) || !are_exact {
             return Ok(None);
         }
         // Where PostgreSQL has a function for floats too, it takes that for integers.

@@ -56,6 +56,7 @@ impl Catalog {
             name: name.to_owned(),
             kind: Kind::Table,
             schema: Arc::new(Schema::empty()),
+            for_arrow: None,
             layout: None,
             retain: None,
             sql: sql.to_owned(),
@@ -193,6 +194,7 @@ impl Catalog {
             field.as_ref().clone().with_nullable(stored.columns().field(position).is_nullable())
         });
         view.schema = schema(tightened.collect())?;
+        view.for_arrow = Some(Binder::new(self, None).schema_for_arrow(&statement.query, &view.schema)?);
         (view.kind, view.layout, view.retain) = (Kind::MaterializedView, Some(layout), options.retain);
         Ok(accepted.into_iter().map(|index| offers[index].clone()).collect())
     }

@@ -35,6 +35,8 @@ pub struct Relation {
     pub kind: Kind,
     /// The columns in SQL's order.
     pub schema: SchemaRef,
+    /// Those of a materialized view as Arrow's clients get them.
+    pub(crate) for_arrow: Option<SchemaRef>,
     /// Where the rows are. Only a plain view has none.
     pub layout: Option<Layout>,
     /// How long past times stay readable with no reader holding them.
@@ -125,6 +127,11 @@ impl Layout {
 }
 
 impl Relation {
+    /// The columns as Arrow's clients get them.
+    pub fn schema_for_arrow(&self) -> &SchemaRef {
+        self.for_arrow.as_ref().unwrap_or(&self.schema)
+    }
+
     pub fn is_table(&self) -> bool {
         matches!(self.kind, Kind::Table | Kind::UpsertTable)
     }

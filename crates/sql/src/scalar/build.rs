@@ -178,6 +178,9 @@ pub fn within(limit: Limit, value: Scalar) -> Scalar {
 pub fn narrowed(literal: &Scalar, to: &SqlType) -> Option<Scalar> {
     literal.as_literal()?;
     let from = Some(literal.data_type()).filter(|from| !from.is_floating())?;
+    if from == *to {
+        return Some(literal.clone());
+    }
     types::common(&from, to)?;
     let narrow = cast(literal.clone(), to);
     (sortable(cast(narrow.clone(), &from)) == sortable(literal.clone())).then_some(narrow)

@@ -138,6 +138,22 @@ fn a_view_that_is_set_aside_takes_its_dependents_with_it_and_can_be_dropped() {
 }
 
 #[test]
+fn definitions_of_the_first_edition_keep_their_decimals_and_floats() {
+    let statements = "CREATE TABLE t (x NUMERIC PRIMARY KEY);
+        CREATE VIEW plain AS SELECT x / 3 AS third, sqrt(x) AS root, 1e40 AS huge FROM t;
+        CREATE MATERIALIZED VIEW kept AS SELECT var_pop(x) FROM t";
+    let mut entries = Engine::new(statements).catalog.entries_since(&Catalog::default());
+    for bytes in entries.iter_mut().flat_map(|(_, bytes)| bytes) {
+        *bytes = str::from_utf8(bytes).unwrap().replace("Second", "First").into();
+    }
+    let mut engine = Engine::new("");
+    engine.catalog = follow(&Catalog::default(), &entries, &[]).unwrap().into();
+    engine.run("CREATE MATERIALIZED VIEW new AS SELECT sqrt(x), root FROM t, plain; INSERT INTO t VALUES (4)").unwrap();
+    assert_eq!(engine.rows("SELECT * FROM t, plain, kept"), "4.0000000000000000|1.3333333333333333|2.0|1e40|0.0");
+    assert_eq!(engine.rows("SELECT * FROM new"), "2.0000000000000000|2.0");
+}
+
+#[test]
 fn a_stored_default_that_is_no_longer_accepted_fails_only_the_writes_that_need_it() {
     let mut engine = Engine::new("CREATE TABLE t (k INTEGER, wait INTERVAL DEFAULT '2024-01 01')");
     let mut entries = engine.catalog.entries_since(&Catalog::default());

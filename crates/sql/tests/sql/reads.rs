@@ -5,7 +5,7 @@ use std::sync::Arc;
 use arrow::datatypes::DataType;
 use datafusion::common::ScalarValue;
 use repr::Time;
-use sql::{Moment, Statement};
+use sql::{Moment, SqlType, Statement};
 
 use crate::engine::Engine;
 
@@ -32,9 +32,8 @@ fn a_filter_on_a_whole_key_or_an_index_is_a_lookup() {
 fn parameters_take_their_types_from_their_context_and_keep_all_their_digits() {
     let mut engine = Engine::new(TABLE);
     let query = "SELECT v + $1 FROM t WHERE b = ANY($2) AND price > $3 ORDER BY v LIMIT $4 AS OF $5";
-    let types = Vec::from_iter(engine.prepare(query).unwrap().parameter_types().iter().map(sql::SqlType::arrow));
-    let texts = DataType::new_list(DataType::Utf8, true);
-    assert_eq!(types, [DataType::Int32, texts, DataType::Decimal128(38, 16), DataType::Int64, DataType::Int64]);
+    let types = engine.prepare(query).unwrap().parameter_types().to_vec();
+    assert_eq!(types, [SqlType::Int32, SqlType::Text.array(), SqlType::Numeric, SqlType::Int64, SqlType::Int64]);
     let list = ScalarValue::List(ScalarValue::new_list(&["x".into(), "q".into()], &DataType::Utf8, true));
     let rows = engine.run_with(query, &[1.into(), list, "1.255".into(), ScalarValue::Null, 0_i64.into()]);
     assert_eq!(rows.unwrap(), [["21"]]);

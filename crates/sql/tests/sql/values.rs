@@ -69,10 +69,8 @@ fn a_cast_of_text_to_numeric_drops_no_digit() {
         "CREATE TABLE t (k INT, s TEXT);
          INSERT INTO t VALUES (1, '0.123456789012345678'), (2, '1e-17'), (3, '0.50000000000000000000'), (3, '10e-17'), (3, '0e-30')",
     );
-    for k in [1, 2] {
-        assert!(engine.refusal(&format!("SELECT s::numeric FROM t WHERE k = {k}")).starts_with("22003"));
-    }
-    assert_eq!(engine.rows("SELECT sum(s::numeric) FROM t WHERE k = 3"), "0.5000000000000001");
+    assert_eq!(engine.rows("SELECT s::numeric FROM t WHERE k < 3"), "0.00000000000000001; 0.123456789012345678");
+    assert_eq!(engine.rows("SELECT sum(s::numeric) FROM t WHERE k = 3"), "0.500000000000000100000000000000");
     assert_eq!(engine.rows("SELECT s::numeric(38, 18) FROM t WHERE k = 1"), "0.123456789012345678");
 }
 
