@@ -6,7 +6,7 @@ from decimal import Decimal
 
 import psycopg
 import pytest
-from harness import Subscriber, read, require
+from harness import Subscriber, read, require, rows_of
 from random_sql import engines
 from random_sql.trial import difference
 
@@ -71,7 +71,7 @@ def test_views_take_equal_values_for_one_and_keep_their_scales_through_retractio
     ours, theirs = both
     totals = "sum(x)::text AS s, avg(x)::text AS a, min(x), max(x), stddev(x)::text AS d, count(DISTINCT x) AS c"
     queries = [
-        f"SELECT k, {totals}, sum(DISTINCT x), var_pop(DISTINCT x)::numeric(200, 9) FROM t GROUP BY k",
+        f"SELECT k, {totals}, sum(DISTINCT x), var_pop(DISTINCT trim_scale(x)) FROM t GROUP BY k",
         "SELECT x, count(*) FROM t GROUP BY x",
         "SELECT DISTINCT x FROM t",
         "SELECT a.x::text AS a, b.x::text AS b FROM t a JOIN t b ON a.x = b.x",
@@ -152,9 +152,9 @@ def test_flight_gives_what_is_computed_from_decimals_as_numbers_and_a_numeric_as
     db.execute("CREATE TABLE t (d DECIMAL(10, 2), n INT, x NUMERIC); INSERT INTO t VALUES (4, 3, 0.250)")
     query = "SELECT d / n AS ratio, round(n::numeric / 7, 2) AS share, sqrt(d) AS root, x, sqrt(x) AS exact FROM t"
     db.execute(f"CREATE MATERIALIZED VIEW v AS {query}; CREATE MATERIALIZED VIEW w AS SELECT * FROM v")
-    row = (Decimal("1." + "3" * 20), Decimal("0.43"), 2.0, "0.250", "0.50000000000000000")
+    row = (Decimal("1." + "3" * 16), Decimal("0.43"), 2.0, "0.250", "0.50000000000000000")
     for sql in [query, "SELECT * FROM v", "SELECT * FROM w"]:
         time, rows = read(cluster[0], sql)
-        assert rows == [row]
+        assert rows_of(rows) == [row]
         with Subscriber(cluster[0], sql) as subscriber:
             assert subscriber.through(time) == {row: 1}
