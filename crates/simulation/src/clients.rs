@@ -4,6 +4,7 @@
 //! session ends with its process or at its first refusal. Any other error than a refusal is a broken promise.
 
 mod commits;
+mod keys;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -42,6 +43,7 @@ pub struct State {
     pub subscribed: Option<(Time, Rows)>,
     subscribed_to: &'static str,
     pub has_schema: bool,
+    told: keys::Told,
     /// Why the node that was to read everything said that it was unavailable.
     pub last_read_refusal: Option<String>,
 }
@@ -54,6 +56,7 @@ enum Role {
     Subscriber,
     Administrator,
     Committer,
+    KeyedWriter,
 }
 
 /// Does what a process does only once, such as listing SQL's functions, so that each seed need not.
@@ -79,6 +82,7 @@ impl Clients {
             subscribed: None,
             subscribed_to: pick(&RELATIONS[..RELATIONS.len() - 1]),
             has_schema: false,
+            told: keys::Told::default(),
             last_read_refusal: None,
         })));
         for role in (0..PRODUCERS).map(Role::Producer).chain([
@@ -91,6 +95,9 @@ impl Clients {
         }
         if std::env::var_os("SIMULATION_COMMITS").is_some() {
             (0..2).for_each(|_| clients.clone().keep_connected(world, Role::Committer, None));
+        }
+        if std::env::var_os("SIMULATION_KEYS").is_some() {
+            (0..4).for_each(|_| clients.clone().keep_connected(world, Role::KeyedWriter, None));
         }
         clients
     }
@@ -120,6 +127,7 @@ impl Clients {
                     Role::Subscriber => clients.subscribe(&node).await,
                     Role::Administrator => clients.administer(&node).await,
                     Role::Committer => clients.commit(&node).await,
+                    Role::KeyedWriter => clients.write_by_key(&node).await,
                 };
                 outcome.unwrap_or_else(check_refusal);
             }));
@@ -189,7 +197,7 @@ impl Clients {
         let table = node.catalog().await?.table("notes")?.clone();
         let id = self.state().history.begin_insert();
         let batch = table.check(&record_batch(&table.signed_schema(), &[(vec![id], 1)]))?;
-        let written = node.write(vec![(table, batch)], &[], Arc::new(|_| Ok(()))).await;
+        let written = node.write(vec![(table, batch)], None, Arc::new(|_| Ok(()))).await;
         let outcome = match &written {
             Ok(time) => Insert::Applied(*time),
             Err(error) if error.sqlstate == OUTCOME_UNKNOWN => Insert::Unknown,

@@ -11,6 +11,7 @@ mod call;
 mod character;
 mod conflict;
 mod constant;
+mod effects;
 mod environment;
 mod expr;
 mod for_arrow;
@@ -44,6 +45,7 @@ use datafusion::execution::SessionState;
 use repr::SqlType;
 use repr::{RelationId, Time};
 
+pub use effects::{Effects, RowChange};
 pub use environment::{Environment, OwnRules};
 pub use for_arrow::parameter_for_arrow;
 pub use query::QueryClauses;
@@ -105,6 +107,7 @@ pub struct Binder<'a> {
     pub drawn_constants: usize,
     /// Whether `ON CONFLICT` may change a key. Each row to insert is then followed by the row that it replaces, or NULLs.
     pub moves_keys: bool,
+    pub effects: Effects,
     /// The relations that the statement names itself.
     pub named: BTreeSet<RelationId>,
     pub ids: Ids,
@@ -135,6 +138,7 @@ impl<'a> Binder<'a> {
             computes_unbuilt_views: session.is_some(),
             drawn_constants: 0,
             moves_keys: false,
+            effects: Effects::default(),
             named: BTreeSet::new(),
             ids: Ids::default(),
             scopes: Vec::new(),

@@ -7,6 +7,7 @@ mod exact_sum;
 mod execute;
 mod negative;
 mod pace;
+mod reach;
 mod rules;
 mod self_sorting;
 mod source;
@@ -18,7 +19,7 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, AsArray, Int64Array, RecordBatch, RecordBatchOptions};
 use arrow::buffer::BooleanBuffer;
 use arrow::compute::kernels::cmp::not_distinct;
-use arrow::datatypes::{DataType, Int64Type, Schema, SchemaRef};
+use arrow::datatypes::{DataType, Field, Int64Type, Schema, SchemaRef};
 use datafusion::common::ScalarValue;
 use datafusion::execution::disk_manager::{DiskManagerBuilder, DiskManagerMode};
 use datafusion::execution::runtime_env::RuntimeEnvBuilder;
@@ -28,7 +29,7 @@ use datafusion::prelude::SessionConfig;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryFutureExt, TryStreamExt};
 
-use crate::bind::{Binder, Bound, BoundWrite, QueryClauses};
+use crate::bind::{Binder, Bound, BoundWrite, Effects, QueryClauses};
 use crate::budget::{self, Kept, Planning};
 use crate::identity::{check_unique, removal_of};
 use crate::kernel::{convert, text_bytes};
@@ -41,6 +42,10 @@ use crate::{
 };
 use execute::Executor;
 use pace::run_plan;
+pub use reach::Reach;
+
+/// An `INSERT` of more rows of literals than this is run like any other, in steps.
+const MAX_LITERAL_ROWS: usize = 1_000;
 
 pub type RowStream = BoxStream<'static, Result<RecordBatch>>;
 
@@ -64,6 +69,7 @@ pub struct Prepared {
     uses_now: bool,
     draws_constants: bool,
     moves_keys: bool,
+    effects: Effects,
     parameter_types: Vec<SqlType>,
     declared_types: Vec<Option<SqlType>>,
     reads: Vec<Arc<Relation>>,
@@ -75,7 +81,7 @@ pub struct Prepared {
 }
 
 /// What a write does to its table.
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub struct Changes {
     /// Signed batches, as [`Relation::check`] gives. Their order matters to a table with a primary key.
     pub batches: Vec<RecordBatch>,
@@ -180,6 +186,7 @@ impl Session {
             uses_now: binder.asked_for_time,
             draws_constants: binder.drawn_constants > 0,
             moves_keys: binder.moves_keys,
+            effects: Effects { row_change: None, ..binder.effects },
             parameter_types: parameter_types.into_iter().map(|decided| decided.unwrap_or(SqlType::Text)).collect(),
             declared_types: declared.to_vec(),
             catalog: catalog.clone(),
@@ -202,6 +209,15 @@ pub async fn answer(plan: LogicalPlan, state: SessionState) -> Result<RowStream>
     budget::metered_rows(async { Ok(with_room_to_send(run_plan(&plan, &state).await?.err_into().boxed())) }).await
 }
 
+/// `values` in the type that the statement has promised for them.
+fn as_promised(values: &ArrayRef, field: &Field) -> Result<ArrayRef> {
+    if field.data_type() == values.data_type() {
+        Ok(values.clone())
+    } else {
+        convert(values, &SqlType::of_field(field))
+    }
+}
+
 /// Whoever sends a batch will copy it, into a buffer that doubles. That is charged for until the next is asked for.
 fn with_room_to_send(batches: RowStream) -> RowStream {
     let bytes = |column: &ArrayRef| match column.data_type() {
@@ -217,13 +233,17 @@ fn with_room_to_send(batches: RowStream) -> RowStream {
 }
 
 fn bind(binder: &mut Binder, statement: &Statement) -> Result<(Bound, Option<Arc<Relation>>)> {
-    let (bound, target) = match statement {
+    let (bound, target) = bind_unoptimized(binder, statement)?;
+    Ok((binder.optimized(bound), target))
+}
+
+fn bind_unoptimized(binder: &mut Binder, statement: &Statement) -> Result<(Bound, Option<Arc<Relation>>)> {
+    Ok(match statement {
         Statement::Query(query) => (binder.query(&query.query)?, None),
         Statement::Subscribe(subscribe) => (binder.query(&subscribe.query)?, None),
         Statement::Write(write) => binder.write(&write.ast).map(|BoundWrite { table, rows }| (rows, Some(table)))?,
         _ => return Err(Error::internal("only a query, a write or a subscription can be prepared")),
-    };
-    Ok((binder.optimized(bound), target))
+    })
 }
 
 impl Prepared {
@@ -245,9 +265,7 @@ impl Prepared {
             return Ok(self);
         };
         self.columns = Planning::Statement.run(|| {
-            let mut binder = Binder::new(&self.catalog, Some(&self.state));
-            binder.parameter_types = self.parameter_types.iter().cloned().map(Some).collect();
-            binder.declared_types = &self.declared_types;
+            let mut binder = self.binder(parameters);
             binder.parameters = Some(parameters).filter(|values| !values.is_empty());
             binder.schema_for_arrow(query, &self.columns)
         })?;
@@ -297,6 +315,24 @@ impl Prepared {
         self.uses_now || !self.reads.is_empty()
     }
 
+    pub fn uses_now(&self) -> bool {
+        self.uses_now
+    }
+
+    /// Whether it is an `INSERT` that must fail if one of its primary keys exists. [`Self::write`] does not check that.
+    pub fn needs_new_keys(&self) -> bool {
+        self.effects.needs_new_keys
+    }
+
+    /// Whether it has `FOR UPDATE`.
+    pub fn locks_rows(&self) -> bool {
+        self.effects.locks_rows
+    }
+
+    pub fn waits_for_locks(&self) -> bool {
+        !self.effects.fails_if_locked
+    }
+
     /// The table that it writes.
     pub fn target(&self) -> Option<&Arc<Relation>> {
         self.target.as_ref()
@@ -306,14 +342,19 @@ impl Prepared {
         if self.parameter_types.is_empty() && !self.uses_now && !self.draws_constants {
             return Ok(self.bound.clone());
         }
+        let mut binder = self.binder(parameters);
+        binder.time = source.map(Source::time);
+        binder.transaction_time = source.map(Source::now);
+        Ok(bind(&mut binder, &self.statement)?.0)
+    }
+
+    fn binder<'a>(&'a self, parameters: &'a [ScalarValue]) -> Binder<'a> {
         let mut binder = Binder::new(&self.catalog, Some(&self.state)).in_zone(&self.zone);
         binder.parameter_types = self.parameter_types.iter().cloned().map(Some).collect();
         binder.declared_types = &self.declared_types;
         binder.parameters = Some(parameters);
-        binder.time = source.map(Source::time);
-        binder.transaction_time = source.map(Source::now);
         binder.moves_keys = self.moves_keys;
-        Ok(bind(&mut binder, &self.statement)?.0)
+        binder
     }
 
     /// The answer, in the types of [`Self::schema`].
@@ -333,6 +374,16 @@ impl Prepared {
             Ok((negative::probes(&self.catalog, &bound)?, bound))
         };
         let (probes, bound) = Planning::Statement.run(bind)?;
+        if let Some(rows) =
+            self.target.as_ref().and_then(|_| bound.literal_rows(MAX_LITERAL_ROWS)).filter(|rows| !rows.is_empty())
+        {
+            let column = |index: usize| {
+                ScalarValue::iter_to_array(rows.iter().filter_map(|row| row[index].as_literal()).cloned())
+            };
+            let columns = schema.fields().iter().enumerate().map(|(index, field)| as_promised(&column(index)?, field));
+            let batch = RecordBatch::try_new(schema.clone(), columns.collect::<Result<_>>()?)?;
+            return Ok(futures::stream::iter([Ok(batch)]).boxed());
+        }
         let counts = match &source {
             Some(source) => negative::counts(&**source, probes).await?,
             None => Counts::Positive,
@@ -340,12 +391,7 @@ impl Prepared {
         let plan = Planning::Statement.run(|| Executor::new(&self.catalog, &self.state, source, counts).plan(bound))?;
         let batches = run_plan(&plan, &self.state).await?;
         let promised = move |batch: RecordBatch| {
-            let columns = batch.columns().iter().zip(schema.fields()).map(|(array, field)| {
-                match field.data_type() == array.data_type() {
-                    true => Ok(array.clone()),
-                    false => convert(array, &SqlType::of_field(field)),
-                }
-            });
+            let columns = batch.columns().iter().zip(schema.fields()).map(|(array, field)| as_promised(array, field));
             let rows = RecordBatchOptions::new().with_row_count(Some(batch.num_rows()));
             Ok(RecordBatch::try_new_with_options(schema.clone(), columns.collect::<Result<_>>()?, &rows)?)
         };
@@ -454,6 +500,7 @@ impl Prepared {
         let (mut tree, mut filters) = (&bound.tree, &[][..]);
         loop {
             match tree {
+                _ if self.locks_rows() => return Err(refusal("FOR UPDATE")),
                 _ if self.uses_now => return Err(refusal("now()")),
                 _ if self.has_order_by() => return Err(refusal("ORDER BY")),
                 Tree::Map { input, computed } if filters.is_empty() => {

@@ -10,7 +10,7 @@ use repr::SqlType;
 use repr::{ArrangementId, RelationId};
 
 use super::options::Options;
-use super::{Catalog, Kind, Layout, Relation, Rule};
+use super::{Catalog, Edition, Kind, Layout, Relation, Rule};
 use crate::bind::{Binder, refuse};
 use crate::lowering::{Maintainer, Offer};
 use crate::scalar::Scalar;
@@ -21,6 +21,7 @@ use crate::{DIFF, Error, Result, SqlState, Statement, Zone, ast, budget, parse};
 /// Subscriptions add columns with these names.
 const RESERVED_NAMES: [&str; 3] = [DIFF, "_time", "_complete"];
 const MAX_COLUMNS: usize = 1_600;
+const ONLY_FOR_PRIMARY_KEYS: &str = "on_conflict is only for a table with a PRIMARY KEY";
 
 impl Catalog {
     /// The name that `statement` creates, and whether it says `IF NOT EXISTS`.
@@ -59,6 +60,7 @@ impl Catalog {
             for_arrow: None,
             layout: None,
             retain: None,
+            refuses_duplicates: false,
             sql: sql.to_owned(),
             zone: Zone::default(),
             depends_on: Vec::new(),
@@ -93,6 +95,10 @@ impl Catalog {
         if primary.is_some() && options.key.is_some() && primary != options.key {
             return Err(invalid("a table with a PRIMARY KEY can have no other key"));
         }
+        if options.replaces.is_some() && primary.is_none() {
+            return Err(invalid(ONLY_FOR_PRIMARY_KEYS));
+        }
+        table.refuses_duplicates = primary.is_some() && !options.replaces.unwrap_or(self.edition() == Edition::First);
         let width = table.schema.fields().len();
         let key = primary
             .as_ref()
@@ -166,6 +172,9 @@ impl Catalog {
         offers: &[Offer],
     ) -> Result<Vec<Offer>> {
         let options = Options::parse(&statement.options)?;
+        if options.replaces.is_some() {
+            return Err(invalid(ONLY_FOR_PRIMARY_KEYS));
+        }
         view.zone = options.zone.clone().unwrap_or_default();
         let mut binder = Binder::new(self, None).in_zone(&view.zone);
         let bound = binder.plan(&statement.query)?;
