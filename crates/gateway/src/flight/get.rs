@@ -92,7 +92,8 @@ async fn send_rows(
     let (query, mut attempt) = (Statement::Query(query), 1);
     let (prepared, time, mut rows) = loop {
         let reading = frontend.node.read(as_of).await?;
-        let prepared = Arc::new(frontend.session.prepare(reading.catalog(), &query, &types(parameters))?.for_arrow(parameters)?);
+        let prepared =
+            Arc::new(frontend.session.prepare(reading.catalog(), &query, &types(parameters))?.for_arrow(parameters)?);
         frontend.access.require(caller, prepared.need())?;
         let time = reading.time();
         let rows = replaced::answer(&frontend.node, &prepared, prepared.query(Some(reading), parameters));
