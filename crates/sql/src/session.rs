@@ -3,8 +3,8 @@
 //! Preparing binds a statement with its parameters and the time unknown, which settles its types. Running binds it
 //! again with their values, so that they are literals like any others: a key among them is a lookup.
 
+mod exact_sum;
 mod execute;
-mod float_sum;
 mod negative;
 mod pace;
 mod reach;
@@ -19,7 +19,7 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, AsArray, Int64Array, RecordBatch, RecordBatchOptions};
 use arrow::buffer::BooleanBuffer;
 use arrow::compute::kernels::cmp::not_distinct;
-use arrow::datatypes::{DataType, Int64Type, Schema, SchemaRef};
+use arrow::datatypes::{DataType, Field, Int64Type, Schema, SchemaRef};
 use datafusion::common::ScalarValue;
 use datafusion::execution::disk_manager::{DiskManagerBuilder, DiskManagerMode};
 use datafusion::execution::runtime_env::RuntimeEnvBuilder;
@@ -64,6 +64,8 @@ pub struct Prepared {
     statement: Statement,
     /// With its parameters and the time unknown.
     bound: Bound,
+    /// Those of `bound`, in the types that they are converted to at the end.
+    columns: SchemaRef,
     uses_now: bool,
     draws_constants: bool,
     moves_keys: bool,
@@ -76,14 +78,6 @@ pub struct Prepared {
     target: Option<Arc<Relation>>,
     size_bytes: usize,
     _memory: Kept,
-}
-
-/// Which scales the decimals of an answer have.
-#[derive(Clone, Copy, PartialEq)]
-enum Scales {
-    /// Those of [`Prepared::schema_for`].
-    Announced,
-    Computed,
 }
 
 /// What a write does to its table.
@@ -199,6 +193,7 @@ impl Session {
             statement: statement.clone(),
             state: self.state.clone(),
             zone: self.zone.clone(),
+            columns: bound.schema(),
             bound,
             target,
             size_bytes: 0,
@@ -212,6 +207,15 @@ pub async fn answer(plan: LogicalPlan, state: SessionState) -> Result<RowStream>
     let state = Arc::new(state);
     let plan = Planning::Statement.run(|| stage::with_stages(plan, &state))?;
     budget::metered_rows(async { Ok(with_room_to_send(run_plan(&plan, &state).await?.err_into().boxed())) }).await
+}
+
+/// `values` in the type that the statement has promised for them.
+fn as_promised(values: &ArrayRef, field: &Field) -> Result<ArrayRef> {
+    if field.data_type() == values.data_type() {
+        Ok(values.clone())
+    } else {
+        convert(values, &SqlType::of_field(field))
+    }
 }
 
 /// Whoever sends a batch will copy it, into a buffer that doubles. That is charged for until the next is asked for.
@@ -245,32 +249,27 @@ fn bind_unoptimized(binder: &mut Binder, statement: &Statement) -> Result<(Bound
 impl Prepared {
     /// The answer's columns: for a write those of `RETURNING`, and for a subscription neither `_time` nor `_diff`.
     pub fn schema(&self) -> SchemaRef {
-        Arc::new(Schema::new(&self.bound.schema().fields()[self.written_columns()..]))
-    }
-
-    /// As [`Self::schema`], but a decimal has other digits if these values of the parameters need them.
-    pub fn schema_for(&self, parameters: &[ScalarValue]) -> Result<SchemaRef> {
-        let promised = self.schema();
-        if parameters.is_empty() || !promised.fields().iter().any(|field| field.data_type().is_decimal()) {
-            return Ok(promised);
-        }
-        let bound = Planning::Statement.run(|| self.with_values(None, parameters))?;
-        let computed = self.schema_of_answer(&bound)?;
-        let pairs = promised.fields().iter().zip(&computed.fields()[self.written_columns()..]);
-        let fields = pairs.map(|(promised, computed)| match (promised.data_type(), computed.data_type()) {
-            (guess @ DataType::Decimal128(..), needed)
-                if !types::always_converts(&SqlType::of(needed), &SqlType::of(guess)) =>
-            {
-                Arc::new(promised.as_ref().clone().with_data_type(needed.clone()))
-            }
-            _ => promised.clone(),
-        });
-        Ok(Arc::new(Schema::new(Vec::from_iter(fields))))
+        Arc::new(Schema::new(&self.columns.fields()[self.written_columns()..]))
     }
 
     /// The zone that it was prepared in.
     pub fn zone(&self) -> &Zone {
         &self.zone
+    }
+
+    /// The same statement, with its answer in the types that Arrow's clients get. `parameters` may be empty.
+    pub fn for_arrow(mut self, parameters: &[ScalarValue]) -> Result<Self> {
+        let (Statement::Query(crate::Query { query, .. }) | Statement::Subscribe(crate::Subscribe { query, .. })) =
+            &self.statement
+        else {
+            return Ok(self);
+        };
+        self.columns = Planning::Statement.run(|| {
+            let mut binder = self.binder(parameters);
+            binder.parameters = Some(parameters).filter(|values| !values.is_empty());
+            binder.schema_for_arrow(query, &self.columns)
+        })?;
+        Ok(self)
     }
 
     /// The memory that it keeps.
@@ -296,7 +295,7 @@ impl Prepared {
         !matches!(inner.unwrap_or(&write.ast), ast::Statement::Insert(insert) if insert.on.is_none() || self.reads.is_empty())
     }
 
-    /// A value may be given in this type, as a decimal of any scale, or as text, which is read as a quoted literal is.
+    /// A value may be given in this type, or as text, which is read as a quoted literal is.
     pub fn parameter_types(&self) -> &[SqlType] {
         &self.parameter_types
     }
@@ -373,65 +372,30 @@ impl Prepared {
         binder
     }
 
-    /// The answer, in the types of [`Self::schema_for`].
+    /// The answer, in the types of [`Self::schema`].
     pub async fn query(&self, source: Option<Arc<dyn Source>>, parameters: &[ScalarValue]) -> Result<RowStream> {
-        budget::metered_rows(self.rows(source, parameters, Scales::Announced).map_ok(with_room_to_send)).await
+        budget::metered_rows(self.rows(source, parameters).map_ok(with_room_to_send)).await
     }
 
-    /// As [`Self::query`], for a client to which all decimals are one type. None is padded to the promised scale.
-    pub async fn query_in_any_scale(
-        &self,
-        source: Option<Arc<dyn Source>>,
-        parameters: &[ScalarValue],
-    ) -> Result<RowStream> {
-        budget::metered_rows(self.rows(source, parameters, Scales::Computed).map_ok(with_room_to_send)).await
-    }
-
-    /// A decimal parameter's digits are known only with its value, so a result's may not be those that were promised.
-    fn schema_of_answer(&self, bound: &Bound) -> Result<SchemaRef> {
-        let (mut fields, written) = (Vec::new(), self.written_columns());
-        for (promised, computed) in self.bound.schema().fields().iter().zip(bound.schema().fields()) {
-            fields.push(match (promised.data_type(), computed.data_type()) {
-                (DataType::Decimal128(..), DataType::Float64) => {
-                    let message = format!("a NUMERIC parameter needs more than {} digits", types::MAX_DIGITS);
-                    return Err(Error::new(SqlState::NUMERIC_OUT_OF_RANGE, message).with_hint("Add a cast."));
-                }
-                (DataType::Decimal128(..), DataType::Decimal128(..)) if fields.len() >= written => computed.clone(),
-                _ => promised.clone(),
-            });
-        }
-        Ok(Arc::new(Schema::new(fields)))
-    }
-
-    async fn rows(
-        &self,
-        source: Option<Arc<dyn Source>>,
-        parameters: &[ScalarValue],
-        scales: Scales,
-    ) -> Result<RowStream> {
+    async fn rows(&self, source: Option<Arc<dyn Source>>, parameters: &[ScalarValue]) -> Result<RowStream> {
         if let Some(source) = &source {
             self.catalog.check_existed(&self.named, source.time())?;
         }
         let used = source.clone();
         let _in_use = used.as_ref().map(|source| source.in_use());
-        let announced = (scales == Scales::Announced).then(|| self.schema_for(parameters)).transpose()?;
+        let schema = self.columns.clone();
         let bind = || {
             let bound = self.with_values(source.as_deref(), parameters)?;
-            let schema = announced.unwrap_or(self.schema_of_answer(&bound)?);
-            Ok((negative::probes(&self.catalog, &bound)?, bound, schema))
+            Ok((negative::probes(&self.catalog, &bound)?, bound))
         };
-        let (probes, bound, schema) = Planning::Statement.run(bind)?;
+        let (probes, bound) = Planning::Statement.run(bind)?;
         if let Some(rows) =
             self.target.as_ref().and_then(|_| bound.literal_rows(MAX_LITERAL_ROWS)).filter(|rows| !rows.is_empty())
         {
             let column = |index: usize| {
                 ScalarValue::iter_to_array(rows.iter().filter_map(|row| row[index].as_literal()).cloned())
             };
-            let columns = schema
-                .fields()
-                .iter()
-                .enumerate()
-                .map(|(index, field)| convert(&column(index)?, &SqlType::of(field.data_type())));
+            let columns = schema.fields().iter().enumerate().map(|(index, field)| as_promised(&column(index)?, field));
             let batch = RecordBatch::try_new(schema.clone(), columns.collect::<Result<_>>()?)?;
             return Ok(futures::stream::iter([Ok(batch)]).boxed());
         }
@@ -442,11 +406,7 @@ impl Prepared {
         let plan = Planning::Statement.run(|| Executor::new(&self.catalog, &self.state, source, counts).plan(bound))?;
         let batches = run_plan(&plan, &self.state).await?;
         let promised = move |batch: RecordBatch| {
-            let columns = batch
-                .columns()
-                .iter()
-                .zip(schema.fields())
-                .map(|(array, field)| convert(array, &SqlType::of(field.data_type())));
+            let columns = batch.columns().iter().zip(schema.fields()).map(|(array, field)| as_promised(array, field));
             let rows = RecordBatchOptions::new().with_row_count(Some(batch.num_rows()));
             Ok(RecordBatch::try_new_with_options(schema.clone(), columns.collect::<Result<_>>()?, &rows)?)
         };
@@ -476,7 +436,7 @@ impl Prepared {
         let (Statement::Write(write), Some(table)) = (&self.statement, &self.target) else {
             return Err(Error::internal("the statement is not a write"));
         };
-        let mut batches = self.rows(source.clone(), parameters, Scales::Computed).await?;
+        let mut batches = self.rows(source.clone(), parameters).await?;
         let (mut removed, mut added, mut rows, mut bytes) = (Vec::new(), Vec::new(), 0, 0);
         let mut returned = Vec::new();
         let mut charge = |batch: &RecordBatch| {
@@ -565,7 +525,7 @@ impl Prepared {
                 }
                 Tree::Filter { input, predicates } if filters.is_empty() => (tree, filters) = (input, predicates),
                 Tree::Get { origin: Origin::Relation(relation), columns } => {
-                    let schema = self.schema_for(parameters)?;
+                    let schema = self.schema();
                     let promised = outputs.into_iter().zip(schema.fields());
                     let outputs =
                         promised.map(|((name, output), field)| (name, build::cast(output, &SqlType::of_field(field))));
