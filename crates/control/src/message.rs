@@ -206,6 +206,8 @@ pub(crate) struct Status {
     pub held: HashRanges,
     /// Those of [`Notice::must_reach`] that have just answered.
     pub reached: Vec<Address>,
+    /// Those of the last [`Notice`], if no tick has committed since. A new coordinator starts from them.
+    pub cuts: Vec<Cut>,
     /// The view that was under way, for each time that the node has lately crashed or been stuck.
     pub blamed_views: Vec<u64>,
     /// The last catalog that it has planned outside a generation, and whether it is planning another.
@@ -237,6 +239,17 @@ pub(crate) struct Notice {
     pub must_reach: Vec<Address>,
     /// See [`crate::Outlook::lacks_memory`].
     pub lacks_memory: bool,
+    /// For a voter to keep, and tell the next coordinator.
+    pub cuts: Vec<Cut>,
+}
+
+/// A link between two processes that keeps breaking.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Cut {
+    /// The lesser first.
+    pub ends: [crate::Incarnation; 2],
+    /// Since it last broke.
+    pub age: Duration,
 }
 
 /// Something that a member wants of the coordinator.

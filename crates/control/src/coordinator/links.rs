@@ -6,8 +6,8 @@
 //!
 //! A link seldom breaks alone, and ticks would find the others only one generation at a time. So after a break, and
 //! until a tick commits, the nodes of those two machines, or all of a small cluster, ping each other. Two that both get
-//! no answer count as cut. A coordinator that takes over while nothing commits knows of no break, so a small cluster
-//! pings then too.
+//! no answer count as cut. The voters keep the known cuts for the next coordinator. One that takes over while nothing commits
+//! may not know of all, so a small cluster pings then too.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -17,12 +17,15 @@ use exchange::Address;
 use repr::Generation;
 
 use super::roster::{Health, Roster};
+use crate::message::Cut;
 use crate::{Incarnation, Member, NodeId, Topology};
 
 /// A link that breaks twice within this time is not going to mend by itself.
 const MEMORY: Duration = Duration::from_secs(60);
 /// In a cluster of up to this many nodes, a break has every one ping every other.
 const MAX_FULL_SURVEY: usize = 32;
+/// Nearly all the links of such a cluster. A successor finds any further cuts by itself.
+const MAX_INHERITED_CUTS: usize = 480;
 
 #[derive(Default)]
 pub(super) struct Links {
@@ -30,10 +33,7 @@ pub(super) struct Links {
     pub broken: BTreeSet<(NodeId, NodeId)>,
     /// Whether an earlier coordinator may have known of breaks: its last generation committed nothing, nor has any since.
     pub are_unknown: bool,
-    /// The generation in which each link first broke, and when it last did.
-    breaks: BTreeMap<[Incarnation; 2], (Generation, Duration)>,
-    /// Those of `breaks` that have broken again, or have failed a survey.
-    cut: BTreeSet<[Incarnation; 2]>,
+    breaks: BTreeMap<[Incarnation; 2], Break>,
     /// For each machine, the others to which a link has broken, and when.
     suspects: BTreeMap<Arc<str>, BTreeMap<Arc<str>, Duration>>,
     /// Since when their nodes have been told to ping each other, in this generation and with none of them dead.
@@ -42,7 +42,45 @@ pub(super) struct Links {
     is_surveyed: bool,
 }
 
+/// What is known of a link that has lately broken.
+struct Break {
+    forgotten_at: Duration,
+    /// The generation in which it broke, if it was only one. Without that, or after a failed survey, the link is *cut*.
+    only_in: Option<Generation>,
+}
+
+impl Break {
+    fn cut(forgotten_at: Duration) -> Self {
+        Self { forgotten_at, only_in: None }
+    }
+
+    fn is_cut(&self) -> bool {
+        self.only_in.is_none()
+    }
+}
+
 impl Links {
+    /// What the voters keep for the next coordinator.
+    pub fn to_bequeath(&self, now: Duration) -> Vec<Cut> {
+        let with_age = |(&ends, it): (_, &Break)| Some(Cut { ends, age: MEMORY - it.forgotten_at.checked_sub(now)? });
+        self.breaks.iter().filter(|(_, it)| it.is_cut()).filter_map(with_age).take(MAX_INHERITED_CUTS).collect()
+    }
+
+    pub fn inherit(&mut self, now: Duration, cuts: &[Cut]) {
+        for cut in cuts.iter().filter(|cut| cut.age < MEMORY) {
+            self.breaks.entry(cut.ends).or_insert(Break::cut(now + (MEMORY - cut.age)));
+        }
+    }
+
+    /// Links among the members of a generation that commits count as cut only if they break again.
+    pub fn committed(&mut self, topology: &Topology) {
+        self.are_unknown = false;
+        let is_member = |end: &Incarnation| topology.members.iter().any(|member| member.incarnation == *end);
+        for (_, it) in self.breaks.iter_mut().filter(|(ends, it)| it.is_cut() && ends.iter().all(is_member)) {
+            it.only_in = Some(Generation(0));
+        }
+    }
+
     pub fn begin(&mut self, now: Duration) {
         self.broken.clear();
         (self.survey_since, self.is_surveyed) = (None, false);
@@ -83,10 +121,8 @@ impl Links {
         for &a in reached.keys() {
             for b in self.to_survey(topology, topology.member(a)).into_iter().filter(|&b| misses(a, b) && misses(b, a))
             {
-                let ends = ends(topology.member(a), topology.member(b));
                 self.broken.insert((a, b));
-                self.breaks.entry(ends).or_insert((topology.generation, now)).1 = now;
-                self.cut.insert(ends);
+                self.breaks.insert(ends(topology.member(a), topology.member(b)), Break::cut(now + MEMORY));
             }
         }
         self.is_surveyed = true;
@@ -99,8 +135,7 @@ impl Links {
         topology: &Topology,
         is_alive: impl Fn(&Member) -> bool,
     ) -> Vec<(Address, Vec<Address>)> {
-        self.breaks.retain(|_, (_, at)| now < *at + MEMORY);
-        self.cut.retain(|ends| self.breaks.contains_key(ends));
+        self.breaks.retain(|_, it| now < it.forgotten_at);
         let address = |node: NodeId| topology.member(node).address.clone();
         let mut peers = BTreeMap::<NodeId, BTreeSet<NodeId>>::new();
         for &(a, b) in &self.broken {
@@ -112,11 +147,11 @@ impl Links {
                 self.suspects.entry(one.machine.clone()).or_default().insert(other.machine.clone(), now);
                 self.suspects.entry(other.machine.clone()).or_default().insert(one.machine.clone(), now);
             }
-            let ends = ends(one, other);
-            let (first_generation, last_at) = self.breaks.entry(ends).or_insert((topology.generation, now));
-            *last_at = now;
-            if *first_generation != topology.generation || self.cut.contains(&ends) {
-                self.cut.insert(ends);
+            let this_generation = Some(topology.generation);
+            let is_cut = self.breaks.get(&ends(one, other)).is_some_and(|it| it.only_in != this_generation);
+            let only_in = this_generation.filter(|_| !is_cut);
+            self.breaks.insert(ends(one, other), Break { forgotten_at: now + MEMORY, only_in });
+            if is_cut {
                 peers.entry(a).or_default().insert(b);
                 peers.entry(b).or_default().insert(a);
             }
@@ -136,11 +171,11 @@ impl Links {
 
     /// Whether the link between two processes has lately broken more than once.
     pub fn is_cut(&self, a: &Member, b: &Member) -> bool {
-        self.cut.contains(&ends(a, b))
+        self.breaks.get(&ends(a, b)).is_some_and(Break::is_cut)
     }
 
     pub fn ends_of_cuts(&self) -> BTreeSet<Incarnation> {
-        self.cut.iter().flatten().copied().collect()
+        self.breaks.iter().filter(|(_, it)| it.is_cut()).flat_map(|(ends, _)| *ends).collect()
     }
 
     /// Whether some link among `members` keeps breaking, and has done so in this generation.

@@ -7,6 +7,7 @@ mod capacity;
 mod clocks;
 mod connected;
 mod draft;
+mod handover;
 mod links;
 mod pace;
 mod prepare;
@@ -27,26 +28,20 @@ use repr::Generation;
 
 use crate::clock::{Awake, BEAT, Every, HEARTBEAT, Now, SILENCE};
 use crate::ledger::{Command, Ledger};
-use crate::message::{Drain, Message, Notice, Request, Status, ToCoordinator, ToMember};
+use crate::message::{Drain, Message, Notice, Request, ToCoordinator, ToMember};
 use crate::{Member, NodeId, Remedy, Topology, Trouble, tree};
 use clocks::Clocks;
 use draft::Moves;
 use review::Concerns;
-use roster::{Health, Offence, Roster};
+use roster::{Offence, Roster};
 use run::Run;
-use stall::HUNG_SYNC;
 use stragglers::{Progress, Stragglers};
-use turns::Successor;
 pub(crate) use turns::Turns;
 
 /// How often the voters' clocks are read.
 const CLOCK_PERIOD: Duration = Duration::from_millis(500);
 /// News of a failure comes in bursts. This is how long to wait for the rest, before deciding ahead of the next beat.
 const BURST: Duration = Duration::from_millis(10);
-/// For how long a stopped cluster waits for nodes that only other voters can reach, before one of those takes over.
-const MAX_CUT_OFF: Duration = Duration::from_secs(5);
-/// How many such nodes the voters are asked to try.
-const MAX_SOUGHT: usize = 8;
 
 #[derive(Clone, Debug)]
 pub(crate) struct Settings {
@@ -124,10 +119,6 @@ enum Phase {
     /// A new generation has been proposed. The last one may still commit ticks, but nobody is told.
     Beginning,
     Running(Box<Run>),
-}
-
-fn has_hung(status: &Status) -> bool {
-    Duration::from_millis(status.measurements.sync_ms.into()) >= HUNG_SYNC
 }
 
 impl Coordinator {
@@ -244,83 +235,13 @@ impl Coordinator {
             }
         }
         self.roster.beat(awake, out);
-        // With its own log stuck, this node could not even evict itself.
-        let is_slow =
-            |voter: &Address| self.roster.answer(voter).is_none_or(|status| status.measurements.has_failing_disk());
-        let (me, voters) = (&self.settings.address, self.clocks.voters());
-        let fit = voters.iter().filter(|it| !is_slow(it) && self.roster.health(awake, it) != Health::Dead).count();
-        if self.roster.answer(me).is_some_and(|status| status.measurements.has_failing_disk()) && 2 * fit > voters.len()
-        {
-            out.push(Action::Resign);
-        }
-        let sought = self.sought(awake);
-        let mut others = self.roster.present(awake).filter(|status| voters.contains(&status.member.address));
-        // Nodes that only a voter with a hung disk reaches can't give the log a majority without it.
-        let needed = self.sought_if(awake, false);
-        let helps =
-            |it: &Status| it.reached.iter().any(|node| if has_hung(it) { &needed } else { &sought }.contains(node));
-        let is_cut_off = !sought.is_empty() && others.any(helps);
-        self.cut_off.take_if(|(_, last)| awake >= *last + MAX_CUT_OFF);
-        if is_cut_off {
-            let first = self.cut_off.map_or(awake, |(first, _)| first);
-            self.cut_off = Some((first, awake));
-            if awake >= first + MAX_CUT_OFF {
-                let is_fit = |it: &&Address| *it != me && !is_slow(it) && self.roster.health(awake, it) != Health::Dead;
-                out.push(self.make_way(awake, voters.iter().filter(is_fit), &sought));
-            }
-        }
-    }
-
-    fn make_way<'a>(&self, awake: Duration, voters: impl Iterator<Item = &'a Address>, sought: &[Address]) -> Action {
-        let well = self.roster.present(awake).filter(|it| !self.roster.is_unwell(awake, it));
-        let well = Vec::from_iter(well.map(|it| it.member.clone()));
-        let could_load = |topology: &Topology| {
-            topology.members.iter().all(|it| well.contains(it)) && self.may_have_everything(topology, &well)
-        };
-        let worth_keeping = self.ledger.topology.as_deref().filter(|topology| could_load(topology));
-        let successor = |address| {
-            let reached = self.roster.answer(address).into_iter().flat_map(|status| &status.reached);
-            let keeps_members = worth_keeping.is_some_and(|topology| topology.node_at(address).is_some());
-            Successor { address, keeps_members, reaches: reached.filter(|node| sought.contains(node)).count() }
-        };
-        let (successor, turns) = self.turns.pass(self.ledger.committed, awake, voters.map(successor));
-        Action::ResignTo(successor, turns)
+        self.consider_handover(awake, out);
     }
 
     /// The current topology, while its members should ping each other.
     fn topology_to_survey(&self) -> Option<&Arc<Topology>> {
         let Phase::Running(run) = &self.phase else { return None };
         (!run.has_committed() && self.concerns.links.wants_survey()).then(|| run.topology())
-    }
-
-    /// While the cluster waits for nodes, their data, a disk that hangs or a cut link: some that this node can't reach.
-    /// In its first turns it seeks at once those with data that the members may lack, since a try without them is slow.
-    fn sought(&self, awake: Duration) -> Vec<Address> {
-        self.sought_if(awake, self.log_awaits_hung_disk(awake))
-    }
-
-    fn sought_if(&self, awake: Duration, log_waits: bool) -> Vec<Address> {
-        let Concerns { blocked, stall, links, .. } = &self.concerns;
-        let is_split =
-            self.ledger.topology.as_ref().is_some_and(|topology| links.is_any_cut_among(topology, &topology.members));
-        let waits = blocked.is_some() || stall.lacks_data() || stall.awaits_hung_disk() || is_split || log_waits;
-        let is_hasty = self.turns.is_hasty(self.ledger.committed, awake);
-        let missed = if is_hasty { self.missed_sources(awake) } else { BTreeSet::new() };
-        let topology = self.ledger.topology.iter().filter(|_| waits || !missed.is_empty());
-        let nodes = topology
-            .flat_map(|topology| topology.members.iter().chain(topology.absent.iter().rev()))
-            .map(|node| &node.address);
-        let nodes = nodes.filter(|node| waits || missed.contains(node));
-        nodes.filter(|node| self.roster.health(awake, node) == Health::Dead).take(MAX_SOUGHT).cloned().collect()
-    }
-
-    /// A voter whose disk hangs still answers, and so keeps this node in the lead though nothing can be logged.
-    fn log_awaits_hung_disk(&self, awake: Duration) -> bool {
-        let voters = self.clocks.voters();
-        let alive = voters.iter().filter(|it| self.roster.health(awake, it) != Health::Dead);
-        let (hung, sound): (Vec<_>, Vec<_>) =
-            alive.filter_map(|it| self.roster.answer(it)).partition(|it| has_hung(it));
-        !hung.is_empty() && 2 * sound.len() <= voters.len()
     }
 
     fn receive(&mut self, now: Now, awake: Duration, message: ToCoordinator, out: &mut Vec<Action>) {
@@ -345,6 +266,9 @@ impl Coordinator {
                 let address = status.member.address.clone();
                 if self.ledger.topology.as_ref().is_some_and(|topology| topology.shed_at(&address).is_some()) {
                     self.stragglers.hear(awake, &status.member, status.measurements);
+                }
+                if matches!(self.phase, Phase::Gathering) {
+                    self.concerns.links.inherit(awake, &status.cuts);
                 }
                 self.roster.answered(awake, asked, status);
                 out.extend(self.roster.answer(&address).and_then(|status| self.preparation_for(status)));
@@ -412,7 +336,7 @@ impl Coordinator {
             if let Phase::Running(run) = &mut self.phase {
                 if let Some(latency) = run.decided(awake, &self.ledger) {
                     self.stragglers.committed(now.uptime, latency);
-                    self.concerns.committed();
+                    self.concerns.committed(&topology);
                     self.cut_off = None;
                 }
                 if self.ledger.checkpoints.saved > last.checkpoints.saved {
@@ -432,10 +356,11 @@ impl Coordinator {
             last.iter().flat_map(|last| &last.members).filter(is_gone).map(|member| self.notice_for(awake, member)),
         );
         out.push(Action::Seat(standings(&topology, last, self.clocks.voters())));
-        // What made this node a bad member, a slow disk for one, makes it a bad leader too.
+        // What made this node a bad member makes it a bad leader too. For a failing disk, see [`handover`].
         let me = &self.settings.address;
         let was_member = last.is_some_and(|last| last.node_at(me).is_some() && last.coordinator == *me);
-        if (was_member && topology.node_at(me).is_none()) || topology.shed_at(me).is_some() {
+        let is_left_out = (was_member && topology.node_at(me).is_none()) || topology.shed_at(me).is_some();
+        if is_left_out && !self.has_failing_disk() {
             out.push(Action::Resign);
         }
     }
@@ -476,7 +401,8 @@ impl Coordinator {
             notice.must_reach.extend(peers.into_iter().map(|peer| topology.member(peer).address.clone()));
         }
         if self.clocks.voters().contains(&member.address) {
-            notice.must_reach.extend(self.sought(awake));
+            notice.must_reach.extend(self.for_voters_to_ping(awake));
+            notice.cuts = self.concerns.links.to_bequeath(awake);
         }
         Action::Send(member.address.clone(), Message::Member(ToMember::Notice(notice)))
     }

@@ -2,7 +2,7 @@
 //!
 //! A failure is acted on as soon as the verdicts on its neighbours are in. Arrivals, drains and moves wait until the
 //! cluster is committing. No generation starts unless some member may hold each shard, and no living node is left
-//! out while the cluster needs it.
+//! out while the cluster needs it. None starts with both ends of a link that is known to be cut, if other members would do.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -14,7 +14,7 @@ use repr::HashRange;
 use super::connected::{self, AtStake, Nodes};
 use super::links::Links;
 use super::roster::{GOOD_STANDING, Health, Offence};
-use super::stall::{HUNG_SYNC, Stall};
+use super::stall::{Stall, has_hung};
 use super::{Action, Coordinator, Phase};
 use crate::ledger::{Command, Draft};
 use crate::message::Status;
@@ -62,8 +62,8 @@ impl Concerns {
         (self.blocked, self.wanted_since) = (None, None);
     }
 
-    pub fn committed(&mut self) {
-        self.links.are_unknown = false;
+    pub fn committed(&mut self, topology: &Topology) {
+        self.links.committed(topology);
         self.lacking.clear();
     }
 
@@ -161,7 +161,8 @@ impl Coordinator {
             self.concerns.lacking.insert(topology.members.iter().map(|member| member.incarnation).collect());
         }
         let connected = self.choose_connected(now, topology, &wanted);
-        if !failed && connected.as_ref() == Some(&topology.members) {
+        // A member that should go stays, if the others can't go on together.
+        if !gathering && !is_stuck && connected.as_ref() == Some(&topology.members) {
             return Ok(None);
         }
         if connected.is_none() {
@@ -182,7 +183,7 @@ impl Coordinator {
         for dead in self.with_health(now, topology, Health::Dead).collect::<Vec<_>>() {
             self.roster.ban(now, &dead.address, Offence::Died);
         }
-        for left_out in wanted.iter().filter(|it| members.binary_search_by_key(&broadcast(it), broadcast).is_err()) {
+        for left_out in wanted.iter().filter(|it| members.binary_search_by_key(&sort_key(it), sort_key).is_err()) {
             let peers = members.iter().filter(|member| self.concerns.links.is_cut(member, left_out));
             let peers = Vec::from_iter(peers.map(|it| it.address.clone()));
             // One that has no cut was left out for being unwell, which keeps it out too.
@@ -315,27 +316,21 @@ impl Coordinator {
         let Concerns { links, stall, .. } = &self.concerns;
         let is_unwell = |node: &Status| self.roster.is_unwell(now, node);
         // The lead may pass on before any one coordinator has waited in vain for a disk that hangs.
-        let has_failed = |node: &Status| {
-            stall.is_hopeless()
-                || (links.are_unknown && Duration::from_millis(node.measurements.sync_ms.into()) >= HUNG_SYNC)
-        };
+        let has_failed = |node: &Status| stall.is_hopeless() || (links.are_unknown && has_hung(node));
         // A member that is only slow is for the stragglers' rules, which know whether the others have room.
         let may_hang = |node: &Status| is_unwell(node) && (has_failed(node) || !self.roster.is_member(&node.member));
-        let is_called_back = |node: &Status| !self.roster.is_member(&node.member) && self.roster.is_banned(now, node);
-        let any_wanted =
-            |is: &dyn Fn(&Status) -> bool| self.roster.present(now).any(|it| is(it) && includes(wanted, &it.member));
-        let may_be_cut = stall.lacks_data() || links.is_any_cut_among(topology, wanted) || any_wanted(&is_called_back);
-        if !may_be_cut && !any_wanted(&may_hang) {
+        let wanted_nodes = Vec::from_iter(self.roster.present(now).filter(|it| includes(wanted, &it.member)));
+        let may_be_cut = stall.lacks_data() || !self.cuts_among(&wanted_nodes).iter().all(Nodes::is_empty);
+        if !may_be_cut && !wanted_nodes.into_iter().any(may_hang) {
             return None;
         }
         let former = BTreeSet::from_iter(topology.shards.iter().flat_map(|shard| &shard.former));
-        let is_candidate = |node: &&Status| includes(wanted, &node.member) || former.contains(&node.member.address);
-        let candidates = Vec::from_iter(self.roster.present(now).filter(is_candidate));
+        let is_candidate =
+            |node: &Member| includes(wanted, node) || self.roster.is_member(node) || former.contains(&node.address);
+        let candidates = Vec::from_iter(self.roster.present(now).filter(|it| is_candidate(&it.member)));
         // Nodes that are unwell are the last resort, but their memory is as good as any.
         if !stall.lacks_memory() && candidates.iter().any(|node| is_unwell(node)) {
-            let may_serve =
-                |node: &&Status| !is_unwell(node) && (is_candidate(node) || self.roster.is_member(&node.member));
-            let well = Vec::from_iter(self.roster.present(now).filter(may_serve));
+            let well = Vec::from_iter(candidates.iter().copied().filter(|node| !is_unwell(node)));
             let best = self.search(now, topology, &well, &self.cuts_among(&well));
             // Once waiting has failed they get a full try in any case, since they may have a shard in pieces.
             let is_worth_a_try =
@@ -363,7 +358,10 @@ impl Coordinator {
         let Some((topology, last)) = self.ledger.topology.as_deref().zip(self.ledger.before_stall()) else {
             return BTreeSet::new();
         };
-        let is_well = |it: &&Status| self.roster.is_member(&it.member) && !self.roster.is_unwell(now, it);
+        // A disk that is only slow still gives its shards, in the end.
+        let is_slow = |it: &Status| it.measurements.has_failing_disk() && !has_hung(it);
+        let is_well =
+            |it: &&Status| self.roster.is_member(&it.member) && (is_slow(it) || !self.roster.is_unwell(now, it));
         let well = self.roster.present(now).filter(is_well).map(|it| &it.member.address).collect();
         if topology.shards.iter().all(|shard| has_in_sync_replica(topology, shard, &well)) {
             return BTreeSet::new();
@@ -434,18 +432,18 @@ fn blocked(reason: String) -> Blocked {
     Blocked { reason, missing: Vec::new() }
 }
 
-fn broadcast(member: &Member) -> (&str, &Address) {
+fn sort_key(member: &Member) -> (&str, &Address) {
     (&member.machine, &member.address)
 }
 
 /// `members` must be sorted.
 fn includes(members: &[Member], node: &Member) -> bool {
-    members.binary_search_by_key(&broadcast(node), broadcast).is_ok_and(|at| members[at] == *node)
+    members.binary_search_by_key(&sort_key(node), sort_key).is_ok_and(|at| members[at] == *node)
 }
 
 fn sorted<'a>(nodes: impl Iterator<Item = &'a Member>) -> Vec<Member> {
     let mut members: Vec<_> = nodes.cloned().collect();
-    members.sort_by(|a, b| broadcast(a).cmp(&broadcast(b)));
+    members.sort_by(|a, b| sort_key(a).cmp(&sort_key(b)));
     members
 }
 

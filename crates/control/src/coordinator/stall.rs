@@ -30,7 +30,7 @@ fn limits(recovering: bool) -> Limits {
 
 const OVERDUE: Duration = Duration::from_millis(1500);
 /// A disk hangs if one sync takes this long. Its node has been evicted by then, unless it seems to be needed.
-pub(super) const HUNG_SYNC: Duration = Duration::from_secs(10);
+const HUNG_SYNC: Duration = Duration::from_secs(10);
 /// Nodes repeat that data is missing for as long as it is.
 const MISSING_LIFE: Duration = Duration::from_secs(2);
 /// A node that keeps nobody waiting for this long is cleared of all blame.
@@ -174,6 +174,10 @@ fn laggards(time: Time, topology: &Topology, roster: &Roster) -> Vec<Address> {
     let is_behind = |it: &Status| it.entered != Some(topology.generation) || it.voted < Some(time);
     let addresses = topology.members.iter().map(|member| &member.address);
     addresses.filter(|it| roster.answer(it).is_none_or(is_behind)).cloned().collect()
+}
+
+pub(super) fn has_hung(status: &Status) -> bool {
+    Duration::from_millis(status.measurements.sync_ms.into()) >= HUNG_SYNC
 }
 
 /// Whether some members, but at most half, say that a sync has taken this `long`.

@@ -19,7 +19,7 @@ const FULL_TRY: Duration = Duration::from_secs(120);
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Turns {
     /// The voters that this node has seen lead, or has offered the lead. The latest is last.
-    broadcast: Vec<Address>,
+    leaders: Vec<Address>,
     /// The last commit, if this node's last turn since then ended in favour of a member.
     favoured_member_after: Option<Time>,
     /// A commit, how often this node has passed the lead on since, and the longest of its full tries since.
@@ -43,8 +43,8 @@ impl Turns {
     }
 
     pub fn note(&mut self, leader: &Address) {
-        self.broadcast.retain(|it| it != leader);
-        self.broadcast.push(leader.clone());
+        self.leaders.retain(|it| it != leader);
+        self.leaders.push(leader.clone());
     }
 
     /// Whether to resign on the mere chance that another voter does better, in a term that has `lasted` so long.
@@ -69,11 +69,11 @@ impl Turns {
         let (count, longest) = self.passed_since(committed);
         let may_favour = self.favoured_member_after != Some(committed);
         let is_favoured = |successor: &Successor| may_favour && successor.keeps_members;
-        let last_turn = |successor: &Successor| self.broadcast.iter().position(|it| it == successor.address);
+        let last_turn = |successor: &Successor| self.leaders.iter().position(|it| it == successor.address);
         let successor = successors
             .min_by_key(|successor| (!is_favoured(successor), last_turn(successor), Reverse(successor.reaches)));
         let mut next = Self {
-            broadcast: self.broadcast.clone(),
+            leaders: self.leaders.clone(),
             favoured_member_after: successor.as_ref().is_some_and(is_favoured).then_some(committed),
             passed: (committed, count + 1, if count < HASTY_TURNS { longest } else { longest.max(lasted) }),
         };

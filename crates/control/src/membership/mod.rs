@@ -17,7 +17,7 @@ use exchange::Address;
 use repr::{Generation, HashRange, HashRanges, Time};
 
 use crate::clock::{Awake, Every, HEARTBEAT, Now, time_limit};
-use crate::message::{CallId, CatalogAt, Down, Message, Notice, Status, ToCoordinator, ToMember};
+use crate::message::{CallId, CatalogAt, Cut, Down, Message, Notice, Status, ToCoordinator, ToMember};
 use crate::{
     Catalog, Directive, Error, Measurements, Member, Outlook, Preparation, Space, Topology, Trouble, Vote, Witnessed,
 };
@@ -94,6 +94,8 @@ pub(crate) struct Membership {
     notice: Option<(Duration, Notice)>,
     /// The uptime at the last answer of each node that a notice has named.
     reached: BTreeMap<Address, Duration>,
+    /// See [`Status::cuts`]. With the uptime at which they were told.
+    cuts: (Duration, Vec<Cut>),
     blamed_views: Vec<u64>,
     held: HashRanges,
     /// The last catalog that the node was told to prepare for, and the last that it has.
@@ -120,6 +122,7 @@ impl Membership {
             calls: Calls::default(),
             notice: None,
             reached: BTreeMap::new(),
+            cuts: Default::default(),
             blamed_views: Vec::new(),
             held: HashRanges::empty(),
             preparing: CatalogAt::default(),
@@ -234,6 +237,8 @@ impl Membership {
     }
 
     fn status(&self, now: Now) -> Status {
+        let (told_at, cuts) = &self.cuts;
+        let aged = |cut: &Cut| Cut { age: cut.age.saturating_add(now.uptime - *told_at), ..*cut };
         Status {
             member: self.me.clone(),
             wall: now.wall,
@@ -244,6 +249,7 @@ impl Membership {
             capacity_bytes: self.capacity_bytes,
             held: if self.is_ready(now) { HashRanges::empty() } else { self.held.clone() },
             reached: self.reached.keys().cloned().collect(),
+            cuts: cuts.iter().map(aged).collect(),
             blamed_views: self.blamed_views.clone(),
             prepared: self.prepared,
             is_preparing: self.preparing != self.prepared,
@@ -294,13 +300,14 @@ impl Membership {
         }
     }
 
-    fn take_notice(&mut self, now: Now, notice: Notice, out: &mut Vec<Action>) {
+    fn take_notice(&mut self, now: Now, mut notice: Notice, out: &mut Vec<Action>) {
         if notice.excluded && self.part.take_if(|part| part.topology().generation < notice.generation).is_some() {
             self.committed_at = None;
             let drained = notice.drained || notice.shed;
             out.push(Action::Direct(Directive::Excluded { reason: notice.reason.clone(), drained }));
         }
         out.extend(notice.must_reach.iter().map(|peer| self.ping(now, peer)));
+        self.cuts = (now.uptime, std::mem::take(&mut notice.cuts));
         self.notice = Some((now.uptime, notice));
     }
 
@@ -343,6 +350,7 @@ impl Membership {
         self.has_input &= after.opened == before.opened;
         if after.committed > before.committed {
             self.witnessed.time = after.committed;
+            self.cuts = Default::default();
             (self.committed_at, self.notice) = (Some(now.uptime), None);
         }
         if after.revision > before.revision {

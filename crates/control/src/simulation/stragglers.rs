@@ -274,6 +274,21 @@ fn the_owner_of_a_hot_key_is_not_mistaken_for_a_slow_machine() {
 }
 
 #[test]
+fn overload_sheds_no_node_for_its_queues_but_one_that_leaves_the_others_idle_is_shed() {
+    for trouble in [Trouble::Distant, Trouble::SlowDisk] {
+        let mut world = loaded(shape(8));
+        for host in 0..8 {
+            *world.machine(host) = Machine { work: ms(400), running_percent: 85, ..Machine::default() };
+        }
+        world.run_for(ms(3_000)).unwrap();
+        world.afflict(5, trouble);
+        assert_eq!(world.count_during(ms(120_000)).0, 0, "{trouble:?}");
+        (0..8).for_each(|host| world.machine(host).running_percent = 50);
+        assert!(world.time_until(|world| !world.is_member(5)) < ms(8_000), "{trouble:?}");
+    }
+}
+
+#[test]
 fn a_slow_machine_stays_while_ticks_are_on_time() {
     let mut world = settled(shape(8));
     world.afflict(5, Trouble::Rivals);

@@ -475,10 +475,17 @@ fn the_lead_does_not_stay_among_voters_that_each_miss_a_needed_node() {
 }
 
 #[test]
+fn a_new_coordinator_starts_from_the_cuts_that_the_last_one_found() {
+    let cut = |world: &mut World, hung| cut_at_random_but(world, None, hung);
+    let mut world = with_these_cuts_and_a_hung_disk(8973, true, cut).unwrap();
+    assert!(commits_within(&mut world, 30), "{}", world.story.join("\n"));
+}
+
+#[test]
 #[should_panic(expected = "the lead wandered for over half a minute")]
 fn the_lead_soon_comes_to_a_voter_that_can_go_on() {
     let cut = |world: &mut World, hung| cut_at_random_but(world, None, hung);
-    let mut world = with_these_cuts_and_a_hung_disk(8973, true, cut).unwrap();
+    let mut world = with_these_cuts_and_a_hung_disk(5216, true, cut).unwrap();
     let is_soon = commits_within(&mut world, 30);
     assert!(is_soon || commits_within(&mut world, 90), "{}\nit never went on", world.story.join("\n"));
     assert!(is_soon, "the lead wandered for over half a minute");
@@ -495,6 +502,20 @@ fn a_long_recovery_ends_though_a_link_is_cut_and_a_needed_disk_is_slow() {
         world.inflict(Fault::SlowDisk(leader, ms(1_500))).unwrap();
         world.run_for(ms(5_000)).unwrap();
         assert!(commits_within(&mut world, 120), "{}\nseed {seed}", world.story.join("\n"));
+    }
+}
+
+#[test]
+fn a_slow_member_is_not_shed_in_favour_of_nodes_that_cannot_reach_each_other() {
+    for seed in 0..10 {
+        let mut world = World::new(seed, shape(3), None);
+        world.await_repair(ms(30_000)).unwrap();
+        let bridge = world.log.leader.unwrap();
+        world.cut(|from, to| from != bridge && to != bridge, FOR_EVER);
+        world.inflict(Fault::SlowDisk(bridge, ms(1_000))).unwrap();
+        world.run_for(ms(10_000)).unwrap();
+        let (generations, ticks) = world.count_during(ms(45_000));
+        assert!(generations == 0 && ticks >= 20, "{}\nseed {seed}", world.story.join("\n"));
     }
 }
 
@@ -532,7 +553,6 @@ fn a_coordinator_does_not_resign_for_nodes_that_only_a_voter_with_a_hung_disk_re
 }
 
 #[test]
-#[should_panic(expected = "the lead stayed on one side of the slow bridge")]
 fn the_lead_crosses_a_bridge_whose_disk_is_slow() {
     let mut world = World::new(0, Shape { copies: 2, fan_out: 16, ..shape(5) }, None);
     world.log.voters = Vec::from_iter(0..5);

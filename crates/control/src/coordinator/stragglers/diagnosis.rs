@@ -27,6 +27,10 @@ const OVERWORKED_PERCENT: u32 = 150;
 const BUSY_PERCENT: u32 = 50;
 /// More than seven busy nodes take from an eighth on the same machine.
 const SATURATED_PERCENT: u32 = 90;
+/// Barriers leave some of the cores idle even at full speed.
+const MAX_IDLE_PERCENT_IF_OVERLOADED: u32 = 25;
+/// A network that runs on a node's cores can take as much of them again.
+const MIN_OWN_PERCENT_IF_OVERLOADED: u32 = 35;
 /// A node that was shed must get this many times further from each limit, so that one near a limit does not flap.
 const HYSTERESIS: u32 = 2;
 
@@ -78,6 +82,12 @@ pub(super) fn diagnose(node: &Measurements, median: &Measurements) -> Option<Slo
 /// Whether the machines are so busy that syncs and round trips scatter widely on all of them.
 pub(super) fn is_saturated(median: &Measurements) -> bool {
     median.cores_taken_percent >= SATURATED_PERCENT
+}
+
+/// Whether the cluster's own work fills the members' cores. Members that waited for a straggler would have cores to spare.
+pub(super) fn is_overloaded(median: &Measurements) -> bool {
+    let own_percent = 100_u32.saturating_sub(median.cores_idle_percent).saturating_sub(median.cores_taken_percent);
+    median.cores_idle_percent <= MAX_IDLE_PERCENT_IF_OVERLOADED && own_percent >= MIN_OWN_PERCENT_IF_OVERLOADED
 }
 
 /// Whether a node that was shed for `slowness` is rid of it, beside members that are like `median`.

@@ -2,8 +2,8 @@
 //!
 //! A member earns *blame* for the time in which ticks are late and its own measurements stand out ([`diagnosis`]).
 //! With enough of it, it is left out of the next generation, so it is in none of a tick's barriers. Nobody is shed
-//! while ticks are on time, while blame is spread widely, or if the cluster needs it ([`headroom`]). Only a disk that
-//! has as good as failed is left out regardless, as a dead node would be.
+//! while ticks are on time, while blame is spread widely, or if the cluster needs it ([`headroom`]). Under overload, only
+//! pauses earn blame. A disk that has as good as failed is left out regardless, as a dead node would be.
 //!
 //! A node that is shed goes on measuring itself, and returns after a *probation* in which it was well throughout. That
 //! doubles each time. The topology records who is shed, so a new coordinator keeps them out too.
@@ -177,6 +177,8 @@ impl Stragglers {
             let Some(slowness) = diagnosis::diagnose(own, &median) else { continue };
             let rate = match progress {
                 Progress::Ticking if own.has_failing_disk() => 1.0,
+                // Overload makes ticks late and queues long by itself, and one machine fewer would make it worse.
+                _ if diagnosis::is_overloaded(&median) && !matches!(slowness, Slowness::Pausing { .. }) => continue,
                 Progress::Ticking if uptime < self.late_until => rate_while_late,
                 Progress::Recovering if own.has_failing_disk() => BLAME_RATE_IN_RECOVERY,
                 _ => continue,

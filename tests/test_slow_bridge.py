@@ -1,14 +1,11 @@
-"""A known issue that only real nodes show, since an election in the coordinator's simulation takes no syncs."""
+"""A slow disk between two nodes that are cut off. It needs real nodes, since a simulated election takes no syncs."""
 
 import time
 
 import psycopg
 from harness import eventually
 from harness.faults import with_slow_disk_switch
-from harness.known import KnownIssue, known_issue
 from harness.network import Network, in_namespace
-
-pytestmark = known_issue
 
 
 @in_namespace
@@ -38,5 +35,4 @@ def test_writes_go_on_though_a_link_is_cut_and_the_third_nodes_disk_is_slow(star
     eventually(lambda: bridge.sql("INSERT INTO t VALUES (0)") is None, what="an acknowledgement")
     keys = [key for (key,) in eventually(lambda: bridge.sql("SELECT k FROM t")) if key > 0]
     assert len(keys) == len(set(keys)) and acknowledged <= set(keys)
-    if not went_on:
-        raise KnownIssue("no write was acknowledged")
+    assert went_on, "no write was acknowledged"
