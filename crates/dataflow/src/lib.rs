@@ -48,6 +48,6 @@ pub use reduce::Exact;
 pub use routes::Routes;
 pub use saved::SpineId;
 pub use worker::{
-    ArrangementStats, Event, Fallback, Image, Input, Overflow, Recomputation, SavedViews, ShardSize, Shortage,
-    SnapshotPlan, Step, StoredBatch, StoredSnapshot, Tuning, Worker,
+    ArrangementStats, Event, Fallback, Image, Input, MoveLimits, Overflow, Recomputation, Residence, SavedViews,
+    ShardSize, Shortage, SnapshotPlan, Step, StoredBatch, StoredSnapshot, Tuning, Worker,
 };

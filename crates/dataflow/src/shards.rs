@@ -236,6 +236,9 @@ impl Shards {
         self.spines.iter().map(Spine::stats).fold(SpineStats::default(), |sum, each| SpineStats {
             batches: sum.batches + each.batches,
             stored_bytes: sum.stored_bytes + each.stored_bytes,
+            resident_bytes: sum.resident_bytes + each.resident_bytes,
+            spillable_bytes: sum.spillable_bytes + each.spillable_bytes,
+            cold_bytes: sum.cold_bytes + each.cold_bytes,
             stored_updates: sum.stored_updates + each.stored_updates,
             live_bytes: sum.live_bytes + each.live_bytes,
             negative_updates: sum.negative_updates + each.negative_updates,
@@ -266,8 +269,16 @@ impl Shards {
         }
     }
 
+    pub fn spines_and_caches(&self) -> impl Iterator<Item = &Spine> {
+        self.spines.iter().chain(self.caches.iter().flat_map(|cache| &cache.spine))
+    }
+
+    pub fn spines_and_caches_mut(&mut self) -> impl Iterator<Item = &mut Spine> {
+        self.spines.iter_mut().chain(self.caches.iter_mut().flat_map(|cache| &mut cache.spine))
+    }
+
     fn is_behind(&self) -> bool {
-        self.spines.iter().chain(self.caches.iter().flat_map(|cache| &cache.spine)).any(Spine::is_behind)
+        self.spines_and_caches().any(Spine::is_behind)
     }
 
     /// Does one step of merging, unless there is none to do.
@@ -275,8 +286,7 @@ impl Shards {
         if compaction_mode == CompactionMode::LastBytes {
             self.caches.iter_mut().for_each(ProbeCache::clear);
         }
-        let caches = self.caches.iter_mut().flat_map(|cache| &mut cache.spine);
-        self.spines.iter_mut().chain(caches).any(|spine| spine.merge(STEP_FUEL, compaction_mode))
+        self.spines_and_caches_mut().any(|spine| spine.merge(STEP_FUEL, compaction_mode))
     }
 }
 

@@ -15,6 +15,7 @@ mod restore;
 mod reviews;
 mod shedding;
 mod stats;
+mod tiers;
 mod view_states;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -55,6 +56,7 @@ pub use stats::ArrangementStats;
 /// get a turn for each so many updates of a tick's input, and one step in `BACKGROUND_SPACING` takes such a turn.
 const UPDATES_PER_BACKGROUND_TURN: usize = 8_000;
 const BACKGROUND_SPACING: u64 = 3;
+pub use tiers::{MoveLimits, Residence};
 
 /// Rows written to a table.
 #[derive(Clone, Debug)]

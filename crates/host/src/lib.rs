@@ -43,6 +43,8 @@ pub trait Simulator: Sync {
     fn listen(&self) -> Arrivals;
     fn connect(&self, host: &str) -> BoxFuture<'static, io::Result<Box<dyn Socket>>>;
     fn resident_bytes(&self) -> u64;
+    /// What a node's arrangements may keep in memory, if that is not to follow from its limit.
+    fn spill_budget_bytes(&self) -> Option<u64>;
     /// Names the program that the node runs.
     fn build_id(&self) -> u64;
     /// See [`scaled`].

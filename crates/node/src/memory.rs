@@ -2,8 +2,10 @@
 //!
 //! What counts is the process's resident size, as the system reports it, so nothing can be left out: spines, queues,
 //! libraries' buffers and what the allocator keeps. Each kind of growth stops at its own [`Mark`]. What a user needs
-//! to get out, deleting and weight, stops last.
+//! to get out, deleting and reading, stops last.
 
+mod io_pool;
+pub(crate) mod spill;
 pub(crate) mod turns;
 
 use std::sync::Arc;
@@ -38,7 +40,7 @@ pub(crate) const WAIT_STEP: Duration = Duration::from_millis(20);
 /// A percentage of the limit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Mark {
-    /// Spines merge for small gains too.
+    /// Spines that can't go to disk merge for small gains too.
     Tidy = 55,
     /// Freed memory goes back to the system at once. Below this the allocator keeps it for a while, to use again.
     GiveBack = 66,
@@ -107,9 +109,14 @@ impl Memory {
         self.limit_bytes
     }
 
-    /// How much the workers can store before inserts stop.
+    /// How much the workers can keep in memory before inserts stop.
     pub(crate) fn capacity_bytes(&self) -> u64 {
-        self.bytes_at(Mark::Inserts).saturating_sub(EMPTY_NODE_BYTES.min(self.limit_bytes / 4))
+        self.bytes_at(Mark::Inserts).saturating_sub(self.limit_bytes - self.usable_bytes())
+    }
+
+    /// What an empty node leaves of the limit.
+    fn usable_bytes(&self) -> u64 {
+        self.limit_bytes - EMPTY_NODE_BYTES.min(self.limit_bytes / 4)
     }
 
     pub(crate) fn bytes_at(&self, mark: Mark) -> u64 {

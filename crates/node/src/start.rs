@@ -13,6 +13,7 @@ use tokio::sync::mpsc;
 use crate::core::{Core, blocking};
 use crate::history::History;
 use crate::memory::Memory;
+use crate::memory::spill::Spill;
 use crate::read::Serving;
 use crate::replicas::Replication;
 use crate::status::Meters;
@@ -59,7 +60,8 @@ pub async fn start(config: Config) -> Result<Arc<Parts>> {
     let (reports, heard) = mpsc::unbounded_channel();
     let reporting = reports.clone();
     let report = move |generation, event| _ = reporting.send((generation, Report::Worker(event)));
-    let workers = Arc::new(Workers::start(config.workers.max(1), &memory, report).map_err(fatal)?);
+    let spill = Spill::open(&folder, store.clone(), memory.clone(), config.workers.max(1)).map_err(fatal)?;
+    let workers = Arc::new(Workers::start(config.workers.max(1), &memory, spill, report).map_err(fatal)?);
     let core = Arc::new(Core::new(control));
     let replication = Replication::start(&core, network.clone(), workers.clone(), memory.clone(), folder, store);
     let serving = Serving::start(core.clone(), network.clone(), workers.clone(), memory.clone());

@@ -44,6 +44,11 @@ pub fn thread_cpu_time() -> Duration {
     Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
 }
 
+/// That, and the time for which it has waited on cold chunks. It is what work costs a worker.
+pub fn thread_work_time() -> Duration {
+    thread_cpu_time() + trace::time_spent_reading()
+}
+
 /// The process's resident memory, or zero on a system that has no `/proc`.
 pub fn resident_bytes() -> u64 {
     static STATM: LazyLock<Option<File>> = LazyLock::new(|| File::open("/proc/self/statm").ok());

@@ -17,8 +17,9 @@ use trace::{CompactionMode, Unreadable};
 
 use crate::blame::Causes;
 use crate::growth::Growth;
+use crate::memory::spill::{Mover, Spill};
 use crate::memory::{Mark, Memory, turns};
-use crate::system::{Effort, thread_cpu_time};
+use crate::system::{Effort, thread_cpu_time, thread_work_time};
 
 /// What a worker's thread owns.
 #[derive(Default)]
@@ -34,6 +35,10 @@ pub struct WorkerState {
     pub effort: Effort,
     /// How many times a generation has begun by computing some of an index or view from its inputs' rows.
     pub recomputations: u64,
+    /// How long it has waited for cold chunks to be read, or for resident ones to be written.
+    pub disk_wait: Duration,
+    /// Whether it should move chunks to disk, and can't.
+    cannot_spill: bool,
     readers: Vec<WaitingReader>,
     overflow: Overflow,
     /// What [`Memory::set_shedding`] was last told.
@@ -47,8 +52,6 @@ struct WaitingReader {
     reply: oneshot::Sender<Reader>,
 }
 
-/// How often a worker says how much it stores. That visits every arrangement.
-const WEIGHING_PERIOD: Duration = Duration::from_millis(500);
 /// Once inserts have stopped, views still grow by their copies of what was accepted before. If that overfills the node, they
 /// keep only this share of the limit, which leaves most of the room for deletes.
 const MAX_OVERFLOW_PERCENT: usize = 4;
@@ -59,9 +62,8 @@ type Job = Box<dyn FnOnce(&mut WorkerState) + Send>;
 pub struct Workers {
     handles: Vec<Handle>,
     pub causes: Arc<Causes>,
-    /// Set once a chunk in their spines can't be read from its file. They must then be cleared.
-    pub have_lost_chunks: AtomicBool,
-    /// Set along with that, and for good. Snapshots are then verified before they are taken over.
+    pub spill: Arc<Spill>,
+    /// Set for good once a snapshot's chunk can't be read. Snapshots are then verified before they are taken over.
     pub have_met_damage: AtomicBool,
 }
 
@@ -71,7 +73,6 @@ struct Handle {
     step: Arc<Mutex<Option<StepUnderWay>>>,
     /// The worker's [`Growth`].
     grown_bytes: Arc<AtomicUsize>,
-    stored_bytes: Arc<AtomicUsize>,
 }
 
 /// Has a worker look for work again.
@@ -101,6 +102,7 @@ impl Workers {
     pub fn start(
         count: usize,
         memory: &Arc<Memory>,
+        spill: Arc<Spill>,
         report: impl Fn(Generation, Event) + Clone + Send + Sync + 'static,
     ) -> std::io::Result<Self> {
         let causes = Arc::<Causes>::default();
@@ -116,34 +118,28 @@ impl Workers {
             let grown_bytes = Arc::<AtomicUsize>::default();
             let published_bytes = grown_bytes.clone();
             let mut growth = Growth::default();
-            let stored_bytes = Arc::<AtomicUsize>::default();
-            let weight = stored_bytes.clone();
-            let mut weighed = Instant::now();
-            let step_memory = memory.clone();
             let before_step = move |worker_state: &mut WorkerState| {
-                if weighed.elapsed() >= WEIGHING_PERIOD {
-                    weight.store(worker_state.worker.stats().iter().map(|it| it.spines.stored_bytes).sum(), Relaxed);
-                    weighed = Instant::now();
-                }
                 worker_state.mind(&memory, &causes, &overflow_bytes, index);
                 published_bytes.store(growth.follow(&worker_state.worker, &memory), Relaxed);
             };
             let wake = Arc::<Wake>::default();
             let woken = wake.clone();
+            let woken_by_move = wake.clone();
+            let mover = Mover::new(spill.clone(), index, move || woken_by_move.call());
             let work = async move {
                 dataflow::observe_work(observer);
                 // Every worker knows the same, so the first speaks for the node.
                 let on_loaded = if index == 0 { WorkerState::log_recomputations } else { |_: &WorkerState| {} };
-                run(queue, step_memory, &woken, &under_way, before_step, on_loaded, report).await;
+                run(queue, mover, &woken, &under_way, before_step, on_loaded, report).await;
             };
             let builder = thread::Builder::new().name(format!("worker {index}")).stack_size(sql::budget::STACK_BYTES);
             host::spawn_thread(builder, work)?;
-            Ok(Handle { jobs, wake, step, grown_bytes, stored_bytes })
+            Ok(Handle { jobs, wake, step, grown_bytes })
         };
         Ok(Self {
             handles: (0..count).map(start).collect::<std::io::Result<_>>()?,
             causes,
-            have_lost_chunks: AtomicBool::new(false),
+            spill,
             have_met_damage: AtomicBool::new(false),
         })
     }
@@ -168,11 +164,6 @@ impl Workers {
             *step
         };
         self.handles.iter().filter_map(step_of).min()
-    }
-
-    /// The size of all their arrangements, a moment ago.
-    pub fn stored_bytes(&self) -> u64 {
-        self.handles.iter().map(|handle| handle.stored_bytes.load(Relaxed) as u64).sum()
     }
 
     /// What writes have added to all their arrangements since the node last had memory to spare.
@@ -235,7 +226,7 @@ impl WorkerState {
             self.overflow = Overflow::default();
         }
         if !is_full {
-            self.worker.set_compaction_mode(if memory.is_past(Mark::Tidy) {
+            self.worker.set_compaction_mode(if self.cannot_spill && memory.is_past(Mark::Tidy) {
                 CompactionMode::Memory
             } else {
                 CompactionMode::Time
@@ -319,7 +310,7 @@ impl Drop for AbortOnPanic {
 
 async fn run(
     queue: mpsc::Receiver<Job>,
-    memory: Arc<Memory>,
+    mut mover: Mover,
     wake: &Wake,
     under_way: &Mutex<Option<StepUnderWay>>,
     mut before_step: impl FnMut(&mut WorkerState),
@@ -327,8 +318,9 @@ async fn run(
     report: impl Fn(Generation, Event),
 ) {
     let _guard = AbortOnPanic;
+    let memory = mover.memory();
     let _reuse = heap::BlockReuse::begin();
-    let mut tuning = Tuning { clock: thread_cpu_time, program: crate::replicas::build_id(), ..Tuning::default() };
+    let mut tuning = Tuning { clock: thread_work_time, program: crate::replicas::build_id(), ..Tuning::default() };
     for updates in [&mut tuning.allowance_updates, &mut tuning.hot_updates, &mut tuning.pass_updates] {
         *updates = host::scaled(*updates as u64) as usize;
     }
@@ -347,6 +339,9 @@ async fn run(
             }
         }
         worker_state.answer_readers();
+        mover.tend(&mut worker_state.worker).await;
+        worker_state.cannot_spill = mover.is_stuck;
+        worker_state.disk_wait = mover.waited + trace::time_spent_reading();
         before_step(&mut worker_state);
         let step = worker_state
             .unless_unreadable(|worker_state| turns::in_turn(&memory, || worker_state.worker.step()))

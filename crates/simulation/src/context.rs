@@ -177,6 +177,7 @@ pub fn health() -> Health {
 /// What is the same for all the nodes of a seed.
 pub struct Simulator {
     pub scale_divisor: u64,
+    pub spill_budget_bytes: Option<u64>,
     pub bug: Option<host::Bug>,
 }
 
@@ -201,6 +202,10 @@ impl host::Simulator for Simulator {
 
     fn build_id(&self) -> u64 {
         own(|it| it.build_id)
+    }
+
+    fn spill_budget_bytes(&self) -> Option<u64> {
+        self.spill_budget_bytes
     }
 
     fn scale_divisor(&self) -> u64 {

@@ -72,10 +72,11 @@ pub fn run(seed: u64, bug: Option<Bug>) {
         timer_slack_ms: pick(&[1, 7, 17, 17]),
     };
     let scale_divisor = pick(&[1, 256, 256, 1024, 1024, 1024, 1024, 4096]);
-    host::install(Box::leak(Box::new(Simulator { scale_divisor, bug })));
+    let spill_budget_bytes = [None, Some(0), None, Some(32 << 10)][seed as usize % 4];
+    host::install(Box::leak(Box::new(Simulator { scale_divisor, spill_budget_bytes, bug })));
     libc_hooks::set_cpu_time_a_reading(pick(&[ms(0), ms(0), ms(1) / 10, ms(5)]));
     network::with(|network| network.max_delay = pick(&[ms(1) / 5, ms(2), ms(20)]));
-    tracing::info!(?shape, scale_divisor, "seed {seed}");
+    tracing::info!(?shape, scale_divisor, spill_budget_bytes, "seed {seed}");
 
     let mut world = World::new(shape);
     let mut scenario = Scenario {

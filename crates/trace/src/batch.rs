@@ -50,7 +50,7 @@ impl Batch {
             return Err(Error::Damaged("it has other columns than expected"));
         }
         let in_order = |before: &Chunk, after: &Chunk| {
-            let (last, first, time) = (before.row(before.len() - 1), after.row(0), schema.time_lane());
+            let (last, first, time) = (before.loaded_row(before.len() - 1), after.loaded_row(0), schema.time_lane());
             last.compare(&first, schema).then(last.word(time).cmp(&first.word(time))).is_le()
         };
         if chunks.iter().any(|chunk| chunk.key_hashes().width() == 0) || !chunks.is_sorted_by(in_order) {
@@ -100,14 +100,14 @@ impl Batch {
         self.run.is_empty()
     }
 
-    /// The memory that its chunks take.
+    /// The memory that its chunks take when they are loaded.
     pub fn size_bytes(&self) -> usize {
         self.run.tally.bytes
     }
 
     /// Whether a row that fills chunks by itself has a negative count.
     pub fn retracts_huge_row(&self) -> bool {
-        self.chunks().iter().any(|chunk| chunk.ends_with_huge_row() && chunk.change(chunk.len() - 1).1 < 0)
+        self.chunks().iter().any(|chunk| chunk.ends_with_huge_row() && chunk.loaded().change(chunk.len() - 1).1 < 0)
     }
 
     /// The earliest update's time, or [`Time::MAX`] if there is none.
@@ -128,7 +128,10 @@ impl Batch {
     /// The same updates at `time`, for the cost of copying their bytes. They must all have had one time.
     pub fn at_time(&self, time: Time) -> Self {
         assert!(self.is_empty() || self.min_time() == self.max_time(), "updates of several times might cancel");
-        Self::of(&self.schema, self.chunks().iter().map(|chunk| crate::chunk::with_time(chunk, time)).collect())
+        Self::of(
+            &self.schema,
+            self.chunks().iter().map(|chunk| crate::chunk::with_time(&chunk.loaded(), time)).collect(),
+        )
     }
 
     /// Its chunks in order, as batches that each end with the chunk that takes them to `size_bytes`.
@@ -163,7 +166,7 @@ impl Batch {
 
     /// The number of distinct keys, with one that spans chunks counted in each.
     pub fn keys(&self) -> usize {
-        self.chunks().iter().map(Chunk::keys).sum()
+        self.chunks().iter().map(|chunk| chunk.loaded().keys()).sum()
     }
 
     pub(crate) fn into_run(self, schema: &Schema) -> Run {

@@ -51,7 +51,7 @@ impl Builder {
         {
             self.flush(chunk.schema(), chunks);
         }
-        if is_whole { chunks.push(chunk.clone()) } else { chunk.unpack(rows, &mut self.rows) }
+        if is_whole { chunks.push(chunk.clone()) } else { chunk.loaded().unpack(rows, &mut self.rows) }
     }
 
     /// Makes a chunk of the rows that are waiting, if any are.

@@ -69,7 +69,7 @@ pub(crate) fn key_hashes_identify(schema: &Schema, keys: &Rows) -> bool {
 }
 
 /// One row, wherever it is kept.
-pub(crate) trait Row: Copy {
+pub(crate) trait Row: Sized {
     fn word(&self, lane: usize) -> u64;
     fn tail(&self, lane: usize) -> &[u8];
 

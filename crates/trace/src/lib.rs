@@ -48,7 +48,9 @@ mod tails;
 mod updates;
 
 pub use batch::Batch;
-pub use chunk::{Chunk, ChunkLoader, ChunkSource, ChunkSummary, Unreadable};
+pub use chunk::{
+    CacheStats, Chunk, ChunkCache, ChunkLoader, ChunkSource, ChunkSummary, Job, Unreadable, time_spent_reading,
+};
 pub use convert::hash_rows;
 pub use error::{Error, Result};
 pub use grouping::Grouping;
@@ -57,5 +59,5 @@ pub use probe::{Matches, Probe};
 pub use read::Read;
 pub use schema::{Column, Schema};
 pub use snapshot::{Compaction, Cursor, Snapshot};
-pub use spine::{CompactionMode, Spine, SpineStats};
+pub use spine::{CompactionMode, Movable, Move, Moved, Spine, SpineStats};
 pub use updates::{Times, Updates};

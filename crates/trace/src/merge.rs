@@ -60,6 +60,10 @@ impl Merge {
         [&self.merged].into_iter().chain(self.sweep.runs())
     }
 
+    pub(crate) fn runs_mut(&mut self) -> impl Iterator<Item = &mut Run> {
+        [&mut self.merged].into_iter().chain(self.sweep.runs_mut())
+    }
+
     pub(crate) fn merged(&self) -> &Run {
         &self.merged
     }

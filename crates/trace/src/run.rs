@@ -4,11 +4,11 @@
 
 use repr::{HashRange, Time};
 
-use crate::chunk::gallop;
+use crate::chunk::{Pin, gallop};
 use crate::hash::Row;
 use crate::rows::Rows;
 use crate::scratch::Scratch;
-use crate::{Chunk, Read, Schema};
+use crate::{Chunk, Moved, Read, Schema};
 use std::collections::VecDeque;
 use std::ops::{Add, Range};
 use std::sync::Arc;
@@ -25,15 +25,25 @@ pub(crate) struct Tally {
     pub overflowing: usize,
     /// Chunks that hold just one key hash.
     pub filled: usize,
-    /// Chunks that came from a file.
+    /// Chunks that came from a snapshot.
     pub stored: usize,
+    pub resident_bytes: usize,
+    /// Parts of `bytes`: in memory though it need not be; on disk; and on disk in a snapshot's file.
+    pub spillable_bytes: usize,
+    pub cold_bytes: usize,
+    pub borrowed_bytes: usize,
 }
 
 impl Tally {
-    fn of(chunk: &Chunk) -> Self {
+    pub fn of(chunk: &Chunk) -> Self {
+        let bytes_if = |is: bool| if is { chunk.size_bytes() } else { 0 };
         Self {
             updates: chunk.len(),
             bytes: chunk.size_bytes(),
+            resident_bytes: chunk.resident_bytes(),
+            spillable_bytes: bytes_if(chunk.is_spillable()),
+            cold_bytes: bytes_if(chunk.cold().is_some()),
+            borrowed_bytes: bytes_if(chunk.cold().is_some_and(|cold| cold.is_borrowed)),
             negatives: chunk.negatives(),
             negative_bytes: chunk.negative_bytes(),
             repeats: chunk.repeats(),
@@ -53,6 +63,10 @@ impl Tally {
             overflowing: with(self.overflowing, other.overflowing),
             stored: with(self.stored, other.stored),
             filled: with(self.filled, other.filled),
+            resident_bytes: with(self.resident_bytes, other.resident_bytes),
+            spillable_bytes: with(self.spillable_bytes, other.spillable_bytes),
+            cold_bytes: with(self.cold_bytes, other.cold_bytes),
+            borrowed_bytes: with(self.borrowed_bytes, other.borrowed_bytes),
         }
     }
 }
@@ -69,6 +83,8 @@ pub(crate) struct Run {
     /// Updates at the start of the first chunk, and at the end of the last, that are not part of the run.
     skipped: usize,
     trimmed: usize,
+    /// One for each of the first few chunks, which is a pin if the chunk is cold.
+    ahead: VecDeque<Option<Pin>>,
     /// Of the whole chunks.
     pub tally: Tally,
     /// Bounds on the times, which may be wider than they are.
@@ -81,6 +97,7 @@ impl Run {
         Self {
             skipped: 0,
             trimmed: 0,
+            ahead: VecDeque::new(),
             tally: chunks.iter().map(Tally::of).sum(),
             min_time: chunks.iter().map(Chunk::min_time).min().unwrap_or(Time::MAX),
             max_time: chunks.iter().map(Chunk::max_time).max().unwrap_or(Time::MIN),
@@ -124,6 +141,63 @@ impl Run {
         Arc::make_mut(&mut self.chunks).push_back(chunk);
     }
 
+    /// Has the cold chunks in about its first `bytes`, and at least the first two, read and kept until it leaves them.
+    pub fn read_ahead(&mut self, bytes: usize) {
+        let mut ahead_bytes: usize = self.chunks.range(..self.ahead.len()).map(Chunk::size_bytes).sum();
+        while let Some(chunk) = self.chunks.get(self.ahead.len())
+            && (ahead_bytes < bytes || self.ahead.len() < 2)
+        {
+            ahead_bytes += chunk.size_bytes();
+            self.ahead.push_back(chunk.read_ahead());
+        }
+    }
+
+    pub fn stop_reading_ahead(&mut self) {
+        self.ahead = VecDeque::new();
+    }
+
+    /// A run of just the chunks at `indexes`, which rise, with those that are cold loaded through the cache.
+    pub fn load(&self, indexes: &[usize]) -> Self {
+        let chunks = || indexes.iter().map(|&index| &self.chunks[index]);
+        let _pins = Vec::from_iter(chunks().enumerate().map(|(at, chunk)| chunk.read_for_probe(at == 0)));
+        let skipped = if indexes.first() == Some(&0) { self.skipped } else { 0 };
+        let trimmed = if indexes.last() == Some(&(self.chunks.len() - 1)) { self.trimmed } else { 0 };
+        Self { skipped, trimmed, ..Self::new(chunks().map(|chunk| chunk.loaded().into_owned()).collect()) }
+    }
+
+    /// Replaces those of the moved chunks that it has. Its updates stay the same.
+    pub fn replace(&mut self, moved: &Moved) {
+        let start = self.chunks.partition_point(|chunk| chunk.key_hashes().last < moved.key_hashes.first);
+        let end = self.chunks.partition_point(|chunk| chunk.key_hashes().first <= moved.key_hashes.last);
+        if !self.chunks.range(start..end).any(|chunk| moved.replacement(chunk).is_some()) {
+            return;
+        }
+        let len = self.len();
+        let chunks = Arc::make_mut(&mut self.chunks);
+        let mut rest = chunks.split_off(end);
+        for old in chunks.split_off(start) {
+            let new = moved.replacement(&old).unwrap_or(std::slice::from_ref(&old));
+            let others = self.tally.combine(Tally::of(&old), |all, old| all - old);
+            self.tally = new.iter().map(Tally::of).chain([others]).sum();
+            chunks.extend(new.iter().cloned());
+        }
+        chunks.append(&mut rest);
+        self.ahead.truncate(start);
+
+        // A chunk at either end may have been cut into some that the run has no part of.
+        let mut outside = Vec::new();
+        while let Some(chunk) = chunks.pop_front_if(|chunk| chunk.len() <= self.skipped) {
+            self.skipped -= chunk.len();
+            outside.push(chunk);
+        }
+        while let Some(chunk) = chunks.pop_back_if(|chunk| chunk.len() <= self.trimmed) {
+            self.trimmed -= chunk.len();
+            outside.push(chunk);
+        }
+        self.tally = self.tally.combine(outside.iter().map(Tally::of).sum(), |all, outside| all - outside);
+        assert_eq!(self.len(), len, "a move keeps every update");
+    }
+
     /// The part of the run in `range`, less any chunks that hold no time of `read`.
     pub fn within(&self, range: HashRange, read: &Read) -> Self {
         let first = self.chunks.partition_point(|chunk| chunk.key_hashes().last < range.first);
@@ -132,9 +206,12 @@ impl Run {
             if chunk.key_hashes().first > range.last {
                 break;
             }
+            if !read.overlaps(chunk.min_time(), chunk.max_time()) {
+                continue;
+            }
             let (own, asked) = (self.rows_of(index), chunk.rows_in(range));
             let rows = own.start.max(asked.start)..own.end.min(asked.end);
-            if !rows.is_empty() && read.overlaps(chunk.min_time(), chunk.max_time()) {
+            if !rows.is_empty() {
                 skipped = if chunks.is_empty() { rows.start } else { skipped };
                 trimmed = chunk.len() - rows.end;
                 chunks.push(chunk.clone());
@@ -180,13 +257,13 @@ impl Run {
     /// The update that is `offset` from the start, which must be less than the length.
     pub fn row(&self, offset: usize) -> impl Row + '_ {
         let (chunk, row) = self.locate(offset);
-        self.chunks[chunk].row(row)
+        self.chunks[chunk].loaded_row(row)
     }
 
     /// The key hash of [`Run::row`].
     pub fn key_hash_at(&self, offset: usize) -> u64 {
         let (chunk, row) = self.locate(offset);
-        self.chunks[chunk].key_hash_at(row)
+        self.chunks[chunk].loaded().key_hash_at(row)
     }
 
     /// The chunk that has the update at `offset`, and its row there.
@@ -202,7 +279,7 @@ impl Run {
     pub fn count_in_bytes(&self, most: usize, mut bytes: usize) -> usize {
         let mut count = 0;
         for (index, chunk) in self.chunks.iter().enumerate() {
-            let (rows, row_bytes) = (self.rows_of(index).len(), chunk.unshared_bytes().div_ceil(chunk.len()));
+            let (rows, row_bytes) = (self.rows_of(index).len(), chunk.loaded().unshared_bytes().div_ceil(chunk.len()));
             count += rows.min(bytes / row_bytes);
             if count >= most || rows > bytes / row_bytes {
                 break;
@@ -217,7 +294,7 @@ impl Run {
         let mut count = 0;
         for (index, chunk) in self.chunks.iter().enumerate() {
             let own = self.rows_of(index);
-            count += chunk.rows_through(key_hash).clamp(own.start, own.end) - own.start;
+            count += chunk.loaded().rows_through(key_hash).clamp(own.start, own.end) - own.start;
             if chunk.key_hashes().last > key_hash || count > most {
                 break;
             }
@@ -255,7 +332,7 @@ impl Run {
 
     /// The time and the count of the first update.
     pub fn first_change(&self) -> (Time, i64) {
-        self.chunks[0].change(self.skipped)
+        self.chunks[0].loaded().change(self.skipped)
     }
 
     /// Removes the first update.
@@ -272,7 +349,7 @@ impl Run {
         while count > 0 {
             let left = self.rows_of(0);
             let taken = count.min(left.len());
-            self.chunks[0].unpack(left.start..left.start + taken, rows);
+            self.chunks[0].loaded().unpack(left.start..left.start + taken, rows);
             (self.skipped, count) = (self.skipped + taken, count - taken);
             if taken == left.len() {
                 self.pop();
@@ -283,6 +360,7 @@ impl Run {
     /// Removes the first chunk.
     pub fn pop(&mut self) -> Option<Chunk> {
         let chunk = Arc::make_mut(&mut self.chunks).pop_front()?;
+        self.ahead.pop_front();
         self.tally = self.tally.combine(Tally::of(&chunk), |all, popped| all - popped);
         (self.skipped, self.trimmed) = (0, if self.is_empty() { 0 } else { self.trimmed });
         Some(chunk)

@@ -4,6 +4,7 @@
 //! of it as they pass, so a long read should drop the snapshot once it has its cursor.
 
 use crate::run::Run;
+use crate::spine::Heat;
 use crate::sweep::Sweep;
 use crate::{Batch, Chunk, Fuel, Probe, Read, Result, Schema, Updates};
 use arrow::array::ArrayRef;
@@ -16,13 +17,15 @@ pub struct Snapshot {
     pub(crate) schema: Schema,
     pub(crate) since: Time,
     pub(crate) runs: Vec<Run>,
+    /// That of its spine.
+    pub(crate) heat: Option<Heat>,
 }
 
 impl Snapshot {
     /// A snapshot of batches of `schema` that are in no spine.
     pub fn of(schema: &Schema, batches: impl IntoIterator<Item = Batch>) -> Self {
         let runs = batches.into_iter().map(|batch| batch.into_run(schema)).collect();
-        Self { schema: schema.clone(), since: Time::MIN, runs }
+        Self { schema: schema.clone(), since: Time::MIN, runs, heat: None }
     }
 
     /// The sum of two snapshots of one schema.
@@ -60,7 +63,7 @@ impl Snapshot {
 
     /// Each of the stored batches that `read` would go through, as a snapshot of its own. None is read or cut.
     pub fn each_run(&self, read: &Read) -> Vec<Snapshot> {
-        let alone = |run| Snapshot { schema: self.schema.clone(), since: self.since, runs: vec![run] };
+        let alone = |run| Snapshot { schema: self.schema.clone(), since: self.since, runs: vec![run], heat: None };
         self.runs_for(read).into_iter().map(alone).collect()
     }
 
@@ -108,6 +111,7 @@ impl Snapshot {
 
     /// Pairs each of `rows` keys with each update under it. They may be in any order, and repeat. NULL equals NULL.
     pub fn probe(&self, keys: &[ArrayRef], rows: usize, read: Read) -> Result<Probe> {
+        self.heat.iter().for_each(|heat| heat.add(rows));
         Probe::new(&self.schema, self.runs_for(&read), keys, rows, read)
     }
 

@@ -2,7 +2,7 @@
 //!
 //! A shard goes to its worker only when all of it has been read and verified, so a source that fails half-way leaves
 //! nothing behind. Where no disk within reach has all of a shard, loading says so and keeps trying: it never goes on
-//! without the data. Where the shards don't fit in memory, it says so and waits.
+//! without the data. What doesn't fit in memory goes to disk. Where it can't, loading says so and waits.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -17,13 +17,14 @@ use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use repr::{Generation, HashRange, HashRanges, Time};
 use store::{Entry, Extract, cover};
-use trace::Batch;
+use trace::{Batch, Chunk};
 
 use super::Replication;
 use super::SHARDS_AT_ONCE_A_WORKER;
 use super::supply::{self, HOLDINGS, READ, TIMEOUT};
 use crate::core::{LocalTopology, blocking};
 use crate::memory::Mark;
+use crate::memory::spill::Spill;
 
 /// Other nodes answer only once they too have entered the generation, so a gap is believed only after a while.
 const GRACE: Duration = Duration::from_secs(3);
@@ -89,7 +90,7 @@ async fn load_range(
     too_large: &(impl Fn(bool) + Sync),
 ) -> Result<(), String> {
     let generation = local_topology.topology.generation;
-    let (mut tables, floor) = (Tables::new(plan.clone()), oldest_needed(&local_topology.topology, plan));
+    let (mut tables, floor) = (Tables::new(core, plan.clone()), oldest_needed(&local_topology.topology, plan));
     make_room(core, too_large).await;
     for (source, extract) in find_extracts(core, local_topology, shard, range).await? {
         let mut entries = read(core, generation, &source, extract)?;
@@ -132,7 +133,7 @@ pub(super) async fn read_log(
     shard: &Shard,
     after: Time,
 ) -> Result<Tables, String> {
-    let mut tables = Tables::new(plan.clone());
+    let mut tables = Tables::new(core, plan.clone());
     let extracts = find_extracts(core, local_topology, shard, shard.range).await?;
     for (source, extract) in extracts.into_iter().filter(|(_, extract)| extract.through > after) {
         let extract = Extract { after: extract.after.max(after), ..extract };
@@ -198,24 +199,43 @@ async fn find_extracts(
 /// One shard's tables, as they are read.
 pub(super) struct Tables {
     plan: Arc<Plan>,
-    batches: Vec<(SpineId, Batch)>,
+    spill: Arc<Spill>,
+    /// The chunks of each, which may be none.
+    batches: Vec<(SpineId, Vec<Chunk>)>,
+    /// How many of them have ended. The rest are slices of one that has not.
+    ended_batches: usize,
     /// For each table, the time before which a snapshot has merged its history.
     since: BTreeMap<u64, Time>,
-    /// The chunks of a batch that has not ended yet.
-    unfinished: Vec<Bytes>,
-    undecoded: Vec<(SpineId, HashRanges, Vec<Bytes>)>,
+    undecoded: Vec<Undecoded>,
     undecoded_bytes: usize,
 }
 
+/// Some chunks of a batch.
+struct Undecoded {
+    spine: SpineId,
+    key_hashes: HashRanges,
+    chunks: Vec<Bytes>,
+    ends_batch: bool,
+}
+
 impl Tables {
-    fn new(plan: Arc<Plan>) -> Self {
-        let (batches, unfinished, undecoded) = Default::default();
-        Self { plan, batches, since: BTreeMap::new(), unfinished, undecoded, undecoded_bytes: 0 }
+    fn new(core: &Replication, plan: Arc<Plan>) -> Self {
+        Self {
+            plan,
+            spill: core.workers.spill.clone(),
+            batches: Vec::new(),
+            ended_batches: 0,
+            since: BTreeMap::new(),
+            undecoded: Vec::new(),
+            undecoded_bytes: 0,
+        }
     }
 
     /// Earlier times than `floor` need not be told apart.
     pub fn load_into(self, worker: &mut Worker, floor: Time) {
-        for (spine, batch) in self.batches {
+        for (spine, chunks) in self.batches.into_iter().take(self.ended_batches) {
+            let schema = self.plan.saved_schema(spine).expect("it was decoded with this schema");
+            let batch = Batch::from_stored(&schema, chunks).expect("its order has been checked");
             worker.load(spine, batch, self.since.get(&spine.0).map_or(floor, |since| floor.max(*since)));
         }
     }
@@ -227,15 +247,18 @@ impl Tables {
                 for (table, time) in since {
                     self.since.entry(table).and_modify(|latest| *latest = time.max(*latest)).or_insert(time);
                     // Even a table whose rows have all cancelled has lost its history.
-                    self.undecoded.push((SpineId(table), key_hashes.clone(), Vec::new()));
+                    let key_hashes = key_hashes.clone();
+                    self.undecoded.push(Undecoded {
+                        spine: SpineId(table),
+                        key_hashes,
+                        chunks: Vec::new(),
+                        ends_batch: true,
+                    });
                 }
             }
             Entry::Chunks { spine, key_hashes, chunks, last } => {
                 self.undecoded_bytes += chunks.iter().map(Bytes::len).sum::<usize>();
-                self.unfinished.extend(chunks);
-                if last {
-                    self.undecoded.push((SpineId(spine), key_hashes, std::mem::take(&mut self.unfinished)));
-                }
+                self.undecoded.push(Undecoded { spine: SpineId(spine), key_hashes, chunks, ends_batch: last });
             }
         }
         self.undecoded_bytes
@@ -243,11 +266,25 @@ impl Tables {
 
     fn decode(mut self) -> Result<Self, String> {
         self.undecoded_bytes = 0;
-        for (table, key_hashes, chunks) in self.undecoded.drain(..) {
+        for Undecoded { spine, key_hashes, chunks, ends_batch } in self.undecoded.drain(..) {
             // A table that has been dropped stays on the disk until the next base.
-            let Some(schema) = self.plan.saved_schema(table) else { continue };
-            let batch = Batch::decode(&schema, chunks).map_err(|error| error.to_string())?;
-            self.batches.extend(key_hashes.ranges().iter().map(|range| (table, batch.slice(*range))));
+            let Some(schema) = self.plan.saved_schema(spine) else { continue };
+            let decoded = Batch::decode(&schema, chunks).map_err(|error| error.to_string())?;
+            self.batches.resize(self.ended_batches + key_hashes.ranges().len(), (spine, Vec::new()));
+            for ((_, chunks), &range) in self.batches[self.ended_batches..].iter_mut().zip(key_hashes.ranges()) {
+                let slice = decoded.slice(range);
+                let seam = chunks.last().into_iter().chain(slice.chunks().first()).cloned().collect();
+                Batch::from_chunks(&schema, seam).map_err(|error| error.to_string())?;
+                chunks.extend_from_slice(slice.chunks());
+            }
+            if ends_batch {
+                self.ended_batches = self.batches.len();
+            }
+        }
+        if self.spill.is_short()
+            && let Err(error) = self.spill.make_cold(self.batches.iter_mut().flat_map(|(_, chunks)| chunks))
+        {
+            tracing::debug!(error = format!("{error:#}"), "a shard that is being loaded stays in memory");
         }
         Ok(self)
     }

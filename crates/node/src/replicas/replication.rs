@@ -184,13 +184,14 @@ impl Replication {
 
     /// Says how much more this node could take over.
     fn report_space(&self) {
-        // What the allocator keeps is given back before writes have to wait.
-        let used_bytes = self.memory.used_bytes().saturating_sub(heap::warm_bytes() as u64);
+        // What the allocator keeps is given back before writes have to wait, and rows go to disk.
+        let freeable_bytes = heap::warm_bytes() as u64 + self.workers.spill.spillable_bytes();
+        let used_bytes = self.memory.used_bytes().saturating_sub(freeable_bytes);
         let memory = Space { used_bytes, spare_bytes: self.memory.bytes_at(Mark::Inserts).saturating_sub(used_bytes) };
         let usage = self.disk_usage();
         let spare_bytes = usage.spare_bytes().saturating_sub(usage.reserve_bytes());
         let disk = Space { used_bytes: usage.log_bytes + usage.snapshot_bytes, spare_bytes };
-        self.control.set_space(memory, disk, self.workers.stored_bytes());
+        self.control.set_space(memory, disk, self.workers.spill.unspillable_bytes());
     }
 }
 

@@ -2,7 +2,8 @@
 //!
 //! A replica that is behind first gets what it lacks from the others, which costs less than computing the views again.
 //! Only the log since the last checkpoint is read. The snapshots' chunks go to the workers unread, and are then loaded in
-//! the background, or by whoever needs one first. Their memory counts from the start. If one turns out to be damaged, the
+//! the background, or by whoever needs one first. Their memory counts from the start. If they don't fit they stay cold.
+//! If one turns out to be damaged, the
 //! node throws away all that its workers have, and says that it is unfit. From then on it reads snapshots first, since
 //! each further piece of damage would cost another generation.
 
@@ -17,7 +18,7 @@ use futures::future::join_all;
 use futures::{StreamExt, stream};
 use repr::{HashRange, HashRanges, Time};
 use store::{Snapshot, StoredChunk};
-use trace::{ChunkLoader, ChunkSource};
+use trace::{ChunkCache, ChunkLoader, ChunkSource, ChunkSummary};
 
 use super::Replication;
 use super::checkpoint::{is_of_another_build, views_of};
@@ -113,12 +114,13 @@ async fn open(
     if is_of_another_build(chain.last()?) {
         tracing::info!(%range, "a shard's views were saved by another build, and are not used");
     }
-    if !core.memory.has_room(chain.iter().map(Snapshot::size_bytes).sum::<u64>() as usize, Mark::Inserts) {
+    let stays_cold = !core.workers.spill.has_room(chain.iter().map(Snapshot::size_bytes).sum());
+    if stays_cold && !has_room_for_huge_rows(core, &chain) {
         tracing::info!(%range, "a shard's snapshots don't fit in memory as they are, so only its tables are read");
         return None;
     }
     let owner = core.clone();
-    let snapshots = blocking(move || chain.iter().map(|snapshot| unread(&owner, snapshot)).collect()).await;
+    let snapshots = blocking(move || chain.iter().map(|snapshot| unread(&owner, snapshot, stays_cold)).collect()).await;
     if !needs_tables {
         return Some(((range, snapshots), None));
     }
@@ -153,14 +155,20 @@ async fn catch_up(core: &Replication, LocalTopology { topology, me, .. }: &Local
     }
 }
 
-fn unread(core: &Arc<Replication>, snapshot: &Snapshot) -> StoredSnapshot {
-    let source = |chunk: StoredChunk| -> Box<dyn ChunkSource> {
-        let _memory = core.memory.reserve(chunk.size_bytes());
-        Box::new(UnreadChunk { core: core.clone(), chunk, _memory })
+fn has_room_for_huge_rows(core: &Replication, chain: &[Snapshot]) -> bool {
+    let chunks = chain.iter().flat_map(Snapshot::batches).flat_map(|batch| batch.chunks);
+    let bytes: u64 = chunks.filter(|(summary, _)| !summary.can_be_cold()).map(|(_, chunk)| chunk.size_bytes()).sum();
+    bytes == 0 || core.memory.has_room(bytes as usize, Mark::Inserts)
+}
+
+fn unread(core: &Arc<Replication>, snapshot: &Snapshot, stays_cold: bool) -> StoredSnapshot {
+    let source = |summary: ChunkSummary, chunk: StoredChunk| -> Box<dyn ChunkSource> {
+        let memory = (!stays_cold || !summary.can_be_cold()).then(|| core.memory.reserve(chunk.size_bytes()));
+        Box::new(UnreadChunk { core: core.clone(), chunk, memory })
     };
     let batch = |store::StoredBatch { spine, chunks }| StoredBatch {
         spine,
-        chunks: chunks.into_iter().map(|(summary, chunk)| (summary, source(chunk))).collect(),
+        chunks: chunks.into_iter().map(|(summary, chunk)| (summary, source(summary, chunk))).collect(),
     };
     let store::Description { through, since, .. } = snapshot.description();
     let batches = snapshot.batches().map(batch).collect();
@@ -170,13 +178,17 @@ fn unread(core: &Arc<Replication>, snapshot: &Snapshot) -> StoredSnapshot {
 struct UnreadChunk {
     core: Arc<Replication>,
     chunk: StoredChunk,
-    _memory: Reservation,
+    /// `None` if it stays cold.
+    memory: Option<Reservation>,
 }
 
 impl ChunkSource for UnreadChunk {
     fn read(&self) -> Option<Bytes> {
-        // It has been reserved, so the step that needs it is not charged. A block that was refused would pass for damage.
-        heap::uncounted(|| self.chunk.read())
+        self.chunk.read()
+    }
+
+    fn cache(&self) -> Option<Arc<ChunkCache>> {
+        self.memory.is_none().then(|| self.core.workers.spill.cache.clone())
     }
 
     fn prefetch(&self) {
@@ -186,7 +198,7 @@ impl ChunkSource for UnreadChunk {
     fn report_unreadable(&self) {
         self.chunk.report_damage();
         self.core.workers.have_met_damage.store(true, Relaxed);
-        self.core.workers.have_lost_chunks.store(true, Relaxed);
+        self.core.workers.spill.have_lost_chunks.store(true, Relaxed);
     }
 }
 

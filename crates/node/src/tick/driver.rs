@@ -425,7 +425,7 @@ impl Driver {
             && have_lost_chunks
             && !std::mem::replace(&mut run.has_reported_lost_chunks, true)
         {
-            self.report_unfit("a snapshot that it took shards over from is damaged".into());
+            self.report_unfit("a file that holds some of its rows is damaged".into());
         }
     }
 }

@@ -73,7 +73,7 @@ pub fn begin(
     let members = Vec::from_iter(topology.members.iter().map(member));
     let (mesh, exchanges) = Mesh::start(&parts.network, generation, &members, parts.workers.waker());
 
-    let must_clear = parts.workers.have_lost_chunks.swap(false, Relaxed) || missed_ticks;
+    let must_clear = parts.workers.spill.have_lost_chunks.swap(false, Relaxed) || missed_ticks;
     for (worker, exchange) in exchanges.into_iter().enumerate() {
         let (routes, plan, start) = (routes.clone(), plan.clone(), topology.start);
         let ends = Vec::from_iter(topology.ends.times());

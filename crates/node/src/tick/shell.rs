@@ -234,7 +234,10 @@ impl Shell {
             return Event::Report(running.generation, Report::Trouble(Trouble::Unfit { reason }));
         }
         let workers = &self.parts.workers;
-        Event::Watch { oldest_step: workers.oldest_step(), have_lost_chunks: workers.have_lost_chunks.load(Relaxed) }
+        Event::Watch {
+            oldest_step: workers.oldest_step(),
+            have_lost_chunks: workers.spill.have_lost_chunks.load(Relaxed),
+        }
     }
 }
 

@@ -228,8 +228,7 @@ pub(super) fn parse(schema: &Schema, bytes: Bytes) -> Result<Chunk> {
         may_overflow: is_coded || bits + shift > 62 || (base as i64).unsigned_abs() >> 62 > 0,
     };
     let trie = Trie { bytes, lanes, entries }.into();
-    let shared = Shared { schema: schema.clone(), summary, trie, was_stored: false, source: None.into() };
-    let mut chunk = Chunk { key_hashes: HashRange::ALL, shared: Arc::new(shared) };
+    let mut chunk = Chunk::of(Shared { trie, ..Shared::unread(schema, summary) });
     chunk.key_hashes = HashRange::new(chunk.key_key_hash(0), chunk.key_key_hash(keys - 1));
     Arc::get_mut(&mut chunk.shared).expect("it has no clone yet").summary.key_hashes = chunk.key_hashes;
     Ok(chunk)

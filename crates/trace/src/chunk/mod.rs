@@ -6,12 +6,15 @@
 //! Where few entries would be saved a layer has one entry an update, and its offsets, which count up, take no space.
 //!
 //! A chunk's bytes are checked before anything reads them, so that no read can go out of bounds. They need not be in
-//! memory until then: see [`Chunk::stored`].
+//! memory until then ([`Chunk::stored`]), or stay there ([`cold`]).
 
+mod cold;
 mod format;
 mod stored;
 mod unpack;
 
+pub use cold::{CacheStats, ChunkCache, Job, time_spent_reading};
+pub(crate) use cold::{Cold, FILTER_BITS_PER_KEY, Pin, filter_hash};
 pub(crate) use format::{MAX_ROWS, encode, with_time};
 pub use stored::{ChunkLoader, ChunkSource, ChunkSummary, Unreadable};
 
@@ -23,7 +26,7 @@ use crate::{Read, Result, Schema, Updates, cancel, convert};
 use bytes::Bytes;
 use repr::{HashRange, Time};
 use std::fmt;
-use std::ops::Range;
+use std::ops::{Deref, Range};
 use std::sync::{Arc, Mutex, OnceLock};
 
 /// A larger row is not judged by its chunk's average. Few chunks of ordinary rows are as large, so few are looked into.
@@ -45,6 +48,15 @@ struct Shared {
     was_stored: bool,
     /// Where `trie` is to come from, until it has come.
     source: Mutex<Option<Box<dyn ChunkSource>>>,
+    /// If this is set, `trie` never is.
+    cold: Option<Box<Cold>>,
+}
+
+impl Shared {
+    fn unread(schema: &Schema, summary: ChunkSummary) -> Self {
+        let schema = schema.clone();
+        Self { schema, summary, trie: OnceLock::new(), was_stored: false, source: Mutex::new(None), cold: None }
+    }
 }
 
 struct Trie {
@@ -84,6 +96,15 @@ struct PackedLane {
 }
 
 impl Chunk {
+    fn of(shared: Shared) -> Self {
+        Self { key_hashes: shared.summary.key_hashes, shared: Arc::new(shared) }
+    }
+
+    /// The same for a chunk and its clones, and for no other that is alive.
+    pub(crate) fn address(&self) -> usize {
+        Arc::as_ptr(&self.shared).addr()
+    }
+
     /// Reads what [`Chunk::as_bytes`] gave, checking its checksum and all its bounds.
     pub fn decode(schema: &Schema, bytes: Bytes) -> Result<Self> {
         format::verify(&bytes)?;
@@ -93,7 +114,7 @@ impl Chunk {
 
     /// The chunk's bytes, without copying.
     pub fn as_bytes(&self) -> Bytes {
-        self.trie().bytes.clone()
+        self.loaded().trie().bytes.clone()
     }
 
     /// The columns of its updates.
@@ -135,7 +156,7 @@ impl Chunk {
 
     /// All updates, with the given columns or all of them.
     pub fn updates(&self, columns: Option<&[usize]>) -> Result<Updates> {
-        self.export(0..self.len(), &Read { columns: columns.map(Vec::from), ..Read::all() })
+        self.loaded().export(0..self.len(), &Read { columns: columns.map(Vec::from), ..Read::all() })
     }
 
     /// The updates in `range` as they are stored, but with the columns and the floor of `read`.
@@ -193,7 +214,7 @@ impl Chunk {
     /// Whether the last row is huge. No other can be, since a chunk ends with the row that fills it.
     #[inline]
     pub(crate) fn ends_with_huge_row(&self) -> bool {
-        self.size_bytes() > HUGE_ROW_BYTES && self.row(self.len() - 1).size_bytes(self.schema()) > HUGE_ROW_BYTES
+        self.size_bytes() > HUGE_ROW_BYTES && self.loaded_row(self.len() - 1).size_bytes(self.schema()) > HUGE_ROW_BYTES
     }
 
     /// The time and the count of one update.
@@ -204,7 +225,11 @@ impl Chunk {
 
     /// The updates whose key hashes are in `range`.
     pub(crate) fn rows_in(&self, range: HashRange) -> Range<usize> {
-        if range.covers(self.key_hashes) { 0..self.len() } else { self.key_rows(self.keys_in(range)) }
+        if range.covers(self.key_hashes) {
+            return 0..self.len();
+        }
+        let chunk = self.loaded();
+        chunk.key_rows(chunk.keys_in(range))
     }
 
     /// The number of updates at key hashes up to `key_hash`.
@@ -241,8 +266,12 @@ impl Chunk {
 
     #[inline]
     pub(crate) fn row(&self, row: usize) -> impl Row + '_ {
-        let entries = Layer::ALL.map(|layer| self.entry_of(layer, row, row * self.entries(layer) / self.len()));
-        Entries { chunk: self, entries }
+        Entries::at(self, row)
+    }
+
+    /// The same, of a chunk that may be cold.
+    pub(crate) fn loaded_row(&self, row: usize) -> impl Row + '_ {
+        Entries::at(self.loaded(), row)
     }
 
     #[inline(always)]
@@ -385,12 +414,20 @@ impl fmt::Debug for Chunk {
 
 /// One update, as its entry in each layer.
 #[derive(Clone, Copy)]
-struct Entries<'a> {
-    chunk: &'a Chunk,
+struct Entries<C> {
+    chunk: C,
     entries: [usize; 3],
 }
 
-impl Row for Entries<'_> {
+impl<C: Deref<Target = Chunk>> Entries<C> {
+    #[inline]
+    fn at(chunk: C, row: usize) -> Self {
+        let entries = Layer::ALL.map(|layer| chunk.entry_of(layer, row, row * chunk.entries(layer) / chunk.len()));
+        Self { chunk, entries }
+    }
+}
+
+impl<C: Deref<Target = Chunk>> Row for Entries<C> {
     #[inline(always)]
     fn word(&self, lane: usize) -> u64 {
         self.chunk.word(lane, self.entries[self.chunk.trie().lanes[lane].layer as usize])

@@ -4,12 +4,12 @@
 //! can take over any amount of data at a cost that follows the number of chunks. The first read of the bytes blocks
 //! until the source has given them. They are never believed unless they are whole and match the summary.
 
-use super::{Chunk, Shared, Trie, format};
+use super::{Chunk, ChunkCache, Cold, Shared, Trie, format};
 use crate::{Error, Result, Schema};
 use bytes::Bytes;
 use repr::{HashRange, Time};
 use serde::{Deserialize, Serialize};
-use std::sync::{Arc, Mutex, OnceLock, PoisonError, Weak};
+use std::sync::{Arc, Mutex, PoisonError, Weak};
 
 /// What is known of a chunk without its bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -33,12 +33,16 @@ impl ChunkSummary {
     }
 }
 
-/// Where one chunk's bytes are. It is dropped once it has given them, or the chunk is gone.
-pub trait ChunkSource: Send {
+/// Where one chunk's bytes are. It is dropped once the chunk keeps them, or is gone.
+pub trait ChunkSource: Send + Sync {
     /// The bytes, in an allocation of their own, unless they can't be read or their checksum is wrong.
     fn read(&self) -> Option<Bytes>;
     /// Says that they will soon be read.
-    fn prefetch(&self);
+    fn prefetch(&self) {}
+    /// If it names a cache, a chunk that can be cold does not keep its bytes.
+    fn cache(&self) -> Option<Arc<ChunkCache>> {
+        None
+    }
     /// Says that the chunk can't be had from here.
     fn report_unreadable(&self);
 }
@@ -64,9 +68,17 @@ impl Chunk {
         {
             return Err(Error::Damaged("its summary is impossible"));
         }
-        let source = Mutex::new(Some(source));
-        let shared = Shared { schema: schema.clone(), summary, trie: OnceLock::new(), was_stored: true, source };
-        Ok(Self { key_hashes, shared: Arc::new(shared) })
+        let mut shared = Shared { was_stored: true, ..Shared::unread(schema, summary) };
+        match source.cache().filter(|_| summary.can_be_cold()) {
+            Some(cache) => shared.cold.insert(Box::new(Cold::new(source, cache))).is_borrowed = true,
+            None => shared.source = Mutex::new(Some(source)),
+        }
+        Ok(Self::of(shared))
+    }
+
+    /// A cold chunk in the place of this one, whose bytes have been written to `source`.
+    pub fn spilled(&self, source: Box<dyn ChunkSource>, cache: &Arc<ChunkCache>) -> Self {
+        self.to_cold(Cold::new(source, cache.clone()))
     }
 
     pub fn summary(&self) -> ChunkSummary {
@@ -101,17 +113,25 @@ impl Shared {
     #[cold]
     #[inline(never)]
     pub(super) fn load_or_unwind(&self) -> &Trie {
+        assert!(self.cold.is_none(), "a cold chunk is read through `Chunk::loaded`");
         self.load().unwrap_or_else(|| std::panic::resume_unwind(Box::new(Unreadable)))
+    }
+
+    /// The chunk with its bytes, unless `source` can't give them, which it is then told.
+    pub(super) fn read_from(&self, source: &dyn ChunkSource) -> Option<Chunk> {
+        // Whoever happens to need it is not charged. A block that was refused would pass for damage.
+        let chunk = heap::uncounted(|| format::parse(&self.schema, source.read()?).ok());
+        let chunk = chunk.filter(|chunk| chunk.summary() == self.summary);
+        if chunk.is_none() {
+            source.report_unreadable();
+        }
+        chunk
     }
 
     fn load(&self) -> Option<&Trie> {
         let mut source = self.source.lock().unwrap_or_else(PoisonError::into_inner);
         if let Some(unread) = &*source {
-            let chunk = unread.read().and_then(|bytes| format::parse(&self.schema, bytes).ok());
-            let Some(chunk) = chunk.filter(|chunk| chunk.summary() == self.summary) else {
-                unread.report_unreadable();
-                return None;
-            };
+            let chunk = self.read_from(&**unread)?;
             let trie = Arc::into_inner(chunk.shared).and_then(|parsed| parsed.trie.into_inner());
             self.trie.get_or_init(|| trie.expect("a chunk that was just parsed is loaded, and has no clone"));
             *source = None;

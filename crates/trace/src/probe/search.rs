@@ -18,6 +18,8 @@ use std::ops::Range;
 const STRETCH: usize = 4096;
 /// Sweeping this many updates costs about as much as seeking one key among those that share its key hash.
 const UPDATES_PER_SEEK: usize = 256;
+/// What a stretch may ask for of all cold runs together. It is read at once, and kept until the stretch has been fetched.
+const STRETCH_COLD_BYTES: usize = 4 << 20;
 
 /// Some updates of one chunk that have one of the wanted key hashes.
 #[derive(Clone, Copy)]
@@ -34,9 +36,24 @@ impl Hit {
     }
 }
 
+/// One run, and what the current stretch has found in it.
+struct Searched {
+    whole: Run,
+    /// If the run has cold chunks, those of its chunks that the stretch asks for.
+    loaded: Option<Run>,
+    /// Those that have not been fetched. They are in `loaded`, if there is that.
+    hits: VecDeque<Hit>,
+}
+
+impl Searched {
+    fn run_and_hits(&mut self) -> (&Run, &mut VecDeque<Hit>) {
+        (self.loaded.as_ref().unwrap_or(&self.whole), &mut self.hits)
+    }
+}
+
 pub(super) struct Search {
-    /// Each run, by rising latest time, and its hits that have not been fetched.
-    runs: Vec<(Run, VecDeque<Hit>)>,
+    /// By rising latest time.
+    runs: Vec<Searched>,
     /// Distinct key hashes, in order.
     wanted: Vec<u64>,
     /// How many of `wanted` have been fetched.
@@ -49,7 +66,7 @@ pub(super) struct Search {
 impl Search {
     pub fn new(mut runs: Vec<Run>, keys: &Keys) -> Self {
         runs.sort_by_key(|run| (run.max_time, run.min_time));
-        let runs = runs.into_iter().map(|run| (run, VecDeque::new())).collect();
+        let runs = runs.into_iter().map(|whole| Searched { whole, loaded: None, hits: VecDeque::new() }).collect();
         let mut wanted = keys.key_hashes.clone();
         wanted.dedup();
         Self { runs, wanted, fetched: 0, weights: Vec::new(), finder: Finder::default() }
@@ -65,13 +82,14 @@ impl Search {
         if self.fetched < self.weights.len() {
             return;
         }
-        let stretch = self.fetched..self.wanted.len().min(self.fetched + STRETCH);
+        let stretch = self.fetched..self.fetched + self.next_stretch(read);
         self.weights.resize(stretch.end, 0);
         // Unless keys collide, they are numbered as the wanted key hashes are.
         let latest_after = latest_after.filter(|_| keys.key_hashes.len() == self.wanted.len());
         let mut known_from = vec![Time::MIN; stretch.len()];
         let (mut open, mut key_hashes) = (Vec::from_iter(stretch.clone()), self.wanted[stretch.clone()].to_vec());
-        for (run, hits) in self.runs.iter_mut().rev() {
+        for searched in self.runs.iter_mut().rev() {
+            let run = &searched.whole;
             if latest_after.is_some() {
                 let mut kept = 0;
                 for at in 0..open.len() {
@@ -81,6 +99,19 @@ impl Search {
                 open.truncate(kept);
                 key_hashes.truncate(kept);
             }
+            if run.tally.cold_bytes > 0 {
+                let mut indexes = Vec::new();
+                for (index, asked) in chunks_needed(run, read, &key_hashes) {
+                    // A hot key may fill any number of chunks, so it is left to a sweep.
+                    match is_inside_key(run, index) {
+                        true => self.weights[open[asked.start]] += WINDOW_ROWS + 1,
+                        false => indexes.push(index),
+                    }
+                }
+                searched.loaded = None;
+                searched.loaded = Some(run.load(&indexes));
+            }
+            let (run, hits) = searched.run_and_hits();
             let mut chunks = Vec::from_iter(chunks_asked(run, &key_hashes));
             chunks.iter().for_each(|(index, _)| run.chunks()[*index].prefetch_header());
             chunks.iter().for_each(|(index, _)| run.chunks()[*index].prefetch_lanes());
@@ -114,6 +145,22 @@ impl Search {
         }
     }
 
+    /// How many of the key hashes that are left to look for next: at least one.
+    fn next_stretch(&self, read: &Read) -> usize {
+        let mut key_hashes = &self.wanted[self.fetched..self.wanted.len().min(self.fetched + STRETCH)];
+        let cold_runs = || self.runs.iter().map(|searched| &searched.whole).filter(|run| run.tally.cold_bytes > 0);
+        let max_bytes = STRETCH_COLD_BYTES / cold_runs().count().max(1);
+        for run in cold_runs() {
+            let mut bytes = 0;
+            let beyond = chunks_needed(run, read, key_hashes).find(|&(index, _)| {
+                bytes += run.chunks()[index].size_bytes();
+                bytes > max_bytes
+            });
+            key_hashes = beyond.map_or(key_hashes, |(_, asked)| &key_hashes[..asked.end]);
+        }
+        key_hashes.len()
+    }
+
     /// Moves the updates of the next key hashes to `window`. If the very next has too many, returns sweeps over them.
     pub fn fetch(&mut self, read: &Read, keys: &Keys, window: &mut SortBuffer) -> VecDeque<Sweep> {
         let mut weight = 0;
@@ -123,13 +170,13 @@ impl Search {
         });
         let (fitting, key_hash) = (fitting.count(), self.wanted[self.fetched]);
         self.fetched += fitting.max(1);
-        for (run, hits) in self.runs.iter_mut().filter(|_| fitting > 0) {
+        for (run, hits) in self.runs.iter_mut().map(Searched::run_and_hits).filter(|_| fitting > 0) {
             let count = hits.partition_point(|hit| (hit.wanted as usize) < self.fetched);
             for hits in hits.make_contiguous()[..count].chunk_by(|a, b| a.chunk == b.chunk) {
                 run.chunks()[hits[0].chunk as usize].prefetch_all(hits[0].rows());
             }
         }
-        for (run, hits) in &mut self.runs {
+        for (run, hits) in self.runs.iter_mut().map(Searched::run_and_hits) {
             let count = hits.partition_point(|hit| (hit.wanted as usize) < self.fetched);
             if fitting > 0 {
                 unpack(run, &hits.make_contiguous()[..count], &mut window.rows);
@@ -142,8 +189,7 @@ impl Search {
 
     /// Sweeps, none of them done, over the updates at `key_hash`. If few keys are wanted, they pass over all other keys.
     fn sweeps_at(&self, key_hash: u64, read: &Read, keys: &Keys) -> VecDeque<Sweep> {
-        let runs =
-            Vec::from_iter(self.runs.iter().map(|(run, _)| run.within(HashRange::new(key_hash, key_hash), read)));
+        let runs = Vec::from_iter(self.runs.iter().map(|it| it.whole.within(HashRange::new(key_hash, key_hash), read)));
         let wanted = keys.at_key_hash(key_hash);
         let mut sweeps = if wanted.len() * UPDATES_PER_SEEK < runs.iter().map(Run::len).sum() {
             wanted.map(|key| Sweep::new(runs.iter().map(|run| run.with_key(&keys.row(key))))).collect()
@@ -153,6 +199,20 @@ impl Search {
         sweeps.retain(|sweep| !sweep.is_done());
         sweeps
     }
+}
+
+/// Whether a chunk holds only one key hash, which goes on in the next.
+fn is_inside_key(run: &Run, index: usize) -> bool {
+    let first = run.chunks()[index].key_hashes().first;
+    run.chunks().get(index + 1).is_some_and(|next| next.key_hashes().first == first)
+}
+
+/// Those of [`chunks_asked`] that can't be ruled out without reading them.
+fn chunks_needed(run: &Run, read: &Read, key_hashes: &[u64]) -> impl Iterator<Item = Asked> {
+    chunks_asked(run, key_hashes).filter(|(index, asked)| {
+        let chunk = &run.chunks()[*index];
+        read.overlaps(chunk.min_time(), chunk.max_time()) && chunk.may_have_any(&key_hashes[asked.clone()])
+    })
 }
 
 /// Each chunk of `run` whose bounds take in some of `key_hashes`, and which of `key_hashes` those are.

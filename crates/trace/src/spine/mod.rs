@@ -5,6 +5,7 @@
 
 mod garbage;
 mod policy;
+mod tiers;
 
 use crate::run::{Run, Tally};
 use crate::snapshot::chunks_through;
@@ -13,6 +14,8 @@ use garbage::Garbage;
 use policy::Choice;
 pub use policy::CompactionMode;
 use repr::{HashRanges, Time};
+pub(crate) use tiers::Heat;
+pub use tiers::{Movable, Move, Moved};
 
 /// A merge with less than this left never waits for a reader.
 const SMALL_MERGE_BYTES: usize = 1 << 20;
@@ -22,7 +25,13 @@ const SMALL_MERGE_BYTES: usize = 1 << 20;
 pub struct SpineStats {
     /// The sorted runs that a read goes through.
     pub batches: usize,
+    /// In memory or on disk.
     pub stored_bytes: usize,
+    /// The memory that it takes, and the part of that which could be on disk.
+    pub resident_bytes: usize,
+    pub spillable_bytes: usize,
+    /// The part of `stored_bytes` that is on disk.
+    pub cold_bytes: usize,
     pub stored_updates: usize,
     /// An estimate of `stored_bytes` once everything is consolidated.
     pub live_bytes: usize,
@@ -75,6 +84,7 @@ pub struct Spine {
     merged_updates: u64,
     /// No more than so many of the runs were inherited and are still unmerged.
     inherited_runs: usize,
+    heat: Heat,
 }
 
 impl Spine {
@@ -93,6 +103,7 @@ impl Spine {
             settled_at: None,
             merged_updates: 0,
             inherited_runs: 0,
+            heat: Heat::default(),
         }
     }
 
@@ -116,6 +127,7 @@ impl Spine {
 
     /// Promises that times up to `through` won't be popped.
     pub fn commit(&mut self, through: Time) {
+        self.heat.fade(self.committed.unwrap_or(through), through);
         self.committed = self.committed.max(Some(through));
         self.settled_at = self.settled_at.or(self.committed);
     }
@@ -203,7 +215,8 @@ impl Spine {
 
     /// The updates as they are now, uncommitted ones included.
     pub fn snapshot(&self) -> Snapshot {
-        Snapshot { schema: self.schema.clone(), since: self.since, runs: self.runs().cloned().collect() }
+        let runs = self.runs().cloned().collect();
+        Snapshot { schema: self.schema.clone(), since: self.since, runs, heat: Some(self.heat.clone()) }
     }
 
     /// Sizes, at a cost that follows the number of batches.
@@ -212,6 +225,9 @@ impl Spine {
         SpineStats {
             batches: self.runs().count(),
             stored_bytes: stored.bytes,
+            resident_bytes: stored.resident_bytes,
+            spillable_bytes: stored.spillable_bytes,
+            cold_bytes: stored.cold_bytes,
             stored_updates: self.runs().map(Run::len).sum(),
             live_bytes: stored.bytes - Garbage::expected(stored, self.settled).bytes,
             negative_updates: stored.negatives,
@@ -235,7 +251,8 @@ impl Spine {
         self.since.min(self.max_floor).min(self.committed.unwrap_or(Time::MIN))
     }
 
-    fn store(&mut self, run: Run, is_settled: bool) {
+    fn store(&mut self, mut run: Run, is_settled: bool) {
+        run.stop_reading_ahead();
         if !run.is_empty() {
             self.batches.push(Stored { run, is_settled });
         }

@@ -9,7 +9,8 @@
 //! - All old batches merge when enough of them looks like garbage, or when they have outgrown the largest of them.
 //!   Both are judged in updates and in bytes.
 //! - No estimate sees all garbage: a few outliers may widen every chunk, say. So they also merge for any gain at all
-//!   once the last such merge is far longer ago than it takes, and sooner if input has stopped.
+//!   once the last such merge is far longer ago than it takes, and sooner if input has stopped. Batches on
+//!   disk are not rewritten for less than an eighth.
 //!
 //! Each merge leaves fewer batches or a settled one, so without new input or a later `since` merging comes to an end.
 
@@ -38,6 +39,8 @@ const GARBAGE_PERCENT: usize = 40;
 const GROWN_PERCENT: usize = 66;
 /// Both of those under memory pressure, where merging more is the lesser evil.
 const PRESSED_GARBAGE_PERCENT: usize = 12;
+/// A spine with no more than this on disk merges as if it were in memory.
+const MAX_FREELY_REWRITTEN_BYTES: usize = 64 << 20;
 
 /// What merging should save.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -103,12 +106,13 @@ fn should_settle(spine: &Spine, old: &[usize], compaction_mode: CompactionMode) 
     let most_bytes = old.iter().map(|&index| spine.batches[index].run.tally.bytes).max().unwrap_or(0);
     // Insertions of rows that are there already are garbage too, and no chunk can tell.
     let grown = Garbage { updates: tally.updates - largest.run.tally.updates, bytes: tally.bytes - most_bytes };
-    let is_worth_it = match compaction_mode {
-        CompactionMode::Time => garbage.exceeds(GARBAGE_PERCENT, tally) || grown.exceeds(GROWN_PERCENT, tally),
-        CompactionMode::Memory | CompactionMode::LastBytes => {
-            garbage.exceeds(PRESSED_GARBAGE_PERCENT, tally) || grown.exceeds(PRESSED_GARBAGE_PERCENT, tally)
-        }
-    };
+    let gains_much = garbage.exceeds(GARBAGE_PERCENT, tally) || grown.exceeds(GROWN_PERCENT, tally);
+    let gains_some = garbage.exceeds(PRESSED_GARBAGE_PERCENT, tally) || grown.exceeds(PRESSED_GARBAGE_PERCENT, tally);
+    let is_on_disk = tally.cold_bytes > MAX_FREELY_REWRITTEN_BYTES;
+    if is_on_disk && !gains_some {
+        return false;
+    }
+    let is_worth_it = gains_much || (gains_some && compaction_mode != CompactionMode::Time && !is_on_disk);
     let has_waited = |since: Time, updates_per_ms: usize| {
         let work = tally.updates.max(tally.bytes / BYTES_PER_FUEL);
         spine.committed.unwrap_or(Time::MIN).0.saturating_sub(since.0) >= QUIET_MS + (work / updates_per_ms) as u64

@@ -34,7 +34,7 @@ impl RowHistory {
     /// Appends to `rows` the sums at the next few times, and returns how many updates that took from `runs`.
     pub fn take(&mut self, runs: &mut [Run], read: &Read, rows: &mut Rows) -> usize {
         let (_, first) = self.next_times(runs).next().expect("a history has updates");
-        let chunk = runs[first].chunks()[0].clone();
+        let chunk = runs[first].chunks()[0].loaded().into_owned();
         let row = runs[first].rows_of(0).start;
         let schema = chunk.schema();
         let updates_before: usize = self.counts.iter().sum();

@@ -25,6 +25,8 @@ pub(crate) const BYTES_PER_FUEL: usize = 32;
 const PASSING_FUEL: usize = 32;
 /// The most that the copies of a window's last row take. An ordinary row needs tens of thousands of updates to reach it.
 const MAX_COPIES_BYTES: usize = 4 << 20;
+/// Of all its cold runs together. It keeps a disk busy for a few milliseconds.
+const READ_AHEAD_BYTES: usize = 2 << 20;
 
 /// [`WINDOW_ROWS`], or fewer if they are very wide.
 pub(crate) fn window_rows(schema: &Schema) -> usize {
@@ -63,6 +65,17 @@ impl Sweep {
         &self.runs
     }
 
+    pub fn runs_mut(&mut self) -> &mut [Run] {
+        &mut self.runs
+    }
+
+    fn read_ahead(&mut self) {
+        let cold_bytes: usize = self.runs.iter().map(|run| run.tally.cold_bytes).sum();
+        for run in self.runs.iter_mut().filter(|run| run.tally.cold_bytes > 0) {
+            run.read_ahead(READ_AHEAD_BYTES / (cold_bytes / run.tally.cold_bytes));
+        }
+    }
+
     pub fn is_done(&self) -> bool {
         self.runs.is_empty()
     }
@@ -70,9 +83,10 @@ impl Sweep {
     /// Moves the next updates to `window`, and consolidates them. Returns how many it took from the runs.
     pub fn fill(&mut self, schema: &Schema, read: &Read, window: &mut SortBuffer) -> usize {
         window.reset(schema);
+        self.read_ahead();
         let taken = match self.history.take().map_or_else(|| self.plan_window(schema), Next::History) {
             Next::Rows(counts) => {
-                self.runs.iter().for_each(|run| run.chunks()[0].prefetch(run.rows_of(0).start));
+                self.runs.iter().for_each(|run| run.chunks()[0].loaded().prefetch(run.rows_of(0).start));
                 for (run, count) in self.runs.iter_mut().zip(counts) {
                     run.take(count, &mut window.rows);
                     window.end_run();
@@ -105,7 +119,10 @@ impl Sweep {
             && read.covers(run.min_time, run.max_time)
             && (run.min_time == run.max_time || read.floor <= run.min_time)
         {
-            let updates = run.chunks()[0].export(run.rows_of(0), read);
+            if run.tally.cold_bytes > 0 {
+                run.read_ahead(READ_AHEAD_BYTES);
+            }
+            let updates = run.chunks()[0].loaded().export(run.rows_of(0), read);
             run.pop();
             self.runs.retain(|run| !run.is_empty());
             return updates;

@@ -1,6 +1,7 @@
 //! Checks the crate from outside, against a plain map.
 
 mod batches;
+mod cold;
 mod damage;
 mod garbage;
 mod huge_rows;

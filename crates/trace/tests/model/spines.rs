@@ -1,5 +1,6 @@
 //! A spine reads like a map whatever is done to it, and its merges keep it small and come to an end.
 
+use crate::cold::Disk;
 use crate::reference::*;
 use arrow::array::{ArrayRef, AsArray, Int64Array};
 use arrow::datatypes::{DataType, Int64Type};
@@ -20,6 +21,10 @@ struct Pair {
     since: u64,
     committed: u64,
     now: u64,
+    /// If it is set, chunks are moved between memory and this.
+    disk: Option<Disk>,
+    /// A move that has been carried out, and not yet applied.
+    moved: Option<Moved>,
 }
 
 impl Pair {
@@ -54,6 +59,18 @@ impl Pair {
                 self.spine.retain(&kept);
                 self.map.retain(|(row, _), _| kept.contains(row.0));
             }
+        }
+    }
+
+    /// Applies the last move, which an action has followed, and some more, and carries out the next.
+    fn move_chunks(&mut self) {
+        let Some(disk) = &self.disk else { return };
+        let rng = &mut self.source.rng;
+        for _ in 0..rng.random_range(1..5) {
+            self.moved.take().inspect(|moved| self.spine.apply(moved));
+            let movable = if rng.random_ratio(1, 8) { Movable::Cold } else { Movable::Resident };
+            let planned = Move::plan([&self.spine].into_iter(), movable, 0, rng.random_range(0..1 << 20));
+            self.moved = planned.map(|it| if movable == Movable::Cold { it.to_memory() } else { disk.take(it) });
         }
     }
 
@@ -121,25 +138,36 @@ proptest! {
 
     #[test]
     fn a_spine_reads_like_a_map_after_any_pushes_merges_pops_and_cuts(seed: u64) {
-        let source = Source::new(seed);
-        let mut pair = Pair { spine: Spine::new(&source.schema), source, map: Map::new(), since: 0, committed: 0, now: 0 };
-        for step in 0..80 {
-            pair.act();
-            if step % 8 == 7 {
-                pair.check();
-            }
+        act_and_check(seed, None);
+    }
+
+    #[test]
+    fn so_it_does_while_its_chunks_move_to_disk_and_back(seed: u64) {
+        act_and_check(seed, Some(Disk::new(seed % 3 * 200_000, seed.is_multiple_of(2))));
+    }
+}
+
+fn act_and_check(seed: u64, disk: Option<Disk>) {
+    let source = Source::new(seed);
+    let spine = Spine::new(&source.schema);
+    let mut pair = Pair { spine, source, map: Map::new(), since: 0, committed: 0, now: 0, disk, moved: None };
+    for step in 0..80 {
+        pair.act();
+        pair.move_chunks();
+        if step % 8 == 7 {
+            pair.check();
         }
     }
 }
 
 #[test]
 fn where_rows_are_only_replaced_the_latest_update_tells_what_a_key_holds() {
-    for (seed, key_type) in [DataType::Int64, DataType::Utf8].iter().cycle().take(6).enumerate() {
+    for (seed, key_type) in [DataType::Int64, DataType::Utf8].iter().cycle().take(12).enumerate() {
         let schema =
             Schema::new(vec![Column::new(key_type.clone(), false)], numbers_schema().value().to_vec()).unwrap();
         let column = |numbers: Vec<i64>, of| arrow::compute::cast(&Int64Array::from(numbers), of).unwrap();
         let (mut rng, mut spine) = (StdRng::seed_from_u64(seed as u64), Spine::new(&schema));
-        let (keys, mut history) = ([3, 300, 6000][seed / 2], vec![BTreeMap::<i64, i64>::new()]);
+        let (keys, mut history) = ([3, 300, 6000][seed / 2 % 3], vec![BTreeMap::<i64, i64>::new()]);
         for time in 1..120 {
             let (mut rows, mut changes, share) = (history[time - 1].clone(), Vec::new(), rng.random::<f64>().powi(3));
             for key in 0..keys {
@@ -156,6 +184,9 @@ fn where_rows_are_only_replaced_the_latest_update_tells_what_a_key_holds() {
             spine.commit(Time(time as u64));
             spine.set_since(Time((time as u64).saturating_sub(rng.random_range(10..60))));
             spine.merge(Fuel(4000), CompactionMode::Time);
+            if seed >= 6 {
+                Disk::new(0, false).take_all(&mut spine);
+            }
 
             let at = rng.random_range(spine.since().0..time as u64 + 9).min(time as u64);
             let probe =

@@ -1,0 +1,60 @@
+//! Offers a worker's chunks for moves between memory and disk.
+//!
+//! A view that explodes, such as a join that lacks its condition, would fill the disk and stop all writes. So a view goes to
+//! disk only in proportion to the tables. The rest of it stays in memory, and if it outgrows that, it fails alone.
+
+use trace::{Movable, Move, Moved};
+
+use super::Worker;
+use crate::shards::Shards;
+
+/// An arrangement of a view may have on disk so many times the size of the worker's tables, and its allowance besides.
+const MAX_VIEW_BYTES_A_TABLE_BYTE: usize = 16;
+
+/// Where a worker's arrangements are.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Residence {
+    pub resident_bytes: usize,
+    /// The part of that which could be on disk.
+    pub spillable_bytes: usize,
+    pub cold_bytes: usize,
+}
+
+/// The sizes that a move goes by.
+#[derive(Clone, Copy, Debug)]
+pub struct MoveLimits {
+    /// A run with less to give is left alone.
+    pub min_bytes: usize,
+    pub max_bytes: usize,
+    /// What any arrangement may have on disk, however small the tables are.
+    pub allowance_bytes: usize,
+}
+
+impl Worker {
+    pub fn residence(&self) -> Residence {
+        let mut all = Residence::default();
+        for stats in self.arrangements.iter().flat_map(|(_, shards)| shards.spines_and_caches()).map(|it| it.stats()) {
+            all.resident_bytes += stats.resident_bytes;
+            all.spillable_bytes += stats.spillable_bytes;
+            all.cold_bytes += stats.cold_bytes;
+        }
+        all
+    }
+
+    /// The chunks of one kind that it is best to move next.
+    pub fn plan_move(&self, movable: Movable, limits: MoveLimits) -> Option<Move> {
+        let all = || self.arrangements.iter().map(|(_, shards)| shards);
+        let table_bytes: usize = all().filter(|it| it.program.is_table()).map(|it| it.stats().stored_bytes).sum();
+        let max_cold_bytes = MAX_VIEW_BYTES_A_TABLE_BYTE * table_bytes + limits.allowance_bytes;
+        let may_move = |shards: &&Shards| movable != Movable::Resident || shards.stats().cold_bytes < max_cold_bytes;
+        let spines = all().filter(may_move).flat_map(Shards::spines_and_caches);
+        Move::plan(spines, movable, limits.min_bytes, limits.max_bytes)
+    }
+
+    /// Takes in a move that has been carried out. It changes no update, and may come at any moment.
+    pub fn apply_move(&mut self, moved: &Moved) {
+        for id in self.arrangements.order() {
+            self.arrangements[id].spines_and_caches_mut().for_each(|spine| spine.apply(moved));
+        }
+    }
+}

@@ -1,0 +1,302 @@
+//! Keeps the workers' arrangements within their share of memory, by moving chunks to scratch files and back.
+//!
+//! Each worker has at most one move under way, on another thread, and goes on meanwhile. It waits for the move only if it
+//! makes chunks faster than the disk takes them. Scratch files never take the room that a full disk needs for deletes.
+//! If they can't be written, memory fills, and the marks of [`Memory`] slow and then refuse writes.
+//!
+//! A chunk that can't be read back costs the node all that its workers have. It then takes its shards over again.
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use anyhow::ensure;
+use bytes::Bytes;
+use dataflow::{MoveLimits, Residence, Worker};
+use store::{Folder, Scratch, ScratchChunk, Store};
+use tokio::sync::oneshot::{self, error::TryRecvError};
+use trace::{Chunk, ChunkCache, ChunkSource, Movable, Moved};
+
+use super::io_pool::IoPool;
+use super::{Mark, Memory};
+
+/// Of the memory that an empty node leaves. The rest is for the cache, ticks, checkpoints and statements.
+const RESIDENT_PERCENT: u64 = 40;
+const BUDGET_BYTES_A_CACHE_BYTE: u64 = 4;
+/// A flash disk needs about this many reads under way to reach its speed.
+const READ_THREADS: usize = 16;
+const MAX_MOVE_BYTES: u64 = 8 << 20;
+/// The size of a move, divided by the least that is worth a file.
+const MAX_TO_MIN_MOVE: u64 = 32;
+/// Weighing visits every run, so it is frequent only where it may lead to a move.
+const BUSY_WEIGHING_PERIOD: Duration = Duration::from_millis(5);
+const CALM_WEIGHING_PERIOD: Duration = Duration::from_millis(500);
+const RETRY_PERIOD: Duration = Duration::from_secs(1);
+
+/// What a node's workers share.
+pub struct Spill {
+    pub cache: Arc<ChunkCache>,
+    pub scratch: Arc<Scratch>,
+    /// Set once a chunk in the workers' spines can't be read from its file. They must then be cleared.
+    pub have_lost_chunks: AtomicBool,
+    memory: Arc<Memory>,
+    store: Store,
+    /// What the arrangements may have in memory.
+    budget_bytes: u64,
+    movers: Arc<IoPool>,
+    /// One for each worker.
+    weights: Box<[Weight]>,
+}
+
+#[derive(Default)]
+struct Weight {
+    resident_bytes: AtomicU64,
+    unspillable_bytes: AtomicU64,
+}
+
+impl Spill {
+    pub fn open(folder: &Folder, store: Store, memory: Arc<Memory>, workers: usize) -> store::Result<Arc<Self>> {
+        let budget_bytes = memory.usable_bytes() / 100 * RESIDENT_PERCENT;
+        let budget_bytes = host::simulator().and_then(host::Simulator::spill_budget_bytes).unwrap_or(budget_bytes);
+        let readers = IoPool::new("disk reader", READ_THREADS.max(2 * workers));
+        let movers = IoPool::new("disk writer", workers + 1);
+        Ok(Arc::new(Self {
+            cache: Arc::new(ChunkCache::new(budget_bytes / BUDGET_BYTES_A_CACHE_BYTE, readers.spawner())),
+            scratch: Scratch::open(folder, movers.spawner())?,
+            have_lost_chunks: AtomicBool::new(false),
+            memory,
+            store,
+            budget_bytes,
+            movers,
+            weights: (0..workers).map(|_| Weight::default()).collect(),
+        }))
+    }
+
+    /// The memory that the arrangements would take if all were on disk that can be, a moment ago.
+    pub fn unspillable_bytes(&self) -> u64 {
+        self.weights.iter().map(|weight| weight.unspillable_bytes.load(Relaxed)).sum()
+    }
+
+    pub fn spillable_bytes(&self) -> u64 {
+        self.resident_bytes().saturating_sub(self.unspillable_bytes())
+    }
+
+    fn resident_bytes(&self) -> u64 {
+        self.weights.iter().map(|weight| weight.resident_bytes.load(Relaxed)).sum()
+    }
+
+    /// Whether so much more could be taken over, and kept in memory.
+    pub fn has_room(&self, bytes: u64) -> bool {
+        self.resident_bytes() + self.memory.reserved_bytes.load(Relaxed) + bytes <= self.budget_bytes
+    }
+
+    /// Whether chunks that are in no spine yet should go to disk at once.
+    pub fn is_short(&self) -> bool {
+        self.memory.is_past(Mark::Tidy)
+    }
+
+    /// Puts cold chunks in the place of some that are in no spine yet. It blocks.
+    pub fn make_cold<'a>(self: &Arc<Self>, chunks: impl Iterator<Item = &'a mut Chunk>) -> anyhow::Result<()> {
+        let small = Vec::from_iter(chunks.filter(|chunk| chunk.is_spillable()));
+        let sources = self.write(&Vec::from_iter(small.iter().map(|chunk| chunk.as_bytes())))?;
+        small.into_iter().zip(sources).for_each(|(chunk, source)| *chunk = chunk.spilled(source, &self.cache));
+        Ok(())
+    }
+
+    fn write(self: &Arc<Self>, chunks: &[Bytes]) -> anyhow::Result<Vec<Box<dyn ChunkSource>>> {
+        let bytes = chunks.iter().map(|chunk| chunk.len() as u64).sum();
+        ensure!(self.store.usage()?.fits_views(bytes), "the disk is nearly full");
+        let source = |chunk| Box::new(Spilled { chunk, spill: self.clone() }) as Box<dyn ChunkSource>;
+        Ok(self.scratch.write(chunks)?.into_iter().map(source).collect())
+    }
+
+    fn limits(&self) -> MoveLimits {
+        let workers = self.weights.len() as u64;
+        let max_bytes = MAX_MOVE_BYTES.min(self.budget_bytes / workers / 16);
+        MoveLimits {
+            min_bytes: (max_bytes / MAX_TO_MIN_MOVE) as usize,
+            max_bytes: max_bytes as usize,
+            allowance_bytes: (self.memory.limit_bytes() / workers) as usize,
+        }
+    }
+}
+
+struct Spilled {
+    chunk: ScratchChunk,
+    spill: Arc<Spill>,
+}
+
+impl ChunkSource for Spilled {
+    fn read(&self) -> Option<Bytes> {
+        self.chunk.read()
+    }
+
+    fn report_unreadable(&self) {
+        self.spill.have_lost_chunks.store(true, Relaxed);
+    }
+}
+
+/// What to do next with one worker's chunks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Need {
+    /// The node is far over its budget, so the worker must wait for the disk.
+    SpillAndWait,
+    Spill,
+    /// There is so much room that what is loaded will stay.
+    Load,
+    Nothing,
+}
+
+impl Need {
+    /// A worker may have what the others leave, and never less than its share.
+    fn of(own_bytes: u64, all_bytes: u64, budget_bytes: u64, workers: u64) -> Self {
+        if all_bytes < budget_bytes / 2 {
+            Self::Load
+        } else if all_bytes <= budget_bytes || own_bytes <= budget_bytes / workers {
+            Self::Nothing
+        } else if all_bytes <= budget_bytes + budget_bytes / 8 {
+            Self::Spill
+        } else {
+            Self::SpillAndWait
+        }
+    }
+}
+
+/// One worker's moves.
+pub struct Mover {
+    spill: Arc<Spill>,
+    worker_index: usize,
+    wake_worker: Arc<dyn Fn() + Send + Sync>,
+    under_way: Option<oneshot::Receiver<anyhow::Result<Moved>>>,
+    residence: Residence,
+    weighed: Instant,
+    /// When a move last failed, unless one has succeeded since.
+    failed: Option<Instant>,
+    /// Whether the worker is over its budget, and can't spill.
+    pub is_stuck: bool,
+    /// How long the worker has waited for moves.
+    pub waited: Duration,
+}
+
+impl Mover {
+    pub fn new(spill: Arc<Spill>, worker_index: usize, wake_worker: impl Fn() + Send + Sync + 'static) -> Self {
+        Self {
+            spill,
+            worker_index,
+            wake_worker: Arc::new(wake_worker),
+            under_way: None,
+            residence: Residence::default(),
+            weighed: Instant::now(),
+            failed: None,
+            is_stuck: false,
+            waited: Duration::ZERO,
+        }
+    }
+
+    pub fn memory(&self) -> Arc<Memory> {
+        self.spill.memory.clone()
+    }
+
+    /// To be called before each of the worker's steps.
+    pub async fn tend(&mut self, worker: &mut Worker) {
+        let has_moved = self.finish_move(worker).await;
+        let is_busy = self.spill.memory.used_bytes() >= self.spill.budget_bytes || self.residence.cold_bytes > 0;
+        let period = if is_busy { BUSY_WEIGHING_PERIOD } else { CALM_WEIGHING_PERIOD };
+        if has_moved || self.weighed.elapsed() >= period {
+            self.weigh(worker);
+            if self.under_way.is_none() {
+                self.begin_move(worker);
+            }
+        }
+    }
+
+    fn weigh(&mut self, worker: &Worker) {
+        self.residence = worker.residence();
+        self.weighed = Instant::now();
+        let Residence { resident_bytes, spillable_bytes, .. } = self.residence;
+        let weight = &self.spill.weights[self.worker_index];
+        weight.resident_bytes.store(resident_bytes as u64, Relaxed);
+        weight.unspillable_bytes.store((resident_bytes - spillable_bytes) as u64, Relaxed);
+    }
+
+    fn need(&self) -> Need {
+        let Spill { budget_bytes, weights, .. } = &*self.spill;
+        Need::of(self.residence.resident_bytes as u64, self.spill.resident_bytes(), *budget_bytes, weights.len() as u64)
+    }
+
+    /// Says whether a move has ended well.
+    async fn finish_move(&mut self, worker: &mut Worker) -> bool {
+        let Some(mut under_way) = self.under_way.take() else { return false };
+        let outcome = match under_way.try_recv() {
+            Err(TryRecvError::Empty) if self.need() == Need::SpillAndWait => {
+                let began = Instant::now();
+                let outcome = under_way.await.ok();
+                self.waited += began.elapsed();
+                outcome
+            }
+            Err(TryRecvError::Empty) => {
+                self.under_way = Some(under_way);
+                return false;
+            }
+            outcome => outcome.ok(),
+        };
+        match outcome.unwrap_or_else(|| Err(anyhow::anyhow!("they can't be read"))) {
+            Ok(moved) => {
+                worker.apply_move(&moved);
+                self.failed = None;
+            }
+            Err(error) => {
+                if self.failed.replace(Instant::now()).is_none() {
+                    tracing::warn!(error = format!("{error:#}"), "rows can't be moved between memory and disk");
+                }
+            }
+        }
+        self.failed.is_none()
+    }
+
+    fn begin_move(&mut self, worker: &Worker) {
+        let need = self.need();
+        let must_spill = matches!(need, Need::Spill | Need::SpillAndWait);
+        let movable = match need {
+            Need::Spill | Need::SpillAndWait => Some(Movable::Resident),
+            // A takeover needs the disk more.
+            _ if self.residence.cold_bytes == 0 || worker.is_taking_over() => None,
+            Need::Load => Some(Movable::Cold),
+            Need::Nothing => Some(Movable::Borrowed),
+        };
+        let may_try = self.failed.is_none_or(|failed| failed.elapsed() >= RETRY_PERIOD);
+        let planned = movable.filter(|_| may_try).and_then(|movable| worker.plan_move(movable, self.spill.limits()));
+        self.is_stuck = must_spill && (planned.is_none() || self.failed.is_some());
+        let Some(planned) = planned else { return };
+
+        let (reply, under_way) = oneshot::channel();
+        self.under_way = Some(under_way);
+        let spill = self.spill.clone();
+        let carry_out = move || match need {
+            Need::Load => Ok(planned.to_memory()),
+            _ => planned.to_disk(&spill.cache, |chunks| spill.write(chunks)),
+        };
+        let wake_worker = self.wake_worker.clone();
+        self.spill.movers.spawn(Box::new(move || {
+            // A chunk that is unreadable has been reported by its source.
+            match catch_unwind(AssertUnwindSafe(carry_out)) {
+                Ok(outcome) => _ = reply.send(outcome),
+                Err(_) => drop(reply),
+            }
+            wake_worker();
+        }));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_worker_spills_only_what_it_has_beyond_its_share_of_a_node_that_is_over_its_budget() {
+        let need = |own_bytes, all_bytes| Need::of(own_bytes, all_bytes, 800, 4);
+        assert_eq!([need(700, 800), need(200, 2000), need(0, 399)], [Need::Nothing, Need::Nothing, Need::Load]);
+        assert_eq!([need(201, 801), need(201, 901)], [Need::Spill, Need::SpillAndWait]);
+    }
+}

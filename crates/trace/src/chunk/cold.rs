@@ -1,0 +1,250 @@
+//! Cold chunks: a summary in memory, and bytes on a disk that are read for each use.
+//!
+//! A cold chunk never holds its own bytes. [`Chunk::loaded`] gives a resident chunk with the same updates, which lives
+//! for as long as its user, a [`Pin`] or the [`ChunkCache`] keeps it. While it lives, nobody reads it again. A read may be
+//! started ahead on another thread. Whoever needs it waits for that read, or does it if it has not begun, so a
+//! busy or stopped pool of threads holds up no one.
+
+use std::borrow::Cow;
+use std::cell::Cell;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError, Weak};
+use std::time::{Duration, Instant};
+
+use fastbloom::BloomFilter;
+use quick_cache::Weighter;
+use quick_cache::unsync::Cache;
+
+use super::{Chunk, ChunkSource, ChunkSummary, Shared, Unreadable};
+
+/// A merge has a chunk of each input in memory at once, so larger ones would save nothing when it matters.
+const MAX_COLD_BYTES: u32 = 2 << 20;
+/// About what a source takes.
+const SOURCE_BYTES: usize = 96;
+/// One key in 120 that a chunk lacks then costs a read.
+pub(crate) const FILTER_BITS_PER_KEY: usize = 10;
+
+thread_local!(static WAITED: Cell<Duration> = const { Cell::new(Duration::ZERO) });
+
+/// How long the calling thread has spent on reading cold chunks, or waiting for them.
+pub fn time_spent_reading() -> Duration {
+    WAITED.get()
+}
+
+/// One read of a cold chunk. It gives `None` if the chunk is unreadable.
+type Load = OnceLock<Option<Chunk>>;
+
+/// Keeps a cold chunk in memory, from when its read ends.
+#[derive(Clone, Debug)]
+pub(crate) struct Pin {
+    load: Arc<Load>,
+    size_bytes: usize,
+}
+
+/// Work for another thread.
+pub type Job = Box<dyn FnOnce() + Send>;
+
+/// Keeps the cold chunks that probes use most. Merges and scans go past it.
+pub struct ChunkCache {
+    pins: Mutex<Cache<u64, Pin, BySize>>,
+    spawn: Box<dyn Fn(Job) + Send + Sync>,
+    next_id: AtomicU64,
+    hits: AtomicU64,
+    misses: AtomicU64,
+    read_bytes: AtomicU64,
+}
+
+#[derive(Clone)]
+struct BySize;
+
+impl Weighter<u64, Pin> for BySize {
+    fn weight(&self, _: &u64, pin: &Pin) -> u64 {
+        pin.size_bytes as u64
+    }
+}
+
+/// Counts since the cache was made.
+#[derive(Clone, Copy, Debug)]
+pub struct CacheStats {
+    /// Cold chunks that a probe found in memory, and those that it had to read.
+    pub hits: u64,
+    pub misses: u64,
+    /// By probes, merges and scans.
+    pub read_bytes: u64,
+}
+
+impl ChunkCache {
+    /// `spawn` may run a job at any time, or never.
+    pub fn new(capacity_bytes: u64, spawn: impl Fn(Job) + Send + Sync + 'static) -> Self {
+        Self {
+            pins: Mutex::new(Cache::with_weighter(capacity_bytes, BySize)),
+            spawn: Box::new(spawn),
+            next_id: AtomicU64::new(0),
+            hits: AtomicU64::new(0),
+            misses: AtomicU64::new(0),
+            read_bytes: AtomicU64::new(0),
+        }
+    }
+
+    pub fn stats(&self) -> CacheStats {
+        CacheStats {
+            hits: self.hits.load(Relaxed),
+            misses: self.misses.load(Relaxed),
+            read_bytes: self.read_bytes.load(Relaxed),
+        }
+    }
+
+    fn pins(&self) -> MutexGuard<'_, Cache<u64, Pin, BySize>> {
+        self.pins.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+/// What a cold chunk has in place of its bytes.
+pub(crate) struct Cold {
+    source: Box<dyn ChunkSource>,
+    cache: Arc<ChunkCache>,
+    /// Its key in the cache.
+    id: u64,
+    load: Mutex<Weak<Load>>,
+    /// Has all its key hashes, among others.
+    pub filter: Option<Arc<BloomFilter>>,
+    /// Whether its source is a file that has other uses, and that should not be kept for its sake.
+    pub is_borrowed: bool,
+}
+
+impl Cold {
+    pub fn new(source: Box<dyn ChunkSource>, cache: Arc<ChunkCache>) -> Self {
+        let id = cache.next_id.fetch_add(1, Relaxed);
+        Self { source, cache, id, load: Mutex::default(), filter: None, is_borrowed: false }
+    }
+
+    /// Also says whether it is the only pin, so that no read has been asked for.
+    fn pin(&self, size_bytes: usize) -> (Pin, bool) {
+        let mut current = self.load.lock().unwrap_or_else(PoisonError::into_inner);
+        if let Some(load) = current.upgrade() {
+            return (Pin { load, size_bytes }, false);
+        }
+        let load = Arc::default();
+        *current = Arc::downgrade(&load);
+        (Pin { load, size_bytes }, true)
+    }
+
+    fn keep_in_cache(&self, pin: &Pin) {
+        // A block that was refused would leave the cache half changed.
+        heap::uncounted(|| {
+            let mut pins = self.cache.pins();
+            if pins.get(&self.id).is_none() {
+                pins.insert(self.id, pin.clone());
+            }
+        });
+    }
+
+    fn read(&self, chunk: &Shared) -> Option<Chunk> {
+        self.cache.read_bytes.fetch_add(chunk.summary.encoded_bytes.into(), Relaxed);
+        chunk.read_from(&*self.source)
+    }
+}
+
+impl Drop for Cold {
+    fn drop(&mut self) {
+        self.cache.pins().remove(&self.id);
+    }
+}
+
+impl ChunkSummary {
+    /// Whether the chunk is small enough to be cold.
+    pub fn can_be_cold(&self) -> bool {
+        self.encoded_bytes <= MAX_COLD_BYTES
+    }
+}
+
+impl Chunk {
+    /// A cold chunk with the same updates.
+    pub(crate) fn to_cold(&self, cold: Cold) -> Self {
+        let unread = Shared::unread(self.schema(), self.summary());
+        Self::of(Shared { was_stored: self.was_stored(), cold: Some(Box::new(cold)), ..unread })
+    }
+
+    #[inline]
+    pub(crate) fn cold(&self) -> Option<&Cold> {
+        self.shared.cold.as_deref()
+    }
+
+    /// Whether it is in memory, and need not be.
+    pub fn is_spillable(&self) -> bool {
+        self.cold().is_none() && self.shared.summary.can_be_cold()
+    }
+
+    /// The memory that it takes.
+    pub(crate) fn resident_bytes(&self) -> usize {
+        let Some(cold) = self.cold() else { return self.size_bytes() };
+        let filter_bytes = if cold.filter.is_some() { self.len() * FILTER_BITS_PER_KEY / 8 } else { 0 };
+        size_of::<Self>() + size_of::<Shared>() + size_of::<Cold>() + SOURCE_BYTES + filter_bytes
+    }
+
+    /// False only if it has none of `key_hashes`. Nothing is read.
+    pub(crate) fn may_have_any(&self, key_hashes: &[u64]) -> bool {
+        let filter = self.cold().and_then(|cold| cold.filter.as_ref());
+        filter.is_none_or(|filter| key_hashes.iter().any(|&key_hash| filter.contains_hash(filter_hash(key_hash))))
+    }
+
+    /// Itself, or if it is cold a resident chunk with its updates. Unwinds with [`Unreadable`] if they can't be read.
+    #[inline]
+    pub(crate) fn loaded(&self) -> Cow<'_, Self> {
+        self.cold().map_or(Cow::Borrowed(self), |cold| Cow::Owned(self.wait_for(cold)))
+    }
+
+    #[cold]
+    fn wait_for(&self, cold: &Cold) -> Self {
+        let (pin, is_new) = cold.pin(self.size_bytes());
+        if is_new {
+            cold.keep_in_cache(&pin);
+        }
+        let loaded = pin.load.get().unwrap_or_else(|| {
+            let began = Instant::now();
+            let loaded = pin.load.get_or_init(|| cold.read(&self.shared));
+            WAITED.set(WAITED.get() + began.elapsed());
+            loaded
+        });
+        loaded.clone().unwrap_or_else(|| std::panic::resume_unwind(Box::new(Unreadable)))
+    }
+
+    /// If it is cold, has another thread read it.
+    pub(crate) fn read_ahead(&self) -> Option<Pin> {
+        let (pin, is_new) = self.cold()?.pin(self.size_bytes());
+        if is_new {
+            self.spawn_read(&pin);
+        }
+        Some(pin)
+    }
+
+    /// The same, through the cache. One that `is_needed_now` is left for the caller to read, which is quicker.
+    pub(crate) fn read_for_probe(&self, is_needed_now: bool) -> Option<Pin> {
+        let cold = self.cold()?;
+        let (pin, is_new) = cold.pin(self.size_bytes());
+        cold.keep_in_cache(&pin);
+        let count = if is_new { &cold.cache.misses } else { &cold.cache.hits };
+        count.fetch_add(1, Relaxed);
+        if is_new && !is_needed_now {
+            self.spawn_read(&pin);
+        }
+        Some(pin)
+    }
+
+    fn spawn_read(&self, pin: &Pin) {
+        let chunk = self.clone();
+        let load = Arc::downgrade(&pin.load);
+        let read = move || {
+            if let (Some(load), Some(cold)) = (load.upgrade(), chunk.cold()) {
+                load.get_or_init(|| cold.read(&chunk.shared));
+            }
+        };
+        let cold = self.cold().expect("only a cold chunk has a pin");
+        heap::uncounted(|| (cold.cache.spawn)(Box::new(read)));
+    }
+}
+
+/// The key hashes in one filter share their high bits, by which it would choose its first bit.
+pub(crate) fn filter_hash(key_hash: u64) -> u64 {
+    key_hash.wrapping_mul(0x9E37_79B9_7F4A_7C15)
+}

@@ -1,0 +1,125 @@
+//! A spine on disk takes little memory, reads only what it needs, and never believes damage.
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use arrow::array::{ArrayRef, Int64Array};
+use bytes::Bytes;
+use repr::Time;
+use trace::*;
+
+use crate::spines::{numbers, numbers_schema};
+
+pub struct Disk {
+    cache: Arc<ChunkCache>,
+    faults: Arc<Faults>,
+}
+
+#[derive(Default)]
+struct Faults {
+    is_damaged: AtomicBool,
+    was_reported: AtomicBool,
+}
+
+struct Written(Bytes, Arc<Faults>);
+
+impl ChunkSource for Written {
+    fn read(&self) -> Option<Bytes> {
+        Some(self.0.slice(usize::from(self.1.is_damaged.load(Relaxed))..))
+    }
+
+    fn report_unreadable(&self) {
+        self.1.was_reported.store(true, Relaxed);
+    }
+}
+
+impl Disk {
+    /// Reads that are asked for ahead are done at once, or else never.
+    pub fn new(cache_bytes: u64, reads_ahead: bool) -> Self {
+        let spawn = move |job: Job| {
+            if reads_ahead {
+                job();
+            }
+        };
+        Self { cache: Arc::new(ChunkCache::new(cache_bytes, spawn)), faults: Arc::default() }
+    }
+
+    pub fn take(&self, planned: Move) -> Moved {
+        let source = |bytes: &Bytes| Box::new(Written(bytes.clone(), self.faults.clone())) as Box<dyn ChunkSource>;
+        planned.to_disk(&self.cache, |chunks| Ok::<_, ()>(chunks.iter().map(source).collect())).unwrap()
+    }
+
+    pub fn take_all(&self, spine: &mut Spine) {
+        while let Some(planned) = Move::plan([&*spine].into_iter(), Movable::Resident, 0, 1 << 20) {
+            spine.apply(&self.take(planned));
+        }
+    }
+}
+
+fn spine_of(rows: i64) -> Spine {
+    let mut spine = Spine::new(&numbers_schema());
+    spine.push(numbers(0..rows, |id| id, 1, 1));
+    spine
+}
+
+fn count(spine: &Spine) -> usize {
+    spine.snapshot().read(Read::contents(Time(9))).map(|updates| updates.unwrap().len()).sum()
+}
+
+fn count_under(spine: &Spine, keys: std::ops::Range<i64>) -> usize {
+    let keys: ArrayRef = Arc::new(Int64Array::from_iter_values(keys));
+    let probe = spine.snapshot().probe(std::slice::from_ref(&keys), keys.len(), Read::contents(Time(9)));
+    probe.unwrap().map(|matches| matches.unwrap().probes.len()).sum()
+}
+
+#[test]
+fn a_scan_and_a_merge_each_read_every_chunk_once_though_there_is_no_cache() {
+    let (mut spine, disk) = (spine_of(300_000), Disk::new(0, true));
+    spine.push(numbers(0..200_000, |id| id, 2, -1));
+    disk.take_all(&mut spine);
+    let SpineStats { stored_bytes, resident_bytes, .. } = spine.stats();
+    assert!(resident_bytes < stored_bytes / 30);
+    assert_eq!(count(&spine), 100_000);
+    assert!(disk.cache.stats().read_bytes <= stored_bytes as u64);
+    spine.commit(Time(2));
+    spine.set_since(Time(2));
+    while spine.merge(Fuel(10_000), CompactionMode::Time) {}
+    assert_eq!(spine.stats().stored_updates, 100_000);
+    assert!(disk.cache.stats().read_bytes <= 2 * stored_bytes as u64);
+}
+
+#[test]
+fn a_lookup_reads_one_chunk_however_many_small_runs_are_cold_and_none_the_second_time() {
+    let (mut spine, disk) = (spine_of(1_000_000), Disk::new(64 << 20, true));
+    (1..8).for_each(|run| spine.push(numbers(-run * 50_000..(1 - run) * 50_000, |id| id, 2, 1)));
+    assert_eq!(count_under(&spine, -500..500), 1000);
+    disk.take_all(&mut spine);
+    let look_up = || (0..20).for_each(|key| assert_eq!(count_under(&spine, key..key + 1), 1));
+    look_up();
+    let first = disk.cache.stats();
+    assert!(first.hits + first.misses < 26, "{first:?}");
+    look_up();
+    assert_eq!(disk.cache.stats().misses, first.misses);
+}
+
+#[test]
+fn a_small_spine_that_nobody_probes_goes_to_disk_before_a_large_one_that_is_probed() {
+    let (mut probed, mut idle) = (spine_of(400_000), spine_of(50_000));
+    count_under(&probed, 0..100);
+    let moved = Disk::new(0, false).take(Move::plan([&probed, &idle].into_iter(), Movable::Resident, 0, 1).unwrap());
+    probed.apply(&moved);
+    idle.apply(&moved);
+    assert!(probed.stats().cold_bytes == 0 && idle.stats().cold_bytes > 0);
+}
+
+#[test]
+fn a_damaged_chunk_is_reported_and_gives_no_answer() {
+    for read in [count, |spine: &Spine| count_under(spine, 0..1)] {
+        let (mut spine, disk) = (spine_of(10_000), Disk::new(1 << 20, true));
+        disk.take_all(&mut spine);
+        disk.faults.is_damaged.store(true, Relaxed);
+        assert!(catch_unwind(AssertUnwindSafe(|| read(&spine))).unwrap_err().is::<Unreadable>());
+        assert!(disk.faults.was_reported.load(Relaxed));
+    }
+}
