@@ -12,7 +12,7 @@ import pyarrow as pa
 import pyarrow.flight as flight
 import pytest
 from harness import Producer, Subscriber, eventually, expect_status, read
-from harness.faults import fill_disk, with_quota
+from harness.faults import fill_disk, with_quota, without_scratch
 from harness.network import in_namespace, shell
 from harness.scales import MIB, resident_bytes
 
@@ -69,7 +69,9 @@ def gets_out_by_deleting(cluster, resource):
 
 
 def test_deleting_is_a_way_out_of_full_memory(start_small):
-    gets_out_by_deleting(start_small(2), "memory")
+    cluster = start_small(2)
+    without_scratch(*cluster.nodes)
+    gets_out_by_deleting(cluster, "memory")
 
 
 def test_drop_is_a_way_out_of_a_recovery_that_does_not_fit(start_cluster):

@@ -139,6 +139,12 @@ def with_failing_snapshots_switch(node):
     return switch
 
 
+def without_scratch(*nodes):
+    """The nodes can then move no rows to disk, as if it had no room for them, so their memory fills."""
+    for node in nodes:
+        (node.dir / "scratch").touch()
+
+
 def fill_disk(*nodes):
     """As another program would. The nodes stand still meanwhile, or the room that they give up could be taken too."""
     for node in nodes:

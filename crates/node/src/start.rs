@@ -60,7 +60,7 @@ pub async fn start(config: Config) -> Result<Arc<Parts>> {
     let (reports, heard) = mpsc::unbounded_channel();
     let reporting = reports.clone();
     let report = move |generation, event| _ = reporting.send((generation, Report::Worker(event)));
-    let spill = Spill::open(&folder, store.clone(), memory.clone(), config.workers.max(1)).map_err(fatal)?;
+    let spill = Spill::open(&folder, store.clone(), memory.clone(), config.workers.max(1));
     let workers = Arc::new(Workers::start(config.workers.max(1), &memory, spill, report).map_err(fatal)?);
     let core = Arc::new(Core::new(control));
     let replication = Replication::start(&core, network.clone(), workers.clone(), memory.clone(), folder, store);

@@ -95,6 +95,13 @@ pub struct NodeStatus {
     pub resident_bytes: u64,
     pub memory_limit_bytes: Option<u64>,
     pub disk_bytes: u64,
+    /// The part of that which holds rows that don't fit in memory.
+    pub scratch_bytes: u64,
+    /// Chunks on disk that probes have found in the cache, and those that they have had to read.
+    pub cache_hits: u64,
+    pub cache_misses: u64,
+    /// What probes, merges and scans have read of such chunks.
+    pub cold_read_bytes: u64,
     /// Input that is admitted and not yet acknowledged.
     pub queued_bytes: u64,
     /// Updates acknowledged by this node since its process started.
@@ -119,6 +126,8 @@ pub struct WorkerStatus {
     /// Whether it was too busy to answer. Its figures are then the last that it gave, if it has given any.
     pub late: bool,
     pub stored_bytes: u64,
+    /// The part of that which is on disk, and not in memory.
+    pub cold_bytes: u64,
     pub stored_updates: u64,
     /// The most CPU time that one step has taken.
     pub longest_step_ms: f64,
@@ -130,6 +139,8 @@ pub struct WorkerStatus {
     pub cpu_share: f64,
     /// The share of that time in which it had work. Where this is the higher, it was waiting for a core.
     pub busy_share: f64,
+    /// The share of that time in which it waited for rows to be read from disk, or written there.
+    pub disk_wait_share: f64,
     /// How many times an index or view could not be taken over in full, since the process started. The log says why.
     pub recomputations: u64,
     pub arrangements: Vec<ArrangementStatus>,
@@ -143,6 +154,7 @@ pub struct ArrangementStatus {
     /// The table, view or index whose rows these are, if they are not a step on the way to one.
     pub relation: Option<String>,
     pub stored_bytes: u64,
+    pub cold_bytes: u64,
     pub stored_updates: u64,
     pub live_bytes: u64,
     /// Stored updates with a negative count, most of which are about to cancel.
@@ -215,7 +227,11 @@ impl Parts {
             measurements,
             resident_bytes: resident_bytes(),
             memory_limit_bytes: Some(self.memory.limit_bytes()),
-            disk_bytes: disk.log_bytes + disk.snapshot_bytes,
+            disk_bytes: disk.log_bytes + disk.snapshot_bytes + self.workers.spill.scratch.size_bytes(),
+            scratch_bytes: self.workers.spill.scratch.size_bytes(),
+            cache_hits: cache.hits,
+            cache_misses: cache.misses,
+            cold_read_bytes: cache.read_bytes,
             queued_bytes: admission.queued_bytes(),
             acknowledged_updates: admission.acknowledged_updates,
             ticks: self.meters.ticks.load(Relaxed),
@@ -391,6 +407,7 @@ fn worker_status(worker_state: &WorkerState, catalog: &Catalog) -> WorkerStatus 
         id: stats.id.to_string(),
         relation: names.get(&stats.id).map(|name| name.to_string()),
         stored_bytes: stats.spines.stored_bytes as u64,
+        cold_bytes: stats.spines.cold_bytes as u64,
         stored_updates: stats.spines.stored_updates as u64,
         live_bytes: stats.spines.live_bytes as u64,
         negative_updates: stats.spines.negative_updates as u64,
@@ -409,6 +426,8 @@ fn worker_status(worker_state: &WorkerState, catalog: &Catalog) -> WorkerStatus 
         late: false,
         cpu_share,
         busy_share,
+        disk_wait_share: worker_state.disk_waits.shares().0,
+        cold_bytes: arrangements.iter().map(|arrangement| arrangement.cold_bytes).sum(),
         recomputations: worker_state.recomputations,
         stored_bytes: arrangements.iter().map(|arrangement| arrangement.stored_bytes).sum(),
         stored_updates: arrangements.iter().map(|arrangement| arrangement.stored_updates).sum(),

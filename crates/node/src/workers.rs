@@ -35,8 +35,8 @@ pub struct WorkerState {
     pub effort: Effort,
     /// How many times a generation has begun by computing some of an index or view from its inputs' rows.
     pub recomputations: u64,
-    /// How long it has waited for cold chunks to be read, or for resident ones to be written.
-    pub disk_wait: Duration,
+    /// Its waits for cold chunks to be read, or for resident ones to be written.
+    pub disk_waits: Effort,
     /// Whether it should move chunks to disk, and can't.
     cannot_spill: bool,
     readers: Vec<WaitingReader>,
@@ -329,6 +329,7 @@ async fn run(
     let mut worker_state = WorkerState { worker, ..WorkerState::default() };
     loop {
         let (before, began) = (thread_cpu_time(), Instant::now());
+        let waited_before = mover.waited + trace::time_spent_reading();
         wake.is_pending.store(false, Relaxed);
         *under_way.lock() = Some(StepUnderWay { began, relation: None });
         loop {
@@ -341,7 +342,6 @@ async fn run(
         worker_state.answer_readers();
         mover.tend(&mut worker_state.worker).await;
         worker_state.cannot_spill = mover.is_stuck;
-        worker_state.disk_wait = mover.waited + trace::time_spent_reading();
         before_step(&mut worker_state);
         let step = worker_state
             .unless_unreadable(|worker_state| turns::in_turn(&memory, || worker_state.worker.step()))
@@ -359,6 +359,7 @@ async fn run(
         let cpu = thread_cpu_time().saturating_sub(before);
         worker_state.longest_step = worker_state.longest_step.max(cpu);
         worker_state.effort.add(began, cpu);
+        worker_state.disk_waits.add(began, mover.waited + trace::time_spent_reading() - waited_before);
         if step == Step::Idle {
             *under_way.lock() = None;
             heap::tidy_this_thread();

@@ -41,14 +41,15 @@ pub struct ScratchChunk {
 
 impl Scratch {
     /// Deletes what an earlier process left. Later deletions are given to `spawn`, so that dropping a chunk never blocks.
-    pub fn open(folder: &Folder, spawn: impl Fn(trace::Job) + Send + Sync + 'static) -> Result<Arc<Self>> {
+    pub fn open(folder: &Folder, spawn: impl Fn(trace::Job) + Send + Sync + 'static) -> Arc<Self> {
         let directory = folder.path().join(DIRECTORY);
-        match fs::remove_dir_all(&directory) {
-            Err(error) if error.kind() != ErrorKind::NotFound => return Err(during("delete", &directory)(error)),
-            _ => {}
+        if let Err(error) = fs::remove_dir_all(&directory)
+            && error.kind() != ErrorKind::NotFound
+        {
+            tracing::warn!(path = %directory.display(), %error, "old scratch files can't be deleted");
         }
         let spawn = Box::new(spawn);
-        Ok(Arc::new(Self { directory, next_number: AtomicU64::new(0), size_bytes: AtomicU64::new(0), spawn }))
+        Arc::new(Self { directory, next_number: AtomicU64::new(0), size_bytes: AtomicU64::new(0), spawn })
     }
 
     /// Of all its files.
@@ -114,7 +115,7 @@ mod tests {
     fn a_file_goes_with_its_last_chunk_and_a_damaged_chunk_is_not_believed() {
         let directory = tempfile::tempdir().unwrap();
         let folder = Folder::open(directory.path()).unwrap();
-        let scratch = Scratch::open(&folder, |job| job()).unwrap();
+        let scratch = Scratch::open(&folder, |job| job());
         let written = [Bytes::from(vec![1; 5000]), Bytes::from(vec![2; 9000])];
         let mut chunks = scratch.write(&written).unwrap();
         assert_eq!(Vec::from_iter(chunks.iter().flat_map(ScratchChunk::read)), written);
@@ -132,9 +133,9 @@ mod tests {
     fn a_start_deletes_the_files_of_the_last_process() {
         let directory = tempfile::tempdir().unwrap();
         let folder = Folder::open(directory.path()).unwrap();
-        drop(Scratch::open(&folder, drop).unwrap().write(&[Bytes::from_static(b"left")]));
+        drop(Scratch::open(&folder, drop).write(&[Bytes::from_static(b"left")]));
         assert_eq!(files(&folder).len(), 1);
-        Scratch::open(&folder, drop).unwrap();
+        Scratch::open(&folder, drop);
         assert_eq!(files(&folder).len(), 0);
     }
 }

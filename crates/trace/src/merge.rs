@@ -50,9 +50,14 @@ impl Merge {
         self.sweep.runs().iter().map(Run::len).sum()
     }
 
-    /// The size of the inputs whose next chunk someone else has too, so that merging it would not free it.
+    /// The size of the inputs whose next chunk is cold, or shared with someone else, so that merging it would free no memory.
     pub(crate) fn shared_bytes(&self) -> usize {
-        self.sweep.runs().iter().filter(|run| run.is_shared()).map(|run| run.tally.bytes).sum()
+        self.sweep
+            .runs()
+            .iter()
+            .filter(|run| run.is_shared() || run.chunks()[0].cold().is_some())
+            .map(|run| run.tally.bytes)
+            .sum()
     }
 
     /// Runs that hold each of the merge's updates once.

@@ -56,21 +56,21 @@ struct Weight {
 }
 
 impl Spill {
-    pub fn open(folder: &Folder, store: Store, memory: Arc<Memory>, workers: usize) -> store::Result<Arc<Self>> {
+    pub fn open(folder: &Folder, store: Store, memory: Arc<Memory>, workers: usize) -> Arc<Self> {
         let budget_bytes = memory.usable_bytes() / 100 * RESIDENT_PERCENT;
         let budget_bytes = host::simulator().and_then(host::Simulator::spill_budget_bytes).unwrap_or(budget_bytes);
         let readers = IoPool::new("disk reader", READ_THREADS.max(2 * workers));
         let movers = IoPool::new("disk writer", workers + 1);
-        Ok(Arc::new(Self {
+        Arc::new(Self {
             cache: Arc::new(ChunkCache::new(budget_bytes / BUDGET_BYTES_A_CACHE_BYTE, readers.spawner())),
-            scratch: Scratch::open(folder, movers.spawner())?,
+            scratch: Scratch::open(folder, movers.spawner()),
             have_lost_chunks: AtomicBool::new(false),
             memory,
             store,
             budget_bytes,
             movers,
             weights: (0..workers).map(|_| Weight::default()).collect(),
-        }))
+        })
     }
 
     /// The memory that the arrangements would take if all were on disk that can be, a moment ago.

@@ -49,7 +49,7 @@ pub enum CompactionMode {
     Time,
     /// Several times the work is spent to leave little garbage.
     Memory,
-    /// The same, and a large merge waits while a reader has its inputs, since it would double them and free nothing.
+    /// The same, and a large merge waits while its inputs are on disk or a reader has them, since it would free nothing.
     LastBytes,
 }
 

@@ -1,0 +1,118 @@
+"""Tables and views that are larger than memory: every answer is right, through failures, and no node passes its limit."""
+
+import numpy as np
+import pytest
+from harness import Producer, Subscriber, eventually
+from harness.scales import MIB
+
+LIMIT_MIB = 320
+BATCH_ROWS = 50_000
+PAYLOAD = "abcdefgh"
+GROUPS = 1000
+# A batch takes about 3.3 MiB.
+COLUMNS = ", ".join(f"{name} BIGINT NOT NULL" for name in PAYLOAD)
+TABLE = f"CREATE TABLE t (id BIGINT PRIMARY KEY, g BIGINT NOT NULL, {COLUMNS})"
+DIGEST = "SELECT count(*), sum(a % 1000), sum(h % 1000) FROM {}"
+
+
+@pytest.fixture
+def start_small(start_cluster):
+    clusters = []
+
+    def start(nodes):
+        flags = ["--copies", min(nodes, 2), "--memory", f"{LIMIT_MIB}MiB"]
+        clusters.append(start_cluster(nodes=nodes, workers=1, flags=flags))
+        clusters[-1][0].sql(TABLE)
+        return clusters[-1]
+
+    yield start
+    assert max(node.peak_memory_bytes() for node in clusters[-1].running()) < LIMIT_MIB * MIB
+
+
+def batch(number, version=0):
+    ids = np.arange(BATCH_ROWS) + number * BATCH_ROWS
+    payload = np.random.default_rng([number, version]).integers(0, 2**62, (len(PAYLOAD), BATCH_ROWS))
+    return {"id": ids, "g": ids % GROUPS, **dict(zip(PAYLOAD, payload))}
+
+
+def write(node, batches):
+    with Producer(node, "t") as producer:
+        for seq, rows in enumerate(batches, 1):
+            ack = producer.write(seq, rows)
+    return ack["time"]
+
+
+def digest(batches):
+    parts = [(BATCH_ROWS, int((rows["a"] % 1000).sum()), int((rows["h"] % 1000).sum())) for rows in batches]
+    return [tuple(map(sum, zip(*parts)))]
+
+
+def scratch_files(node):
+    return list((node.dir / "scratch").glob("*"))
+
+
+def cold_bytes(node):
+    (own,) = [other for other in node.status()["nodes"] if other["address"] == node.address]
+    return sum(worker["cold_bytes"] for worker in own["workers"])
+
+
+def test_a_table_larger_than_memory_is_looked_up_replaced_joined_and_dropped(start_small):
+    (node,) = start_small(1).nodes
+    write(node, map(batch, range(120)))
+    assert node.sql(DIGEST.format("t")) == digest(map(batch, range(120)))
+    assert cold_bytes(node) > 250 * MIB
+    for number in range(0, 120, 7):
+        assert node.sql(f"SELECT h FROM t WHERE id = {number * BATCH_ROWS + 5}") == [(batch(number)["h"][5],)]
+
+    node.sql("CREATE TABLE watched (g BIGINT NOT NULL)")
+    node.sql("CREATE MATERIALIZED VIEW v AS SELECT g, count(*) AS n, max(a) AS top FROM t JOIN watched USING (g) GROUP BY g")
+    write(node, (batch(number, 1) for number in range(0, 120, 10)))
+    latest = [batch(number, int(number % 10 == 0)) for number in range(120)]
+    with Subscriber(node, "SELECT * FROM v") as subscriber, Producer(node, "watched") as producer:
+        top = max(rows["a"][rows["g"] == 7].max() for rows in latest)
+        assert subscriber.through(producer.write(1, {"g": [7]})["time"]) == {(7, 120 * BATCH_ROWS // GROUPS, top): 1}
+    assert node.sql(DIGEST.format("t")) == digest(latest)
+
+    node.sql("DROP TABLE t CASCADE")
+    eventually(lambda: not scratch_files(node))
+
+
+def test_a_cluster_with_more_rows_than_memory_outlives_a_machine_and_a_cold_start(start_small):
+    cluster = start_small(3)
+    cluster[0].sql("CREATE MATERIALIZED VIEW v (n, a, h) AS " + DIGEST.format("t"))
+    write(cluster[0], map(batch, range(200)))
+    cluster[2].kill()
+    eventually(lambda: cluster[0].sql("SELECT 1 FROM v"))
+    write(cluster[0], [batch(200)])
+    expected = digest(map(batch, range(201)))
+    assert cluster[1].sql("SELECT * FROM v") == cluster[1].sql(DIGEST.format("t")) == expected
+    assert max(node.peak_memory_bytes() for node in cluster.running()) < LIMIT_MIB * MIB
+    cluster.restart_all()
+    assert cluster[2].sql("SELECT * FROM v") == eventually(lambda: cluster[2].sql(DIGEST.format("t"))) == expected
+
+
+@pytest.mark.parametrize("harm", ["changed", "deleted"])
+def test_scratch_files_that_are_damaged_cost_no_row(start_small, harm):
+    (node,) = start_small(1).nodes
+    write(node, map(batch, range(50)))
+    node.pause()
+    assert scratch_files(node)
+    for path in scratch_files(node):
+        if harm == "deleted":
+            path.unlink()
+        else:
+            with path.open("r+b") as file:
+                file.seek(path.stat().st_size // 2)
+                file.write(b"not what was written")
+    node.resume()
+    assert eventually(lambda: node.sql(DIGEST.format("t"))) == digest(map(batch, range(50)))
+    assert "holds some of its rows is damaged" in node.log()
+
+
+def test_rows_come_back_into_memory_once_there_is_room(start_small):
+    (node,) = start_small(1).nodes
+    write(node, map(batch, range(50)))
+    assert cold_bytes(node) > 0
+    write(node, (batch(number) | {"_diff": np.full(BATCH_ROWS, -1)} for number in range(5, 50)))
+    eventually(lambda: cold_bytes(node) == 0 and not scratch_files(node), 120)
+    assert node.sql(DIGEST.format("t")) == digest(map(batch, range(5)))
