@@ -11,6 +11,7 @@ import psycopg
 import pyarrow as pa
 import pytest
 from harness import Producer, Subscriber, eventually, expect_status, read
+from harness.faults import without_scratch
 
 
 @pytest.mark.parametrize("lost", range(3))
@@ -83,6 +84,7 @@ def test_a_subscriber_that_stops_reading_slows_no_writer_and_never_sees_a_gap(cl
 def test_full_memory_refuses_writes_but_not_duplicates_reads_or_a_way_out(start_cluster):
     limit_mib = 384
     (node,) = start_cluster(nodes=1, flags=["--copies", 1, "--memory", f"{limit_mib}MiB"]).nodes
+    without_scratch(node)
     node.sql("CREATE TABLE t (a BIGINT NOT NULL, b BIGINT NOT NULL)")
 
     def batch(seq):

@@ -10,6 +10,7 @@ import pyarrow.parquet
 import pytest
 
 from harness import BINARY, Producer, deltrie, expect_status, read, rows_of
+from harness.faults import without_scratch
 
 # Longer than any request may wait, so that one which hangs is caught.
 LONG_OUTAGE_S = 20
@@ -195,7 +196,7 @@ def noise(rows):
     return pa.record_batch([pc.random(rows) for _ in "abcd"], list("abcd"))
 
 
-def test_a_cold_start_gives_shards_that_do_not_fit_to_the_node_that_was_away(start_cluster):
+def test_a_cold_start_with_shards_that_do_not_fit_loses_nothing_and_keeps_to_the_limit(start_cluster):
     cluster = start_cluster(workers=1)
     cluster[0].sql(CREATE_BALLAST)
     # About 500 MiB: a third of it fits in the memory that is given below, and half does not.
@@ -207,13 +208,13 @@ def test_a_cold_start_gives_shards_that_do_not_fit_to_the_node_that_was_away(sta
     for node in cluster.nodes:
         node.flags += ["--memory", "320MiB"]
     cluster.restart_all()
-    assert "some shards don't fit in their owner's memory" in cluster.logs(1000)
     assert cluster[2].sql("SELECT count(*) FROM ballast") == [(18_000_001,)]
     assert all(node.peak_memory_bytes() <= 320 << 20 for node in cluster.nodes)
 
 
 def test_a_cluster_whose_memory_is_full_outlives_failures_and_can_be_emptied(audited):
     with audited(workers=1, flags=["--memory", "384MiB"]) as run:
+        without_scratch(*run.cluster.nodes)
         fill_memory(run.cluster[0])
         for victims in ([run.follower()], run.cluster.nodes):
             run.do("kill", *victims)

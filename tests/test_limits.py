@@ -3,6 +3,7 @@
 import contextlib
 import itertools
 import json
+import os
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -47,6 +48,15 @@ def write(node, numbers, diff=1):
             producer.write(seq, batch(number, diff))
 
 
+def write_huge(node, mib):
+    """Creates the table `huge`, with about so much in rows that are too large to go to disk. Returns their number."""
+    node.sql("CREATE TABLE huge (a TEXT)")
+    with Producer(node, "huge") as producer:
+        for seq in range(1, mib // 3 + 1):
+            producer.write(seq, {"a": [os.urandom(3 * MIB // 2).hex()]})
+    return seq
+
+
 def fill(node, resource):
     """Returns how many batches were taken."""
     with Producer(node, "t") as producer, expect_status("RESOURCE_EXHAUSTED", resource):
@@ -77,20 +87,20 @@ def test_deleting_is_a_way_out_of_full_memory(start_small):
 def test_drop_is_a_way_out_of_a_recovery_that_does_not_fit(start_cluster):
     cluster = start_cluster(nodes=1, workers=1, flags=["--copies", 1])
     (node,) = cluster.nodes
-    node.sql(f"{TABLE}; CREATE VIEW v AS SELECT a FROM t; CREATE TABLE other (x INT); INSERT INTO other VALUES (1)")
-    write(node, range(200))
+    write_huge(node, 300)
+    node.sql("CREATE VIEW v AS SELECT a FROM huge; CREATE TABLE other (x INT); INSERT INTO other VALUES (1)")
     node.flags += ["--memory", "320MiB"]
     node.restart()
     eventually(lambda: "DROP" in (node.status()["waiting"] or ""), 120)
     with pytest.raises(psycopg.errors.CannotConnectNow, match="depend"):
-        node.sql("DROP TABLE t")
-    node.sql("DROP TABLE t CASCADE")
+        node.sql("DROP TABLE huge")
+    node.sql("DROP TABLE huge CASCADE")
     cluster.wait_ready()
     node.sql("INSERT INTO other VALUES (2)")
     cluster.restart_all()
     assert node.sql("SELECT sum(x) FROM other") == [(3,)]
     with pytest.raises(psycopg.errors.UndefinedTable):
-        node.sql("SELECT * FROM t")
+        node.sql("SELECT * FROM huge")
 
 
 @in_namespace
@@ -254,9 +264,8 @@ def test_readers_that_stall_keep_no_memory_from_writers(start_small):
 
 def test_recovery_that_does_not_fit_says_so_and_waits_for_more_memory(start_cluster):
     cluster = start_cluster(nodes=1, flags=["--copies", 1])
-    (node,), batches = cluster.nodes, 220
-    node.sql(TABLE)
-    write(node, range(batches))
+    (node,) = cluster.nodes
+    rows = write_huge(node, 330)
     node.flags += ["--memory", f"{LIMIT_MIB}MiB"]
     node.restart()
     stuck = eventually(lambda: "more --memory" in ((status := node.status())["waiting"] or "") and status)
@@ -266,7 +275,7 @@ def test_recovery_that_does_not_fit_says_so_and_waits_for_more_memory(start_clus
 
     node.flags[-1] = "1GiB"
     node.restart()
-    assert cluster.wait_ready()[0].sql("SELECT count(*) FROM t") == [(batches * BATCH_ROWS,)]
+    assert cluster.wait_ready()[0].sql("SELECT count(*) FROM huge") == [(rows,)]
 
 
 def test_a_dropped_tables_memory_goes_back_to_the_system(start_cluster):

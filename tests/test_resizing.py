@@ -10,6 +10,7 @@ import threading
 from benchmarks import resize
 from harness import Producer, Subscriber, deltrie, eventually, expect_status, read
 from harness.faults import with_failing_snapshots_switch
+from test_limits import write_huge
 
 
 def test_answers_stay_right_from_four_nodes_to_eight_to_three_and_end_evenly_spread(start_cluster):
@@ -41,10 +42,7 @@ def test_a_drained_node_sends_its_clients_away_and_they_go_on_elsewhere(start_cl
 
 def test_a_drain_that_would_leave_too_little_memory_is_refused(start_cluster):
     cluster = start_cluster(nodes=2, workers=1, flags=["--copies", 1, "--memory", "400MiB"])
-    cluster[0].sql("CREATE TABLE t (a TEXT)")
-    with Producer(cluster[0], "t") as producer:
-        for seq in range(1, 56):
-            producer.write(seq, {"a": [os.urandom(2000).hex() for _ in range(1000)]})
+    write_huge(cluster[0], 270)
     done = deltrie("drain", cluster[1].address, "--at", cluster[0].address)
     assert done.returncode == 1 and "Add a node" in done.stderr
     assert not any(node["draining"] for node in cluster[0].status()["nodes"])

@@ -7,7 +7,7 @@ from harness.scales import MIB
 
 LIMIT_MIB = 320
 BATCH_ROWS = 50_000
-PAYLOAD = "abcdefgh"
+PAYLOAD = "abcdefhi"
 GROUPS = 1000
 # A batch takes about 3.3 MiB.
 COLUMNS = ", ".join(f"{name} BIGINT NOT NULL" for name in PAYLOAD)

@@ -218,6 +218,7 @@ impl Parts {
         let workers = join_all((0..self.workers.count()).map(|worker| self.status_of_worker(worker))).await;
         let measurements = self.core.control.outlook().measurements;
         let (admission, disk) = (self.ingest.admission.lock(), self.replication.disk_usage());
+        let cache = self.workers.spill.cache.stats();
         NodeStatus {
             address: self.config.address.to_string(),
             machine: self.config.machine.clone(),

@@ -21,9 +21,10 @@ use trace::{Chunk, ChunkCache, ChunkSource, Movable, Moved};
 use super::io_pool::IoPool;
 use super::{Mark, Memory};
 
-/// Of the memory that an empty node leaves. The rest is for the cache, ticks, checkpoints and statements.
-const RESIDENT_PERCENT: u64 = 40;
-const BUDGET_BYTES_A_CACHE_BYTE: u64 = 4;
+/// The arrangements keep the limit divided by this, whatever else fills the node. It is for their hottest runs.
+const MIN_BUDGET_SHARE: u64 = 8;
+/// The same for the cache, of what an empty node leaves.
+const CACHE_SHARE: u64 = 12;
 /// A flash disk needs about this many reads under way to reach its speed.
 const READ_THREADS: usize = 16;
 const MAX_MOVE_BYTES: u64 = 8 << 20;
@@ -42,8 +43,6 @@ pub struct Spill {
     pub have_lost_chunks: AtomicBool,
     memory: Arc<Memory>,
     store: Store,
-    /// What the arrangements may have in memory.
-    budget_bytes: u64,
     movers: Arc<IoPool>,
     /// One for each worker.
     weights: Box<[Weight]>,
@@ -57,17 +56,15 @@ struct Weight {
 
 impl Spill {
     pub fn open(folder: &Folder, store: Store, memory: Arc<Memory>, workers: usize) -> Arc<Self> {
-        let budget_bytes = memory.usable_bytes() / 100 * RESIDENT_PERCENT;
-        let budget_bytes = host::simulator().and_then(host::Simulator::spill_budget_bytes).unwrap_or(budget_bytes);
+        let cache_bytes = simulated_budget_bytes().unwrap_or(memory.usable_bytes()) / CACHE_SHARE;
         let readers = IoPool::new("disk reader", READ_THREADS.max(2 * workers));
         let movers = IoPool::new("disk writer", workers + 1);
         Arc::new(Self {
-            cache: Arc::new(ChunkCache::new(budget_bytes / BUDGET_BYTES_A_CACHE_BYTE, readers.spawner())),
+            cache: Arc::new(ChunkCache::new(cache_bytes, readers.spawner())),
             scratch: Scratch::open(folder, movers.spawner()),
             have_lost_chunks: AtomicBool::new(false),
             memory,
             store,
-            budget_bytes,
             movers,
             weights: (0..workers).map(|_| Weight::default()).collect(),
         })
@@ -86,9 +83,20 @@ impl Spill {
         self.weights.iter().map(|weight| weight.resident_bytes.load(Relaxed)).sum()
     }
 
+    /// What the arrangements may have in memory: all that the rest of the node leaves below the mark.
+    fn budget_bytes(&self) -> u64 {
+        let other_bytes = self.memory.used_bytes().saturating_sub(heap::warm_bytes() as u64 + self.resident_bytes());
+        let left_bytes = self.memory.bytes_at(Mark::Tidy).saturating_sub(other_bytes);
+        simulated_budget_bytes().unwrap_or(left_bytes.max(self.min_budget_bytes()))
+    }
+
+    fn min_budget_bytes(&self) -> u64 {
+        simulated_budget_bytes().unwrap_or(self.memory.limit_bytes() / MIN_BUDGET_SHARE)
+    }
+
     /// Whether so much more could be taken over, and kept in memory.
     pub fn has_room(&self, bytes: u64) -> bool {
-        self.resident_bytes() + self.memory.reserved_bytes.load(Relaxed) + bytes <= self.budget_bytes
+        self.resident_bytes() + bytes <= self.budget_bytes()
     }
 
     /// Whether chunks that are in no spine yet should go to disk at once.
@@ -113,13 +121,17 @@ impl Spill {
 
     fn limits(&self) -> MoveLimits {
         let workers = self.weights.len() as u64;
-        let max_bytes = MAX_MOVE_BYTES.min(self.budget_bytes / workers / 16);
+        let max_bytes = MAX_MOVE_BYTES.min(self.min_budget_bytes() / workers / 8);
         MoveLimits {
             min_bytes: (max_bytes / MAX_TO_MIN_MOVE) as usize,
             max_bytes: max_bytes as usize,
             allowance_bytes: (self.memory.limit_bytes() / workers) as usize,
         }
     }
+}
+
+fn simulated_budget_bytes() -> Option<u64> {
+    host::simulator()?.spill_budget_bytes()
 }
 
 struct Spilled {
@@ -140,7 +152,7 @@ impl ChunkSource for Spilled {
 /// What to do next with one worker's chunks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Need {
-    /// The node is far over its budget, so the worker must wait for the disk.
+    /// The node is far over its budget, so the worker must not make chunks faster than the disk takes them.
     SpillAndWait,
     Spill,
     /// There is so much room that what is loaded will stay.
@@ -170,6 +182,7 @@ pub struct Mover {
     wake_worker: Arc<dyn Fn() + Send + Sync>,
     under_way: Option<oneshot::Receiver<anyhow::Result<Moved>>>,
     residence: Residence,
+    resident_bytes_before_move: usize,
     weighed: Instant,
     /// When a move last failed, unless one has succeeded since.
     failed: Option<Instant>,
@@ -187,6 +200,7 @@ impl Mover {
             wake_worker: Arc::new(wake_worker),
             under_way: None,
             residence: Residence::default(),
+            resident_bytes_before_move: 0,
             weighed: Instant::now(),
             failed: None,
             is_stuck: false,
@@ -201,7 +215,8 @@ impl Mover {
     /// To be called before each of the worker's steps.
     pub async fn tend(&mut self, worker: &mut Worker) {
         let has_moved = self.finish_move(worker).await;
-        let is_busy = self.spill.memory.used_bytes() >= self.spill.budget_bytes || self.residence.cold_bytes > 0;
+        let is_busy =
+            self.spill.memory.used_bytes() >= 3 * self.spill.min_budget_bytes() || self.residence.cold_bytes > 0;
         let period = if is_busy { BUSY_WEIGHING_PERIOD } else { CALM_WEIGHING_PERIOD };
         if has_moved || self.weighed.elapsed() >= period {
             self.weigh(worker);
@@ -221,15 +236,20 @@ impl Mover {
     }
 
     fn need(&self) -> Need {
-        let Spill { budget_bytes, weights, .. } = &*self.spill;
-        Need::of(self.residence.resident_bytes as u64, self.spill.resident_bytes(), *budget_bytes, weights.len() as u64)
+        let workers = self.spill.weights.len() as u64;
+        Need::of(self.residence.resident_bytes as u64, self.spill.resident_bytes(), self.spill.budget_bytes(), workers)
+    }
+
+    fn outruns_the_disk(&self) -> bool {
+        let made_bytes = self.residence.resident_bytes.saturating_sub(self.resident_bytes_before_move);
+        2 * made_bytes > self.spill.limits().max_bytes && self.need() == Need::SpillAndWait
     }
 
     /// Says whether a move has ended well.
     async fn finish_move(&mut self, worker: &mut Worker) -> bool {
         let Some(mut under_way) = self.under_way.take() else { return false };
         let outcome = match under_way.try_recv() {
-            Err(TryRecvError::Empty) if self.need() == Need::SpillAndWait => {
+            Err(TryRecvError::Empty) if self.outruns_the_disk() => {
                 let began = Instant::now();
                 let outcome = under_way.await.ok();
                 self.waited += began.elapsed();
@@ -272,6 +292,7 @@ impl Mover {
 
         let (reply, under_way) = oneshot::channel();
         self.under_way = Some(under_way);
+        self.resident_bytes_before_move = self.residence.resident_bytes;
         let spill = self.spill.clone();
         let carry_out = move || match need {
             Need::Load => Ok(planned.to_memory()),
