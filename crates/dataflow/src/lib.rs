@@ -49,5 +49,6 @@ pub use routes::Routes;
 pub use saved::SpineId;
 pub use worker::{
     ArrangementStats, Event, Fallback, Image, Input, MoveLimits, Overflow, Recomputation, Residence, SavedViews,
-    ShardSize, Shortage, SnapshotPlan, Step, StoredBatch, StoredSnapshot, Tuning, Worker,
+    ShardSize, Shortage, SnapshotPlan, Step, StoredBatch, StoredShard, StoredSnapshot, Tail, TailEnds, TailExtension,
+    Tuning, Worker,
 };
