@@ -59,5 +59,5 @@ pub use probe::{Matches, Probe};
 pub use read::Read;
 pub use schema::{Column, Schema};
 pub use snapshot::{Compaction, Cursor, Snapshot};
-pub use spine::{CompactionMode, Movable, Move, Moved, Spine, SpineStats};
+pub use spine::{CompactionMode, Movable, Move, Moved, ProbeAids, Spine, SpineStats};
 pub use updates::{Times, Updates};

@@ -141,11 +141,11 @@ impl Run {
         Arc::make_mut(&mut self.chunks).push_back(chunk);
     }
 
-    /// Has the cold chunks in about its first `bytes`, and at least the first two, read and kept until it leaves them.
+    /// Has the cold chunks in about its first `bytes` read and kept until it leaves them.
     pub fn read_ahead(&mut self, bytes: usize) {
         let mut ahead_bytes: usize = self.chunks.range(..self.ahead.len()).map(Chunk::size_bytes).sum();
         while let Some(chunk) = self.chunks.get(self.ahead.len())
-            && (ahead_bytes < bytes || self.ahead.len() < 2)
+            && ahead_bytes <= bytes
         {
             ahead_bytes += chunk.size_bytes();
             self.ahead.push_back(chunk.read_ahead());

@@ -16,7 +16,7 @@ use bytes::Bytes;
 use dataflow::{MoveLimits, Residence, Worker};
 use store::{Folder, Scratch, ScratchChunk, Store};
 use tokio::sync::oneshot::{self, error::TryRecvError};
-use trace::{Chunk, ChunkCache, ChunkSource, Movable, Moved};
+use trace::{Chunk, ChunkCache, ChunkSource, Movable, Moved, ProbeAids};
 
 use super::io_pool::IoPool;
 use super::{Mark, Memory};
@@ -117,6 +117,15 @@ impl Spill {
         ensure!(self.store.usage()?.fits_views(bytes), "the disk is nearly full");
         let source = |chunk| Box::new(Spilled { chunk, spill: self.clone() }) as Box<dyn ChunkSource>;
         Ok(self.scratch.write(chunks)?.into_iter().map(source).collect())
+    }
+
+    /// Aids can't be evicted, so they are given only while the summaries and filters so far take little.
+    fn probe_aids(&self) -> ProbeAids {
+        match self.unspillable_bytes() / (self.memory.limit_bytes() / MIN_BUDGET_SHARE).max(1) {
+            0 => ProbeAids::ForAbsentKeys,
+            1 => ProbeAids::ForPresentKeys,
+            _ => ProbeAids::None,
+        }
     }
 
     fn limits(&self) -> MoveLimits {
@@ -296,7 +305,7 @@ impl Mover {
         let spill = self.spill.clone();
         let carry_out = move || match need {
             Need::Load => Ok(planned.to_memory()),
-            _ => planned.to_disk(&spill.cache, |chunks| spill.write(chunks)),
+            _ => planned.to_disk(&spill.cache, spill.probe_aids(), |chunks| spill.write(chunks)),
         };
         let wake_worker = self.wake_worker.clone();
         self.spill.movers.spawn(Box::new(move || {

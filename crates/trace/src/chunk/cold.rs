@@ -19,6 +19,8 @@ use super::{Chunk, ChunkSource, ChunkSummary, Shared, Unreadable};
 
 /// A merge has a chunk of each input in memory at once, so larger ones would save nothing when it matters.
 const MAX_COLD_BYTES: u32 = 2 << 20;
+/// A read takes whole blocks, into a buffer that starts on one.
+const READ_SLACK_BYTES: usize = 8 << 10;
 /// About what a source takes.
 const SOURCE_BYTES: usize = 96;
 /// One key in 120 that a chunk lacks then costs a read.
@@ -59,7 +61,7 @@ struct BySize;
 
 impl Weighter<u64, Pin> for BySize {
     fn weight(&self, _: &u64, pin: &Pin) -> u64 {
-        pin.size_bytes as u64
+        (pin.size_bytes + READ_SLACK_BYTES) as u64
     }
 }
 

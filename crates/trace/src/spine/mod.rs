@@ -15,7 +15,7 @@ use policy::Choice;
 pub use policy::CompactionMode;
 use repr::{HashRanges, Time};
 pub(crate) use tiers::Heat;
-pub use tiers::{Movable, Move, Moved};
+pub use tiers::{Movable, Move, Moved, ProbeAids};
 
 /// A merge with less than this left never waits for a reader.
 const SMALL_MERGE_BYTES: usize = 1 << 20;

@@ -20,8 +20,9 @@ use crate::run::{Run, Tally};
 use crate::scratch::Scratch;
 use crate::{Chunk, ChunkCache, ChunkSource};
 
-/// The size of the chunks that are spilled for frequent probes. Their summaries then take a fortieth of them.
-const PROBED_CHUNK_BYTES: usize = 16 << 10;
+/// The size of the chunks that are spilled for frequent probes. Their summaries then take a hundredth of them. Smaller ones
+/// would be read into the allocator's small blocks, which each reading thread keeps for itself.
+const PROBED_CHUNK_BYTES: usize = 32 << 10;
 const HEAT_HALF_LIFE_MS: u64 = 60_000;
 
 /// How many keys a spine has been probed for of late.
@@ -66,12 +67,22 @@ impl Movable {
     }
 }
 
+/// What may stay in memory so that probes read less of the chunks that go to disk. Each includes those before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum ProbeAids {
+    None,
+    /// The chunks are cut small, and all runs but the largest get filters. A key that exists then costs one small read.
+    ForPresentKeys,
+    /// The largest get filters too. A key that does not exist then costs none.
+    ForAbsentKeys,
+}
+
 /// Some chunks of one run, in order, and never none.
 pub struct Move {
     chunks: Vec<Chunk>,
-    /// Whether probes read them so often that they should be small.
+    /// Whether probes would read them often.
     is_probed: bool,
-    /// Whether most keys that are probed for are in other runs.
+    /// Whether most of the spine's keys are in other runs.
     is_sparse: bool,
 }
 
@@ -126,12 +137,16 @@ impl Move {
     pub fn to_disk<E>(
         self,
         cache: &Arc<ChunkCache>,
+        aids: ProbeAids,
         write: impl FnOnce(&[Bytes]) -> Result<Vec<Box<dyn ChunkSource>>, E>,
     ) -> Result<Moved, E> {
         let _pins = Vec::from_iter(self.chunks.iter().map(Chunk::read_ahead));
         let loaded = self.chunks.iter().map(|chunk| chunk.loaded().into_owned());
-        let mut groups = Vec::from_iter(loaded.map(|chunk| if self.is_probed { cut(&chunk) } else { vec![chunk] }));
-        let filter = (self.is_probed && self.is_sparse).then(|| Arc::new(filter_of(&groups.concat())));
+        let aids = if self.is_probed { aids } else { ProbeAids::None };
+        let mut groups =
+            Vec::from_iter(loaded.map(|chunk| if aids > ProbeAids::None { cut(&chunk) } else { vec![chunk] }));
+        let aids_with_filter = if self.is_sparse { ProbeAids::ForPresentKeys } else { ProbeAids::ForAbsentKeys };
+        let filter = (aids >= aids_with_filter).then(|| Arc::new(filter_of(&groups.concat())));
         let bytes = Vec::from_iter(groups.iter().flatten().map(Chunk::as_bytes));
         let sources = write(&bytes)?;
         assert_eq!(sources.len(), bytes.len(), "each chunk has a source");

@@ -47,7 +47,9 @@ impl Disk {
 
     pub fn take(&self, planned: Move) -> Moved {
         let source = |bytes: &Bytes| Box::new(Written(bytes.clone(), self.faults.clone())) as Box<dyn ChunkSource>;
-        planned.to_disk(&self.cache, |chunks| Ok::<_, ()>(chunks.iter().map(source).collect())).unwrap()
+        planned
+            .to_disk(&self.cache, ProbeAids::ForPresentKeys, |chunks| Ok::<_, ()>(chunks.iter().map(source).collect()))
+            .unwrap()
     }
 
     pub fn take_all(&self, spine: &mut Spine) {
