@@ -19,7 +19,7 @@ use arrow::datatypes::{
 use arrow::util::display::array_value_to_string;
 use datafusion::common::ScalarValue;
 pub use exact::{IS_AMBIGUOUS, Rounding, UUID_EXTENSION, WOULD_ROUND};
-use repr::Time;
+use repr::{SqlType, Time};
 pub use row_size::MAX_ROW_BYTES;
 pub use size::spelled_out_bytes;
 use trace::Updates;
@@ -110,7 +110,7 @@ impl Relation {
         for position in (0..columns.len()).rev() {
             let field = schema.field(position);
             columns[position] = storable(&columns[position]).map_err(|(row, holds)| {
-                self.fault(SqlState::DATETIME_OVERFLOW, field, &types::name(field.data_type()), row, holds)
+                self.fault(SqlState::DATETIME_OVERFLOW, field, &SqlType::of_field(field).to_string(), row, holds)
             })?;
             if !field.is_nullable() && columns[position].null_count() > 0 {
                 columns[position] = self.without_nulls(field, position, &columns)?;
@@ -153,7 +153,7 @@ impl Relation {
         {
             return Err(self.fault(SqlState::new(b"22021"), field, "TEXT", row, "a NUL character"));
         }
-        if self.rules.get(position).is_some_and(|rule| rule.text_type == crate::types::TextType::Char)
+        if SqlType::of_field(field) == SqlType::Char
             && let Some(row) = first_added(|text| text.ends_with(' '))
         {
             let error = self.fault(SqlState::DATA_EXCEPTION, field, "CHAR", row, "text that ends in a blank");
@@ -198,20 +198,19 @@ impl Relation {
     }
 
     fn converted(&self, field: &Field, source: &Field, array: &ArrayRef, conversion: Conversion) -> Result<ArrayRef> {
-        let from = types::canonical(array.data_type());
-        let to = field.data_type();
+        let from = SqlType::holding(array.data_type());
+        let to = &SqlType::of_field(field).or_plain_text();
         let is_convertible = match conversion {
             Conversion::Lossless => types::common(&from, to).is_some(),
-            Conversion::AsInsert { .. } => from == DataType::Utf8 || types::assignable(&from, to),
+            Conversion::AsInsert { .. } => from.is_text() || types::assignable(&from, to),
             Conversion::Exact { .. } => exact::is_convertible(source, array, to),
         };
         if !is_convertible {
             let held = source.extension_type_name().map_or_else(|| array.data_type().to_string(), str::to_owned);
             let message = format!(
-                "column \"{}\" of table \"{}\" is {}, but the batch holds {held} there",
+                "column \"{}\" of table \"{}\" is {to}, but the batch holds {held} there",
                 field.name(),
-                self.name,
-                types::name(to)
+                self.name
             );
             return Err(Error::new(SqlState::DATATYPE_MISMATCH, message));
         }
@@ -236,7 +235,7 @@ impl Relation {
             {
                 value = format!("{value}, {why}");
             }
-            self.fault(error.sqlstate, field, &types::name(to), row, &value)
+            self.fault(error.sqlstate, field, &to.to_string(), row, &value)
         })
     }
 
@@ -285,21 +284,21 @@ pub fn require_whole_microseconds(array: &ArrayRef) -> Result<()> {
 }
 
 /// Converts, and makes sure of it by converting back.
-fn losslessly(array: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
+fn losslessly(array: &ArrayRef, to: &SqlType) -> Result<ArrayRef> {
     let array = match array.data_type() {
         DataType::Dictionary(_, values) => &cast_with_options(array, values, &STRICT)?,
         DataType::RunEndEncoded(_, values) => &cast_with_options(array, values.data_type(), &STRICT)?,
         DataType::UInt64 => &cast_with_options(array, &DataType::Decimal128(20, 0), &STRICT)?,
         _ => array,
     };
-    let (from, converted) = (array.data_type(), convert(array, to)?);
-    if let DataType::Decimal128(precision, _) = to {
+    let (from, converted) = (&SqlType::of(array.data_type()), convert(array, to)?);
+    if let SqlType::Decimal(precision, _) = to {
         converted.as_primitive::<Decimal128Type>().validate_decimal_precision(*precision)?;
     }
-    let floats = from.is_floating() && to.is_floating();
+    let floats = array.data_type().is_floating() && to.is_floating();
     let sure = floats
-        || from.is_null()
-        || *to == DataType::Utf8
+        || *from == SqlType::Unknown
+        || to.is_text()
         || (!to.is_floating() && from.is_numeric() && types::always_converts(from, to));
     if sure || from == to || distinct(&convert(&converted, from)?, array)?.true_count() == 0 {
         return Ok(converted);

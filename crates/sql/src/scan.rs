@@ -7,12 +7,14 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, Int64Array, RecordBatch};
 use arrow::compute::filter_record_batch;
-use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
+use arrow::datatypes::{Schema, SchemaRef};
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::Operator;
 use futures::stream::BoxStream;
+use repr::SqlType;
 use repr::{ArrangementId, RelationId, Time};
 use serde::{Deserialize, Serialize};
+use trace::Updates;
 
 use crate::budget::{Planning, refusable};
 use crate::check::diff_field;
@@ -73,7 +75,7 @@ pub struct Scan {
     schema: SchemaRef,
 }
 
-/// What is sent to other nodes. The ids of columns are their positions in SQL's order, and the count comes last.
+/// What is sent to other nodes. The ids of columns are their positions in SQL's order. The count follows, and then the time.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 struct Request {
     relation: RelationId,
@@ -120,7 +122,7 @@ impl Scan {
 
     /// Those of its rows whose count is negative.
     pub(crate) fn only_negative(self) -> Result<Self> {
-        let count = Column::at(self.relation.schema.fields().len(), diff_field().data_type());
+        let count = Column::at(self.relation.schema.fields().len(), &SqlType::Int64);
         let is_negative = build::test(count.scalar(), Operator::Lt, build::literal(0_i64));
         let filter = build::and([is_negative, self.request.filter]);
         Self::compile(Request { filter, ..self.request }, self.relation, self.through)
@@ -130,9 +132,14 @@ impl Scan {
         let layout = through.stored()?.clone();
         let scalars = request.outputs.iter().map(|(_, output)| output).chain([&request.filter]);
         let fields = relation.schema.fields();
-        let count = Column::at(fields.len(), diff_field().data_type());
-        let used = Vec::from_iter(with_used(&Columns::new(), scalars).into_iter().filter(|column| *column != count));
-        if used.iter().any(|column| fields.get(column.id).is_none_or(|field| *field.data_type() != column.data_type)) {
+        let count = Column::at(fields.len(), &SqlType::Int64);
+        let mut used = Vec::from_iter(with_used(&Columns::new(), scalars));
+        let time = Some(time_column(&relation)).filter(|time| used.contains(time));
+        used.retain(|column| *column != count && Some(column) != time.as_ref());
+        if used
+            .iter()
+            .any(|column| fields.get(column.id).is_none_or(|field| SqlType::of_field(field) != column.data_type))
+        {
             return Err(Error::internal(format!("a scan uses columns that \"{}\" does not have", relation.name)));
         }
         let mut columns = Vec::from_iter(used.iter().map(|column| layout.columns[column.id]));
@@ -142,9 +149,9 @@ impl Scan {
             .iter()
             .map(|column| (column.id, columns.partition_point(|&c| c < layout.columns[column.id])))
             .collect();
-        let input_schema = schema_of(used.iter().chain([&count]));
+        let input_schema = schema_of(used.iter().chain([&count]).chain(&time));
         let compile = |scalar: &Scalar| Evaluator::new(scalar, &input_schema);
-        let field = |(name, output): &(String, Scalar)| Field::new(name, output.data_type(), true);
+        let field = |(name, output): &(String, Scalar)| output.data_type().or_plain_text().field(name);
         let equality = |conjunct: Scalar| match &allowed(&conjunct)? {
             (column, values) if values.len() == 1 => Some((*layout.columns.get(*column)?, values[0].clone())),
             _ => None,
@@ -220,7 +227,7 @@ impl Scan {
     fn matching_keys(relation: &Arc<Relation>, signed: Option<&[RecordBatch]>) -> Result<Self> {
         let mut conditions = Vec::new();
         for (&position, signed) in relation.stored()?.key.iter().zip(signed.into_iter().cycle()) {
-            let data_type = relation.schema.field(position).data_type();
+            let data_type = &SqlType::of_field(relation.schema.field(position));
             let arrays = Vec::from_iter(signed.iter().map(|batch| batch.column(position)));
             let bytes = arrays.iter().map(|array| array.to_data().get_slice_memory_size()).sum::<Result<usize, _>>()?;
             // `IN` finds no NULL, and is not to be trusted with NaN.
@@ -231,10 +238,10 @@ impl Scan {
             let mut list = vec![Column::at(position, data_type).scalar()];
             for array in arrays {
                 for row in 0..array.len() {
-                    list.push(Scalar::Literal(ScalarValue::try_from_array(array, row)?));
+                    list.push(Scalar::Literal(ScalarValue::try_from_array(array, row)?, data_type.clone()));
                 }
             }
-            conditions.push(build::call(Op::In, list, DataType::Boolean));
+            conditions.push(build::call(Op::In, list, SqlType::Boolean));
         }
         let filter = build::and(conditions);
         let request = Request { relation: relation.id, through: relation.id, filter, outputs: all_columns(relation) };
@@ -256,6 +263,18 @@ impl Scan {
     pub fn without_index(&self) -> Result<Self> {
         let request = Request { through: self.relation.id, ..self.request.clone() };
         Self::compile(request, self.relation.clone(), self.relation.clone())
+    }
+
+    /// The same rows, each with the time of its change in one more column, just before the count.
+    pub fn with_times(&self) -> Result<Self> {
+        let mut request = self.request.clone();
+        request.outputs.push(("_time".to_owned(), time_column(&self.relation).scalar()));
+        Planning::Statement.run(|| Self::compile(request, self.relation.clone(), self.through.clone()))
+    }
+
+    /// Whether it was made by [`Self::with_times`], and so wants each change at its own time.
+    pub fn has_times(&self) -> bool {
+        self.input_schema.fields().len() > self.inputs.len() + 1
     }
 
     /// The table or materialized view that the query names.
@@ -299,26 +318,34 @@ impl Scan {
 
     /// Whether distinct rows stay distinct. If not, a subscription has to consolidate the output.
     pub fn keeps_rows_distinct(&self) -> bool {
-        let kept =
-            self.request.outputs.iter().filter_map(|(_, output)| Some(self.layout.columns[output.as_column()?.id]));
+        let kept = self
+            .request
+            .outputs
+            .iter()
+            .filter_map(|(_, output)| self.layout.columns.get(output.as_column()?.id).copied());
         let kept = Vec::from_iter(kept.chain(self.equalities.iter().map(|(column, _)| *column)));
         (0..self.layout.width).all(|column| kept.contains(&column))
     }
 
-    /// Filters and projects rows, given as the arrays of [`Self::columns`] and their counts.
-    pub fn apply(&self, columns: &[ArrayRef], diffs: &[i64]) -> Result<RecordBatch> {
-        let inputs = self.inputs.iter().map(|&(_, index)| columns[index].clone());
-        refusable(|| self.evaluate(inputs, Arc::new(Int64Array::from(diffs.to_vec()))))
+    /// Filters and projects `updates`, which have the arrangement's [`Self::columns`].
+    pub fn apply(&self, updates: &Updates) -> Result<RecordBatch> {
+        let mut inputs = Vec::from_iter(self.inputs.iter().map(|&(_, index)| updates.columns[index].clone()));
+        inputs.push(Arc::new(Int64Array::from(updates.diffs.to_vec())));
+        if self.has_times() {
+            let times = (0..updates.len()).map(|row| updates.times.get(row).0.cast_signed());
+            inputs.push(Arc::new(Int64Array::from_iter_values(times)));
+        }
+        refusable(|| self.evaluate(inputs))
     }
 
     /// Filters and projects a signed batch of the relation.
     pub fn apply_to(&self, signed: &RecordBatch) -> Result<RecordBatch> {
         let inputs = self.inputs.iter().map(|&(column, _)| signed.column(column).clone());
-        self.evaluate(inputs, signed.column(signed.num_columns() - 1).clone())
+        self.evaluate(inputs.chain([signed.column(signed.num_columns() - 1).clone()]).collect())
     }
 
-    fn evaluate(&self, inputs: impl Iterator<Item = ArrayRef>, diffs: ArrayRef) -> Result<RecordBatch> {
-        let mut rows = RecordBatch::try_new(self.input_schema.clone(), inputs.chain([diffs]).collect())?;
+    fn evaluate(&self, inputs: Vec<ArrayRef>) -> Result<RecordBatch> {
+        let mut rows = RecordBatch::try_new(self.input_schema.clone(), inputs)?;
         if let Some(filter) = self.filter.as_ref().filter(|_| rows.num_rows() > 0) {
             rows = filter_record_batch(&rows, filter.evaluate(&rows)?.as_boolean())?;
         }
@@ -331,9 +358,13 @@ impl Scan {
     }
 }
 
+fn time_column(relation: &Relation) -> Column {
+    Column::at(relation.schema.fields().len() + 1, &SqlType::Int64)
+}
+
 fn all_columns(relation: &Relation) -> Vec<(String, Scalar)> {
     let fields = relation.schema.fields().iter().enumerate();
-    fields.map(|(index, field)| (field.name().clone(), Column::at(index, field.data_type()).scalar())).collect()
+    fields.map(|(index, field)| (field.name().clone(), Column::at(index, &SqlType::of_field(field)).scalar())).collect()
 }
 
 /// A column, and the only values of it for which `test` is true. There is at least one, and none is NULL.

@@ -1,20 +1,20 @@
-//! Functions of dates and times. The time zone is always UTC, and `now()` is fixed for the whole transaction.
+//! Functions of dates and times. An instant is taken apart in the binder's zone, and `now()` is fixed for the whole transaction.
 
-use arrow::datatypes::DataType;
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::Operator;
+use repr::SqlType;
 
 use super::Binder;
 use super::expr::quoted;
 use super::function::borrowed;
 use crate::kernel::Arithmetic::{Add, Divide, Multiply, Remainder, Subtract};
 use crate::kernel::interval::{IntervalPart, Unit};
-use crate::kernel::{Kernel, Limit, MICROS_PER_DAY, Period, check_template};
+use crate::kernel::{FUTURE, Kernel, Limit, MICROS_PER_DAY, Period, check_template};
 use crate::scalar::{Evaluator, Op, Scalar, build};
 use crate::types::{self, INTERVAL, TIMESTAMP, timestamptz};
 use crate::{Error, Result, SqlState};
 
-/// Buckets count from a Monday, so that weeks start on one.
+/// Buckets count from a Monday, so that weeks start on one. Those of instants count from its midnight in UTC.
 const BUCKET_ORIGIN: &str = "2000-01-03";
 /// PostgreSQL counts from 2000, which decides how it rounds a float to a microsecond.
 const SECONDS_TO_2000: i64 = 946_684_800;
@@ -25,27 +25,27 @@ impl Binder<'_> {
         Ok(Some(match (name, args) {
             ("now" | "current_timestamp" | "transaction_timestamp", []) => self.now(),
             ("statement_timestamp", []) => self.read_time(),
-            ("localtimestamp", []) => build::cast(self.now(), &TIMESTAMP),
-            ("current_date", []) => build::cast(self.now(), &DataType::Date32),
+            ("localtimestamp", []) => self.local_now(),
+            ("current_date", []) => build::cast(self.local_now(), &SqlType::Date),
             ("current_tick", []) => build::tick_of(self.read_time()),
-            ("mz_now", []) => build::call(Op::Now, Vec::new(), DataType::Null),
+            ("mz_now", []) => build::call(Op::Now, Vec::new(), SqlType::Unknown),
             // PostgreSQL rounds twice: the microseconds, and then their quotient.
             ("date_part", [field, stamp])
                 if field.as_text().is_some_and(|field| field.eq_ignore_ascii_case("epoch"))
-                    && matches!(stamp.data_type(), DataType::Timestamp(..)) =>
+                    && matches!(stamp.data_type(), SqlType::Timestamp(..)) =>
             {
-                let micros = build::cast(build::cast(stamp.clone(), &DataType::Int64), &DataType::Float64);
+                let micros = build::cast(build::cast(stamp.clone(), &SqlType::Int64), &SqlType::Float64);
                 build::arithmetic(micros, Divide, build::literal(1e6))?
             }
             ("date_part", [field, value]) => build::cast(
                 self.word(field, "day").and_then(|field| self.extract(&field.to_lowercase(), value.clone()))?,
-                &DataType::Float64,
+                &SqlType::Float64,
             ),
             ("date_trunc", [unit, value]) => {
                 let (unit, value) = (self.word(unit, "day")?.to_lowercase(), self.instant(value)?);
                 let unknown =
                     || Error::new(SqlState::INVALID_PARAMETER_VALUE, format!("unit \"{unit}\" not recognized"));
-                build::truncated(value, Period::named(&unit).ok_or_else(unknown)?)
+                self.truncate(value, Period::named(&unit).ok_or_else(unknown)?)?
             }
             ("date_trunc", [unit, value, zone]) => {
                 let instant = self.implicit(value.clone(), &timestamptz())?;
@@ -59,52 +59,54 @@ impl Binder<'_> {
                     _ => self.call("timezone", vec![zone.clone(), start])?,
                 }
             }
-            ("date", [value]) => self.cast(value.clone(), &types::Declared::Exactly(DataType::Date32))?,
+            ("date", [value]) => self.cast(value.clone(), &types::Declared::Exactly(SqlType::Date))?,
             ("age", [start]) => {
-                let today = build::cast(self.now(), &DataType::Date32);
+                let today = build::cast(self.local_now(), &SqlType::Date);
                 self.call(name, vec![today, start.clone()])?
             }
             ("age", [end, start]) => {
                 let end = self.instant_beside(end, start)?;
                 let start = self.decide(start.clone(), &end.data_type())?;
-                build::kernel(Kernel::Age, vec![end, self.instant(&start)?], INTERVAL)
+                let [end, start] = self.as_instants([end, start]);
+                build::kernel(Kernel::Age, vec![self.local(&end)?, self.local(&start)?], INTERVAL)
             }
             ("to_char", [value, template]) if value.data_type().is_temporal() && value.data_type() != INTERVAL => {
-                let args = vec![self.template(template)?, self.instant(value)?];
-                let text = build::kernel(Kernel::Print, args, DataType::Utf8);
-                if template.as_text() != Some("") { text } else { build::null(&DataType::Utf8) }
+                let args = vec![self.template(template)?, self.local(value)?];
+                let text = build::kernel(Kernel::Print, args, SqlType::Text);
+                if template.as_text() != Some("") { text } else { build::null(&SqlType::Text) }
             }
             ("to_timestamp" | "to_date", [text, template]) => {
-                let args = vec![self.template(template)?, self.implicit(text.clone(), &DataType::Utf8)?];
-                let instant = build::kernel(Kernel::Read, args, timestamptz());
-                if name == "to_date" { build::cast(instant, &DataType::Date32) } else { instant }
+                let args = vec![self.template(template)?, self.implicit(text.clone(), &SqlType::Text)?];
+                let local = build::kernel(Kernel::Read, args, TIMESTAMP);
+                self.convert(local, &if name == "to_date" { SqlType::Date } else { timestamptz() })
             }
             ("make_timestamp" | "make_timestamptz", [year, month, day, hour, minute, second]) => {
                 let date = self.call("make_date", vec![year.clone(), month.clone(), day.clone()])?;
                 let mut field = |field: &Scalar, to, most| {
                     self.implicit(field.clone(), to).map(|field| build::within(Limit::Clock(most), field))
                 };
-                let (whole, float) = (&DataType::Int32, &DataType::Float64);
+                let (whole, float) = (&SqlType::Int32, &SqlType::Float64);
                 let fields = [field(hour, whole, 24)?, field(minute, whole, 59)?, field(second, float, 60)?];
                 let time = self.interval_of(&fields, 4)?;
-                let micros = build::kernel(Kernel::Part(IntervalPart::Micros), vec![time.clone()], DataType::Int64);
+                let micros = build::kernel(Kernel::Part(IntervalPart::Micros), vec![time.clone()], SqlType::Int64);
                 let hours = build::arithmetic(micros, Divide, build::literal(3.6e9))?;
                 let time = build::kernel(Kernel::Within(Limit::Clock(24)), vec![hours, time], INTERVAL);
                 let stamp = build::arithmetic(date, Add, time)?;
-                if name == "make_timestamp" { stamp } else { build::cast(stamp, &timestamptz()) }
+                if name == "make_timestamp" { stamp } else { self.convert(stamp, &timestamptz()) }
             }
             ("make_interval", parts) if parts.len() <= 7 => self.interval_of(parts, 0)?,
             ("date_bin" | "time_bucket", [stride, value, origin @ ..]) if origin.len() < 2 => {
-                let origin = origin.first().cloned().unwrap_or_else(|| quoted(BUCKET_ORIGIN.to_owned()));
+                let zone = if value.data_type() == SqlType::Date { "" } else { " UTC" };
+                let origin = origin.first().cloned().unwrap_or_else(|| quoted(format!("{BUCKET_ORIGIN}{zone}")));
                 self.bucket(stride, value, origin)?
             }
             ("to_timestamp", [seconds]) => {
-                let seconds = self.decide(seconds.clone(), &DataType::Float64)?;
+                let seconds = self.decide(seconds.clone(), &SqlType::Float64)?;
                 let micros_of = |seconds| {
                     build::arithmetic(seconds, Multiply, build::literal(1_000_000_i64))
-                        .map(|micros| build::cast(micros, &DataType::Int64))
+                        .map(|micros| build::cast(micros, &SqlType::Int64))
                 };
-                let micros = if seconds.data_type() == DataType::Float64 {
+                let micros = if seconds.data_type() == SqlType::Float64 {
                     let since_2000 = micros_of(build::arithmetic(seconds, Subtract, build::literal(SECONDS_TO_2000))?)?;
                     build::arithmetic(since_2000, Add, micros_of(build::literal(SECONDS_TO_2000))?)?
                 } else {
@@ -114,7 +116,7 @@ impl Binder<'_> {
             }
             ("make_date", [year, month, day]) => self.date_of(year, month, day)?,
             ("timezone", [zone, value]) => {
-                let (zone, value) = (self.implicit(zone.clone(), &DataType::Utf8)?, self.instant(value)?);
+                let (zone, value) = (self.implicit(zone.clone(), &SqlType::Text)?, self.instant(value)?);
                 let other = if value.data_type() == TIMESTAMP { timestamptz() } else { TIMESTAMP };
                 if zone.as_text().is_some_and(|zone| zone.eq_ignore_ascii_case("utc")) {
                     return Ok(Some(build::cast(value, &other)));
@@ -146,6 +148,39 @@ impl Binder<'_> {
         }
     }
 
+    fn local_now(&mut self) -> Scalar {
+        let now = self.now();
+        self.convert(now, &TIMESTAMP)
+    }
+
+    /// A date or a time as a `TIMESTAMP`.
+    fn local(&mut self, value: &Scalar) -> Result<Scalar> {
+        let value = if value.data_type() == SqlType::Date { value.clone() } else { self.instant(value)? };
+        Ok(self.convert(value, &TIMESTAMP))
+    }
+
+    fn truncate(&mut self, value: Scalar, period: Period) -> Result<Scalar> {
+        if !self.is_zoned(&value) {
+            return Ok(build::truncated(value, period));
+        }
+        let local = self.local(&value)?;
+        let start = build::truncated(local.clone(), period);
+        let Period::Micros { length: length @ ..MICROS_PER_DAY, .. } = period else {
+            return Ok(self.convert(start, &timestamptz()));
+        };
+        // A view can compare with `now()` cut to equal periods, which these are if clocks will change only by whole ones.
+        if value.uses_now() && value.columns().is_empty() {
+            let rules = self.zone().rules();
+            let origin_at = |instant| (-rules.ahead_micros(instant)).rem_euclid(length);
+            let origin = origin_at(FUTURE.0);
+            if rules.transitions(FUTURE.0, FUTURE.1).into_iter().all(|instant| origin_at(instant) == origin) {
+                return Ok(build::truncated(value, Period::Micros { length, origin }));
+            }
+        }
+        // An hour that the clocks show twice starts twice, so its start is found without the zone.
+        build::arithmetic(value, Subtract, build::arithmetic(local, Subtract, start)?)
+    }
+
     /// A timestamp as it is, and anything else as a `TIMESTAMPTZ`.
     fn instant(&mut self, value: &Scalar) -> Result<Scalar> {
         if value.data_type() == TIMESTAMP { Ok(value.clone()) } else { self.implicit(value.clone(), &timestamptz()) }
@@ -160,9 +195,9 @@ impl Binder<'_> {
 
     /// The year before 1 is -1 here, and 0 to DataFusion.
     fn date_of(&mut self, year: &Scalar, month: &Scalar, day: &Scalar) -> Result<Scalar> {
-        let mut whole = |field: &Scalar| self.implicit(field.clone(), &DataType::Int32);
+        let mut whole = |field: &Scalar| self.implicit(field.clone(), &SqlType::Int32);
         let year = build::within(Limit::Year, whole(year)?);
-        let is_before = build::cast(build::test(year.clone(), Operator::Lt, build::literal(0)), &DataType::Int32);
+        let is_before = build::cast(build::test(year.clone(), Operator::Lt, build::literal(0)), &SqlType::Int32);
         borrowed("make_date", vec![build::arithmetic(year, Add, is_before)?, whole(month)?, whole(day)?])
     }
 
@@ -172,7 +207,7 @@ impl Binder<'_> {
         for (amount, unit) in amounts.iter().zip(&["year", "month", "week", "day", "hour", "minute", "second"][first..])
         {
             let amount =
-                self.implicit(amount.clone(), if *unit == "second" { &DataType::Float64 } else { &DataType::Int32 })?;
+                self.implicit(amount.clone(), if *unit == "second" { &SqlType::Float64 } else { &SqlType::Int32 })?;
             let unit = self.decide(quoted(format!("1 {unit}")), &INTERVAL)?;
             sum = build::arithmetic(sum, Add, build::arithmetic(unit, Multiply, amount)?)?;
         }
@@ -181,7 +216,7 @@ impl Binder<'_> {
 
     pub(super) fn stride_micros(&mut self, stride: &Scalar) -> Result<i64> {
         let micros = match self.implicit(stride.clone(), &INTERVAL)? {
-            Scalar::Literal(ScalarValue::IntervalMonthDayNano(Some(stride))) if stride.months == 0 => {
+            Scalar::Literal(ScalarValue::IntervalMonthDayNano(Some(stride)), _) if stride.months == 0 => {
                 i64::from(stride.days).saturating_mul(MICROS_PER_DAY).saturating_add(stride.nanoseconds / 1000)
             }
             open if matches!(open.as_call(), Some((Op::Parameter(_), _))) => 1,
@@ -200,12 +235,12 @@ impl Binder<'_> {
         let value = self.instant_beside(value, &origin)?;
         let origin = self.decide(origin, &value.data_type())?;
         let value =
-            build::cast(value.clone(), &types::common(&value.data_type(), &origin.data_type()).unwrap_or(TIMESTAMP));
+            self.convert(value.clone(), &types::common(&value.data_type(), &origin.data_type()).unwrap_or(TIMESTAMP));
         let origin = self.implicit(origin, &value.data_type())?;
         if let Some(&ScalarValue::TimestampMicrosecond(Some(origin), _)) = origin.as_literal() {
             return Ok(build::truncated(value, Period::Micros { length, origin }));
         }
-        let micros = |stamp: &Scalar| build::cast(stamp.clone(), &DataType::Int64);
+        let micros = |stamp: &Scalar| build::cast(stamp.clone(), &SqlType::Int64);
         let since = build::cast(build::arithmetic(micros(&value), Subtract, micros(&origin))?, &TIMESTAMP);
         let whole = build::truncated(since, Period::Micros { length, origin: 0 });
         Ok(build::cast(build::arithmetic(micros(&whole), Add, micros(&origin))?, &value.data_type()))
@@ -215,13 +250,26 @@ impl Binder<'_> {
         if value.data_type() == INTERVAL {
             return extract_from_interval(field, &value);
         }
-        let value = build::cast(self.instant(&value)?, &TIMESTAMP);
+        let given = if value.data_type() == SqlType::Date { self.local(&value)? } else { self.instant(&value)? };
+        let micros = |stamp: &Scalar| build::cast(build::cast(stamp.clone(), &TIMESTAMP), &SqlType::Int64);
+        if field.trim_end_matches('s') == "epoch" {
+            return shifted(micros(&given), 6);
+        }
+        let value = self.local(&given)?;
         // DataFusion would give NULL for a time that is too far away.
         let near = build::within(Limit::Calendar, value.clone());
         let part = |name: &str| borrowed("date_part", vec![build::literal(name), near.clone()]);
-        let whole = |number| build::cast(number, &DataType::Decimal128(10, 0));
+        let whole = |number| build::cast(number, &SqlType::Decimal(10, 0));
         match field.trim_end_matches('s') {
-            "epoch" => shifted(build::cast(value.clone(), &DataType::Int64), 6),
+            name @ ("timezone" | "timezone_hour" | "timezone_minute") if given.data_type() != TIMESTAMP => {
+                let ahead = build::arithmetic(micros(&value), Subtract, micros(&given))?;
+                let count = |seconds: i64| build::arithmetic(ahead, Divide, build::literal(seconds * 1_000_000));
+                Ok(whole(match name {
+                    "timezone" => count(1)?,
+                    "timezone_hour" => count(3600)?,
+                    _ => build::arithmetic(count(60)?, Remainder, build::literal(60))?,
+                }))
+            }
             // There is no year 0: the year before 1 is -1, and so is its century.
             name @ ("year" | "isoyear" | "decade" | "century" | "millennium") => {
                 let (years, after, before) = match name {
@@ -243,13 +291,13 @@ impl Binder<'_> {
                 let sunday = build::test(part("dow")?, Operator::Eq, build::literal(0));
                 Ok(whole(build::case([(sunday, build::literal(7))], part("dow")?)))
             }
-            _ => Err(Error::unsupported(format!("extracting {field} from {}", types::name(&value.data_type())))),
+            _ => Err(Error::unsupported(format!("extracting {field} from {}", value.data_type()))),
         }
     }
 
     /// A literal text, such as a unit's name. For a parameter whose value is not known yet, it is `stand_in`.
     fn word(&mut self, word: &Scalar, stand_in: &str) -> Result<String> {
-        let word = self.implicit(word.clone(), &DataType::Utf8)?;
+        let word = self.implicit(word.clone(), &SqlType::Text)?;
         let text = if let Some((Op::Parameter(_), _)) = word.as_call() { Some(stand_in) } else { word.as_text() };
         text.map(str::to_owned).ok_or_else(|| Error::unsupported("a unit or a template that is not a literal"))
     }
@@ -269,14 +317,14 @@ fn shifted(count: Scalar, places: i8) -> Result<Scalar> {
 /// Each field comes from one of the interval's three parts, and has that part's sign.
 fn extract_from_interval(field: &str, interval: &Scalar) -> Result<Scalar> {
     use IntervalPart::{Days, Micros, Months};
-    let part = |part| build::kernel(Kernel::Part(part), vec![interval.clone()], DataType::Int64);
+    let part = |part| build::kernel(Kernel::Part(part), vec![interval.clone()], SqlType::Int64);
     let by = |value: Scalar, op, amount: i64| build::arithmetic(value, op, build::literal(amount));
     if field == "epoch" {
         // A year of an interval lasts 365.25 days here, which is 5.25 more than twelve times 30.
-        let years = build::cast(by(part(Months), Divide, 12)?, &DataType::Decimal128(10, 0));
+        let years = build::cast(by(part(Months), Divide, 12)?, &SqlType::Decimal(10, 0));
         let extra_nanos = by(years, Multiply, 21 * MICROS_PER_DAY / 4 * 1000)?;
         let nanos = build::arithmetic(build::sortable(interval.clone()), Add, extra_nanos)?;
-        return Ok(build::cast(shifted(nanos, 9)?, &DataType::Decimal128(25, 6)));
+        return Ok(build::cast(shifted(nanos, 9)?, &SqlType::Decimal(25, 6)));
     }
     let unit = Unit::named(field).filter(|unit| *unit != Unit(Days, 7));
     let Unit(of, size) = unit.ok_or_else(|| Error::unsupported(format!("extracting {field} from INTERVAL")))?;
@@ -284,10 +332,10 @@ fn extract_from_interval(field: &str, interval: &Scalar) -> Result<Scalar> {
         (Months, 1) => by(part(Months), Remainder, 12)?,
         (Micros, 60_000_000) => by(by(part(Micros), Divide, size)?, Remainder, 60)?,
         (Micros, ..=1_000_000) => {
-            let in_minute = build::cast(by(part(Micros), Remainder, 60_000_000)?, &DataType::Int32);
+            let in_minute = build::cast(by(part(Micros), Remainder, 60_000_000)?, &SqlType::Int32);
             return shifted(in_minute, size.ilog10() as i8);
         }
         _ => by(part(of), Divide, size)?,
     };
-    Ok(build::cast(count, &DataType::Decimal128(10, 0)))
+    Ok(build::cast(count, &SqlType::Decimal(10, 0)))
 }

@@ -1,15 +1,17 @@
 //! Solves a comparison with `now()` for the ticks at which it starts and stops holding, as expressions of the row.
 
-use arrow::datatypes::{DataType, IntervalMonthDayNano};
+use arrow::datatypes::IntervalMonthDayNano;
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::Operator;
+use repr::SqlType;
 
+use crate::Zone;
 use crate::kernel::Arithmetic::{Add, Divide, Multiply, Subtract};
-use crate::kernel::{Kernel, MICROS_PER_DAY, Period};
+use crate::kernel::{Kernel, MICROS_PER_DAY, Period, Zoned};
 use crate::scalar::{Op, Scalar, build};
 use crate::types::{self, Digits};
 
-/// `test`, with each comparison of the time cut to a period, or moved by months, said in plainer comparisons.
+/// `test`, with each comparison of the time cut to a period, moved by months or put in a zone, said in plainer comparisons.
 pub fn without_calendar(test: &Scalar) -> Scalar {
     test.rewrite(&|part| {
         let is_unknown = |(clock, operator, bound): (&Scalar, Operator, &Scalar)| {
@@ -18,14 +20,14 @@ pub fn without_calendar(test: &Scalar) -> Scalar {
                 && bound.as_literal().is_some_and(ScalarValue::is_null)
         };
         if part.comparisons().into_iter().any(is_unknown) {
-            return Some(build::null(&DataType::Boolean));
+            return Some(build::null(&SqlType::Boolean));
         }
         let (clock, operator, bound) = part.comparisons().into_iter().find(|(clock, _, bound)| {
-            matches!(clock.data_type(), DataType::Timestamp(..) | DataType::Date32)
+            matches!(clock.data_type(), SqlType::Timestamp(..) | SqlType::Date)
                 && uses_calendar(clock)
                 && !bound.uses_now()
         })?;
-        let (reached, passed) = if clock.data_type() == DataType::Date32 {
+        let (reached, passed) = if clock.data_type() == SqlType::Date {
             let next = build::arithmetic(bound.clone(), Add, build::literal(1)).ok()?;
             (reaches_date(clock, bound.clone())?, reaches_date(clock, next)?)
         } else {
@@ -50,23 +52,24 @@ fn uses_calendar(clock: &Scalar) -> bool {
 }
 
 fn is_calendar(part: &Scalar) -> bool {
-    matches!(part.as_call(), Some((Op::Kernel(Kernel::Truncate(_)), _)))
+    matches!(part.as_call(), Some((Op::Kernel(Kernel::Truncate(_) | Kernel::Zoned(_)), _)))
         || shift(part).is_some_and(|(_, by)| by.months != 0)
 }
 
 /// The timestamp that `clock` adds a literal interval to, and that interval.
 fn shift(clock: &Scalar) -> Option<(&Scalar, IntervalMonthDayNano)> {
     match clock.as_call()? {
-        (Op::Kernel(Kernel::Arithmetic(op)), [inner, Scalar::Literal(ScalarValue::IntervalMonthDayNano(Some(by)))]) => {
-            Some((inner, if *op == Add { *by } else { by.checked_neg()? }))
-        }
+        (
+            Op::Kernel(Kernel::Arithmetic(op)),
+            [inner, Scalar::Literal(ScalarValue::IntervalMonthDayNano(Some(by)), _)],
+        ) => Some((inner, if *op == Add { *by } else { by.checked_neg()? })),
         _ => None,
     }
 }
 
 fn moved(stamp: &Scalar, months: i32, days: i32, micros: i64) -> Option<Scalar> {
     let by = ScalarValue::new_interval_mdn(months, days, micros.checked_mul(1000)?);
-    build::arithmetic(stamp.clone(), Add, Scalar::Literal(by)).ok()
+    build::arithmetic(stamp.clone(), Add, build::literal(by)).ok()
 }
 
 fn day_of(stamp: Scalar) -> Scalar {
@@ -82,8 +85,8 @@ fn rounded_up(stamp: Scalar) -> Option<Scalar> {
 fn is_midnight(stamp: &Scalar) -> bool {
     match (stamp.as_call(), shift(stamp)) {
         (Some((Op::Kernel(Kernel::Cast), [inner])), _) => match inner.data_type() {
-            DataType::Timestamp(..) => is_midnight(inner),
-            other => other == DataType::Date32,
+            SqlType::Timestamp(..) => is_midnight(inner),
+            other => other == SqlType::Date,
         },
         (Some((&Op::Kernel(Kernel::Truncate(period)), _)), _) => match period {
             Period::Micros { length, origin } => length % MICROS_PER_DAY == 0 && origin % MICROS_PER_DAY == 0,
@@ -103,12 +106,12 @@ fn uncast(value: &Scalar) -> Option<&Scalar> {
 fn reaches_date(clock: &Scalar, bound: Scalar) -> Option<Scalar> {
     let inner = uncast(clock)?;
     match (inner.data_type(), inner.as_call()?) {
-        (stamp @ DataType::Timestamp(..), _) => reaches(inner, build::cast(bound, &stamp)),
+        (stamp @ SqlType::Timestamp(..), _) => reaches(inner, build::cast(bound, &stamp)),
         // A date and a number of days.
-        (DataType::Int32, (&Op::Kernel(Kernel::Arithmetic(op @ (Add | Subtract))), [date, days]))
+        (SqlType::Int32, (&Op::Kernel(Kernel::Arithmetic(op @ (Add | Subtract))), [date, days]))
             if !days.uses_now() =>
         {
-            let date = uncast(date).filter(|date| date.data_type() == DataType::Date32)?;
+            let date = uncast(date).filter(|date| date.data_type() == SqlType::Date)?;
             reaches_date(date, build::arithmetic(bound, if op == Add { Subtract } else { Add }, days.clone()).ok()?)
         }
         _ => None,
@@ -118,15 +121,18 @@ fn reaches_date(clock: &Scalar, bound: Scalar) -> Option<Scalar> {
 /// That the timestamp `clock` is at least `bound`.
 fn reaches(clock: &Scalar, bound: Scalar) -> Option<Scalar> {
     match (clock.as_call()?, shift(clock)) {
-        ((Op::Kernel(Kernel::Cast), [inner]), _) if matches!(inner.data_type(), DataType::Timestamp(..)) => {
+        ((Op::Kernel(Kernel::Cast), [inner]), _) if matches!(inner.data_type(), SqlType::Timestamp(..)) => {
             reaches(inner, build::cast(bound, &inner.data_type()))
         }
-        ((Op::Kernel(Kernel::Cast), [inner]), _) if inner.data_type() == DataType::Date32 && uses_calendar(inner) => {
-            reaches_date(inner, build::cast(rounded_up(bound)?, &DataType::Date32))
+        ((Op::Kernel(Kernel::Cast), [inner]), _) if inner.data_type() == SqlType::Date && uses_calendar(inner) => {
+            reaches_date(inner, build::cast(rounded_up(bound)?, &SqlType::Date))
         }
         ((&Op::Kernel(Kernel::Truncate(period)), [inner]), _) => {
             let (before, length) = (build::truncated(moved(&bound, 0, 0, -1)?, period), period.length());
             reaches(inner, moved(&before, length.months, length.days, length.nanoseconds / 1000)?)
+        }
+        ((&Op::Kernel(Kernel::Zoned(function)), [zone, by, inner]), _) => {
+            reaches_in_zone(function, [zone, by, inner], bound)
         }
         (_, Some((inner, by))) => {
             let bound = moved(&bound, 0, by.days.checked_neg()?, -(by.nanoseconds / 1000))?;
@@ -134,6 +140,32 @@ fn reaches(clock: &Scalar, bound: Scalar) -> Option<Scalar> {
         }
         _ => Some(build::test(clock.clone(), Operator::GtEq, bound)),
     }
+}
+
+/// That `function` of a zone, an interval and a clock is at least `bound`: from its first crossing on, but for the
+/// stretches in which it has fallen back.
+fn reaches_in_zone(function: Zoned, [name, by, clock]: [&Scalar; 3], bound: Scalar) -> Option<Scalar> {
+    let zone = Zone::parse(name.as_text()?).ok()?;
+    let &ScalarValue::IntervalMonthDayNano(Some(interval)) = by.as_literal()? else { return None };
+    if function == Zoned::Instant && is_midnight(clock) {
+        // A later day always starts later.
+        let day = day_of(build::in_zone(Zoned::Local, &zone, bound.clone()));
+        let is_enough = build::test(build::in_zone(Zoned::Instant, &zone, day.clone()), Operator::GtEq, bound);
+        return reaches(clock, day_of(build::case([(is_enough, day.clone())], moved(&day, 0, 1, 0)?)));
+    }
+    // No zone's clocks still go back from one day into the day before.
+    let is_steady = function == Zoned::Local && is_midnight(&bound);
+    let setbacks = if is_steady { 0 } else { function.max_setbacks(zone.rules(), interval) };
+    let has_crossed = |index| {
+        let args = vec![name.clone(), by.clone(), bound.clone()];
+        reaches(clock, build::kernel(Kernel::Crossing(function, index), args, clock.data_type()))
+    };
+    let mut tests = vec![has_crossed(0)?];
+    for setback in 1..=setbacks {
+        let is_below = build::and([has_crossed(2 * setback - 1)?, build::not(has_crossed(2 * setback)?)]);
+        tests.push(build::not(build::coalesce(is_below, build::boolean(false))));
+    }
+    Some(build::and(tests))
 }
 
 /// Adding months keeps the time of day, and up to four days land on the last of a month. So the sum can go back: on
@@ -172,8 +204,8 @@ pub fn bounds(test: &Scalar) -> Option<(Option<Scalar>, Option<Scalar>)> {
 /// A value as a decimal: a timestamp's or an interval's microseconds, or a date's days.
 fn amount(value: &Scalar) -> Option<Scalar> {
     let number = match (value.data_type(), value.as_literal()) {
-        (DataType::Timestamp(..), _) => build::cast(value.clone(), &DataType::Int64),
-        (DataType::Date32, _) => build::cast(value.clone(), &DataType::Int32),
+        (SqlType::Timestamp(..), _) => build::cast(value.clone(), &SqlType::Int64),
+        (SqlType::Date, _) => build::cast(value.clone(), &SqlType::Int32),
         (_, Some(ScalarValue::IntervalMonthDayNano(Some(interval)))) if interval.months == 0 => build::literal(
             i64::from(interval.days).checked_mul(MICROS_PER_DAY)?.checked_add(interval.nanoseconds / 1000)?,
         ),
@@ -185,9 +217,9 @@ fn amount(value: &Scalar) -> Option<Scalar> {
 
 /// The first tick at which `clock` is at least `bound`, or `strictly` above it. Undoes one operation at a time.
 fn first_tick(clock: &Scalar, bound: Scalar, strictly: bool) -> Option<Scalar> {
-    use DataType::{Date32, Interval, Timestamp};
+    use SqlType::{Date, Interval, Timestamp};
     let apply = |bound, op, by: Scalar| build::arithmetic(bound, op, amount(&by)?).ok();
-    let whole = |bound| build::kernel(Kernel::FirstWhole { strictly }, vec![bound], DataType::Int64);
+    let whole = |bound| build::kernel(Kernel::FirstWhole { strictly }, vec![bound], SqlType::Int64);
     // A clock that counts whole units passes the bound when it reaches the first whole number that does.
     let counted =
         |inner, unit: Scalar| first_tick(inner, apply(amount(&whole(bound.clone()))?, Multiply, unit)?, false);
@@ -197,12 +229,10 @@ fn first_tick(clock: &Scalar, bound: Scalar, strictly: bool) -> Option<Scalar> {
     match clock.as_call()? {
         (Op::Now, _) => Some(whole(apply(bound, Multiply, thousandth)?)),
         (Op::Kernel(Kernel::Cast), [inner]) => match (inner.data_type(), clock.data_type()) {
-            (Timestamp(..), Date32) => counted(inner, build::literal(MICROS_PER_DAY)),
-            (Date32, Timestamp(..)) => {
-                first_tick(inner, apply(bound, Divide, build::literal(MICROS_PER_DAY))?, strictly)
-            }
-            (Interval(_), DataType::Decimal128(..)) => first_tick(inner, apply(bound, Multiply, thousandth)?, strictly),
-            (Timestamp(..), DataType::Int64) | (Date32, DataType::Int32) | (DataType::Int32, Date32) => {
+            (Timestamp(..), Date) => counted(inner, build::literal(MICROS_PER_DAY)),
+            (Date, Timestamp(..)) => first_tick(inner, apply(bound, Divide, build::literal(MICROS_PER_DAY))?, strictly),
+            (Interval, SqlType::Decimal(..)) => first_tick(inner, apply(bound, Multiply, thousandth)?, strictly),
+            (Timestamp(..), SqlType::Int64) | (Date, SqlType::Int32) | (SqlType::Int32, Date) => {
                 first_tick(inner, bound, strictly)
             }
             (from, to) if types::always_converts(&from, &to) && amount(clock).is_some() => {
@@ -232,5 +262,5 @@ fn first_tick(clock: &Scalar, bound: Scalar, strictly: bool) -> Option<Scalar> {
 /// Whether it is the time in some whole unit. Division rounds such a number down, and others towards zero.
 fn is_never_negative(clock: &Scalar) -> bool {
     let now = build::call(Op::Now, Vec::new(), types::timestamptz());
-    *clock == build::cast(now.clone(), &DataType::Int64) || *clock == build::tick_of(now)
+    *clock == build::cast(now.clone(), &SqlType::Int64) || *clock == build::tick_of(now)
 }

@@ -40,7 +40,8 @@ impl Source for Contents {
         let scan = Scan::decode(&self.catalog, &scan.encode().unwrap()).unwrap();
         let apply = |updates: &Updates| {
             let updates = scan.keys().map_or_else(|| updates.clone(), |keys| under(keys, updates));
-            scan.apply(&Vec::from_iter(scan.columns().iter().map(|&c| updates.columns[c].clone())), &updates.diffs)
+            let columns = scan.columns().iter().map(|&column| updates.columns[column].clone()).collect();
+            scan.apply(&trace::Updates { columns, ..updates })
         };
         stream::iter(match &self.arrangements[&scan.arrangement()] {
             Ok(all) => all.iter().map(apply).collect(),
@@ -128,9 +129,12 @@ impl Engine {
                 }
                 Ok(Vec::new())
             }
-            Statement::Explain(subject) => {
-                Ok(self.catalog.explain(subject, &Default::default())?.into_iter().map(|line| vec![line]).collect())
-            }
+            Statement::Explain(subject) => Ok(self
+                .catalog
+                .explain(subject, &sql::Zone::default(), &Default::default())?
+                .into_iter()
+                .map(|line| vec![line])
+                .collect()),
             _ => self.run_prepared(&self.session.prepare(&self.catalog, statement, &[])?, parameters),
         }
     }
