@@ -131,11 +131,16 @@ class Recorder:
         return self._expect("service", lambda: all(self.record.started.get(kind, 0) > start for kind in kinds))
 
     def fill_memory(self):
-        """Inserts until the cluster refuses, stays there a while, and deletes it all again."""
+        """Inserts until the cluster refuses or holds twice its memory, stays there a while, and deletes it all again."""
         shared = self.record, self.nodes, self.seed
         self.writers.append(glutton := Glutton("glutton", *shared))
         glutton.start()
-        self._expect("a refusal for want of memory", glutton.stopping.is_set, FILLING_S)
+
+        def is_full():
+            statuses = [watcher.status for watcher in self.watchers if watcher.path == "/status" and watcher.status]
+            return glutton.stopping.is_set() or any(status["stored_share_of_memory"] > 2 for status in statuses)
+
+        self._expect("a full cluster", is_full, FILLING_S)
         glutton.stopping.set()
         time.sleep(FULL_S)
         self.writers.append(dieter := Dieter("dieter", *shared, glutton))

@@ -9,7 +9,7 @@ import pyarrow.compute as pc
 import pyarrow.parquet
 import pytest
 
-from harness import BINARY, Producer, deltrie, expect_status, read, rows_of
+from harness import BINARY, Producer, deltrie, eventually, expect_status, read, rows_of
 from harness.faults import without_scratch
 
 # Longer than any request may wait, so that one which hangs is caught.
@@ -225,3 +225,23 @@ def test_a_cluster_whose_memory_is_full_outlives_failures_and_can_be_emptied(aud
         run.cluster[0].sql("DROP TABLE ballast")
         run.repaired()
         assert all(node.peak_memory_bytes() <= 384 << 20 for node in run.cluster.nodes)
+
+
+def test_heirs_that_start_with_shards_which_only_just_fit_stay_within_their_memory_limit(audited):
+    run = audited(workers=1)
+    run.cluster[0].sql(CREATE_BALLAST)
+    with Producer(run.cluster[0], "ballast", "ballast") as producer:
+        for seq in range(1, 166):
+            producer.write(seq, noise(100_000))
+    # The audit is only the load here. Views may be emptied at the limit, which it would not allow.
+    with run.recorder:
+        run.serve(10)
+        run.do("kill", run.follower())
+        run.serve(2)
+        for node in run.cluster.nodes:
+            node.flags += ["--memory", "384MiB"]
+        run.do("kill", *run.cluster.running())
+        run.do("start", *run.cluster.nodes)
+        run.cluster.wait_ready().wait_whole()
+    assert eventually(lambda: run.cluster[0].sql("SELECT count(*) FROM ballast")) == [(165 * 100_000,)]
+    assert all(node.peak_memory_bytes() <= 384 << 20 for node in run.cluster.nodes)

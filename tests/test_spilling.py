@@ -26,7 +26,8 @@ def start_small(start_cluster):
         return clusters[-1]
 
     yield start
-    assert max(node.peak_memory_bytes() for node in clusters[-1].running()) < LIMIT_MIB * MIB
+    print("peaks, MiB:", peaks := [node.peak_memory_bytes() // MIB for node in clusters[-1].running()])
+    assert max(peaks) < LIMIT_MIB
 
 
 def batch(number, version=0):

@@ -14,8 +14,7 @@ was the latest. `deltrie status` names the ways out.
 **Cost:** the log has a new command, and one message a new field. Two equal `DROP`s that run at once across a change of generation
 may both succeed.
 
-**Still open:** Reads and writes wait until there is room. That is `test_reads_go_on_after_one_failure_of_a_full_cluster` in
-`tests/known_bugs/test_outages.py`, which is expected to fail.
+**Ended** by [rows on disk](../380-where-do-rows-go-that-do-not-fit.md). Until then reads and writes waited for room, for these reasons.
 
 All rows are in memory, and each of two survivors needs half as much again. Three full nodes of 1 GiB held 646 MiB of shards each, and
 about 100 MiB besides. Two would need 969 MiB and that 100, so no order of loading fits.
