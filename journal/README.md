@@ -11,6 +11,7 @@ wrong. An entry describes the commit that it names, and is not kept up to date.
 - [065](065-who-runs-the-postgres-conversation.md) Who runs the Postgres conversation: pgwire's handlers, or a loop of our own?
 - [066](066-what-does-a-transaction-see.md) What does a transaction see of its own writes?
 - [093](093-how-is-a-time-between-two-ticks-read.md) How is a time between two ticks read?
+- [320](320-who-decides-a-write-by-key.md) Who decides a write by key?
 
 **Batches and spines**
 
@@ -135,8 +136,13 @@ wrong. An entry describes the commit that it names, and is not kept up to date.
 - [246](246-how-small-can-an-idle-producers-record-be.md) How small can an idle producer's record be?
 - [240](240-how-is-a-statement-stopped-at-its-memory.md) How is a statement stopped at its memory?
 - [285](285-why-did-leaders-resign-on-an-overloaded-machine.md) Why did leaders resign on an overloaded machine?
+- [310](310-how-does-repair-outrun-trouble.md) How does repair outrun trouble?
 - [340](340-who-may-found-a-cluster.md) Who may found a cluster?
+- [350](350-how-does-a-value-of-a-file-arrive-exactly.md) How does a value of a file arrive exactly?
+- [351](351-why-could-a-view-not-join-forty-tables.md) Why could a view not join forty tables?
 - [330](330-how-does-a-subscriber-hear-every-time.md) How does a subscriber hear every time?
+- [331](331-how-does-a-lagging-view-slow-its-producers.md) How does a lagging view slow its producers?
+- [370](370-how-does-a-view-keep-its-time-zone.md) How does a view keep its time zone?
 
 ## Bugs
 

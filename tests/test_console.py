@@ -96,7 +96,7 @@ def test_the_sql_box_follows_a_view_and_shows_markup_as_text(cluster, visit):
 def test_a_reader_can_watch_a_secure_cluster_but_not_write_to_it(start_cluster, tmp_path, visit):
     deltrie("credentials", "--dir", tmp_path / "credentials")
     cluster = start_cluster(workers=1, credentials=tmp_path / "credentials")
-    cluster[0].sql(f"{SCHEMA}; CREATE USER reader PASSWORD 'secret'")
+    cluster[0].sql(f"{SCHEMA}; CREATE USER reader PASSWORD 'secret'; GRANT READ TO reader")
     page = visit(cluster[1], "#sql", http_credentials={"username": "reader", "password": "secret"})
     expect(page.locator("#where")).to_contain_text("reader")
     submit(page, "#run", "DELETE FROM parcels")
@@ -137,7 +137,7 @@ def test_every_column_of_the_system_tables_has_values(cluster, db):
     db.execute(SCHEMA)
     eventually(lambda: cluster[0].sql("SELECT count(*) > 0 FROM system.arrangements WHERE relation = 'regions'")[0][0])
     eventually(lambda: cluster[0].sql("SELECT * FROM system.history"))
-    for table in ("cluster", "findings", "events", "history", "nodes", "workers", "arrangements"):
+    for table in ("cluster", "findings", "events", "history", "nodes", "workers", "arrangements", "views"):
         cursor = db.execute(f"SELECT * FROM system.{table}")
         columns = zip(cursor.description, zip(*cursor.fetchall()), strict=True)
         assert {column.name for column, values in columns if all(value is None for value in values)} <= {

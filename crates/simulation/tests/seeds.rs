@@ -23,6 +23,12 @@ fn a_commit_that_writes_and_changes_the_catalog_is_whole_whatever_the_faults() {
 }
 
 #[test]
+fn a_write_by_key_takes_effect_once_and_whole_whatever_the_faults() {
+    let (output, passed) = simulate(&[("SIMULATION_SEEDS", "0..40"), ("SIMULATION_KEYS", "1")]);
+    assert!(passed && output.contains("increments by key: ") && output.contains("a key that exists: "), "{output}");
+}
+
+#[test]
 fn shards_are_copied_and_nothing_is_lost_while_their_owner_cannot_write_snapshots() {
     let (output, passed) = simulate(&[("SIMULATION_SEEDS", "0..40"), ("SIMULATION_UNSAVED", "1")]);
     assert!(passed && output.contains("failed snapshots: ") && output.contains("nodes drained: "), "{output}");

@@ -8,6 +8,7 @@ use prometheus_client::encoding::{DescriptorEncoder, text};
 use prometheus_client::metrics::MetricType::{self, Counter, Gauge};
 use prometheus_client::registry::Registry;
 use session::Frontend;
+use session::monitor::View;
 
 /// A name, its type, its help, and how to read it.
 type Metric<T> = (&'static str, MetricType, &'static str, fn(&T) -> f64);
@@ -25,7 +26,7 @@ const CLUSTER: [Metric<Status>; 7] = [
     ("shards_missing", Gauge, "Shards with no good copy in reach", |status| status.missing.len() as f64),
 ];
 
-const NODE: [Metric<NodeStatus>; 11] = [
+const NODE: [Metric<NodeStatus>; 15] = [
     ("sent_bytes", Counter, "Sent to other nodes", |node| node.traffic.bytes as f64),
     ("acknowledged_updates", Counter, "Updates acknowledged here", |node| node.acknowledged_updates as f64),
     ("ticks", Counter, "Ticks committed", |node| node.ticks as f64),
@@ -34,12 +35,16 @@ const NODE: [Metric<NodeStatus>; 11] = [
     ("queued_bytes", Gauge, "Input that is not yet acknowledged", |node| node.queued_bytes as f64),
     ("resident_bytes", Gauge, "The process's memory", |node| node.resident_bytes as f64),
     ("memory_limit_bytes", Gauge, "The limit on it", |node| node.memory_limit_bytes.unwrap_or(0) as f64),
-    ("disk_bytes", Gauge, "Logs and snapshots", |node| node.disk_bytes as f64),
+    ("disk_bytes", Gauge, "Logs, snapshots and scratch files", |node| node.disk_bytes as f64),
     ("producers", Gauge, "Open streams of producers", |node| node.producers as f64),
     ("subscribers", Gauge, "Open subscriptions", |node| node.subscribers as f64),
+    ("scratch_bytes", Gauge, "Files of rows that don't fit in memory", |node| node.scratch_bytes as f64),
+    ("cache_hits", Counter, "Chunks on disk that probes found in the cache", |node| node.cache_hits as f64),
+    ("cache_misses", Counter, "Chunks on disk that probes had to read", |node| node.cache_misses as f64),
+    ("cold_read_bytes", Counter, "Read of rows on disk", |node| node.cold_read_bytes as f64),
 ];
 
-const WORKER: [Metric<WorkerStatus>; 8] = [
+const WORKER: [Metric<WorkerStatus>; 10] = [
     ("worker_late", Gauge, "1 if it did not answer, and its figures are old", |worker| u8::from(worker.late).into()),
     ("worker_stored_bytes", Gauge, "Bytes in all arrangements", |worker| worker.stored_bytes as f64),
     ("worker_stored_updates", Gauge, "Updates in all arrangements", |worker| worker.stored_updates as f64),
@@ -48,9 +53,13 @@ const WORKER: [Metric<WorkerStatus>; 8] = [
     ("worker_cpu_seconds", Counter, "CPU time used", |worker| worker.cpu_seconds),
     ("worker_busy_ratio", Gauge, "The share of the last few seconds in which it had work", |worker| worker.busy_share),
     ("worker_recomputations", Counter, "Views that could not be taken over", |worker| worker.recomputations as f64),
+    ("worker_cold_bytes", Gauge, "Stored bytes that are on disk", |worker| worker.cold_bytes as f64),
+    ("worker_disk_wait_ratio", Gauge, "The share of its time spent waiting for rows on disk", |worker| {
+        worker.disk_wait_share
+    }),
 ];
 
-const ARRANGEMENT: [Metric<ArrangementStatus>; 7] = [
+const ARRANGEMENT: [Metric<ArrangementStatus>; 8] = [
     ("arrangement_trailing", Gauge, "1 while it is built or caught up", |part| u8::from(part.trailing).into()),
     ("arrangement_failed", Gauge, "1 if it can't be read", |part| u8::from(part.failure.is_some()).into()),
     ("arrangement_hot_keys", Gauge, "Keys spread over all workers", |part| part.hot_keys as f64),
@@ -58,13 +67,21 @@ const ARRANGEMENT: [Metric<ArrangementStatus>; 7] = [
     ("arrangement_stored_updates", Gauge, "Updates stored", |part| part.stored_updates as f64),
     ("arrangement_batches", Gauge, "Batches in the spine", |part| part.batches as f64),
     ("negative_rows", Gauge, "Negative rows, as of the last full merge", |part| part.negative_rows as f64),
+    ("arrangement_cold_bytes", Gauge, "Stored bytes that are on disk", |part| part.cold_bytes as f64),
+];
+
+const VIEW: [Metric<View>; 4] = [
+    ("view_building", Gauge, "1 while it is computed from its tables", |view| u8::from(view.lag_ms.is_none()).into()),
+    ("view_lag_seconds", Gauge, "How far it is behind, once built", |view| view.lag_ms.unwrap_or(0) as f64 / 1e3),
+    ("view_cpu_seconds", Counter, "CPU time that it has taken on this node", |view| view.cpu_seconds),
+    ("view_stored_bytes", Gauge, "Bytes on this node, with those that it shares", |view| view.stored_bytes as f64),
 ];
 
 /// A scrape that comes at least this often misses no slow second.
 const RECENT_SAMPLES: usize = 15;
 
 const RECENT: [Metric<Vec<Sample>>; 2] = [
-    ("freshness_seconds", Gauge, "The longest from a write's arrival to its commit, in the last 15 s", |samples| {
+    ("freshness_seconds", Gauge, "The longest from a write's arrival to its views, in the last 15 s", |samples| {
         samples.iter().map(|sample| sample.freshness_ms / 1e3).fold(0.0, f64::max)
     }),
     ("cluster_updates_per_second", Gauge, "The whole cluster's rate, in the last 15 s", |samples| {
@@ -81,6 +98,7 @@ const PORTS: [Metric<Scrape>; 2] = [
 struct Scrape {
     cluster: Status,
     node: NodeStatus,
+    views: Vec<View>,
     recent: Vec<Sample>,
     query_memory_bytes: usize,
     refused_sign_ins: u64,
@@ -88,10 +106,18 @@ struct Scrape {
 
 pub async fn render(frontend: &Frontend) -> String {
     let (cluster, node) = (frontend.node.outline(), frontend.node.own_status().await);
+    let views = View::all(&frontend.node.known_catalog(), &node.workers);
     let mut registry = Registry::with_prefix("deltrie");
     let recent = frontend.node.samples().into_iter().rev().take(RECENT_SAMPLES).collect();
     let (query_memory_bytes, refused_sign_ins) = (frontend.memory.reserved(), frontend.access.refusals());
-    registry.register_collector(Box::new(Scrape { cluster, node, recent, query_memory_bytes, refused_sign_ins }));
+    registry.register_collector(Box::new(Scrape {
+        cluster,
+        node,
+        views,
+        recent,
+        query_memory_bytes,
+        refused_sign_ins,
+    }));
     let mut page = String::new();
     text::encode(&mut page, &registry).expect("a string takes what is written");
     page
@@ -104,7 +130,7 @@ impl Collector for Scrape {
         let mut arrangements = Vec::new();
         for (labels, worker) in &workers {
             for part in &worker.arrangements {
-                let relation = part.relation.as_deref().unwrap_or_default().replace(['"', '\\', '\n'], "_");
+                let relation = label(part.relation.as_deref().unwrap_or_default());
                 let own = [("arrangement", part.id.clone()), ("relation", relation)];
                 arrangements.push(([labels, &own[..]].concat(), part));
             }
@@ -113,9 +139,15 @@ impl Collector for Scrape {
         put(&mut encoder, &NODE, &[(Vec::new(), &self.node)])?;
         put(&mut encoder, &RECENT, &[(Vec::new(), &self.recent)])?;
         put(&mut encoder, &PORTS, &[(Vec::new(), self)])?;
+        let views = Vec::from_iter(self.views.iter().map(|view| (vec![("view", label(&view.name))], view)));
+        put(&mut encoder, &VIEW, &views)?;
         put(&mut encoder, &WORKER, &workers)?;
         put(&mut encoder, &ARRANGEMENT, &arrangements)
     }
+}
+
+fn label(name: &str) -> String {
+    name.replace(['"', '\\', '\n'], "_")
 }
 
 fn put<T>(encoder: &mut DescriptorEncoder, metrics: &[Metric<T>], subjects: &[(Labels, &T)]) -> fmt::Result {

@@ -94,9 +94,9 @@ impl Spill {
         simulated_budget_bytes().unwrap_or(self.memory.limit_bytes() / MIN_BUDGET_SHARE)
     }
 
-    /// Whether so much more could be taken over, and kept in memory.
-    pub fn has_room(&self, bytes: u64) -> bool {
-        self.resident_bytes() + bytes <= self.budget_bytes()
+    /// How much of snapshots could be taken over, and kept in memory. As much again is left for their logs and first merges.
+    pub fn room_bytes(&self) -> u64 {
+        self.budget_bytes().saturating_sub(self.resident_bytes()) / 2
     }
 
     /// Whether chunks that are in no spine yet should go to disk at once.

@@ -61,9 +61,12 @@ async fn restore_worker(
     let store = core.store.clone();
     blocking(move || store.discard_pending(&wanted)).await;
 
+    // The node's other workers may be taking over as much.
+    let all_shards = (shards.len() * core.workers.count()) as u64;
+    let room_bytes = core.workers.spill.room_bytes() / all_shards.max(1);
     let open = |shard: Shard| {
         let needs_tables = missing.covers(shard.range);
-        open(core, local_topology, plan, shard, needs_tables)
+        open(core, local_topology, plan, shard, needs_tables, room_bytes)
     };
     let opened = stream::iter(shards).map(open).buffered(SHARDS_AT_ONCE_A_WORKER).collect::<Vec<_>>().await;
     let (shards, logs): (Vec<_>, Vec<_>) = opened.into_iter().flatten().unzip();
@@ -98,12 +101,14 @@ async fn restore_worker(
 }
 
 /// A shard's snapshots, and if it `needs_tables` the log after them, unless they are not all there or don't fit in memory.
+/// Snapshots of over `room_bytes` stay cold.
 async fn open(
     core: &Arc<Replication>,
     local_topology: &LocalTopology,
     plan: &Arc<Plan>,
     shard: Shard,
     needs_tables: bool,
+    room_bytes: u64,
 ) -> Option<(StoredShard, Option<Tables>)> {
     let range = shard.range;
     if core.workers.have_met_damage.load(Relaxed) {
@@ -122,7 +127,7 @@ async fn open(
     if is_of_another_build(chain.last()?) {
         tracing::info!(%range, "a shard's views were saved by another build, and are not used");
     }
-    let stays_cold = !core.workers.spill.has_room(chain.iter().map(Snapshot::size_bytes).sum());
+    let stays_cold = chain.iter().map(Snapshot::size_bytes).sum::<u64>() > room_bytes;
     if stays_cold && !has_room_for_huge_rows(core, &chain) {
         tracing::info!(%range, "a shard's snapshots don't fit in memory as they are, so only its tables are read");
         return None;

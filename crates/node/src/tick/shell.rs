@@ -116,14 +116,19 @@ impl Shell {
             }
             Action::Seal { tick, attachment, quota, catalog, writable } => {
                 let sealed = ingest.admission.lock().open(&tick, attachment, quota, &catalog, writable);
+                ingest.send_turns();
                 return Ok(Some(Event::Sealed(sealed)));
             }
             Action::Strike(generation, time) => core.control.strike(generation, time),
-            Action::Compute { time, shares } => {
-                for (worker, inputs) in shares.into_iter().enumerate() {
-                    workers.tell(worker, move |worker_state| worker_state.worker.open(time, inputs));
+            Action::Compute { time, shares, conditional, catalog } => {
+                for (worker, (inputs, conditional)) in shares.into_iter().zip(conditional).enumerate() {
+                    let editor = catalog.clone();
+                    workers.tell(worker, move |worker_state| {
+                        worker_state.worker.open_with(time, inputs, conditional, editor)
+                    });
                 }
             }
+            Action::NoteOutcomes(time, outcomes) => ingest.admission.lock().note_outcomes(time, outcomes),
             Action::Save { previous, time, tables } => {
                 self.running.as_ref().expect("ticks are saved within a generation").saver.save(previous, time, tables);
             }
@@ -150,9 +155,16 @@ impl Shell {
                     worker_state.worker.commit(time, readable, &holds);
                     worker_state.committed = time;
                 });
+                let parts = self.parts.clone();
+                // Any worker knows how far a view has come on all of them.
+                workers.tell(0, move |worker_state| {
+                    let lagging = worker_state.worker.lagging_views();
+                    parts.ingest.admission.lock().backpressure.observe(time, &worker_state.plan, &lagging);
+                });
             }
             Action::SetPlan(plan) => workers.tell_all(move |worker_state| {
                 worker_state.worker.set_plan(plan.clone());
+                worker_state.effort_by_arrangement.retain(|id, _| plan.arrangement(*id).is_some());
                 worker_state.plan = plan;
             }),
             Action::Publish(progress) => core.progress.send_modify(|published| {
@@ -163,8 +175,11 @@ impl Shell {
             }),
             Action::Acknowledge { time, demand, timing, writes_stand_still } => {
                 core.pulse.lock().commit(Instant::now(), writes_stand_still);
-                ingest.admission.lock().commit(time);
-                history.lock().count(demand, timing);
+                if ingest.admission.lock().commit(time) {
+                    core.control.wake();
+                }
+                let lag = ingest.admission.lock().backpressure.lag();
+                history.lock().count(demand, timing, lag);
                 meters.ticks.fetch_add(1, Relaxed);
                 meters.last_tick_micros.store(timing.committed.as_micros() as u64, Relaxed);
             }

@@ -79,13 +79,29 @@ fn a_decoded_catalog_has_the_same_plan_and_users() {
     let views =
         [join("a", "id", "note = 'é''s' -- comment\n"), join("b", "eta", "true"), "CREATE INDEX ON b (eta)".into()];
     let engine = Engine::new(&format!("{TABLES} {}", views.join(";")));
-    let ann = User { name: "ann".into(), verifier: "x".into(), rights: Rights::Administer, was_reader: true };
+    let ann = User {
+        name: "ann".into(),
+        verifier: "x".into(),
+        rights: Rights::Administer,
+        write_is_implied: true,
+        privileges: [(RelationId::FIRST, [sql::Privilege::Select].into())].into(),
+        ..User::default()
+    };
     let catalog = engine.catalog.with_user(ann);
     let decoded = follow(&Catalog::default(), &catalog.entries_since(&Catalog::default()), &[]).unwrap();
     assert_eq!(arrangements(&decoded), arrangements(&catalog));
     assert_eq!(decoded.user("ann"), catalog.user("ann"));
     assert_eq!(decoded.relation("routes").unwrap().retain.unwrap().as_secs(), 60);
     assert!(follow(&decoded, &[("relation/99".into(), Some("{".into()))], &[]).is_err());
+}
+
+#[test]
+fn a_user_as_the_first_edition_stored_it_keeps_read_when_it_loses_more() {
+    let stored = r#"{"name":"ann","verifier":"x","rights":"Administer","was_reader":true}"#;
+    let catalog = follow(&Catalog::default(), &[("user/ann".into(), Some(stored.into()))], &[]).unwrap();
+    let Some(sql::Statement::User(revoke)) = sql::parse("REVOKE ADMINISTER FROM ann").unwrap().pop() else { panic!() };
+    let catalog = sql::Change::User(revoke, String::new()).apply(&catalog).unwrap().catalog.unwrap();
+    assert_eq!(catalog.user("ann").unwrap().rights, Rights::Read);
 }
 
 fn follow(
@@ -135,6 +151,22 @@ fn a_view_that_is_set_aside_takes_its_dependents_with_it_and_can_be_dropped() {
         engine.run("DROP MATERIALIZED VIEW a CASCADE").unwrap();
         assert_eq!(engine.catalog.set_aside().count(), 0);
     }
+}
+
+#[test]
+fn definitions_of_the_first_edition_keep_their_decimals_and_floats() {
+    let statements = "CREATE TABLE t (x NUMERIC PRIMARY KEY);
+        CREATE VIEW plain AS SELECT x / 3 AS third, sqrt(x) AS root, 1e40 AS huge FROM t;
+        CREATE MATERIALIZED VIEW kept AS SELECT var_pop(x) FROM t";
+    let mut entries = Engine::new(statements).catalog.entries_since(&Catalog::default());
+    for bytes in entries.iter_mut().flat_map(|(_, bytes)| bytes) {
+        *bytes = str::from_utf8(bytes).unwrap().replace("Second", "First").into();
+    }
+    let mut engine = Engine::new("");
+    engine.catalog = follow(&Catalog::default(), &entries, &[]).unwrap().into();
+    engine.run("CREATE MATERIALIZED VIEW new AS SELECT sqrt(x), root FROM t, plain; INSERT INTO t VALUES (4)").unwrap();
+    assert_eq!(engine.rows("SELECT * FROM t, plain, kept"), "4.0000000000000000|1.3333333333333333|2.0|1e40|0.0");
+    assert_eq!(engine.rows("SELECT * FROM new"), "2.0000000000000000|2.0");
 }
 
 #[test]
