@@ -39,7 +39,8 @@ fn definitions() -> [(&'static str, Vec<(DataType, &'static str)>); 9] {
         ("workers", vec![
             (Utf8, "node"),
             (Int64, "worker stored_bytes stored_updates live_bytes"),
-            (Float64, "cpu_share busy_share longest_step_ms"),
+            (Float64, "cpu_share busy_share longest_step_ms disk_wait_share"),
+            (Int64, "cold_bytes"),
         ]),
         ("arrangements", vec![
             (Utf8, "id relation kind"),
