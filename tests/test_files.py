@@ -107,6 +107,11 @@ def test_a_value_that_fits_arrives_the_same_from_csv_parquet_and_adbc(t, column,
         ("DATE", stamp("2024-03-01 01:00", "Europe/Berlin"), "time of day"),
         ("TIMESTAMP", stamp("2024-03-01 10:00", "Europe/Berlin"), "time zone"),
         ("TIMESTAMP", stamp("2024-03-01 10:00:00.000000001"), "microseconds"),
+        ("INTERVAL", pa.array(["1.5 microseconds"]), "microseconds"),
+        ("INTERVAL", pa.array(["1 day -0.0005 ms ago"]), "microseconds"),
+        ("INTERVAL", pa.array(["00:00:01.0000001"]), "microseconds"),
+        ("INTERVAL", pa.array(["PT0.0000015S"]), "microseconds"),
+        ("INTERVAL", pa.array(["1.05 years"]), "months"),
     ],
 )
 def test_a_value_that_would_change_is_refused_with_its_file_row_and_column(t, column, values, why):
@@ -117,6 +122,13 @@ def test_a_value_that_would_change_is_refused_with_its_file_row_and_column(t, co
     with pytest.raises(adbc.Error, match=f'column "x".*row 0.*{why}'):
         t.ingest(pa.table({"x": values}))
     assert t.rows() == []
+
+
+def test_an_interval_may_have_any_fraction_that_needs_no_rounding(t):
+    t.create("x INTERVAL")
+    t.ingest(pa.table({"x": ["1.5 ms", "0.0000001 days", "0.5 months", "1.25 years", "2.000 us"]}))
+    expected = ["00:00:00.000002", "00:00:00.0015", "00:00:00.00864", "15 days", "1 year 3 mons"]
+    assert [text for (text,) in t.node.sql("SELECT x::text FROM t ORDER BY t.x")] == expected
 
 
 def test_numbers_are_rounded_only_on_request(t):

@@ -89,12 +89,15 @@ def test_narrow_floats_make_a_column_of_doubles(db, ingest, kind):
 
 
 @pytest.mark.parametrize("encode", [lambda days: days, pa.compute.dictionary_encode], ids=["plain", "dictionary"])
-def test_a_date64_keeps_its_day_whatever_its_time_of_day(db, ingest, encode):
+def test_a_date64_with_a_time_of_day_is_refused(db, ingest, encode):
     def days(*millis):
         return pa.table({"day": encode(pa.array(millis, pa.int64()).view(pa.date64()))})
 
-    ingest("t", days(-86_400_001, -86_400_000, -1, 1, None))
-    expected = ["1969-12-30", "1969-12-31", "1969-12-31", "1970-01-01", None]
+    ingest("t", days(-86_400_000, 0, None))
+    for millis in (-86_400_001, -1, 1, 43_200_000):
+        with pytest.raises(adbc.Error, match='column "day".*row 1.*time of day'):
+            ingest("t", days(86_400_000, millis), mode="append")
+    expected = ["1969-12-31", "1970-01-01", None]
     assert [day for (day,) in db.execute("SELECT day::text FROM t ORDER BY t.day")] == expected
     with pytest.raises(adbc.Error, match='column "day"'):
         ingest("t", days(2**32 * 86_400_000), mode="append")

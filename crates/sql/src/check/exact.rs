@@ -10,12 +10,12 @@ use arrow::array::{Array, ArrayRef, AsArray, Date32Array, StringArray, StringBui
 use arrow::compute::cast_with_options;
 use arrow::compute::kernels::cmp::distinct;
 use arrow::compute::kernels::zip::zip;
-use arrow::datatypes::{DataType, Date32Type, Field, Float32Type, Float64Type};
+use arrow::datatypes::{DataType, Date32Type, Date64Type, Field, Float32Type, Float64Type};
 use repr::SqlType;
 
 use super::require_whole_microseconds;
 use crate::kernel::decimal::Decimal;
-use crate::kernel::{STRICT, convert};
+use crate::kernel::{MICROS_PER_DAY, STRICT, convert, interval};
 use crate::{Error, Result, SqlState, print, types};
 
 /// The name that Arrow's metadata gives to a column of UUIDs.
@@ -55,6 +55,7 @@ pub(super) fn is_convertible(source: &Field, array: &ArrayRef, to: &SqlType) -> 
 pub(super) fn exactly(array: &ArrayRef, to: &SqlType, rounding: Rounding) -> Result<ArrayRef> {
     let from = array.data_type();
     match from {
+        DataType::Date64 => require(are_whole_days(array), HAS_TIME)?,
         DataType::Dictionary(_, values) => return exactly(&cast_with_options(array, values, &STRICT)?, to, rounding),
         DataType::RunEndEncoded(_, values) => {
             return exactly(&cast_with_options(array, values.data_type(), &STRICT)?, to, rounding);
@@ -82,6 +83,7 @@ pub const WOULD_ROUND: &str = "which would have to be rounded";
 const HAS_TIME: &str = "whose time of day would be lost";
 const HAS_ZONE: &str = "whose time zone would be lost, as it is not UTC";
 const IS_TOO_FINE: &str = "which must be rounded to microseconds first";
+const HAS_ODD_FRACTION: &str = "which must be rounded to microseconds first, and its years to months";
 /// How the refusal of a date such as 01/02/2024 ends.
 pub const IS_AMBIGUOUS: &str = "which is ambiguous, as a date that does not start with its year";
 
@@ -90,6 +92,10 @@ fn require(is_exact: bool, why_not: &str) -> Result<()> {
         true => Ok(()),
         false => Err(Error::new(SqlState::DATA_EXCEPTION, "the value would change").with_hint(why_not)),
     }
+}
+
+fn are_whole_days(dates: &ArrayRef) -> bool {
+    dates.as_primitive::<Date64Type>().iter().flatten().all(|millis| millis % (MICROS_PER_DAY / 1000) == 0)
 }
 
 fn are_equal(left: &ArrayRef, right: &ArrayRef) -> Result<bool> {
@@ -198,9 +204,10 @@ fn from_text(array: &ArrayRef, to: &SqlType, rounding: Rounding) -> Result<Array
             let instants = convert(&convert(array, &types::timestamptz())?, to)?;
             require(are_equal(&instants, &values)?, HAS_ZONE)?;
         }
+        SqlType::Interval => require(all(&|text| !interval::is_rounded(text)), HAS_ODD_FRACTION)?,
         _ => {}
     }
-    if matches!(to, SqlType::Timestamp(..) | SqlType::Interval) {
+    if matches!(to, SqlType::Timestamp(..)) {
         require(all(&has_whole_microseconds), IS_TOO_FINE)?;
     }
     Ok(values)

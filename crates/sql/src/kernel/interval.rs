@@ -86,31 +86,50 @@ impl Qualifier {
 
 /// Gives `None` for text that spells no interval, and an error for an interval that is too long.
 pub fn parse(text: &str, qualifier: Qualifier) -> Option<Result<IntervalMonthDayNano>> {
-    let sum = match text.strip_prefix('P') {
-        Some(rest) => with_designators(rest)?,
-        None => with_units(text, qualifier)?,
-    };
-    Some(sum.cut(qualifier).fit().ok_or_else(|| out_of_range(&INTERVAL)))
+    Some(add_up(text, qualifier)?.cut(qualifier).fit().ok_or_else(|| out_of_range(&INTERVAL)))
+}
+
+/// Whether [`parse`] would round `text`, to whole microseconds or, for a fraction of years, to whole months.
+pub fn is_rounded(text: &str) -> bool {
+    text.contains('.') && add_up(text.trim(), Qualifier::NONE).is_some_and(|sum| sum.is_rounded)
+}
+
+fn add_up(text: &str, qualifier: Qualifier) -> Option<Sum> {
+    match text.strip_prefix('P') {
+        Some(rest) => with_designators(rest),
+        None => with_units(text, qualifier),
+    }
 }
 
 /// Both parts have the number's sign.
 #[derive(Clone, Copy)]
-struct Amount {
+struct Amount<'a> {
     whole: i64,
     fraction: f64,
+    fraction_digits: &'a str,
 }
 
-impl Amount {
-    fn read(text: &mut Cursor, sign: i64) -> Option<Self> {
+impl<'a> Amount<'a> {
+    fn read(text: &mut Cursor<'a>, sign: i64) -> Option<Self> {
         let whole = text.digits();
-        let fraction = if text.eat('.') { text.digits() } else { "" };
-        if whole.is_empty() && fraction.is_empty() {
+        let fraction_digits = if text.eat('.') { text.digits() } else { "" };
+        if whole.is_empty() && fraction_digits.is_empty() {
             return None;
         }
         let whole = if whole.is_empty() { 0 } else { whole.parse::<i64>().ok()? };
-        let fraction = format!("0.{fraction}").parse::<f64>().ok()?;
-        Some(Self { whole: sign * whole, fraction: sign as f64 * fraction })
+        let fraction = format!("0.{fraction_digits}").parse::<f64>().ok()?;
+        Some(Self { whole: sign * whole, fraction: sign as f64 * fraction, fraction_digits })
     }
+}
+
+/// Whether the fraction with these `digits`, times `factor`, is a whole number.
+fn is_whole_multiple(digits: &str, factor: i64) -> bool {
+    // Long multiplication, from the last digit. Every digit of the product's fraction must be zero.
+    let step = |carry: i64, digit: u8| {
+        let sum = i64::from(digit - b'0') * factor + carry;
+        (sum % 10 == 0).then_some(sum / 10)
+    };
+    digits.bytes().rev().try_fold(0, step).is_some()
 }
 
 /// An interval that is being added up. Each unit comes once, so nothing here can overflow.
@@ -120,6 +139,7 @@ struct Sum {
     days: i128,
     micros: i128,
     units: Vec<Unit>,
+    is_rounded: bool,
 }
 
 impl Sum {
@@ -136,6 +156,12 @@ impl Sum {
         let Unit(part, size) = unit;
         let whole = i128::from(amount.whole) * i128::from(size);
         let fraction = amount.fraction * size as f64;
+        let steps = match part {
+            IntervalPart::Months if unit == Unit::MONTH => DAYS_PER_MONTH as i64 * MICROS_PER_DAY,
+            IntervalPart::Days => size * MICROS_PER_DAY,
+            IntervalPart::Months | IntervalPart::Micros => size,
+        };
+        self.is_rounded |= !is_whole_multiple(amount.fraction_digits, steps);
         match part {
             IntervalPart::Months if unit == Unit::MONTH => {
                 self.months += whole;
@@ -161,7 +187,12 @@ impl Sum {
         self.claim(&[Unit::HOUR, Unit::MINUTE, Unit::SECOND, Unit::MILLISECOND, Unit::MICROSECOND])?;
         let second = text.number()?;
         let third = if text.eat(':') { Some(text.number()?) } else { None };
-        let fraction = if text.eat('.') { Some(fraction_micros(text.digits())?) } else { None };
+        let mut fraction = None;
+        if text.eat('.') {
+            let digits = text.digits();
+            self.is_rounded |= !is_whole_multiple(digits, MICROS_PER_SECOND);
+            fraction = Some(fraction_micros(digits)?);
+        }
         let from_minutes = qualifier.first == Unit::MINUTE && qualifier.last == Unit::SECOND;
         let [hours, minutes, seconds] = match third {
             Some(third) => [first, second, third],
