@@ -79,13 +79,29 @@ fn a_decoded_catalog_has_the_same_plan_and_users() {
     let views =
         [join("a", "id", "note = 'é''s' -- comment\n"), join("b", "eta", "true"), "CREATE INDEX ON b (eta)".into()];
     let engine = Engine::new(&format!("{TABLES} {}", views.join(";")));
-    let ann = User { name: "ann".into(), verifier: "x".into(), rights: Rights::Administer, was_reader: true };
+    let ann = User {
+        name: "ann".into(),
+        verifier: "x".into(),
+        rights: Rights::Administer,
+        write_is_implied: true,
+        privileges: [(RelationId::FIRST, [sql::Privilege::Select].into())].into(),
+        ..User::default()
+    };
     let catalog = engine.catalog.with_user(ann);
     let decoded = follow(&Catalog::default(), &catalog.entries_since(&Catalog::default()), &[]).unwrap();
     assert_eq!(arrangements(&decoded), arrangements(&catalog));
     assert_eq!(decoded.user("ann"), catalog.user("ann"));
     assert_eq!(decoded.relation("routes").unwrap().retain.unwrap().as_secs(), 60);
     assert!(follow(&decoded, &[("relation/99".into(), Some("{".into()))], &[]).is_err());
+}
+
+#[test]
+fn a_user_as_the_first_edition_stored_it_keeps_read_when_it_loses_more() {
+    let stored = r#"{"name":"ann","verifier":"x","rights":"Administer","was_reader":true}"#;
+    let catalog = follow(&Catalog::default(), &[("user/ann".into(), Some(stored.into()))], &[]).unwrap();
+    let Some(sql::Statement::User(revoke)) = sql::parse("REVOKE ADMINISTER FROM ann").unwrap().pop() else { panic!() };
+    let catalog = sql::Change::User(revoke, String::new()).apply(&catalog).unwrap().catalog.unwrap();
+    assert_eq!(catalog.user("ann").unwrap().rights, Rights::Read);
 }
 
 fn follow(
