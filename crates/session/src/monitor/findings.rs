@@ -140,6 +140,11 @@ fn cause_of_lateness(survey: &Survey, samples: &[Sample]) -> (&'static str, Stri
     let median = workers.get(workers.len().saturating_sub(1) / 2);
     match workers.last().filter(|busiest| busiest.busy_share > BUSY_SHARE).zip(median) {
         _ if has_paused => ("catching up after a pause", "Input piled up while ticks had stopped.".into()),
+        Some((busiest, _)) if busiest.disk_wait_share > busiest.busy_share / 3.0 => {
+            let advice = "Give the nodes more --memory or faster disks, or add nodes.";
+            let detail = format!("{} waits {} of the time. {advice}", name(busiest), percent(busiest.disk_wait_share));
+            ("workers are waiting for rows on disk", detail)
+        }
         Some((busiest, _)) if busiest.cpu_share < BUSY_SHARE * busiest.busy_share => {
             let (busy, cpu) = (percent(busiest.busy_share), percent(busiest.cpu_share));
             let advice = "Stop what else runs on its machine, or run fewer workers there.";
