@@ -139,6 +139,9 @@ wrong. An entry describes the commit that it names, and is not kept up to date.
 - [380](380-where-do-rows-go-that-do-not-fit.md) Where do rows go that don't fit in memory?
 - [310](310-how-does-repair-outrun-trouble.md) How does repair outrun trouble?
 - [340](340-who-may-found-a-cluster.md) Who may found a cluster?
+- [341](341-why-was-a-start-slow.md) Why was a start slow?
+- [342](342-what-should-a-coordinator-inherit.md) What should a coordinator inherit, after links are cut?
+- [343](343-when-is-a-slow-node-not-to-blame.md) When is a slow or silent node not to blame?
 - [350](350-how-does-a-value-of-a-file-arrive-exactly.md) How does a value of a file arrive exactly?
 - [351](351-why-could-a-view-not-join-forty-tables.md) Why could a view not join forty tables?
 - [330](330-how-does-a-subscriber-hear-every-time.md) How does a subscriber hear every time?

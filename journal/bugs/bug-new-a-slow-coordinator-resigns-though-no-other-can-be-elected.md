@@ -6,6 +6,9 @@ now as at 1e53fc6. Writes went on within a second of mending both, and nothing w
 **Cause:** A coordinator whose syncs take over 750 ms resigns if the other voters are a majority. It does not ask whether they reach each other.
 Here they don't, so each election needs the slow node's vote. The logs show that none gave a coordinator. Why not was not traced.
 
-**Fix:** None yet, and none was tried. The coordinator could stay while the others can't reach each other, but an election for any other reason would meet the same trouble.
+**Fix:** It has the voters ping each other, and resigns once one of them reaches a majority without it, or its own disk has hung for 10 s. Nor does it
+[shed itself](../342-what-should-a-coordinator-inherit.md) for nodes that can't reach each other.
 
-**Test:** `tests/known_bugs/test_slow_bridge.py`, which is expected to fail. The coordinator's simulation goes on in this case, since its elections take no syncs.
+**Cost:** A round of pings before such a handover.
+
+**Test:** `tests/test_slow_bridge.py`.

@@ -7,7 +7,6 @@ Nothing was lost. It breaks P49 of [the promises](../../audit/PROMISES.md).
 **Cause:** A coordinator hands over only to a voter that it reaches, and whose syncs take at most 750 ms. The bridge is the only way to the other side,
 and is never offered the lead, so the lead circles on the side that lacks data.
 
-**Fix:** None yet, and none was tried. The slow voter could be offered the lead when no other reaches the missing nodes. But it then resigns for its disk,
-to any voter, and [elections that need a slow vote may not end](bug-new-a-slow-coordinator-resigns-though-no-other-can-be-elected.md).
+**Fix:** A slow voter takes its turn if it reaches a node that is sought. See [journal 342](../342-what-should-a-coordinator-inherit.md).
 
-**Test:** `crates/control/src/simulation/tests.rs`, `the_lead_crosses_a_bridge_whose_disk_is_slow`, which is expected to fail.
+**Test:** `crates/control/src/simulation/tests.rs`, `the_lead_crosses_a_bridge_whose_disk_is_slow`.

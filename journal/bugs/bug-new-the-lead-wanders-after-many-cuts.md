@@ -32,7 +32,9 @@ An earlier scan had 23 of 861 seeds stall for minutes. In none of those did any 
 A voter that could go on may still resign just before it has found the right members. Giving it 1.5 s after each cut that it finds mended
 the test's seed, but made no difference over thousands of others, so it was not kept.
 We also had the voters ping all members, and favoured those that reached every shard. Fewer runs passed 30 s, but one took 140 s, so it was not kept.
-Handing the known cuts to the heir would change the messages or the log, and was not tried.
+
+Since those runs, [a successor inherits the known cuts](../342-what-should-a-coordinator-inherit.md), and a slow disk no longer counts as a hung one. That left a third as many
+slow runs. It mended seed 8973, which is now an ordinary test, so the test below has another.
 
 **Test:** `crates/control/src/simulation/tests.rs`, `the_lead_soon_comes_to_a_voter_that_can_go_on`, which is expected to fail. Seed 4893 of
 `a_change_of_coordinator_does_not_prolong_the_search_after_many_cuts` shows the wrong leader being avoided.
