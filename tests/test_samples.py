@@ -1,10 +1,10 @@
-"""What earlier builds wrote is read, or refused untouched, and their dumps load. See `samples`."""
+"""What earlier builds wrote is read, or refused untouched, and their dumps and backups are restored. See `samples`."""
 
 import json
 
 import pytest
 from harness import Producer, deltrie, eventually
-from samples import ARCHIVES, EARLY_ROWS, LATE_ROWS, PROBES, SCHEMA, UNSTAMPED
+from samples import ARCHIVES, BACKUPS, EARLY_ROWS, LATE_ROWS, PROBES, SCHEMA, UNSTAMPED
 from samples import answers, behaviour, format_of, loader, lone_node, unpack
 
 QUERIES = [
@@ -44,6 +44,19 @@ def test_what_is_loaded_from_a_dump_behaves_as_it_did(cluster, tmp_path):
     loaded = deltrie("load", dump, "--at", cluster[0].address)
     assert loaded.returncode == 0, loaded.stderr
     assert answers(cluster[0], PROBES) == json.loads((tmp_path / "behaviour.json").read_text())["administrator"]
+
+
+@pytest.mark.parametrize("archive", BACKUPS, ids=lambda archive: archive.name)
+def test_the_backup_of_every_format_is_restored(archive, start_cluster, expected, tmp_path):
+    unpack(archive, tmp_path)
+    node = start_cluster(nodes=2)[0]
+    restored = deltrie("restore", tmp_path / "backup", "--at", node.address)
+    assert restored.returncode == 0, restored.stderr
+    assert contents(node) == expected
+    with Producer(node, "latest", "loader") as producer:
+        assert producer.last_saved()["seq"] == 1
+    with node.connect(user="ann", password="her words") as ann:
+        assert ann.execute("SELECT count FROM notes WHERE note = 'changed'").fetchall() == [(1,)]
 
 
 def test_a_dump_of_the_first_format_takes_the_producers_numbers_by_hand_and_loads_twice(cluster, expected, tmp_path):

@@ -1,7 +1,7 @@
-"""A node's folder and its dump, for each format that a release has had.
+"""A node's folder, its dump and its backup, for each format that a release has had.
 
 `python -m samples` adds those of the current format. It replaces none: a change that can't read them needs a new number.
-Its arguments go to the node. Format 1 was written by f0d07c3, and format 2 by c356bd0.
+Its arguments go to the node. Format 1 was written by f0d07c3, and format 2 by c356bd0. `python -m samples.backup` adds a backup.
 """
 
 import base64
@@ -15,6 +15,7 @@ from pyarrow.flight import FlightCallOptions
 ARCHIVES = sorted(Path(__file__).parent.glob("format-*.tar.xz"))
 # Of format 2, by an unreleased build.
 UNSTAMPED = Path(__file__).with_name("unstamped.tar.xz")
+BACKUPS = sorted(Path(__file__).parent.glob("backup-*.tar.xz"))
 # A folder knows its node's address, so this can't be any free port.
 PORT = 7390
 

@@ -25,7 +25,8 @@ use arrow::datatypes::SchemaRef;
 use arrow_flight::decode::{DecodedPayload, FlightDataDecoder};
 use arrow_flight::flight_service_client::FlightServiceClient;
 use arrow_flight::{Action, Ticket};
-use futures::TryStreamExt;
+use futures::stream::BoxStream;
+use futures::{StreamExt, TryStreamExt};
 use serde_json::{Value, json};
 use tokio::net::TcpStream;
 use tokio::time::{Instant, timeout};
@@ -65,6 +66,13 @@ impl Cluster {
         let nodes =
             addresses.iter().map(|address| node(address).with_context(|| format!("{address} is not HOST:PORT")));
         Ok(Self { nodes: nodes.collect::<Result<_>>()?, login: login.map(Arc::new), evictions: Arc::default() })
+    }
+
+    /// The same cluster, with the node at `position` first.
+    pub fn starting_at(&self, position: usize) -> Self {
+        let mut nodes = self.nodes.to_vec();
+        nodes.rotate_left(position % self.nodes.len());
+        Self { nodes: nodes.into(), login: self.login.clone(), evictions: Arc::default() }
     }
 
     /// Client number `client` starts at its own node, so that clients are spread evenly.
@@ -175,7 +183,7 @@ impl Client {
     }
 
     /// Tries each node in turn, so the action must be one that can be taken twice.
-    async fn act_anywhere(&mut self, action: &str, body: Value) -> Result<Vec<Value>> {
+    pub async fn act_anywhere(&mut self, action: &str, body: Value) -> Result<Vec<Value>> {
         let started = Instant::now();
         loop {
             match unless(self.until_evicted(Instant::now()), self.act(action, body.to_string())).await {
@@ -186,9 +194,18 @@ impl Client {
     }
 
     async fn act(&mut self, action: &str, body: String) -> Result<Vec<Value>, Failure> {
+        self.act_at_length(action, body).await?.try_collect().await
+    }
+
+    /// The answers to an action, as they come. Dropping them ends it.
+    pub async fn act_at_length(
+        &mut self,
+        action: &str,
+        body: String,
+    ) -> Result<BoxStream<'static, Result<Value, Failure>>, Failure> {
         let request = self.request(Action::new(action, body));
         let answers = timeout(SILENCE, self.flight().await?.do_action(request)).await??.into_inner();
-        Ok(answers.map_ok(|answer| serde_json::from_slice(&answer.body).unwrap_or_default()).try_collect().await?)
+        Ok(answers.map_ok(|answer| serde_json::from_slice(&answer.body).unwrap_or_default()).err_into().boxed())
     }
 
     /// The columns and the rows of `sql`, at the time `as_of` or else the latest.

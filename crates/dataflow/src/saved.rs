@@ -27,6 +27,16 @@ impl SpineId {
         ArrangementId(self.0 & ((1 << TABLE_BITS) - 1))
     }
 
+    /// The like spine of another table.
+    pub fn of_table(self, table: ArrangementId) -> SpineId {
+        SpineId::new(table, self.part())
+    }
+
+    /// A table's rows are the sum of those spines that have any.
+    pub fn has_rows(self) -> bool {
+        self.part() != Part::SPLITS
+    }
+
     pub(crate) fn part(self) -> Part {
         Part((self.0 >> TABLE_BITS) as u8)
     }
@@ -42,6 +52,14 @@ impl Plan {
             None => &[],
         };
         parts.iter().map(move |&part| SpineId::new(id, part))
+    }
+
+    /// For a saved spine that has rows: its schema, and those of its columns that are the table's and not a salt.
+    pub fn saved_rows(&self, spine: SpineId) -> Option<(Schema, Vec<usize>)> {
+        let saved = self.saved_schema(spine).filter(|_| spine.has_rows())?;
+        let key = 0..self.arrangement(spine.table())?.schema.key().len();
+        let columns = key.chain(saved.key().len()..saved.columns().len()).collect();
+        Some((saved, columns))
     }
 
     /// The schema of a saved spine's batches, or `None` if its table has been dropped.

@@ -15,7 +15,7 @@ pub fn only(command: Command) -> Command {
 }
 
 /// One slash is enough, since programs that tidy paths make one of two.
-fn refuse_url(path: PathBuf) -> Result<PathBuf, &'static str> {
+pub fn refuse_url(path: PathBuf) -> Result<PathBuf, &'static str> {
     let is_scheme = |name: &str| {
         name.starts_with(|first: char| first.is_ascii_alphabetic())
             && name.chars().all(|character| character.is_ascii_alphanumeric() || "+-.:".contains(character))

@@ -56,6 +56,10 @@ enum Command {
     Load(files::load::Arguments),
     /// Write all tables at one time, with the schema, or one table or view
     Dump(files::dump::Arguments),
+    /// Back a cluster up to a folder or S3, sending only what is not there yet
+    Backup(files::backup::Arguments),
+    /// Restore a backup into an empty cluster of any size
+    Restore(files::backup::restore::Arguments),
     /// Make the certificates and the first password for a secure cluster
     Credentials(credentials::Arguments),
     /// Measure rate, freshness and size, and check every answer
@@ -73,6 +77,8 @@ impl Command {
             Self::Drain(arguments) => drain::run(arguments).await,
             Self::Load(arguments) => files::load::run(arguments).await,
             Self::Dump(arguments) => files::dump::run(arguments).await,
+            Self::Backup(arguments) => files::backup::run(arguments).await,
+            Self::Restore(arguments) => files::backup::restore::run(arguments).await,
             Self::Credentials(arguments) => credentials::run(&arguments),
             Self::Bench(arguments) => bench::run(arguments).await,
         }

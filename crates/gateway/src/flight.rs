@@ -2,6 +2,7 @@
 //!
 //! Every error's message starts with its status's name, since some clients raise one exception for several statuses.
 
+mod backups;
 mod dispatch;
 mod flight_sql;
 mod get;
@@ -161,6 +162,16 @@ impl Service {
         if let Some(command) = flight_sql::command(&request.get_ref().body) {
             let body = self.call(request.extensions())?.act(command).await.map_err(status)?;
             return answers(stream::iter(body.map(|body| Ok(arrow_flight::Result::new(body)))));
+        }
+        if request.get_ref().r#type == "backup" {
+            let caller = self.caller(request.extensions(), Rights::Administer)?;
+            return answers(backups::back_up(self.frontend.clone(), caller, &request.get_ref().body).map_err(status)?);
+        }
+        if request.get_ref().r#type == "restore users" {
+            let caller = self.caller(request.extensions(), Rights::Administer)?;
+            let body =
+                backups::restore_users(&self.frontend, &caller, &request.get_ref().body).await.map_err(status)?;
+            return answers(stream::iter([Ok(arrow_flight::Result::new(body.to_string()))]));
         }
         if request.get_ref().r#type == "evicted" {
             let body = json!({ "evicted": self.frontend.node.evicted() });

@@ -186,6 +186,11 @@ impl Access {
         Error::new(NOT_AUTHENTICATED, format!("password authentication failed for user \"{name}\""))
     }
 
+    /// 32 bytes that only nodes with these credentials know. Without credentials they are no secret.
+    pub(crate) fn key_for(&self, purpose: &str) -> Vec<u8> {
+        self.administrator.as_ref().map_or_else(|| vec![0; 32], |verifier| verifier.keyed_hash("key", purpose))
+    }
+
     /// How many wrong passwords and unknown users there have been.
     pub fn refusals(&self) -> u64 {
         self.refusals.load(Relaxed)
@@ -288,6 +293,11 @@ impl Verifier {
     pub fn new(password: &str) -> Self {
         let salt = rand::random::<[u8; SALT_BYTES]>().to_vec();
         Self { salted_password: gen_salted_password(password, &salt, SCRAM_ITERATIONS), salt }
+    }
+
+    /// One that no password matches.
+    pub(crate) fn of_no_password() -> Self {
+        Self { salt: rand::random::<[u8; SALT_BYTES]>().into(), salted_password: rand::random::<[u8; 32]>().into() }
     }
 
     /// Whether libpq would hash `password` as it was typed, though it is normalised here. That is so if normalising

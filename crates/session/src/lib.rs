@@ -4,6 +4,7 @@
 
 pub mod access;
 mod alter;
+pub mod backups;
 pub mod introspection;
 mod memory;
 pub mod monitor;

@@ -17,6 +17,10 @@ use xxhash_rust::xxh3::{Xxh3, xxh3_128};
 pub struct Digest(u128);
 
 impl Digest {
+    pub fn plus(self, other: Self) -> Self {
+        Self(self.0.wrapping_add(other.0))
+    }
+
     /// Adds rows whose last column is their count.
     pub fn add(&mut self, signed: &RecordBatch) -> Result<()> {
         let (counts, columns) = signed.columns().split_last().context("the rows have no counts")?;

@@ -19,7 +19,7 @@ use indicatif::ProgressBar;
 
 use super::digest::checksum;
 use super::write::{Draft, Writer};
-use super::{Definition, Format, Manifest, counted, definitions, progress_bar, send, signed_rows};
+use super::{Definition, Format, Manifest, counted, definitions, progress_bar, separate_loads, signed_rows};
 use crate::output::{remark, say};
 use crate::remote::Remote;
 
@@ -147,13 +147,7 @@ async fn dump_all(cluster: &Cluster, dir: &Path, format: Format, bar: &ProgressB
     let tables_are_the_same = before.iter().filter(|it| it.is_table).eq(after.iter().filter(|it| it.is_table));
     ensure!(tables_are_the_same, "a table was created or dropped during the dump; start again");
 
-    // The names of loads are tied to this cluster's tables.
-    let loads = Vec::from_iter(producers.keys().filter_map(|name| send::load_of(name)));
-    for relation in &mut relations {
-        let prefix = relation.load_name("");
-        relation.loaded = loads.iter().filter_map(|load| load.strip_prefix(&prefix)).map(str::to_owned).collect();
-    }
-    producers.retain(|name, _| !name.starts_with(node::SHARED_PRODUCER_PREFIX));
+    separate_loads(&mut producers, &mut relations);
 
     let mut checksums = BTreeMap::new();
     for file in relations.iter().flat_map(|relation| &relation.files) {
@@ -203,7 +197,7 @@ impl Export {
 }
 
 /// Writes can add up to the lowest count, which no single write may have. Such a row is given twice, with half each.
-fn with_writable_counts(rows: RecordBatch) -> Result<Vec<RecordBatch>> {
+pub(super) fn with_writable_counts(rows: RecordBatch) -> Result<Vec<RecordBatch>> {
     let Some((position, _)) = rows.schema_ref().column_with_name(sql::DIFF) else { return Ok(vec![rows]) };
     let counts = rows.column(position).as_primitive::<Int64Type>();
     if !counts.values().contains(&i64::MIN) {

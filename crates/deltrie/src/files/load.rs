@@ -66,7 +66,7 @@ pub async fn run(Arguments { paths, table, format, label, options, remote }: Arg
     for input in inputs {
         let tally = load(&cluster, table, &input, &options, &mut names, emptied).await;
         let tally = tally.with_context(|| format!("cannot load {}", input.path.display()))?;
-        report_loaded(&tally, &input.path, &name);
+        report_loaded(&tally, input.path.display(), &name);
         if tally.before > 0 {
             remark!("Those are not added again, even if they were deleted since. A new --label loads the whole file.");
         }

@@ -1,8 +1,9 @@
-//! Tables as files: `deltrie dump` and `deltrie load`, and what they share.
+//! Tables as files: `deltrie dump`, `load`, `backup` and `restore`, and what they share.
 //!
 //! A *dump* is a folder with a file of rows and their counts for each table, all at one time, and a [`Manifest`].
 //! The manifest is written last, so a folder that has one is whole. Nothing in it depends on the size of the cluster.
 
+pub mod backup;
 mod digest;
 pub mod dump;
 mod exact;
@@ -19,12 +20,12 @@ mod write;
 
 use std::collections::BTreeMap;
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use anyhow::{Context, Result, bail};
 use arrow::array::RecordBatch;
 use client::{Client, Cluster};
-use indicatif::{HumanCount, ProgressBar, ProgressStyle};
+use indicatif::{HumanCount, MultiProgress, ProgressBar, ProgressStyle};
 use serde::{Deserialize, Serialize};
 use sql::{Catalog, Relation, Statement};
 pub use write::Draft;
@@ -120,9 +121,13 @@ impl Definition {
 
     /// The table as the cluster knows it, so that values can be converted here.
     fn table(&self) -> Result<Arc<Relation>> {
+        Ok(self.catalog()?.table(&self.name)?.clone())
+    }
+
+    /// A catalog with only this table.
+    fn catalog(&self) -> Result<Catalog> {
         let Some(Statement::Alter(create)) = sql::parse(&self.statement())?.pop() else { bail!("it creates nothing") };
-        let catalog = Catalog::default().alter(&create)?.catalog.context("it creates nothing")?;
-        Ok(catalog.table(&self.name)?.clone())
+        Catalog::default().alter(&create)?.catalog.context("it creates nothing")
     }
 }
 
@@ -136,6 +141,16 @@ async fn definitions(client: &mut Client) -> Result<Vec<Definition>> {
     };
     let rows = client.execute_anywhere(query).await.context("cannot list the tables")?;
     rows.into_iter().map(definition).collect::<Option<_>>().context("the cluster's catalog has other columns")
+}
+
+/// Takes the producers of loads out of `producers`, and notes their files in the tables. Their names hold only in one cluster.
+fn separate_loads(producers: &mut BTreeMap<String, u64>, relations: &mut [Definition]) {
+    let loads = Vec::from_iter(producers.keys().filter_map(|name| send::load_of(name)));
+    for relation in relations {
+        let prefix = relation.load_name("");
+        relation.loaded = loads.iter().filter_map(|load| load.strip_prefix(&prefix)).map(str::to_owned).collect();
+    }
+    producers.retain(|name, _| !name.starts_with(node::SHARED_PRODUCER_PREFIX));
 }
 
 /// What to select from for each of a table's rows once, with its count. `SELECT` would repeat it, or pass over it.
@@ -153,12 +168,12 @@ fn size_bytes(rows: &RecordBatch) -> usize {
     rows.columns().iter().map(|column| column.to_data().get_slice_memory_size().unwrap_or(0)).sum()
 }
 
-fn report_loaded(tally: &send::Tally, path: &Path, table: &str) {
+fn report_loaded(tally: &send::Tally, source: impl std::fmt::Display, table: &str) {
     let earlier = match tally.before {
         0 => String::new(),
         before => format!(", after {} that were loaded before", HumanCount(before)),
     };
-    say!("Loaded {} of {} into {table}{earlier}", counted(tally.now), path.display());
+    say!("Loaded {} of {source} into {table}{earlier}", counted(tally.now));
 }
 
 fn counted(rows: u64) -> String {
@@ -167,5 +182,7 @@ fn counted(rows: u64) -> String {
 
 /// It is drawn only on a terminal.
 fn progress_bar(template: &str) -> ProgressBar {
-    ProgressBar::no_length().with_style(ProgressStyle::with_template(template).expect("the templates are constants"))
+    static BARS: LazyLock<MultiProgress> = LazyLock::new(MultiProgress::new);
+    let style = ProgressStyle::with_template(template).expect("the templates are constants");
+    BARS.add(ProgressBar::no_length().with_style(style))
 }

@@ -1,4 +1,4 @@
-//! Restores a dump. It succeeds only once each table has been read back, and found to hold exactly the dump's rows.
+//! Restores a dump or a backup. It succeeds only once each table has been read back, and found to hold exactly its rows.
 //!
 //! What the cluster remembers of earlier runs only keeps rows from being doubled. It is never taken as proof that they
 //! are still there.
@@ -8,15 +8,17 @@ use std::path::Path;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use client::{Client, Cluster, Failure};
+use futures::future::try_join_all;
 use sql::{Alter, Catalog, Statement};
 use xxhash_rust::xxh3::xxh3_128;
 
+use super::backup::rows::Tables;
 use super::digest::{Digest, checksum};
 use super::fit::Fitter;
 use super::options::Options;
 use super::read::{self, Parts};
 use super::refills::Refills;
-use super::send::{first_producer, has_begun, send};
+use super::send::{Tally, first_producer, has_begun, send};
 use super::{Definition, Format, Manifest, definitions, is_empty, report_loaded, signed_rows};
 use crate::output::{remark, say};
 
@@ -24,10 +26,66 @@ use crate::output::{remark, say};
 const MAX_READS: usize = 5;
 const PRODUCERS_FAILED: &str = "cannot restore the producers";
 
+/// What is to be restored.
+pub struct Contents<'a> {
+    pub relations: Vec<Definition>,
+    /// Each producer's last number.
+    pub numbers: BTreeMap<String, u64>,
+    /// Tells the producers that bring these rows from those of any other restore.
+    pub identity: u128,
+    pub source: Source<'a>,
+}
+
+/// Where the rows come from.
+pub enum Source<'a> {
+    Dump(&'a Path),
+    Backup(Tables),
+}
+
+impl Source<'_> {
+    fn noun(&self) -> &'static str {
+        match self {
+            Self::Dump(_) => "dump",
+            Self::Backup(_) => "backup",
+        }
+    }
+
+    fn manifest(&self) -> &'static str {
+        match self {
+            Self::Dump(_) => Manifest::FILE,
+            Self::Backup(_) => "the backup's manifest",
+        }
+    }
+
+    /// How many [`Self::streams`] gives.
+    fn stream_count(&self, table: &Definition) -> usize {
+        match self {
+            Self::Dump(_) => 1,
+            Self::Backup(tables) => tables.stream_count(table),
+        }
+    }
+
+    /// A table's rows, in streams that can be sent side by side.
+    fn streams(&self, definition: &Definition) -> Result<Vec<Parts>> {
+        let dir = match self {
+            Self::Dump(dir) => dir,
+            Self::Backup(tables) => return tables.streams(definition),
+        };
+        let table = definition.table()?;
+        let options = Options::of_dump();
+        let mut parts: Parts = Box::new(std::iter::empty());
+        for path in definition.files.iter().map(|file| dir.join(file)) {
+            let more = read::parts(&path, Format::of(&path)?, &[], &table, &options);
+            let more = more.map(|more| Fitter::new(&path, &table, &options, Vec::new()).fit_all(more));
+            parts = Box::new(parts.chain(more.with_context(|| format!("cannot read {}", path.display()))?));
+        }
+        Ok(vec![parts])
+    }
+}
+
 struct Restore<'a> {
     cluster: &'a Cluster,
-    dir: &'a Path,
-    /// Tells this dump's producers from any other's.
+    source: &'a Source<'a>,
     identity: u128,
 }
 
@@ -47,19 +105,9 @@ enum Rows {
     Foreign,
 }
 
-/// Views and indexes come last, since building one is quicker than keeping it up to date through the load.
+/// Restores the dump in `dir`.
 pub async fn run(cluster: &Cluster, dir: &Path, label: &str) -> Result<()> {
-    let Manifest { mut relations, time, checksums, producers, .. } = manifest(dir)?;
-    for Definition { name, .. } in relations.extract_if(.., |relation| relation.is_set_aside) {
-        remark!("{name} was set aside, so it is not created. Its statement is in {}", Manifest::FILE);
-    }
-    // Whoever made the dump may have fewer rights than whoever restores it.
-    for relation in &mut relations {
-        // Older dumps may have an index whose statement leaves its name to chance.
-        relation.sql = sql::with_name(&relation.sql, &relation.name);
-        check_statement(relation)
-            .with_context(|| format!("cannot restore {}, so nothing was restored", relation.name))?;
-    }
+    let Manifest { relations, time, checksums, producers, .. } = manifest(dir)?;
     for file in relations.iter().flat_map(|relation| &relation.files).chain(checksums.keys()) {
         let path = dir.join(file);
         let real = path.canonicalize().with_context(|| format!("cannot read {}", path.display()))?;
@@ -77,7 +125,32 @@ pub async fn run(cluster: &Cluster, dir: &Path, label: &str) -> Result<()> {
             path.display()
         );
     }
-    let restore = Restore { cluster, dir, identity: xxh3_128(format!("{time} {checksums:?} {label:?}").as_bytes()) };
+    if producers.is_none() {
+        remark!("This dump has no producers' numbers, so producers must not send again what it holds");
+    }
+    let identity = xxh3_128(format!("{time} {checksums:?} {label:?}").as_bytes());
+    let numbers = producers.unwrap_or_default();
+    restore(cluster, Contents { relations, numbers, identity, source: Source::Dump(dir) }).await?;
+    say!("Restored the dump of time {time}.");
+    Ok(())
+}
+
+/// Views and indexes come last, since building one is quicker than keeping it up to date through the load.
+/// Names those of a backup that could not be created.
+pub async fn restore(cluster: &Cluster, contents: Contents<'_>) -> Result<Vec<String>> {
+    let Contents { mut relations, numbers, identity, ref source } = contents;
+    let noun = source.noun();
+    for Definition { name, .. } in relations.extract_if(.., |relation| relation.is_set_aside) {
+        remark!("{name} was set aside, so it is not created. Its statement is in {}", source.manifest());
+    }
+    // Whoever made the dump may have fewer rights than whoever restores it.
+    for relation in &mut relations {
+        // Older dumps may have an index whose statement leaves its name to chance.
+        relation.sql = sql::with_name(&relation.sql, &relation.name);
+        check_statement(relation, source)
+            .with_context(|| format!("cannot restore {}, so nothing was restored", relation.name))?;
+    }
+    let restore = Restore { cluster, source, identity };
     let mut client = cluster.client(0);
     let present = definitions(&mut client).await?;
     let existing = |relation: &Definition| present.iter().find(|other| other.name == relation.name);
@@ -85,13 +158,9 @@ pub async fn run(cluster: &Cluster, dir: &Path, label: &str) -> Result<()> {
         let name = &relation.name;
         ensure!(
             existing(relation).is_none_or(|existing| existing.sql == relation.sql && !existing.is_set_aside),
-            "the cluster has another \"{name}\" than the dump has, so nothing was restored; drop it first"
+            "the cluster has another \"{name}\" than the {noun} has, so nothing was restored; drop it first"
         );
     }
-    if producers.is_none() {
-        remark!("This dump has no producers' numbers, so producers must not send again what it holds");
-    }
-    let numbers = producers.unwrap_or_default();
     let tables = Vec::from_iter(relations.iter().filter(|relation| relation.is_table));
     let only_asking = numbers.keys().map(|name| (name.clone(), 0)).collect();
     let found = set_numbers(&mut client, &only_asking, false).await.context(PRODUCERS_FAILED)?;
@@ -126,14 +195,14 @@ pub async fn run(cluster: &Cluster, dir: &Path, label: &str) -> Result<()> {
         set_numbers(&mut client, &known, true).await.context(PRODUCERS_FAILED)?;
     }
     if let Some(table) = foreign_rows {
-        return Err(has_foreign_rows(table));
+        return Err(has_foreign_rows(table, source));
     }
     // Before any is given a number, since one that a refused restore had given it would skip batches that are not here.
     check_numbers(&numbers, &found).context(PRODUCERS_FAILED)?;
     for (name, dumped) in &numbers {
         if let Some((last, _)) = found.get(name).filter(|(last, _)| last > dumped) {
             let name = spelled(name);
-            remark!("Producer {name} stays at number {last}, though the dump has its batches only up to {dumped}");
+            remark!("Producer {name} stays at number {last}, though the {noun} has its batches only up to {dumped}");
         }
     }
     // Before any producer is held back, so that no earlier restore's receipt lets it go.
@@ -150,7 +219,7 @@ pub async fn run(cluster: &Cluster, dir: &Path, label: &str) -> Result<()> {
         }
         say!("Creating {}", relation.name);
         let creating = async { client.session().await?.execute_unless_silent(&relation.statement()).await };
-        let failed = || format!("cannot create {} by its statement in {}", relation.name, Manifest::FILE);
+        let failed = || format!("cannot create {} by its statement in {}", relation.name, source.manifest());
         creating.await.map(drop).with_context(failed)
     };
     // Tables with rows come first. If one has changed, this run must fail before it stops producers that are at work.
@@ -167,11 +236,18 @@ pub async fn run(cluster: &Cluster, dir: &Path, label: &str) -> Result<()> {
     }
     set_numbers(&mut client, &[(restore.receipt(&read_back), 1)].into(), true).await.context(PRODUCERS_FAILED)?;
     set_numbers(&mut client, &numbers, true).await.context(PRODUCERS_FAILED)?;
+    let mut left_out = Vec::new();
     for relation in relations.iter().filter(|relation| !relation.is_table) {
-        create(&mut client, relation).await?;
+        match (create(&mut client, relation).await, source) {
+            // Unlike a dump's, its statement can't be corrected, so it must not keep the rest from being restored.
+            (Err(error), Source::Backup(_)) => {
+                remark!("{error:#}\n{};", relation.statement());
+                left_out.push(relation.name.clone());
+            }
+            (outcome, _) => outcome?,
+        }
     }
-    say!("Restored the dump of time {time}.");
-    Ok(())
+    Ok(left_out)
 }
 
 impl Restore<'_> {
@@ -188,45 +264,58 @@ impl Restore<'_> {
         let created = created.with_context(|| format!("{} has just been dropped", relation.name))?;
         let loads = relation.loaded.iter().map(|identity| (first_producer(&created.load_name(identity)), 1));
         set_numbers(client, &loads.collect(), true).await.context("cannot restore which files were loaded")?;
-        self.fill(&created, &relation.files).await.with_context(|| format!("cannot restore {}", relation.name))
+        self.fill(&created, relation).await.with_context(|| format!("cannot restore {}", relation.name))
     }
 
     async fn load_of(&self, table: &Definition) -> Result<Load> {
         let name = |attempt: u64| format!("restore {} {:032x} {attempt}", table.oid, self.identity);
         loop {
             let mut attempts = 0;
-            while has_begun(self.cluster, &name(attempts)).await? {
+            while self.has_begun(table, &name(attempts)).await? {
                 attempts += 1;
             }
             if is_empty(self.cluster, &table.name).await? {
                 return Ok(Load { name: name(attempts), rows: Rows::None });
             }
             // The first batch of a run that was killed may have arrived only now.
-            if !has_begun(self.cluster, &name(attempts)).await? {
+            if !self.has_begun(table, &name(attempts)).await? {
                 let rows = if attempts == 0 { Rows::Foreign } else { Rows::Begun };
                 return Ok(Load { name: name(attempts.saturating_sub(1)), rows });
             }
         }
     }
 
-    async fn fill(&self, definition: &Definition, files: &[String]) -> Result<String> {
-        let table = definition.table()?;
-        let options = Options::of_dump();
-        let mut parts: Parts = Box::new(std::iter::empty());
-        for path in files.iter().map(|file| self.dir.join(file)) {
-            let more = read::parts(&path, Format::of(&path)?, &[], &table, &options);
-            let more = more.map(|more| Fitter::new(&path, &table, &options, Vec::new()).fit_all(more));
-            parts = Box::new(parts.chain(more.with_context(|| format!("cannot read {}", path.display()))?));
+    async fn has_begun(&self, table: &Definition, load: &str) -> Result<bool> {
+        for stream in 0..self.source.stream_count(table) {
+            if has_begun(self.cluster, &stream_name(load, stream)).await? {
+                return Ok(true);
+            }
         }
-        let Load { name, rows } = self.load_of(definition).await?;
-        ensure!(rows != Rows::Foreign, has_foreign_rows(&table.name));
-        let tally = send(self.cluster, &name, definition, parts, options.rounding(), Some(Digest::default())).await?;
+        Ok(false)
+    }
+
+    /// `table` is as the cluster has it, and `saved` as the source does.
+    async fn fill(&self, table: &Definition, saved: &Definition) -> Result<String> {
+        let streams = self.source.streams(saved)?;
+        let Load { name, rows } = self.load_of(table).await?;
+        ensure!(rows != Rows::Foreign, has_foreign_rows(&table.name, self.source));
+        let rounding = Options::of_dump().rounding();
+        let send = async |(stream, parts)| {
+            let cluster = self.cluster.starting_at(stream);
+            send(&cluster, &stream_name(&name, stream), table, parts, rounding, Some(Digest::default())).await
+        };
+        let tallies = try_join_all(streams.into_iter().enumerate().map(send)).await?;
+        let tally = tallies.into_iter().reduce(Tally::plus).expect("a table has a stream");
         ensure!(
             tally.digest == Some(self.read_back(&table.name).await?),
-            "it does not hold what the dump holds, as its rows have been changed since they were first loaded; \
-             drop it first"
+            "it does not hold what the {} holds, as its rows have been changed since they were first loaded; \
+             drop it first",
+            self.source.noun()
         );
-        report_loaded(&tally, self.dir, &table.name);
+        match self.source {
+            Source::Dump(dir) => report_loaded(&tally, dir.display(), &table.name),
+            Source::Backup(_) => report_loaded(&tally, "the backup", &table.name),
+        }
         Ok(name)
     }
 
@@ -244,8 +333,12 @@ impl Restore<'_> {
     }
 }
 
-fn has_foreign_rows(table: &str) -> anyhow::Error {
-    anyhow!("\"{table}\" already has rows that are not from this dump; drop it first")
+fn stream_name(load: &str, stream: usize) -> String {
+    if stream == 0 { load.to_owned() } else { format!("{load}.{stream}") }
+}
+
+fn has_foreign_rows(table: &str, source: &Source) -> anyhow::Error {
+    anyhow!("\"{table}\" already has rows that are not from this {}; drop it first", source.noun())
 }
 
 /// Those that have no number get the dump's.
@@ -292,14 +385,14 @@ async fn set_numbers(
     Ok(present)
 }
 
-fn check_statement(relation: &Definition) -> Result<()> {
+fn check_statement(relation: &Definition, source: &Source) -> Result<()> {
     let creates_it = |statement: &Alter| {
         let named = Catalog::default().name_to_create(&statement.ast);
         named.is_ok_and(|(name, _)| name == relation.name) && relation.is_table == (statement.tag == "CREATE TABLE")
     };
     match &sql::parse(&relation.sql)?[..] {
         [Statement::Alter(statement)] if creates_it(statement) => Ok(()),
-        _ => bail!("its definition in {} does something other than create it", Manifest::FILE),
+        _ => bail!("its definition in {} does something other than create it", source.manifest()),
     }
 }
 

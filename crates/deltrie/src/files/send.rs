@@ -41,6 +41,13 @@ pub struct Tally {
     pub digest: Option<Digest>,
 }
 
+impl Tally {
+    pub fn plus(self, other: Self) -> Self {
+        let digest = self.digest.zip(other.digest).map(|(own, other)| own.plus(other));
+        Self { before: self.before + other.before, now: self.now + other.now, digest }
+    }
+}
+
 /// Whether any rows have been saved under the name `load`.
 pub async fn has_begun(cluster: &Cluster, load: &str) -> Result<bool> {
     Ok(cluster.client(0).last_saved(&first_producer(load)).await? > 0)

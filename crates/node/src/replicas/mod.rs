@@ -14,8 +14,10 @@
 //! | `tails` | every other replica keeps the views' changes since the last checkpoint in memory |
 //! | `restore` | a new owner opens its own replica, without reading the snapshots |
 //! | `load` | one that has no snapshots to open reads the tables from whatever disks have them |
+//! | `back_up`, `upload` | a backup asks for a checkpoint, and each owner uploads the tables in its chains |
 //! | `keeper` | runs the first two, and the scrub |
 
+mod back_up;
 mod checkpoint;
 mod fill;
 mod keeper;
@@ -29,6 +31,7 @@ mod supply;
 mod tails;
 mod unsent;
 mod unstored;
+mod upload;
 
 use std::sync::Arc;
 
@@ -36,6 +39,7 @@ use control::{Shard, Topology};
 use repr::{HashRange, Time};
 use store::{Holding, cover};
 
+pub use back_up::Backup;
 pub use checkpoint::build_id;
 pub use keeper::keep;
 pub use load::load;
@@ -67,6 +71,7 @@ fn serve(core: &Arc<Replication>) {
     mirror::serve(core);
     tails::serve(core);
     unstored::serve(core);
+    upload::serve(core);
 }
 
 /// Voids the ticks that never committed, and tells the coordinator where the disk has less than it believes.

@@ -1,0 +1,150 @@
+//! Reads and writes the objects at one address. What is written is durable, and what is read has been verified.
+
+use std::fs::{File, Permissions};
+use std::io::{self, Write};
+use std::os::unix::fs::PermissionsExt;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
+use futures::TryStreamExt;
+use object_store::local::LocalFileSystem;
+use object_store::path::Path;
+use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt};
+use xxhash_rust::xxh3::xxh3_128;
+
+use crate::Address;
+
+const MARK: &str = "DELTRIE-BACKUP";
+const MARK_TEXT: &str = "The backups here share their files. Keep or delete them all together.\n";
+
+/// Bytes, under a name that ends in their checksum.
+pub struct Object {
+    name: String,
+    bytes: Bytes,
+}
+
+impl Object {
+    pub(crate) fn new(stem: &str, bytes: Vec<u8>) -> Self {
+        Self { name: format!("{stem}{}", suffix(&bytes)), bytes: bytes.into() }
+    }
+
+    pub fn name(&self) -> &str {
+        &self.name
+    }
+
+    pub fn size_bytes(&self) -> u64 {
+        self.bytes.len() as u64
+    }
+}
+
+fn suffix(bytes: &[u8]) -> String {
+    format!("-{:032x}", xxh3_128(bytes))
+}
+
+/// A folder or a prefix that is marked as a place for backups.
+#[derive(Clone)]
+pub struct Location {
+    pub(crate) address: Arc<Address>,
+    store: Arc<dyn ObjectStore>,
+}
+
+impl Location {
+    /// Marks `address`, unless that has been done. Only the command does this, with the rights of whoever runs it.
+    pub async fn create(address: &Address) -> Result<Self> {
+        if let Address::Folder(folder) = address {
+            create_folder(folder).with_context(|| format!("cannot create {address}"))?;
+        }
+        let location = Self::at(address)?;
+        if location.size_bytes(MARK).await?.is_none() {
+            location.put(Object { name: MARK.to_owned(), bytes: MARK_TEXT.into() }).await?;
+        }
+        Ok(location)
+    }
+
+    /// Gives `None` if `address` is not marked.
+    pub async fn open(address: &Address) -> Result<Option<Self>> {
+        if let Address::Folder(folder) = address
+            && !tokio::fs::try_exists(folder).await.with_context(|| format!("cannot read {address}"))?
+        {
+            return Ok(None);
+        }
+        let location = Self::at(address)?;
+        Ok(location.size_bytes(MARK).await?.map(|_| location))
+    }
+
+    fn at(address: &Address) -> Result<Self> {
+        let store: Arc<dyn ObjectStore> = match address {
+            Address::Folder(folder) => Arc::new(LocalFileSystem::new_with_prefix(folder)?),
+            Address::S3(bucket) => Arc::new(bucket.client()?),
+        };
+        Ok(Self { address: Arc::new(address.clone()), store })
+    }
+
+    /// Whether `object` is here, going by its size, or with `verify` by its bytes.
+    pub async fn has(&self, object: &Object, verify: bool) -> Result<bool> {
+        let has_its_size = self.size_bytes(&object.name).await? == Some(object.size_bytes());
+        Ok(has_its_size && (!verify || self.get_unverified(&object.name).await? == object.bytes))
+    }
+
+    pub async fn put(&self, Object { name, bytes }: Object) -> Result<()> {
+        let failed = || format!("cannot write {name} in {}", self.address);
+        match &*self.address {
+            // The library syncs no file.
+            Address::Folder(folder) => {
+                let path = folder.join(&name);
+                tokio::task::spawn_blocking(move || write_file(&path, &bytes)).await?.with_context(failed)
+            }
+            Address::S3(_) => self.store.put(&Path::from(&*name), bytes.into()).await.map(drop).with_context(failed),
+        }
+    }
+
+    pub(crate) async fn get(&self, name: &str) -> Result<Bytes> {
+        let bytes = self.get_unverified(name).await?;
+        ensure!(name.ends_with(&suffix(&bytes)), "{name} in {} is damaged", self.address);
+        Ok(bytes)
+    }
+
+    pub(crate) async fn list(&self, folder: &str) -> Result<Vec<ObjectMeta>> {
+        let objects = self.store.list(Some(&Path::from(folder))).try_collect().await;
+        objects.map_err(|error| self.unreadable(folder, error))
+    }
+
+    async fn get_unverified(&self, name: &str) -> Result<Bytes> {
+        let bytes = async { self.store.get(&Path::from(name)).await?.bytes().await };
+        bytes.await.map_err(|error| self.unreadable(name, error))
+    }
+
+    async fn size_bytes(&self, name: &str) -> Result<Option<u64>> {
+        match self.store.head(&Path::from(name)).await {
+            Ok(found) => Ok(Some(found.size)),
+            Err(object_store::Error::NotFound { .. }) => Ok(None),
+            Err(error) => Err(self.unreadable(name, error)),
+        }
+    }
+
+    fn unreadable(&self, name: &str, error: object_store::Error) -> anyhow::Error {
+        match error {
+            object_store::Error::NotFound { .. } => anyhow::anyhow!("{name} is missing from {}", self.address),
+            _ => anyhow::anyhow!("cannot read {name} in {}: {error}", self.address),
+        }
+    }
+}
+
+fn write_file(path: &std::path::Path, bytes: &[u8]) -> io::Result<()> {
+    let folder = path.parent().ok_or(io::ErrorKind::InvalidInput)?;
+    create_folder(folder)?;
+    let mut draft = tempfile::Builder::new().permissions(Permissions::from_mode(0o660)).tempfile_in(folder)?;
+    draft.write_all(bytes)?;
+    draft.as_file().sync_all()?;
+    draft.persist(path)?;
+    File::open(folder)?.sync_all()
+}
+
+/// Durably, with any folders above it.
+fn create_folder(folder: &std::path::Path) -> io::Result<()> {
+    let Some(parent) = folder.parent().filter(|_| !folder.is_dir()) else { return Ok(()) };
+    create_folder(parent)?;
+    std::fs::create_dir_all(folder)?;
+    File::open(parent)?.sync_all()
+}

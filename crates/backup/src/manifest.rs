@@ -1,0 +1,116 @@
+//! The list of all that one backup consists of. It is stored only once all its pieces are.
+
+use std::collections::{BTreeMap, HashMap};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use bytes::Bytes;
+use repr::HashRange;
+use serde::{Deserialize, Serialize};
+
+use crate::{Location, Object};
+
+const DATA: &str = "data";
+const MANIFESTS: &str = "manifests";
+
+#[derive(Serialize, Deserialize)]
+pub struct Manifest {
+    pub format: u32,
+    pub time: u64,
+    /// In the order of their creation.
+    pub relations: Vec<Relation>,
+    /// As the catalog saves them, but with their verifiers sealed.
+    pub users: Vec<serde_json::Value>,
+    /// Each producer's last number.
+    pub producers: BTreeMap<String, u64>,
+    /// The tables are the sum of these.
+    pub pieces: Vec<Piece>,
+}
+
+/// A table, a view or an index.
+#[derive(Serialize, Deserialize)]
+pub struct Relation {
+    /// As grants name it.
+    pub id: u64,
+    /// As the producers of loads name it. One that is set aside has none.
+    pub oid: Option<i32>,
+    /// The arrangement of its rows, if it is a table.
+    pub table: Option<u64>,
+    pub name: String,
+    pub sql: String,
+    pub edition: i16,
+}
+
+/// Some consecutive chunks of a sorted batch.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Piece {
+    pub name: String,
+    pub size_bytes: u64,
+    /// Which spine of which table it is of.
+    pub spine: u64,
+    pub shard: HashRange,
+    /// Those of its first and its last update.
+    pub key_hashes: HashRange,
+}
+
+impl Object {
+    /// The object of a piece.
+    pub fn of_chunks(snapshot: u64, chunks: &[Bytes]) -> Self {
+        Self::new(&format!("{DATA}/{snapshot:016x}"), postcard::to_stdvec(chunks).expect("bytes can be encoded"))
+    }
+}
+
+impl Piece {
+    pub async fn chunks(&self, location: &Location) -> Result<Vec<Bytes>> {
+        postcard::from_bytes(&location.get(&self.name).await?).with_context(|| format!("{} is no piece", self.name))
+    }
+}
+
+impl Manifest {
+    pub const FORMAT: u32 = 1;
+
+    /// Completes the backup.
+    pub async fn store(&self, location: &Location) -> Result<()> {
+        let objects = location.list(DATA).await?;
+        let sizes: HashMap<&str, u64> = objects.iter().map(|object| (object.location.as_ref(), object.size)).collect();
+        ensure!(
+            self.pieces.iter().all(|piece| sizes.get(&*piece.name) == Some(&piece.size_bytes)),
+            "{} lacks some of what the nodes wrote. A folder must be shared by all nodes and this machine",
+            location.address
+        );
+        location.put(Object::new(&format!("{MANIFESTS}/{}", self.time), serde_json::to_vec(self)?)).await
+    }
+
+    /// The backup of `time`, or else the latest.
+    pub async fn load(location: &Location, time: Option<u64>) -> Result<Self> {
+        let mut names = BTreeMap::new();
+        for object in location.list(MANIFESTS).await? {
+            let time = object.location.filename().and_then(|name| name.split_once('-')?.0.parse::<u64>().ok());
+            names.extend(time.map(|time| (time, object.location)));
+        }
+        let address = &location.address;
+        let latest = names.keys().next_back().with_context(|| format!("{address} has no backup that was finished"))?;
+        let choices = || {
+            const MAX_LISTED: usize = 10;
+            let times = Vec::from_iter(names.keys().rev().take(MAX_LISTED).map(u64::to_string));
+            format!("The latest that --time can name are {}", times.join(", "))
+        };
+        let time = time.unwrap_or(*latest);
+        let name =
+            names.get(&time).with_context(|| format!("{address} has no backup of time {time}. {}", choices()))?;
+        let bytes = location.get(name.as_ref()).await.map_err(|error| anyhow!("{error:#}. {}", choices()))?;
+        Self::decode(&bytes).with_context(|| format!("cannot read {name} in {address}"))
+    }
+
+    fn decode(bytes: &[u8]) -> Result<Self> {
+        #[derive(Deserialize)]
+        struct Head {
+            format: u32,
+        }
+        let Head { format } = serde_json::from_slice(bytes)?;
+        ensure!(
+            format == Self::FORMAT,
+            "it has format {format}; restore it with the release that wrote it, or a later one"
+        );
+        Ok(serde_json::from_slice(bytes)?)
+    }
+}

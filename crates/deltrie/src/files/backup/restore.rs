@@ -1,0 +1,97 @@
+//! `deltrie restore`: checks every piece of a backup before it changes anything, and then restores it as a dump is.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Context, Result, bail, ensure};
+use backup::{Location, Manifest, Piece};
+use client::Client;
+use futures::{StreamExt, TryStreamExt, stream};
+use serde_json::{Value, json};
+use xxhash_rust::xxh3::xxh3_128;
+
+use super::rows::Tables;
+use crate::files::restore::{Contents, Source, restore};
+use crate::files::{Definition, definitions, progress_bar, separate_loads};
+use crate::output::{remark, say};
+use crate::remote::Remote;
+
+const PIECES_CHECKED_AT_ONCE: usize = 16;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// A folder on this machine, or s3://bucket/path
+    location: String,
+    /// Which of the backups there to restore [default: the latest]
+    #[arg(long)]
+    time: Option<u64>,
+    #[command(flatten)]
+    remote: Remote,
+}
+
+pub async fn run(Arguments { location, time, remote }: Arguments) -> Result<()> {
+    let address = super::address(&location)?;
+    let location = Location::open(&address).await?;
+    let location = location.with_context(|| format!("{address} has no backups. A dump is restored by deltrie load"))?;
+    let manifest = Manifest::load(&location, time).await?;
+    let identity = xxh3_128(&serde_json::to_vec(&manifest)?);
+    let Manifest { time, relations, users, mut producers, pieces, .. } = manifest;
+
+    let cluster = remote.cluster().await?;
+    let mut client = cluster.client(0);
+    require_administer(&mut client).await?;
+    let is_foreign = |present: &Definition| relations.iter().all(|relation| relation.name != present.name);
+    if let Some(Definition { name, .. }) = definitions(&mut client).await?.into_iter().find(is_foreign) {
+        bail!("the cluster is not empty, as it has \"{name}\", so nothing was restored");
+    }
+    check(&location, &pieces).await.with_context(|| format!("nothing of the backup of time {time} was restored"))?;
+
+    let mut definitions = Vec::from_iter(relations.iter().map(definition));
+    separate_loads(&mut producers, &mut definitions);
+    let source = Source::Backup(Tables::new(location, &relations, pieces));
+    let left_out = restore(&cluster, Contents { relations: definitions, numbers: producers, identity, source }).await?;
+    let names = relations.iter().map(|relation| (relation.id, relation.name.as_str())).collect();
+    for user in restore_users(&mut client, &users, names).await.context("cannot restore the users")? {
+        let user = sql::quote_identifier(&user);
+        remark!("{user} needs a new password, as this cluster has other credentials: ALTER USER {user} PASSWORD '...'");
+    }
+    ensure!(
+        left_out.is_empty(),
+        "all is restored but {}. Run this again, or create them yourself",
+        left_out.join(", ")
+    );
+    say!("Restored the backup of time {time}.");
+    Ok(())
+}
+
+/// To restore no users takes that right, and changes nothing.
+pub async fn require_administer(client: &mut Client) -> Result<()> {
+    restore_users(client, &[], BTreeMap::new()).await.map(drop)
+}
+
+/// Gives those whose passwords are lost.
+async fn restore_users(client: &mut Client, users: &[Value], relations: BTreeMap<u64, &str>) -> Result<Vec<String>> {
+    let mut answers = client.act_anywhere("restore users", json!({ "users": users, "relations": relations })).await?;
+    Ok(serde_json::from_value(answers.pop().unwrap_or_default())?)
+}
+
+async fn check(location: &Location, pieces: &[Piece]) -> Result<()> {
+    let bar = progress_bar("Checking {wide_bar} {bytes} of {total_bytes}  {eta} left");
+    bar.set_length(pieces.iter().map(|piece| piece.size_bytes).fold(0, u64::saturating_add));
+    let check = async |piece: &Piece| piece.chunks(location).await.map(|_| bar.inc(piece.size_bytes));
+    let outcome = stream::iter(pieces).map(check).buffer_unordered(PIECES_CHECKED_AT_ONCE).try_collect().await;
+    bar.finish_and_clear();
+    outcome
+}
+
+fn definition(relation: &backup::Relation) -> Definition {
+    Definition {
+        oid: relation.oid.unwrap_or_default().to_string(),
+        name: relation.name.clone(),
+        is_table: relation.table.is_some(),
+        is_set_aside: relation.oid.is_none(),
+        sql: relation.sql.clone(),
+        edition: relation.edition,
+        files: Vec::new(),
+        loaded: Vec::new(),
+    }
+}

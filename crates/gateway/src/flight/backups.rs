@@ -1,0 +1,27 @@
+//! The actions behind `deltrie backup` and `deltrie restore`.
+
+use std::sync::Arc;
+
+use futures::stream::BoxStream;
+use futures::{StreamExt, TryStreamExt};
+use serde_json::{Value, json};
+use session::Frontend;
+use session::access::Caller;
+use sql::Result;
+
+use super::from_json;
+
+pub fn back_up(
+    frontend: Arc<Frontend>,
+    caller: Caller,
+    body: &[u8],
+) -> Result<BoxStream<'static, Result<arrow_flight::Result>>> {
+    let reports = frontend.back_up(caller, from_json("the action's body", body)?);
+    Ok(reports
+        .map_ok(|report| arrow_flight::Result::new(serde_json::to_vec(&report).expect("a report is JSON")))
+        .boxed())
+}
+
+pub async fn restore_users(frontend: &Frontend, caller: &Caller, body: &[u8]) -> Result<Value> {
+    Ok(json!(frontend.restore_users(caller, from_json("the action's body", body)?).await?))
+}

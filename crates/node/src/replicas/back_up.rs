@@ -1,0 +1,103 @@
+//! Leads one attempt at a backup: asks for a checkpoint, and has every owner upload its shards as of that time.
+//!
+//! The time is later than every write that was acknowledged before the attempt. Any failure ends the attempt. The next
+//! one takes a new checkpoint, and finds what this one stored.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use backup::{Piece, Progress};
+use exchange::{Address, Network};
+use futures::stream::BoxStream;
+use futures::{StreamExt, TryStreamExt, stream};
+use repr::Time;
+use sql::{Catalog, Error, Result};
+use tokio::task::JoinHandle;
+
+use super::Replication;
+use super::keeper::PERIOD;
+use super::supply::TIMEOUT;
+use super::upload::{UPLOAD, Upload, Uploaded};
+use crate::Node;
+use crate::errors::unavailable;
+
+/// An attempt that is under way. Dropping it stops the owners.
+pub struct Backup {
+    pub time: Time,
+    /// As of `time`.
+    pub catalog: Arc<Catalog>,
+    uploads: BoxStream<'static, Result<Uploaded>>,
+    producers: JoinHandle<Result<BTreeMap<String, u64>>>,
+    progress: Progress,
+    pieces: Vec<Piece>,
+}
+
+impl Backup {
+    pub async fn begin(node: &Node, request: backup::Request) -> Result<Self> {
+        let core = &node.0.core;
+        core.latest().await?;
+        let (time, catalog) = core.patiently(next_checkpoint(&node.0.replication)).await?;
+        // At once, since that time stays readable only for seconds.
+        let reader = node.clone();
+        let producers = tokio::spawn(async move { reader.last_numbers(time).await });
+        core.patiently(core.until(|progress| progress.checkpoints.saved >= time)).await?;
+
+        let topology = core.serving().await?.topology;
+        let mut owned = BTreeMap::<_, Vec<_>>::new();
+        for shard in topology.shards.iter() {
+            owned.entry(shard.owner.node).or_default().push(shard.range);
+        }
+        let tables = catalog.relations().filter(|relation| relation.is_table());
+        let tables = BTreeSet::from_iter(tables.filter_map(|table| Some(table.layout.as_ref()?.arrangement)));
+        let uploads = stream::select_all(owned.into_iter().map(|(owner, shards)| {
+            let upload = Upload { request: request.clone(), checkpoint: time, tables: tables.clone(), shards };
+            ask(node.0.network.clone(), topology.member(owner).address.clone(), upload)
+        }));
+        let uploads = uploads.boxed();
+        Ok(Self { time, catalog, uploads, producers, progress: Progress::default(), pieces: Vec::new() })
+    }
+
+    /// How far the owners have come, at least once a second, until they are done.
+    pub async fn progress(&mut self) -> Result<Option<Progress>> {
+        let Some(Uploaded { progress, piece }) = self.uploads.try_next().await? else { return Ok(None) };
+        self.progress += progress;
+        self.pieces.extend(piece);
+        Ok(Some(self.progress))
+    }
+
+    /// The tables' pieces and the producers' numbers, once [`Self::progress`] has ended.
+    pub async fn finish(self) -> Result<(Vec<Piece>, BTreeMap<String, u64>)> {
+        let Progress { total_bytes, found_bytes, sent_bytes } = self.progress;
+        if found_bytes + sent_bytes != total_bytes {
+            return Err(unavailable("a node's part of the backup was cut short"));
+        }
+        Ok((self.pieces, self.producers.await.map_err(Error::internal)??))
+    }
+}
+
+/// Asks for checkpoints until one begins whose catalog is known: the same one was seen before and after its time.
+async fn next_checkpoint(core: &Replication) -> (Time, Arc<Catalog>) {
+    loop {
+        let before = core.until(|progress| progress.ticking && !progress.checkpoints.is_under_way()).await;
+        core.keeping.lock().vote.wanted_after = Some(before.checkpoints.saved);
+        core.control.wake();
+        // A new generation forgets the wish.
+        let begun = core.until(|progress| progress.checkpoints.target > before.committed);
+        if let Ok(after) = tokio::time::timeout(PERIOD, begun).await
+            && after.committed >= after.checkpoints.target
+            && after.catalog_version == before.catalog_version
+        {
+            return (after.checkpoints.target, after.catalog);
+        }
+    }
+}
+
+fn ask(network: Network, owner: Address, upload: Upload) -> BoxStream<'static, Result<Uploaded>> {
+    let items = async_stream::try_stream! {
+        let mut items = network.stream(&owner, UPLOAD, &upload, TIMEOUT).map_err(unavailable)?;
+        while let Some(item) = items.next().await {
+            yield item.map_err(unavailable)??;
+        }
+    };
+    items.boxed()
+}

@@ -1,0 +1,120 @@
+//! The catalog's way into a backup, and its users' way back. Both need `ADMINISTER`.
+//!
+//! A user's verifier is enough to sign in with, so a backup holds it sealed under a key from the cluster's credentials.
+//! A cluster with other credentials gets the user and its rights, but no password that works.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use backup::{Manifest, Report, Request};
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD as BASE64;
+use futures::Stream;
+use repr::RelationId;
+use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
+use serde::Deserialize;
+use sql::{Altered, Catalog, Error, Result, Rights, User};
+
+use crate::access::{ADMINISTRATOR, Caller, Verifier};
+use crate::{Frontend, introspection};
+
+/// The users of a backup.
+#[derive(Deserialize)]
+pub struct SealedUsers {
+    users: Vec<User>,
+    /// The name of each relation that their grants may be on.
+    relations: BTreeMap<RelationId, String>,
+}
+
+impl Frontend {
+    /// Makes one attempt at a backup.
+    pub fn back_up(self: Arc<Self>, caller: Caller, request: Request) -> impl Stream<Item = Result<Report>> {
+        async_stream::try_stream! {
+            self.access.require(&caller, Rights::Administer)?;
+            tracing::info!(by = &*caller.name, to = request.address.to_string(), "taking a backup");
+            let mut backup = node::Backup::begin(&self.node, request).await?;
+            while let Some(progress) = backup.progress().await? {
+                self.access.require(&caller, Rights::Administer)?;
+                yield Report::Progress(progress);
+            }
+            let time = backup.time.0;
+            let relations = relations(&backup.catalog);
+            let users = self.sealed_users(&backup.catalog)?;
+            let (pieces, producers) = backup.finish().await?;
+            yield Report::Done(Manifest { format: Manifest::FORMAT, time, relations, users, producers, pieces });
+        }
+    }
+
+    /// Adds those of the users that the cluster lacks, all at once. Names those whose passwords it could not unseal.
+    pub async fn restore_users(&self, caller: &Caller, sealed: SealedUsers) -> Result<Vec<String>> {
+        self.access.require(caller, Rights::Administer)?;
+        let SealedUsers { mut users, relations } = sealed;
+        let known = self.node.catalog().await?;
+        users.retain(|user| user.name != ADMINISTRATOR && known.user(&user.name).is_none());
+        let key = self.sealing_key();
+        let mut locked_out = Vec::new();
+        for user in &mut users {
+            user.verifier = unseal(&key, user).unwrap_or_else(|| {
+                locked_out.push(user.name.clone());
+                Verifier::of_no_password().to_string()
+            });
+        }
+        let add = |catalog: &Catalog| {
+            self.access.require(caller, Rights::Administer)?;
+            let new_id = |old| Some(catalog.relation(relations.get(old)?).ok()?.id);
+            let mut changed = None;
+            for user in users.iter().filter(|user| catalog.user(&user.name).is_none()) {
+                let privileges = user.privileges.iter().filter_map(|(id, held)| Some((new_id(id)?, held.clone())));
+                let user = User { privileges: privileges.collect(), ..user.clone() };
+                changed = Some(changed.as_ref().unwrap_or(catalog).with_user(user));
+            }
+            Ok(Altered { catalog: changed, created: None, notices: Vec::new() })
+        };
+        for user in &users {
+            tracing::info!(by = &*caller.name, user = user.name, rights = ?user.rights, "restoring a user");
+        }
+        self.node.alter(add).await?;
+        Ok(locked_out)
+    }
+
+    fn sealed_users(&self, catalog: &Catalog) -> Result<Vec<serde_json::Value>> {
+        let key = self.sealing_key();
+        let sealed = |user: &User| {
+            serde_json::to_value(User { verifier: seal(&key, user)?, ..user.clone() }).map_err(Error::internal)
+        };
+        catalog.users().map(sealed).collect()
+    }
+
+    fn sealing_key(&self) -> LessSafeKey {
+        let key = UnboundKey::new(&CHACHA20_POLY1305, &self.access.key_for("backup"));
+        LessSafeKey::new(key.expect("SHA-256 gives a key's length"))
+    }
+}
+
+fn relations(catalog: &Catalog) -> Vec<backup::Relation> {
+    let describe = |id: RelationId, name: &str, statement: &str| backup::Relation {
+        id: id.0,
+        oid: catalog.by_id(id).map(|relation| introspection::oid(relation)),
+        table: catalog.table(name).ok().and_then(|table| Some(table.layout.as_ref()?.arrangement.0)),
+        name: name.to_owned(),
+        sql: sql::with_name(statement, name),
+        edition: catalog.edition_of(id).expect("every relation has a definition").number(),
+    };
+    let planned = catalog.relations().map(|relation| describe(relation.id, &relation.name, &relation.sql));
+    planned.chain(catalog.set_aside_statements().map(|(id, name, statement)| describe(id, name, statement))).collect()
+}
+
+fn seal(key: &LessSafeKey, user: &User) -> Result<String> {
+    let nonce: [u8; NONCE_LEN] = rand::random();
+    let mut bytes = user.verifier.clone().into_bytes();
+    key.seal_in_place_append_tag(Nonce::assume_unique_for_key(nonce), Aad::from(&user.name), &mut bytes)
+        .map_err(Error::internal)?;
+    Ok(BASE64.encode([&nonce[..], &bytes].concat()))
+}
+
+fn unseal(key: &LessSafeKey, user: &User) -> Option<String> {
+    let mut bytes = BASE64.decode(&user.verifier).ok()?;
+    let (nonce, sealed) = bytes.split_first_chunk_mut()?;
+    let verifier = key.open_in_place(Nonce::assume_unique_for_key(*nonce), Aad::from(&user.name), sealed).ok()?;
+    String::from_utf8(verifier.to_vec()).ok()
+}
