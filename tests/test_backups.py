@@ -10,10 +10,10 @@ import threading
 
 import psycopg
 import pyarrow as pa
-import pyarrow.flight as flight
 import pytest
 from harness import BINARY, Producer, deltrie, eventually, expect_status, read
 from harness.s3 import S3, SECRET_KEY, without_aws
+from pyarrow import flight
 
 ROWS = 300_000
 
