@@ -136,6 +136,7 @@ wrong. An entry describes the commit that it names, and is not kept up to date.
 - [246](246-how-small-can-an-idle-producers-record-be.md) How small can an idle producer's record be?
 - [240](240-how-is-a-statement-stopped-at-its-memory.md) How is a statement stopped at its memory?
 - [285](285-why-did-leaders-resign-on-an-overloaded-machine.md) Why did leaders resign on an overloaded machine?
+- [290](290-why-was-the-build-slow.md) Why was the build slow, and which words do we use?
 - [380](380-where-do-rows-go-that-do-not-fit.md) Where do rows go that don't fit in memory?
 - [310](310-how-does-repair-outrun-trouble.md) How does repair outrun trouble?
 - [340](340-who-may-found-a-cluster.md) Who may found a cluster?

@@ -17,7 +17,7 @@ use crate::flow::{Flow, JoinWidths, Operator};
 /// These keep a stage's number within 16 bits, and a spine's within 8.
 const MAX_STAGES: u16 = 10_000;
 const MAX_JOINS: usize = 100;
-/// Its spines, and its key hash in every round, cost as much as this [weight](Flow::weight) of its flow.
+/// Its spines, and its part in every round, cost as much as this [weight](Flow::weight) of its flow.
 const ARRANGEMENT_WEIGHT: usize = 50;
 /// The longest text that [`Reducer::Concatenate`] makes.
 pub const MAX_CONCATENATED_BYTES: i64 = 16 << 20;

@@ -18,7 +18,7 @@ use sql::{Error, Result, SqlState};
 use crate::core::blocking;
 use crate::system::resident_bytes;
 
-/// A weight serves for this long. Claims are added to it meanwhile.
+/// A reading serves for this long. Claims are added to it meanwhile.
 const WEIGHT_LIFE: Duration = Duration::from_millis(2);
 const GIVE_BACK_SPACING: Duration = Duration::from_millis(10);
 /// Otherwise freed memory goes back once it has been idle for this long, which a busy worker's never is.
@@ -194,7 +194,7 @@ impl Memory {
     pub fn has_room(&self, bytes: usize, mark: Mark) -> bool {
         let fits = || self.used_bytes().saturating_add(bytes as u64) <= self.bytes_at(mark);
         fits() || {
-            // The weight counts freed memory, and claims that may have been used already.
+            // The reading counts freed memory, and claims that may have been used already.
             heap::give_back(bytes);
             self.weight.lock().used_bytes = resident_bytes();
             fits()

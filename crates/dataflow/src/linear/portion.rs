@@ -1,6 +1,6 @@
 //! Some thousands of updates on their way through a branch.
 //!
-//! Filters and joins only stage summary which rows a column has. Its values are gathered when a step first
+//! Filters and joins only note which rows a column has. Its values are gathered when a step first
 //! reads them, so a column is never built for rows that a filter drops.
 
 use std::ops::Range;

@@ -117,7 +117,7 @@ pub(super) struct Change {
     pub gain: i64,
 }
 
-/// One key's rows at one time after another. Rows are numbered by their key hash in the slice that is replayed.
+/// One key's rows at one time after another. Rows are numbered by their position in the slice that is replayed.
 #[derive(Default)]
 pub(super) struct Replay {
     counts: Vec<i64>,

@@ -27,7 +27,7 @@ const MIN_PORTION_UPDATES: usize = 1_000;
 /// base allowance is then 32 MB.
 const BYTES_PER_UPDATE: usize = 64;
 const SAMPLED_PORTIONS: usize = 64;
-/// A presorted batch is sent in salts of about this size, as if it had been sorted a step at a time.
+/// A presorted batch is sent in pieces of about this size, as if it had been sorted a step at a time.
 const PIECE_BYTES: usize = 2 << 20;
 
 /// What one portion of a source gave.
@@ -334,7 +334,7 @@ fn presorted(inputs: &[Input]) -> Vec<Batch> {
     inputs.iter().filter_map(|input| input.presorted.clone()).collect()
 }
 
-/// The salts of `batches`, each with the `time` that it is to be given.
+/// The pieces of `batches`, each with the `time` that it is to be given.
 fn salts(batches: Vec<Batch>, time: Time) -> VecDeque<(Batch, Time)> {
     batches.iter().flat_map(|batch| batch.pieces(PIECE_BYTES)).map(|piece| (piece, time)).collect()
 }

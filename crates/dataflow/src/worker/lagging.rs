@@ -26,7 +26,7 @@ pub(crate) type SavedTimes = BTreeMap<(Time, ArrangementId), Time>;
 pub(super) struct LaggingHolds(pub SavedTimes);
 
 impl LaggingHolds {
-    /// Forgets the checkpoints before `oldest`, and stage summaries which views are behind the one that is being taken.
+    /// Forgets the checkpoints before `oldest`, and notes which views are behind the one that is being taken.
     pub fn follow(&mut self, oldest: Time, target: Option<Time>, arrangements: &Arrangements) {
         self.0.retain(|(checkpoint, _), _| *checkpoint >= oldest);
         let Some(target) = target else { return };

@@ -206,7 +206,7 @@ struct Attempt {
 }
 
 impl Shed {
-    /// Takes stage summary of what the tick at `time` does to the tables.
+    /// Takes note of what the tick at `time` does to the tables.
     pub fn see(&mut self, time: Time, tables: &[(SpineId, Batch)]) {
         let relieved = tables.iter().filter(|(_, batch)| batch.retracts_huge_row());
         self.huge_retractions.extend(relieved.map(|(spine, _)| (spine.table(), time)));
