@@ -110,7 +110,7 @@ impl Job {
                 Ok(Yield { read_updates: 0, outputs: vec![(Part::SPLITS, hot::record::changes(hot, time))] })
             });
         Job {
-            presorted: salts(presorted, time),
+            presorted: pieces(presorted, time),
             aliases,
             ..Job::new(program, slices.chain(moves(context)).chain(record))
         }
@@ -119,7 +119,7 @@ impl Job {
     /// What [`Job::admit`] gives for a table that has no splits, which can be made before its tick begins.
     pub fn admit_unspread(program: &Arc<Program>, inputs: Vec<Input>, aliases: Aliases, time: Time) -> Job {
         let whole = |slice: Updates| Ok(Yield { read_updates: slice.len(), outputs: vec![(Part::ROWS, slice)] });
-        let presorted = salts(presorted(&inputs), time);
+        let presorted = pieces(presorted(&inputs), time);
         Job { presorted, aliases, ..Job::new(program, unsorted(program, inputs, time).map(whole)) }
     }
 
@@ -335,7 +335,7 @@ fn presorted(inputs: &[Input]) -> Vec<Batch> {
 }
 
 /// The pieces of `batches`, each with the `time` that it is to be given.
-fn salts(batches: Vec<Batch>, time: Time) -> VecDeque<(Batch, Time)> {
+fn pieces(batches: Vec<Batch>, time: Time) -> VecDeque<(Batch, Time)> {
     batches.iter().flat_map(|batch| batch.pieces(PIECE_BYTES)).map(|piece| (piece, time)).collect()
 }
 
