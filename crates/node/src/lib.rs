@@ -229,6 +229,12 @@ impl Node {
         self.0.ingest.insert(&batches, lock, permission).await
     }
 
+    /// Whether a quick look finds no row of `table` under any of these hashes of primary keys. It may see a tick that
+    /// will not commit, so only [`Self::insert`], or a read under a lock, can make sure.
+    pub async fn seem_absent(&self, table: &Relation, key_hashes: &[u64]) -> bool {
+        self.0.serving.seem_absent(repr::ArrangementId(table.id.0), key_hashes).await
+    }
+
     /// Has the owner of its key carry out `write`, in one tick. Gives `None`, with nothing done, if that would take
     /// a worker too long.
     pub async fn write_by_key(&self, write: &KeyedWrite, permission: Permission) -> Result<Option<Changes>> {

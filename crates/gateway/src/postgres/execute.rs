@@ -150,7 +150,7 @@ impl Connection {
     }
 
     async fn plan_confirmed(&mut self, parsed: &Parsed, subject: &Statement) -> Result<Arc<Prepared>> {
-        self.interrupt.guard(&mut self.wire, self.transaction.catalog()).await?;
+        self.interrupt.guard_briefly(&mut self.wire, self.transaction.catalog()).await?;
         self.plan(parsed, subject).await
     }
 
@@ -365,7 +365,7 @@ impl Connection {
         if !(is_last && self.transaction.is_blank()) {
             let (rows, answer) = self.write(parsed, subject, parameters, false).await?;
             // The rows of a driver's batch share one lookup, and fail together.
-            if answer.is_some() || !self.is_bound_next(parsed) {
+            if answer.is_some() || !self.is_insert_next() {
                 self.check_inserts(is_last && answer.is_none()).await?;
             }
             return Ok((rows, answer));

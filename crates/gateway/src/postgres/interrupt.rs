@@ -123,6 +123,18 @@ impl Interrupt {
         .await
     }
 
+    /// As [`Self::guard`], for a wait that is seldom long enough to be worth a packet of its own.
+    pub async fn guard_briefly<T>(&mut self, wire: &mut Wire, work: impl Future<Output = Result<T>>) -> Result<T> {
+        self.watch(async {
+            tokio::select! {
+                biased;
+                outcome = work => outcome,
+                error = wire.closed() => Err(error),
+            }
+        })
+        .await
+    }
+
     /// As [`Self::guard`], for work on the wire itself.
     pub async fn watch<T>(&mut self, work: impl Future<Output = Result<T>>) -> Result<T> {
         if self.committed {

@@ -3,7 +3,7 @@
 //! Each statement is still run and answered in its turn.
 
 use session::replaced;
-use sql::{KeyedWrite, Prepared, Reach, Result, Statement};
+use sql::{KeyedWrite, Prepared, Reach, Result, Statement, Verb, Write};
 
 use super::connection::Connection;
 use super::wire::{Bind, Request};
@@ -50,9 +50,9 @@ impl Connection {
         }
     }
 
-    /// Whether the client's next message binds `parsed` again, as in a driver's batch.
-    pub fn is_bound_next(&self, parsed: &super::statement::Parsed) -> bool {
-        let next = self.wire.next_bound_statement().and_then(|name| self.statements.get(name));
-        next.is_some_and(|next| std::ptr::eq(&raw const **next, parsed))
+    /// Whether the client's next message binds an `INSERT`, as in a driver's batch.
+    pub fn is_insert_next(&self) -> bool {
+        let next = self.wire.next_bound_statement().and_then(|name| self.statements.get(name)?.statement.as_ref());
+        matches!(next, Some(Statement::Write(Write { verb: Verb::Insert, .. })))
     }
 }

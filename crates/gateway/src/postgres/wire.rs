@@ -237,7 +237,15 @@ impl Wire {
 
     /// Sends what is buffered, and resolves only if the client goes away.
     pub async fn lost(&mut self) -> Error {
-        let mut outcome = self.flush().await;
+        match self.flush().await {
+            Ok(()) => self.closed().await,
+            Err(error) => error,
+        }
+    }
+
+    /// The same, but sends nothing.
+    pub async fn closed(&mut self) -> Error {
+        let mut outcome = Ok(());
         while outcome.is_ok() && self.input.len() < BUFFER_BYTES {
             outcome = self.read().await;
         }

@@ -4,6 +4,7 @@
 //! complete through the time asked for, and only if its history still reaches back to it. Committed times are final,
 //! so an answer is right whichever generation gives it.
 
+mod absence;
 mod bundle;
 mod changes;
 mod consolidate;
@@ -75,6 +76,7 @@ impl Serving {
             memory,
         });
         owner::serve(&serving);
+        absence::serve(&serving);
         tokio::spawn(serving.clone().weigh_histories());
         serving
     }

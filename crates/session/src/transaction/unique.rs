@@ -21,10 +21,19 @@ const LOOKUPS_AT_ONCE: usize = 8;
 impl Transaction {
     /// Fails with SQLSTATE 23505 if an insert since the last call has a key that exists.
     pub async fn check_inserts(&mut self) -> Result<()> {
-        let mut claims = self.state.writes.new_claims()?;
+        let mut claims = coalesced(self.state.writes.new_claims()?)?;
         claims.retain(|(table, _)| !table.id.is_provisional());
         self.charge()?;
         if claims.is_empty() {
+            return Ok(());
+        }
+        if self.mode().isolation.repeats_reads() {
+            // An insert takes the snapshot, as any other first statement does.
+            self.reading().await?;
+        }
+        if let [(table, rows)] = &claims[..]
+            && self.node.seem_absent(table, &table.key_hashes(&table.keys_of(rows))?).await
+        {
             return Ok(());
         }
         let mut reading = self.reading().await?;
