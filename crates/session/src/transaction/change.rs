@@ -76,7 +76,8 @@ impl Transaction {
         if let Some(Reach::OneKey(write)) = reach.filter(|_| !self.mode().isolation.repeats_reads())
             && let Some(changes) = self.change_by_key(&write).await?
         {
-            return Ok(changes);
+            // Its rights may have ended meanwhile.
+            return plan_again(&self.preview(&self.node.known_catalog())?).map(|_| changes);
         }
         let reading = self.reading().await?;
         let latest = self.plan_at(&reading, plan_again)?;
