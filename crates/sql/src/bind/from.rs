@@ -195,7 +195,7 @@ impl Binder<'_> {
         self.relation(self.catalog.relation(&relation_name(name).map_err(unknown)?)?)
     }
 
-    pub(super) fn relation(&mut self, relation: &Arc<Relation>) -> Result<Bound> {
+    pub fn relation(&mut self, relation: &Arc<Relation>) -> Result<Bound> {
         self.named.insert(relation.id);
         match relation.kind {
             Kind::Index { .. } => {
@@ -205,7 +205,10 @@ impl Binder<'_> {
             Kind::MaterializedView if self.catalog.awaits_commit(relation.id) && self.computes_unbuilt_views => {
                 self.compute(relation)
             }
-            _ => Ok(self.get(Origin::Relation(relation.clone()), &relation.schema)),
+            _ => {
+                let schema = if self.is_for_arrow { relation.schema_for_arrow() } else { &relation.schema };
+                Ok(self.get(Origin::Relation(relation.clone()), schema))
+            }
         }
     }
 
@@ -218,7 +221,10 @@ impl Binder<'_> {
         if view.kind == Kind::MaterializedView {
             self.zones.of_operations = view.zone.clone();
         }
+        let edition = self.edition;
+        self.edition = self.catalog.edition_of(view.id).map_or(edition, |own| own.min(edition));
         let bound = self.query(&query);
+        self.edition = edition;
         self.zones = zones;
         (self.scopes, self.with, self.named) = around;
         let mut bound = bound?;

@@ -1,8 +1,5 @@
 //! Finds the rows that a statement can read, before it reads any, so that no others need be locked.
 
-use std::sync::Arc;
-
-use arrow::datatypes::Schema;
 use datafusion::common::ScalarValue;
 use repr::Time;
 
@@ -25,11 +22,10 @@ impl Prepared {
             let mut binder = self.binder(parameters);
             binder.transaction_time = now;
             let (bound, target) = bind_unoptimized(&mut binder, &self.statement)?;
-            if let Some((table, change)) = target.as_ref().zip(binder.effects.row_change.take()) {
-                let returned = Schema::new(&self.schema_of_answer(&bound)?.fields()[self.written_columns()..]);
-                if let Some(write) = KeyedWrite::new(table, change, Arc::new(returned)) {
-                    return Ok(Reach::OneKey(write));
-                }
+            if let Some((table, change)) = target.as_ref().zip(binder.effects.row_change.take())
+                && let Some(write) = KeyedWrite::new(table, change, self.schema())
+            {
+                return Ok(Reach::OneKey(write));
             }
             // A row's new key must be free, and may be any.
             let moves_rows = target.filter(|_| binder.moves_keys || binder.effects.assigns_key);
