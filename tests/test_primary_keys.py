@@ -89,6 +89,7 @@ def test_of_two_transactions_that_insert_one_key_the_first_to_commit_wins(cluste
         ("a DOUBLE PRECISION PRIMARY KEY", "0", "'-0'"),
         ("a DOUBLE PRECISION PRIMARY KEY", "'NaN'", "'nan'"),
         ("a DECIMAL(5, 2) PRIMARY KEY", "1.5", "1.501"),
+        ("a NUMERIC PRIMARY KEY", "1.5", "1.50"),
         ("a TEXT, b DATE, PRIMARY KEY (b, a)", "repeat('x', 99), '2020-01-02'", "repeat('x', 99), '1/2/2020'"),
     ],
 )

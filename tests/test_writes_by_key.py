@@ -6,6 +6,7 @@ import random
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from decimal import Decimal
 
 import psycopg
 import pytest
@@ -29,10 +30,10 @@ def rows(db, query):
     return sorted(db.execute(query).fetchall())
 
 
-def assert_waits(connection, statement):
+def assert_waits(connection, statement, parameters=None):
     connection.execute("SET statement_timeout = '300ms'")
     with pytest.raises(errors.QueryCanceled):
-        connection.execute(statement)
+        connection.execute(statement, parameters)
     connection.execute("ROLLBACK; RESET statement_timeout")
 
 
@@ -133,6 +134,31 @@ def test_a_transaction_holds_up_only_those_who_want_its_keys(cluster, db, other,
         other.execute("SELECT * FROM t WHERE k = 1 FOR UPDATE NOWAIT")
     db.execute("UPDATE t SET n = n + 1 WHERE k = 1; COMMIT")
     assert rows(db, "SELECT * FROM t WHERE n > 0") == [(k, k) for k in (1, 2, 4, 6, 10)]
+
+
+@pytest.mark.parametrize(
+    ("kind", "locked", "same", "free"),
+    [
+        ("SMALLINT", 1, Decimal("1.0"), 2),
+        ("VARCHAR(40)", "x" * 30, "x" * 30, "x" * 31),
+        ("CHAR(3)", "a", "a", "b"),
+        ("DOUBLE PRECISION", 0.0, -0.0, 1.5),
+        ("DECIMAL(5, 2)", Decimal("1.5"), Decimal("1.500"), 2),
+        ("NUMERIC", Decimal("1.5"), Decimal("1.500"), 2),
+        ("TIMESTAMPTZ", "2020-01-01 01:00+01", "2020-01-01", "2020-01-02"),
+    ],
+)
+def test_a_key_of_any_type_is_locked_by_its_value(db, other, kind, locked, same, free):
+    db.execute(f"CREATE TABLE t (k {kind} PRIMARY KEY, n BIGINT)")
+    db.execute("INSERT INTO t VALUES (%s, 0), (%s, 0)", [locked, free])
+    with db.transaction():
+        db.execute(INCREMENTS[0], [locked])
+        for write in [*INCREMENTS, "INSERT INTO t (k, n, _diff) VALUES (%s, 7, 1)"]:
+            assert other.execute(write, [free]).rowcount == 1
+            assert_waits(other, write, [same])
+        with pytest.raises(errors.UniqueViolation), db.transaction():
+            db.execute("INSERT INTO t VALUES (%s)", [free])
+    assert rows(db, "SELECT n FROM t") == [(1,), (7,)]
 
 
 def test_a_producers_batches_stay_in_order_behind_a_locked_key(cluster, db):
