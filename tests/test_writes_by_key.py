@@ -257,6 +257,19 @@ def test_each_write_of_a_long_pipeline_sees_those_before_it_and_a_savepoint_undo
     assert dict(rows(db, "SELECT * FROM t")) == counts | {0: 0}
 
 
+def test_a_wait_for_a_lock_that_follows_a_failure_is_refused_before_the_lock_ends(start_cluster):
+    cluster = start_cluster()
+    cluster[0].sql(ACCOUNTS)
+    with contextlib.ExitStack() as stack, ThreadPoolExecutor(2) as pool:
+        first, *others = [stack.enter_context(contextlib.closing(cluster[0].connect())) for _ in range(3)]
+        first.execute("BEGIN; DELETE FROM t")
+        waits = [pool.submit(connection.execute, "BEGIN; DELETE FROM t") for connection in others]
+        time.sleep(1)
+        # That ends the first lock. One of the others gets the next, and keeps it for all of its lease.
+        cluster[2].kill()
+        assert {type(wait.exception()) for wait in waits} == {type(None), errors.CannotConnectNow}
+
+
 def test_no_write_by_key_is_lost_or_applied_twice_while_nodes_fail(start_cluster):
     cluster = start_cluster()
     cluster[0].sql(f"{ACCOUNTS}; CREATE TABLE receipts (id TEXT PRIMARY KEY)")

@@ -125,7 +125,9 @@ fn upserts_then_edits_then_whole_inserts_take_effect_however_many_hops_lie_betwe
                 let is_duplicate =
                     distinct.len() < keys.len() || keys.iter().any(|key| before_inserts.contains_key(key));
                 let refusal = (is_duplicate || !distinct.is_disjoint(&wanted_earlier)).then_some(is_duplicate);
-                assert!(heard.iter().all(|it| it.refusals.get(&id).map(|why| *why != Refusal::Contended) == refusal));
+                for found in heard.iter().map(|it| it.refusals.get(&id)) {
+                    assert_eq!(found.map(|why| *why != Refusal::Contended), refusal, "{id:?} of {keys:?} at {time}");
+                }
                 table.extend(keys.iter().filter(|_| refusal.is_none()).map(|&key| (key, -1)));
                 wanted_earlier.extend(distinct);
                 refusals_seen.insert(refusal);

@@ -176,6 +176,14 @@ impl Core {
         self.unless_overdue(event, wait.began, |pulse, now| pulse.is_overdue(wait.began, now)).await
     }
 
+    /// The same for a place in a queue. All who waited through a failure join it at once when ticks resume, so a request
+    /// that has met one gives up in time even then.
+    pub async fn patiently_in_queue<T>(&self, turn: impl Future<Output = T>) -> Result<T> {
+        let wait = Wait::begin();
+        let is_overdue = |pulse: &Pulse, now| now >= wait.began + TIME_LIMIT && pulse.has_faltered(wait.began, now);
+        self.unless_overdue(turn, wait.began, is_overdue).await
+    }
+
     /// The same for [`Work`], of which only the stalls count against the request's later steps.
     pub async fn patiently_at_work<T>(&self, outcome: impl Future<Output = T>) -> Result<T> {
         let mut wait = Wait::begin();

@@ -4,6 +4,7 @@
 //! inserts are [resolved again](Resolved::without) if one does not.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, UInt32Array};
@@ -126,7 +127,7 @@ impl Resolved {
             let programs = programs.as_binary::<i32>();
             let mut edit_key = |key: usize, old: Option<Vec<ScalarValue>>| {
                 let mut row = old.clone();
-                for edit in groups.ranges[key].clone() {
+                for edit in by_id(groups.ranges[key].clone(), ids.values()) {
                     let answer = contain_panic(|| editor.edit(self.table.id, programs.value(edit), &mut row));
                     let sender = WorkerId(senders.value(edit) as u32);
                     self.answers.push((sender, WriteId(ids.value(edit)), answer.unwrap_or_default()));
@@ -183,7 +184,7 @@ impl Resolved {
         let mut accepted = Vec::with_capacity(inserts.ranges.len());
         for (rows, is_stored) in inserts.ranges.iter().zip(is_stored) {
             let mut previous = None;
-            for row in rows.clone().filter(|&row| !left_out.contains(&WriteId(ids[row]))) {
+            for row in by_id(rows.clone(), ids).filter(|&row| !left_out.contains(&WriteId(ids[row]))) {
                 let id = WriteId(ids[row]);
                 if is_stored || previous == Some(id) || inserts.updates.diffs[row] != 1 {
                     self.refuse_duplicate(id, inserts, row)?;
@@ -221,6 +222,14 @@ impl Resolved {
 fn probe(table: &Table, changes: &Batch, writes: &Groups) -> Result<Probe> {
     let changes = Snapshot::of(changes.schema(), (!changes.is_empty()).then(|| changes.clone()));
     Ok(table.stored.clone().plus(changes).probe_latest(&writes.keys()?, writes.ranges.len(), table.span.upper)?)
+}
+
+/// One key's `rows`, in the order of their ids. A batch has them in the order of their values' hashes.
+fn by_id(rows: Range<usize>, ids: &[u64]) -> impl Iterator<Item = usize> + use<> {
+    let only = (rows.len() == 1).then_some(rows.start);
+    let mut several = if only.is_some() { Vec::new() } else { Vec::from_iter(rows) };
+    several.sort_by_key(|&row| ids[row]);
+    only.into_iter().chain(several)
 }
 
 async fn merged(mut batches: MergeBuffer, meter: &mut Meter) -> Batch {

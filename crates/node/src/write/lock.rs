@@ -99,7 +99,7 @@ impl Ingest {
             return Ok(());
         }
         let extended = lock.as_ref().map(Lock::number);
-        let mut request = self.core.patiently(self.request_lock(extended, &wanted, if_locked)).await??;
+        let mut request = self.core.patiently_in_queue(self.request_lock(extended, &wanted, if_locked)).await??;
         request.needs_release = extended.is_none();
         let new = || Lock {
             first_request: request,
