@@ -56,6 +56,7 @@ function describe({ node, worker }) {
     ["CPU", percent(worker.cpu_share)],
     ["Has work", percent(worker.busy_share)],
     ["Stored", `${bytes(worker.stored_bytes)}, ${count(worker.stored_updates)} updates`],
+    ["On disk", `${bytes(worker.cold_bytes)}, waited for ${Math.round(100 * worker.disk_wait_share)}% of the time`],
     ["Live", bytes(worker.live_bytes)],
     ["Longest step", duration(worker.longest_step_ms)],
   ];
