@@ -27,7 +27,7 @@ const MIN_PORTION_UPDATES: usize = 1_000;
 /// base allowance is then 32 MB.
 const BYTES_PER_UPDATE: usize = 64;
 const SAMPLED_PORTIONS: usize = 64;
-/// A presorted batch is sent in salts of about this size, as if it had been sorted a step at a time.
+/// A presorted batch is sent in pieces of about this size, as if it had been sorted a step at a time.
 const PIECE_BYTES: usize = 2 << 20;
 
 /// What one portion of a source gave.
@@ -110,7 +110,7 @@ impl Job {
                 Ok(Yield { read_updates: 0, outputs: vec![(Part::SPLITS, hot::record::changes(hot, time))] })
             });
         Job {
-            presorted: salts(presorted, time),
+            presorted: pieces(presorted, time),
             aliases,
             ..Job::new(program, slices.chain(moves(context)).chain(record))
         }
@@ -119,7 +119,7 @@ impl Job {
     /// What [`Job::admit`] gives for a table that has no splits, which can be made before its tick begins.
     pub fn admit_unspread(program: &Arc<Program>, inputs: Vec<Input>, aliases: Aliases, time: Time) -> Job {
         let whole = |slice: Updates| Ok(Yield { read_updates: slice.len(), outputs: vec![(Part::ROWS, slice)] });
-        let presorted = salts(presorted(&inputs), time);
+        let presorted = pieces(presorted(&inputs), time);
         Job { presorted, aliases, ..Job::new(program, unsorted(program, inputs, time).map(whole)) }
     }
 
@@ -334,8 +334,8 @@ fn presorted(inputs: &[Input]) -> Vec<Batch> {
     inputs.iter().filter_map(|input| input.presorted.clone()).collect()
 }
 
-/// The salts of `batches`, each with the `time` that it is to be given.
-fn salts(batches: Vec<Batch>, time: Time) -> VecDeque<(Batch, Time)> {
+/// The pieces of `batches`, each with the `time` that it is to be given.
+fn pieces(batches: Vec<Batch>, time: Time) -> VecDeque<(Batch, Time)> {
     batches.iter().flat_map(|batch| batch.pieces(PIECE_BYTES)).map(|piece| (piece, time)).collect()
 }
 
