@@ -59,6 +59,16 @@ def test_one_that_was_given_up_founds_nothing_later(start_cluster):
     assert_unfounded(cluster.nodes)
 
 
+def test_one_that_has_seen_the_cluster_does_not_outlive_its_node(start_cluster):
+    node, other = start_cluster(nodes=2, workers=1).nodes
+    other.kill()
+    eventually(lambda: not node.status()["ready"])
+    with init(node, 2) as command:
+        assert any("the cluster exists" in line for line in command.stderr)
+        node.kill()
+        assert command.wait(60) == 1 and "stopped answering" in command.stderr.read()
+
+
 def test_seeds_that_have_lost_their_disks_do_not_serve_in_place_of_the_old_cluster(start_cluster):
     cluster = start_cluster(nodes=2, workers=1, init=False, wait=False)
     assert "Founded" in deltrie("init", "--at", cluster[1].address, "--expect", 2).stdout

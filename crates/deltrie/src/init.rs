@@ -58,12 +58,16 @@ pub async fn run(Arguments { expect, accept_loss, remote }: Arguments) -> anyhow
     let request = Init { expect: expect.into(), accept_loss };
     let mut outcome = "The cluster already exists, so nothing was changed.";
     let mut wait = Wait::default();
+    let mut exists = false;
     loop {
         let answer = match ask(&remote.at, login.as_ref(), request).await {
             Err(refusal) if refusal.is::<Refused>() => return Err(refusal),
+            // The node might come back empty, and be taken for a new one.
+            Err(error) if exists => return Err(error.context("the cluster exists, but its node stopped answering")),
             answer => answer,
         };
         let stage = answer.as_ref().ok().map(|answer| &answer.stage);
+        exists |= matches!(stage, Some(InitStage::Exists | InitStage::LacksDisks));
         match stage {
             Some(InitStage::Founding) => outcome = "Founded a new cluster.",
             Some(InitStage::LacksDisks) if accept_loss => outcome = "The cluster has gone on without the lost disks.",
