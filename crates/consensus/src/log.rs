@@ -303,6 +303,15 @@ impl<M: Machine> Log<M> {
         Ok(seen)
     }
 
+    /// Whether this node leads in `term` a log that no other node follows. Nobody else can then have been elected.
+    pub fn leads_alone(&self, term: Term) -> bool {
+        self.shared.office.lock().as_ref().filter(|office| office.term == term).is_some_and(|office| {
+            let metrics = office.voter.raft.metrics();
+            let metrics = metrics.borrow_watched();
+            metrics.membership_config.nodes().map(|(id, _)| id).eq([&metrics.id])
+        })
+    }
+
     /// Whether a quorum has accepted requests that were sent after `moment`.
     fn has_led_since(&self, voter: &Voter, vote: &Vote, moment: Instant) -> bool {
         let membership = voter.raft.metrics().borrow_watched().membership_config.clone();

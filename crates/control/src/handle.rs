@@ -226,6 +226,11 @@ impl Control {
         self.shell.call(Call::ReadTime).await
     }
 
+    /// As [`Self::read_time`], if this node is the only voter and so has nobody to ask. But the time may have yet to commit.
+    pub fn read_time_at_once(&self) -> Option<Time> {
+        self.shell.read_time_at_once()
+    }
+
     /// Says that this node's disk has all of the shards within `range`, and logs on without a gap. Say so again
     /// after an `Enter` that still shows the copy as filling.
     pub fn replica_in_sync(&self, generation: Generation, range: HashRange) {

@@ -170,6 +170,13 @@ impl Shell {
         })
     }
 
+    pub fn read_time_at_once(&self) -> Option<Time> {
+        let uptime = self.started.elapsed();
+        let (term, time) =
+            self.state.lock().lead.as_ref().map(|lead| (lead.term, lead.coordinator.read_time(uptime)))?;
+        time.filter(|_| self.log.leads_alone(term) || host::is_planted(host::Bug::UnconfirmedLookup))
+    }
+
     pub fn outlook(&self) -> Outlook {
         let mut outlook = self.state.lock().membership.outlook(self.now());
         let log = self.log.status().borrow().clone();

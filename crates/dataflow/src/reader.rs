@@ -85,6 +85,11 @@ impl Reader {
         self.rows.probe(keys, count, read)
     }
 
+    /// Whether a probe of keys that are not hot would need no disk. `key_hashes` are distinct and in order.
+    pub fn is_resident_at(&self, key_hashes: &[u64]) -> bool {
+        self.rows.home.is_resident_at(key_hashes)
+    }
+
     /// The keys that are spread at some time from `first` to `last`. Workers' answers can be put together
     /// only if they give the same.
     pub fn hot_keys(&self, first: Time, last: Time) -> HotKeys {

@@ -10,6 +10,7 @@ mod execute;
 mod inner_client;
 mod interrupt;
 mod long_insert;
+mod lookup;
 mod pipeline;
 mod producers;
 mod rows;
@@ -22,6 +23,8 @@ pub mod value;
 mod wire;
 
 use std::convert::Infallible;
+use std::future::poll_fn;
+use std::pin::pin;
 use std::sync::Arc;
 
 pub use inner_client::{Reply, ask};
@@ -58,7 +61,13 @@ pub async fn serve(
     let port =
         Arc::new(Port { frontend, tls, max_connections, places, lanes, cancellers: interrupt::Cancellers::default() });
     loop {
-        let socket = listener.accept().await;
+        // A socket is polled by the runtime that it was accepted in. With any other, each request would wake two threads.
+        let mut accepted = pin!(listener.accept());
+        let socket = poll_fn(|context| {
+            let _runtime = port.frontend.sql_runtime.enter();
+            accepted.as_mut().poll(context)
+        })
+        .await;
         port.frontend.sql_runtime.spawn(node::request(startup::serve(port.clone(), socket)));
     }
 }

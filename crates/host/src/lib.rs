@@ -36,6 +36,8 @@ pub enum Bug {
     OverlappingTail,
     /// A file gets its final name without having been synced.
     UnsyncedPublication,
+    /// A coordinator gives lookups their time as if it were the only voter.
+    UnconfirmedLookup,
 }
 
 /// The world around simulated nodes. Each call is on behalf of the node that is running.

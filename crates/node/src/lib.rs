@@ -39,7 +39,7 @@ pub use exchange::{Address, Tls};
 pub use history::{Event, Sample, Severity};
 pub use hot_keys::{HotKeyStatus, HotKeysStatus};
 pub use memory::{Mark, Memory};
-pub use read::{Change, Contact, Reading, Start, Subscribe};
+pub use read::{Change, Contact, ReadPoint, Reading, Start, Subscribe};
 pub use repr::Time;
 pub use status::{ArrangementStatus, NodeStatus, Status, WorkerStatus};
 pub use write::{Ack, IfLocked, Lock, LockSet, Permission, Producer, Receipt, SHARED_PRODUCER_PREFIX};
@@ -205,6 +205,16 @@ impl Node {
     /// Holds the latest complete time, or `as_of`, for reading.
     pub async fn read(&self, as_of: Option<Time>) -> Result<Arc<Reading>> {
         Reading::begin(self.0.serving.clone(), as_of).await.map(Arc::new)
+    }
+
+    /// The latest complete time, for [`Self::look_up`]. If either gives `None`, use [`Self::read`] instead.
+    pub async fn read_point(&self) -> Option<ReadPoint> {
+        self.0.serving.read_point().await
+    }
+
+    /// The answer to `lookup`, which must have been prepared with the catalog of `point`.
+    pub async fn look_up(&self, point: &ReadPoint, lookup: &sql::Lookup) -> Option<RecordBatch> {
+        self.0.serving.look_up(point, lookup).await
     }
 
     /// Applies signed batches (see `Relation::check`) to their tables, all at one time, which it returns.

@@ -111,6 +111,8 @@ pub struct NodeStatus {
     pub measurements: Measurements,
     pub producers: usize,
     pub subscribers: usize,
+    /// Queries that it has answered by the short path for lookups.
+    pub lookups: u64,
     /// What it has sent to its peers.
     pub traffic: Traffic,
     pub workers: Vec<WorkerStatus>,
@@ -234,6 +236,7 @@ impl Parts {
             last_sync_ms: self.replication.last_sync().as_micros() as f64 / 1e3,
             producers: admission.producers(),
             subscribers: self.serving.subscribers(),
+            lookups: self.serving.lookups(),
             traffic: self.network.traffic(),
             workers,
         }

@@ -14,6 +14,7 @@
 
 mod change;
 mod commit;
+mod lookup;
 mod overlay;
 mod unique;
 mod validate;

@@ -5,6 +5,7 @@
 
 mod commits;
 mod keys;
+mod lookups;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -57,6 +58,7 @@ enum Role {
     Administrator,
     Committer,
     KeyedWriter,
+    KeyedReader,
 }
 
 /// Does what a process does only once, such as listing SQL's functions, so that each seed need not.
@@ -99,6 +101,9 @@ impl Clients {
         if std::env::var_os("SIMULATION_KEYS").is_some() {
             (0..4).for_each(|_| clients.clone().keep_connected(world, Role::KeyedWriter, None));
         }
+        if std::env::var_os("SIMULATION_LOOKUPS").is_some() {
+            (0..3).for_each(|_| clients.clone().keep_connected(world, Role::KeyedReader, None));
+        }
         clients
     }
 
@@ -128,6 +133,7 @@ impl Clients {
                     Role::Administrator => clients.administer(&node).await,
                     Role::Committer => clients.commit(&node).await,
                     Role::KeyedWriter => clients.write_by_key(&node).await,
+                    Role::KeyedReader => clients.look_up(&node).await,
                 };
                 outcome.unwrap_or_else(check_refusal);
             }));

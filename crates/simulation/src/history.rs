@@ -16,7 +16,7 @@ pub type Rows = BTreeMap<Vec<i64>, i64>;
 /// The one producer of `customers`, in which the order of updates matters. The others write `orders`.
 const CUSTOMERS_PRODUCER: usize = 0;
 pub const PRODUCERS: usize = 3;
-const CUSTOMERS: i64 = 12;
+pub const CUSTOMERS: i64 = 12;
 const REGIONS: i64 = 4;
 
 pub const TABLES: [&str; 3] = [

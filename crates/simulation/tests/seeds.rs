@@ -29,6 +29,12 @@ fn a_write_by_key_takes_effect_once_and_whole_whatever_the_faults() {
 }
 
 #[test]
+fn a_lookup_reads_one_time_and_misses_no_write_whatever_the_faults() {
+    let (output, passed) = simulate(&[("SIMULATION_SEEDS", "0..40"), ("SIMULATION_LOOKUPS", "1")]);
+    assert!(passed && output.contains("lookups: "), "{output}");
+}
+
+#[test]
 fn shards_are_copied_and_nothing_is_lost_while_their_owner_cannot_write_snapshots() {
     let (output, passed) = simulate(&[("SIMULATION_SEEDS", "0..40"), ("SIMULATION_UNSAVED", "1")]);
     assert!(passed && output.contains("failed snapshots: ") && output.contains("nodes drained: "), "{output}");
@@ -63,11 +69,16 @@ fn seeds_that_once_failed_pass() {
 /// A release build has no bugs to plant.
 #[cfg(debug_assertions)]
 mod planted {
-    /// The search stops at the first seed that fails, which must pass without the bug.
     fn is_caught(bug: &str) {
-        let (output, _) = super::simulate(&[("SIMULATION_SEEDS", "0..5000"), ("SIMULATION_BUG", bug)]);
+        is_caught_with(bug, &[]);
+    }
+
+    /// The search stops at the first seed that fails, which must pass without the bug.
+    fn is_caught_with(bug: &str, clients: &[(&str, &str)]) {
+        let simulate = |variables: &[(&str, &str)]| super::simulate(&[variables, clients].concat());
+        let (output, _) = simulate(&[("SIMULATION_SEEDS", "0..5000"), ("SIMULATION_BUG", bug)]);
         let failure = output.lines().find(|line| line.contains("FAILED")).expect(&output);
-        let (output, passed) = super::simulate(&[("SIMULATION_SEEDS", failure.split(' ').nth(1).unwrap())]);
+        let (output, passed) = simulate(&[("SIMULATION_SEEDS", failure.split(' ').nth(1).unwrap())]);
         assert!(passed, "{output}");
     }
 
@@ -89,5 +100,10 @@ mod planted {
     #[test]
     fn a_file_that_is_published_before_it_is_synced_is_caught() {
         is_caught("UnsyncedPublication");
+    }
+
+    #[test]
+    fn a_lookup_that_does_not_ask_the_other_voters_is_caught() {
+        is_caught_with("UnconfirmedLookup", &[("SIMULATION_LOOKUPS", "1")]);
     }
 }

@@ -48,6 +48,7 @@ use repr::{RelationId, Time};
 pub use effects::{Effects, RowChange};
 pub use environment::{Environment, OwnRules};
 pub use for_arrow::parameter_for_arrow;
+pub use operator::comparison;
 pub use query::QueryClauses;
 pub use write::BoundWrite;
 

@@ -104,8 +104,7 @@ impl Scan {
         let positions: BTreeMap<_, _> = columns.iter().enumerate().map(position).collect();
         let filter = build::and(predicates.iter().map(|predicate| predicate.substitute(&positions)));
         let outputs = outputs.into_iter().map(|(name, output)| (name, output.substitute(&positions))).collect();
-        let indexes = catalog.relations().filter(|index| index.kind == Kind::Index { on: relation.id });
-        let mut ways = [relation].into_iter().chain(indexes.filter(|index| !index.id.is_provisional()));
+        let mut ways = access_paths(catalog, relation);
         let through =
             ways.find(|way| way.layout.iter().any(|layout| keys(&filter, layout).is_some())).unwrap_or(relation);
         Self::compile(
@@ -405,50 +404,80 @@ fn all_columns(relation: &Relation) -> Vec<(String, Scalar)> {
     fields.map(|(index, field)| (field.name().clone(), Column::at(index, &SqlType::of_field(field)).scalar())).collect()
 }
 
-/// An arrangement's column, and the only values of it for which `test` is true. There is at least one, and none is NULL.
-fn allowed(test: &Scalar, layout: &Layout) -> Option<(usize, Vec<ScalarValue>)> {
+/// The relation itself, and then each index through which it can be read.
+pub(crate) fn access_paths<'a>(
+    catalog: &'a Catalog,
+    relation: &'a Arc<Relation>,
+) -> impl Iterator<Item = &'a Arc<Relation>> {
+    let indexes = catalog.relations().filter(|index| index.kind == Kind::Index { on: relation.id });
+    [relation].into_iter().chain(indexes.filter(|index| !index.id.is_provisional()))
+}
+
+/// An arrangement's column and some given values, if `test` is true just where the column equals one of them.
+pub(crate) fn candidates<'a>(
+    test: &'a Scalar,
+    layout: &Layout,
+    is_given: fn(&Scalar) -> bool,
+) -> Option<(usize, Vec<&'a Scalar>)> {
     let (column, values) = match test.as_call()? {
         (Op::In, [value, list @ ..]) => (value, list),
         (Op::Or, [first, others @ ..]) => {
-            return others.iter().try_fold(allowed(first, layout)?, |(column, mut values), other| {
-                values.extend(allowed(other, layout).filter(|(other, _)| *other == column)?.1);
+            return others.iter().try_fold(candidates(first, layout, is_given)?, |(column, mut values), other| {
+                values.extend(candidates(other, layout, is_given).filter(|(other, _)| *other == column)?.1);
                 Some((column, values))
             });
         }
         _ => {
-            let equates =
-                |&(_, operator, value): &(_, _, &Scalar)| operator == Operator::Eq && value.as_literal().is_some();
+            let equates = |&(_, operator, value): &(_, _, &Scalar)| operator == Operator::Eq && is_given(value);
             let (column, _, value) = test.comparisons().into_iter().find(equates)?;
             (column, std::slice::from_ref(value))
         }
     };
-    let values = Vec::from_iter(values.iter().filter_map(Scalar::as_literal).filter(|value| !value.is_null()).cloned());
     let position = match column.as_call() {
         Some((Op::Kernel(Kernel::SortKey), [Scalar::Column(column)])) if layout.sort_keyed.contains(&column.id) => {
             layout.key.iter().position(|&key| key == column.id)?
         }
         _ => *layout.columns.get(column.as_column()?.id)?,
     };
-    Some((position, values)).filter(|(_, values)| !values.is_empty())
+    Some((position, values.iter().collect()))
+}
+
+/// An arrangement's column, and the only values of it for which `test` is true. There is at least one, and none is NULL.
+fn allowed(test: &Scalar, layout: &Layout) -> Option<(usize, Vec<ScalarValue>)> {
+    let (position, values) = candidates(test, layout, |value| value.as_literal().is_some())?;
+    let values = values.into_iter().filter_map(Scalar::as_literal).filter(|value| !value.is_null());
+    Some((position, Vec::from_iter(values.cloned()))).filter(|(_, values)| !values.is_empty())
+}
+
+/// The positions by which [`candidates`] names the columns of the key.
+pub(crate) fn key_positions(layout: &Layout) -> impl Iterator<Item = usize> {
+    let position = |(index, column): (usize, &usize)| {
+        if layout.sort_keyed.contains(column) { index } else { layout.columns[*column] }
+    };
+    layout.key.iter().enumerate().map(position)
 }
 
 /// Every combination of the values that `filter` allows in the columns of the key, if it limits all of them.
 fn keys(filter: &Scalar, layout: &Layout) -> Option<Vec<ArrayRef>> {
-    let key = &layout.key;
     let limits = Vec::from_iter(filter.conjuncts().iter().filter_map(|conjunct| allowed(conjunct, layout)));
-    let mut choices = Vec::new();
-    for (index, column) in key.iter().enumerate() {
-        let position = if layout.sort_keyed.contains(column) { index } else { layout.columns[*column] };
-        let (_, values) =
-            limits.iter().filter(|(limited, _)| *limited == position).min_by_key(|(_, values)| values.len())?;
+    let choice = |position| {
+        let lists = limits.iter().filter(|(limited, _)| *limited == position).map(|(_, values)| values);
+        lists.min_by_key(|values| values.len()).map(Vec::from_iter)
+    };
+    combinations(key_positions(layout).map(choice).collect::<Option<_>>()?, MAX_KEYS)
+}
+
+/// The distinct keys that have one of `choices` in each column, unless they are too many. No choice is empty.
+pub(crate) fn combinations(mut choices: Vec<Vec<&ScalarValue>>, max_keys: usize) -> Option<Vec<ArrayRef>> {
+    for values in choices.iter_mut().filter(|values| values.len() > 1) {
         let mut seen = std::collections::HashSet::new();
-        choices.push(Vec::from_iter(values.iter().filter(|&value| seen.insert(value))));
+        values.retain(|&value| seen.insert(value));
     }
     let count = choices.iter().try_fold(1, |count: usize, values| count.checked_mul(values.len()));
     let longest = |values: &Vec<&ScalarValue>| values.iter().map(|value| value_bytes(value)).max();
     let key_bytes: usize = choices.iter().filter_map(longest).sum();
     let count = count.filter(|&count| count == 1 || count.saturating_mul(key_bytes) <= MAX_KEYS_BYTES);
-    let (count, mut stride) = (count.filter(|&count| count <= MAX_KEYS && !key.is_empty())?, 1);
+    let (count, mut stride) = (count.filter(|&count| count <= max_keys && !choices.is_empty())?, 1);
     let column = |values: Vec<&ScalarValue>| {
         let column = ScalarValue::iter_to_array((0..count).map(|row| values[row / stride % values.len()].clone()));
         stride *= values.len();

@@ -5,6 +5,7 @@
 
 mod exact_sum;
 mod execute;
+mod lookup;
 mod negative;
 mod pace;
 mod reach;
@@ -14,7 +15,7 @@ mod source;
 mod stage;
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use arrow::array::{ArrayRef, AsArray, Int64Array, RecordBatch, RecordBatchOptions};
 use arrow::buffer::BooleanBuffer;
@@ -41,6 +42,7 @@ use crate::{
     Write, Zone, ast, types,
 };
 use execute::Executor;
+pub use lookup::{Lookup, LookupTarget};
 use pace::run_plan;
 pub use reach::Reach;
 
@@ -76,6 +78,7 @@ pub struct Prepared {
     /// The relations that it names, plain views among them. What those are made from is older, and outlives them.
     named: Vec<Arc<Relation>>,
     target: Option<Arc<Relation>>,
+    verdict: OnceLock<lookup::Verdict>,
     size_bytes: usize,
     _memory: Kept,
 }
@@ -196,6 +199,7 @@ impl Session {
             columns: bound.schema(),
             bound,
             target,
+            verdict: OnceLock::new(),
             size_bytes: 0,
             _memory: Kept::default(),
         })

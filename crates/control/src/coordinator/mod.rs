@@ -195,6 +195,14 @@ impl Coordinator {
         out
     }
 
+    /// What a read would be told if [`Event::Confirmed`] came now. The time may be that of an open tick.
+    pub fn read_time(&self, uptime: Duration) -> Option<repr::Time> {
+        match &self.phase {
+            Phase::Running(run) if run.takes_reads() => Some(run.read_time(uptime)),
+            _ => None,
+        }
+    }
+
     fn run_in(&mut self, generation: Generation) -> Option<&mut Run> {
         match &mut self.phase {
             Phase::Running(run) if run.topology().generation == generation => Some(run),

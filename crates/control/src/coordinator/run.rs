@@ -168,15 +168,24 @@ impl Run {
         }
     }
 
+    /// A read waits for the first commit, since only then can every member serve it, and for a change to have a tick.
+    pub fn takes_reads(&self) -> bool {
+        self.has_committed() && self.change.is_none()
+    }
+
+    pub fn confirmed(&mut self, uptime: Duration) {
+        self.confirming = false;
+        self.children.answer_reads(self.read_time(uptime));
+    }
+
     /// Every time announced so far was announced by this coordinator, or is at most the topology's start. Members hold
     /// back an answer that names an open tick, until that has committed. One is named if it is overdue or changes the
     /// catalog, since whoever asked for that may have given up, and be reading to find out.
-    pub fn confirmed(&mut self, uptime: Duration) {
-        self.confirming = false;
+    pub fn read_time(&self, uptime: Duration) -> Time {
         let overdue = self.latest_ticks.iter().rfind(|(_, opened)| uptime >= *opened + OVERDUE_TICK);
         let changing = self.feed.ticks.iter().find(|tick| tick.change.is_some());
         let awaited = overdue.map(|(time, _)| *time).max(changing.map(|tick| tick.open.time));
-        self.children.answer_reads(self.feed.known().committed.max(awaited.unwrap_or(Time::MIN)));
+        self.feed.known().committed.max(awaited.unwrap_or(Time::MIN))
     }
 
     /// If ticks have committed, says how long ago the newest of them was opened.
@@ -230,8 +239,7 @@ impl Run {
             }
             _ => {}
         }
-        // A read waits for the first commit, since only then can every member serve it, and for a change to have a tick.
-        if self.has_committed() && self.change.is_none() && !self.confirming && self.children.want_read() {
+        if self.takes_reads() && !self.confirming && self.children.want_read() {
             self.confirming = true;
             self.children.forward_reads();
             out.push(Action::Confirm(self.topology().generation));

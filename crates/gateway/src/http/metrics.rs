@@ -26,7 +26,7 @@ const CLUSTER: [Metric<Status>; 7] = [
     ("shards_missing", Gauge, "Shards with no good copy in reach", |status| status.missing.len() as f64),
 ];
 
-const NODE: [Metric<NodeStatus>; 11] = [
+const NODE: [Metric<NodeStatus>; 12] = [
     ("sent_bytes", Counter, "Sent to other nodes", |node| node.traffic.bytes as f64),
     ("acknowledged_updates", Counter, "Updates acknowledged here", |node| node.acknowledged_updates as f64),
     ("ticks", Counter, "Ticks committed", |node| node.ticks as f64),
@@ -37,6 +37,7 @@ const NODE: [Metric<NodeStatus>; 11] = [
     ("memory_limit_bytes", Gauge, "The limit on it", |node| node.memory_limit_bytes.unwrap_or(0) as f64),
     ("disk_bytes", Gauge, "Logs and snapshots", |node| node.disk_bytes as f64),
     ("producers", Gauge, "Open streams of producers", |node| node.producers as f64),
+    ("lookups", Counter, "Queries answered by the short path for lookups", |node| node.lookups as f64),
     ("subscribers", Gauge, "Open subscriptions", |node| node.subscribers as f64),
 ];
 

@@ -21,6 +21,7 @@ use sql::{Error, Result, SqlState};
 use super::execute::Outcome;
 use super::interrupt::Interrupt;
 use super::long_insert;
+use super::lookup::{RecentLookups, Signature, Template};
 use super::rows::{Layout, Rows, describe};
 use super::settings::{Settings, TIME_ZONE};
 use super::statement::Parsed;
@@ -56,6 +57,7 @@ pub struct Connection {
     pub statements: HashMap<String, Arc<Parsed>>,
     /// Cursors are portals too.
     pub portals: HashMap<String, Portal>,
+    pub recent_lookups: RecentLookups,
 }
 
 pub struct Portal {
@@ -80,7 +82,8 @@ impl Connection {
         let transaction = Transaction::new(&frontend, caller.clone()).while_wanted(interrupt.is_wanted());
         let (statements, portals) = (HashMap::new(), HashMap::new());
         let session = frontend.session.clone();
-        Self { frontend, caller, wire, settings, session, interrupt, transaction, statements, portals }
+        let recent_lookups = RecentLookups::default();
+        Self { frontend, caller, wire, settings, session, interrupt, transaction, statements, portals, recent_lookups }
     }
 
     /// Returns when the client says goodbye, or with what ended the connection.
@@ -171,7 +174,7 @@ impl Connection {
     async fn answer(&mut self, request: Request) -> Result<()> {
         match request {
             Request::Query(text) => self.simple_query(utf8(&text)?).await,
-            Request::Parse { name, text, parameter_oids } => self.parse(name, &text, &parameter_oids).await,
+            Request::Parse { name, text, parameter_oids } => self.parse(name, (text, parameter_oids)).await,
             Request::Bind(bind) => self.bind(bind),
             Request::Describe(subject) => self.describe(subject),
             Request::Execute { portal, row_limit } => self.execute_portal(portal, row_limit).await,
@@ -196,6 +199,13 @@ impl Connection {
             let rows = self.insert_in_pieces(pieces).await?;
             return self.complete(format!("INSERT 0 {rows}"), true).await;
         }
+        let mut template = Template::of(text);
+        if let Some(template) = &template
+            && let Some(rows) = self.look_up_like(template).await?
+        {
+            let tag = self.send_as_text(rows).await?;
+            return self.complete(tag, true).await;
+        }
         let _memory = self.frontend.memory_for(text)?;
         self.wire.end_turn();
         let statements = self.parse_in_time(text)?;
@@ -210,9 +220,11 @@ impl Connection {
             let is_last = statements.peek().is_none();
             let tag = match self.execute(&Parsed::new(Some(statement), &[]), &[], is_last).await? {
                 Outcome::Done(tag) => tag,
-                Outcome::Rows(mut rows) => {
-                    self.wire.put(describe(rows.schema(), &Formats::default()));
-                    self.send(&mut rows, &Formats::default(), None).await?.unwrap_or_default()
+                Outcome::Rows(rows) => {
+                    if let Some(template) = template.take().filter(|_| rows.is_lookup()) {
+                        self.remember_template(template);
+                    }
+                    self.send_as_text(rows).await?
                 }
                 Outcome::Fetch { cursor, row_limit } => {
                     self.describe(Subject::Portal(cursor.clone()))?;
@@ -222,6 +234,12 @@ impl Connection {
             self.complete(tag, is_last).await?;
         }
         self.commit_if_implicit().await
+    }
+
+    /// Sends the answer to a simple query, and gives its tag.
+    async fn send_as_text(&mut self, mut rows: Rows) -> Result<String> {
+        self.wire.put(describe(rows.schema(), &Formats::default()));
+        self.send(&mut rows, &Formats::default(), None).await.map(Option::unwrap_or_default)
     }
 
     fn parse_in_time(&mut self, text: &str) -> Result<Vec<sql::Statement>> {
@@ -255,9 +273,15 @@ impl Connection {
         Ok(format!("FETCH {count}"))
     }
 
-    async fn parse(&mut self, name: String, text: &str, parameter_oids: &[u32]) -> Result<()> {
+    async fn parse(&mut self, name: String, signature: Signature) -> Result<()> {
+        let (text, parameter_oids) = &signature;
         if name.is_empty() {
             self.statements.remove(&name);
+            if let Some(parsed) = self.parsed_before(&signature).await? {
+                self.statements.insert(name, parsed);
+                self.wire.put(ParseComplete::new());
+                return Ok(());
+            }
         } else if self.statements.contains_key(&name) {
             return Err(Error::new(DUPLICATE_STATEMENT, format!("prepared statement \"{name}\" already exists")));
         } else if self.statements.len() >= MAX_STATEMENTS {
@@ -280,7 +304,11 @@ impl Connection {
         drop(memory);
         let is_free = parsed.size_bytes + if name.is_empty() { 0 } else { kept_bytes } <= FREE_KEPT_BYTES;
         parsed.memory = (!is_free).then(|| self.frontend.charge(parsed.size_bytes)).transpose()?;
-        self.statements.insert(name, Arc::new(parsed));
+        let parsed = Arc::new(parsed);
+        if name.is_empty() {
+            self.remember_parsed(signature, &parsed);
+        }
+        self.statements.insert(name, parsed);
         self.wire.put(ParseComplete::new());
         Ok(())
     }

@@ -140,7 +140,7 @@ impl Connection {
     }
 
     /// Asks the cluster only if the statement makes no sense with the catalog at hand.
-    async fn plan(&mut self, parsed: &Parsed, subject: &Statement) -> Result<Arc<Prepared>> {
+    pub async fn plan(&mut self, parsed: &Parsed, subject: &Statement) -> Result<Arc<Prepared>> {
         let (node, session) = (&self.frontend.node, &self.session);
         if let Ok(plan) = parsed.plan(session, &self.transaction.preview(&node.known_catalog())?, subject) {
             return Ok(plan);
@@ -194,6 +194,9 @@ impl Connection {
     /// The answer, to be sent at once.
     async fn rows(&mut self, parsed: &Parsed, subject: &Statement, parameters: &[ScalarValue]) -> Result<Rows> {
         self.begin_statement(matches!(subject, Statement::Subscribe(_)))?;
+        if let Some(rows) = self.look_up(parsed, subject, parameters).await? {
+            return Ok(rows);
+        }
         if matches!(subject, Statement::Query(_)) && !self.transaction.shares_time() {
             for _ in 1..replaced::READ_ATTEMPTS {
                 let rows = self.open(parsed, subject, parameters).await;

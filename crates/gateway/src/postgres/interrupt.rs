@@ -138,6 +138,15 @@ impl Interrupt {
             outcome = work => outcome,
         }
     }
+
+    /// The same for work that seldom has to wait, and so seldom needs a timer.
+    pub async fn watch_if_slow<T>(&mut self, work: impl Future<Output = T>) -> Result<T> {
+        let mut work = std::pin::pin!(work);
+        match futures::future::poll_immediate(&mut work).await {
+            Some(outcome) => Ok(outcome),
+            None => self.watch(async { Ok(work.await) }).await,
+        }
+    }
 }
 
 fn cancelled() -> Error {

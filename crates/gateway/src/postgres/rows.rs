@@ -37,6 +37,8 @@ pub struct Rows {
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Kind {
     Query,
+    /// A query whose one batch is at hand from the start.
+    Lookup,
     Subscription,
     /// A subscription that is read with `FETCH`.
     FetchedSubscription,
@@ -63,6 +65,11 @@ impl Rows {
             completes_time: false,
             failure: None,
         }
+    }
+
+    pub fn whole(batch: &RecordBatch, zone: &Zone) -> Result<Self> {
+        let mut rows = Self { kind: Kind::Lookup, ..Self::new(batch.schema(), stream::empty().boxed()) };
+        rows.load(batch, zone).map(|()| rows)
     }
 
     /// `columns` holds a name and the values for each.
@@ -106,6 +113,10 @@ impl Rows {
         &self.schema
     }
 
+    pub fn is_lookup(&self) -> bool {
+        self.kind == Kind::Lookup
+    }
+
     pub fn is_endless(&self) -> bool {
         self.kind == Kind::Subscription
     }
@@ -114,7 +125,7 @@ impl Rows {
         match self.kind {
             Kind::Text(tag) => tag.to_owned(),
             Kind::Returning(verb) => verb.tag(count),
-            Kind::Query | Kind::Subscription | Kind::FetchedSubscription => format!("SELECT {count}"),
+            Kind::Query | Kind::Lookup | Kind::Subscription | Kind::FetchedSubscription => format!("SELECT {count}"),
         }
     }
 
@@ -123,13 +134,17 @@ impl Rows {
         self.failure.clone().map_or(Ok(()), Err)?;
         self.columns.clear();
         let Some(batch) = self.batches.try_next().await? else { return Ok(false) };
+        self.load(&batch, zone).map(|()| true)
+    }
+
+    fn load(&mut self, batch: &RecordBatch, zone: &Zone) -> Result<()> {
         let types = batch.schema_ref().fields().iter().map(|field| sql::SqlType::of_field(field));
         let columns =
             batch.columns().iter().zip(types).map(|(array, data_type)| Column::of_type(array, &data_type, zone));
         self.columns = columns.collect::<Result<_>>()?;
         self.unsent = 0..batch.num_rows();
         self.completes_time = self.kind == Kind::FetchedSubscription && batch[COMPLETE].as_boolean().has_true();
-        Ok(true)
+        Ok(())
     }
 
     /// Sends rows until there are no more or `limit` is reached, and returns how many.
@@ -144,6 +159,9 @@ impl Rows {
         let (mut count, mut scratch) = (0, BytesMut::new());
         while Some(count) != limit {
             let Some(row) = self.unsent.next() else {
+                if self.kind == Kind::Lookup {
+                    break;
+                }
                 let may_stop = count > 0 && self.completes_time;
                 let next = async {
                     if may_stop {

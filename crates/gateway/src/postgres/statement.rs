@@ -1,7 +1,7 @@
 //! A statement as a connection keeps it, with its types and its latest plan.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use arrow::datatypes::{FieldRef, Schema, SchemaRef};
 use datafusion::common::ScalarValue;
@@ -131,6 +131,16 @@ impl Parsed {
         Ok(plan)
     }
 
+    /// Whether its latest plan may be a lookup.
+    pub fn was_lookup(&self) -> bool {
+        let plan = self.plan.lock().as_ref().map(|(_, plan)| plan.clone());
+        plan.is_some_and(|plan| plan.may_be_lookup())
+    }
+
+    pub fn planned_with(&self) -> Option<Weak<Catalog>> {
+        self.plan.lock().as_ref().map(|(catalog, _)| Arc::downgrade(catalog))
+    }
+
     pub fn plan_bytes(&self) -> usize {
         self.plan.lock().as_ref().map_or(0, |(_, plan)| plan.size_bytes())
     }
@@ -139,7 +149,7 @@ impl Parsed {
     pub fn check_unchanged(&self, now: &Schema) -> Result<()> {
         let column = |field: &FieldRef| (field.name().clone(), postgres_type(&SqlType::of_field(field)));
         let columns = |schema: &Schema| Vec::from_iter(schema.fields().iter().map(column));
-        if self.schema.as_deref().map(columns) == Some(columns(now)) {
+        if self.schema.as_deref().is_some_and(|told| told == now || columns(told) == columns(now)) {
             return Ok(());
         }
         Err(Error::new(sql::SqlState::FEATURE_NOT_SUPPORTED, "cached plan must not change result type"))

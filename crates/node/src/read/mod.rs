@@ -10,6 +10,7 @@ mod consolidate;
 mod feed;
 mod gather;
 mod holds;
+mod lookup;
 mod owner;
 mod protocol;
 mod relay;
@@ -32,6 +33,7 @@ use tokio::sync::Semaphore;
 pub(crate) use feed::is_shown;
 pub use holds::Contact;
 pub(crate) use holds::{EVERYTHING, holds_in_force, inherited_holds};
+pub use lookup::ReadPoint;
 pub(crate) use owner::unless_unreadable;
 pub use subscribe::{Change, Start, Subscribe};
 
@@ -50,6 +52,7 @@ pub(crate) struct Serving {
     scanning: Semaphore,
     starts: starts::Starts,
     holds: holds::Holds,
+    lookups: lookup::Lookups,
     recent_ticks: ticks::RecentTicks,
     feeds: feed::Feeds,
     relay: relay::Relay,
@@ -64,6 +67,7 @@ impl Serving {
             scanning: Semaphore::new(workers.count() + 1),
             starts: starts::Starts::new(memory.limit_bytes()),
             holds: Default::default(),
+            lookups: Default::default(),
             recent_ticks: Default::default(),
             feeds: Default::default(),
             relay: Default::default(),
@@ -74,6 +78,7 @@ impl Serving {
             workers,
             memory,
         });
+        lookup::serve(&serving);
         owner::serve(&serving);
         tokio::spawn(serving.clone().weigh_histories());
         serving

@@ -37,6 +37,20 @@ impl Binder<'_> {
         Evaluator::constant(&drawn).map(Some)
     }
 
+    /// Each of `values` as a literal of its parameter's type. `None` if one is missing, keeps a type of its own, or ends in a
+    /// blank, which is refused beside a `CHAR(n)`.
+    pub fn typed_parameters(&mut self, values: &[ScalarValue], types: &[SqlType]) -> Result<Option<Vec<Scalar>>> {
+        let mut literals = Vec::with_capacity(types.len());
+        for (value, data_type) in values.iter().zip(types) {
+            if value.try_as_str().flatten().is_some_and(|text| text.ends_with(' ')) {
+                return Ok(None);
+            }
+            let literal = self.given(value, data_type)?;
+            literals.extend(matches!(&literal, Scalar::Literal(_, own) if own == data_type).then_some(literal));
+        }
+        Ok((literals.len() == types.len()).then_some(literals))
+    }
+
     /// A constant is drawn once for the statement. This refuses those after the `earlier` ones, if they would have to be
     /// drawn `for_each_row`.
     pub(super) fn refuse_draws(&self, earlier: usize, for_each_row: impl FnOnce() -> bool) -> Result<()> {

@@ -77,6 +77,11 @@ impl Chunk {
         ChunkLoader(Arc::downgrade(&self.shared))
     }
 
+    /// Whether it holds its bytes.
+    pub(crate) fn is_loaded(&self) -> bool {
+        self.shared.trie.get().is_some()
+    }
+
     pub(crate) fn was_stored(&self) -> bool {
         self.shared.was_stored
     }

@@ -6,6 +6,7 @@
 
 mod find;
 mod keys;
+mod resident;
 mod search;
 
 use crate::chunk::gallop;

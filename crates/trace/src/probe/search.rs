@@ -156,7 +156,7 @@ impl Search {
 }
 
 /// Each chunk of `run` whose bounds take in some of `key_hashes`, and which of `key_hashes` those are.
-fn chunks_asked(run: &Run, key_hashes: &[u64]) -> impl Iterator<Item = Asked> {
+pub(super) fn chunks_asked(run: &Run, key_hashes: &[u64]) -> impl Iterator<Item = Asked> {
     let (chunks, mut index, mut next) = (run.chunks(), 0, 0);
     let bounded = std::iter::from_fn(move || {
         let key_hash = *key_hashes.get(next)?;

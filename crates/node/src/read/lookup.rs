@@ -1,0 +1,177 @@
+//! The short path for reading a few keys at the latest time.
+//!
+//! A lookup learns its time as any read does, and reads exactly that time. It takes no hold, and neither retries nor fails.
+//! If anything is unusual (a failure, a view that lags, an error row, a hot key, many rows), it gives up within
+//! [`MAX_WAIT`] for each step, and the caller takes the long path, which knows what to do.
+
+mod batcher;
+mod readers;
+mod remote;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use arrow::array::{ArrayRef, RecordBatch, UInt32Array};
+use arrow::compute::take_arrays;
+use control::{NodeId, Topology};
+use parking_lot::RwLock;
+use repr::{ArrangementId, Time};
+use sql::{Catalog, Lookup};
+use tokio::time::timeout;
+use trace::Updates;
+
+use super::Serving;
+use crate::core::{Core, Progress};
+use crate::deadline::Wait;
+use batcher::Batcher;
+use readers::{Readers, Source};
+pub use remote::serve;
+
+const MAX_WAIT: Duration = Duration::from_millis(500);
+
+/// What a node's lookups share.
+#[derive(Default)]
+pub struct Lookups {
+    read_points: Batcher<(), ReadPoint>,
+    readers: Readers,
+    peers: remote::Peers,
+    /// A time, and views that are known to have no error rows then.
+    without_errors: RwLock<(Time, Vec<ArrangementId>)>,
+    answered: AtomicU64,
+}
+
+/// A committed time, with the catalog and the owners of that time.
+#[derive(Clone)]
+pub struct ReadPoint {
+    pub time: Time,
+    pub catalog: Arc<Catalog>,
+    topology: Arc<Topology>,
+    me: NodeId,
+    last_reopened: Time,
+}
+
+/// A node, and one of its workers.
+type Owner = (NodeId, u32);
+
+impl ReadPoint {
+    /// The latest, if the node has come as far as `time`.
+    fn reaching(time: Time, progress: &Progress) -> Option<Self> {
+        let local = progress.local_topology.as_ref().filter(|_| progress.ticking && progress.committed >= time)?;
+        Some(Self {
+            time: progress.committed,
+            catalog: progress.catalog.clone(),
+            topology: local.topology.clone(),
+            me: local.me,
+            last_reopened: progress.last_reopened,
+        })
+    }
+
+    async fn by_read_index(core: &Core) -> Option<Self> {
+        let time = core.control.read_time().await.ok()?;
+        Self::reaching(time, &core.until(|progress| !progress.ticking || progress.committed >= time).await)
+    }
+
+    fn owner_of(&self, key_hash: u64) -> Owner {
+        let owner = self.topology.shard_at(key_hash).owner;
+        (owner.node, owner.worker)
+    }
+
+    fn keys_by_owner(&self, lookup: &Lookup) -> Option<Vec<(Owner, Vec<ArrayRef>)>> {
+        let keys = lookup.keys();
+        let Some(first) = keys.first() else { return Some(Vec::new()) };
+        let key_hashes = lookup.target().schema.key_hashes(keys, first.len()).ok()?;
+        if let [only] = key_hashes[..] {
+            return Some(vec![(self.owner_of(only), keys.to_vec())]);
+        }
+        let mut rows = Vec::from_iter(key_hashes.into_iter().map(|key_hash| self.owner_of(key_hash)).zip(0..));
+        rows.sort_unstable();
+        let take = |rows: &[(Owner, u32)]| {
+            let positions = UInt32Array::from_iter_values(rows.iter().map(|&(_, position)| position));
+            Some((rows[0].0, take_arrays(keys, &positions, None).ok()?))
+        };
+        rows.chunk_by(|a, b| a.0 == b.0).map(take).collect()
+    }
+}
+
+impl Lookups {
+    fn has_no_errors(&self, view: ArrangementId, time: Time) -> bool {
+        let (known_at, views) = &*self.without_errors.read();
+        *known_at == time && views.contains(&view)
+    }
+
+    fn note_no_errors(&self, view: ArrangementId, time: Time) {
+        let (known_at, views) = &mut *self.without_errors.write();
+        if *known_at < time {
+            *known_at = time;
+            views.clear();
+        }
+        if *known_at == time && !views.contains(&view) {
+            views.push(view);
+        }
+    }
+}
+
+impl Serving {
+    /// A time that includes everything that any node had confirmed or shown before the call.
+    pub async fn read_point(&self) -> Option<ReadPoint> {
+        if *self.core.drained.borrow() || !self.core.progress.borrow().ticking {
+            return None;
+        }
+        let at_once = self.core.control.read_time_at_once();
+        if let Some(point) = at_once.and_then(|time| ReadPoint::reaching(time, &self.core.progress.borrow())) {
+            return Some(point);
+        }
+        let _wait = Wait::begin();
+        let core = self.core.clone();
+        let for_all = move |readers: Vec<()>| {
+            let core = core.clone();
+            async move {
+                let point = timeout(MAX_WAIT, ReadPoint::by_read_index(&core)).await;
+                point.ok().flatten().map_or_else(Vec::new, |point| vec![point; readers.len()])
+            }
+        };
+        self.lookups.read_points.submit((), for_all).await.ok()
+    }
+
+    /// The answer to `lookup`, which is of the catalog of `point`.
+    pub async fn look_up(self: &Arc<Self>, point: &ReadPoint, lookup: &Lookup) -> Option<RecordBatch> {
+        let target = lookup.target();
+        let mut probes = point.keys_by_owner(lookup)?;
+        // A probe is refused by a worker that has error rows, even if it asks for no key.
+        let checks_errors = target.is_fallible && !self.lookups.has_no_errors(target.arrangement, point.time);
+        if checks_errors {
+            let owner = point.owner_of(dataflow::error_key_hash());
+            probes.extend(probes.iter().all(|(other, _)| *other != owner).then(|| (owner, Vec::new())));
+        }
+        let source = |worker| Source {
+            generation: point.topology.generation,
+            worker,
+            arrangement: target.arrangement,
+            time: point.time,
+            last_reopened: point.last_reopened,
+        };
+        let mut asked = Vec::new();
+        for ((node, worker), keys) in probes.extract_if(.., |((node, _), _)| *node != point.me) {
+            asked.push(self.probe_at(&point.topology.member(node).address, source(worker), &keys, target)?);
+        }
+        let mut found = Vec::new();
+        for ((_, worker), keys) in probes {
+            found.extend(self.probe(source(worker), |_| Some(keys), &target.columns).await?);
+        }
+        for answer in asked {
+            let _wait = Wait::begin();
+            found.extend(answer.await?);
+        }
+        if checks_errors {
+            self.lookups.note_no_errors(target.arrangement, point.time);
+        }
+        let found = if found.len() > 1 { Some(Updates::concat(&found).ok()?) } else { found.pop() };
+        lookup.answer(found).inspect(|_| _ = self.lookups.answered.fetch_add(1, Relaxed))
+    }
+
+    /// How many of its clients' queries this node has answered by the short path.
+    pub fn lookups(&self) -> u64 {
+        self.lookups.answered.load(Relaxed)
+    }
+}

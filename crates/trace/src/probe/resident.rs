@@ -1,0 +1,11 @@
+//! Tells whether a probe could wait for the disk, so that a thread which must not wait can leave it to another.
+
+use super::search::chunks_asked;
+use crate::Snapshot;
+
+impl Snapshot {
+    /// Whether all chunks that may hold `key_hashes`, which are distinct and in order, are in memory.
+    pub fn is_resident_at(&self, key_hashes: &[u64]) -> bool {
+        self.runs.iter().all(|run| chunks_asked(run, key_hashes).all(|(index, _)| run.chunks()[index].is_loaded()))
+    }
+}
