@@ -58,7 +58,7 @@ LOOKUPS = [
 
 def lookups(node):
     """How many queries `node` has answered by the short path."""
-    lines = node.http("/metrics")[1].splitlines()
+    lines = node.http("/metrics").splitlines()
     return sum(float(line.split()[-1]) for line in lines if line.startswith("deltrie_lookups_total"))
 
 

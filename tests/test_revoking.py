@@ -97,3 +97,18 @@ def test_only_an_administrator_drops_the_producer_of_another_user(nodes, user):
         assert producer.last_saved()["seq"] == 1
         nodes[0].sql(f"DROP PRODUCER p FOR USER {user}")
         assert producer.last_saved() == {"seq": 0}
+
+
+@pytest.mark.parametrize("prepare", [True, False])
+def test_a_lookup_that_has_been_answered_before_is_refused(nodes, prepare):
+    user = f"user{next(USERS)}"
+    nodes[0].sql(f"CREATE TABLE of_{user} (k INTEGER PRIMARY KEY); INSERT INTO of_{user} VALUES (1)")
+    nodes[0].sql(f"CREATE USER {user} PASSWORD '{user} secret'; GRANT SELECT ON of_{user} TO {user}")
+    query = f"SELECT k FROM of_{user} WHERE k = 1"
+    with contextlib.closing(connect(nodes[1], user)) as db:
+        for _ in range(3):
+            assert db.execute(query, prepare=prepare).fetchall() == [(1,)]
+        nodes[0].sql(f"REVOKE SELECT ON of_{user} FROM {user}")
+        with pytest.raises(errors.InsufficientPrivilege):
+            db.execute(query, prepare=prepare)
+    nodes[0].sql(f"DROP TABLE of_{user}")

@@ -99,9 +99,7 @@ impl Scan {
         predicates: &[Scalar],
         outputs: Vec<(String, Scalar)>,
     ) -> Result<Self> {
-        let position =
-            |(index, column): (usize, &Column)| (column.clone(), Column::at(index, &column.data_type).scalar());
-        let positions: BTreeMap<_, _> = columns.iter().enumerate().map(position).collect();
+        let positions = by_position(columns);
         let filter = build::and(predicates.iter().map(|predicate| predicate.substitute(&positions)));
         let outputs = outputs.into_iter().map(|(name, output)| (name, output.substitute(&positions))).collect();
         let mut ways = access_paths(catalog, relation);
@@ -402,6 +400,12 @@ fn time_column(relation: &Relation) -> Column {
 fn all_columns(relation: &Relation) -> Vec<(String, Scalar)> {
     let fields = relation.schema.fields().iter().enumerate();
     fields.map(|(index, field)| (field.name().clone(), Column::at(index, &SqlType::of_field(field)).scalar())).collect()
+}
+
+/// What gives a relation's `columns` their positions for ids, as [`candidates`] needs them.
+pub(crate) fn by_position(columns: &[Column]) -> BTreeMap<Column, Scalar> {
+    let position = |(index, column): (usize, &Column)| (column.clone(), Column::at(index, &column.data_type).scalar());
+    columns.iter().enumerate().map(position).collect()
 }
 
 /// The relation itself, and then each index through which it can be read.

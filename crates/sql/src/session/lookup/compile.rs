@@ -14,7 +14,7 @@ use super::{LookupTarget, Program};
 use crate::bind::Bound;
 use crate::logical_plan::{Order, Origin, Top, Tree, with_used};
 use crate::scalar::{Column, Columns, Evaluator, Op, Scalar, build, schema_of};
-use crate::scan::{access_paths, candidates, key_positions};
+use crate::scan::{access_paths, by_position, candidates, key_positions};
 use crate::{Catalog, Layout, Relation};
 
 /// A constant stands in the tree as a column whose id is this much more than its position. No other comes near.
@@ -60,8 +60,10 @@ pub fn program(catalog: &Catalog, mut bound: Bound, schema: &SchemaRef) -> Optio
     let mut constants = take_constants(&mut bound.tree);
     let (operators, (relation, columns, predicates)) = split(&bound.tree)?;
     let conjuncts = build::and(predicates.iter().cloned()).conjuncts();
+    let positions = by_position(columns);
+    let by_position = Vec::from_iter(conjuncts.iter().map(|conjunct| conjunct.substitute(&positions)));
     let mut layouts = access_paths(catalog, relation).filter_map(|path| path.stored().ok());
-    let (layout, key) = layouts.find_map(|layout| Some((layout, key_conditions(&conjuncts, layout)?)))?;
+    let (layout, key) = layouts.find_map(|layout| Some((layout, key_conditions(&by_position, layout)?)))?;
     // A probe finds only rows that meet the conditions on the key.
     let is_left = |index: &usize| key.iter().all(|(conjunct, _)| conjunct != index);
     let rest = Vec::from_iter((0..conjuncts.len()).filter(is_left).map(|index| conjuncts[index].clone()));
