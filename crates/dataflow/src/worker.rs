@@ -16,6 +16,7 @@ mod reviews;
 mod shedding;
 mod stats;
 mod tail;
+mod tiers;
 mod time_share;
 mod view_states;
 
@@ -54,6 +55,7 @@ use shedding::Shed;
 pub use shedding::{Overflow, Shortage};
 pub use stats::ArrangementStats;
 pub use tail::{Tail, TailEnds, TailExtension};
+pub use tiers::{MoveLimits, Residence};
 use time_share::{TimeShare, Turn};
 
 /// Rows written to a table.

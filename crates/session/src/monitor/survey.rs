@@ -34,6 +34,8 @@ pub struct Worker {
     pub live_bytes: u64,
     pub cpu_share: f64,
     pub busy_share: f64,
+    pub cold_bytes: u64,
+    pub disk_wait_share: f64,
     pub longest_step_ms: f64,
     /// Whether it did not answer, so that the figures are old.
     #[serde(skip)]
@@ -101,6 +103,8 @@ impl Survey {
                     live_bytes: worker.live_bytes,
                     cpu_share: rounded(worker.cpu_share),
                     busy_share: rounded(worker.busy_share),
+                    cold_bytes: worker.cold_bytes,
+                    disk_wait_share: rounded(worker.disk_wait_share),
                     longest_step_ms: rounded(worker.longest_step_ms),
                     late: worker.late,
                 });

@@ -6,6 +6,7 @@ use crate::Snapshot;
 impl Snapshot {
     /// Whether all chunks that may hold `key_hashes`, which are distinct and in order, are in memory.
     pub fn is_resident_at(&self, key_hashes: &[u64]) -> bool {
-        self.runs.iter().all(|run| chunks_asked(run, key_hashes).all(|(index, _)| run.chunks()[index].is_loaded()))
+        let mut doubtful = self.runs.iter().filter(|run| run.tally.stored > 0 || run.tally.cold_bytes > 0);
+        doubtful.all(|run| chunks_asked(run, key_hashes).all(|(index, _)| run.chunks()[index].is_loaded()))
     }
 }
