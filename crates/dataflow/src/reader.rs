@@ -75,6 +75,11 @@ impl Reader {
         self.rows.read(read)
     }
 
+    /// About how many updates `read` would go through, found without reading any.
+    pub fn stored_updates(&self, read: &Read) -> usize {
+        self.rows.spread.iter().chain([&self.rows.home]).map(|spine| spine.stored_updates(read)).sum()
+    }
+
     /// Those of them that are under `count` keys. A hot key's are on every worker.
     pub fn probe(
         &self,

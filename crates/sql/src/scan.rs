@@ -2,7 +2,7 @@
 //!
 //! A scan always applies its whole filter, so its keys and equalities only spare work: reading more is never wrong.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, Int64Array, RecordBatch};
@@ -304,6 +304,25 @@ impl Scan {
     /// Pairs of an arrangement's column and the one value, not NULL, that a row must have there to pass.
     pub fn equalities(&self) -> &[(usize, ScalarValue)] {
         &self.equalities
+    }
+
+    /// Some of the arrangement's columns, and every combination of values that a row can have there and pass.
+    pub fn allowed_values(&self) -> Option<(Vec<usize>, Vec<ArrayRef>)> {
+        let filter = &self.request.filter;
+        let values_of = |columns: &[usize]| {
+            let values = keys(filter, columns)?;
+            let stored = columns.iter().zip(&values).map(|(&column, values)| {
+                let field = self.relation.schema.fields().get(column)?;
+                (field.data_type() == values.data_type()).then(|| self.layout.columns[column])
+            });
+            Some((stored.collect::<Option<_>>()?, values))
+        };
+        let find = || {
+            let limited = BTreeSet::from_iter(filter.conjuncts().iter().filter_map(|test| Some(allowed(test)?.0)));
+            let limited = Vec::from_iter(limited);
+            Ok([&self.layout.key[..], &limited].into_iter().chain(limited.chunks(1)).find_map(values_of))
+        };
+        Planning::Statement.run(find).ok()?
     }
 
     /// The arrangement's columns that [`Self::apply`] needs, in ascending order. There may be none.

@@ -189,6 +189,8 @@ fn malformed(why: impl std::fmt::Display) -> Error {
 pub struct Encoder {
     dictionaries: DictionaryTracker,
     options: IpcWriteOptions,
+    /// A batch with no rows, once one has been encoded. Most that a subscriber gets are such.
+    no_rows: Option<FlightData>,
 }
 
 impl Encoder {
@@ -196,11 +198,14 @@ impl Encoder {
     pub fn new(schema: &Schema) -> (Self, FlightData) {
         let (mut dictionaries, options) = (DictionaryTracker::new(false), IpcWriteOptions::default());
         let first = IpcDataGenerator {}.schema_to_bytes_with_dictionary_tracker(schema, &mut dictionaries, &options);
-        (Self { dictionaries, options }, first.into())
+        (Self { dictionaries, options, no_rows: None }, first.into())
     }
 
     /// Gives at least one batch. `metadata` is told whether its batch is the last.
     pub fn encode(&mut self, batch: &RecordBatch, metadata: impl Fn(bool) -> String) -> Result<Vec<FlightData>> {
+        if let Some(message) = self.no_rows.as_ref().filter(|_| batch.num_rows() == 0) {
+            return Ok(vec![message.clone().with_app_metadata(metadata(true))]);
+        }
         let mut messages = Vec::new();
         let mut pieces = cut_to_size(batch.clone()).into_iter().peekable();
         while let Some(piece) = pieces.next() {
@@ -212,6 +217,9 @@ impl Encoder {
             )?;
             messages.extend(dictionaries.into_iter().map(FlightData::from));
             messages.push(FlightData::from(piece).with_app_metadata(metadata(pieces.peek().is_none())));
+        }
+        if batch.num_rows() == 0 {
+            self.no_rows = messages.last().cloned();
         }
         Ok(messages)
     }

@@ -17,6 +17,8 @@ pub enum Polled {
     Many,
     /// One of its keys is spread: fetch it as a stream, and from now on poll every key hash.
     Spread,
+    /// Ask again, with the scan itself.
+    Unknown,
     Failed(Error),
 }
 
@@ -46,6 +48,7 @@ enum Entry {
     },
     Many,
     Spread,
+    Unknown,
     Failed(Error),
 }
 
@@ -64,6 +67,7 @@ impl Bundle {
             }
             Polled::Many => Entry::Many,
             Polled::Spread => Entry::Spread,
+            Polled::Unknown => Entry::Unknown,
             Polled::Failed(error) => Entry::Failed(error),
         };
         let entries = answers.into_iter().map(entry).collect();
@@ -82,6 +86,7 @@ impl Bundle {
             }
             Entry::Many => Ok(Polled::Many),
             Entry::Spread => Ok(Polled::Spread),
+            Entry::Unknown => Ok(Polled::Unknown),
             Entry::Failed(error) => Ok(Polled::Failed(error)),
         };
         self.entries.into_iter().map(answer).collect()

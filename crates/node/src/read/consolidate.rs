@@ -63,6 +63,11 @@ impl Tally {
         Ok(Self { spine: Spine::new(&Schema::new(key.collect(), Vec::new()).map_err(from_trace)?), schema, hashes })
     }
 
+    /// The sum of rows that are all at hand.
+    pub fn of(schema: SchemaRef, rows: &[RecordBatch]) -> Result<Self> {
+        rows.iter().try_fold(Self::within(schema, HashRange::ALL)?, Self::push)
+    }
+
     /// Adds `rows`. If it is full, it first gives up the upper half of its hashes. The caller must then go through
     /// the rows again, for the [`Self::next_hashes`].
     pub async fn add_or_narrow(mut self, rows: RecordBatch, memory: &Memory) -> Result<Self> {

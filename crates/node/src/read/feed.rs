@@ -2,7 +2,8 @@
 //!
 //! A subscriber takes a ticket when it is ready for more, and each poll serves every ticket that is waiting. So an
 //! owner hears once from this node however many subscribers it has, and one that is slow has no queue and holds
-//! nobody up: its next ticket simply spans more time.
+//! nobody up: its next ticket simply spans more time. Where subscribers are many, one whose rows have not changed is left
+//! asleep, and its ticket moves on without it.
 //!
 //! A poll need not wait for its tick to commit. The owners answer as soon as they have computed the tick, and the answers
 //! are kept here until it has committed. They are thrown away if it doesn't, or if it was reopened.
@@ -14,13 +15,13 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use repr::{ArrangementId, HashRanges, Time};
-use sql::Result;
+use sql::{Error, Result};
 use tokio::sync::oneshot;
 
 use super::Serving;
 use super::bundle::{Changed, Polled};
-use super::protocol::{Ask, Poll, Subject};
-use super::relay::FAN_OUT;
+use super::protocol::{Ask, Poll, ScanDigest, Span, Subject};
+use super::relay::{Answers, FAN_OUT};
 use crate::core::{LocalTopology, Progress};
 use crate::deadline::{self, Wait};
 use crate::errors::{UNAVAILABLE, unavailable};
@@ -29,6 +30,13 @@ use crate::errors::{UNAVAILABLE, unavailable};
 const MIN_SPACING: Duration = Duration::from_millis(20);
 /// How long the subscribers that a poll has served are given to come back, so that they don't miss the next.
 const RETURN_TIME: Duration = Duration::from_millis(5);
+/// A poll costs something for each subscriber, so with many they are further apart, and each is woken for more at once.
+const SPACING_A_TICKET: Duration = Duration::from_micros(80);
+const MAX_SPACING: Duration = Duration::from_millis(100);
+/// A subscriber with no changes is told of progress after so long for each ticket, which makes 5,000 such words a second.
+const QUIET_TIME_A_TICKET: Duration = Duration::from_micros(200);
+/// With the wait for the next tick, that is still a time each second.
+const MAX_QUIET_TIME: Duration = Duration::from_millis(500);
 const PERIOD_MS_A_MEMBER: u64 = 2;
 const LONGEST_PERIOD_MS: u64 = 400;
 /// Periods go by the ticks' times, which stand nearly still after clocks are set back.
@@ -44,6 +52,7 @@ pub struct Interest {
     pub arrangement: ArrangementId,
     pub name: String,
     pub scan: Bytes,
+    pub digest: ScanDigest,
     pub key_hashes: HashRanges,
 }
 
@@ -52,12 +61,13 @@ struct Ticket {
     after: Time,
     /// When its subscriber began to wait.
     began: Instant,
-    reply: oneshot::Sender<(Time, Polled)>,
+    taken: Instant,
+    reply: oneshot::Sender<(Span, Polled)>,
 }
 
-/// The changes up to `through`, unless they are too many to be had at once.
+/// The changes in `span`, unless they are too many to be had at once. There were none between the subscriber's time and the span.
 pub struct News {
-    pub through: Time,
+    pub span: Span,
     pub rows: Option<Changed>,
 }
 
@@ -76,16 +86,18 @@ impl Serving {
             });
             Vec::new()
         };
-        let ticket = Ticket { interest: interest.clone(), after, began: Wait::begin().began, reply };
+        let ticket =
+            Ticket { interest: interest.clone(), after, began: Wait::begin().began, taken: Instant::now(), reply };
         self.feeds.0.lock().entry(interest.arrangement).or_insert_with(feed).push(ticket);
         match self.core.patiently(news).await?.map_err(unavailable)? {
-            (through, Polled::Changed(changed)) => Ok(News { through, rows: Some(changed) }),
-            (through, Polled::Many) => Ok(News { through, rows: None }),
-            (through, Polled::Spread) => {
+            (span, Polled::Changed(changed)) => Ok(News { span, rows: Some(changed) }),
+            (span, Polled::Many) => Ok(News { span, rows: None }),
+            (span, Polled::Spread) => {
                 Arc::make_mut(interest).key_hashes = HashRanges::all();
-                Ok(News { through, rows: None })
+                Ok(News { span, rows: None })
             }
             (_, Polled::Failed(error)) => Err(error),
+            (_, Polled::Unknown) => Err(Error::internal("an owner did not take the scan that it was sent")),
         }
     }
 
@@ -109,7 +121,8 @@ impl Serving {
                 }
                 Vec::from_iter(waiting.extract_if(.., |ticket| ticket.after < through))
             };
-            let spacing = tokio::time::sleep(MIN_SPACING);
+            let count = tickets.len() as u32;
+            let spacing = tokio::time::sleep((SPACING_A_TICKET * count).clamp(MIN_SPACING, MAX_SPACING));
             let answers = if tickets.is_empty() {
                 Vec::new()
             } else if upcoming.is_some() {
@@ -123,9 +136,8 @@ impl Serving {
                 let answers = self.poll_until_answered(&tickets, through, &mut heard).await;
                 answers.unwrap_or_else(|error| vec![Polled::Failed(error); tickets.len()])
             };
-            for (ticket, answer) in tickets.into_iter().zip(answers) {
-                _ = ticket.reply.send((through, answer));
-            }
+            let asleep = wake(tickets, answers, through, (QUIET_TIME_A_TICKET * count).min(MAX_QUIET_TIME));
+            self.feeds.0.lock().entry(arrangement).or_default().extend(asleep);
             // A tick that is still open may never commit.
             polled = through.min(self.core.progress.borrow().committed).max(polled);
             asked_early = asked_early.max(through);
@@ -137,9 +149,8 @@ impl Serving {
     async fn poll_early(&self, progress: &Progress, tickets: &[Ticket], through: Time) -> Option<Vec<Polled>> {
         let local_topology = progress.local_topology.as_ref()?;
         let generation = local_topology.topology.generation;
-        let poll = poll_for(tickets, local_topology, progress.catalog_version, through);
         let answers = tokio::select! {
-            answers = self.poll(local_topology, &poll) => answers.ok()??,
+            answers = self.poll_for(tickets, local_topology, progress.catalog_version, through) => answers.ok()??,
             () = self.left(generation) => return None,
         };
         let is_current = |progress: &Progress| {
@@ -161,11 +172,10 @@ impl Serving {
         while !tickets.iter().all(|ticket| ticket.reply.is_closed()) {
             let (generation, catalog_version) =
                 (local_topology.topology.generation, self.core.progress.borrow().catalog_version);
-            let poll = poll_for(tickets, &local_topology, catalog_version, through);
             let silent_since = heard.map_or(began, |heard| heard.max(began));
             let answers = tokio::select! {
                 error = deadline::too_late(silent_since) => return Err(error),
-                answers = self.poll(&local_topology, &poll) => answers,
+                answers = self.poll_for(tickets, &local_topology, catalog_version, through) => answers,
                 () = self.left(generation) => Err(unavailable("nodes have joined or left")),
             };
             if answers.is_ok() {
@@ -180,24 +190,54 @@ impl Serving {
         }
         Ok(Vec::new())
     }
+
+    /// Polls by the scans' digests, and again with the scans that some owner lacks. `tickets` are for one arrangement, and
+    /// there is at least one.
+    async fn poll_for(
+        &self,
+        tickets: &[Ticket],
+        local_topology: &LocalTopology,
+        catalog_version: u64,
+        through: Time,
+    ) -> Answers {
+        let Interest { arrangement, name, .. } = &*tickets[0].interest;
+        let generation = local_topology.topology.generation;
+        let subject = Subject { generation, catalog_version, arrangement: *arrangement, name: name.clone() };
+        let members = 0..local_topology.topology.members.len();
+        let ask = |Ticket { interest, after, .. }: &Ticket| Ask {
+            digest: interest.digest,
+            scan: None,
+            key_hashes: interest.key_hashes.clone(),
+            after: *after,
+        };
+        let mut poll = Poll { subject, members, through, asks: tickets.iter().map(ask).collect() };
+        let Some(mut answers) = self.poll(local_topology, &poll).await? else { return Ok(None) };
+
+        let unknown = tickets.iter().zip(&mut answers).filter(|(_, answer)| matches!(answer, Polled::Unknown));
+        let with_scan = |ticket: &Ticket| Ask { scan: Some(ticket.interest.scan.clone()), ..ask(ticket) };
+        let unanswered: Vec<&mut Polled>;
+        (poll.asks, unanswered) = unknown.map(|(ticket, answer)| (with_scan(ticket), answer)).unzip();
+        if !unanswered.is_empty() {
+            let Some(others) = self.poll(local_topology, &poll).await? else { return Ok(None) };
+            unanswered.into_iter().zip(others).for_each(|(unknown, answer)| *unknown = answer);
+        }
+        Ok(Some(answers))
+    }
 }
 
-/// `tickets` are for one arrangement, and there is at least one.
-fn poll_for(tickets: &[Ticket], local_topology: &LocalTopology, catalog_version: u64, through: Time) -> Poll {
-    let Interest { arrangement, name, .. } = &*tickets[0].interest;
-    let ask = |Ticket { interest, after, .. }: &Ticket| Ask {
-        scan: interest.scan.clone(),
-        key_hashes: interest.key_hashes.clone(),
-        after: *after,
-    };
-    let generation = local_topology.topology.generation;
-    let subject = Subject { generation, catalog_version, arrangement: *arrangement, name: name.clone() };
-    Poll {
-        subject,
-        members: 0..local_topology.topology.members.len(),
-        through,
-        asks: tickets.iter().map(ask).collect(),
+/// Gives subscribers their answers. Returns the tickets of those that have no changes, and have not yet waited for `quiet_time`.
+fn wake(tickets: Vec<Ticket>, answers: Vec<Polled>, through: Time, quiet_time: Duration) -> Vec<Ticket> {
+    let now = Instant::now();
+    let mut asleep = Vec::new();
+    for (ticket, answer) in tickets.into_iter().zip(answers) {
+        let is_unchanged = matches!(&answer, Polled::Changed(changed) if changed.rows.is_empty());
+        if is_unchanged && now < ticket.taken + quiet_time {
+            asleep.push(Ticket { after: through, ..ticket });
+        } else {
+            _ = ticket.reply.send((Span::changes(ticket.after, through), answer));
+        }
     }
+    asleep
 }
 
 /// Whether subscribers are shown the tick at `time`. In a large cluster a poll costs much, so they are shown only the

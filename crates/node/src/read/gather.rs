@@ -22,7 +22,7 @@ use sql::{Relation, Result, Scan, SignedStream, SqlState};
 use super::Serving;
 use super::consolidate::Tally;
 use super::owner::{STEP_BYTES, keep};
-use super::protocol::{FETCH, Fetch, Rows, Span, Subject, Want, homes};
+use super::protocol::{FETCH, Fetch, Pass, Rows, Span, Subject, Want, homes};
 use super::ticks;
 use crate::deadline;
 use crate::errors::{OUT_OF_RANGE, UNAVAILABLE, dropped, unavailable};
@@ -178,7 +178,11 @@ impl Serving {
     /// The rows of `scan`, or the error of a row that makes its view fail. An index only spares work: if it can't
     /// answer, the relation itself does.
     pub(super) fn gather(self: &Arc<Self>, scan: Arc<Scan>, span: Span) -> SignedStream {
-        let mut rows = self.gather_as_planned(scan.clone(), span);
+        self.gather_in(Pass::Own, scan, span)
+    }
+
+    pub(super) fn gather_in(self: &Arc<Self>, pass: Pass, scan: Arc<Scan>, span: Span) -> SignedStream {
+        let mut rows = self.gather_as_planned(pass, scan.clone(), span);
         if !scan.uses_index() {
             return rows;
         }
@@ -194,7 +198,7 @@ impl Serving {
             };
             let Some(first) = first else {
                 drop(rows);
-                for await batch in serving.gather_as_planned(Arc::new(scan.without_index()?), span) {
+                for await batch in serving.gather_as_planned(pass, Arc::new(scan.without_index()?), span) {
                     yield batch?;
                 }
                 return;
@@ -246,7 +250,7 @@ impl Serving {
         self.clone().ask_owners(question, self.key_hashes_of(scan)?).try_collect::<Vec<_>>().await.map(drop)
     }
 
-    fn gather_as_planned(self: &Arc<Self>, scan: Arc<Scan>, span: Span) -> SignedStream {
+    fn gather_as_planned(self: &Arc<Self>, pass: Pass, scan: Arc<Scan>, span: Span) -> SignedStream {
         let serving = self.clone();
         let rows = async_stream::try_stream! {
             let (arrangement, name) = (scan.arrangement(), scan.relation().name.clone());
@@ -270,7 +274,7 @@ impl Serving {
             }
             'ask: loop {
                 let key_hashes = if hot.is_empty() { serving.key_hashes_of(&scan)? } else { HashRanges::all() };
-                let want = Want::Scan(scan.encode()?.into(), hot.clone());
+                let want = Want::Scan(scan.encode()?.into(), hot.clone(), pass);
                 let mut answers = serving.clone().ask_until_answered(question(span, want), key_hashes);
                 if serving.may_be_laid_out_anew(arrangement) {
                     answers = first_rows_held(answers, serving.first_rows_are_due());

@@ -12,8 +12,11 @@ mod gather;
 mod holds;
 mod owner;
 mod protocol;
+mod registry;
 mod relay;
+mod selection;
 mod sieve;
+mod snapshots;
 mod stalls;
 mod starts;
 mod subscribe;
@@ -40,6 +43,9 @@ use crate::errors::OUT_OF_RANGE;
 use crate::memory::Memory;
 use crate::workers::Workers;
 
+/// Subscribers' decoded scans may take one part in this many of the node's memory.
+const REGISTRY_SHARE: u64 = 16;
+
 /// This node's readers, and its answers to those of other nodes.
 pub(crate) struct Serving {
     core: Arc<Core>,
@@ -53,7 +59,8 @@ pub(crate) struct Serving {
     recent_ticks: ticks::RecentTicks,
     feeds: feed::Feeds,
     relay: relay::Relay,
-    scans: changes::Scans,
+    registry: registry::Registry,
+    shared_passes: snapshots::SharedPasses,
     subscribers: AtomicUsize,
 }
 
@@ -67,7 +74,8 @@ impl Serving {
             recent_ticks: Default::default(),
             feeds: Default::default(),
             relay: Default::default(),
-            scans: Default::default(),
+            registry: registry::Registry::new((memory.limit_bytes() / REGISTRY_SHARE) as usize),
+            shared_passes: Default::default(),
             subscribers: AtomicUsize::new(0),
             core,
             network,

@@ -9,6 +9,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use arrow::array::RecordBatch;
 use bytes::Bytes;
 use dataflow::Reader;
 use futures::{FutureExt, Stream, StreamExt};
@@ -21,7 +22,9 @@ use trace::{Unreadable, Updates};
 
 use super::Serving;
 use super::bundle::Bundle;
-use super::protocol::{FETCH, Fetch, POLL, Packed, Rows, Span, Subject, Want};
+use super::protocol::{FETCH, Fetch, POLL, Packed, Pass, Rows, Span, Subject, Want};
+use super::snapshots::SharedRows;
+use super::stalls::pieces;
 use super::ticks;
 use crate::core::{LocalTopology, blocking};
 use crate::errors::{OUT_OF_RANGE, dropped, from_trace, restore_unfinished, too_old, unavailable};
@@ -151,7 +154,7 @@ impl Serving {
                         }
                     }
                 }
-                Want::Scan(scan, expected) => {
+                Want::Scan(scan, expected, pass) => {
                     let (budget, _stop) = Budget::until_dropped();
                     let scan = Arc::new(self.decode(scan, &budget).await?);
                     let hot = readers.iter().map(|(reader, _)| span.hot_keys(reader, &scan));
@@ -159,7 +162,17 @@ impl Serving {
                         yield Some(Rows::HotKeys(hot));
                         return;
                     }
-                    for await rows in self.clone().stream_scan(scan, span, readers, budget) {
+                    let mut shared = None;
+                    if pass == Pass::Shared && span.after.is_none() && scan.keys().is_none() && expected.is_empty() {
+                        let mut sharing = pin!(self.share_a_pass(scan.clone(), span.through, key_hashes.clone(), readers.clone()));
+                        shared = loop {
+                            match timeout(SILENCE, &mut sharing).await {
+                                Ok(rows) => break rows,
+                                Err(_) => yield None,
+                            }
+                        };
+                    }
+                    for await rows in self.clone().stream_scan(scan, span, readers, shared, budget) {
                         yield rows?.map(Rows::Scanned);
                     }
                 }
@@ -179,6 +192,7 @@ pub(super) fn check_errors(readers: &[(Reader, HashRanges)], view: &str, time: T
     error.map_or(Ok(()), |text| Err(Error::from_error_row(view, &text)))
 }
 
+type Selected = Box<dyn Iterator<Item = Result<RecordBatch>> + Send>;
 type Cursor = Box<dyn Iterator<Item = trace::Result<Updates>> + Send>;
 
 /// The updates that `scan` may select, in the columns that it needs.
@@ -232,17 +246,28 @@ impl Serving {
         step.await
     }
 
-    /// A scan's rows. The cursor keeps chunks alive that merges have replaced, so an asker that stalls loses it.
+    /// A scan's rows, from `readers` unless a pass has been `shared`. The cursor keeps chunks alive that merges have replaced, so an asker that stalls loses it.
     fn stream_scan(
         self: Arc<Self>,
         scan: Arc<Scan>,
         span: Span,
         readers: Vec<(Reader, HashRanges)>,
+        shared: Option<SharedRows>,
         budget: Budget,
     ) -> impl Stream<Item = Result<Option<Packed>>> {
         let (sender, mut steps) = mpsc::channel(1);
         let produce = tokio::spawn(async move {
-            let mut remaining = Some(unless_unreadable(|| cursor(&readers, &scan, span))?);
+            let selected: Selected = match shared {
+                Some(SharedRows { rows, memory }) => {
+                    Box::new(rows.into_iter().flat_map(pieces).inspect(move |_| _ = &memory))
+                }
+                None => {
+                    let updates = unless_unreadable(|| cursor(&readers, &scan, span))?;
+                    let scan = scan.clone();
+                    Box::new(updates.map(move |updates| scan.apply(&updates.map_err(from_trace)?)))
+                }
+            };
+            let mut remaining = Some(selected);
             drop(readers);
             let mut memory = Kept::default();
             while let Some(mut cursor) = remaining {
@@ -250,10 +275,8 @@ impl Serving {
                 if scan.keys().is_none() {
                     self.memory.wait_for(STEP_BYTES, Mark::Reads, "this read").await?;
                 }
-                let scan = scan.clone();
                 let budget = budget.clone();
-                let step =
-                    move || budget.run(|| step(&mut cursor, &scan)).map(|(rows, more)| (rows, more.then_some(cursor)));
+                let step = move || budget.run(|| step(&mut cursor)).map(|(rows, more)| (rows, more.then_some(cursor)));
                 let rows;
                 (rows, remaining) = self.in_turn(step).await?;
                 let bytes = rows.as_ref().map_or(0, Packed::size_bytes);
@@ -303,11 +326,10 @@ pub(super) async fn keep(memory: &mut Kept, bytes: usize) -> Result<()> {
 }
 
 /// The next few rows, and whether there may be more.
-fn step(cursor: &mut Cursor, scan: &Scan) -> Result<(Option<Packed>, bool)> {
+fn step(cursor: &mut Selected) -> Result<(Option<Packed>, bool)> {
     let (started, mut selected, mut bytes) = (Instant::now(), Vec::new(), 0);
     let more = loop {
-        let Some(updates) = cursor.next().transpose().map_err(from_trace)? else { break false };
-        let rows = scan.apply(&updates)?;
+        let Some(rows) = cursor.next().transpose()? else { break false };
         if rows.num_rows() > 0 {
             bytes += rows.get_array_memory_size();
             selected.push(rows);

@@ -11,6 +11,7 @@ use dataflow::{HotKeys, Reader};
 use exchange::{Call, Streaming};
 use repr::{ArrangementId, Generation, HashRange, HashRanges, Time};
 use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
 use sql::{Error, Result, Scan};
 use trace::{Read, Schema};
 
@@ -96,7 +97,7 @@ pub enum Want {
     /// That, and that it has no error rows.
     NoErrors,
     /// The rows of an encoded scan, provided that these are the hot ones among its keys. If not, which are.
-    Scan(Bytes, HotKeys),
+    Scan(Bytes, HotKeys, Pass),
     /// A producer's saved batches.
     Saved(String),
     /// The time of the last tick.
@@ -105,6 +106,14 @@ pub enum Want {
     Ticks,
     /// The last number of every producer.
     LastNumbers,
+}
+
+/// How an owner goes through its rows for a scan.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Pass {
+    Own,
+    /// Together with other scans if it can, though the first row then comes late.
+    Shared,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -128,10 +137,22 @@ pub struct Poll {
     pub asks: Vec<Ask>,
 }
 
-/// The changes to an encoded scan after a time.
+/// Names an encoded scan. Not even a user who tries can find two with one name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ScanDigest([u8; 32]);
+
+impl ScanDigest {
+    pub fn of(scan: &[u8]) -> Self {
+        Self(Sha256::digest(scan).into())
+    }
+}
+
+/// The changes to a scan after a time.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Ask {
-    pub scan: Bytes,
+    pub digest: ScanDigest,
+    /// Encoded. It is sent only once some owner has said that it does not know the digest.
+    pub scan: Option<Bytes>,
     /// Where the scan can find rows.
     pub key_hashes: HashRanges,
     pub after: Time,

@@ -134,7 +134,7 @@ fn combine(asks: usize, answers: impl Iterator<Item = (Vec<usize>, Polled)>) -> 
                     }
                     None => combined[position] = Polled::Many,
                 },
-                (Polled::Failed(_), _) | (Polled::Many | Polled::Spread, Polled::Changed(_)) => {}
+                (Polled::Failed(_) | Polled::Unknown, _) | (Polled::Many | Polled::Spread, Polled::Changed(_)) => {}
                 (other, _) => *other = answer.clone(),
             }
         }

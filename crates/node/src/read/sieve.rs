@@ -1,101 +1,116 @@
-//! Tells which rows of a chunk of changes each of many scans can want, without running any.
+//! Tells which rows of a chunk each of many scans can want, without running any.
 //!
-//! Most subscribers follow one value of some column. The column is hashed once for them all, so a chunk costs its rows and
+//! Most subscribers follow some values of a few columns. Those columns are hashed once for them all, so a chunk costs its rows and
 //! not its rows times its subscribers. A scan still applies its whole filter to the rows that it is given.
 
 use std::collections::BTreeMap;
 
-use arrow::array::{ArrayRef, UInt32Array};
+use arrow::array::ArrayRef;
 use sql::Scan;
 use trace::{Column, Schema};
 
-/// The leading bits of a hash that rule most rows out. Even a thousand values then let under two in a hundred others by.
-const PREFIX_BITS: u32 = 16;
+/// So about one in this many of the rows that nobody wants is searched for.
+const PREFIXES_A_VALUE: usize = 32;
 
-/// A column of an arrangement, and the hash of the one value that a scan's rows have there.
-#[derive(Clone, Copy)]
-pub struct Needle {
-    column: usize,
-    hash: u64,
-}
-
-/// The values that are wanted of each column.
-pub struct Sieve(BTreeMap<usize, WantedValues>);
-
-struct WantedValues {
-    /// Distinct, and in order.
+/// Some columns of an arrangement, and the hash of each combination of values that a scan's rows can have there.
+pub struct Needles {
+    columns: Vec<usize>,
+    /// Distinct.
     hashes: Vec<u64>,
-    /// A bit for each prefix, set if one of `hashes` has it.
-    prefixes: Vec<u64>,
-    /// For each of `hashes`, its rows in the last chunk. `None` if the column could not be hashed.
-    rows: Option<Vec<Vec<u32>>>,
 }
 
-impl Needle {
+/// The values that are wanted of each set of columns. Scans are known by numbers of the caller's choosing.
+#[derive(Clone, Default)]
+pub struct Sieve(BTreeMap<Vec<usize>, WantedValues>);
+
+#[derive(Clone, Default)]
+struct WantedValues {
+    /// Pairs of a hash and a scan that wants it, in order.
+    wanted: Vec<(u64, u64)>,
+    /// A bit for each prefix of a hash, set if some wanted hash has it.
+    prefixes: Vec<u64>,
+}
+
+impl Needles {
     pub fn of(scan: &Scan) -> Option<Self> {
-        let (column, value) = scan.equalities().first()?;
-        Some(Self { column: *column, hash: hashes(value.to_array().ok()?)?[0] })
+        let (columns, values) = scan.allowed_values()?;
+        Self::new(columns, &values)
+    }
+
+    fn new(columns: Vec<usize>, values: &[ArrayRef]) -> Option<Self> {
+        let mut hashes = hashes(values).ok()?;
+        hashes.sort_unstable();
+        hashes.dedup();
+        Some(Self { columns, hashes })
+    }
+
+    /// What they take in a sieve.
+    pub fn size_bytes(&self) -> usize {
+        self.hashes.len() * size_of::<(u64, u64)>()
     }
 }
 
 impl Sieve {
-    pub fn new(needles: impl IntoIterator<Item = Needle>) -> Self {
-        let mut by_column = BTreeMap::<usize, Vec<u64>>::new();
-        needles.into_iter().for_each(|needle| by_column.entry(needle.column).or_default().push(needle.hash));
-        Self(by_column.into_iter().map(|(column, hashes)| (column, WantedValues::new(hashes))).collect())
-    }
-
-    /// Goes on to the chunk whose columns `values` gives.
-    pub fn sift(&mut self, values: impl Fn(usize) -> ArrayRef) {
-        for (&column, wanted) in &mut self.0 {
-            wanted.rows = hashes(values(column)).map(|hashes| wanted.rows_among(&hashes));
+    /// Takes time for all that it has, so scans are best added together. Their numbers must be new.
+    pub fn extend(&mut self, scans: impl IntoIterator<Item = (u64, Needles)>) {
+        for (scan, Needles { columns, hashes }) in scans {
+            self.0.entry(columns).or_default().wanted.extend(hashes.into_iter().map(|hash| (hash, scan)));
         }
+        self.0.values_mut().for_each(WantedValues::reindex);
     }
 
-    /// The rows of the last chunk that may have the needle's value, or `None` if any may.
-    pub fn rows(&self, needle: Needle) -> Option<UInt32Array> {
-        let wanted = self.0.get(&needle.column)?;
-        let index = wanted.hashes.binary_search(&needle.hash).ok()?;
-        Some(wanted.rows.as_ref()?[index].clone().into())
+    pub fn retain(&mut self, keeps: impl Fn(u64) -> bool) {
+        self.0.retain(|_, values| {
+            values.wanted.retain(|(_, scan)| keeps(*scan));
+            values.reindex();
+            !values.wanted.is_empty()
+        });
+    }
+
+    /// Pairs of a scan and a row that it may want, in order. `values` gives the chunk's columns. Scans that need one which it
+    /// lacks get nothing.
+    pub fn sift(&self, values: impl Fn(usize) -> Option<ArrayRef>) -> trace::Result<Vec<(u64, u32)>> {
+        let mut found = Vec::new();
+        for (columns, wanted) in &self.0 {
+            let Some(values) = columns.iter().copied().map(&values).collect::<Option<Vec<_>>>() else { continue };
+            for (row, hash) in (0..).zip(hashes(&values)?) {
+                found.extend(wanted.scans_of(hash).map(|scan| (scan, row)));
+            }
+        }
+        found.sort_unstable();
+        Ok(found)
     }
 }
 
 impl WantedValues {
-    fn new(mut hashes: Vec<u64>) -> Self {
-        hashes.sort_unstable();
-        hashes.dedup();
-        let mut prefixes = vec![0; (1 << PREFIX_BITS) / u64::BITS as usize];
-        for (word, bit) in hashes.iter().copied().map(prefix_bit) {
-            prefixes[word] |= bit;
+    fn reindex(&mut self) {
+        // This sort is quick where most is in order already.
+        self.wanted.sort();
+        self.prefixes = vec![0; (self.wanted.len() * PREFIXES_A_VALUE / u64::BITS as usize).next_power_of_two()];
+        for (hash, _) in &self.wanted {
+            let (word, bit) = self.prefix_bit(*hash);
+            self.prefixes[word] |= bit;
         }
-        Self { hashes, prefixes, rows: None }
     }
 
-    fn rows_among(&self, hashes: &[u64]) -> Vec<Vec<u32>> {
-        let mut rows = vec![Vec::new(); self.hashes.len()];
-        for (row, &hash) in (0..).zip(hashes) {
-            let (word, bit) = prefix_bit(hash);
-            if self.prefixes[word] & bit != 0
-                && let Ok(index) = self.hashes.binary_search(&hash)
-            {
-                rows[index].push(row);
-            }
-        }
-        rows
+    fn scans_of(&self, hash: u64) -> impl Iterator<Item = u64> {
+        let (word, bit) = self.prefix_bit(hash);
+        let candidates = if self.prefixes[word] & bit == 0 { &[] } else { &self.wanted[..] };
+        let first = candidates.partition_point(|(wanted, _)| *wanted < hash);
+        candidates[first..].iter().take_while(move |(wanted, _)| *wanted == hash).map(|(_, scan)| *scan)
+    }
+
+    /// The word and the bit of `prefixes` that stand for `hash`.
+    fn prefix_bit(&self, hash: u64) -> (usize, u64) {
+        let prefix = hash >> (u64::BITS - u64::BITS.ilog2() - self.prefixes.len().ilog2());
+        ((prefix / u64::from(u64::BITS)) as usize, 1 << (prefix % u64::from(u64::BITS)))
     }
 }
 
-/// The word and the bit of [`WantedValues::prefixes`] that stand for `hash`.
-fn prefix_bit(hash: u64) -> (usize, u64) {
-    let prefix = (hash >> (u64::BITS - PREFIX_BITS)) as u32;
-    ((prefix / u64::BITS) as usize, 1 << (prefix % u64::BITS))
-}
-
-/// The hashes by which keys are placed, so values that are equal as keys have the same.
-fn hashes(values: ArrayRef) -> Option<Vec<u64>> {
-    let schema = Schema::new(vec![Column::new(values.data_type().clone(), true)], Vec::new()).ok()?;
-    let len = values.len();
-    schema.key_hashes(&[values], len).ok()
+/// The hashes by which keys are placed, so values that are equal as keys have the same. There is at least one column.
+fn hashes(values: &[ArrayRef]) -> trace::Result<Vec<u64>> {
+    let columns = values.iter().map(|values| Column::new(values.data_type().clone(), true));
+    Schema::new(columns.collect(), Vec::new())?.key_hashes(values, values[0].len())
 }
 
 #[cfg(test)]
@@ -106,39 +121,41 @@ mod tests {
 
     use super::*;
 
-    fn needle(column: usize, value: ArrayRef) -> Needle {
-        Needle { column, hash: hashes(value).unwrap()[0] }
-    }
-
-    fn rows(value: ArrayRef, column: ArrayRef) -> Vec<u32> {
-        let needle = needle(0, value);
-        let mut sieve = Sieve::new([needle]);
-        sieve.sift(|_| column.clone());
-        sieve.rows(needle).unwrap().values().to_vec()
+    fn rows(values: ArrayRef, column: ArrayRef) -> Vec<u32> {
+        let mut sieve = Sieve::default();
+        sieve.extend([(0, Needles::new(vec![0], &[values]).unwrap())]);
+        sieve.sift(|_| Some(column.clone())).unwrap().into_iter().map(|(_, row)| row).collect()
     }
 
     #[test]
-    fn a_scan_gets_the_rows_that_have_its_value_as_sql_compares() {
+    fn a_scan_gets_the_rows_that_have_its_values_as_sql_compares() {
         let texts = |texts: &[Option<&str>]| Arc::new(StringArray::from(texts.to_vec()));
         assert_eq!(rows(texts(&[Some("b")]), texts(&[Some("b"), None, Some("a"), Some("b")])), [0, 3]);
         assert_eq!(rows(texts(&[Some("")]), texts(&[None, Some("a"), Some("b")])), [0; 0]);
         let floats = |floats: &[f64]| Arc::new(Float64Array::from(floats.to_vec()));
         assert_eq!(rows(floats(&[0.0]), floats(&[1.0, -0.0])), [1]);
+        assert_eq!(rows(floats(&[0.0, -0.0]), floats(&[1.0, -0.0])), [1]);
         assert_eq!(rows(floats(&[f64::NAN]), floats(&[-f64::NAN])), [0]);
     }
 
     #[test]
-    fn each_of_many_scans_gets_its_own_rows_of_each_chunk() {
-        let wanted = Vec::from_iter((0..2).flat_map(|column| (0..900).map(move |scan| (column, scan / 2 * 3))));
-        let needle_of = |&(column, value): &(usize, i64)| needle(column, Arc::new(Int64Array::from(vec![value])));
-        let mut sieve = Sieve::new(wanted.iter().map(needle_of));
-        for chunk in 1..3 {
-            let value_at = |column: usize, row: u32| i64::from(row) * chunk % (1000 + column as i64);
-            sieve.sift(|column| Arc::new(Int64Array::from_iter_values((0..3000).map(|row| value_at(column, row)))));
-            for scan @ &(column, value) in &wanted {
-                let expected = Vec::from_iter((0..3000).filter(|&row| value_at(column, row) == value));
-                assert_eq!(sieve.rows(needle_of(scan)).unwrap().values()[..], expected);
-            }
-        }
+    fn each_of_many_scans_that_come_and_go_gets_its_own_rows() {
+        let column_of = |scan: u64| scan as usize % 2;
+        let values_of = |scan: u64| [scan as i64 / 4 * 3, 700 + scan as i64 % 50];
+        let needles = |scan| {
+            let values: ArrayRef = Arc::new(Int64Array::from(values_of(scan).to_vec()));
+            (scan, Needles::new(vec![column_of(scan)], &[values]).unwrap())
+        };
+        let mut sieve = Sieve::default();
+        sieve.extend((0..600).map(needles));
+        sieve.retain(|scan| scan >= 200);
+        sieve.extend((600..900).map(needles));
+
+        let value_at = |column: usize, row: u32| i64::from(row) * 7 % (1000 + column as i64);
+        let column = |column| Int64Array::from_iter_values((0..3000).map(|row| value_at(column, row)));
+        let pairs = (200..900).flat_map(|scan| (0..3000).map(move |row| (scan, row)));
+        let expected =
+            Vec::from_iter(pairs.filter(|&(scan, row)| values_of(scan).contains(&value_at(column_of(scan), row))));
+        assert_eq!(sieve.sift(|wanted| Some(Arc::new(column(wanted)))).unwrap(), expected);
     }
 }

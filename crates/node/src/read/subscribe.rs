@@ -16,7 +16,7 @@ use std::time::Duration;
 use arrow::array::RecordBatch;
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt, TryStreamExt};
-use repr::{HashRange, Time};
+use repr::{HashRange, HashRanges, Time};
 use sql::{Relation, Result, Scan, SqlState};
 
 use super::Serving;
@@ -26,7 +26,7 @@ use super::feed::{Interest, News};
 use super::gather::may_be_the_index;
 use super::holds::{Contact, Hold, RESUME_WINDOW};
 use super::owner::STEP_BYTES;
-use super::protocol::Span;
+use super::protocol::{Pass, ScanDigest, Span};
 use super::stalls::{must_give_way, pieces, unless_stalled};
 use super::timeline::{TimeChanges, Timeline, without_times};
 use crate::core::Progress;
@@ -35,6 +35,8 @@ use crate::errors::{never_committed, other_evaluator};
 
 /// A subscriber is owed a time each second. An index that takes longer is being built, or has fallen behind.
 const MAX_INDEX_WAIT: Duration = Duration::from_secs(1);
+/// Every poll says where a subscriber's keys are, unless they are more than this. All owners are then asked.
+const MAX_ROUTED_KEYS: usize = 8;
 /// One subscriber's rows may take one part in this many of the node's memory while they are sorted by time,
 const SORTING_SHARE: u64 = 32;
 /// and no more than this.
@@ -152,10 +154,15 @@ impl Route {
         if scan.has_times() && !scan.fallible().is_empty() {
             key_hashes.insert(HashRange::new(dataflow::error_key_hash(), dataflow::error_key_hash()));
         }
+        if key_hashes.ranges().len() > MAX_ROUTED_KEYS {
+            key_hashes = HashRanges::all();
+        }
+        let encoded = scan.encode()?;
         let interest = Interest {
             arrangement: scan.arrangement(),
             name: scan.relation().name.clone(),
-            scan: scan.encode()?.into(),
+            digest: ScanDigest::of(&encoded),
+            scan: encoded.into(),
             key_hashes,
         };
         Ok(Self { scan, interest: Arc::new(interest) })
@@ -171,8 +178,9 @@ impl Subscription {
     fn follow(mut self, mut position: Time, snapshot: bool) -> BoxStream<'static, Result<Change>> {
         let changes = async_stream::try_stream! {
             let hold = self.hold.clone();
+            let no_rows = RecordBatch::new_empty(self.scan.schema());
             if snapshot {
-                let rows = self.serving.gather(self.scan.clone(), Span::contents(position));
+                let rows = self.serving.gather_in(Pass::Shared, self.scan.clone(), Span::contents(position));
                 for await change in self.one_time(None, TimeChanges { time: position, rows, may_repeat: false }) {
                     yield change?;
                 }
@@ -182,21 +190,25 @@ impl Subscription {
             loop {
                 hold.advance(position);
                 let (news, scan) = hold.while_prompt(self.news(position)).await?;
-                let through = news.through;
+                let through = news.span.through;
                 // This node's catalog is at least as new as any time that it shows.
                 let catalog = self.serving.core.progress.borrow().catalog.clone();
                 catalog.check_existed(&self.named, through)?;
-                let mut times = hold.during(self.times(scan, position, news)).await?;
-                while position < through {
-                    let unchanged = || TimeChanges { time: through, rows: stream::empty().boxed(), may_repeat: false };
-                    let changes = hold.during(times.try_next()).await?.unwrap_or_else(unchanged);
-                    let after = std::mem::replace(&mut position, changes.time);
-                    assert!(after < position && position <= through, "time {position} is not in ({after}, {through}]");
-                    for await change in self.one_time(Some(after), changes) {
-                        let change = change?;
-                        yield Change { has_more: change.has_more || position < through, ..change };
+                if news.rows.as_ref().is_none_or(|changed| !changed.rows.is_empty()) {
+                    let mut times = hold.during(self.times(scan, news)).await?;
+                    while let Some(changes) = hold.during(times.try_next()).await? {
+                        let after = std::mem::replace(&mut position, changes.time);
+                        assert!(after < position && position <= through, "{position} is not in ({after}, {through}]");
+                        for await change in self.one_time(Some(after), changes) {
+                            let change = change?;
+                            yield Change { has_more: change.has_more || position < through, ..change };
+                        }
+                        hold.pass(position);
+                        deadline::next_request();
                     }
-                    hold.pass(position);
+                }
+                if std::mem::replace(&mut position, through) < through {
+                    yield Change { time: through, complete: true, rows: no_rows.clone(), has_more: false };
                     deadline::next_request();
                 }
             }
@@ -217,8 +229,10 @@ impl Subscription {
     }
 
     /// The `news` of `scan`, in the order of their times. A time without changes may be left out.
-    async fn times(&self, scan: Arc<Scan>, after: Time, news: News) -> Result<BoxStream<'static, Result<TimeChanges>>> {
-        let News { through, rows } = news;
+    async fn times(&self, scan: Arc<Scan>, news: News) -> Result<BoxStream<'static, Result<TimeChanges>>> {
+        let News { span, rows } = news;
+        let after = span.oldest();
+        let through = span.through;
         let serving = self.serving.clone();
         let rows = match rows {
             Some(Changed { rows, .. }) if rows.is_empty() => return Ok(stream::empty().boxed()),
@@ -226,7 +240,7 @@ impl Subscription {
                 stream::iter([Ok(arrow::compute::concat_batches(&scan.schema(), &rows)?)]).boxed()
             }
             Some(Changed { rows, .. }) => stream::iter(rows.into_iter().flat_map(pieces)).boxed(),
-            None => serving.gather(scan.clone(), Span::changes(after, through)),
+            None => serving.gather(scan.clone(), span),
         };
         let at_once = |rows| stream::iter([Ok(TimeChanges { time: through, rows, may_repeat: false })]).boxed();
         if !scan.has_times() {
