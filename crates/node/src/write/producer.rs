@@ -17,8 +17,8 @@ use repr::Time;
 use sql::{Catalog, Error, Relation, Result, SqlState};
 
 use super::Ingest;
-use super::admission::Author;
 use super::broadcasts::{Asked, BroadcastCommand, Claim, Number, Purpose};
+use super::queued::Author;
 use super::saved::{REMEMBERED, RESTORING_HASH, Saved, UNKNOWN_HASH};
 use super::{Permission, content};
 use crate::core::in_place;
@@ -98,7 +98,7 @@ impl Producer {
 
     /// Queues signed batch number `seq`, waiting while the cluster is busy. Await the receipts in order.
     pub async fn send(&mut self, seq: u64, table: &Arc<Relation>, signed: RecordBatch) -> Result<Receipt> {
-        let hash = in_place(super::size_bytes(&signed), || content::hash(table.id, &signed));
+        let hash = in_place(super::size_bytes(signed.columns()), || content::hash(table.id, &signed));
         if !self.expects(seq) {
             return match self.sent(seq).filter(|first| first.hash == hash) {
                 Some(first) => Ok(self.duplicate(seq, first, table.clone())),
@@ -114,7 +114,7 @@ impl Producer {
             Author::Producer { claim: self.claim.clone(), batch: Some((seq, hash)), forgets: Vec::from_iter(forgets) };
         let batches = [(table.clone(), signed)];
         let outcome = tokio::select! {
-            outcome = self.ingest.submit(&batches, author, self.permission.clone()) => outcome?,
+            outcome = self.ingest.submit(super::parts_of(&batches), author, self.permission.clone()) => outcome?,
             why = self.ended() => return Err(why),
         };
 
@@ -164,7 +164,7 @@ impl Producer {
     /// The stream must not be used afterwards.
     async fn change_record(&self, batch: Option<(u64, u64)>, forgets: Vec<Saved>) -> Result<()> {
         let author = Author::Producer { claim: self.claim.clone(), batch, forgets };
-        match self.ingest.submit(&[], author, self.permission.clone()).await?.await {
+        match self.ingest.submit(Vec::new(), author, self.permission.clone()).await?.await {
             Ok(Err(error)) if error.sqlstate == crate::UNAVAILABLE => Err(outcome_unknown(error)),
             Ok(outcome) => outcome.map(drop),
             Err(_) => Err(outcome_unknown("the node is stopping")),

@@ -1,0 +1,84 @@
+//! Waits for others' locks, until the statement is cancelled or times out. A wait that ends so has had no effect.
+
+use std::convert::Infallible;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use node::{IfLocked, Lock, LockSet, Node};
+use sql::{Error, Result, SqlState};
+
+/// How often a statement that waits for a lock asks whether it is still wanted.
+const WANTED_PERIOD: Duration = Duration::from_millis(50);
+const LOCK_NOT_AVAILABLE: SqlState = SqlState::new(b"55P03");
+
+pub struct Waits {
+    pub node: Node,
+    /// Fails once the statement now running has been cancelled, or has timed out.
+    pub is_wanted: Box<dyn Fn() -> Result<()> + Send + Sync>,
+    /// The longest that it may wait for any one lock.
+    pub lock_timeout: Option<Duration>,
+}
+
+impl Waits {
+    pub async fn lock(&self, lock: &mut Option<Lock>, wanted: LockSet, if_locked: IfLocked) -> Result<()> {
+        let tables = Vec::from_iter(wanted.tables());
+        tokio::select! {
+            biased;
+            locked = self.node.lock(lock, wanted, if_locked) => locked,
+            error = self.unwanted(|| true) => Err(error),
+            error = self.lock_timed_out(|| tables.iter().any(|&table| self.node.is_locked(table))) => Err(error),
+        }
+    }
+
+    /// A write that another's lock holds back is withdrawn by taking its permission away. That is asked for as the
+    /// write goes into a tick, so one that is in a tick already runs to its end.
+    pub async fn write<T, F: Future<Output = Result<T>>>(
+        &self,
+        is_allowed: node::Permission,
+        is_held_back: impl Fn() -> bool,
+        write: impl FnOnce(node::Permission) -> F,
+    ) -> Result<T> {
+        let withdrawal = Arc::new(OnceLock::<Error>::new());
+        let permission: node::Permission = {
+            let withdrawal = withdrawal.clone();
+            Arc::new(move |catalog| withdrawal.get().map_or_else(|| is_allowed(catalog), |why| Err(why.clone())))
+        };
+        let withdraw = async {
+            _ = withdrawal.set(tokio::select! {
+                biased;
+                error = self.unwanted(&is_held_back) => error,
+                error = self.lock_timed_out(&is_held_back) => error,
+            });
+            std::future::pending::<Infallible>().await
+        };
+        tokio::select! {
+            biased;
+            outcome = write(permission) => outcome,
+            never = withdraw => match never {},
+        }
+    }
+
+    /// Returns once `is_held_back` has been true for as long as `lock_timeout`. To wait for a tick does not count.
+    async fn lock_timed_out(&self, is_held_back: impl Fn() -> bool) -> Error {
+        let Some(mut left) = self.lock_timeout else { return std::future::pending().await };
+        while !left.is_zero() {
+            tokio::time::sleep(WANTED_PERIOD).await;
+            if is_held_back() {
+                left = left.saturating_sub(WANTED_PERIOD);
+            }
+        }
+        Error::new(LOCK_NOT_AVAILABLE, "canceling statement due to lock timeout")
+    }
+
+    /// Returns once the statement has been cancelled or has timed out, and `may_stop`.
+    async fn unwanted(&self, may_stop: impl Fn() -> bool) -> Error {
+        loop {
+            tokio::time::sleep(WANTED_PERIOD).await;
+            if let Err(why) = (self.is_wanted)()
+                && may_stop()
+            {
+                return why;
+            }
+        }
+    }
+}
