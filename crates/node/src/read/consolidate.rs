@@ -7,9 +7,10 @@
 
 use std::sync::Arc;
 
-use arrow::array::{AsArray, Int64Array, RecordBatch};
+use arrow::array::{AsArray, Int64Array, RecordBatch, make_comparator};
+use arrow::compute::SortOptions;
 use arrow::datatypes::{Int64Type, SchemaRef};
-use futures::{StreamExt, TryStreamExt};
+use futures::{StreamExt, TryStreamExt, stream};
 use repr::{HashRange, Time};
 use sql::{Error, Result, SignedStream, SqlState};
 use trace::{Batch, Column, CompactionMode, Fuel, Read, Schema, Spine, Updates};
@@ -22,6 +23,7 @@ use crate::memory::{Mark, Memory};
 const MAX_PASSES: u128 = 256;
 /// So few rows are added up in less time than it takes to hand them to another thread.
 const MAX_INLINE_ROWS: usize = 256;
+const MAX_COMPARED_ROWS: usize = 32;
 
 /// `rows` have `schema`, whose last column is the count. `again` gives rows with the same sum.
 pub fn consolidate(
@@ -31,7 +33,13 @@ pub fn consolidate(
     again: impl Fn() -> SignedStream + Send + 'static,
 ) -> SignedStream {
     let consolidated = async_stream::try_stream! {
-        let mut first = Some(rows);
+        let mut rows = rows.fuse();
+        let head: Vec<RecordBatch> = rows.by_ref().take(2).try_collect().await?;
+        if let [only] = &head[..] && are_few_and_distinct(only)? {
+            yield only.clone();
+            return;
+        }
+        let mut first = Some(stream::iter(head).map(Ok).chain(rows).boxed());
         let mut next_hashes = Some(HashRange::ALL);
         while let Some(hashes) = next_hashes {
             let mut rows = if let Some(rows) = first.take() { rows } else { again() };
@@ -46,6 +54,19 @@ pub fn consolidate(
         }
     };
     consolidated.boxed()
+}
+
+/// Most times give a subscriber a row or two, and to compare those costs far less than a spine.
+fn are_few_and_distinct(rows: &RecordBatch) -> Result<bool> {
+    if rows.num_rows() > MAX_COMPARED_ROWS {
+        return Ok(false);
+    }
+    // Floats with different bits may be equal, so they prove nothing.
+    let columns = rows.columns()[..rows.num_columns() - 1].iter().filter(|column| !column.data_type().is_floating());
+    let comparators = columns.map(|column| make_comparator(column, column, SortOptions::default()));
+    let comparators = comparators.collect::<Result<Vec<_>, _>>()?;
+    let differ = |one, other| comparators.iter().any(|compare| compare(one, other).is_ne());
+    Ok((0..rows.num_rows()).all(|one| (0..one).all(|other| differ(one, other))))
 }
 
 /// The sum of signed batches.
