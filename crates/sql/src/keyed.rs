@@ -29,9 +29,10 @@ pub struct KeyedWrite {
 }
 
 impl KeyedWrite {
-    /// `None` unless `change` names one primary key, keeps it, reads nothing else, and is quick.
+    /// `None` unless `change` names one primary key that has no `NUMERIC`, keeps it, reads nothing else, and is quick.
     pub(crate) fn new(table: &Arc<Relation>, change: RowChange, schema: SchemaRef) -> Option<Self> {
-        let layout = table.layout.as_ref().filter(|_| table.kind == Kind::UpsertTable)?;
+        let layout =
+            table.layout.as_ref().filter(|layout| table.kind == Kind::UpsertTable && layout.sort_keyed.is_empty())?;
         let RowChange { stored, proposed, mut conditions, updated, returned_row, returned } = change;
         let in_row = |(column, &position): (&Column, &usize)| {
             (column.clone(), Column { id: position, ..column.clone() }.scalar())
@@ -53,7 +54,7 @@ impl KeyedWrite {
                 .collect::<Option<_>>()?,
             Some(proposed) => {
                 let [row] = <[_; 1]>::try_from(proposed.literal_rows(1)?).ok()?;
-                let order = Layout::order(&layout.key, stored.len());
+                let order = Layout::order(&layout.key, &[], stored.len());
                 if_absent = Some(
                     order.iter().map(|&column| row[column].as_literal().cloned().map(Value)).collect::<Option<_>>()?,
                 );

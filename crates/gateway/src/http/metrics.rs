@@ -26,7 +26,7 @@ const CLUSTER: [Metric<Status>; 7] = [
     ("shards_missing", Gauge, "Shards with no good copy in reach", |status| status.missing.len() as f64),
 ];
 
-const NODE: [Metric<NodeStatus>; 11] = [
+const NODE: [Metric<NodeStatus>; 15] = [
     ("sent_bytes", Counter, "Sent to other nodes", |node| node.traffic.bytes as f64),
     ("acknowledged_updates", Counter, "Updates acknowledged here", |node| node.acknowledged_updates as f64),
     ("ticks", Counter, "Ticks committed", |node| node.ticks as f64),
@@ -35,12 +35,16 @@ const NODE: [Metric<NodeStatus>; 11] = [
     ("queued_bytes", Gauge, "Input that is not yet acknowledged", |node| node.queued_bytes as f64),
     ("resident_bytes", Gauge, "The process's memory", |node| node.resident_bytes as f64),
     ("memory_limit_bytes", Gauge, "The limit on it", |node| node.memory_limit_bytes.unwrap_or(0) as f64),
-    ("disk_bytes", Gauge, "Logs and snapshots", |node| node.disk_bytes as f64),
+    ("disk_bytes", Gauge, "Logs, snapshots and scratch files", |node| node.disk_bytes as f64),
     ("producers", Gauge, "Open streams of producers", |node| node.producers as f64),
     ("subscribers", Gauge, "Open subscriptions", |node| node.subscribers as f64),
+    ("scratch_bytes", Gauge, "Files of rows that don't fit in memory", |node| node.scratch_bytes as f64),
+    ("cache_hits", Counter, "Chunks on disk that probes found in the cache", |node| node.cache_hits as f64),
+    ("cache_misses", Counter, "Chunks on disk that probes had to read", |node| node.cache_misses as f64),
+    ("cold_read_bytes", Counter, "Read of rows on disk", |node| node.cold_read_bytes as f64),
 ];
 
-const WORKER: [Metric<WorkerStatus>; 8] = [
+const WORKER: [Metric<WorkerStatus>; 10] = [
     ("worker_late", Gauge, "1 if it did not answer, and its figures are old", |worker| u8::from(worker.late).into()),
     ("worker_stored_bytes", Gauge, "Bytes in all arrangements", |worker| worker.stored_bytes as f64),
     ("worker_stored_updates", Gauge, "Updates in all arrangements", |worker| worker.stored_updates as f64),
@@ -49,9 +53,13 @@ const WORKER: [Metric<WorkerStatus>; 8] = [
     ("worker_cpu_seconds", Counter, "CPU time used", |worker| worker.cpu_seconds),
     ("worker_busy_ratio", Gauge, "The share of the last few seconds in which it had work", |worker| worker.busy_share),
     ("worker_recomputations", Counter, "Views that could not be taken over", |worker| worker.recomputations as f64),
+    ("worker_cold_bytes", Gauge, "Stored bytes that are on disk", |worker| worker.cold_bytes as f64),
+    ("worker_disk_wait_ratio", Gauge, "The share of its time spent waiting for rows on disk", |worker| {
+        worker.disk_wait_share
+    }),
 ];
 
-const ARRANGEMENT: [Metric<ArrangementStatus>; 7] = [
+const ARRANGEMENT: [Metric<ArrangementStatus>; 8] = [
     ("arrangement_trailing", Gauge, "1 while it is built or caught up", |part| u8::from(part.trailing).into()),
     ("arrangement_failed", Gauge, "1 if it can't be read", |part| u8::from(part.failure.is_some()).into()),
     ("arrangement_hot_keys", Gauge, "Keys spread over all workers", |part| part.hot_keys as f64),
@@ -59,6 +67,7 @@ const ARRANGEMENT: [Metric<ArrangementStatus>; 7] = [
     ("arrangement_stored_updates", Gauge, "Updates stored", |part| part.stored_updates as f64),
     ("arrangement_batches", Gauge, "Batches in the spine", |part| part.batches as f64),
     ("negative_rows", Gauge, "Negative rows, as of the last full merge", |part| part.negative_rows as f64),
+    ("arrangement_cold_bytes", Gauge, "Stored bytes that are on disk", |part| part.cold_bytes as f64),
 ];
 
 const VIEW: [Metric<View>; 4] = [

@@ -57,6 +57,7 @@ impl Catalog {
             name: name.to_owned(),
             kind: Kind::Table,
             schema: Arc::new(Schema::empty()),
+            for_arrow: None,
             layout: None,
             retain: None,
             refuses_duplicates: false,
@@ -103,12 +104,18 @@ impl Catalog {
             .as_ref()
             .or(options.key.as_ref())
             .map_or_else(|| Ok((0..width).collect()), |key| positions(table, key))?;
-        let order = Layout::order(&key, width);
+        let is_named = primary.is_some() || options.key.is_some();
+        let sort_keyed = if is_named { Layout::needing_sort_keys(&table.schema, &key) } else { Vec::new() };
+        let order = Layout::order(&key, &sort_keyed, width);
         let stored = |&column: &usize| {
             trace::Column::new(table.schema.field(column).data_type().clone(), table.schema.field(column).is_nullable())
         };
+        let in_key = |column: &usize| match sort_keyed.contains(column) {
+            true => trace::Column { data_type: SqlType::Bytea.arrow(), ..stored(column) },
+            false => stored(column),
+        };
         let stored =
-            trace::Schema::new(key.iter().map(stored).collect(), order[key.len()..].iter().map(stored).collect());
+            trace::Schema::new(key.iter().map(in_key).collect(), order[key.len()..].iter().map(stored).collect());
         let (stored, id) = (stored.map_err(Error::unsupported)?, ArrangementId(table.id.0));
         let plan = Arc::make_mut(&mut self.plan);
         if primary.is_some() {
@@ -117,12 +124,12 @@ impl Catalog {
         } else {
             plan.add_table(id, stored)?;
         }
-        table.layout = Some(Layout::new(plan, id, Layout::positions(&order), key));
+        table.layout = Some(Layout::keyed(plan, id, key, sort_keyed, width));
         Ok(())
     }
 
     fn define_column(&self, column: &ast::ColumnDef, zone: &Zone) -> Result<(Field, Rule)> {
-        let (name, declared) = (identifier(&column.name), Declared::of(&column.data_type)?);
+        let (name, declared) = (identifier(&column.name), Declared::of(&column.data_type, self.edition)?);
         let max_characters =
             if let Declared::Varchar(Some(length)) | Declared::Char(length) = declared { Some(length) } else { None };
         let (mut nullable, mut default, mut default_sql, mut default_error) = (true, None, None, None);
@@ -147,7 +154,7 @@ impl Catalog {
                 other => return Err(Error::unsupported(format!("the constraint {other}"))),
             }
         }
-        let rule = Rule { default, default_sql, default_error, max_characters };
+        let rule = Rule { default, default_sql, default_error, max_characters, precision: declared.precision() };
         Ok((declared.data_type().field(name).with_nullable(nullable), rule))
     }
 
@@ -196,6 +203,7 @@ impl Catalog {
             field.as_ref().clone().with_nullable(stored.columns().field(position).is_nullable())
         });
         view.schema = schema(tightened.collect())?;
+        view.for_arrow = Some(Binder::new(self, None).schema_for_arrow(&statement.query, &view.schema)?);
         (view.kind, view.layout, view.retain) = (Kind::MaterializedView, Some(layout), options.retain);
         Ok(accepted.into_iter().map(|index| offers[index].clone()).collect())
     }
@@ -215,6 +223,12 @@ impl Catalog {
         let source = on.stored()?;
         (index.kind, index.schema) = (Kind::Index { on: on.id }, on.schema.clone());
         (index.depends_on, index.retain) = (vec![on.id], on.retain);
+        if !Layout::needing_sort_keys(&on.schema, &key).is_empty() {
+            let rows = Binder::new(self, None).relation(&on)?;
+            let layout = Maintainer::new(Arc::make_mut(&mut self.plan), &[]).view(&rows, Some(key))?;
+            index.layout = Some(Layout { fallible: source.fallible.clone(), ..layout });
+            return Ok(());
+        }
         let offer = Offer::whole(source.arrangement, key.iter().map(|&column| source.columns[column]).collect());
         let plan = Arc::make_mut(&mut self.plan);
         let (id, order) = offer.derive_unfiltered(plan)?;
@@ -224,6 +238,7 @@ impl Catalog {
             columns: columns.collect(),
             width: order.len(),
             key,
+            sort_keyed: Vec::new(),
             fallible: source.fallible.clone(),
         });
         index.offers.push(offer);
@@ -239,7 +254,7 @@ fn shown_default(written: &ast::Expr, bound: &Scalar) -> Option<String> {
         _ if literal.value.clone().into_string().is_none() => return Some(written.to_string()),
         types::TIMESTAMP => "timestamp without time zone".to_owned(),
         SqlType::Timestamp(..) => "timestamp with time zone".to_owned(),
-        SqlType::Decimal(..) => "numeric".to_owned(),
+        SqlType::Decimal(..) | SqlType::Numeric => "numeric".to_owned(),
         SqlType::Boolean | SqlType::Int32 => return Some(bound.to_string()),
         other => other.or_plain_text().to_string().to_lowercase(),
     };

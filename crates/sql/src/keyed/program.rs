@@ -7,7 +7,7 @@ use datafusion::common::ScalarValue;
 use datafusion::logical_expr::Operator;
 use serde::{Deserialize, Serialize};
 
-use crate::kernel::Kernel;
+use crate::kernel::{Kernel, OnNumerics, value_bytes};
 use crate::scalar::{Evaluator, Op, Scalar, may_search, wire};
 use crate::{Relation, Result, can_be_stored};
 
@@ -106,13 +106,17 @@ fn is_quick(part: &Scalar) -> bool {
         && match part.as_call() {
             None => true,
             Some((Op::Now | Op::Random(_), _)) => false,
+            Some((
+                Op::Kernel(Kernel::OnNumerics(OnNumerics::Exp | OnNumerics::Ln | OnNumerics::Log | OnNumerics::Power)),
+                _,
+            )) => false,
             Some((Op::Case | Op::Coalesce | Op::Infix(Operator::StringConcat) | Op::Kernel(Kernel::Cast), _)) => true,
             Some((op, _)) => !part.is_text() && !may_search(op),
         }
 }
 
 fn text_bytes<'a>(values: impl IntoIterator<Item = &'a ScalarValue>) -> usize {
-    values.into_iter().filter_map(|value| value.try_as_str().flatten()).map(str::len).sum()
+    values.into_iter().map(value_bytes).sum()
 }
 
 fn evaluate(scalar: &Scalar, row: &[ScalarValue]) -> Result<ScalarValue> {
