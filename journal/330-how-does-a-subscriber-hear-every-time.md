@@ -14,6 +14,20 @@ The spines had every time all along. But they give changes in the order of their
 
 A tick that changed none of a subscriber's rows is not sent, unless it is a poll's last. So an idle subscriber costs what it did.
 
+## What it costs the main job
+
+Nothing that we could measure. The runs were of debug builds on a very busy machine, in turn, and all were fresh and right:
+
+    deltrie bench larchmont --nodes 4 --copies 2 --parcels-per-worker 500k --seconds 15 --check-every-s 0
+
+| | Cores of all nodes | p99 freshness, ms |
+| --- | --- | --- |
+| Merged | 1.54, 1.65, 1.72 | 96, 106, 117 |
+| Every time | 1.57, 1.66, 1.78 | 95, 122, 147 |
+
+At this rate ticks are about 40 ms apart, so most polls were for a single tick already, and those skip the sorting. The highest rate and
+the full size were not measured.
+
 ## What we had not expected
 
 - **A view of the clock has changes between ticks,** if it lagged or was rebuilt: a row falls due at its own millisecond. Giving those

@@ -143,6 +143,7 @@ wrong. An entry describes the commit that it names, and is not kept up to date.
 - [351](351-why-could-a-view-not-join-forty-tables.md) Why could a view not join forty tables?
 - [330](330-how-does-a-subscriber-hear-every-time.md) How does a subscriber hear every time?
 - [331](331-how-does-a-lagging-view-slow-its-producers.md) How does a lagging view slow its producers?
+- [332](332-what-should-a-subscriber-cost.md) What should a subscriber cost?
 - [370](370-how-does-a-view-keep-its-time-zone.md) How does a view keep its time zone?
 
 ## Bugs

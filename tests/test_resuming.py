@@ -103,7 +103,7 @@ def test_readers_and_subscribers_notice_no_index_coming_or_going(cluster):
         assert resumed.through(latest(node)) == {(3,): 1}
         assert fresh.next() == {(1,): 1, (3,): 1}
         assert transaction.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT count(*) FROM t")
-        node.sql("DROP INDEX i; INSERT INTO t VALUES (2, 5), (3, 6)")
+        node.sql("DROP INDEX i; INSERT INTO t (id, k, _diff) VALUES (2, 5, 1), (3, 6, 1)")
         assert sorted(transaction.execute(query)) == [(1,), (3,)]
         assert resumed.through(latest(node)) == {(2,): 1}
         assert fresh.through(latest(node)) == {(1,): 1, (2,): 1}
