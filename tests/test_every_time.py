@@ -263,3 +263,15 @@ def test_a_cursor_fetches_a_subscription_without_waiting_for_more_than_a_complet
     for wrong in ["DELETE FROM t", "DECLARE d CURSOR FOR SELECT 1", ""]:
         with pytest.raises(psycopg.errors.SyntaxError), db.transaction():
             db.execute(f"DECLARE c CURSOR FOR {wrong}")
+
+
+def test_a_cursor_keeps_a_past_time_readable_for_others(cluster, db):
+    db.execute("CREATE TABLE t (id INT); INSERT INTO t VALUES (1)")
+    past = latest(cluster[0])
+    db.execute("DELETE FROM t")
+    with db.transaction():
+        # For longer than any history is kept without a hold, and than one cursor's lease.
+        for cursor in itertools.takewhile(lambda _: latest(cluster[1]) < past + 25_000, itertools.count()):
+            db.execute(f"DECLARE c{cursor} CURSOR FOR SELECT 1 FROM t AS OF {past}")
+            time.sleep(1)
+        assert cluster[1].sql(f"SELECT * FROM t AS OF {past}") == [(1,)]

@@ -4,6 +4,7 @@ import contextlib
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
 from harness import Producer, Subscriber
 from test_every_time import heard, latest
 
@@ -61,10 +62,11 @@ def test_snapshots_that_start_together_under_writes_are_each_of_their_own_time(c
         assert rows == dict.fromkeys(cluster[0].sql(f"{query} AS OF {at}"), 1)
 
 
-def test_a_subscriber_to_some_values_of_any_type_gets_the_rows_that_equal_them(cluster):
+@pytest.mark.parametrize("key", ["id", "n", "f", "s, i"])
+def test_a_subscriber_to_some_values_of_any_type_gets_the_rows_that_equal_them(cluster, key):
     node = cluster[0]
-    node.sql("""CREATE TABLE t (id INT, i SMALLINT, f FLOAT8, d DECIMAL(9, 2), n NUMERIC, s TEXT, b BOOL, at TIMESTAMPTZ)
-        WITH (key = 'id')""")
+    node.sql(f"""CREATE TABLE t (id INT, i SMALLINT, f FLOAT8, d DECIMAL(9, 2), n NUMERIC, s TEXT, b BOOL,
+        at TIMESTAMPTZ) WITH (key = '{key}')""")
     insert = """INSERT INTO t VALUES (1, 1, '-0', 1.5, 1.50, 'a', true, '2020-01-01 01:00+01'),
         (2, 2, 'NaN', 2, 2, '', false, '2020-01-02'), (3, NULL, NULL, NULL, NULL, NULL, NULL, NULL)"""
     ids_by_filter = {

@@ -323,28 +323,16 @@ impl Scan {
         self.keys.as_deref()
     }
 
-    /// Pairs of an arrangement's column and the one value, not NULL, that a row must have there to pass.
-    pub fn equalities(&self) -> &[(usize, ScalarValue)] {
-        &self.equalities
-    }
-
-    /// Some of the arrangement's columns, and every combination of values that a row can have there and pass.
+    /// Some of the arrangement's columns, and every combination of values that a row can have there and pass. They need
+    /// not be among [`Self::columns`].
     pub fn allowed_values(&self) -> Option<(Vec<usize>, Vec<ArrayRef>)> {
-        let filter = &self.request.filter;
-        let values_of = |columns: &[usize]| {
-            let values = keys(filter, columns)?;
-            let stored = columns.iter().zip(&values).map(|(&column, values)| {
-                let field = self.relation.schema.fields().get(column)?;
-                (field.data_type() == values.data_type()).then(|| self.layout.columns[column])
-            });
-            Some((stored.collect::<Option<_>>()?, values))
-        };
-        let find = || {
-            let limited = BTreeSet::from_iter(filter.conjuncts().iter().filter_map(|test| Some(allowed(test)?.0)));
-            let limited = Vec::from_iter(limited);
-            Ok([&self.layout.key[..], &limited].into_iter().chain(limited.chunks(1)).find_map(values_of))
-        };
-        Planning::Statement.run(find).ok()?
+        if let Some(keys) = &self.keys {
+            return Some(((0..keys.len()).collect(), keys.clone())).filter(|_| !keys.is_empty());
+        }
+        let limits = Planning::Statement.run(|| Ok(limits(&self.request.filter, &self.layout))).ok()?;
+        let limited = Vec::from_iter(BTreeSet::from_iter(limits.iter().map(|(column, _)| *column)));
+        let mut choices = [&limited[..]].into_iter().chain(limited.chunks(1));
+        choices.find_map(|columns| Some((columns.to_vec(), combinations(&limits, columns)?)))
     }
 
     /// The arrangement's columns that [`Self::apply`] needs, in ascending order. There may be none.
@@ -453,11 +441,21 @@ fn allowed(test: &Scalar, layout: &Layout) -> Option<(usize, Vec<ScalarValue>)> 
 
 /// Every combination of the values that `filter` allows in the columns of the key, if it limits all of them.
 fn keys(filter: &Scalar, layout: &Layout) -> Option<Vec<ArrayRef>> {
-    let key = &layout.key;
-    let limits = Vec::from_iter(filter.conjuncts().iter().filter_map(|conjunct| allowed(conjunct, layout)));
+    let position = |(index, column): (usize, &usize)| {
+        if layout.sort_keyed.contains(column) { index } else { layout.columns[*column] }
+    };
+    combinations(&limits(filter, layout), &Vec::from_iter(layout.key.iter().enumerate().map(position)))
+}
+
+/// What is [`allowed`] by each conjunct of `filter` that limits a column.
+fn limits(filter: &Scalar, layout: &Layout) -> Vec<(usize, Vec<ScalarValue>)> {
+    filter.conjuncts().iter().filter_map(|conjunct| allowed(conjunct, layout)).collect()
+}
+
+/// Every combination of the values that `limits` allow in some of an arrangement's `columns`, if they limit all of them.
+fn combinations(limits: &[(usize, Vec<ScalarValue>)], columns: &[usize]) -> Option<Vec<ArrayRef>> {
     let mut choices = Vec::new();
-    for (index, column) in key.iter().enumerate() {
-        let position = if layout.sort_keyed.contains(column) { index } else { layout.columns[*column] };
+    for &position in columns {
         let (_, values) =
             limits.iter().filter(|(limited, _)| *limited == position).min_by_key(|(_, values)| values.len())?;
         let mut seen = std::collections::HashSet::new();
@@ -467,7 +465,7 @@ fn keys(filter: &Scalar, layout: &Layout) -> Option<Vec<ArrayRef>> {
     let longest = |values: &Vec<&ScalarValue>| values.iter().map(|value| value_bytes(value)).max();
     let key_bytes: usize = choices.iter().filter_map(longest).sum();
     let count = count.filter(|&count| count == 1 || count.saturating_mul(key_bytes) <= MAX_KEYS_BYTES);
-    let (count, mut stride) = (count.filter(|&count| count <= MAX_KEYS && !key.is_empty())?, 1);
+    let (count, mut stride) = (count.filter(|&count| count <= MAX_KEYS && !columns.is_empty())?, 1);
     let column = |values: Vec<&ScalarValue>| {
         let column = ScalarValue::iter_to_array((0..count).map(|row| values[row / stride % values.len()].clone()));
         stride *= values.len();

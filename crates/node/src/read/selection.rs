@@ -58,7 +58,7 @@ impl<'a> Selection<'a> {
     fn add_slice(&mut self, updates: &Updates, columns: &[usize]) -> trace::Result<()> {
         let Ok(selected) = &mut self.rows else { return Ok(()) };
         let scan = &self.scan.scan;
-        let inputs = scan.columns().iter().filter_map(|wanted| column_of(updates, columns, *wanted)).collect();
+        let inputs = scan.columns().iter().map(|wanted| column_of(updates, columns, *wanted)).collect();
         let mut inputs = Updates::new(inputs, updates.times.clone(), updates.diffs.clone());
         let in_time = (0..updates.len()).map(|row| updates.times.get(row) <= self.through);
         if !in_time.clone().all(|is| is) {
@@ -86,9 +86,9 @@ impl<'a> Selection<'a> {
     }
 }
 
-/// The arrangement's column `wanted`, if it is among the `columns` that `updates` hold.
-fn column_of(updates: &Updates, columns: &[usize], wanted: usize) -> Option<ArrayRef> {
-    Some(updates.columns[columns.binary_search(&wanted).ok()?].clone())
+/// The arrangement's column `wanted`, which is among the `columns` that `updates` hold.
+fn column_of(updates: &Updates, columns: &[usize], wanted: usize) -> ArrayRef {
+    updates.columns[columns.binary_search(&wanted).expect("every column that is needed is read")].clone()
 }
 
 /// Adds what `read` gives to each of `selections`. `sieve` has all of them that have a number.
@@ -98,8 +98,8 @@ pub fn select_for_all(
     sieve: &Sieve,
     selections: &mut [Selection],
 ) -> Result<()> {
-    let columns = BTreeSet::from_iter(selections.iter().flat_map(|selection| selection.scan.scan.columns()).copied());
-    let columns = Vec::from_iter(columns);
+    let columns = selections.iter().flat_map(|selection| selection.scan.scan.columns()).chain(sieve.columns());
+    let columns = Vec::from_iter(BTreeSet::from_iter(columns.copied()));
     let read = read.project(columns.clone());
     let mut chunks =
         readers.iter().flat_map(|(reader, key_hashes)| reader.read(read.clone().within(key_hashes.clone())));

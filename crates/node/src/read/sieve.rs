@@ -67,12 +67,16 @@ impl Sieve {
         });
     }
 
-    /// Pairs of a scan and a row that it may want, in order. `values` gives the chunk's columns. Scans that need one which it
-    /// lacks get nothing.
-    pub fn sift(&self, values: impl Fn(usize) -> Option<ArrayRef>) -> trace::Result<Vec<(u64, u32)>> {
+    /// Those that [`Self::sift`] needs. They may repeat.
+    pub fn columns(&self) -> impl Iterator<Item = &usize> {
+        self.0.keys().flatten()
+    }
+
+    /// Pairs of a scan and a row that it may want, in order. `values` gives the chunk's columns.
+    pub fn sift(&self, values: impl Fn(usize) -> ArrayRef) -> trace::Result<Vec<(u64, u32)>> {
         let mut found = Vec::new();
         for (columns, wanted) in &self.0 {
-            let Some(values) = columns.iter().copied().map(&values).collect::<Option<Vec<_>>>() else { continue };
+            let values = Vec::from_iter(columns.iter().copied().map(&values));
             for (row, hash) in (0..).zip(hashes(&values)?) {
                 found.extend(wanted.scans_of(hash).map(|scan| (scan, row)));
             }
@@ -124,7 +128,7 @@ mod tests {
     fn rows(values: ArrayRef, column: ArrayRef) -> Vec<u32> {
         let mut sieve = Sieve::default();
         sieve.extend([(0, Needles::new(vec![0], &[values]).unwrap())]);
-        sieve.sift(|_| Some(column.clone())).unwrap().into_iter().map(|(_, row)| row).collect()
+        sieve.sift(|_| column.clone()).unwrap().into_iter().map(|(_, row)| row).collect()
     }
 
     #[test]
@@ -156,6 +160,6 @@ mod tests {
         let pairs = (200..900).flat_map(|scan| (0..3000).map(move |row| (scan, row)));
         let expected =
             Vec::from_iter(pairs.filter(|&(scan, row)| values_of(scan).contains(&value_at(column_of(scan), row))));
-        assert_eq!(sieve.sift(|wanted| Some(Arc::new(column(wanted)))).unwrap(), expected);
+        assert_eq!(sieve.sift(|wanted| Arc::new(column(wanted))).unwrap(), expected);
     }
 }

@@ -62,7 +62,7 @@ fn a_subscription_is_one_scan_that_tells_its_equalities_and_whether_rows_can_mer
     let engine = Engine::new(&format!("{TABLE} CREATE MATERIALIZED VIEW sums AS SELECT a, sum(v) FROM t GROUP BY a"));
     let scan = |text| engine.prepare(text).and_then(|prepared| prepared.subscription(&[])).map(Arc::new);
     let filtered = scan("SUBSCRIBE (SELECT v, price, b FROM t WHERE a = 2 AND v > 0)").unwrap();
-    assert_eq!(filtered.equalities(), [(1, ScalarValue::Int32(Some(2)))]);
+    assert_eq!(filtered.allowed_values(), Some((vec![1], vec![ScalarValue::Int32(Some(2)).to_array().unwrap()])));
     assert!(filtered.keeps_rows_distinct());
     assert!(!scan("SUBSCRIBE (SELECT v + 1, a, b, price FROM t)").unwrap().keeps_rows_distinct());
     assert!(!scan("SUBSCRIBE sums").unwrap().keeps_rows_distinct(), "its count can change while its sum does not");
