@@ -211,9 +211,9 @@ def test_whatever_is_stored_reads_back_from_its_text_and_the_rest_is_refused(clu
     low, high, nanos = -(2**31), 2**31 - 1, 2**63 // 1000 * 1000
     intervals = [(low, high, -nanos), (high, low, nanos), (-1, 3, 0), (0, -1, 1000), (-13, 0, -1000)]
     cases = [
-        ("DATE", pa.date32(), [high, low + 10_958, -719_163, -719_162], low),
-        ("TIMESTAMP", pa.timestamp("us"), [2**63 - 1, -(2**63) + 10**15, -1], -(2**63)),
-        ("TIMESTAMPTZ", pa.timestamp("us", "UTC"), [2**63 - 1, -(2**63) + 10**15, -1], -(2**63)),
+        ("DATE", pa.date32(), [high, high - 1, low, low + 10_958, -719_163, -719_162], low + 1),
+        ("TIMESTAMP", pa.timestamp("us"), [2**63 - 1, 2**63 - 2, -(2**63), -(2**63) + 10**15, -1], 1 - 2**63),
+        ("TIMESTAMPTZ", pa.timestamp("us", "UTC"), [2**63 - 1, 2**63 - 2, -(2**63), -(2**63) + 10**15, -1], 1 - 2**63),
         ("INTERVAL", pa.month_day_nano_interval(), intervals, (0, 0, 1)),
     ]
     for type, arrow_type, stored, refused in cases:

@@ -18,7 +18,7 @@ from harness import eventually
 from psycopg import OperationalError, pq
 
 PATIENCE_SECONDS = 60
-NUMERIC, DOUBLE, TEXT, VARCHAR, INTERVAL = 1700, 701, 25, 1043, 1186
+NUMERIC, REAL, DOUBLE, TEXT, VARCHAR, INTERVAL = 1700, 700, 701, 25, 1043, 1186
 
 
 class Lost(Exception):
@@ -49,7 +49,7 @@ def _text(value, type):
         return f"{_seconds(text):.6f} seconds"
     if type == NUMERIC and "." in text:
         return text.rstrip("0").rstrip(".")
-    return repr(float(text) + 0).removesuffix(".0") if type == DOUBLE else text or "(empty)"
+    return repr(float(text) + 0).removesuffix(".0") if type in (REAL, DOUBLE) else text or "(empty)"
 
 
 class Connection:

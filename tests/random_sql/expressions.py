@@ -11,6 +11,7 @@ from typing import Any
 from .operations import FEW, OPERATIONS, MayFail, checked, narrower, one_of
 from .syntax import NOTHING, Node, clause, optional
 from .values import BIG, BOOL, DECIMAL, DOUBLE, DURATION, INEXACT, INT, INTEGERS, NUMBERS, TEXT, TIMESTAMP, TYPES, family, literal
+from .values import BYTES, EXACT, UUID
 
 MOST_ROWS = 10**6
 
@@ -92,7 +93,9 @@ class Draw:
     def _aggregate(self, value, over):
         type = value.sort
         names = ["count", "count(*)"] + (["bool_and", "bool_or", "every"] if type == BOOL else ["min", "max"])
-        names += ["sum"] * (type == DURATION)
+        # PostgreSQL 15 has no extremes of these.
+        names = names[:2] if type in (UUID, BYTES) else names
+        names += ["sum"] * (type in (DURATION, EXACT))
         if type in NUMBERS:
             names += ["sum", "sum", "sum", "avg", self.pick(["var_pop", "var_samp", "variance"])]
             names += [self.pick(["stddev_pop", "stddev_samp", "stddev"])]
@@ -108,7 +111,7 @@ class Draw:
         text, parts = name + "({1}{0}){2}{3}", (value, distinct, only, over)
         if name == "count":
             return Node(BIG, text, parts, size=MOST_ROWS)
-        if type == DURATION or (name not in ("sum", "avg") and name[:3] not in ("var", "std")):
+        if type in (DURATION, EXACT) or (name not in ("sum", "avg") and name[:3] not in ("var", "std")):
             return one_of(type, text, parts, [value])
 
         # PostgreSQL's sum of doubles depends on their order, unless it is exact.

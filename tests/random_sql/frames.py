@@ -1,15 +1,16 @@
 """Queries with the frames of windows, which only a one-off query may have."""
 
 from .syntax import Node, clause
-from .values import DECIMAL, DOUBLE, DURATION, INTEGERS, TIMES
+from .values import BYTES, DECIMAL, DOUBLE, DURATION, EXACT, INTEGERS, REAL, TIME, TIMES, UUID
 
 COUNTS = ["0", "1", "2", "3", "1 + 1", "32767", "2147483647", "4611686018427387904"]
 DISTANCES = {
     **dict.fromkeys(INTEGERS, [*COUNTS[:-1], "9223372036854775807"]),
     DECIMAL: [*COUNTS, "0.5", "0.001", "1.05", "9" * 38],
     DOUBLE: ["0", "1", "0.5", "2.5", "1e308"],
+    REAL: ["0", "1", "0.5", "0.1", "1e38"],
     **dict.fromkeys(
-        [*TIMES, DURATION],
+        [*TIMES, TIME, DURATION],
         ["'0'", "INTERVAL '12 hours'", "'1 day'", "'30 hours'", "'1 day -1 second'", "'60 days'"],
     ),
 }
@@ -29,7 +30,7 @@ def query(chance, table):
         bounds[at].replace("@", chance.choice(offsets or [""])) for at in sorted(chance.sample(range(len(bounds)), 2))
     )
     calls = ["count(*)", "count(@)", "first_value(@)", "last_value(@)", "nth_value(@, 2)"]
-    calls += ["min(@)", "max(@)"] * (type != "boolean") + ["sum(@)"] * (type in [*INTEGERS, DURATION])
+    calls += ["min(@)", "max(@)"] * (type not in ("boolean", UUID, BYTES)) + ["sum(@)"] * (type in [*INTEGERS, DURATION, EXACT])
     partition = chance.choice(["", "", "PARTITION BY i "])
     window = f"{partition}ORDER BY @{chance.choice(DIRECTIONS)} {units} BETWEEN {start} AND {end}"
     text = f"SELECT @, {chance.choice(calls)} OVER ({window}) AS c FROM {{0}} ".replace("@", key.name)

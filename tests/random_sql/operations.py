@@ -11,7 +11,7 @@ from . import spellings
 from .syntax import Node, clause
 from .values import (
     BIG, BOOL, DATE, DECIMAL, DOUBLE, DURATION, INEXACT, INT, INTEGERS, LARGEST, NUMBERS, SMALL, TEXT, TIMES, TIMESTAMP,
-    TIMESTAMPTZ, TYPES, array, domain, family, literal, quoted,
+    TIMESTAMPTZ, TYPES, BYTES, ENDLESS, EXACT, REAL, TIME, UUID, array, domain, family, literal, quoted,
 )  # fmt: skip
 
 OPERATIONS = collections.defaultdict(list)
@@ -176,6 +176,32 @@ simple(
     ("{0}::{1}::text", lambda chance: quoted(spellings.moment(chance)), TIMES),
     ("{0}::float8::text", spellings.number),
 )
+
+
+# The same goes for a numeric's scale, on which the digits of a quotient depend.
+simple(EXACT, ("({0} {2} {1})", EXACT, EXACT, list("+-*")), ("({0} {2} {1})", EXACT, DECIMAL, list("+-*")), weight=2)
+simple(EXACT, ("{1}({0})", EXACT, ["abs", "sign", "floor", "ceil", "round", "trim_scale"]), ("{0}::numeric", BIG))
+simple(EXACT, ("{2}({0}, {1})", EXACT, FEW, ["round", "trunc"]), ("{2}({0}, nullif({1}, 0))", EXACT, EXACT, ["mod", "div"]))
+simple(EXACT, ("(trim_scale({0}) / nullif(trim_scale({1}), 0))", EXACT, EXACT), ("sqrt(abs(trim_scale({0})))", EXACT))
+simple(REAL, ("(-{0})", REAL), ("abs({0})", REAL), ("({0} {2} {1}::real)", REAL, FEW, list("+-")))
+simple(REAL, ("{0}::real", BIG), ("{0}::real", DECIMAL), ("({0}::real / 3::real)", INT))
+simple(UUID, ("md5({0})::uuid", TEXT), ("{0}::text::uuid", UUID))
+simple(BYTES, ("({0} || {1})", BYTES, BYTES), ("sha256({0})", BYTES), ("convert_to({0}, 'UTF8')", TEXT))
+simple(BYTES, ("decode(encode({0}, {1}), {1})", BYTES, ["'hex'", "'base64'", "'escape'"]))
+simple(TIME, ("({0} {2} {1})", TIME, INTERVAL, list("+-")), ("{0}::time", TIMESTAMP), ("{0}::time(0)", TIME))
+simple(TIMESTAMP, ("({0} + {1})", DATE, TIME))
+simple(DURATION, ("({0} - {1})", TIME, TIME))
+simple(INT, ("length({0})", BYTES), ("extract({1} FROM {0})::integer", TIME, ["hour", "minute", "second"]), size=20_000)
+simple(TEXT, ("encode({0}, {1})", BYTES, ["'hex'", "'base64'", "'escape'"]), ("trim_scale({0})::text", EXACT))
+for _type, _other in [(EXACT, INT), (EXACT, DECIMAL), (EXACT, DOUBLE), (REAL, BIG), (REAL, DECIMAL), (REAL, DOUBLE)]:
+    simple(BOOL, ("({0} {2} {1})", _type, _other, COMPARISONS))
+for _type in ENDLESS:
+    simple(_type, ("({0} {2} {1})", _type, INTERVAL, list("+-")), ("date_trunc({1}, {0})", _type, UNIT))
+    simple(_type, (f"({{0}}::date - {{1}})::{_type}", _type, FEW), (f"({{0}} AT TIME ZONE {{1}})::{_type}", _type, ZONE))
+    simple(_type, (f"{{0}}::{_type}", TIMESTAMP))
+    simple(BOOL, ("isfinite({0})", _type), ("({0} {1} now() - {2})", _type, COMPARISONS[:7], INTERVAL))
+    simple(TEXT, ("to_char({0}, 'YYYY-MM-DD')", _type))
+    simple(TIME, ("{0}::time", _type))
 
 
 @gives(BOOL, weight=24)
@@ -348,11 +374,13 @@ def convert(draw, type):
 @gives(TEXT, weight=3)
 def printed(draw, _):
     value = draw.any()
-    if value.sort == DURATION or (value.sort == DECIMAL and value.padded):
+    if value.sort in (DURATION, EXACT) or (value.sort == DECIMAL and value.padded):
         raise MayFail(None)
     if value.sort == DOUBLE:
         # Which of 0 and -0 stands for both is anyone's choice.
         value = Node(DOUBLE, "({0} + 0)", (value,))
+    if value.sort == REAL:
+        value = Node(REAL, "({0} + 0::real)", (value,))
     return Node(TEXT, draw.pick(["{0}::text", "concat({0}, '/')", "('<'::text || {0})"]), (value,))
 
 

@@ -4,7 +4,7 @@ import collections
 import contextlib
 
 from .engines import Connection
-from .values import DURATION, quoted
+from .values import DURATION, EXACT, quoted
 
 MOST_ROWS = 12_000
 
@@ -37,8 +37,8 @@ def answers(address, scenario):
 def _apply(db, table, row, count, owed):
     values = {c.name: f"{quoted(value)}::{c.domain.declared}" for c, value in zip(table.columns, row)}
     insert = f"INSERT INTO {table.name} VALUES ({', '.join(values.values())})"
-    # A retraction names an interval exactly, and not just one that is as long.
-    exactly = {c.name: "::text" * (c.domain.type == DURATION) for c in table.columns}
+    # A retraction names an interval or a numeric exactly, and not just one that is equal.
+    exactly = {c.name: "::text" * (c.domain.type in (DURATION, EXACT) and not table.is_upsert) for c in table.columns}
     same = " AND ".join(
         f"{name}{exactly[name]} IS NOT DISTINCT FROM {values[name]}{exactly[name]}"
         for name in (table.key if table.is_upsert else values)

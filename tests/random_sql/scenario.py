@@ -12,16 +12,22 @@ from .syntax import Node, clause
 from .values import (
     BIG,
     BOOL,
+    BYTES,
     DATE,
     DECIMAL,
     DOUBLE,
     DURATION,
+    ENDLESS,
+    EXACT,
     INT,
     NUMBERS,
+    REAL,
     SMALL,
     TEXT,
+    TIME,
     TIMESTAMP,
     TIMESTAMPTZ,
+    UUID,
     Domain,
     domain,
     quoted,
@@ -30,6 +36,7 @@ from .values import (
 # Tables share names of columns, for USING.
 COLUMNS = {"i": INT, "j": INT, "s": SMALL, "b": BIG, "d": DECIMAL, "e": DECIMAL, "f": DOUBLE, "x": TEXT, "y": TEXT}
 COLUMNS |= {"ok": BOOL, "dt": DATE, "ts": TIMESTAMP, "tz": TIMESTAMPTZ, "iv": DURATION}
+COLUMNS |= {"m": EXACT, "r": REAL, "u": UUID, "bs": BYTES, "tm": TIME, "ts3": ENDLESS[0], "tz0": ENDLESS[1]}
 STEPS = 7
 # Enough for several chunks.
 LARGE_ROWS = 10_000

@@ -9,14 +9,19 @@ from .syntax import Node
 BOOL, SMALL, INT, BIG, DECIMAL, DOUBLE = "boolean", "smallint", "integer", "bigint", "numeric", "double precision"
 TEXT, DATE, TIMESTAMP, TIMESTAMPTZ = "text", "date", "timestamp", "timestamptz"
 DURATION = "interval"
+# These meet other types only in operations of their own. The first has a scale for each value, and the last two may be infinite.
+EXACT, REAL, UUID, BYTES, TIME = "decimal", "real", "uuid", "bytea", "time"
+ENDLESS = ["timestamp(3)", "timestamptz(0)"]
 INTEGERS = [SMALL, INT, BIG]
 NUMBERS = [*INTEGERS, DECIMAL, DOUBLE]
 TIMES = [DATE, TIMESTAMP, TIMESTAMPTZ]
-TYPES = [BOOL, *NUMBERS, TEXT, *TIMES, DURATION]
+TYPES = [BOOL, *NUMBERS, TEXT, *TIMES, DURATION, EXACT, REAL, UUID, BYTES, TIME, *ENDLESS]
 # PostgreSQL's numbers for each type, and for an array of it.
 OIDS = {BOOL: (16, 1000), SMALL: (21, 1005), INT: (23, 1007), BIG: (20, 1016), DECIMAL: (1700, 1231)}
 OIDS |= {DOUBLE: (701, 1022), TEXT: (25, 1009), DATE: (1082, 1182), TIMESTAMP: (1114, 1115)}
 OIDS |= {TIMESTAMPTZ: (1184, 1185), DURATION: (1186, 1187)}
+OIDS |= {EXACT: OIDS[DECIMAL], REAL: (700, 1021), UUID: (2950, 2951), BYTES: (17, 1001), TIME: (1083, 1183)}
+OIDS |= dict(zip(ENDLESS, [OIDS[TIMESTAMP], OIDS[TIMESTAMPTZ]]))
 LARGEST = {SMALL: 2**15 - 1, INT: 2**31 - 1, BIG: 2**63 - 1, DOUBLE: 1e300}
 # The scale of a double that is not a short binary fraction, so that PostgreSQL's sum of it depends on the order.
 INEXACT = 99
@@ -42,6 +47,22 @@ ODD_DAYS = [
 DURATIONS = ["1 day", "24 hours", "1 mon", "30 days", "0", "1 day -24 hours", "90 minutes"]
 ODD_DURATIONS = ["-1 mons +3 days", "1 year", "360 days", "0.000001 seconds", "-00:00:00.5", "1000 years", "720 hours"]
 HOURS = ["00:00:00", "00:00:00", "12:30:00", "23:59:59.999999", "00:00:00.000001", "07:14:59.5"]
+MOMENTS = ["infinity", "-infinity", "2024-01-31", "2024-02-29 23:59:59.9995", "2024-03-10 07:00:00.25"]
+# The ordinary values of each of these types, and the odd ones.
+LISTED = {
+    EXACT: (
+        ["0", "0.00", "1", "1.0", "1.000", "-1.0", "0.5", "2", "10"],
+        ["1e-30", "1.000000000000000001", "9" * 80, "-0." + "9" * 80, "-1e45", "9.99", "100.50"],
+    ),
+    REAL: (DOUBLES, ["NaN", "Infinity", "-Infinity", "3.4028235e38", "1e-45", "0.1", "16777216", "1234567", "1e-5"]),
+    UUID: (
+        [f"{digit * 8}-0000-4000-8000-00000000000{last}" for digit in "08f" for last in "01"],
+        ["0" * 32, "F" * 32, "{" + "7f" * 16 + "}", "-".join(["a0ee"] * 8)],
+    ),
+    BYTES: (["", "a", "ab", "\\x00", "\\x6100", "\\xff"], ["\\\\", "é", "\\001\\377", "\\x" + "80" * 17, "z" * 57, "\\xDE AD"]),
+    TIME: (["00:00", "12:30", "07:14:59.5", "1:02 pm"], ["24:00", "23:59:59.999999", "00:00:00.000001", "040506"]),
+    **dict.fromkeys(ENDLESS, (MOMENTS, ["0002-01-01", "1999-12-31 23:59:58.5", "1969-12-31 12:00:00.0005", "9999-12-31"])),
+}
 
 
 def family(type):
@@ -95,6 +116,8 @@ def domain(chance, type, extreme):
         return Domain(type, chance.choice(["text", "text", "varchar", "varchar(80)"]), some(WORDS, ODD_WORDS))
     if type == DURATION:
         return Domain(type, type, some(DURATIONS, ODD_DURATIONS))
+    if type in LISTED:
+        return Domain(type, type, some(*LISTED[type]))
     days = some(DAYS, ODD_DAYS)
     if type == DATE:
         return Domain(type, type, days)
@@ -115,7 +138,7 @@ def literal(chance, type):
     if type == TEXT:
         return source.node(quoted(value)).but(parameter=bare)
     form = chance.choice(["{0}::{1}", "CAST({0} AS {1})"] + ["{1} {0}"] * (type in TIMES))
-    parameter = OIDS[type][0], value, f"@::{source.declared}" if type == DECIMAL else "@"
+    parameter = OIDS[type][0], value, f"@::{source.declared}" if type in (DECIMAL, REAL, *ENDLESS) else "@"
     return source.node(form.format(quoted(value), source.declared), [value]).but(parameter=parameter)
 
 
@@ -128,4 +151,5 @@ def array(chance, type):
         return Node("clause", f"NULL::{type}[]", parameter=(OIDS[type][1], None, "@"))
     escaped = (item.replace("\\", "\\\\") if item else item for item in items)
     text = "{" + ",".join("NULL" if item is None else f'"{item}"' for item in escaped) + "}"
-    return Node("clause", f"ARRAY[{', '.join(map(quoted, items))}]::{type}[]", parameter=(OIDS[type][1], text, "@"))
+    sent = f"@::{type}[]" if type in ENDLESS else "@"
+    return Node("clause", f"ARRAY[{', '.join(map(quoted, items))}]::{type}[]", parameter=(OIDS[type][1], text, sent))

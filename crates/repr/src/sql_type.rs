@@ -16,6 +16,10 @@ const TYPE_KEY: &str = "sql_type";
 /// The types that need that key.
 const NAMED_IN_FIELDS: [SqlType; 3] = [SqlType::Numeric, SqlType::Varchar, SqlType::Char];
 
+const EXTENSION_KEY: &str = "ARROW:extension:name";
+/// The name that Arrow's metadata gives to a column of UUIDs.
+pub const UUID_EXTENSION: &str = "arrow.uuid";
+
 /// A narrower integer is less than a wider one.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum SqlType {
@@ -25,6 +29,7 @@ pub enum SqlType {
     Int16,
     Int32,
     Int64,
+    Float32,
     Float64,
     /// An exact number with a precision of up to 38 digits, and a scale.
     Decimal(u8, i8),
@@ -37,7 +42,10 @@ pub enum SqlType {
     /// Text that never ends in a blank.
     Char,
     Bytea,
+    Uuid,
     Date,
+    /// Microseconds since midnight, up to a whole day.
+    Time,
     /// In microseconds.
     Timestamp(TimeZone),
     Interval,
@@ -62,12 +70,15 @@ impl SqlType {
             Self::Int16 => DataType::Int16,
             Self::Int32 => DataType::Int32,
             Self::Int64 => DataType::Int64,
+            Self::Float32 => DataType::Float32,
             Self::Float64 => DataType::Float64,
             Self::Decimal(precision, scale) => DataType::Decimal128(*precision, *scale),
             Self::WideDecimal(precision, scale) => DataType::Decimal256(*precision, *scale),
             Self::Numeric | Self::Text | Self::Varchar | Self::Char => DataType::Utf8,
             Self::Bytea => DataType::Binary,
+            Self::Uuid => DataType::FixedSizeBinary(16),
             Self::Date => DataType::Date32,
+            Self::Time => DataType::Time64(TimeUnit::Microsecond),
             Self::Timestamp(TimeZone::Without) => DataType::Timestamp(TimeUnit::Microsecond, None),
             Self::Timestamp(TimeZone::With) => DataType::Timestamp(TimeUnit::Microsecond, Some("UTC".into())),
             Self::Interval => DataType::Interval(IntervalUnit::MonthDayNano),
@@ -90,16 +101,19 @@ impl SqlType {
             DataType::Int8 | DataType::UInt8 | DataType::Int16 => Self::Int16,
             DataType::UInt16 | DataType::Int32 => Self::Int32,
             DataType::UInt32 | DataType::UInt64 | DataType::Int64 => Self::Int64,
-            DataType::Float16 | DataType::Float32 | DataType::Float64 => Self::Float64,
+            DataType::Float16 | DataType::Float32 => Self::Float32,
+            DataType::Float64 => Self::Float64,
             DataType::Decimal32(precision, scale)
             | DataType::Decimal64(precision, scale)
             | DataType::Decimal128(precision, scale) => Self::Decimal(*precision, *scale),
             DataType::Decimal256(precision, scale) => Self::WideDecimal(*precision, *scale),
             DataType::Utf8 | DataType::LargeUtf8 | DataType::Utf8View => Self::Text,
+            DataType::FixedSizeBinary(16) => Self::Uuid,
             DataType::Binary | DataType::LargeBinary | DataType::BinaryView | DataType::FixedSizeBinary(_) => {
                 Self::Bytea
             }
             DataType::Date32 | DataType::Date64 => Self::Date,
+            DataType::Time32(_) | DataType::Time64(_) => Self::Time,
             DataType::Timestamp(_, None) => Self::Timestamp(TimeZone::Without),
             DataType::Timestamp(_, Some(_)) => Self::Timestamp(TimeZone::With),
             DataType::Interval(_) | DataType::Duration(_) => Self::Interval,
@@ -113,6 +127,9 @@ impl SqlType {
     /// A field of this type that may be NULL.
     pub fn field(&self, name: impl Into<String>) -> Field {
         let field = Field::new(name, self.arrow(), true);
+        if *self == Self::Uuid {
+            return field.with_metadata([(EXTENSION_KEY.to_owned(), UUID_EXTENSION.to_owned())].into());
+        }
         let scalar = self.item().unwrap_or(self);
         if NAMED_IN_FIELDS.contains(scalar) {
             return field.with_metadata([(TYPE_KEY.to_owned(), scalar.to_string())].into());
@@ -152,7 +169,7 @@ impl SqlType {
     }
 
     pub fn is_floating(&self) -> bool {
-        matches!(self, Self::Float64)
+        matches!(self, Self::Float32 | Self::Float64)
     }
 
     /// Whether it is exact, and may have a fraction.
@@ -170,7 +187,7 @@ impl SqlType {
     }
 
     pub fn is_temporal(&self) -> bool {
-        matches!(self, Self::Date | Self::Timestamp(_) | Self::Interval)
+        matches!(self, Self::Date | Self::Time | Self::Timestamp(_) | Self::Interval)
     }
 }
 
@@ -183,6 +200,7 @@ impl fmt::Display for SqlType {
             Self::Int16 => "SMALLINT",
             Self::Int32 => "INTEGER",
             Self::Int64 => "BIGINT",
+            Self::Float32 => "REAL",
             Self::Float64 => "DOUBLE PRECISION",
             Self::Decimal(precision, scale) | Self::WideDecimal(precision, scale) => {
                 return write!(f, "DECIMAL({precision}, {scale})");
@@ -192,7 +210,9 @@ impl fmt::Display for SqlType {
             Self::Varchar => "VARCHAR",
             Self::Char => "CHAR",
             Self::Bytea => "BYTEA",
+            Self::Uuid => "UUID",
             Self::Date => "DATE",
+            Self::Time => "TIME",
             Self::Timestamp(TimeZone::Without) => "TIMESTAMP",
             Self::Timestamp(TimeZone::With) => "TIMESTAMPTZ",
             Self::Interval => "INTERVAL",

@@ -1,11 +1,10 @@
 //! PostgreSQL's type for each of ours, and the reverse.
 
-use arrow::datatypes::{DataType, TimeUnit};
 use postgres_types::Type;
 use repr::{SqlType, TimeZone};
 
 /// Each Postgres type that is sent, the type of an array of it, and its size in bytes if that is fixed.
-const TYPES: [(Type, Type, i16); 14] = [
+const TYPES: [(Type, Type, i16); 15] = [
     (Type::BOOL, Type::BOOL_ARRAY, 1),
     (Type::INT2, Type::INT2_ARRAY, 2),
     (Type::INT4, Type::INT4_ARRAY, 4),
@@ -15,6 +14,7 @@ const TYPES: [(Type, Type, i16); 14] = [
     (Type::NUMERIC, Type::NUMERIC_ARRAY, -1),
     (Type::TEXT, Type::TEXT_ARRAY, -1),
     (Type::BYTEA, Type::BYTEA_ARRAY, -1),
+    (Type::UUID, Type::UUID_ARRAY, 16),
     (Type::DATE, Type::DATE_ARRAY, 4),
     (Type::TIME, Type::TIME_ARRAY, 8),
     (Type::TIMESTAMP, Type::TIMESTAMP_ARRAY, 8),
@@ -43,8 +43,9 @@ pub fn postgres_type(data_type: &SqlType) -> Type {
             let item = postgres_type(&item.or_plain_text());
             TYPES.into_iter().find(|(scalar, ..)| *scalar == item).map_or(Type::TEXT, |(_, array, _)| array)
         }
-        SqlType::Foreign(DataType::Float16 | DataType::Float32) => Type::FLOAT4,
-        SqlType::Foreign(DataType::Time32(_) | DataType::Time64(_)) => Type::TIME,
+        SqlType::Float32 => Type::FLOAT4,
+        SqlType::Time => Type::TIME,
+        SqlType::Uuid => Type::UUID,
         SqlType::Foreign(arrow) => match SqlType::holding(arrow) {
             SqlType::Foreign(_) => Type::TEXT,
             ours => postgres_type(&ours),
@@ -71,7 +72,7 @@ pub fn sql_type(postgres: &Type) -> Option<SqlType> {
         Type::INT2 => SqlType::Int16,
         Type::INT4 => SqlType::Int32,
         Type::INT8 | Type::OID => SqlType::Int64,
-        Type::FLOAT4 => SqlType::Foreign(DataType::Float32),
+        Type::FLOAT4 => SqlType::Float32,
         Type::FLOAT8 => SqlType::Float64,
         Type::NUMERIC => SqlType::Numeric,
         Type::TEXT | Type::NAME | Type::CHAR => SqlType::Text,
@@ -79,7 +80,8 @@ pub fn sql_type(postgres: &Type) -> Option<SqlType> {
         Type::BPCHAR => SqlType::Char,
         Type::BYTEA => SqlType::Bytea,
         Type::DATE => SqlType::Date,
-        Type::TIME => SqlType::Foreign(DataType::Time64(TimeUnit::Microsecond)),
+        Type::TIME => SqlType::Time,
+        Type::UUID => SqlType::Uuid,
         Type::TIMESTAMP => SqlType::Timestamp(TimeZone::Without),
         Type::TIMESTAMPTZ => SqlType::Timestamp(TimeZone::With),
         Type::INTERVAL => SqlType::Interval,

@@ -8,17 +8,17 @@ mod size;
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, Int64Array, RecordBatch, new_null_array};
+use arrow::array::{Array, ArrayRef, AsArray, Int64Array, RecordBatch, RecordBatchOptions, new_null_array};
 use arrow::compute::cast_with_options;
 use arrow::compute::kernels::cmp::distinct;
 use arrow::compute::kernels::zip::zip;
 use arrow::datatypes::{
     DataType, Decimal128Type, DurationNanosecondType, Field, Int64Type, IntervalMonthDayNanoType, IntervalUnit, Schema,
-    SchemaRef, TimeUnit, TimestampNanosecondType,
+    SchemaRef, Time64NanosecondType, TimeUnit, TimestampNanosecondType,
 };
 use arrow::util::display::array_value_to_string;
 use datafusion::common::ScalarValue;
-pub use exact::{IS_AMBIGUOUS, Rounding, UUID_EXTENSION, WOULD_ROUND};
+pub use exact::{IS_AMBIGUOUS, Rounding, WOULD_ROUND};
 use repr::{SqlType, Time};
 pub use row_size::MAX_ROW_BYTES;
 pub use size::spelled_out_bytes;
@@ -191,7 +191,12 @@ impl Relation {
         let field = self.schema.field(position);
         let repeated = |default: &Scalar| Ok(Evaluator::constant(default)?.to_array_of_size(rows)?);
         match (&rule.default, conversion) {
-            (Some(default), _) if !default.uses_now() => repeated(default),
+            (Some(default), _) if default.is_volatile() && conversion != Conversion::Lossless => {
+                let options = RecordBatchOptions::new().with_row_count(Some(rows));
+                let rows = RecordBatch::try_new_with_options(Arc::new(Schema::empty()), Vec::new(), &options)?;
+                Evaluator::new(default, rows.schema_ref())?.evaluate(&rows)
+            }
+            (Some(default), _) if !default.uses_now() && !default.is_volatile() => repeated(default),
             (Some(default), Conversion::AsInsert { now: Some(now) } | Conversion::Exact { now: Some(now), .. }) => {
                 repeated(&default.at_time(&build::instant(now)))
             }
@@ -216,7 +221,7 @@ impl Relation {
         let from = SqlType::holding(array.data_type());
         let to = &SqlType::of_field(field).or_plain_text();
         let is_convertible = match conversion {
-            Conversion::Lossless => types::common(&from, to).is_some() || from.arrow() == to.arrow(),
+            Conversion::Lossless => types::common(&from, to).is_some() || is_other_form(array.data_type(), to),
             Conversion::AsInsert { .. } => from.is_text() || types::assignable(&from, to),
             Conversion::Exact { .. } => exact::is_convertible(source, array, to),
         };
@@ -289,6 +294,9 @@ pub fn require_whole_microseconds(array: &ArrayRef) -> Result<()> {
         DataType::Timestamp(TimeUnit::Nanosecond, _) => {
             ("a timestamp", plain()?.as_primitive::<TimestampNanosecondType>().iter().flatten().any(is_finer))
         }
+        DataType::Time64(TimeUnit::Nanosecond) => {
+            ("a time", plain()?.as_primitive::<Time64NanosecondType>().iter().flatten().any(is_finer))
+        }
         DataType::Duration(TimeUnit::Nanosecond) => {
             ("an interval", plain()?.as_primitive::<DurationNanosecondType>().iter().flatten().any(is_finer))
         }
@@ -305,6 +313,14 @@ pub fn require_whole_microseconds(array: &ArrayRef) -> Result<()> {
     Ok(())
 }
 
+/// Whether Arrow's programs commonly hold values of `to` in a type that would otherwise stand for another.
+fn is_other_form(from: &DataType, to: &SqlType) -> bool {
+    matches!(
+        (SqlType::holding(from), to),
+        (SqlType::Text, SqlType::Numeric | SqlType::Uuid) | (SqlType::Uuid, SqlType::Bytea)
+    )
+}
+
 /// Converts, and makes sure of it by converting back.
 fn losslessly(array: &ArrayRef, to: &SqlType) -> Result<ArrayRef> {
     let array = match array.data_type() {
@@ -317,7 +333,7 @@ fn losslessly(array: &ArrayRef, to: &SqlType) -> Result<ArrayRef> {
     if let SqlType::Decimal(precision, _) = to {
         converted.as_primitive::<Decimal128Type>().validate_decimal_precision(*precision)?;
     }
-    let floats = array.data_type().is_floating() && to.is_floating();
+    let floats = array.data_type().is_floating() && *to == SqlType::Float64;
     let sure = floats
         || SqlType::holding(array.data_type()).is_text()
         || *from == SqlType::Unknown

@@ -12,6 +12,7 @@ pub mod decimal;
 mod draw;
 mod function;
 mod grow;
+mod infinite;
 pub mod interval;
 mod limit;
 mod math;
@@ -24,6 +25,7 @@ mod spread;
 mod storable;
 mod template;
 mod text;
+pub mod uuid;
 mod zoned;
 
 use std::sync::Arc;
@@ -135,12 +137,19 @@ pub enum Kernel {
     PackNumeric,
     /// A value with no more digits than its declaration allows.
     Round(Precision),
+    /// Of a date or a timestamp.
+    IsInfinite,
+    /// Of three results of `random()`.
+    RandomUuid,
 }
 
 impl Kernel {
     /// Whether it may give NULL although no argument is.
     pub fn makes_nulls(self) -> bool {
-        matches!(self, Self::Spread(Spread::Variance { .. }) | Self::Captured { .. } | Self::Crossing(_, 1..))
+        matches!(
+            self,
+            Self::Print | Self::Spread(Spread::Variance { .. }) | Self::Captured { .. } | Self::Crossing(_, 1..)
+        )
     }
 
     /// Whether its first argument is a pattern. That may be given once for all rows.
@@ -186,17 +195,19 @@ impl Kernel {
             (Self::Replace { all }, [pattern, replacement, text]) => {
                 pattern::replace([pattern, replacement, text], all, room)
             }
-            (Self::Truncate(period), [value]) => period.starts(value),
+            (Self::Truncate(period), [value]) => infinite::kept(value, |value| period.starts(value)),
             (Self::Age, [end, start]) => calendar::ages(end, start),
-            (Self::AtZone, [zone, value]) => calendar::at_zones(zone, value, result),
+            (Self::AtZone, [zone, value]) => {
+                infinite::kept_beside(value, zone, |value| calendar::at_zones(zone, value, result))
+            }
             (Self::Zoned(function), [zone, by, value]) => function.apply(None, [zone, by, value], result),
             (Self::Crossing(function, index), [zone, by, bound]) => {
                 function.apply(Some(index), [zone, by, bound], result)
             }
             (Self::ZonedText, [zone, value]) => zoned::convert_text(zone, value),
-            (Self::Print, [template, value]) => {
-                room.take(4 * text_bytes(template)).and_then(|()| template::print(template, value))
-            }
+            (Self::Print, [template, value]) => room
+                .take(4 * text_bytes(template))
+                .and_then(|()| infinite::as_null(value, |value| template::print(template, value))),
             (Self::Read, [template, text]) => template::read(template, text, result),
             (Self::Math(math), _) => math.apply(args),
             (Self::ExactDecimal, [text]) => text::exact_decimals(text, result),
@@ -205,6 +216,8 @@ impl Kernel {
             (Self::SortKey, [value]) => Ok(numeric::sort_keys(value)),
             (Self::PackNumeric, [value]) => numeric::pack(value),
             (Self::Round(precision), [value]) => precision.round(value),
+            (Self::IsInfinite, [value]) => Ok(Arc::new(infinite::are_infinite(value))),
+            (Self::RandomUuid, [first, second, third]) => uuid::from_draws([first, second, third]),
             (Self::Draw, _) => draw::apply(args),
             (Self::Spread(spread), _) => spread.apply(args, result),
             _ => Err(Error::internal(format!("{self:?} was given {} arguments", args.len()))),

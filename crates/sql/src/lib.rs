@@ -36,14 +36,12 @@ pub use catalog::{
     Staging, User,
 };
 pub use check::spelled_out_bytes;
-pub use check::{
-    IS_AMBIGUOUS, MAX_ROW_BYTES, Rounding, UUID_EXTENSION, WOULD_ROUND, can_be_stored, require_whole_microseconds,
-};
+pub use check::{IS_AMBIGUOUS, MAX_ROW_BYTES, Rounding, WOULD_ROUND, can_be_stored, require_whole_microseconds};
 pub use evaluator::evaluator_id;
 pub use identity::Identity;
 pub use kernel::{Syntax, convert, text_bytes};
 pub use keyed::KeyedWrite;
-pub use repr::{Error, Result, SqlState, SqlType};
+pub use repr::{Error, Result, SqlState, SqlType, UUID_EXTENSION};
 pub use scan::{Scan, SignedStream, Source};
 pub use session::{Changes, Prepared, Reach, RowStream, Session, answer};
 pub use statement::{

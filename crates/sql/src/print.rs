@@ -9,6 +9,7 @@ use arrow::datatypes::IntervalMonthDayNano;
 use chrono::{Datelike, NaiveDate};
 
 use crate::Zone;
+pub use crate::kernel::uuid::print as uuid;
 use crate::kernel::{CYCLE_DAYS, MICROS_PER_DAY};
 
 pub fn real(output: &mut impl Write, value: f32) -> Result {
@@ -85,21 +86,34 @@ pub(crate) fn hex(output: &mut impl Write, bytes: &[u8]) -> Result {
 }
 
 pub fn date(output: &mut impl Write, days: i32) -> Result {
+    if matches!(days, i32::MIN | i32::MAX) {
+        return infinity(output, days < 0);
+    }
     let era = day(output, days.into())?;
     output.write_str(era)
 }
 
 pub fn timestamp(output: &mut impl Write, micros: i64) -> Result {
+    if matches!(micros, i64::MIN | i64::MAX) {
+        return infinity(output, micros < 0);
+    }
     let era = day_and_clock(output, micros, 0)?;
     output.write_str(era)
 }
 
 /// A `TIMESTAMPTZ`, as the clocks of `zone` show it.
 pub fn instant(output: &mut impl Write, micros: i64, zone: &Zone) -> Result {
+    if matches!(micros, i64::MIN | i64::MAX) {
+        return infinity(output, micros < 0);
+    }
     let ahead_micros = zone.rules().ahead_micros(micros);
     let era = day_and_clock(output, micros, ahead_micros)?;
     offset(output, ahead_micros / 1_000_000)?;
     output.write_str(era)
+}
+
+fn infinity(output: &mut impl Write, is_negative: bool) -> Result {
+    output.write_str(if is_negative { "-infinity" } else { "infinity" })
 }
 
 /// Such as `+09` or `-03:30`.
@@ -194,7 +208,7 @@ mod tests {
     fn dates_and_times_read_as_postgres_prints_them() {
         assert_eq!(printed(|text| date(text, 0)), "1970-01-01");
         assert_eq!(printed(|text| date(text, -719_163)), "0001-12-31 BC");
-        assert_eq!(printed(|text| date(text, i32::MAX)), "5881580-07-11");
+        assert_eq!(printed(|text| date(text, i32::MAX - 1)), "5881580-07-10");
         assert_eq!(printed(|text| instant(text, -500_000, &Zone::default())), "1969-12-31 23:59:59.5+00");
         assert_eq!(printed(|text| timestamp(text, 946_684_800_000_010)), "2000-01-01 00:00:00.00001");
     }

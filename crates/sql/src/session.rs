@@ -164,7 +164,10 @@ impl Session {
     fn bind(&self, catalog: &Arc<Catalog>, statement: &Statement, declared: &[Option<SqlType>]) -> Result<Prepared> {
         let mut binder = Binder::new(catalog, Some(&self.state)).in_zone(&self.zone);
         binder.declared_types = declared;
-        binder.parameter_types = declared.iter().map(|declared| declared.as_ref().map(types::of_parameter)).collect();
+        // A `REAL` stays one only where it meets one. Elsewhere the binder takes it as a `DOUBLE PRECISION`.
+        let settled =
+            |declared: &SqlType| Some(types::of_parameter(declared)).filter(|_| *declared != SqlType::Float32);
+        binder.parameter_types = declared.iter().map(|declared| declared.as_ref().and_then(settled)).collect();
         let (bound, target) = bind(&mut binder, statement)?;
         let mut parameter_types = binder.parameter_types;
         if let Statement::Query(crate::Query { as_of: Some(Moment::Parameter(index)), .. })

@@ -39,9 +39,7 @@ impl Declared {
             Sql::BigInt(_) | Sql::Int8(_) => SqlType::Int64,
             Sql::DoublePrecision | Sql::Float8 | Sql::Double(_) => SqlType::Float64,
             Sql::Float(ast::ExactNumberInfo::None | ast::ExactNumberInfo::Precision(25..=53)) => SqlType::Float64,
-            Sql::Real | Sql::Float4 | Sql::Float(_) => {
-                return Err(Error::unsupported(format!("the type {spelled}")).with_hint("Use DOUBLE PRECISION."));
-            }
+            Sql::Real | Sql::Float4 | Sql::Float(ast::ExactNumberInfo::Precision(1..=24)) => SqlType::Float32,
             Sql::Decimal(digits) | Sql::Numeric(digits) | Sql::Dec(digits) => return Self::decimal(*digits, edition),
             Sql::Varchar(length) | Sql::CharacterVarying(length) => match length {
                 Some(IntegerLength { length, .. }) => return Ok(Self::Varchar(Some(*length))),
@@ -53,12 +51,26 @@ impl Declared {
             },
             Sql::Text => SqlType::Text,
             Sql::Bytea => SqlType::Bytea,
+            Sql::Uuid => SqlType::Uuid,
             Sql::Date => SqlType::Date,
-            Sql::Timestamp(None | Some(6), TimezoneInfo::None | TimezoneInfo::WithoutTimeZone) => TIMESTAMP,
-            Sql::Timestamp(None | Some(6), _) => timestamptz(),
+            Sql::Time(places, TimezoneInfo::None | TimezoneInfo::WithoutTimeZone) => {
+                return Ok(Self::time(SqlType::Time, *places));
+            }
+            Sql::Timestamp(places, TimezoneInfo::None | TimezoneInfo::WithoutTimeZone) => {
+                return Ok(Self::time(TIMESTAMP, *places));
+            }
+            Sql::Timestamp(places, _) => return Ok(Self::time(timestamptz(), *places)),
             Sql::Interval { fields: None, precision: None } => INTERVAL,
             _ => return Err(Error::unsupported(format!("the type {spelled}"))),
         }))
+    }
+
+    /// `places` are those of its seconds.
+    pub fn time(data_type: SqlType, places: Option<u64>) -> Self {
+        match places {
+            Some(places @ 0..6) => Self::Rounded(data_type, Precision::Seconds { places: places as u8 }),
+            _ => Self::Exactly(data_type),
+        }
     }
 
     fn decimal(digits: ast::ExactNumberInfo, edition: Edition) -> Result<Self> {
@@ -145,6 +157,7 @@ pub fn common(left: &SqlType, right: &SqlType) -> Option<SqlType> {
         (Unknown, other) | (other, Unknown) => Some(other.clone()),
         _ if left.is_text() && right.is_text() => Some(SqlType::Text),
         (Float64, other) | (other, Float64) => other.is_numeric().then_some(Float64),
+        (SqlType::Float32, other) | (other, SqlType::Float32) => other.is_numeric().then_some(SqlType::Float32),
         (SqlType::Numeric, other) | (other, SqlType::Numeric) => other.is_exact().then_some(SqlType::Numeric),
         (Date, stamp @ Timestamp(..)) | (stamp @ Timestamp(..), Date) => Some(stamp.clone()),
         (Timestamp(..), Timestamp(..)) => Some(timestamptz()),
@@ -157,8 +170,14 @@ pub fn common(left: &SqlType, right: &SqlType) -> Option<SqlType> {
 pub fn comparable(left: &SqlType, right: &SqlType) -> Option<SqlType> {
     match Digits::of(left).zip(Digits::of(right)).map(|(left, right)| left.max(right)) {
         Some(Digits { whole, scale }) if whole + scale > MAX_DIGITS => Some(SqlType::WideDecimal(76, scale as i8)),
-        _ => common(left, right),
+        _ => of_operands(left, right),
     }
+}
+
+/// As [`common`], for an operator, which takes a `REAL` beside any other number as a `DOUBLE PRECISION`.
+pub fn of_operands(left: &SqlType, right: &SqlType) -> Option<SqlType> {
+    common(left, right)
+        .map(|common| if common == SqlType::Float32 && left != right { SqlType::Float64 } else { common })
 }
 
 /// Whether every value of `from` converts to `to`.
@@ -167,13 +186,22 @@ pub fn always_converts(from: &SqlType, to: &SqlType) -> bool {
         (Some(_), Some(_)) if to.is_integer() => from.is_integer() && from <= to,
         (Some(from), Some(to)) => from.whole <= to.whole && from.scale <= to.scale,
         (Some(_), None) => matches!(to, SqlType::Float64 | SqlType::Numeric) || to.is_text(),
-        _ => from == to || matches!((from, to), (SqlType::Timestamp(..), SqlType::Timestamp(..))),
+        _ => {
+            from == to
+                || matches!(
+                    (from, to),
+                    (SqlType::Timestamp(..), SqlType::Timestamp(..)) | (SqlType::Float32, SqlType::Float64)
+                )
+        }
     }
 }
 
 /// Whether `INSERT` converts `from` to `to` unasked.
 pub fn assignable(from: &SqlType, to: &SqlType) -> bool {
-    common(from, to).is_some() || to.is_text()
+    use SqlType::{Interval, Time, Timestamp};
+    common(from, to).is_some()
+        || to.is_text()
+        || matches!((from, to), (Timestamp(_) | Interval, Time) | (Time, Interval))
 }
 
 /// Whether `CAST` converts `from` to `to`.
@@ -194,6 +222,7 @@ pub fn short_name(spelled: &ast::DataType) -> String {
         Ok(SqlType::Int16) => "int2".to_owned(),
         Ok(SqlType::Int32) => "int4".to_owned(),
         Ok(SqlType::Int64) => "int8".to_owned(),
+        Ok(SqlType::Float32) => "float4".to_owned(),
         Ok(SqlType::Float64) => "float8".to_owned(),
         Ok(SqlType::Decimal(..)) => "numeric".to_owned(),
         Ok(other) => other.or_plain_text().to_string().to_lowercase(),

@@ -7,7 +7,7 @@
 use crate::rows::{Rows, gather};
 use crate::tails::tail_bytes;
 use crate::{Column, Error, Result, Schema, Times, Updates, hash};
-use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, GenericByteArray, PrimitiveArray};
+use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, FixedSizeBinaryArray, GenericByteArray, PrimitiveArray};
 use arrow::buffer::{BooleanBuffer, NullBuffer, OffsetBuffer, ScalarBuffer};
 use arrow::datatypes::*;
 use std::borrow::Cow;
@@ -217,6 +217,16 @@ fn import_values(array: &dyn Array, mut out: Writer) {
                 out.primitive::<Decimal256Type>(array, digit, |value| (0..digit).fold(value, upper).as_i128() as u64);
             }
         }
+        DataType::Time64(_) => out.primitive::<Time64MicrosecondType>(array, 0, |value| value as u64),
+        DataType::Float32 => {
+            let bits = |value: f32| if value.is_nan() { 0x7fc0 << 16 } else { (value + 0.0).to_bits() };
+            out.primitive::<Float32Type>(array, 0, |value| bits(value).into());
+        }
+        DataType::FixedSizeBinary(_) => {
+            let (values, _) = array.as_fixed_size_binary().value_data().as_chunks();
+            out.fill(0, values.iter().map(|&bytes| (u128::from_be_bytes(bytes) >> 64) as u64));
+            out.fill(1, values.iter().map(|&bytes| u128::from_be_bytes(bytes) as u64));
+        }
         DataType::Utf8 => out.bytes(array.as_string::<i32>()),
         DataType::Binary => out.bytes(array.as_binary::<i32>()),
         other => unreachable!("a schema has no column of type {other}"),
@@ -344,6 +354,12 @@ pub(crate) fn export_column(schema: &Schema, rows: &Rows, order: Option<&[u32]>,
         DataType::Decimal256(..) => from.primitive::<Decimal256Type, 4>(data_type, |digits| {
             digits.iter().rfold(i256::ZERO, |upper, &digit| (upper << 64u8).wrapping_add((digit as i64).into()))
         }),
+        DataType::Time64(_) => from.primitive::<Time64MicrosecondType, 1>(data_type, |[word]| word as i64),
+        DataType::Float32 => from.primitive::<Float32Type, 1>(data_type, |[word]| f32::from_bits(word as u32)),
+        DataType::FixedSizeBinary(width) => {
+            let values = from.values(0, |[high, low]| (u128::from(high) << 64 | u128::from(low)).to_be());
+            Arc::new(FixedSizeBinaryArray::new(*width, values.into_inner(), from.nulls))
+        }
         DataType::Utf8 => from.bytes::<Utf8Type>()?,
         DataType::Binary => from.bytes::<BinaryType>()?,
         other => unreachable!("a schema has no column of type {other}"),

@@ -57,6 +57,9 @@ fn lanes_of(data_type: &DataType) -> Option<(u8, &'static [Lane])> {
         DataType::Decimal256(..) => (11, &[Word; 4]),
         DataType::Utf8 => (12, &[Word, Word, Word, Tail]),
         DataType::Binary => (13, &[Word, Word, Word, Tail]),
+        DataType::FixedSizeBinary(16) => (14, &[Word; 2]),
+        DataType::Float32 => (15, &[Word]),
+        DataType::Time64(TimeUnit::Microsecond) => (16, &[Word]),
         _ => return None,
     })
 }

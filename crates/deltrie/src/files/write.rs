@@ -163,7 +163,7 @@ fn keeps(format: Format, data_type: &DataType) -> bool {
     use DataType::*;
     match data_type {
         Boolean | Int16 | Int32 | Int64 | Float32 | Float64 | Decimal128(..) | Utf8 => true,
-        Binary | Date32 | Timestamp(TimeUnit::Microsecond, _) => format == Format::Parquet,
+        Binary | FixedSizeBinary(_) | Date32 | Timestamp(TimeUnit::Microsecond, _) => format == Format::Parquet,
         List(items) => format == Format::Parquet && keeps(format, items.data_type()),
         _ => false,
     }

@@ -12,4 +12,5 @@ pub use encode::Column;
 
 /// From Arrow's epoch, 1970, to Postgres's, 2000.
 const EPOCH_DAYS: i32 = 10_957;
-const EPOCH_MICROS: i64 = EPOCH_DAYS as i64 * 86_400_000_000;
+const EPOCH_MICROS: i64 = EPOCH_DAYS as i64 * MICROS_PER_DAY;
+const MICROS_PER_DAY: i64 = 86_400_000_000;

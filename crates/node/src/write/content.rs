@@ -42,6 +42,7 @@ fn hash_values(hasher: &mut Digest, column: &dyn Array) {
         DataType::Binary => {
             hash_strings(hasher, column.as_binary::<i32>().offsets(), column.as_binary::<i32>().values());
         }
+        DataType::FixedSizeBinary(_) => hasher.update(column.as_fixed_size_binary().value_data()),
         _ => hasher.update(fixed_width_bytes(&column.to_data())),
     }
 }

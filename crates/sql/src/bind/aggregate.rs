@@ -145,6 +145,14 @@ impl Call {
             ("count", []) => parts.of(Aggregator::Count, Vec::new(), SqlType::Int64),
             ("count", [value]) if distinct => parts.count(build::sortable(value.clone())),
             ("count", [value]) => parts.count(value.clone()),
+            (_, [real])
+                if real.data_type() == SqlType::Float32
+                    && (matches!(name, "sum" | "avg") || SPREADS.contains(&name)) =>
+            {
+                let args = vec![build::cast(real.clone(), &SqlType::Float64)];
+                let double = Self { args, distinct, order, edition }.expand(name, compute)?;
+                Ok(if name == "sum" { build::cast(double, &SqlType::Float32) } else { double })
+            }
             ("sum", [value]) if value.data_type() == SqlType::Numeric => parts.sum_of_numerics(value),
             ("avg", [value]) if value.data_type() == SqlType::Numeric => {
                 let count = parts.count(parts.summed(value))?;
@@ -246,10 +254,9 @@ impl Parts<'_, '_> {
     /// DataFusion's extremes of floats depend on where a NaN comes among them, so floats are compared as ordinals.
     fn extreme(&mut self, function: Aggregator, value: &Scalar) -> Result<Scalar> {
         self.distinct = false;
-        if value.data_type() == SqlType::Float64 {
-            let ordinal = build::kernel(Kernel::Ordinal, vec![value.clone()], SqlType::Int64);
-            let extreme = self.of(function, vec![ordinal], SqlType::Int64)?;
-            return Ok(build::kernel(Kernel::Ordinal, vec![extreme], SqlType::Float64));
+        if value.data_type().is_floating() {
+            let extreme = self.of(function, vec![build::ordinal(value.clone())], SqlType::Int64)?;
+            return Ok(build::of_ordinal(extreme, &value.data_type()));
         }
         if build::has_spellings(&value.data_type()) {
             let packed = build::packed(value.clone());

@@ -85,6 +85,7 @@ impl Binder<'_> {
             _ => like.or_plain_text(),
         };
         let item_type = match self.parameter_types[index].get_or_insert_with(|| guess.array()) {
+            SqlType::Array(item) if **item == SqlType::Float32 && *like != SqlType::Float32 => SqlType::Float64,
             SqlType::Array(item) => types::of_parameter(item),
             _ if value.as_ref().is_none_or(ScalarValue::is_null) => types::of_parameter(like),
             _ => return Err(no_array()),

@@ -163,5 +163,5 @@ fn among_literals(rows: &Tree, column: &Column, stored: &Column) -> Option<Scala
         _ => return None,
     };
     let list = [vec![stored.scalar()], values].concat().into_iter().map(build::sortable).collect();
-    (stored.data_type != SqlType::Float64).then(|| build::call(Op::In, list, SqlType::Boolean))
+    (!stored.data_type.is_floating()).then(|| build::call(Op::In, list, SqlType::Boolean))
 }

@@ -109,6 +109,9 @@ impl Binder<'_> {
             None if *data_type == SqlType::Unknown => self.given(value, &SqlType::holding(&value.data_type())),
             None => Ok(match build::converted(value, data_type)? {
                 Scalar::Literal(ScalarValue::Float64(float), _) => build::literal(float.map(one_nan_and_zero)),
+                Scalar::Literal(ScalarValue::Float32(real), _) => {
+                    build::literal(real.map(|real| one_nan_and_zero(real.into()) as f32))
+                }
                 other => other,
             }),
         }
@@ -131,7 +134,11 @@ impl Binder<'_> {
             Some((Op::Now, _)) if data_type.is_temporal() => Ok(self.read_time()),
             Some((Op::Now, _)) => Ok(build::tick_of(self.read_time())),
             Some((&Op::Parameter(index), _)) => {
-                let guess = if is_decimal { SqlType::Numeric } else { data_type.clone() };
+                let guess = match self.declared_types.get(index) {
+                    Some(Some(SqlType::Float32)) if *data_type != SqlType::Float32 => SqlType::Float64,
+                    _ if is_decimal => SqlType::Numeric,
+                    _ => data_type.clone(),
+                };
                 let decided = self.parameter_types[index].get_or_insert(guess).clone();
                 Ok(build::call(Op::Parameter(index), Vec::new(), decided))
             }
@@ -197,7 +204,7 @@ impl Binder<'_> {
         let Some(common) = common.filter(|common| !common.is_text()) else { return Ok(()) };
         for item in &mut items {
             let decided = self.decide((**item).clone(), &common)?;
-            **item = if common == SqlType::Float64 { build::cast(decided, &common) } else { decided };
+            **item = if common.is_floating() { build::cast(decided, &common) } else { decided };
         }
         Ok(())
     }

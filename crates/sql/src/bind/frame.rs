@@ -44,7 +44,14 @@ impl Binder<'_> {
             (WindowFrameUnits::Groups, []) => return Err(invalid("GROUPS mode requires an ORDER BY clause")),
             (WindowFrameUnits::Range, []) if offsets.is_empty() => return Ok(WindowFrame::new(None)),
             _ if offsets.is_empty() => Vec::new(),
-            (WindowFrameUnits::Range, [(key, _)]) => self.distances(key, offsets)?,
+            (WindowFrameUnits::Range, [(key, _)]) => {
+                // An infinite time is any distance from itself, and the number that stands for it is not.
+                let leaves_out_peers = matches!(bounds, [Following(_), _] | [_, Preceding(_)]);
+                if leaves_out_peers && matches!(key.data_type(), SqlType::Date | SqlType::Timestamp(_)) {
+                    *key = build::finite(key.clone());
+                }
+                self.distances(key, offsets)?
+            }
             (WindowFrameUnits::Range, _) => return Err(invalid("RANGE with an offset needs one ORDER BY column")),
             _ => offsets.into_iter().map(|offset| self.rows_away(offset)).collect::<Result<_>>()?,
         };
@@ -103,6 +110,9 @@ impl Binder<'_> {
 
     /// The offsets of a `RANGE` frame, and its `key`, in one unit.
     fn distances(&mut self, key: &mut Scalar, offsets: Vec<Scalar>) -> Result<Vec<ScalarValue>> {
+        if key.data_type() == SqlType::Float32 {
+            *key = build::cast(key.clone(), &SqlType::Float64);
+        }
         let key_type = key.data_type();
         let wanted = if key_type.is_temporal() { &INTERVAL } else { &key_type };
         let refusal = |offset: &SqlType| Error::unsupported(format!("a RANGE of {offset} over {key_type}"));
@@ -140,13 +150,23 @@ impl Binder<'_> {
                     let goes_back = is_shorter(value, &ScalarValue::new_interval_mdn(0, 0, 0))?;
                     refuse(&[(goes_back, "a RANGE that goes back")])?;
                 }
-                *key = within_reach(build::cast(key.clone(), &types::TIMESTAMP), &values)?;
+                *key = within_reach(build::cast(build::finite(key.clone()), &types::TIMESTAMP), &values)?;
                 return Ok(values);
             }
             SqlType::Date | SqlType::Timestamp(..) => {
                 let micros = build::cast(build::cast(key.clone(), &types::TIMESTAMP), &SqlType::Int64);
                 *key =
                     build::arithmetic(build::cast(micros, &build::SPAN), Arithmetic::Multiply, build::literal(1000))?;
+            }
+            // As in PostgreSQL, an offset's months and days do not count.
+            SqlType::Time => {
+                for value in &mut values {
+                    if let ScalarValue::IntervalMonthDayNano(Some(offset)) = value {
+                        refuse(&[(offset.nanoseconds < 0, "a RANGE that goes back")])?;
+                        *value = ScalarValue::new_interval_mdn(0, 0, offset.nanoseconds);
+                    }
+                }
+                *key = build::sortable(build::cast(key.clone(), &INTERVAL));
             }
             SqlType::Numeric => *key = with_fixed_scale(key.clone()),
             _ => *key = build::sortable(key.clone()),

@@ -121,6 +121,10 @@ impl Binder<'_> {
                 let number = self.ids.column(name, SqlType::Float64).id;
                 Ok(build::call(Op::Random(number), Vec::new(), SqlType::Float64))
             }
+            ("gen_random_uuid" | "uuid_generate_v4", []) => {
+                let draws = (0..3).map(|_| self.call("random", Vec::new())).collect::<Result<_>>()?;
+                Ok(build::kernel(Kernel::RandomUuid, draws, SqlType::Uuid))
+            }
             ("mod", [left, right]) => self.arithmetic(left.clone(), Arithmetic::Remainder, right.clone()),
             ("div", [left, right]) => {
                 let exact =
@@ -217,7 +221,9 @@ impl Binder<'_> {
                 // The result is the left operand as `=` takes it. Only integers and times are compared across types.
                 let other = self.decide(other.clone(), &value.data_type())?;
                 let value = match other.data_type() {
-                    SqlType::Float64 => build::cast(value, &SqlType::Float64),
+                    float if float.is_floating() && value.data_type().is_exact() => {
+                        build::cast(value, &SqlType::Float64)
+                    }
                     SqlType::Decimal(..) if value.data_type().is_integer() => {
                         self.cast(value, &Declared::AnyDecimal)?
                     }
@@ -246,6 +252,9 @@ impl Binder<'_> {
         let mut reals = vec![value.clone(), low.clone(), high.clone()];
         if reals.iter().all(|real| real.data_type() == SqlType::Unknown) && refuse_numerals(&reals).is_ok() {
             reals[0] = self.decide(value.clone(), &SqlType::Float64)?;
+        }
+        for real in reals.iter_mut().filter(|real| real.data_type() == SqlType::Float32) {
+            *real = build::cast(real.clone(), &SqlType::Float64);
         }
         let mut reals = self.unify("width_bucket", reals)?;
         let count = &self.decide(count.clone(), &SqlType::Int32)?;
@@ -327,6 +336,8 @@ impl Binder<'_> {
 
     /// `abs`, `sign`, and the functions that drop digits. An exact number stays exact.
     fn rounding(&mut self, name: &str, value: Scalar, places: Option<&Scalar>) -> Result<Scalar> {
+        let is_widened = value.data_type() == SqlType::Float32 && name != "abs";
+        let value = if is_widened { build::cast(value, &SqlType::Float64) } else { value };
         let data_type = value.data_type();
         let against_zero = |operator| build::compare(value.clone(), operator, build::literal(0));
         let constant = |number: i32| build::cast(build::literal(number), &SqlType::Int32);

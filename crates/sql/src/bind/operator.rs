@@ -160,7 +160,7 @@ impl Binder<'_> {
             refuse_numerals([&left, &right])?;
         }
         let guess = |other: &Scalar| match (other.data_type(), op) {
-            (SqlType::Timestamp(..), Arithmetic::Add) => INTERVAL,
+            (SqlType::Time | SqlType::Timestamp(..), Arithmetic::Add) => INTERVAL,
             (SqlType::Date, Arithmetic::Add) | (SqlType::Unknown, _) => SqlType::Int32,
             (SqlType::Interval, Arithmetic::Multiply | Arithmetic::Divide) => SqlType::Float64,
             (data_type, _) => data_type,
@@ -312,7 +312,7 @@ impl Binder<'_> {
 }
 
 fn is_hashable(value: &Scalar) -> bool {
-    !matches!(value.data_type(), SqlType::Float64 | SqlType::Foreign(_))
+    !matches!(value.data_type(), SqlType::Float32 | SqlType::Float64 | SqlType::Foreign(_))
 }
 
 pub fn comparison(op: &ast::BinaryOperator) -> Option<Operator> {

@@ -26,6 +26,25 @@ impl Binder<'_> {
             ("now" | "current_timestamp" | "transaction_timestamp", []) => self.now(),
             ("statement_timestamp", []) => self.read_time(),
             ("localtimestamp", []) => self.local_now(),
+            ("localtime", []) => build::cast(self.local_now(), &SqlType::Time),
+            (
+                "current_timestamp" | "localtimestamp" | "localtime",
+                &[Scalar::Literal(ScalarValue::Int32(Some(places @ 0..)), _)],
+            ) => {
+                let now = self.call(name, Vec::new())?;
+                let rounded = types::Declared::time(now.data_type(), Some(places.unsigned_abs().into()));
+                self.cast(now, &rounded)?
+            }
+            ("isfinite", [interval]) if interval.data_type() == INTERVAL => {
+                build::only_if(build::not(build::is_null(interval.clone())), build::boolean(true))
+            }
+            ("isfinite", [date]) if date.data_type() == SqlType::Date => build::is_finite(date.clone()),
+            ("isfinite", [stamp]) => build::is_finite(self.instant(stamp)?),
+            ("make_time", [hour, minute, second]) => {
+                // A cast of the interval itself would turn 24:00 into 00:00.
+                let text = build::cast(self.time_of_day(hour, minute, second)?, &SqlType::Text);
+                build::cast(text, &SqlType::Time)
+            }
             ("current_date", []) => build::cast(self.local_now(), &SqlType::Date),
             ("current_tick", []) => build::tick_of(self.read_time()),
             ("mz_now", []) => build::call(Op::Now, Vec::new(), SqlType::Unknown),
@@ -35,7 +54,9 @@ impl Binder<'_> {
                     && matches!(stamp.data_type(), SqlType::Timestamp(..)) =>
             {
                 let micros = build::cast(build::cast(stamp.clone(), &SqlType::Int64), &SqlType::Float64);
-                build::arithmetic(micros, Divide, build::literal(1e6))?
+                let infinity = build::arithmetic(micros.clone(), Multiply, build::literal(f64::INFINITY))?;
+                let seconds = build::arithmetic(micros, Divide, build::literal(1e6))?;
+                build::case([(build::is_finite(stamp.clone()), seconds)], infinity)
             }
             ("date_part", [field, value]) => build::cast(
                 self.word(field, "day").and_then(|field| self.extract(&field.to_lowercase(), value.clone()))?,
@@ -54,7 +75,7 @@ impl Binder<'_> {
                 match Period::named(&self.word(unit, "day")?.to_lowercase()) {
                     // An hour that the clocks show twice starts twice, so its start is found without the zone.
                     Some(Period::Micros { length, .. }) if length < MICROS_PER_DAY => {
-                        build::arithmetic(instant, Subtract, build::arithmetic(local, Subtract, start)?)?
+                        moved_back(instant, local, start)?
                     }
                     _ => self.call("timezone", vec![zone.clone(), start])?,
                 }
@@ -82,15 +103,7 @@ impl Binder<'_> {
             }
             ("make_timestamp" | "make_timestamptz", [year, month, day, hour, minute, second]) => {
                 let date = self.call("make_date", vec![year.clone(), month.clone(), day.clone()])?;
-                let mut field = |field: &Scalar, to, most| {
-                    self.implicit(field.clone(), to).map(|field| build::within(Limit::Clock(most), field))
-                };
-                let (whole, float) = (&SqlType::Int32, &SqlType::Float64);
-                let fields = [field(hour, whole, 24)?, field(minute, whole, 59)?, field(second, float, 60)?];
-                let time = self.interval_of(&fields, 4)?;
-                let micros = build::kernel(Kernel::Part(IntervalPart::Micros), vec![time.clone()], SqlType::Int64);
-                let hours = build::arithmetic(micros, Divide, build::literal(3.6e9))?;
-                let time = build::kernel(Kernel::Within(Limit::Clock(24)), vec![hours, time], INTERVAL);
+                let time = self.time_of_day(hour, minute, second)?;
                 let stamp = build::arithmetic(date, Add, time)?;
                 if name == "make_timestamp" { stamp } else { self.convert(stamp, &timestamptz()) }
             }
@@ -129,6 +142,19 @@ impl Binder<'_> {
             }
             _ => return Ok(None),
         }))
+    }
+
+    /// The interval since midnight.
+    fn time_of_day(&mut self, hour: &Scalar, minute: &Scalar, second: &Scalar) -> Result<Scalar> {
+        let mut field = |field: &Scalar, to, most| {
+            self.implicit(field.clone(), to).map(|field| build::within(Limit::Clock(most), field))
+        };
+        let (whole, float) = (&SqlType::Int32, &SqlType::Float64);
+        let fields = [field(hour, whole, 24)?, field(minute, whole, 59)?, field(second, float, 60)?];
+        let time = self.interval_of(&fields, 4)?;
+        let micros = build::kernel(Kernel::Part(IntervalPart::Micros), vec![time.clone()], SqlType::Int64);
+        let hours = build::arithmetic(micros, Divide, build::literal(3.6e9))?;
+        Ok(build::kernel(Kernel::Within(Limit::Clock(24)), vec![hours, time], INTERVAL))
     }
 
     pub(super) fn now(&mut self) -> Scalar {
@@ -178,7 +204,7 @@ impl Binder<'_> {
             }
         }
         // An hour that the clocks show twice starts twice, so its start is found without the zone.
-        build::arithmetic(value, Subtract, build::arithmetic(local, Subtract, start)?)
+        moved_back(value, local, start)
     }
 
     /// A timestamp as it is, and anything else as a `TIMESTAMPTZ`.
@@ -236,12 +262,15 @@ impl Binder<'_> {
         let origin = self.decide(origin, &value.data_type())?;
         let value =
             self.convert(value.clone(), &types::common(&value.data_type(), &origin.data_type()).unwrap_or(TIMESTAMP));
-        let origin = self.implicit(origin, &value.data_type())?;
+        let origin = build::finite(self.implicit(origin, &value.data_type())?);
         if let Some(&ScalarValue::TimestampMicrosecond(Some(origin), _)) = origin.as_literal() {
             return Ok(build::truncated(value, Period::Micros { length, origin }));
         }
         let micros = |stamp: &Scalar| build::cast(stamp.clone(), &SqlType::Int64);
-        let since = build::cast(build::arithmetic(micros(&value), Subtract, micros(&origin))?, &TIMESTAMP);
+        let since = build::cast(
+            build::arithmetic(micros(&build::finite(value.clone())), Subtract, micros(&origin))?,
+            &TIMESTAMP,
+        );
         let whole = build::truncated(since, Period::Micros { length, origin: 0 });
         Ok(build::cast(build::arithmetic(micros(&whole), Add, micros(&origin))?, &value.data_type()))
     }
@@ -250,10 +279,16 @@ impl Binder<'_> {
         if value.data_type() == INTERVAL {
             return extract_from_interval(field, &value);
         }
+        if value.data_type() == SqlType::Time {
+            if field != "epoch" && !matches!(Unit::named(field), Some(Unit(IntervalPart::Micros, _))) {
+                return Err(Error::unsupported(format!("extracting {field} from TIME")));
+            }
+            return extract_from_interval(field, &build::cast(value, &INTERVAL));
+        }
         let given = if value.data_type() == SqlType::Date { self.local(&value)? } else { self.instant(&value)? };
         let micros = |stamp: &Scalar| build::cast(build::cast(stamp.clone(), &TIMESTAMP), &SqlType::Int64);
         if field.trim_end_matches('s') == "epoch" {
-            return shifted(micros(&given), 6);
+            return shifted(micros(&build::finite(given)), 6);
         }
         let value = self.local(&given)?;
         // DataFusion would give NULL for a time that is too far away.
@@ -306,6 +341,12 @@ impl Binder<'_> {
         let text = self.word(template, "")?;
         check_template(&text).map(|()| build::literal(text.as_str()))
     }
+}
+
+/// `instant`, moved back as far as its `local` time is after `start`. An infinite one stays.
+fn moved_back(instant: Scalar, local: Scalar, start: Scalar) -> Result<Scalar> {
+    let moved = build::arithmetic(instant.clone(), Subtract, build::arithmetic(local, Subtract, start)?)?;
+    Ok(build::case([(build::is_finite(instant.clone()), moved)], instant))
 }
 
 /// `count` over ten to the power of `places`.

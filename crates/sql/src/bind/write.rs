@@ -365,6 +365,8 @@ impl Binder<'_> {
                 default?
             }
             Some(Some(default)) if default.uses_now() => default.at_time(&self.now()),
+            // Each use has draws of its own.
+            Some(Some(default)) if default.is_volatile() => self.call("gen_random_uuid", Vec::new())?,
             Some(Some(default)) => default.clone(),
             Some(None) => build::null(&SqlType::Unknown),
             None => build::literal(1_i64),

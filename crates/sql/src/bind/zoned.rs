@@ -53,7 +53,7 @@ impl Binder<'_> {
         let to = &to.or_plain_text();
         match (&value.data_type().or_plain_text(), to) {
             _ if self.zones.of_operations.is_utc() => build::cast(value, to),
-            (Timestamp(TimeZone::With), Timestamp(TimeZone::Without) | Date) => {
+            (Timestamp(TimeZone::With), Timestamp(TimeZone::Without) | Date | SqlType::Time) => {
                 build::cast(build::in_zone(Zoned::Local, self.zone(), value), to)
             }
             (Timestamp(TimeZone::Without) | Date, Timestamp(TimeZone::With)) => {

@@ -12,8 +12,9 @@ use repr::{ArrangementId, RelationId};
 use super::options::Options;
 use super::{Catalog, Edition, Kind, Layout, Relation, Rule};
 use crate::bind::{Binder, refuse};
+use crate::kernel::Kernel;
 use crate::lowering::{Maintainer, Offer};
-use crate::scalar::Scalar;
+use crate::scalar::{Op, Scalar, build};
 use crate::statement::{identifier, printable, relation_name};
 use crate::types::{self, Declared, INTERVAL};
 use crate::{DIFF, Error, Result, SqlState, Statement, Zone, ast, budget, parse};
@@ -160,8 +161,16 @@ impl Catalog {
 
     fn bind_default(&self, value: &ast::Expr, column: &str, declared: &Declared, zone: &Zone) -> Result<Scalar> {
         let bound = Binder::new(self, None).in_zone(zone).column_default(value, column, &declared.data_type())?;
-        refuse(&[(bound.is_volatile(), "a DEFAULT that is random")])?;
-        Ok(bound)
+        let is_uuid = |value: &Scalar| matches!(value.as_call(), Some((Op::Kernel(Kernel::RandomUuid), _)));
+        let is_its_text = matches!(bound.as_call(), Some((Op::Kernel(Kernel::Cast), [value])) if is_uuid(value));
+        refuse(&[(
+            bound.is_volatile() && !is_uuid(&bound) && !is_its_text,
+            "a DEFAULT that is random, but for a plain gen_random_uuid(),",
+        )])?;
+        Ok(match declared.precision() {
+            Some(precision) => build::kernel(Kernel::Round(precision), vec![bound], declared.data_type()),
+            None => bound,
+        })
     }
 
     /// Gives the offers that the view uses.
@@ -252,6 +261,7 @@ fn shown_default(written: &ast::Expr, bound: &Scalar) -> Option<String> {
     let type_name = match bound.data_type() {
         _ if literal.value == ast::Value::Null => return None,
         _ if literal.value.clone().into_string().is_none() => return Some(written.to_string()),
+        SqlType::Time => "time without time zone".to_owned(),
         types::TIMESTAMP => "timestamp without time zone".to_owned(),
         SqlType::Timestamp(..) => "timestamp with time zone".to_owned(),
         SqlType::Decimal(..) | SqlType::Numeric => "numeric".to_owned(),

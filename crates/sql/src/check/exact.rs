@@ -3,23 +3,21 @@
 //! A typed value means what its text means, so a column gives the same result from CSV, Parquet and Arrow. Text is
 //! read as a cast reads it, except that whatever a cast would round, drop or guess is refused.
 
-use std::fmt::Write;
+use std::fmt::LowerExp;
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, Date32Array, StringArray, StringBuilder, new_null_array};
+use arrow::array::{Array, ArrayRef, AsArray, Date32Array, StringArray, new_null_array};
 use arrow::compute::cast_with_options;
 use arrow::compute::kernels::cmp::distinct;
 use arrow::compute::kernels::zip::zip;
 use arrow::datatypes::{DataType, Date32Type, Field, Float32Type, Float64Type};
-use repr::SqlType;
+use repr::{SqlType, UUID_EXTENSION};
 
 use super::require_whole_microseconds;
 use crate::kernel::decimal::Decimal;
 use crate::kernel::{STRICT, convert};
-use crate::{Error, Result, SqlState, print, types};
+use crate::{Error, Result, SqlState, types};
 
-/// The name that Arrow's metadata gives to a column of UUIDs.
-pub const UUID_EXTENSION: &str = "arrow.uuid";
 const JSON_EXTENSION: &str = "arrow.json";
 /// A double keeps any number of this many digits.
 const KEPT_DIGITS: usize = 15;
@@ -41,13 +39,17 @@ pub(super) fn is_convertible(source: &Field, array: &ArrayRef, to: &SqlType) -> 
     let from = SqlType::holding(source.data_type());
     match source.extension_type_name() {
         _ if array.logical_null_count() == array.len() => true,
-        Some(UUID_EXTENSION) => *source.data_type() == DataType::FixedSizeBinary(16) && *to == SqlType::Text,
+        Some(UUID_EXTENSION) => from == SqlType::Uuid && matches!(to, SqlType::Text | SqlType::Uuid),
         Some(JSON_EXTENSION) => from == SqlType::Text && *to == SqlType::Text,
         Some(_) => false,
         None if from == SqlType::Text => true,
         None if *to == SqlType::Text => from.is_numeric() || from.is_temporal() || from == SqlType::Boolean,
         None if *to == SqlType::Boolean => from == *to || from.is_integer(),
-        None => from.is_numeric() && to.is_numeric() || types::common(&from, to).is_some(),
+        None => {
+            from.is_numeric() && to.is_numeric()
+                || types::common(&from, to).is_some()
+                || super::is_other_form(source.data_type(), to)
+        }
     }
 }
 
@@ -64,7 +66,6 @@ pub(super) fn exactly(array: &ArrayRef, to: &SqlType, rounding: Rounding) -> Res
     match (from, to) {
         _ if SqlType::of(from) == *to => Ok(array.clone()),
         _ if array.logical_null_count() == array.len() => Ok(new_null_array(&to.arrow(), array.len())),
-        (DataType::FixedSizeBinary(_), _) => Ok(uuid_texts(array)),
         _ if SqlType::holding(from) == SqlType::Text => from_text(&convert(array, &SqlType::Text)?, to, rounding),
         _ if from.is_numeric() => from_number(array, to, rounding),
         (DataType::Timestamp(_, zone), SqlType::Date) => dates_of_midnights(array, zone.as_deref()),
@@ -81,6 +82,7 @@ pub(super) fn exactly(array: &ArrayRef, to: &SqlType, rounding: Rounding) -> Res
 pub const WOULD_ROUND: &str = "which would have to be rounded";
 const HAS_TIME: &str = "whose time of day would be lost";
 const HAS_ZONE: &str = "whose time zone would be lost, as it is not UTC";
+const HAS_MORE_THAN_TIME: &str = "whose date or time zone would be lost";
 const IS_TOO_FINE: &str = "which must be rounded to microseconds first";
 /// How the refusal of a date such as 01/02/2024 ends.
 pub const IS_AMBIGUOUS: &str = "which is ambiguous, as a date that does not start with its year";
@@ -101,6 +103,7 @@ fn from_number(numbers: &ArrayRef, to: &SqlType, rounding: Rounding) -> Result<A
     let widened = SqlType::holding(from);
     let is_cast_exactly = match to {
         _ if *from == DataType::UInt64 || !to.is_numeric() => false,
+        SqlType::Float32 => super::losslessly(numbers, to).is_ok(),
         SqlType::Float64 if from.is_integer() => are_small_integers(numbers)?,
         SqlType::Float64 => {
             let is_short = |digits: types::Digits| usize::from(digits.whole + digits.scale) <= KEPT_DIGITS;
@@ -122,7 +125,6 @@ fn from_number(numbers: &ArrayRef, to: &SqlType, rounding: Rounding) -> Result<A
     }
     let texts = match from {
         DataType::UInt64 => cast_with_options(numbers, &DataType::Utf8, &STRICT)?,
-        DataType::Float32 => real_texts(numbers)?,
         _ => convert(numbers, &SqlType::Text)?,
     };
     if from.is_floating() && to.is_numeric() && rounding == Rounding::Refused {
@@ -149,27 +151,6 @@ fn require_all_digits(floats: &ArrayRef, texts: &StringArray) -> Result<()> {
     require(agree, "which is too large a float for its last digits to be known")
 }
 
-fn real_texts(reals: &ArrayRef) -> Result<ArrayRef> {
-    let mut texts = StringBuilder::new();
-    for real in reals.as_primitive::<Float32Type>() {
-        let printed = real.map(|real| print::real(&mut texts, real)).transpose().map_err(Error::internal)?;
-        texts.append_option(printed.map(|()| ""));
-    }
-    Ok(Arc::new(texts.finish()))
-}
-
-fn uuid_texts(uuids: &ArrayRef) -> ArrayRef {
-    let spell = |bytes: &[u8]| {
-        let mut text = String::new();
-        for (index, byte) in bytes.iter().enumerate() {
-            let dash = if matches!(index, 4 | 6 | 8 | 10) { "-" } else { "" };
-            write!(text, "{dash}{byte:02x}").expect("a string takes any text");
-        }
-        text
-    };
-    Arc::new(uuids.as_fixed_size_binary().iter().map(|uuid| uuid.map(spell)).collect::<StringArray>())
-}
-
 fn from_text(array: &ArrayRef, to: &SqlType, rounding: Rounding) -> Result<ArrayRef> {
     let texts = array.as_string::<i32>();
     let all = |test: &dyn Fn(&str) -> bool| texts.iter().flatten().all(test);
@@ -188,6 +169,14 @@ fn from_text(array: &ArrayRef, to: &SqlType, rounding: Rounding) -> Result<Array
             let mut pairs = texts.iter().flatten().zip(values.as_primitive::<Float64Type>().iter().flatten());
             require(may_round || pairs.all(|(text, double)| names_double(text, double)), WOULD_ROUND)?;
         }
+        SqlType::Float32 => {
+            let mut pairs = texts.iter().flatten().zip(values.as_primitive::<Float32Type>().iter().flatten());
+            require(
+                may_round || pairs.all(|(text, real)| !real.is_finite() || has_digits_of(text, real)),
+                WOULD_ROUND,
+            )?;
+        }
+        SqlType::Time => require(all(&is_only_a_time), HAS_MORE_THAN_TIME)?,
         SqlType::Date if !all(&|text| !has_time(text)) => {
             let timed: ArrayRef = Arc::new(StringArray::from_iter(texts.iter().map(|it| it.filter(|it| has_time(it)))));
             let midnights = convert(&convert(&timed, to)?, &types::TIMESTAMP)?;
@@ -200,7 +189,7 @@ fn from_text(array: &ArrayRef, to: &SqlType, rounding: Rounding) -> Result<Array
         }
         _ => {}
     }
-    if matches!(to, SqlType::Timestamp(..) | SqlType::Interval) {
+    if matches!(to, SqlType::Time | SqlType::Timestamp(..) | SqlType::Interval) {
         require(all(&has_whole_microseconds), IS_TOO_FINE)?;
     }
     Ok(values)
@@ -233,10 +222,15 @@ fn names_double(text: &str, double: f64) -> bool {
     {
         return true;
     }
+    has_digits_of(text, double)
+}
+
+/// Whether `text` is the shortest for `float`, or has the float's own first digits.
+fn has_digits_of(text: &str, float: impl LowerExp) -> bool {
     let digits = Decimal::significant_digits(text);
     let places = digits.len().saturating_sub(1);
-    digits == Decimal::significant_digits(&format!("{double:e}"))
-        || places < usize::from(u16::MAX) && digits == Decimal::significant_digits(&format!("{double:.places$e}"))
+    digits == Decimal::significant_digits(&format!("{float:e}"))
+        || places < usize::from(u16::MAX) && digits == Decimal::significant_digits(&format!("{float:.places$e}"))
 }
 
 /// As `01/02/2024`, `1.2.24` and `010224` are.
@@ -252,6 +246,13 @@ fn is_ambiguous_date(text: &str) -> bool {
 fn has_time(date: &str) -> bool {
     let starts_time = |pair: &[u8]| !b"0123456789-/.".contains(&pair[0]) && pair[1].is_ascii_digit();
     date.len() > "2024-01-31".len() && date.trim().as_bytes().windows(2).any(starts_time)
+}
+
+fn is_only_a_time(text: &str) -> bool {
+    text.trim()
+        .trim_end_matches(['a', 'p', 'm', 'A', 'P', 'M', ' '])
+        .bytes()
+        .all(|byte| matches!(byte, b'0'..=b':' | b'.'))
 }
 
 fn may_name_zone(stamp: &str) -> bool {

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use super::convert::interval_of_span;
 use super::decimal::{Decimal, scale_of};
-use super::{one_nan_and_zero, out_of_range};
+use super::{Limit, convert, infinite, one_nan_and_zero, out_of_range};
 use crate::types::{Digits, INTERVAL};
 use crate::{Error, Result, SqlState};
 
@@ -62,6 +62,7 @@ impl Arithmetic {
             (_, _, &SqlType::Decimal(precision, scale)) => self.on_decimals(left, right, precision, scale),
             (SqlType::Timestamp(..), SqlType::Timestamp(..), _) => {
                 type Stamp = TimestampMicrosecondType;
+                [left, right].into_iter().try_for_each(|stamps| Limit::Finite.check(stamps))?;
                 pairwise::<Stamp, Stamp, IntervalMonthDayNanoType>(left, right, result, |a, b| {
                     interval_of_span((i128::from(a) - i128::from(b)) * 1000).ok_or_else(|| out_of_range(result))
                 })
@@ -70,14 +71,26 @@ impl Arithmetic {
                 type Interval = IntervalMonthDayNanoType;
                 pairwise::<Interval, Float64Type, Interval>(left, right, result, |a, b| self.scale_interval(a, b))
             }
-            _ => {
-                let kernel = [numeric::add, numeric::sub, numeric::mul, numeric::div, numeric::rem][self as usize];
-                kernel(left, right).map_err(|error| match error {
-                    ArrowError::DivideByZero => division_by_zero(),
-                    _ => out_of_range(result),
-                })
+            (SqlType::Timestamp(_), ..) => {
+                infinite::kept_beside(left, right, |stamps| self.by_arrow(stamps, right, result))
             }
+            (SqlType::Date, SqlType::Date, _) => {
+                [left, right].into_iter().try_for_each(|dates| Limit::Finite.check(dates))?;
+                self.by_arrow(&convert(left, result)?, &convert(right, result)?, result)
+            }
+            (SqlType::Date, days, _) => infinite::kept_beside(left, right, |dates| {
+                convert(&self.by_arrow(&convert(dates, &days)?, right, result)?, result)
+            }),
+            _ => self.by_arrow(left, right, result),
         }
+    }
+
+    fn by_arrow(self, left: &ArrayRef, right: &ArrayRef, result: &SqlType) -> Result<ArrayRef> {
+        let kernel = [numeric::add, numeric::sub, numeric::mul, numeric::div, numeric::rem][self as usize];
+        kernel(left, right).map_err(|error| match error {
+            ArrowError::DivideByZero => division_by_zero(),
+            _ => out_of_range(result),
+        })
     }
 
     fn on_floats(self, left: f64, right: f64) -> Result<f64> {

@@ -9,14 +9,14 @@ use std::sync::Arc;
 use arrow::array::{Array, ArrayRef, ArrowPrimitiveType, AsArray, Float64Array, PrimitiveArray, make_array};
 use arrow::compute::{CastOptions, cast_with_options};
 use arrow::datatypes::{
-    DataType, Date32Type, Date64Type, Decimal128Type, Decimal256Type, Float64Type, IntervalMonthDayNano,
-    IntervalMonthDayNanoType, TimestampMicrosecondType,
+    DataType, Date32Type, Date64Type, Decimal128Type, Decimal256Type, Float32Type, Float64Type, IntervalMonthDayNano,
+    IntervalMonthDayNanoType, Time64MicrosecondType, TimestampMicrosecondType,
 };
 use arrow::util::display::FormatOptions;
 use repr::SqlType;
 
 use super::decimal::Decimal;
-use super::{MICROS_PER_DAY, numeric, out_of_range, text};
+use super::{MICROS_PER_DAY, infinite, numeric, one_nan_and_zero, out_of_range, text};
 use crate::Result;
 use crate::types::{self, MAX_DIGITS};
 
@@ -27,7 +27,9 @@ pub const STRICT: CastOptions = CastOptions { safe: false, format_options: Forma
 
 /// The values of `array` are taken to have the plainest type that its Arrow type holds. Text is thus parsed.
 pub fn convert(array: &ArrayRef, to: &SqlType) -> Result<ArrayRef> {
-    use SqlType::{Date, Decimal as Narrow, Float64, Foreign, Interval, Text, Timestamp, Unknown, WideDecimal};
+    use SqlType::{
+        Date, Decimal as Narrow, Float32, Float64, Foreign, Interval, Text, Time, Timestamp, Unknown, WideDecimal,
+    };
     type Span = IntervalMonthDayNanoType;
     type Stamp = TimestampMicrosecondType;
     let from = &SqlType::of(array.data_type());
@@ -51,11 +53,20 @@ pub fn convert(array: &ArrayRef, to: &SqlType) -> Result<ArrayRef> {
         }
         (Text, _) => text::parse(array.as_string(), to),
         (_, Text) => text::print(array),
-        (Float64, SqlType::Numeric) => {
-            let floats = array.as_primitive::<Float64Type>();
-            numeric::each_row(std::slice::from_ref(array), |row| numeric::from_float(floats.value(row), f64::DIGITS))
+        (Float32 | Float64, SqlType::Numeric) => {
+            let digits = if *from == Float32 { f32::DIGITS } else { f64::DIGITS };
+            let floats = convert(array, &Float64)?;
+            let floats = floats.as_primitive::<Float64Type>();
+            numeric::each_row(std::slice::from_ref(array), |row| numeric::from_float(floats.value(row), digits))
         }
         (_, SqlType::Numeric) => convert(&text::print(array)?, to),
+        (Float32, Narrow(..)) => convert(&convert(array, &SqlType::Numeric)?, to),
+        (Float32, _) if to.is_integer() => convert(&convert(array, &Float64)?, to),
+        (Narrow(..) | WideDecimal(..), Float32) => convert(&text::print(array)?, to),
+        (Float64, Float32) => each::<Float64Type, Float32Type>(array, to, |double| {
+            let real = one_nan_and_zero(double) as f32;
+            (real.is_finite() == double.is_finite() && (real == 0.0) == (double == 0.0)).then_some(real)
+        }),
         (Float64, _) if to.is_integer() => {
             let rounded: Float64Array = array.as_primitive::<Float64Type>().unary(f64::round_ties_even);
             by_arrow(&rounded, to)
@@ -74,12 +85,21 @@ pub fn convert(array: &ArrayRef, to: &SqlType) -> Result<ArrayRef> {
             let fit = |units| Decimal::new(units, from_scale).fit(precision, scale);
             each::<Decimal128Type, Decimal128Type>(array, to, fit)
         }
-        (Date, Timestamp(_)) => {
-            each::<Date32Type, Stamp>(array, to, |days| i64::from(days).checked_mul(MICROS_PER_DAY))
+        (Date, Timestamp(_)) => infinite::kept(array, |dates| {
+            each::<Date32Type, Stamp>(dates, to, |days| i64::from(days).checked_mul(MICROS_PER_DAY))
+        }),
+        (Timestamp(_), Date) => infinite::kept(array, |stamps| {
+            each::<Stamp, Date32Type>(stamps, to, |micros| micros.div_euclid(MICROS_PER_DAY).try_into().ok())
+        }),
+        (Timestamp(_), Time) => {
+            each::<Stamp, Time64MicrosecondType>(array, to, |micros| Some(micros.rem_euclid(MICROS_PER_DAY)))
         }
-        (Timestamp(_), Date) => {
-            each::<Stamp, Date32Type>(array, to, |micros| micros.div_euclid(MICROS_PER_DAY).try_into().ok())
-        }
+        (Interval, Time) => each::<Span, Time64MicrosecondType>(array, to, |interval| {
+            Some((interval.nanoseconds / 1000).rem_euclid(MICROS_PER_DAY))
+        }),
+        (Time, Interval) => each::<Time64MicrosecondType, Span>(array, to, |micros| {
+            Some(IntervalMonthDayNano::new(0, 0, micros.checked_mul(1000)?))
+        }),
         (Interval, Narrow(..)) => each::<Span, Decimal128Type>(array, to, |interval| Some(span_of(interval))),
         (Narrow(..), Interval) => each::<Decimal128Type, Span>(array, to, interval_of_span),
         _ => Ok(by_arrow(array, to)?),

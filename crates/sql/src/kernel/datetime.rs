@@ -111,6 +111,13 @@ impl DateTime {
         Some(Self { days, micros, zone })
     }
 
+    /// The microseconds since midnight of a `TIME`. A date before it, and a zone after it, are passed over.
+    pub fn parse_time(text: &str) -> Option<i64> {
+        let with_date = Self::parse(text).filter(|_| text.contains(':'));
+        let alone = || Self::parse(&format!("2000-01-01T{text}"));
+        with_date.or_else(alone).map(|parsed| parsed.micros)
+    }
+
     /// Microseconds since 1970, if they fit. An instant has a zone that is `assumed` unless its text names one.
     /// A timestamp without a time zone has none, and ignores that of its text.
     pub fn timestamp(&self, assumed: Option<&Rules>) -> Option<i64> {

@@ -8,7 +8,7 @@ use repr::SqlType;
 use serde::{Deserialize, Serialize};
 
 use super::calendar::civil;
-use super::convert;
+use super::{convert, infinite};
 use crate::{Error, Result, SqlState};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -24,10 +24,15 @@ pub enum Limit {
     Calendar,
     /// A character's number, which is above 0.
     CharacterCode,
+    /// A date or a timestamp that is not infinite.
+    Finite,
 }
 
 impl Limit {
     pub(super) fn check(self, amounts: &ArrayRef) -> Result<()> {
+        if self == Self::Finite {
+            return if infinite::are_infinite(amounts).true_count() == 0 { Ok(()) } else { Err(self.error()) };
+        }
         // A fraction is rounded away from zero, so that it passes a limit that it is beyond.
         let outwards = |floats: &Float64Array| floats.unary::<_, Float64Type>(|x| x.abs().ceil().copysign(x));
         let rounded = amounts.as_primitive_opt().map(|floats| Arc::new(outwards(floats)) as ArrayRef);
@@ -41,6 +46,7 @@ impl Limit {
             Self::Clock(most) => (0..=most.into()).contains(&amount),
             Self::Calendar => civil(amount).is_ok(),
             Self::CharacterCode => amount > 0,
+            Self::Finite => true,
         };
         if ends.into_iter().flatten().all(is_within) { Ok(()) } else { Err(self.error()) }
     }
@@ -54,6 +60,9 @@ impl Limit {
             Self::Year => (SqlState::DATETIME_OVERFLOW, "date field value out of range: there is no year 0"),
             Self::Clock(_) => (SqlState::DATETIME_OVERFLOW, "time field value out of range"),
             Self::Calendar => (SqlState::DATETIME_OVERFLOW, "timestamp out of range"),
+            Self::Finite => {
+                (SqlState::DATETIME_OVERFLOW, "an infinite date or timestamp is no number of days or seconds away")
+            }
             Self::CharacterCode => (SqlState::LIMIT_EXCEEDED, "a character's number must be above zero"),
         };
         Error::new(sqlstate, message)

@@ -6,7 +6,10 @@
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, ArrowPrimitiveType, AsArray};
-use arrow::datatypes::{DataType, Date32Type, Float64Type, IntervalMonthDayNanoType, TimestampMicrosecondType};
+use arrow::datatypes::{
+    DataType, Date32Type, Float32Type, Float64Type, IntervalMonthDayNanoType, Time64MicrosecondType,
+    TimestampMicrosecondType,
+};
 
 use super::{MICROS_PER_DAY, one_nan_and_zero};
 
@@ -23,9 +26,17 @@ pub fn storable(column: &ArrayRef) -> Result<ArrayRef, (usize, &'static str)> {
         {
             return Ok(Arc::new(column.as_primitive::<Float64Type>().unary::<_, Float64Type>(one_nan_and_zero)));
         }
-        DataType::Date32 => first::<Date32Type>(column, |days| days < MIN_DATE).zip(Some("a date too long ago")),
+        DataType::Float32 => {
+            let usual = |real: f32| one_nan_and_zero(real.into()) as f32;
+            return Ok(Arc::new(column.as_primitive::<Float32Type>().unary::<_, Float32Type>(usual)));
+        }
+        DataType::Time64(_) => first::<Time64MicrosecondType>(column, |micros| !(0..=MICROS_PER_DAY).contains(&micros))
+            .zip(Some("no time of day")),
+        DataType::Date32 => first::<Date32Type>(column, |days| (i32::MIN + 1..MIN_DATE).contains(&days))
+            .zip(Some("a date too long ago")),
         DataType::Timestamp(..) => {
-            first::<TimestampMicrosecondType>(column, |micros| micros < MIN_TIMESTAMP).zip(Some("a time too long ago"))
+            first::<TimestampMicrosecondType>(column, |micros| (i64::MIN + 1..MIN_TIMESTAMP).contains(&micros))
+                .zip(Some("a time too long ago"))
         }
         DataType::Interval(_) => first::<IntervalMonthDayNanoType>(column, |interval| interval.nanoseconds % 1000 != 0)
             .zip(Some("a fraction of a microsecond")),

@@ -8,14 +8,15 @@ use arrow::array::{
 };
 use arrow::compute::cast_with_options;
 use arrow::datatypes::{
-    Date32Type, Decimal128Type, Float64Type, Int64Type, IntervalMonthDayNanoType, TimestampMicrosecondType,
+    Date32Type, Decimal128Type, Float32Type, Float64Type, Int64Type, IntervalMonthDayNanoType, Time64MicrosecondType,
+    TimestampMicrosecondType,
 };
 use repr::{Numeric, Rounding, SqlType, TimeZone};
 
 use super::datetime::DateTime;
 use super::decimal::{Decimal, scale_of};
 use super::interval::{self, Qualifier};
-use super::{STRICT, bytes, convert, numeric, one_nan_and_zero, out_of_range};
+use super::{STRICT, bytes, convert, infinite, numeric, one_nan_and_zero, out_of_range, uuid};
 use crate::zone::Rules;
 use crate::{Error, Result, SqlState, Zone, print, types};
 
@@ -41,18 +42,23 @@ pub fn parse(texts: &StringArray, to: &SqlType) -> Result<ArrayRef> {
         }),
         SqlType::Numeric => numeric::each_row(&[Arc::new(texts.clone())], |row| numeric::parse(texts.value(row))),
         SqlType::Bytea => bytes::parse(texts),
-        SqlType::Float64 => parse_each::<Float64Type>(texts, to, to, |text| match text.parse::<f64>().ok()? {
-            value if value.is_infinite() && text.ends_with(|c: char| c.is_ascii_digit()) => Some(Err(out_of_range(to))),
-            0.0 if !Decimal::significant_digits(text).is_empty() => Some(Err(out_of_range(to))),
-            value => Some(Ok(one_nan_and_zero(value))),
-        }),
-        SqlType::Date => parse_each::<Date32Type>(texts, to, to, |text| {
-            Some(DateTime::parse(text)?.days.try_into().map_err(|_| out_of_range(to)))
-        }),
-        SqlType::Timestamp(zone) => parse_each::<TimestampMicrosecondType>(texts, to, to, |text| {
-            let utc = (*zone == TimeZone::With).then(Rules::default);
-            Some(DateTime::parse(text)?.timestamp(utc.as_ref()).ok_or_else(|| out_of_range(to)))
-        }),
+        SqlType::Float32 => {
+            let widened = parse_each::<Float64Type>(texts, to, &SqlType::Float64, |text| {
+                Some(float(text, text.parse::<f32>().ok()?.into(), to))
+            })?;
+            convert(&widened, to)
+        }
+        SqlType::Float64 => parse_each::<Float64Type>(texts, to, to, |text| Some(float(text, text.parse().ok()?, to))),
+        SqlType::Uuid => uuid::parse(texts),
+        SqlType::Date => {
+            parse_each::<Date32Type>(texts, to, to, |text| match infinite::named(text, [i32::MIN, i32::MAX]) {
+                Some(infinity) => Some(Ok(infinity)),
+                None => Some(DateTime::parse(text)?.days.try_into().map_err(|_| out_of_range(to))),
+            })
+        }
+        SqlType::Time => parse_each::<Time64MicrosecondType>(texts, to, to, |text| DateTime::parse_time(text).map(Ok)),
+        SqlType::Timestamp(TimeZone::With) => parse_instants(texts, &Zone::default()),
+        SqlType::Timestamp(TimeZone::Without) => parse_timestamps(texts, to, None),
         SqlType::Interval => {
             parse_each::<IntervalMonthDayNanoType>(texts, to, to, |text| interval::parse(text, Qualifier::NONE))
         }
@@ -102,6 +108,11 @@ fn boolean(text: &str) -> Option<bool> {
 
 pub fn print(array: &ArrayRef) -> Result<ArrayRef> {
     match SqlType::of(array.data_type()) {
+        SqlType::Uuid => print_all(array.as_fixed_size_binary(), uuid::print),
+        SqlType::Time => {
+            print_each::<Time64MicrosecondType>(array, |texts, micros| print::clock(texts, micros.unsigned_abs()))
+        }
+        SqlType::Float32 => print_each::<Float32Type>(array, print::real),
         SqlType::Float64 => print_each::<Float64Type>(array, print::double),
         SqlType::Interval => print_each::<IntervalMonthDayNanoType>(array, print::interval),
         SqlType::Date => print_each::<Date32Type>(array, print::date),
@@ -122,10 +133,21 @@ pub fn print(array: &ArrayRef) -> Result<ArrayRef> {
 }
 
 pub fn parse_instants(texts: &StringArray, zone: &Zone) -> Result<ArrayRef> {
-    let to = &types::timestamptz();
-    parse_each::<TimestampMicrosecondType>(texts, to, to, |text| {
-        Some(DateTime::parse(text)?.timestamp(Some(zone.rules())).ok_or_else(|| out_of_range(to)))
+    parse_timestamps(texts, &types::timestamptz(), Some(zone.rules()))
+}
+
+fn parse_timestamps(texts: &StringArray, to: &SqlType, zone: Option<&Rules>) -> Result<ArrayRef> {
+    parse_each::<TimestampMicrosecondType>(texts, to, to, |text| match infinite::named(text, [i64::MIN, i64::MAX]) {
+        Some(infinity) => Some(Ok(infinity)),
+        None => Some(DateTime::parse(text)?.timestamp(zone).ok_or_else(|| out_of_range(to))),
     })
+}
+
+/// The `value` that `text` was read as, unless that has overflowed or underflowed.
+fn float(text: &str, value: f64, to: &SqlType) -> Result<f64> {
+    let has_overflowed = value.is_infinite() && text.ends_with(|c: char| c.is_ascii_digit());
+    let has_underflowed = value == 0.0 && !Decimal::significant_digits(text).is_empty();
+    if has_overflowed || has_underflowed { Err(out_of_range(to)) } else { Ok(one_nan_and_zero(value)) }
 }
 
 pub fn print_instants(array: &ArrayRef, zone: &Zone) -> Result<ArrayRef> {

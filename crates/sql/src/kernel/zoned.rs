@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::calendar::{civil, micros, micros_of};
 use super::datetime::MICROS_PER_HOUR;
-use super::{MICROS_PER_DAY, out_of_range, text};
+use super::{MICROS_PER_DAY, infinite, out_of_range, text};
 use crate::zone::Rules;
 use crate::{Result, Zone};
 
@@ -97,6 +97,15 @@ impl Zoned {
 
     /// Of a zone, an interval and a timestamp: the function's value, or else its `crossing` of that number.
     pub(super) fn apply(self, crossing: Option<u8>, args: [&ArrayRef; 3], result: &SqlType) -> Result<ArrayRef> {
+        let [zones, intervals, stamps] = args;
+        let of_finite = |stamps: &ArrayRef| self.apply_to_finite(crossing, [zones, intervals, stamps], result);
+        match crossing {
+            None | Some(0) => infinite::kept_beside(stamps, intervals, of_finite),
+            Some(_) => infinite::as_null(stamps, of_finite),
+        }
+    }
+
+    fn apply_to_finite(self, crossing: Option<u8>, args: [&ArrayRef; 3], result: &SqlType) -> Result<ArrayRef> {
         let [zones, intervals, stamps] = args;
         let zone = first(zones)?;
         let value = |(by, stamp)| match crossing {

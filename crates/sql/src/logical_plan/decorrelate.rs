@@ -82,10 +82,10 @@ impl Dependent<'_> {
                 let count = self.ids.column("rows", SqlType::Int64);
                 let data_type = value.data_type();
                 // DataFusion's least float is never above the largest finite one, so floats pass as ordinals.
-                let (value, least, restored) = if data_type == SqlType::Float64 {
+                let (value, least, restored) = if data_type.is_floating() {
                     let least = self.ids.column("least", SqlType::Int64);
-                    let restored = build::kernel(Kernel::Ordinal, vec![least.scalar()], SqlType::Float64);
-                    (build::kernel(Kernel::Ordinal, vec![value], SqlType::Int64), least, restored)
+                    let restored = build::of_ordinal(least.scalar(), &data_type);
+                    (build::ordinal(value), least, restored)
                 } else {
                     let least = self.ids.copy(&column);
                     (value, least.clone(), least.scalar())

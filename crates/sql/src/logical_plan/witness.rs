@@ -3,10 +3,8 @@
 //! `EXISTS (... b.v > a.v)` and `a.v >= ALL (...)` would otherwise pair each row with every row of its key.
 
 use datafusion::logical_expr::Operator;
-use repr::SqlType;
 
 use super::{Aggregate, Aggregator, Ids, JoinKey, Tree};
-use crate::kernel::Kernel;
 use crate::scalar::{Columns, Scalar, build};
 
 /// At most one row for each key, and conditions, such that the same `outer` rows have a match as do in `inner`.
@@ -26,7 +24,7 @@ pub(super) fn extremes(ids: &mut Ids, outer: &Columns, inner: &Tree, on: &[Scala
         _ => return None,
     };
     let ordinal = |value: &Scalar| match value.data_type() {
-        SqlType::Float64 => build::kernel(Kernel::Ordinal, vec![value.clone()], SqlType::Int64),
+        float if float.is_floating() => build::ordinal(value.clone()),
         _ => value.clone(),
     };
     let (value, mut groups, mut aggregates) = (ordinal(value), Vec::new(), Vec::new());
@@ -44,7 +42,7 @@ pub(super) fn extremes(ids: &mut Ids, outer: &Columns, inner: &Tree, on: &[Scala
         aggregates.push((ids.column(&aggregate.to_string(), value.data_type()), aggregate));
     }
     let restored = |extreme: Scalar| match bound.data_type() {
-        SqlType::Float64 => build::kernel(Kernel::Ordinal, vec![extreme], SqlType::Float64),
+        float if float.is_floating() => build::of_ordinal(extreme, &float),
         _ => extreme,
     };
     on.push(build::or(

@@ -97,21 +97,13 @@ fn is_midnight(stamp: &Scalar) -> bool {
     }
 }
 
-/// The operand of `value`, if that is a cast.
-fn uncast(value: &Scalar) -> Option<&Scalar> {
-    if let (Op::Kernel(Kernel::Cast), [inner]) = value.as_call()? { Some(inner) } else { None }
-}
-
 /// That the date `clock` is at least `bound`.
 fn reaches_date(clock: &Scalar, bound: Scalar) -> Option<Scalar> {
-    let inner = uncast(clock)?;
-    match (inner.data_type(), inner.as_call()?) {
-        (stamp @ SqlType::Timestamp(..), _) => reaches(inner, build::cast(bound, &stamp)),
-        // A date and a number of days.
-        (SqlType::Int32, (&Op::Kernel(Kernel::Arithmetic(op @ (Add | Subtract))), [date, days]))
-            if !days.uses_now() =>
-        {
-            let date = uncast(date).filter(|date| date.data_type() == SqlType::Date)?;
+    match clock.as_call()? {
+        (Op::Kernel(Kernel::Cast), [stamp]) if matches!(stamp.data_type(), SqlType::Timestamp(_)) => {
+            reaches(stamp, build::cast(bound, &stamp.data_type()))
+        }
+        (&Op::Kernel(Kernel::Arithmetic(op @ (Add | Subtract))), [date, days]) if !days.uses_now() => {
             reaches_date(date, build::arithmetic(bound, if op == Add { Subtract } else { Add }, days.clone()).ok()?)
         }
         _ => None,
@@ -248,9 +240,7 @@ fn first_tick(clock: &Scalar, bound: Scalar, strictly: bool) -> Option<Scalar> {
             (Timestamp(..), Date) => counted(inner, build::literal(MICROS_PER_DAY)),
             (Date, Timestamp(..)) => first_tick(inner, apply(bound, Divide, build::literal(MICROS_PER_DAY))?, strictly),
             (Interval, SqlType::Decimal(..)) => first_tick(inner, apply(bound, Multiply, thousandth)?, strictly),
-            (Timestamp(..), SqlType::Int64) | (Date, SqlType::Int32) | (SqlType::Int32, Date) => {
-                first_tick(inner, bound, strictly)
-            }
+            (Timestamp(..), SqlType::Int64) => first_tick(inner, bound, strictly),
             (from, to) if types::always_converts(&from, &to) && amount(clock).is_some() => {
                 first_tick(inner, bound, strictly)
             }

@@ -45,7 +45,12 @@ impl Maintainer<'_> {
             } else {
                 number.clone()
             };
-            let moved = build::arithmetic(build::cast(whole, &SqlType::Int64), Arithmetic::Add, exact(offset))?;
+            // An infinite time stays where it is, whatever is added to it.
+            let offset = match number.data_type().is_temporal() && offset != 0 {
+                true => build::case([(build::is_finite(number.clone()), exact(offset))], exact(0)),
+                false => exact(offset),
+            };
+            let moved = build::arithmetic(build::cast(whole, &SqlType::Int64), Arithmetic::Add, offset)?;
             let clamped = build::kernel(Kernel::FirstWhole { strictly: false }, vec![moved], SqlType::Int64);
             let width = (upper.offset - lower.offset).clamp(2, i64::MAX.into()) as i64;
             build::arithmetic(clamped, Arithmetic::Divide, build::literal(width))
@@ -78,7 +83,6 @@ fn bound<'a>(test: &'a Scalar, left: &Rows, right: &Rows) -> Option<Bound<'a>> {
 
 /// Takes literal amounts off a whole number or a time, whose unit stays the same.
 fn without_offset(sum: &Scalar) -> (&Scalar, i128) {
-    use SqlType::{Date, Int32};
     let amount = |literal: &ScalarValue| match *literal {
         ScalarValue::Int16(amount) => amount.map(i128::from),
         ScalarValue::Int32(amount) => amount.map(i128::from),
@@ -92,7 +96,7 @@ fn without_offset(sum: &Scalar) -> (&Scalar, i128) {
         Some((Op::Kernel(Kernel::Cast), [inner])) => {
             let (from, to) = (inner.data_type(), sum.data_type());
             let widens = types::always_converts(&from, &to) && (to.is_integer() || to.is_temporal());
-            (inner, (widens || matches!((from, to), (Date, Int32) | (Int32, Date))).then_some(0))
+            (inner, widens.then_some(0))
         }
         Some((Op::Kernel(Kernel::Arithmetic(Arithmetic::Add)), [inner, Scalar::Literal(by, _)])) => (inner, amount(by)),
         Some((Op::Kernel(Kernel::Arithmetic(Arithmetic::Subtract)), [inner, Scalar::Literal(by, _)])) => {

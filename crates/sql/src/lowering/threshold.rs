@@ -115,7 +115,7 @@ fn band(value: &Scalar) -> Option<Scalar> {
         number if number.is_numeric() => value.clone(),
         _ => return None,
     };
-    let ordinal = build::kernel(Kernel::Ordinal, vec![build::cast(number, &SqlType::Float64)], SqlType::Int64);
+    let ordinal = build::ordinal(number);
     let shift = Op::Infix(Operator::BitwiseShiftRight);
     Some(build::call(shift, vec![ordinal, build::literal(BAND_BITS)], SqlType::Int64))
 }

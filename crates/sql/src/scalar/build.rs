@@ -71,6 +71,9 @@ pub fn cast(value: Scalar, to: &SqlType) -> Scalar {
         from if from == to => value,
         // The kernel reads it as text, which can't have a fraction if it is to be an integer.
         SqlType::Numeric if to.is_integer() => cast(cast(value, &SqlType::Decimal(MAX_DIGITS, 0)), &to),
+        SqlType::Timestamp(_) if to == SqlType::Time => {
+            kernel(Kernel::Cast, vec![only_if(is_finite(value.clone()), value)], to)
+        }
         _ => kernel(Kernel::Cast, vec![value], to),
     }
 }
@@ -84,6 +87,26 @@ pub fn not(value: Scalar) -> Scalar {
 
 pub fn is_null(value: Scalar) -> Scalar {
     call(Op::IsNull, vec![value], SqlType::Boolean)
+}
+
+/// Of a date or a timestamp.
+pub fn is_finite(time: Scalar) -> Scalar {
+    not(kernel(Kernel::IsInfinite, vec![time], SqlType::Boolean))
+}
+
+/// A date or a timestamp, or an error if it is infinite. The clock never is, and is left as a view can solve for it.
+pub fn finite(time: Scalar) -> Scalar {
+    if time.uses_now() && time.columns().is_empty() { time } else { within(Limit::Finite, time) }
+}
+
+/// A float as a `BIGINT` that sorts as it does, with NaN last.
+pub fn ordinal(float: Scalar) -> Scalar {
+    kernel(Kernel::Ordinal, vec![cast(float, &SqlType::Float64)], SqlType::Int64)
+}
+
+/// The float of type `to` that has this [`ordinal`].
+pub fn of_ordinal(ordinal: Scalar, to: &SqlType) -> Scalar {
+    cast(kernel(Kernel::Ordinal, vec![ordinal], SqlType::Float64), to)
 }
 
 pub fn and(operands: impl IntoIterator<Item = Scalar>) -> Scalar {
@@ -183,7 +206,8 @@ pub fn narrowed(literal: &Scalar, to: &SqlType) -> Option<Scalar> {
     }
     types::common(&from, to)?;
     let narrow = cast(literal.clone(), to);
-    (sortable(cast(narrow.clone(), &from)) == sortable(literal.clone())).then_some(narrow)
+    let compared = if *to == SqlType::Float32 { SqlType::Float64 } else { from };
+    (sortable(cast(narrow.clone(), &compared)) == sortable(cast(literal.clone(), &compared))).then_some(narrow)
 }
 
 /// A literal takes the other side's type where it can, so that a column is compared, or looked up, as it is stored.
@@ -197,20 +221,24 @@ pub fn compare(left: Scalar, operator: Operator, right: Scalar) -> Result<Scalar
 
 pub fn arithmetic(left: Scalar, op: Arithmetic, right: Scalar) -> Result<Scalar> {
     use Arithmetic::{Add, Divide, Multiply, Subtract};
-    use SqlType::{Date, Decimal, Float64, Int16, Int32, Int64, Interval, Timestamp};
+    use SqlType::{Date, Decimal, Float64, Int16, Int32, Int64, Interval, Time, Timestamp};
     let apply = |left, right, result: &SqlType| kernel(Kernel::Arithmetic(op), vec![left, right], result.clone());
     let (left_type, right_type) = (left.data_type(), right.data_type());
-    Ok(match (&left_type, op, &right_type, types::common(&left_type, &right_type)) {
+    Ok(match (&left_type, op, &right_type, types::of_operands(&left_type, &right_type)) {
         (.., Some(Decimal(..))) => {
             let (left_digits, right_digits) = (digits(&left)?, digits(&right)?);
             let result = op.digits(left_digits, right_digits).data_type();
             apply(cast(left, &left_digits.data_type()), cast(right, &right_digits.data_type()), &result)
         }
+        // A double has over twice the digits of a `REAL`, so the two roundings give what one would.
+        (.., Some(SqlType::Float32)) => cast(apply(cast(left, &Float64), cast(right, &Float64), &Float64), &left_type),
         (.., Some(number)) if number.is_numeric() => apply(cast(left, &number), cast(right, &number), &number),
-        (Date, Subtract, Date, _) => apply(cast(left, &Int32), cast(right, &Int32), &Int32),
-        (Date, Add | Subtract, Int16 | Int32 | Int64, _) => {
-            cast(apply(cast(left, &Int32), cast(right, &Int32), &Int32), &Date)
-        }
+        (Time, Subtract, Time, _) => apply(cast(left, &INTERVAL), cast(right, &INTERVAL), &INTERVAL),
+        (Time, Add | Subtract, Interval, _) => cast(apply(cast(left, &INTERVAL), right, &INTERVAL), &Time),
+        (Date | Timestamp(_), Add | Subtract, Time, _) => arithmetic(left, op, cast(right, &INTERVAL))?,
+        (Time, Add, Date | Timestamp(_), _) | (Interval, Add, Time, _) => arithmetic(right, op, left)?,
+        (Date, Subtract, Date, _) => apply(left, right, &Int32),
+        (Date, Add | Subtract, Int16 | Int32 | Int64, _) => apply(left, cast(right, &Int32), &Date),
         (_, Subtract, _, Some(stamp @ Timestamp(..))) => apply(cast(left, &stamp), cast(right, &stamp), &INTERVAL),
         (Date, Add | Subtract, Interval, _) => apply(cast(left, &TIMESTAMP), right, &TIMESTAMP),
         (Timestamp(..) | Interval, Add | Subtract, Interval, _) => apply(left, right, &left_type),
@@ -229,6 +257,9 @@ pub fn negate(value: Scalar) -> Result<Scalar> {
     let data_type = value.data_type();
     if !data_type.is_numeric() && data_type != INTERVAL {
         return Err(Error::new(SqlState::UNDEFINED_FUNCTION, format!("{data_type} has no sign")));
+    }
+    if data_type == SqlType::Float32 {
+        return arithmetic(zero(&data_type)?, Arithmetic::Subtract, value);
     }
     Ok(kernel(Kernel::Arithmetic(Arithmetic::Subtract), vec![zero(&data_type)?, value], data_type))
 }

@@ -138,7 +138,8 @@ fn create_table(name: &str, schema: &Schema) -> Result<String> {
     let mut columns = Vec::new();
     for field in schema.fields().iter().filter(|field| field.name() != sql::DIFF) {
         let extension = field.extension_type_name();
-        let Some(sql_type) = column_type(field).filter(|_| extension.is_none()) else {
+        let Some(sql_type) = column_type(field).filter(|_| extension.is_none_or(|name| name == sql::UUID_EXTENSION))
+        else {
             let unknown = extension.map_or_else(|| field.data_type().to_string(), str::to_owned);
             let error = Error::unsupported(format!("the type {unknown} of column \"{}\"", field.name()));
             return Err(error.with_hint("Convert the column to a type that a table can have, such as text."));
@@ -160,6 +161,8 @@ fn column_type(field: &Field) -> Option<String> {
             let places = i16::from(scale).max(0);
             Some(format!("DECIMAL({}, {places})", whole_digits + places))
         }
+        SqlType::Float32 => Some(SqlType::Float64.to_string()),
+        SqlType::Uuid if field.extension_type_name().is_none() => Some(SqlType::Bytea.to_string()),
         SqlType::Unknown => Some(SqlType::Text.to_string()),
         SqlType::Array(_) | SqlType::Foreign(_) => None,
         plain => Some(plain.or_plain_text().to_string()),

@@ -7,7 +7,7 @@ use pgwire::api::Type;
 use session::pg_types::item_type;
 use sql::{Error, Result, SqlState};
 
-use super::{EPOCH_DAYS, EPOCH_MICROS, numeric};
+use super::{EPOCH_DAYS, EPOCH_MICROS, MICROS_PER_DAY, numeric};
 use crate::postgres::wire::{Fields, Format, utf8};
 
 const INVALID_BINARY: SqlState = SqlState::new(b"22P03");
@@ -52,9 +52,9 @@ pub fn decoding_bytes(postgres: &Type, format: Format, bytes: &[u8]) -> usize {
 pub fn decode_binary(postgres: &Type, bytes: Bytes) -> Result<ScalarValue> {
     let out_of_range =
         || Error::new(SqlState::DATETIME_OVERFLOW, format!("a value of type {postgres} is out of range"));
-    let micros = |bytes| {
-        let micros = Some(i64::from_be_bytes(exactly(postgres, bytes)?)).filter(|&micros| micros != i64::MIN);
-        micros.and_then(|micros| micros.checked_add(EPOCH_MICROS)).ok_or_else(out_of_range)
+    let micros = |bytes| match i64::from_be_bytes(exactly(postgres, bytes)?) {
+        infinite @ (i64::MIN | i64::MAX) => Ok(infinite),
+        micros => micros.checked_add(EPOCH_MICROS).filter(|&micros| micros != i64::MAX).ok_or_else(out_of_range),
     };
     Ok(match *postgres {
         Type::BOOL => (exactly(postgres, &bytes)? != [0]).into(),
@@ -67,12 +67,15 @@ pub fn decode_binary(postgres: &Type, bytes: Bytes) -> Result<ScalarValue> {
         Type::NUMERIC => numeric::decode(Fields(bytes))?.into(),
         Type::TEXT | Type::VARCHAR | Type::BPCHAR | Type::NAME | Type::CHAR => utf8(&bytes)?.into(),
         Type::BYTEA => ScalarValue::Binary(Some(bytes.into())),
-        Type::DATE => {
-            let days = Some(i32::from_be_bytes(exactly(postgres, &bytes)?)).filter(|&days| days != i32::MIN);
-            let days = days.and_then(|days| days.checked_add(EPOCH_DAYS));
-            ScalarValue::Date32(Some(days.ok_or_else(out_of_range)?))
-        }
-        Type::TIME => ScalarValue::Time64Microsecond(Some(i64::from_be_bytes(exactly(postgres, &bytes)?))),
+        Type::UUID => ScalarValue::FixedSizeBinary(16, Some(exactly::<16>(postgres, &bytes)?.into())),
+        Type::DATE => ScalarValue::Date32(Some(match i32::from_be_bytes(exactly(postgres, &bytes)?) {
+            infinite @ (i32::MIN | i32::MAX) => infinite,
+            days => days.checked_add(EPOCH_DAYS).filter(|&days| days != i32::MAX).ok_or_else(out_of_range)?,
+        })),
+        Type::TIME => match i64::from_be_bytes(exactly(postgres, &bytes)?) {
+            micros @ 0..=MICROS_PER_DAY => ScalarValue::Time64Microsecond(Some(micros)),
+            _ => return Err(out_of_range()),
+        },
         Type::TIMESTAMP => ScalarValue::TimestampMicrosecond(Some(micros(&bytes)?), None),
         Type::TIMESTAMPTZ => ScalarValue::TimestampMicrosecond(Some(micros(&bytes)?), Some("UTC".into())),
         Type::INTERVAL => {

@@ -28,6 +28,7 @@ enum Values {
     Numeric(StringArray),
     Text(StringArray),
     Bytea(BinaryArray),
+    Uuid(FixedSizeBinaryArray),
     Date(Date32Array),
     Time(Time64MicrosecondArray),
     Timestamp(TimestampMicrosecondArray),
@@ -55,6 +56,7 @@ impl Column {
             Type::FLOAT8 => Values::Float8(downcast_array(&twin()?)),
             Type::NUMERIC => Values::Numeric(as_text(array)?),
             Type::BYTEA => Values::Bytea(downcast_array(&twin()?)),
+            Type::UUID => Values::Uuid(downcast_array(&twin()?)),
             Type::DATE => Values::Date(downcast_array(&twin()?)),
             Type::TIME => Values::Time(downcast_array(&twin()?)),
             Type::TIMESTAMP => Values::Timestamp(downcast_array(&twin()?)),
@@ -95,6 +97,7 @@ impl Column {
             Values::Float8(values) => print::double(output, values.value(row)),
             Values::Numeric(values) | Values::Text(values) => output.write_str(values.value(row)),
             Values::Bytea(values) => print::bytes(output, values.value(row)),
+            Values::Uuid(values) => print::uuid(output, values.value(row)),
             Values::Date(days) => print::date(output, days.value(row)),
             Values::Time(micros) => print::clock(output, micros.value(row).unsigned_abs()),
             Values::Timestamp(micros) => print::timestamp(output, micros.value(row)),
@@ -116,11 +119,16 @@ impl Column {
             Values::Numeric(values) => numeric::encode(values.value(row), output),
             Values::Text(values) => output.put_slice(values.value(row).as_bytes()),
             Values::Bytea(values) => output.put_slice(values.value(row)),
-            Values::Date(days) => output.put_i32(days.value(row).saturating_sub(EPOCH_DAYS)),
+            Values::Uuid(values) => output.put_slice(values.value(row)),
+            Values::Date(days) => output.put_i32(match days.value(row) {
+                i32::MAX => i32::MAX,
+                days => days.saturating_sub(EPOCH_DAYS),
+            }),
             Values::Time(micros) => output.put_i64(micros.value(row)),
-            Values::Timestamp(micros) | Values::Instant(micros, _) => {
-                output.put_i64(micros.value(row).saturating_sub(EPOCH_MICROS))
-            }
+            Values::Timestamp(micros) | Values::Instant(micros, _) => output.put_i64(match micros.value(row) {
+                i64::MAX => i64::MAX,
+                micros => micros.saturating_sub(EPOCH_MICROS),
+            }),
             Values::Interval(values) => {
                 let interval = values.value(row);
                 output.put_i64(interval.nanoseconds / 1000);
