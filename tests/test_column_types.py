@@ -126,8 +126,8 @@ def test_flight_takes_other_forms_of_a_value_and_refuses_what_it_would_have_to_c
         db.execute(f"CREATE TABLE t{index} (x {type})")
         with Producer(cluster[0], f"t{index}") as producer:
             producer.write(1, pa.record_batch({"x": taken}))
-            with expect_status("INVALID_ARGUMENT"):
-                producer.write(2, pa.record_batch({"x": refused}))
+            with expect_status("INVALID_ARGUMENT"), Producer(cluster[0], f"t{index}") as other:
+                other.write(1, pa.record_batch({"x": refused}))
         assert db.execute(f"SELECT x::text FROM t{index}").fetchall() == [(text,)]
 
 
@@ -182,3 +182,9 @@ def test_each_row_gets_a_random_uuid_of_its_own_and_a_rounded_time(db):
     ids = {each for a, b, _ in rows for each in (a, b)}
     assert (len(ids), {each.version for each in ids}, rows[0][0]) == (2 * 1007, {4}, returned)
     assert all(isinstance(at, datetime.datetime) and at.microsecond == 0 for _, _, at in rows)
+
+
+def test_a_uuid_parameter_finds_its_text(db):
+    db.execute("CREATE TABLE t (id TEXT PRIMARY KEY)")
+    db.execute("INSERT INTO t VALUES (%s)", [UUID(ID)])
+    assert db.execute("SELECT id FROM t WHERE id = %t AND id = ANY(%b)", [UUID(ID), [UUID(ID)]]).fetchall() == [(ID,)]

@@ -270,8 +270,14 @@ fn format_type(_: &Context, arguments: &[Option<String>]) -> Option<String> {
         _ => (&postgres, ""),
     };
     let name = sql_name(postgres);
-    Some(match text(arguments, 1).and_then(|modifier| modifier.parse::<u32>().ok()?.checked_sub(4)) {
-        Some(packed) if *postgres == Type::NUMERIC => format!("{name}({},{}){brackets}", packed >> 16, packed & 0xffff),
+    let modifier = text(arguments, 1).and_then(|modifier| modifier.parse::<u32>().ok());
+    if let Some(places) = modifier.filter(|_| name.ends_with("time zone")) {
+        return Some(name.replacen(' ', &format!("({places}) "), 1) + brackets);
+    }
+    // A scale is a signed number of 11 bits.
+    let scale = |packed: u32| packed.cast_signed() << 21 >> 21;
+    Some(match modifier.and_then(|modifier| modifier.checked_sub(4)) {
+        Some(packed) if *postgres == Type::NUMERIC => format!("{name}({},{}){brackets}", packed >> 16, scale(packed)),
         Some(length) if *postgres == Type::VARCHAR => format!("{name}({length}){brackets}"),
         Some(length) if *postgres == Type::BPCHAR => format!("character({length}){brackets}"),
         None if *postgres == Type::BPCHAR && text(arguments, 1).is_none() => format!("character{brackets}"),

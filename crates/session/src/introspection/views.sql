@@ -138,10 +138,10 @@ SELECT 'deltrie' AS table_catalog, 'public' AS table_schema, r.name AS table_nam
     c.number::INT AS ordinal_position, c.default_value AS column_default,
     CASE WHEN c.nullable THEN 'YES' ELSE 'NO' END AS is_nullable, format_type(c.type_oid, NULL) AS data_type,
     (CASE WHEN c.type_name <> 'numeric' AND c.type_modifier > 0 THEN c.type_modifier - 4 END)::INT AS character_maximum_length,
-    (CASE c.type_name WHEN 'int2' THEN 16 WHEN 'int4' THEN 32 WHEN 'int8' THEN 64 WHEN 'float8' THEN 53
-        WHEN 'numeric' THEN (c.type_modifier - 4) / 65536 END)::INT AS numeric_precision,
+    (CASE c.type_name WHEN 'int2' THEN 16 WHEN 'int4' THEN 32 WHEN 'int8' THEN 64 WHEN 'float4' THEN 24 WHEN 'float8' THEN 53
+        WHEN 'numeric' THEN (nullif(c.type_modifier, -1) - 4) / 65536 END)::INT AS numeric_precision,
     (CASE c.type_name WHEN 'int2' THEN 0 WHEN 'int4' THEN 0 WHEN 'int8' THEN 0
-        WHEN 'numeric' THEN (c.type_modifier - 4) % 65536 END)::INT AS numeric_scale,
+        WHEN 'numeric' THEN (nullif(c.type_modifier, -1) - 4) % 65536 END)::INT AS numeric_scale,
     'pg_catalog' AS udt_schema, c.type_name AS udt_name
 FROM own.columns c JOIN own.relations r ON r.oid = c.relation WHERE r.kind IN ('r', 'v');
 

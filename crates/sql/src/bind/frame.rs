@@ -162,8 +162,8 @@ impl Binder<'_> {
             SqlType::Time => {
                 for value in &mut values {
                     if let ScalarValue::IntervalMonthDayNano(Some(offset)) = value {
-                        refuse(&[(offset.nanoseconds < 0, "a RANGE that goes back")])?;
-                        *value = ScalarValue::new_interval_mdn(0, 0, offset.nanoseconds);
+                        *value =
+                            self.offset(build::literal(ScalarValue::new_interval_mdn(0, 0, offset.nanoseconds)))?;
                     }
                 }
                 *key = build::sortable(build::cast(key.clone(), &INTERVAL));

@@ -193,7 +193,13 @@ impl Binder<'_> {
         let text_type = self.compared_text_type(&left, &right);
         let left = self.decide(left, &right.data_type()).and_then(|left| self.decide(left, &SqlType::Text))?;
         let right = self.decide(right, &left.data_type())?;
-        let [left, right] = self.as_instants([left, right]);
+        // Drivers declare a parameter a `UUID` by its value, though its column may be a text.
+        let is_of_texts = left.is_text() || right.is_text();
+        let operands = [left, right].map(|side| {
+            let is_given = is_of_texts && side.data_type() == SqlType::Uuid && side.columns().is_empty();
+            if is_given { build::cast(side, &SqlType::Text) } else { side }
+        });
+        let [left, right] = self.as_instants(operands);
         if text_type != SqlType::Char {
             return build::compare(left.unmarked().clone(), operator, right.unmarked().clone());
         }
