@@ -18,8 +18,9 @@ use trace::{CompactionMode, Unreadable};
 
 use crate::blame::Causes;
 use crate::growth::Growth;
+use crate::memory::spill::{Mover, Spill};
 use crate::memory::{Mark, Memory, turns};
-use crate::system::{Effort, thread_cpu_time};
+use crate::system::{Effort, thread_cpu_time, thread_work_time};
 
 /// What a worker's thread owns.
 #[derive(Default)]
@@ -37,6 +38,10 @@ pub struct WorkerState {
     pub effort_by_arrangement: BTreeMap<ArrangementId, Effort>,
     /// How many times a generation has begun by computing some of an index or view from its inputs' rows.
     pub recomputations: u64,
+    /// Its waits for cold chunks to be read, or for resident ones to be written.
+    pub disk_waits: Effort,
+    /// Whether it should move chunks to disk, and can't.
+    cannot_spill: bool,
     /// When the generation's tables were loaded, while its views have yet to return to the tick.
     recovering_since: Option<Instant>,
     readers: Vec<WaitingReader>,
@@ -52,8 +57,6 @@ struct WaitingReader {
     reply: oneshot::Sender<Reader>,
 }
 
-/// How often a worker says how much it stores. That visits every arrangement.
-const WEIGHING_PERIOD: Duration = Duration::from_millis(500);
 /// Once inserts have stopped, views still grow by their copies of what was accepted before. If that overfills the node, they
 /// keep only this share of the limit, which leaves most of the room for deletes.
 const MAX_OVERFLOW_PERCENT: usize = 4;
@@ -64,9 +67,8 @@ type Job = Box<dyn FnOnce(&mut WorkerState) + Send>;
 pub struct Workers {
     handles: Vec<Handle>,
     pub causes: Arc<Causes>,
-    /// Set once a chunk in their spines can't be read from its file. They must then be cleared.
-    pub have_lost_chunks: AtomicBool,
-    /// Set along with that, and for good. Snapshots are then verified before they are taken over.
+    pub spill: Arc<Spill>,
+    /// Set for good once a snapshot's chunk can't be read. Snapshots are then verified before they are taken over.
     pub have_met_damage: AtomicBool,
 }
 
@@ -76,7 +78,6 @@ struct Handle {
     step: Arc<Mutex<Option<StepUnderWay>>>,
     /// The worker's [`Growth`].
     grown_bytes: Arc<AtomicUsize>,
-    stored_bytes: Arc<AtomicUsize>,
 }
 
 /// Has a worker look for work again.
@@ -107,6 +108,7 @@ impl Workers {
     pub fn start(
         count: usize,
         memory: &Arc<Memory>,
+        spill: Arc<Spill>,
         report: impl Fn(Generation, Event) + Clone + Send + Sync + 'static,
     ) -> std::io::Result<Self> {
         let causes = Arc::<Causes>::default();
@@ -122,34 +124,28 @@ impl Workers {
             let grown_bytes = Arc::<AtomicUsize>::default();
             let published_bytes = grown_bytes.clone();
             let mut growth = Growth::default();
-            let stored_bytes = Arc::<AtomicUsize>::default();
-            let weight = stored_bytes.clone();
-            let mut weighed = Instant::now();
-            let step_memory = memory.clone();
             let before_step = move |worker_state: &mut WorkerState| {
-                if weighed.elapsed() >= WEIGHING_PERIOD {
-                    weight.store(worker_state.worker.stats().iter().map(|it| it.spines.stored_bytes).sum(), Relaxed);
-                    weighed = Instant::now();
-                }
                 worker_state.mind(&memory, &causes, &overflow_bytes, index);
                 published_bytes.store(growth.follow(&worker_state.worker, &memory), Relaxed);
             };
             let wake = Arc::<Wake>::default();
             let woken = wake.clone();
+            let woken_by_move = wake.clone();
+            let mover = Mover::new(spill.clone(), index, move || woken_by_move.call());
             let work = async move {
                 dataflow::observe_work(observer);
                 // Every worker knows the same, so the first speaks for the node.
                 let on_loaded = if index == 0 { WorkerState::log_start_of_recovery } else { |_: &mut WorkerState| {} };
-                run(queue, step_memory, &woken, &under_way, before_step, on_loaded, report).await;
+                run(queue, mover, &woken, &under_way, before_step, on_loaded, report).await;
             };
             let builder = thread::Builder::new().name(format!("worker {index}")).stack_size(sql::budget::STACK_BYTES);
             host::spawn_thread(builder, work)?;
-            Ok(Handle { jobs, wake, step, grown_bytes, stored_bytes })
+            Ok(Handle { jobs, wake, step, grown_bytes })
         };
         Ok(Self {
             handles: (0..count).map(start).collect::<std::io::Result<_>>()?,
             causes,
-            have_lost_chunks: AtomicBool::new(false),
+            spill,
             have_met_damage: AtomicBool::new(false),
         })
     }
@@ -174,11 +170,6 @@ impl Workers {
             *step
         };
         self.handles.iter().filter_map(step_of).min()
-    }
-
-    /// The size of all their arrangements, a moment ago.
-    pub fn stored_bytes(&self) -> u64 {
-        self.handles.iter().map(|handle| handle.stored_bytes.load(Relaxed) as u64).sum()
     }
 
     /// What writes have added to all their arrangements since the node last had memory to spare.
@@ -241,7 +232,7 @@ impl WorkerState {
             self.overflow = Overflow::default();
         }
         if !is_full {
-            self.worker.set_compaction_mode(if memory.is_past(Mark::Tidy) {
+            self.worker.set_compaction_mode(if self.cannot_spill && memory.is_past(Mark::Tidy) {
                 CompactionMode::Memory
             } else {
                 CompactionMode::Time
@@ -334,7 +325,7 @@ impl Drop for AbortOnPanic {
 
 async fn run(
     queue: mpsc::Receiver<Job>,
-    memory: Arc<Memory>,
+    mut mover: Mover,
     wake: &Wake,
     under_way: &Mutex<Option<StepUnderWay>>,
     mut before_step: impl FnMut(&mut WorkerState),
@@ -342,8 +333,9 @@ async fn run(
     report: impl Fn(Generation, Event),
 ) {
     let _guard = AbortOnPanic;
+    let memory = mover.memory();
     let _reuse = heap::BlockReuse::begin();
-    let mut tuning = Tuning { clock: thread_cpu_time, program: crate::replicas::build_id(), ..Tuning::default() };
+    let mut tuning = Tuning { clock: thread_work_time, program: crate::replicas::build_id(), ..Tuning::default() };
     for updates in [&mut tuning.allowance_updates, &mut tuning.hot_updates, &mut tuning.pass_updates] {
         *updates = host::scaled(*updates as u64) as usize;
     }
@@ -352,6 +344,7 @@ async fn run(
     let mut worker_state = WorkerState { worker, ..WorkerState::default() };
     loop {
         let (before, began) = (thread_cpu_time(), Instant::now());
+        let waited_before = mover.waited + trace::time_spent_reading();
         wake.is_pending.store(false, Relaxed);
         *under_way.lock() = Some(StepUnderWay { began, relation: None, arrangement: None });
         loop {
@@ -362,6 +355,8 @@ async fn run(
             }
         }
         worker_state.answer_readers();
+        mover.tend(&mut worker_state.worker).await;
+        worker_state.cannot_spill = mover.is_stuck;
         before_step(&mut worker_state);
         let step = worker_state
             .unless_unreadable(|worker_state| turns::in_turn(&memory, || worker_state.worker.step()))
@@ -380,6 +375,7 @@ async fn run(
         let cpu = thread_cpu_time().saturating_sub(before);
         worker_state.longest_step = worker_state.longest_step.max(cpu);
         worker_state.effort.add(began, cpu);
+        worker_state.disk_waits.add(began, mover.waited + trace::time_spent_reading() - waited_before);
         if let Some(arrangement) = under_way.lock().and_then(|step| step.arrangement) {
             worker_state.effort_by_arrangement.entry(arrangement).or_default().add(began, cpu);
         }
