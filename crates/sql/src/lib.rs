@@ -41,7 +41,7 @@ pub use evaluator::evaluator_id;
 pub use identity::Identity;
 pub use kernel::{Syntax, convert, text_bytes};
 pub use keyed::KeyedWrite;
-pub use repr::{Error, Result, SqlState, SqlType, UUID_EXTENSION};
+pub use repr::{Error, Result, SqlState, SqlType, TimeZone, UUID_EXTENSION};
 pub use scan::{Scan, SignedStream, Source};
 pub use session::{Changes, Prepared, Reach, RowStream, Session, answer};
 pub use statement::{

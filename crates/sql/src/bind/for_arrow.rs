@@ -16,7 +16,8 @@ use crate::{Edition, Result, ast};
 impl Binder<'_> {
     /// `exact`, which has the columns of `query`, as Arrow's clients get them.
     pub fn schema_for_arrow(mut self, query: &ast::Query, exact: &SchemaRef) -> Result<SchemaRef> {
-        if exact.fields().iter().all(|field| SqlType::of_field(field) != SqlType::Numeric) {
+        let scalar = |own: SqlType| own.item().cloned().unwrap_or(own);
+        if exact.fields().iter().all(|field| scalar(SqlType::of_field(field)) != SqlType::Numeric) {
             return Ok(exact.clone());
         }
         self.edition = Edition::First;
@@ -29,7 +30,7 @@ impl Binder<'_> {
             Err(error) => return Err(error),
         };
         let fields = exact.fields().iter().zip(outputs).map(|(field, (_, fixed))| {
-            match SqlType::of_field(field) == SqlType::Numeric && fixed.data_type.is_numeric() {
+            match scalar(SqlType::of_field(field)) == SqlType::Numeric && scalar(fixed.data_type.clone()).is_numeric() {
                 true => Arc::new(fixed.data_type.field(field.name()).with_nullable(field.is_nullable())),
                 false => field.clone(),
             }

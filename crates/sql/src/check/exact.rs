@@ -11,12 +11,12 @@ use arrow::compute::cast_with_options;
 use arrow::compute::kernels::cmp::distinct;
 use arrow::compute::kernels::zip::zip;
 use arrow::datatypes::{DataType, Date32Type, Date64Type, Field, Float32Type, Float64Type};
-use repr::SqlType;
+use repr::{SqlType, UUID_EXTENSION};
 
 use super::require_whole_microseconds;
 use crate::kernel::decimal::Decimal;
 use crate::kernel::{MICROS_PER_DAY, STRICT, convert, interval};
-use crate::{Error, Result, SqlState, print, types};
+use crate::{Error, Result, SqlState, types};
 
 const JSON_EXTENSION: &str = "arrow.json";
 /// A double keeps any number of this many digits.

@@ -8,7 +8,7 @@ use arrow::util::display::{ArrayFormatter, FormatOptions};
 use bytes::{BufMut, BytesMut};
 use pgwire::api::Type;
 use session::pg_types::{item_type, postgres_type, sql_type};
-use sql::{Result, SqlType, Zone, print};
+use sql::{Result, SqlType, TimeZone, Zone, print};
 
 use super::{EPOCH_DAYS, EPOCH_MICROS, numeric};
 use crate::postgres::wire::{Format, with_length};
@@ -46,26 +46,29 @@ impl Column {
     pub fn of_type(array: &ArrayRef, data_type: &SqlType, zone: &Zone) -> Result<Self> {
         let postgres = postgres_type(data_type);
         let exact = CastOptions { safe: false, ..CastOptions::default() };
-        let twin = || cast_with_options(array, &sql_type(&postgres).unwrap_or(SqlType::Text).arrow(), &exact);
-        let values = match postgres {
-            Type::BOOL => Values::Bool(downcast_array(&twin()?)),
-            Type::INT2 => Values::Int2(downcast_array(&twin()?)),
-            Type::INT4 => Values::Int4(downcast_array(&twin()?)),
-            Type::INT8 => Values::Int8(downcast_array(&twin()?)),
-            Type::FLOAT4 => Values::Float4(downcast_array(&twin()?)),
-            Type::FLOAT8 => Values::Float8(downcast_array(&twin()?)),
-            Type::NUMERIC => Values::Numeric(as_text(array)?),
-            Type::BYTEA => Values::Bytea(downcast_array(&twin()?)),
-            Type::UUID => Values::Uuid(downcast_array(&twin()?)),
-            Type::DATE => Values::Date(downcast_array(&twin()?)),
-            Type::TIME => Values::Time(downcast_array(&twin()?)),
-            Type::TIMESTAMP => Values::Timestamp(downcast_array(&twin()?)),
-            Type::TIMESTAMPTZ => Values::Instant(downcast_array(&twin()?), zone.clone()),
-            Type::INTERVAL => Values::Interval(downcast_array(&twin()?)),
-            _ => match (array.as_list_opt::<i32>(), item_type(&postgres)) {
+        let sent = sql_type(&postgres).unwrap_or(SqlType::Text);
+        let twin = || cast_with_options(array, &sent.arrow(), &exact);
+        let values = match sent {
+            SqlType::Boolean => Values::Bool(downcast_array(&twin()?)),
+            SqlType::Int16 => Values::Int2(downcast_array(&twin()?)),
+            SqlType::Int32 => Values::Int4(downcast_array(&twin()?)),
+            SqlType::Int64 => Values::Int8(downcast_array(&twin()?)),
+            SqlType::Float32 => Values::Float4(downcast_array(&twin()?)),
+            SqlType::Float64 => Values::Float8(downcast_array(&twin()?)),
+            SqlType::Decimal(..) | SqlType::WideDecimal(..) | SqlType::Numeric => Values::Numeric(as_text(array)?),
+            SqlType::Bytea => Values::Bytea(downcast_array(&twin()?)),
+            SqlType::Uuid => Values::Uuid(downcast_array(&twin()?)),
+            SqlType::Date => Values::Date(downcast_array(&twin()?)),
+            SqlType::Time => Values::Time(downcast_array(&twin()?)),
+            SqlType::Timestamp(TimeZone::Without) => Values::Timestamp(downcast_array(&twin()?)),
+            SqlType::Timestamp(TimeZone::With) => Values::Instant(downcast_array(&twin()?), zone.clone()),
+            SqlType::Interval => Values::Interval(downcast_array(&twin()?)),
+            SqlType::Unknown | SqlType::Text | SqlType::Varchar | SqlType::Char | SqlType::Foreign(_) => {
+                Values::Text(as_text(array)?)
+            }
+            SqlType::Array(ref sent_item) => match (array.as_list_opt::<i32>(), item_type(&postgres)) {
                 (Some(lists), Some(item)) => {
-                    let items =
-                        Box::new(Self::of_type(lists.values(), data_type.item().unwrap_or(&SqlType::Text), zone)?);
+                    let items = Box::new(Self::of_type(lists.values(), sent_item, zone)?);
                     Values::Array { lists: lists.clone(), items, item_oid: item.oid() }
                 }
                 _ => Values::Text(as_text(array)?),
