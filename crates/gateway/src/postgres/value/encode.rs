@@ -6,7 +6,6 @@ use arrow::array::*;
 use arrow::compute::{CastOptions, cast_with_options};
 use arrow::util::display::{ArrayFormatter, FormatOptions};
 use bytes::{BufMut, BytesMut};
-use pgwire::api::Type;
 use session::pg_types::{item_type, postgres_type, sql_type};
 use sql::{Result, SqlType, TimeZone, Zone, print};
 
