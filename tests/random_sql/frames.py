@@ -9,8 +9,10 @@ DISTANCES = {
     DECIMAL: [*COUNTS, "0.5", "0.001", "1.05", "9" * 38],
     DOUBLE: ["0", "1", "0.5", "2.5", "1e308"],
     REAL: ["0", "1", "0.5", "0.1", "1e38"],
+    # Days do not count for a time, so a day less a second would be a negative offset.
+    TIME: ["'0'", "INTERVAL '12 hours'", "'1 day'", "'30 hours'", "'1 day 1 second'"],
     **dict.fromkeys(
-        [*TIMES, TIME, DURATION],
+        [*TIMES, DURATION],
         ["'0'", "INTERVAL '12 hours'", "'1 day'", "'30 hours'", "'1 day -1 second'", "'60 days'"],
     ),
 }
