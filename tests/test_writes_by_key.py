@@ -6,6 +6,7 @@ import random
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from decimal import Decimal
 
 import psycopg
 import pytest
@@ -29,10 +30,10 @@ def rows(db, query):
     return sorted(db.execute(query).fetchall())
 
 
-def assert_waits(connection, statement):
+def assert_waits(connection, statement, parameters=None):
     connection.execute("SET statement_timeout = '300ms'")
     with pytest.raises(errors.QueryCanceled):
-        connection.execute(statement)
+        connection.execute(statement, parameters)
     connection.execute("ROLLBACK; RESET statement_timeout")
 
 
@@ -135,6 +136,31 @@ def test_a_transaction_holds_up_only_those_who_want_its_keys(cluster, db, other,
     assert rows(db, "SELECT * FROM t WHERE n > 0") == [(k, k) for k in (1, 2, 4, 6, 10)]
 
 
+@pytest.mark.parametrize(
+    ("kind", "locked", "same", "free"),
+    [
+        ("SMALLINT", 1, Decimal("1.0"), 2),
+        ("VARCHAR(40)", "x" * 30, "x" * 30, "x" * 31),
+        ("CHAR(3)", "a", "a", "b"),
+        ("DOUBLE PRECISION", 0.0, -0.0, 1.5),
+        ("DECIMAL(5, 2)", Decimal("1.5"), Decimal("1.500"), 2),
+        ("NUMERIC", Decimal("1.5"), Decimal("1.500"), 2),
+        ("TIMESTAMPTZ", "2020-01-01 01:00+01", "2020-01-01", "2020-01-02"),
+    ],
+)
+def test_a_key_of_any_type_is_locked_by_its_value(db, other, kind, locked, same, free):
+    db.execute(f"CREATE TABLE t (k {kind} PRIMARY KEY, n BIGINT)")
+    db.execute("INSERT INTO t VALUES (%s, 0), (%s, 0)", [locked, free])
+    with db.transaction():
+        db.execute(INCREMENTS[0], [locked])
+        for write in [*INCREMENTS, "INSERT INTO t (k, n, _diff) VALUES (%s, 7, 1)"]:
+            assert other.execute(write, [free]).rowcount == 1
+            assert_waits(other, write, [same])
+        with pytest.raises(errors.UniqueViolation), db.transaction():
+            db.execute("INSERT INTO t VALUES (%s)", [free])
+    assert rows(db, "SELECT n FROM t") == [(1,), (7,)]
+
+
 def test_a_producers_batches_stay_in_order_behind_a_locked_key(cluster, db):
     db.execute(ACCOUNTS)
     with Producer(cluster[1], "t") as producer:
@@ -229,6 +255,19 @@ def test_each_write_of_a_long_pipeline_sees_those_before_it_and_a_savepoint_undo
             assert cursor.rowcount == len(set(keys))
         other.execute("INSERT INTO t VALUES (0, 0)")
     assert dict(rows(db, "SELECT * FROM t")) == counts | {0: 0}
+
+
+def test_a_wait_for_a_lock_that_follows_a_failure_is_refused_before_the_lock_ends(start_cluster):
+    cluster = start_cluster()
+    cluster[0].sql(ACCOUNTS)
+    with contextlib.ExitStack() as stack, ThreadPoolExecutor(2) as pool:
+        first, *others = [stack.enter_context(contextlib.closing(cluster[0].connect())) for _ in range(3)]
+        first.execute("BEGIN; DELETE FROM t")
+        waits = [pool.submit(connection.execute, "BEGIN; DELETE FROM t") for connection in others]
+        time.sleep(1)
+        # That ends the first lock. One of the others gets the next, and keeps it for all of its lease.
+        cluster[2].kill()
+        assert {type(wait.exception()) for wait in waits} == {type(None), errors.CannotConnectNow}
 
 
 def test_no_write_by_key_is_lost_or_applied_twice_while_nodes_fail(start_cluster):

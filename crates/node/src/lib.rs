@@ -40,6 +40,7 @@ pub use history::{Event, Sample, Severity};
 pub use hot_keys::{HotKeyStatus, HotKeysStatus};
 pub use memory::{Mark, Memory};
 pub use read::{Change, Contact, ReadPoint, Reading, Start, Subscribe};
+pub use replicas::Backup;
 pub use repr::Time;
 pub use status::{ArrangementStatus, NodeStatus, Status, WorkerStatus};
 pub use write::{Ack, IfLocked, Lock, LockSet, Permission, Producer, Receipt, SHARED_PRODUCER_PREFIX};
@@ -237,6 +238,12 @@ impl Node {
         permission: Permission,
     ) -> Result<Time> {
         self.0.ingest.insert(&batches, lock, permission).await
+    }
+
+    /// Whether a quick look finds no row of `table` under any of these hashes of primary keys. It may see a tick that
+    /// will not commit, so only [`Self::insert`], or a read under a lock, can make sure.
+    pub async fn seem_absent(&self, table: &Relation, key_hashes: &[u64]) -> bool {
+        self.0.serving.seem_absent(repr::ArrangementId(table.id.0), key_hashes).await
     }
 
     /// Has the owner of its key carry out `write`, in one tick. Gives `None`, with nothing done, if that would take

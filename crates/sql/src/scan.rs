@@ -2,7 +2,9 @@
 //!
 //! A scan always applies its whole filter, so its keys and equalities only spare work: reading more is never wrong.
 
-use std::collections::BTreeMap;
+pub(crate) mod keys;
+
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, Int64Array, RecordBatch};
@@ -21,18 +23,14 @@ use trace::Updates;
 
 use crate::budget::{Planning, refusable};
 use crate::check::diff_field;
-use crate::kernel::{Kernel, value_bytes};
 use crate::logical_plan::with_used;
 use crate::scalar::{Column, Columns, Evaluator, Op, Scalar, build, schema_of};
-use crate::{Catalog, Error, Kind, Layout, Relation, Result, SqlState};
+use crate::{Catalog, Error, Layout, Relation, Result, SqlState};
+use keys::{access_paths, allowed, by_position, combinations, keys, limits};
 
-/// With more keys than this, a scan reads everything.
-const MAX_KEYS: usize = 100_000;
 /// How many rows [`Scan::near`] looks up one by one, and how large their keys may be. Every owner gets the whole list.
 const MAX_LISTED_ROWS: usize = 10_000;
 const MAX_LISTED_BYTES: usize = 256 << 10;
-/// So too if they would take more than this. A few long values can be combined into many keys.
-const MAX_KEYS_BYTES: usize = 16 << 20;
 
 /// Batches whose last column is `_diff`.
 pub type SignedStream = BoxStream<'static, Result<RecordBatch>>;
@@ -320,9 +318,16 @@ impl Scan {
         self.keys.as_deref()
     }
 
-    /// Pairs of an arrangement's column and the one value, not NULL, that a row must have there to pass.
-    pub fn equalities(&self) -> &[(usize, ScalarValue)] {
-        &self.equalities
+    /// Some of the arrangement's columns, and every combination of values that a row can have there and pass. They need
+    /// not be among [`Self::columns`].
+    pub fn allowed_values(&self) -> Option<(Vec<usize>, Vec<ArrayRef>)> {
+        if let Some(keys) = &self.keys {
+            return Some(((0..keys.len()).collect(), keys.clone())).filter(|_| !keys.is_empty());
+        }
+        let limits = Planning::Statement.run(|| Ok(limits(&self.request.filter, &self.layout))).ok()?;
+        let limited = Vec::from_iter(BTreeSet::from_iter(limits.iter().map(|(column, _)| *column)));
+        let mut choices = [&limited[..]].into_iter().chain(limited.chunks(1));
+        choices.find_map(|columns| Some((columns.to_vec(), combinations(&limits, columns)?)))
     }
 
     /// The arrangement's columns that [`Self::apply`] needs, in ascending order. There may be none.
@@ -402,90 +407,3 @@ fn all_columns(relation: &Relation) -> Vec<(String, Scalar)> {
     fields.map(|(index, field)| (field.name().clone(), Column::at(index, &SqlType::of_field(field)).scalar())).collect()
 }
 
-/// What gives a relation's `columns` their positions for ids, as [`candidates`] needs them.
-pub(crate) fn by_position(columns: &[Column]) -> BTreeMap<Column, Scalar> {
-    let position = |(index, column): (usize, &Column)| (column.clone(), Column::at(index, &column.data_type).scalar());
-    columns.iter().enumerate().map(position).collect()
-}
-
-/// The relation itself, and then each index through which it can be read.
-pub(crate) fn access_paths<'a>(
-    catalog: &'a Catalog,
-    relation: &'a Arc<Relation>,
-) -> impl Iterator<Item = &'a Arc<Relation>> {
-    let indexes = catalog.relations().filter(|index| index.kind == Kind::Index { on: relation.id });
-    [relation].into_iter().chain(indexes.filter(|index| !index.id.is_provisional()))
-}
-
-/// An arrangement's column and some given values, if `test` is true just where the column equals one of them.
-pub(crate) fn candidates<'a>(
-    test: &'a Scalar,
-    layout: &Layout,
-    is_given: fn(&Scalar) -> bool,
-) -> Option<(usize, Vec<&'a Scalar>)> {
-    let (column, values) = match test.as_call()? {
-        (Op::In, [value, list @ ..]) => (value, list),
-        (Op::Or, [first, others @ ..]) => {
-            return others.iter().try_fold(candidates(first, layout, is_given)?, |(column, mut values), other| {
-                values.extend(candidates(other, layout, is_given).filter(|(other, _)| *other == column)?.1);
-                Some((column, values))
-            });
-        }
-        _ => {
-            let equates = |&(_, operator, value): &(_, _, &Scalar)| operator == Operator::Eq && is_given(value);
-            let (column, _, value) = test.comparisons().into_iter().find(equates)?;
-            (column, std::slice::from_ref(value))
-        }
-    };
-    let position = match column.as_call() {
-        Some((Op::Kernel(Kernel::SortKey), [Scalar::Column(column)])) if layout.sort_keyed.contains(&column.id) => {
-            layout.key.iter().position(|&key| key == column.id)?
-        }
-        _ => *layout.columns.get(column.as_column()?.id)?,
-    };
-    Some((position, values.iter().collect()))
-}
-
-/// An arrangement's column, and the only values of it for which `test` is true. There is at least one, and none is NULL.
-fn allowed(test: &Scalar, layout: &Layout) -> Option<(usize, Vec<ScalarValue>)> {
-    let (position, values) = candidates(test, layout, |value| value.as_literal().is_some())?;
-    let values = values.into_iter().filter_map(Scalar::as_literal).filter(|value| !value.is_null());
-    Some((position, Vec::from_iter(values.cloned()))).filter(|(_, values)| !values.is_empty())
-}
-
-/// The positions by which [`candidates`] names the columns of the key.
-pub(crate) fn key_positions(layout: &Layout) -> impl Iterator<Item = usize> {
-    let position = |(index, column): (usize, &usize)| {
-        if layout.sort_keyed.contains(column) { index } else { layout.columns[*column] }
-    };
-    layout.key.iter().enumerate().map(position)
-}
-
-/// Every combination of the values that `filter` allows in the columns of the key, if it limits all of them.
-fn keys(filter: &Scalar, layout: &Layout) -> Option<Vec<ArrayRef>> {
-    let limits = Vec::from_iter(filter.conjuncts().iter().filter_map(|conjunct| allowed(conjunct, layout)));
-    let choice = |position| {
-        let lists = limits.iter().filter(|(limited, _)| *limited == position).map(|(_, values)| values);
-        lists.min_by_key(|values| values.len()).map(Vec::from_iter)
-    };
-    combinations(key_positions(layout).map(choice).collect::<Option<_>>()?, MAX_KEYS)
-}
-
-/// The distinct keys that have one of `choices` in each column, unless they are too many. No choice is empty.
-pub(crate) fn combinations(mut choices: Vec<Vec<&ScalarValue>>, max_keys: usize) -> Option<Vec<ArrayRef>> {
-    for values in choices.iter_mut().filter(|values| values.len() > 1) {
-        let mut seen = std::collections::HashSet::new();
-        values.retain(|&value| seen.insert(value));
-    }
-    let count = choices.iter().try_fold(1, |count: usize, values| count.checked_mul(values.len()));
-    let longest = |values: &Vec<&ScalarValue>| values.iter().map(|value| value_bytes(value)).max();
-    let key_bytes: usize = choices.iter().filter_map(longest).sum();
-    let count = count.filter(|&count| count == 1 || count.saturating_mul(key_bytes) <= MAX_KEYS_BYTES);
-    let (count, mut stride) = (count.filter(|&count| count <= max_keys && !choices.is_empty())?, 1);
-    let column = |values: Vec<&ScalarValue>| {
-        let column = ScalarValue::iter_to_array((0..count).map(|row| values[row / stride % values.len()].clone()));
-        stride *= values.len();
-        column.ok()
-    };
-    choices.into_iter().map(column).collect()
-}

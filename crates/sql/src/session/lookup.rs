@@ -23,7 +23,7 @@ use crate::bind::{Binder, comparison};
 use crate::budget::{Planning, refusable};
 use crate::kernel::text_bytes;
 use crate::scalar::{Evaluator, Op, Scalar};
-use crate::scan::combinations;
+use crate::scan::keys::product;
 use crate::visit::visit_expressions;
 use crate::{Query, Result, Statement, ast};
 use step::{Rows, Step};
@@ -179,7 +179,7 @@ impl Lookup {
         let choices = Vec::from_iter(program.key.iter().map(values));
         let keys = match choices.iter().any(Vec::is_empty) {
             true => Some(Vec::new()),
-            false => combinations(choices, Self::MAX_ROWS).filter(|keys| Self::is_short(keys)),
+            false => product(choices, Self::MAX_ROWS).filter(|keys| Self::is_short(keys)),
         };
         Ok(keys.map(|keys| Self { program, constants, keys }))
     }

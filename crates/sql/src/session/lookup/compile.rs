@@ -14,7 +14,7 @@ use super::{LookupTarget, Program};
 use crate::bind::Bound;
 use crate::logical_plan::{Order, Origin, Top, Tree, with_used};
 use crate::scalar::{Column, Columns, Evaluator, Op, Scalar, build, schema_of};
-use crate::scan::{access_paths, by_position, candidates, key_positions};
+use crate::scan::keys::{access_paths, by_position, candidates, key_positions};
 use crate::{Catalog, Layout, Relation};
 
 /// A constant stands in the tree as a column whose id is this much more than its position. No other comes near.
