@@ -406,4 +406,3 @@ fn all_columns(relation: &Relation) -> Vec<(String, Scalar)> {
     let fields = relation.schema.fields().iter().enumerate();
     fields.map(|(index, field)| (field.name().clone(), Column::at(index, &SqlType::of_field(field)).scalar())).collect()
 }
-

@@ -23,10 +23,7 @@ pub fn by_position(columns: &[Column]) -> BTreeMap<Column, Scalar> {
 }
 
 /// The relation itself, and then each index through which it can be read.
-pub fn access_paths<'a>(
-    catalog: &'a Catalog,
-    relation: &'a Arc<Relation>,
-) -> impl Iterator<Item = &'a Arc<Relation>> {
+pub fn access_paths<'a>(catalog: &'a Catalog, relation: &'a Arc<Relation>) -> impl Iterator<Item = &'a Arc<Relation>> {
     let indexes = catalog.relations().filter(|index| index.kind == Kind::Index { on: relation.id });
     [relation].into_iter().chain(indexes.filter(|index| !index.id.is_provisional()))
 }
