@@ -5,6 +5,7 @@
 
 mod exact_sum;
 mod execute;
+mod lookup;
 mod negative;
 mod pace;
 mod reach;
@@ -14,7 +15,7 @@ mod source;
 mod stage;
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use arrow::array::{ArrayRef, AsArray, Int64Array, RecordBatch, RecordBatchOptions};
 use arrow::buffer::BooleanBuffer;
@@ -41,6 +42,7 @@ use crate::{
     Write, Zone, ast, types,
 };
 use execute::Executor;
+pub use lookup::{Lookup, LookupTarget};
 use pace::run_plan;
 pub use reach::Reach;
 
@@ -76,6 +78,7 @@ pub struct Prepared {
     /// The relations that it names, plain views among them. What those are made from is older, and outlives them.
     named: Vec<Arc<Relation>>,
     target: Option<Arc<Relation>>,
+    verdict: OnceLock<lookup::Verdict>,
     size_bytes: usize,
     _memory: Kept,
 }
@@ -164,7 +167,10 @@ impl Session {
     fn bind(&self, catalog: &Arc<Catalog>, statement: &Statement, declared: &[Option<SqlType>]) -> Result<Prepared> {
         let mut binder = Binder::new(catalog, Some(&self.state)).in_zone(&self.zone);
         binder.declared_types = declared;
-        binder.parameter_types = declared.iter().map(|declared| declared.as_ref().map(types::of_parameter)).collect();
+        // A `REAL` stays one only where it meets one. Elsewhere the binder takes it as a `DOUBLE PRECISION`.
+        let settled =
+            |declared: &SqlType| Some(types::of_parameter(declared)).filter(|_| *declared != SqlType::Float32);
+        binder.parameter_types = declared.iter().map(|declared| declared.as_ref().and_then(settled)).collect();
         let (bound, target) = bind(&mut binder, statement)?;
         let mut parameter_types = binder.parameter_types;
         if let Statement::Query(crate::Query { as_of: Some(Moment::Parameter(index)), .. })
@@ -196,6 +202,7 @@ impl Session {
             columns: bound.schema(),
             bound,
             target,
+            verdict: OnceLock::new(),
             size_bytes: 0,
             _memory: Kept::default(),
         })
