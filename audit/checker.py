@@ -5,10 +5,10 @@ import dataclasses
 import itertools
 import json
 
-from . import liveness, safety
+from . import keys, liveness, safety
 from .history import History
 
-CHECKS = safety.CHECKS + liveness.CHECKS
+CHECKS = safety.CHECKS + keys.CHECKS + liveness.CHECKS
 REPORTED_FOR_EACH_CHECK = 5
 
 
@@ -46,6 +46,9 @@ def summarize(events):
         "batches": len(history.of("sent")),
         "duplicates": sum(ack["duplicate"] for ack in acks),
         "transactions": dict(collections.Counter(each["outcome"] for each in history.of("transaction"))),
+        "increments": dict(collections.Counter(each["outcome"] for each in history.of("increment"))),
+        "claims": dict(collections.Counter(each["outcome"] for each in history.of("claim"))),
+        "lookups": len(history.of("lookup")),
         "answers": len(history.of("answer")),
         "subscribers' times": len(history.of("changes")),
         "distinct times": len({event["time"] for event in seen}),
@@ -54,6 +57,7 @@ def summarize(events):
         "most members": max(len(status["up"]) for status in statuses),
         "most hot keys": max(status["hot_keys"] for status in statuses),
         "most stored updates": max(sum(status["stored_updates"]) for status in statuses),
+        "most cold bytes": max(status.get("cold_bytes", 0) for status in statuses),
         "new views read": len({answer["sql"] for answer in history.of("answer") if answer["client"] == "builder"}),
         "large new views read": len({each["sql"] for each in history.of("answer") if "new_large" in each["sql"]}),
         "repeats that were too old": sum(

@@ -25,6 +25,8 @@ DOCUMENTED = {
     "write": {"ABORTED", *FULL},
     "bad write": {"ABORTED", *FULL},
     "transaction": {"40001", *FULL},
+    "increment": {"40001", *FULL},
+    "claim": {"23505", "40001", *FULL},
     "alter": FULL,
     "delete": {"ABORTED"},
     "read": set(),
@@ -111,6 +113,8 @@ def subscribers_can_resume(history):
         if event["kind"] == "changes":
             last[event["client"]] = event
         elif event["status"] in TOO_OLD and (heard := last.get(event["client"])):
+            if heard["meaning"] == workload.RATIOS and is_past_a_division_by_zero(history, event, heard["time"]):
+                continue
             if history.ceiling(event["end"]) - heard["time"] <= RESUME_BEHIND_MS:
                 yield event, f"its last time, {heard['time']}, was at most 2 s behind"
             elif failure := next_failure(statuses, heard["end"]):
@@ -118,6 +122,19 @@ def subscribers_can_resume(history):
                 fresh = history.floor(noticed) - heard["time"] <= RESUME_BEHIND_MS
                 if fresh and noticed < event["end"] < ready + RESUME_S - DELIVERY_S:
                     yield event, f"it had {heard['time']} at the failure, and the cluster was ready at {ready:.1f} s"
+
+
+def is_past_a_division_by_zero(history, error, after):
+    """Whether the error says that the view failed after the subscriber's time, and a price did make it fail then."""
+    if workload.RATIOS_ERROR not in error["message"]:
+        return False
+    times, latest = history.batch_times(), history.ceiling(error["end"])
+    return any(
+        diff > 0 and price % 16 == 0
+        for sent in history.of("sent")
+        if sent["table"] == "prices" and after < times.get((sent["client"], sent["seq"]), 0) <= latest
+        for _, price, diff in sent["rows"]
+    )
 
 
 def next_failure(statuses, moment):

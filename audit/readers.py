@@ -210,6 +210,7 @@ class Watcher(Client):
                 "up": [node["address"] for node in up],
                 "stored_updates": [worker["stored_updates"] for node in up for worker in node["workers"]],
                 "foreign_updates": sum(each["stored_updates"] for each in arrangements if each["id"] in self.foreign),
+                "cold_bytes": sum(each.get("cold_bytes", 0) for each in arrangements),
                 "resident_bytes": max((node["resident_bytes"] for node in up), default=0),
                 "disk_bytes": max((node["disk_bytes"] for node in up), default=0),
                 "hot_keys": len(status["hot_keys"]),

@@ -11,6 +11,9 @@ are seconds on the recorder's own monotonic clock; `time` is always a time of th
     transaction   statements, receipt, outcome (committed, refused or in doubt), and any tickets that it counted
     answer        sql, meaning, time, rows, and as_of if the time was chosen
     changes       one time of a subscription, exactly as it came: meaning, time, rows, snapshot, labels
+    increment     of a counter: key, outcome (committed, refused or in doubt), and any value that it returned
+    claim         an INSERT that races for its primary key: key, token, outcome (those three, or taken)
+    lookup        of a counter or a claim: table, key, value
     waited        a slow SQL statement that succeeded: sql
     error         action, status, message, and after or as_of if the request named a time
     pulse         whether the node's HTTP port answered: alive

@@ -5,7 +5,7 @@ import itertools
 import random
 import time
 
-from . import intruder, isolation, lingering, reuse, workload
+from . import intruder, isolation, keys, lingering, reuse, workload
 from .client import Client
 from .liveness import SERVICE_S
 from .nodes import Nodes
@@ -98,6 +98,19 @@ class Recorder:
             lingering.PersistentBuilder("persistent-builder", *shared),
             lingering.RatiosSubscriber("subscriber-ratios", *shared),
             *(lingering.IdleProducer(f"idle-producer-{index}", *shared) for index in range(8)),
+        ]
+        self.writers += added
+        for client in added:
+            client.start()
+
+    def add_keyed_clients(self):
+        """Clients that write, look up and follow single keys. They are stopped with the writers."""
+        shared = self.record, self.nodes, self.seed
+        added = [
+            *(keys.Incrementer(f"incrementer-{index}", *shared) for index in range(3)),
+            *(keys.Claimant(f"claimant-{index}", *shared) for index in range(3)),
+            keys.KeySubscriber("key-subscriber", *shared),
+            keys.PostgresKeySubscriber("postgres-key-subscriber", *shared),
         ]
         self.writers += added
         for client in added:

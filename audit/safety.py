@@ -135,6 +135,19 @@ def changes_are_consolidated(history):
             yield event, "a time began before the last was complete"
 
 
+def subscribers_hear_every_change(history):
+    """A subscriber passes over no time at which its rows changed, not even when it resumes."""
+    times, written, last = history.batch_times(), collections.defaultdict(list), {}
+    for sent in history.of("sent"):
+        bisect.insort(written[sent["table"]], times.get((sent["client"], sent["seq"]), 0))
+    for event in history.of("changes"):
+        if (table := workload.CHANGED_BY_EVERY_BATCH.get(event["meaning"])) and not event["snapshot"]:
+            after = bisect.bisect_right(written[table], last[event["client"]])
+            if missed := written[table][after : bisect.bisect_left(written[table], event["time"])]:
+                yield event, f"its rows also changed at {missed[:6]}"
+        last[event["client"]] = event["time"]
+
+
 def times_increase(history):
     """A request sees every time that anybody had seen when it began. A subscription's times rise strictly."""
     for answer in history.of("answer"):
@@ -201,6 +214,7 @@ CHECKS = [
     serializable_transactions_see_all_before_them,
     bad_requests_are_refused,
     changes_are_consolidated,
+    subscribers_hear_every_change,
     times_increase,
     storage_is_within_three_times_live,
     history_is_let_go,

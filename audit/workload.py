@@ -12,6 +12,7 @@ Each part is there to make one kind of mistake visible:
 - `notes`: text, and retractions that come before their insertions.
 - `tally`: every batch is the same as the last, so one that is taken for a duplicate by its content shows.
 - `stuffing`: empty, but for when it grows through a long run, or is filled until memory is full.
+- `counters`, `claims`: empty, but for the clients of `keys.py`, which race for the same primary keys.
 
 Every batch of a bag also replaces its producer's counter row, so a batch that is lost or applied twice shows for ever.
 """
@@ -41,6 +42,8 @@ TABLES = {
     "notes": ("label TEXT, amount INTEGER", "key = 'label'"),
     "tally": ("mark INTEGER", None),
     "stuffing": (BULK_COLUMNS, "key = 'a'"),
+    "counters": ("id INTEGER PRIMARY KEY, n BIGINT", None),
+    "claims": ("id INTEGER PRIMARY KEY, token BIGINT", None),
 }
 
 LOTS = "SELECT lot, count(*) AS n, sum(a % 1000 + b % 1000 + c % 1000 + d % 1000) AS total FROM bulk GROUP BY lot"
@@ -98,6 +101,16 @@ QUESTIONS |= {sql: sql for sql in map(PILE.format, range(HOT_PILES))}
 FILTERS = {
     "signs": "SELECT producer FROM entries WHERE amount > 0",
     "one-account": "SELECT * FROM entries WHERE account = 0",
+}
+# A counter row lives only until its producer's next batch.
+SOME_KEYS = f"SELECT * FROM entries WHERE account IN ({COUNTER}, 3, 17)"
+# From a meaning to the table whose every batch changes it.
+CHANGED_BY_EVERY_BATCH = {
+    "SELECT * FROM entries": "entries",
+    SOME_KEYS: "entries",
+    VIEWS["tallied"]: "tally",
+    VIEWS["lots"]: "bulk",
+    VIEWS["piled"]: "piles",
 }
 # Too heavy to ask all the time.
 SCANS = (VIEWS["lots"], VIEWS["piled"])

@@ -385,6 +385,7 @@ def main():
         with Audit(cluster.wait_ready(), arguments.seed) as run:
             run.recorder.add_clients_for_long_runs(arguments.rows_per_s)
             run.recorder.add_lingering_clients()
+            run.recorder.add_keyed_clients()
             if arguments.memory_mib:
                 run.recorder.add_greedy_reader()
             schedule = Schedule(run, arguments.copies, arguments.memory_mib)

@@ -107,6 +107,50 @@ def two_transactions_each_miss_the_other(events):
         pick(events, "transaction", lambda event: "counted" not in event, outcome="committed")["counted"] = 0
 
 
+@caught_by("increments_count_once")
+def two_increments_start_from_one_value(events):
+    events.append(pick(events, "increment", outcome="committed") | {"client": "rival"})
+
+
+@caught_by("increments_count_once")
+def increments_that_were_refused_count(events):
+    for event in events:
+        if event["kind"] == "increment":
+            event["outcome"] = "refused"
+
+
+@caught_by("increments_count_once")
+def a_lookup_misses_an_increment(events):
+    lookup, end = pick(events, "lookup", lambda event: event["value"], table="counters"), events[-1]["end"]
+    events.append(lookup | {"value": lookup["value"] - 1, "start": end, "end": end})
+
+
+@caught_by("a_key_is_inserted_once")
+def two_inserts_of_one_key_succeed(events):
+    events.append(pick(events, "claim", outcome="committed") | {"token": -1})
+
+
+@caught_by("a_key_is_inserted_once")
+def an_insert_collides_with_itself(events):
+    events.append(pick(events, "claim", outcome="committed") | {"key": -1, "outcome": "taken"})
+
+
+@caught_by("a_key_is_inserted_once")
+def an_inserted_key_is_lost(events):
+    key, end = pick(events, "claim", outcome="committed")["key"], events[-1]["end"]
+    events.append(pick(events, "lookup", table="claims") | {"key": key, "value": None, "start": end, "end": end})
+
+
+@caught_by("subscribers_hear_every_change")
+def two_times_are_merged(events):
+    early = pick(events, "changes", lambda event: event["rows"], client="subscriber-entries", snapshot=False)
+    late = next(
+        e for e in events if e["kind"] == "changes" and e["client"] == early["client"] and e["end"] > early["end"]
+    )
+    late["rows"] += early["rows"]
+    events.remove(early)
+
+
 @caught_by("bad_requests_are_refused")
 def a_bad_batch_is_acknowledged(events):
     add_error(events, pick(events, "ack"), kind="accepted")
@@ -286,6 +330,7 @@ def a_reader_is_always_refused(events):
 
 def test_the_checker_catches_every_forgery_of_a_true_record(audited, subtests):
     with audited() as run:
+        run.recorder.add_keyed_clients()
         run.serve(3)
         run.do("kill", victim := run.follower())
         run.serve(3)
