@@ -69,7 +69,7 @@ def definitions(node):
 def test_a_cluster_of_another_size_gets_every_definition_row_and_number(start_cluster, tmp_path):
     old, new = start_cluster("old")[0], start_cluster("new", nodes=2, workers=1)[0]
     old.sql("""
-        CREATE TABLE dropped (x TEXT); CREATE TABLE empty (x INT);
+        CREATE TABLE dropped (x TEXT); CREATE TABLE empty (x INT); CREATE TABLE prices (x INT, n NUMERIC PRIMARY KEY);
         CREATE TABLE "Odd name" (n NUMERIC(20, 3), c CHAR(3), i INTERVAL, at TIMESTAMPTZ, k TEXT,
             free NUMERIC DEFAULT 1.50, bytes BYTEA DEFAULT 'ab') WITH (key = 'k');
         EDITION 1 CREATE TABLE older (note TEXT, id INT PRIMARY KEY);
@@ -79,6 +79,7 @@ def test_a_cluster_of_another_size_gets_every_definition_row_and_number(start_cl
         INSERT INTO "Odd name" (n, c, i, at, k, _diff) VALUES
             (1.005, 'ab', '1 mon -2 days 00:00:00.000003', '0001-01-01 00:00+00', 'é', -3),
             (NULL, NULL, NULL, NULL, NULL, 9000000000);
+        INSERT INTO prices VALUES (1, 2.50);
         INSERT INTO dropped VALUES ('a row that was dropped')""")
     old.sql("DROP TABLE dropped")
     (tmp_path / "more.csv").write_text("id,note\n40,loaded\n")
@@ -95,6 +96,7 @@ def test_a_cluster_of_another_size_gets_every_definition_row_and_number(start_cl
         assert definitions(new) == definitions(old)
         odd = "SELECT n, c, i::text, at::text, k, free::text, bytes, _diff FROM signed_rows('Odd name') ORDER BY k"
         assert new.sql(odd) == old.sql(odd) and len(new.sql(odd)) == 2
+        assert new.sql("SELECT x, n::text FROM prices WHERE n = 2.5") == [(1, "2.50")]
         assert new.sql("SELECT * FROM total") == [(43,)]
     assert "loaded before" in refusal("load", tmp_path / "more.csv", new, "--table", "older")
     with Producer(new, "older", "feed") as producer:

@@ -5,12 +5,14 @@
 pub mod access;
 mod alter;
 pub mod backups;
+pub mod expiry;
 pub mod introspection;
 mod memory;
 pub mod monitor;
 pub mod pg_types;
 pub mod replaced;
 pub mod staged;
+pub mod sweep;
 pub mod transaction;
 
 use std::sync::Arc;

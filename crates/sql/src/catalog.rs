@@ -7,6 +7,7 @@
 mod create;
 mod deferred;
 mod entries;
+mod expiry;
 mod explain;
 mod lifetime;
 mod options;

@@ -8,6 +8,7 @@ mod execute;
 mod negative;
 mod pace;
 mod reach;
+mod removal;
 mod rules;
 mod self_sorting;
 mod source;
@@ -43,6 +44,7 @@ use crate::{
 use execute::Executor;
 use pace::run_plan;
 pub use reach::Reach;
+pub(crate) use removal::whole_rows_where;
 
 /// An `INSERT` of more rows of literals than this is run like any other, in steps.
 const MAX_LITERAL_ROWS: usize = 1_000;

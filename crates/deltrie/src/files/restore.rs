@@ -1,4 +1,5 @@
 //! Restores a dump or a backup. It succeeds only once each table has been read back, and found to hold exactly its rows.
+//! That leaves out the tables whose rows expire.
 //!
 //! What the cluster remembers of earlier runs only keeps rows from being doubled. It is never taken as proof that they
 //! are still there.
@@ -306,8 +307,10 @@ impl Restore<'_> {
         };
         let tallies = try_join_all(streams.into_iter().enumerate().map(send)).await?;
         let tally = tallies.into_iter().reduce(Tally::plus).expect("a table has a stream");
+        // The cluster may be retracting some rows already.
+        let expires = table.table()?.expiry.is_some();
         ensure!(
-            tally.digest == Some(self.read_back(&table.name).await?),
+            expires || tally.digest == Some(self.read_back(&table.name).await?),
             "it does not hold what the {} holds, as its rows have been changed since they were first loaded; \
              drop it first",
             self.source.noun()

@@ -378,6 +378,23 @@ impl Binder<'_> {
         Ok(self.convert_for(value, name, to)?.without_marks())
     }
 
+    /// Binds a table's `expires_at`, over its named `columns`.
+    pub fn expiry(&mut self, written: &ast::Expr, columns: Vec<(String, Column)>) -> Result<Scalar> {
+        self.within(Scope::of(name_all(None, None, columns)?), |binder| {
+            let value = binder.expr(written)?;
+            refuse(&[
+                (!binder.scope().subqueries.is_empty(), "a subquery"),
+                (value.uses_now() || value.is_volatile(), "a value that changes, such as now(),"),
+                (value.columns().is_empty(), "a value that uses no column"),
+            ])?;
+            if !matches!(value.data_type(), SqlType::Date | SqlType::Timestamp(..)) {
+                let message = format!("a timestamp or a date is needed, and not {}", value.data_type());
+                return Err(Error::new(SqlState::DATATYPE_MISMATCH, message));
+            }
+            Ok(binder.convert(value, &types::timestamptz()).without_marks())
+        })
+    }
+
     fn assigned(&mut self, value: Scalar, table: &Relation, position: usize) -> Result<Scalar> {
         let field = table.schema.fields().get(position);
         let (name, to) = field.map_or((DIFF, SqlType::Int64), |field| (field.name(), SqlType::of_field(field)));

@@ -9,6 +9,7 @@ use arrow::datatypes::{Field, Schema};
 use repr::SqlType;
 use repr::{ArrangementId, RelationId};
 
+use super::expiry::Expiry;
 use super::options::Options;
 use super::{Catalog, Edition, Kind, Layout, Relation, Rule};
 use crate::bind::{Binder, refuse};
@@ -61,6 +62,7 @@ impl Catalog {
             layout: None,
             retain: None,
             refuses_duplicates: false,
+            expiry: None,
             sql: sql.to_owned(),
             zone: Zone::default(),
             depends_on: Vec::new(),
@@ -94,6 +96,11 @@ impl Catalog {
         (table.schema, table.retain) = (schema(fields)?, options.retain);
         if primary.is_some() && options.key.is_some() && primary != options.key {
             return Err(invalid("a table with a PRIMARY KEY can have no other key"));
+        }
+        if let Some(expires_at) = &options.expires_at {
+            let columns = table.schema.fields().iter().map(|field| (field.name().clone(), SqlType::of_field(field)));
+            table.expiry =
+                Some(Expiry::bind(&mut Binder::new(self, None).in_zone(&table.zone), expires_at, columns.collect())?);
         }
         if options.replaces.is_some() && primary.is_none() {
             return Err(invalid(ONLY_FOR_PRIMARY_KEYS));
@@ -174,6 +181,9 @@ impl Catalog {
         let options = Options::parse(&statement.options)?;
         if options.replaces.is_some() {
             return Err(invalid(ONLY_FOR_PRIMARY_KEYS));
+        }
+        if options.expires_at.is_some() {
+            return Err(invalid("expires_at is only for a table").with_hint("A view can compare with now()."));
         }
         view.zone = options.zone.clone().unwrap_or_default();
         let mut binder = Binder::new(self, None).in_zone(&view.zone);

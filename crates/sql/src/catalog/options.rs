@@ -1,4 +1,4 @@
-//! The options in `WITH (key = '...', retain = '...', on_conflict = '...')`.
+//! The options in `WITH (key = '...', retain = '...', on_conflict = '...', expires_at = '...')`.
 
 use std::time::Duration;
 
@@ -15,6 +15,7 @@ pub struct Options {
     pub retain: Option<Duration>,
     /// Whether `on_conflict` is `'replace'`, and not `'error'`.
     pub replaces: Option<bool>,
+    pub expires_at: Option<String>,
     pub zone: Option<Zone>,
 }
 
@@ -37,6 +38,7 @@ impl Options {
             let text = value.value.clone().into_string().ok_or_else(invalid)?;
             match identifier(key).as_str() {
                 "timezone" if parsed.zone.is_none() => parsed.zone = Some(Zone::parse(&text)?),
+                "expires_at" if parsed.expires_at.is_none() => parsed.expires_at = Some(text),
                 "key" if parsed.key.is_none() => parsed.key = Some(text.split(',').map(column_name).collect()),
                 "retain" if parsed.retain.is_none() => parsed.retain = Some(duration(&text).ok_or_else(invalid)?),
                 "on_conflict" if parsed.replaces.is_none() => match text.to_ascii_lowercase().as_str() {

@@ -43,6 +43,7 @@ pub struct Relation {
     pub retain: Option<Duration>,
     /// Whether a plain `INSERT` of a primary key that it has fails. Otherwise that replaces the row.
     pub refuses_duplicates: bool,
+    pub expiry: Option<super::expiry::Expiry>,
     /// The statement that created it.
     pub sql: String,
     /// The zone that the statement is read in.

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use arrow::array::{AsArray, RecordBatch};
 use repr::Time;
 
+use super::expiry::Expiry;
 use super::options::Options;
 use super::{Catalog, Relation};
 use crate::bind::Binder;
@@ -16,7 +17,7 @@ use crate::kernel::parse_instants;
 use crate::scalar::{Evaluator, build};
 use crate::statement::with_option;
 use crate::types::{Declared, timestamptz};
-use crate::{Alter, Result, Zone, ast, quote_literal};
+use crate::{Alter, Result, Zone, ast, identifier, quote_literal};
 
 impl Catalog {
     /// The text to keep of `statement`. If that can't be bound, planning it will say why.
@@ -28,6 +29,7 @@ impl Catalog {
             ast::Statement::CreateView(view) if names_no_zone(&view.options) => binder.plan(&view.query).is_ok(),
             ast::Statement::CreateTable(table) if names_no_zone(&table.table_options) => {
                 table.columns.iter().all(|column| bind_default(&mut binder, column).is_ok())
+                    && bind_expiry(&mut binder, table).is_ok()
             }
             _ => false,
         };
@@ -49,6 +51,14 @@ fn bind_default(binder: &mut Binder, column: &ast::ColumnDef) -> Result<()> {
         }
     }
     Ok(())
+}
+
+fn bind_expiry(binder: &mut Binder, table: &ast::CreateTable) -> Result<()> {
+    let Some(expires_at) = Options::parse(&table.table_options)?.expires_at else { return Ok(()) };
+    let typed = |column: &ast::ColumnDef| {
+        Ok((identifier(&column.name), Declared::of(&column.data_type, crate::Edition::CURRENT)?.data_type()))
+    };
+    Expiry::bind(binder, &expires_at, table.columns.iter().map(typed).collect::<Result<_>>()?).map(drop)
 }
 
 impl Relation {

@@ -1,0 +1,70 @@
+//! Retracts the rows whose `expires_at` has passed, by sweeping each table that has one every so often.
+//!
+//! A sweep goes by a committed time, so no row goes early. Tables are dealt out among the members. Two may sweep the same one
+//! while members change, which does no harm.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use node::Node;
+use sql::{Relation, Result, Source};
+use tokio::sync::Semaphore;
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::Frontend;
+use crate::sweep::{Signs, Sweep};
+
+const REVIEW_PERIOD: Duration = Duration::from_secs(1);
+const MIN_REST: Duration = Duration::from_secs(5);
+const MAX_REST: Duration = Duration::from_secs(1200);
+/// A scan reads the whole table, and is given one part in this many of the time.
+const REST_A_SCAN_TIME: u32 = 20;
+const SWEEPS_AT_ONCE: usize = 4;
+
+pub async fn expire(frontend: Arc<Frontend>) -> Infallible {
+    let node = &frontend.node;
+    let turns = Arc::new(Semaphore::new(SWEEPS_AT_ONCE));
+    let mut tasks = BTreeMap::<_, AbortOnDropHandle<()>>::new();
+    loop {
+        tokio::time::sleep(REVIEW_PERIOD).await;
+        let members = node.member_incarnations();
+        let Some(position) = members.iter().position(|member| *member == node.incarnation()) else { continue };
+        let is_mine =
+            |table: &&Arc<Relation>| table.expiry.is_some() && table.id.0 as usize % members.len() == position;
+        let mut earlier = std::mem::take(&mut tasks);
+        for table in node.known_catalog().relations().filter(is_mine) {
+            let start = || frontend.sql_runtime.spawn(keep_sweeping(node.clone(), table.clone(), turns.clone()));
+            let running = earlier.remove(&table.id).filter(|task| !task.is_finished());
+            tasks.insert(table.id, running.unwrap_or_else(|| AbortOnDropHandle::new(start())));
+        }
+    }
+}
+
+async fn keep_sweeping(node: Node, table: Arc<Relation>, turns: Arc<Semaphore>) {
+    loop {
+        let turn = turns.acquire().await;
+        let scan_time = sweep(&node, &table).await.unwrap_or_else(|error| {
+            tracing::warn!(table = table.name, %error, "expired rows are left for the next sweep");
+            Duration::ZERO
+        });
+        drop(turn);
+        tokio::time::sleep((REST_A_SCAN_TIME * scan_time).clamp(MIN_REST, MAX_REST)).await;
+    }
+}
+
+/// Gives how long it waited for its scan.
+async fn sweep(node: &Node, table: &Arc<Relation>) -> Result<Duration> {
+    let start = node.read(None).await?;
+    let scan = table.expired_by(start.time())?.expect("only tables that expire are swept");
+    let mut sweep = Sweep::new(node, start, scan, Signs::Both, Arc::new(|_| Ok(())))?;
+    let mut scan_time = Duration::ZERO;
+    loop {
+        let asked = Instant::now();
+        let part = sweep.next_part().await?;
+        scan_time += asked.elapsed();
+        let Some(part) = part else { return Ok(scan_time) };
+        sweep.retract(part).await?;
+    }
+}
