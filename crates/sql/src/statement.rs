@@ -250,7 +250,9 @@ pub fn parse_expression(text: &str) -> Result<ast::Expr> {
     Planning::Statement.run(|| {
         let tokens = tokens::tokenize(text)?;
         depth::check_tokens(&tokens)?;
-        let expression = Parser::new(&dialect).with_tokens_with_locations(tokens).parse_expr()?;
+        let mut parser = Parser::new(&dialect).with_tokens_with_locations(tokens);
+        let expression = parser.parse_expr()?;
+        parser.expect_token(&Token::EOF)?;
         depth::check_tree(&expression);
         Ok(expression)
     })
