@@ -146,6 +146,7 @@ wrong. An entry describes the commit that it names, and is not kept up to date.
 - [331](331-how-does-a-lagging-view-slow-its-producers.md) How does a lagging view slow its producers?
 - [370](370-how-does-a-view-keep-its-time-zone.md) How does a view keep its time zone?
 - [390](390-what-is-a-backup-made-of.md) What is a backup made of?
+- [391](391-how-do-rows-expire.md) How do rows expire?
 
 ## Bugs
 
