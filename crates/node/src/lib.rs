@@ -39,7 +39,7 @@ pub use exchange::{Address, Tls};
 pub use history::{Event, Sample, Severity};
 pub use hot_keys::{HotKeyStatus, HotKeysStatus};
 pub use memory::{Mark, Memory};
-pub use read::{Change, Contact, Reading, Start, Subscribe};
+pub use read::{Change, Contact, ReadPoint, Reading, Start, Subscribe};
 pub use replicas::Backup;
 pub use repr::Time;
 pub use status::{ArrangementStatus, NodeStatus, Status, WorkerStatus};
@@ -208,6 +208,16 @@ impl Node {
         Reading::begin(self.0.serving.clone(), as_of).await.map(Arc::new)
     }
 
+    /// The latest complete time, for [`Self::look_up`]. If either gives `None`, use [`Self::read`] instead.
+    pub async fn read_point(&self) -> Option<ReadPoint> {
+        self.0.serving.read_point().await
+    }
+
+    /// The answer to `lookup`, which must have been prepared with the catalog of `point`.
+    pub async fn look_up(&self, point: &ReadPoint, lookup: &sql::Lookup) -> Option<RecordBatch> {
+        self.0.serving.look_up(point, lookup).await
+    }
+
     /// Applies signed batches (see `Relation::check`) to their tables, all at one time, which it returns.
     /// Where waiting for others' locks might never end, it fails with [`NEEDS_LOCK`].
     pub async fn write(
@@ -228,6 +238,12 @@ impl Node {
         permission: Permission,
     ) -> Result<Time> {
         self.0.ingest.insert(&batches, lock, permission).await
+    }
+
+    /// Whether a quick look finds no row of `table` under any of these hashes of primary keys. It may see a tick that
+    /// will not commit, so only [`Self::insert`], or a read under a lock, can make sure.
+    pub async fn seem_absent(&self, table: &Relation, key_hashes: &[u64]) -> bool {
+        self.0.serving.seem_absent(repr::ArrangementId(table.id.0), key_hashes).await
     }
 
     /// Has the owner of its key carry out `write`, in one tick. Gives `None`, with nothing done, if that would take

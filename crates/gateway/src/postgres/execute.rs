@@ -144,7 +144,7 @@ impl Connection {
     }
 
     /// Asks the cluster only if the statement makes no sense with the catalog at hand.
-    async fn plan(&mut self, parsed: &Parsed, subject: &Statement) -> Result<Arc<Prepared>> {
+    pub async fn plan(&mut self, parsed: &Parsed, subject: &Statement) -> Result<Arc<Prepared>> {
         let (node, session) = (&self.frontend.node, &self.session);
         if let Ok(plan) = parsed.plan(session, &self.transaction.preview(&node.known_catalog())?, subject) {
             return Ok(plan);
@@ -154,7 +154,7 @@ impl Connection {
     }
 
     async fn plan_confirmed(&mut self, parsed: &Parsed, subject: &Statement) -> Result<Arc<Prepared>> {
-        self.interrupt.guard(&mut self.wire, self.transaction.catalog()).await?;
+        self.interrupt.guard_briefly(&mut self.wire, self.transaction.catalog()).await?;
         self.plan(parsed, subject).await
     }
 
@@ -198,6 +198,9 @@ impl Connection {
     /// The answer, to be sent at once.
     async fn rows(&mut self, parsed: &Parsed, subject: &Statement, parameters: &[ScalarValue]) -> Result<Rows> {
         self.begin_statement(matches!(subject, Statement::Subscribe(_)))?;
+        if let Some(rows) = self.look_up(parsed, subject, parameters).await? {
+            return Ok(rows);
+        }
         if matches!(subject, Statement::Query(_)) && !self.transaction.shares_time() {
             for _ in 1..replaced::READ_ATTEMPTS {
                 let rows = self.open(parsed, subject, parameters).await;
@@ -375,7 +378,7 @@ impl Connection {
         if !(is_last && self.transaction.is_blank()) {
             let (rows, answer) = self.write(parsed, subject, parameters, false).await?;
             // The rows of a driver's batch share one lookup, and fail together.
-            if answer.is_some() || !self.is_bound_next(parsed) {
+            if answer.is_some() || !self.is_insert_next() {
                 self.check_inserts(is_last && answer.is_none()).await?;
             }
             return Ok((rows, answer));

@@ -123,6 +123,18 @@ impl Interrupt {
         .await
     }
 
+    /// As [`Self::guard`], for a wait that is seldom long enough to be worth a packet of its own.
+    pub async fn guard_briefly<T>(&mut self, wire: &mut Wire, work: impl Future<Output = Result<T>>) -> Result<T> {
+        self.watch(async {
+            tokio::select! {
+                biased;
+                outcome = work => outcome,
+                error = wire.closed() => Err(error),
+            }
+        })
+        .await
+    }
+
     /// As [`Self::guard`], for work on the wire itself.
     pub async fn watch<T>(&mut self, work: impl Future<Output = Result<T>>) -> Result<T> {
         if self.committed {
@@ -136,6 +148,15 @@ impl Interrupt {
                 Err(timed_out(limit))
             }
             outcome = work => outcome,
+        }
+    }
+
+    /// The same for work that seldom has to wait, and so seldom needs a timer.
+    pub async fn watch_if_slow<T>(&mut self, work: impl Future<Output = T>) -> Result<T> {
+        let mut work = std::pin::pin!(work);
+        match futures::future::poll_immediate(&mut work).await {
+            Some(outcome) => Ok(outcome),
+            None => self.watch(async { Ok(work.await) }).await,
         }
     }
 }
