@@ -31,14 +31,14 @@ def frontier(node):
 def test_producers_at_full_speed_get_no_further_than_a_slow_view_and_others_go_on(start_cluster):
     cluster = start_cluster(nodes=2, workers=1)
     cluster[0].sql(f"{TABLES}; CREATE MATERIALIZED VIEW slow AS SELECT id, {SLOW} FROM t")
-    end = time.monotonic() + 30
+    done = threading.Event()
 
     def produce(node, table):
         """The times of its batches, of which two are in flight."""
         times = []
         with Producer(node, table) as producer:
             producer.send(1, batch(1))
-            while time.monotonic() < end:
+            while not done.is_set():
                 producer.send(len(times) + 2, batch(len(times) + 2))
                 times.append(producer.ack()["time"])
             times.append(producer.ack()["time"])
@@ -46,7 +46,16 @@ def test_producers_at_full_speed_get_no_further_than_a_slow_view_and_others_go_o
         return times
 
     with ThreadPoolExecutor() as pool:
-        first, second, other = pool.map(produce, [cluster[0], cluster[1], cluster[0]], ["t", "t", "other"])
+        producing = pool.map(produce, [cluster[0], cluster[1], cluster[0]], ["t", "t", "other"])
+        try:
+            time.sleep(20)
+            # The rule learns the view's speed from its rounds, so some must end, however slow the machine is.
+            for _ in range(3):
+                before = frontier(cluster[0])
+                eventually(lambda before=before: frontier(cluster[0]) > before, 120)
+        finally:
+            done.set()
+        first, second, other = producing
     reached = frontier(cluster[0])
     behind = sum(at > reached for at in first + second)
     print(f"batches: {len(first)}, {len(second)} and {len(other)}, of which the view lacks {behind}")
@@ -76,7 +85,8 @@ def test_no_write_waits_for_a_view_that_is_being_built(start_cluster):
 def test_every_node_shows_a_lagging_view_and_counts_it_in_freshness(start_cluster):
     cluster = start_cluster(nodes=2, workers=1)
     cluster[0].sql(f"""{TABLES}; CREATE MATERIALIZED VIEW slow AS SELECT id, {SLOW} FROM t;
-        CREATE MATERIALIZED VIEW quick AS SELECT id % 10, count(*) FROM t GROUP BY 1""")
+        CREATE MATERIALIZED VIEW quick AS SELECT id % 10, count(*) FROM other GROUP BY 1""")
+    cluster[0].sql("INSERT INTO other VALUES (1)")
     cluster[0].sql("INSERT INTO t SELECT * FROM generate_series(1, 200000)")
     for node in cluster.nodes:
         lags = "state, lag_ms > 5000, cpu_seconds > 1, cpu_share > 0"

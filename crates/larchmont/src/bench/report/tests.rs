@@ -83,16 +83,17 @@ fn a_row_that_one_machine_wrote_and_another_read_is_right_only_if_unchanged() {
 }
 
 #[test]
-fn a_subscriber_is_compared_unless_its_times_were_merged_across_the_sample() {
-    let verdict = |held| {
+fn a_subscriber_is_compared_unless_it_may_have_started_again_after_the_sample() {
+    let verdict = |held, restarts| {
         let mut record = record(0, 1, |_| 0);
+        record.seconds.entry(START_MS / 1000).or_default().restarted_subscribers = restarts;
         let (expected_by_subscriber, found_by_subscriber) = (vec![digest(1)], [(0, (held, digest(2)))].into());
         let time = START_MS + 150;
         record.samples.push(Sample { time, expected_by_subscriber, found_by_subscriber, ..Sample::default() });
         Report::of(&[record]).unwrap().answers
     };
-    assert!(!verdict(START_MS + 100).right);
-    assert!(verdict(START_MS).right && verdict(START_MS).subscribers_checked == 0);
+    assert!(!verdict(START_MS + 100, 1).right && !verdict(START_MS, 0).right);
+    assert!(verdict(START_MS, 1).right && verdict(START_MS, 1).subscribers_checked == 0);
 }
 
 #[test]
