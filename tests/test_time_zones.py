@@ -69,6 +69,34 @@ def test_queries_and_views_give_what_postgresql_gives(cluster, postgres, zone):
         db.close()
 
 
+@pytest.mark.parametrize("zone", ZONES)
+def test_a_range_of_days_or_months_is_postgresqls_or_is_refused_where_clocks_change(cluster, postgres, zone):
+    ours, theirs = engines.connect(cluster[0]), engines.Connection(postgres)
+    # No zone changes its clocks around noon, and these are close enough for an hour to move a frame's end.
+    noons = "TIMESTAMP '2018-01-01 11:00' + g / 5 * INTERVAL '1 day' + g % 5 * INTERVAL '30 minutes'"
+    changes = ", ".join(f"({number}, '{at} UTC')" for number, at in enumerate(TIMES))
+    for db in (ours, theirs):
+        for table in ("noons", "changes"):
+            db.must(f"DROP TABLE IF EXISTS {table}; CREATE TABLE {table} (id INT, i TIMESTAMPTZ)")
+        db.must(f"SET TimeZone = '{zone}'; INSERT INTO changes VALUES {changes}; INSERT INTO noons VALUES (-1, NULL)")
+        db.must(f"INSERT INTO noons SELECT g, {noons} FROM generate_series(0, 1824) g")
+    for frame in (
+        "'1 day' PRECEDING",
+        "BETWEEN '7 days' PRECEDING AND '2 days' FOLLOWING",
+        "BETWEEN '1 day' FOLLOWING AND UNBOUNDED FOLLOWING",
+        "'1 month' PRECEDING",
+    ):
+        select = f"SELECT count(*) OVER (ORDER BY i RANGE {frame}), count(*) OVER (ORDER BY i DESC RANGE {frame})"
+        query = f"{select} FROM noons WHERE i IS NULL OR extract(day FROM i) <= 28 ORDER BY id"
+        assert ours.must(query) == theirs.must(query), frame
+        for first in range(0, len(TIMES), 17):
+            query = f"{select} FROM changes WHERE id BETWEEN {first} AND {first + 40} ORDER BY id"
+            answer = ours.run(query)
+            assert answer.rows == theirs.must(query) or "where the clocks change" in str(answer), query
+    for db in (ours, theirs):
+        db.close()
+
+
 def test_the_rules_are_current_and_named(db):
     hour = "SELECT extract(hour FROM TIMESTAMPTZ '2026-12-15 19:00Z' AT TIME ZONE %s)::int"
     assert db.execute(hour, ["America/Vancouver"]).fetchone() == (12,)

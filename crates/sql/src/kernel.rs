@@ -141,6 +141,8 @@ pub enum Kernel {
     IsInfinite,
     /// Of three results of `random()`.
     RandomUuid,
+    /// Of a zone's name, an interval and an instant: the instant, or an error if local time can't measure that far from it.
+    FitsClockTime,
 }
 
 impl Kernel {
@@ -204,6 +206,7 @@ impl Kernel {
             (Self::Crossing(function, index), [zone, by, bound]) => {
                 function.apply(Some(index), [zone, by, bound], result)
             }
+            (Self::FitsClockTime, [zone, by, instant]) => zoned::check_fits_clock_time(zone, by, instant),
             (Self::ZonedText, [zone, value]) => zoned::convert_text(zone, value),
             (Self::Print, [template, value]) => room
                 .take(4 * text_bytes(template))

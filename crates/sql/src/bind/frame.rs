@@ -44,13 +44,16 @@ impl Binder<'_> {
             (WindowFrameUnits::Groups, []) => return Err(invalid("GROUPS mode requires an ORDER BY clause")),
             (WindowFrameUnits::Range, []) if offsets.is_empty() => return Ok(WindowFrame::new(None)),
             _ if offsets.is_empty() => Vec::new(),
-            (WindowFrameUnits::Range, [(key, _)]) => {
+            (WindowFrameUnits::Range, [(key, direction)]) => {
                 // An infinite time is any distance from itself, and the number that stands for it is not.
                 let leaves_out_peers = matches!(bounds, [Following(_), _] | [_, Preceding(_)]);
                 if leaves_out_peers && matches!(key.data_type(), SqlType::Date | SqlType::Timestamp(_)) {
                     *key = build::finite(key.clone());
                 }
-                self.distances(key, offsets)?
+                let with_offsets =
+                    bounds.iter().filter(|bound| matches!(bound, Preceding(Some(_)) | Following(Some(_))));
+                let are_subtracted = with_offsets.map(|bound| matches!(bound, Preceding(_)) != direction.descending);
+                self.distances(key, offsets, &Vec::from_iter(are_subtracted))?
             }
             (WindowFrameUnits::Range, _) => return Err(invalid("RANGE with an offset needs one ORDER BY column")),
             _ => offsets.into_iter().map(|offset| self.rows_away(offset)).collect::<Result<_>>()?,
@@ -109,7 +112,12 @@ impl Binder<'_> {
     }
 
     /// The offsets of a `RANGE` frame, and its `key`, in one unit.
-    fn distances(&mut self, key: &mut Scalar, offsets: Vec<Scalar>) -> Result<Vec<ScalarValue>> {
+    fn distances(
+        &mut self,
+        key: &mut Scalar,
+        offsets: Vec<Scalar>,
+        are_subtracted: &[bool],
+    ) -> Result<Vec<ScalarValue>> {
         if key.data_type() == SqlType::Float32 {
             *key = build::cast(key.clone(), &SqlType::Float64);
         }
@@ -136,8 +144,7 @@ impl Binder<'_> {
             |value: &ScalarValue| matches!(value, ScalarValue::IntervalMonthDayNano(Some(by)) if by.months != 0);
         let has_equal_days = self.zones.of_operations.rules().is_fixed();
         if self.is_zoned(key) && values.iter().any(|value| has_months(value) || has_days(value) && !has_equal_days) {
-            return Err(Error::unsupported("a RANGE of days or months over TIMESTAMPTZ, in a zone other than UTC,")
-                .with_hint("Give it in hours, order by the column cast to TIMESTAMP, or SET TIME ZONE 'UTC'."));
+            *key = self.in_clock_time(key.clone(), &values, are_subtracted)?;
         }
         match key_type {
             SqlType::Float64 => {
@@ -178,6 +185,22 @@ impl Binder<'_> {
         let wide = with_room_for_a_sum(digits);
         *key = build::cast(key.clone(), &wide);
         offsets.into_iter().map(|offset| Evaluator::constant(&build::cast(offset, &wide))).collect()
+    }
+
+    /// The local time of `instant`, in which every day has 24 hours. It fails for a row whose frame that would change.
+    fn in_clock_time(
+        &mut self,
+        mut instant: Scalar,
+        offsets: &[ScalarValue],
+        are_subtracted: &[bool],
+    ) -> Result<Scalar> {
+        for (offset, &is_subtracted) in offsets.iter().zip(are_subtracted) {
+            let offset = build::literal(offset.clone());
+            let by = if is_subtracted { build::negate(offset)? } else { offset };
+            let args = vec![build::literal(self.zone().name()), by, instant];
+            instant = build::kernel(Kernel::FitsClockTime, args, types::timestamptz());
+        }
+        Ok(self.convert(instant, &types::TIMESTAMP))
     }
 }
 

@@ -13,7 +13,7 @@ use super::calendar::{civil, micros, micros_of};
 use super::datetime::MICROS_PER_HOUR;
 use super::{MICROS_PER_DAY, infinite, out_of_range, text};
 use crate::zone::Rules;
-use crate::{Result, Zone};
+use crate::{Error, Result, Zone};
 
 /// From 2027 to 2100: times that `now()` may have, with each calendar that a year can have.
 pub const FUTURE: (i64, i64) = (1_798_761_600_000_000, 4_102_444_800_000_000);
@@ -126,6 +126,31 @@ pub(super) fn convert_text(zones: &ArrayRef, values: &ArrayRef) -> Result<ArrayR
         Some(texts) => text::parse_instants(texts, &zone),
         None => text::print_instants(values, &zone),
     }
+}
+
+/// `instants`, or an error unless a window's frames over their local times have the same rows as over themselves.
+pub(super) fn check_fits_clock_time(zones: &ArrayRef, intervals: &ArrayRef, instants: &ArrayRef) -> Result<ArrayRef> {
+    let zone = first(zones)?;
+    infinite::kept_beside(instants, intervals, |instants: &ArrayRef| {
+        let pairs = intervals.as_primitive::<IntervalMonthDayNanoType>().iter().zip(micros(instants));
+        let mut pairs = pairs.filter_map(|(by, instant)| by.zip(instant));
+        if pairs.all(|(by, instant)| fits_clock_time(zone.rules(), by, instant) == Some(true)) {
+            return Ok(instants.clone());
+        }
+        Err(Error::unsupported("a RANGE of days or months over TIMESTAMPTZ, with an end where the clocks change,")
+            .with_hint("Give it in hours, order by the column cast to TIMESTAMP, or SET TIME ZONE 'UTC'."))
+    })
+}
+
+/// Whether the clocks show the time of `instant` only once, and `by` moves it as it moves them.
+fn fits_clock_time(rules: &Rules, by: Interval, instant: i64) -> Option<bool> {
+    let shown = rules.shown_at(instant)?;
+    let (offsets, _) = near(rules, instant);
+    let mut candidates = offsets.into_iter().map(|ahead| shown.saturating_sub(ahead));
+    let is_repeated = candidates.any(|other| other != instant && rules.shown_at(other) == Some(shown));
+    let months_on = if by.months == 0 { shown } else { add_months(shown, by.months)? };
+    let moved = add_days(months_on, by.days)?.checked_add(by.nanoseconds / 1000)?;
+    Some(!is_repeated && rules.shown_at(Zoned::Add.of(rules, by, instant)?)? == moved)
 }
 
 /// Every row has the same zone.
