@@ -34,6 +34,22 @@ def test_a_password_is_checked_without_tls(cluster, ann):
             read(cluster[2], "SELECT 1", as_user(user, "wrong"))
 
 
+def test_any_name_is_the_administrator_until_the_first_user_and_never_again(start_cluster):
+    cluster = start_cluster(workers=1)
+    with cluster[1].connect(user="postgres") as db:
+        db.execute("CREATE TABLE t (a INT)")
+        read(cluster[2], "SELECT * FROM t", as_user("anybody", "anything"))
+        db.execute("CREATE USER ann PASSWORD 'ann secret'")
+        db.execute("DROP USER ann")
+    cluster[2].kill()
+    cluster[2].start()
+    cluster.wait_ready()
+    for node in (cluster[1], cluster[2]):
+        for user in ("ann", "postgres"):
+            with pytest.raises(psycopg.OperationalError, match="password authentication failed"):
+                node.connect(user=user, password="ann secret")
+
+
 def test_a_new_user_has_no_rights_on_any_port(cluster, ann):
     for statement in (
         *("TABLE t", "SUBSCRIBE t", "SELECT * FROM signed_rows('t')", "EXPLAIN SELECT * FROM t", "DELETE FROM t"),

@@ -99,11 +99,16 @@ impl Access {
         }
     }
 
-    /// The caller `name`, if it needs no password: on a node without credentials the administrator has none. A client that
-    /// names any other user is held to that user's password and rights.
-    pub fn without_password(&self, name: &str) -> Option<Caller> {
-        let is_open = self.administrator.is_none() && name == ADMINISTRATOR;
-        is_open.then(|| Caller { name: ADMINISTRATOR.into(), verifier: Arc::default() })
+    /// The administrator, if `name` stands for it and needs no password, as on a node without credentials.
+    ///
+    /// Until the cluster has its first user, any name does. After that, a mistyped or dropped one must not gain all rights.
+    pub async fn without_password(&self, name: &str, purpose: Purpose) -> Result<Option<Caller>> {
+        // The known catalog comes first, so that a user's request asks the cluster only once.
+        let is_open = self.administrator.is_none()
+            && (name == ADMINISTRATOR
+                || !self.node.known_catalog().has_ever_had_a_user()
+                    && !self.catalog_for(purpose).await?.has_ever_had_a_user());
+        Ok(is_open.then(|| Caller { name: ADMINISTRATOR.into(), verifier: Arc::default() }))
     }
 
     /// For an unknown user, one that no password matches.
@@ -111,7 +116,12 @@ impl Access {
         if name == ADMINISTRATOR {
             return Ok(self.verifier_in(&self.node.known_catalog(), name));
         }
-        let catalog = tokio::select! {
+        let catalog = self.catalog_for(purpose).await?;
+        Ok(self.verifier_in(&catalog, name))
+    }
+
+    async fn catalog_for(&self, purpose: Purpose) -> Result<Arc<Catalog>> {
+        Ok(tokio::select! {
             latest = self.node.catalog() => latest?,
             () = tokio::time::sleep(WATCHERS_TIME_LIMIT), if purpose == Purpose::Watching => {
                 if !self.node.knows_catalog() {
@@ -120,8 +130,7 @@ impl Access {
                 }
                 self.node.known_catalog()
             }
-        };
-        Ok(self.verifier_in(&catalog, name))
+        })
     }
 
     fn verifier_in(&self, catalog: &Catalog, name: &str) -> Verifier {
@@ -136,7 +145,8 @@ impl Access {
     /// Checks the `authorization` header of an HTTP or Flight request.
     pub async fn admit(&self, client: &dyn Client, header: Option<&[u8]>, purpose: Purpose) -> Result<Caller> {
         let login = header.and_then(parse_authorization);
-        let caller = match self.without_password(login.as_ref().map_or(ADMINISTRATOR, |(name, _)| name)) {
+        let name = login.as_ref().map_or(ADMINISTRATOR, |(name, _)| name);
+        let caller = match self.without_password(name, purpose).await? {
             Some(administrator) => administrator,
             None => self.sign_in(client, login, purpose).await.inspect_err(|_| client.turn_down())?,
         };

@@ -55,6 +55,7 @@ pub struct Catalog {
     /// Why each of the other relations is set aside.
     set_aside: BTreeMap<RelationId, Arc<str>>,
     users: BTreeMap<Arc<str>, Arc<User>>,
+    has_dropped_a_user: bool,
     /// Exactly what `relations` need.
     plan: Arc<Plan>,
     /// In one transaction's preview: the tables that it has written, and the relations that are made from them.
@@ -122,6 +123,7 @@ impl Default for Catalog {
             relations: BTreeMap::new(),
             set_aside: BTreeMap::new(),
             users: BTreeMap::new(),
+            has_dropped_a_user: false,
             plan: Arc::default(),
             outdated: BTreeSet::new(),
             edition: Edition::CURRENT,

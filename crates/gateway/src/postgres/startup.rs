@@ -107,7 +107,7 @@ async fn admit(port: &Port, socket: Socket) -> Option<(Wire, Caller, Parameters)
 
 async fn authenticate(port: &Port, wire: &mut Wire, name: &str) -> Result<Caller> {
     let access = &port.frontend.access;
-    if let Some(administrator) = access.without_password(name) {
+    if let Some(administrator) = access.without_password(name, Purpose::Data).await? {
         return Ok(administrator);
     }
     wire.put(Authentication::SASL(vec![MECHANISM.into()]));

@@ -1,4 +1,4 @@
-//! The catalog as it is saved: an entry for each relation and each user, and one for the next id.
+//! The catalog as it is saved: an entry for each relation and each user, one for the next id, and one once a user is dropped.
 //!
 //! A change is saved and sent as only the entries that it writes or removes.
 
@@ -14,6 +14,7 @@ use super::{Catalog, Definition, User};
 use crate::{Error, Result, SqlState};
 
 const NEXT_ID: &str = "next id";
+const DROPPED_A_USER: &str = "dropped a user";
 const RELATION_PREFIX: &str = "relation/";
 const USER_PREFIX: &str = "user/";
 
@@ -29,7 +30,9 @@ impl Catalog {
         let relations = relations.map(|(id, bytes)| (format!("{RELATION_PREFIX}{}", id.0), bytes));
         let users = changed(&earlier.users, &self.users).map(|(name, bytes)| (format!("{USER_PREFIX}{name}"), bytes));
         let next_id = (self.next_id != earlier.next_id).then(|| (NEXT_ID.to_owned(), Some(encode(&self.next_id))));
-        relations.chain(users).chain(next_id).collect()
+        let dropped_a_user = (self.has_dropped_a_user != earlier.has_dropped_a_user)
+            .then(|| (DROPPED_A_USER.to_owned(), Some(encode(&self.has_dropped_a_user))));
+        relations.chain(users).chain(next_id).chain(dropped_a_user).collect()
     }
 
     /// This catalog, with entries that were written at the given times or removed. Views that `is_blamed` are set aside
@@ -54,6 +57,9 @@ impl Catalog {
                 }
                 (_, Some(user), None) => _ = catalog.users.remove(user),
                 (None, None, Some((_, bytes))) if name == NEXT_ID => catalog.next_id = decode(name, bytes)?,
+                (None, None, Some((_, bytes))) if name == DROPPED_A_USER => {
+                    catalog.has_dropped_a_user = decode(name, bytes)?;
+                }
                 (None, None, _) => return Err(unreadable(name, "this version knows no such entry")),
             }
         }

@@ -177,6 +177,10 @@ impl Catalog {
         self.users.get(name).map(Arc::as_ref)
     }
 
+    pub fn has_ever_had_a_user(&self) -> bool {
+        self.has_dropped_a_user || !self.users.is_empty()
+    }
+
     /// Adds `user`, or replaces the one with the same name.
     pub fn with_user(&self, user: User) -> Self {
         let mut catalog = self.clone();
@@ -219,6 +223,7 @@ impl Catalog {
             UserAction::Drop { .. } => {
                 let mut catalog = self.clone();
                 catalog.users.remove(name.as_str());
+                catalog.has_dropped_a_user = true;
                 return altered(Some(catalog));
             }
         }
