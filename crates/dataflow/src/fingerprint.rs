@@ -12,6 +12,7 @@ use datafusion_common::ScalarValue;
 use datafusion_common::tree_node::{Transformed, TreeNode};
 use datafusion_physical_expr::expressions::{Column, Literal};
 use repr::ArrangementId;
+use trace::ColumnOrder;
 
 use crate::flow::{Expression, Flow, Operator};
 use crate::plan::{Plan, PlanError, Reducer};
@@ -19,8 +20,14 @@ use crate::plan::{Plan, PlanError, Reducer};
 /// Set in every derived arrangement's id, and in no table's.
 const DERIVED_BIT: u64 = 1 << 63;
 
-pub(crate) fn of(flow: &Flow, key_columns: usize, reducer: Option<&Reducer>) -> Result<ArrangementId, PlanError> {
-    let text = format!("{} {key_columns} {reducer:?}", describe_flow(flow)?);
+pub(crate) fn of(
+    flow: &Flow,
+    key_columns: usize,
+    reducer: Option<&Reducer>,
+    order: Option<&[ColumnOrder]>,
+) -> Result<ArrangementId, PlanError> {
+    let mut text = format!("{} {key_columns} {reducer:?}", describe_flow(flow)?);
+    text.extend(order.map(|order| format!(" {order:?}")));
     Ok(ArrangementId(xxhash_rust::xxh3::xxh3_64(text.as_bytes()) | DERIVED_BIT))
 }
 
@@ -35,6 +42,7 @@ fn describe_flow(flow: &Flow) -> Result<String, PlanError> {
         Operator::Get(id) => format!("get({id})"),
         Operator::Join(left, right, _) => format!("join({left} {right})"),
         Operator::Due(id) => format!("due({id})"),
+        Operator::Top(id, part, top) => format!("top({id} {part:?} {top:?})"),
         Operator::Constant(rows) => {
             let cells = rows.columns().iter().flat_map(|column| (0..column.len()).map(move |row| (column, row)));
             let cells =

@@ -12,7 +12,8 @@ use datafusion_physical_expr::PhysicalExpr;
 use datafusion_physical_expr::expressions::Column;
 use repr::ArrangementId;
 
-use crate::plan::{Plan, PlanError};
+use crate::plan::{Plan, PlanError, Top};
+use crate::shards::Part;
 
 /// A step, or a leaf, takes about as much as so many of its columns.
 const STEP_WEIGHT: usize = 8;
@@ -42,6 +43,8 @@ pub(crate) enum Operator {
     Constant(RecordBatch),
     /// The rows of a schedule whose time has come.
     Due(ArrangementId),
+    /// The first rows of each key, or of each salt, in one spine of an ordered arrangement. No salt is among the columns.
+    Top(ArrangementId, Part, Top),
     /// The rows for which the predicate is true.
     Filter(Flow, Expression),
     /// One column for each expression.
@@ -133,7 +136,6 @@ impl Flow {
     }
 
     /// Appends a column that spreads rows over `count` buckets by a hash of the columns `of`.
-    /// Where one count divides another, the coarser bucket is the finer one modulo its count.
     pub fn bucket(self, of: Vec<usize>, count: u32) -> Result<Flow, PlanError> {
         of.iter().try_for_each(|&index| self.column(index).map(drop))?;
         if count == 0 || count > i32::MAX.unsigned_abs() {
@@ -185,7 +187,7 @@ impl Flow {
     /// The arrangements that this flow reads, each once.
     pub fn inputs(&self) -> Vec<ArrangementId> {
         let inputs = self.leaves().into_iter().flat_map(|leaf| match *leaf {
-            Operator::Get(id) | Operator::Due(id) => vec![id],
+            Operator::Get(id) | Operator::Due(id) | Operator::Top(id, ..) => vec![id],
             Operator::Join(left, right, _) => vec![left, right],
             _ => Vec::new(),
         });
@@ -202,7 +204,7 @@ impl Flow {
     /// Whether `columns` are, in every changed row, a copy of the whole key under which its source is arranged.
     pub(crate) fn copies_key(&self, columns: &[usize], plan: &Plan) -> bool {
         match self.operator() {
-            Operator::Get(id) | Operator::Join(id, ..) => {
+            Operator::Get(id) | Operator::Join(id, ..) | Operator::Top(id, ..) => {
                 plan.arrangement(*id).is_some_and(|source| columns.iter().copied().eq(0..source.schema.key().len()))
             }
             Operator::Constant(_) => true,
@@ -244,7 +246,7 @@ impl Operator {
             | Operator::Bucket { input, .. }
             | Operator::Negate(input) => std::slice::from_ref(input),
             Operator::Union(inputs) => inputs,
-            Operator::Get(_) | Operator::Join(..) | Operator::Constant(_) | Operator::Due(_) => &[],
+            Operator::Get(_) | Operator::Join(..) | Operator::Constant(_) | Operator::Due(_) | Operator::Top(..) => &[],
         }
     }
 

@@ -43,12 +43,13 @@ pub use hot::HotKeys;
 pub use linear::{Clock, count_work, is_overdue, panic_is_contained};
 pub use memory::{StepMemory, refused_steps};
 pub use observer::observe_work;
-pub use plan::{Arrangement, Extreme, MAX_CONCATENATED_BYTES, Order, Origin, Plan, PlanError, Ranking, Reducer, Top};
+pub use plan::{Arrangement, MAX_CONCATENATED_BYTES, Origin, Plan, PlanError, Reducer, Top};
 pub use presort::Presort;
 pub use reader::{HotKey, Reader, error_key_hash};
 pub use reduce::Exact;
 pub use routes::Routes;
 pub use saved::SpineId;
+pub use trace::Ranking;
 pub use worker::{
     ArrangementStats, Event, Fallback, Image, Input, MoveLimits, Overflow, Recomputation, Residence, SavedViews,
     ShardSize, Shortage, SnapshotPlan, Step, StoredBatch, StoredShard, StoredSnapshot, Tail, TailEnds, TailExtension,

@@ -83,6 +83,7 @@ impl Branch {
             Operator::Get(id) => return leaf(Source::Get(*id), needed),
             Operator::Join(left, right, _) => return leaf(Source::Join(*left, *right, SideFilters::default()), needed),
             Operator::Due(schedule) => return leaf(Source::Due(*schedule), needed),
+            Operator::Top(id, part, top) => return leaf(Source::Top(*id, *part, top.clone()), needed),
             Operator::Constant(rows) => return leaf(Source::Constant(rows.clone()), needed),
             Operator::Union(inputs) => {
                 let branches = inputs.iter().map(|input| Branch::needing(input, needed.clone()));

@@ -9,10 +9,11 @@ use std::sync::Arc;
 use arrow::datatypes::DataType;
 use datafusion_common::DataFusionError;
 use repr::ArrangementId;
-use trace::{Column, Schema};
+use trace::{Column, ColumnOrder, Ranking, Schema};
 
 use crate::fingerprint;
 use crate::flow::{Flow, JoinWidths, Operator};
+use crate::shards::Part;
 
 /// These keep a stage's number within 16 bits, and a spine's within 8.
 const MAX_STAGES: u16 = 10_000;
@@ -86,7 +87,6 @@ pub enum Origin {
 /// Turns each key's rows into other rows under the same key. Positions count value columns from zero.
 ///
 /// All but `Accumulate` pass over rows whose count is negative, and read all of a changed key's rows.
-/// For large groups, stack them over [`Flow::bucket`]s.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Reducer {
     /// Counts a key's rows and sums each value column, exactly, into the type given for it: integers
@@ -101,27 +101,18 @@ pub enum Reducer {
     Distinct,
     /// Each row whose count is positive, with that count.
     Positive,
-    /// One row for a key that has any, with one value for each extreme: NULL if all its inputs are.
-    Extremes(Vec<Extreme>),
-    /// The first rows in an order. Unless it adds a rank, it stores no row twice.
+    /// Ranked rows. [`Plan::top`] reads far fewer, if there is a limit.
     Top(Top),
     /// One row for a key that has any. The first two values are a text and the delimiter to put before it. Gives the
     /// texts that are not NULL, joined in this order, and then their bytes. Too long a text is NULL.
-    Concatenate(Vec<Order>),
-}
-
-/// The least or greatest value of a column that is not NULL.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Extreme {
-    Min(usize),
-    Max(usize),
+    Concatenate(Vec<ColumnOrder>),
 }
 
 /// Keeps the rows whose rank, counted from one, is above `offset` and at most `offset + limit`.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Top {
     /// Ties between row numbers are broken by all value columns, ascending, NULLs last.
-    pub order: Vec<Order>,
+    pub order: Vec<ColumnOrder>,
     pub ranking: Ranking,
     pub offset: u64,
     pub limit: Option<u64>,
@@ -129,20 +120,11 @@ pub struct Top {
     pub with_rank: bool,
 }
 
-/// One column of an order.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Order {
-    pub column: usize,
-    pub descending: bool,
-    pub nulls_first: bool,
-}
-
-/// SQL's ranking functions.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Ranking {
-    RowNumber,
-    Rank,
-    DenseRank,
+impl Top {
+    /// The last rank that it keeps, if there is one.
+    pub(crate) fn last_rank(&self) -> Option<u64> {
+        self.limit.map(|limit| self.offset.saturating_add(limit))
+    }
 }
 
 /// All arrangements. Cloning shares their definitions.
@@ -182,6 +164,35 @@ impl Plan {
         key_columns: usize,
         reducer: Option<Reducer>,
     ) -> Result<ArrangementId, PlanError> {
+        self.arrange(flow, key_columns, reducer, None)
+    }
+
+    /// The rows of `flow` that `top` keeps of each key, which is its first `key_columns`.
+    ///
+    /// The rows are arranged in its order, and a change reads only the first of its key. A hot key is
+    /// spread as in any arrangement. The first rows of its salts then meet in a second one, which is otherwise empty.
+    pub fn top(&mut self, flow: Flow, key_columns: usize, top: Top) -> Result<Flow, PlanError> {
+        let columns = flow.types();
+        let first_rows = |ordered, part, top: Top| {
+            let rank = top.with_rank.then_some((DataType::Int64, false));
+            Flow::new(Operator::Top(ordered, part, top), columns.iter().cloned().chain(rank))
+        };
+        let ordered = self.arrange(flow, key_columns, None, Some(&top.order))?;
+        let of_each_salt = Top { offset: 0, limit: top.last_rank(), with_rank: false, ..top.clone() };
+        let candidates = first_rows(ordered, Part::SPREAD, of_each_salt);
+        let candidates = self.arrange(candidates, key_columns, None, Some(&top.order))?;
+        self.keep_keys_whole(candidates);
+        Flow::union(vec![first_rows(ordered, Part::ROWS, top.clone()), first_rows(candidates, Part::ROWS, top)])
+    }
+
+    /// [`Plan::derive`], with each key's values in an `order` if one is given.
+    fn arrange(
+        &mut self,
+        flow: Flow,
+        key_columns: usize,
+        reducer: Option<Reducer>,
+        order: Option<&[ColumnOrder]>,
+    ) -> Result<ArrangementId, PlanError> {
         self.charge(flow.weight().saturating_add(ARRANGEMENT_WEIGHT))?;
         let mut key = flow.stored_columns();
         if key_columns > key.len() {
@@ -193,7 +204,11 @@ impl Plan {
             Some(reducer) => reducer.output(&values)?,
             None => values,
         };
-        let schema = Schema::new(key, values)?;
+        let mut schema = Schema::new(key, values)?;
+        if let Some(order) = order {
+            check_order(order, schema.value())?;
+            schema = schema.ordered(order);
+        }
         let mut stage = 1;
         for input in flow.inputs() {
             stage = stage.max(self.known(input)?.stage + 1);
@@ -201,7 +216,7 @@ impl Plan {
         if stage > MAX_STAGES || flow.joins().len() > MAX_JOINS {
             return Err(PlanError::new("it has too many levels of views, or a union of too many joins"));
         }
-        let id = fingerprint::of(&flow, key_columns, reducer.as_ref())?;
+        let id = fingerprint::of(&flow, key_columns, reducer.as_ref(), order)?;
         let may_spread = reducer.is_none() && !schema.value().is_empty();
         let arrangement =
             Arrangement { schema, origin: Origin::Derived { flow, reducer }, stage, retain_ms: 0, may_spread };
@@ -320,23 +335,21 @@ impl Plan {
     }
 }
 
-impl Origin {
-    /// What such an arrangement keeps, in words for a person.
+impl Arrangement {
+    /// What it keeps, in words for a person.
     pub fn noun(&self) -> &'static str {
-        match self {
+        match self.origin {
             Origin::Table | Origin::Upsert => "table",
+            Origin::Derived { reducer: None, .. } if self.schema.order().is_some() => "ordered rows",
             Origin::Derived { reducer: None, .. } => "rows",
             Origin::Derived { reducer: Some(Reducer::Accumulate(_)), .. } => "counts and sums",
             Origin::Derived { reducer: Some(Reducer::Distinct), .. } => "distinct rows",
             Origin::Derived { reducer: Some(Reducer::Positive), .. } => "positive rows",
-            Origin::Derived { reducer: Some(Reducer::Extremes(_)), .. } => "extremes",
             Origin::Derived { reducer: Some(Reducer::Top(_)), .. } => "top rows",
             Origin::Derived { reducer: Some(Reducer::Concatenate(_)), .. } => "concatenated texts",
         }
     }
-}
 
-impl Arrangement {
     /// The arrangements that this one reads directly.
     pub fn inputs(&self) -> Vec<ArrangementId> {
         match &self.origin {
@@ -368,21 +381,25 @@ impl Reducer {
             }
             Reducer::Accumulate(_) => Err(PlanError::new("every value column needs the type of its sum")),
             Reducer::Distinct | Reducer::Positive => Ok(values.to_vec()),
-            Reducer::Extremes(extremes) => {
-                extremes.iter().map(|&(Extreme::Min(index) | Extreme::Max(index))| value(index)).collect()
-            }
             Reducer::Concatenate(order) => {
-                order.iter().try_for_each(|order| value(order.column).map(drop))?;
+                check_order(order, values)?;
                 if value(0)?.data_type != DataType::Utf8 || value(1)?.data_type != DataType::Utf8 {
                     return Err(PlanError::new("only texts can be concatenated"));
                 }
                 Ok(vec![Column::new(DataType::Utf8, true), count])
             }
             Reducer::Top(top) => {
-                top.order.iter().try_for_each(|order| value(order.column).map(drop))?;
+                check_order(&top.order, values)?;
                 Ok(values.iter().cloned().chain(top.with_rank.then_some(count)).collect())
             }
         }
+    }
+}
+
+fn check_order(order: &[ColumnOrder], values: &[Column]) -> Result<(), PlanError> {
+    match order.iter().all(|order| order.column < values.len()) {
+        true => Ok(()),
+        false => Err(PlanError::new(format!("{order:?} names a value that is not there"))),
     }
 }
 

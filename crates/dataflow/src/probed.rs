@@ -10,12 +10,10 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use arrow::array::ArrayRef;
 use repr::{HashRange, Time};
-use trace::{Matches, Read, Snapshot, Spine};
+use trace::{Front, Matches, Read, SKIPS_PER_UPDATE, Snapshot, Spine, Updates};
 
 /// Every spine keeps a few seconds for subscribers, which a probe can afford.
 const MIN_LONG_HISTORY_MS: u64 = 10_000;
-/// Merging an update costs about as much as skipping it this many times, so by then the cache would have paid.
-const SKIPS_PER_UPDATE: usize = 4;
 
 /// The cache of one spine.
 #[derive(Default)]
@@ -34,7 +32,7 @@ impl ProbeCache {
     }
 
     /// Follows `spine`, which is committed through `time`. Gives the updates that probes have skipped since last time.
-    pub fn commit(&mut self, spine: &Spine, time: Time) -> usize {
+    pub fn commit(&mut self, spine: &mut Spine, time: Time) -> usize {
         let skipped = self.newly_skipped.swap(0, Ordering::Relaxed);
         self.skipped_updates += skipped;
         if time.0.saturating_sub(spine.since().0) < MIN_LONG_HISTORY_MS {
@@ -49,6 +47,10 @@ impl ProbeCache {
         if let Some(cache) = &mut self.spine {
             cache.commit(time);
             cache.set_since(time);
+        }
+        if spine.schema().order().is_some() {
+            // Retractions may gather at the front of a large key, as in a queue, where every read meets them.
+            self.spine.as_mut().unwrap_or(spine).note_skipped(skipped);
         }
         skipped
     }
@@ -81,13 +83,33 @@ impl Probed {
         rows: usize,
         read: Read,
     ) -> trace::Result<impl Iterator<Item = trace::Result<Matches>> + Send + use<>> {
-        let current = self.current.as_ref().filter(|current| read.after.is_none() && current.since() <= read.floor);
-        let mut probe = current.unwrap_or(&self.all).probe(keys, rows, read)?;
+        let mut probe = self.snapshot_for(&read).probe(keys, rows, read)?;
         let skipped = self.skipped.clone();
         Ok(std::iter::from_fn(move || {
             let matches = probe.next();
             skipped.fetch_add(probe.take_skipped_updates(), Ordering::Relaxed);
             matches
         }))
+    }
+
+    /// See [`Snapshot::fronts`].
+    pub fn fronts(
+        &self,
+        keys: &[ArrayRef],
+        rows: usize,
+        front: Front,
+    ) -> trace::Result<impl Iterator<Item = trace::Result<Updates>> + Send + use<>> {
+        let mut fronts = self.snapshot_for(&Read::history(front.floor, front.through)).fronts(keys, rows, front)?;
+        let skipped = self.skipped.clone();
+        Ok(std::iter::from_fn(move || {
+            let updates = fronts.next();
+            skipped.fetch_add(fronts.take_skipped_updates(), Ordering::Relaxed);
+            updates
+        }))
+    }
+
+    fn snapshot_for(&self, read: &Read) -> &Snapshot {
+        let current = self.current.as_ref().filter(|current| read.after.is_none() && current.since() <= read.floor);
+        current.unwrap_or(&self.all)
     }
 }

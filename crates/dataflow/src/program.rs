@@ -10,7 +10,7 @@ use crate::conditional::{Edit, Insert};
 use crate::fault::Result;
 use crate::hot;
 use crate::linear::{Branch, Source};
-use crate::plan::{Arrangement, Origin, Plan, Reducer};
+use crate::plan::{Arrangement, Origin, Plan, Reducer, Top};
 use crate::reader::error_schema;
 use crate::reduce::{Method, Sums, ordered_schema};
 use crate::shards::Part;
@@ -79,7 +79,7 @@ impl Program {
                 let is_input = |branch: &Arc<Branch>| match branch.source {
                     Source::Get(id) => plan.arrangement(id).is_some_and(|table| matches!(table.origin, Origin::Table)),
                     Source::Constant(_) => true,
-                    Source::Join(..) | Source::Due(_) => false,
+                    Source::Join(..) | Source::Due(_) | Source::Top(..) => false,
                 };
                 program.follows_input = !program.keeps_key && program.branches.iter().all(is_input);
                 let values = flow.stored_columns().split_off(rows.key().len());
@@ -94,6 +94,9 @@ impl Program {
                     }
                     Some(reducer) => {
                         program.incoming = Schema::new(rows.key().to_vec(), values)?;
+                        if let Reducer::Top(Top { order, .. }) | Reducer::Concatenate(order) = reducer {
+                            program.incoming = program.incoming.ordered(order);
+                        }
                         program.parts.push(program.incoming.clone());
                         program.method = Some(Method::Select(reducer.clone()));
                     }
@@ -157,5 +160,6 @@ impl Program {
 }
 
 pub(crate) fn salted(schema: &Schema) -> Result<Schema> {
-    Ok(Schema::with_salt(schema.key().to_vec(), schema.value().to_vec())?)
+    let salted = Schema::with_salt(schema.key().to_vec(), schema.value().to_vec())?;
+    Ok(schema.order().map(|order| salted.ordered(order)).unwrap_or(salted))
 }

@@ -10,7 +10,7 @@ mod concatenate;
 pub(crate) mod conditional;
 mod distinct;
 mod exact;
-mod extremes;
+mod first_rows;
 mod history;
 mod keys;
 mod outputs;
@@ -23,6 +23,7 @@ mod upsert;
 
 pub(crate) use accumulate::{Sums, overflow_errors};
 pub(crate) use combine::Combiner;
+pub(crate) use first_rows::top_changes;
 pub(crate) use keys::runs;
 pub(crate) use upsert::{Aliases, last_writes, ordered_schema, ordered_writes};
 
@@ -33,14 +34,14 @@ use std::sync::Arc;
 use trace::{Batch, Read, Snapshot, Updates};
 
 use crate::fault::Result;
-use crate::plan::{Ranking, Reducer, Top};
+use crate::plan::Reducer;
 use crate::shards::{Part, Shards};
 use crate::sorter::size_bytes;
 use crate::span::Span;
 use accumulate::Stored;
 use distinct::Clamp;
 use keys::{Whole, WholeKeys};
-use outputs::{Output, Outputs};
+use outputs::{Destination, Output, Outputs};
 use task::{Meter, Task};
 
 /// A reducer visits each row about this many times: to read, sort, count and give it.
@@ -49,28 +50,20 @@ const FUEL_PER_UPDATE: usize = 8;
 const MIN_PORTION_FUEL: usize = 1_000 * FUEL_PER_UPDATE;
 /// While a key is reduced, its sort keys and its rows' counts and ranks take up to this many times its own bytes.
 const WORKING_MEMORY_FACTOR: usize = 4;
-/// A top of at most so many rows, stacked over buckets, reads a bounded amount for each change.
-const MAX_BOUNDED_TOP_ROWS: u64 = 100;
 
 /// How one arrangement is reduced.
 #[derive(Clone)]
 pub(crate) enum Method {
     Upsert,
     Accumulate(Arc<Sums>),
-    /// Any other reducer, which keeps its input, or the part of it that its output lacks, as its state.
+    /// Any other reducer, which keeps its input as its state.
     Select(Reducer),
 }
 
 impl Method {
     /// Whether one change can make it go through a key of any size.
     pub fn is_unbounded(&self) -> bool {
-        match self {
-            Method::Select(Reducer::Top(Top { ranking: Ranking::RowNumber, offset, limit: Some(limit), .. })) => {
-                offset.saturating_add(*limit) > MAX_BOUNDED_TOP_ROWS
-            }
-            Method::Select(Reducer::Top(_) | Reducer::Concatenate(_)) => true,
-            _ => false,
-        }
+        matches!(self, Method::Select(Reducer::Top(_) | Reducer::Concatenate(_)))
     }
 }
 
@@ -102,22 +95,16 @@ pub(crate) struct Reduction {
 impl Reduction {
     pub fn new(method: &Method, input: Batch, span: Span, aliases: &Aliases, shards: &mut Shards) -> Reduction {
         let rows = shards.snapshot(Part::ROWS);
-        let keeps_losers = matches!(method, Method::Select(Reducer::Top(Top { with_rank: false, .. })));
         let stream: Box<dyn Iterator<Item = Result<Updates>> + Send> = match method {
-            Method::Select(_) if keeps_losers => {
-                let others = shards.snapshot(Part::STATE).plus(Snapshot::of(input.schema(), [input.clone()]));
-                select::changed_keys(&input, shards.probed(Part::ROWS).plus(others), span)
-            }
             Method::Select(_) => {
                 shards.push(Part::STATE, input.clone());
                 select::changed_keys(&input, shards.probed(Part::STATE), span)
             }
             _ => Box::new(input.read(Read::all()).map(|updates| Ok(updates?))),
         };
-        let writes_state = keeps_losers || matches!(method, Method::Accumulate(_));
-        let state = writes_state.then(|| Output::new(shards.schema(Part::STATE)));
-        let outputs =
-            |meter: Meter| Outputs { meter, rows: Output::new(shards.schema(Part::ROWS)), state, keeps_losers };
+        let state = matches!(method, Method::Accumulate(_)).then(|| Output::new(shards.schema(Part::STATE)));
+        let destination = Destination::Spine(Box::new(Output::new(shards.schema(Part::ROWS))));
+        let outputs = |meter: Meter| Outputs { meter, rows: destination, state };
         let operator = match method {
             Method::Upsert => Operator::Upsert(rows, aliases.clone()),
             Method::Accumulate(sums) => {
@@ -185,11 +172,7 @@ impl Operator {
             }
         }
         self.reduce(keys.finish()?, key_columns, span, &mut out).await?;
-        let mut batches = vec![(Part::ROWS, out.rows.finish(&mut out.meter).await?)];
-        if let Some(state) = out.state {
-            batches.push((Part::STATE, state.finish(&mut out.meter).await?));
-        }
-        Ok(batches)
+        out.finish().await
     }
 
     async fn reduce(&mut self, wholes: Vec<Whole>, key_columns: usize, span: Span, out: &mut Outputs) -> Result<()> {

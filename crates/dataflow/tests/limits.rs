@@ -8,7 +8,7 @@ use arrow::array::{ArrayRef, AsArray, Decimal128Array, Float64Array, Int64Array,
 use arrow::datatypes::{DataType, Decimal128Type, Decimal256Type, Float64Type, Int64Type, i256};
 use bytes::Bytes;
 use dataflow::local::{LocalCluster, LocalExchange};
-use dataflow::{Event, Extreme, Flow, Input, Plan, Ranking, Reducer, Routes, Shortage, Step, Top, Tuning, Worker};
+use dataflow::{Event, Flow, Input, Plan, Ranking, Reducer, Routes, Shortage, Step, Top, Tuning, Worker};
 use datafusion::common::ScalarValue;
 use datafusion::functions::string::repeat;
 use datafusion::logical_expr::Operator;
@@ -138,10 +138,15 @@ fn a_few_rows_with_millions_of_copies_are_not_all_numbered() {
 }
 
 #[test]
-fn reducers_see_all_of_a_key_that_spans_many_chunks() {
+fn extremes_are_found_behind_many_chunks_of_retracted_rows() {
     let mut plan = tables(DataType::Utf8);
-    let extremes = Reducer::Extremes(vec![Extreme::Min(0), Extreme::Max(0)]);
-    let extremes = plan.derive(plan.get(LEFT).unwrap(), 1, Some(extremes)).unwrap();
+    let [least, greatest] = [false, true].map(|descending| {
+        let order = vec![trace::ColumnOrder { column: 0, descending, nulls_first: false }];
+        let top = Top { order, ranking: Ranking::RowNumber, offset: 0, limit: Some(1), with_rank: false };
+        let first = plan.top(plan.get(LEFT).unwrap(), 1, top).unwrap();
+        plan.derive(first, 1, None).unwrap()
+    });
+    let extremes = plan.derive(plan.join(least, greatest).unwrap(), 1, None).unwrap();
     let mut cluster = LocalCluster::new(2, Arc::new(plan), Time::MIN).unwrap();
     let names = |numbers: std::ops::Range<i64>, diff| {
         let names =
@@ -455,13 +460,15 @@ fn a_table_spreads_a_key_with_counts_that_overflow() {
 fn a_top_stores_each_row_once_and_finds_the_losers_when_the_winners_go() {
     let mut plan = tables(DataType::Int64);
     let least = Top { order: Vec::new(), ranking: Ranking::RowNumber, offset: 0, limit: Some(3), with_rank: false };
-    let top = plan.derive(plan.get(LEFT).unwrap(), 1, Some(Reducer::Top(least))).unwrap();
+    let least = plan.top(plan.get(LEFT).unwrap(), 1, least).unwrap();
+    let top = plan.derive(least, 1, None).unwrap();
     let mut bench = Bench::of(1, plan, Tuning::default(), false);
     let ids =
         |ids: std::ops::Range<i64>, diff| rows(LEFT, integers(ids.clone().map(|id| id % 100)), integers(ids), diff);
     bench.tick(1, vec![ids(0..500, 1)], &[]);
-    let stats = bench.workers[0].stats().into_iter().find(|stats| stats.id == top).unwrap();
-    assert_eq!((stats.spines.stored_updates, bench.weigh(top, 1, 1).1), (500, (0..300).sum::<i64>()));
+    let between = bench.workers[0].stats().into_iter().filter(|stats| ![LEFT, top].contains(&stats.id));
+    let stored_updates: usize = between.map(|stats| stats.spines.stored_updates).sum();
+    assert_eq!((stored_updates, bench.weigh(top, 1, 1).1), (500, (0..300).sum::<i64>()));
     bench.tick(2, vec![ids(0..200, -1)], &[]);
     assert_eq!(bench.weigh(top, 2, 1).1, (200..500).sum::<i64>());
 }

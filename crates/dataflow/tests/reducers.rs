@@ -8,10 +8,10 @@ use std::sync::Arc;
 use arrow::array::{Array, ArrayRef, AsArray, Int64Array, StringArray};
 use arrow::datatypes::{DataType, Int64Type};
 use dataflow::local::LocalExchange;
-use dataflow::{Input, Order, Plan, Ranking, Reducer, Routes, Step, Top, Worker};
+use dataflow::{Input, Plan, Ranking, Reducer, Routes, Step, Top, Worker};
 use rand::prelude::*;
 use repr::{ArrangementId, Time, WorkerId};
-use trace::{Column, Read, Schema, Updates};
+use trace::{Column, ColumnOrder, Read, Schema, Updates};
 
 const TABLE: ArrangementId = ArrangementId(1);
 const TICKS: u64 = 25;
@@ -24,7 +24,7 @@ type Row = (i64, Values);
 type Answer = BTreeMap<Vec<Option<String>>, i64>;
 
 fn random_reducer(random: &mut StdRng) -> Reducer {
-    let order = vec![Order { column: 2, descending: true, nulls_first: false }];
+    let order = vec![ColumnOrder { column: 2, descending: true, nulls_first: false }];
     let Some(&Some(ranking)) =
         [Some(Ranking::RowNumber), Some(Ranking::Rank), Some(Ranking::DenseRank), None].choose(random)
     else {
@@ -133,7 +133,11 @@ fn tops_and_concatenations_are_right_at_every_time_whether_kept_up_or_built_from
         let mut random = StdRng::seed_from_u64(seed);
         let reducer = random_reducer(&mut random);
         let mut plan = bare.clone();
-        let view = plan.derive(plan.get(TABLE).unwrap(), 1, Some(reducer.clone())).unwrap();
+        let mut views = vec![plan.derive(plan.get(TABLE).unwrap(), 1, Some(reducer.clone())).unwrap()];
+        if let Reducer::Top(top) = &reducer {
+            let first_rows = plan.top(plan.get(TABLE).unwrap(), 1, top.clone()).unwrap();
+            views.push(plan.derive(first_rows, 1, None).unwrap());
+        }
         let mut workers = [start(&plan), start(&bare)];
         let mut table = BTreeMap::new();
         let mut answers = Vec::new();
@@ -147,7 +151,7 @@ fn tops_and_concatenations_are_right_at_every_time_whether_kept_up_or_built_from
         workers[1].set_plan(Arc::new(plan));
         tick(&mut workers[1], Time(TICKS + 1), Vec::new());
         for (time, answer) in answers {
-            for worker in &workers {
+            for (worker, &view) in workers.iter().flat_map(|worker| views.iter().map(move |view| (worker, view))) {
                 assert_eq!(read(worker, view, time), answer, "seed {seed}, {reducer:?} at {time}");
             }
         }

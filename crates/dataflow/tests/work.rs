@@ -12,8 +12,8 @@ use arrow::array::{ArrayRef, AsArray, Int64Array, StringArray};
 use arrow::datatypes::{DataType, Int64Type};
 use dataflow::local::LocalExchange;
 use dataflow::{
-    Event, Expression, Flow, Input, Order, Overflow, Plan, Ranking, Reducer, Routes, Shortage, Step, StepMemory, Top,
-    Tuning, Worker,
+    Event, Expression, Flow, Input, Overflow, Plan, Ranking, Reducer, Routes, Shortage, Step, StepMemory, Top, Tuning,
+    Worker,
 };
 use datafusion::common::exec_err;
 use datafusion::functions::string::repeat;
@@ -21,7 +21,7 @@ use datafusion::logical_expr::{ColumnarValue, ScalarUDF, Volatility, create_udf}
 use datafusion::physical_expr::ScalarFunctionExpr;
 use datafusion::physical_expr::expressions::lit;
 use repr::{ArrangementId, Time, WorkerId};
-use trace::{Column, Read, Schema, Updates};
+use trace::{Column, ColumnOrder, Read, Schema, Updates};
 
 #[global_allocator]
 static ALLOCATOR: heap::Allocator = heap::Allocator;
@@ -236,7 +236,7 @@ fn a_row_whose_columns_are_too_large_together_is_an_error_until_it_is_retracted(
 }
 
 fn numbered(plan: &mut Plan) -> ArrangementId {
-    let order = vec![Order { column: 0, descending: false, nulls_first: false }];
+    let order = vec![ColumnOrder { column: 0, descending: false, nulls_first: false }];
     let all = Top { order, ranking: Ranking::RowNumber, offset: 0, limit: None, with_rank: true };
     plan.derive(plan.get(LEFT).unwrap(), 1, Some(Reducer::Top(all))).unwrap()
 }
@@ -255,6 +255,43 @@ fn a_rank_over_a_large_group_takes_short_steps_and_leaves_the_tick_on_every_work
     let ranked = cluster.read(ranks).unwrap();
     assert_eq!(ranked.len(), 200_000);
     assert!(column(&ranked, 1).iter().zip(column(&ranked, 2)).all(|(value, rank)| value + 1 == *rank));
+}
+
+fn least(plan: &mut Plan, limit: u64) -> ArrangementId {
+    let order = vec![ColumnOrder { column: 0, descending: false, nulls_first: false }];
+    let top = Top { order, ranking: Ranking::RowNumber, offset: 0, limit: Some(limit), with_rank: false };
+    let least = plan.top(plan.get(LEFT).unwrap(), 1, top).unwrap();
+    plan.derive(least, 1, None).unwrap()
+}
+
+#[test]
+fn a_top_spreads_its_large_group_and_reads_little_of_it_even_as_a_queue() {
+    const ROWS: i64 = 300_000;
+    const TICKS: i64 = 600;
+    const STEP: i64 = 100;
+    let mut plan = tables(DataType::Int64, DataType::Int64);
+    let top = least(&mut plan, 100);
+    let mut cluster = Cluster::new(3, plan, usize::MAX);
+    cluster.tick(rows(LEFT, integers(0..ROWS), 1));
+    (0..20).for_each(|_| _ = cluster.tick(Vec::new()));
+    while cluster.step().0 > 0 {}
+    let of_views = |worker: &Worker| worker.stats().into_iter().filter(|stats| stats.id != LEFT);
+    for worker in &cluster.workers {
+        let stored: usize = of_views(worker).map(|stats| stats.spines.stored_updates).sum();
+        assert!((ROWS / 4..ROWS / 2).contains(&(stored as i64)), "{stored}");
+    }
+
+    let work =
+        |cluster: &Cluster| cluster.workers.iter().flat_map(of_views).map(|stats| stats.work_updates).sum::<u64>();
+    let work_before = work(&cluster);
+    for first in (1..=TICKS).map(|tick| tick * STEP) {
+        cluster.tick(rows(LEFT, integers(first - STEP..first), -1));
+        while cluster.step().0 > 0 {}
+        assert_eq!(column(&cluster.read(top).unwrap(), 1).iter().sum::<i64>(), (first..first + 100).sum::<i64>());
+    }
+    // Were the retracted rows left in place, the mean tick would pass over `TICKS * STEP` updates.
+    let work_per_tick = (work(&cluster) - work_before) as i64 / TICKS;
+    assert!(work_per_tick < TICKS * STEP * 2 / 3, "{work_per_tick}");
 }
 
 #[test]

@@ -1,7 +1,8 @@
 //! A batch: an immutable list of chunks whose updates are sorted and consolidated.
 //!
 //! The order is (key hash, key, hash of the value, value, time). So a range of key hashes is a slice, a key's updates are
-//! together, and so are a row's, by rising time. Values are *not* in SQL's order. A row appears once at each time and
+//! together, and so are a row's, by rising time. Only an [ordered](Schema::ordered) schema has values in SQL's order.
+//! A row appears once at each time and
 //! never with count zero, except that a count too large for 64 bits stays spread over several updates: nothing is
 //! lost, and reading that row fails with [`Error::Overflow`] until enough of it is retracted.
 

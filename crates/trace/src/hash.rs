@@ -1,13 +1,14 @@
 //! The hashes that key hash and order rows. They are part of the stored format.
 //!
 //! Rows are ordered by (key hash, key, hash of the value, value, time). Two numbers then settle almost every comparison,
-//! whatever the columns are, and the lanes are consulted only to tell equal rows from colliding ones.
+//! whatever the columns are, and the lanes are consulted only to tell equal rows from colliding ones. An
+//! [ordered](Schema::ordered) schema has SQL's order of values in place of their hashes.
 //!
 //! Each step is one-to-one in the state and in the word. So keys that differ in just one word never share a key hash.
 
-use crate::Schema;
 use crate::rows::Rows;
 use crate::schema::Lane;
+use crate::{Schema, value_order};
 use std::cmp::Ordering;
 use std::ops::Range;
 
@@ -114,8 +115,12 @@ pub(crate) trait Row: Sized {
     /// The order of two rows in a batch, times aside.
     fn compare(&self, other: &impl Row, schema: &Schema) -> Ordering {
         let values = schema.value_lanes();
-        (self.key_hash(schema).cmp(&other.key_hash(schema)))
-            .then_with(|| self.compare_lanes(other, schema, schema.key_lanes()))
+        let by_key = (self.key_hash(schema).cmp(&other.key_hash(schema)))
+            .then_with(|| self.compare_lanes(other, schema, schema.key_lanes()));
+        if schema.order().is_some() {
+            return by_key.then_with(|| value_order::compare(schema, schema.value_order(), self, other));
+        }
+        by_key
             .then_with(|| (self.hash(schema, values.clone()) >> 32).cmp(&(other.hash(schema, values.clone()) >> 32)))
             .then_with(|| self.compare_lanes(other, schema, values))
     }

@@ -46,6 +46,7 @@ mod spine;
 mod sweep;
 mod tails;
 mod updates;
+mod value_order;
 
 pub use batch::Batch;
 pub use chunk::{
@@ -55,9 +56,10 @@ pub use convert::hash_rows;
 pub use error::{Error, Result};
 pub use grouping::Grouping;
 pub use merge::{Fuel, Merge};
-pub use probe::{Matches, Probe};
+pub use probe::{Front, Fronts, Matches, Probe, Ranking};
 pub use read::Read;
 pub use schema::{Column, Schema};
 pub use snapshot::{Compaction, Cursor, Snapshot};
-pub use spine::{CompactionMode, Movable, Move, Moved, ProbeAids, Spine, SpineStats};
+pub use spine::{CompactionMode, Movable, Move, Moved, ProbeAids, SKIPS_PER_UPDATE, Spine, SpineStats};
 pub use updates::{Times, Updates};
+pub use value_order::ColumnOrder;

@@ -224,8 +224,8 @@ impl Run {
     pub fn with_key(&self, key: &impl Row) -> Self {
         let Some(schema) = self.chunks.front().map(Chunk::schema) else { return self.clone() };
         let order = |offset| self.row(offset).compare_lanes(key, schema, schema.key_lanes());
-        let start = gallop(0..self.len(), self.len() / 2, |offset| order(offset).is_lt());
-        let end = gallop(start..self.len(), start, |offset| order(offset).is_le());
+        let start = gallop(0..self.len(), 0, |offset| order(offset).is_lt());
+        let end = gallop(start..self.len(), self.len(), |offset| order(offset).is_le());
         if start == end {
             return Self::new(Vec::new());
         }

@@ -4,7 +4,8 @@
 //! packs all types. Two values are equal exactly when their words are. The lanes of a row are its key's, then its
 //! value's, then its time, then its count.
 
-use crate::{Error, Result};
+use crate::value_order::LaneOrder;
+use crate::{ColumnOrder, Error, Result};
 use arrow::datatypes::{DataType, IntervalUnit, TimeUnit};
 use std::fmt;
 use std::ops::Range;
@@ -78,6 +79,11 @@ struct Layout {
     first_lanes: Vec<usize>,
     fingerprint: u32,
     chunk_rows: usize,
+    order: Option<Vec<ColumnOrder>>,
+    /// Empty unless there is an order.
+    value_order: Vec<LaneOrder>,
+    /// How many of those are of the columns that were named. The rest only break ties.
+    ranking_lanes: usize,
 }
 
 impl Schema {
@@ -109,7 +115,49 @@ impl Schema {
         lanes.extend([Lane::Word; 2]);
         let fingerprint = xxhash_rust::xxh3::xxh3_64(&codes) as u32;
         let chunk_rows = (MAX_UNPACKED_WORDS / lanes.len()).clamp(1, crate::chunk::MAX_ROWS);
-        Ok(Self(Arc::new(Layout { columns, key_columns, has_salt, lanes, first_lanes, fingerprint, chunk_rows })))
+        Ok(Self(Arc::new(Layout {
+            columns,
+            key_columns,
+            has_salt,
+            lanes,
+            first_lanes,
+            fingerprint,
+            chunk_rows,
+            order: None,
+            value_order: Vec::new(),
+            ranking_lanes: 0,
+        })))
+    }
+
+    /// The same columns, with each key's values kept in `order` and not in that of their hashes. Ties are broken by the
+    /// other value columns, ascending, NULLs last. `order` must name only value columns that there are.
+    pub fn ordered(&self, order: &[ColumnOrder]) -> Self {
+        let lanes = |order| LaneOrder::of_column(self, order);
+        let mut value_order = Vec::from_iter(order.iter().copied().flat_map(lanes));
+        let ranking_lanes = value_order.len();
+        let others = (0..self.value().len()).filter(|&column| order.iter().all(|named| named.column != column));
+        value_order
+            .extend(others.flat_map(|column| lanes(ColumnOrder { column, descending: false, nulls_first: false })));
+        let codes = Vec::from_iter(value_order.iter().flat_map(|lane| lane.code()));
+        let fingerprint = xxhash_rust::xxh3::xxh3_64_with_seed(&codes, self.fingerprint().into()) as u32;
+        let order = Some(order.to_vec());
+        Self(Arc::new(Layout { order, value_order, ranking_lanes, fingerprint, ..Layout::clone(&self.0) }))
+    }
+
+    /// What it was [ordered](Schema::ordered) by, if it was.
+    pub fn order(&self) -> Option<&[ColumnOrder]> {
+        self.0.order.as_deref()
+    }
+
+    /// Every lane of the value, if it is ordered.
+    #[inline]
+    pub(crate) fn value_order(&self) -> &[LaneOrder] {
+        &self.0.value_order
+    }
+
+    /// The lanes in which rows of one rank are equal.
+    pub(crate) fn ranking_order(&self) -> &[LaneOrder] {
+        &self.0.value_order[..self.0.ranking_lanes]
     }
 
     /// The key's columns, then the value's.

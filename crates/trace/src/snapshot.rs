@@ -6,7 +6,7 @@
 use crate::run::Run;
 use crate::spine::Heat;
 use crate::sweep::Sweep;
-use crate::{Batch, Chunk, Fuel, Probe, Read, Result, Schema, Updates};
+use crate::{Batch, Chunk, Front, Fronts, Fuel, Probe, Read, Result, Schema, Updates};
 use arrow::array::ArrayRef;
 use repr::{HashRange, Time};
 use std::collections::VecDeque;
@@ -120,6 +120,13 @@ impl Snapshot {
     /// insertion is then the answer, so earlier batches are not read, however much history is held.
     pub fn probe_latest(&self, keys: &[ArrayRef], rows: usize, time: Time) -> Result<Probe> {
         Ok(self.probe(keys, rows, Read::contents(time))?.latest_after(self.since))
+    }
+
+    /// The history of the first rows under each of `rows` keys. The schema must be
+    /// [ordered](Schema::ordered).
+    pub fn fronts(&self, keys: &[ArrayRef], rows: usize, front: Front) -> Result<Fronts> {
+        self.heat.iter().for_each(|heat| heat.add(rows));
+        Fronts::new(&self.schema, self.runs_for(&front.read()), keys, rows, front)
     }
 
     fn runs_for(&self, read: &Read) -> Vec<Run> {

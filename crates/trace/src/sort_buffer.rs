@@ -13,7 +13,7 @@ use crate::order::{Fields, Order};
 use crate::rows::{Rows, count_nonzero, gather};
 use crate::schema::Lane;
 use crate::tails::tail_bytes;
-use crate::{Error, Read, Result, Schema, Updates, convert};
+use crate::{Error, Read, Result, Schema, Updates, convert, value_order};
 use std::ops::Range;
 
 #[derive(Default)]
@@ -29,6 +29,7 @@ pub(crate) struct SortBuffer {
     /// Each row's key hash, once `is_placed`.
     pub key_hashes: Vec<u64>,
     is_placed: bool,
+    /// The hash of each row's value, or its abbreviation if the schema is ordered.
     hashes: Vec<u64>,
     /// For each pair of neighbours in `order` or in `ties`, 0 if they are alike in the way that is being looked at.
     changes: Vec<u64>,
@@ -125,7 +126,10 @@ impl SortBuffer {
 
     fn pack_words(&mut self, schema: &Schema) {
         self.place_rows(schema);
-        hash::hashes(schema, schema.value_lanes(), &self.rows, &mut self.hashes);
+        match schema.order() {
+            Some(_) => value_order::abbreviate(schema, &self.rows, &self.varying, &mut self.hashes),
+            None => hash::hashes(schema, schema.value_lanes(), &self.rows, &mut self.hashes),
+        }
         self.words.pack(&self.key_hashes, Some(&self.hashes));
     }
 
@@ -221,6 +225,7 @@ impl SortBuffer {
             (self.key_hashes[a].cmp(&self.key_hashes[b]))
                 .then_with(|| compare(schema.key_lanes()))
                 .then((self.hashes[a] >> 32).cmp(&(self.hashes[b] >> 32)))
+                .then_with(|| value_order::compare(schema, schema.value_order(), &self.rows.row(a), &self.rows.row(b)))
                 .then_with(|| compare(schema.value_lanes().start..schema.diff_lane()))
         });
     }

@@ -16,6 +16,8 @@ use super::portion::{Portion, in_key_hashes};
 use super::side_filter::SideFilters;
 use crate::fault::{Fault, Result};
 use crate::hot::{HotKeys, Rows};
+use crate::plan::Top;
+use crate::reduce::top_changes;
 use crate::schedule::{BUCKETS, KEY_COLUMNS, SLOT_MS};
 use crate::shards::{Arrangements, Part, Shards};
 use crate::span::Span;
@@ -34,6 +36,7 @@ pub(crate) enum Source {
     Get(ArrangementId),
     Join(ArrangementId, ArrangementId, SideFilters),
     Due(ArrangementId),
+    Top(ArrangementId, Part, Top),
     Constant(RecordBatch),
 }
 
@@ -120,6 +123,30 @@ impl Context<'_> {
         let terms = Vec::from_iter(pairs.flat_map(terms));
         Ok(Box::new(terms.into_iter().flatten()))
     }
+
+    /// The changes to the first rows of each key in one spine of `ordered`.
+    fn top(&self, ordered: ArrangementId, part: Part, top: &Top, needed: Vec<bool>) -> Result<Portions> {
+        let is_read = if part == Part::SPREAD { self.hot.contains_key(&ordered) } else { !self.only_salts };
+        let shards = self.shards(ordered)?;
+        let rows = is_read.then(|| shards.probed(part)).filter(|rows| rows.all.stored_updates(&self.changes()) > 0);
+        let Some(rows) = rows else { return Ok(Box::new(iter::empty())) };
+        let salt = (part == Part::SPREAD).then(|| shards.schema(Part::ROWS).key().len());
+        let to_portion = move |mut updates: Updates| {
+            if let Some(salt) = salt {
+                updates.columns.remove(salt);
+            }
+            let mut is_needed = needed.iter();
+            updates.columns.retain(|_| is_needed.next() == Some(&true));
+            Portion::sparse(updates, &needed)
+        };
+        Ok(Box::new(top_changes(top, rows, self.span, self.changes()).flat_map(move |step| match step {
+            Ok(step) => {
+                let portions = step.changes.into_iter().map(&to_portion);
+                portions.chain([Portion::pause(step.read_updates)]).map(Ok).collect()
+            }
+            Err(fault) => vec![Err(fault)],
+        })))
+    }
 }
 
 impl Source {
@@ -141,6 +168,7 @@ impl Source {
                 Box::new(changes.map(move |updates| Ok(Portion::sparse(updates?, &needed))))
             }
             Source::Join(left, right, filters) => context.join(*left, *right, &needed, filters)?,
+            Source::Top(ordered, part, top) => context.top(*ordered, *part, top, needed)?,
             Source::Due(schedule) => Box::new(
                 due(&context.rows(*schedule)?.home, &columns, span, context.changes())?
                     .map(move |due| Ok(Portion::sparse(due?, &needed))),

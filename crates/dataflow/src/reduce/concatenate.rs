@@ -14,11 +14,10 @@ use super::portions::{GATHERED_BYTES, Portions, Position};
 use super::prefix_sums::PrefixSums;
 use super::task::Meter;
 use crate::fault::Result;
-use crate::plan::{MAX_CONCATENATED_BYTES, Order};
+use crate::plan::MAX_CONCATENATED_BYTES;
 use crate::span::Span;
 
-pub(super) async fn reduce(order: &[Order], mut histories: Histories, span: Span, out: &mut Outputs) -> Result<()> {
-    histories.sort(order, &mut out.meter).await?;
+pub(super) async fn reduce(histories: Histories, span: Span, out: &mut Outputs) -> Result<()> {
     let Histories { portions, mut rows, keys } = histories;
     let mut replay = Replay::default();
     let mut weights = Weights::default();

@@ -1,7 +1,7 @@
 //! Replays the history of a key in order of time, visiting each update once.
 //!
 //! A row's updates are together and by rising time, as in any batch. So a heap of each row's next time gives the
-//! key's changes in order, whatever order the rows have been put in. A row's updates may go on from one portion to the
+//! key's changes in order. A row's updates may go on from one portion to the
 //! next, so that no step has to copy all of a huge row's.
 
 use std::cmp::Reverse;
@@ -16,7 +16,6 @@ use super::keys::{Whole, continues, runs};
 use super::portions::{Portions, Position};
 use super::task::Meter;
 use crate::fault::{Fault, Result};
-use crate::plan::Order;
 use crate::span::Span;
 
 /// Short loops count their work for so many rows at once.
@@ -88,21 +87,6 @@ impl Histories {
         let mut portions = Portions::new(portions, key_columns);
         portions.continuations = continuations;
         Ok(Histories { portions, rows, keys })
-    }
-
-    /// Puts each key's rows in `order`. Ties are broken by all value columns, ascending, NULLs last.
-    pub async fn sort(&mut self, order: &[Order], meter: &mut Meter) -> Result<()> {
-        if self.keys.len() == self.rows.len() {
-            return Ok(());
-        }
-        let values = 0..self.portions.value_columns().len();
-        let others = values.filter(|&column| order.iter().all(|order| order.column != column));
-        let others = others.map(|column| Order { column, descending: false, nulls_first: false });
-        let sort_keys = self.portions.sort_keys(&Vec::from_iter(order.iter().copied().chain(others)), meter).await?;
-        for rows in self.keys.iter().filter(|rows| rows.len() > 1) {
-            meter.sort(&mut self.rows[rows.clone()], |row| sort_keys.get(row.position())).await;
-        }
-        Ok(())
     }
 }
 

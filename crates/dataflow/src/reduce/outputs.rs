@@ -3,11 +3,14 @@
 //! Keys are finished in batch order, so their chunks follow one another and need no merge. Only when too much gathers
 //! before the end of a key is it sorted at once, and merged with the rest at the end.
 
+use std::sync::mpsc::Sender;
+
 use trace::{Batch, Chunk, Schema, Updates};
 
 use super::task::Meter;
 use crate::fault::Result;
 use crate::round::MergeBuffer;
+use crate::shards::Part;
 use crate::sorter::{Sorter, size_bytes};
 
 /// What is on its way to one spine.
@@ -68,22 +71,33 @@ impl Output {
     }
 }
 
+/// Where a reducer's rows go.
+pub(super) enum Destination {
+    Spine(Box<Output>),
+    /// A flow, which takes them as they are after each step.
+    Flow(Sender<Updates>),
+}
+
 /// Where a reducer's updates go, and what counts its work.
 pub(super) struct Outputs {
     pub meter: Meter,
-    pub rows: Output,
+    pub rows: Destination,
     /// `None` if the reducer has no state, or if that is its input.
     pub state: Option<Output>,
-    /// Whether the state is the input less the output.
-    pub keeps_losers: bool,
 }
 
 impl Outputs {
     pub async fn push_rows(&mut self, updates: Updates) -> Result<()> {
-        if self.keeps_losers {
-            self.push_state(updates.negate()?).await?;
+        match &mut self.rows {
+            Destination::Spine(rows) => rows.push(updates, &mut self.meter).await?,
+            Destination::Flow(_) if updates.is_empty() => {}
+            Destination::Flow(flow) => {
+                let bytes = size_bytes(&updates);
+                flow.send(updates).expect("the flow owns the reducer");
+                self.meter.spend_bytes(bytes).await;
+            }
         }
-        self.rows.push(updates, &mut self.meter).await
+        Ok(())
     }
 
     pub async fn push_state(&mut self, updates: Updates) -> Result<()> {
@@ -93,6 +107,21 @@ impl Outputs {
 
     /// See [`Output::finish_keys`].
     pub fn finish_keys(&mut self) -> Result<()> {
-        [&mut self.rows].into_iter().chain(&mut self.state).try_for_each(|output| output.finish_keys(&mut self.meter))
+        if let Destination::Spine(rows) = &mut self.rows {
+            rows.finish_keys(&mut self.meter)?;
+        }
+        self.state.iter_mut().try_for_each(|state| state.finish_keys(&mut self.meter))
+    }
+
+    /// A batch for each spine that it writes.
+    pub async fn finish(mut self) -> Result<Vec<(Part, Batch)>> {
+        let mut batches = Vec::new();
+        if let Destination::Spine(rows) = self.rows {
+            batches.push((Part::ROWS, rows.finish(&mut self.meter).await?));
+        }
+        if let Some(state) = self.state {
+            batches.push((Part::STATE, state.finish(&mut self.meter).await?));
+        }
+        Ok(batches)
     }
 }

@@ -3,15 +3,14 @@
 use std::ops::Range;
 
 use arrow::array::{Array, ArrayRef, UInt32Array};
-use arrow::compute::{SortOptions, interleave};
-use arrow::row::{RowConverter, Rows, SortField};
+use arrow::compute::interleave;
+use arrow::row::{Row, RowConverter, Rows, SortField};
 use repr::Time;
-use trace::Updates;
+use trace::{ColumnOrder, Updates};
 
 use super::keys::take_all;
 use super::task::Meter;
 use crate::fault::Result;
-use crate::plan::Order;
 use crate::sorter::{VALUE_BYTES, size_bytes, text_offsets};
 
 /// At most so many rows are gathered from the portions at once, and about so many bytes.
@@ -92,42 +91,27 @@ impl Portions {
     }
 
     /// Encodes the value columns that `order` names.
-    pub async fn sort_keys(&self, order: &[Order], meter: &mut Meter) -> Result<SortKeys> {
-        let column = |portion: &Updates, order: &Order| portion.columns[self.key_columns + order.column].clone();
-        let field = |order: &Order| {
-            let options = SortOptions { descending: order.descending, nulls_first: order.nulls_first };
-            SortField::new_with_options(column(&self.all[0], order).data_type().clone(), options)
-        };
+    pub async fn tie_keys(&self, order: &[ColumnOrder], meter: &mut Meter) -> Result<TieKeys> {
+        let column = |portion: &Updates, order: &ColumnOrder| portion.columns[self.key_columns + order.column].clone();
+        let field = |order| SortField::new(column(&self.all[0], order).data_type().clone());
         let converter = RowConverter::new(order.iter().map(field).collect())?;
         let mut keys = Vec::new();
         for portion in self.all.iter().filter(|_| !order.is_empty()) {
             keys.push(converter.convert_columns(&Vec::from_iter(order.iter().map(|order| column(portion, order))))?);
             meter.spend_bytes(size_bytes(portion)).await;
         }
-        Ok(SortKeys(keys))
+        Ok(TieKeys(keys))
     }
 }
 
-/// For each update, bytes that compare as it does in some order. An order of no columns has none.
-pub(super) struct SortKeys(Vec<Rows>);
+/// For each update, bytes that are equal for the rows that tie in some order. An order of no columns has none.
+pub(super) struct TieKeys(Vec<Rows>);
 
-impl SortKeys {
+impl TieKeys {
     #[inline]
-    pub fn get(&self, at: Position) -> SortKey<'_> {
-        let bytes = self.0.get(at.portion as usize).map_or(&[][..], |keys| keys.row(at.update as usize).data());
-        let head = match bytes.first_chunk() {
-            Some(&head) => u64::from_be_bytes(head),
-            None => bytes.iter().zip((0..8).rev()).map(|(&byte, key_hash)| u64::from(byte) << (8 * key_hash)).sum(),
-        };
-        SortKey { head, tail: bytes.get(8..).unwrap_or_default() }
+    pub fn get(&self, at: Position) -> Option<Row<'_>> {
+        self.0.get(at.portion as usize).map(|keys| keys.row(at.update as usize))
     }
-}
-
-/// The first eight bytes settle most comparisons. No encoding is a prefix of another, so padding them changes none.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct SortKey<'a> {
-    head: u64,
-    tail: &'a [u8],
 }
 
 /// A bound on the size of any one row, which is at least 1.

@@ -1,20 +1,17 @@
-//! Reducers that choose among a key's rows: distinct, extremes, top-k and concatenation.
+//! Reducers that choose among a key's rows: distinct, ranks and concatenation.
 //!
 //! They keep their whole input, so no candidate is ever forgotten. A changed key's rows from before the span are read
 //! back, and its changes are replayed over them.
-//!
-//! A top that adds no rank gives some of its input's rows as they are. Its state is only the others, so it stores no
-//! row twice, and its input is the sum of its two spines.
 
 use std::iter;
 
-use arrow::buffer::BooleanBuffer;
-use trace::{Batch, Read, Updates};
+use arrow::array::ArrayRef;
+use trace::{Batch, Read, Snapshot, Updates};
 
 use super::history::Histories;
 use super::keys::{Groups, Whole, continues};
 use super::outputs::Outputs;
-use super::{concatenate, extremes, top};
+use super::{concatenate, top};
 use crate::fault::Result;
 use crate::plan::Reducer;
 use crate::probed::Probed;
@@ -27,6 +24,18 @@ pub(super) fn changed_keys(changes: &Batch, state: Probed, span: Span) -> Stream
     let Some(lower) = span.lower else {
         return Box::new(changes.read(Read::all()).map(|history| Ok(history?)));
     };
+    for_each_key(&Snapshot::of(changes.schema(), [changes.clone()]), Read::all(), move |keys, count| {
+        let matches = state.probe(keys, count, Read::history(lower, span.upper))?;
+        Ok(matches.map(|matches| Ok(matches?.updates)))
+    })
+}
+
+/// What `fetch` gives for the keys that `read` finds in `changes`. It is given each key once, some thousands at a time.
+pub(super) fn for_each_key<Fetched: Iterator<Item = trace::Result<Updates>> + Send + 'static>(
+    changes: &Snapshot,
+    read: Read,
+    fetch: impl Fn(&[ArrayRef], usize) -> trace::Result<Fetched> + Send + 'static,
+) -> Stream {
     let key_columns = changes.schema().key().len();
     let mut last: Option<Updates> = None;
     let mut probe = move |changed: Updates| -> Result<Stream> {
@@ -37,16 +46,15 @@ pub(super) fn changed_keys(changes: &Batch, state: Probed, span: Span) -> Stream
         last = Some(changed.clone());
         let mut changed = Groups::of(changed, key_columns)?;
         changed.ranges.drain(..usize::from(was_probed));
-        let matches = state.probe(&changed.keys()?, changed.ranges.len(), Read::history(lower, span.upper))?;
-        Ok(Box::new(matches.map(|matches| Ok(matches?.updates))))
+        Ok(Box::new(fetch(&changed.keys()?, changed.ranges.len())?.map(|updates| Ok(updates?))))
     };
-    let keys = changes.read(Read::all().project(Vec::from_iter(0..key_columns)));
+    let keys = changes.read(read.project(Vec::from_iter(0..key_columns)));
     Box::new(keys.flat_map(move |keys| {
         keys.map_err(Into::into).and_then(&mut probe).unwrap_or_else(|fault| Box::new(iter::once(Err(fault))))
     }))
 }
 
-/// Gives the output's changes for some keys, under a reducer that must see each key whole.
+/// Gives the output's changes for some keys, under a reducer whose input is in its order.
 pub(super) async fn reduce(
     reducer: &Reducer,
     whole: Whole,
@@ -55,16 +63,9 @@ pub(super) async fn reduce(
     out: &mut Outputs,
 ) -> Result<()> {
     let histories = Histories::of(whole, key_columns, &mut out.meter).await?;
-    let inputs = if out.keeps_losers { &histories.portions.all[..] } else { &[] };
-    for history in inputs {
-        let is_new = BooleanBuffer::collect_bool(history.len(), |update| Some(history.times.get(update)) > span.lower);
-        out.push_state(history.filter(&is_new.into())?).await?;
-        out.meter.spend(history.len()).await;
-    }
     match reducer {
         Reducer::Top(top) => top::reduce(top, histories, span, out).await,
-        Reducer::Extremes(extremes) => extremes::reduce(extremes, histories, span, out).await,
-        Reducer::Concatenate(order) => concatenate::reduce(order, histories, span, out).await,
+        Reducer::Concatenate(_) => concatenate::reduce(histories, span, out).await,
         Reducer::Accumulate(_) | Reducer::Distinct | Reducer::Positive => unreachable!("{reducer:?} replays no key"),
     }
 }

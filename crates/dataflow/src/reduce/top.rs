@@ -1,6 +1,6 @@
 //! The first rows of each key, in an order.
 //!
-//! The rows are sorted once, and their counts are kept in prefix sums while the history is replayed. At each time only
+//! The rows come in that order, and their counts are kept in prefix sums while the history is replayed. At each time only
 //! three kinds of row are looked at: those whose count changed, those that an edge of the kept ranks has passed, and, if
 //! ranks are shown, those whose rank moved. So a key costs about its input and its output, however many times it has.
 
@@ -9,24 +9,24 @@ use std::sync::Arc;
 
 use arrow::array::Int64Array;
 use repr::Time;
+use trace::Ranking;
 
 use super::history::{Change, Chosen, Histories, ROWS_AT_ONCE, Replay, Row};
 use super::outputs::Outputs;
-use super::portions::{Portions, SortKeys};
+use super::portions::{Portions, TieKeys};
 use super::prefix_sums::PrefixSums;
 use super::task::Meter;
 use crate::fault::{Fault, Result};
-use crate::plan::{Ranking, Top};
+use crate::plan::Top;
 use crate::span::Span;
 
 /// A count can stand for more rows than any node holds. A key may have so many numbered copies, beyond one of each row.
 const MAX_NUMBERED_COPIES: u128 = 1 << 22;
 
-pub(super) async fn reduce(top: &Top, mut histories: Histories, span: Span, out: &mut Outputs) -> Result<()> {
-    histories.sort(&top.order, &mut out.meter).await?;
+pub(super) async fn reduce(top: &Top, histories: Histories, span: Span, out: &mut Outputs) -> Result<()> {
     let Histories { portions, mut rows, keys } = histories;
     let tied_by = if top.ranking == Ranking::RowNumber { &[][..] } else { &top.order };
-    let tie_keys = portions.sort_keys(tied_by, &mut out.meter).await?;
+    let tie_keys = portions.tie_keys(tied_by, &mut out.meter).await?;
     let mut ranker = Ranker {
         top,
         span,
@@ -56,7 +56,7 @@ struct Ranks {
 }
 
 impl Ranks {
-    async fn reset(&mut self, ranking: Ranking, rows: &[Row], tie_keys: &SortKeys, meter: &mut Meter) {
+    async fn reset(&mut self, ranking: Ranking, rows: &[Row], tie_keys: &TieKeys, meter: &mut Meter) {
         self.copies.reset(rows.len(), meter).await;
         if ranking == Ranking::DenseRank {
             self.dense.get_or_insert_default().reset(rows.len(), meter).await;
@@ -144,7 +144,7 @@ struct Ranker<'a> {
 }
 
 impl Ranker<'_> {
-    async fn reduce_key(&mut self, rows: &mut [Row], tie_keys: &SortKeys, out: &mut Outputs) -> Result<()> {
+    async fn reduce_key(&mut self, rows: &mut [Row], tie_keys: &TieKeys, out: &mut Outputs) -> Result<()> {
         self.replay.reset(rows.len(), &mut out.meter).await;
         self.ranks.reset(self.top.ranking, rows, tie_keys, &mut out.meter).await;
         out.meter.reset(&mut self.shown, rows.len()).await;

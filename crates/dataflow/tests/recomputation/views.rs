@@ -5,11 +5,11 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, Int64Array, RecordBatch};
 use arrow::datatypes::DataType;
-use dataflow::{Expression, Extreme, Flow, Order, Plan, PlanError, Ranking, Reducer, Top};
+use dataflow::{Expression, Flow, Plan, PlanError, Ranking, Reducer, Top};
 use datafusion::logical_expr::Operator;
 use datafusion::physical_expr::expressions::{BinaryExpr, Column};
 use repr::ArrangementId;
-use trace::Schema;
+use trace::{ColumnOrder, Schema};
 
 pub type Row = Vec<Option<i64>>;
 pub type Bag = BTreeMap<Row, i64>;
@@ -106,9 +106,10 @@ fn sum_of(plan: &mut Plan, flow: Flow, keys: usize) -> Result<ArrangementId, Pla
 }
 
 fn top(plan: &mut Plan, ranking: Ranking, with_rank: bool) -> Result<ArrangementId, PlanError> {
-    let order = vec![Order { column: 1, descending: true, nulls_first: false }];
+    let order = vec![ColumnOrder { column: 1, descending: true, nulls_first: false }];
     let top = Top { order, ranking, offset: 1, limit: Some(3), with_rank };
-    plan.derive(plan.get(FACTS)?.project([1, 0, 2])?, 1, Some(Reducer::Top(top)))
+    let kept = plan.top(plan.get(FACTS)?.project([1, 0, 2])?, 1, top)?;
+    plan.derive(kept, 1, None)
 }
 
 /// Ranks 2 to 4 of each group by falling amount, then by id.
@@ -223,12 +224,16 @@ pub const VIEWS: &[View] = &[
         },
     },
     View {
-        name: "extremes, through buckets",
+        name: "extremes",
         add: |plan| {
-            let both = |min, max| Some(Reducer::Extremes(vec![Extreme::Min(min), Extreme::Max(max)]));
-            let spread = plan.get(FACTS)?.project([1, 2])?.bucket(vec![1], 3)?.project([0, 2, 1])?;
-            let buckets = plan.derive(spread, 2, both(0, 0))?;
-            plan.derive(plan.get(buckets)?.project([0, 2, 3])?, 1, both(0, 1))
+            let mut extreme = |descending| {
+                let order = vec![ColumnOrder { column: 0, descending, nulls_first: false }];
+                let top = Top { order, ranking: Ranking::RowNumber, offset: 0, limit: Some(1), with_rank: false };
+                let first = plan.top(plan.get(FACTS)?.project([1, 2])?, 1, top)?;
+                plan.derive(first, 1, None)
+            };
+            let (least, greatest) = (extreme(false)?, extreme(true)?);
+            plan.derive(plan.join(least, greatest)?, 1, None)
         },
         answer: |world| {
             let groups = groups(&positive(project(&world.facts, &[1, 2])), 1);
@@ -348,7 +353,7 @@ pub const KEY_KEEPING_VIEWS: &[View] = &[
     View {
         name: "a rank within an index's key",
         add: |plan| {
-            let order = vec![Order { column: 1, descending: true, nulls_first: false }];
+            let order = vec![ColumnOrder { column: 1, descending: true, nulls_first: false }];
             let top = Top { order, ranking: Ranking::Rank, offset: 1, limit: Some(3), with_rank: true };
             let facts = by_group(plan)?;
             let copy = plan.derive(plan.get(facts)?, 1, None)?;

@@ -160,7 +160,7 @@ fn arrangements(catalog: &Catalog) -> Vec<Arrangement> {
     planned.sort_by_key(|(_, arrangement)| arrangement.stage);
     let describe = |(id, arrangement): (repr::ArrangementId, &dataflow::Arrangement)| Arrangement {
         id: id.to_string(),
-        kind: arrangement.origin.noun(),
+        kind: arrangement.noun(),
         inputs: arrangement.inputs().iter().map(ToString::to_string).collect(),
         relation: names.remove(&id),
         used_by: users.remove(&id).unwrap_or_default(),

@@ -1,23 +1,20 @@
 //! Groups, and the first rows of each partition.
 //!
-//! Counts and sums are accumulated. Extremes and top rows need a group's rows again whenever it changes, so a group is
-//! first cut into buckets by a hash, and the winners of 256 buckets meet at the next level. A change then reads a few
-//! hundred rows, even in a group of millions.
+//! Counts and sums are accumulated. For top rows a group is kept in their order, and a change reads only its first rows.
+//! An extreme is the top row of one column.
 
-use dataflow::{Extreme, Flow, Reducer};
+use dataflow::{Flow, Ranking, Reducer};
 use datafusion::common::ScalarValue;
 use repr::SqlType;
+use trace::ColumnOrder;
 
 use super::join::scalars;
 use super::rows::Rows;
 use super::{Maintainer, constant, unmaintainable};
 use crate::Result;
-use crate::kernel::{Arithmetic, Kernel, Limit};
+use crate::kernel::{Kernel, Limit};
 use crate::logical_plan::{Aggregate, Aggregator, Direction, JoinKey, Top, Tree, with_used};
 use crate::scalar::{Column, Columns, Scalar, build};
-
-/// How many buckets a group has at each level below the last. Each divides the one before.
-const LEVELS: [i32; 2] = [1 << 16, 1 << 8];
 
 pub type Wanted<'a> = &'a (Column, Aggregate);
 
@@ -74,20 +71,20 @@ impl Maintainer<'_> {
             );
             parts.push(self.accumulate(&values, &scalars(own_keys), &Vec::from_iter(&alike))?);
         }
+        let counts = parts.remove(0);
+        parts.into_iter().try_fold(counts, |groups, part| self.join_groups(groups, part, keys, aggregates))
+    }
+
+    /// Joins two sets of `aggregates` on their `keys`, which come first.
+    fn join_groups(&mut self, first: Rows, second: Rows, keys: &[Scalar], aggregates: &[Wanted]) -> Result<Rows> {
         let results: Columns = aggregates.iter().map(|(column, _)| column.clone()).collect();
-        let mut groups = parts.remove(0);
-        for part in parts {
-            let mut names = || Vec::from_iter(keys.iter().map(|key| self.scratch(&key.data_type())));
-            let (left, right) = (names(), names());
-            let on = left.iter().zip(&right).map(|(a, b)| JoinKey {
-                left: a.scalar(),
-                right: b.scalar(),
-                nulls_match: true,
-            });
-            let (first, second) = (groups.naming(left.iter().zip(0..)), part.naming(right.iter().zip(0..)));
-            groups = self.equijoin(first, second, &Vec::from_iter(on), &results)?;
-        }
-        Ok(groups)
+        let mut names = || Vec::from_iter(keys.iter().map(|key| self.scratch(&key.data_type())));
+        let (left, right) = (names(), names());
+        let on =
+            left.iter().zip(&right).map(|(a, b)| JoinKey { left: a.scalar(), right: b.scalar(), nulls_match: true });
+        let first = first.naming(left.iter().zip(0..));
+        let second = second.naming(right.iter().zip(0..));
+        Ok(Rows { unique: true, aggregated: true, ..self.equijoin(first, second, &Vec::from_iter(on), &results)? })
     }
 
     fn accumulate(&mut self, rows: &Rows, keys: &[Scalar], aggregates: &[Wanted]) -> Result<Rows> {
@@ -121,21 +118,49 @@ impl Maintainer<'_> {
     }
 
     fn extremes(&mut self, rows: &Rows, keys: &[Scalar], aggregates: &[Wanted]) -> Result<Rows> {
-        let values = Vec::from_iter(aggregates.iter().map(|(_, each)| each.args[0].clone()));
-        let extreme = |(index, (_, each)): (usize, &Wanted)| {
-            if each.function == Aggregator::Min { Extreme::Min(index) } else { Extreme::Max(index) }
-        };
-        let reducer = Reducer::Extremes(aggregates.iter().enumerate().map(extreme).collect());
-        let winners = self.winners(rows.flow(&[keys, &values].concat())?, keys.len(), &reducer)?;
-        let id = self.plan.derive(winners, keys.len(), Some(reducer))?;
-        Ok(Rows::stored(self.plan, id)?.naming(aggregates.iter().map(|(column, _)| column).zip(keys.len()..)))
+        let mut values = Vec::new();
+        let positions = Vec::from_iter(aggregates.iter().map(|(_, each)| {
+            values.iter().position(|value| *value == each.args[0]).unwrap_or_else(|| {
+                values.push(each.args[0].clone());
+                values.len() - 1
+            })
+        }));
+        if let [value] = &values[..] {
+            return self.extremes_of(rows, keys, aggregates, &vec![value.clone(); aggregates.len()]);
+        }
+        // A negative count cancels only the rows that are equal in all the values, so it goes before they are parted.
+        let (present, columns) = self.distinct(rows, &[keys, &values].concat())?;
+        let (keys, values) = columns.split_at(keys.len());
+        let values = Vec::from_iter(positions.into_iter().map(|position| values[position].scalar()));
+        self.extremes_of(&present, &scalars(keys), aggregates, &values)
+    }
+
+    /// Takes each of `aggregates` of one of `values`. They are joined by halves, so that few joins carry each.
+    fn extremes_of(&mut self, rows: &Rows, keys: &[Scalar], aggregates: &[Wanted], values: &[Scalar]) -> Result<Rows> {
+        if let [(column, aggregate)] = aggregates {
+            let order =
+                ColumnOrder { column: 0, descending: aggregate.function == Aggregator::Max, nulls_first: false };
+            let first = dataflow::Top {
+                order: vec![order],
+                ranking: Ranking::RowNumber,
+                offset: 0,
+                limit: Some(1),
+                with_rank: false,
+            };
+            let first = self.first_rows(rows.flow(&[keys, values].concat())?, keys.len(), first)?;
+            return Ok(Rows { unique: true, aggregated: true, ..first }.naming([(column, keys.len())]));
+        }
+        let half = aggregates.len() / 2;
+        let first = self.extremes_of(rows, keys, &aggregates[..half], &values[..half])?;
+        let second = self.extremes_of(rows, keys, &aggregates[half..], &values[half..])?;
+        self.join_groups(first, second, keys, aggregates)
     }
 
     /// `string_agg`. A change reads all of its group, and so does whoever reads the new text.
     fn concatenate(&mut self, rows: &Rows, keys: &[Scalar], (column, aggregate): Wanted) -> Result<Rows> {
         let (all, mut order) = ([keys, &aggregate.args].concat(), Vec::new());
         if let Aggregator::Other(_, directions) = &aggregate.function {
-            let by = |(way, column): (&Direction, usize)| dataflow::Order {
+            let by = |(way, column): (&Direction, usize)| ColumnOrder {
                 column,
                 descending: way.descending,
                 nulls_first: way.nulls_first,
@@ -150,19 +175,13 @@ impl Maintainer<'_> {
         Ok(texts)
     }
 
-    /// Thins out each key's rows by applying `reducer`, which must keep their columns, to ever fewer buckets of them.
-    fn winners(&mut self, flow: Flow, keys: usize, reducer: &Reducer) -> Result<Flow> {
-        let width = flow.columns().fields().len();
-        let mut rows = Rows::of(flow.bucket((keys..width).collect(), LEVELS[0].unsigned_abs())?, []);
-        let (mut bucket, mut values) = (width, keys..width);
-        for buckets in LEVELS {
-            let coarser = build::arithmetic(rows.at(bucket), Arithmetic::Remainder, build::literal(buckets))?;
-            let outputs = (0..keys).map(|key| rows.at(key)).chain([coarser]).chain(values.map(|value| rows.at(value)));
-            let id =
-                self.plan.derive(rows.flow_resolved(&Vec::from_iter(outputs))?, keys + 1, Some(reducer.clone()))?;
-            (rows, bucket, values) = (Rows::stored(self.plan, id)?, keys, keys + 1..width + 1);
+    /// What `top` keeps of `flow`, whose first columns are `keys`. None of its columns is named yet.
+    fn first_rows(&mut self, flow: Flow, keys: usize, top: dataflow::Top) -> Result<Rows> {
+        if top.limit.is_none() {
+            let id = self.plan.derive(flow, keys, Some(Reducer::Top(top)))?;
+            return Rows::stored(self.plan, id);
         }
-        Ok(rows.base.project((0..keys).chain(values))?)
+        Ok(Rows { key: Some((0..keys).collect()), ..Rows::of(self.plan.top(flow, keys, top)?, []) })
     }
 
     pub(super) fn top(&mut self, input: &Tree, top: &Top, needed: &Columns) -> Result<Rows> {
@@ -174,26 +193,16 @@ impl Maintainer<'_> {
         }
         let order = top.order.iter().filter_map(|(column, direction)| {
             let column = values.iter().position(|value| value == column)?;
-            Some(dataflow::Order { column, descending: direction.descending, nulls_first: direction.nulls_first })
+            Some(ColumnOrder { column, descending: direction.descending, nulls_first: direction.nulls_first })
         });
         let rank = top.rank.as_ref().filter(|rank| needed.contains(rank));
         let Top { ranking, offset, limit, .. } = *top;
-        let last = dataflow::Top { order: order.collect(), ranking, offset, limit, with_rank: rank.is_some() };
+        let kept = dataflow::Top { order: order.collect(), ranking, offset, limit, with_rank: rank.is_some() };
 
         let (columns, keys) = ([&top.partition[..], &values].concat(), top.partition.len());
-        let mut flow = self.lower(input, &columns.iter().cloned().collect())?.flow_of(&columns)?;
-        if let Some(limit) = limit {
-            let reach = dataflow::Top {
-                offset: 0,
-                limit: Some(offset.saturating_add(limit)),
-                with_rank: false,
-                ..last.clone()
-            };
-            flow = self.winners(flow, keys, &Reducer::Top(reach))?;
-        }
-        let id = self.plan.derive(flow, keys, Some(Reducer::Top(last)))?;
-        let single = keys == 0 && limit == Some(1) && ranking == dataflow::Ranking::RowNumber;
-        Ok(Rows::stored(self.plan, id)?.naming(columns.iter().chain(rank).zip(0..)).single_if(single))
+        let flow = self.lower(input, &columns.iter().cloned().collect())?.flow_of(&columns)?;
+        let single = keys == 0 && limit == Some(1) && ranking == Ranking::RowNumber;
+        Ok(self.first_rows(flow, keys, kept)?.naming(columns.iter().chain(rank).zip(0..)).single_if(single))
     }
 }
 

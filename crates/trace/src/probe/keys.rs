@@ -103,6 +103,11 @@ impl Keys {
         (key < keys.end && order(key).is_eq()).then_some(key)
     }
 
+    /// Lets [`Keys::of_rows`] start again from the first key.
+    pub fn rewind(&mut self) {
+        self.next = 0;
+    }
+
     /// The key of each consolidated row of `window`.
     pub fn of_rows(&mut self, schema: &Schema, window: &mut SortBuffer) -> Vec<u32> {
         window.place_rows(schema);

@@ -5,8 +5,11 @@
 //! for.
 
 mod find;
+mod front;
 mod keys;
 mod search;
+
+pub use front::{Front, Fronts, Ranking};
 
 use crate::chunk::gallop;
 use crate::run::Run;
@@ -51,7 +54,7 @@ impl Probe {
     pub(crate) fn new(schema: &Schema, runs: Vec<Run>, keys: &[ArrayRef], rows: usize, read: Read) -> Result<Self> {
         let (keys, possible) = without_impossible_nulls(schema, keys, rows)?;
         let keys = Keys::new(schema, convert::import_keys(schema, &keys, rows)?, possible.as_ref(), &read.key_hashes);
-        let search = Search::new(runs, &keys);
+        let search = Search::new(runs, keys.key_hashes.clone(), None);
         Ok(Self {
             schema: schema.clone(),
             read,

@@ -43,6 +43,8 @@ struct Searched {
     loaded: Option<Run>,
     /// Those that have not been fetched. They are in `loaded`, if there is that.
     hits: VecDeque<Hit>,
+    /// Those of their key hashes of which the run may hold more than its quota.
+    cut_short: VecDeque<u32>,
 }
 
 impl Searched {
@@ -61,15 +63,26 @@ pub(super) struct Search {
     /// For each of `wanted` that has been looked for, how much of a window its updates fill.
     weights: Vec<usize>,
     finder: Finder,
+    /// If this is set, only so many of a key hash's first updates are taken from a run.
+    quota: Option<usize>,
+    /// The rows of the last window after which a run was cut short.
+    pub cuts: Vec<u32>,
 }
 
 impl Search {
-    pub fn new(mut runs: Vec<Run>, keys: &Keys) -> Self {
+    /// A search for the key hashes `wanted`, which are in order.
+    pub fn new(mut runs: Vec<Run>, mut wanted: Vec<u64>, quota: Option<usize>) -> Self {
         runs.sort_by_key(|run| (run.max_time, run.min_time));
-        let runs = runs.into_iter().map(|whole| Searched { whole, loaded: None, hits: VecDeque::new() }).collect();
-        let mut wanted = keys.key_hashes.clone();
+        let searched = |whole| Searched { whole, loaded: None, hits: VecDeque::new(), cut_short: VecDeque::new() };
+        let runs = runs.into_iter().map(searched).collect();
         wanted.dedup();
-        Self { runs, wanted, fetched: 0, weights: Vec::new(), finder: Finder::default() }
+        Self { runs, wanted, fetched: 0, weights: Vec::new(), finder: Finder::default(), quota, cuts: Vec::new() }
+    }
+
+    /// A search of the same runs, with `factor` times the quota.
+    pub fn deeper(&self, wanted: Vec<u64>, factor: usize) -> Self {
+        let runs = self.runs.iter().map(|searched| searched.whole.clone()).collect();
+        Self::new(runs, wanted, self.quota.map(|quota| quota.saturating_mul(factor)))
     }
 
     pub fn is_done(&self) -> bool {
@@ -90,6 +103,7 @@ impl Search {
         let (mut open, mut key_hashes) = (Vec::from_iter(stretch.clone()), self.wanted[stretch.clone()].to_vec());
         for searched in self.runs.iter_mut().rev() {
             let run = &searched.whole;
+            let quota = quota_of(run, read, self.quota);
             if latest_after.is_some() {
                 let mut kept = 0;
                 for at in 0..open.len() {
@@ -101,9 +115,9 @@ impl Search {
             }
             if run.tally.cold_bytes > 0 {
                 let mut indexes = Vec::new();
-                for (index, asked) in chunks_needed(run, read, &key_hashes) {
+                for (index, asked) in chunks_needed(run, read, &key_hashes, quota) {
                     // A hot key may fill any number of chunks, so it is left to a sweep.
-                    match is_inside_key(run, index) {
+                    match is_inside_key(run, index) && !exceeds_quota(run, index, read, quota) {
                         true => self.weights[open[asked.start]] += WINDOW_ROWS + 1,
                         false => indexes.push(index),
                     }
@@ -111,12 +125,14 @@ impl Search {
                 searched.loaded = None;
                 searched.loaded = Some(run.load(&indexes));
             }
-            let (run, hits) = searched.run_and_hits();
-            let mut chunks = Vec::from_iter(chunks_asked(run, &key_hashes));
+            let Searched { whole, loaded, hits, cut_short } = searched;
+            let run = loaded.as_ref().unwrap_or(whole);
+            let mut chunks = Vec::from_iter(chunks_asked(run, read, &key_hashes, quota));
             chunks.iter().for_each(|(index, _)| run.chunks()[*index].prefetch_header());
             chunks.iter().for_each(|(index, _)| run.chunks()[*index].prefetch_lanes());
             chunks.retain(|&(index, _)| read.overlaps(run.chunks()[index].min_time(), run.chunks()[index].max_time()));
             self.finder.search(run, &chunks, &key_hashes);
+            let mut ration = quota.map(|quota| Ration { quota, wanted: None, left: 0, cut_short });
             for (index, asked) in chunks {
                 let (chunk, own) = (&run.chunks()[index], run.rows_of(index));
                 let weight = (WINDOW_ROWS * chunk.unshared_bytes() / CHUNK_BYTES / chunk.len()).max(1);
@@ -124,8 +140,12 @@ impl Search {
                 let tells =
                     latest_after.is_some_and(|since| since < chunk.min_time() && chunk.max_time() <= read.through);
                 self.finder.find(chunk, &key_hashes[asked.clone()], |at, rows| {
-                    let (wanted, start, end) =
-                        (open[asked.start + at], rows.start.max(own.start), rows.end.min(own.end));
+                    let wanted = open[asked.start + at];
+                    let start = rows.start.max(own.start);
+                    let mut end = rows.end.min(own.end);
+                    if let Some(ration) = &mut ration {
+                        end = start + ration.take(wanted as u32, end.saturating_sub(start));
+                    }
                     if start < end {
                         self.weights[wanted] +=
                             (end - start) * weight + usize::from(huge_end == Some(end)) * WINDOW_ROWS;
@@ -152,7 +172,7 @@ impl Search {
         let max_bytes = STRETCH_COLD_BYTES / cold_runs().count().max(1);
         for run in cold_runs() {
             let mut bytes = 0;
-            let beyond = chunks_needed(run, read, key_hashes).find(|&(index, _)| {
+            let beyond = chunks_needed(run, read, key_hashes, quota_of(run, read, self.quota)).find(|&(index, _)| {
                 bytes += run.chunks()[index].size_bytes();
                 bytes > max_bytes
             });
@@ -176,10 +196,15 @@ impl Search {
                 run.chunks()[hits[0].chunk as usize].prefetch_all(hits[0].rows());
             }
         }
-        for (run, hits) in self.runs.iter_mut().map(Searched::run_and_hits) {
+        self.cuts.clear();
+        for Searched { whole, loaded, hits, cut_short } in &mut self.runs {
             let count = hits.partition_point(|hit| (hit.wanted as usize) < self.fetched);
+            let cut_count = cut_short.partition_point(|&wanted| (wanted as usize) < self.fetched);
+            let cut_short = cut_short.drain(..cut_count);
             if fitting > 0 {
-                unpack(run, &hits.make_contiguous()[..count], &mut window.rows);
+                let hits = &hits.make_contiguous()[..count];
+                self.cuts.extend(last_rows(hits, cut_short, window.rows.len()));
+                unpack(loaded.as_ref().unwrap_or(whole), hits, &mut window.rows);
                 window.end_run();
             }
             hits.drain(..count);
@@ -187,11 +212,12 @@ impl Search {
         if fitting > 0 { VecDeque::new() } else { self.sweeps_at(key_hash, read, keys) }
     }
 
-    /// Sweeps, none of them done, over the updates at `key_hash`. If few keys are wanted, they pass over all other keys.
+    /// Sweeps, none of them done, over the updates at `key_hash`. If few keys are wanted, or there is a quota, each
+    /// is over one of those keys.
     fn sweeps_at(&self, key_hash: u64, read: &Read, keys: &Keys) -> VecDeque<Sweep> {
         let runs = Vec::from_iter(self.runs.iter().map(|it| it.whole.within(HashRange::new(key_hash, key_hash), read)));
         let wanted = keys.at_key_hash(key_hash);
-        let mut sweeps = if wanted.len() * UPDATES_PER_SEEK < runs.iter().map(Run::len).sum() {
+        let mut sweeps = if self.quota.is_some() || wanted.len() * UPDATES_PER_SEEK < runs.iter().map(Run::len).sum() {
             wanted.map(|key| Sweep::new(runs.iter().map(|run| run.with_key(&keys.row(key))))).collect()
         } else {
             VecDeque::from([Sweep::new(runs)])
@@ -201,6 +227,55 @@ impl Search {
     }
 }
 
+/// Holds one run's hits, which come in order, to its quota.
+struct Ration<'a> {
+    quota: usize,
+    /// The key hash of the last hit, and how many more of its updates may be taken.
+    wanted: Option<u32>,
+    left: usize,
+    cut_short: &'a mut VecDeque<u32>,
+}
+
+impl Ration<'_> {
+    /// How many of a hit's `updates` to take.
+    fn take(&mut self, wanted: u32, updates: usize) -> usize {
+        if self.wanted.replace(wanted) != Some(wanted) {
+            self.left = self.quota;
+        }
+        if updates > self.left && self.cut_short.back() != Some(&wanted) {
+            self.cut_short.push_back(wanted);
+        }
+        let taken = updates.min(self.left);
+        self.left -= taken;
+        taken
+    }
+}
+
+/// A run of nothing but changes has no quota. They can't end a front, so most would have to be fetched again.
+fn quota_of(run: &Run, read: &Read, quota: Option<usize>) -> Option<usize> {
+    quota.filter(|_| run.min_time <= read.floor)
+}
+
+/// Whether a chunk holds only one key hash, and so much of it that the chunks after it need not be asked.
+fn exceeds_quota(run: &Run, index: usize, read: &Read, quota: Option<usize>) -> bool {
+    let chunk = &run.chunks()[index];
+    quota.is_some_and(|quota| run.rows_of(index).len() > quota)
+        && chunk.key_hashes().width() == 1
+        && read.overlaps(chunk.min_time(), chunk.max_time())
+}
+
+/// The last row of each of `wanted`, once `hits` have been unpacked from `first_row` on.
+fn last_rows(hits: &[Hit], wanted: impl Iterator<Item = u32>, first_row: usize) -> impl Iterator<Item = u32> {
+    let mut hits = hits.iter().peekable();
+    let mut end = first_row;
+    wanted.map(move |wanted| {
+        while let Some(hit) = hits.next_if(|hit| hit.wanted <= wanted) {
+            end += hit.rows().len();
+        }
+        end as u32 - 1
+    })
+}
+
 /// Whether a chunk holds only one key hash, which goes on in the next.
 fn is_inside_key(run: &Run, index: usize) -> bool {
     let first = run.chunks()[index].key_hashes().first;
@@ -208,15 +283,15 @@ fn is_inside_key(run: &Run, index: usize) -> bool {
 }
 
 /// Those of [`chunks_asked`] that can't be ruled out without reading them.
-fn chunks_needed(run: &Run, read: &Read, key_hashes: &[u64]) -> impl Iterator<Item = Asked> {
-    chunks_asked(run, key_hashes).filter(|(index, asked)| {
+fn chunks_needed(run: &Run, read: &Read, key_hashes: &[u64], quota: Option<usize>) -> impl Iterator<Item = Asked> {
+    chunks_asked(run, read, key_hashes, quota).filter(|(index, asked)| {
         let chunk = &run.chunks()[*index];
         read.overlaps(chunk.min_time(), chunk.max_time()) && chunk.may_have_any(&key_hashes[asked.clone()])
     })
 }
 
 /// Each chunk of `run` whose bounds take in some of `key_hashes`, and which of `key_hashes` those are.
-fn chunks_asked(run: &Run, key_hashes: &[u64]) -> impl Iterator<Item = Asked> {
+fn chunks_asked(run: &Run, read: &Read, key_hashes: &[u64], quota: Option<usize>) -> impl Iterator<Item = Asked> {
     let (chunks, mut index, mut next) = (run.chunks(), 0, 0);
     let bounded = std::iter::from_fn(move || {
         let key_hash = *key_hashes.get(next)?;
@@ -227,7 +302,8 @@ fn chunks_asked(run: &Run, key_hashes: &[u64]) -> impl Iterator<Item = Asked> {
         let end = gallop(next..key_hashes.len(), next, |end| key_hashes[end] <= bounds.last);
         let asked = next..end;
         // Only the last of these key hashes can go on in the next chunk.
-        next = if end > next && key_hashes[end - 1] == bounds.last { end - 1 } else { end };
+        let goes_on = end > next && key_hashes[end - 1] == bounds.last && !exceeds_quota(run, index - 1, read, quota);
+        next = end - usize::from(goes_on);
         Some((index - 1, asked))
     });
     bounded.filter(|(_, asked)| !asked.is_empty())

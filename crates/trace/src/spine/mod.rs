@@ -12,7 +12,7 @@ use crate::snapshot::chunks_through;
 use crate::{Batch, Fuel, Merge, Read, Schema, Snapshot};
 use garbage::Garbage;
 use policy::Choice;
-pub use policy::CompactionMode;
+pub use policy::{CompactionMode, SKIPS_PER_UPDATE};
 use repr::{HashRanges, Time};
 pub(crate) use tiers::Heat;
 pub use tiers::{Movable, Move, Moved, ProbeAids};
@@ -81,6 +81,8 @@ pub struct Spine {
     settled: Tally,
     /// What was committed when that merge ended, or else the first time that was.
     settled_at: Option<Time>,
+    /// See [`Spine::note_skipped`]. They are counted from the end of that merge.
+    skipped_updates: usize,
     merged_updates: u64,
     /// No more than so many of the runs were inherited and are still unmerged.
     inherited_runs: usize,
@@ -101,6 +103,7 @@ impl Spine {
             last_input: Time::MIN,
             settled: Tally::default(),
             settled_at: None,
+            skipped_updates: 0,
             merged_updates: 0,
             inherited_runs: 0,
             heat: Heat::default(),
@@ -160,6 +163,12 @@ impl Spine {
         self.boundary = time;
     }
 
+    /// Says that readers have passed over so many updates that cancel. Once that has cost as much as merging would, it
+    /// merges, however small a part of it is garbage.
+    pub fn note_skipped(&mut self, updates: usize) {
+        self.skipped_updates += updates;
+    }
+
     /// Earlier times than this can't be told from it.
     pub fn since(&self) -> Time {
         self.since
@@ -186,6 +195,7 @@ impl Spine {
             if settles {
                 self.settled = merge.merged().tally;
                 self.settled_at = self.committed;
+                self.skipped_updates = 0;
             }
             self.store(merge.merged().clone(), settles);
             self.inherited_runs = self.inherited_runs.min(self.runs().count().saturating_sub(policy::CROWD));

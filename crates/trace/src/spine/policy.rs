@@ -8,6 +8,7 @@
 //!   crowd, young ones merge only with those on their own side of the spine's boundary.
 //! - All old batches merge when enough of them looks like garbage, or when they have outgrown the largest of them.
 //!   Both are judged in updates and in bytes.
+//! - They merge too once readers have spent as long on garbage as the merge would take.
 //! - No estimate sees all garbage: a few outliers may widen every chunk, say. So they also merge for any gain at all
 //!   once the last such merge is far longer ago than it takes, and sooner if input has stopped. Batches on
 //!   disk are not rewritten for less than an eighth.
@@ -41,6 +42,8 @@ const GROWN_PERCENT: usize = 66;
 const PRESSED_GARBAGE_PERCENT: usize = 12;
 /// A spine with no more than this on disk merges as if it were in memory.
 const MAX_FREELY_REWRITTEN_BYTES: usize = 64 << 20;
+/// Merging an update costs about as much as skipping it this many times.
+pub const SKIPS_PER_UPDATE: usize = 4;
 
 /// What merging should save.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -118,6 +121,7 @@ fn should_settle(spine: &Spine, old: &[usize], compaction_mode: CompactionMode) 
         spine.committed.unwrap_or(Time::MIN).0.saturating_sub(since.0) >= QUIET_MS + (work / updates_per_ms) as u64
     };
     is_worth_it
+        || spine.skipped_updates > SKIPS_PER_UPDATE * tally.updates.max(SMALL_UPDATES)
         || (spine.last_input <= spine.floor() && has_waited(spine.last_input, QUIET_UPDATES_PER_MS))
         || spine.settled_at.is_some_and(|settled_at| has_waited(settled_at, BUSY_UPDATES_PER_MS))
 }

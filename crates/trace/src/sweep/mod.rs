@@ -80,6 +80,11 @@ impl Sweep {
         self.runs.is_empty()
     }
 
+    /// Whether the last window ended among the times of one row.
+    pub fn is_inside_row(&self) -> bool {
+        self.history.is_some()
+    }
+
     /// Moves the next updates to `window`, and consolidates them. Returns how many it took from the runs.
     pub fn fill(&mut self, schema: &Schema, read: &Read, window: &mut SortBuffer) -> usize {
         window.reset(schema);

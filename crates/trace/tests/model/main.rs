@@ -3,6 +3,7 @@
 mod batches;
 mod cold;
 mod damage;
+mod fronts;
 mod garbage;
 mod huge_rows;
 mod key_hashes;
