@@ -175,7 +175,7 @@ impl Writer<'_> {
 
 /// Up to eight of the `len` bytes at `start`, the first uppermost, padded with zeros.
 #[inline(always)]
-fn leading_word(data: &[u8], start: usize, len: usize) -> u64 {
+pub(crate) fn leading_word(data: &[u8], start: usize, len: usize) -> u64 {
     const MASKS: [u64; 9] = [0, 0xff << 56, !0 << 48, !0 << 40, !0 << 32, !0 << 24, !0 << 16, !0 << 8, !0];
     let bytes = match data.get(start..start + 8) {
         Some(bytes) => bytes.as_chunks().0[0],

@@ -8,6 +8,7 @@ use std::cmp::Ordering;
 use arrow::datatypes::DataType;
 
 use crate::Schema;
+use crate::convert::leading_word;
 use crate::hash::Row;
 use crate::rows::Rows;
 use crate::schema::Lane;
@@ -91,15 +92,28 @@ pub(crate) fn abbreviate(schema: &Schema, rows: &Rows, varying: &[bool], abbrevi
     abbreviations.resize(rows.len(), 0);
     let mut used_bits = 0;
     for &order in schema.value_order().iter().filter(|order| varying[order.lane]) {
-        if used_bits >= ABBREVIATION_BITS || schema.lanes()[order.lane] == Lane::Tail {
+        if used_bits >= ABBREVIATION_BITS {
+            break;
+        }
+        if schema.lanes()[order.lane] == Lane::Tail {
+            // These bits are only part of the lane, so none of a later one may follow them.
+            append_bits(&telling_words(rows, order.lane), order, used_bits, abbreviations);
             break;
         }
         used_bits += append_bits(rows.lane(order.lane), order, used_bits, abbreviations);
     }
 }
 
+/// For each of the tails in `lane`, the eight bytes after those that all of them start with, padded with zeros.
+fn telling_words(rows: &Rows, lane: usize) -> Vec<u64> {
+    let tails = || rows.lane(lane).iter().map(|&word| rows.tail(word));
+    let common = tails().reduce(|common, tail| &common[..common.iter().zip(tail).take_while(|(a, b)| a == b).count()]);
+    let start = common.map_or(0, <[u8]>::len);
+    tails().map(|tail| leading_word(tail, start, tail.len() - start)).collect()
+}
+
 vectorised! {
-    /// Returns how many bits the spread of `words` has, which must not all be equal.
+    /// Returns how many bits the spread of `words` has.
     fn append_bits(words: &[u64], order: LaneOrder, used_bits: u32, abbreviations: &mut [u64]) -> u32 {
         let mut least = u64::MAX;
         let mut greatest = 0;
@@ -107,7 +121,7 @@ vectorised! {
             least = least.min(order.ordinal(word));
             greatest = greatest.max(order.ordinal(word));
         }
-        let spare_bits = (greatest - least).leading_zeros();
+        let spare_bits = ((greatest - least) | 1).leading_zeros();
         for (abbreviation, &word) in abbreviations.iter_mut().zip(words) {
             *abbreviation |= order.ordinal(word).wrapping_sub(least) << spare_bits >> used_bits;
         }
