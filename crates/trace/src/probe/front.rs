@@ -104,10 +104,9 @@ impl Fronts {
         let ranked = RankedWindow::new(&self.schema, self.front, window);
         let key_hash = |row: u32| window.key_hashes[row as usize];
 
-        let cuts = &mut self.search.cuts;
-        cuts.sort_by(|&a, &b| key_hash(a).cmp(&key_hash(b)).then_with(|| ranked.compare(&ranked.row_lanes, a, b)));
-        cuts.dedup_by_key(|cut| key_hash(*cut));
-        let mut cuts = cuts.iter().copied().peekable();
+        self.search.cuts.sort_by_key(|&cut| key_hash(cut));
+        let earliest = |cuts: &[u32]| cuts.iter().copied().min_by(|&a, &b| ranked.compare(&ranked.row_lanes, a, b));
+        let mut cuts = self.search.cuts.chunk_by(|&a, &b| key_hash(a) == key_hash(b)).filter_map(earliest).peekable();
 
         let mut kept = Vec::with_capacity(keys.len());
         let mut rest = &window.order[..];
