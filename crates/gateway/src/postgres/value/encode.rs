@@ -6,9 +6,8 @@ use arrow::array::*;
 use arrow::compute::{CastOptions, cast_with_options};
 use arrow::util::display::{ArrayFormatter, FormatOptions};
 use bytes::{BufMut, BytesMut};
-use pgwire::api::Type;
 use session::pg_types::{item_type, postgres_type, sql_type};
-use sql::{Result, SqlType, Zone, print};
+use sql::{Result, SqlType, TimeZone, Zone, print};
 
 use super::{EPOCH_DAYS, EPOCH_MICROS, numeric};
 use crate::postgres::wire::{Format, with_length};
@@ -28,6 +27,7 @@ enum Values {
     Numeric(StringArray),
     Text(StringArray),
     Bytea(BinaryArray),
+    Uuid(FixedSizeBinaryArray),
     Date(Date32Array),
     Time(Time64MicrosecondArray),
     Timestamp(TimestampMicrosecondArray),
@@ -45,25 +45,29 @@ impl Column {
     pub fn of_type(array: &ArrayRef, data_type: &SqlType, zone: &Zone) -> Result<Self> {
         let postgres = postgres_type(data_type);
         let exact = CastOptions { safe: false, ..CastOptions::default() };
-        let twin = || cast_with_options(array, &sql_type(&postgres).unwrap_or(SqlType::Text).arrow(), &exact);
-        let values = match postgres {
-            Type::BOOL => Values::Bool(downcast_array(&twin()?)),
-            Type::INT2 => Values::Int2(downcast_array(&twin()?)),
-            Type::INT4 => Values::Int4(downcast_array(&twin()?)),
-            Type::INT8 => Values::Int8(downcast_array(&twin()?)),
-            Type::FLOAT4 => Values::Float4(downcast_array(&twin()?)),
-            Type::FLOAT8 => Values::Float8(downcast_array(&twin()?)),
-            Type::NUMERIC => Values::Numeric(as_text(array)?),
-            Type::BYTEA => Values::Bytea(downcast_array(&twin()?)),
-            Type::DATE => Values::Date(downcast_array(&twin()?)),
-            Type::TIME => Values::Time(downcast_array(&twin()?)),
-            Type::TIMESTAMP => Values::Timestamp(downcast_array(&twin()?)),
-            Type::TIMESTAMPTZ => Values::Instant(downcast_array(&twin()?), zone.clone()),
-            Type::INTERVAL => Values::Interval(downcast_array(&twin()?)),
-            _ => match (array.as_list_opt::<i32>(), item_type(&postgres)) {
+        let sent = sql_type(&postgres).unwrap_or(SqlType::Text);
+        let twin = || cast_with_options(array, &sent.arrow(), &exact);
+        let values = match sent {
+            SqlType::Boolean => Values::Bool(downcast_array(&twin()?)),
+            SqlType::Int16 => Values::Int2(downcast_array(&twin()?)),
+            SqlType::Int32 => Values::Int4(downcast_array(&twin()?)),
+            SqlType::Int64 => Values::Int8(downcast_array(&twin()?)),
+            SqlType::Float32 => Values::Float4(downcast_array(&twin()?)),
+            SqlType::Float64 => Values::Float8(downcast_array(&twin()?)),
+            SqlType::Decimal(..) | SqlType::WideDecimal(..) | SqlType::Numeric => Values::Numeric(as_text(array)?),
+            SqlType::Bytea => Values::Bytea(downcast_array(&twin()?)),
+            SqlType::Uuid => Values::Uuid(downcast_array(&twin()?)),
+            SqlType::Date => Values::Date(downcast_array(&twin()?)),
+            SqlType::Time => Values::Time(downcast_array(&twin()?)),
+            SqlType::Timestamp(TimeZone::Without) => Values::Timestamp(downcast_array(&twin()?)),
+            SqlType::Timestamp(TimeZone::With) => Values::Instant(downcast_array(&twin()?), zone.clone()),
+            SqlType::Interval => Values::Interval(downcast_array(&twin()?)),
+            SqlType::Unknown | SqlType::Text | SqlType::Varchar | SqlType::Char | SqlType::Foreign(_) => {
+                Values::Text(as_text(array)?)
+            }
+            SqlType::Array(ref sent_item) => match (array.as_list_opt::<i32>(), item_type(&postgres)) {
                 (Some(lists), Some(item)) => {
-                    let items =
-                        Box::new(Self::of_type(lists.values(), data_type.item().unwrap_or(&SqlType::Text), zone)?);
+                    let items = Box::new(Self::of_type(lists.values(), sent_item, zone)?);
                     Values::Array { lists: lists.clone(), items, item_oid: item.oid() }
                 }
                 _ => Values::Text(as_text(array)?),
@@ -95,6 +99,7 @@ impl Column {
             Values::Float8(values) => print::double(output, values.value(row)),
             Values::Numeric(values) | Values::Text(values) => output.write_str(values.value(row)),
             Values::Bytea(values) => print::bytes(output, values.value(row)),
+            Values::Uuid(values) => print::uuid(output, values.value(row)),
             Values::Date(days) => print::date(output, days.value(row)),
             Values::Time(micros) => print::clock(output, micros.value(row).unsigned_abs()),
             Values::Timestamp(micros) => print::timestamp(output, micros.value(row)),
@@ -116,11 +121,16 @@ impl Column {
             Values::Numeric(values) => numeric::encode(values.value(row), output),
             Values::Text(values) => output.put_slice(values.value(row).as_bytes()),
             Values::Bytea(values) => output.put_slice(values.value(row)),
-            Values::Date(days) => output.put_i32(days.value(row).saturating_sub(EPOCH_DAYS)),
+            Values::Uuid(values) => output.put_slice(values.value(row)),
+            Values::Date(days) => output.put_i32(match days.value(row) {
+                i32::MAX => i32::MAX,
+                days => days.saturating_sub(EPOCH_DAYS),
+            }),
             Values::Time(micros) => output.put_i64(micros.value(row)),
-            Values::Timestamp(micros) | Values::Instant(micros, _) => {
-                output.put_i64(micros.value(row).saturating_sub(EPOCH_MICROS))
-            }
+            Values::Timestamp(micros) | Values::Instant(micros, _) => output.put_i64(match micros.value(row) {
+                i64::MAX => i64::MAX,
+                micros => micros.saturating_sub(EPOCH_MICROS),
+            }),
             Values::Interval(values) => {
                 let interval = values.value(row);
                 output.put_i64(interval.nanoseconds / 1000);
