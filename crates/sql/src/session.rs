@@ -5,16 +5,18 @@
 
 mod exact_sum;
 mod execute;
+mod lookup;
 mod negative;
 mod pace;
 mod reach;
+mod removal;
 mod rules;
 mod self_sorting;
 mod source;
 mod stage;
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use arrow::array::{ArrayRef, AsArray, Int64Array, RecordBatch, RecordBatchOptions};
 use arrow::buffer::BooleanBuffer;
@@ -41,8 +43,10 @@ use crate::{
     Write, Zone, ast, types,
 };
 use execute::Executor;
+pub use lookup::{Lookup, LookupTarget};
 use pace::run_plan;
 pub use reach::Reach;
+pub(crate) use removal::whole_rows_where;
 
 /// An `INSERT` of more rows of literals than this is run like any other, in steps.
 const MAX_LITERAL_ROWS: usize = 1_000;
@@ -76,6 +80,7 @@ pub struct Prepared {
     /// The relations that it names, plain views among them. What those are made from is older, and outlives them.
     named: Vec<Arc<Relation>>,
     target: Option<Arc<Relation>>,
+    verdict: OnceLock<lookup::Verdict>,
     size_bytes: usize,
     _memory: Kept,
 }
@@ -199,6 +204,7 @@ impl Session {
             columns: bound.schema(),
             bound,
             target,
+            verdict: OnceLock::new(),
             size_bytes: 0,
             _memory: Kept::default(),
         })

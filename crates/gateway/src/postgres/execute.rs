@@ -131,8 +131,12 @@ impl Connection {
                 self.require(Rights::Read)?;
                 Rows::text("EXPLAIN", vec![(PLAN_COLUMN.to_owned(), lines)]).map(Outcome::Rows)
             }
+            Statement::Write(write) if self.deletes_in_parts(write.verb) => {
+                Ok(Outcome::Done(write.verb.tag(self.delete_in_parts(parsed, statement, parameters, is_last).await?)))
+            }
             Statement::Write(write) => {
-                let (rows, answer) = self.write_with_retries(parsed, statement, parameters, is_last).await?;
+                let written = self.write_with_retries(parsed, statement, parameters, is_last).await;
+                let (rows, answer) = written.map_err(|error| super::delete_in_parts::suggest(write.verb, error))?;
                 Ok(answer
                     .map_or_else(|| Outcome::Done(write.verb.tag(rows)), |answer| Outcome::Rows(answer.of(write.verb))))
             }
@@ -140,7 +144,7 @@ impl Connection {
     }
 
     /// Asks the cluster only if the statement makes no sense with the catalog at hand.
-    async fn plan(&mut self, parsed: &Parsed, subject: &Statement) -> Result<Arc<Prepared>> {
+    pub async fn plan(&mut self, parsed: &Parsed, subject: &Statement) -> Result<Arc<Prepared>> {
         let (node, session) = (&self.frontend.node, &self.session);
         if let Ok(plan) = parsed.plan(session, &self.transaction.preview(&node.known_catalog())?, subject) {
             return Ok(plan);
@@ -194,6 +198,9 @@ impl Connection {
     /// The answer, to be sent at once.
     async fn rows(&mut self, parsed: &Parsed, subject: &Statement, parameters: &[ScalarValue]) -> Result<Rows> {
         self.begin_statement(matches!(subject, Statement::Subscribe(_)))?;
+        if let Some(rows) = self.look_up(parsed, subject, parameters).await? {
+            return Ok(rows);
+        }
         if matches!(subject, Statement::Query(_)) && !self.transaction.shares_time() {
             for _ in 1..replaced::READ_ATTEMPTS {
                 let rows = self.open(parsed, subject, parameters).await;

@@ -11,6 +11,7 @@ mod consolidate;
 mod feed;
 mod gather;
 mod holds;
+mod lookup;
 mod owner;
 mod protocol;
 mod registry;
@@ -36,6 +37,7 @@ use tokio::sync::Semaphore;
 pub(crate) use feed::is_shown;
 pub use holds::Contact;
 pub(crate) use holds::{EVERYTHING, holds_in_force, inherited_holds};
+pub use lookup::ReadPoint;
 pub(crate) use owner::unless_unreadable;
 pub use subscribe::{Change, Start, Subscribe};
 
@@ -57,6 +59,7 @@ pub(crate) struct Serving {
     scanning: Semaphore,
     starts: starts::Starts,
     holds: holds::Holds,
+    lookups: lookup::Lookups,
     recent_ticks: ticks::RecentTicks,
     feeds: feed::Feeds,
     relay: relay::Relay,
@@ -72,6 +75,7 @@ impl Serving {
             scanning: Semaphore::new(workers.count() + 1),
             starts: starts::Starts::new(memory.limit_bytes()),
             holds: Default::default(),
+            lookups: Default::default(),
             recent_ticks: Default::default(),
             feeds: Default::default(),
             relay: Default::default(),
@@ -83,6 +87,7 @@ impl Serving {
             workers,
             memory,
         });
+        lookup::serve(&serving);
         owner::serve(&serving);
         absence::serve(&serving);
         tokio::spawn(serving.clone().weigh_histories());

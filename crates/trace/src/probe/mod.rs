@@ -7,6 +7,7 @@
 mod find;
 mod front;
 mod keys;
+mod resident;
 mod search;
 
 pub use front::{Front, Fronts, Ranking};

@@ -160,12 +160,41 @@ fn keys_whose_hashes_collide_have_fronts_of_their_own() {
     }
 }
 
+fn assert_sorts_to(rising: impl Array + 'static) {
+    let len = rising.len();
+    let falling = take(&rising, &UInt32Array::from_iter_values((0..len as u32).rev()), None).unwrap();
+    let schema = Schema::new(Vec::new(), vec![Column::new(rising.data_type().clone(), false)]).unwrap().ordered(&[]);
+    let batch = Batch::sort(&schema, &[Updates::new(vec![falling], Time(0), vec![1; len])]).unwrap();
+    assert_eq!(batch.chunks()[0].updates(None).unwrap().columns, [Arc::new(rising) as ArrayRef]);
+}
+
 #[test]
 fn floats_rise_from_minus_infinity_to_nan() {
-    let rising = [f64::NEG_INFINITY, f64::MIN, -1.5, -5e-324, 0.0, 5e-324, 2.0, f64::MAX, f64::INFINITY, f64::NAN];
-    let rising: ArrayRef = Arc::new(Float64Array::from(rising.to_vec()));
-    let shuffled = take(&rising, &UInt32Array::from(vec![9, 3, 0, 7, 4, 1, 8, 5, 2, 6]), None).unwrap();
-    let schema = Schema::new(Vec::new(), vec![Column::new(DataType::Float64, false)]).unwrap().ordered(&[]);
-    let batch = Batch::sort(&schema, &[Updates::new(vec![shuffled], Time(0), vec![1; 10])]).unwrap();
-    assert_eq!(batch.chunks()[0].updates(None).unwrap().columns, [rising]);
+    assert_sorts_to(Float64Array::from(vec![
+        f64::NEG_INFINITY,
+        -1.5,
+        -5e-324,
+        0.0,
+        5e-324,
+        2.0,
+        f64::INFINITY,
+        f64::NAN,
+    ]));
+    assert_sorts_to(Float32Array::from(vec![
+        f32::NEG_INFINITY,
+        -1.5,
+        -1e-45,
+        0.0,
+        1e-45,
+        2.0,
+        f32::INFINITY,
+        f32::NAN,
+    ]));
+}
+
+#[test]
+fn uuids_go_by_their_bytes_and_times_from_midnight() {
+    let uuids = [0, 1, 1 << 63, 1 << 64, 1 << 127, u128::MAX].map(u128::to_be_bytes);
+    assert_sorts_to(FixedSizeBinaryArray::try_from_iter(uuids.iter()).unwrap());
+    assert_sorts_to(Time64MicrosecondArray::from(vec![0, 1, 1 << 32, 86_400_000_000]));
 }
