@@ -3,6 +3,7 @@
 import contextlib
 import datetime
 import threading
+import uuid
 from concurrent.futures import ThreadPoolExecutor
 from decimal import Decimal
 
@@ -13,17 +14,17 @@ from psycopg import errors
 
 SCHEMA = """
     CREATE TABLE t (k INTEGER PRIMARY KEY, g SMALLINT, name TEXT, code CHAR(4), price DECIMAL(10, 2), n NUMERIC,
-                    x DOUBLE PRECISION, at TIMESTAMPTZ, flag BOOLEAN, span INTERVAL);
+                    x DOUBLE PRECISION, at TIMESTAMPTZ, flag BOOLEAN, span INTERVAL, id UUID, r REAL);
     INSERT INTO t SELECT k, nullif(k % 7, 6), 'it''s ' || k, 'c' || k % 5, k * 1.25, (k % 11 * 1.5)::NUMERIC, k % 3 - 1,
-        TIMESTAMPTZ '2027-01-01 00:00+00' + k * INTERVAL '1 hour', nullif(k % 3, 2) = 0, k % 9 * INTERVAL '10 hours'
-        FROM generate_series(1, 60) AS k;
+        TIMESTAMPTZ '2027-01-01 00:00+00' + k * INTERVAL '1 hour', nullif(k % 3, 2) = 0, k % 9 * INTERVAL '10 hours',
+        lpad(k::TEXT, 32, '0')::UUID, k / 10.0 FROM generate_series(1, 60) AS k;
     CREATE TABLE bag (a BIGINT, b TEXT, v INTEGER) WITH (key = 'a, b');
     INSERT INTO bag VALUES (1, 'x', 5), (1, 'x', 5), (1, 'x', 6), (1, 'y', NULL), (2, 'x', 7)
 """
 DERIVED = [
     "CREATE MATERIALIZED VIEW totals AS SELECT g, count(*) AS n, sum(price) AS total FROM t GROUP BY g",
     "CREATE VIEW cheap AS SELECT k, upper(name) AS name FROM t WHERE price < 10",
-    *(f"CREATE INDEX by_{column} ON t ({column})" for column in ["g", "name", "code", "price", "n", "x", "at"]),
+    *(f"CREATE INDEX by_{column} ON t ({column})" for column in ["g", "name", "code", "price", "n", "x", "at", "id"]),
 ]
 # Each has one right order, so answers are compared as lists.
 LOOKUPS = [
@@ -50,6 +51,8 @@ LOOKUPS = [
     ("SELECT k, n FROM t WHERE n = %s ORDER BY k", [(Decimal("1.500"),), (3,), ("4.5",)]),
     ("SELECT k FROM t WHERE x = %s ORDER BY k", [(1,), ("-0",), ("NaN",), (-1.0,)]),
     ("SELECT k FROM t WHERE at = %s", [("2027-01-01 03:00",), (datetime.datetime(2027, 1, 2, tzinfo=datetime.UTC),)]),
+    ("SELECT k FROM t WHERE id = %s", [(uuid.UUID(int=7),), (str(uuid.UUID(int=8)),)]),
+    ("SELECT k FROM t WHERE g = 1 AND r <= %s ORDER BY r DESC", [(0.8,), ("0.8",), (Decimal("0.8"),), (5,)]),
     ("SELECT n, total FROM totals WHERE g = %s", [(0,), (5,), (6,)]),
     ("SELECT name FROM cheap WHERE k = %s", [(1,), (50,)]),
     ("SELECT v FROM bag WHERE a IN (%s, 2) AND b IN (%s, 'y') ORDER BY v LIMIT 4", [(1, "x"), (1, "z"), (3, "x")]),

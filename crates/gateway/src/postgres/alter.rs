@@ -49,8 +49,16 @@ impl Connection {
         if self.transaction.is_explicit() {
             return Ok(());
         }
+        if !self.transaction.has_changes() {
+            self.transaction.roll_back();
+            return Ok(());
+        }
         // The limit on a query's time is not for builds.
-        if self.transaction.has_deferred() { self.commit().await } else { self.transaction.commit().await }
+        if self.transaction.has_deferred() {
+            Box::pin(self.commit()).await
+        } else {
+            Box::pin(self.transaction.commit()).await
+        }
     }
 
     /// `COMMIT`. If it only creates views and indexes, it ends as a lone `CREATE` does: with all of them built, or none left.

@@ -196,16 +196,20 @@ impl Connection {
 
     async fn simple_query(&mut self, text: &str) -> Result<()> {
         if let Some(pieces) = long_insert::pieces(text) {
-            let rows = self.insert_in_pieces(pieces).await?;
+            let rows = Box::pin(self.insert_in_pieces(pieces)).await?;
             return self.complete(format!("INSERT 0 {rows}"), true).await;
         }
-        let mut template = Template::of(text);
+        let template = Template::of(text);
         if let Some(template) = &template
             && let Some(rows) = self.look_up_like(template).await?
         {
             let tag = self.send_as_text(rows).await?;
             return self.complete(tag, true).await;
         }
+        Box::pin(self.parse_and_run(text, template)).await
+    }
+
+    async fn parse_and_run(&mut self, text: &str, mut template: Option<Template>) -> Result<()> {
         let _memory = self.frontend.memory_for(text)?;
         self.wire.end_turn();
         let statements = self.parse_in_time(text)?;
@@ -238,7 +242,7 @@ impl Connection {
 
     /// Sends the answer to a simple query, and gives its tag.
     async fn send_as_text(&mut self, mut rows: Rows) -> Result<String> {
-        self.wire.put(describe(rows.schema(), &Formats::default()));
+        describe(&mut self.wire, rows.schema(), &Formats::default());
         self.send(&mut rows, &Formats::default(), None).await.map(Option::unwrap_or_default)
     }
 
@@ -299,7 +303,7 @@ impl Connection {
         }
         let mut parsed = Parsed::new(statements.pop(), parameter_oids);
         parsed.count_uses(text);
-        self.find_types(&mut parsed).await?;
+        Box::pin(self.find_types(&mut parsed)).await?;
         parsed.size_bytes = syntax_bytes + parsed.plan_bytes();
         drop(memory);
         let is_free = parsed.size_bytes + if name.is_empty() { 0 } else { kept_bytes } <= FREE_KEPT_BYTES;
@@ -374,7 +378,7 @@ impl Connection {
             }
         };
         match schema {
-            Some(schema) => self.wire.put(describe(&schema, &formats)),
+            Some(schema) => describe(&mut self.wire, &schema, &formats),
             None => self.wire.put(NoData::new()),
         }
         Ok(())

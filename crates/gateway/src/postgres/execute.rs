@@ -100,6 +100,18 @@ impl Connection {
 
     /// `is_last` says that an implicit transaction ends with this statement.
     pub async fn execute(&mut self, parsed: &Parsed, parameters: &[ScalarValue], is_last: bool) -> Result<Outcome> {
+        // The other futures are so large that to move them would cost a good part of a lookup.
+        let Some(query @ Statement::Query(_)) = &parsed.statement else {
+            return Box::pin(self.execute_any(parsed, parameters, is_last)).await;
+        };
+        self.begin_statement(false)?;
+        Ok(Outcome::Rows(match self.look_up(parsed, query, parameters).await? {
+            Some(rows) => rows,
+            None => Box::pin(self.open_with_retries(parsed, query, parameters)).await?,
+        }))
+    }
+
+    async fn execute_any(&mut self, parsed: &Parsed, parameters: &[ScalarValue], is_last: bool) -> Result<Outcome> {
         let Some(statement) = &parsed.statement else { return Ok(Outcome::Done(String::new())) };
         match statement {
             Statement::Other(command) => self.command(command).await,
@@ -194,9 +206,15 @@ impl Connection {
     /// The answer, to be sent at once.
     async fn rows(&mut self, parsed: &Parsed, subject: &Statement, parameters: &[ScalarValue]) -> Result<Rows> {
         self.begin_statement(matches!(subject, Statement::Subscribe(_)))?;
-        if let Some(rows) = self.look_up(parsed, subject, parameters).await? {
-            return Ok(rows);
-        }
+        self.open_with_retries(parsed, subject, parameters).await
+    }
+
+    async fn open_with_retries(
+        &mut self,
+        parsed: &Parsed,
+        subject: &Statement,
+        parameters: &[ScalarValue],
+    ) -> Result<Rows> {
         if matches!(subject, Statement::Query(_)) && !self.transaction.shares_time() {
             for _ in 1..replaced::READ_ATTEMPTS {
                 let rows = self.open(parsed, subject, parameters).await;

@@ -10,7 +10,6 @@ use bytes::{BufMut, BytesMut};
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use node::Change;
-use pgwire::messages::data::{FieldDescription, RowDescription};
 use sql::budget::Kept;
 use sql::{Error, Result, RowStream, Verb, Zone};
 
@@ -218,13 +217,22 @@ fn change_batches(schema: &SchemaRef, change: &Change) -> Vec<Result<RecordBatch
     batches
 }
 
-pub fn describe(schema: &Schema, formats: &Formats) -> RowDescription {
-    let field = |(index, field): (usize, &Arc<Field>)| {
-        let data_type = sql::SqlType::of_field(field);
-        let postgres = session::pg_types::postgres_type(&data_type);
-        let (size, modifier) = (session::pg_types::size_bytes(&postgres), session::pg_types::modifier(&data_type));
-        let name = field.name().replace('\0', "");
-        FieldDescription::new(name, 0, 0, postgres.oid(), size, modifier, formats.of(index) as i16)
-    };
-    RowDescription::new(schema.fields().iter().enumerate().map(field).collect())
+/// Puts a `RowDescription`. Most drivers ask for one with each run of a statement, so it is written in place.
+pub fn describe(wire: &mut Wire, schema: &Schema, formats: &Formats) {
+    wire.put_with(b'T', |output| {
+        output.put_i16(schema.fields().len() as i16);
+        for (index, field) in schema.fields().iter().enumerate() {
+            let data_type = sql::SqlType::of_field(field);
+            let postgres = session::pg_types::postgres_type(&data_type);
+            field.name().split('\0').for_each(|part| output.put_slice(part.as_bytes()));
+            output.put_u8(0);
+            // It names no table, and no column of one.
+            output.put_u32(0);
+            output.put_i16(0);
+            output.put_u32(postgres.oid());
+            output.put_i16(session::pg_types::size_bytes(&postgres));
+            output.put_i32(session::pg_types::modifier(&data_type));
+            output.put_i16(formats.of(index) as i16);
+        }
+    });
 }

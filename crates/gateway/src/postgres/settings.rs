@@ -190,17 +190,24 @@ impl Settings {
     }
 
     pub fn commit(&mut self) {
-        self.committed.clone_from(&self.current.lasting);
+        if self.committed != self.current.lasting {
+            self.committed.clone_from(&self.current.lasting);
+        }
         self.roll_back();
     }
 
     pub fn roll_back(&mut self) {
-        self.current = Values::of(&self.committed);
+        if self.current.in_force != self.committed || self.current.lasting != self.committed {
+            self.current = Values::of(&self.committed);
+        }
         self.savepoints.clear();
     }
 
     /// The names and values that must be announced, since they have changed after the last call.
     pub fn take_news(&mut self) -> Vec<(&'static str, &str)> {
+        if self.announced == self.current.in_force {
+            return Vec::new();
+        }
         let before = std::mem::replace(&mut self.announced, self.current.in_force.clone());
         self.reported().filter(|(name, _)| before.get(name) != self.announced.get(name)).collect()
     }

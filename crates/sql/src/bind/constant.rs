@@ -42,10 +42,13 @@ impl Binder<'_> {
     pub fn typed_parameters(&mut self, values: &[ScalarValue], types: &[SqlType]) -> Result<Option<Vec<Scalar>>> {
         let mut literals = Vec::with_capacity(types.len());
         for (value, data_type) in values.iter().zip(types) {
-            if value.try_as_str().flatten().is_some_and(|text| text.ends_with(' ')) {
-                return Ok(None);
-            }
-            let literal = self.given(value, data_type)?;
+            let literal = match (value.try_as_str().flatten(), data_type) {
+                (Some(text), _) if text.ends_with(' ') => return Ok(None),
+                // The commonest keys are spared a conversion through three arrays.
+                (Some(text), SqlType::Int32) if let Ok(number) = text.parse::<i32>() => build::literal(number),
+                (Some(text), SqlType::Int64) if let Ok(number) = text.parse::<i64>() => build::literal(number),
+                _ => self.given(value, data_type)?,
+            };
             literals.extend(matches!(&literal, Scalar::Literal(_, own) if own == data_type).then_some(literal));
         }
         Ok((literals.len() == types.len()).then_some(literals))

@@ -162,8 +162,8 @@ impl Query {
 impl Lookup {
     /// How many keys a lookup may have, and how many rows it may read. It runs without a break, and is not charged for them.
     pub const MAX_ROWS: usize = 1_000;
-    /// Likewise for the text in its keys, in the rows that it reads, and in its answer.
-    pub const MAX_TEXT_BYTES: usize = 128 << 10;
+    /// Likewise for the size of its keys, of the rows that it reads, and of its answer.
+    pub const MAX_BYTES: usize = 256 << 10;
 
     /// `parameters` are literals of their own types.
     fn new(program: Arc<Program>, parameters: &[Scalar]) -> Result<Option<Self>> {
@@ -184,13 +184,13 @@ impl Lookup {
         Ok(keys.map(|keys| Self { program, constants, keys }))
     }
 
-    /// Whether `columns` are within [`Self::MAX_TEXT_BYTES`].
+    /// Whether `columns` are within [`Self::MAX_BYTES`].
     pub fn is_short(columns: &[ArrayRef]) -> bool {
         let bytes = |column: &ArrayRef| match column.data_type().is_nested() {
             true => column.get_buffer_memory_size(),
-            false => text_bytes(column),
+            false => text_bytes(column) + column.len() * size_of::<i64>(),
         };
-        columns.iter().map(bytes).sum::<usize>() <= Self::MAX_TEXT_BYTES
+        columns.iter().map(bytes).sum::<usize>() <= Self::MAX_BYTES
     }
 
     pub fn target(&self) -> &LookupTarget {

@@ -43,7 +43,10 @@ impl<Request: Send + 'static, Reply: Send + 'static> Batcher<Request, Reply> {
             Some(batch)
         };
         tokio::spawn(async move {
-            while let Some(batch) = next_batch() {
+            loop {
+                // Tasks that are ready to run may have requests too.
+                tokio::task::yield_now().await;
+                let Some(batch) = next_batch() else { break };
                 let (requests, callers): (Vec<_>, Vec<_>) = batch.into_iter().unzip();
                 let replies = send(requests);
                 replies.await.into_iter().zip(callers).for_each(|(reply, caller)| _ = caller.send(reply));
