@@ -150,6 +150,7 @@ wrong. An entry describes the commit that it names, and is not kept up to date.
 - [332](332-what-should-a-subscriber-cost.md) What should a subscriber cost?
 - [370](370-how-does-a-view-keep-its-time-zone.md) How does a view keep its time zone?
 - [390](390-what-is-a-backup-made-of.md) What is a backup made of?
+- [391](391-how-do-rows-expire.md) How do rows expire?
 
 ## Bugs
 

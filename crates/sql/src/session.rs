@@ -9,6 +9,7 @@ mod lookup;
 mod negative;
 mod pace;
 mod reach;
+mod removal;
 mod rules;
 mod self_sorting;
 mod source;
@@ -45,6 +46,7 @@ use execute::Executor;
 pub use lookup::{Lookup, LookupTarget};
 use pace::run_plan;
 pub use reach::Reach;
+pub(crate) use removal::whole_rows_where;
 
 /// An `INSERT` of more rows of literals than this is run like any other, in steps.
 const MAX_LITERAL_ROWS: usize = 1_000;
