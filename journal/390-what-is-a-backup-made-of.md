@@ -46,3 +46,19 @@ with 100,000 inserts a second going on. The folder was on their disk. Sums over 
 | The restore, into two nodes | 46 s, and as much of the command's CPU | |
 
 Against S3, only the tests' 300,000 rows were tried.
+
+## A wrong guess: that shared snapshots are enough
+
+That second backup was small only because it came at once. A chain is replaced by a base after 28 to 44 checkpoints, which is under
+25 minutes if any table changes, and a shard of under 256 KiB is replaced at each one. So a nightly backup shared nothing with the last.
+
+An owner whose chain is new now reads the last backup's pieces of that shard, subtracts them, and sends what is left. It gives up if that is
+over half of the chain, as far as it has come. Below are 100 million rows, on nodes with `--memory 512MiB`, after 1% had changed and 46
+checkpoints had passed. No snapshot was still shared.
+
+| | Time | The nodes' CPU | Sent |
+| --- | --- | --- | --- |
+| Chains as they are | 1.8 s | 3.4 s | 865 MiB |
+| **Their difference from the last backup** | 3.6 s | 8.0 s | 21 MiB |
+
+The price is that CPU, and reading the last backup once.

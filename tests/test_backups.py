@@ -134,6 +134,32 @@ def test_a_second_backup_sends_little_and_either_can_be_restored(start_cluster, 
     assert SECRET_KEY not in old.log()
 
 
+def test_only_net_changes_are_sent_after_shards_have_been_rewritten_or_split(start_cluster, tmp_path):
+    old = start_cluster("old", nodes=2, workers=1)
+    folder = tmp_path / "b"
+    rows = put(old[0], notes(range(ROWS)))
+    run("backup", folder, old[0])
+    first_bytes = sum(files(folder).values())
+
+    def rewrite():
+        put(old[0], notes(range(ROWS), version=-1))
+        run("backup", tmp_path / "only for its checkpoint", old[0])
+        put(old[0], rows)
+
+    def split():
+        old.add_node()
+        old.wait_settled()
+
+    for version, change in enumerate([rewrite, split, rewrite], start=1):
+        change()
+        rows |= put(old[0], notes(range(version % 2, ROWS, 100), version))
+        run("backup", folder, old[0])
+    assert sum(files(folder).values()) - first_bytes < first_bytes / 5
+    new = start_cluster("new", nodes=2)[0]
+    run("restore", folder, new)
+    assert holds(new, rows)
+
+
 @contextlib.contextmanager
 def numbered_writes(node):
     """Meanwhile the producer `feed` writes each batch's number to a table."""

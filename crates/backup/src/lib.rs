@@ -3,6 +3,7 @@
 //! ```text
 //! DELTRIE-BACKUP                    marks the location; nodes write nowhere else
 //! data/SNAPSHOT-CHECKSUM            a piece: some chunks of one table, from one snapshot
+//! data/TIME-CHECKSUM                a piece of the difference from an earlier backup
 //! manifests/TIME-CHECKSUM           one backup: the catalog, and the pieces that add up to the tables at that time
 //! ```
 //!
@@ -13,12 +14,14 @@
 mod address;
 mod location;
 mod manifest;
+mod sum;
 
 use serde::{Deserialize, Serialize};
 
 pub use address::{Address, Bucket};
 pub use location::{Location, Object};
 pub use manifest::{Manifest, Piece, Relation};
+pub use sum::{Term, sum};
 
 /// What `deltrie backup` asks of a node.
 #[derive(Clone, Serialize, Deserialize)]

@@ -20,7 +20,7 @@ const MARK_TEXT: &str = "The backups here share their files. Keep or delete them
 
 /// Bytes, under a name that ends in their checksum.
 pub struct Object {
-    name: String,
+    pub(crate) name: String,
     bytes: Bytes,
 }
 
@@ -29,11 +29,7 @@ impl Object {
         Self { name: format!("{stem}{}", suffix(&bytes)), bytes: bytes.into() }
     }
 
-    pub fn name(&self) -> &str {
-        &self.name
-    }
-
-    pub fn size_bytes(&self) -> u64 {
+    pub(crate) fn size_bytes(&self) -> u64 {
         self.bytes.len() as u64
     }
 }

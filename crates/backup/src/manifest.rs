@@ -47,6 +47,7 @@ pub struct Piece {
     pub size_bytes: u64,
     /// Which spine of which table it is of.
     pub spine: u64,
+    /// Only its updates in this range count.
     pub shard: HashRange,
     /// Those of its first and its last update.
     pub key_hashes: HashRange,
@@ -57,9 +58,18 @@ impl Object {
     pub fn of_chunks(snapshot: u64, chunks: &[Bytes]) -> Self {
         Self::new(&format!("{DATA}/{snapshot:016x}"), postcard::to_stdvec(chunks).expect("bytes can be encoded"))
     }
+
+    pub fn as_piece(&self, spine: u64, shard: HashRange, key_hashes: HashRange) -> Piece {
+        Piece { name: self.name.clone(), size_bytes: self.size_bytes(), spine, shard, key_hashes }
+    }
 }
 
 impl Piece {
+    /// What [`Object::of_chunks`] was given.
+    pub fn snapshot(&self) -> Option<u64> {
+        u64::from_str_radix(self.name.split(['/', '-']).nth(1)?, 16).ok()
+    }
+
     pub async fn chunks(&self, location: &Location) -> Result<Vec<Bytes>> {
         postcard::from_bytes(&location.get(&self.name).await?).with_context(|| format!("{} is no piece", self.name))
     }

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use backup::{Piece, Progress};
+use backup::{Location, Manifest, Piece, Progress};
 use exchange::{Address, Network};
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -35,6 +35,7 @@ pub struct Backup {
 impl Backup {
     pub async fn begin(node: &Node, request: backup::Request) -> Result<Self> {
         let core = &node.0.core;
+        let earlier = last_pieces(&request.address).await.unwrap_or_default();
         core.latest().await?;
         let (time, catalog) = core.patiently(next_checkpoint(&node.0.replication)).await?;
         // At once, since that time stays readable only for seconds.
@@ -43,9 +44,16 @@ impl Backup {
         core.patiently(core.until(|progress| progress.checkpoints.saved >= time)).await?;
 
         let topology = core.serving().await?.topology;
+        let mut overlapping = BTreeMap::<u64, Vec<Piece>>::new();
+        for piece in earlier.into_iter().filter(|piece| piece.key_hashes.width() > 0) {
+            for shard in topology.shards_in(piece.key_hashes).iter().filter(|shard| piece.shard.covers(shard.range)) {
+                overlapping.entry(shard.range.first).or_default().push(piece.clone());
+            }
+        }
         let mut owned = BTreeMap::<_, Vec<_>>::new();
         for shard in topology.shards.iter() {
-            owned.entry(shard.owner.node).or_default().push(shard.range);
+            let earlier = overlapping.remove(&shard.range.first).unwrap_or_default();
+            owned.entry(shard.owner.node).or_default().push((shard.range, earlier));
         }
         let tables = catalog.relations().filter(|relation| relation.is_table());
         let tables = BTreeSet::from_iter(tables.filter_map(|table| Some(table.layout.as_ref()?.arrangement)));
@@ -59,9 +67,9 @@ impl Backup {
 
     /// How far the owners have come, at least once a second, until they are done.
     pub async fn progress(&mut self) -> Result<Option<Progress>> {
-        let Some(Uploaded { progress, piece }) = self.uploads.try_next().await? else { return Ok(None) };
+        let Some(Uploaded { progress, pieces }) = self.uploads.try_next().await? else { return Ok(None) };
         self.progress += progress;
-        self.pieces.extend(piece);
+        self.pieces.extend(pieces);
         Ok(Some(self.progress))
     }
 
@@ -73,6 +81,12 @@ impl Backup {
         }
         Ok((self.pieces, self.producers.await.map_err(Error::internal)??))
     }
+}
+
+/// Those of the last backup at `address`, if it can be read. They only spare work.
+async fn last_pieces(address: &backup::Address) -> Option<Vec<Piece>> {
+    let location = Location::open(address).await.ok()??;
+    Some(Manifest::load(&location, None).await.ok()?.pieces)
 }
 
 /// Asks for checkpoints until one begins whose catalog is known: the same one was seen before and after its time.

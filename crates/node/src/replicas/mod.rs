@@ -15,10 +15,12 @@
 //! | `restore` | a new owner opens its own replica, without reading the snapshots |
 //! | `load` | one that has no snapshots to open reads the tables from whatever disks have them |
 //! | `back_up`, `upload` | a backup asks for a checkpoint, and each owner uploads the tables in its chains |
+//! | `difference` | of a chain that was rewritten since the last backup, only the net changes are uploaded |
 //! | `keeper` | runs the first two, and the scrub |
 
 mod back_up;
 mod checkpoint;
+mod difference;
 mod fill;
 mod keeper;
 mod load;

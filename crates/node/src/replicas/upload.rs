@@ -3,11 +3,12 @@
 //! It takes hold of all its chains at once, so later checkpoints and moves don't disturb it, and it holds no history in
 //! memory. A stream that ends without an error has listed every chunk of the tables in those shards.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use backup::{Location, Object, Piece, Progress};
+use bytes::Bytes;
 use dataflow::SpineId;
 use exchange::Streaming;
 use futures::stream::BoxStream;
@@ -18,6 +19,7 @@ use sql::{Error, Result, SqlState};
 use store::{Snapshot, SnapshotId, StoredChunk, VIEW_SPINE_BIT};
 use tokio::time::timeout;
 
+use super::difference::Difference;
 use super::supply::TIMEOUT;
 use super::{Replication, promote};
 use crate::core::blocking;
@@ -25,8 +27,8 @@ use crate::errors::unavailable;
 use crate::memory::Mark;
 
 pub(super) const UPLOAD: Streaming<Upload, Result<Uploaded>> = Streaming::new("node.upload");
-/// A piece ends with the chunk that takes it to this size. A change of it makes the next backup send everything.
-const PIECE_BYTES: u64 = 4 << 20;
+/// A piece ends with the chunk that takes it to this size.
+pub(super) const PIECE_BYTES: u64 = 4 << 20;
 const PIECES_AT_ONCE_A_WORKER: usize = 2;
 const KEEP_ALIVE: Duration = Duration::from_secs(1);
 const IO_ERROR: SqlState = SqlState::new(b"58030");
@@ -36,24 +38,38 @@ pub(super) struct Upload {
     pub request: backup::Request,
     pub checkpoint: Time,
     pub tables: BTreeSet<ArrangementId>,
-    pub shards: Vec<HashRange>,
+    /// Each with the last backup's pieces that overlap it.
+    pub shards: Vec<(HashRange, Vec<Piece>)>,
 }
 
 /// What has been done since the last item. The default only says that the owner is alive.
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Uploaded {
     pub progress: Progress,
-    pub piece: Option<Piece>,
+    pub pieces: Vec<Piece>,
 }
 
 /// A piece that is yet to be read.
-struct UnreadPiece {
-    snapshot: SnapshotId,
-    spine: u64,
-    shard: HashRange,
-    key_hashes: HashRange,
-    chunks: Vec<StoredChunk>,
-    size_bytes: u64,
+#[derive(Clone)]
+pub(super) struct UnreadPiece {
+    pub snapshot: SnapshotId,
+    pub spine: u64,
+    pub shard: HashRange,
+    pub key_hashes: HashRange,
+    pub size_bytes: u64,
+    chunks: Vec<Arc<StoredChunk>>,
+}
+
+impl UnreadPiece {
+    pub fn read(&self) -> Result<Vec<Bytes>> {
+        let read = |chunk: &Arc<StoredChunk>| {
+            chunk.read().ok_or_else(|| {
+                chunk.report_damage();
+                unavailable("a node has found damage on its disk")
+            })
+        };
+        self.chunks.iter().map(read).collect()
+    }
 }
 
 pub fn serve(core: &Arc<Replication>) {
@@ -72,18 +88,39 @@ fn upload(core: Arc<Replication>, upload: Upload) -> BoxStream<'static, Result<U
         let saved = core.until(|progress| progress.checkpoints.saved >= checkpoint);
         timeout(TIMEOUT, saved).await.map_err(|_| unavailable("a node has not heard of the backup's checkpoint"))?;
         promote(&core, checkpoint).await;
-        let mut pieces = Vec::new();
-        for shard in shards {
+        let mut spines = BTreeMap::<_, (Vec<UnreadPiece>, Vec<Piece>)>::new();
+        for (shard, earlier) in shards {
             for snapshot in chain_through(&core, shard, checkpoint, &tables)? {
-                pieces.extend(cut(&snapshot, shard, &tables));
+                for piece in cut(&snapshot, shard, &tables) {
+                    spines.entry((shard.first, piece.spine)).or_default().0.push(piece);
+                }
+            }
+            for piece in earlier {
+                spines.entry((shard.first, piece.spine)).and_modify(|(_, earlier)| earlier.push(piece));
             }
         }
-        let total_bytes = pieces.iter().map(|piece| piece.size_bytes).sum();
-        yield Uploaded { progress: Progress { total_bytes, ..Progress::default() }, piece: None };
+        let total_bytes = spines.values().flat_map(|(present, _)| present).map(|piece| piece.size_bytes).sum();
+        yield Uploaded { progress: Progress { total_bytes, ..Progress::default() }, pieces: Vec::new() };
 
         let location = Location::open(&address).await.map_err(|error| failed(&core, error))?;
         let unmarked = "is not marked for backups there. A folder must be shared by all nodes and the command's machine";
         let location = location.ok_or_else(|| failed(&core, format!("{address} {unmarked}")))?;
+        let plan = core.progress.borrow().catalog.plan();
+        let mut pieces = Vec::new();
+        let mut differences = Vec::new();
+        for ((_, spine), (present, earlier)) in spines {
+            match plan.saved_schema(SpineId(spine)) {
+                Some(schema) => differences.push(Difference { schema, present, earlier }),
+                None => pieces.extend(present),
+            }
+        }
+        let attempt = |difference| try_difference(core.clone(), location.clone(), difference, checkpoint);
+        for await outcome in stream::iter(differences).map(attempt).buffer_unordered(core.workers.count()) {
+            match outcome {
+                Ok(uploaded) => yield uploaded,
+                Err(present) => pieces.extend(present),
+            }
+        }
         let send = |piece| send(core.clone(), location.clone(), piece, verify);
         for await uploaded in stream::iter(pieces).map(send).buffer_unordered(PIECES_AT_ONCE_A_WORKER * core.workers.count()) {
             yield uploaded?;
@@ -129,7 +166,7 @@ fn cut(snapshot: &Snapshot, shard: HashRange, tables: &BTreeSet<ArrangementId>) 
             });
             piece.key_hashes.last = summary.key_hashes().last;
             piece.size_bytes += chunk.size_bytes();
-            piece.chunks.push(chunk);
+            piece.chunks.push(Arc::new(chunk));
             pieces.extend(open.take_if(|piece| piece.size_bytes >= PIECE_BYTES));
         }
         pieces.extend(open);
@@ -137,12 +174,33 @@ fn cut(snapshot: &Snapshot, shard: HashRange, tables: &BTreeSet<ArrangementId>) 
     pieces
 }
 
-async fn send(core: Arc<Replication>, location: Location, piece: UnreadPiece, verify: bool) -> Result<Uploaded> {
-    let UnreadPiece { snapshot, spine, shard, key_hashes, chunks, size_bytes } = piece;
+/// Gives the chain's pieces back if they are to be sent as they are.
+async fn try_difference(
+    core: Arc<Replication>,
+    location: Location,
+    difference: Difference,
+    checkpoint: Time,
+) -> Result<Uploaded, Vec<UnreadPiece>> {
+    if !difference.is_promising() {
+        return Err(difference.present);
+    }
+    difference.send(&core, &location, checkpoint).await.map_err(|error| {
+        tracing::debug!(error = format!("{error:#}"), "a table's shard is backed up whole");
+        difference.present
+    })
+}
+
+/// Before a piece of this size is read.
+pub(super) async fn wait_for_room(core: &Replication, size_bytes: u64) -> Result<()> {
     core.give_way_to_ticks().await;
-    core.memory.wait_for(2 * size_bytes as usize, Mark::Reads, "a backup").await?;
-    let object = blocking(move || read(snapshot, &chunks)).await?;
-    let piece = Piece { name: object.name().to_owned(), size_bytes: object.size_bytes(), spine, shard, key_hashes };
+    core.memory.wait_for(2 * size_bytes as usize, Mark::Reads, "a backup").await
+}
+
+async fn send(core: Arc<Replication>, location: Location, piece: UnreadPiece, verify: bool) -> Result<Uploaded> {
+    let UnreadPiece { snapshot, spine, shard, key_hashes, size_bytes, .. } = piece;
+    wait_for_room(&core, size_bytes).await?;
+    let object = blocking(move || piece.read().map(|chunks| Object::of_chunks(snapshot.0, &chunks))).await?;
+    let piece = object.as_piece(spine, shard, key_hashes);
     let mut progress = Progress::default();
     if location.has(&object, verify).await.map_err(|error| failed(&core, error))? {
         progress.found_bytes = size_bytes;
@@ -150,17 +208,7 @@ async fn send(core: Arc<Replication>, location: Location, piece: UnreadPiece, ve
         location.put(object).await.map_err(|error| failed(&core, error))?;
         progress.sent_bytes = size_bytes;
     }
-    Ok(Uploaded { progress, piece: Some(piece) })
-}
-
-fn read(snapshot: SnapshotId, chunks: &[StoredChunk]) -> Result<Object> {
-    let read = |chunk: &StoredChunk| {
-        chunk.read().ok_or_else(|| {
-            chunk.report_damage();
-            unavailable("a node has found damage on its disk")
-        })
-    };
-    Ok(Object::of_chunks(snapshot.0, &chunks.iter().map(read).collect::<Result<Vec<_>>>()?))
+    Ok(Uploaded { progress, pieces: vec![piece] })
 }
 
 fn failed(core: &Replication, why: impl std::fmt::Display) -> Error {

@@ -1,19 +1,18 @@
 //! Adds a backup's pieces up to the rows of its tables, each row once with its count.
 //!
-//! The same backup always gives the same batches, which is what lets a restore resume. Only the pieces that overlap at
-//! one key hash are in memory together, however large a shard is.
+//! The same backup always gives the same batches, which is what lets a restore resume.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use arrow::array::{ArrayRef, Int64Array, RecordBatch};
-use backup::{Location, Piece};
+use backup::{Location, Piece, Term};
 use dataflow::SpineId;
-use futures::{Stream, StreamExt};
+use futures::{FutureExt, Stream, StreamExt};
 use repr::{HashRange, Time};
 use tokio::runtime::Handle;
-use trace::{Batch, Read, Schema, Snapshot, Updates};
+use trace::{Batch, Read, Schema, Updates};
 
 use crate::files::dump::with_writable_counts;
 use crate::files::read::{Part, Parts};
@@ -123,31 +122,25 @@ fn joined(batches: &[RecordBatch]) -> Result<Vec<RecordBatch>> {
 }
 
 impl SpineShard {
-    /// Goes through the key hashes in stretches, each of which ends where a piece does.
     fn rows(self, location: Location) -> impl Stream<Item = Result<Updates>> {
-        let Self { schema, columns, range, mut pieces } = self;
-        let ends = BTreeSet::from_iter(pieces.iter().map(|piece| piece.key_hashes.last));
-        pieces.sort_by_key(|piece| std::cmp::Reverse(piece.key_hashes.first));
+        let Self { schema, columns, range, pieces } = self;
+        let term = |piece: Piece| {
+            let schema = schema.clone();
+            let location = location.clone();
+            let key_hashes = piece.key_hashes;
+            let load = async move { Ok(Batch::decode(&schema, piece.chunks(&location).await?)?) };
+            Term { key_hashes, load: load.boxed() }
+        };
+        let terms = pieces.into_iter().map(term).collect();
         async_stream::try_stream! {
-            let mut loaded = BTreeMap::<u64, Vec<Batch>>::new();
-            let mut start = 0;
-            for end in ends {
-                while let Some(piece) = pieces.pop_if(|piece| piece.key_hashes.first <= end) {
-                    let batch = Batch::decode(&schema, piece.chunks(&location).await?)?;
-                    loaded.entry(piece.key_hashes.last).or_default().push(batch);
-                }
-                if let Some(stretch) = HashRange::new(start, end).intersection(range) {
-                    let read = Read::contents(Time::MAX).within(stretch).project(columns.clone());
-                    let cursor = Snapshot::of(&schema, loaded.values().flatten().cloned()).read(read);
-                    for updates in cursor {
-                        let updates = updates?;
-                        if !updates.is_empty() {
-                            yield updates;
-                        }
+            for await stretch in backup::sum(schema, range, terms) {
+                let (stretch, updates) = stretch?;
+                for rows in updates.read(Read::contents(Time::MAX).within(stretch).project(columns.clone())) {
+                    let rows = rows?;
+                    if !rows.is_empty() {
+                        yield rows;
                     }
                 }
-                loaded.remove(&end);
-                start = end.saturating_add(1);
             }
         }
     }
