@@ -142,10 +142,11 @@ impl Fronts {
     fn sweep(&mut self, window: &mut SortBuffer) {
         let sweep = &mut self.sweeps[0];
         let began_inside_row = sweep.is_inside_row();
-        let taken = sweep.fill(&self.schema, &self.front.read(), window);
+        let is_first_window = self.swept.is_none();
+        let fill = if is_first_window { Sweep::fill_from_cache } else { Sweep::fill };
+        let taken = fill(sweep, &self.schema, &self.front.read(), window);
         self.skipped_updates += taken.saturating_sub(window.order.len());
         let ranked = RankedWindow::new(&self.schema, self.front, window);
-        let is_first_window = self.swept.is_none();
         let count = self.swept.get_or_insert_default();
         // A row that spans windows is not counted, which only makes the front longer.
         let has_whole_rows = !began_inside_row && !sweep.is_inside_row();

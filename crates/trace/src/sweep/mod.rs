@@ -87,8 +87,13 @@ impl Sweep {
 
     /// Moves the next updates to `window`, and consolidates them. Returns how many it took from the runs.
     pub fn fill(&mut self, schema: &Schema, read: &Read, window: &mut SortBuffer) -> usize {
-        window.reset(schema);
         self.read_ahead();
+        self.fill_from_cache(schema, read, window)
+    }
+
+    /// The same, for a window that may be the last. Cold chunks come through the cache, and none is read ahead.
+    pub fn fill_from_cache(&mut self, schema: &Schema, read: &Read, window: &mut SortBuffer) -> usize {
+        window.reset(schema);
         let taken = match self.history.take().map_or_else(|| self.plan_window(schema), Next::History) {
             Next::Rows(counts) => {
                 self.runs.iter().for_each(|run| run.chunks()[0].loaded().prefetch(run.rows_of(0).start));

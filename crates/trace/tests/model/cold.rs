@@ -125,3 +125,28 @@ fn a_damaged_chunk_is_reported_and_gives_no_answer() {
         assert!(disk.faults.was_reported.load(Relaxed));
     }
 }
+
+#[test]
+fn the_front_of_a_large_key_reads_a_few_chunks_and_none_the_second_time() {
+    let schema =
+        Schema::new(Vec::new(), vec![Column::new(arrow::datatypes::DataType::Int64, false)]).unwrap().ordered(&[]);
+    for ranks in [1, 1000] {
+        let mut spine = Spine::new(&schema);
+        for run in 0..4 {
+            let values: ArrayRef = Arc::new(Int64Array::from_iter_values((0..500_000).map(|row| 4 * row + run)));
+            spine.push(Batch::sort(&schema, &[Updates::new(vec![values], Time(1), vec![1; 500_000])]).unwrap());
+        }
+        let disk = Disk::new(64 << 20, true);
+        disk.take_all(&mut spine);
+        let front =
+            Front { ranking: Ranking::RowNumber, ranks, floor: Time(1), through: Time(1), skips_unchanged: false };
+        let read = || {
+            let rows: usize = spine.snapshot().fronts(&[], 1, front).unwrap().map(|rows| rows.unwrap().len()).sum();
+            assert_eq!(rows as u64, ranks);
+            disk.cache.stats().read_bytes
+        };
+        let first_bytes = read();
+        assert!(first_bytes < spine.stats().stored_bytes as u64 / 20);
+        assert_eq!(read(), first_bytes);
+    }
+}

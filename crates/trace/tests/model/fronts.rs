@@ -1,5 +1,6 @@
 //! Ordered schemas against Arrow's row format, and their fronts against ranking whole keys at every time.
 
+use crate::cold::Disk;
 use crate::reference::*;
 use arrow::array::*;
 use arrow::compute::{SortOptions, take};
@@ -40,6 +41,15 @@ fn keys_of(schema: &Schema, items: impl Iterator<Item = Result<Updates>>) -> Key
     let mut keys = Keys::new();
     items.for_each(|updates| gather(schema, &updates.unwrap(), &mut keys));
     keys
+}
+
+fn snapshot_of(schema: &Schema, batches: impl Iterator<Item = Batch>, is_cold: bool) -> Snapshot {
+    let mut spine = Spine::new(schema);
+    batches.for_each(|batch| spine.push(batch));
+    if is_cold {
+        Disk::new(64 << 20, true).take_all(&mut spine);
+    }
+    spine.snapshot()
 }
 
 /// Leaves out the one random number that no decimal can be, and that is not in order.
@@ -115,7 +125,7 @@ fn check_fronts(snapshot: &Snapshot, asked: &Updates, rng: &mut StdRng) -> usize
 #[test]
 fn values_of_every_type_are_in_order_and_a_front_has_all_the_rows_of_its_ranks() {
     let mut left_out = 0;
-    for seed in 0..100 {
+    for seed in 0..100_u64 {
         let mut source = Source::new(seed);
         let mut order = Vec::new();
         for column in (0..source.schema.value().len()).rev() {
@@ -126,7 +136,7 @@ fn values_of_every_type_are_in_order_and_a_front_has_all_the_rows_of_its_ranks()
         let sizes = [(12_000, 0, 0), (3000, 0, 1), (300, 1, 2), (500, 3, 3), (20, 4, 5)];
         let parts = sizes.map(|(len, first, last)| with_possible_decimals(source.updates(len, first, last)));
         let batches = parts.iter().map(|part| Batch::sort(&schema, std::slice::from_ref(part)).unwrap());
-        let snapshot = Snapshot::of(&schema, batches);
+        let snapshot = snapshot_of(&schema, batches, seed.is_multiple_of(2));
         let mut map = Map::new();
         add(&mut map, parts.iter().flat_map(|part| list(&schema, part)));
         assert!(observed(&schema, snapshot.read(Read::all())) == map, "seed {seed}");
@@ -145,7 +155,7 @@ fn keys_whose_hashes_collide_have_fronts_of_their_own() {
     let number = Column::new(DataType::UInt64, false);
     let order = [ColumnOrder { column: 0, descending: true, nulls_first: false }];
     let schema = Schema::new(vec![number.clone(); 2], vec![number]).unwrap().ordered(&order);
-    for seed in 0..40 {
+    for seed in 0..40_u64 {
         let mut rng = StdRng::seed_from_u64(seed);
         let parts = [([60, 900, 20_000][seed as usize % 3], 0), (200, 1), (3, 3)].map(|(len, time)| {
             let first = UInt64Array::from_iter_values((0..len).map(|_| rng.random_range(0..3)));
@@ -155,7 +165,7 @@ fn keys_whose_hashes_collide_have_fronts_of_their_own() {
             Updates::new(vec![Arc::new(first), Arc::new(second), Arc::new(value)], Time(time), vec![1; len])
         });
         let batches = parts.iter().map(|part| Batch::sort(&schema, std::slice::from_ref(part)).unwrap());
-        let snapshot = Snapshot::of(&schema, batches);
+        let snapshot = snapshot_of(&schema, batches, seed.is_multiple_of(2));
         parts[1..].iter().for_each(|asked| _ = check_fronts(&snapshot, asked, &mut rng));
     }
 }
