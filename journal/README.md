@@ -38,6 +38,7 @@ wrong. An entry describes the commit that it names, and is not kept up to date.
 
 - [030](030-who-gives-a-query-its-meaning.md) Who gives a query its meaning?
 - [031](031-how-does-a-maximum-stay-cheap.md) How does a maximum stay cheap?
+- [410](410-how-does-a-top-read-only-its-first-rows.md) How does a top read only its first rows?
 - [032](032-in-what-order-are-tables-joined.md) In what order are tables joined?
 - [033](033-must-an-inequality-meet-every-row.md) Must an inequality meet every row?
 - [034](034-how-does-a-view-follow-the-clock.md) How does a view follow the clock?
