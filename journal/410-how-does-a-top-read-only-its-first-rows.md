@@ -4,7 +4,7 @@
 
 A key's values were in the order of their hashes, so `min`, `max` and top-k read a changed key whole. Three levels of buckets
 ([031](031-how-does-a-maximum-stay-cheap.md)) bounded that, at two prices. Small groups were stored and reduced three times over. And
-with a limit of 100, nearly every row of a table of ten million won its first bucket, so each change read 25,600 rows at the second level.
+with a limit of 100, two rows in three of a table of ten million won their first bucket, so most changes read 25,600 rows at the second level.
 
 ## The options
 
