@@ -82,6 +82,12 @@ impl Usage {
         bytes.saturating_add(self.reserve_bytes() / 2 * 3) <= self.spare_bytes()
     }
 
+    /// Whether `bytes` more of scratch files would leave three quarters of the reserve. Inserts stop before that, so a
+    /// full disk does not lead to full memory, and a takeover has room. New copies may go further.
+    pub fn fits_scratch(&self, bytes: u64) -> bool {
+        bytes.saturating_add(self.reserve_bytes() / 4 * 3) <= self.spare_bytes()
+    }
+
     /// Whether `bytes` more of a new copy would leave half the reserve, so that deletes can still make room for the rest.
     /// Small bases always fit: the log of a new copy goes only once it has one.
     pub fn fits_new_copy(&self, bytes: u64, is_base: bool) -> bool {
@@ -154,6 +160,19 @@ mod tests {
         let usage = Usage { log_bytes: 1 << 20, capacity_bytes: 1 << 40, ..Usage::default() };
         assert!(usage.reserve_for_snapshots_bytes() < 5 << 20);
         assert_eq!(Usage { snapshot_bytes: 800 << 20, ..usage }.reserve_for_snapshots_bytes(), 64 << 20);
+    }
+
+    #[test]
+    fn a_filling_disk_stops_inserts_and_then_scratch_files_and_then_new_copies() {
+        let fits = |free_mib: u64| {
+            let usage = Usage { free_bytes: free_mib << 20, capacity_bytes: 1 << 40, ..Usage::default() };
+            [
+                usage.spare_bytes() > usage.reserve_bytes(),
+                usage.fits_scratch(8 << 20),
+                usage.fits_new_copy(8 << 20, false),
+            ]
+        };
+        assert_eq!([257, 256, 199, 135].map(fits), [[true; 3], [false, true, true], [false, false, true], [false; 3]]);
     }
 
     /// At each second, with so many MiB free and in the log: the MiB in the ballast, and those that it leaves to deletes.

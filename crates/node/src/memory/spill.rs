@@ -114,7 +114,7 @@ impl Spill {
 
     fn write(self: &Arc<Self>, chunks: &[Bytes]) -> anyhow::Result<Vec<Box<dyn ChunkSource>>> {
         let bytes = chunks.iter().map(|chunk| chunk.len() as u64).sum();
-        ensure!(self.store.usage()?.fits_views(bytes), "the disk is nearly full");
+        ensure!(self.store.usage()?.fits_scratch(bytes), "the disk is nearly full");
         let source = |chunk| Box::new(Spilled { chunk, spill: self.clone() }) as Box<dyn ChunkSource>;
         Ok(self.scratch.write(chunks)?.into_iter().map(source).collect())
     }
