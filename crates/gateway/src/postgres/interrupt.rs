@@ -152,8 +152,7 @@ impl Interrupt {
     }
 
     /// The same for work that seldom has to wait, and so seldom needs a timer.
-    pub async fn watch_if_slow<T>(&mut self, work: impl Future<Output = T>) -> Result<T> {
-        let mut work = std::pin::pin!(work);
+    pub async fn watch_if_slow<T>(&mut self, mut work: impl Future<Output = T> + Unpin) -> Result<T> {
         match futures::future::poll_immediate(&mut work).await {
             Some(outcome) => Ok(outcome),
             None => self.watch(async { Ok(work.await) }).await,

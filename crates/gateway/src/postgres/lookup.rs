@@ -5,6 +5,8 @@
 mod recent;
 mod template;
 
+use std::pin::pin;
+
 use datafusion::common::ScalarValue;
 use session::introspection::{self, Subject};
 use sql::{Query, Result, Statement};
@@ -30,7 +32,7 @@ impl Connection {
             return Ok(None);
         }
         let node = &self.frontend.node;
-        let answer = async {
+        let answer = pin!(async {
             let point = node.read_point().await?;
             let plan = parsed.plan(&self.session, &point.catalog, subject).ok()?;
             self.frontend.access.require(&self.caller, plan.need()).ok()?;
@@ -38,7 +40,7 @@ impl Connection {
             let answer = node.look_up(&point, &lookup).await?;
             self.transaction.note_lookup(point.time);
             Some(answer)
-        };
+        });
         let answer = self.interrupt.watch_if_slow(answer).await?;
         answer.map(|answer| Rows::whole(&answer, self.session.zone())).transpose()
     }

@@ -115,12 +115,15 @@ impl Lookups {
 impl Serving {
     /// A time that includes everything that any node had confirmed or shown before the call.
     pub async fn read_point(&self) -> Option<ReadPoint> {
-        if *self.core.drained.borrow() || !self.core.progress.borrow().ticking {
+        if *self.core.drained.borrow() {
             return None;
         }
         let at_once = self.core.control.read_time_at_once();
         if let Some(point) = at_once.and_then(|time| ReadPoint::reaching(time, &self.core.progress.borrow())) {
             return Some(point);
+        }
+        if !self.core.progress.borrow().ticking {
+            return None;
         }
         let _wait = Wait::begin();
         let core = self.core.clone();

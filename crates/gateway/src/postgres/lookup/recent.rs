@@ -4,6 +4,7 @@
 //! path. If that gives up, the query is parsed as it was written, so all errors are about the client's own text.
 
 use std::collections::HashMap;
+use std::pin::pin;
 use std::sync::{Arc, Weak};
 
 use sql::{Catalog, Result, Statement};
@@ -72,7 +73,7 @@ impl Connection {
         let known = self.recent_lookups.described.get(signature).filter(|_| self.transaction.may_look_up());
         let Some((parsed, catalog)) = known.cloned() else { return Ok(None) };
         self.begin_statement(false)?;
-        let point = self.interrupt.watch_if_slow(self.frontend.node.read_point()).await?;
+        let point = self.interrupt.watch_if_slow(pin!(self.frontend.node.read_point())).await?;
         Ok(point.is_some_and(|point| catalog.as_ptr() == Arc::as_ptr(&point.catalog)).then_some(parsed))
     }
 

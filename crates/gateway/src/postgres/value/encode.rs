@@ -46,22 +46,25 @@ impl Column {
         let postgres = postgres_type(data_type);
         let exact = CastOptions { safe: false, ..CastOptions::default() };
         let sent = sql_type(&postgres).unwrap_or(SqlType::Text);
-        let twin = || cast_with_options(array, &sent.arrow(), &exact);
+        let twin = || match sent.arrow() {
+            same if same == *array.data_type() => Ok(array.clone()),
+            other => cast_with_options(array, &other, &exact),
+        };
         let values = match sent {
             SqlType::Boolean => Values::Bool(downcast_array(&twin()?)),
-            SqlType::Int16 => Values::Int2(downcast_array(&twin()?)),
-            SqlType::Int32 => Values::Int4(downcast_array(&twin()?)),
-            SqlType::Int64 => Values::Int8(downcast_array(&twin()?)),
-            SqlType::Float32 => Values::Float4(downcast_array(&twin()?)),
-            SqlType::Float64 => Values::Float8(downcast_array(&twin()?)),
+            SqlType::Int16 => Values::Int2(twin()?.as_primitive().clone()),
+            SqlType::Int32 => Values::Int4(twin()?.as_primitive().clone()),
+            SqlType::Int64 => Values::Int8(twin()?.as_primitive().clone()),
+            SqlType::Float32 => Values::Float4(twin()?.as_primitive().clone()),
+            SqlType::Float64 => Values::Float8(twin()?.as_primitive().clone()),
             SqlType::Decimal(..) | SqlType::WideDecimal(..) | SqlType::Numeric => Values::Numeric(as_text(array)?),
             SqlType::Bytea => Values::Bytea(downcast_array(&twin()?)),
             SqlType::Uuid => Values::Uuid(downcast_array(&twin()?)),
-            SqlType::Date => Values::Date(downcast_array(&twin()?)),
-            SqlType::Time => Values::Time(downcast_array(&twin()?)),
-            SqlType::Timestamp(TimeZone::Without) => Values::Timestamp(downcast_array(&twin()?)),
-            SqlType::Timestamp(TimeZone::With) => Values::Instant(downcast_array(&twin()?), zone.clone()),
-            SqlType::Interval => Values::Interval(downcast_array(&twin()?)),
+            SqlType::Date => Values::Date(twin()?.as_primitive().clone()),
+            SqlType::Time => Values::Time(twin()?.as_primitive().clone()),
+            SqlType::Timestamp(TimeZone::Without) => Values::Timestamp(twin()?.as_primitive().clone()),
+            SqlType::Timestamp(TimeZone::With) => Values::Instant(twin()?.as_primitive().clone(), zone.clone()),
+            SqlType::Interval => Values::Interval(twin()?.as_primitive().clone()),
             SqlType::Unknown | SqlType::Text | SqlType::Varchar | SqlType::Char | SqlType::Foreign(_) => {
                 Values::Text(as_text(array)?)
             }

@@ -134,13 +134,15 @@ impl Serving {
         if cached.is_any_hot(&key_hashes, source.time) {
             return None;
         }
-        let steps = cached.reader.probe(&keys, count, Read::contents(source.time).project(columns)).ok()?;
-        if cached.reader.is_resident_at(&key_hashes) {
-            return few_rows(steps);
+        let is_resident = cached.reader.is_resident_at(&key_hashes);
+        let read = Read::contents(source.time).project(columns);
+        let find = move || few_rows(&mut cached.reader.probe(&keys, count, read).ok()?);
+        if is_resident {
+            return find();
         }
         let _wait = Wait::begin();
         let _turn = timeout(MAX_WAIT, self.scanning.acquire()).await.ok()?;
-        timeout(MAX_WAIT, read_chunks(|| Ok(few_rows(steps)))).await.ok()?.ok()?
+        timeout(MAX_WAIT, Box::pin(read_chunks(|| Ok(find())))).await.ok()?.ok()?
     }
 
     async fn ask_worker(self: &Arc<Self>, source: Source) -> Option<Arc<Cached>> {
@@ -176,7 +178,7 @@ impl Serving {
 }
 
 /// All that a probe finds, unless that is more than a lookup may have.
-fn few_rows(mut steps: impl Iterator<Item = trace::Result<Updates>>) -> Option<Vec<Updates>> {
+fn few_rows(steps: &mut impl Iterator<Item = trace::Result<Updates>>) -> Option<Vec<Updates>> {
     let mut found = Vec::new();
     let mut rows = 0;
     for _ in 0..=MAX_STEPS {
