@@ -3,6 +3,7 @@
 //! A value is held as the text that PostgreSQL prints for it, so `1.0` and `1.00` are two values that are equal. Sums,
 //! differences, products and remainders are exact. Whatever rounds does so half away from zero.
 
+mod integer;
 mod sort_key;
 mod sum;
 
@@ -11,6 +12,7 @@ use std::fmt;
 
 use num_bigint::{BigInt, Sign};
 
+use integer::Integer;
 pub use sum::NumericSum;
 
 use crate::{Error, Result, SqlState};
@@ -18,7 +20,7 @@ use crate::{Error, Result, SqlState};
 /// `units` times ten to the power of minus `scale`.
 #[derive(Clone, Debug, Default)]
 pub struct Numeric {
-    pub units: BigInt,
+    units: Integer,
     pub scale: u32,
 }
 
@@ -37,12 +39,44 @@ impl Numeric {
     /// A result that can't be exact gets about this many significant digits, or more.
     pub const MIN_SIGNIFICANT_DIGITS: i32 = 16;
 
-    pub fn whole(units: impl Into<BigInt>) -> Self {
-        Self { units: units.into(), scale: 0 }
+    pub fn new(units: BigInt, scale: u32) -> Self {
+        Self { units: units.into(), scale }
+    }
+
+    pub fn small(units: i128, scale: u32) -> Self {
+        Self { units: Integer::Small(units), scale }
+    }
+
+    pub fn units(&self) -> BigInt {
+        self.units.to_big().into_owned()
     }
 
     /// Reads digits with an optional sign, point and exponent. `None` if `text` is no number.
+    #[inline]
     pub fn parse(text: &str) -> Option<Result<Self>> {
+        Self::parse_plain(text.as_bytes()).map(Ok).or_else(|| Self::parse_any(text))
+    }
+
+    /// Reads what a value of up to 38 digits is held as, in one pass.
+    #[inline]
+    fn parse_plain(text: &[u8]) -> Option<Self> {
+        let unsigned = text.strip_prefix(b"-").unwrap_or(text);
+        if unsigned.len() > i128::MAX.ilog10() as usize || !unsigned.first()?.is_ascii_digit() {
+            return None;
+        }
+        let mut units = 0;
+        let mut scale = None;
+        for (index, &byte) in unsigned.iter().enumerate() {
+            match byte {
+                b'0'..=b'9' => units = units * 10 + i128::from(byte - b'0'),
+                b'.' if scale.is_none() => scale = Some(unsigned.len() - index - 1),
+                _ => return None,
+            }
+        }
+        Some(Self::small(if unsigned.len() < text.len() { -units } else { units }, scale.unwrap_or(0) as u32))
+    }
+
+    fn parse_any(text: &str) -> Option<Result<Self>> {
         let (mantissa, exponent) = text.split_once(['e', 'E']).unwrap_or((text, "0"));
         let unsigned = mantissa.strip_prefix(['+', '-']).unwrap_or(mantissa);
         let (whole, fraction) = unsigned.split_once('.').unwrap_or((unsigned, ""));
@@ -56,20 +90,20 @@ impl Numeric {
         let max = i64::from(Self::MAX_DIGITS);
         let kept_scale = scale.clamp(0, max) as u32;
         if count == 0 {
-            return Some(Ok(Self { units: BigInt::ZERO, scale: kept_scale }));
+            return Some(Ok(Self::small(0, kept_scale)));
         }
         let dropped = (scale - max).max(0);
         if count - scale > max || written.rev().take(dropped as usize).any(|digit| digit != b'0') {
             return Some(Err(Self::overflow()));
         }
-        let mut units = from_digits(digits, (count - dropped) as usize)?;
-        if scale < 0 {
-            units *= Self::power_of_ten(scale.unsigned_abs() as u32);
-        }
-        Some(Ok(Self { units: if mantissa.starts_with('-') { -units } else { units }, scale: kept_scale }))
+        let kept = digits.take((count - dropped) as usize).map(|digit| digit - b'0');
+        let zeros = std::iter::repeat_n(0, scale.min(0).unsigned_abs() as usize);
+        let sign = if mantissa.starts_with('-') { Sign::Minus } else { Sign::Plus };
+        Some(Ok(Self::new(BigInt::from_radix_be(sign, &Vec::from_iter(kept.chain(zeros)), 10)?, kept_scale)))
     }
 
     /// Reads a value of a column. What stands in for one that nobody will see, such as an empty text, is zero.
+    #[inline]
     pub fn stored(text: &str) -> Self {
         Self::parse(text).and_then(Result::ok).unwrap_or_default()
     }
@@ -92,7 +126,7 @@ impl Numeric {
     }
 
     pub fn power_of_ten(exponent: u32) -> BigInt {
-        10_u128.checked_pow(exponent).map_or_else(|| BigInt::from(10).pow(exponent), BigInt::from)
+        Integer::power_of_ten(exponent).to_big().into_owned()
     }
 
     pub fn is_zero(&self) -> bool {
@@ -105,12 +139,7 @@ impl Numeric {
 
     /// The power of ten of its first digit that is not zero, or 0 if it has none.
     pub fn exponent(&self) -> i32 {
-        let of_units = match u128::try_from(self.units.magnitude()) {
-            Ok(0) => return 0,
-            Ok(small) => small.ilog10() as i32,
-            Err(_) => self.units.magnitude().to_string().len() as i32 - 1,
-        };
-        of_units - self.scale as i32
+        self.units.exponent().map_or(0, |of_units| of_units as i32 - self.scale as i32)
     }
 
     /// The same in powers of 10,000. PostgreSQL counts in those when it chooses the scale of a result.
@@ -123,34 +152,37 @@ impl Numeric {
     }
 
     pub fn plus(&self, other: &Self) -> Self {
-        self.aligned(other, |left, right| left + right)
+        self.aligned(other, Integer::plus)
     }
 
     pub fn minus(&self, other: &Self) -> Self {
-        self.aligned(other, |left, right| left - right)
+        self.aligned(other, Integer::minus)
     }
 
     pub fn times(&self, other: &Self) -> Self {
-        Self { units: &self.units * &other.units, scale: self.scale + other.scale }
+        Self { units: self.units.times(&other.units), scale: self.scale + other.scale }
     }
 
     /// It has the sign of this number.
     pub fn remainder(&self, divisor: &Self) -> Result<Self> {
         divisor.require_not_zero()?;
-        Ok(self.aligned(divisor, |left, right| left % right))
+        Ok(self.aligned(divisor, |left, right| left.over(right).1))
     }
 
     /// The quotient, with as many places as PostgreSQL gives it.
     pub fn over(&self, divisor: &Self) -> Result<Self> {
-        let first_group = |number: &Self| number.units_at(-4 * number.weight(), Rounding::TowardsZero).into_parts().1;
-        let weight = self.weight() - divisor.weight() - i32::from(first_group(self) <= first_group(divisor));
+        let first_group = |number: &Self| number.units_at(-4 * number.weight(), Rounding::TowardsZero);
+        let weight =
+            self.weight() - divisor.weight() - i32::from(first_group(divisor).is_as_large_as(&first_group(self)));
         self.over_at(divisor, Self::scale_for(4 * weight, [self, divisor]), Rounding::Nearest)
     }
 
     pub fn over_at(&self, divisor: &Self, scale: u32, rounding: Rounding) -> Result<Self> {
         divisor.require_not_zero()?;
-        let dividend = &self.units * Self::power_of_ten(scale + divisor.scale);
-        Ok(Self { units: quotient(&dividend, &(&divisor.units * Self::power_of_ten(self.scale)), rounding), scale })
+        let places = self.scale.max(scale + divisor.scale);
+        let dividend = self.units_at(places as i32, rounding);
+        let divisor = divisor.units_at((places - scale) as i32, rounding);
+        Ok(Self { units: quotient(&dividend, &divisor, rounding), scale })
     }
 
     /// The scale of an inexact result of about ten to the `exponent`. It is no less than that of any of `operands`.
@@ -164,32 +196,32 @@ impl Numeric {
         let units = self.units_at(places, rounding);
         match u32::try_from(places) {
             Ok(scale) => Self { units, scale },
-            Err(_) => Self::whole(units * Self::power_of_ten(places.unsigned_abs())),
+            Err(_) => Self { units: units.times(&Integer::power_of_ten(places.unsigned_abs())), scale: 0 },
         }
     }
 
     /// The equal value with the least scale.
-    pub fn trimmed(mut self) -> Self {
-        while self.scale > 0 && (&self.units % 10_u32).sign() == Sign::NoSign {
-            self.units /= 10_u32;
-            self.scale -= 1;
+    pub fn trimmed(&self) -> Self {
+        if self.is_zero() {
+            return Self::default();
         }
-        self
+        let last_zeros = self.units.with_digits(|digits| digits.len() - digits.trim_end_matches('0').len());
+        self.rounded(self.scale.saturating_sub(last_zeros as u32) as i32, Rounding::TowardsZero)
     }
 
-    fn units_at(&self, places: i32, rounding: Rounding) -> BigInt {
-        let power = || Self::power_of_ten(places.abs_diff(self.scale as i32));
+    fn units_at(&self, places: i32, rounding: Rounding) -> Integer {
+        let power = || Integer::power_of_ten(places.abs_diff(self.scale as i32));
         match places.cmp(&(self.scale as i32)) {
             Ordering::Equal => self.units.clone(),
-            Ordering::Greater => &self.units * power(),
+            Ordering::Greater => self.units.times(&power()),
             Ordering::Less => quotient(&self.units, &power(), rounding),
         }
     }
 
-    fn aligned(&self, other: &Self, operation: impl Fn(BigInt, BigInt) -> BigInt) -> Self {
+    fn aligned(&self, other: &Self, operation: impl Fn(&Integer, &Integer) -> Integer) -> Self {
         let scale = self.scale.max(other.scale);
         let units = |number: &Self| number.units_at(scale as i32, Rounding::Nearest);
-        Self { units: operation(units(self), units(other)), scale }
+        Self { units: operation(&units(self), &units(other)), scale }
     }
 
     fn require_not_zero(&self) -> Result<()> {
@@ -197,44 +229,33 @@ impl Numeric {
     }
 }
 
-/// The number that the first `count` of these ASCII digits spell.
-fn from_digits(digits: impl Iterator<Item = u8>, count: usize) -> Option<BigInt> {
-    let values = digits.take(count).map(|digit| digit - b'0');
-    if count <= u128::MAX.ilog10() as usize {
-        return Some(values.fold(0, |number, digit| number * 10 + u128::from(digit)).into());
-    }
-    BigInt::from_radix_be(Sign::Plus, &Vec::from_iter(values), 10)
-}
-
-fn quotient(dividend: &BigInt, divisor: &BigInt, rounding: Rounding) -> BigInt {
-    let truncated = dividend / divisor;
-    let remainder = dividend - &truncated * divisor;
+fn quotient(dividend: &Integer, divisor: &Integer, rounding: Rounding) -> Integer {
+    let (truncated, remainder) = dividend.over(divisor);
     let dropped = remainder.sign() * divisor.sign();
     let goes_on = match rounding {
-        Rounding::Nearest => remainder.magnitude() * 2_u32 >= *divisor.magnitude(),
+        Rounding::Nearest => remainder.plus(&remainder).is_as_large_as(divisor),
         Rounding::TowardsZero => false,
         Rounding::Down => dropped == Sign::Minus,
         Rounding::Up => dropped == Sign::Plus,
     };
     match dropped {
-        Sign::Plus if goes_on => truncated + 1,
-        Sign::Minus if goes_on => truncated - 1,
+        Sign::Plus if goes_on => truncated.plus(&Integer::Small(1)),
+        Sign::Minus if goes_on => truncated.minus(&Integer::Small(1)),
         _ => truncated,
     }
 }
 
 impl fmt::Display for Numeric {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if self.is_negative() {
+            f.write_str("-")?;
+        }
         let scale = self.scale as usize;
-        let width = scale + 1;
-        let digits = match u64::try_from(self.units.magnitude()) {
-            Ok(small) => format!("{small:0width$}"),
-            Err(_) => format!("{:0width$}", self.units.magnitude()),
-        };
-        let (whole, fraction) = digits.split_at(digits.len() - scale);
-        let sign = if self.is_negative() { "-" } else { "" };
-        let point = if scale > 0 { "." } else { "" };
-        [sign, whole, point, fraction].into_iter().try_for_each(|part| f.write_str(part))
+        self.units.with_digits(|digits| match digits.split_at(digits.len().saturating_sub(scale)) {
+            (whole, "") => f.write_str(whole),
+            ("", fraction) => write!(f, "0.{fraction:0>scale$}"),
+            (whole, fraction) => [whole, ".", fraction].into_iter().try_for_each(|part| f.write_str(part)),
+        })
     }
 }
 

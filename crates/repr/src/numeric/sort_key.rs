@@ -39,14 +39,14 @@ impl Numeric {
     /// The value that has this key and this scale, if there is one.
     pub fn from_sort_key(key: &[u8], scale: u32) -> Option<Self> {
         let &[sign, high, low, ref pairs @ .., _] = key else {
-            return (key == [ZERO]).then_some(Self { units: BigInt::ZERO, scale });
+            return (key == [ZERO]).then_some(Self::small(0, scale));
         };
         let mask = if sign == NEGATIVE { u8::MAX } else { 0 };
         let exponent = i32::from(u16::from_be_bytes([high ^ mask, low ^ mask])) - EXPONENT_BIAS;
         let pairs = Vec::from_iter(pairs.iter().map(|pair| (pair ^ mask).wrapping_sub(1)));
         let digits = BigInt::from_radix_be(if sign == NEGATIVE { Sign::Minus } else { Sign::Plus }, &pairs, 100)?;
         let shift = scale as i32 + exponent + 1 - 2 * pairs.len() as i32;
-        Some(Self { units: Self::whole(digits).units_at(shift, super::Rounding::TowardsZero), scale })
+        Some(Self { units: Self::new(digits, 0).units_at(shift, super::Rounding::TowardsZero), scale })
     }
 }
 

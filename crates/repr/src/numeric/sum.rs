@@ -6,7 +6,7 @@
 use num_bigint::BigInt;
 use serde::{Deserialize, Serialize};
 
-use super::Numeric;
+use super::{Integer, Numeric};
 
 /// Equal sums are serialised alike, in whatever order their terms came and went.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -36,12 +36,12 @@ impl NumericSum {
 
     fn add_part(&mut self, terms: i128, sum: &Numeric, times: i64) {
         let index = self.parts.binary_search_by_key(&sum.scale, |part| part.sum.scale).unwrap_or_else(|index| {
-            self.parts.insert(index, Part { terms: 0, sum: Numeric { units: BigInt::ZERO, scale: sum.scale } });
+            self.parts.insert(index, Part { terms: 0, sum: Numeric::small(0, sum.scale) });
             index
         });
         let part = &mut self.parts[index];
         part.terms = part.terms.wrapping_add(terms.wrapping_mul(times.into()));
-        part.sum.units += &sum.units * times;
+        part.sum.units = part.sum.units.plus(&sum.units.times(&Integer::Small(times.into())));
         if part.terms == 0 && part.sum.is_zero() {
             self.parts.remove(index);
         }
@@ -59,7 +59,10 @@ impl NumericSum {
 
 impl From<NumericSum> for Serialised {
     fn from(sum: NumericSum) -> Self {
-        sum.parts.iter().map(|part| (part.sum.scale as u16, part.terms, part.sum.units.to_signed_bytes_le())).collect()
+        sum.parts
+            .iter()
+            .map(|part| (part.sum.scale as u16, part.terms, part.sum.units().to_signed_bytes_le()))
+            .collect()
     }
 }
 
@@ -67,7 +70,7 @@ impl From<Serialised> for NumericSum {
     fn from(parts: Serialised) -> Self {
         let mut sum = Self::default();
         for (scale, terms, units) in parts {
-            sum.add_part(terms, &Numeric { units: BigInt::from_signed_bytes_le(&units), scale: scale.into() }, 1);
+            sum.add_part(terms, &Numeric::new(BigInt::from_signed_bytes_le(&units), scale.into()), 1);
         }
         sum
     }

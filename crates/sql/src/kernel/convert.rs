@@ -13,7 +13,7 @@ use arrow::datatypes::{
     IntervalMonthDayNanoType, Time64MicrosecondType, TimestampMicrosecondType,
 };
 use arrow::util::display::FormatOptions;
-use repr::SqlType;
+use repr::{Numeric, SqlType};
 
 use super::decimal::Decimal;
 use super::{MICROS_PER_DAY, infinite, numeric, one_nan_and_zero, out_of_range, text};
@@ -59,6 +59,13 @@ pub fn convert(array: &ArrayRef, to: &SqlType) -> Result<ArrayRef> {
             let floats = floats.as_primitive::<Float64Type>();
             numeric::each_row(std::slice::from_ref(array), |row| numeric::from_float(floats.value(row), digits))
         }
+        (&Narrow(_, scale @ 0..), SqlType::Numeric) => {
+            let units = array.as_primitive::<Decimal128Type>();
+            numeric::each_row(std::slice::from_ref(array), |row| {
+                Ok(Numeric::small(units.value(row), scale.unsigned_abs().into()))
+            })
+        }
+        (_, SqlType::Numeric) if from.is_integer() => text::print(array),
         (_, SqlType::Numeric) => convert(&text::print(array)?, to),
         (Float32, Narrow(..)) => convert(&convert(array, &SqlType::Numeric)?, to),
         (Float32, _) if to.is_integer() => convert(&convert(array, &Float64)?, to),

@@ -84,7 +84,7 @@ fn variance(count: &Numeric, sum: &Numeric, squares: &Numeric, sample: bool) -> 
     if spread.is_zero() || spread.is_negative() {
         return Ok(Numeric::default());
     }
-    spread.over(&count.times(&count.minus(&Numeric::whole(u8::from(sample)))))
+    spread.over(&count.times(&count.minus(&Numeric::small(sample.into(), 0))))
 }
 
 pub(super) fn parse(text: &str) -> Result<Numeric> {
@@ -96,7 +96,7 @@ pub(super) fn from_float(float: f64, digits: u32) -> Result<Numeric> {
     if !float.is_finite() {
         return Err(Error::new(SqlState::NUMERIC_OUT_OF_RANGE, "a NUMERIC can't be NaN or infinite"));
     }
-    parse(&format!("{float:.places$e}", places = digits as usize - 1)).map(Numeric::trimmed)
+    parse(&format!("{float:.places$e}", places = digits as usize - 1)).map(|padded| padded.trimmed())
 }
 
 /// The values as those of a `NUMERIC(precision, scale)`.
@@ -119,7 +119,7 @@ pub(super) fn first_whole(values: &StringArray, strictly: bool) -> ArrayRef {
         let rounding = if strictly { Rounding::Down } else { Rounding::Up };
         let whole = Numeric::stored(text).rounded(0, rounding);
         let end = if whole.is_negative() { i64::MIN } else { i64::MAX };
-        i64::try_from(whole.units + u8::from(strictly)).unwrap_or(end)
+        i64::try_from(whole.units() + u8::from(strictly)).unwrap_or(end)
     };
     Arc::new(Int64Array::from_iter(values.iter().map(|text| text.map(first))))
 }

@@ -27,8 +27,8 @@ pub fn sqrt(x: &Numeric) -> Result<Numeric> {
 /// `x` is not negative, and has no more than `scale` places.
 pub fn sqrt_at(x: &Numeric, scale: u32) -> Numeric {
     let finer = scale + 1;
-    let units = (&x.units * Numeric::power_of_ten(2 * finer - x.scale)).sqrt();
-    Numeric { units, scale: finer }.rounded(scale as i32, Rounding::Nearest)
+    let units = (x.units() * Numeric::power_of_ten(2 * finer - x.scale)).sqrt();
+    Numeric::new(units, finer).rounded(scale as i32, Rounding::Nearest)
 }
 
 pub fn exp(x: &Numeric) -> Result<Numeric> {
@@ -49,11 +49,11 @@ pub fn log(base: &Numeric, x: &Numeric) -> Result<Numeric> {
     let scale = Numeric::scale_for(exponent, [base, x]);
     // The errors of both logarithms grow with the quotient, and as the divisor shrinks.
     let fixed = Fixed::with_places(scale as i32 + exponent.max(0) - of_base.min(0));
-    Numeric::whole(fixed.ln(x)).over_at(&Numeric::whole(fixed.ln(base)), scale, Rounding::Nearest)
+    Numeric::new(fixed.ln(x), 0).over_at(&Numeric::new(fixed.ln(base), 0), scale, Rounding::Nearest)
 }
 
 pub fn power(base: &Numeric, x: &Numeric) -> Result<Numeric> {
-    let whole = Some(x.clone().trimmed()).filter(|x| x.scale == 0).map(|x| x.units);
+    let whole = Some(x.trimmed()).filter(|x| x.scale == 0).map(|x| x.units());
     if base.is_zero() && x.is_negative() {
         return Err(Error::new(BAD_POWER, "zero has no negative powers"));
     }
@@ -62,11 +62,11 @@ pub fn power(base: &Numeric, x: &Numeric) -> Result<Numeric> {
     }
     let usual_scale = Numeric::scale_for(0, [base]);
     if base.is_zero() {
-        return Ok(Numeric::whole(u8::from(x.is_zero())).rounded(usual_scale as i32, Rounding::Nearest));
+        return Ok(Numeric::small(x.is_zero().into(), 0).rounded(usual_scale as i32, Rounding::Nearest));
     }
 
-    let size = Numeric { units: base.units.magnitude().clone().into(), scale: base.scale };
-    let logarithm = |fixed: &Fixed| fixed.ln(&size) * &x.units / Numeric::power_of_ten(x.scale);
+    let size = Numeric::new(base.units().into_parts().1.into(), base.scale);
+    let logarithm = |fixed: &Fixed| fixed.ln(&size) * x.units() / Numeric::power_of_ten(x.scale);
     // The error of the base's logarithm is multiplied by `x`.
     let lost_places = x.exponent().max(0);
     let rough = Fixed::with_places(lost_places + Numeric::MIN_SIGNIFICANT_DIGITS);
@@ -77,22 +77,20 @@ pub fn power(base: &Numeric, x: &Numeric) -> Result<Numeric> {
     if let Some(exact) = times.and_then(|times| multiplied_out(base, times, scale)) {
         return exact;
     }
-    let mut result = exp_at(exponent, scale, lost_places, logarithm);
-    if base.is_negative() && whole.is_some_and(|whole| whole.bit(0)) {
-        result.units = -result.units;
-    }
-    Ok(result)
+    let result = exp_at(exponent, scale, lost_places, logarithm);
+    let is_negative = base.is_negative() && whole.is_some_and(|whole| whole.bit(0));
+    Ok(if is_negative { Numeric::default().minus(&result) } else { result })
 }
 
 fn multiplied_out(base: &Numeric, times: i32, scale: u32) -> Option<Result<Numeric>> {
-    let base = base.clone().trimmed();
+    let base = base.trimmed();
     let count = times.unsigned_abs();
-    if base.units.bits().max(base.scale.into()) * u64::from(count) > MAX_EXACT_POWER_BITS {
+    if base.units().bits().max(base.scale.into()) * u64::from(count) > MAX_EXACT_POWER_BITS {
         return None;
     }
-    let product = Numeric { units: base.units.pow(count), scale: base.scale * count };
+    let product = Numeric::new(base.units().pow(count), base.scale * count);
     if times < 0 {
-        return Some(Numeric::whole(1).over_at(&product, scale, Rounding::Nearest));
+        return Some(Numeric::small(1, 0).over_at(&product, scale, Rounding::Nearest));
     }
     Some(Ok(product.rounded(scale as i32, Rounding::Nearest)))
 }
@@ -100,7 +98,7 @@ fn multiplied_out(base: &Numeric, times: i32, scale: u32) -> Option<Result<Numer
 /// The exponential of `argument`, which is about ten to the `exponent`. The argument's last `lost_places` are wrong.
 fn exp_at(exponent: i32, scale: u32, lost_places: i32, argument: impl Fn(&Fixed) -> BigInt) -> Numeric {
     if exponent < -(scale as i32) - 1 {
-        return Numeric { units: BigInt::ZERO, scale };
+        return Numeric::small(0, scale);
     }
     let fixed = Fixed::with_places(scale as i32 + exponent.max(0) + lost_places);
     fixed.rounded(&fixed.exp(&argument(&fixed)), scale)
@@ -118,7 +116,7 @@ fn exponent_of_ln(x: &Numeric) -> Result<i32> {
     if x.is_zero() || x.is_negative() {
         return Err(Error::new(BAD_LOGARITHM, "only a positive number has a logarithm"));
     }
-    let from_one = x.minus(&Numeric::whole(1));
+    let from_one = x.minus(&Numeric::small(1, 0));
     if to_float(&from_one).abs() <= 0.1 {
         return Ok(from_one.exponent());
     }
@@ -148,11 +146,11 @@ impl Fixed {
     }
 
     fn of(&self, x: &Numeric) -> BigInt {
-        (&x.units << self.bits) / Numeric::power_of_ten(x.scale)
+        (x.units() << self.bits) / Numeric::power_of_ten(x.scale)
     }
 
     fn rounded(&self, x: &BigInt, scale: u32) -> Numeric {
-        Numeric { units: (x * Numeric::power_of_ten(scale) + (self.one() >> 1_u32)) >> self.bits, scale }
+        Numeric::new((x * Numeric::power_of_ten(scale) + (self.one() >> 1_u32)) >> self.bits, scale)
     }
 
     /// It rounds towards zero, so that terms which shrink end at zero.
@@ -164,8 +162,8 @@ impl Fixed {
     /// Takes out a power of two, which leaves a number between a half and two.
     fn ln(&self, x: &Numeric) -> BigInt {
         let denominator = Numeric::power_of_ten(x.scale);
-        let twos = x.units.bits() as i64 - denominator.bits() as i64;
-        let rest = (&x.units << (u64::from(self.bits) + denominator.bits())) / (&denominator << x.units.bits());
+        let twos = x.units().bits() as i64 - denominator.bits() as i64;
+        let rest = (x.units() << (u64::from(self.bits) + denominator.bits())) / (&denominator << x.units().bits());
         let of_rest = self.ln_near_one(&rest);
         if twos == 0 { of_rest } else { of_rest + self.ln_two() * twos }
     }
