@@ -75,6 +75,11 @@ impl Reader {
         self.rows.read(read)
     }
 
+    /// About how many updates `read` would go through, found without reading any.
+    pub fn stored_updates(&self, read: &Read) -> usize {
+        self.rows.spread.iter().chain([&self.rows.home]).map(|spine| spine.stored_updates(read)).sum()
+    }
+
     /// Those of them that are under `count` keys. A hot key's are on every worker.
     pub fn probe(
         &self,
@@ -83,6 +88,11 @@ impl Reader {
         read: Read,
     ) -> trace::Result<impl Iterator<Item = trace::Result<Updates>> + use<>> {
         self.rows.probe(keys, count, read)
+    }
+
+    /// Whether a probe of keys that are not hot would need no disk. `key_hashes` are distinct and in order.
+    pub fn is_resident_at(&self, key_hashes: &[u64]) -> bool {
+        self.rows.home.is_resident_at(key_hashes)
     }
 
     /// The keys that are spread at some time from `first` to `last`. Workers' answers can be put together
