@@ -122,7 +122,7 @@ fn exponent_of_ln(x: &Numeric) -> Result<i32> {
     }
     // PostgreSQL goes by the first two groups of four digits.
     let leading = x.rounded(4 - 4 * x.weight(), Rounding::TowardsZero);
-    let mantissa = Numeric { scale: (leading.scale as i32 + x.exponent()).unsigned_abs(), ..leading };
+    let mantissa = Numeric::new(leading.units(), (leading.scale as i32 + x.exponent()).unsigned_abs());
     let logarithm = libm::log(to_float(&mantissa)) + f64::from(x.exponent()) * std::f64::consts::LN_10;
     Ok(libm::log10(logarithm.abs()) as i32)
 }
