@@ -33,10 +33,14 @@ const PERIOD_MS: u64 = 500;
 const PERIODS_PER_TRIM: u64 = 10;
 /// A replica that does not answer holds up the others' tails for this long.
 const TIMEOUT: Duration = Duration::from_secs(1);
-/// A round lasts at least this many times as long as any worker's tails took to make, so they cost at most 3% of its core.
-const PERIOD_PER_CPU_TIME: u32 = 33;
+/// Making a worker's tails may take this share of a core. Past that they come less often.
+const MAX_CPU_PERCENT: u32 = 2;
+/// The share is saved up for this long. A new replica needs all since the checkpoint, which must not delay the others' tails.
+const MAX_CREDIT_MS: u64 = 10_000;
 /// What one round may carry of a shard, which is about half a million updates. A view with more waits for a checkpoint.
 const MAX_EXTENSION_BYTES: usize = 4 << 20;
+/// On a small node, what a round carries of all its shards is this much less than its memory. It is copied a few times.
+const MEMORY_BYTES_PER_SENT_BYTE: usize = 64;
 /// The share of a node's memory that tails may take. Checkpoints trim them long before that, unless they are held up.
 const MAX_MEMORY_PERCENT: u64 = 10;
 
@@ -53,6 +57,22 @@ struct TailDelivery {
     /// The [`build_id`] of the owner's program.
     build: u64,
     shards: Vec<(HashRange, TailExtension)>,
+}
+
+/// Decides at which ticks a node sends its tails.
+struct TailSchedule {
+    /// The time by which its share of a core will have paid for the rounds so far.
+    paid_at: Time,
+}
+
+impl TailSchedule {
+    /// When the next round is due, after one at the time `through` whose busiest worker's tails took `cpu`.
+    fn next(&mut self, through: Time, cpu: Duration) -> Time {
+        let cost_ms = (cpu * 100 / MAX_CPU_PERCENT).as_millis() as u64;
+        self.paid_at = Time(self.paid_at.0.max(through.0.saturating_sub(MAX_CREDIT_MS)) + cost_ms);
+        // A takeover makes a pass for each time at which some tail ends, so all nodes aim at the same ticks.
+        Time(self.paid_at.0.max(through.0 + 1).next_multiple_of(PERIOD_MS))
+    }
 }
 
 impl Tails {
@@ -134,15 +154,14 @@ async fn keep_trimmed(core: Arc<Replication>) {
 
 /// Extends the tails of this node's shards on their other replicas, until it is dropped at the generation's end.
 pub async fn send_tails(core: Arc<Replication>, local_topology: LocalTopology) {
+    let mut schedule = TailSchedule { paid_at: Time::MIN };
     let mut due = Time(local_topology.topology.start.0 + 1);
     loop {
         let progress = core.until(|progress| progress.committed >= due).await;
         let through = progress.committed;
         let send = |worker| send_owned(&core, &local_topology, worker, progress.checkpoints.saved, through);
         let cpu = join_all((0..core.workers.count()).map(send)).await.into_iter().max().unwrap_or_default();
-        // A takeover makes a pass for each time at which some tail ends, so all nodes aim at the same ticks.
-        let rest_ms = (cpu * PERIOD_PER_CPU_TIME).as_millis() as u64;
-        due = Time((through.0 + 1 + rest_ms).next_multiple_of(PERIOD_MS));
+        due = schedule.next(through, cpu);
     }
 }
 
@@ -154,7 +173,7 @@ async fn send_owned(
     saved: Time,
     through: Time,
 ) -> Duration {
-    if core.memory.is_past(Mark::Inserts) {
+    if core.memory.is_past(Mark::GiveBack) {
         return Duration::ZERO;
     }
     let owner = Owner { node: *me, worker: worker as u32 };
@@ -179,9 +198,12 @@ async fn send_owned(
             wanted.entry(shard).or_default().push(node);
         }
     }
+    let node_shards = topology.shards.iter().filter(|shard| shard.owner.node == *me).count();
+    let max_bytes =
+        MAX_EXTENSION_BYTES.min(core.memory.limit_bytes() as usize / MEMORY_BYTES_PER_SENT_BYTE / node_shards);
     let (deliveries, cpu) = blocking(move || {
         let before = thread_cpu_time();
-        (deliveries(&image, wanted), thread_cpu_time().saturating_sub(before))
+        (deliveries(&image, wanted, max_bytes), thread_cpu_time().saturating_sub(before))
     })
     .await;
     let deliver = |(node, delivery)| core.network.call(&topology.member(node).address, EXTEND, &delivery, TIMEOUT);
@@ -190,10 +212,14 @@ async fn send_owned(
 }
 
 /// Replicas whose tails of a shard end alike, as they usually do, share one extension.
-fn deliveries(image: &Image, wanted: BTreeMap<(HashRange, TailEnds), Vec<NodeId>>) -> BTreeMap<NodeId, TailDelivery> {
+fn deliveries(
+    image: &Image,
+    wanted: BTreeMap<(HashRange, TailEnds), Vec<NodeId>>,
+    max_bytes: usize,
+) -> BTreeMap<NodeId, TailDelivery> {
     let mut deliveries = BTreeMap::new();
     for ((range, ends), nodes) in wanted.into_iter().filter(|((range, _), _)| image.covers(*range)) {
-        let extension = image.extend_tail(range, &ends, MAX_EXTENSION_BYTES);
+        let extension = image.extend_tail(range, &ends, max_bytes);
         for node in nodes.into_iter().filter(|_| !extension.is_empty()) {
             let delivery = deliveries.entry(node).or_insert(TailDelivery { build: build_id(), shards: Vec::new() });
             delivery.shards.push((range, extension.clone()));
@@ -205,6 +231,21 @@ fn deliveries(image: &Image, wanted: BTreeMap<(HashRange, TailEnds), Vec<NodeId>
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    const START: Time = Time(1_000_000);
+
+    #[test]
+    fn one_costly_round_does_not_delay_the_next() {
+        let mut schedule = TailSchedule { paid_at: Time::MIN };
+        assert_eq!(schedule.next(Time(START.0 + 30), Duration::from_millis(150)), Time(START.0 + 500));
+    }
+
+    #[test]
+    fn rounds_that_are_all_costly_take_a_fiftieth_of_a_core() {
+        let mut schedule = TailSchedule { paid_at: START };
+        let end = (0..100).fold(START, |time, _| schedule.next(time, Duration::from_millis(33)));
+        assert_eq!(end.0 - START.0, 50 * 100 * 33);
+    }
 
     #[test]
     fn the_encoding_is_that_of_the_samples() {
