@@ -6,12 +6,15 @@
 
 mod aggregate;
 mod array;
+mod bytes;
 mod call;
 mod character;
 mod conflict;
 mod constant;
+mod effects;
 mod environment;
 mod expr;
+mod for_arrow;
 mod frame;
 mod from;
 mod function;
@@ -19,6 +22,7 @@ mod group;
 mod guard;
 mod literal;
 mod naming;
+mod numeric;
 mod operator;
 mod pattern;
 mod query;
@@ -41,14 +45,16 @@ use datafusion::execution::SessionState;
 use repr::SqlType;
 use repr::{RelationId, Time};
 
+pub use effects::{Effects, RowChange};
 pub use environment::{Environment, OwnRules};
+pub use for_arrow::parameter_for_arrow;
 pub use query::QueryClauses;
 pub use write::BoundWrite;
 
 use crate::budget::{self};
 use crate::logical_plan::{Branch, Ids, Order, Tree};
 use crate::scalar::{Column, Scalar};
-use crate::{Catalog, Error, Result, SqlState, ast};
+use crate::{Catalog, Edition, Error, Result, SqlState, ast};
 use scope::Scope;
 
 /// Bounds on what one statement may ask of the planner's stack and memory.
@@ -75,6 +81,10 @@ pub struct Bound {
 
 pub struct Binder<'a> {
     catalog: &'a Catalog,
+    /// That of the statement, or of the view that is being expanded within it.
+    edition: Edition,
+    /// Whether it binds only to find the types that Arrow's clients get.
+    is_for_arrow: bool,
     /// Only a one-off statement has one, and only it may have parameters and table functions.
     session: Option<&'a SessionState>,
     /// Each parameter's type, once the client or its context has decided it.
@@ -97,6 +107,7 @@ pub struct Binder<'a> {
     pub drawn_constants: usize,
     /// Whether `ON CONFLICT` may change a key. Each row to insert is then followed by the row that it replaces, or NULLs.
     pub moves_keys: bool,
+    pub effects: Effects,
     /// The relations that the statement names itself.
     pub named: BTreeSet<RelationId>,
     pub ids: Ids,
@@ -113,6 +124,8 @@ impl<'a> Binder<'a> {
     pub fn new(catalog: &'a Catalog, session: Option<&'a SessionState>) -> Self {
         Self {
             catalog,
+            edition: catalog.edition(),
+            is_for_arrow: false,
             session,
             parameter_types: Vec::new(),
             declared_types: &[],
@@ -125,6 +138,7 @@ impl<'a> Binder<'a> {
             computes_unbuilt_views: session.is_some(),
             drawn_constants: 0,
             moves_keys: false,
+            effects: Effects::default(),
             named: BTreeSet::new(),
             ids: Ids::default(),
             scopes: Vec::new(),

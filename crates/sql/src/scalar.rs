@@ -11,7 +11,7 @@ mod compile;
 mod metered;
 mod opaque;
 mod short_circuit;
-mod wire;
+pub mod wire;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
@@ -22,7 +22,7 @@ use datafusion::logical_expr::{Operator, ScalarUDF};
 use repr::SqlType;
 use serde::{Deserialize, Serialize};
 
-pub use compile::{Evaluator, batch_of, builtin, schema_of};
+pub use compile::{Evaluator, batch_of, builtin, may_search, schema_of};
 
 use crate::kernel::Kernel;
 use crate::{budget, types};
@@ -268,6 +268,7 @@ impl Scalar {
     pub fn can_fail(&self) -> bool {
         self.any(&mut |part| match part.as_call() {
             Some((Op::Kernel(Kernel::Cast), [value])) => !types::always_converts(&value.data_type(), &part.data_type()),
+            Some((Op::Kernel(Kernel::SortKey | Kernel::PackNumeric), _)) => false,
             Some((Op::Kernel(_) | Op::Function(_) | Op::Random(_), _)) => true,
             Some((Op::Infix(operator), _)) => REGEX_OPERATORS.contains(operator),
             _ => false,

@@ -5,9 +5,11 @@
 
 use std::sync::Arc;
 
+use arrow::array::RecordBatch;
 use arrow::datatypes::{DataType, Field, Schema};
 use bytes::BufMut;
 use datafusion::common::ScalarValue;
+use datafusion::execution::memory_pool::MemoryReservation;
 use futures::StreamExt;
 use futures::stream::BoxStream;
 use node::{Reading, Start};
@@ -15,7 +17,7 @@ use pgwire::messages::copy::{CopyDone, CopyInResponse, CopyOutResponse};
 use session::introspection::{self, Context};
 use session::replaced;
 use session::transaction::{kept_bytes, out_of_memory, refuse_provisional};
-use sql::{CopyFrom, CopyTo, Error, Prepared, Relation, Result, Rights, Source, SqlState, Statement};
+use sql::{CopyFrom, CopyTo, Error, Need, Prepared, Reach, Relation, Result, Rights, Source, SqlState, Statement};
 
 use super::connection::{Connection, Portal, Progress};
 use super::copy::{Dialect, Reader};
@@ -50,11 +52,11 @@ impl Connection {
         self.transaction.start(self.default_mode());
         self.apply_settings();
         self.transaction.check_alive()?;
-        self.require(Rights::Read)
+        self.require(Rights::None)
     }
 
-    pub fn require(&self, rights: Rights) -> Result<()> {
-        self.frontend.access.require(&self.caller, rights)
+    pub fn require(&self, need: impl Into<Need>) -> Result<()> {
+        self.frontend.access.require(&self.caller, need)
     }
 
     /// Finds the types of a statement's parameters and answer, without running it.
@@ -108,7 +110,10 @@ impl Connection {
                 self.rows(parsed, statement, parameters).await.map(Outcome::Rows)
             }
             Statement::CopyTo(copy) => self.copy_to(parsed, copy, parameters).await.map(Outcome::Done),
-            Statement::CopyFrom(copy) => self.copy_from(copy).await.map(Outcome::Done),
+            Statement::CopyFrom(copy) => {
+                let tag = self.copy_from(copy).await?;
+                self.check_inserts(is_last).await.map(|()| Outcome::Done(tag))
+            }
             Statement::Alter(alter) => self.alter(alter, is_last).await.map(|()| Outcome::Done(alter.tag.into())),
             Statement::User(change) => {
                 self.change_user(change, is_last).await.map(|()| Outcome::Done(change.tag.into()))
@@ -165,7 +170,7 @@ impl Connection {
                 frontend.node.known_catalog()
             }
         };
-        self.require(Rights::Read)?;
+        self.require(if facts.is_some() { Rights::Read } else { Rights::None })?;
         let catalog = self.transaction.preview(&catalog)?;
         // A table whose name starts with `pg_` may have just been created through another node.
         if let introspection::Subject::Data = introspection::subject(query, &catalog) {
@@ -181,7 +186,6 @@ impl Connection {
     /// The time to read, and a plan for the catalog of that time.
     async fn read(&mut self, parsed: &Parsed, subject: &Statement) -> Result<(Arc<Prepared>, Arc<dyn Source>)> {
         let reading = self.interrupt.guard(&mut self.wire, self.transaction.reading()).await?;
-        self.require(Rights::Read)?;
         let plan = self.transaction.plan_at(&reading, |catalog| parsed.plan(&self.session, catalog, subject))?;
         let source = self.transaction.source(reading, &plan)?;
         Ok((plan, source))
@@ -224,29 +228,51 @@ impl Connection {
             Statement::Query(sql::Query { as_of: Some(moment), .. }) => {
                 let reading = self.frontend.node.read(Some(moment.time(parameters)?));
                 let reading: Arc<Reading> = self.interrupt.guard(&mut self.wire, reading).await?;
-                self.require(Rights::Read)?;
                 let plan = parsed.plan(&self.session, &self.transaction.preview(reading.catalog())?, subject)?;
                 refuse_provisional(plan.named().iter())?;
+                if plan.locks_rows() {
+                    return Err(Error::unsupported("FOR UPDATE with AS OF"));
+                }
                 (plan, Some(reading as _))
             }
             _ => match self.plan(parsed, subject).await? {
                 // A plain view may scan nothing, and yet have been replaced through another node.
                 plan if plan.needs_source() || !plan.named().is_empty() => {
+                    if plan.locks_rows() {
+                        self.lock_for_update(parsed, subject, parameters).await?;
+                    }
                     self.read(parsed, subject).await.map(|(plan, source)| (plan, Some(source)))?
                 }
                 plan => (plan, None),
             },
         };
-        let rows = replaced::answer(&self.frontend.node, &plan, plan.query_in_any_scale(source, parameters));
+        self.require(plan.need())?;
+        let rows = replaced::answer(&self.frontend.node, &plan, plan.query(source, parameters));
         let rows = self.interrupt.guard(&mut self.wire, rows).await?;
-        Ok(Rows::new(plan.schema(), self.while_allowed(rows)))
+        Ok(Rows::new(plan.schema(), self.while_allowed(&plan, rows)))
+    }
+
+    async fn lock_for_update(
+        &mut self,
+        parsed: &Parsed,
+        subject: &Statement,
+        parameters: &[ScalarValue],
+    ) -> Result<()> {
+        let plan = self.plan_confirmed(parsed, subject).await?;
+        self.require(plan.need())?;
+        self.interrupt.guard(&mut self.wire, self.transaction.lock_for_update(&plan, parameters)).await
     }
 
     /// Ends `answer` with an error once its user may no longer read.
-    fn while_allowed<T: 'static>(&self, answer: BoxStream<'static, Result<T>>) -> BoxStream<'static, Result<T>> {
+    fn while_allowed<T: 'static>(
+        &self,
+        plan: &Prepared,
+        answer: BoxStream<'static, Result<T>>,
+    ) -> BoxStream<'static, Result<T>> {
         let frontend = self.frontend.clone();
         let caller = self.caller.clone();
-        answer.map(move |item| frontend.access.require(&caller, Rights::Read).and(item)).boxed()
+        let need = plan.need();
+        answer.map(move |item| frontend.access.require(&caller, need.clone()).and(item)).boxed()
     }
 
     async fn subscribe(
@@ -265,23 +291,25 @@ impl Connection {
             self.transaction.let_go();
         }
         let plan = self.plan_confirmed(parsed, subject).await?;
+        self.require(plan.need())?;
         refuse_provisional(plan.named().iter())?;
-        let (scan, columns) = (Arc::new(plan.subscription(values)?), plan.schema_for(values)?);
+        let (scan, columns) = (Arc::new(plan.subscription(values)?), plan.schema());
         let merge = matches!(subject, Statement::Subscribe(sql::Subscribe { merge: true, .. }));
         // In this protocol a client says nothing while it receives, so there is never any contact.
         let request =
             node::Subscribe { scan, named: plan.named().to_vec(), start, merge, contact: node::Contact::default() };
         let changes = self.frontend.node.subscribe(request);
         let changes = self.interrupt.guard(&mut self.wire, changes).await?;
-        Ok(Rows::subscription(&columns, self.while_allowed(changes)))
+        Ok(Rows::subscription(&columns, self.while_allowed(&plan, changes)))
     }
 
-    pub async fn begin_change(&mut self, rights: Rights) -> Result<()> {
-        self.begin_statement(rights == Rights::Administer)?;
-        if self.require(rights).is_err() {
+    pub async fn begin_change(&mut self, need: impl Into<Need>) -> Result<()> {
+        let need = need.into();
+        self.begin_statement(matches!(need, Need::Rights(Rights::Administer)))?;
+        if self.require(need.clone()).is_err() {
             // They may have just been granted through another node.
             self.interrupt.guard(&mut self.wire, self.frontend.node.catalog()).await?;
-            self.require(rights)?;
+            self.require(need)?;
         }
         self.transaction.check_writable()?;
         self.open_bound_queries().await
@@ -304,11 +332,20 @@ impl Connection {
 
     /// Runs the `INSERT`s that a long one was cut into, as one statement.
     pub async fn insert_in_pieces(&mut self, pieces: impl Iterator<Item = String>) -> Result<u64> {
-        self.begin_change(Rights::Write).await?;
+        self.begin_change(Need::AnyWrite).await?;
         self.transaction.set_in_pieces(true);
         let rows = self.insert_each(pieces).await;
         self.transaction.set_in_pieces(false);
-        rows
+        let rows = rows?;
+        self.check_inserts(true).await.map(|()| rows)
+    }
+
+    /// Fails if a key that was just inserted exists. If a commit follows at once, that is left to find it.
+    async fn check_inserts(&mut self, is_last: bool) -> Result<()> {
+        if is_last && !self.transaction.is_explicit() {
+            return Ok(());
+        }
+        self.interrupt.guard(&mut self.wire, self.transaction.check_inserts()).await
     }
 
     async fn insert_each(&mut self, pieces: impl Iterator<Item = String>) -> Result<u64> {
@@ -316,7 +353,7 @@ impl Connection {
         for piece in pieces {
             let _memory = self.frontend.memory_for(&piece)?;
             for statement in sql::parse(&piece)? {
-                rows += self.write(&Parsed::new(None, &[]), &statement, &[]).await?.0;
+                rows += self.write(&Parsed::new(None, &[]), &statement, &[], false).await?.0;
             }
             tokio::task::yield_now().await;
         }
@@ -330,21 +367,29 @@ impl Connection {
         parameters: &[ScalarValue],
         is_last: bool,
     ) -> Result<(u64, Option<Rows>)> {
-        self.begin_change(Rights::Write).await?;
+        self.begin_change(Need::AnyWrite).await?;
         if !(is_last && self.transaction.is_blank()) {
-            return self.write(parsed, subject, parameters).await;
+            let (rows, answer) = self.write(parsed, subject, parameters, false).await?;
+            // The rows of a driver's batch share one lookup, and fail together.
+            if answer.is_some() || !self.is_bound_next(parsed) {
+                self.check_inserts(is_last && answer.is_none()).await?;
+            }
+            return Ok((rows, answer));
         }
         let now = self.transaction.now();
         let mut attempt = 1;
         loop {
-            let rows = self.write(parsed, subject, parameters).await?;
-            match self.transaction.commit().await {
+            let committed = async {
+                let rows = self.write(parsed, subject, parameters, true).await?;
+                self.transaction.commit().await.map(|()| rows)
+            };
+            match committed.await {
                 Err(error) if error.sqlstate == SqlState::SERIALIZATION_FAILURE && attempt < ATTEMPTS => {
                     self.transaction.restart(now);
                     attempt += 1;
                 }
                 Err(error) => return Err(error),
-                Ok(()) => {
+                Ok(rows) => {
                     self.interrupt.mark_committed();
                     return Ok(rows);
                 }
@@ -352,33 +397,39 @@ impl Connection {
         }
     }
 
-    /// The number of rows, and the answer if there is a `RETURNING`.
+    /// The number of rows, and the answer if there is a `RETURNING`. A statement that `is_alone` in its transaction may commit.
     async fn write(
         &mut self,
         parsed: &Parsed,
         subject: &Statement,
         parameters: &[ScalarValue],
+        is_alone: bool,
     ) -> Result<(u64, Option<Rows>)> {
         let plan = self.plan_confirmed(parsed, subject).await?;
-        self.require(Rights::Write)?;
+        self.require(plan.need())?;
         // The write may be committed before its answer is sent, and from then on nothing may fail.
         if parsed.schema.is_some() {
             parsed.check_unchanged(&plan.schema())?;
         }
-        let (frontend, caller, schema) = (&self.frontend, &self.caller, plan.schema());
+        let reach = self.interrupt.guard(&mut self.wire, self.transaction.reach(&plan, parameters)).await?;
+        if let Some(Reach::OneKey(write)) = &reach {
+            if !is_alone {
+                self.fetch_ahead(&plan, write).await?;
+            } else if let Some((rows, returned)) = self.transaction.commit_by_key(&plan, write).await? {
+                return Ok((rows, answer_of(&plan, returned, None)));
+            }
+        }
+        let (frontend, caller) = (&self.frontend, &self.caller);
         let plan_again = |catalog: &_| {
-            frontend.access.require(caller, Rights::Write).and_then(|()| parsed.plan(&self.session, catalog, subject))
+            let plan = parsed.plan(&self.session, catalog, subject)?;
+            frontend.access.require(caller, plan.need()).map(|()| plan)
         };
-        let change = self.transaction.change(plan, plan_again, parameters);
+        let change = self.transaction.change(plan.clone(), reach, plan_again, parameters);
         let (rows, returned) = self.interrupt.guard(&mut self.wire, change).await?;
         // The answer waits here for as long as its client takes to read it.
         let bytes: usize = returned.iter().map(kept_bytes).sum();
         let memory = self.frontend.charge(bytes.saturating_sub(FREE_RETURNED_BYTES)).map_err(|_| out_of_memory())?;
-        let returned = futures::stream::iter(returned).map(move |batch| {
-            let _held = &memory;
-            Ok(batch)
-        });
-        Ok((rows, (!schema.fields().is_empty()).then(|| Rows::new(schema, returned.boxed()))))
+        Ok((rows, answer_of(&plan, returned, Some(memory))))
     }
 
     async fn copy_to(&mut self, parsed: &Parsed, copy: &CopyTo, parameters: &[ScalarValue]) -> Result<String> {
@@ -399,11 +450,12 @@ impl Connection {
     }
 
     async fn copy_from(&mut self, copy: &CopyFrom) -> Result<String> {
-        self.begin_change(Rights::Write).await?;
+        self.begin_change(Need::AnyWrite).await?;
         let dialect = Dialect::new(&copy.options)?;
         let latest = self.interrupt.guard(&mut self.wire, self.frontend.node.catalog()).await?;
         let table = self.transaction.preview(&latest)?.table(&copy.table)?.clone();
-        self.require(Rights::Write)?;
+        let need = Need::to_copy(&table, copy.columns.iter().any(|name| name == sql::DIFF));
+        self.require(need.clone())?;
         let now = self.interrupt.guard(&mut self.wire, self.transaction.time_for(&table)).await?;
         let (format, fields) = (dialect.format(), copied_fields(&table, &copy.columns)?);
         self.wire.put(CopyInResponse::new(format as i8, fields.len() as i16, vec![format as i16; fields.len()]));
@@ -421,7 +473,7 @@ impl Connection {
             }
             memory.try_resize(reader.held_bytes().next_multiple_of(COPY_CHARGE_BYTES)).map_err(|_| out_of_memory())?;
             while let Some(batch) = reader.next_batch(ended)? {
-                self.require(Rights::Write)?;
+                self.require(need.clone())?;
                 let batch = table.settle_zone(batch, self.session.zone(), now)?;
                 self.transaction.insert(&table, &batch, now).map_err(|error| {
                     match reader.rows() - batch.num_rows() {
@@ -435,6 +487,16 @@ impl Connection {
         }
         Ok(format!("COPY {}", reader.rows()))
     }
+}
+
+/// The answer to a write, if it has `RETURNING`. It keeps `memory` until it has been sent.
+fn answer_of(plan: &Prepared, returned: Vec<RecordBatch>, memory: Option<MemoryReservation>) -> Option<Rows> {
+    let schema = Some(plan.schema()).filter(|schema| !schema.fields().is_empty())?;
+    let returned = futures::stream::iter(returned).map(move |batch| {
+        let _held = &memory;
+        Ok(batch)
+    });
+    Some(Rows::new(schema, returned.boxed()))
 }
 
 pub fn text_schema(names: impl IntoIterator<Item = String>) -> Arc<Schema> {
