@@ -95,6 +95,8 @@ pub(crate) struct Shards {
     pub failure: Option<(String, u32)>,
     pub computed_updates: u64,
     pub work_updates: u64,
+    /// The size of all that ticks have added to it.
+    pub appended_bytes: u64,
     pub hot: Arc<HotKeys>,
     retain_ms: u64,
     /// Whether it is retained, and depends on the time itself. Between two ticks it is then read as of the earlier.
@@ -147,6 +149,7 @@ impl Shards {
             self.pending.push((part, batch));
         } else if !batch.is_empty() {
             self.owed.0 += batch.len() * FUEL_PER_UPDATE;
+            self.appended_bytes += batch.size_bytes() as u64;
             self.push_merged(part, batch);
         }
     }
@@ -380,6 +383,7 @@ impl Arrangements {
             failure: None,
             computed_updates: 0,
             work_updates: 0,
+            appended_bytes: 0,
             hot: Arc::default(),
             retain_ms: 0,
             retains_ticks: false,

@@ -14,6 +14,7 @@ use repr::{ArrangementId, HashRange, Time};
 use serde::{Deserialize, Serialize};
 use trace::{Batch, Read, Schema, Snapshot};
 
+use super::Worker;
 use super::image::{ArrangementImage, Image, SavedView, SavedViews};
 use super::layout::Layout;
 use crate::shards::Part;
@@ -120,6 +121,14 @@ impl TailExtension {
 
     pub fn size_bytes(&self) -> usize {
         self.0.values().map(TailSegment::size_bytes).sum()
+    }
+}
+
+impl Worker {
+    /// The size of all that ticks have added to its present views. Their tails grow about as fast as this does.
+    pub fn appended_view_bytes(&self) -> u64 {
+        let views = self.arrangements.iter().filter(|(_, shards)| !shards.program.is_table());
+        views.map(|(_, view)| view.appended_bytes).sum()
     }
 }
 

@@ -37,8 +37,11 @@ const TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_CPU_PERCENT: u32 = 2;
 /// The share is saved up for this long. A new replica needs all since the checkpoint, which must not delay the others' tails.
 const MAX_CREDIT_MS: u64 = 10_000;
-/// What one round may carry of a shard, which is about half a million updates. A view with more waits for a checkpoint.
-const MAX_EXTENSION_BYTES: usize = 4 << 20;
+/// While a worker's views change faster than this, which is about 300,000 updates a second, it has no time to spare. Tails
+/// would take 8% of its rate, and checkpoints come every few seconds anyway (journal 300).
+const MAX_CHANGED_BYTES_PER_MS: u64 = 6_000;
+/// What one round may carry of a worker's shards. A shard's view that has more by itself waits for a checkpoint.
+const MAX_ROUND_BYTES: usize = 8 << 20;
 /// On a small node, what a round carries of all its shards is this much less than its memory. It is copied a few times.
 const MEMORY_BYTES_PER_SENT_BYTE: usize = 64;
 /// The share of a node's memory that tails may take. Checkpoints trim them long before that, unless they are held up.
@@ -59,19 +62,36 @@ struct TailDelivery {
     shards: Vec<(HashRange, TailExtension)>,
 }
 
-/// Decides at which ticks a node sends its tails.
+/// Decides at which ticks one worker's tails are sent.
 struct TailSchedule {
+    /// The time of the last round, whether or not it sent anything.
+    last: Time,
+    /// What ticks had added to the worker's views by then.
+    appended_bytes: u64,
     /// The time by which its share of a core will have paid for the rounds so far.
     paid_at: Time,
 }
 
 impl TailSchedule {
-    /// When the next round is due, after one at the time `through` whose busiest worker's tails took `cpu`.
-    fn next(&mut self, through: Time, cpu: Duration) -> Time {
+    fn new(start: Time, appended_bytes: u64) -> Self {
+        Self { last: start, appended_bytes, paid_at: Time::MIN }
+    }
+
+    /// A takeover makes a pass for each time at which some tail ends, so all workers aim at the same ticks.
+    fn due(&self) -> Time {
+        Time(self.paid_at.0.max(self.last.0 + 1).next_multiple_of(PERIOD_MS))
+    }
+
+    /// Says whether the views have changed slowly enough since the last round for this one to send anything.
+    fn begin_round(&mut self, time: Time, appended_bytes: u64) -> bool {
+        let elapsed_ms = time.0 - std::mem::replace(&mut self.last, time).0;
+        let new_bytes = appended_bytes.saturating_sub(std::mem::replace(&mut self.appended_bytes, appended_bytes));
+        new_bytes <= MAX_CHANGED_BYTES_PER_MS * elapsed_ms.max(PERIOD_MS)
+    }
+
+    fn charge(&mut self, cpu: Duration) {
         let cost_ms = (cpu * 100 / MAX_CPU_PERCENT).as_millis() as u64;
-        self.paid_at = Time(self.paid_at.0.max(through.0.saturating_sub(MAX_CREDIT_MS)) + cost_ms);
-        // A takeover makes a pass for each time at which some tail ends, so all nodes aim at the same ticks.
-        Time(self.paid_at.0.max(through.0 + 1).next_multiple_of(PERIOD_MS))
+        self.paid_at = Time(self.paid_at.0.max(self.last.0.saturating_sub(MAX_CREDIT_MS)) + cost_ms);
     }
 }
 
@@ -154,14 +174,18 @@ async fn keep_trimmed(core: Arc<Replication>) {
 
 /// Extends the tails of this node's shards on their other replicas, until it is dropped at the generation's end.
 pub async fn send_tails(core: Arc<Replication>, local_topology: LocalTopology) {
-    let mut schedule = TailSchedule { paid_at: Time::MIN };
-    let mut due = Time(local_topology.topology.start.0 + 1);
+    join_all((0..core.workers.count()).map(|worker| keep_sending(&core, &local_topology, worker))).await;
+}
+
+async fn keep_sending(core: &Replication, local_topology: &LocalTopology, worker: usize) {
+    let appended_bytes = || core.workers.ask(worker, |worker_state| worker_state.worker.appended_view_bytes());
+    let mut schedule = TailSchedule::new(local_topology.topology.start, appended_bytes().await);
     loop {
-        let progress = core.until(|progress| progress.committed >= due).await;
-        let through = progress.committed;
-        let send = |worker| send_owned(&core, &local_topology, worker, progress.checkpoints.saved, through);
-        let cpu = join_all((0..core.workers.count()).map(send)).await.into_iter().max().unwrap_or_default();
-        due = schedule.next(through, cpu);
+        let progress = core.until(|progress| progress.committed >= schedule.due()).await;
+        if schedule.begin_round(progress.committed, appended_bytes().await) {
+            let cpu = send_owned(core, local_topology, worker, progress.checkpoints.saved, progress.committed).await;
+            schedule.charge(cpu);
+        }
     }
 }
 
@@ -198,9 +222,8 @@ async fn send_owned(
             wanted.entry(shard).or_default().push(node);
         }
     }
-    let node_shards = topology.shards.iter().filter(|shard| shard.owner.node == *me).count();
-    let max_bytes =
-        MAX_EXTENSION_BYTES.min(core.memory.limit_bytes() as usize / MEMORY_BYTES_PER_SENT_BYTE / node_shards);
+    let node_bytes = core.memory.limit_bytes() as usize / MEMORY_BYTES_PER_SENT_BYTE;
+    let max_bytes = MAX_ROUND_BYTES.min(node_bytes / core.workers.count());
     let (deliveries, cpu) = blocking(move || {
         let before = thread_cpu_time();
         (deliveries(&image, wanted, max_bytes), thread_cpu_time().saturating_sub(before))
@@ -215,11 +238,12 @@ async fn send_owned(
 fn deliveries(
     image: &Image,
     wanted: BTreeMap<(HashRange, TailEnds), Vec<NodeId>>,
-    max_bytes: usize,
+    mut spare_bytes: usize,
 ) -> BTreeMap<NodeId, TailDelivery> {
     let mut deliveries = BTreeMap::new();
     for ((range, ends), nodes) in wanted.into_iter().filter(|((range, _), _)| image.covers(*range)) {
-        let extension = image.extend_tail(range, &ends, max_bytes);
+        let extension = image.extend_tail(range, &ends, spare_bytes);
+        spare_bytes -= extension.size_bytes();
         for node in nodes.into_iter().filter(|_| !extension.is_empty()) {
             let delivery = deliveries.entry(node).or_insert(TailDelivery { build: build_id(), shards: Vec::new() });
             delivery.shards.push((range, extension.clone()));
@@ -236,15 +260,26 @@ mod tests {
 
     #[test]
     fn one_costly_round_does_not_delay_the_next() {
-        let mut schedule = TailSchedule { paid_at: Time::MIN };
-        assert_eq!(schedule.next(Time(START.0 + 30), Duration::from_millis(150)), Time(START.0 + 500));
+        let mut schedule = TailSchedule::new(START, 0);
+        schedule.charge(Duration::from_millis(150));
+        assert_eq!(schedule.due(), Time(START.0 + 500));
     }
 
     #[test]
     fn rounds_that_are_all_costly_take_a_fiftieth_of_a_core() {
-        let mut schedule = TailSchedule { paid_at: START };
-        let end = (0..100).fold(START, |time, _| schedule.next(time, Duration::from_millis(33)));
-        assert_eq!(end.0 - START.0, 50 * 100 * 33);
+        let mut schedule = TailSchedule::new(START, 0);
+        for _ in 0..1000 {
+            schedule.begin_round(schedule.due(), 0);
+            schedule.charge(Duration::from_millis(33));
+        }
+        assert_eq!((schedule.due().0 - START.0).div_ceil(1000 * 33), 50);
+    }
+
+    #[test]
+    fn tails_pause_for_a_flood_and_resume_in_the_first_round_after_it() {
+        let mut schedule = TailSchedule::new(START, 0);
+        let sent = [1, 11, 21, 22].map(|megabytes| schedule.begin_round(schedule.due(), megabytes << 20));
+        assert_eq!(sent, [true, false, false, true]);
     }
 
     #[test]
