@@ -136,14 +136,20 @@ wrong. An entry describes the commit that it names, and is not kept up to date.
 - [246](246-how-small-can-an-idle-producers-record-be.md) How small can an idle producer's record be?
 - [240](240-how-is-a-statement-stopped-at-its-memory.md) How is a statement stopped at its memory?
 - [285](285-why-did-leaders-resign-on-an-overloaded-machine.md) Why did leaders resign on an overloaded machine?
+- [290](290-why-was-the-build-slow.md) Why was the build slow, and which words do we use?
 - [380](380-where-do-rows-go-that-do-not-fit.md) Where do rows go that don't fit in memory?
 - [310](310-how-does-repair-outrun-trouble.md) How does repair outrun trouble?
 - [340](340-who-may-found-a-cluster.md) Who may found a cluster?
+- [341](341-why-was-a-start-slow.md) Why was a start slow?
+- [342](342-what-should-a-coordinator-inherit.md) What should a coordinator inherit, after links are cut?
+- [343](343-when-is-a-slow-node-not-to-blame.md) When is a slow or silent node not to blame?
 - [350](350-how-does-a-value-of-a-file-arrive-exactly.md) How does a value of a file arrive exactly?
 - [351](351-why-could-a-view-not-join-forty-tables.md) Why could a view not join forty tables?
 - [330](330-how-does-a-subscriber-hear-every-time.md) How does a subscriber hear every time?
 - [331](331-how-does-a-lagging-view-slow-its-producers.md) How does a lagging view slow its producers?
+- [332](332-what-should-a-subscriber-cost.md) What should a subscriber cost?
 - [370](370-how-does-a-view-keep-its-time-zone.md) How does a view keep its time zone?
+- [390](390-what-is-a-backup-made-of.md) What is a backup made of?
 
 ## Bugs
 

@@ -160,7 +160,7 @@ impl Binder<'_> {
             refuse_numerals([&left, &right])?;
         }
         let guess = |other: &Scalar| match (other.data_type(), op) {
-            (SqlType::Timestamp(..), Arithmetic::Add) => INTERVAL,
+            (SqlType::Time | SqlType::Timestamp(..), Arithmetic::Add) => INTERVAL,
             (SqlType::Date, Arithmetic::Add) | (SqlType::Unknown, _) => SqlType::Int32,
             (SqlType::Interval, Arithmetic::Multiply | Arithmetic::Divide) => SqlType::Float64,
             (data_type, _) => data_type,
@@ -193,7 +193,13 @@ impl Binder<'_> {
         let text_type = self.compared_text_type(&left, &right);
         let left = self.decide(left, &right.data_type()).and_then(|left| self.decide(left, &SqlType::Text))?;
         let right = self.decide(right, &left.data_type())?;
-        let [left, right] = self.as_instants([left, right]);
+        // Drivers declare a parameter a `UUID` by its value, though its column may be a text.
+        let is_of_texts = left.is_text() || right.is_text();
+        let operands = [left, right].map(|side| {
+            let is_given = is_of_texts && side.data_type() == SqlType::Uuid && side.columns().is_empty();
+            if is_given { build::cast(side, &SqlType::Text) } else { side }
+        });
+        let [left, right] = self.as_instants(operands);
         if text_type != SqlType::Char {
             return build::compare(left.unmarked().clone(), operator, right.unmarked().clone());
         }
@@ -312,7 +318,7 @@ impl Binder<'_> {
 }
 
 fn is_hashable(value: &Scalar) -> bool {
-    !matches!(value.data_type(), SqlType::Float64 | SqlType::Foreign(_))
+    !matches!(value.data_type(), SqlType::Float32 | SqlType::Float64 | SqlType::Foreign(_))
 }
 
 pub fn comparison(op: &ast::BinaryOperator) -> Option<Operator> {
