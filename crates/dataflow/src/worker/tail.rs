@@ -55,6 +55,14 @@ impl ViewEnd {
         self.layout.frontier
     }
 
+    /// Segments keep every time, so history is lost only where the `later` layout has forgotten a split. An owner that
+    /// has let its own history go thus denies none to the shards that have no tail.
+    fn followed_by(&self, later: &ViewEnd) -> ViewEnd {
+        let knows_all_splits = self.layout.leads_to(&later.layout, self.since);
+        let since = if knows_all_splits { self.since } else { self.since.max(later.since) };
+        ViewEnd { layout: later.layout.clone(), since }
+    }
+
     fn leads_to(&self, later: &ViewEnd) -> bool {
         self.time() < later.time() && self.layout.leads_to(&later.layout, self.since.max(later.since))
     }
@@ -204,7 +212,7 @@ impl Tail {
             }
             let Ok(batches) = segment.decode(schemas, tail.end.time()) else { break };
             tail.batches.extend(batches.into_iter().map(|(part, batch)| (segment.end.time(), part, batch)));
-            tail.end = ViewEnd { layout: segment.end.layout.clone(), since: tail.end.since.max(segment.end.since) };
+            tail.end = tail.end.followed_by(&segment.end);
         }
         (tail.end.time() > saved_time).then_some(tail)
     }
