@@ -2,7 +2,9 @@
 //!
 //! A scan always applies its whole filter, so its keys and equalities only spare work: reading more is never wrong.
 
-use std::collections::{BTreeMap, BTreeSet};
+pub(crate) mod keys;
+
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, Int64Array, RecordBatch};
@@ -21,18 +23,14 @@ use trace::Updates;
 
 use crate::budget::{Planning, refusable};
 use crate::check::diff_field;
-use crate::kernel::{Kernel, value_bytes};
 use crate::logical_plan::with_used;
 use crate::scalar::{Column, Columns, Evaluator, Op, Scalar, build, schema_of};
-use crate::{Catalog, Error, Kind, Layout, Relation, Result, SqlState};
+use crate::{Catalog, Error, Layout, Relation, Result, SqlState};
+use keys::{access_paths, allowed, by_position, combinations, keys, limits};
 
-/// With more keys than this, a scan reads everything.
-const MAX_KEYS: usize = 100_000;
 /// How many rows [`Scan::near`] looks up one by one, and how large their keys may be. Every owner gets the whole list.
 const MAX_LISTED_ROWS: usize = 10_000;
 const MAX_LISTED_BYTES: usize = 256 << 10;
-/// So too if they would take more than this. A few long values can be combined into many keys.
-const MAX_KEYS_BYTES: usize = 16 << 20;
 
 /// Batches whose last column is `_diff`.
 pub type SignedStream = BoxStream<'static, Result<RecordBatch>>;
@@ -99,13 +97,10 @@ impl Scan {
         predicates: &[Scalar],
         outputs: Vec<(String, Scalar)>,
     ) -> Result<Self> {
-        let position =
-            |(index, column): (usize, &Column)| (column.clone(), Column::at(index, &column.data_type).scalar());
-        let positions: BTreeMap<_, _> = columns.iter().enumerate().map(position).collect();
+        let positions = by_position(columns);
         let filter = build::and(predicates.iter().map(|predicate| predicate.substitute(&positions)));
         let outputs = outputs.into_iter().map(|(name, output)| (name, output.substitute(&positions))).collect();
-        let indexes = catalog.relations().filter(|index| index.kind == Kind::Index { on: relation.id });
-        let mut ways = [relation].into_iter().chain(indexes.filter(|index| !index.id.is_provisional()));
+        let mut ways = access_paths(catalog, relation);
         let through =
             ways.find(|way| way.layout.iter().any(|layout| keys(&filter, layout).is_some())).unwrap_or(relation);
         Self::compile(
@@ -410,66 +405,4 @@ fn time_column(relation: &Relation) -> Column {
 fn all_columns(relation: &Relation) -> Vec<(String, Scalar)> {
     let fields = relation.schema.fields().iter().enumerate();
     fields.map(|(index, field)| (field.name().clone(), Column::at(index, &SqlType::of_field(field)).scalar())).collect()
-}
-
-/// An arrangement's column, and the only values of it for which `test` is true. There is at least one, and none is NULL.
-fn allowed(test: &Scalar, layout: &Layout) -> Option<(usize, Vec<ScalarValue>)> {
-    let (column, values) = match test.as_call()? {
-        (Op::In, [value, list @ ..]) => (value, list),
-        (Op::Or, [first, others @ ..]) => {
-            return others.iter().try_fold(allowed(first, layout)?, |(column, mut values), other| {
-                values.extend(allowed(other, layout).filter(|(other, _)| *other == column)?.1);
-                Some((column, values))
-            });
-        }
-        _ => {
-            let equates =
-                |&(_, operator, value): &(_, _, &Scalar)| operator == Operator::Eq && value.as_literal().is_some();
-            let (column, _, value) = test.comparisons().into_iter().find(equates)?;
-            (column, std::slice::from_ref(value))
-        }
-    };
-    let values = Vec::from_iter(values.iter().filter_map(Scalar::as_literal).filter(|value| !value.is_null()).cloned());
-    let position = match column.as_call() {
-        Some((Op::Kernel(Kernel::SortKey), [Scalar::Column(column)])) if layout.sort_keyed.contains(&column.id) => {
-            layout.key.iter().position(|&key| key == column.id)?
-        }
-        _ => *layout.columns.get(column.as_column()?.id)?,
-    };
-    Some((position, values)).filter(|(_, values)| !values.is_empty())
-}
-
-/// Every combination of the values that `filter` allows in the columns of the key, if it limits all of them.
-fn keys(filter: &Scalar, layout: &Layout) -> Option<Vec<ArrayRef>> {
-    let position = |(index, column): (usize, &usize)| {
-        if layout.sort_keyed.contains(column) { index } else { layout.columns[*column] }
-    };
-    combinations(&limits(filter, layout), &Vec::from_iter(layout.key.iter().enumerate().map(position)))
-}
-
-/// What is [`allowed`] by each conjunct of `filter` that limits a column.
-fn limits(filter: &Scalar, layout: &Layout) -> Vec<(usize, Vec<ScalarValue>)> {
-    filter.conjuncts().iter().filter_map(|conjunct| allowed(conjunct, layout)).collect()
-}
-
-/// Every combination of the values that `limits` allow in some of an arrangement's `columns`, if they limit all of them.
-fn combinations(limits: &[(usize, Vec<ScalarValue>)], columns: &[usize]) -> Option<Vec<ArrayRef>> {
-    let mut choices = Vec::new();
-    for &position in columns {
-        let (_, values) =
-            limits.iter().filter(|(limited, _)| *limited == position).min_by_key(|(_, values)| values.len())?;
-        let mut seen = std::collections::HashSet::new();
-        choices.push(Vec::from_iter(values.iter().filter(|&value| seen.insert(value))));
-    }
-    let count = choices.iter().try_fold(1, |count: usize, values| count.checked_mul(values.len()));
-    let longest = |values: &Vec<&ScalarValue>| values.iter().map(|value| value_bytes(value)).max();
-    let key_bytes: usize = choices.iter().filter_map(longest).sum();
-    let count = count.filter(|&count| count == 1 || count.saturating_mul(key_bytes) <= MAX_KEYS_BYTES);
-    let (count, mut stride) = (count.filter(|&count| count <= MAX_KEYS && !columns.is_empty())?, 1);
-    let column = |values: Vec<&ScalarValue>| {
-        let column = ScalarValue::iter_to_array((0..count).map(|row| values[row / stride % values.len()].clone()));
-        stride *= values.len();
-        column.ok()
-    };
-    choices.into_iter().map(column).collect()
 }

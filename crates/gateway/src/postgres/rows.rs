@@ -10,7 +10,6 @@ use bytes::{BufMut, BytesMut};
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use node::Change;
-use pgwire::messages::data::{FieldDescription, RowDescription};
 use sql::budget::Kept;
 use sql::{Error, Result, RowStream, Verb, Zone};
 
@@ -37,6 +36,8 @@ pub struct Rows {
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Kind {
     Query,
+    /// A query whose one batch is at hand from the start.
+    Lookup,
     Subscription,
     /// A subscription that is read with `FETCH`.
     FetchedSubscription,
@@ -63,6 +64,11 @@ impl Rows {
             completes_time: false,
             failure: None,
         }
+    }
+
+    pub fn whole(batch: &RecordBatch, zone: &Zone) -> Result<Self> {
+        let mut rows = Self { kind: Kind::Lookup, ..Self::new(batch.schema(), stream::empty().boxed()) };
+        rows.load(batch, zone).map(|()| rows)
     }
 
     /// `columns` holds a name and the values for each.
@@ -106,6 +112,10 @@ impl Rows {
         &self.schema
     }
 
+    pub fn is_lookup(&self) -> bool {
+        self.kind == Kind::Lookup
+    }
+
     pub fn is_endless(&self) -> bool {
         self.kind == Kind::Subscription
     }
@@ -114,7 +124,7 @@ impl Rows {
         match self.kind {
             Kind::Text(tag) => tag.to_owned(),
             Kind::Returning(verb) => verb.tag(count),
-            Kind::Query | Kind::Subscription | Kind::FetchedSubscription => format!("SELECT {count}"),
+            Kind::Query | Kind::Lookup | Kind::Subscription | Kind::FetchedSubscription => format!("SELECT {count}"),
         }
     }
 
@@ -123,13 +133,17 @@ impl Rows {
         self.failure.clone().map_or(Ok(()), Err)?;
         self.columns.clear();
         let Some(batch) = self.batches.try_next().await? else { return Ok(false) };
+        self.load(&batch, zone).map(|()| true)
+    }
+
+    fn load(&mut self, batch: &RecordBatch, zone: &Zone) -> Result<()> {
         let types = batch.schema_ref().fields().iter().map(|field| sql::SqlType::of_field(field));
         let columns =
             batch.columns().iter().zip(types).map(|(array, data_type)| Column::of_type(array, &data_type, zone));
         self.columns = columns.collect::<Result<_>>()?;
         self.unsent = 0..batch.num_rows();
         self.completes_time = self.kind == Kind::FetchedSubscription && batch[COMPLETE].as_boolean().has_true();
-        Ok(true)
+        Ok(())
     }
 
     /// Sends rows until there are no more or `limit` is reached, and returns how many.
@@ -144,6 +158,9 @@ impl Rows {
         let (mut count, mut scratch) = (0, BytesMut::new());
         while Some(count) != limit {
             let Some(row) = self.unsent.next() else {
+                if self.kind == Kind::Lookup {
+                    break;
+                }
                 let may_stop = count > 0 && self.completes_time;
                 let next = async {
                     if may_stop {
@@ -200,13 +217,22 @@ fn change_batches(schema: &SchemaRef, change: &Change) -> Vec<Result<RecordBatch
     batches
 }
 
-pub fn describe(schema: &Schema, formats: &Formats) -> RowDescription {
-    let field = |(index, field): (usize, &Arc<Field>)| {
-        let data_type = sql::SqlType::of_field(field);
-        let postgres = session::pg_types::postgres_type(&data_type);
-        let (size, modifier) = (session::pg_types::size_bytes(&postgres), session::pg_types::modifier(&data_type));
-        let name = field.name().replace('\0', "");
-        FieldDescription::new(name, 0, 0, postgres.oid(), size, modifier, formats.of(index) as i16)
-    };
-    RowDescription::new(schema.fields().iter().enumerate().map(field).collect())
+/// Puts a `RowDescription`. Most drivers ask for one with each run of a statement, so it is written in place.
+pub fn describe(wire: &mut Wire, schema: &Schema, formats: &Formats) {
+    wire.put_with(b'T', |output| {
+        output.put_i16(schema.fields().len() as i16);
+        for (index, field) in schema.fields().iter().enumerate() {
+            let data_type = sql::SqlType::of_field(field);
+            let postgres = session::pg_types::postgres_type(&data_type);
+            field.name().split('\0').for_each(|part| output.put_slice(part.as_bytes()));
+            output.put_u8(0);
+            // It names no table, and no column of one.
+            output.put_u32(0);
+            output.put_i16(0);
+            output.put_u32(postgres.oid());
+            output.put_i16(session::pg_types::size_bytes(&postgres));
+            output.put_i32(session::pg_types::modifier(&data_type));
+            output.put_i16(formats.of(index) as i16);
+        }
+    });
 }

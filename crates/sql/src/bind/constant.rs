@@ -37,6 +37,23 @@ impl Binder<'_> {
         Evaluator::constant(&drawn).map(Some)
     }
 
+    /// Each of `values` as a literal of its parameter's type. `None` if one is missing, keeps a type of its own, or ends in a
+    /// blank, which is refused beside a `CHAR(n)`.
+    pub fn typed_parameters(&mut self, values: &[ScalarValue], types: &[SqlType]) -> Result<Option<Vec<Scalar>>> {
+        let mut literals = Vec::with_capacity(types.len());
+        for (value, data_type) in values.iter().zip(types) {
+            let literal = match (value.try_as_str().flatten(), data_type) {
+                (Some(text), _) if text.ends_with(' ') => return Ok(None),
+                // The commonest keys are spared a conversion through three arrays.
+                (Some(text), SqlType::Int32) if let Ok(number) = text.parse::<i32>() => build::literal(number),
+                (Some(text), SqlType::Int64) if let Ok(number) = text.parse::<i64>() => build::literal(number),
+                _ => self.given(value, data_type)?,
+            };
+            literals.extend(matches!(&literal, Scalar::Literal(_, own) if own == data_type).then_some(literal));
+        }
+        Ok((literals.len() == types.len()).then_some(literals))
+    }
+
     /// A constant is drawn once for the statement. This refuses those after the `earlier` ones, if they would have to be
     /// drawn `for_each_row`.
     pub(super) fn refuse_draws(&self, earlier: usize, for_each_row: impl FnOnce() -> bool) -> Result<()> {
