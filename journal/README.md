@@ -138,6 +138,8 @@ wrong. An entry describes the commit that it names, and is not kept up to date.
 - [285](285-why-did-leaders-resign-on-an-overloaded-machine.md) Why did leaders resign on an overloaded machine?
 - [290](290-why-was-the-build-slow.md) Why was the build slow, and which words do we use?
 - [380](380-where-do-rows-go-that-do-not-fit.md) Where do rows go that don't fit in memory?
+- [300](300-how-little-can-a-takeover-compute.md) How little can a takeover compute?
+- [301](301-why-did-catching-up-cascade.md) Why did catching up cascade?
 - [310](310-how-does-repair-outrun-trouble.md) How does repair outrun trouble?
 - [340](340-who-may-found-a-cluster.md) Who may found a cluster?
 - [341](341-why-was-a-start-slow.md) Why was a start slow?
