@@ -38,6 +38,7 @@ wrong. An entry describes the commit that it names, and is not kept up to date.
 
 - [030](030-who-gives-a-query-its-meaning.md) Who gives a query its meaning?
 - [031](031-how-does-a-maximum-stay-cheap.md) How does a maximum stay cheap?
+- [410](410-how-does-a-top-read-only-its-first-rows.md) How does a top read only its first rows?
 - [032](032-in-what-order-are-tables-joined.md) In what order are tables joined?
 - [033](033-must-an-inequality-meet-every-row.md) Must an inequality meet every row?
 - [034](034-how-does-a-view-follow-the-clock.md) How does a view follow the clock?
@@ -138,6 +139,8 @@ wrong. An entry describes the commit that it names, and is not kept up to date.
 - [285](285-why-did-leaders-resign-on-an-overloaded-machine.md) Why did leaders resign on an overloaded machine?
 - [290](290-why-was-the-build-slow.md) Why was the build slow, and which words do we use?
 - [380](380-where-do-rows-go-that-do-not-fit.md) Where do rows go that don't fit in memory?
+- [300](300-how-little-can-a-takeover-compute.md) How little can a takeover compute?
+- [301](301-why-did-catching-up-cascade.md) Why did catching up cascade?
 - [310](310-how-does-repair-outrun-trouble.md) How does repair outrun trouble?
 - [340](340-who-may-found-a-cluster.md) Who may found a cluster?
 - [341](341-why-was-a-start-slow.md) Why was a start slow?
@@ -150,6 +153,7 @@ wrong. An entry describes the commit that it names, and is not kept up to date.
 - [332](332-what-should-a-subscriber-cost.md) What should a subscriber cost?
 - [370](370-how-does-a-view-keep-its-time-zone.md) How does a view keep its time zone?
 - [390](390-what-is-a-backup-made-of.md) What is a backup made of?
+- [391](391-how-do-rows-expire.md) How do rows expire?
 
 ## Bugs
 
