@@ -151,6 +151,7 @@ wrong. An entry describes the commit that it names, and is not kept up to date.
 - [330](330-how-does-a-subscriber-hear-every-time.md) How does a subscriber hear every time?
 - [331](331-how-does-a-lagging-view-slow-its-producers.md) How does a lagging view slow its producers?
 - [332](332-what-should-a-subscriber-cost.md) What should a subscriber cost?
+- [360](360-how-is-an-exact-numeric-held.md) How is an exact `NUMERIC` held?
 - [370](370-how-does-a-view-keep-its-time-zone.md) How does a view keep its time zone?
 - [390](390-what-is-a-backup-made-of.md) What is a backup made of?
 - [391](391-how-do-rows-expire.md) How do rows expire?
