@@ -41,6 +41,8 @@ const INDEX_CHECK_SPACING: Duration = Duration::from_millis(50);
 const MAX_TRAILING_INDEX_WAIT: Duration = Duration::from_secs(3);
 /// Ticks don't use every link, so one to an owner that can't be dialled for this long is reported as broken.
 const MAX_UNREACHABLE: Duration = Duration::from_secs(5);
+/// A lookup of more keys than this asks every owner. To route a key costs more than for each to pass it over.
+const MAX_ROUTED_KEYS: usize = 1_000;
 /// How many owners stream to one reader at a time.
 const OWNERS_AT_ONCE: usize = 16;
 /// A scan is taken to have at most so many times as much on its way as it has had. That leaves short answers uncharged.
@@ -269,7 +271,8 @@ impl Serving {
                 memory.wait_for(STEP_BYTES, Mark::Reads, "this read").await?;
             }
             'ask: loop {
-                let key_hashes = if hot.is_empty() { serving.key_hashes_of(&scan)? } else { HashRanges::all() };
+                let has_few_keys = scan.keys().and_then(<[_]>::first).is_none_or(|key| key.len() <= MAX_ROUTED_KEYS);
+                let key_hashes = if hot.is_empty() && has_few_keys { serving.key_hashes_of(&scan)? } else { HashRanges::all() };
                 let want = Want::Scan(scan.encode()?.into(), hot.clone());
                 let mut answers = serving.clone().ask_until_answered(question(span, want), key_hashes);
                 if serving.may_be_laid_out_anew(arrangement) {
