@@ -60,7 +60,7 @@ pub(crate) enum Progress<T> {
 
 /// A point in a round at which the worker has something to decide.
 pub(crate) enum Milestone {
-    /// The tick's conditional writes are decided. Stage zero goes on.
+    /// The tick's conditional writes are decided. It comes just after [`Milestone::Opened`].
     Decided(Outcomes),
     /// Stage zero is over. The round has yet to be given its views.
     Opened { stage_summary: Box<StageSummary>, tables: Vec<(SpineId, Batch)> },
@@ -90,7 +90,7 @@ pub(crate) struct Round {
     /// What stage zero has brought for views.
     early_merge_buffers: BTreeMap<Target, MergeBuffer>,
     editor: Option<Arc<dyn Editor>>,
-    /// What stage zero's landing must wait for.
+    /// From when conditional writes have arrived, until they are decided.
     verdict: Option<Verdict>,
 }
 
@@ -127,6 +127,8 @@ impl Round {
         let early_jobs = self.early_jobs(&entry, &mut stage_summary, arrangements, links);
         self.editor = entry.editor.take();
         stage_summary.has_conditional_writes = !entry.conditional.is_empty();
+        stage_summary.has_insert_of_several_rows =
+            entry.conditional.values().flat_map(|writes| &writes.inserts).any(|insert| !insert.is_only_row);
         let conditional_jobs = std::mem::take(&mut entry.conditional).into_iter().filter_map(|(id, writes)| {
             Some((id, Job::admit_conditional(&arrangements.get(id)?.program, writes, links.me, self.members.upper)))
         });
@@ -265,16 +267,19 @@ impl Round {
                     }
                 }
             }
-            Phase::Landing(landing) if let Some(verdict) = &mut self.verdict => {
-                match verdict.step(landing, &self.members, arrangements, links)? {
-                    Progress::Blocked => return Ok(Progress::Blocked),
-                    Progress::Moved => {}
-                    Progress::Done(outcomes) => {
-                        self.verdict = None;
-                        return Ok(Progress::Done(Milestone::Decided(outcomes)));
-                    }
+            Phase::Landing(landing) if let Some(verdict) = self.verdict.as_mut().filter(|it| !it.has_landed()) => {
+                if !verdict.land(landing, &self.members, arrangements, links)? {
+                    return Ok(Progress::Blocked);
                 }
             }
+            Phase::Between if let Some(verdict) = &mut self.verdict => match verdict.finish(&self.members, links)? {
+                Progress::Blocked => return Ok(Progress::Blocked),
+                Progress::Moved => {}
+                Progress::Done(outcomes) => {
+                    self.verdict = None;
+                    return Ok(Progress::Done(Milestone::Decided(outcomes)));
+                }
+            },
             Phase::Landing(landing) => {
                 if !landing.step(&self.members, allowance, arrangements)? {
                     let (stage_summary, tables) =

@@ -80,7 +80,7 @@ pub enum Event {
     Loaded,
     /// The views that the generation began without are rebuilt on this worker, or have failed.
     Rebuilt,
-    /// The answers to this worker's edits, and all workers' refusals. If there are any, it comes before [`Event::Tables`].
+    /// The answers to this worker's edits, and all workers' refusals. If there are any, it comes before [`Event::Done`].
     Decided { time: Time, outcomes: Outcomes },
     /// The plain signed updates that the tick made to this worker's shards of tables, at most one batch
     /// a spine and none empty. Comes once a tick, before the views are computed.

@@ -104,10 +104,12 @@ fn upserts_then_edits_then_whole_inserts_take_effect_however_many_hops_lie_betwe
                 answers[sender].insert(id, old.map_or("absent".to_owned(), |old| old.to_string()).into_bytes());
             }
             let mut inserts = BTreeMap::<WriteId, Vec<i64>>::new();
-            for _ in 0..30 {
-                let (id, key) = (WriteId(random.random_range(100..112)), random.random_range(0..KEYS));
+            let is_only_row = random.random_bool(0.3);
+            for row in 0..30 {
+                let id = WriteId(100 + if is_only_row { row } else { random.random_range(0..12) });
+                let key = random.random_range(0..KEYS);
                 inserts.entry(id).or_default().push(key);
-                let insert = Insert { id, table: TABLE, rows: updates(&[&[key], &[-1]], 1) };
+                let insert = Insert { id, table: TABLE, rows: updates(&[&[key], &[-1]], 1), is_only_row };
                 shares.choose_mut(&mut random).unwrap().inserts.push(insert);
             }
 

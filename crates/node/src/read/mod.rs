@@ -11,10 +11,14 @@ mod consolidate;
 mod feed;
 mod gather;
 mod holds;
+mod lookup;
 mod owner;
 mod protocol;
+mod registry;
 mod relay;
+mod selection;
 mod sieve;
+mod snapshots;
 mod stalls;
 mod starts;
 mod subscribe;
@@ -33,6 +37,7 @@ use tokio::sync::Semaphore;
 pub(crate) use feed::is_shown;
 pub use holds::Contact;
 pub(crate) use holds::{EVERYTHING, holds_in_force, inherited_holds};
+pub use lookup::ReadPoint;
 pub(crate) use owner::unless_unreadable;
 pub use subscribe::{Change, Start, Subscribe};
 
@@ -40,6 +45,9 @@ use crate::core::Core;
 use crate::errors::OUT_OF_RANGE;
 use crate::memory::Memory;
 use crate::workers::Workers;
+
+/// Subscribers' decoded scans may take one part in this many of the node's memory.
+const REGISTRY_SHARE: u64 = 16;
 
 /// This node's readers, and its answers to those of other nodes.
 pub(crate) struct Serving {
@@ -51,10 +59,12 @@ pub(crate) struct Serving {
     scanning: Semaphore,
     starts: starts::Starts,
     holds: holds::Holds,
+    lookups: lookup::Lookups,
     recent_ticks: ticks::RecentTicks,
     feeds: feed::Feeds,
     relay: relay::Relay,
-    scans: changes::Scans,
+    registry: registry::Registry,
+    shared_passes: snapshots::SharedPasses,
     subscribers: AtomicUsize,
 }
 
@@ -65,16 +75,19 @@ impl Serving {
             scanning: Semaphore::new(workers.count() + 1),
             starts: starts::Starts::new(memory.limit_bytes()),
             holds: Default::default(),
+            lookups: Default::default(),
             recent_ticks: Default::default(),
             feeds: Default::default(),
             relay: Default::default(),
-            scans: Default::default(),
+            registry: registry::Registry::new((memory.limit_bytes() / REGISTRY_SHARE) as usize),
+            shared_passes: Default::default(),
             subscribers: AtomicUsize::new(0),
             core,
             network,
             workers,
             memory,
         });
+        lookup::serve(&serving);
         owner::serve(&serving);
         absence::serve(&serving);
         tokio::spawn(serving.clone().weigh_histories());

@@ -469,7 +469,12 @@ impl Admission {
                     ordinal: sealed.updates as u64,
                 }),
                 Some(Condition { program: None, .. }) => {
-                    sealed.conditional.inserts.push(Insert { id: write.id, table, rows: updates.clone() });
+                    sealed.conditional.inserts.push(Insert {
+                        id: write.id,
+                        table,
+                        rows: updates.clone(),
+                        is_only_row: write.updates == 1,
+                    });
                 }
                 Some(Condition { program: Some(program), .. }) => {
                     sealed.conditional.edits.push(Edit {
