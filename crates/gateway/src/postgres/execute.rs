@@ -100,6 +100,18 @@ impl Connection {
 
     /// `is_last` says that an implicit transaction ends with this statement.
     pub async fn execute(&mut self, parsed: &Parsed, parameters: &[ScalarValue], is_last: bool) -> Result<Outcome> {
+        // The other futures are so large that to move them would cost a good part of a lookup.
+        let Some(query @ Statement::Query(_)) = &parsed.statement else {
+            return Box::pin(self.execute_any(parsed, parameters, is_last)).await;
+        };
+        self.begin_statement(false)?;
+        Ok(Outcome::Rows(match self.look_up(parsed, query, parameters).await? {
+            Some(rows) => rows,
+            None => Box::pin(self.open_with_retries(parsed, query, parameters)).await?,
+        }))
+    }
+
+    async fn execute_any(&mut self, parsed: &Parsed, parameters: &[ScalarValue], is_last: bool) -> Result<Outcome> {
         let Some(statement) = &parsed.statement else { return Ok(Outcome::Done(String::new())) };
         match statement {
             Statement::Other(command) => self.command(command).await,
@@ -131,8 +143,12 @@ impl Connection {
                 self.require(Rights::Read)?;
                 Rows::text("EXPLAIN", vec![(PLAN_COLUMN.to_owned(), lines)]).map(Outcome::Rows)
             }
+            Statement::Write(write) if self.deletes_in_parts(write.verb) => {
+                Ok(Outcome::Done(write.verb.tag(self.delete_in_parts(parsed, statement, parameters, is_last).await?)))
+            }
             Statement::Write(write) => {
-                let (rows, answer) = self.write_with_retries(parsed, statement, parameters, is_last).await?;
+                let written = self.write_with_retries(parsed, statement, parameters, is_last).await;
+                let (rows, answer) = written.map_err(|error| super::delete_in_parts::suggest(write.verb, error))?;
                 Ok(answer
                     .map_or_else(|| Outcome::Done(write.verb.tag(rows)), |answer| Outcome::Rows(answer.of(write.verb))))
             }
@@ -194,9 +210,15 @@ impl Connection {
     /// The answer, to be sent at once.
     async fn rows(&mut self, parsed: &Parsed, subject: &Statement, parameters: &[ScalarValue]) -> Result<Rows> {
         self.begin_statement(matches!(subject, Statement::Subscribe(_)))?;
-        if let Some(rows) = self.look_up(parsed, subject, parameters).await? {
-            return Ok(rows);
-        }
+        self.open_with_retries(parsed, subject, parameters).await
+    }
+
+    async fn open_with_retries(
+        &mut self,
+        parsed: &Parsed,
+        subject: &Statement,
+        parameters: &[ScalarValue],
+    ) -> Result<Rows> {
         if matches!(subject, Statement::Query(_)) && !self.transaction.shares_time() {
             for _ in 1..replaced::READ_ATTEMPTS {
                 let rows = self.open(parsed, subject, parameters).await;
