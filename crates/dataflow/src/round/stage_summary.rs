@@ -45,6 +45,8 @@ pub(crate) struct StageSummary {
     pub aliases: Aliases,
     /// A tick's first stage: whether some worker sent conditional writes.
     pub has_conditional_writes: bool,
+    /// A tick's first stage: whether one owner may accept an insert that another refuses.
+    pub has_insert_of_several_rows: bool,
     /// A tick's verdict: the inserts that some owner has refused.
     pub refusals: BTreeMap<WriteId, Refusal>,
     /// The first stage after a change of plan: the workers that have each plan, by its fingerprint.
@@ -90,6 +92,7 @@ impl StageSummary {
         self.was_input_uneven |= other.was_input_uneven;
         self.aliases.merge(other.aliases);
         self.has_conditional_writes |= other.has_conditional_writes;
+        self.has_insert_of_several_rows |= other.has_insert_of_several_rows;
         merge_by(&mut self.refusals, other.refusals, Ord::max);
         other.plans.into_iter().for_each(|(plan, workers)| self.plans.entry(plan).or_default().extend(workers));
         self.programs.extend(other.programs);
