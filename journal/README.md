@@ -11,7 +11,6 @@ wrong. An entry describes the commit that it names, and is not kept up to date.
 - [065](065-who-runs-the-postgres-conversation.md) Who runs the Postgres conversation: pgwire's handlers, or a loop of our own?
 - [066](066-what-does-a-transaction-see.md) What does a transaction see of its own writes?
 - [093](093-how-is-a-time-between-two-ticks-read.md) How is a time between two ticks read?
-- [320](320-who-decides-a-write-by-key.md) Who decides a write by key?
 
 **Batches and spines**
 
@@ -38,7 +37,6 @@ wrong. An entry describes the commit that it names, and is not kept up to date.
 
 - [030](030-who-gives-a-query-its-meaning.md) Who gives a query its meaning?
 - [031](031-how-does-a-maximum-stay-cheap.md) How does a maximum stay cheap?
-- [410](410-how-does-a-top-read-only-its-first-rows.md) How does a top read only its first rows?
 - [032](032-in-what-order-are-tables-joined.md) In what order are tables joined?
 - [033](033-must-an-inequality-meet-every-row.md) Must an inequality meet every row?
 - [034](034-how-does-a-view-follow-the-clock.md) How does a view follow the clock?
@@ -137,24 +135,41 @@ wrong. An entry describes the commit that it names, and is not kept up to date.
 - [246](246-how-small-can-an-idle-producers-record-be.md) How small can an idle producer's record be?
 - [240](240-how-is-a-statement-stopped-at-its-memory.md) How is a statement stopped at its memory?
 - [285](285-why-did-leaders-resign-on-an-overloaded-machine.md) Why did leaders resign on an overloaded machine?
-- [290](290-why-was-the-build-slow.md) Why was the build slow, and which words do we use?
-- [380](380-where-do-rows-go-that-do-not-fit.md) Where do rows go that don't fit in memory?
+
+**One trouble after another**
+
 - [300](300-how-little-can-a-takeover-compute.md) How little can a takeover compute?
 - [301](301-why-did-catching-up-cascade.md) Why did catching up cascade?
 - [310](310-how-does-repair-outrun-trouble.md) How does repair outrun trouble?
+- [330](330-how-does-a-subscriber-hear-every-time.md) How does a subscriber hear every time?
+- [331](331-how-does-a-lagging-view-slow-its-producers.md) How does a lagging view slow its producers?
+- [332](332-what-should-a-subscriber-cost.md) What should a subscriber cost?
 - [340](340-who-may-found-a-cluster.md) Who may found a cluster?
 - [341](341-why-was-a-start-slow.md) Why was a start slow?
 - [342](342-what-should-a-coordinator-inherit.md) What should a coordinator inherit, after links are cut?
 - [343](343-when-is-a-slow-node-not-to-blame.md) When is a slow or silent node not to blame?
+
+**Exact values, and types**
+
 - [350](350-how-does-a-value-of-a-file-arrive-exactly.md) How does a value of a file arrive exactly?
 - [351](351-why-could-a-view-not-join-forty-tables.md) Why could a view not join forty tables?
-- [330](330-how-does-a-subscriber-hear-every-time.md) How does a subscriber hear every time?
-- [331](331-how-does-a-lagging-view-slow-its-producers.md) How does a lagging view slow its producers?
-- [332](332-what-should-a-subscriber-cost.md) What should a subscriber cost?
 - [360](360-how-is-an-exact-numeric-held.md) How is an exact `NUMERIC` held?
 - [370](370-how-does-a-view-keep-its-time-zone.md) How does a view keep its time zone?
+
+**Beyond memory**
+
+- [380](380-where-do-rows-go-that-do-not-fit.md) Where do rows go that don't fit in memory?
 - [390](390-what-is-a-backup-made-of.md) What is a backup made of?
 - [391](391-how-do-rows-expire.md) How do rows expire?
+
+**Serving**
+
+- [320](320-who-decides-a-write-by-key.md) Who decides a write by key?
+- [410](410-how-does-a-top-read-only-its-first-rows.md) How does a top read only its first rows?
+
+**The project**
+
+- [290](290-why-was-the-build-slow.md) Why was the build slow, and which words do we use?
 
 ## Bugs
 

@@ -98,7 +98,7 @@ def test_a_copy_from_memory_has_keys_history_and_producers_numbers_and_its_views
         assert kept.sql(f"SELECT count(*), sum(price) FROM prices AS OF {time}") == [(100, 100 * price)]
     assert kept.sql("SELECT count(*) FROM scans WHERE depot = 7") == [(60_000,)]
     assert kept.sql("SELECT * FROM total") == [(100, 900)]
-    kept.sql("INSERT INTO prices SELECT generate_series(0, 99), 1")
+    kept.sql("INSERT INTO prices (id, price, _diff) SELECT generate_series(0, 99), 1, 1")
     assert kept.sql("SELECT * FROM total") == [(100, 100)]
 
 
