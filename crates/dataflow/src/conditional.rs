@@ -1,7 +1,7 @@
 //! Writes to an upsert table whose effect depends on what it holds, and so is decided by the owners of their keys.
 //!
 //! Within a tick, the plain upserts come first, then the edits in the order of their numbers, and then the inserts. Each
-//! sees all that came before it. Its outcome reaches the worker that was given it before that worker has the tick's tables.
+//! sees all that came before it. Its outcome reaches the worker that was given it before that worker is done with the tick.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -37,6 +37,8 @@ pub struct Insert {
     pub table: ArrangementId,
     /// The table's key columns, then its value columns. Each count is one.
     pub rows: Updates,
+    /// Whether all the inserts that have its `id` have one row between them.
+    pub is_only_row: bool,
 }
 
 /// A change to the row under one key, which an [`Editor`] works out.

@@ -14,6 +14,7 @@ use repr::{ArrangementId, HashRange, Time};
 use serde::{Deserialize, Serialize};
 use trace::{Batch, Read, Schema, Snapshot};
 
+use super::Worker;
 use super::image::{ArrangementImage, Image, SavedView, SavedViews};
 use super::layout::Layout;
 use crate::shards::Part;
@@ -52,6 +53,14 @@ impl ViewEnd {
 
     fn time(&self) -> Time {
         self.layout.frontier
+    }
+
+    /// Segments keep every time, so history is lost only where the `later` layout has forgotten a split. An owner that
+    /// has let its own history go thus denies none to the shards that have no tail.
+    fn followed_by(&self, later: &ViewEnd) -> ViewEnd {
+        let knows_all_splits = self.layout.leads_to(&later.layout, self.since);
+        let since = if knows_all_splits { self.since } else { self.since.max(later.since) };
+        ViewEnd { layout: later.layout.clone(), since }
     }
 
     fn leads_to(&self, later: &ViewEnd) -> bool {
@@ -120,6 +129,14 @@ impl TailExtension {
 
     pub fn size_bytes(&self) -> usize {
         self.0.values().map(TailSegment::size_bytes).sum()
+    }
+}
+
+impl Worker {
+    /// The size of all that ticks have added to its present views. Their tails grow about as fast as this does.
+    pub fn appended_view_bytes(&self) -> u64 {
+        let views = self.arrangements.iter().filter(|(_, shards)| !shards.program.is_table());
+        views.map(|(_, view)| view.appended_bytes).sum()
     }
 }
 
@@ -195,7 +212,7 @@ impl Tail {
             }
             let Ok(batches) = segment.decode(schemas, tail.end.time()) else { break };
             tail.batches.extend(batches.into_iter().map(|(part, batch)| (segment.end.time(), part, batch)));
-            tail.end = ViewEnd { layout: segment.end.layout.clone(), since: tail.end.since.max(segment.end.since) };
+            tail.end = tail.end.followed_by(&segment.end);
         }
         (tail.end.time() > saved_time).then_some(tail)
     }
