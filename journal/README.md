@@ -155,10 +155,12 @@ wrong. An entry describes the commit that it names, and is not kept up to date.
 - [351](351-why-could-a-view-not-join-forty-tables.md) Why could a view not join forty tables?
 - [360](360-how-is-an-exact-numeric-held.md) How is an exact `NUMERIC` held?
 - [370](370-how-does-a-view-keep-its-time-zone.md) How does a view keep its time zone?
+- [431](431-how-little-can-a-safer-default-break.md) How little can a safer default break?
 
 **Beyond memory**
 
 - [380](380-where-do-rows-go-that-do-not-fit.md) Where do rows go that don't fit in memory?
+- [430](430-what-stops-first-on-a-filling-disk.md) What stops first on a filling disk?
 - [390](390-what-is-a-backup-made-of.md) What is a backup made of?
 - [391](391-how-do-rows-expire.md) How do rows expire?
 
