@@ -363,6 +363,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [125](bugs/bug-125-a-real-parameter-gained-digits.md) A REAL parameter gained digits
 - [126](bugs/bug-126-a-date-was-cut-at-a-blank.md) A date was cut at its first blank
 - [127](bugs/bug-127-to-regclass-gave-a-number.md) to_regclass gave a number in place of the name
+- [400](400-what-should-a-lookup-cost.md) What should a lookup cost?
 
 **Found later, or with no number**
 
