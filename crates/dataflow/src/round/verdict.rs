@@ -2,7 +2,7 @@
 //!
 //! Each owner resolves its own. One more exchange then takes the edits' answers to their senders, and tells every worker
 //! which inserts any owner has refused. Only then do the tables change, so an insert takes effect on all owners or on none.
-//! A tick without conditional writes has no such exchange.
+//! If no insert has several rows, they change first, and are synced during the exchange. A tick without conditional writes has none.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -27,6 +27,7 @@ pub(super) struct Verdict {
     resolving: Vec<Resolution>,
     resolved: Vec<Resolved>,
     exchange: Exchange,
+    has_landed: bool,
 }
 
 enum Exchange {
@@ -53,29 +54,52 @@ impl Verdict {
             Some(Resolution::new(table, arrived, landing.stage_summary.aliases.clone(), editor.cloned()))
         };
         let resolving = tables.into_iter().filter_map(resolution).collect();
-        Verdict { resolving, resolved: Vec::new(), exchange: Exchange::NotBegun }
+        Verdict { resolving, resolved: Vec::new(), exchange: Exchange::NotBegun, has_landed: false }
     }
 
-    /// Does a step. The last adds the tables' changes to their spines, and to `landing`.
-    pub fn step(
+    pub fn has_landed(&self) -> bool {
+        self.has_landed
+    }
+
+    /// Does a step towards adding the tables' changes to their spines and to `landing`. Says whether anything moved.
+    pub fn land(
         &mut self,
         landing: &mut Landing,
         members: &Members,
         arrangements: &mut Arrangements,
         links: &mut Links,
-    ) -> Result<Progress<Outcomes>> {
+    ) -> Result<bool> {
         if let Some(resolution) = self.resolving.last_mut() {
             if let Some(resolved) = resolution.step()? {
                 self.resolving.pop();
                 self.resolved.push(resolved);
             }
-            return Ok(Progress::Moved);
+            return Ok(true);
         }
+        if landing.stage_summary.has_insert_of_several_rows && !matches!(self.exchange, Exchange::Over(_)) {
+            return self.step_exchange(members, links);
+        }
+        for resolved in self.resolved.iter().filter(|resolved| !resolved.changes.is_empty()) {
+            landing.tables.push((SpineId::new(resolved.table(), Part::ROWS), resolved.changes.clone()));
+            arrangements[resolved.table()].push(Part::ROWS, resolved.changes.clone());
+        }
+        self.has_landed = true;
+        Ok(true)
+    }
+
+    /// Does a step of what is left of the exchange, once it has landed.
+    pub fn finish(&mut self, members: &Members, links: &mut Links) -> Result<Progress<Outcomes>> {
+        assert!(self.resolving.is_empty(), "an insert of one row is decided by its owner alone");
+        if let Exchange::Over(outcomes) = &mut self.exchange {
+            return Ok(Progress::Done(std::mem::take(outcomes)));
+        }
+        Ok(if self.step_exchange(members, links)? { Progress::Moved } else { Progress::Blocked })
+    }
+
+    fn step_exchange(&mut self, members: &Members, links: &mut Links) -> Result<bool> {
         match &mut self.exchange {
             Exchange::NotBegun => self.exchange = Exchange::UnderWay(Box::new(self.tell(members, links))),
-            Exchange::UnderWay(shuffle) if !shuffle.is_done() => {
-                return Ok(if shuffle.pump(links)? { Progress::Moved } else { Progress::Blocked });
-            }
+            Exchange::UnderWay(shuffle) if !shuffle.is_done() => return shuffle.pump(links),
             Exchange::UnderWay(shuffle) => {
                 let outcomes = heard(shuffle)?;
                 let refused = BTreeSet::from_iter(outcomes.refusals.keys().copied());
@@ -83,16 +107,9 @@ impl Verdict {
                 self.resolving.extend(mistaken.map(|resolved| resolved.without(refused.clone())));
                 self.exchange = Exchange::Over(outcomes);
             }
-            Exchange::Over(outcomes) => {
-                for resolved in self.resolved.drain(..).filter(|resolved| !resolved.changes.is_empty()) {
-                    let table = resolved.table();
-                    landing.tables.push((SpineId::new(table, Part::ROWS), resolved.changes.clone()));
-                    arrangements[table].push(Part::ROWS, resolved.changes);
-                }
-                return Ok(Progress::Done(std::mem::take(outcomes)));
-            }
+            Exchange::Over(_) => unreachable!("the exchange is over"),
         }
-        Ok(Progress::Moved)
+        Ok(true)
     }
 
     /// The exchange, with all that this worker has to say.
