@@ -99,3 +99,17 @@ def test_every_node_shows_a_lagging_view_and_counts_it_in_freshness(start_cluste
             assert float(re.search(rf"^{re.escape(name)} (\S+)", metrics, re.MULTILINE)[1]) > 2
     cluster[0].sql("DROP MATERIALIZED VIEW slow")
     eventually(lambda: cluster[1].sql("SELECT lagging_ms FROM system.history ORDER BY time DESC LIMIT 1") == [(0,)])
+
+
+def test_a_quick_view_is_read_while_another_of_the_same_table_lags(start_cluster):
+    cluster = start_cluster(nodes=2, workers=1)
+    cluster[0].sql(f"""{TABLES}; CREATE MATERIALIZED VIEW slow AS SELECT id, {SLOW} FROM t;
+        CREATE MATERIALIZED VIEW quick AS SELECT id % 10, count(*) AS n FROM t GROUP BY 1""")
+    with Producer(cluster[0], "t") as producer:
+        producer.send(1, {"id": list(range(200_000))})
+        written = producer.ack()["time"]
+    for node in cluster.nodes:
+        assert node.sql("SELECT sum(n) FROM quick") == [(200_000,)]
+        eventually(lambda node=node: view_row(node, "state, lag_ms > 5000") == ("lagging", True))
+        eventually(lambda node=node: view_row(node, "state, lag_ms", "quick") == ("current", 0))
+    assert frontier(cluster[0]) < written
