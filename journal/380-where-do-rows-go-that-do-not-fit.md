@@ -39,6 +39,12 @@ These runs were of one node of 320 MiB, in a development build on a busy machine
 - **Deciding shard by shard whether a takeover stays cold.** Four were opened at once, and each saw room. The node took 175 MiB for a budget of
   100, a scan pinned them, and spilling then freed nothing: peaks were 320 and 339 MiB. Each shard now gets its part of half the room, and the peaks were 208 to 217.
 
+## At the target's size
+
+One worker's share of 30 billion parcels is 234 million. In 1 GiB it was [fresh and right for three minutes](../docs/memory.md#five-times-its-memory), at c48fa81. That is too
+short to meet a merge of the largest runs, or the first rewritten bases, so neither freshness nor the 3x on disk is shown for a long run. With one copy the disk is already
+at over twice the live size, so it will probably pass three times. Lookups missed their aim of 10 ms at p99.
+
 ## What is not done
 
 A worker does wait for reads. A probe asks for up to 4 MiB at once and a merge reads 2 MiB ahead, both on other threads, but neither gives
