@@ -4,7 +4,7 @@
 
 Killing a process keeps its page cache, so no test on one machine shows that a sync happened. Nor does one have a real
 network, or a disk that is merely slow. And those who wrote the engine test what they thought of. So the
-[audit](../audit) was written from the documents alone, and run on separate machines that lose power. Its page lists the
+[audit](../tests/audit) was written from the documents alone, and run on separate machines that lose power. Its page lists the
 promises and the results. This entry is about what we learned.
 
     python -m audit record run.jsonl H:P H:P H:P [--credentials DIR]

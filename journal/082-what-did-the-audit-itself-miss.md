@@ -2,7 +2,7 @@
 
 ## The problem
 
-The [second round](080-do-the-promises-hold-on-real-machines.md) of the [audit](../audit) left two violations, and the engine
+The [second round](080-do-the-promises-hold-on-real-machines.md) of the [audit](../tests/audit) left two violations, and the engine
 changed after it. The worse one, B, was found by reading logs: one cluster had acknowledged nothing for 79 s, and the checker
 said that every promise was kept. So before the next round we listed the promises again, from the documents alone, and asked of
 each check whether it could fail.
@@ -42,7 +42,7 @@ power. We left the check as it was, and gave Flight's clients pings too (b8315fd
 
 ## The rounds
 
-The machines, clusters and faults are on [the audit's page](../audit/README.md#the-rounds). Each round is one run. The figures
+The machines, clusters and faults are on [the audit's page](../tests/audit/README.md#the-rounds). Each round is one run. The figures
 are of the stretch with a fault every 6 s. Rounds 3 to 6 drew the same faults, and round 2 others of the same kinds.
 By our mistake the benchmark's cluster had three copies in round 3, where round 2's logs point to two.
 

@@ -179,7 +179,7 @@ wrong. An entry describes the commit that it names, and is not kept up to date.
 One file for each: how it showed, its cause, its fix and its test. Those that are still open are the
 [known issues](../docs/known-issues.md).
 
-**Found at f0d07c3**, under the numbers that [the list of promises](../audit/PROMISES.md) uses
+**Found at f0d07c3**, under the numbers that [the list of promises](../tests/audit/PROMISES.md) uses
 
 - [0](bugs/bug-000-old-disks-lost-acknowledged-writes.md) Disks that went back in time lost acknowledged writes
 - [1](bugs/bug-001-a-deep-plan-killed-every-node.md) A deep plan overflowed the stack of every node, at every start

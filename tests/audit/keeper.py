@@ -1,6 +1,6 @@
-"""python audit/keeper.py LOG deltrie node --dir D --host H --port P --memory SIZE ...
+"""python tests/audit/keeper.py LOG deltrie node --dir D --host H --port P --memory SIZE ...
 
-Runs a node, weighs it from outside every second, and notes if it ends by itself. Give LOG to `python -m audit check`.
+Runs a node, weighs it from outside every second, and notes if it ends by itself. Give LOG to `python -m tests.audit check`.
 A fault must kill the keeper with its node, as a loss of power does. It needs Linux, and no packages.
 """
 

@@ -1,4 +1,4 @@
-"""python -m audit record FILE H:P H:P ... [--seconds N]      python -m audit check FILE [KEEPER'S LOG ...]
+"""python -m tests.audit record FILE H:P H:P ... [--seconds N]      python -m tests.audit check FILE [KEEPER'S LOG ...]
 
 While it records, SIGUSR1 makes it fill the cluster's memory, and then make room again.
 """
@@ -16,7 +16,7 @@ from . import Recorder, check, load, summarize
 
 
 def main():
-    parser = argparse.ArgumentParser(prog="python -m audit")
+    parser = argparse.ArgumentParser(prog="python -m tests.audit")
     commands = parser.add_subparsers(dest="command", required=True)
     recording = commands.add_parser("record", help="load an empty cluster while you break it, then check the record")
     recording.add_argument("file")
