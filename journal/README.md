@@ -171,6 +171,7 @@ wrong. An entry describes the commit that it names, and is not kept up to date.
 
 **The project**
 
+- [420](420-did-the-new-work-keep-the-promises.md) Did the new work keep the promises?
 - [450](450-what-did-the-safer-engine-cost.md) What did the safer engine cost, on a quiet machine?
 - [290](290-why-was-the-build-slow.md) Why was the build slow, and which words do we use?
 

@@ -88,7 +88,8 @@ def test_cargo_knows_which_program_the_readmes_demo_means():
 
 def pages():
     """Each document's path, and its text without the blocks of code."""
-    paths = [*ROOT.glob("*.md"), *ROOT.glob("*/*.md")]
+    paths = [*ROOT.glob("*.md"), *ROOT.glob("*/*.md"), *ROOT.glob("tests/*/*.md"), *ROOT.glob("journal/*/*.md")]
+    paths += ROOT.glob("benchmarks/*/*.md")
     return {path: re.sub(r"```.*?```", "", path.read_text(), flags=re.S) for path in paths if path.parent.name != "target"}
 
 
@@ -104,8 +105,8 @@ def test_links_between_the_documents_lead_somewhere():
 
 
 def test_the_journals_index_names_every_entry():
-    listed = re.findall(r"\]\(((?:\d|bug-).*?\.md)\)", (ROOT / "journal/README.md").read_text())
-    assert set(listed) == {entry.name for entry in ROOT.glob("journal/*.md")} - {"README.md"}
+    listed = re.findall(r"\]\(((?:\d|bugs/).*?\.md)\)", (ROOT / "journal/README.md").read_text())
+    assert set(listed) == {str(entry.relative_to(ROOT / "journal")) for entry in ROOT.glob("journal/**/*.md")} - {"README.md"}
 
 
 @pytest.mark.parametrize("language", EXAMPLES)
