@@ -29,3 +29,20 @@ Lookups on one node, as a ratio to PostgreSQL on the same cores, with pgbench fo
 | Beside writes | 0.75, 0.78, 0.70 | 0.66, 0.49, 0.57 | 0.97, 0.85, 0.83 |
 
 PostgreSQL's own rate at 256 clients ranged from 30,000 to 59,000, and beside writes it often fell behind the load that Deltrie took.
+
+## With tails that pause
+
+On another such machine, at fcb68ca, full speed was 4.89, 4.55 and 5.17 million a second, against 5.07, 5.35 and 5.55 for c356bd0. **That is 8.6% less by
+the medians, and still over the limit,** though the ranges overlap. Peak memory was within 3%.
+
+The bad day of [entry 300](300-how-little-can-a-takeover-compute.md), with 20 nodes of 5 million parcels, then ran three times. Answers were right, and nothing was computed from the tables.
+
+| | Runs | Limit |
+| --- | --- | --- |
+| Worst freshness, s | **3.6, 3.6, 3.2** | 3 |
+| p99, s | **2.6, 2.2, 2.4** | 2 |
+| Short of copies, s | 6, 6, 6 | 20 |
+| Peak disk, over its calm size | 2.9, 3.0, 2.9 | 3 |
+
+At c356bd0 the worst freshness was 83 and 103 s. So the collapse is gone, but the run of 2.2 s in entry 300 was a good one, and the limit is missed. Most of the troubles
+that passed 3 s were restarts. Acknowledgements never stopped for over 1.6 s, so the rest is spent after ticks resume.
