@@ -17,6 +17,7 @@ mod replicas;
 mod start;
 mod status;
 mod system;
+mod tasks;
 mod tick;
 mod workers;
 mod write;
@@ -43,6 +44,8 @@ pub use read::{Change, Contact, ReadPoint, Reading, Start, Subscribe};
 pub use replicas::Backup;
 pub use repr::Time;
 pub use status::{ArrangementStatus, NodeStatus, Status, WorkerStatus};
+pub use tasks::{TaskReport, TaskStatus, Tasks};
+pub use write::{POSITION_SUFFIX, Position, PositionWriter};
 pub use write::{Ack, IfLocked, Lock, LockSet, Permission, Producer, Receipt, SHARED_PRODUCER_PREFIX};
 
 use crate::core::Progress;
@@ -272,6 +275,16 @@ impl Node {
     /// Takes over the producer called `name`, ending its older streams on every node.
     pub async fn producer(&self, name: &str, permission: Permission) -> Result<Producer> {
         Producer::claim(self.0.ingest.clone(), name, permission).await
+    }
+
+    /// Takes over the position of a source's partition called `name`, fencing its older writers on every node.
+    pub async fn position_writer(&self, name: &str, permission: Permission) -> Result<PositionWriter> {
+        PositionWriter::claim(self.0.ingest.clone(), name, permission).await
+    }
+
+    /// Those of sources and sinks that run here.
+    pub fn tasks(&self) -> &Tasks {
+        &self.0.meters.tasks
     }
 
     pub fn memory(&self) -> &Arc<Memory> {

@@ -122,6 +122,7 @@ pub struct NodeStatus {
     pub lookups: u64,
     /// What it has sent to its peers.
     pub traffic: Traffic,
+    pub tasks: Vec<crate::TaskStatus>,
     pub workers: Vec<WorkerStatus>,
 }
 
@@ -193,6 +194,7 @@ pub struct ArrangementStatus {
 pub(crate) struct Meters {
     pub ticks: AtomicU64,
     pub last_tick_micros: AtomicU64,
+    pub tasks: crate::Tasks,
     /// The topology whose shards were last counted, and its counts.
     counted: Mutex<(Weak<Topology>, (usize, usize))>,
     /// Each worker's last answer.
@@ -255,6 +257,7 @@ impl Parts {
             subscribers: self.serving.subscribers(),
             lookups: self.serving.lookups(),
             traffic: self.network.traffic(),
+            tasks: self.meters.tasks.statuses(),
             workers,
         }
     }

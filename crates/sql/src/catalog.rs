@@ -4,6 +4,7 @@
 //! every node the same plan, in whatever steps it got there, and gives a view the same arrangements whatever is created
 //! or dropped after it. A change plans only the relations that it adds.
 
+mod connectors;
 mod create;
 mod deferred;
 mod entries;
@@ -23,6 +24,7 @@ use dataflow::Plan;
 use repr::{RelationId, Time};
 use serde::{Deserialize, Serialize};
 
+pub use connectors::{Connector, OptionValue, Role, System, Unreadable};
 pub use deferred::{Applied, Change, Created, Deferred, Staging};
 pub(crate) use relation::Rule;
 pub use relation::{Kind, Layout, Relation};
@@ -56,6 +58,8 @@ pub struct Catalog {
     set_aside: BTreeMap<RelationId, Arc<str>>,
     users: BTreeMap<Arc<str>, Arc<User>>,
     has_dropped_a_user: bool,
+    connectors: BTreeMap<u64, Arc<Connector>>,
+    secrets: BTreeMap<Arc<str>, Arc<connectors::Secret>>,
     /// Exactly what `relations` need.
     plan: Arc<Plan>,
     /// In one transaction's preview: the tables that it has written, and the relations that are made from them.
@@ -124,6 +128,8 @@ impl Default for Catalog {
             set_aside: BTreeMap::new(),
             users: BTreeMap::new(),
             has_dropped_a_user: false,
+            connectors: BTreeMap::new(),
+            secrets: BTreeMap::new(),
             plan: Arc::default(),
             outdated: BTreeSet::new(),
             edition: Edition::CURRENT,
@@ -174,6 +180,7 @@ impl Catalog {
     /// The relation called `name`, if it can be written to.
     pub fn table(&self, name: &str) -> Result<&Arc<Relation>> {
         let relation = self.relation(name)?;
+        self.check_has_no_source(relation)?;
         if relation.is_table() { Ok(relation) } else { Err(wrong_kind(name, "table")) }
     }
 
@@ -333,6 +340,7 @@ impl Catalog {
             }
         }
         let mut catalog = self.clone();
+        catalog.drop_from_connectors(&dropped, cascade, &mut notices)?;
         dropped.iter().for_each(|&id| catalog.remove(id));
         catalog.prune_plan();
         Ok(Altered { catalog: (!dropped.is_empty()).then_some(catalog), created: None, notices })

@@ -35,6 +35,7 @@ pub use catalog::{
     Altered, Applied, Catalog, Change, Created, Deferred, Edition, Kind, Layout, Need, Privilege, Relation, Rights,
     Staging, User,
 };
+pub use catalog::{Connector, OptionValue, Role, System, Unreadable};
 pub use check::spelled_out_bytes;
 pub use check::{IS_AMBIGUOUS, MAX_ROW_BYTES, Rounding, WOULD_ROUND, can_be_stored, require_whole_microseconds};
 pub use evaluator::evaluator_id;
@@ -47,6 +48,7 @@ pub use session::{Changes, Lookup, LookupTarget, Prepared, Reach, RowStream, Ses
 pub use statement::{
     Alter, CopyFrom, CopyOptions, CopyTo, Declare, Moment, Query, Statement, Subscribe, Verb, Write, parse,
 };
+pub use statement::{ConnectorAction, ConnectorChange, ConnectorDefinition, ConnectorObject};
 pub use statement::{DropProducer, Password, UserAction, UserChange, identifier, parse_expression};
 pub use statement::{printable, quote_identifier, quote_literal, with_name};
 pub use zone::{Zone, zone_data_version};

@@ -3,6 +3,7 @@
 //! Parsing needs no catalog. It sorts statements by who runs them, and refuses any that would touch the server's files.
 
 mod clauses;
+mod connector;
 mod declare;
 mod depth;
 mod dialect;
@@ -18,6 +19,7 @@ use datafusion::common::ScalarValue;
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::parser::Parser;
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
+pub use connector::{ConnectorAction, ConnectorChange, ConnectorDefinition, ConnectorObject};
 pub use declare::Declare;
 pub use producer::DropProducer;
 use repr::Time;
@@ -46,6 +48,7 @@ pub enum Statement {
     Declare(Declare),
     User(UserChange),
     DropProducer(DropProducer),
+    Connector(ConnectorChange),
     /// What concerns a connection and not the data (`BEGIN`, `SET`, `SHOW`), or is not supported at all.
     Other(Box<ast::Statement>),
 }
@@ -193,6 +196,7 @@ fn parse_all(text: &str) -> Result<Vec<Statement>> {
 fn parse_one(text: &str, tokens: &[TokenWithSpan]) -> Result<Statement> {
     budget::step();
     match tokens {
+        _ if let Some(change) = connector::parse(text, tokens) => change.map(Statement::Connector),
         _ if user::is_user_change(tokens) => user::parse(tokens).map(Statement::User),
         [first, second, rest @ ..] if is_word(first, "drop") && is_word(second, "producer") => {
             producer::parse(rest).map(Statement::DropProducer)

@@ -10,7 +10,7 @@ use std::time::Duration;
 use repr::Time;
 use sql::Result;
 
-use super::{Ingest, Producer, SHARED_PRODUCER_PREFIX, saved};
+use super::{Ingest, POSITION_SUFFIX, Producer, SHARED_PRODUCER_PREFIX, saved};
 use crate::core::blocking;
 use crate::errors::{from_trace, unavailable};
 use crate::read::unless_unreadable;
@@ -38,7 +38,7 @@ impl Ingest {
             for (name, record) in self.records_of(workers, worker).await? {
                 // A load that is run again sends all its batches again, and each must be recognised.
                 let is_a_load = name.starts_with(SHARED_PRODUCER_PREFIX);
-                if record.batches > 1 && record.last_time <= idle_since && !is_a_load {
+                if record.batches > 1 && record.last_time <= idle_since && !is_a_load && !name.ends_with(POSITION_SUFFIX) {
                     Producer::trim(self.clone(), &name, idle_since).await?;
                 }
             }

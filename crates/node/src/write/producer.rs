@@ -57,6 +57,24 @@ pub struct Producer {
     mark: Option<Saved>,
 }
 
+impl Ingest {
+    /// Ends the older streams of the producer `name`, and gives its record as they left it.
+    pub(super) async fn claim(&self, name: &str, purpose: Purpose) -> Result<(Arc<Claim>, Vec<Saved>)> {
+        let claimed = async {
+            let claim = loop {
+                let claim = Claim::new(name);
+                let broadcast =
+                    |number: Number| BroadcastCommand::Claim { number: number.number, producer: name.into(), purpose };
+                if self.ask(Asked::Claim(claim.clone()), broadcast).await?.is_some() {
+                    break claim;
+                }
+            };
+            Ok((claim, self.serving.saved_batches(name).await?))
+        };
+        self.core.patiently(claimed).await?
+    }
+}
+
 impl Producer {
     pub(crate) async fn claim(ingest: Arc<Ingest>, name: &str, permission: Permission) -> Result<Self> {
         Self::claim_for(Purpose::TakeOver, ingest, name, permission).await
@@ -78,18 +96,7 @@ impl Producer {
             let rule = format!("a producer's name has 1 to {LONGEST_NAME_BYTES} bytes, none of them zero");
             return Err(Error::new(SqlState::INVALID_PARAMETER_VALUE, rule));
         }
-        let claimed = async {
-            let claim = loop {
-                let claim = Claim::new(name);
-                let broadcast =
-                    |number: Number| BroadcastCommand::Claim { number: number.number, producer: name.into(), purpose };
-                if ingest.ask(Asked::Claim(claim.clone()), broadcast).await?.is_some() {
-                    break claim;
-                }
-            };
-            Ok::<_, Error>((claim, ingest.serving.saved_batches(name).await?))
-        };
-        let (claim, mut saved) = ingest.core.patiently(claimed).await??;
+        let (claim, mut saved) = ingest.claim(name, purpose).await?;
         let next = saved.last().map_or(1, |last| last.seq + 1);
         let mark = saved.pop_if(|last| last.is_mark());
         let sent = |saved: Saved| Sent { hash: saved.hash, time: std::future::ready(Ok(saved.time)).boxed().shared() };

@@ -10,13 +10,15 @@ use repr::{RelationId, Time};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use super::{Catalog, Definition, User};
+use super::{Catalog, Connector, Definition, User};
 use crate::{Error, Result, SqlState};
 
 const NEXT_ID: &str = "next id";
 const DROPPED_A_USER: &str = "dropped a user";
 const RELATION_PREFIX: &str = "relation/";
 const USER_PREFIX: &str = "user/";
+const CONNECTOR_PREFIX: &str = "connector/";
+const SECRET_PREFIX: &str = "secret/";
 
 /// Each new generation brings every node the whole catalog, and a node that starts plans all of it.
 const MAX_CATALOG_BYTES: usize = 16 << 20;
@@ -32,7 +34,11 @@ impl Catalog {
         let next_id = (self.next_id != earlier.next_id).then(|| (NEXT_ID.to_owned(), Some(encode(&self.next_id))));
         let dropped_a_user = (self.has_dropped_a_user != earlier.has_dropped_a_user)
             .then(|| (DROPPED_A_USER.to_owned(), Some(encode(&self.has_dropped_a_user))));
-        relations.chain(users).chain(next_id).chain(dropped_a_user).collect()
+        let connectors =
+            changed(&earlier.connectors, &self.connectors).map(|(id, bytes)| (format!("{CONNECTOR_PREFIX}{id}"), bytes));
+        let secrets =
+            changed(&earlier.secrets, &self.secrets).map(|(name, bytes)| (format!("{SECRET_PREFIX}{name}"), bytes));
+        relations.chain(connectors).chain(secrets).chain(users).chain(next_id).chain(dropped_a_user).collect()
     }
 
     /// This catalog, with entries that were written at the given times or removed. Views that `is_blamed` are set aside
@@ -60,6 +66,7 @@ impl Catalog {
                 (None, None, Some((_, bytes))) if name == DROPPED_A_USER => {
                     catalog.has_dropped_a_user = decode(name, bytes)?;
                 }
+                _ if catalog.take_connector_entry(name, entry)? => {}
                 (None, None, _) => return Err(unreadable(name, "this version knows no such entry")),
             }
         }
@@ -75,6 +82,22 @@ impl Catalog {
         }
         catalog.prune_plan();
         Ok(catalog)
+    }
+
+    /// Says whether it was the entry of a source, a sink or a secret.
+    fn take_connector_entry(&mut self, name: &str, entry: Option<(Time, &[u8])>) -> Result<bool> {
+        match (name.strip_prefix(CONNECTOR_PREFIX), name.strip_prefix(SECRET_PREFIX), entry) {
+            (Some(_), _, Some((time, bytes))) => {
+                let mut connector: Connector = decode(name, bytes)?;
+                connector.created.get_or_insert(time);
+                self.connectors.insert(connector.id, Arc::new(connector));
+            }
+            (Some(id), _, None) => _ = self.connectors.remove(&decode(name, id.as_bytes())?),
+            (_, Some(secret), Some((_, bytes))) => _ = self.secrets.insert(secret.into(), decode(name, bytes)?),
+            (_, Some(secret), None) => _ = self.secrets.remove(secret),
+            (None, None, _) => return Ok(false),
+        }
+        Ok(true)
     }
 
     /// The size of the entry for `definition`, if the catalog has room for it.

@@ -24,6 +24,6 @@ impl Catalog {
                 return Err(Error::new(SqlState::SNAPSHOT_TOO_OLD, message).with_hint(hint));
             }
         }
-        Ok(())
+        self.check_sources_of(relations, time)
     }
 }

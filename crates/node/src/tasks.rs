@@ -1,0 +1,69 @@
+//! What the tasks of sources and sinks that run on this node say about themselves. It goes out with the node's status.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant, SystemTime};
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+/// A task that reports nothing for so long is stalled.
+const MAX_SILENCE: Duration = Duration::from_secs(10);
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct TaskStatus {
+    /// The id of its source or sink.
+    pub connector: u64,
+    pub index: u32,
+    pub state: String,
+    pub position: String,
+    /// The age of the oldest change that it has yet to deliver, or may have.
+    pub lag_ms: u64,
+    pub error: Option<String>,
+    /// Those that it has delivered on this node.
+    pub records: u64,
+    pub rejected_records: u64,
+}
+
+/// What a task last reported.
+pub struct TaskReport {
+    pub status: TaskStatus,
+    /// `None` if it had caught up.
+    pub behind_since: Option<SystemTime>,
+    pub reported: Instant,
+}
+
+#[derive(Default)]
+pub struct Tasks(Mutex<BTreeMap<(u64, u32), TaskReport>>);
+
+impl Tasks {
+    /// Lists a task that is starting.
+    pub fn add(&self, connector: u64, index: u32) {
+        let status = TaskStatus { connector, index, state: "starting".to_owned(), ..TaskStatus::default() };
+        let report = TaskReport { status, behind_since: Some(SystemTime::now()), reported: Instant::now() };
+        self.0.lock().insert((connector, index), report);
+    }
+
+    pub fn remove(&self, connector: u64, index: u32) {
+        self.0.lock().remove(&(connector, index));
+    }
+
+    pub fn update(&self, connector: u64, index: u32, change: impl FnOnce(&mut TaskReport)) {
+        if let Some(report) = self.0.lock().get_mut(&(connector, index)) {
+            change(report);
+            report.reported = Instant::now();
+        }
+    }
+
+    pub(crate) fn statuses(&self) -> Vec<TaskStatus> {
+        let current = |TaskReport { status, behind_since, reported }: &TaskReport| {
+            let mut status = status.clone();
+            let mut lag = behind_since.and_then(|since| since.elapsed().ok()).unwrap_or_default();
+            if reported.elapsed() >= MAX_SILENCE && status.error.is_none() {
+                "stalled".clone_into(&mut status.state);
+                lag = lag.max(reported.elapsed());
+            }
+            TaskStatus { lag_ms: lag.as_millis() as u64, ..status }
+        };
+        self.0.lock().values().map(current).collect()
+    }
+}

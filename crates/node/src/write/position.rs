@@ -1,0 +1,125 @@
+//! A source's writes, each of which commits together with the source's position after it.
+//!
+//! A position is a row in the record of saved batches, and its writer holds a producer's claim. So writes take effect in
+//! order, none does after one has failed, and a new writer on any node fences the last and learns exactly where it ended.
+//! Unlike a producer's numbers, positions may skip, and only the last is kept.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use repr::Time;
+use sql::{Error, Relation, Result};
+use tokio::sync::oneshot::{self, error::TryRecvError};
+
+use super::broadcasts::{Claim, Purpose};
+use super::queued::Author;
+use super::saved::{RESTORING_HASH, Saved};
+use super::{Ingest, Permission, parts_of};
+use crate::errors::{restore_unfinished, unavailable};
+
+/// Ends the name of each record of a position. It is that of a user who can't exist, so no client can claim one.
+pub const POSITION_SUFFIX: &str = "\t:source";
+
+/// How far a source has come.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Position {
+    /// It grows with every write.
+    pub offset: u64,
+    /// By which the source can tell that the upstream's history is still the one that it read. Zero if there is none, as
+    /// after a restore.
+    pub fingerprint: u64,
+}
+
+/// After any error it must be dropped.
+pub struct PositionWriter {
+    ingest: Arc<Ingest>,
+    claim: Arc<Claim>,
+    permission: Permission,
+    committed: Option<Saved>,
+    /// The committed rows that no write has yet replaced.
+    unreplaced: Vec<Saved>,
+    unanswered: VecDeque<(Position, oneshot::Receiver<Result<Time>>)>,
+}
+
+impl PositionWriter {
+    pub(crate) async fn claim(ingest: Arc<Ingest>, name: &str, permission: Permission) -> Result<Self> {
+        let (claim, saved) = ingest.claim(&format!("{name}{POSITION_SUFFIX}"), Purpose::TakeOver).await?;
+        if saved.iter().any(Saved::is_mark) {
+            return Err(restore_unfinished(name));
+        }
+        let committed = saved.last().copied();
+        Ok(Self { ingest, claim, permission, committed, unreplaced: saved, unanswered: VecDeque::new() })
+    }
+
+    /// The last position that is known to have committed, and when it did.
+    pub fn committed(&self) -> Option<(Position, Time)> {
+        self.committed.map(|saved| (Position { offset: saved.seq, fingerprint: saved.hash }, saved.time))
+    }
+
+    /// Queues signed batches, which may be none. It waits only while the cluster is busy.
+    pub async fn send(&mut self, position: Position, batches: &[(Arc<Relation>, RecordBatch)]) -> Result<()> {
+        self.take_answers()?;
+        let (position, author) = self.author(position)?;
+        let outcome = self.ingest.submit(parts_of(batches), author, self.permission.clone()).await?;
+        self.unanswered.push_back((position, outcome));
+        Ok(())
+    }
+
+    /// Brings [`Self::committed`] up to date, without waiting. Fails if a write has, or another writer has taken over.
+    pub fn take_answers(&mut self) -> Result<()> {
+        while let Some((_, outcome)) = self.unanswered.front_mut() {
+            match outcome.try_recv() {
+                Err(TryRecvError::Empty) => break,
+                outcome => self.note_answer(outcome.ok())?,
+            }
+        }
+        self.claim.check()
+    }
+
+    /// Waits until all that was sent has committed.
+    pub async fn flush(&mut self) -> Result<()> {
+        while let Some((_, outcome)) = self.unanswered.front_mut() {
+            let outcome = outcome.await;
+            self.note_answer(outcome.ok())?;
+        }
+        self.claim.check()
+    }
+
+    /// Forgets the position.
+    pub async fn erase(mut self) -> Result<()> {
+        self.flush().await?;
+        let author = Author::Producer { claim: self.claim, batch: None, forgets: self.unreplaced };
+        let outcome = self.ingest.submit(Vec::new(), author, self.permission).await?;
+        outcome.await.map_err(|_| stopping())?.map(drop)
+    }
+
+    /// Of the next write. Also gives its position as that will be saved.
+    fn author(&mut self, mut position: Position) -> Result<(Position, Author)> {
+        let last = self.unanswered.back().map(|(last, _)| last.offset).or(self.committed.map(|last| last.seq));
+        if last.is_some_and(|last| last >= position.offset) {
+            return Err(Error::internal(format!("a source's position went from {last:?} to {}", position.offset)));
+        }
+        if position.fingerprint == RESTORING_HASH {
+            position.fingerprint = 0;
+        }
+        let batch = Some((position.offset, position.fingerprint));
+        Ok((position, Author::Producer { claim: self.claim.clone(), batch, forgets: std::mem::take(&mut self.unreplaced) }))
+    }
+
+    /// That of the oldest unanswered write.
+    fn note_answer(&mut self, outcome: Option<Result<Time>>) -> Result<()> {
+        let (position, _) = self.unanswered.pop_front().expect("a write has been answered");
+        self.note_commit(position, outcome.ok_or_else(stopping)??);
+        Ok(())
+    }
+
+    fn note_commit(&mut self, position: Position, time: Time) {
+        self.committed = Some(Saved { seq: position.offset, time, hash: position.fingerprint });
+        self.unreplaced.extend(self.committed);
+    }
+}
+
+fn stopping() -> Error {
+    unavailable("the node is stopping")
+}

@@ -1,0 +1,247 @@
+//! Sources, sinks and secrets, as the catalog keeps them. The `connectors` crate runs them.
+//!
+//! A source's tables are ordinary tables that no statement may write to. While one of them is not known to equal its
+//! upstream, no read of it, or of any view that is made from it, succeeds.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+use std::sync::Arc;
+
+use repr::{RelationId, Time};
+use serde::{Deserialize, Serialize};
+
+use super::{Catalog, Relation};
+use crate::{ConnectorObject, Error, Result, SqlState};
+
+/// Of each kind. Every node goes through them several times a second.
+const MAX_OBJECTS: usize = 1_000;
+const UNDEFINED_OBJECT: SqlState = SqlState::new(b"42704");
+const NOT_READY: SqlState = SqlState::new(b"55000");
+
+/// A source or a sink.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Connector {
+    /// Random, so other systems can tell this cluster's connectors from another's. A restore keeps it.
+    pub id: u64,
+    pub name: String,
+    pub system: System,
+    pub role: Role,
+    pub options: BTreeMap<String, OptionValue>,
+    /// How many parts it has, each of which runs on one node.
+    pub tasks: u32,
+    pub is_paused: bool,
+    /// Why it has stopped by itself. It is then paused too.
+    pub failure: Option<Error>,
+    /// Whether it came out of a backup, and has yet to run here. What it has elsewhere may still be the original's.
+    pub is_from_backup: bool,
+    /// The tick that created it, once that has committed.
+    pub created: Option<Time>,
+    /// What its tasks must remember. It means nothing to this crate.
+    pub notes: BTreeMap<String, String>,
+    /// How many times a source has started over with a new snapshot.
+    pub reloads: u32,
+    /// Those of a source's tables that can't be read at every time.
+    pub unreadable: BTreeMap<RelationId, Unreadable>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum System {
+    Postgres,
+    Kafka,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Role {
+    Source { tables: Vec<RelationId> },
+    Sink { from: RelationId },
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Unreadable {
+    /// It waits for its snapshot.
+    Loading,
+    /// It got its snapshot at this time.
+    Before(Time),
+    /// It no longer follows its upstream, for this reason.
+    Stopped(Error),
+}
+
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum OptionValue {
+    /// It may hold a password.
+    Text(String),
+    /// The name of a secret.
+    Secret(String),
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Secret(String);
+
+impl fmt::Debug for OptionValue {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str("OptionValue")
+    }
+}
+
+impl fmt::Debug for Secret {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str("Secret")
+    }
+}
+
+impl Connector {
+    pub fn object(&self) -> ConnectorObject {
+        match self.role {
+            Role::Source { .. } => ConnectorObject::Source,
+            Role::Sink { .. } => ConnectorObject::Sink,
+        }
+    }
+
+    /// Those that it writes to. A sink has none.
+    pub fn tables(&self) -> &[RelationId] {
+        if let Role::Source { tables } = &self.role { tables } else { &[] }
+    }
+
+    pub fn uses_secret(&self, name: &str) -> bool {
+        self.options.values().any(|value| matches!(value, OptionValue::Secret(used) if used == name))
+    }
+
+    /// Why `table` no longer follows its upstream.
+    pub fn why_stopped(&self, table: RelationId) -> Option<&Error> {
+        if let Unreadable::Stopped(why) = self.unreadable.get(&table)? { Some(why) } else { None }
+    }
+
+    pub fn is_loading(&self) -> bool {
+        self.unreadable.values().any(|why| *why == Unreadable::Loading)
+    }
+}
+
+impl Catalog {
+    pub fn connectors(&self) -> impl Iterator<Item = &Arc<Connector>> {
+        self.connectors.values()
+    }
+
+    pub fn connector_by_id(&self, id: u64) -> Option<&Arc<Connector>> {
+        self.connectors.get(&id)
+    }
+
+    pub fn connector(&self, object: ConnectorObject, name: &str) -> Result<&Arc<Connector>> {
+        let found = self.connectors().find(|connector| connector.object() == object && connector.name == name);
+        found.ok_or_else(|| missing(object, name))
+    }
+
+    /// The source that alone writes to `table`.
+    pub fn source_of(&self, table: RelationId) -> Option<&Arc<Connector>> {
+        self.connectors().find(|connector| connector.tables().contains(&table))
+    }
+
+    /// Adds `connector`, or replaces the one with its id.
+    pub fn with_connector(&self, connector: Connector) -> Result<Self> {
+        let mut catalog = self.clone();
+        catalog.connectors.insert(connector.id, Arc::new(connector));
+        check_count(catalog.connectors.len(), "sources and sinks").map(|()| catalog)
+    }
+
+    /// A source's tables stay, as ordinary ones.
+    pub fn without_connector(&self, id: u64) -> Self {
+        let mut catalog = self.clone();
+        catalog.connectors.remove(&id);
+        catalog
+    }
+
+    /// Each one's name and value.
+    pub fn secrets(&self) -> impl Iterator<Item = (&str, &str)> {
+        self.secrets.iter().map(|(name, secret)| (&**name, secret.0.as_str()))
+    }
+
+    pub fn secret(&self, name: &str) -> Result<&str> {
+        self.secrets.get(name).map(|secret| secret.0.as_str()).ok_or_else(|| missing(ConnectorObject::Secret, name))
+    }
+
+    /// Sets a secret, or removes it.
+    pub fn with_secret(&self, name: &str, value: Option<&str>) -> Result<Self> {
+        let mut catalog = self.clone();
+        match value {
+            Some(value) => catalog.secrets.insert(name.into(), Arc::new(Secret(value.to_owned()))),
+            None => catalog.secrets.remove(name),
+        };
+        check_count(catalog.secrets.len(), "secrets").map(|()| catalog)
+    }
+
+    /// Fails if `table` is a source's.
+    pub(super) fn check_has_no_source(&self, table: &Relation) -> Result<()> {
+        let Some(source) = self.source_of(table.id) else { return Ok(()) };
+        let message = format!("only source \"{}\" can change table \"{}\"", source.name, table.name);
+        Err(Error::new(SqlState::WRONG_OBJECT_TYPE, message).with_hint("Make the change where the source reads from."))
+    }
+
+    /// Fails if any of `relations` rests on a source's table that can't be read at `time`.
+    pub(crate) fn check_sources_of(&self, relations: &[Arc<Relation>], time: Time) -> Result<()> {
+        let is_unreadable = |why: &Unreadable| !matches!(why, Unreadable::Before(loaded) if *loaded <= time);
+        if !self.connectors().any(|source| source.unreadable.values().any(is_unreadable)) {
+            return Ok(());
+        }
+        let mut unvisited = BTreeSet::from_iter(relations.iter().map(|relation| relation.id));
+        let mut visited = BTreeSet::new();
+        while let Some(id) = unvisited.pop_last() {
+            let Some(relation) = self.by_id(id).filter(|_| visited.insert(id)) else { continue };
+            unvisited.extend(&relation.depends_on);
+            let why = self.connectors().find_map(|source| source.unreadable.get(&id));
+            let name = &relation.name;
+            return Err(match why.filter(|why| is_unreadable(why)) {
+                None => continue,
+                Some(Unreadable::Stopped(why)) => why.clone(),
+                Some(Unreadable::Loading) => Error::new(NOT_READY, format!("table \"{name}\" waits for its snapshot"))
+                    .with_hint("system.sources says how far its source has come."),
+                Some(Unreadable::Before(loaded)) => Error::new(
+                    SqlState::SNAPSHOT_TOO_OLD,
+                    format!("table \"{name}\" got its snapshot at time {loaded}, which is after time {time}"),
+                ),
+            });
+        }
+        Ok(())
+    }
+
+    /// Follows the dropping of relations: sinks go with what they read, and a source lets go only of a stopped table.
+    pub(super) fn drop_from_connectors(
+        &mut self,
+        dropped: &BTreeSet<RelationId>,
+        cascade: bool,
+        notices: &mut Vec<String>,
+    ) -> Result<()> {
+        for connector in Vec::from_iter(self.connectors().cloned()) {
+            let name = &connector.name;
+            if let Role::Sink { from } = connector.role
+                && dropped.contains(&from)
+            {
+                if !cascade {
+                    let message = format!("cannot drop that, because sink {name} depends on it");
+                    return Err(Error::new(SqlState::DEPENDENT_OBJECTS, message)
+                        .with_hint("Use DROP ... CASCADE to drop that too."));
+                }
+                notices.push(format!("drop cascades to sink {name}"));
+                self.connectors.remove(&connector.id);
+            }
+            let (gone, tables): (Vec<_>, _) = connector.tables().iter().partition(|table| dropped.contains(table));
+            if gone.iter().any(|table| connector.why_stopped(*table).is_none()) {
+                return Err(Error::new(SqlState::DEPENDENT_OBJECTS, format!("cannot drop a table of source {name}"))
+                    .with_hint("Use DROP SOURCE, or first take the table out of the publication."));
+            }
+            if !gone.is_empty() {
+                let mut source = Connector { role: Role::Source { tables }, ..Connector::clone(&connector) };
+                source.unreadable.retain(|table, _| !gone.contains(table));
+                self.connectors.insert(source.id, Arc::new(source));
+            }
+        }
+        Ok(())
+    }
+}
+
+fn missing(object: ConnectorObject, name: &str) -> Error {
+    Error::new(UNDEFINED_OBJECT, format!("{} \"{name}\" does not exist", object.noun()))
+}
+
+fn check_count(count: usize, what: &str) -> Result<()> {
+    let too_many = || Error::new(SqlState::LIMIT_EXCEEDED, format!("there may be at most {MAX_OBJECTS} {what}"));
+    if count <= MAX_OBJECTS { Ok(()) } else { Err(too_many()) }
+}
