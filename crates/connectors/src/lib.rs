@@ -1,1 +1,16 @@
 //! Sources and sinks: what reads changes from PostgreSQL and Kafka, and writes results back to them.
+//!
+//! Each is an entry in the catalog, which [`execute`] makes and changes, and one or more *tasks*. Every node [`run`]s the
+//! tasks that fall to it, and starts them again when they fail. A task keeps nothing that a restart could lose: a source's
+//! position commits with its rows, and a sink's is at its destination. Two nodes may briefly run one task, so each kind
+//! fences the other.
+
+pub mod kinds;
+pub mod options;
+pub mod postgres;
+mod runner;
+mod statements;
+pub mod task;
+
+pub use runner::run;
+pub use statements::execute;

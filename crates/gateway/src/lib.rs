@@ -102,6 +102,7 @@ impl Ports {
         self.http_server.set_started(frontend.node.clone(), http::routes(frontend.clone(), self.local_host));
         tokio::select! {
             never = postgres::serve(frontend.clone(), self.postgres, limits.connections, tls("postgresql")) => match never {},
+            never = connectors::run(frontend.clone()) => match never {},
             never = session::expiry::expire(frontend.clone()) => match never {},
             never = staged::sweep(frontend.clone()) => match never {},
             outcome = flight::serve(frontend.clone(), self.flight.sockets(tls("h2"))) => outcome,

@@ -5,6 +5,7 @@
 
 mod alter;
 mod connection;
+mod connectors;
 pub mod copy;
 mod delete_in_parts;
 mod execute;

@@ -109,6 +109,12 @@ impl Error {
         Self { hint: Some(hint.into()), ..self }
     }
 
+    /// Its message, detail and hint, where there is room for only one text.
+    pub fn in_full(&self) -> String {
+        let more = Vec::from_iter(self.detail.iter().chain(&self.hint).map(String::as_str));
+        if more.is_empty() { self.message.clone() } else { format!("{}. {}", self.message, more.join(" ")) }
+    }
+
     /// The error that a read of `view` gives while it has an error row with this text.
     pub fn from_error_row(view: &str, text: &str) -> Self {
         if let Some(taken) = text.strip_prefix(OUT_OF_MEMORY_MARK) {

@@ -3,6 +3,7 @@
 //! History and events are this node's own, and cost nothing. Only the [`Survey`] asks the other nodes. It is taken only
 //! when someone looks, everyone who looks shares it, and the larger the cluster the longer it serves.
 
+mod connectors;
 mod findings;
 mod survey;
 mod views;
@@ -10,6 +11,7 @@ mod views;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+pub use connectors::ConnectorRow;
 pub use findings::Finding;
 use node::{Event, Node, Sample, Status};
 use parking_lot::Mutex;

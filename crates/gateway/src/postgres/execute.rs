@@ -65,6 +65,7 @@ impl Connection {
         match &parsed.statement {
             None
             | Some(Statement::Alter(_) | Statement::CopyFrom(_) | Statement::User(_) | Statement::DropProducer(_)) => {}
+            Some(Statement::Connector(_)) => {}
             Some(Statement::Explain(_)) => schema = Some(text_schema([PLAN_COLUMN.to_owned()])),
             Some(Statement::Other(command)) => (parameters, schema) = self.command_types(command)?,
             Some(Statement::Declare(cursor)) => parameters = self.types_of(parsed, &cursor.rows).await?.0,
@@ -130,6 +131,7 @@ impl Connection {
             Statement::User(change) => {
                 self.change_user(change, is_last).await.map(|()| Outcome::Done(change.tag.into()))
             }
+            Statement::Connector(change) => self.change_connector(change).await.map(|()| Outcome::Done(change.tag())),
             Statement::DropProducer(producer) => {
                 self.drop_producer(producer).await.map(|()| Outcome::Done("DROP PRODUCER".into()))
             }

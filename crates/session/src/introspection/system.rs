@@ -16,7 +16,8 @@ pub const SCHEMA: &str = "system";
 
 /// Each table's name, and its columns: a type, and the names of those that have it.
 #[rustfmt::skip]
-fn definitions() -> [(&'static str, Vec<(DataType, &'static str)>); 9] {
+fn definitions() -> [(&'static str, Vec<(DataType, &'static str)>); 11] {
+    let connectors = vec![(Utf8, "name state position"), (Int64, "lag_ms"), (Utf8, "error system nodes"), (Int64, "records")];
     [
         ("cluster", vec![
             (Boolean, "ready"),
@@ -55,11 +56,13 @@ fn definitions() -> [(&'static str, Vec<(DataType, &'static str)>); 9] {
             (Int64, "lag_ms stored_bytes live_bytes"),
             (Float64, "cpu_share cpu_seconds"),
         ]),
+        ("sources", [connectors.clone(), vec![(Int64, "rejected_records")]].concat()),
+        ("sinks", connectors),
         ("hot_keys", vec![(Utf8, "arrangement relation key"), (Int64, "stored_updates")]),
     ]
 }
 
-pub static TABLES: LazyLock<[(&str, SchemaRef); 9]> = LazyLock::new(|| {
+pub static TABLES: LazyLock<[(&str, SchemaRef); 11]> = LazyLock::new(|| {
     let fields =
         |(of, names): (DataType, &'static str)| names.split(' ').map(move |name| Field::new(name, of.clone(), true));
     definitions()
@@ -79,6 +82,8 @@ pub fn of(facts: &Facts) -> Result<Arc<dyn SchemaProvider>> {
             "workers" => rows.serialize(&survey.workers),
             "arrangements" => rows.serialize(&survey.arrangements),
             "views" => rows.serialize(&survey.views),
+            "sources" => rows.serialize(&survey.sources),
+            "sinks" => rows.serialize(&survey.sinks),
             "hot_keys" => rows.serialize(&survey.hot_keys),
             _ => Ok(()),
         }?;

@@ -6,6 +6,7 @@
 use node::{NodeStatus, Sample, Severity, Status};
 use serde::Serialize;
 
+use super::ConnectorRow;
 use super::survey::{Arrangement, Survey, Worker};
 use super::views::State;
 
@@ -21,6 +22,8 @@ const SLOW_SYNC_MS: f64 = 100.0;
 const MEMORY_SHARE: f64 = 0.7;
 /// Below this, a worker's unmerged updates are not worth a word.
 const MIN_BACKLOG_BYTES: u64 = 64 << 20;
+/// A source or a sink is behind with more lag than this.
+const CONNECTOR_BEHIND_MS: u64 = 5000;
 const NAMES_LISTED: usize = 3;
 
 #[derive(Debug, Serialize)]
@@ -40,6 +43,7 @@ pub fn of(cluster: &Status, survey: &Survey, samples: &[Sample]) -> Vec<Finding>
         [members(cluster, survey), late_workers(survey), memory(survey), merging(survey)].into_iter().flatten(),
     );
     findings.extend(arrangements(survey, is_idle(samples)));
+    findings.extend(connectors("Source", &survey.sources).chain(connectors("Sink", &survey.sinks)));
     findings.sort_by_key(|finding| std::cmp::Reverse(finding.severity));
     if findings.iter().all(|finding| finding.severity < Severity::Warning) {
         findings.insert(0, all_is_well(survey, samples));
@@ -64,6 +68,25 @@ fn all_is_well(survey: &Survey, samples: &[Sample]) -> Finding {
     let detail =
         format!("Every write is in its views within {freshness_ms:.0} ms. The busiest worker is {busiest} busy.");
     finding(Severity::Good, "Keeping up", detail)
+}
+
+/// One for each that is not keeping up, so the cluster is never called up to date beside it.
+fn connectors(noun: &str, rows: &[ConnectorRow]) -> impl Iterator<Item = Finding> {
+    rows.iter().filter_map(move |row| {
+        let lag = format!("Its oldest change has waited {} s.", row.lag_ms.unwrap_or(0) / 1000);
+        let (severity, how, advice) = match row.state {
+            "running" if row.lag_ms <= Some(CONNECTOR_BEHIND_MS) => return None,
+            "running" => (Severity::Warning, "is behind", lag),
+            "stopped" => (Severity::Critical, "has stopped", lag),
+            "degraded" => (Severity::Critical, "has stopped a table", lag),
+            "paused" => (Severity::Warning, "is paused", format!("ALTER {} ... RESUME starts it.", noun.to_uppercase())),
+            "retrying" => (Severity::Warning, "is failing, and tries again", lag),
+            "stalled" => (Severity::Warning, "is stalled", lag),
+            "snapshotting" => (Severity::Warning, "is taking its snapshot", row.position.clone().unwrap_or_default()),
+            _ => (Severity::Warning, "is starting", "It has yet to report.".to_owned()),
+        };
+        Some(finding(severity, format!("{noun} {} {how}", row.name), row.error.clone().unwrap_or(advice)))
+    })
 }
 
 fn foreign_nodes(cluster: &Status) -> Option<Finding> {

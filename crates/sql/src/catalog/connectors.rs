@@ -40,6 +40,8 @@ pub struct Connector {
     pub notes: BTreeMap<String, String>,
     /// How many times a source has started over with a new snapshot.
     pub reloads: u32,
+    /// Whether the last of them, or the first, has yet to take effect.
+    pub is_loading: bool,
     /// Those of a source's tables that can't be read at every time.
     pub unreadable: BTreeMap<RelationId, Unreadable>,
 }
@@ -110,10 +112,6 @@ impl Connector {
     pub fn why_stopped(&self, table: RelationId) -> Option<&Error> {
         if let Unreadable::Stopped(why) = self.unreadable.get(&table)? { Some(why) } else { None }
     }
-
-    pub fn is_loading(&self) -> bool {
-        self.unreadable.values().any(|why| *why == Unreadable::Loading)
-    }
 }
 
 impl Catalog {
@@ -128,6 +126,10 @@ impl Catalog {
     pub fn connector(&self, object: ConnectorObject, name: &str) -> Result<&Arc<Connector>> {
         let found = self.connectors().find(|connector| connector.object() == object && connector.name == name);
         found.ok_or_else(|| missing(object, name))
+    }
+
+    pub fn relation_named(&self, name: &crate::ast::ObjectName) -> Result<&Arc<Relation>> {
+        self.relation(&crate::statement::relation_name(name)?)
     }
 
     /// The source that alone writes to `table`.

@@ -1,0 +1,76 @@
+//! A source's or a sink's options, with their secrets looked up.
+
+use std::collections::BTreeMap;
+
+use sql::{Catalog, Error, OptionValue, Result, SqlState};
+
+const HIDDEN: &str = "***";
+
+/// It has no `Debug`, so that it can't be logged.
+#[derive(Clone, Default, PartialEq)]
+pub struct Options {
+    values: BTreeMap<String, String>,
+    /// What no message may hold, the longest first.
+    hidden: Vec<String>,
+}
+
+impl Options {
+    pub fn resolve(written: &BTreeMap<String, OptionValue>, catalog: &Catalog) -> Result<Self> {
+        let mut options = Self::default();
+        for (name, value) in written {
+            let text = match value {
+                OptionValue::Text(text) => text,
+                OptionValue::Secret(secret) => catalog.secret(secret)?,
+            };
+            let is_sensitive = ["connection", "password", "secret"].iter().any(|word| name.contains(word));
+            if is_sensitive || matches!(value, OptionValue::Secret(_)) {
+                options.hidden.push(text.to_owned());
+            }
+            if name == "connection" {
+                options.hidden.extend(crate::postgres::password_in(text));
+            } else if let Ok(url) = url::Url::parse(text) {
+                options.hidden.extend(url.password().map(str::to_owned));
+            }
+            options.values.insert(name.clone(), text.to_owned());
+        }
+        options.hidden.retain(|text| !text.is_empty());
+        options.hidden.sort_by_key(|text| std::cmp::Reverse(text.len()));
+        Ok(options)
+    }
+
+    pub fn get(&self, name: &str) -> Option<&str> {
+        self.values.get(name).map(String::as_str)
+    }
+
+    pub fn require(&self, name: &str) -> Result<&str> {
+        self.get(name).ok_or_else(|| invalid(format!("the option {name} is needed")))
+    }
+
+    pub fn flag(&self, name: &str) -> Result<bool> {
+        Ok(self.one_of(name, &["true", "false"])? == Some("true"))
+    }
+
+    pub fn one_of<'a>(&self, name: &str, allowed: &[&'a str]) -> Result<Option<&'a str>> {
+        let known = |value: &str| {
+            let found = allowed.iter().copied().find(|allowed| allowed.eq_ignore_ascii_case(value));
+            found.ok_or_else(|| invalid(format!("the option {name} must be one of: {}", allowed.join(", "))))
+        };
+        self.get(name).map(known).transpose()
+    }
+
+    /// Refuses any other option.
+    pub fn allow(&self, known: &[&str]) -> Result<()> {
+        let Some(other) = self.values.keys().find(|name| !known.contains(&name.as_str())) else { return Ok(()) };
+        Err(invalid(format!("there is no option {other}")).with_hint(format!("The options are: {}.", known.join(", "))))
+    }
+
+    /// `error` without anything secret. Other systems and libraries may quote what they were given.
+    pub fn scrub(&self, error: Error) -> Error {
+        let scrub = |text: String| self.hidden.iter().fold(text, |text, hidden| text.replace(hidden, HIDDEN));
+        Error { message: scrub(error.message), detail: error.detail.map(scrub), hint: error.hint.map(scrub), ..error }
+    }
+}
+
+pub fn invalid(message: impl Into<String>) -> Error {
+    Error::new(SqlState::INVALID_PARAMETER_VALUE, message)
+}

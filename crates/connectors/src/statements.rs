@@ -1,0 +1,309 @@
+//! `CREATE`, `ALTER` and `DROP` of sources, sinks and secrets. All need `ADMINISTER`.
+//!
+//! Each reaches into other systems, so none can be a part of a larger transaction.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use node::{Node, POSITION_SUFFIX};
+use repr::RelationId;
+use session::Frontend;
+use session::access::Caller;
+use sql::{
+    Altered, Catalog, Connector, ConnectorAction, ConnectorChange, ConnectorDefinition, ConnectorObject, Error,
+    OptionValue, Result, Rights, Role, Source, SqlState, Statement, System, quote_identifier, quote_literal,
+};
+
+use crate::kinds::{self, Checked, New};
+use crate::options::{Options, invalid};
+use crate::task::changed_to;
+
+const DUPLICATE_OBJECT: SqlState = SqlState::new(b"42710");
+/// The options of a source that are really those of its table.
+const TABLE_OPTIONS: [&str; 2] = ["expires_at", "retain"];
+const WAIT_STEP: Duration = Duration::from_millis(20);
+
+/// Gives the notices for the client.
+pub async fn execute(frontend: Arc<Frontend>, caller: Caller, change: ConnectorChange) -> Result<Vec<String>> {
+    let ConnectorChange { object, name, action } = &change;
+    let statement = Execution { frontend: &frontend, caller: &caller, change: &change, object: *object, name };
+    let catalog = frontend.node.catalog().await?;
+    match (action, statement.check_exists(&catalog)) {
+        (ConnectorAction::Create { if_not_exists, .. } | ConnectorAction::CreateSecret { if_not_exists, .. }, Ok(())) => {
+            let exists = statement.already_exists();
+            if *if_not_exists { Ok(vec![format!("{exists}, skipping")]) } else { Err(exists) }
+        }
+        (ConnectorAction::Create { definition, .. }, _) => statement.create(&catalog, definition).await,
+        (ConnectorAction::CreateSecret { value, .. }, _) => {
+            statement.commit(|catalog| statement.if_new(catalog)?.with_secret(name, Some(&value.0))).await
+        }
+        (ConnectorAction::Drop { if_exists: true, .. }, Err(missing)) => Ok(vec![format!("{missing}, skipping")]),
+        (_, Err(missing)) => Err(missing),
+        (ConnectorAction::SetSecret(value), _) => {
+            statement.commit(|catalog| catalog.with_secret(name, Some(&value.0))).await
+        }
+        (ConnectorAction::Drop { cascade, .. }, _) if *object == ConnectorObject::Secret => {
+            statement.drop_secret(&catalog, *cascade).await
+        }
+        (ConnectorAction::Drop { cascade, .. }, _) => {
+            statement.drop(&catalog, catalog.connector(*object, name)?, *cascade).await
+        }
+        (ConnectorAction::SetOptions(options), _) => statement.set_options(&catalog, options).await,
+        (ConnectorAction::Pause, _) => statement.edit(|connector| connector.is_paused = true).await,
+        (ConnectorAction::Resume, _) => statement.edit(|it| (it.is_paused, it.failure) = (false, None)).await,
+        (ConnectorAction::Reload, _) => statement.reload(catalog.connector(*object, name)?).await,
+    }
+}
+
+struct Execution<'a> {
+    frontend: &'a Frontend,
+    caller: &'a Caller,
+    change: &'a ConnectorChange,
+    object: ConnectorObject,
+    name: &'a str,
+}
+
+impl Execution<'_> {
+    fn check_exists(&self, catalog: &Catalog) -> Result<()> {
+        match self.object {
+            ConnectorObject::Secret => catalog.secret(self.name).map(drop),
+            object => catalog.connector(object, self.name).map(drop),
+        }
+    }
+
+    fn already_exists(&self) -> Error {
+        Error::new(DUPLICATE_OBJECT, format!("{} \"{}\" already exists", self.object.noun(), self.name))
+    }
+
+    fn if_new<'c>(&self, catalog: &'c Catalog) -> Result<&'c Catalog> {
+        if self.check_exists(catalog).is_ok() { Err(self.already_exists()) } else { Ok(catalog) }
+    }
+
+    async fn commit(&self, change: impl Fn(&Catalog) -> Result<Catalog> + Send + Sync) -> Result<Vec<String>> {
+        self.commit_altered(|catalog| change(catalog).map(changed_to)).await
+    }
+
+    async fn commit_altered(&self, change: impl Fn(&Catalog) -> Result<Altered> + Send + Sync) -> Result<Vec<String>> {
+        let Frontend { node, access, .. } = self.frontend;
+        let allowed = |catalog: &Catalog| access.require(self.caller, Rights::Administer).and_then(|()| change(catalog));
+        let altered = node.alter(allowed).await?;
+        tracing::info!(by = &*self.caller.name, command = self.change.tag(), what = self.name, "changed the catalog");
+        Ok(altered.notices)
+    }
+
+    async fn edit(&self, edit: impl Fn(&mut Connector) + Send + Sync) -> Result<Vec<String>> {
+        let change = |catalog: &Catalog| {
+            let mut connector = Connector::clone(catalog.connector(self.object, self.name)?);
+            edit(&mut connector);
+            catalog.with_connector(connector)
+        };
+        self.commit(change).await
+    }
+
+    async fn create(&self, catalog: &Catalog, definition: &ConnectorDefinition) -> Result<Vec<String>> {
+        let id = rand::random();
+        let draft = self.with_new(catalog, id, definition, &Checked::default())?;
+        let mut checked = self.check(&draft, draft.connector(self.object, self.name)?, None).await?;
+        self.commit(|catalog| self.with_new(catalog, id, definition, &checked)).await?;
+        if let Err(failure) = loaded(&self.frontend.node, id).await {
+            let catalog = self.frontend.node.catalog().await?;
+            if let Some(source) = catalog.connector_by_id(id).filter(|source| source.failure.is_some()) {
+                self.drop(&catalog, source, false).await?;
+            }
+            return Err(failure);
+        }
+        Ok(std::mem::take(&mut checked.notices))
+    }
+
+    /// `catalog` with the connector that `definition` makes, and with a source's table or schema.
+    fn with_new(&self, catalog: &Catalog, id: u64, definition: &ConnectorDefinition, checked: &Checked) -> Result<Catalog> {
+        let mut catalog = self.if_new(catalog)?.clone();
+        let mut options = definition.options.clone();
+        let name = quote_identifier(self.name);
+        let role = match (&definition.from, definition.system, &definition.columns) {
+            (Some(from), ..) => Role::Sink { from: catalog.relation_named(from)?.id },
+            (None, System::Postgres, None) => {
+                apply(&mut catalog, &format!("CREATE SCHEMA {name}"))?;
+                Role::Source { tables: Vec::new() }
+            }
+            (None, System::Kafka, Some(columns)) => {
+                let statement = format!("CREATE TABLE {name} {columns}{}", take_table_options(&mut options)?);
+                Role::Source { tables: Vec::from_iter(apply(&mut catalog, &statement)?) }
+            }
+            (None, System::Postgres, Some(_)) => return Err(invalid("a PostgreSQL source takes no list of columns")),
+            (None, System::Kafka, None) => return Err(invalid("a Kafka source needs a list of columns")),
+        };
+        Options::resolve(&options, &catalog)?;
+        catalog.with_connector(Connector {
+            id,
+            name: self.name.to_owned(),
+            system: definition.system,
+            is_loading: matches!(&role, Role::Source { tables } if tables.is_empty()),
+            role,
+            options,
+            tasks: checked.tasks.max(1),
+            is_paused: false,
+            failure: None,
+            is_from_backup: false,
+            created: None,
+            notes: checked.notes.clone(),
+            reloads: 0,
+            unreadable: BTreeMap::new(),
+        })
+    }
+
+    async fn check(&self, catalog: &Catalog, connector: &Connector, existing: Option<&Arc<Connector>>) -> Result<Checked> {
+        let relation = |id: &RelationId| catalog.by_id(*id).cloned();
+        let new = New {
+            node: self.frontend.node.clone(),
+            name: connector.name.clone(),
+            object: self.object,
+            system: connector.system,
+            options: Options::resolve(&connector.options, catalog)?,
+            from: if let Role::Sink { from } = &connector.role { relation(from) } else { None },
+            table: connector.tables().first().and_then(relation),
+            existing: existing.cloned(),
+        };
+        kinds::check(&new).await.map_err(|error| new.options.scrub(error))
+    }
+
+    async fn set_options(&self, catalog: &Catalog, options: &BTreeMap<String, OptionValue>) -> Result<Vec<String>> {
+        let existing = catalog.connector(self.object, self.name)?;
+        let mut draft = Connector::clone(existing);
+        draft.options.extend(options.clone());
+        let Checked { tasks, notes, notices } = self.check(catalog, &draft, Some(existing)).await?;
+        let set = |connector: &mut Connector| {
+            connector.options.extend(options.clone());
+            connector.notes.extend(notes.clone());
+            connector.tasks = tasks.max(1);
+        };
+        self.edit(set).await.map(|_| notices)
+    }
+
+    async fn reload(&self, source: &Connector) -> Result<Vec<String>> {
+        if source.system != System::Postgres {
+            return Err(Error::unsupported("RELOAD of a Kafka source"));
+        }
+        let start_over = |source: &mut Connector| {
+            (source.is_paused, source.failure) = (false, None);
+            (source.is_loading, source.reloads) = (true, source.reloads + 1);
+        };
+        self.edit(start_over).await?;
+        loaded(&self.frontend.node, source.id).await.map(|()| Vec::new())
+    }
+
+    async fn drop_secret(&self, catalog: &Catalog, cascade: bool) -> Result<Vec<String>> {
+        let mut notices = Vec::new();
+        for user in catalog.connectors().filter(|connector| cascade && connector.uses_secret(self.name)) {
+            notices.push(format!("drop cascades to {} {}", user.object().noun(), user.name));
+            notices.extend(self.drop(&*self.frontend.node.catalog().await?, user, true).await?);
+        }
+        let remove = |catalog: &Catalog| match catalog.connectors().find(|it| it.uses_secret(self.name)) {
+            None => catalog.with_secret(self.name, None),
+            Some(user) => {
+                let (name, noun) = (self.name, user.object().noun());
+                let message = format!("cannot drop secret {name} because {noun} {} depends on it", user.name);
+                Err(Error::new(SqlState::DEPENDENT_OBJECTS, message).with_hint("Use DROP ... CASCADE to drop that too."))
+            }
+        };
+        self.commit(remove).await.map(|_| notices)
+    }
+
+    /// The catalog lets go of it last, so that a failure on the way leaves nothing elsewhere that is forgotten here.
+    async fn drop(&self, catalog: &Catalog, connector: &Connector, cascade: bool) -> Result<Vec<String>> {
+        let id = connector.id;
+        without(catalog, id, cascade)?;
+        let mut notices = Vec::new();
+        if connector.object() == ConnectorObject::Source {
+            let pause = |catalog: &Catalog| match catalog.connector_by_id(id) {
+                Some(source) => catalog.with_connector(Connector { is_paused: true, ..Connector::clone(source) }),
+                None => Ok(catalog.clone()),
+            };
+            self.frontend.node.alter(|catalog| pause(catalog).map(changed_to)).await?;
+            let options = Options::resolve(&connector.options, catalog);
+            if let Err(left) = kinds::remove(connector, options.clone()).await {
+                notices.push(options.unwrap_or_default().scrub(left).in_full());
+            }
+        }
+        notices.extend(self.commit_altered(|catalog| without(catalog, id, cascade)).await?);
+        // What is left after a failure here is a row for each partition.
+        _ = erase_positions(&self.frontend.node, id, |_| true).await;
+        Ok(notices)
+    }
+}
+
+/// Runs one statement that changes the catalog, and gives what it has created.
+pub(crate) fn apply(catalog: &mut Catalog, statement: &str) -> Result<Option<RelationId>> {
+    let altered = altered_by(catalog, statement)?;
+    altered.catalog.into_iter().for_each(|changed| *catalog = changed);
+    Ok(altered.created)
+}
+
+fn altered_by(catalog: &Catalog, statement: &str) -> Result<Altered> {
+    match &sql::parse(statement)?[..] {
+        [Statement::Alter(alter)] => catalog.alter(alter),
+        _ => Err(Error::new(SqlState::SYNTAX_ERROR, "syntax error in the list of columns")),
+    }
+}
+
+/// `catalog` without a connector, and without a source's table or schema.
+fn without(catalog: &Catalog, id: u64, cascade: bool) -> Result<Altered> {
+    let Some(connector) = catalog.connector_by_id(id) else { return Ok(changed_to(catalog.clone())) };
+    let mut dropped = changed_to(catalog.without_connector(id));
+    let tables = connector.tables().iter().filter_map(|table| Some(quote_identifier(&catalog.by_id(*table)?.name)));
+    let tables = Vec::from_iter(tables).join(", ");
+    let has_schema = connector.object() == ConnectorObject::Source && connector.system == System::Postgres;
+    let statements = [
+        (!tables.is_empty()).then(|| format!("DROP TABLE {tables}")),
+        has_schema.then(|| format!("DROP SCHEMA IF EXISTS {}", quote_identifier(&connector.name))),
+    ];
+    for statement in statements.into_iter().flatten() {
+        let statement = if cascade { statement + " CASCADE" } else { statement };
+        let altered = altered_by(dropped.catalog.as_ref().unwrap_or(catalog), &statement)?;
+        dropped.catalog = altered.catalog.or(dropped.catalog);
+        dropped.notices.extend(altered.notices);
+    }
+    Ok(dropped)
+}
+
+/// As a `WITH` clause.
+fn take_table_options(options: &mut BTreeMap<String, OptionValue>) -> Result<String> {
+    let taken = TABLE_OPTIONS.into_iter().filter_map(|name| match options.remove(name)? {
+        OptionValue::Text(text) => Some(Ok(format!("{name} = {}", quote_literal(&text)))),
+        OptionValue::Secret(_) => Some(Err(invalid(format!("{name} can't be a secret")))),
+    });
+    let taken = taken.collect::<Result<Vec<_>>>()?;
+    Ok(if taken.is_empty() { String::new() } else { format!(" WITH ({})", taken.join(", ")) })
+}
+
+/// Waits until a source has its snapshot. Fails if it stops first.
+async fn loaded(node: &Node, id: u64) -> Result<()> {
+    let canceled = |how| Error::new(SqlState::QUERY_CANCELED, format!("the source was {how} before it had its snapshot"));
+    loop {
+        match node.known_catalog().connector_by_id(id) {
+            None => return Err(canceled("dropped")),
+            Some(source) if !source.is_loading => return Ok(()),
+            Some(source) if source.is_paused => return Err(source.failure.clone().unwrap_or_else(|| canceled("paused"))),
+            Some(_) => tokio::time::sleep(WAIT_STEP).await,
+        }
+    }
+}
+
+/// The name under which the cluster keeps the position of one of a source's partitions.
+pub(crate) fn position_name(source: u64, partition: u32) -> String {
+    format!("{source:016x}.{partition}")
+}
+
+/// Forgets the positions of those of a source's partitions that `are_over`.
+pub(crate) async fn erase_positions(node: &Node, source: u64, are_over: impl Fn(u32) -> bool) -> Result<()> {
+    let now = node.read(None).await?;
+    for record in node.last_numbers(now.time()).await?.into_keys() {
+        let Some(name) = record.strip_suffix(POSITION_SUFFIX) else { continue };
+        let partition = name.rsplit('.').next().and_then(|partition| partition.parse().ok());
+        if partition.is_some_and(|partition| are_over(partition) && position_name(source, partition) == name) {
+            node.position_writer(name, Arc::new(|_| Ok(()))).await?.erase().await?;
+        }
+    }
+    Ok(())
+}
