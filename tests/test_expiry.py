@@ -1,7 +1,5 @@
-"""Rows that expire, and deletions in parts: each row goes once, none too early, and views follow."""
+"""Rows that expire: each row goes once, none too early, and views follow."""
 
-import contextlib
-import threading
 import time
 
 import psycopg
@@ -12,31 +10,6 @@ from psycopg import errors
 
 def signed(node, table, columns="id"):
     return node.sql(f"SELECT {columns}, _diff FROM signed_rows('{table}') ORDER BY 1")
-
-
-@contextlib.contextmanager
-def repeating(action):
-    """Meanwhile calls `action` again and again, with the number of calls before."""
-    stop = threading.Event()
-    failures = []
-
-    def repeat():
-        calls = 0
-        try:
-            while not stop.is_set():
-                action(calls)
-                calls += 1
-        except psycopg.Error as error:
-            failures.append(error)
-
-    thread = threading.Thread(target=repeat)
-    thread.start()
-    try:
-        yield
-    finally:
-        stop.set()
-        thread.join()
-    assert not failures
 
 
 def test_a_row_of_either_sign_goes_after_its_time_and_null_stays(cluster, db):
@@ -132,54 +105,3 @@ def test_a_row_whose_expiry_cannot_be_computed_is_refused(cluster, db):
         with expect_status("INVALID_ARGUMENT", "expires_at"):
             producer.write(2, {"id": [3], "day": ["soon"], "_diff": [1]})
     assert signed(cluster[0], "t", "id, day") == [(1, "2999-01-01", 1), (4, "2999-01-02", 1)]
-
-
-@pytest.mark.parametrize("key", ["", "PRIMARY KEY"])
-def test_a_deletion_that_is_too_large_for_one_time_works_in_parts_beside_other_writes(start_cluster, key):
-    cluster = start_cluster(nodes=2, workers=1, flags=["--memory", "512MiB"])
-    rows = 400_000
-    with cluster[0].connect() as db, cluster[1].connect() as other:
-        db.execute(f"CREATE TABLE t (id BIGINT {key}, {', '.join(f'c{n} BIGINT DEFAULT 7' for n in range(120))})")
-        db.execute("CREATE MATERIALIZED VIEW total AS SELECT count(*), sum(id) FROM t WHERE id >= 0")
-        for first in range(0, rows, 20_000):
-            db.execute(f"INSERT INTO t (id) SELECT * FROM generate_series({first}, {first + 19_999})")
-        with pytest.raises(errors.OutOfMemory) as raised:
-            db.execute("TRUNCATE t")
-        assert "delete_in_parts" in raised.value.diag.message_hint
-
-        db.execute("SET delete_in_parts = on")
-        with repeating(lambda calls: other.execute("INSERT INTO t (id) VALUES (%s)", [-1 - calls])):
-            assert db.execute("DELETE FROM t WHERE id >= %s", [100_000]).rowcount == rows - 100_000
-        assert db.execute("SELECT * FROM total").fetchall() == [(100_000, sum(range(100_000)))]
-        assert db.execute("SELECT count(*) + min(id) FROM t WHERE id < 0").fetchall() == [(0,)]
-        db.execute("TRUNCATE t")
-    assert signed(cluster[1], "t") == []
-
-
-def test_a_deletion_in_parts_means_what_it_would_at_one_time_or_is_refused(cluster, db):
-    db.execute("CREATE TABLE t (id INT, code CHAR(3), at TIMESTAMPTZ DEFAULT '2001-01-01')")
-    db.execute("INSERT INTO t (id, code, _diff) VALUES (1, 'a', 3), (2, 'a', -1), (3, NULL, 1), (4, 'b', 1)")
-    db.execute("SET delete_in_parts = on")
-    for rest in [
-        "RETURNING id",
-        "WHERE random() < 2",
-        "USING t AS u",
-        "WHERE id IN (SELECT 1)",
-        "WHERE id = (SELECT 1)",
-    ]:
-        with pytest.raises(errors.FeatureNotSupported, match="delete_in_parts"):
-            db.execute(f"DELETE FROM t {rest}")
-    with pytest.raises(errors.ActiveSqlTransaction), db.transaction():
-        db.execute("DELETE FROM t")
-    db.execute("CREATE USER no_deleter PASSWORD 'words'; GRANT INSERT ON t TO no_deleter")
-    with cluster[0].connect(user="no_deleter", password="words", options="-c delete_in_parts=on") as limited:
-        pytest.raises(errors.InsufficientPrivilege, limited.execute, "TRUNCATE t")
-    db.execute("DROP USER no_deleter")
-
-    assert db.execute("DELETE FROM t WHERE code = 'a ' AND at < now()").rowcount == 3
-    assert db.execute("DELETE FROM t WHERE false").rowcount == 0
-    assert signed(cluster[0], "t") == [(2, -1), (3, 1), (4, 1)]
-    assert db.execute("DELETE FROM t").rowcount == 2
-    assert signed(cluster[0], "t") == [(2, -1)]
-    db.execute("TRUNCATE t")
-    assert signed(cluster[0], "t") == []

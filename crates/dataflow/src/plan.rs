@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use arrow::datatypes::DataType;
 use datafusion_common::DataFusionError;
-use repr::ArrangementId;
+use repr::{ArrangementId, StagedSpans, Time};
 use trace::{Column, ColumnOrder, Ranking, Schema};
 
 use crate::fingerprint;
@@ -132,6 +132,8 @@ impl Top {
 pub struct Plan {
     arrangements: BTreeMap<ArrangementId, Arc<Arrangement>>,
     schedules: BTreeSet<ArrangementId>,
+    /// For each table that has taken a staged write: its spans, and the end of the last that is no longer among them.
+    staged: BTreeMap<ArrangementId, (StagedSpans, Time)>,
     /// The weight that may still be derived, if that is limited.
     weight_left: Option<usize>,
 }
@@ -265,7 +267,16 @@ impl Plan {
             other => (id, Arc::new(Arrangement { retain_ms, ..Arrangement::clone(other) })),
         };
         let schedules = self.schedules.iter().copied().filter(|id| retained_ms.contains_key(id)).collect();
-        Plan { arrangements: retained_ms.into_iter().map(retaining).collect(), schedules, weight_left: None }
+        Plan { arrangements: retained_ms.into_iter().map(retaining).collect(), schedules, ..Plan::default() }
+    }
+
+    /// Says when `table` has taken staged writes. Spans that ended by `forgotten_through` may be left out.
+    pub fn set_staged_spans(&mut self, table: ArrangementId, spans: StagedSpans, forgotten_through: Time) {
+        self.staged.insert(table, (spans, forgotten_through));
+    }
+
+    pub(crate) fn staged_spans(&self) -> impl Iterator<Item = (ArrangementId, &StagedSpans, Time)> {
+        self.staged.iter().map(|(table, (spans, forgotten_through))| (*table, spans, *forgotten_through))
     }
 
     /// Keeps each of a new arrangement's keys at its key hash, however hot it gets.

@@ -42,6 +42,7 @@ impl ProbeCache {
             && self.skipped_updates > SKIPS_PER_UPDATE * spine.stats().stored_updates
         {
             let cache = self.spine.insert(Spine::new(spine.schema()));
+            cache.set_staged(spine.staged().clone());
             spine.snapshot().batches(HashRange::ALL, Time::MAX).into_iter().for_each(|batch| cache.push(batch));
         }
         if let Some(cache) = &mut self.spine {

@@ -336,7 +336,10 @@ impl Round {
 
     fn hear(&mut self, stage_summary: &StageSummary, workers: u32, arrangements: &mut Arrangements) {
         self.members.remove(stage_summary.left.clone(), arrangements);
-        self.members.changed.extend(&stage_summary.changed);
+        self.members.changed.extend(stage_summary.changed.iter().chain(&stage_summary.published));
+        for &table in &stage_summary.published {
+            arrangements.get_mut(table).into_iter().for_each(|table| table.publish(self.members.upper));
+        }
         self.members.passes.iter_mut().for_each(|passes| passes.covered.clone_from(&stage_summary.covered));
         stage_summary.hot.iter().for_each(|&(id, key_hash)| self.members.spread(id, key_hash, workers, arrangements));
         for (&id, &floor) in &stage_summary.floors {

@@ -5,6 +5,7 @@
 
 mod passes;
 mod pauses;
+mod staged;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -341,6 +342,7 @@ impl Arrangements {
             self[id].retains_ticks = arrangement.retain_ms > 0 && plan.follows_the_clock(id);
         }
         self.compiled.clear();
+        self.follow_staged_spans(plan);
         // Not by age, which a worker that has just joined can't know.
         self.order.sort_by_key(|id| (self.shards[id].program.stage, *id));
         Ok(())

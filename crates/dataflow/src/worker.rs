@@ -235,6 +235,7 @@ impl Worker {
             tick_cpu: Duration::ZERO,
         });
         self.follow(plan);
+        self.arrangements.drop_history_of_forgotten_spans(&self.plan);
         self.arrangements.note_tick(start);
         for id in self.arrangements.order() {
             if self.arrangements[id].program.is_table() {
@@ -311,6 +312,13 @@ impl Worker {
         self.queue(Queued::Tick(time, Entry::new(time, inputs, &self.plan, me).with_conditional(writes, editor)));
     }
 
+    /// Says that the tick which was just queued publishes what is staged in `tables`. One worker need be told.
+    pub fn publish(&mut self, tables: Vec<ArrangementId>) {
+        if let Some(Queued::Tick(_, entry)) = self.rounds.as_mut().and_then(|rounds| rounds.queue.back_mut()) {
+            entry.published = tables;
+        }
+    }
+
     /// Says that `time` is committed, and that history before `since` may go, except what `retain_ms`,
     /// `holds` and lagging views need. These hold back everything upstream too.
     pub fn commit(&mut self, time: Time, since: Time, holds: &BTreeMap<ArrangementId, Time>) {
@@ -384,7 +392,7 @@ impl Worker {
         let upstream = self.plan.upstream(id).into_iter().filter_map(|id| self.arrangements.get(id));
         let errors = upstream.filter(|shards| !shards.program.is_table()).map(Shards::errors);
         let rows = self.arrangements.rows(shards, shards.hot.clone());
-        let since = shards.since().max(shards.readable_since);
+        let since = shards.since().max(shards.staged().visible_through(shards.readable_since));
         Some(Reader { rows, since, frontier, errors: errors.collect(), failure: self.failure(id) })
     }
 
@@ -569,6 +577,7 @@ impl Worker {
                 stage_summary.may_predate_reopening = rounds.reopening.as_ref().is_some_and(Reopening::is_unasked);
                 stage_summary.input_updates = entry.updates;
                 stage_summary.aliases = entry.aliases.clone();
+                stage_summary.published.extend(&entry.published);
                 if let Some(review) = Review::due(self.time, time, rounds.links.workers, self.tuning) {
                     review.write(&mut stage_summary, self.tuning, self.spare_bytes, arrangements);
                 }

@@ -6,7 +6,6 @@
 mod alter;
 mod connection;
 pub mod copy;
-mod delete_in_parts;
 mod execute;
 mod inner_client;
 mod interrupt;

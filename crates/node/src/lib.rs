@@ -43,7 +43,7 @@ pub use read::{Change, Contact, ReadPoint, Reading, Start, Subscribe};
 pub use replicas::Backup;
 pub use repr::Time;
 pub use status::{ArrangementStatus, NodeStatus, Status, WorkerStatus};
-pub use write::{Ack, IfLocked, Lock, LockSet, Permission, Producer, Receipt, SHARED_PRODUCER_PREFIX};
+pub use write::{Ack, IfLocked, Lock, LockSet, Permission, Producer, Receipt, SHARED_PRODUCER_PREFIX, Signs, StagedWrite};
 
 use crate::core::Progress;
 use crate::errors::{from_control, outcome_unknown};
@@ -83,7 +83,9 @@ pub struct Node(Arc<Parts>);
 impl Node {
     /// Opens the folder and the peers' port, and returns without waiting for the cluster.
     pub async fn start(config: Config) -> Result<Self> {
-        start::start(config).await.map(Self)
+        let node = Self(start::start(config).await?);
+        tokio::spawn(write::roll_back_abandoned(node.clone()));
+        Ok(node)
     }
 
     /// Waits until the node can't go on, as when its folder belongs to another cluster, and says why.
@@ -120,7 +122,17 @@ impl Node {
         lock: Option<&Lock>,
         change: impl Fn(&Catalog) -> Result<Altered> + Send + Sync,
     ) -> Result<Altered> {
-        let mut write = if batches.is_empty() { None } else { Some(self.0.ingest.attach(batches, lock).await?) };
+        let write = if batches.is_empty() { None } else { Some(self.0.ingest.attach(batches, lock).await?) };
+        Ok(self.commit_change(write, lock, change).await?.0)
+    }
+
+    /// Also gives the time of the change, or the latest if there was nothing to do.
+    async fn commit_change(
+        &self,
+        mut write: Option<AttachedWrite<'_>>,
+        lock: Option<&Lock>,
+        change: impl Fn(&Catalog) -> Result<Altered> + Send + Sync,
+    ) -> Result<(Altered, Time)> {
         let attachment = write.as_ref().map(|write| write.attachment);
         lock.map_or(Ok(()), Lock::pin)?;
         loop {
@@ -130,7 +142,7 @@ impl Node {
             let (latest, altered) = self.draft_change(&change).await?;
             let lease = lock.map(Lock::lease).transpose()?;
             if altered.catalog.is_none() && write.is_none() {
-                return Ok(altered);
+                return Ok((altered, latest.committed));
             }
             let has_room = |progress: &Progress| progress.pressure.inserts.full() != Some(control::Resource::Memory);
             if altered.created.is_some()
@@ -144,12 +156,13 @@ impl Node {
                 let time =
                     self.0.core.control.change_catalog(latest.catalog_version, entries, lease, attachment).await?;
                 let shows_it = |it: &Progress| it.committed >= time && it.catalog_version > latest.catalog_version;
-                Ok(self.0.core.until(shows_it).await)
+                self.0.core.until(shows_it).await;
+                Ok(time)
             };
             match self.0.core.patiently(changed).await.map_err(|_| outcome_unknown(self.0.core.why_waiting()))? {
-                Ok(_) => {
+                Ok(time) => {
                     write.into_iter().for_each(AttachedWrite::count_as_acknowledged);
-                    return Ok(altered);
+                    return Ok((altered, time));
                 }
                 Err(control::Error::Conflict) => {}
                 Err(error) => return Err(from_control(error)),
@@ -257,6 +270,11 @@ impl Node {
     /// write, or this call, fail with SQLSTATE 40001. If waiting would never end, this fails with 40P01.
     pub async fn lock(&self, lock: &mut Option<Lock>, wanted: LockSet, if_locked: IfLocked) -> Result<()> {
         self.0.ingest.lock(lock, wanted, if_locked).await
+    }
+
+    /// False if some node's memory or disk is full.
+    pub fn has_room_for_inserts(&self) -> bool {
+        self.0.core.progress.borrow().pressure.inserts.full().is_none()
     }
 
     /// Whether a transaction's lock holds back any writes to `table`.

@@ -9,6 +9,7 @@ mod ids;
 mod numeric;
 #[cfg(feature = "datafusion")]
 mod sql_type;
+mod staged_spans;
 mod time;
 
 pub use error::{Error, OUT_OF_MEMORY_MARK, Result, SqlState};
@@ -18,4 +19,5 @@ pub use ids::{ArrangementId, RelationId, WorkerId};
 pub use numeric::{Numeric, NumericSum, Rounding};
 #[cfg(feature = "datafusion")]
 pub use sql_type::{SqlType, TimeZone, UUID_EXTENSION};
+pub use staged_spans::{StagedSpan, StagedSpans};
 pub use time::{Generation, Lineage, Stamp, Time};

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
-use node::Lock;
+use node::{Lock, StagedWrite};
 use parking_lot::Mutex;
 use repr::RelationId;
 use sql::{
@@ -34,6 +34,14 @@ impl Drop for Log<'_> {
     }
 }
 
+/// The writes that take effect with a change to the catalog.
+#[derive(Clone, Copy, Default)]
+pub struct Attached<'a> {
+    pub batches: &'a [(Arc<Relation>, RecordBatch)],
+    pub lock: Option<&'a Lock>,
+    pub staged: Option<&'a StagedWrite>,
+}
+
 impl Frontend {
     /// Makes one change, without waiting for what it creates to be built.
     pub async fn alter(&self, caller: &Caller, change: &Change) -> Result<Altered> {
@@ -44,7 +52,7 @@ impl Frontend {
             let what = created.map_or(what, |relation| relation.name.clone());
             Ok((altered, vec![(tag, what)]))
         };
-        self.alter_and_log(caller, change.rights(&caller.name), &[], None, apply).await
+        self.alter_and_log(caller, change.rights(&caller.name), Attached::default(), apply).await
     }
 
     /// Stages the `wanted` among a transaction's new tables.
@@ -62,7 +70,7 @@ impl Frontend {
             *staged.lock() = tables;
             Ok((Altered { catalog: Some(catalog), created, notices: Vec::new() }, Vec::new()))
         };
-        self.alter_and_log(caller, Rights::Administer, &[], None, change).await?;
+        self.alter_and_log(caller, Rights::Administer, Attached::default(), change).await?;
         Ok(staged.into_inner())
     }
 
@@ -72,8 +80,7 @@ impl Frontend {
         caller: &Caller,
         deferred: &Deferred,
         staged: &Created,
-        writes: &[(Arc<Relation>, RecordBatch)],
-        lock: Option<&Lock>,
+        writes: Attached<'_>,
     ) -> Result<Created> {
         let all_created = Mutex::new(Created::new());
         let change = |catalog: &Catalog| {
@@ -86,8 +93,8 @@ impl Frontend {
             let catalog = (!made.is_empty()).then_some(catalog);
             Ok((Altered { catalog, created, notices: Vec::new() }, made.into_iter().map(line).collect()))
         };
-        let needed = deferred.rights(&caller.name).max(if writes.is_empty() { Rights::None } else { Rights::Write });
-        self.alter_and_log(caller, needed, writes, lock, change).await?;
+        let needed = deferred.rights(&caller.name).max(if writes.batches.is_empty() { Rights::None } else { Rights::Write });
+        self.alter_and_log(caller, needed, writes, change).await?;
         Ok(all_created.into_inner())
     }
 
@@ -95,18 +102,21 @@ impl Frontend {
         &self,
         caller: &Caller,
         needed: Rights,
-        writes: &[(Arc<Relation>, RecordBatch)],
-        lock: Option<&Lock>,
+        writes: Attached<'_>,
         change: impl Fn(&Catalog) -> Result<(Altered, Vec<(&'static str, String)>)> + Send + Sync,
     ) -> Result<Altered> {
         let mut log = Log { caller, proposed: Mutex::default(), is_confirmed: false };
-        let outcome = self.node.alter_and_write(writes, lock, |catalog| {
+        let change = |catalog: &Catalog| {
             self.access.require(caller, needed)?;
             let (altered, lines) = change(catalog)?;
             *log.proposed.lock() = if altered.catalog.is_some() { lines } else { Vec::new() };
             Ok(altered)
-        });
-        let outcome = outcome.await;
+        };
+        let Attached { batches, lock, staged } = writes;
+        let outcome = match staged {
+            Some(staged) => staged.publish_with(batches, lock, change).await.map(|(altered, _)| altered),
+            None => self.node.alter_and_write(batches, lock, change).await,
+        };
         log.is_confirmed = outcome.is_ok();
         if outcome.as_ref().is_err_and(|error| error.sqlstate != SqlState::OUTCOME_UNKNOWN) {
             log.proposed.get_mut().clear();

@@ -14,7 +14,7 @@ use tokio::sync::Semaphore;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::Frontend;
-use crate::sweep::{Signs, Sweep};
+use crate::sweep::Sweep;
 
 const REVIEW_PERIOD: Duration = Duration::from_secs(1);
 const MIN_REST: Duration = Duration::from_secs(5);
@@ -58,7 +58,7 @@ async fn keep_sweeping(node: Node, table: Arc<Relation>, turns: Arc<Semaphore>) 
 async fn sweep(node: &Node, table: &Arc<Relation>) -> Result<Duration> {
     let start = node.read(None).await?;
     let scan = table.expired_by(start.time())?.expect("only tables that expire are swept");
-    let mut sweep = Sweep::new(node, start, scan, Signs::Both, Arc::new(|_| Ok(())))?;
+    let mut sweep = Sweep::new(node, start, scan)?;
     let mut scan_time = Duration::ZERO;
     loop {
         let asked = Instant::now();

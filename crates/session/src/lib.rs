@@ -12,7 +12,7 @@ pub mod monitor;
 pub mod pg_types;
 pub mod replaced;
 pub mod staged;
-pub mod sweep;
+mod sweep;
 pub mod transaction;
 
 use std::sync::Arc;

@@ -11,7 +11,7 @@ use arrow::compute::{concat_batches, filter_record_batch, kernels::cmp::neq};
 use arrow::datatypes::Int64Type;
 use arrow::row::{RowConverter, Rows, SortField};
 use futures::{StreamExt, TryStreamExt};
-use node::{IfLocked, LockSet, Node, Permission, Reading};
+use node::{IfLocked, LockSet, Node, Reading};
 use sql::{Result, Scan, SignedStream, Source};
 
 use crate::transaction::kept_bytes;
@@ -23,19 +23,10 @@ const MEMORY_BYTES_A_PART_BYTE: usize = 256;
 /// What a map takes for an entry, beside the row's own bytes.
 const ENTRY_BYTES: usize = 48;
 
-/// Which counts a sweep retracts.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Signs {
-    Positive,
-    Both,
-}
-
 pub struct Sweep {
     node: Node,
     /// Gives whole rows.
     scan: Arc<Scan>,
-    signs: Signs,
-    permission: Permission,
     converter: RowConverter,
     part_bytes: usize,
     /// The rest of the scan, as of the sweep's beginning. `None` if it must begin again.
@@ -51,7 +42,7 @@ pub struct Sweep {
 type Counts<'a> = datafusion::common::HashMap<&'a [u8], i128>;
 
 impl Sweep {
-    pub fn new(node: &Node, start: Arc<Reading>, scan: Scan, signs: Signs, permission: Permission) -> Result<Self> {
+    pub fn new(node: &Node, start: Arc<Reading>, scan: Scan) -> Result<Self> {
         let scan = Arc::new(scan);
         let fields = scan.relation().schema.fields().iter().map(|field| SortField::new(field.data_type().clone()));
         Ok(Self {
@@ -63,8 +54,6 @@ impl Sweep {
             changed: HashMap::new(),
             changed_bytes: 0,
             scan,
-            signs,
-            permission,
         })
     }
 
@@ -82,8 +71,8 @@ impl Sweep {
         Ok((!batches.is_empty()).then(|| concat_batches(&self.scan.schema(), &batches)).transpose()?)
     }
 
-    /// Gives how many rows that removed. After an error the sweep must be dropped.
-    pub async fn retract(&mut self, part: RecordBatch) -> Result<u64> {
+    /// After an error the sweep must be dropped.
+    pub async fn retract(&mut self, part: RecordBatch) -> Result<()> {
         let table = self.scan.relation().clone();
         let rows = self.encoded(&part)?;
         let found = || rows.iter().map(|row| row.data()).zip(counts_of(&part).iter().map(|&count| i128::from(count)));
@@ -98,18 +87,16 @@ impl Sweep {
         self.catch_up(&mut counts).await?;
 
         let diffs =
-            Int64Array::from_iter_values(found().map(|(row, found)| retraction(found, counts[row], self.signs)));
-        let removed = diffs.values().iter().map(|&diff| diff.min(0).unsigned_abs()).fold(0, u64::saturating_add);
+            Int64Array::from_iter_values(found().map(|(row, found)| retraction(found, counts[row])));
         let is_needed = neq(&diffs, &Int64Array::new_scalar(0))?;
         let columns = [&part.columns()[..part.num_columns() - 1], &[Arc::new(diffs)]].concat();
         let signed = filter_record_batch(&RecordBatch::try_new(table.signed_schema(), columns)?, &is_needed)?;
         if signed.num_rows() > 0 {
-            self.node.write(vec![(table, signed)], lock.as_ref(), self.permission.clone()).await?;
+            self.node.write(vec![(table, signed)], lock.as_ref(), Arc::new(|_| Ok(()))).await?;
         }
         drop(lock);
         // These retractions need not be remembered.
-        self.catch_up(&mut counts).await?;
-        Ok(removed)
+        self.catch_up(&mut counts).await
     }
 
     /// Adds the latest changes to `counts`, and remembers those to other rows. If they are too many, a new scan costs less.
@@ -148,7 +135,6 @@ fn counts_of(signed: &RecordBatch) -> &[i64] {
 }
 
 /// The update that cancels as much of a row's `found` count as is still `present`.
-fn retraction(found: i128, present: i128, signs: Signs) -> i64 {
-    let lowest = if signs == Signs::Both { found.min(0) } else { 0 };
-    i64::try_from(-present.clamp(lowest, found.max(0))).unwrap_or(i64::MAX)
+fn retraction(found: i128, present: i128) -> i64 {
+    i64::try_from(-present.clamp(found.min(0), found.max(0))).unwrap_or(i64::MAX)
 }

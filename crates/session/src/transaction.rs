@@ -16,6 +16,7 @@ mod change;
 mod commit;
 mod lookup;
 mod overlay;
+mod staging;
 mod unique;
 mod validate;
 mod waits;
@@ -114,6 +115,7 @@ struct State {
     /// The tables that it has written, and what it has read unless each statement reads the latest time.
     used: Used,
     writes: WriteSet,
+    staged: Option<staging::Staged>,
     deferred: Deferred,
     lock: Option<Lock>,
     /// Whether rows under the lock may have changed since `reading`.
@@ -139,7 +141,7 @@ impl Transaction {
         Self {
             frontend: frontend.clone(),
             node: frontend.node.clone(),
-            waits: Waits { node: frontend.node.clone(), is_wanted: Box::new(|| Ok(())), lock_timeout: None },
+            waits: Waits { node: frontend.node.clone(), is_wanted: Box::new(|| Ok(())), lock_timeout: None, claimed: Vec::new() },
             caller,
             memory,
             default_mode: Mode::default(),
@@ -171,7 +173,11 @@ impl Transaction {
     }
 
     pub fn has_changes(&self) -> bool {
-        !self.state.writes.is_empty() || self.has_deferred()
+        !self.state.writes.is_empty() || self.state.staged.is_some() || self.has_deferred()
+    }
+
+    fn written_tables(&self) -> impl Iterator<Item = RelationId> {
+        self.state.writes.tables().chain(self.state.staged.iter().flat_map(staging::Staged::written))
     }
 
     /// Whether changes to the catalog wait for the commit.
@@ -181,7 +187,7 @@ impl Transaction {
 
     /// Whether to drop what the commit creates would leave nothing of it.
     pub fn only_creates(&self) -> bool {
-        self.state.writes.is_empty() && self.state.deferred.only_creates()
+        self.written_tables().next().is_none() && self.state.deferred.only_creates()
     }
 
     /// Keeps `change` for the commit. Gives its notices.
@@ -259,11 +265,13 @@ impl Transaction {
         if self.state.savepoints.is_empty() {
             self.roll_back();
         }
+        self.state.staged.iter().for_each(|staged| staged.write.set_idle(true));
         (self.state.explicit, self.state.failed) = (explicit, explicit);
     }
 
     pub fn roll_back(&mut self) {
         self.state = State::default();
+        self.waits.claimed.clear();
         self.memory.free();
     }
 
@@ -331,6 +339,7 @@ impl Transaction {
         self.state.writes.truncate(self.state.savepoints[index].writes_before);
         self.state.deferred.truncate(self.state.savepoints[index].deferred_before);
         self.state.used.roll_back_to(self.state.savepoints[index].number);
+        self.state.staged.iter_mut().for_each(|staged| staged.roll_back_to(self.state.savepoints[index].number));
         self.state.failed = false;
         self.memory.resize(self.state.writes.size_bytes() + self.deferred_bytes());
         Ok(self.state.savepoints[index].number)
@@ -363,12 +372,12 @@ impl Transaction {
             self.extend_snapshot().await?;
         }
         if let Some(reading) = &self.state.reading {
-            return Ok(reading.clone());
+            return self.with_staged(reading.clone()).await;
         }
         let reading = self.node.read(None).await?;
         self.state.reading = self.shares_time().then(|| reading.clone());
         self.state.now.get_or_insert(reading.time());
-        Ok(reading)
+        self.with_staged(reading).await
     }
 
     /// What `now()` is, once a statement has taken a time.
@@ -428,14 +437,14 @@ impl Transaction {
         if self.state.explicit || self.stale_view(&catalog, &plan).is_none() {
             return Ok(plan);
         }
-        let catalog = Arc::new(catalog.after_writes_to(self.state.writes.tables()));
+        let catalog = Arc::new(catalog.after_writes_to(self.written_tables()));
         let hint = "After writes that were sent with it, a view is read by running its query. COMMIT first.";
         plan_for(&catalog).map_err(|error| error.with_hint(hint))
     }
 
     /// A view that `plan` reads, and that the uncommitted writes would change.
     fn stale_view<'a>(&self, catalog: &Catalog, plan: &'a Prepared) -> Option<&'a Relation> {
-        let written = |table: &RelationId| self.state.writes.has(*table);
+        let written = |table: &RelationId| self.state.writes.has(*table) || self.state.staged.iter().any(|it| it.written().any(|id| id == *table));
         let mut views = plan.reads().iter().filter(|relation| !relation.is_table());
         views.find(|view| tables_under(catalog, [*view]).keys().any(written)).map(Arc::as_ref)
     }

@@ -6,6 +6,7 @@
 mod commits;
 mod keys;
 mod lookups;
+mod staged;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -45,6 +46,7 @@ pub struct State {
     subscribed_to: &'static str,
     pub has_schema: bool,
     told: keys::Told,
+    staged: staged::Told,
     /// Why the node that was to read everything said that it was unavailable.
     pub last_read_refusal: Option<String>,
 }
@@ -59,6 +61,7 @@ enum Role {
     Committer,
     KeyedWriter,
     KeyedReader,
+    Stager,
 }
 
 /// Does what a process does only once, such as listing SQL's functions, so that each seed need not.
@@ -85,6 +88,7 @@ impl Clients {
             subscribed_to: pick(&RELATIONS[..RELATIONS.len() - 1]),
             has_schema: false,
             told: keys::Told::default(),
+            staged: staged::Told::default(),
             last_read_refusal: None,
         })));
         for role in (0..PRODUCERS).map(Role::Producer).chain([
@@ -97,6 +101,9 @@ impl Clients {
         }
         if std::env::var_os("SIMULATION_COMMITS").is_some() {
             (0..2).for_each(|_| clients.clone().keep_connected(world, Role::Committer, None));
+        }
+        if std::env::var_os("SIMULATION_STAGED").is_some() {
+            (0..3).for_each(|_| clients.clone().keep_connected(world, Role::Stager, None));
         }
         if std::env::var_os("SIMULATION_KEYS").is_some() {
             (0..4).for_each(|_| clients.clone().keep_connected(world, Role::KeyedWriter, None));
@@ -132,6 +139,7 @@ impl Clients {
                     Role::Subscriber => clients.subscribe(&node).await,
                     Role::Administrator => clients.administer(&node).await,
                     Role::Committer => clients.commit(&node).await,
+                    Role::Stager => clients.stage_or_check(&node).await,
                     Role::KeyedWriter => clients.write_by_key(&node).await,
                     Role::KeyedReader => clients.look_up(&node).await,
                 };

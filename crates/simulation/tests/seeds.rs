@@ -23,6 +23,12 @@ fn a_commit_that_writes_and_changes_the_catalog_is_whole_whatever_the_faults() {
 }
 
 #[test]
+fn a_staged_write_shows_whole_or_not_at_all_whatever_the_faults() {
+    let (output, passed) = simulate(&[("SIMULATION_SEEDS", "0..40"), ("SIMULATION_STAGED", "1")]);
+    assert!(passed && output.contains("writes published: ") && output.contains("writes abandoned: "), "{output}");
+}
+
+#[test]
 fn a_write_by_key_takes_effect_once_and_whole_whatever_the_faults() {
     let (output, passed) = simulate(&[("SIMULATION_SEEDS", "0..40"), ("SIMULATION_KEYS", "1")]);
     assert!(passed && output.contains("increments by key: ") && output.contains("a key that exists: "), "{output}");

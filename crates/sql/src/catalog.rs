@@ -13,6 +13,7 @@ mod lifetime;
 mod options;
 mod relation;
 mod set_aside;
+mod staged_writes;
 mod users;
 mod zone;
 
@@ -56,6 +57,7 @@ pub struct Catalog {
     set_aside: BTreeMap<RelationId, Arc<str>>,
     users: BTreeMap<Arc<str>, Arc<User>>,
     has_dropped_a_user: bool,
+    staged_writes: BTreeMap<RelationId, Arc<staged_writes::StagedWrites>>,
     /// Exactly what `relations` need.
     plan: Arc<Plan>,
     /// In one transaction's preview: the tables that it has written, and the relations that are made from them.
@@ -124,6 +126,7 @@ impl Default for Catalog {
             set_aside: BTreeMap::new(),
             users: BTreeMap::new(),
             has_dropped_a_user: false,
+            staged_writes: BTreeMap::new(),
             plan: Arc::default(),
             outdated: BTreeSet::new(),
             edition: Edition::CURRENT,
@@ -301,6 +304,7 @@ impl Catalog {
         let retain_ms = |relation: &Relation| relation.retain.map_or(0, |retain| retain.as_millis() as u64);
         let roots = self.relations.values().filter_map(|it| Some((it.layout.as_ref()?.arrangement, retain_ms(it))));
         self.plan = Arc::new(self.plan.needed_by(roots));
+        self.plan_staged_spans();
     }
 
     fn drop(&self, noun: &str, names: &[ast::ObjectName], if_exists: bool, cascade: bool) -> Result<Altered> {

@@ -1,6 +1,6 @@
 //! What a reader asks for: which times, which key hashes and which columns.
 
-use repr::{HashRanges, Time};
+use repr::{HashRanges, StagedSpans, Time};
 
 use crate::Chunk;
 
@@ -23,6 +23,10 @@ pub struct Read {
     pub splits_counts: bool,
     /// Whether neighbouring updates that cancel in `columns` may be left out.
     pub skips_cancelling: bool,
+    /// Whether the updates of a staged write count from their own times, as they do for its writer.
+    pub sees_staged: bool,
+    /// Set by the snapshot that is read. The times in them are given as their ends.
+    pub staged: StagedSpans,
 }
 
 impl Read {
@@ -41,6 +45,8 @@ impl Read {
             columns: None,
             splits_counts: false,
             skips_cancelling: false,
+            sees_staged: false,
+            staged: StagedSpans::default(),
         }
     }
 
@@ -75,6 +81,18 @@ impl Read {
         Self { skips_cancelling: true, ..self.project(columns) }
     }
 
+    /// The same read, in the stored times of a spine that has these `spans`.
+    pub(crate) fn of_stored(self, spans: &StagedSpans) -> Self {
+        if spans.is_empty() || self.sees_staged {
+            return self;
+        }
+        let through = spans.visible_through(self.through);
+        let after = self.after.map(|after| spans.visible_through(after));
+        // Otherwise each tick of an open span would go through the runs that have times on both sides of its start.
+        let after = if after >= Some(through) { Some(Time::MAX) } else { after };
+        Self { after, through, staged: spans.clone(), ..self }
+    }
+
     /// Whether any time from `min` to `max` is asked for.
     pub(crate) fn overlaps(&self, min: Time, max: Time) -> bool {
         self.after < Some(max) && min <= self.through
@@ -87,6 +105,7 @@ impl Read {
 
     /// Whether all of `chunk`'s updates are asked for, at the times that they have.
     pub(crate) fn keeps(&self, chunk: &Chunk) -> bool {
-        self.covers(chunk.min_time(), chunk.max_time()) && self.floor <= chunk.min_time()
+        let (min, max) = (chunk.min_time(), chunk.max_time());
+        self.covers(min, max) && self.floor <= min && !self.staged.moves_any(min, max)
     }
 }

@@ -70,6 +70,10 @@ impl SortBuffer {
         if read.floor >= read.through {
             self.rows.fill(schema.time_lane(), 0, read.floor.0);
         } else {
+            if !read.staged.is_empty() {
+                let times = self.rows.lane_mut(schema.time_lane());
+                times.iter_mut().for_each(|time| *time = read.staged.effective_time(Time(*time)).0);
+            }
             self.advance_times(schema, read.floor);
         }
         self.survey(schema);

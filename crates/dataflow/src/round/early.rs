@@ -25,7 +25,8 @@ impl Round {
         let mut jobs = VecDeque::new();
         for (id, view) in arrangements.iter().filter(|(_, view)| view.program.follows_input) {
             let sorted = |&table: &ArrangementId| {
-                entry.sorted(table).filter(|_| arrangements[table].hot.is_empty()).map(|batches| (table, batches))
+                let changes_as_admitted = arrangements[table].hot.is_empty() && !arrangements[table].staged().is_open();
+                entry.sorted(table).filter(|_| changes_as_admitted).map(|batches| (table, batches))
             };
             let may_derive = entry.derives_views && view.view_state == ViewState::Live && view.fault.is_none();
             let admitted: Option<BTreeMap<_, _>> = view.program.inputs.iter().map(sorted).collect();

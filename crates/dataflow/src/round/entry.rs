@@ -29,6 +29,8 @@ pub(crate) struct Entry {
     /// Whether views are to be derived from it as far as they can be. It must then be sorted before its round begins.
     pub derives_views: bool,
     pub aliases: Aliases,
+    /// The tables whose staged writes take effect in this tick.
+    pub published: Vec<ArrangementId>,
     inputs: BTreeMap<ArrangementId, Vec<Input>>,
     begun: BTreeMap<ArrangementId, Job>,
     pub(super) conditional: BTreeMap<ArrangementId, ConditionalWrites>,

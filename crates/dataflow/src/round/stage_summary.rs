@@ -47,6 +47,8 @@ pub(crate) struct StageSummary {
     pub has_conditional_writes: bool,
     /// A tick's first stage: whether one owner may accept an insert that another refuses.
     pub has_insert_of_several_rows: bool,
+    /// A tick's first stage: the tables whose staged writes take effect.
+    pub published: BTreeSet<ArrangementId>,
     /// A tick's verdict: the inserts that some owner has refused.
     pub refusals: BTreeMap<WriteId, Refusal>,
     /// The first stage after a change of plan: the workers that have each plan, by its fingerprint.
@@ -93,6 +95,7 @@ impl StageSummary {
         self.aliases.merge(other.aliases);
         self.has_conditional_writes |= other.has_conditional_writes;
         self.has_insert_of_several_rows |= other.has_insert_of_several_rows;
+        self.published.extend(other.published);
         merge_by(&mut self.refusals, other.refusals, Ord::max);
         other.plans.into_iter().for_each(|(plan, workers)| self.plans.entry(plan).or_default().extend(workers));
         self.programs.extend(other.programs);

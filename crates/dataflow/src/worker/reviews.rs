@@ -104,6 +104,7 @@ impl Review {
     }
 }
 
+/// A key's move would be staged along with a table's other updates, and its split would not.
 fn is_reviewed(shards: &Shards) -> bool {
-    shards.program.may_spread && shards.view_state == ViewState::Live
+    shards.program.may_spread && shards.view_state == ViewState::Live && !shards.staged().is_open()
 }

@@ -143,12 +143,8 @@ impl Connection {
                 self.require(Rights::Read)?;
                 Rows::text("EXPLAIN", vec![(PLAN_COLUMN.to_owned(), lines)]).map(Outcome::Rows)
             }
-            Statement::Write(write) if self.deletes_in_parts(write.verb) => {
-                Ok(Outcome::Done(write.verb.tag(self.delete_in_parts(parsed, statement, parameters, is_last).await?)))
-            }
             Statement::Write(write) => {
-                let written = self.write_with_retries(parsed, statement, parameters, is_last).await;
-                let (rows, answer) = written.map_err(|error| super::delete_in_parts::suggest(write.verb, error))?;
+                let (rows, answer) = self.write_with_retries(parsed, statement, parameters, is_last).await?;
                 Ok(answer
                     .map_or_else(|| Outcome::Done(write.verb.tag(rows)), |answer| Outcome::Rows(answer.of(write.verb))))
             }

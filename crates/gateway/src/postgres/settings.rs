@@ -50,7 +50,6 @@ const SETTINGS: &[Setting] = &[
     setting("DateStyle", "ISO, MDY", Rule::DateStyle, true),
     setting("default_transaction_isolation", "read committed", Rule::IsolationLevel, false),
     setting("default_transaction_read_only", "off", Rule::Boolean, true),
-    setting(super::delete_in_parts::SETTING, "off", Rule::Boolean, false),
     // Each of these asks for the shortest text that is exact.
     setting("extra_float_digits", "1", Rule::OneOf(&["1", "2", "3"]), false),
     setting("idle_in_transaction_session_timeout", "0", Rule::Milliseconds, false),

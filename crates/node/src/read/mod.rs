@@ -25,12 +25,13 @@ mod subscribe;
 pub(crate) mod ticks;
 mod timeline;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use exchange::Network;
 use futures::StreamExt;
-use repr::Time;
+use repr::{RelationId, Time};
 use sql::{Catalog, Error, Result, Scan, SignedStream, Source};
 use tokio::sync::Semaphore;
 
@@ -113,6 +114,8 @@ pub struct Reading {
     time: Time,
     catalog: Arc<Catalog>,
     hold: Arc<holds::Hold>,
+    /// The tables that are read with what is staged in them, each at a time of its own.
+    staged: BTreeMap<RelationId, Time>,
 }
 
 impl Reading {
@@ -125,7 +128,7 @@ impl Reading {
         let hold = serving.holds.hold(None, asked);
         let time = if asked == latest.committed { asked } else { hold.during(serving.tick_at(asked)).await? };
         hold.advance(time);
-        Ok(Self { hold, serving, asked, time, catalog: latest.catalog })
+        Ok(Self { hold, serving, asked, time, catalog: latest.catalog, staged: BTreeMap::new() })
     }
 
     /// The catalog when the reading began.
@@ -133,12 +136,38 @@ impl Reading {
         &self.catalog
     }
 
+    /// The same reading, but for `tables`, which it has as of `later` and with what is staged. Their claim keeps that readable.
+    pub fn with_staged(&self, tables: &[RelationId], later: &Self) -> Self {
+        Self {
+            serving: self.serving.clone(),
+            catalog: self.catalog.clone(),
+            hold: self.hold.clone(),
+            staged: tables.iter().map(|&table| (table, later.time)).collect(),
+            ..*self
+        }
+    }
+
+    /// With what is staged: the net changes to the rows of `scan` later than `after`, or else its contents.
+    pub(crate) fn staged_changes(&self, scan: Arc<Scan>, after: Option<Time>) -> SignedStream {
+        let through = self.staged[&scan.relation().id];
+        // An index follows only what has taken effect.
+        let scan = if scan.uses_index() { scan.without_index().map(Arc::new) } else { Ok(scan) };
+        match scan {
+            Ok(scan) => self.held(scan, protocol::Span { after, through, sees_staged: true }),
+            Err(error) => futures::stream::iter([Err(error)]).boxed(),
+        }
+    }
+
     /// The net changes to the rows of `scan` from this time to that of `later`.
     pub fn changes_until(&self, later: &Self, scan: Arc<Scan>) -> SignedStream {
+        self.held(scan, protocol::Span::changes(self.time, later.time))
+    }
+
+    fn held(&self, scan: Arc<Scan>, span: protocol::Span) -> SignedStream {
         let hold = self.hold.clone();
-        let mut changes = self.serving.gather(scan, protocol::Span::changes(self.time, later.time));
+        let mut rows = self.serving.gather(scan, span);
         let held = async_stream::stream! {
-            while let Some(batch) = hold.during(changes.next()).await {
+            while let Some(batch) = hold.during(rows.next()).await {
                 yield batch;
             }
         };
@@ -156,15 +185,12 @@ impl Source for Reading {
     }
 
     fn scan(&self, scan: Arc<Scan>) -> SignedStream {
+        if self.staged.contains_key(&scan.relation().id) {
+            return sql::budget::received(self.staged_changes(scan, None));
+        }
         // All else is the same at both times, and the later may be retained when the tick's own no longer is.
         let time = if self.catalog.plan().follows_the_clock(scan.arrangement()) { self.time } else { self.asked };
-        let (hold, mut rows) = (self.hold.clone(), self.serving.gather(scan, protocol::Span::contents(time)));
-        let held = async_stream::stream! {
-            while let Some(batch) = hold.during(rows.next()).await {
-                yield batch;
-            }
-        };
-        sql::budget::received(held.boxed())
+        sql::budget::received(self.held(scan, protocol::Span::contents(time)))
     }
 }
 

@@ -30,15 +30,17 @@ pub const POLL_BYTES: usize = 16 << 20;
 pub struct Span {
     pub after: Option<Time>,
     pub through: Time,
+    /// See [`Read::sees_staged`].
+    pub sees_staged: bool,
 }
 
 impl Span {
     pub fn contents(time: Time) -> Self {
-        Self { after: None, through: time }
+        Self { after: None, through: time, sees_staged: false }
     }
 
     pub fn changes(after: Time, through: Time) -> Self {
-        Self { after: Some(after), through }
+        Self { after: Some(after), through, sees_staged: false }
     }
 
     /// The oldest time that must still be readable.
@@ -54,11 +56,12 @@ impl Span {
 
     /// Changes are added up, unless `scan` wants their times.
     pub fn read(self, scan: &Scan) -> Read {
-        match self.after {
+        let read = match self.after {
             Some(after) if scan.has_times() => Read::changes(after, self.through),
             Some(after) => Read::net_changes(after, self.through),
             None => Read::contents(self.through),
-        }
+        };
+        Read { sees_staged: self.sees_staged, ..read }
     }
 }
 

@@ -262,7 +262,7 @@ impl Subscription {
         if may_repeat || !self.direct.scan.keeps_rows_distinct() {
             let serving = self.serving.clone();
             let scan = self.scan.clone();
-            let again = move || serving.gather(scan.clone(), Span { after, through: time });
+            let again = move || serving.gather(scan.clone(), Span { after, ..Span::contents(time) });
             rows = consolidate(self.serving.memory.clone(), schema.clone(), rows, again);
         }
         let hold = self.hold.clone();

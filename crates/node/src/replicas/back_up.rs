@@ -89,10 +89,11 @@ async fn last_pieces(address: &backup::Address) -> Option<Vec<Piece>> {
     Some(Manifest::load(&location, None).await.ok()?.pieces)
 }
 
-/// Asks for checkpoints until one begins whose catalog is known: the same one was seen before and after its time.
+/// Asks for checkpoints until one begins whose catalog is known: the same one was seen before and after its time. Chunks
+/// don't say which of their updates are staged, so it also waits until no table is claimed.
 async fn next_checkpoint(core: &Replication) -> (Time, Arc<Catalog>) {
     loop {
-        let before = core.until(|progress| progress.ticking && !progress.checkpoints.is_under_way()).await;
+        let before = core.until(|it| it.ticking && !it.checkpoints.is_under_way() && it.catalog.claims().count() == 0).await;
         core.keeping.lock().vote.wanted_after = Some(before.checkpoints.saved);
         core.control.wake();
         // A new generation forgets the wish.

@@ -77,6 +77,7 @@ pub enum Action {
         time: Time,
         shares: Vec<Vec<Input>>,
         conditional: Vec<ConditionalWrites>,
+        published: Vec<repr::ArrangementId>,
         catalog: Arc<Catalog>,
     },
     /// Tell admission what became of conditional writes, should their tick commit.

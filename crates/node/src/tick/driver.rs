@@ -254,7 +254,7 @@ impl Driver {
 
     fn open(&mut self, now: Instant, previous: Time, time: Time, sealed: Sealed) {
         let run = self.run.as_mut().expect("input is asked for only within a generation");
-        let Sealed { mut inputs, conditional, updates, backlog, waited, .. } = sealed;
+        let Sealed { mut inputs, conditional, published, updates, backlog, waited, .. } = sealed;
         if run
             .local_topology
             .topology
@@ -268,6 +268,7 @@ impl Driver {
             time,
             shares: self.intake.share(inputs),
             conditional: conditional.into_shares(self.workers),
+            published,
             catalog: self.catalog.clone(),
         });
         run.open.push_back(OpenTick {

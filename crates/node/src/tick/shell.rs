@@ -120,11 +120,13 @@ impl Shell {
                 return Ok(Some(Event::Sealed(sealed)));
             }
             Action::Strike(generation, time) => core.control.strike(generation, time),
-            Action::Compute { time, shares, conditional, catalog } => {
+            Action::Compute { time, shares, conditional, mut published, catalog } => {
                 for (worker, (inputs, conditional)) in shares.into_iter().zip(conditional).enumerate() {
                     let editor = catalog.clone();
+                    let published = std::mem::take(&mut published);
                     workers.tell(worker, move |worker_state| {
-                        worker_state.worker.open_with(time, inputs, conditional, editor)
+                        worker_state.worker.open_with(time, inputs, conditional, editor);
+                        worker_state.worker.publish(published);
                     });
                 }
             }

@@ -98,6 +98,8 @@ pub struct Sealed {
     pub waited: Duration,
     /// Whether the tick's attachment is among the inputs.
     pub has_attachment: bool,
+    /// The tables whose staged writes the attachment publishes.
+    pub published: Vec<ArrangementId>,
 }
 
 struct OpenTick {
@@ -174,7 +176,7 @@ impl Admission {
 
     /// Whether any of `table` is locked.
     pub fn is_locked(&self, table: RelationId) -> bool {
-        self.locks.touches(table, None)
+        self.locks.touches(table, None) || self.locks.claims.contains_key(&table)
     }
 
     /// Whether writes to `table` may have to wait while those to other tables go on.
@@ -184,7 +186,7 @@ impl Admission {
 
     /// Whether `producer`'s batch may have to wait, for a lock or a view, while other writes go on.
     pub fn would_hold_back(&self, producer: &str, batch: &[Part]) -> bool {
-        let waits = |part: &Part| part.is_locked(&self.locks, None) || self.backpressure.slows(part.arrangement());
+        let waits = |part: &Part| part.is_locked(&self.locks, None, None) || self.backpressure.slows(part.arrangement());
         self.held_producers.contains(producer) || batch.iter().any(waits)
     }
 
@@ -240,6 +242,7 @@ impl Admission {
     ) -> Sealed {
         let Some((_, me)) = self.local_topology else { return Sealed::default() };
         self.locks.expire(tick.time);
+        self.locks.claims = catalog.claims().collect();
         let mut granted = self.follow(&tick.broadcasts, me);
 
         let (mut sealed, mut writes, mut held_back) = (Sealed::default(), Vec::new(), Vec::new());
@@ -251,6 +254,9 @@ impl Admission {
                     if bytes > 0 {
                         self.seal(&write, tick.time, &mut sealed);
                         sealed.has_attachment = true;
+                        let published = write.stage.iter().flat_map(|stage| &stage.publishes);
+                        sealed.published.extend(published.map(|table| ArrangementId(table.0)));
+                        sealed.inputs.extend(record(tick.time, std::slice::from_ref(&write)));
                     }
                     // It is needed again if this tick had no room, or is discarded.
                     self.attached.insert(attachment, write);
@@ -432,7 +438,8 @@ impl Admission {
             return Err(dropped(&part.table.name));
         }
         let is_behind_another = write.producer().is_some_and(|producer| self.held_producers.contains(producer));
-        Ok(!is_behind_another && !write.parts.iter().any(|part| part.is_locked(&self.locks, own)))
+        let writer = write.stage.as_ref().map(|stage| stage.writer);
+        Ok(!is_behind_another && !write.parts.iter().any(|part| part.is_locked(&self.locks, own, writer)))
     }
 
     /// Whether `write` must wait for a view to catch up.
@@ -526,6 +533,7 @@ mod tests {
                 reservation: None,
                 id: WriteId(0),
                 turn: None,
+                stage: None,
             };
             let pressure =
                 Pressure { deletes: Headroom::BytesAWorker(1 << 20), spare_disk_bytes, ..Pressure::default() };

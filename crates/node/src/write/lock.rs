@@ -48,6 +48,10 @@ impl Lock {
         wanted.clone().beyond(&self.held).is_empty()
     }
 
+    pub(super) fn tables(&self) -> impl Iterator<Item = repr::RelationId> {
+        self.held.tables()
+    }
+
     pub(super) fn number(&self) -> Number {
         self.first_request.number
     }

@@ -39,6 +39,10 @@ impl LockSet {
         }
     }
 
+    pub fn remove_table(&mut self, table: RelationId) {
+        self.0.remove(&table);
+    }
+
     /// Adds the rows under `keys`, which are the columns of the table's key. Without a primary key, it adds the table.
     pub fn add_keys(&mut self, table: &Relation, keys: &[ArrayRef]) {
         let count = keys.first().map_or(0, |column| column.len());

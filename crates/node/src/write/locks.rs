@@ -88,6 +88,8 @@ pub struct Locks {
     by_table: BTreeMap<RelationId, Holders>,
     /// In the order in which they came.
     waiting: Vec<Request>,
+    /// The tables that staged writes have claimed, as the tick's catalog says. No lock on them is granted.
+    pub claims: BTreeMap<RelationId, sql::Staging>,
 }
 
 impl Locks {
@@ -153,6 +155,12 @@ impl Locks {
             let extends = matches!(request.aim, Aim::Extend(_));
             if extends && !self.is_held(request.lock()) {
                 settled.push((request.ticket, Err(Denial::Lost)));
+            } else if request.wanted.tables().any(|table| self.claims.contains_key(&table)) {
+                // It keeps no later request back, since that may be the claimant's.
+                match request.if_locked {
+                    IfLocked::Wait => self.waiting.push(request),
+                    IfLocked::Fail => settled.push((request.ticket, Err(Denial::Locked))),
+                }
             } else if self.in_the_way(&request).next().is_none() && (extends || !request.wanted.overlaps(&awaited)) {
                 if request.aim != Aim::Turn {
                     self.hold(request.lock(), &request.wanted, now);

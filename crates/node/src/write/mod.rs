@@ -14,6 +14,7 @@ mod producer;
 mod queued;
 mod room;
 pub(crate) mod saved;
+mod staged;
 mod statement;
 
 use std::sync::Arc;
@@ -35,6 +36,8 @@ pub use lock_set::LockSet;
 pub use locks::IfLocked;
 pub use producer::{Ack, Producer, Receipt, SHARED_PRODUCER_PREFIX};
 use queued::{Author, Part, Write};
+pub(crate) use staged::roll_back_abandoned;
+pub use staged::{Signs, StagedWrite};
 pub(crate) use statement::AttachedWrite;
 
 use crate::core::{Core, in_place};
@@ -60,6 +63,7 @@ pub(crate) struct Ingest {
     /// Bounds the threads that sort large writes, each of which has buffers of its own.
     sorting: Semaphore,
     pub admission: Mutex<Admission>,
+    writers: staged::Writers,
 }
 
 impl Ingest {
@@ -76,6 +80,7 @@ impl Ingest {
             workers,
             sorting: Semaphore::new(workers),
             admission,
+            writers: staged::Writers::default(),
         }
     }
 
@@ -105,9 +110,13 @@ impl Ingest {
         permission: Permission,
     ) -> Result<oneshot::Receiver<Result<Time>>> {
         let (write, outcome) = self.prepare(parts, author, permission).await?;
+        self.queue(write);
+        Ok(outcome)
+    }
+
+    fn queue(&self, write: Write) {
         self.admission.lock().submit(write);
         self.core.control.wake();
-        Ok(outcome)
     }
 
     /// Makes a write ready for a tick, once there is room for it.
@@ -162,6 +171,7 @@ impl Ingest {
             reservation,
             id: WriteId(0),
             turn: None,
+            stage: None,
         };
         Ok((write, outcome))
     }

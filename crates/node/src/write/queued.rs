@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use arrow::array::ArrayRef;
 use dataflow::{Outcomes, Refusal, WriteId};
 use repr::{ArrangementId, RelationId, Time};
-use sql::{Error, Relation, Result};
+use sql::{Error, Relation, Result, Staging};
 use tokio::sync::oneshot;
 use trace::{Batch, Updates};
 
@@ -49,6 +49,13 @@ pub enum Decision {
     Duplicate { table: RelationId, key_hash: u64 },
 }
 
+/// What makes a write part of a staged one.
+pub struct Stage {
+    pub writer: Staging,
+    /// Its tables, if this is the part that has it take effect.
+    pub publishes: Vec<RelationId>,
+}
+
 /// Some of a write's updates to one table.
 pub struct Part {
     pub table: Arc<Relation>,
@@ -82,9 +89,12 @@ impl Part {
         self.key_hashes.get_or_init(|| self.table.key_hashes(self.keys()).ok()).as_deref()
     }
 
-    /// Whether a lock other than `own` has its table, or one of its keys.
-    pub fn is_locked(&self, locks: &Locks, own: Option<Ticket>) -> bool {
+    /// Whether a lock other than `own` has its table, or one of its keys, or another than `writer` has claimed it.
+    pub fn is_locked(&self, locks: &Locks, own: Option<Ticket>, writer: Option<Staging>) -> bool {
         let table = self.table.id;
+        if let Some(&claimant) = locks.claims.get(&table) {
+            return writer != Some(claimant);
+        }
         let has_locked_key = |key_hashes: &[u64]| {
             let first = self.locked_row.load(Relaxed);
             let mut rows = (first..key_hashes.len()).chain(0..first);
@@ -115,6 +125,7 @@ pub struct Write {
     pub id: WriteId,
     /// The number of its last request for a turn among the locks.
     pub turn: Option<u64>,
+    pub stage: Option<Stage>,
 }
 
 impl Write {

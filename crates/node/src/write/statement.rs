@@ -9,7 +9,7 @@ use sql::{KeyedWrite, Relation, Result};
 use tokio::sync::oneshot;
 use trace::Updates;
 
-use super::queued::{Author, Condition, Decision, Part};
+use super::queued::{Author, Condition, Decision, Part, Write};
 use super::{Ingest, Lock, Permission, parts_of};
 use crate::core::Progress;
 use crate::errors::outcome_unknown;
@@ -108,8 +108,12 @@ impl Ingest {
     ) -> Result<AttachedWrite<'_>> {
         let author = Author::Statement { lock: lock.map(Lock::number), condition: None };
         let (write, refusal) = self.prepare(parts_of(batches), author, Arc::new(|_| Ok(()))).await?;
+        Ok(self.keep_attached(write, refusal))
+    }
+
+    pub(super) fn keep_attached(&self, write: Write, refusal: oneshot::Receiver<Result<Time>>) -> AttachedWrite<'_> {
         let inserts = write.inserts;
         let attachment = self.admission.lock().attach(write);
-        Ok(AttachedWrite { ingest: self, attachment, inserts, refusal })
+        AttachedWrite { ingest: self, attachment, inserts, refusal }
     }
 }

@@ -80,13 +80,13 @@ impl Transaction {
             return plan_again(&self.preview(&self.node.known_catalog())?).map(|_| changes);
         }
         let reading = self.reading().await?;
-        let latest = self.plan_at(&reading, plan_again)?;
+        let latest = self.plan_at(&reading, &plan_again)?;
         if latest.target().map(|table| table.id) != plan.target().map(|table| table.id) {
             return Err(Error::new(SqlState::SERIALIZATION_FAILURE, "the table was replaced during the statement"));
         }
         let source = self.source(reading, &latest)?;
         *plan = latest;
-        plan.write(Some(source), parameters, self.room_bytes()).await
+        self.write_or_stage(plan, source, plan_again, parameters).await
     }
 
     /// Before a query that has `FOR UPDATE` takes its time.

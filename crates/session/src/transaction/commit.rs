@@ -9,12 +9,13 @@ use std::sync::Arc;
 use arrow::array::RecordBatch;
 use datafusion::execution::memory_pool::MemoryReservation;
 use node::{IfLocked, Lock, LockSet};
-use sql::{Created, Error, KeyedWrite, Need, Prepared, Relation, Result, SqlState, Staging};
+use sql::{Altered, Created, Error, KeyedWrite, Need, Prepared, Relation, Result, SqlState, Staging};
 
 use super::unique::refuse_stored;
 use super::validate::{Checks, conflict};
 use super::write_set::{WriteSet, Writes, coalesced};
 use super::{Isolation, State, Transaction};
+use crate::alter::Attached;
 use crate::replaced;
 
 impl Transaction {
@@ -26,7 +27,9 @@ impl Transaction {
     /// As [`Self::commit`]. Gives the relations that had waited to be created, which may not be built yet.
     pub async fn commit_and_list(&mut self) -> Result<Vec<Arc<Relation>>> {
         let used = std::mem::take(&mut self.state.used);
-        match self.try_commit().await {
+        let outcome = self.try_commit().await;
+        self.waits.claimed.clear();
+        match outcome {
             Err(error) => Err(replaced::explain_by(&self.node, error, |latest| used.check_all(latest)).await),
             created => created,
         }
@@ -65,15 +68,18 @@ impl Transaction {
         if !self.caller.is_administrator() && (state.explicit || !state.catalog_confirmed) {
             self.node.catalog().await?;
         }
+        if let Some(staged) = &mut state.staged {
+            staged.settle().await?;
+        }
         let mut writes = state.writes.all();
         writes.retain(|(table, _)| !state.deferred.drops(table.id));
         let writes = coalesced(writes)?;
         // To create conflicts with no write.
-        if isolation.repeats_reads() && (!writes.is_empty() || state.deferred.drops_anything()) {
+        if isolation.repeats_reads() && (!writes.is_empty() || state.staged.is_some() || state.deferred.drops_anything()) {
             self.validate(&mut state, isolation, &writes, &memory).await?;
         }
         // Owners can refuse inserts within their tick, but can't take back anything that goes with them.
-        let owners_check_keys = state.writes.has_only_inserts() && state.deferred.is_empty();
+        let owners_check_keys = state.writes.has_only_inserts() && state.deferred.is_empty() && state.staged.is_none();
         if !owners_check_keys {
             self.claim_keys(&mut state).await?;
         }
@@ -88,10 +94,14 @@ impl Transaction {
         // Once this is dropped, the tables that are still staged are swept up.
         let staging = self.frontend.stagings.begin(&self.node);
         let staged = self.stage(state, &mut writes, *staging).await?;
-        match self.frontend.alter_all(&self.caller, &state.deferred, &staged, &writes, state.lock.as_ref()).await {
+        let alter = async |state: &State| {
+            let writes = Attached { batches: &writes, lock: state.lock.as_ref(), staged: state.staged.as_ref().map(|it| &it.write) };
+            self.frontend.alter_all(&self.caller, &state.deferred, &staged, writes).await
+        };
+        match alter(state).await {
             Err(error) if error.sqlstate == node::NEEDS_LOCK => {
                 self.lock_written(state, &writes).await?;
-                self.frontend.alter_all(&self.caller, &state.deferred, &staged, &writes, state.lock.as_ref()).await
+                alter(state).await
             }
             outcome => outcome,
         }
@@ -145,23 +155,33 @@ impl Transaction {
             return Ok(());
         }
         self.lock_written(state, &claims).await?;
-        refuse_stored(&*self.node.read(None).await?, claims).await
+        let mut latest = self.node.read(None).await?;
+        if let Some(staged) = &mut state.staged {
+            latest = staged.laid_over(&latest).await?;
+        }
+        refuse_stored(&latest, claims).await
     }
 
     async fn save(&self, state: &mut State, writes: Writes, owners_check_keys: bool) -> Result<()> {
-        if writes.is_empty() {
+        if writes.is_empty() && state.staged.is_none() {
             return Ok(());
         }
-        match self.send(&writes, state.lock.as_ref(), owners_check_keys).await {
+        match self.send(&writes, state, owners_check_keys).await {
             Err(error) if error.sqlstate == node::NEEDS_LOCK => {
                 self.lock_written(state, &writes).await?;
-                self.send(&writes, state.lock.as_ref(), owners_check_keys).await
+                self.send(&writes, state, owners_check_keys).await
             }
             outcome => outcome,
         }
     }
 
-    async fn send(&self, writes: &Writes, lock: Option<&Lock>, owners_check_keys: bool) -> Result<()> {
+    async fn send(&self, writes: &Writes, state: &State, owners_check_keys: bool) -> Result<()> {
+        let lock = state.lock.as_ref();
+        let is_allowed = self.caller.permission(Need::AnyWriteTo(writes.iter().map(|(table, _)| table.id).collect()));
+        if let Some(staged) = &state.staged {
+            let unchanged = |latest: &_| is_allowed(latest).map(|()| Altered { catalog: None, created: None, notices: Vec::new() });
+            return staged.write.publish_with(writes, lock, unchanged).await.map(drop);
+        }
         let is_held_back = || lock.is_none() && writes.iter().any(|(table, _)| self.node.is_locked(table.id));
         let write = |permission| async move {
             if owners_check_keys {
@@ -170,8 +190,7 @@ impl Transaction {
                 self.node.write(writes.clone(), lock, permission).await
             }
         };
-        let need = Need::AnyWriteTo(writes.iter().map(|(table, _)| table.id).collect());
-        self.waits.write(self.caller.permission(need), is_held_back, write).await.map(drop)
+        self.waits.write(is_allowed, is_held_back, write).await.map(drop)
     }
 
     /// Waits in turn for what `writes` change, unless it is locked already.

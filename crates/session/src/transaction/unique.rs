@@ -39,7 +39,7 @@ impl Transaction {
         let mut reading = self.reading().await?;
         // As in PostgreSQL, only a serializable transaction goes by its snapshot here.
         if self.mode().isolation == Isolation::RepeatableRead {
-            reading = self.node.read(None).await?;
+            reading = self.with_staged(self.node.read(None).await?).await?;
         }
         claims.retain(|(table, _)| reading.catalog().by_id(table.id).is_some());
         refuse_stored(&reading, claims).await

@@ -17,10 +17,13 @@ pub struct Waits {
     pub is_wanted: Box<dyn Fn() -> Result<()> + Send + Sync>,
     /// The longest that it may wait for any one lock.
     pub lock_timeout: Option<Duration>,
+    /// The tables that the transaction has claimed for a staged write. They need no lock.
+    pub claimed: Vec<repr::RelationId>,
 }
 
 impl Waits {
-    pub async fn lock(&self, lock: &mut Option<Lock>, wanted: LockSet, if_locked: IfLocked) -> Result<()> {
+    pub async fn lock(&self, lock: &mut Option<Lock>, mut wanted: LockSet, if_locked: IfLocked) -> Result<()> {
+        self.claimed.iter().for_each(|&table| wanted.remove_table(table));
         let Some(limit) = self.lock_timeout.filter(|_| if_locked == IfLocked::Wait) else {
             return self.lock_while_wanted(lock, wanted, if_locked).await;
         };

@@ -187,6 +187,12 @@ impl TableWrites {
         rows.filter(|row| diffs(row) != [0])
     }
 
+    /// For each row of a signed batch, false if no write has its primary key.
+    pub fn may_have_keys(&self, signed: &RecordBatch) -> Result<Vec<bool>> {
+        let hashes = self.table.key_hashes(&self.table.keys_of(signed))?;
+        Ok(hashes.iter().map(|hash| self.last_by_hash.contains_key(hash)).collect())
+    }
+
     /// The last write of one primary `key`.
     pub fn last_of(&self, key: &[ArrayRef]) -> Result<Option<RecordBatch>> {
         let mut writes = self.back_from(self.last_by_hash.get(&self.table.key_hashes(key)?[0]));

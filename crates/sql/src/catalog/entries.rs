@@ -10,12 +10,14 @@ use repr::{RelationId, Time};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use super::staged_writes::StagedWrites;
 use super::{Catalog, Definition, User};
 use crate::{Error, Result, SqlState};
 
 const NEXT_ID: &str = "next id";
 const DROPPED_A_USER: &str = "dropped a user";
 const RELATION_PREFIX: &str = "relation/";
+const STAGED_WRITES_PREFIX: &str = "staged writes/";
 const USER_PREFIX: &str = "user/";
 
 /// Each new generation brings every node the whole catalog, and a node that starts plans all of it.
@@ -29,10 +31,12 @@ impl Catalog {
         let relations = changed(&earlier.definitions, &self.definitions);
         let relations = relations.map(|(id, bytes)| (format!("{RELATION_PREFIX}{}", id.0), bytes));
         let users = changed(&earlier.users, &self.users).map(|(name, bytes)| (format!("{USER_PREFIX}{name}"), bytes));
+        let staged = changed(&earlier.staged_writes, &self.staged_writes);
+        let staged = staged.map(|(id, bytes)| (format!("{STAGED_WRITES_PREFIX}{}", id.0), bytes));
         let next_id = (self.next_id != earlier.next_id).then(|| (NEXT_ID.to_owned(), Some(encode(&self.next_id))));
         let dropped_a_user = (self.has_dropped_a_user != earlier.has_dropped_a_user)
             .then(|| (DROPPED_A_USER.to_owned(), Some(encode(&self.has_dropped_a_user))));
-        relations.chain(users).chain(next_id).chain(dropped_a_user).collect()
+        relations.chain(users).chain(staged).chain(next_id).chain(dropped_a_user).collect()
     }
 
     /// This catalog, with entries that were written at the given times or removed. Views that `is_blamed` are set aside
@@ -59,6 +63,13 @@ impl Catalog {
                 (None, None, Some((_, bytes))) if name == NEXT_ID => catalog.next_id = decode(name, bytes)?,
                 (None, None, Some((_, bytes))) if name == DROPPED_A_USER => {
                     catalog.has_dropped_a_user = decode(name, bytes)?;
+                }
+                (None, None, entry) if let Some(id) = name.strip_prefix(STAGED_WRITES_PREFIX) => {
+                    // One is removed only with its table.
+                    if let Some((time, bytes)) = entry {
+                        let record = decode::<StagedWrites>(name, bytes)?.written_at(time);
+                        catalog.staged_writes.insert(decode(name, id.as_bytes())?, Arc::new(record));
+                    }
                 }
                 (None, None, _) => return Err(unreadable(name, "this version knows no such entry")),
             }

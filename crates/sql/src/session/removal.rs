@@ -1,17 +1,39 @@
-//! The rows that a `DELETE` removes, as one scan, so that they need never be all in one place.
+//! The rows that a `DELETE` removes, as one scan or as a stream, so that they need never be all in one place.
 
 use std::sync::Arc;
 
+use arrow::array::{Int64Array, RecordBatch};
 use datafusion::common::ScalarValue;
+use futures::{StreamExt, TryFutureExt};
 use repr::Time;
 
-use super::{Prepared, bind_unoptimized};
-use crate::budget::Planning;
+use super::{Prepared, RowStream, bind_unoptimized};
+use crate::budget::{self, Planning};
 use crate::logical_plan::{Origin, Tree};
 use crate::scalar::{Column, Scalar, build};
-use crate::{Catalog, Relation, Result, Scan};
+use crate::{Catalog, Error, Relation, Result, Scan, Source, Statement, Verb};
 
 impl Prepared {
+    /// If it is a write.
+    pub fn verb(&self) -> Option<Verb> {
+        if let Statement::Write(write) = &self.statement { Some(write.verb) } else { None }
+    }
+
+    /// Whether it is a `DELETE` or a `TRUNCATE`, and returns no rows.
+    pub fn only_removes(&self) -> bool {
+        matches!(self.verb(), Some(Verb::Delete | Verb::Truncate)) && self.schema().fields().is_empty()
+    }
+
+    /// The signed batches of one that [only removes](Self::only_removes), with a count of -1 for each row.
+    pub async fn removals(&self, source: Arc<dyn Source>, parameters: &[ScalarValue]) -> Result<RowStream> {
+        let table = self.target.clone().ok_or_else(|| Error::internal("the statement is not a write"))?;
+        let signed = move |rows: RecordBatch| {
+            table.constrained([rows.columns(), &[Arc::new(Int64Array::from_value(-1, rows.num_rows()))]].concat())
+        };
+        let rows = self.rows(Some(source), parameters);
+        budget::metered_rows(rows.map_ok(|rows| rows.map(move |batch| signed(batch?)).boxed())).await
+    }
+
     /// For a `DELETE` or a `TRUNCATE`. `None` unless each row's fate depends on that row alone, and none is returned.
     pub fn rows_to_remove(&self, now: Time, parameters: &[ScalarValue]) -> Result<Option<Scan>> {
         Planning::Statement.run(|| {

@@ -43,7 +43,8 @@ impl RowHistory {
             && rows.all_tail_bytes() < CHUNK_BYTES
             && let Some((time, _)) = self.next_times(runs).min()
         {
-            let (time, mut sum) = self.add_up(runs, read, time.max(read.floor));
+            let through = read.staged.effective_time(time).max(read.staged.visible_through(read.floor));
+            let (time, mut sum) = self.add_up(runs, read, through);
             // A sum that doesn't fit stays spread over several updates.
             while sum != 0 {
                 let diff = sum.clamp(i64::MIN.into(), i64::MAX.into()) as i64;

@@ -7,7 +7,7 @@ use arrow::datatypes::{DataType, Int64Type};
 use proptest::proptest;
 use proptest::test_runner::{Config, RngSeed};
 use rand::prelude::*;
-use repr::{HashRange, HashRanges, Time};
+use repr::{HashRange, HashRanges, StagedSpan, StagedSpans, Time};
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
@@ -144,6 +144,41 @@ proptest! {
     #[test]
     fn so_it_does_while_its_chunks_move_to_disk_and_back(seed: u64) {
         act_and_check(seed, Some(Disk::new(seed % 3 * 200_000, seed.is_multiple_of(2))));
+    }
+}
+
+#[test]
+fn what_is_staged_reads_as_if_it_had_been_written_when_its_span_was_closed() {
+    for seed in 0..48 {
+        let source = Source::new(seed);
+        let (spine, disk) = (Spine::new(&source.schema), seed.is_multiple_of(2).then(|| Disk::new(0, false)));
+        let mut pair = Pair { spine, source, map: Map::new(), since: 0, committed: 0, now: 0, disk, moved: None };
+        let mut spans = StagedSpans::default();
+        for now in 1..40 {
+            let is_toggled = pair.source.rng.random_ratio(1, 4);
+            if is_toggled && spans.is_open() {
+                spans = spans.closed_at(Time(now));
+            } else if is_toggled {
+                let open = StagedSpan { after: Time(now - 1), until: Time::MAX };
+                spans = spans.all().iter().copied().chain([open]).collect();
+            }
+            pair.spine.set_staged(spans.clone());
+            pair.now = now;
+            pair.push(now, now);
+            pair.since = pair.since.max(now.saturating_sub(pair.source.rng.random_range(1..20)));
+            pair.spine.commit(Time(now));
+            pair.spine.set_since(Time(pair.since));
+            pair.spine.merge(Fuel(9000), CompactionMode::Memory);
+            pair.move_chunks();
+
+            let mut effective = Map::new();
+            let moved = pair.map.iter().map(|((row, time), diff)| ((row.clone(), spans.effective_time(*time)), *diff));
+            add(&mut effective, moved.collect::<Vec<_>>());
+            let (read, snapshot) = (pair.some_read(), pair.spine.snapshot());
+            let answer = expected(&effective, &read);
+            assert!(observed(snapshot.schema(), snapshot.read(read.clone())) == answer, "{read:?} with {spans:?}");
+            pair.check_probe(&snapshot, read, &answer);
+        }
     }
 }
 
