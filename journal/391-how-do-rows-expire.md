@@ -32,4 +32,4 @@ So a table's rows go at about a million a second, however large the cluster is. 
 
 The same sweep serves `DELETE` and `TRUNCATE` at any size. But a statement is promised to take effect at one time, so a session must ask for
 that, with `delete_in_parts`. To do it at one time, owners would have to stage the retractions on disk and copy them, and views take them in,
-before the tick that shows them. That was not built.
+before the tick that shows them. That was not built. The setting has since given way to [staged writes](530-how-does-a-write-larger-than-memory-take-effect-at-one-time.md).

@@ -138,7 +138,7 @@ def test_what_is_staged_outlasts_another_node_and_goes_with_its_own(cluster, key
     assert table_and_view(cluster[2]) == totals(left)
 
     cluster[1].start()
-    cluster.wait_whole()
+    cluster.wait_settled()
     db = cluster[0].connect()
     db.execute("BEGIN; TRUNCATE t")
     cluster.restart_all()

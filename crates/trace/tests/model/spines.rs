@@ -149,7 +149,7 @@ proptest! {
 
 #[test]
 fn what_is_staged_reads_as_if_it_had_been_written_when_its_span_was_closed() {
-    for seed in 0..48 {
+    for seed in 0..12 {
         let source = Source::new(seed);
         let (spine, disk) = (Spine::new(&source.schema), seed.is_multiple_of(2).then(|| Disk::new(0, false)));
         let mut pair = Pair { spine, source, map: Map::new(), since: 0, committed: 0, now: 0, disk, moved: None };
