@@ -43,7 +43,9 @@ pub use read::{Change, Contact, ReadPoint, Reading, Start, Subscribe};
 pub use replicas::Backup;
 pub use repr::Time;
 pub use status::{ArrangementStatus, NodeStatus, Status, WorkerStatus};
-pub use write::{Ack, IfLocked, Lock, LockSet, Permission, Producer, Receipt, SHARED_PRODUCER_PREFIX, Signs, StagedWrite};
+pub use write::{
+    Ack, IfLocked, Lock, LockSet, Permission, Producer, Receipt, SHARED_PRODUCER_PREFIX, Signs, StagedWrite,
+};
 
 use crate::core::Progress;
 use crate::errors::{from_control, outcome_unknown};

@@ -93,7 +93,8 @@ impl Frontend {
             let catalog = (!made.is_empty()).then_some(catalog);
             Ok((Altered { catalog, created, notices: Vec::new() }, made.into_iter().map(line).collect()))
         };
-        let needed = deferred.rights(&caller.name).max(if writes.batches.is_empty() { Rights::None } else { Rights::Write });
+        let needed =
+            deferred.rights(&caller.name).max(if writes.batches.is_empty() { Rights::None } else { Rights::Write });
         self.alter_and_log(caller, needed, writes, change).await?;
         Ok(all_created.into_inner())
     }

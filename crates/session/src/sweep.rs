@@ -86,8 +86,7 @@ impl Sweep {
         self.node.lock(&mut lock, wanted, IfLocked::Wait).await?;
         self.catch_up(&mut counts).await?;
 
-        let diffs =
-            Int64Array::from_iter_values(found().map(|(row, found)| retraction(found, counts[row])));
+        let diffs = Int64Array::from_iter_values(found().map(|(row, found)| retraction(found, counts[row])));
         let is_needed = neq(&diffs, &Int64Array::new_scalar(0))?;
         let columns = [&part.columns()[..part.num_columns() - 1], &[Arc::new(diffs)]].concat();
         let signed = filter_record_batch(&RecordBatch::try_new(table.signed_schema(), columns)?, &is_needed)?;

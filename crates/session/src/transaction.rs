@@ -141,7 +141,12 @@ impl Transaction {
         Self {
             frontend: frontend.clone(),
             node: frontend.node.clone(),
-            waits: Waits { node: frontend.node.clone(), is_wanted: Box::new(|| Ok(())), lock_timeout: None, claimed: Vec::new() },
+            waits: Waits {
+                node: frontend.node.clone(),
+                is_wanted: Box::new(|| Ok(())),
+                lock_timeout: None,
+                claimed: Vec::new(),
+            },
             caller,
             memory,
             default_mode: Mode::default(),
@@ -444,7 +449,9 @@ impl Transaction {
 
     /// A view that `plan` reads, and that the uncommitted writes would change.
     fn stale_view<'a>(&self, catalog: &Catalog, plan: &'a Prepared) -> Option<&'a Relation> {
-        let written = |table: &RelationId| self.state.writes.has(*table) || self.state.staged.iter().any(|it| it.written().any(|id| id == *table));
+        let written = |table: &RelationId| {
+            self.state.writes.has(*table) || self.state.staged.iter().any(|it| it.written().any(|id| id == *table))
+        };
         let mut views = plan.reads().iter().filter(|relation| !relation.is_table());
         views.find(|view| tables_under(catalog, [*view]).keys().any(written)).map(Arc::as_ref)
     }

@@ -93,7 +93,8 @@ async fn last_pieces(address: &backup::Address) -> Option<Vec<Piece>> {
 /// don't say which of their updates are staged, so it also waits until no table is claimed.
 async fn next_checkpoint(core: &Replication) -> (Time, Arc<Catalog>) {
     loop {
-        let before = core.until(|it| it.ticking && !it.checkpoints.is_under_way() && it.catalog.claims().count() == 0).await;
+        let before =
+            core.until(|it| it.ticking && !it.checkpoints.is_under_way() && it.catalog.claims().count() == 0).await;
         core.keeping.lock().vote.wanted_after = Some(before.checkpoints.saved);
         core.control.wake();
         // A new generation forgets the wish.

@@ -186,7 +186,8 @@ impl Admission {
 
     /// Whether `producer`'s batch may have to wait, for a lock or a view, while other writes go on.
     pub fn would_hold_back(&self, producer: &str, batch: &[Part]) -> bool {
-        let waits = |part: &Part| part.is_locked(&self.locks, None, None) || self.backpressure.slows(part.arrangement());
+        let waits =
+            |part: &Part| part.is_locked(&self.locks, None, None) || self.backpressure.slows(part.arrangement());
         self.held_producers.contains(producer) || batch.iter().any(waits)
     }
 

@@ -75,7 +75,9 @@ impl Transaction {
         writes.retain(|(table, _)| !state.deferred.drops(table.id));
         let writes = coalesced(writes)?;
         // To create conflicts with no write.
-        if isolation.repeats_reads() && (!writes.is_empty() || state.staged.is_some() || state.deferred.drops_anything()) {
+        if isolation.repeats_reads()
+            && (!writes.is_empty() || state.staged.is_some() || state.deferred.drops_anything())
+        {
             self.validate(&mut state, isolation, &writes, &memory).await?;
         }
         // Owners can refuse inserts within their tick, but can't take back anything that goes with them.
@@ -95,7 +97,11 @@ impl Transaction {
         let staging = self.frontend.stagings.begin(&self.node);
         let staged = self.stage(state, &mut writes, *staging).await?;
         let alter = async |state: &State| {
-            let writes = Attached { batches: &writes, lock: state.lock.as_ref(), staged: state.staged.as_ref().map(|it| &it.write) };
+            let writes = Attached {
+                batches: &writes,
+                lock: state.lock.as_ref(),
+                staged: state.staged.as_ref().map(|it| &it.write),
+            };
             self.frontend.alter_all(&self.caller, &state.deferred, &staged, writes).await
         };
         match alter(state).await {
@@ -179,7 +185,8 @@ impl Transaction {
         let lock = state.lock.as_ref();
         let is_allowed = self.caller.permission(Need::AnyWriteTo(writes.iter().map(|(table, _)| table.id).collect()));
         if let Some(staged) = &state.staged {
-            let unchanged = |latest: &_| is_allowed(latest).map(|()| Altered { catalog: None, created: None, notices: Vec::new() });
+            let unchanged =
+                |latest: &_| is_allowed(latest).map(|()| Altered { catalog: None, created: None, notices: Vec::new() });
             return staged.write.publish_with(writes, lock, unchanged).await.map(drop);
         }
         let is_held_back = || lock.is_none() && writes.iter().any(|(table, _)| self.node.is_locked(table.id));

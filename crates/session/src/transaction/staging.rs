@@ -161,7 +161,9 @@ impl Transaction {
             changes.rows += removed.num_rows() as u64;
             let Some(waiting) = &waiting else { return Ok(removed) };
             let must_wait = BooleanArray::from(waiting.may_have_keys(&removed)?);
-            changes.batches.extend((must_wait.true_count() > 0).then(|| filter_record_batch(&removed, &must_wait)).transpose()?);
+            changes
+                .batches
+                .extend((must_wait.true_count() > 0).then(|| filter_record_batch(&removed, &must_wait)).transpose()?);
             Ok(filter_record_batch(&removed, &not(&must_wait)?)?)
         };
         let removed = plan.removals(source, parameters).await?.and_then(|it| std::future::ready(set_aside(it)));

@@ -19,7 +19,10 @@ const SCHEMA: [(&str, &str); 4] = [
     ("stock", "TABLE IF NOT EXISTS stock (item BIGINT PRIMARY KEY, id BIGINT NOT NULL)"),
     ("sales", "TABLE IF NOT EXISTS sales (item BIGINT NOT NULL, id BIGINT NOT NULL)"),
     ("sold", "MATERIALIZED VIEW IF NOT EXISTS sold AS SELECT count(*), id FROM sales GROUP BY id"),
-    ("both", "MATERIALIZED VIEW IF NOT EXISTS \"both\" AS SELECT a.id AS a, b.id FROM stock a JOIN sales b USING (item)"),
+    (
+        "both",
+        "MATERIALIZED VIEW IF NOT EXISTS \"both\" AS SELECT a.id AS a, b.id FROM stock a JOIN sales b USING (item)",
+    ),
 ];
 
 /// What clients have been told.
@@ -81,7 +84,10 @@ impl Clients {
             Ok(time) => state.staged.see(*time, id),
             Err(error) if error.sqlstate == OUTCOME_UNKNOWN => {}
             Err(_) => {
-                assert!(!state.staged.shown.values().any(|shown| *shown == id), "write {id} was refused, and yet shows");
+                assert!(
+                    !state.staged.shown.values().any(|shown| *shown == id),
+                    "write {id} was refused, and yet shows"
+                );
                 state.staged.may_show.insert(id, false);
             }
         });
@@ -128,7 +134,9 @@ impl Clients {
             let change = changes.try_next().await?.expect("a subscription ends only with an error");
             parts.push(change.rows);
             if change.complete {
-                each_once(&std::mem::take(&mut parts)).into_iter().for_each(|(row, diff)| history::add(&mut rows, row, diff));
+                each_once(&std::mem::take(&mut parts))
+                    .into_iter()
+                    .for_each(|(row, diff)| history::add(&mut rows, row, diff));
                 self.record(|state| state.staged.check(change.time, name, &rows));
             }
         }
