@@ -14,6 +14,7 @@ mod lifetime;
 mod options;
 mod relation;
 mod set_aside;
+mod staged_writes;
 mod users;
 mod zone;
 
@@ -60,6 +61,7 @@ pub struct Catalog {
     has_dropped_a_user: bool,
     connectors: BTreeMap<u64, Arc<Connector>>,
     secrets: BTreeMap<Arc<str>, Arc<connectors::Secret>>,
+    staged_writes: BTreeMap<RelationId, Arc<staged_writes::StagedWrites>>,
     /// Exactly what `relations` need.
     plan: Arc<Plan>,
     /// In one transaction's preview: the tables that it has written, and the relations that are made from them.
@@ -130,6 +132,7 @@ impl Default for Catalog {
             has_dropped_a_user: false,
             connectors: BTreeMap::new(),
             secrets: BTreeMap::new(),
+            staged_writes: BTreeMap::new(),
             plan: Arc::default(),
             outdated: BTreeSet::new(),
             edition: Edition::CURRENT,
@@ -308,6 +311,7 @@ impl Catalog {
         let retain_ms = |relation: &Relation| relation.retain.map_or(0, |retain| retain.as_millis() as u64);
         let roots = self.relations.values().filter_map(|it| Some((it.layout.as_ref()?.arrangement, retain_ms(it))));
         self.plan = Arc::new(self.plan.needed_by(roots));
+        self.plan_staged_spans();
     }
 
     fn drop(&self, noun: &str, names: &[ast::ObjectName], if_exists: bool, cascade: bool) -> Result<Altered> {

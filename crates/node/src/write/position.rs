@@ -9,13 +9,13 @@ use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use repr::Time;
-use sql::{Error, Relation, Result};
+use sql::{Altered, Catalog, Error, Relation, Result};
 use tokio::sync::oneshot::{self, error::TryRecvError};
 
 use super::broadcasts::{Claim, Purpose};
 use super::queued::Author;
 use super::saved::{RESTORING_HASH, Saved};
-use super::{Ingest, Permission, parts_of};
+use super::{Ingest, Permission, StagedWrite, parts_of};
 use crate::errors::{restore_unfinished, unavailable};
 
 /// Ends the name of each record of a position. It is that of a user who can't exist, so no client can claim one.
@@ -63,6 +63,20 @@ impl PositionWriter {
         let (position, author) = self.author(position)?;
         let outcome = self.ingest.submit(parts_of(batches), author, self.permission.clone()).await?;
         self.unanswered.push_back((position, outcome));
+        Ok(())
+    }
+
+    /// Publishes a staged write at `position`, in one tick with `change`. All that was sent before must have been flushed.
+    pub async fn publish(
+        &mut self,
+        position: Position,
+        staged: StagedWrite,
+        change: impl Fn(&Catalog) -> Result<Altered> + Send + Sync,
+    ) -> Result<()> {
+        assert!(self.unanswered.is_empty(), "a staged write began before the earlier ones had committed");
+        let (position, author) = self.author(position)?;
+        let (_, time) = staged.publish_as(author, &[], None, change).await?;
+        self.note_commit(position, time);
         Ok(())
     }
 
