@@ -107,20 +107,15 @@ impl Server {
             .with_hint("Check the host, the port and sslmode, and that every node can reach the server.")
     }
 
-    /// All but the slot, the publication and where to start.
-    pub fn for_replication(&self) -> ReplicationConfig {
+    pub fn for_replication(&self, slot: &str, publication: &str) -> ReplicationConfig {
         let user = self.config.get_user().unwrap_or_default();
-        ReplicationConfig {
-            host: self.host.clone(),
-            port: self.port,
-            user: user.to_owned(),
-            password: String::from_utf8_lossy(self.config.get_password().unwrap_or_default()).into_owned(),
-            database: self.config.get_dbname().unwrap_or(user).to_owned(),
-            tls: self.tls.clone(),
-            options: self.config.get_options().map(str::to_owned),
-            application_name: self.config.get_application_name().map(str::to_owned),
-            ..ReplicationConfig::default()
-        }
+        let password = String::from_utf8_lossy(self.config.get_password().unwrap_or_default());
+        let database = self.config.get_dbname().unwrap_or(user);
+        ReplicationConfig::new(&self.host, user, password, database, slot, publication)
+            .with_port(self.port)
+            .with_tls(self.tls.clone())
+            .with_options(self.config.get_options().unwrap_or_default())
+            .with_application_name(self.config.get_application_name().unwrap_or_default())
     }
 }
 
