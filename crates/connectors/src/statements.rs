@@ -30,7 +30,10 @@ pub async fn execute(frontend: Arc<Frontend>, caller: Caller, change: ConnectorC
     let statement = Execution { frontend: &frontend, caller: &caller, change: &change, object: *object, name };
     let catalog = frontend.node.catalog().await?;
     match (action, statement.check_exists(&catalog)) {
-        (ConnectorAction::Create { if_not_exists, .. } | ConnectorAction::CreateSecret { if_not_exists, .. }, Ok(())) => {
+        (
+            ConnectorAction::Create { if_not_exists, .. } | ConnectorAction::CreateSecret { if_not_exists, .. },
+            Ok(()),
+        ) => {
             let exists = statement.already_exists();
             if *if_not_exists { Ok(vec![format!("{exists}, skipping")]) } else { Err(exists) }
         }
@@ -86,7 +89,8 @@ impl Execution<'_> {
 
     async fn commit_altered(&self, change: impl Fn(&Catalog) -> Result<Altered> + Send + Sync) -> Result<Vec<String>> {
         let Frontend { node, access, .. } = self.frontend;
-        let allowed = |catalog: &Catalog| access.require(self.caller, Rights::Administer).and_then(|()| change(catalog));
+        let allowed =
+            |catalog: &Catalog| access.require(self.caller, Rights::Administer).and_then(|()| change(catalog));
         let altered = node.alter(allowed).await?;
         tracing::info!(by = &*self.caller.name, command = self.change.tag(), what = self.name, "changed the catalog");
         Ok(altered.notices)
@@ -117,7 +121,13 @@ impl Execution<'_> {
     }
 
     /// `catalog` with the connector that `definition` makes, and with a source's table or schema.
-    fn with_new(&self, catalog: &Catalog, id: u64, definition: &ConnectorDefinition, checked: &Checked) -> Result<Catalog> {
+    fn with_new(
+        &self,
+        catalog: &Catalog,
+        id: u64,
+        definition: &ConnectorDefinition,
+        checked: &Checked,
+    ) -> Result<Catalog> {
         let mut catalog = self.if_new(catalog)?.clone();
         let mut options = definition.options.clone();
         let name = quote_identifier(self.name);
@@ -153,7 +163,12 @@ impl Execution<'_> {
         })
     }
 
-    async fn check(&self, catalog: &Catalog, connector: &Connector, existing: Option<&Arc<Connector>>) -> Result<Checked> {
+    async fn check(
+        &self,
+        catalog: &Catalog,
+        connector: &Connector,
+        existing: Option<&Arc<Connector>>,
+    ) -> Result<Checked> {
         let relation = |id: &RelationId| catalog.by_id(*id).cloned();
         let new = New {
             node: self.frontend.node.clone(),
@@ -204,7 +219,8 @@ impl Execution<'_> {
             Some(user) => {
                 let (name, noun) = (self.name, user.object().noun());
                 let message = format!("cannot drop secret {name} because {noun} {} depends on it", user.name);
-                Err(Error::new(SqlState::DEPENDENT_OBJECTS, message).with_hint("Use DROP ... CASCADE to drop that too."))
+                Err(Error::new(SqlState::DEPENDENT_OBJECTS, message)
+                    .with_hint("Use DROP ... CASCADE to drop that too."))
             }
         };
         self.commit(remove).await.map(|_| notices)
@@ -279,12 +295,15 @@ fn take_table_options(options: &mut BTreeMap<String, OptionValue>) -> Result<Str
 
 /// Waits until a source has its snapshot. Fails if it stops first.
 async fn loaded(node: &Node, id: u64) -> Result<()> {
-    let canceled = |how| Error::new(SqlState::QUERY_CANCELED, format!("the source was {how} before it had its snapshot"));
+    let canceled =
+        |how| Error::new(SqlState::QUERY_CANCELED, format!("the source was {how} before it had its snapshot"));
     loop {
         match node.known_catalog().connector_by_id(id) {
             None => return Err(canceled("dropped")),
             Some(source) if !source.is_loading => return Ok(()),
-            Some(source) if source.is_paused => return Err(source.failure.clone().unwrap_or_else(|| canceled("paused"))),
+            Some(source) if source.is_paused => {
+                return Err(source.failure.clone().unwrap_or_else(|| canceled("paused")));
+            }
             Some(_) => tokio::time::sleep(WAIT_STEP).await,
         }
     }

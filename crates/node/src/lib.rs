@@ -45,10 +45,10 @@ pub use replicas::Backup;
 pub use repr::Time;
 pub use status::{ArrangementStatus, NodeStatus, Status, WorkerStatus};
 pub use tasks::{TaskReport, TaskStatus, Tasks};
-pub use write::{POSITION_SUFFIX, Position, PositionWriter};
 pub use write::{
     Ack, IfLocked, Lock, LockSet, Permission, Producer, Receipt, SHARED_PRODUCER_PREFIX, Signs, StagedWrite,
 };
+pub use write::{POSITION_SUFFIX, Position, PositionWriter};
 
 use crate::core::Progress;
 use crate::errors::{from_control, outcome_unknown};

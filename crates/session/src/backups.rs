@@ -95,7 +95,10 @@ fn relations(catalog: &Catalog) -> Vec<backup::Relation> {
     let describe = |id: RelationId, name: &str, statement: &str| backup::Relation {
         id: id.0,
         oid: catalog.by_id(id).map(|relation| introspection::oid(relation)),
-        table: catalog.by_id(id).filter(|it| it.is_table()).and_then(|table| Some(table.layout.as_ref()?.arrangement.0)),
+        table: catalog
+            .by_id(id)
+            .filter(|it| it.is_table())
+            .and_then(|table| Some(table.layout.as_ref()?.arrangement.0)),
         name: name.to_owned(),
         sql: sql::with_name(statement, name),
         edition: catalog.edition_of(id).expect("every relation has a definition").number(),

@@ -15,11 +15,11 @@ mod user;
 
 use std::sync::Arc;
 
+pub use connector::{ConnectorAction, ConnectorChange, ConnectorDefinition, ConnectorObject};
 use datafusion::common::ScalarValue;
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::parser::Parser;
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
-pub use connector::{ConnectorAction, ConnectorChange, ConnectorDefinition, ConnectorObject};
 pub use declare::Declare;
 pub use producer::DropProducer;
 use repr::Time;

@@ -50,8 +50,9 @@ impl Server {
 
     fn parse(connection: &str) -> Result<Self> {
         let not_understood = |why: &str| {
-            invalid(format!("the connection string {why}"))
-                .with_hint("Write 'postgresql://user:password@host:5432/database', and percent-encode any @ : / ? or #.")
+            invalid(format!("the connection string {why}")).with_hint(
+                "Write 'postgresql://user:password@host:5432/database', and percent-encode any @ : / ? or #.",
+            )
         };
         let (rest, tls) = split_off_tls(connection)?;
         // The parser's own message may quote a part of the password.
@@ -84,7 +85,10 @@ impl Server {
         }
         let socket = TcpStream::connect((self.host.as_str(), self.port)).await.map_err(unreachable)?;
         let keepalive = TcpKeepalive::new().with_time(KEEPALIVE_TIME).with_interval(KEEPALIVE_TIME / 3).with_retries(3);
-        socket.set_nodelay(true).and_then(|()| SockRef::from(&socket).set_tcp_keepalive(&keepalive)).map_err(unreachable)?;
+        socket
+            .set_nodelay(true)
+            .and_then(|()| SockRef::from(&socket).set_tcp_keepalive(&keepalive))
+            .map_err(unreachable)?;
         match maybe_upgrade_to_tls(socket, &self.tls, &self.host).await.map_err(|why| self.unreachable(why))? {
             MaybeTlsStream::Plain(socket) => self.sign_in(socket).await,
             MaybeTlsStream::Tls(socket) => self.sign_in(socket).await,
@@ -131,7 +135,8 @@ fn split_off_tls(connection: &str) -> Result<(String, TlsConfig)> {
     let mut others = Vec::new();
     for parameter in parameters.split(separator) {
         let (name, value) = parameter.split_once('=').unwrap_or_default();
-        let value = if is_url { percent_decode_str(value).decode_utf8_lossy() } else { value.trim_matches('\'').into() };
+        let value =
+            if is_url { percent_decode_str(value).decode_utf8_lossy() } else { value.trim_matches('\'').into() };
         match (name, &*value) {
             ("sslmode", "disable") => tls.mode = SslMode::Disable,
             ("sslmode", "allow" | "prefer") => tls.mode = SslMode::Prefer,

@@ -38,7 +38,11 @@ impl Ingest {
             for (name, record) in self.records_of(workers, worker).await? {
                 // A load that is run again sends all its batches again, and each must be recognised.
                 let is_a_load = name.starts_with(SHARED_PRODUCER_PREFIX);
-                if record.batches > 1 && record.last_time <= idle_since && !is_a_load && !name.ends_with(POSITION_SUFFIX) {
+                if record.batches > 1
+                    && record.last_time <= idle_since
+                    && !is_a_load
+                    && !name.ends_with(POSITION_SUFFIX)
+                {
                     Producer::trim(self.clone(), &name, idle_since).await?;
                 }
             }

@@ -118,7 +118,10 @@ impl PositionWriter {
             position.fingerprint = 0;
         }
         let batch = Some((position.offset, position.fingerprint));
-        Ok((position, Author::Producer { claim: self.claim.clone(), batch, forgets: std::mem::take(&mut self.unreplaced) }))
+        Ok((
+            position,
+            Author::Producer { claim: self.claim.clone(), batch, forgets: std::mem::take(&mut self.unreplaced) },
+        ))
     }
 
     /// That of the oldest unanswered write.

@@ -36,7 +36,8 @@ impl ConnectorRow {
         tasks.sort_by_key(|task| task.index);
         tasks.dedup_by_key(|task| task.index);
         let have_all_reported = tasks.len() >= connector.tasks as usize;
-        let is_in = |state: &&str| tasks.iter().any(|task| task.state == *state) || *state == "starting" && !have_all_reported;
+        let is_in =
+            |state: &&str| tasks.iter().any(|task| task.state == *state) || *state == "starting" && !have_all_reported;
         let stopped_table = connector.tables().iter().find_map(|table| connector.why_stopped(*table));
         let state = match STATES.into_iter().find(is_in) {
             _ if connector.failure.is_some() => "stopped",
@@ -53,7 +54,12 @@ impl ConnectorRow {
             state,
             position: (!positions.is_empty()).then(|| positions.join(", ")),
             lag_ms: tasks.iter().map(|task| task.lag_ms).max().filter(|_| have_all_reported),
-            error: connector.failure.as_ref().map(sql::Error::in_full).or_else(of_task).or(stopped_table.map(sql::Error::in_full)),
+            error: connector
+                .failure
+                .as_ref()
+                .map(sql::Error::in_full)
+                .or_else(of_task)
+                .or(stopped_table.map(sql::Error::in_full)),
             records: tasks.iter().map(|task| task.records).sum(),
             rejected_records: tasks.iter().map(|task| task.rejected_records).sum(),
             nodes: Vec::from_iter(hosts.map(|node| node.address.as_str())).join(", "),

@@ -79,7 +79,9 @@ fn connectors(noun: &str, rows: &[ConnectorRow]) -> impl Iterator<Item = Finding
             "running" => (Severity::Warning, "is behind", lag),
             "stopped" => (Severity::Critical, "has stopped", lag),
             "degraded" => (Severity::Critical, "has stopped a table", lag),
-            "paused" => (Severity::Warning, "is paused", format!("ALTER {} ... RESUME starts it.", noun.to_uppercase())),
+            "paused" => {
+                (Severity::Warning, "is paused", format!("ALTER {} ... RESUME starts it.", noun.to_uppercase()))
+            }
             "retrying" => (Severity::Warning, "is failing, and tries again", lag),
             "stalled" => (Severity::Warning, "is stalled", lag),
             "snapshotting" => (Severity::Warning, "is taking its snapshot", row.position.clone().unwrap_or_default()),

@@ -10,8 +10,8 @@ use repr::{RelationId, Time};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use super::{Catalog, Connector, Definition, User};
 use super::staged_writes::StagedWrites;
+use super::{Catalog, Connector, Definition, User};
 use crate::{Error, Result, SqlState};
 
 const NEXT_ID: &str = "next id";
@@ -38,11 +38,18 @@ impl Catalog {
         let next_id = (self.next_id != earlier.next_id).then(|| (NEXT_ID.to_owned(), Some(encode(&self.next_id))));
         let dropped_a_user = (self.has_dropped_a_user != earlier.has_dropped_a_user)
             .then(|| (DROPPED_A_USER.to_owned(), Some(encode(&self.has_dropped_a_user))));
-        let connectors =
-            changed(&earlier.connectors, &self.connectors).map(|(id, bytes)| (format!("{CONNECTOR_PREFIX}{id}"), bytes));
+        let connectors = changed(&earlier.connectors, &self.connectors)
+            .map(|(id, bytes)| (format!("{CONNECTOR_PREFIX}{id}"), bytes));
         let secrets =
             changed(&earlier.secrets, &self.secrets).map(|(name, bytes)| (format!("{SECRET_PREFIX}{name}"), bytes));
-        relations.chain(connectors).chain(secrets).chain(users).chain(staged).chain(next_id).chain(dropped_a_user).collect()
+        relations
+            .chain(connectors)
+            .chain(secrets)
+            .chain(users)
+            .chain(staged)
+            .chain(next_id)
+            .chain(dropped_a_user)
+            .collect()
     }
 
     /// This catalog, with entries that were written at the given times or removed. Views that `is_blamed` are set aside

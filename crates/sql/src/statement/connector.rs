@@ -30,15 +30,24 @@ pub enum ConnectorObject {
 
 #[derive(Clone, Debug)]
 pub enum ConnectorAction {
-    Create { if_not_exists: bool, definition: ConnectorDefinition },
-    CreateSecret { if_not_exists: bool, value: Password },
+    Create {
+        if_not_exists: bool,
+        definition: ConnectorDefinition,
+    },
+    CreateSecret {
+        if_not_exists: bool,
+        value: Password,
+    },
     SetSecret(Password),
     SetOptions(BTreeMap<String, OptionValue>),
     Pause,
     Resume,
     /// Has a source take a new snapshot.
     Reload,
-    Drop { if_exists: bool, cascade: bool },
+    Drop {
+        if_exists: bool,
+        cascade: bool,
+    },
 }
 
 #[derive(Clone, Debug)]
@@ -97,7 +106,8 @@ fn syntax_error(object: ConnectorObject) -> Error {
         }
         ConnectorObject::Secret => "Write {CREATE | ALTER} SECRET name AS 'text', or DROP SECRET name [CASCADE].",
     };
-    Error::new(SqlState::SYNTAX_ERROR, format!("syntax error in a statement about a {}", object.noun())).with_hint(forms)
+    Error::new(SqlState::SYNTAX_ERROR, format!("syntax error in a statement about a {}", object.noun()))
+        .with_hint(forms)
 }
 
 fn within_limits(change: ConnectorChange) -> Result<ConnectorChange> {
@@ -131,7 +141,9 @@ impl Rest<'_> {
         let if_exists = verb == "drop" && self.takes("if exists");
         let name = identifier(&self.ident()?);
         let action = match (verb, object) {
-            ("drop", _) => ConnectorAction::Drop { if_exists, cascade: !self.takes("restrict") && self.takes("cascade") },
+            ("drop", _) => {
+                ConnectorAction::Drop { if_exists, cascade: !self.takes("restrict") && self.takes("cascade") }
+            }
             ("create", Secret) => ConnectorAction::CreateSecret { if_not_exists, value: self.secret_value()? },
             ("create", _) => ConnectorAction::Create { if_not_exists, definition: self.definition(text, object)? },
             (_, Secret) => ConnectorAction::SetSecret(self.secret_value()?),
@@ -163,7 +175,9 @@ impl Rest<'_> {
         let mut options = self.options()?;
         // A table's own options may stand apart, as they do in `CREATE TABLE`.
         if self.takes("with") {
-            self.options()?.into_iter().try_for_each(|(name, value)| options.insert(name, value).is_none().then_some(()))?;
+            self.options()?
+                .into_iter()
+                .try_for_each(|(name, value)| options.insert(name, value).is_none().then_some(()))?;
         }
         Some(ConnectorDefinition { system, columns, from, options })
     }
