@@ -11,6 +11,7 @@ pub mod postgres;
 mod runner;
 mod statements;
 pub mod task;
+pub mod writer;
 
 pub use runner::run;
 pub use statements::execute;

@@ -18,10 +18,13 @@ use sql::{
 use crate::kinds::{self, Checked, New};
 use crate::options::{Options, invalid};
 use crate::task::changed_to;
+use crate::writer::REJECTED_COLUMNS;
 
 const DUPLICATE_OBJECT: SqlState = SqlState::new(b"42710");
 /// The options of a source that are really those of its table.
 const TABLE_OPTIONS: [&str; 2] = ["expires_at", "retain"];
+/// It has a table of rejected records for each source that can reject any.
+const REJECTED_SCHEMA: &str = "rejected_records";
 const WAIT_STEP: Duration = Duration::from_millis(20);
 
 /// Gives the notices for the client.
@@ -139,7 +142,10 @@ impl Execution<'_> {
             }
             (None, System::Kafka, Some(columns)) => {
                 let statement = format!("CREATE TABLE {name} {columns}{}", take_table_options(&mut options)?);
-                Role::Source { tables: Vec::from_iter(apply(&mut catalog, &statement)?) }
+                let table = apply(&mut catalog, &statement)?;
+                apply(&mut catalog, &format!("CREATE SCHEMA IF NOT EXISTS {REJECTED_SCHEMA}"))?;
+                let rejected = apply(&mut catalog, &format!("CREATE TABLE {REJECTED_SCHEMA}.{name} {REJECTED_COLUMNS}"))?;
+                Role::Source { tables: table.into_iter().chain(rejected).collect() }
             }
             (None, System::Postgres, Some(_)) => return Err(invalid("a PostgreSQL source takes no list of columns")),
             (None, System::Kafka, None) => return Err(invalid("a Kafka source needs a list of columns")),
