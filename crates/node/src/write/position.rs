@@ -100,6 +100,12 @@ impl PositionWriter {
         self.claim.check()
     }
 
+    /// Succeeds only if no other writer had taken over before this call.
+    pub async fn confirm_claim(&self) -> Result<()> {
+        self.ingest.core.latest().await?;
+        self.claim.check()
+    }
+
     /// Forgets the position.
     pub async fn erase(mut self) -> Result<()> {
         self.flush().await?;

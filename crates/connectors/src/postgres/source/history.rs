@@ -1,0 +1,58 @@
+//! Tells whether the upstream's log is still the one that we have read, and not that of a restored or another server.
+//!
+//! A restore from an archive, or a promotion, begins a new timeline, and says where. A copy of the disk that is put back does
+//! not. But its slot has gone back too, so the log from there to our position is read again, and must end in the commit that we
+//! saw last. Each position carries a fingerprint of that commit.
+
+use node::Position;
+use pgwire_replication::{Lsn, ReplicationClient};
+use sql::Result;
+
+use super::upstream::{in_time, lsn};
+use crate::postgres::connect::describe_replication;
+
+/// The end of a commit's record, and the low bits of its time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Commit {
+    pub end: Lsn,
+    time: u32,
+}
+
+impl Commit {
+    pub fn new(end: Lsn, time_micros: i64) -> Self {
+        // The highest bit keeps a fingerprint from being zero.
+        Self { end, time: time_micros as u32 | 1 << 31 }
+    }
+
+    /// The last commit before `position`, if that is known.
+    pub fn before(position: Position) -> Option<Self> {
+        let end = position.offset.checked_sub(position.fingerprint >> 32).filter(|_| position.fingerprint != 0)?;
+        Some(Self { end: Lsn(end), time: position.fingerprint as u32 })
+    }
+}
+
+pub fn position(at: Lsn, last: Option<Commit>) -> Position {
+    let fingerprint = |last: Commit| Some(u64::from(u32::try_from(at.0 - last.end.0).ok()?) << 32 | u64::from(last.time));
+    Position { offset: at.0, fingerprint: last.and_then(fingerprint).unwrap_or(0) }
+}
+
+/// Names a server's history, as a source's notes keep it: its system identifier and its timeline. Also gives the end of its log.
+pub async fn identify(replication: &mut ReplicationClient) -> Result<(String, Lsn)> {
+    let system = in_time(async { replication.identify_system().await.map_err(describe_replication) }).await?;
+    Ok((format!("{} {}", system.system_id, system.timeline), system.xlogpos))
+}
+
+/// Whether the history called `now` has all of the one called `known`, up to `position`.
+pub async fn continues(replication: &mut ReplicationClient, known: &str, now: &str, position: Lsn) -> Result<bool> {
+    let (Some((old_system, old_timeline)), Some((system, timeline))) = (known.split_once(' '), now.split_once(' ')) else {
+        return Ok(false);
+    };
+    let timeline = match timeline.parse() {
+        Ok(timeline @ 2..) if known != now && system == old_system => timeline,
+        _ => return Ok(known == now),
+    };
+    let history = in_time(async { replication.timeline_history(timeline).await.map_err(describe_replication) }).await?;
+    let lines = String::from_utf8_lossy(&history.content);
+    let left_at = lines.lines().find_map(|line| line.strip_prefix(old_timeline)?.strip_prefix('\t')?.split('\t').next());
+    Ok(left_at.map(lsn).transpose()?.is_some_and(|left_at| left_at >= position))
+}

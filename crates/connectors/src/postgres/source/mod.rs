@@ -1,0 +1,134 @@
+//! The PostgreSQL source: a snapshot of a publication's tables, and then their changes from a logical replication slot.
+//!
+//! Its position is a place in the upstream's log. Our tables hold exactly the transactions that committed before it, since
+//! every write ends at a commit and carries the position. So at every time they equal the upstream at one of its commits.
+
+mod changes;
+mod history;
+mod pgoutput;
+mod resume;
+mod review;
+mod rows;
+mod shape;
+mod snapshot;
+mod stream;
+mod tables;
+mod upstream;
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use node::PositionWriter;
+use pgwire_replication::{ReplicationClient, ReplicationConfig};
+use sql::{Catalog, Connector, Error, Result, Unreadable, quote_identifier};
+
+use super::connect::{Server, describe_replication};
+use crate::kinds::{Checked, New};
+use crate::options::{Options, invalid};
+use crate::statements::{apply, erase_positions, position_name};
+use crate::task::{Failure, Task};
+use upstream::{NOT_READY, Upstream, slot_name};
+
+/// The note that names the upstream's history.
+const HISTORY: &str = "history";
+const DEFAULT_SNAPSHOT_CONNECTIONS: usize = 4;
+const MAX_SNAPSHOT_CONNECTIONS: usize = 64;
+/// A task that has just been paused may take so long to end, and could still create the slot.
+const TASK_END_TIME: Duration = Duration::from_millis(300);
+
+pub async fn check(new: &New) -> Result<Checked> {
+    let options = &new.options;
+    options.allow(&["connection", "publication", "snapshot_connections"])?;
+    snapshot_connections(options)?;
+    let server = Server::of(options)?;
+    let upstream = Upstream::connect(&server, options).await?;
+    upstream.check_settings(if new.existing.is_some() { 0 } else { 2 }).await?;
+    upstream.check_publication().await??;
+    let mut replication = Replication::connect(server.for_replication("", "")).await?;
+    history::identify(&mut replication.0).await.map_err(|error| {
+        error.with_hint("The user needs ALTER ROLE ... REPLICATION, and max_wal_senders must leave room for it.")
+    })?;
+    let tables = upstream.published().await?;
+    if tables.is_empty() {
+        let name = quote_identifier(&upstream.publication);
+        let empty = Error::new(NOT_READY, format!("publication {name} has no tables"));
+        return Err(empty.with_hint(format!("Run ALTER PUBLICATION {name} ADD TABLE ... there.")));
+    }
+    for (shape, filter) in tables {
+        let name = shape.sql_name();
+        let about = |error: Error| Error { message: format!("cannot follow {name}: {error}"), ..error };
+        apply(&mut Catalog::default(), &format!("CREATE TABLE t {}", shape.definition())).map_err(about)?;
+        upstream.execute(&format!("{} LIMIT 0", snapshot::select(&shape, filter.as_deref()))).await.map_err(|error| {
+            about(error).with_hint("The user needs SELECT on it, USAGE on its schema, and BYPASSRLS if it has row security.")
+        })?;
+    }
+    Ok(Checked::default())
+}
+
+pub async fn run(task: &Task) -> Result<Infallible, Failure> {
+    let Task { node, connector, .. } = task;
+    let mut writer = node.position_writer(&position_name(connector.id, connector.reloads), task.permission()).await?;
+    let Err(failure) = load_and_follow(task, &mut writer).await;
+    // To a writer that has been replaced unawares, its successor's work looks like damage.
+    writer.confirm_claim().await?;
+    Err(failure)
+}
+
+async fn load_and_follow(task: &Task, writer: &mut PositionWriter) -> Result<Infallible, Failure> {
+    let Task { node, connector, .. } = task;
+    let server = Server::of(&task.options)?;
+    if writer.committed().is_none() {
+        snapshot::take(task, &server, writer).await?;
+    }
+    if let Some((_, loaded)) = writer.committed().filter(|_| connector.is_loading) {
+        let open = |_: &mut Catalog, source: &mut Connector| {
+            let loading = source.unreadable.values_mut().filter(|why| **why == Unreadable::Loading);
+            loading.for_each(|why| *why = Unreadable::Before(loaded));
+            source.is_loading = false;
+            Ok(())
+        };
+        task.alter(open).await?;
+        erase_positions(node, connector.id, |reload| reload < connector.reloads).await?;
+    }
+    loop {
+        stream::follow(task, &server, writer).await?;
+    }
+}
+
+pub async fn remove(source: &Connector, options: Result<Options>) -> Result<()> {
+    let slot = slot_name(source.id);
+    let removed = async {
+        if source.is_from_backup {
+            return Err(Error::new(NOT_READY, "the source came out of a backup, and the original may still use it"));
+        }
+        let options = options?;
+        let upstream = Upstream::connect(&Server::of(&options)?, &options).await?;
+        tokio::time::sleep(TASK_END_TIME).await;
+        upstream.drop_slot(&slot).await
+    };
+    removed.await.map_err(|why| {
+        Error::new(why.sqlstate, format!("the replication slot {slot} was not removed: {why}"))
+            .with_hint(format!("A slot keeps PostgreSQL's log from being freed. There, run SELECT pg_drop_replication_slot('{slot}')."))
+    })
+}
+
+fn snapshot_connections(options: &Options) -> Result<usize> {
+    let count = options.get("snapshot_connections").map_or(Some(DEFAULT_SNAPSHOT_CONNECTIONS), |text| text.parse().ok());
+    let count = count.filter(|count| (1..=MAX_SNAPSHOT_CONNECTIONS).contains(count));
+    count.ok_or_else(|| invalid(format!("snapshot_connections is a number from 1 to {MAX_SNAPSHOT_CONNECTIONS}")))
+}
+
+/// A connection for replication that has yet to start streaming. Dropping it closes it at once.
+struct Replication(ReplicationClient);
+
+impl Replication {
+    async fn connect(config: ReplicationConfig) -> Result<Self> {
+        ReplicationClient::connect_gated(config).await.map(Self).map_err(describe_replication)
+    }
+}
+
+impl Drop for Replication {
+    fn drop(&mut self) {
+        self.0.abort();
+    }
+}

@@ -1,0 +1,119 @@
+//! Opens the log at a source's position, and makes sure that nothing is missing before it, or different.
+
+use node::Position;
+use pgwire_replication::{Lsn, ReplicationEvent};
+use sql::{Error, QualifiedName, Result, quote_identifier};
+
+use super::history::{self, Commit};
+use super::pgoutput::{self, Layout, Message};
+use super::upstream::{NOT_READY, Upstream, in_time, slot_name};
+use super::{HISTORY, Replication};
+use crate::postgres::connect::{CONNECTION_FAILURE, Server, describe_replication};
+use crate::task::{Failure, Task};
+
+/// How often the slot is confirmed, at most.
+const FEEDBACK_PERIOD: std::time::Duration = std::time::Duration::from_millis(500);
+
+/// The log from a position on.
+pub struct Log {
+    pub replication: Replication,
+    /// Its first event, if that has been read.
+    pub first: Option<ReplicationEvent>,
+    /// Those that were announced before the position, oldest first.
+    pub layouts: Vec<Layout>,
+}
+
+pub async fn open(task: &Task, server: &Server, upstream: &Upstream, position: Position) -> Result<Log, Failure> {
+    let (slot, at) = (slot_name(task.connector.id), Lsn(position.offset));
+    let mut probe = Replication::connect(server.for_replication("", "")).await?;
+    let (history, end) = history::identify(&mut probe.0).await?;
+    let known = task.current(&task.node.known_catalog())?.notes.get(HISTORY).cloned().unwrap_or_default();
+    if end < at || !history::continues(&mut probe.0, &known, &history, at).await? {
+        return Err(restored(task));
+    }
+    drop(probe);
+    if task.connector.is_from_backup && upstream.slot(&slot).await?.is_some_and(|slot| slot.is_active) {
+        return Err(lost(task, format!("the source came out of a backup, and the original still uses its slot {slot}")));
+    }
+    upstream.release_slot(&slot).await?;
+    let confirmed = match upstream.slot(&slot).await?.map(|slot| (slot.is_invalid, slot.confirmed)) {
+        Some((false, Some(confirmed))) if confirmed <= at => confirmed,
+        Some((false, Some(confirmed))) => {
+            return Err(lost(task, format!("the replication slot {slot} is at {confirmed}, past the position {at}")));
+        }
+        Some((true, _)) => return Err(lost(task, format!("PostgreSQL has invalidated the replication slot {slot}"))),
+        _ => return Err(lost(task, format!("the replication slot {slot} is gone"))),
+    };
+    let last = Commit::before(position);
+    let config = server.for_replication(&slot, &quote_identifier(&upstream.publication));
+    let config = config.with_start_lsn(if last.is_some() { confirmed } else { at }).with_ack_lsn(confirmed);
+    let mut replication = Replication::connect(config.with_status_interval(FEEDBACK_PERIOD)).await?;
+    let started = async {
+        replication.0.start().await.map_err(describe_replication)?;
+        replication.0.wait_started().await.map_err(describe_replication)
+    };
+    in_time(started).await?;
+    let mut log = Log { replication, first: None, layouts: Vec::new() };
+    if let Some(last) = last.filter(|_| confirmed < at) {
+        let replayed = log.skip_to(at).await?;
+        if replayed.map_or(confirmed < last.end, |replayed| replayed != last) {
+            return Err(restored(task));
+        }
+    }
+    if history != known || task.connector.is_from_backup {
+        let adopt = |_: &mut _, source: &mut sql::Connector| {
+            source.notes.insert(HISTORY.to_owned(), history.clone());
+            source.is_from_backup = false;
+            Ok(())
+        };
+        task.alter(adopt).await?;
+    }
+    Ok(log)
+}
+
+impl Log {
+    /// Gives the last commit before `position`, if there was one.
+    async fn skip_to(&mut self, position: Lsn) -> Result<Option<Commit>> {
+        let mut last = None;
+        let mut is_in_transaction = false;
+        loop {
+            match self.replication.next().await? {
+                begin @ ReplicationEvent::Begin { final_lsn, .. } if final_lsn >= position => {
+                    self.first = Some(begin);
+                    return Ok(last);
+                }
+                ReplicationEvent::Begin { .. } => is_in_transaction = true,
+                ReplicationEvent::KeepAlive { wal_end, .. } if wal_end >= position && !is_in_transaction => return Ok(last),
+                ReplicationEvent::Commit { end_lsn, commit_time_micros, .. } => {
+                    (last, is_in_transaction) = (Some(Commit::new(end_lsn, commit_time_micros)), false);
+                    if end_lsn >= position {
+                        return Ok(last);
+                    }
+                }
+                ReplicationEvent::XLogData { data, .. } => {
+                    if let Message::Relation(layout) = pgoutput::parse(&data)? {
+                        self.layouts.push(layout);
+                    }
+                }
+                _ => {}
+            }
+        }
+    }
+}
+
+impl Replication {
+    pub async fn next(&mut self) -> Result<ReplicationEvent> {
+        let ended = || Error::new(CONNECTION_FAILURE, "PostgreSQL has ended the replication");
+        self.0.recv().await.map_err(describe_replication)?.ok_or_else(ended)
+    }
+}
+
+fn restored(task: &Task) -> Failure {
+    lost(task, "the PostgreSQL server has been restored or replaced, and its log is not the one that was read".to_owned())
+}
+
+fn lost(task: &Task, why: String) -> Failure {
+    let name = QualifiedName::new("", &task.connector.name).sql();
+    let error = Error::new(NOT_READY, why).with_detail("The tables are as they were at the source's position.");
+    Failure::Stop(error.with_hint(format!("ALTER SOURCE {name} RELOAD takes a new snapshot, and keeps the views.")))
+}

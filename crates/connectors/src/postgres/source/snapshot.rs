@@ -1,0 +1,270 @@
+//! Copies the publication's tables as of one place in the log, over several connections, and publishes them at one time.
+//!
+//! A temporary slot gives that place, with a snapshot that has exactly the commits before it. The source's own slot is older, so
+//! it has all those after it. The rows are a staged write: after a failure they are rolled back, and the next attempt takes a new
+//! snapshot without having to touch the slot.
+
+use std::collections::VecDeque;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, SystemTime};
+
+use arrow::array::RecordBatch;
+use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt};
+use node::{PositionWriter, StagedWrite};
+use pgwire_replication::Lsn;
+use sql::{Catalog, Connector, Error, Result, SqlState, Unreadable, quote_identifier, quote_literal};
+use tokio::sync::mpsc;
+use tokio::task::{JoinSet, block_in_place};
+
+use super::rows::Rows;
+use super::shape::Shape;
+use super::tables::{Followed, is_about_a_value};
+use super::upstream::{Upstream, lsn, slot_name};
+use super::{HISTORY, Replication, history, snapshot_connections};
+use crate::postgres::connect::{Server, describe, describe_replication};
+use crate::task::{Failure, Progress, Task, changed_to};
+
+/// A table is cut into pieces of so many pages, which is 16 MiB.
+const PAGES_A_PIECE: i64 = 2048;
+const WRITES_AT_ONCE: usize = 4;
+const REPORT_PERIOD: Duration = Duration::from_millis(500);
+
+/// A `COPY` of some of the rows of the table at this position.
+type Piece = (usize, String);
+/// Some rows of the table at this position, or why our types can't hold them.
+type Part = (usize, Result<RecordBatch>);
+
+#[derive(Default)]
+struct Counts {
+    pieces: AtomicU64,
+    pieces_read: AtomicU64,
+    rows: AtomicU64,
+}
+
+pub async fn take(task: &Task, server: &Server, writer: &mut PositionWriter) -> Result<(), Failure> {
+    let counts = Arc::new(Counts::default());
+    let mut copy = std::pin::pin!(copy_all(task, server, writer, &counts));
+    let (behind_since, mut reported) = (Some(SystemTime::now()), 0);
+    loop {
+        let outcome = tokio::time::timeout(REPORT_PERIOD, &mut copy).await;
+        let rows = counts.rows.load(Relaxed);
+        let position = match counts.pieces.load(Relaxed) {
+            0 => "waiting for the transactions that are open in PostgreSQL".to_owned(),
+            pieces => format!("{rows} rows, {}%", 100 * counts.pieces_read.load(Relaxed) / pieces),
+        };
+        if !matches!(outcome, Ok(Err(_))) {
+            let records = rows - std::mem::replace(&mut reported, rows);
+            task.report(Progress { state: "snapshotting", position, behind_since, records });
+        }
+        if let Ok(outcome) = outcome {
+            return outcome;
+        }
+    }
+}
+
+async fn copy_all(task: &Task, server: &Server, writer: &mut PositionWriter, counts: &Arc<Counts>) -> Result<(), Failure> {
+    let connect = |_| Upstream::connect(server, &task.options);
+    let connections = try_join_all((0..snapshot_connections(&task.options)?).map(connect)).await?;
+    let first = &connections[0];
+    first.check_publication().await?.map_err(Failure::Stop)?;
+    if task.connector.is_from_backup {
+        let unsure = Error::new(SqlState::new(b"55000"), "the source was in a backup before it had its snapshot");
+        return Err(Failure::Stop(unsure.with_hint("ALTER SOURCE ... RELOAD takes one, with a slot of its own.")));
+    }
+    keep_log(first, &slot_name(task.connector.id)).await?;
+    let (start, history) = share_snapshot(server, &connections).await?;
+    let published = first.published().await?;
+    lock(&connections, &published).await?;
+
+    task.alter(|catalog, source| prepare_tables(catalog, source, &published)).await?;
+    let catalog = task.node.known_catalog();
+    let mut tables = Followed::running(&catalog, task.current(&catalog)?)?;
+    let mut pieces = VecDeque::new();
+    for (position, table) in tables.iter_mut().enumerate() {
+        let (shape, filter) = same_name(&published, table).ok_or_else(|| Error::internal("a table is not published"))?;
+        table.shape = shape.clone();
+        pieces.extend(cut(first, &table.shape, filter.as_deref()).await?.into_iter().map(|copy| (position, copy)));
+    }
+    counts.pieces.store(pieces.len().max(1) as u64, Relaxed);
+
+    let ids = Vec::from_iter(tables.iter().map(|table| table.relation.id));
+    let staged = task.node.stage(&ids, task.permission()).await?;
+    try_join_all(tables.iter().map(|table| staged.truncate(&table.relation))).await?;
+    let refusals = copy_pieces(connections, pieces, &tables, &staged, counts).await?;
+    let note = |catalog: &Catalog| {
+        let mut source = Connector::clone(task.current(catalog)?);
+        source.notes.insert(HISTORY.to_owned(), history.clone());
+        tables.iter().try_for_each(|table| table.save(&mut source))?;
+        refusals.iter().for_each(|(table, why)| tables[*table].stop(&mut source, &why.message));
+        catalog.with_connector(source).map(changed_to)
+    };
+    Ok(writer.publish(history::position(start, None), staged, note).await?)
+}
+
+/// Makes sure that the source's slot keeps the log from now on.
+async fn keep_log(upstream: &Upstream, slot: &str) -> Result<()> {
+    upstream.release_slot(slot).await?;
+    match upstream.slot(slot).await? {
+        Some(existing) if !existing.is_invalid && existing.confirmed.is_some() => return Ok(()),
+        Some(_) => upstream.drop_slot(slot).await?,
+        None => {}
+    }
+    upstream.create_slot(slot).await
+}
+
+/// Begins a transaction on each connection, all with one snapshot. Gives its place in the log, and the name of that log.
+async fn share_snapshot(server: &Server, connections: &[Upstream]) -> Result<(Lsn, String)> {
+    let mut replication = Replication::connect(server.for_replication("", "")).await?;
+    let (history, _) = history::identify(&mut replication.0).await?;
+    let slot = format!("deltrie_snapshot_{:016x}", rand::random::<u64>());
+    let create = format!("CREATE_REPLICATION_SLOT {slot} TEMPORARY LOGICAL pgoutput (SNAPSHOT 'export')");
+    let answer = replication.0.simple_query(&create).await.map_err(describe_replication)?;
+    let text = |column: usize| {
+        let text = answer.first().and_then(|row| str::from_utf8(row.get(column)?.as_ref()?).ok());
+        text.ok_or_else(|| Error::new(SqlState::PROTOCOL_VIOLATION, "PostgreSQL has exported no snapshot"))
+    };
+    let begin = format!(
+        "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET TRANSACTION SNAPSHOT {}; SET LOCAL lock_timeout = '10s'",
+        quote_literal(text(2)?)
+    );
+    try_join_all(connections.iter().map(|connection| connection.execute(&begin))).await?;
+    Ok((lsn(text(1)?)?, history))
+}
+
+/// Keeps DDL off the tables. One that was rewritten or truncated since the snapshot would look empty in it.
+async fn lock(connections: &[Upstream], published: &[(Shape, Option<String>)]) -> Result<()> {
+    let read_nothing = |(shape, _): &(Shape, _)| format!("{} LIMIT 0;", select(shape, None));
+    let statements = String::from_iter(published.iter().map(read_nothing));
+    try_join_all(connections.iter().map(|connection| connection.execute(&statements))).await?;
+    let files = published.iter().flat_map(|(shape, _)| &shape.files).map(|(table, file)| format!("[{table},{file}]"));
+    let query = "SELECT FROM json_array_elements($1::json) pair \
+        WHERE pg_relation_filenode((pair ->> 0)::oid) IS DISTINCT FROM (pair ->> 1)::oid";
+    if connections[0].ask(query, &format!("[{}]", Vec::from_iter(files).join(","))).await?.is_empty() {
+        return Ok(());
+    }
+    Err(Error::new(SqlState::SERIALIZATION_FAILURE, "a table was rewritten just as the snapshot began"))
+}
+
+/// By name, since a database that was restored from a dump has other ids.
+fn same_name<'a>(published: &'a [(Shape, Option<String>)], table: &Followed) -> Option<&'a (Shape, Option<String>)> {
+    published.iter().find(|(shape, _)| (&shape.schema, &shape.name) == (&table.shape.schema, &table.shape.name))
+}
+
+/// Leaves running exactly those of our tables that fit a published one, and makes those that are missing.
+fn prepare_tables(catalog: &mut Catalog, source: &mut Connector, published: &[(Shape, Option<String>)]) -> Result<()> {
+    let existing = Followed::all(catalog, source)?;
+    for table in &existing {
+        let gone = || Some("it is not in the publication".to_owned());
+        match same_name(published, table).map_or_else(gone, |(shape, _)| table.shape.misfit(shape).or_else(|| (shape.columns.len() > table.shape.columns.len()).then(|| "it has more columns now".to_owned()))) {
+            Some(why) => table.stop(source, &why),
+            None if source.why_stopped(table.relation.lineage).is_some() => {
+                source.unreadable.insert(table.relation.lineage, Unreadable::Loading);
+            }
+            None => {}
+        }
+    }
+    for one in published.chunks(1).filter(|one| !existing.iter().any(|table| same_name(one, table).is_some())) {
+        Followed::create(catalog, source, &one[0].0)?;
+    }
+    Ok(())
+}
+
+/// The published rows and columns. It ends in a condition.
+pub fn select(shape: &Shape, filter: Option<&str>) -> String {
+    let columns = Vec::from_iter(shape.columns.iter().map(|column| quote_identifier(&column.name))).join(", ");
+    let only = if shape.is_partitioned { "" } else { "ONLY " };
+    format!("SELECT {columns} FROM {only}{} WHERE ({})", shape.sql_name(), filter.unwrap_or("true"))
+}
+
+/// Statements that together copy each row once. A range of pages applies to each of a table's partitions.
+async fn cut(upstream: &Upstream, shape: &Shape, filter: Option<&str>) -> Result<Vec<String>> {
+    let query = "SELECT coalesce(max(pg_relation_size(id)), 0) / current_setting('block_size')::int \
+        FROM unnest(string_to_array($1, ',')::oid[]) id";
+    let leaves = Vec::from_iter(shape.files.iter().map(|(table, _)| table.to_string())).join(",");
+    let pages: i64 = upstream.ask(query, &leaves).await?.first().map_or(0, |row| row.get(0));
+    let all = select(shape, filter);
+    let copy = |first: i64| {
+        let end = first + PAGES_A_PIECE;
+        let before_end = if end < pages { format!(" AND ctid < '({end},0)'") } else { String::new() };
+        format!("COPY ({all} AND ctid >= '({first},0)'{before_end}) TO STDOUT")
+    };
+    Ok((0..pages.max(1)).step_by(PAGES_A_PIECE as usize).map(copy).collect())
+}
+
+/// Gives the tables that have a value which ours can't hold.
+async fn copy_pieces(
+    connections: Vec<Upstream>,
+    pieces: VecDeque<Piece>,
+    tables: &[Followed],
+    staged: &StagedWrite,
+    counts: &Arc<Counts>,
+) -> Result<Vec<(usize, Error)>> {
+    let (sender, mut parts) = mpsc::channel(1);
+    let reader = Reader {
+        pieces: Arc::new(Mutex::new(pieces)),
+        tables: tables.into(),
+        part_bytes: staged.part_bytes(),
+        parts: sender,
+        counts: counts.clone(),
+    };
+    let mut readers = JoinSet::from_iter(connections.into_iter().map(|upstream| reader.clone().read(upstream)));
+    drop(reader);
+    let read = async {
+        while let Some(outcome) = readers.join_next().await {
+            outcome.map_err(Error::internal)??;
+        }
+        Ok(())
+    };
+    let write = |(table, rows): Part| async move {
+        match rows {
+            Ok(rows) => staged.write(vec![(tables[table].relation.clone(), rows)]).await.map(|()| None),
+            Err(error) if is_about_a_value(&error) => Ok(Some((table, error))),
+            Err(error) => Err(error),
+        }
+    };
+    let written = futures::stream::poll_fn(|context| parts.poll_recv(context)).map(write).buffer_unordered(WRITES_AT_ONCE);
+    let refusals = written.try_filter_map(|refusal| std::future::ready(Ok(refusal))).try_collect();
+    Ok(futures::try_join!(read, refusals)?.1)
+}
+
+#[derive(Clone)]
+struct Reader {
+    pieces: Arc<Mutex<VecDeque<Piece>>>,
+    tables: Arc<[Followed]>,
+    part_bytes: usize,
+    parts: mpsc::Sender<Part>,
+    counts: Arc<Counts>,
+}
+
+impl Reader {
+    /// Copies pieces until none is left.
+    async fn read(self, upstream: Upstream) -> Result<()> {
+        // Otherwise a table with a stale estimate may be scanned whole for each of its pieces.
+        upstream.execute("SET LOCAL enable_seqscan = off; SET LOCAL max_parallel_workers_per_gather = 0").await?;
+        let next = || self.pieces.lock().ok()?.pop_front();
+        while let Some((table, copy)) = next() {
+            let mut rows = Rows::new(&self.tables[table].relation);
+            let mut lines = std::pin::pin!(upstream.client.copy_out(&copy).await.map_err(|error| describe(&error))?);
+            while let Some(line) = lines.try_next().await.map_err(|error| describe(&error))? {
+                rows.push_copied(&line)?;
+                if rows.size_bytes() >= self.part_bytes {
+                    self.send(table, &mut rows).await?;
+                }
+            }
+            self.send(table, &mut rows).await?;
+            self.counts.pieces_read.fetch_add(1, Relaxed);
+        }
+        Ok(())
+    }
+
+    async fn send(&self, table: usize, rows: &mut Rows) -> Result<()> {
+        if rows.len() == 0 {
+            return Ok(());
+        }
+        self.counts.rows.fetch_add(rows.len() as u64, Relaxed);
+        let batch = block_in_place(|| rows.take()).map(|(batch, _)| batch);
+        self.parts.send((table, batch)).await.map_err(Error::internal)
+    }
+}
