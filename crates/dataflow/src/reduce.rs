@@ -119,6 +119,10 @@ impl Reduction {
         Reduction { task, input_bytes: input.size_bytes() }
     }
 
+    pub fn is_blocked(&mut self) -> bool {
+        self.task.is_blocked()
+    }
+
     /// Does a millisecond or so of work. At the end, gives the batches.
     pub fn step(&mut self) -> Result<Option<Vec<(Part, Batch)>>> {
         self.task.step().transpose()
@@ -154,6 +158,7 @@ impl Operator {
         let mut keys = WholeKeys::new(key_columns);
         for portion in input {
             let portion = portion?;
+            out.meter.await_reads().await;
             out.meter.spend(portion.len().max(MIN_PORTION_FUEL)).await;
             out.meter.spend_bytes(size_bytes(&portion)).await;
             match &mut self {
@@ -179,7 +184,7 @@ impl Operator {
         for whole in wholes {
             match self {
                 Operator::Upsert(table, aliases) => {
-                    let resolved = upsert::resolve(&whole.into_groups(key_columns)?, aliases, table, span)?;
+                    let resolved = upsert::resolve(&whole.into_groups(key_columns)?, aliases, table, span, &out.meter).await?;
                     resolved.give(out).await?;
                 }
                 Operator::Accumulate(sums, stored) => sums.reduce(whole, stored, span, out).await?,

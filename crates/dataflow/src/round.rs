@@ -52,7 +52,7 @@ const CLOSING_STAGE: u16 = u16::MAX - 1;
 
 /// What a step came to.
 pub(crate) enum Progress<T> {
-    /// Waiting for other workers.
+    /// Waiting for other workers, or for the disk.
     Blocked,
     Moved,
     Done(T),
@@ -281,6 +281,9 @@ impl Round {
                 }
             },
             Phase::Landing(landing) => {
+                if landing.is_blocked() {
+                    return Ok(Progress::Blocked);
+                }
                 if !landing.step(&self.members, allowance, arrangements)? {
                     let (stage_summary, tables) =
                         (std::mem::take(&mut landing.stage_summary), std::mem::take(&mut landing.tables));

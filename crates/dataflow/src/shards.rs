@@ -295,6 +295,19 @@ impl Shards {
         self.spines_and_caches().any(Spine::is_behind)
     }
 
+    fn awaits_reads(&self) -> bool {
+        self.spines_and_caches().any(Spine::awaits_reads)
+    }
+
+    /// What is left of a debt after a step that has `paid` some. It is forgiven only if nothing is left to merge.
+    fn still_owed(&self, owed: Fuel, paid: Fuel, has_more: bool) -> Fuel {
+        match has_more {
+            true => Fuel(owed.0.saturating_sub(paid.0)),
+            false if owed.0 > 0 && self.awaits_reads() => owed,
+            false => Fuel(0),
+        }
+    }
+
     /// Does one step of merging, unless there is none to do.
     fn merge(&mut self, compaction_mode: CompactionMode) -> bool {
         if compaction_mode == CompactionMode::LastBytes {
@@ -502,7 +515,7 @@ impl Arrangements {
     pub fn pay_for_builds(&mut self, compaction_mode: CompactionMode) -> bool {
         self.shards.values_mut().filter(|shards| shards.owed_by_build.0 > 0).any(|shards| {
             let more = shards.backfills.is_building() && shards.merge(compaction_mode);
-            shards.owed_by_build.0 = if more { shards.owed_by_build.0.saturating_sub(STEP_FUEL.0) } else { 0 };
+            shards.owed_by_build = shards.still_owed(shards.owed_by_build, STEP_FUEL, more);
             more
         })
     }
@@ -518,17 +531,22 @@ impl Arrangements {
             let due = shards.owed.0 > 0 && is_over_credit(shards.owed.0) || shards.is_behind();
             let more = due && shards.merge(compaction_mode);
             if due {
-                shards.owed.0 = if more { shards.owed.0.saturating_sub(paid) } else { 0 };
+                shards.owed = shards.still_owed(shards.owed, Fuel(paid), more);
             }
             more
         })
+    }
+
+    /// Whether the next tick must wait, for the reads of a spine whose merges are far behind.
+    pub fn must_await_merges(&self) -> bool {
+        self.shards.values().flat_map(Shards::spines_and_caches).any(|spine| spine.awaits_reads() && spine.is_behind())
     }
 
     /// Does one step of any merging that is worth an idle moment, unless there is none.
     pub fn merge(&mut self, compaction_mode: CompactionMode) -> bool {
         self.shards.values_mut().any(|shards| {
             let more = shards.merge(compaction_mode);
-            shards.owed.0 = if more { shards.owed.0.saturating_sub(STEP_FUEL.0) } else { 0 };
+            shards.owed = shards.still_owed(shards.owed, STEP_FUEL, more);
             more
         })
     }

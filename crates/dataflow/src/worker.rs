@@ -99,7 +99,7 @@ pub enum Event {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Step {
     Busy,
-    /// Nothing can be done until the node calls the worker or the exchange wakes it.
+    /// Nothing can be done until the node calls the worker, or the exchange or the end of a read wakes it.
     Idle,
 }
 
@@ -552,6 +552,9 @@ impl Worker {
         let Some(rounds) = self.rounds.as_mut().filter(|rounds| !rounds.queue.is_empty()) else { return Ok(false) };
         if self.arrangements.pay(self.compaction_mode) {
             return Ok(true);
+        }
+        if self.arrangements.must_await_merges() {
+            return Ok(false);
         }
         if let Some(Queued::Tick(_, entry)) = rounds.queue.front_mut() {
             entry.derives_views =

@@ -95,6 +95,12 @@ impl Wake {
     }
 }
 
+impl std::task::Wake for Wake {
+    fn wake(self: Arc<Self>) {
+        self.call();
+    }
+}
+
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct StepUnderWay {
     began: Instant,
@@ -169,7 +175,9 @@ impl Workers {
             }
             *step
         };
-        self.handles.iter().filter_map(step_of).min()
+        // A worker is idle while it waits for a read.
+        let read = self.spill.oldest_read().map(|began| StepUnderWay { began, relation: None, arrangement: None });
+        self.handles.iter().filter_map(step_of).chain(read).min()
     }
 
     /// What writes have added to all their arrangements since the node last had memory to spare.
@@ -326,7 +334,7 @@ impl Drop for AbortOnPanic {
 async fn run(
     queue: mpsc::Receiver<Job>,
     mut mover: Mover,
-    wake: &Wake,
+    wake: &Arc<Wake>,
     under_way: &Mutex<Option<StepUnderWay>>,
     mut before_step: impl FnMut(&mut WorkerState),
     on_loaded: impl Fn(&mut WorkerState),
@@ -342,6 +350,7 @@ async fn run(
     let mut worker = Worker::new(tuning);
     worker.limit_steps(memory.clone());
     let mut worker_state = WorkerState { worker, ..WorkerState::default() };
+    let waker = std::task::Waker::from(wake.clone());
     loop {
         let (before, began) = (thread_cpu_time(), Instant::now());
         let waited_before = mover.waited + trace::time_spent_reading();
@@ -359,7 +368,7 @@ async fn run(
         worker_state.cannot_spill = mover.is_stuck;
         before_step(&mut worker_state);
         let step = worker_state
-            .unless_unreadable(|worker_state| turns::in_turn(&memory, || worker_state.worker.step()))
+            .unless_unreadable(|worker_state| turns::in_turn(&memory, || trace::without_blocking(&waker, || worker_state.worker.step())))
             .unwrap_or(Step::Idle);
         sql::under_way::set(None);
         while let Some(event) = worker_state.worker.poll() {

@@ -214,7 +214,7 @@ impl Scenario {
         let node = self.victim();
         let other = self.any_member();
         let lasts = up_to(pick(&[ms(300), ms(2000), ms(10_000)]));
-        match draw(0..23) {
+        match draw(0..24) {
             0..3 => self.crash(node, vec![node], World::kill, lasts, |_| {}),
             3..6 => self.crash(node, self.members_on_machine_of(node), World::power_off, lasts, |_| {}),
             6..8 => self.crash(node, self.members.iter().copied().collect(), World::power_off, lasts, |_| {}),
@@ -240,6 +240,11 @@ impl Scenario {
                     it.health
                 });
                 tracing::info!("n{node} now has {health:?}");
+            }
+            // They are no copy, so this does not count as a bad disk.
+            23 => {
+                tracing::info!("damage the scratch files of n{node}");
+                context::of(node, |it| it.disk.damage(&folder_of(node).join("scratch")));
             }
             17 => {
                 let error_ms = draw(-1000..=1000) * pick(&[1, 30, 3600]);

@@ -19,6 +19,7 @@ use super::exact::Exact;
 use super::keys::{Groups, Whole, take_all};
 use super::outputs::Outputs;
 use super::portions::{Portions, Position};
+use super::task::Meter;
 use crate::fault::{Fault, Result};
 use crate::reader::error_rows;
 use crate::span::Span;
@@ -93,7 +94,7 @@ impl Sums {
     /// Adds partial sums to their keys' totals: retracts what each key had, and inserts what it has.
     pub(super) async fn reduce(&self, whole: Whole, stored: &Stored, span: Span, out: &mut Outputs) -> Result<()> {
         let portions = match whole {
-            Whole::Keys(partials) => return self.add(&partials, stored, &mut None, span)?.give(out).await,
+            Whole::Keys(partials) => return self.add(&partials, stored, &mut None, span, &out.meter).await?.give(out).await,
             Whole::LargeKey(portions) => Portions::new(portions, self.partials.key().len()),
         };
         let mut updates = Vec::with_capacity(portions.len());
@@ -105,13 +106,13 @@ impl Sums {
         let mut carried = None;
         for slice in updates.chunks(portions.rows_at_once()) {
             let partials = Groups::of(portions.updates_at(slice)?, portions.key_columns)?;
-            self.add(&partials, stored, &mut carried, span)?.give(out).await?;
+            self.add(&partials, stored, &mut carried, span, &out.meter).await?.give(out).await?;
         }
         Ok(())
     }
 
     /// One large key comes in slices, in order of time. Each leaves its last totals in `carried` for the next.
-    fn add(&self, partials: &Groups, stored: &Stored, carried: &mut Option<Vec<Exact>>, span: Span) -> Result<Reduced> {
+    async fn add(&self, partials: &Groups, stored: &Stored, carried: &mut Option<Vec<Exact>>, span: Span, meter: &Meter) -> Result<Reduced> {
         let mut reduced = Reduced::default();
         let moments = Moments::of(partials);
         let mut totals = vec![vec![Exact::default(); moments.times.len()]; self.totals.len()];
@@ -126,6 +127,7 @@ impl Sums {
             for (spine, retractions) in [(state, &mut reduced.state), (rows, &mut reduced.rows)] {
                 for found in spine.probe_latest(&keys, counted.len(), before)? {
                     let found = found?;
+                    meter.await_reads().await;
                     let found_keys = found.probes.values().iter().map(|&key| key as usize);
                     let at: Vec<u32> = found_keys.clone().map(|key| moments.of_key[key]).collect();
                     let once = found_keys.map(|key| i64::from(!std::mem::replace(&mut counted[key], true)));

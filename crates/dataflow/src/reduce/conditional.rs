@@ -78,6 +78,10 @@ impl Resolution {
         }))
     }
 
+    pub fn is_blocked(&mut self) -> bool {
+        self.0.is_blocked()
+    }
+
     /// Does a millisecond or so of work.
     pub fn step(&mut self) -> Result<Option<Resolved>> {
         self.0.step().transpose()
@@ -109,7 +113,7 @@ impl Resolved {
     async fn upsert(&mut self, writes: &Batch, aliases: &Aliases, meter: &mut Meter) -> Result<()> {
         let mut output = Output::new(self.changes.schema());
         for groups in whole_keys(writes) {
-            for updates in upsert::resolve(&groups?, aliases, &self.table.stored, self.table.span)?.rows {
+            for updates in upsert::resolve(&groups?, aliases, &self.table.stored, self.table.span, meter).await?.rows {
                 output.push(updates, meter).await?;
             }
             output.finish_keys(meter)?;
@@ -139,6 +143,7 @@ impl Resolved {
             let mut absent = BTreeSet::from_iter(0..groups.ranges.len());
             for matches in probe(&self.table, &self.changes, &groups)? {
                 let matches = matches?;
+                meter.await_reads().await;
                 for (row, &key) in matches.probes.values().iter().enumerate() {
                     absent.remove(&(key as usize));
                     changes.extend(edit_key(key as usize, Some(row_of(&matches.updates.columns, row)?)));
@@ -162,7 +167,7 @@ impl Resolved {
         for groups in whole_keys(&inserts) {
             let groups = groups?;
             meter.spend(groups.updates.len()).await;
-            let accepted = self.accept(&groups, left_out)?;
+            let accepted = self.accept(&groups, left_out, meter).await?;
             let is_all = accepted.len() == groups.updates.len();
             let mut rows = if is_all { groups.updates } else { groups.updates.take(&accepted)? };
             let ids = rows.columns.remove(groups.key_columns);
@@ -175,10 +180,11 @@ impl Resolved {
     }
 
     /// The position of the first insert of each key that is free. All other inserts are refused.
-    fn accept(&mut self, inserts: &Groups, left_out: &BTreeSet<WriteId>) -> Result<UInt32Array> {
+    async fn accept(&mut self, inserts: &Groups, left_out: &BTreeSet<WriteId>, meter: &Meter) -> Result<UInt32Array> {
         let mut is_stored = vec![false; inserts.ranges.len()];
         for matches in probe(&self.table, &self.changes, inserts)? {
             matches?.probes.values().iter().for_each(|&key| is_stored[key as usize] = true);
+            meter.await_reads().await;
         }
         let ids = inserts.values()[0].as_primitive::<UInt64Type>().values();
         let mut accepted = Vec::with_capacity(inserts.ranges.len());

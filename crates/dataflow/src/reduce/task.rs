@@ -1,6 +1,6 @@
 //! Lets a reducer be written as plain loops, and still be run a bounded step at a time.
 //!
-//! A task is a future that waits for nothing. It is pending whenever it has spent a step's fuel, and each poll runs it
+//! A task is a future. It is pending whenever it has spent a step's fuel or has stopped for cold chunks, and each poll runs it
 //! to the next such point. Between polls its owner can see what it has cost and what it holds, and can drop it.
 
 use std::cmp::Reverse;
@@ -11,6 +11,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 
 use parking_lot::Mutex;
+use trace::ReadWait;
 
 /// Fuel counts visits to one update, each of some tens of nanoseconds, so this is a millisecond or two.
 const STEP_FUEL: usize = 32_000;
@@ -32,20 +33,29 @@ pub(crate) struct Cost {
 pub(super) struct Task<T> {
     work: Pin<Box<dyn Future<Output = T> + Send>>,
     cost: Arc<Mutex<Cost>>,
+    wait: ReadWait,
 }
 
 impl<T> Task<T> {
     pub fn new<F: Future<Output = T> + Send + 'static>(work: impl FnOnce(Meter) -> F) -> Task<T> {
         let cost = Arc::<Mutex<Cost>>::default();
         let meter = Meter { step_fuel: 0, held_bytes: 0, cost: cost.clone() };
-        Task { work: Box::pin(work(meter)), cost }
+        Task { work: Box::pin(work(meter)), cost, wait: ReadWait::default() }
+    }
+
+    /// Whether its next step would have to wait for the disk.
+    pub fn is_blocked(&mut self) -> bool {
+        !self.wait.try_end()
     }
 
     /// Does one step. It must not be called again once it has given the result.
     pub fn step(&mut self) -> Option<T> {
         match self.work.as_mut().poll(&mut Context::from_waker(Waker::noop())) {
             Poll::Ready(result) => Some(result),
-            Poll::Pending => None,
+            Poll::Pending => {
+                self.wait = ReadWait::begin();
+                None
+            }
         }
     }
 
@@ -66,11 +76,16 @@ impl Meter {
     #[inline]
     pub fn spend(&mut self, fuel: usize) -> impl Future<Output = ()> + use<> {
         self.step_fuel += fuel;
-        let mut must_pause = self.step_fuel >= STEP_FUEL;
+        let must_pause = self.step_fuel >= STEP_FUEL;
         if must_pause {
             self.report();
         }
-        std::future::poll_fn(move |_| if std::mem::take(&mut must_pause) { Poll::Pending } else { Poll::Ready(()) })
+        pause_if(must_pause)
+    }
+
+    /// Follows each item of a probe, and ends the step if that has stopped for cold chunks.
+    pub fn await_reads(&self) -> impl Future<Output = ()> + use<> {
+        pause_if(trace::has_stopped_for_reads())
     }
 
     pub fn spend_bytes(&mut self, bytes: usize) -> impl Future<Output = ()> + use<> {
@@ -150,4 +165,8 @@ impl Drop for Meter {
     fn drop(&mut self) {
         self.report();
     }
+}
+
+fn pause_if(mut must_pause: bool) -> impl Future<Output = ()> {
+    std::future::poll_fn(move |_| if std::mem::take(&mut must_pause) { Poll::Pending } else { Poll::Ready(()) })
 }

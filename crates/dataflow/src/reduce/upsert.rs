@@ -16,6 +16,7 @@ use trace::{Batch, Column, Schema, Snapshot, Updates};
 
 use super::Reduced;
 use super::keys::{Groups, whole_keys};
+use super::task::Meter;
 use crate::fault::Result;
 use crate::span::Span;
 use crate::worker::Input;
@@ -96,13 +97,14 @@ pub(crate) fn last_writes(writes: Batch, aliases: &Aliases) -> Result<Batch> {
 }
 
 /// Retracts each written key's row, and inserts its last write unless that deletes.
-pub(super) fn resolve(writes: &Groups, aliases: &Aliases, table: &Snapshot, span: Span) -> Result<Reduced> {
+pub(super) async fn resolve(writes: &Groups, aliases: &Aliases, table: &Snapshot, span: Span, meter: &Meter) -> Result<Reduced> {
     let mut reduced = Reduced::default();
     let ([row @ .., _, _], Some(before)) = (&writes.updates.columns[..], span.lower) else {
         return Ok(reduced);
     };
     for replaced in table.probe_latest(&writes.keys()?, writes.ranges.len(), before)? {
         reduced.rows.push(Updates { times: span.upper.into(), ..replaced?.updates.negate()? });
+        meter.await_reads().await;
     }
     let inserted = last(writes, aliases).into_iter().filter(|&write| writes.updates.diffs[write as usize] > 0);
     let inserted = UInt32Array::from_iter_values(inserted);

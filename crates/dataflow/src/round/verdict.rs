@@ -70,6 +70,9 @@ impl Verdict {
         links: &mut Links,
     ) -> Result<bool> {
         if let Some(resolution) = self.resolving.last_mut() {
+            if resolution.is_blocked() {
+                return Ok(false);
+            }
             if let Some(resolved) = resolution.step()? {
                 self.resolving.pop();
                 self.resolved.push(resolved);

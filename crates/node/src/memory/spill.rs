@@ -43,6 +43,7 @@ pub struct Spill {
     pub have_lost_chunks: AtomicBool,
     memory: Arc<Memory>,
     store: Store,
+    readers: Arc<IoPool>,
     movers: Arc<IoPool>,
     /// One for each worker.
     weights: Box<[Weight]>,
@@ -65,9 +66,15 @@ impl Spill {
             have_lost_chunks: AtomicBool::new(false),
             memory,
             store,
+            readers,
             movers,
             weights: (0..workers).map(|_| Weight::default()).collect(),
         })
+    }
+
+    /// When the read of a cold chunk began that has been under way for longest.
+    pub fn oldest_read(&self) -> Option<Instant> {
+        self.readers.oldest_job()
     }
 
     /// The memory that the arrangements would take if all were on disk that can be, a moment ago.

@@ -2,19 +2,20 @@
 //!
 //! A cold chunk never holds its own bytes. [`Chunk::loaded`] gives a resident chunk with the same updates, which lives
 //! for as long as its user, a [`Pin`] or the [`ChunkCache`] keeps it. While it lives, nobody reads it again. A read may be
-//! started ahead on another thread. Whoever needs it waits for that read, or does it if it has not begun, so a
-//! busy or stopped pool of threads holds up no one.
+//! started ahead on another thread. Whoever needs it waits for that read, or does it if it has not begun. Only
+//! workers don't (`wait`).
 
 use std::borrow::Cow;
-use std::cell::Cell;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError, Weak};
-use std::time::{Duration, Instant};
+use std::task::Waker;
+use std::time::Instant;
 
 use fastbloom::BloomFilter;
 use quick_cache::Weighter;
 use quick_cache::unsync::Cache;
 
+use super::wait::{count_wait, may_block};
 use super::{Chunk, ChunkSource, ChunkSummary, Shared, Unreadable};
 
 /// A merge has a chunk of each input in memory at once, so larger ones would save nothing when it matters.
@@ -26,21 +27,54 @@ const SOURCE_BYTES: usize = 96;
 /// One key in 120 that a chunk lacks then costs a read.
 pub(crate) const FILTER_BITS_PER_KEY: usize = 10;
 
-thread_local!(static WAITED: Cell<Duration> = const { Cell::new(Duration::ZERO) });
-
-/// How long the calling thread has spent on reading cold chunks, or waiting for them.
-pub fn time_spent_reading() -> Duration {
-    WAITED.get()
+/// One read of a cold chunk.
+#[derive(Debug, Default)]
+struct Load {
+    /// The chunk, unless it is unreadable, and when the read ended.
+    outcome: OnceLock<(Option<Chunk>, Instant)>,
+    waiters: Mutex<Vec<Waker>>,
 }
 
-/// One read of a cold chunk. It gives `None` if the chunk is unreadable.
-type Load = OnceLock<Option<Chunk>>;
+impl Load {
+    /// Waits for the outcome, and does the `read` if nobody has begun it.
+    fn finish(&self, read: impl FnOnce() -> Option<Chunk>) -> &Option<Chunk> {
+        let (chunk, _) = self.outcome.get_or_init(|| (read(), Instant::now()));
+        std::mem::take(&mut *self.waiters()).into_iter().for_each(Waker::wake);
+        chunk
+    }
+
+    fn waiters(&self) -> MutexGuard<'_, Vec<Waker>> {
+        self.waiters.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
 
 /// Keeps a cold chunk in memory, from when its read ends.
 #[derive(Clone, Debug)]
 pub(crate) struct Pin {
     load: Arc<Load>,
     size_bytes: usize,
+}
+
+impl Pin {
+    pub fn read_at(&self) -> Option<Instant> {
+        self.load.outcome.get().map(|(_, ended)| *ended)
+    }
+
+    pub fn is_read(&self) -> bool {
+        self.read_at().is_some()
+    }
+
+    /// Says whether it will, which it does not if the read has ended.
+    pub fn wake_when_read(&self, waker: &Waker) -> bool {
+        if self.is_read() {
+            return false;
+        }
+        let mut waiters = self.load.waiters();
+        if !waiters.iter().any(|waiter| waiter.will_wake(waker)) {
+            waiters.push(waker.clone());
+        }
+        !self.is_read()
+    }
 }
 
 /// Work for another thread.
@@ -76,7 +110,7 @@ pub struct CacheStats {
 }
 
 impl ChunkCache {
-    /// `spawn` may run a job at any time, or never.
+    /// `spawn` may run a job at any time. If it never does, only workers wait for ever.
     pub fn new(capacity_bytes: u64, spawn: impl Fn(Job) + Send + Sync + 'static) -> Self {
         Self {
             pins: Mutex::new(Cache::with_weighter(capacity_bytes, BySize)),
@@ -202,10 +236,10 @@ impl Chunk {
         if is_new {
             cold.keep_in_cache(&pin);
         }
-        let loaded = pin.load.get().unwrap_or_else(|| {
+        let loaded = pin.load.outcome.get().map(|(chunk, _)| chunk).unwrap_or_else(|| {
             let began = Instant::now();
-            let loaded = pin.load.get_or_init(|| cold.read(&self.shared));
-            WAITED.set(WAITED.get() + began.elapsed());
+            let loaded = pin.load.finish(|| cold.read(&self.shared));
+            count_wait(began.elapsed());
             loaded
         });
         loaded.clone().unwrap_or_else(|| std::panic::resume_unwind(Box::new(Unreadable)))
@@ -220,14 +254,14 @@ impl Chunk {
         Some(pin)
     }
 
-    /// The same, through the cache. One that `is_needed_now` is left for the caller to read, which is quicker.
+    /// The same, through the cache. One that `is_needed_now` is left for a caller that may block to read, which is quicker.
     pub(crate) fn read_for_probe(&self, is_needed_now: bool) -> Option<Pin> {
         let cold = self.cold()?;
         let (pin, is_new) = cold.pin(self.size_bytes());
         cold.keep_in_cache(&pin);
         let count = if is_new { &cold.cache.misses } else { &cold.cache.hits };
         count.fetch_add(1, Relaxed);
-        if is_new && !is_needed_now {
+        if is_new && !(is_needed_now && may_block()) {
             self.spawn_read(&pin);
         }
         Some(pin)
@@ -238,7 +272,7 @@ impl Chunk {
         let load = Arc::downgrade(&pin.load);
         let read = move || {
             if let (Some(load), Some(cold)) = (load.upgrade(), chunk.cold()) {
-                load.get_or_init(|| cold.read(&chunk.shared));
+                load.finish(|| cold.read(&chunk.shared));
             }
         };
         let cold = self.cold().expect("only a cold chunk has a pin");

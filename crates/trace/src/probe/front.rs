@@ -96,7 +96,9 @@ impl Fronts {
     /// Leaves the next keys' fronts in `window`, or else nothing and some sweeps.
     fn fetch(&mut self, window: &mut SortBuffer) {
         let read = self.front.read();
-        self.search.look_further(&self.schema, &read, &self.keys, None);
+        if !self.search.look_further(&self.schema, &read, &self.keys, None) {
+            return window.merge(&self.schema, &read);
+        }
         self.sweeps = self.search.fetch(&read, &self.keys, window);
         window.merge(&self.schema, &read);
         self.skipped_updates += window.rows.len() - window.order.len();
@@ -141,6 +143,9 @@ impl Fronts {
     /// Leaves in `window` the next part of the first sweep's front.
     fn sweep(&mut self, window: &mut SortBuffer) {
         let sweep = &mut self.sweeps[0];
+        if self.swept.is_some() && sweep.must_stop() {
+            return window.merge(&self.schema, &self.front.read());
+        }
         let began_inside_row = sweep.is_inside_row();
         let is_first_window = self.swept.is_none();
         let fill = if is_first_window { Sweep::fill_from_cache } else { Sweep::fill };

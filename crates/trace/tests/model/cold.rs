@@ -1,7 +1,8 @@
 //! A spine on disk takes little memory, reads only what it needs, and never believes damage.
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
+use std::task::Wake;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use arrow::array::{ArrayRef, Int64Array};
@@ -149,4 +150,73 @@ fn the_front_of_a_large_key_reads_a_few_chunks_and_none_the_second_time() {
         assert!(first_bytes < spine.stats().stored_bytes as u64 / 20);
         assert_eq!(read(), first_bytes);
     }
+}
+
+/// A worker whose reads are done only when it has stopped for them.
+struct Worker {
+    disk: Disk,
+    reads: Arc<Mutex<Vec<Job>>>,
+    is_woken: Arc<Woken>,
+    stops: usize,
+}
+
+#[derive(Default)]
+struct Woken(AtomicBool);
+
+impl Wake for Woken {
+    fn wake(self: Arc<Self>) {
+        self.0.store(true, Relaxed);
+    }
+}
+
+impl Worker {
+    fn new() -> Self {
+        let reads = Arc::<Mutex<Vec<Job>>>::default();
+        let queue = reads.clone();
+        let cache = Arc::new(ChunkCache::new(0, move |job| queue.lock().unwrap().push(job)));
+        Self { disk: Disk { cache, faults: Arc::default() }, reads, is_woken: Arc::default(), stops: 0 }
+    }
+
+    /// `step` also says whether it has stopped.
+    fn step<T>(&mut self, step: impl FnOnce() -> (T, bool)) -> T {
+        let read_bytes = self.disk.cache.stats().read_bytes;
+        let (outcome, has_stopped) = without_blocking(&self.is_woken.clone().into(), step);
+        assert_eq!(self.disk.cache.stats().read_bytes, read_bytes, "the worker has read a chunk itself");
+        if has_stopped {
+            self.stops += 1;
+            std::mem::take(&mut *self.reads.lock().unwrap()).into_iter().for_each(|read| read());
+            assert!(self.is_woken.0.swap(false, Relaxed));
+        }
+        outcome
+    }
+
+    fn sum(&mut self, mut counts: impl Iterator<Item = usize>) -> usize {
+        std::iter::from_fn(|| self.step(|| (counts.next(), ReadWait::begin().is_pending()))).sum()
+    }
+}
+
+#[test]
+fn a_worker_stops_for_cold_chunks_and_reads_none_itself_in_a_probe_a_scan_or_a_merge() {
+    let (mut spine, mut worker) = (spine_of(900_000), Worker::new());
+    spine.push(numbers(0..600_000, |id| id, 2, -1));
+    spine.push(numbers(-1000..0, |id| id, 2, 1));
+    assert_eq!(count_under(&spine, -1000..0), 1000);
+    worker.disk.take_all(&mut spine);
+    spine.push(numbers(600_000..601_000, |id| id, 3, -1));
+
+    let keys: ArrayRef = Arc::new(Int64Array::from_iter_values(595_000..610_000));
+    let probe = spine.snapshot().probe(&[keys], 15_000, Read::contents(Time(9))).unwrap();
+    assert_eq!(worker.sum(probe.map(|matches| matches.unwrap().probes.len())), 9000);
+    assert!(std::mem::take(&mut worker.stops) > 0);
+    assert_eq!(worker.sum(spine.snapshot().read(Read::contents(Time(9))).map(|it| it.unwrap().len())), 300_000);
+    assert!(std::mem::take(&mut worker.stops) > 0);
+
+    spine.commit(Time(3));
+    spine.set_since(Time(3));
+    while worker.step(|| match spine.merge(Fuel(50_000), CompactionMode::Time) {
+        true => (true, false),
+        false => (spine.awaits_reads(), spine.awaits_reads()),
+    }) {}
+    assert!(worker.stops > 0 && spine.stats().stored_updates < 310_000);
+    assert_eq!(count(&spine), 300_000);
 }
