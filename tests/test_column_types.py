@@ -24,6 +24,17 @@ VALUES = {
     "timestamp(3)": ["-infinity", "2024-02-29 12:00:00.125", "infinity"],
     "timestamptz": ["-infinity", "2024-02-29 12:00:00+00", "infinity"],
     "date": ["-infinity", "2024-02-29", "infinity"],
+    "jsonb": ["[]", "null", '"a\\n\\"é"', '"json:1"', "1.50", "true", "[2]", "[1, [{}]]", '{"b": null, "aa": [1]}'],
+    "integer[]": ["{}", "{-1,NULL}", "{2}", "{10}", "{NULL}"],
+    "varchar(4)[]": ['{""}', '{"\\"\\\\"}', '{"NULL",NULL}', '{"a b",é}'],
+    "numeric(5, 2)[]": ["{2.50}", "{10.00,NULL}"],
+    "numeric[]": ["{1.0,2}", "{1.5}"],
+    "timestamptz(0)[]": ["{-infinity}", '{"2024-02-29 12:00:00+00",infinity}'],
+    "jsonb[]": ['{"null",NULL}', '{"{\\"a\\": 1}"}'],
+    "bytea[]": ['{"\\\\x"}', '{"\\\\x00ff"}'],
+    "interval[]": ['{"1 day"}', '{"1 mon"}'],
+    "uuid[]": ["{}", f"{{{ID}}}"],
+    "boolean[]": ["{f,t}", "{t}"],
 }
 
 

@@ -57,6 +57,7 @@ fn describe_flow(flow: &Flow) -> Result<String, PlanError> {
             format!("map({} {:?})", describe_flow(input)?, expressions.collect::<Result<Vec<_>, _>>()?)
         }
         Operator::Bucket { input, of, count } => format!("bucket({} {of:?} {count})", describe_flow(input)?),
+        Operator::Unnest(input, lists) => format!("unnest({} {lists})", describe_flow(input)?),
         Operator::Negate(input) => format!("negate({})", describe_flow(input)?),
         Operator::Union(inputs) => {
             // Quoting the inputs' texts would double their escapes at each level of unions.

@@ -51,6 +51,9 @@ pub(crate) enum Operator {
     Map(Flow, Vec<Expression>),
     /// The input's columns, then an `Int32` below `count` that is a hash of the columns `of`.
     Bucket { input: Flow, of: Vec<usize>, count: u32 },
+    /// Each row once for each item of the longest of its last so many columns, which are lists. An item or NULL takes
+    /// the place of each, and their position follows, from 1.
+    Unnest(Flow, usize),
     /// Every count with its sign changed.
     Negate(Flow),
     /// The sum of the inputs' counts.
@@ -145,6 +148,17 @@ impl Flow {
         Ok(Flow::new(Operator::Bucket { input: self, of, count }, columns))
     }
 
+    /// Repeats each row for the items of its last `lists` columns, and appends their position as an `Int64`.
+    pub fn unnest(self, lists: usize) -> Result<Flow, PlanError> {
+        let mut columns = self.types();
+        for (data_type, nullable) in columns.iter_mut().rev().take(lists) {
+            let DataType::List(item) = data_type else { return Err(PlanError::new(format!("{data_type} is no list"))) };
+            (*data_type, *nullable) = (item.data_type().clone(), true);
+        }
+        let lists = lists.min(columns.len());
+        Ok(Flow::new(Operator::Unnest(self, lists), columns.into_iter().chain([(DataType::Int64, false)])))
+    }
+
     /// Changes the sign of every count.
     pub fn negate(self) -> Flow {
         let columns = self.types();
@@ -213,6 +227,10 @@ impl Flow {
             Operator::Bucket { input, .. } => {
                 !columns.contains(&input.columns.fields().len()) && input.copies_key(columns, plan)
             }
+            Operator::Unnest(input, lists) => {
+                columns.iter().all(|column| column + lists < input.columns.fields().len())
+                    && input.copies_key(columns, plan)
+            }
             Operator::Map(input, expressions) => {
                 let copied = |&column: &usize| expressions[column].downcast_ref::<Column>().map(Column::index);
                 let copied: Option<Vec<usize>> = columns.iter().map(copied).collect();
@@ -244,6 +262,7 @@ impl Operator {
             Operator::Filter(input, _)
             | Operator::Map(input, _)
             | Operator::Bucket { input, .. }
+            | Operator::Unnest(input, _)
             | Operator::Negate(input) => std::slice::from_ref(input),
             Operator::Union(inputs) => inputs,
             Operator::Get(_) | Operator::Join(..) | Operator::Constant(_) | Operator::Due(_) | Operator::Top(..) => &[],

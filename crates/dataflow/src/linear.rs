@@ -10,6 +10,7 @@ mod portion;
 mod replay;
 mod side_filter;
 mod source;
+mod unnest;
 
 pub(crate) use expression::contain_panic;
 pub use expression::panic_is_contained;
@@ -61,6 +62,8 @@ enum Step {
         of: Vec<usize>,
         count: u32,
     },
+    /// The columns that hold its lists.
+    Unnest(std::ops::Range<usize>),
     Negate,
 }
 
@@ -94,6 +97,10 @@ impl Branch {
             Operator::Bucket { input, of, count } => {
                 needed.pop();
                 (input, Step::Bucket { of: of.clone(), count: *count })
+            }
+            Operator::Unnest(input, lists) => {
+                needed.pop();
+                (input, Step::Unnest(needed.len() - lists..needed.len()))
             }
             Operator::Map(input, expressions) => {
                 let used = std::mem::replace(&mut needed, vec![false; input.columns().fields().len()]);
@@ -191,6 +198,7 @@ impl Step {
         match self {
             Step::Filter(predicate) | Step::Recheck(predicate) => predicate.reads().to_vec(),
             Step::Bucket { of, .. } => of.clone(),
+            Step::Unnest(lists) => lists.clone().collect(),
             Step::Negate => Vec::new(),
             Step::Map(outputs) => outputs.iter().flat_map(Output::reads).copied().collect(),
         }
@@ -198,7 +206,7 @@ impl Step {
 
     fn evaluates(&self) -> bool {
         match self {
-            Step::Filter(_) | Step::Recheck(_) => true,
+            Step::Filter(_) | Step::Recheck(_) | Step::Unnest(_) => true,
             Step::Map(outputs) => outputs.iter().any(|output| matches!(output, Output::Computed(_))),
             Step::Bucket { .. } | Step::Negate => false,
         }
@@ -237,6 +245,10 @@ impl Step {
                 let columns = of.iter().map(|&column| portion.column(column)).collect::<Result<Vec<_>>>()?;
                 let buckets = hash_rows(&columns, portion.len())?.into_iter().map(|hash| hash as u32 % count);
                 portion.append(Arc::new(Int32Array::from_iter_values(buckets.map(u32::cast_signed))));
+            }
+            Step::Unnest(lists) => {
+                unnest::apply(portion, lists.clone())?;
+                return Ok(slice.fits(portion.size_bytes()));
             }
             Step::Negate => portion.negate()?,
         }

@@ -8,17 +8,43 @@
 use std::fmt;
 use std::sync::Arc;
 
-use datafusion_common::arrow::datatypes::{DataType, Field, IntervalUnit, TimeUnit};
+use datafusion_common::arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, Field, IntervalUnit, TimeUnit};
 use serde::{Deserialize, Serialize};
 
 /// The key in a field's metadata that names its type, if its Arrow type alone would stand for another.
 const TYPE_KEY: &str = "sql_type";
-/// The types that need that key.
-const NAMED_IN_FIELDS: [SqlType; 3] = [SqlType::Numeric, SqlType::Varchar, SqlType::Char];
+/// The types without parameters, by whose names that key goes.
+const PLAIN: [SqlType; 19] = {
+    use SqlType::*;
+    let [local, instant] = [TimeZone::Without, TimeZone::With];
+    [
+        Numeric,
+        Varchar,
+        Char,
+        Jsonb,
+        Json,
+        Text,
+        Boolean,
+        Int16,
+        Int32,
+        Int64,
+        Float32,
+        Float64,
+        Bytea,
+        Uuid,
+        Date,
+        Time,
+        Timestamp(local),
+        Timestamp(instant),
+        Interval,
+    ]
+};
 
 const EXTENSION_KEY: &str = "ARROW:extension:name";
 /// The name that Arrow's metadata gives to a column of UUIDs.
 pub const UUID_EXTENSION: &str = "arrow.uuid";
+/// And to one of JSON texts.
+pub const JSON_EXTENSION: &str = "arrow.json";
 
 /// A narrower integer is less than a wider one.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -49,10 +75,12 @@ pub enum SqlType {
     /// In microseconds.
     Timestamp(TimeZone),
     Interval,
-    /// Of one dimension.
+    /// Of one dimension. Arrow's clients get it as a list: see [`Self::for_arrow_clients`].
     Array(Arc<SqlType>),
     /// An Arrow type that holds no SQL type as it is. A client, or one of DataFusion's functions, gives or takes it.
     Foreign(#[serde(with = "by_name")] DataType),
+    Json,
+    Jsonb,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -62,7 +90,7 @@ pub enum TimeZone {
 }
 
 impl SqlType {
-    /// The Arrow type that holds its values: in expressions, in arrangements, and for Flight's clients.
+    /// The Arrow type that holds its values: in expressions and in arrangements.
     pub fn arrow(&self) -> DataType {
         match self {
             Self::Unknown => DataType::Null,
@@ -82,7 +110,7 @@ impl SqlType {
             Self::Timestamp(TimeZone::Without) => DataType::Timestamp(TimeUnit::Microsecond, None),
             Self::Timestamp(TimeZone::With) => DataType::Timestamp(TimeUnit::Microsecond, Some("UTC".into())),
             Self::Interval => DataType::Interval(IntervalUnit::MonthDayNano),
-            Self::Array(item) => DataType::new_list(item.arrow(), true),
+            Self::Json | Self::Jsonb | Self::Array(_) => DataType::Utf8,
             Self::Foreign(arrow) => arrow.clone(),
         }
     }
@@ -119,30 +147,63 @@ impl SqlType {
             DataType::Interval(_) | DataType::Duration(_) => Self::Interval,
             DataType::Dictionary(_, values) => Self::holding(values),
             DataType::RunEndEncoded(_, values) => Self::holding(values.data_type()),
-            DataType::List(item) => Self::of(item.data_type()).array(),
+            DataType::List(item) | DataType::LargeList(item) | DataType::FixedSizeList(item, _)
+                if !matches!(Self::holding(item.data_type()), Self::Array(_) | Self::Foreign(_)) =>
+            {
+                Self::holding(item.data_type()).array()
+            }
             other => Self::Foreign(other.clone()),
         }
     }
 
     /// A field of this type that may be NULL.
     pub fn field(&self, name: impl Into<String>) -> Field {
-        let field = Field::new(name, self.arrow(), true);
-        if *self == Self::Uuid {
-            return field.with_metadata([(EXTENSION_KEY.to_owned(), UUID_EXTENSION.to_owned())].into());
-        }
-        let scalar = self.item().unwrap_or(self);
-        if NAMED_IN_FIELDS.contains(scalar) {
-            return field.with_metadata([(TYPE_KEY.to_owned(), scalar.to_string())].into());
-        }
-        field
+        let extension = match self {
+            Self::Uuid => Some(UUID_EXTENSION),
+            Self::Json | Self::Jsonb => Some(JSON_EXTENSION),
+            _ => None,
+        };
+        let own_name = (Self::of(&self.arrow()) != *self).then(|| (TYPE_KEY.to_owned(), self.to_string()));
+        let metadata = extension.map(|name| (EXTENSION_KEY.to_owned(), name.to_owned())).into_iter().chain(own_name);
+        Field::new(name, self.arrow(), true).with_metadata(metadata.collect())
     }
 
     /// A name in the metadata counts only if it fits the field's Arrow type, since a client may have made it up.
     pub fn of_field(field: &Field) -> Self {
-        let name = field.metadata().get(TYPE_KEY);
-        let named = name.and_then(|name| NAMED_IN_FIELDS.into_iter().find(|named| named.to_string() == *name));
-        let mut meant = named.into_iter().flat_map(|scalar| [scalar.clone(), scalar.array()]);
-        meant.find(|meant| meant.arrow() == *field.data_type()).unwrap_or_else(|| Self::of(field.data_type()))
+        let named = field.metadata().get(TYPE_KEY).and_then(|name| Self::named(name));
+        named.filter(|named| named.arrow() == *field.data_type()).unwrap_or_else(|| Self::of(field.data_type()))
+    }
+
+    /// The type that is displayed so.
+    fn named(name: &str) -> Option<Self> {
+        if let Some(item) = name.strip_suffix("[]").filter(|item| !item.ends_with(']')) {
+            return Self::named(item).map(Self::array);
+        }
+        if let Some(digits) = name.strip_prefix("DECIMAL(") {
+            let (precision, scale) = digits.strip_suffix(')')?.split_once(", ")?;
+            let (precision, scale) = (precision.parse().ok()?, scale.parse().ok()?);
+            let is_narrow = precision <= DECIMAL128_MAX_PRECISION;
+            return Some(if is_narrow { Self::Decimal(precision, scale) } else { Self::WideDecimal(precision, scale) });
+        }
+        PLAIN.into_iter().find(|plain| plain.plain_name() == name)
+    }
+
+    /// A field of ours as Arrow's clients get it: an array is a list there.
+    pub fn for_arrow_clients(field: &Field) -> Field {
+        match Self::of_field(field) {
+            Self::Array(item) => field.clone().with_data_type(DataType::new_list(item.arrow(), true)),
+            _ => field.clone(),
+        }
+    }
+
+    /// Whether it is no text, but each value is held as the one text that PostgreSQL prints for it.
+    pub fn is_held_as_printed(&self) -> bool {
+        !self.is_text() && !matches!(self, Self::Foreign(_)) && self.arrow() == DataType::Utf8
+    }
+
+    /// Whether two of its values can be equal and yet differ, as `1.0` and `1.00` do, or a day and 24 hours.
+    pub fn has_spellings(&self) -> bool {
+        matches!(self.item().unwrap_or(self), Self::Numeric | Self::Interval | Self::Jsonb)
     }
 
     /// The type of an array of these.
@@ -155,9 +216,13 @@ impl SqlType {
         if let Self::Array(item) = self { Some(item) } else { None }
     }
 
-    /// `TEXT` for any type of text, and otherwise this type.
+    /// `TEXT` for any type of text, also as an array's items, and otherwise this type.
     pub fn or_plain_text(&self) -> Self {
-        if self.is_text() { Self::Text } else { self.clone() }
+        match self {
+            Self::Varchar | Self::Char => Self::Text,
+            Self::Array(item) if matches!(**item, Self::Varchar | Self::Char) => Self::Text.array(),
+            _ => self.clone(),
+        }
     }
 
     pub fn is_text(&self) -> bool {
@@ -189,22 +254,18 @@ impl SqlType {
     pub fn is_temporal(&self) -> bool {
         matches!(self, Self::Date | Self::Time | Self::Timestamp(_) | Self::Interval)
     }
-}
 
-/// Its name in SQL.
-impl fmt::Display for SqlType {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str(match self {
-            Self::Unknown => "unknown",
+    /// Its name, less any parameters.
+    fn plain_name(&self) -> &'static str {
+        match self {
+            Self::Unknown | Self::Foreign(_) => "unknown",
             Self::Boolean => "BOOLEAN",
             Self::Int16 => "SMALLINT",
             Self::Int32 => "INTEGER",
             Self::Int64 => "BIGINT",
             Self::Float32 => "REAL",
             Self::Float64 => "DOUBLE PRECISION",
-            Self::Decimal(precision, scale) | Self::WideDecimal(precision, scale) => {
-                return write!(f, "DECIMAL({precision}, {scale})");
-            }
+            Self::Decimal(..) | Self::WideDecimal(..) => "DECIMAL",
             Self::Numeric => "NUMERIC",
             Self::Text => "TEXT",
             Self::Varchar => "VARCHAR",
@@ -216,9 +277,24 @@ impl fmt::Display for SqlType {
             Self::Timestamp(TimeZone::Without) => "TIMESTAMP",
             Self::Timestamp(TimeZone::With) => "TIMESTAMPTZ",
             Self::Interval => "INTERVAL",
-            Self::Array(item) => return write!(f, "{item}[]"),
-            Self::Foreign(arrow) => return arrow.fmt(f),
-        })
+            Self::Array(_) => "ARRAY",
+            Self::Json => "JSON",
+            Self::Jsonb => "JSONB",
+        }
+    }
+}
+
+/// Its name in SQL.
+impl fmt::Display for SqlType {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Decimal(precision, scale) | Self::WideDecimal(precision, scale) => {
+                write!(f, "DECIMAL({precision}, {scale})")
+            }
+            Self::Array(item) => write!(f, "{item}[]"),
+            Self::Foreign(arrow) => arrow.fmt(f),
+            plain => f.write_str(plain.plain_name()),
+        }
     }
 }
 
@@ -242,7 +318,7 @@ mod tests {
 
     #[test]
     fn a_field_tells_apart_the_types_that_share_an_arrow_type() {
-        for scalar in NAMED_IN_FIELDS.into_iter().chain([SqlType::Text, SqlType::Decimal(5, 2)]) {
+        for scalar in PLAIN.into_iter().chain([SqlType::Decimal(5, 2)]) {
             for each in [scalar.clone(), scalar.array()] {
                 assert_eq!(SqlType::of_field(&each.field("a")), each);
             }

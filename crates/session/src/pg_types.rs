@@ -4,7 +4,10 @@ use postgres_types::Type;
 use repr::{SqlType, TimeZone};
 
 /// Each Postgres type that is sent, the type of an array of it, and its size in bytes if that is fixed.
-const TYPES: [(Type, Type, i16); 15] = [
+const TYPES: [(Type, Type, i16); 18] = [
+    (Type::JSON, Type::JSON_ARRAY, -1),
+    (Type::JSONB, Type::JSONB_ARRAY, -1),
+    (Type::VARCHAR, Type::VARCHAR_ARRAY, -1),
     (Type::BOOL, Type::BOOL_ARRAY, 1),
     (Type::INT2, Type::INT2_ARRAY, 2),
     (Type::INT4, Type::INT4_ARRAY, 4),
@@ -40,12 +43,14 @@ pub fn postgres_type(data_type: &SqlType) -> Type {
         SqlType::Timestamp(TimeZone::With) => Type::TIMESTAMPTZ,
         SqlType::Interval => Type::INTERVAL,
         SqlType::Array(item) => {
-            let item = postgres_type(&item.or_plain_text());
+            let item = postgres_type(if **item == SqlType::Char { &SqlType::Text } else { item });
             TYPES.into_iter().find(|(scalar, ..)| *scalar == item).map_or(Type::TEXT, |(_, array, _)| array)
         }
         SqlType::Float32 => Type::FLOAT4,
         SqlType::Time => Type::TIME,
         SqlType::Uuid => Type::UUID,
+        SqlType::Json => Type::JSON,
+        SqlType::Jsonb => Type::JSONB,
         SqlType::Foreign(arrow) => match SqlType::holding(arrow) {
             SqlType::Foreign(_) => Type::TEXT,
             ours => postgres_type(&ours),
@@ -61,6 +66,7 @@ pub fn size_bytes(postgres: &Type) -> i16 {
 pub fn modifier(data_type: &SqlType) -> i32 {
     match data_type {
         SqlType::Decimal(precision, scale @ 0..) => (i32::from(*precision) << 16 | i32::from(*scale)) + 4,
+        SqlType::Array(item) => modifier(item),
         _ => -1,
     }
 }
@@ -82,6 +88,8 @@ pub fn sql_type(postgres: &Type) -> Option<SqlType> {
         Type::DATE => SqlType::Date,
         Type::TIME => SqlType::Time,
         Type::UUID => SqlType::Uuid,
+        Type::JSON => SqlType::Json,
+        Type::JSONB => SqlType::Jsonb,
         Type::TIMESTAMP => SqlType::Timestamp(TimeZone::Without),
         Type::TIMESTAMPTZ => SqlType::Timestamp(TimeZone::With),
         Type::INTERVAL => SqlType::Interval,

@@ -6,9 +6,11 @@
 
 mod aggregate;
 mod array;
+mod builtin;
 mod bytes;
 mod call;
 mod character;
+mod collect;
 mod conflict;
 mod constant;
 mod effects;
@@ -28,9 +30,11 @@ mod pattern;
 mod query;
 mod scope;
 mod select;
+mod set_function;
 mod subquery;
 mod table_function;
 mod time;
+mod whole_row;
 mod window;
 mod with;
 mod write;
@@ -119,6 +123,7 @@ pub struct Binder<'a> {
     extents: BTreeMap<usize, Extent>,
     /// Whether any text has been marked with its type.
     has_marks: bool,
+    whole_rows: whole_row::WholeRows,
 }
 
 impl<'a> Binder<'a> {
@@ -147,6 +152,7 @@ impl<'a> Binder<'a> {
             depth: 0,
             extents: BTreeMap::new(),
             has_marks: false,
+            whole_rows: whole_row::WholeRows::default(),
         }
     }
 

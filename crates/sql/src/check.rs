@@ -24,7 +24,7 @@ pub use row_size::MAX_ROW_BYTES;
 pub use size::spelled_out_bytes;
 use trace::Updates;
 
-use crate::kernel::{Precision, STRICT, convert, storable};
+use crate::kernel::{Precision, STRICT, array, convert, storable};
 use crate::scalar::{Evaluator, Scalar, build};
 use crate::{DIFF, Error, Layout, Relation, Result, SqlState, types};
 
@@ -77,7 +77,7 @@ impl Relation {
         let width = self.schema.fields().len();
         let layout = self.layout.as_ref().expect("a table is stored");
         let order = Layout::order(&layout.key, &layout.sort_keyed, width);
-        let mut columns = layout.keys_of(signed);
+        let mut columns = layout.keys_of(&self.schema, signed);
         columns.extend(order[layout.key.len()..].iter().map(|&column| signed.column(column).clone()));
         Updates::new(columns, time, signed.column(width).as_primitive::<Int64Type>().values().clone())
     }
@@ -125,7 +125,10 @@ impl Relation {
             }
             self.check_characters(field, position, &columns)?;
             let Some(max) = self.rules.get(position).and_then(|rule| rule.max_characters) else { continue };
-            let too_long = |text: &str| text.len() as u64 > max && text.chars().count() as u64 > max;
+            let is_longer = |text: &str| text.len() as u64 > max && text.chars().count() as u64 > max;
+            let is_array = SqlType::of_field(field).item().is_some();
+            let has_longer = |items: Vec<array::Item>| items.iter().flatten().any(|item| is_longer(item));
+            let too_long = |text: &str| is_longer(text) && (!is_array || array::items(text).is_ok_and(has_longer));
             if let Some(row) = columns[position].as_string::<i32>().iter().position(|text| text.is_some_and(too_long)) {
                 return Err(self.fault(
                     SqlState::STRING_TOO_LONG,
@@ -221,6 +224,18 @@ impl Relation {
     ) -> Result<ArrayRef> {
         let from = SqlType::holding(array.data_type());
         let to = &SqlType::of_field(field).or_plain_text();
+        if let (Some(_), Some(item_type)) = (from.item(), to.item()) {
+            // Each item is held to the rules for a column of its type.
+            let item = item_type.field(field.name());
+            let converted = |items: &ArrayRef| {
+                let source = Field::new("", items.data_type().clone(), true);
+                self.converted(&item, precision, &source, items, conversion).map_err(|error| Error {
+                    message: error.message.replacen(", but row ", " in an array, but the batch's item ", 1),
+                    ..error
+                })
+            };
+            return array::of_lists(array, item_type, converted);
+        }
         let is_convertible = match conversion {
             Conversion::Lossless => types::common(&from, to).is_some() || is_other_form(array.data_type(), to),
             Conversion::AsInsert { .. } => from.is_text() || types::assignable(&from, to),
@@ -243,9 +258,9 @@ impl Relation {
         let attempt = |array: &ArrayRef| match (precision, conversion) {
             (None, _) => typed(array),
             (Some(precision), Conversion::AsInsert { .. } | Conversion::Exact { rounding: Rounding::Allowed, .. }) => {
-                precision.round(&typed(array)?)
+                precision.round(&typed(array)?, to)
             }
-            (Some(precision), _) => precision.fit_exactly(&typed(array)?),
+            (Some(precision), _) => precision.fit_exactly(&typed(array)?, to),
         };
         attempt(array).map_err(|error| {
             let (mut row, mut end) = (0, array.len());
@@ -316,10 +331,10 @@ pub fn require_whole_microseconds(array: &ArrayRef) -> Result<()> {
 
 /// Whether Arrow's programs commonly hold values of `to` in a type that would otherwise stand for another.
 fn is_other_form(from: &DataType, to: &SqlType) -> bool {
-    matches!(
-        (SqlType::holding(from), to),
-        (SqlType::Text, SqlType::Numeric | SqlType::Uuid) | (SqlType::Uuid, SqlType::Bytea)
-    )
+    match SqlType::holding(from) {
+        SqlType::Text => to.is_held_as_printed() || *to == SqlType::Uuid,
+        other => other == SqlType::Uuid && *to == SqlType::Bytea,
+    }
 }
 
 /// Converts, and makes sure of it by converting back.

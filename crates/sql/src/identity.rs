@@ -10,7 +10,7 @@ use arrow::util::display::array_value_to_string;
 use datafusion::execution::memory_pool::MemoryReservation;
 use futures::TryStreamExt;
 
-use crate::kernel::numeric::sort_keys;
+use crate::kernel::printed::sort_keys;
 use crate::{Error, Kind, Relation, Result, Scan, Source, SqlState, SqlType};
 
 const UNIQUE_VIOLATION: SqlState = SqlState::new(b"23505");
@@ -23,6 +23,7 @@ const MAX_SHOWN_CHARACTERS: usize = 100;
 pub struct Identity {
     columns: Vec<usize>,
     sort_keyed: Vec<usize>,
+    schema: arrow::datatypes::SchemaRef,
     converter: RowConverter,
 }
 
@@ -35,12 +36,15 @@ impl Identity {
             true => SortField::new(SqlType::Bytea.arrow()),
             false => SortField::new(table.schema.field(*column).data_type().clone()),
         };
-        Ok(Self { converter: RowConverter::new(columns.iter().map(field).collect())?, columns, sort_keyed })
+        let converter = RowConverter::new(columns.iter().map(field).collect())?;
+        Ok(Self { converter, columns, sort_keyed, schema: table.schema.clone() })
     }
 
     pub fn of(&self, rows: &RecordBatch) -> Result<Rows> {
         let compared = |column: &usize| match rows.column(*column) {
-            values if self.sort_keyed.contains(column) => sort_keys(values),
+            values if self.sort_keyed.contains(column) => {
+                sort_keys(values, &SqlType::of_field(self.schema.field(*column)))
+            }
             values => values.clone(),
         };
         Ok(self.converter.convert_columns(&Vec::from_iter(self.columns.iter().map(compared)))?)
@@ -112,7 +116,7 @@ impl Relation {
 
     /// The keys of `rows`, which have the relation's columns, as they are stored.
     pub fn keys_of(&self, rows: &RecordBatch) -> Vec<ArrayRef> {
-        self.layout.as_ref().map(|layout| layout.keys_of(rows)).unwrap_or_default()
+        self.layout.as_ref().map(|layout| layout.keys_of(&self.schema, rows)).unwrap_or_default()
     }
 
     /// The hash under which each of `keys` is stored.

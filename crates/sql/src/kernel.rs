@@ -4,6 +4,7 @@
 //! view that counts the error when the row arrives can take it back when the row leaves.
 
 mod arithmetic;
+pub mod array;
 mod bytes;
 mod calendar;
 mod convert;
@@ -14,12 +15,14 @@ mod function;
 mod grow;
 mod infinite;
 pub mod interval;
+pub mod json;
 mod limit;
 mod math;
 pub mod numeric;
 mod packed;
 mod pattern;
 mod precision;
+pub mod printed;
 mod room;
 mod spread;
 mod storable;
@@ -218,7 +221,7 @@ impl Kernel {
             (Self::OnBytes(function), [value]) => function.apply(value, room),
             (Self::SortKey, [value]) => Ok(numeric::sort_keys(value)),
             (Self::PackNumeric, [value]) => numeric::pack(value),
-            (Self::Round(precision), [value]) => precision.round(value),
+            (Self::Round(precision), [value]) => precision.round(value, result),
             (Self::IsInfinite, [value]) => Ok(Arc::new(infinite::are_infinite(value))),
             (Self::RandomUuid, [first, second, third]) => uuid::from_draws([first, second, third]),
             (Self::Draw, _) => draw::apply(args),

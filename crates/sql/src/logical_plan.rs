@@ -51,6 +51,13 @@ pub enum Tree {
         input: Box<Tree>,
         predicates: Vec<Scalar>,
     },
+    /// Repeats each row for each item of its longest list, and adds an item of each. A shorter list goes on with NULLs.
+    Unnest {
+        input: Box<Tree>,
+        lists: Vec<(Column, Scalar)>,
+        /// The items' position, from 1.
+        ordinal: Column,
+    },
     Join(Box<Join>),
     /// With no keys it has exactly one row.
     Reduce {
@@ -142,7 +149,7 @@ pub enum Aggregator {
     Sum,
     Min,
     Max,
-    /// `string_agg` or `array_agg`. Its last arguments are what it orders by, one for each direction.
+    /// `string_agg`, which also makes arrays and JSON. Its last arguments are what it orders by, one for each direction.
     Other(Arc<AggregateUDF>, Vec<Direction>),
 }
 

@@ -101,6 +101,13 @@ impl<'a> Maintainer<'a> {
                 let rows = self.lower(input, &with_used(needed, predicates))?;
                 self.filter(rows, predicates, needed)
             }
+            Tree::Unnest { input, lists, ordinal } => {
+                let (items, lists): (Vec<_>, Vec<_>) = lists.iter().cloned().unzip();
+                let rows = self.lower(input, &with_used(needed, &lists))?;
+                let kept = rows.among(&(needed & &input.columns()));
+                let flow = rows.flow(&Vec::from_iter(kept.iter().map(Column::scalar).chain(lists)))?;
+                Ok(Rows::of(flow.unnest(items.len())?, kept.iter().chain(&items).chain([ordinal])))
+            }
             Tree::Join(join) => self.join(join, needed),
             Tree::Reduce { input, keys, aggregates } => self.reduce(input, keys, aggregates, needed),
             Tree::Union { columns, branches } => {

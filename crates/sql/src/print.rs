@@ -9,6 +9,8 @@ use arrow::datatypes::IntervalMonthDayNano;
 use chrono::{Datelike, NaiveDate};
 
 use crate::Zone;
+pub use crate::kernel::array::of as array;
+pub use crate::kernel::json::of_values as json;
 pub use crate::kernel::uuid::print as uuid;
 use crate::kernel::{CYCLE_DAYS, MICROS_PER_DAY};
 

@@ -24,6 +24,7 @@ use serde::{Deserialize, Serialize};
 
 pub use compile::{Evaluator, batch_of, builtin, may_search, schema_of};
 
+use crate::functions::{Internal, Invocation, Nulls};
 use crate::kernel::Kernel;
 use crate::{budget, types};
 
@@ -110,6 +111,8 @@ pub enum Op {
     Quoted(String),
     /// A number that no decimal holds exactly. Its type is not decided yet.
     Numeral(String),
+    /// One of the table of functions.
+    Builtin(Arc<Invocation>),
     /// Its argument as another type of text. If it is `open`, it is a parameter that may be of any.
     #[serde(skip)]
     Relabel {
@@ -163,6 +166,11 @@ impl Scalar {
         }
     }
 
+    /// Whether it is a quoted literal or a parameter whose type is not decided yet.
+    pub fn is_open_text(&self) -> bool {
+        self.data_type() == SqlType::Unknown && self.as_literal().is_none()
+    }
+
     /// This text within an [`Op::Relabel`].
     pub fn marked(self, text_type: Option<SqlType>) -> Self {
         Self::call(Op::Relabel { open: text_type.is_none() }, vec![self], text_type.unwrap_or(SqlType::Text))
@@ -182,6 +190,15 @@ impl Scalar {
 
     pub fn as_call(&self) -> Option<(&Op, &[Scalar])> {
         if let Self::Call(call) = self { Some((&call.op, &call.args)) } else { None }
+    }
+
+    /// The value that this is the sort key of, if that is held as text.
+    pub fn sort_keyed(&self) -> Option<&Scalar> {
+        match self.as_call()? {
+            (Op::Kernel(Kernel::SortKey), [value]) => Some(value),
+            (Op::Builtin(call), [value]) if call.function == Internal::SortKey.function() => Some(value),
+            _ => None,
+        }
     }
 
     /// The operator and its operands, then the same said the other way round.
@@ -269,6 +286,7 @@ impl Scalar {
         self.any(&mut |part| match part.as_call() {
             Some((Op::Kernel(Kernel::Cast), [value])) => !types::always_converts(&value.data_type(), &part.data_type()),
             Some((Op::Kernel(Kernel::SortKey | Kernel::PackNumeric | Kernel::IsInfinite), _)) => false,
+            Some((Op::Builtin(call), _)) => call.function.can_fail,
             Some((Op::Kernel(_) | Op::Function(_) | Op::Random(_), _)) => true,
             Some((Op::Infix(operator), _)) => REGEX_OPERATORS.contains(operator),
             _ => false,
@@ -284,6 +302,7 @@ impl Scalar {
         match call.op {
             Op::IsNull | Op::Now | Op::Infix(Operator::IsNotDistinctFrom) => false,
             Op::Function(_) | Op::Parameter(_) => true,
+            Op::Builtin(ref call) if call.function.nulls != Nulls::Strict => true,
             Op::Kernel(kernel) if kernel.makes_nulls() => true,
             Op::Coalesce => args.all(|arg| arg.is_nullable(non_null)),
             Op::Case => args.skip(1).step_by(2).chain(call.args.last()).any(|arg| arg.is_nullable(non_null)),
@@ -297,6 +316,9 @@ impl Scalar {
             None => self.columns(),
             Some((Op::Infix(Operator::IsNotDistinctFrom), _)) => Columns::new(),
             Some((Op::Infix(_) | Op::Not | Op::Kernel(Kernel::Arithmetic(_)), args)) => {
+                args.iter().flat_map(Self::strict_columns).collect()
+            }
+            Some((Op::Builtin(call), args)) if call.function.nulls != Nulls::Lenient => {
                 args.iter().flat_map(Self::strict_columns).collect()
             }
             Some((Op::Kernel(_), [.., value]) | (Op::In, [value, ..])) => value.strict_columns(),
@@ -360,6 +382,10 @@ impl fmt::Display for Scalar {
             (Op::Kernel(Kernel::Cast), [value]) => write!(f, "{value}::{}", call.data_type),
             (Op::Kernel(kernel), args) => write!(f, "{}({})", format!("{kernel:?}").to_lowercase(), listed(args, ", ")),
             (Op::Function(udf), args) => write!(f, "{}({})", udf.name(), listed(args, ", ")),
+            (Op::Builtin(call), [left, right]) if call.function.is_operator() => {
+                write!(f, "({left} {} {right})", call.function.name)
+            }
+            (Op::Builtin(call), args) => write!(f, "{}({})", call.function.name, listed(args, ", ")),
             (Op::Relabel { .. }, [value]) => value.fmt(f),
             (Op::Random(_), _) => f.write_str("random()"),
             (Op::Parameter(index), _) => write!(f, "${}", index + 1),

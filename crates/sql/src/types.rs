@@ -27,6 +27,8 @@ pub enum Declared {
     Varchar(Option<u64>),
     /// Text of at most so many characters that never ends in a blank.
     Char(u64),
+    /// An array of texts of at most so many characters.
+    Varchars(u64),
 }
 
 impl Declared {
@@ -52,6 +54,11 @@ impl Declared {
             Sql::Text => SqlType::Text,
             Sql::Bytea => SqlType::Bytea,
             Sql::Uuid => SqlType::Uuid,
+            Sql::JSON => SqlType::Json,
+            Sql::JSONB => SqlType::Jsonb,
+            Sql::Array(ast::ArrayElemTypeDef::SquareBracket(item, _)) => {
+                return Self::of(item, Edition::CURRENT)?.array();
+            }
             Sql::Date => SqlType::Date,
             Sql::Time(places, TimezoneInfo::None | TimezoneInfo::WithoutTimeZone) => {
                 return Ok(Self::time(SqlType::Time, *places));
@@ -63,6 +70,24 @@ impl Declared {
             Sql::Interval { fields: None, precision: None } => INTERVAL,
             _ => return Err(Error::unsupported(format!("the type {spelled}"))),
         }))
+    }
+
+    /// An array of these. As in PostgreSQL, a declaration's number of dimensions means nothing.
+    fn array(self) -> Result<Self> {
+        Ok(match self {
+            array @ (Self::Exactly(SqlType::Array(_)) | Self::Rounded(SqlType::Array(_), _) | Self::Varchars(_)) => {
+                array
+            }
+            Self::Varchar(Some(length)) => Self::Varchars(length),
+            Self::Char(_) => return Err(Error::unsupported("an array of CHAR(n)").with_hint("Use VARCHAR(n).")),
+            Self::Rounded(item, precision) => Self::Rounded(item.array(), precision),
+            item => Self::Exactly(item.data_type().array()),
+        })
+    }
+
+    /// The most that a value, or each item of an array, may have.
+    pub fn max_characters(&self) -> Option<u64> {
+        if let Self::Varchar(Some(max)) | Self::Char(max) | Self::Varchars(max) = *self { Some(max) } else { None }
     }
 
     /// `places` are those of its seconds.
@@ -101,6 +126,7 @@ impl Declared {
             Self::AnyDecimal => LOOSE_DECIMAL,
             Self::Varchar(_) => SqlType::Varchar,
             Self::Char(_) => SqlType::Char,
+            Self::Varchars(_) => SqlType::Varchar.array(),
         }
     }
 }
@@ -113,6 +139,7 @@ pub fn of_parameter(declared: &SqlType) -> SqlType {
             declared.clone()
         }
         SqlType::Decimal(..) | SqlType::WideDecimal(..) => SqlType::Numeric,
+        SqlType::Array(ref item) => of_parameter(item).array(),
         _ => declared.or_plain_text(),
     }
 }
@@ -156,6 +183,7 @@ pub fn common(left: &SqlType, right: &SqlType) -> Option<SqlType> {
         _ if left == right => Some(left.clone()),
         (Unknown, other) | (other, Unknown) => Some(other.clone()),
         _ if left.is_text() && right.is_text() => Some(SqlType::Text),
+        (SqlType::Array(left), SqlType::Array(right)) => common_item(left, right).map(SqlType::array),
         (Float64, other) | (other, Float64) => other.is_numeric().then_some(Float64),
         (SqlType::Float32, other) | (other, SqlType::Float32) => other.is_numeric().then_some(SqlType::Float32),
         (SqlType::Numeric, other) | (other, SqlType::Numeric) => other.is_exact().then_some(SqlType::Numeric),
@@ -164,6 +192,12 @@ pub fn common(left: &SqlType, right: &SqlType) -> Option<SqlType> {
         _ if left.is_integer() && right.is_integer() => Some(left.max(right).clone()),
         _ => Some(Digits::of(left)?.max(Digits::of(right)?).data_type()),
     }
+}
+
+/// As [`common`], for the items of arrays, each of which keeps its scale.
+pub fn common_item(left: &SqlType, right: &SqlType) -> Option<SqlType> {
+    let are_alike = left == right || [left, right].contains(&&SqlType::Unknown);
+    common(left, right).map(|common| if common.is_decimal() && !are_alike { SqlType::Numeric } else { common })
 }
 
 /// As [`common`], but wide enough for every value of both, since a comparison has no result to overflow.
@@ -180,6 +214,11 @@ pub fn of_operands(left: &SqlType, right: &SqlType) -> Option<SqlType> {
         .map(|common| if common == SqlType::Float32 && left != right { SqlType::Float64 } else { common })
 }
 
+/// Whether its values can be compared at all.
+pub fn has_equality(data_type: &SqlType) -> bool {
+    *data_type.item().unwrap_or(data_type) != SqlType::Json
+}
+
 /// Whether every value of `from` converts to `to`.
 pub fn always_converts(from: &SqlType, to: &SqlType) -> bool {
     match (Digits::of(from), Digits::of(to)) {
@@ -188,6 +227,7 @@ pub fn always_converts(from: &SqlType, to: &SqlType) -> bool {
         (Some(_), None) => matches!(to, SqlType::Float64 | SqlType::Numeric) || to.is_text(),
         _ => {
             from == to
+                || from.is_held_as_printed() && to.is_text()
                 || matches!(
                     (from, to),
                     (SqlType::Timestamp(..), SqlType::Timestamp(..)) | (SqlType::Float32, SqlType::Float64)
@@ -198,16 +238,21 @@ pub fn always_converts(from: &SqlType, to: &SqlType) -> bool {
 
 /// Whether `INSERT` converts `from` to `to` unasked.
 pub fn assignable(from: &SqlType, to: &SqlType) -> bool {
-    use SqlType::{Interval, Time, Timestamp};
+    use SqlType::{Array, Interval, Json, Jsonb, Time, Timestamp};
     common(from, to).is_some()
         || to.is_text()
-        || matches!((from, to), (Timestamp(_) | Interval, Time) | (Time, Interval))
+        || matches!((from, to), (Timestamp(_) | Interval, Time) | (Time, Interval) | (Json, Jsonb) | (Jsonb, Json))
+        || matches!((from, to), (Array(from), Array(to)) if assignable(from, to))
 }
 
 /// Whether `CAST` converts `from` to `to`.
 pub fn castable(from: &SqlType, to: &SqlType) -> bool {
-    use SqlType::{Boolean, Int32};
-    assignable(from, to) || from.is_text() || matches!((from, to), (Boolean, Int32) | (Int32, Boolean))
+    use SqlType::{Array, Boolean, Int32, Jsonb};
+    assignable(from, to)
+        || from.is_text()
+        || matches!((from, to), (Boolean, Int32) | (Int32 | Jsonb, Boolean))
+        || *from == Jsonb && to.is_numeric()
+        || matches!((from, to), (Array(from), Array(to)) if castable(from, to))
 }
 
 pub fn mismatch(context: &str, left: &SqlType, right: &SqlType) -> Error {
@@ -217,6 +262,9 @@ pub fn mismatch(context: &str, left: &SqlType, right: &SqlType) -> Error {
 
 /// What PostgreSQL calls the type inside, which is also the name of an output that is just a cast.
 pub fn short_name(spelled: &ast::DataType) -> String {
+    if let ast::DataType::Array(ast::ArrayElemTypeDef::SquareBracket(item, _)) = spelled {
+        return short_name(item);
+    }
     match Declared::of(spelled, Edition::CURRENT).map(|declared| declared.data_type()) {
         Ok(SqlType::Boolean) => "bool".to_owned(),
         Ok(SqlType::Int16) => "int2".to_owned(),

@@ -23,6 +23,7 @@ impl Digest {
 
     /// Adds rows whose last column is their count.
     pub fn add(&mut self, signed: &RecordBatch) -> Result<()> {
+        let signed = sql::for_arrow_clients(signed)?;
         let (counts, columns) = signed.columns().split_last().context("the rows have no counts")?;
         let counts = counts.as_primitive_opt::<Int64Type>().context("the rows' counts are not integers")?;
         let fields = columns.iter().map(|column| SortField::new(column.data_type().clone()));

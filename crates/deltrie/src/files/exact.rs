@@ -4,6 +4,7 @@
 //! else, the value is written as `arrow:` and a one-value Arrow stream in base64 instead. So a dump never depends on a
 //! type's printer and parser agreeing, and a new type needs nothing here.
 
+use std::borrow::Cow;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -18,6 +19,23 @@ use gateway::text::Column;
 use sql::SqlType;
 
 const PREFIX: &str = "arrow:";
+/// In JSON lines, a string that starts with this holds the text of a JSON column's value.
+const JSON_PREFIX: &str = "json:";
+
+/// A JSON column's value as it stands in JSON lines. That is itself, unless it would be read as NULL, or lose blanks.
+pub fn json_in_line(json: &str) -> Result<Cow<'_, str>> {
+    let has_prefix = json.strip_prefix('"').is_some_and(|string| string.starts_with(JSON_PREFIX));
+    let is_kept = json != "null" && !has_prefix && json == json.trim_ascii() && !json.contains(['\n', '\r']);
+    Ok(if is_kept { json.into() } else { serde_json::to_string(&format!("{JSON_PREFIX}{json}"))?.into() })
+}
+
+/// The reverse of [`json_in_line`].
+pub fn json_of_line(written: &str) -> Result<Cow<'_, str>> {
+    if !written.strip_prefix('"').is_some_and(|string| string.starts_with(JSON_PREFIX)) {
+        return Ok(written.into());
+    }
+    Ok(serde_json::from_str::<String>(written)?.split_off(JSON_PREFIX.len()).into())
+}
 
 /// Spells `values`. One that no table could hold is never read back, so it always has PostgreSQL's spelling.
 pub fn encode(values: &ArrayRef) -> Result<ArrayRef> {

@@ -187,6 +187,9 @@ fn put_objects(rows: &RecordBatch, columns: &[Column], output: &mut BytesMut) ->
             text.clear();
             column.put_text(row, &mut text);
             match fields[index].data_type() {
+                _ if fields[index].extension_type_name() == Some(sql::JSON_EXTENSION) => {
+                    output.put_slice(exact::json_in_line(str::from_utf8(&text)?)?.as_bytes());
+                }
                 DataType::Boolean => output.put_slice(if text[..] == *b"t" { b"true" } else { b"false" }),
                 number if number.is_numeric() && text.last().is_some_and(u8::is_ascii_digit) => output.put_slice(&text),
                 _ => serde_json::to_writer(output.writer(), str::from_utf8(&text)?)?,

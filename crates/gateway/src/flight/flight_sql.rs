@@ -266,11 +266,11 @@ fn only_statement(text: &str) -> Result<Statement> {
 
 fn flight_info(schema: &SchemaRef, ticket: Any) -> Result<FlightInfo> {
     let endpoint = FlightEndpoint::new().with_ticket(Ticket::new(ticket.encode_to_vec()));
-    Ok(FlightInfo::new().try_with_schema(schema)?.with_endpoint(endpoint))
+    Ok(FlightInfo::new().try_with_schema(&sql::schema_for_arrow_clients(schema))?.with_endpoint(endpoint))
 }
 
 fn encoded(schema: &Schema) -> Result<Bytes> {
-    Ok(IpcMessage::try_from(SchemaAsIpc::new(schema, &IpcWriteOptions::default()))?.0)
+    Ok(IpcMessage::try_from(SchemaAsIpc::new(&sql::schema_for_arrow_clients(schema), &IpcWriteOptions::default()))?.0)
 }
 
 fn put_result(metadata: &impl Message) -> PutResult {

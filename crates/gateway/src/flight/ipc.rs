@@ -197,6 +197,7 @@ impl Encoder {
     /// Also gives the stream's first message.
     pub fn new(schema: &Schema) -> (Self, FlightData) {
         let (mut dictionaries, options) = (DictionaryTracker::new(false), IpcWriteOptions::default());
+        let schema = &sql::schema_for_arrow_clients(schema);
         let first = IpcDataGenerator {}.schema_to_bytes_with_dictionary_tracker(schema, &mut dictionaries, &options);
         (Self { dictionaries, options, no_rows: None }, first.into())
     }
@@ -207,7 +208,7 @@ impl Encoder {
             return Ok(vec![message.clone().with_app_metadata(metadata(true))]);
         }
         let mut messages = Vec::new();
-        let mut pieces = cut_to_size(batch.clone()).into_iter().peekable();
+        let mut pieces = cut_to_size(sql::for_arrow_clients(batch)?).into_iter().peekable();
         while let Some(piece) = pieces.next() {
             let (dictionaries, piece) = IpcDataGenerator {}.encode(
                 &piece,

@@ -84,8 +84,6 @@ impl Parsed {
     pub fn format_to_read(&self, index: usize, sent: Format) -> Result<Format> {
         let is_open = |oid: u32| oid == 0 || oid == Type::UNKNOWN.oid();
         match self.declared_oids.get(index) {
-            // Its two forms are the same.
-            Some(&oid) if oid == Type::JSON.oid() => Ok(Format::Text),
             Some(&oid) if sent == Format::Binary && !is_open(oid) && self.declared[index].is_none() => {
                 let name = Type::from_oid(oid).map_or_else(|| oid.to_string(), |postgres| postgres.name().to_owned());
                 Err(Error::unsupported(format!("a binary parameter of type {name}")).with_hint("Send it as text."))

@@ -14,3 +14,5 @@ pub use encode::Column;
 const EPOCH_DAYS: i32 = 10_957;
 const EPOCH_MICROS: i64 = EPOCH_DAYS as i64 * MICROS_PER_DAY;
 const MICROS_PER_DAY: i64 = 86_400_000_000;
+/// The byte before the text of a binary `JSONB`.
+const JSONB_VERSION: u8 = 1;

@@ -1,13 +1,14 @@
-//! Aggregates. All but `string_agg` and `array_agg` are said in terms of four: `count`, `sum`, `min` and `max`.
+//! Aggregates. All but `string_agg`, and those that [collect](super::collect) by it, are said in terms of four: `count`, `sum`, `min` and `max`.
 //!
 //! `FILTER` makes the argument NULL, which all four pass over. An average is a sum over a count, `bool_and` asks
 //! whether anything false was counted, and a variance comes from sums of values and of their squares.
 
-use datafusion::functions_aggregate::{array_agg::array_agg_udaf, string_agg::string_agg_udaf};
+use datafusion::functions_aggregate::string_agg::string_agg_udaf;
 use datafusion::logical_expr::Operator;
 use repr::{Rounding, SqlType};
 
 use super::call::CallClauses;
+use super::collect::{COLLECTING, Collection};
 use super::function::{arguments, borrowed, no_function};
 use super::numeric::on_numerics;
 use super::select::sort_keys;
@@ -21,9 +22,8 @@ use crate::{Edition, Error, Result, SqlState, ast};
 const SPREADS: [&str; 6] = ["variance", "var_samp", "var_pop", "stddev", "stddev_samp", "stddev_pop"];
 
 pub fn is_aggregate(name: &str) -> bool {
-    let plain =
-        ["count", "sum", "avg", "min", "max", "bool_and", "bool_or", "every", "any_value", "string_agg", "array_agg"];
-    plain.contains(&name) || SPREADS.contains(&name)
+    let plain = ["count", "sum", "avg", "min", "max", "bool_and", "bool_or", "every", "any_value", "string_agg"];
+    plain.contains(&name) || COLLECTING.contains(&name) || SPREADS.contains(&name)
 }
 
 /// A call of an aggregate, with its arguments bound and its `FILTER` applied to them.
@@ -32,6 +32,7 @@ pub struct Call {
     distinct: bool,
     order: Vec<(Scalar, Direction)>,
     edition: Edition,
+    collection: Option<Collection>,
 }
 
 /// Gives the column that holds an aggregate of the given type.
@@ -79,7 +80,7 @@ impl Binder<'_> {
     fn spelled_out(&mut self, fields: Vec<Scalar>) -> Result<Scalar> {
         let mut parts = Vec::new();
         for field in fields {
-            let text = build::cast(build::sortable(self.decide(field, &SqlType::Text)?), &SqlType::Text);
+            let text = build::cast(build::equatable(self.decide(field, &SqlType::Text)?), &SqlType::Text);
             parts.extend([
                 self.call("octet_length", vec![text.clone()])?,
                 build::literal(":"),
@@ -94,8 +95,13 @@ impl Binder<'_> {
         use ast::{FunctionArg::Unnamed, FunctionArgExpr};
         let CallClauses { ref name, args, distinct, order_by, filter, over: _ } = *clauses;
         let earlier = self.scope().subqueries.len();
+        let is_row = matches!(args, [only] if self.is_whole_row(only));
         let mut args = match args {
             [] => return Err(no_function(name, &[])),
+            args if name.contains("json") => {
+                let decided = |arg| self.value_or_row(arg).and_then(|value| self.decide(value, &SqlType::Text));
+                args.iter().map(decided).collect::<Result<_>>()?
+            }
             [Unnamed(FunctionArgExpr::Wildcard)] if distinct || !order_by.is_empty() => {
                 return Err(syntax("syntax error: * goes with neither DISTINCT nor ORDER BY"));
             }
@@ -118,8 +124,16 @@ impl Binder<'_> {
             order.retain(|(key, _)| *key == args[0]);
             order.resize(1, (args[0].clone(), Direction::ASCENDING));
         }
+        let mut collection = None;
+        if COLLECTING.contains(&name.as_str()) {
+            let (how, texts) =
+                self.collection(name, args, is_row, order.first().filter(|_| distinct).map(|it| it.1))?;
+            (collection, args) = (Some(how), texts);
+            if distinct {
+                order = vec![(args[0].clone(), Direction::ASCENDING)];
+            }
+        }
         if let Some(filter) = filter {
-            refuse(&[(name == "array_agg", "FILTER with array_agg()")])?;
             let of_arguments = earlier..self.scope().subqueries.len();
             let filter = self.condition(filter)?;
             args.resize(args.len().max(1), build::literal(1));
@@ -131,26 +145,30 @@ impl Binder<'_> {
             }
         }
         let sortable = |(key, direction)| (if distinct { key } else { build::sortable(key) }, direction);
-        Ok(Call { args, distinct, order: order.into_iter().map(sortable).collect(), edition: self.edition })
+        Ok(Call { args, distinct, order: order.into_iter().map(sortable).collect(), edition: self.edition, collection })
     }
 }
 
 impl Call {
     /// The call's value, as an expression of the aggregates that it asks `compute` for.
     pub fn expand(self, name: &str, compute: &mut Compute) -> Result<Scalar> {
-        let Self { args, distinct, order, edition } = self;
+        let Self { args, distinct, order, edition, collection } = self;
+        if let Some(collection) = collection {
+            let texts = Self { args, distinct, order, edition, collection: None }.expand("string_agg", compute)?;
+            return Ok(collection.of(texts));
+        }
         let mut parts = Parts { distinct, compute };
         let has_exact_spread = |own: &SqlType| own.is_exact() && edition > Edition::First || *own == SqlType::Numeric;
         match (name, &args[..]) {
             ("count", []) => parts.of(Aggregator::Count, Vec::new(), SqlType::Int64),
-            ("count", [value]) if distinct => parts.count(build::sortable(value.clone())),
+            ("count", [value]) if distinct => parts.count(build::equatable(value.clone())),
             ("count", [value]) => parts.count(value.clone()),
             (_, [real])
                 if real.data_type() == SqlType::Float32
                     && (matches!(name, "sum" | "avg") || SPREADS.contains(&name)) =>
             {
                 let args = vec![build::cast(real.clone(), &SqlType::Float64)];
-                let double = Self { args, distinct, order, edition }.expand(name, compute)?;
+                let double = Self { args, distinct, order, edition, collection }.expand(name, compute)?;
                 Ok(if name == "sum" { build::cast(double, &SqlType::Float32) } else { double })
             }
             ("sum", [value]) if value.data_type() == SqlType::Numeric => parts.sum_of_numerics(value),
@@ -160,7 +178,7 @@ impl Call {
             }
             ("sum" | "avg", [value]) if value.data_type() == INTERVAL => {
                 refuse(&[(distinct, "DISTINCT with a sum of intervals")])?;
-                let sum = build::packed(parts.sum(&build::packed(value.clone()))?);
+                let sum = build::unpacked(parts.sum(&build::packed(value.clone()))?, &INTERVAL);
                 if name == "sum" {
                     Ok(sum)
                 } else {
@@ -186,23 +204,9 @@ impl Call {
             ("string_agg", [_, _]) if args.iter().any(|arg| !arg.data_type().is_text()) => {
                 Err(no_function(name, &args))
             }
-            ("array_agg", [value]) if value.data_type().item().is_some() => {
-                Err(Error::unsupported("an array of arrays"))
-            }
-            ("array_agg", [value]) if distinct && value.data_type() == INTERVAL => {
-                Err(Error::unsupported("DISTINCT with an array of intervals"))
-            }
-            ("array_agg", [value]) if distinct && value.data_type() == SqlType::Numeric => {
-                let packed = build::packed(parts.summed(value));
-                let order = order.into_iter().map(|(_, direction)| (packed.clone(), direction)).collect();
-                Self { args: vec![packed], distinct, order, edition }.expand(name, compute).map(build::packed)
-            }
-            ("string_agg", [_, _]) | ("array_agg", [_]) => {
-                let udaf = if name == "string_agg" { string_agg_udaf() } else { array_agg_udaf() };
-                let item = args[0].data_type().or_plain_text();
-                let data_type = if name == "string_agg" { item } else { item.array() };
+            ("string_agg", [_, _]) => {
                 let (keys, directions): (Vec<_>, _) = order.into_iter().unzip();
-                parts.of(Aggregator::Other(udaf, directions), [args, keys].concat(), data_type)
+                parts.of(Aggregator::Other(string_agg_udaf(), directions), [args, keys].concat(), SqlType::Text)
             }
             _ => Err(no_function(name, &args)),
         }
@@ -258,9 +262,11 @@ impl Parts<'_, '_> {
             let extreme = self.of(function, vec![build::ordinal(value.clone())], SqlType::Int64)?;
             return Ok(build::of_ordinal(extreme, &value.data_type()));
         }
-        if build::has_spellings(&value.data_type()) {
+        if build::needs_sort_key(&value.data_type()) {
             let packed = build::packed(value.clone());
-            return self.of(function, vec![packed.clone()], packed.data_type()).map(build::packed);
+            return self
+                .of(function, vec![packed.clone()], packed.data_type())
+                .map(|it| build::unpacked(it, &value.data_type()));
         }
         let result = Some(value.data_type()).filter(|own| *own != SqlType::Varchar).unwrap_or(SqlType::Text);
         self.of(function, vec![value.clone()], result)

@@ -1,18 +1,19 @@
-//! Arrays, which are no type here: only lists of values for `ANY`, `ALL` and `unnest`.
+//! The syntax of arrays: `ARRAY[...]`, subscripts, and `ANY` and `ALL`.
+//!
+//! For `ANY` and `ALL`, an array that is written out or is a parameter is taken apart, so that its items can be looked up.
 
-use std::sync::Arc;
-
-use arrow::array::{Array, ListArray, new_empty_array};
-use arrow::buffer::OffsetBuffer;
-use arrow::datatypes::Field;
+use arrow::array::Array;
 use datafusion::common::ScalarValue;
+use datafusion::logical_expr::Operator;
 use repr::SqlType;
 
-use super::Binder;
 use super::expr::quoted;
+use super::{Binder, comparison};
+use crate::functions::Internal;
+use crate::kernel::array;
 use crate::scalar::{Op, Scalar, build};
 use crate::types::{self, Declared};
-use crate::{Error, Result, SqlState, ast};
+use crate::{Edition, Error, Result, SqlState, ast};
 
 /// An array that is written out, or is a parameter.
 pub struct Items {
@@ -35,7 +36,7 @@ impl Binder<'_> {
     }
 
     /// A parameter whose type is open becomes an array of `like`.
-    pub(super) fn array(&mut self, array: &ast::Expr, like: &SqlType) -> Result<Items> {
+    fn array(&mut self, array: &ast::Expr, like: &SqlType) -> Result<Items> {
         use ast::{ArrayElemTypeDef::SquareBracket, Expr, Value};
         let refusal = || Error::unsupported(format!("the array {array}"));
         let items = match array {
@@ -49,7 +50,7 @@ impl Binder<'_> {
             }
             Expr::Value(value) => match &value.value {
                 Value::Placeholder(name) => return self.given_items(name, like),
-                Value::SingleQuotedString(text) => Some(spelled_items(text).ok_or_else(refusal)?),
+                Value::SingleQuotedString(text) => Some(spelled_items(text)?),
                 Value::Null => None,
                 _ => return Err(refusal()),
             },
@@ -58,21 +59,108 @@ impl Binder<'_> {
         Ok(Items { items, item_type: SqlType::Unknown })
     }
 
-    /// A quoted literal that meets the result of `array_agg`.
-    pub(super) fn spelled_array(&mut self, text: &str, item_type: &SqlType) -> Result<Scalar> {
-        let refusal = || Error::unsupported(format!("the array '{text:.100}'"));
-        let mut values = Vec::new();
-        for spelled in spelled_items(text).ok_or_else(refusal)? {
-            let value = self.decide(spelled, item_type)?;
-            // A decimal has the digits that it is written with, and must keep them.
-            let value = if value.data_type() == *item_type { Some(value) } else { build::narrowed(&value, item_type) };
-            values.push(value.as_ref().and_then(Scalar::as_literal).ok_or_else(refusal)?.clone());
+    /// `ARRAY[...]`, perhaps within a cast to an array of `cast_to`.
+    pub(super) fn array_of(&mut self, items: &[ast::Expr], cast_to: Option<&SqlType>) -> Result<Scalar> {
+        let mut items = items.iter().map(|item| self.expr(item)).collect::<Result<Vec<_>>>()?;
+        if items.iter().any(|item| item.data_type().item().is_some()) {
+            return Err(Error::unsupported("an array of several dimensions"));
         }
-        let values =
-            if values.is_empty() { new_empty_array(&item_type.arrow()) } else { ScalarValue::iter_to_array(values)? };
-        let item = Arc::new(Field::new_list_field(item_type.arrow(), true));
-        let list = ListArray::try_new(item, OffsetBuffer::from_lengths([values.len()]), values, None)?;
-        Ok(Scalar::Literal(ScalarValue::List(Arc::new(list)), item_type.clone().array()))
+        if let Some(item_type) = cast_to {
+            let declared = Declared::Exactly(item_type.clone());
+            items = items.into_iter().map(|item| self.cast(item, &declared)).collect::<Result<_>>()?;
+        }
+        let common = if self.edition == Edition::First { types::common } else { types::common_item };
+        let item_type = items.iter().try_fold(SqlType::Unknown, |so_far, item| {
+            common(&so_far, &item.data_type()).ok_or_else(|| types::mismatch("ARRAY", &so_far, &item.data_type()))
+        })?;
+        let item_type = match (item_type, cast_to) {
+            (SqlType::Unknown, Some(item_type)) => item_type.clone(),
+            (SqlType::Unknown, None) if items.is_empty() => {
+                let error = Error::new(SqlState::new(b"42P18"), "cannot determine type of empty array");
+                return Err(error.with_hint("Cast it, as in ARRAY[]::integer[]."));
+            }
+            (SqlType::Unknown, None) => SqlType::Text,
+            (own, _) if own.is_decimal() && items.iter().any(Scalar::is_open_text) => SqlType::Numeric,
+            (own, _) => own.or_plain_text(),
+        };
+        let items = items.into_iter().map(|item| self.implicit(item, &item_type)).collect::<Result<_>>()?;
+        Ok(build::internal(Internal::ArrayOf, items, item_type.or_plain_text().array()))
+    }
+
+    /// `a[i]`, `a[i:j]` or `j['key']`, where the value may be a qualified column.
+    pub(super) fn subscripts(&mut self, root: &ast::Expr, chain: &[ast::AccessExpr]) -> Result<Scalar> {
+        use ast::{AccessExpr, Expr, Subscript};
+        let mut name = Vec::from_iter(if let Expr::Identifier(first) = root { Some(first.clone()) } else { None });
+        let mut chain = chain;
+        while let ([_, ..], [AccessExpr::Dot(Expr::Identifier(part)), rest @ ..]) = (&name[..], chain) {
+            name.push(part.clone());
+            chain = rest;
+        }
+        let mut value = if name.is_empty() { self.expr(root)? } else { self.column(&name)? };
+        for access in chain {
+            let mut bound = |bound: Option<&Expr>, otherwise: i64| {
+                let Some(bound) = bound else { return Ok(build::literal(otherwise)) };
+                let bound = self.expr(bound).and_then(|bound| self.decide(bound, &SqlType::Int32))?;
+                let is_number = bound.data_type().is_numeric();
+                if is_number { Ok(build::cast(bound, &SqlType::Int64)) } else { self.implicit(bound, &SqlType::Int64) }
+            };
+            value = match (value.data_type(), access) {
+                (SqlType::Array(_), _) if chain.len() > 1 => {
+                    return Err(Error::unsupported("an array of several dimensions"));
+                }
+                (SqlType::Array(item), AccessExpr::Subscript(Subscript::Index { index })) => {
+                    build::internal(Internal::Subscript, vec![value, bound(Some(index), 0)?], item.or_plain_text())
+                }
+                (
+                    array @ SqlType::Array(_),
+                    AccessExpr::Subscript(Subscript::Slice { lower_bound, upper_bound, stride: None }),
+                ) => {
+                    let args = vec![value, bound(lower_bound.as_ref(), 1)?, bound(upper_bound.as_ref(), i64::MAX)?];
+                    build::internal(Internal::Slice, args, array)
+                }
+                (SqlType::Jsonb, AccessExpr::Subscript(Subscript::Index { index })) => {
+                    let step = self.decided(index)?;
+                    let step = if step.data_type().is_integer() { build::cast(step, &SqlType::Text) } else { step };
+                    self.call("jsonb_extract_path", vec![value, step])?
+                }
+                (other, _) => return Err(Error::unsupported(format!("{access} after a value of type {other}"))),
+            };
+        }
+        Ok(value)
+    }
+
+    /// `ANY` or `ALL` of an array that is not written out.
+    pub(super) fn quantified_by_value(
+        &mut self,
+        value: Scalar,
+        op: &ast::BinaryOperator,
+        array: &ast::Expr,
+        all: bool,
+    ) -> Result<Scalar> {
+        let refusal = || Error::unsupported(format!("{op} with ANY or ALL of an array that is not written out"));
+        let holds = match comparison(op).ok_or_else(refusal)? {
+            Operator::Eq => [false, true, false],
+            Operator::Lt => [true, false, false],
+            Operator::LtEq => [true, true, false],
+            Operator::Gt => [false, false, true],
+            Operator::GtEq => [false, true, true],
+            _ => [true, false, true],
+        };
+        let array = self.expr(array)?;
+        let like = Some(value.data_type()).filter(|like| *like != SqlType::Unknown).unwrap_or(SqlType::Text);
+        let array = self.decide(array, &like.array())?;
+        let Some(item_type) = array.data_type().item().cloned() else {
+            return Err(Error::new(SqlState::WRONG_OBJECT_TYPE, "ANY and ALL need an array on their right"));
+        };
+        let value = self.decide(value, &item_type)?;
+        let common = types::of_operands(&value.data_type(), &item_type).filter(types::has_equality);
+        let common = common.ok_or_else(|| build::no_operator(&value, &op.to_string(), &build::null(&item_type)))?;
+        let common = if common.is_decimal() { SqlType::Numeric } else { common.or_plain_text() };
+        let mut args = vec![self.convert(value, &common), self.convert(array, &common.clone().array())];
+        // `ALL` holds if the opposite holds of none.
+        args.extend(holds.map(|holds| build::boolean(holds != all)));
+        let any = build::internal(Internal::Any, args, SqlType::Boolean);
+        Ok(if all { build::not(any) } else { any })
     }
 
     /// Each item is read as a parameter of the array's own type would be, whatever it is then compared with.
@@ -102,18 +190,31 @@ impl Binder<'_> {
                 };
                 Some((0..items.len()).map(item).collect::<Result<_>>()?)
             }
+            Some(ScalarValue::Utf8(Some(text))) => {
+                let item = |item| self.decide(item, &item_type).and_then(|item| self.as_declared(item, index));
+                Some(spelled_items(&text)?.into_iter().map(item).collect::<Result<_>>()?)
+            }
             Some(_) => return Err(no_array()),
         };
         Ok(Items { items, item_type })
     }
 }
 
-/// The items of `{a, b}`, if none of them is quoted or nested.
-fn spelled_items(text: &str) -> Option<Vec<Scalar>> {
-    let items = text.trim().strip_prefix('{')?.strip_suffix('}').filter(|items| !items.contains(['"', '\\', '{']))?;
-    let item = |item: &str| match item.trim() {
-        null if null.eq_ignore_ascii_case("null") => build::null(&SqlType::Unknown),
-        text => quoted(text.to_owned()),
-    };
-    Some(items.trim().split_terminator(',').map(item).collect())
+/// Whether [`Binder::array_items`] can take it apart.
+pub fn is_written_out(array: &ast::Expr) -> bool {
+    use ast::{Expr, Value};
+    match array {
+        Expr::Nested(inner) | Expr::Cast { expr: inner, data_type: ast::DataType::Array(_), .. } => {
+            is_written_out(inner)
+        }
+        Expr::Array(_) => true,
+        Expr::Value(value) => matches!(value.value, Value::Placeholder(_) | Value::SingleQuotedString(_) | Value::Null),
+        _ => false,
+    }
+}
+
+fn spelled_items(text: &str) -> Result<Vec<Scalar>> {
+    let item =
+        |item: array::Item| item.map_or_else(|| build::null(&SqlType::Unknown), |text| quoted(text.into_owned()));
+    Ok(array::items(text)?.into_iter().map(item).collect())
 }

@@ -6,9 +6,10 @@ use repr::SqlType;
 
 use super::literal::{approximate, is_finer_than_float, number, numeric, refuse_numerals};
 use super::{Binder, last_name};
+use crate::functions::Internal;
 use crate::kernel::decimal::Decimal;
 use crate::kernel::{Kernel, one_nan_and_zero};
-use crate::scalar::{Op, Scalar, build};
+use crate::scalar::{Evaluator, Op, Scalar, build};
 use crate::statement::parameter_index;
 use crate::types::{self, Declared, Digits, LOOSE_DECIMAL};
 use crate::{Edition, Error, Result, SqlState, ast};
@@ -44,6 +45,7 @@ impl Binder<'_> {
                     _ => self.cast(text, &Declared::of(&typed.data_type, self.edition)?),
                 }
             }
+            Expr::Array(array) => self.array_of(&array.elem, None),
             Expr::Interval(interval) => self.interval(interval),
             Expr::Cast {
                 kind: CastKind::Cast | CastKind::DoubleColon,
@@ -52,8 +54,12 @@ impl Binder<'_> {
                 format: None,
                 array: false,
             } => {
-                let value = self.expr(expr)?;
-                self.cast(value, &Declared::of(data_type, self.edition)?)
+                let declared = Declared::of(data_type, self.edition)?;
+                let value = match (&**expr, declared.data_type().item()) {
+                    (Expr::Array(array), Some(item)) => self.array_of(&array.elem, Some(item))?,
+                    _ => self.expr(expr)?,
+                };
+                self.cast(value, &declared)
             }
             Expr::Collate { expr, collation } if matches!(&*last_name(collation), "C" | "POSIX") => self.expr(expr),
             Expr::Case { case_token: _, end_token: _, operand, conditions, else_result } => self
@@ -106,6 +112,11 @@ impl Binder<'_> {
             _ if value.is_null() => Ok(build::null(data_type)),
             Some(text) if data_type.is_decimal() && self.is_for_arrow => numeric(text, Edition::CURRENT),
             Some(text) => self.decide(quoted(text.to_owned()), data_type),
+            None if let (ScalarValue::List(list), SqlType::Array(_)) = (value, data_type)
+                && list.values().data_type().is_string() =>
+            {
+                self.given(&Evaluator::cast(value, &SqlType::Text.array())?, data_type)
+            }
             None if *data_type == SqlType::Unknown => self.given(value, &SqlType::holding(&value.data_type())),
             None => Ok(match build::converted(value, data_type)? {
                 Scalar::Literal(ScalarValue::Float64(float), _) => build::literal(float.map(one_nan_and_zero)),
@@ -137,6 +148,7 @@ impl Binder<'_> {
                 let guess = match self.declared_types.get(index) {
                     Some(Some(SqlType::Float32)) if *data_type != SqlType::Float32 => SqlType::Float64,
                     _ if is_decimal => SqlType::Numeric,
+                    _ if data_type.item().is_some_and(SqlType::is_decimal) => SqlType::Numeric.array(),
                     _ => data_type.clone(),
                 };
                 let decided = self.parameter_types[index].get_or_insert(guess).clone();
@@ -227,6 +239,10 @@ impl Binder<'_> {
         match (declared, Digits::of(&from)) {
             (&Declared::Rounded(_, precision), _) => {
                 Ok(build::kernel(Kernel::Round(precision), vec![self.convert(value, &to)], to))
+            }
+            (&Declared::Varchars(length), _) => {
+                let args = vec![self.convert(value, &to), build::literal(i64::try_from(length).unwrap_or(i64::MAX))];
+                Ok(build::internal(Internal::CastToArray, args, to.or_plain_text()))
             }
             (Declared::AnyDecimal, Some(digits)) => Ok(build::cast(value, &digits.data_type())),
             (Declared::AnyDecimal, None) if self.is_for_arrow && !from.is_floating() => {

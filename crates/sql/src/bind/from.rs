@@ -6,8 +6,10 @@ use arrow::datatypes::Schema;
 use datafusion::logical_expr::Operator;
 
 use super::call::function_name;
+use super::function::arguments;
 use super::scope::{Name, Scope, find, name_all, no_column};
 use super::{Binder, Bound, check_size, column_name, last_name, refuse, refuse_foreign};
+use crate::functions::Builtin;
 use crate::logical_plan::{Dependent, JoinKind, Order, Origin, Tree, definitions};
 use crate::scalar::{Column, Scalar, build};
 use crate::statement::relation_name;
@@ -66,6 +68,12 @@ impl Binder<'_> {
             }
             if swapped {
                 std::mem::swap(&mut tree, &mut right);
+            }
+            if kind != JoinKind::Inner {
+                self.whole_rows.note_padded(&right);
+            }
+            if kind == JoinKind::Full {
+                self.whole_rows.note_padded(&tree);
             }
             (tree, names) = match constraint {
                 ast::JoinConstraint::On(on) => {
@@ -140,11 +148,19 @@ impl Binder<'_> {
     }
 
     fn factor(&mut self, factor: &ast::TableFactor, before: &[Name]) -> Result<Source> {
-        use ast::TableFactor::{Derived, NestedJoin, UNNEST};
+        use ast::TableFactor::{Derived, Function, NestedJoin, UNNEST};
         let (bound, table, alias) = match factor {
             _ if let Some(Mention { name, alias, args }) = Mention::of(factor)? => match args {
                 None => (self.named(name)?, Some(last_name(name)), alias),
+                Some(args) if Builtin::named(&function_name(name)?).first().is_some_and(|it| it.returns_rows()) => {
+                    let is_numbered = matches!(factor, ast::TableFactor::Table { with_ordinality: true, .. });
+                    return self.rows_in_from(&function_name(name)?, &arguments(args)?, is_numbered, alias, before);
+                }
                 Some(args) => {
+                    refuse(&[(
+                        matches!(factor, ast::TableFactor::Table { with_ordinality: true, .. }),
+                        "WITH ORDINALITY here",
+                    )])?;
                     let name = function_name(name)?;
                     let mut bound =
                         self.within(Scope::of(before.to_vec()), |binder| binder.table_function(&name, args))?;
@@ -157,11 +173,11 @@ impl Binder<'_> {
                     (named_after(bound, &table, alias.as_ref()), Some(table), alias)
                 }
             },
-            UNNEST { alias, array_exprs, with_offset: false, with_offset_alias: None, with_ordinality: false }
-                if array_exprs.len() == 1 =>
-            {
-                let bound = self.within(Scope::of(before.to_vec()), |binder| binder.unnest(&array_exprs[0]))?;
-                (named_after(bound, "unnest", alias.as_ref()), Some("unnest".to_owned()), alias)
+            UNNEST { alias, array_exprs, with_offset: false, with_offset_alias: None, with_ordinality } => {
+                return self.rows_in_from("unnest", &Vec::from_iter(array_exprs), *with_ordinality, alias, before);
+            }
+            Function { lateral: _, name, args, with_ordinality, alias } => {
+                return self.rows_in_from(&function_name(name)?, &arguments(args)?, *with_ordinality, alias, before);
             }
             Derived { lateral, subquery, alias, sample: None } => {
                 let visible = Scope::of(if *lateral { before.to_vec() } else { Vec::new() });
@@ -283,7 +299,7 @@ impl<'a> Mention<'a> {
         let is_only =
             alias.as_ref().is_some_and(|alias| !alias.explicit) && name.to_string().eq_ignore_ascii_case("only");
         refuse(&[
-            (*with_ordinality, "WITH ORDINALITY"),
+            (*with_ordinality && args.is_none(), "WITH ORDINALITY after a relation"),
             (sample.is_some(), "TABLESAMPLE"),
             (is_only, "ONLY before a table"),
         ])?;

@@ -11,6 +11,7 @@ use repr::SqlType;
 use super::call::CallClauses;
 use super::literal::refuse_numerals;
 use super::{Binder, refuse};
+use crate::functions::Builtin;
 use crate::kernel::decimal::Decimal;
 use crate::kernel::{Arithmetic, Fill, Kernel, Limit, Math};
 use crate::scalar::{Op, Scalar, build, builtin, listed};
@@ -37,6 +38,11 @@ const BORROWED: &[(&str, &[&str])] = &[
 
 impl Binder<'_> {
     pub(super) fn function(&mut self, function: &ast::Function) -> Result<Scalar> {
+        if let ast::FunctionArguments::Subquery(query) = &function.args
+            && super::last_name(&function.name) == "array"
+        {
+            return self.array_of_subquery(query);
+        }
         let call = CallClauses::of(function)?;
         match (call.over, call.name.as_str()) {
             (Some(over), _) => self.window(&call, over),
@@ -45,6 +51,10 @@ impl Binder<'_> {
             (None, "grouping") => self.grouping_bits(call.plain_args()?),
             (None, name @ "coalesce") => {
                 self.without_series("COALESCE", |binder| binder.call_with(name, arguments(call.plain_args()?)?))
+            }
+            (None, name) if let Some(builtin) = Builtin::named(name).first() => {
+                let args = self.builtin_arguments(builtin, call.plain_args()?)?;
+                if builtin.returns_rows() { self.listed_rows(name, &args) } else { self.call(name, args) }
             }
             (None, name) => self.call_with(name, arguments(call.plain_args()?)?),
         }
@@ -102,6 +112,9 @@ impl Binder<'_> {
         }
         let args = Vec::from_iter(args.iter().map(Scalar::unmarked).cloned());
         if let Some(result) = self.function_of_environment(name, &args)? {
+            return Ok(result);
+        }
+        if let Some(result) = self.builtin(name, &args)? {
             return Ok(result);
         }
         if let Some(result) = self.time_function(name, &args)? {
@@ -235,8 +248,8 @@ impl Binder<'_> {
             ("greatest" | "least", [_, ..]) => {
                 let values = self.unify(&name.to_uppercase(), args.to_vec())?;
                 let extreme = match values[0].data_type() {
-                    data_type if build::has_spellings(&data_type) => {
-                        build::packed(borrowed(name, values.into_iter().map(build::packed).collect())?)
+                    data_type if build::needs_sort_key(&data_type) => {
+                        build::unpacked(borrowed(name, values.into_iter().map(build::packed).collect())?, &data_type)
                     }
                     data_type => build::cast(borrowed(name, values)?, &data_type),
                 };

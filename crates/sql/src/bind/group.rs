@@ -199,15 +199,13 @@ impl Binder<'_> {
         mut aggregates: Vec<(Column, Aggregate)>,
     ) -> Tree {
         let mut shown = Vec::new();
-        for (column, key) in keys.iter_mut().filter(|(column, _)| build::has_spellings(&column.data_type)) {
+        for (column, key) in keys.iter_mut().filter(|(column, _)| column.data_type.has_spellings()) {
             let packed = build::packed(key.clone());
             let least = self.ids.column("least", packed.data_type());
             aggregates.push((least.clone(), Aggregate::of(Aggregator::Min, vec![packed])));
+            let value = build::unpacked(least.scalar(), &column.data_type);
             *key = build::sortable(key.clone());
-            shown.push((
-                std::mem::replace(column, self.ids.column("key", key.data_type())),
-                build::packed(least.scalar()),
-            ));
+            shown.push((std::mem::replace(column, self.ids.column("key", key.data_type())), value));
         }
         input.reduce(keys, aggregates).map(shown)
     }

@@ -27,9 +27,14 @@ fn name_of(expr: &ast::Expr) -> Name {
         Expr::Identifier(name) => Name::Own(identifier(name)),
         Expr::CompoundIdentifier(parts) => Name::Own(parts.last().map(identifier).unwrap_or_default()),
         Expr::Function(function) => Name::Own(last_name(&function.name)),
-        Expr::Nested(inner) | Expr::Collate { expr: inner, .. } | Expr::CompoundFieldAccess { root: inner, .. } => {
-            name_of(inner)
+        Expr::Nested(inner) | Expr::Collate { expr: inner, .. } => name_of(inner),
+        Expr::CompoundFieldAccess { root, access_chain } => {
+            let mut fields = access_chain
+                .iter()
+                .filter_map(|part| if let ast::AccessExpr::Dot(field) = part { Some(field) } else { None });
+            name_of(fields.next_back().unwrap_or(root))
         }
+        Expr::Array(_) => own("array"),
         Expr::Cast { expr, data_type, .. } => name_of(expr).own_or(types::short_name(data_type)),
         Expr::Case { else_result, .. } => else_result.as_deref().map_or(Name::None, name_of).own_or("case".to_owned()),
         Expr::TypedString(typed) => Name::Borrowed(types::short_name(&typed.data_type)),

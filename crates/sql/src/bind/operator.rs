@@ -3,12 +3,14 @@
 use datafusion::logical_expr::Operator;
 use repr::SqlType;
 
+use super::array::is_written_out;
 use super::call::args_of;
 use super::function::arguments;
 use super::literal::{number, refuse_numerals, tiny_result};
 use super::numeric::lossless_arithmetic;
 use super::select::without_parentheses;
 use super::{Binder, syntax};
+use crate::functions::Builtin;
 use crate::kernel::Arithmetic;
 use crate::scalar::{Columns, Op, Scalar, build};
 use crate::types::{self, INTERVAL};
@@ -115,6 +117,20 @@ impl Binder<'_> {
 
     pub(super) fn binary(&mut self, left: Scalar, op: &ast::BinaryOperator, right: Scalar) -> Result<Scalar> {
         use ast::BinaryOperator as Sql;
+        let is_composite =
+            |side: &Scalar| matches!(side.data_type(), SqlType::Json | SqlType::Jsonb | SqlType::Array(_));
+        let is_overloaded = matches!(op, Sql::Minus | Sql::StringConcat);
+        if !is_overloaded || is_composite(&left) || is_composite(&right) {
+            let symbol = op.to_string();
+            if let Some(result) = self.builtin(&symbol, &[left.clone(), right.clone()])? {
+                return Ok(result);
+            }
+            let joins_texts =
+                *op == Sql::StringConcat && [&left, &right].iter().all(|it| it.data_type().item().is_none());
+            if !Builtin::named(&symbol).is_empty() && !joins_texts {
+                return Err(build::no_operator(&left, &symbol, &right));
+            }
+        }
         match op {
             Sql::Plus => self.arithmetic(left, Arithmetic::Add, right),
             Sql::Minus => self.arithmetic(left, Arithmetic::Subtract, right),
@@ -253,6 +269,9 @@ impl Binder<'_> {
         all: bool,
     ) -> Result<Scalar> {
         let value = self.expr(value)?;
+        if !is_written_out(array) {
+            return self.quantified_by_value(value, op, array, all);
+        }
         let items = self.array_items(array, &value.data_type())?.into_iter();
         match (op, all) {
             (ast::BinaryOperator::Eq, false) => self.in_list(vec![value], items.map(|item| vec![item]).collect()),
@@ -296,7 +315,7 @@ impl Binder<'_> {
 
     fn in_list(&mut self, value: Vec<Scalar>, list: Vec<Vec<Scalar>>) -> Result<Scalar> {
         let (mut literals, mut others) = (Vec::new(), Vec::new());
-        let compared = Vec::from_iter(value.iter().map(|field| build::sortable(field.unmarked().clone())));
+        let compared = Vec::from_iter(value.iter().map(|field| build::equatable(field.unmarked().clone())));
         for item in list {
             let equal = self.compare_rows(value.clone(), Operator::Eq, item)?;
             match (&compared[..], equal.as_call()) {

@@ -107,7 +107,7 @@ impl Binder<'_> {
             let (text, pattern) = (self.expr(text)?, self.expr(pattern)?);
             return self.captured(&text, &pattern, Some(group).filter(|&group| group > 1));
         }
-        Err(Error::unsupported(format!("an array or a field, as in {root},")))
+        self.subscripts(root, chain)
     }
 
     fn captured(&mut self, text: &Scalar, pattern: &Scalar, group: Option<u8>) -> Result<Scalar> {

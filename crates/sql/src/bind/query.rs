@@ -276,7 +276,7 @@ impl Binder<'_> {
                 definitions(&columns, &columns),
                 Vec::new(),
             ),
-            (_, true) if columns.iter().any(|column| build::has_spellings(&column.data_type)) => {
+            (_, true) if columns.iter().any(|column| column.data_type.has_spellings()) => {
                 self.by_counts_of_equals(columns, branches, op == ast::SetOperator::Intersect)
             }
             (_, true) => self.by_counts(columns, branches, op == ast::SetOperator::Intersect),
@@ -323,7 +323,7 @@ impl Binder<'_> {
     fn by_counts_of_equals(&mut self, columns: Vec<Column>, branches: Vec<Branch>, in_second: bool) -> Tree {
         let first = Tree::Union { columns: columns.clone(), branches: vec![branches[0].clone()] };
         let values = self.reduce(first, definitions(&columns, &columns), Vec::new());
-        let key_of = |column: &Column| build::sortable(column.scalar());
+        let key_of = |column: &Column| build::equatable(column.scalar());
         let keys = Vec::from_iter(columns.iter().map(|column| self.ids.column("key", key_of(column).data_type())));
         let keyed = |branch: Branch| {
             let own = Vec::from_iter(keys.iter().map(|key| self.ids.copy(key)));

@@ -35,6 +35,8 @@ pub struct Scope {
     pub windows: Option<Vec<Windowed>>,
     /// The rows of a `generate_series` in the select list.
     pub series: Option<Bound>,
+    /// The other calls there that return rows.
+    pub sets: super::set_function::Sets,
     pub named_windows: Vec<ast::NamedWindowDefinition>,
 }
 
@@ -122,7 +124,10 @@ impl Binder<'_> {
                 return Err(no_column(&parts.join(".")));
             }
         }
-        Err(table.map_or_else(|| no_column(name), no_table))
+        match table {
+            Some(table) => Err(no_table(table)),
+            None => self.only_column_of(name),
+        }
     }
 }
 

@@ -121,6 +121,7 @@ impl Binder<'_> {
     fn project(&mut self, mut tree: Tree, projection: Projection) -> Result<Selection> {
         let Projection { items, distinct, group_by, having, order_by } = projection;
         let mut clauses = Clauses::default();
+        let is_of_one_row = matches!(&tree, Tree::Rows { rows, .. } if rows.len() == 1);
         let is_sets =
             |key: &ast::Expr| matches!(key, ast::Expr::Rollup(_) | ast::Expr::Cube(_) | ast::Expr::GroupingSets(_));
         self.scope().has_sets = matches!(group_by, ast::GroupByExpr::Expressions(keys, _) if keys.iter().any(is_sets));
@@ -145,10 +146,16 @@ impl Binder<'_> {
         clauses.having = having.iter().map(|having| self.condition(having)).collect::<Result<_>>()?;
         let mut grouping = self.scope().grouping.take().unwrap_or_default();
         let mut subqueries = std::mem::take(&mut self.scope().subqueries);
+        self.scope().sets.binds_keys = true;
         let mut sets = self.grouping_sets(group_by, &clauses.outputs, &written)?;
+        let mut listed = std::mem::take(&mut self.scope().sets);
+        tree = listed.unnest_for_keys(tree, sets.iter().flatten().flatten());
         let window_columns: Columns = windows.iter().map(|window| window.column.clone()).collect();
         if series.as_ref().is_some_and(|series| subqueries.iter().any(|each| each.needs_any(&series.columns()))) {
             return Err(Error::new(SqlState::DATATYPE_MISMATCH, "a series can't be compared with a subquery"));
+        }
+        if subqueries.iter().any(|each| each.needs_any(&listed.items())) {
+            return Err(Error::unsupported("a subquery that is compared with the rows of a function"));
         }
         let mut given_order = std::mem::take(&mut self.scope().order);
 
@@ -157,6 +164,7 @@ impl Binder<'_> {
         }
         if sets.is_some() || !grouping.aggregates.is_empty() || !grouping.bits.is_empty() || having.is_some() {
             let scalars = clauses.scalars_mut().chain(windows.iter_mut().flat_map(|window| window.scalars_mut()));
+            let scalars = scalars.chain(listed.lists_mut());
             tree = self.group(tree, &sets.unwrap_or_else(|| vec![Vec::new()]), grouping, scalars, &mut subqueries)?;
             given_order.clear();
             if !tree.free_columns().is_disjoint(&window_columns) {
@@ -175,7 +183,13 @@ impl Binder<'_> {
         let is_sorted_first = |series: &mut Tree| !keys.iter().any(|key| key.uses_any(&series.columns()));
         let late_series = series.take_if(|series| !order_by.is_empty() && !is_distinct && is_sorted_first(series));
         let repeated = |tree: Tree, series: Tree| tree.join(JoinKind::Inner, series, Vec::new());
+        refuse(&[(
+            listed.calls > 0 && (series.is_some() || late_series.is_some()),
+            "generate_series() beside another function that returns rows",
+        )])?;
         let tree = series.into_iter().fold(tree, repeated);
+        let is_late = !order_by.is_empty() && !is_distinct && !listed.is_used_by(keys.iter().copied());
+        let tree = if is_late { tree } else { listed.unnest(tree) };
         if is_distinct {
             return self.distinct(tree, clauses);
         }
@@ -183,8 +197,9 @@ impl Binder<'_> {
             clauses.order = given_order.iter().map(|(key, direction)| (key.scalar(), *direction)).collect();
         }
         let Selection { tree, outputs, mut order } = self.arrange(tree, clauses);
-        if !order.is_empty() {
-            order.extend(series_order.into_iter().flatten());
+        let tree = if is_late { listed.unnest(tree) } else { tree };
+        if !order.is_empty() || is_of_one_row && listed.calls > 0 {
+            order.extend(series_order.into_iter().flatten().chain(listed.order()));
         }
         Ok(Selection { tree: late_series.into_iter().fold(tree, repeated), outputs, order })
     }

@@ -2,13 +2,14 @@
 //!
 //! `IN`, `ANY` and `ALL` become `EXISTS`: of a row for which the comparison is true, and of one for which it is NULL.
 
+use datafusion::functions_aggregate::string_agg::string_agg_udaf;
 use datafusion::logical_expr::Operator;
 use repr::SqlType;
 
 use super::guard::{self, Reach};
 use super::operator::{comparison, operands};
-use super::{Binder, check_size, syntax};
-use crate::logical_plan::{Branch, Dependent, JoinKind, Tree};
+use super::{Binder, Bound, check_size, syntax};
+use crate::logical_plan::{Aggregate, Aggregator, Branch, Dependent, JoinKind, Tree};
 use crate::scalar::{Column, Columns, Scalar, build};
 use crate::{Error, Result, ast};
 
@@ -180,6 +181,19 @@ impl Binder<'_> {
         let column = self.ids.copy(value);
         self.scope().subqueries.push(Subquery::new(rows, column.clone(), false));
         Ok(column.scalar())
+    }
+
+    /// `ARRAY(SELECT ...)`, in the query's order.
+    pub(super) fn array_of_subquery(&mut self, query: &ast::Query) -> Result<Scalar> {
+        let Bound { tree, outputs, order } = self.query(query)?;
+        let [(_, value)] = &outputs[..] else { return Err(syntax("subquery must return only one column")) };
+        let (collection, mut args) = self.collection("array_agg", vec![value.scalar()], false, None)?;
+        args.extend(order.iter().map(|(key, _)| key.scalar()));
+        let function = Aggregator::Other(string_agg_udaf(), order.iter().map(|(_, direction)| *direction).collect());
+        let (joined, column) = (self.ids.column("items", SqlType::Text), self.ids.column("items", SqlType::Text));
+        let tree = tree.reduce(Vec::new(), vec![(joined.clone(), Aggregate::of(function, args))]);
+        self.scope().subqueries.push(Subquery::new(Branch { tree, columns: vec![joined] }, column.clone(), false));
+        Ok(collection.of(build::coalesce(column.scalar(), build::literal(""))))
     }
 
     /// A test as a value: true, false or NULL.

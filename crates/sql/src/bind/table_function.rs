@@ -1,4 +1,4 @@
-//! Functions in `FROM`: series, written-out arrays, windows of time, and rows with their counts.
+//! Functions in `FROM`: series, windows of time, and rows with their counts.
 
 use datafusion::catalog::TableFunctionArgs;
 use datafusion::common::ScalarValue;
@@ -52,17 +52,11 @@ impl Binder<'_> {
     /// Runs `bind` for a choice, which can't make a series for some rows only.
     pub(super) fn without_series<T>(&mut self, choice: &str, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
         let had_series = self.scope().series.is_some();
+        let calls_before = self.scope().sets.calls;
         let bound = bind(self)?;
+        refuse(&[(self.scope().sets.calls > calls_before, &format!("a function that returns rows in {choice}"))])?;
         refuse(&[(!had_series && self.scope().series.is_some(), &format!("generate_series() in {choice}"))])?;
         Ok(bound)
-    }
-
-    pub(super) fn unnest(&mut self, array: &ast::Expr) -> Result<Bound> {
-        let array = self.array(array, &SqlType::Unknown)?;
-        refuse(&[(!self.scope().subqueries.is_empty(), "a subquery here")])?;
-        let items = self.unify("ARRAY", array.items.unwrap_or_default())?;
-        let data_type = items.first().map_or(array.item_type, Scalar::data_type);
-        Ok(self.column_of(if data_type == SqlType::Unknown { &SqlType::Text } else { &data_type }, items))
     }
 
     fn column_of(&mut self, data_type: &SqlType, values: Vec<Scalar>) -> Bound {

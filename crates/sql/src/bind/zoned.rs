@@ -2,11 +2,13 @@
 //!
 //! Each names its zone in the plan, so nothing after binding knows of a session. In UTC each is the plain operation.
 
+use arrow::array::StringArray;
 use datafusion::common::ScalarValue;
 use repr::{SqlType, TimeZone};
 
 use super::Binder;
-use crate::kernel::{Arithmetic, Kernel, Zoned};
+use crate::functions::Internal;
+use crate::kernel::{Arithmetic, Kernel, Zoned, array};
 use crate::scalar::{Evaluator, Scalar, build};
 use crate::types::{INTERVAL, TIMESTAMP, timestamptz};
 use crate::{Result, Zone};
@@ -35,6 +37,27 @@ impl Binder<'_> {
         !self.zones.of_operations.is_utc() && matches!(value.data_type(), SqlType::Timestamp(TimeZone::With))
     }
 
+    /// The zone that a call with these types must name: none in UTC, or if they have no instants.
+    pub(super) fn zone_for(&mut self, mut types: impl Iterator<Item = SqlType>) -> Option<String> {
+        let has_instants = types.any(|each| *each.item().unwrap_or(&each) == timestamptz());
+        (has_instants && !self.zones.of_operations.is_utc()).then(|| self.zone().name().to_owned())
+    }
+
+    pub(super) fn zoned_call(&mut self, function: Internal, args: Vec<Scalar>, result: SqlType) -> Scalar {
+        let zone = self.zone_for(args.iter().map(Scalar::data_type).chain([result.clone()]));
+        build::in_zone_if_named(function, args, result, zone)
+    }
+
+    /// A quoted array. Its decimals keep the digits that they are written with.
+    pub(super) fn spelled_array(&mut self, text: &str, item_type: &SqlType) -> Result<Scalar> {
+        let item_type = if item_type.is_decimal() { &SqlType::Numeric } else { item_type };
+        let texts = StringArray::from(vec![text]);
+        let read = |zone| array::cast(&texts, &SqlType::Text, item_type, zone);
+        let held = read(&self.zones.of_literals)?;
+        self.asked_for_zone |= *item_type == timestamptz() && held != read(&Zone::default())?;
+        Ok(Scalar::Literal(held.value(0).into(), item_type.clone().array()))
+    }
+
     /// A quoted `TIMESTAMPTZ`.
     pub(super) fn instant_literal(&mut self, text: &str) -> Result<Scalar> {
         let in_utc = Evaluator::cast(&text.into(), &timestamptz())?;
@@ -53,6 +76,10 @@ impl Binder<'_> {
         let to = &to.or_plain_text();
         match (&value.data_type().or_plain_text(), to) {
             _ if self.zones.of_operations.is_utc() => build::cast(value, to),
+            (from, _) if from != to && [from, to].contains(&&timestamptz().array()) => {
+                let function = if to.item().is_some() { Internal::CastToArray } else { Internal::CastArrayToText };
+                self.zoned_call(function, vec![value], to.clone())
+            }
             (Timestamp(TimeZone::With), Timestamp(TimeZone::Without) | Date | SqlType::Time) => {
                 build::cast(build::in_zone(Zoned::Local, self.zone(), value), to)
             }

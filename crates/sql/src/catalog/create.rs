@@ -138,8 +138,7 @@ impl Catalog {
 
     fn define_column(&self, column: &ast::ColumnDef, zone: &Zone) -> Result<(Field, Rule)> {
         let (name, declared) = (identifier(&column.name), Declared::of(&column.data_type, self.edition)?);
-        let max_characters =
-            if let Declared::Varchar(Some(length)) | Declared::Char(length) = declared { Some(length) } else { None };
+        let max_characters = declared.max_characters();
         let (mut nullable, mut default, mut default_sql, mut default_error) = (true, None, None, None);
         for option in &column.options {
             match &option.option {

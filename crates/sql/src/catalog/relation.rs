@@ -8,7 +8,7 @@ use dataflow::Plan;
 use repr::{ArrangementId, RelationId, SqlType};
 use serde::{Deserialize, Serialize};
 
-use crate::kernel::{Precision, numeric};
+use crate::kernel::{Precision, printed};
 use crate::lowering::Offer;
 use crate::scalar::Scalar;
 use crate::{Error, Result, SqlState, Statement, ast, parse};
@@ -116,13 +116,16 @@ impl Layout {
 
     /// Which columns of a `key` that a statement names need sort keys.
     pub(crate) fn needing_sort_keys(schema: &Schema, key: &[usize]) -> Vec<usize> {
-        key.iter().copied().filter(|&column| SqlType::of_field(schema.field(column)) == SqlType::Numeric).collect()
+        let needs_one = |data_type: SqlType| data_type.has_spellings() && data_type.is_held_as_printed();
+        key.iter().copied().filter(|&column| needs_one(SqlType::of_field(schema.field(column)))).collect()
     }
 
-    /// The arrangement's key for each of `rows`, which have the SQL columns.
-    pub(crate) fn keys_of(&self, rows: &RecordBatch) -> Vec<ArrayRef> {
+    /// The arrangement's key for each of `rows`, which have the columns of `schema`.
+    pub(crate) fn keys_of(&self, schema: &Schema, rows: &RecordBatch) -> Vec<ArrayRef> {
         let stored = |column: &usize| match rows.column(*column) {
-            values if self.sort_keyed.contains(column) => numeric::sort_keys(values),
+            values if self.sort_keyed.contains(column) => {
+                printed::sort_keys(values, &SqlType::of_field(schema.field(*column)))
+            }
             values => values.clone(),
         };
         self.key.iter().map(stored).collect()

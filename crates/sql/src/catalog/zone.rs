@@ -13,7 +13,7 @@ use super::options::Options;
 use super::{Catalog, Relation};
 use crate::bind::Binder;
 use crate::budget::Planning;
-use crate::kernel::parse_instants;
+use crate::kernel::{array, parse_instants};
 use crate::scalar::{Evaluator, build};
 use crate::statement::with_option;
 use crate::types::{Declared, timestamptz};
@@ -76,6 +76,9 @@ impl Relation {
                 Some(texts) if is_instant => parse_instants(texts, zone).map_err(|error| {
                     error.with_detail(format!("It is in column \"{}\" of table \"{}\".", given.name(), self.name))
                 })?,
+                Some(texts) if self.schema.field_with_name(given.name()).is_ok_and(array::holds_instants) => {
+                    Arc::new(array::cast(texts, &repr::SqlType::Text, &timestamptz(), zone)?)
+                }
                 _ => Arc::clone(values),
             };
             columns.push((given.name().clone(), values, true));

@@ -11,14 +11,13 @@ use arrow::compute::cast_with_options;
 use arrow::compute::kernels::cmp::distinct;
 use arrow::compute::kernels::zip::zip;
 use arrow::datatypes::{DataType, Date32Type, Date64Type, Field, Float32Type, Float64Type};
-use repr::{SqlType, UUID_EXTENSION};
+use repr::{JSON_EXTENSION, SqlType, UUID_EXTENSION};
 
 use super::require_whole_microseconds;
 use crate::kernel::decimal::Decimal;
 use crate::kernel::{MICROS_PER_DAY, STRICT, convert, interval};
 use crate::{Error, Result, SqlState, types};
 
-const JSON_EXTENSION: &str = "arrow.json";
 /// A double keeps any number of this many digits.
 const KEPT_DIGITS: usize = 15;
 /// Programs write up to this many digits to name one double.
@@ -40,7 +39,7 @@ pub(super) fn is_convertible(source: &Field, array: &ArrayRef, to: &SqlType) -> 
     match source.extension_type_name() {
         _ if array.logical_null_count() == array.len() => true,
         Some(UUID_EXTENSION) => from == SqlType::Uuid && matches!(to, SqlType::Text | SqlType::Uuid),
-        Some(JSON_EXTENSION) => from == SqlType::Text && *to == SqlType::Text,
+        Some(JSON_EXTENSION) => from == SqlType::Text && matches!(to, SqlType::Text | SqlType::Json | SqlType::Jsonb),
         Some(_) => false,
         None if from == SqlType::Text => true,
         None if *to == SqlType::Text => from.is_numeric() || from.is_temporal() || from == SqlType::Boolean,
@@ -159,6 +158,10 @@ fn require_all_digits(floats: &ArrayRef, texts: &StringArray) -> Result<()> {
 
 fn from_text(array: &ArrayRef, to: &SqlType, rounding: Rounding) -> Result<ArrayRef> {
     let texts = array.as_string::<i32>();
+    if let Some(item) = to.item() {
+        let lists = crate::kernel::array::to_lists(texts, &SqlType::Text)?;
+        return crate::kernel::array::of_lists(&lists, item, |items| exactly(items, item, rounding));
+    }
     let all = |test: &dyn Fn(&str) -> bool| texts.iter().flatten().all(test);
     let may_round = rounding == Rounding::Allowed;
     if matches!(to, SqlType::Date | SqlType::Timestamp(..)) {

@@ -36,6 +36,13 @@ impl Relation {
                     transient_bytes = decoded_bytes(array.as_ref()).max(transient_bytes);
                     numeric_bytes(array.as_ref(), precision)
                 }
+                Some(array) if SqlType::of_field(field).is_held_as_printed() => {
+                    let items = array.as_list_opt::<i32>().map_or(0, |lists| lists.values().len());
+                    let text_bytes = spelled_out_bytes(array.as_ref()).saturating_mul(2);
+                    let printed_bytes = text_bytes.saturating_add(items.saturating_mul(MAX_WIDTH_BYTES));
+                    transient_bytes = printed_bytes.max(transient_bytes);
+                    printed_bytes
+                }
                 Some(array) if array.data_type() == to => continue,
                 Some(array) => {
                     let decoded_bytes = decoded_bytes(array.as_ref());

@@ -39,6 +39,10 @@ pub fn convert(array: &ArrayRef, to: &SqlType) -> Result<ArrayRef> {
     match (from, to) {
         _ if from == to => Ok(array.clone()),
         (Unknown, _) => by_arrow(array, to),
+        (Foreign(arrow), _) if let SqlType::Array(own) = SqlType::holding(arrow) => match to.item() {
+            Some(item) => super::array::of_lists(array, item, |items| convert(items, item)),
+            None => convert(&super::array::of_lists(array, &own, |items| convert(items, &own))?, to),
+        },
         _ if differ_only_in_zone(array.data_type(), &to.arrow()) => {
             Ok(make_array(array.to_data().into_builder().data_type(to.arrow()).build()?))
         }

@@ -5,7 +5,8 @@ use std::sync::Arc;
 use arrow::datatypes::{DataType, Field, FieldRef};
 use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::{
-    ColumnarValue, Expr, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility,
+    ColumnarValue, Expr, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, TypeSignature,
+    Volatility,
 };
 use repr::SqlType;
 
@@ -13,6 +14,7 @@ use super::pattern::too_slow;
 use super::room::count_steps;
 use super::{Kernel, Room, longest_text_bytes, text_bytes, value_bytes};
 use crate::Error;
+use crate::functions::{Invocation, Nulls};
 
 /// A processor compares about this many in one step of a search.
 const CHARACTERS_PER_STEP: usize = 8;
@@ -30,6 +32,7 @@ pub struct Function {
 #[derive(Debug, PartialEq, Eq, Hash)]
 enum Body {
     Kernel(Kernel),
+    Builtin(Arc<Invocation>),
     /// It makes about as much text as it is given.
     Borrowed(Arc<ScalarUDF>),
 }
@@ -39,12 +42,18 @@ impl Function {
         Self::new(format!("{kernel:?} as {result:?}"), Body::Kernel(kernel), result, room)
     }
 
+    pub fn builtin(call: &Arc<Invocation>, result: &SqlType, room: Room) -> Self {
+        Self::new(format!("{} as {result:?}", call.name()), Body::Builtin(call.clone()), result, room)
+    }
+
     pub fn borrowed(udf: &Arc<ScalarUDF>, result: &SqlType, room: Room) -> Self {
         Self::new(udf.name().to_owned(), Body::Borrowed(udf.clone()), result, room)
     }
 
     fn new(name: String, body: Body, result: &SqlType, room: Room) -> Self {
-        Self { body, result: result.clone(), room, name, signature: Signature::variadic_any(Volatility::Immutable) }
+        let signature =
+            Signature::one_of(vec![TypeSignature::Nullary, TypeSignature::VariadicAny], Volatility::Immutable);
+        Self { body, result: result.clone(), room, name, signature }
     }
 
     pub fn call(self, args: Vec<Expr>) -> Expr {
@@ -86,6 +95,9 @@ impl ScalarUDFImpl for Function {
     fn return_field_from_args(&self, args: ReturnFieldArgs) -> Result<FieldRef> {
         let nullable = match &self.body {
             Body::Kernel(kernel) => kernel.makes_nulls() || args.arg_fields.iter().any(|field| field.is_nullable()),
+            Body::Builtin(call) => {
+                call.function.nulls != Nulls::Strict || args.arg_fields.iter().any(|field| field.is_nullable())
+            }
             Body::Borrowed(udf) => udf.return_field_from_args(args)?.is_nullable(),
         };
         Ok(Arc::new(Field::new(&self.name, self.result.arrow(), nullable)))
@@ -96,25 +108,29 @@ impl ScalarUDFImpl for Function {
             && self.body != Body::Kernel(Kernel::Repeated)
             && call.args.iter().all(|arg| matches!(arg, ColumnarValue::Scalar(_)));
         let (rows, mut room) = (if constant { 1 } else { call.number_rows }, self.room);
-        // A constant is copied for each row, unless it is a pattern. Kernels make room for the rest themselves.
+        // A constant is copied for each row, unless it is a pattern or is for a builtin. Kernels make room for the rest themselves.
         let searches = matches!(self.body, Body::Kernel(kernel) if kernel.searches());
-        let copies = |index: usize| if searches && index == 0 { 1 } else { rows };
+        let is_builtin = matches!(self.body, Body::Builtin(_));
+        let copies = |index: usize| if is_builtin || searches && index == 0 { 1 } else { rows };
         let bytes = |(index, arg): (usize, &ColumnarValue)| match (arg, &self.body) {
+            (_, Body::Builtin(_)) => 0,
             (ColumnarValue::Scalar(value), _) => value_bytes(value) * copies(index),
             (ColumnarValue::Array(values), Body::Borrowed(_)) => text_bytes(values),
             (ColumnarValue::Array(_), Body::Kernel(_)) => 0,
         };
         room.take(call.args.iter().enumerate().map(bytes).sum()).map_err(Error::raise)?;
-        let kernel = match &self.body {
-            Body::Kernel(kernel) => kernel,
+        let columns = |args: Vec<ColumnarValue>| {
+            args.into_iter().enumerate().map(|(index, arg)| arg.into_array(copies(index))).collect::<Result<Vec<_>>>()
+        };
+        let result = match &self.body {
+            Body::Kernel(kernel) => kernel.apply(&columns(call.args)?, &self.result, self.room),
+            Body::Builtin(builtin) => builtin.apply(&columns(call.args)?, rows, &self.result, self.room),
             Body::Borrowed(udf) => {
                 self.check_trimming(&call.args).map_err(Error::raise)?;
                 return udf.invoke_with_args(call);
             }
         };
-        let args = call.args.into_iter().enumerate().map(|(index, arg)| arg.into_array(copies(index)));
-        let args = args.collect::<Result<Vec<_>>>()?;
-        let result = kernel.apply(&args, &self.result, self.room).map_err(Error::raise)?;
+        let result = result.map_err(Error::raise)?;
         Ok(if constant { ScalarValue::try_from_array(&result, 0)?.into() } else { result.into() })
     }
 }

@@ -56,7 +56,9 @@ impl Limit {
         let (sqlstate, message) = match self {
             Self::SubqueryRows => (many, "more than one row returned by a subquery used as an expression"),
             Self::RowsOfKey => (many, "ON CONFLICT DO UPDATE command cannot affect row a second time"),
-            Self::TextBytes => (SqlState::LIMIT_EXCEEDED, "string_agg() in a view is over 16 MiB"),
+            Self::TextBytes => {
+                (SqlState::LIMIT_EXCEEDED, "the text, array or JSON of an aggregate in a view is over 16 MiB")
+            }
             Self::Year => (SqlState::DATETIME_OVERFLOW, "date field value out of range: there is no year 0"),
             Self::Clock(_) => (SqlState::DATETIME_OVERFLOW, "time field value out of range"),
             Self::Calendar => (SqlState::DATETIME_OVERFLOW, "timestamp out of range"),

@@ -5,10 +5,8 @@ mod powers;
 use std::fmt::Write;
 use std::sync::Arc;
 
-use arrow::array::{
-    Array, ArrayRef, AsArray, BinaryBuilder, Int32Array, Int64Array, ListArray, StringArray, StringBuilder,
-};
-use arrow::datatypes::{Field, Int32Type};
+use arrow::array::{Array, ArrayRef, AsArray, BinaryBuilder, Int32Array, Int64Array, StringArray, StringBuilder};
+use arrow::datatypes::Int32Type;
 use repr::{Numeric, Rounding, SqlType};
 use serde::{Deserialize, Serialize};
 
@@ -124,16 +122,13 @@ pub(super) fn first_whole(values: &StringArray, strictly: bool) -> ArrayRef {
     Arc::new(Int64Array::from_iter(values.iter().map(|text| text.map(first))))
 }
 
-/// Bytes that compare as the values do, or arrays of those for arrays.
+/// Bytes that compare as the values do.
 pub fn sort_keys(values: &ArrayRef) -> ArrayRef {
     keys(values, |_, _| {})
 }
 
 /// Sort keys that are followed by their values' scales, or such bytes as the values again.
 pub(super) fn pack(values: &ArrayRef) -> Result<ArrayRef> {
-    if let Some(lists) = values.as_list_opt::<i32>() {
-        return Ok(with_items(lists, pack(lists.values())?));
-    }
     let Some(packed) = values.as_binary_opt::<i32>() else {
         return Ok(keys(values, |text, key| key.extend(scale_of(text).to_be_bytes())));
     };
@@ -147,9 +142,6 @@ pub(super) fn pack(values: &ArrayRef) -> Result<ArrayRef> {
 }
 
 fn keys(values: &ArrayRef, append: fn(&str, &mut Vec<u8>)) -> ArrayRef {
-    if let Some(lists) = values.as_list_opt::<i32>() {
-        return with_items(lists, keys(lists.values(), append));
-    }
     let mut keys = BinaryBuilder::with_capacity(values.len(), 0);
     let mut key = Vec::new();
     for text in values.as_string::<i32>() {
@@ -161,11 +153,6 @@ fn keys(values: &ArrayRef, append: fn(&str, &mut Vec<u8>)) -> ArrayRef {
         keys.append_option(text.map(|_| &key));
     }
     Arc::new(keys.finish())
-}
-
-fn with_items(lists: &ListArray, items: ArrayRef) -> ArrayRef {
-    let field = Arc::new(Field::new_list_field(items.data_type().clone(), true));
-    Arc::new(ListArray::new(field, lists.offsets().clone(), items, lists.nulls().cloned()))
 }
 
 fn scale_of(text: &str) -> u16 {

@@ -8,7 +8,7 @@ use arrow::datatypes::{Time64MicrosecondType, TimestampMicrosecondType};
 use repr::SqlType;
 use serde::{Deserialize, Serialize};
 
-use super::{infinite, numeric, out_of_range};
+use super::{array, infinite, numeric, out_of_range};
 use crate::{Error, Result, SqlState, WOULD_ROUND};
 
 /// PostgreSQL counts timestamps from 2000, and so rounds a half away from then.
@@ -24,8 +24,11 @@ pub enum Precision {
 
 impl Precision {
     /// Rounds the values, and fails if one is too large.
-    pub fn round(self, values: &ArrayRef) -> Result<ArrayRef> {
+    pub fn round(self, values: &ArrayRef, data_type: &SqlType) -> Result<ArrayRef> {
         match self {
+            _ if let Some(item) = data_type.item() => {
+                array::with_items(values.as_string(), item, |items| self.round(items, item))
+            }
             Self::Digits { precision, scale } => numeric::fit(values, precision, scale),
             Self::Seconds { places } if SqlType::of(values.data_type()) == SqlType::Time => {
                 round_micros::<Time64MicrosecondType>(values, places, 0)
@@ -37,8 +40,11 @@ impl Precision {
     }
 
     /// As [`Self::round`], but fails if a value would not stay equal.
-    pub fn fit_exactly(self, values: &ArrayRef) -> Result<ArrayRef> {
-        let rounded = self.round(values)?;
+    pub fn fit_exactly(self, values: &ArrayRef, data_type: &SqlType) -> Result<ArrayRef> {
+        if let Some(item) = data_type.item() {
+            return array::with_items(values.as_string(), item, |items| self.fit_exactly(items, item));
+        }
+        let rounded = self.round(values, data_type)?;
         let changed = match self {
             Self::Digits { .. } => distinct(&numeric::sort_keys(values), &numeric::sort_keys(&rounded))?,
             Self::Seconds { .. } => distinct(values, &rounded)?,

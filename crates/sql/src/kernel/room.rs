@@ -75,7 +75,7 @@ impl Room {
     }
 
     /// As [`Self::take`], for `bytes` more of a value that was made from `given_bytes` and has `made_bytes` so far.
-    pub(super) fn grow(&mut self, given_bytes: usize, made_bytes: usize, bytes: usize) -> Result<()> {
+    pub fn grow(&mut self, given_bytes: usize, made_bytes: usize, bytes: usize) -> Result<()> {
         if made_bytes.saturating_add(bytes) > given_bytes + MAX_GROWTH_BYTES {
             let message = "requested length too large: a function may make a text at most 16 MiB longer";
             return Err(Error::new(SqlState::LIMIT_EXCEEDED, message));

@@ -16,7 +16,7 @@ use repr::{Numeric, Rounding, SqlType, TimeZone};
 use super::datetime::DateTime;
 use super::decimal::{Decimal, scale_of};
 use super::interval::{self, Qualifier};
-use super::{STRICT, bytes, convert, infinite, numeric, one_nan_and_zero, out_of_range, uuid};
+use super::{STRICT, array, bytes, convert, infinite, json, numeric, one_nan_and_zero, out_of_range, printed, uuid};
 use crate::zone::Rules;
 use crate::{Error, Result, SqlState, Zone, print, types};
 
@@ -63,7 +63,13 @@ pub fn parse(texts: &StringArray, to: &SqlType) -> Result<ArrayRef> {
             parse_each::<IntervalMonthDayNanoType>(texts, to, to, |text| interval::parse(text, Qualifier::NONE))
         }
         SqlType::Text | SqlType::Varchar | SqlType::Char => Ok(Arc::new(texts.clone())),
-        SqlType::Unknown | SqlType::WideDecimal(..) | SqlType::Array(_) | SqlType::Foreign(_) => {
+        SqlType::Json => texts.iter().flatten().try_for_each(json::validate).map(|()| Arc::new(texts.clone()) as _),
+        SqlType::Jsonb => Ok(Arc::new(printed::map(texts, |text, held| {
+            json::validate(text)?;
+            json::Json::read(text).map(|value| value.put(None, held))
+        })?)),
+        SqlType::Array(item) => Ok(Arc::new(array::cast(texts, &SqlType::Text, item, &Zone::default())?)),
+        SqlType::Unknown | SqlType::WideDecimal(..) | SqlType::Foreign(_) => {
             Ok(cast_with_options(texts, &to.arrow(), &STRICT)?)
         }
     }
@@ -118,7 +124,7 @@ pub fn print(array: &ArrayRef) -> Result<ArrayRef> {
         SqlType::Date => print_each::<Date32Type>(array, print::date),
         SqlType::Timestamp(TimeZone::With) => print_instants(array, &Zone::default()),
         SqlType::Timestamp(TimeZone::Without) => print_each::<TimestampMicrosecondType>(array, print::timestamp),
-        SqlType::Array(_) => Err(Error::unsupported("an array as text")),
+        SqlType::Json | SqlType::Jsonb | SqlType::Array(_) => Ok(array.clone()),
         SqlType::Bytea => print_all(array.as_binary::<i32>(), print::bytes),
         SqlType::Numeric | SqlType::Text | SqlType::Varchar | SqlType::Char => Ok(array.clone()),
         SqlType::Unknown

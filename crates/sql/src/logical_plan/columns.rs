@@ -12,6 +12,7 @@ impl Tree {
             | Self::Union { columns, .. }
             | Self::Except { columns, .. } => columns.iter().collect(),
             Self::Map { computed, .. } => computed.iter().map(|(column, _)| column).collect(),
+            Self::Unnest { lists, ordinal, .. } => lists.iter().map(|(column, _)| column).chain([ordinal]).collect(),
             Self::Reduce { keys, aggregates, .. } => {
                 keys.iter().map(|(column, _)| column).chain(aggregates.iter().map(|(column, _)| column)).collect()
             }
@@ -67,7 +68,7 @@ impl Tree {
                 let counts = aggregates.iter().filter(|(_, aggregate)| aggregate.function == Aggregator::Count);
                 defined(keys, &input.non_null()).into_iter().chain(counts.map(|(column, _)| column.clone())).collect()
             }
-            Self::Top { input, .. } | Self::Window { input, .. } => input.non_null(),
+            Self::Top { input, .. } | Self::Window { input, .. } | Self::Unnest { input, .. } => input.non_null(),
             _ => Columns::new(),
         }
     }

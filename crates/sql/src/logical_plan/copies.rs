@@ -61,6 +61,7 @@ impl Tree {
             Self::Get { origin: _, columns } | Self::Rows { columns, rows: _ } => columns.iter_mut().collect(),
             Self::Map { input: _, computed } => firsts(computed).collect(),
             Self::Filter { input: _, predicates: _ } => Vec::new(),
+            Self::Unnest { input: _, lists, ordinal } => firsts(lists).chain([ordinal]).collect(),
             Self::Join(join) => match &mut join.kind {
                 JoinKind::Mark(mark) => vec![mark],
                 _ => Vec::new(),

@@ -41,6 +41,9 @@ impl Domain {
 impl Dependent<'_> {
     /// Joins `outer` to an `inner` that may refer to it.
     pub fn join(&mut self, outer: Tree, kind: JoinKind, inner: Tree, mut on: Vec<Scalar>) -> Tree {
+        if kind == JoinKind::Inner && inner.only_unnests() {
+            return inner.on_top_of(outer).filter(on);
+        }
         let mut inner = lift_conditions(inner, &self.source.columns(), &mut on);
         if let Some(domain) = self.domain(&inner) {
             let copies;
@@ -223,6 +226,24 @@ impl Dependent<'_> {
 }
 
 impl Tree {
+    /// Whether it reads nothing but the lists that it unnests, so that it can be applied to each outer row.
+    fn only_unnests(&self) -> bool {
+        let operators = self.operators();
+        let is_of_one_row = |operator: &&Self| match operator {
+            Self::Map { .. } | Self::Filter { .. } | Self::Unnest { .. } => true,
+            Self::Rows { columns, rows } => columns.is_empty() && rows.len() == 1,
+            _ => false,
+        };
+        operators.iter().all(is_of_one_row) && operators.iter().any(|operator| matches!(operator, Self::Unnest { .. }))
+    }
+
+    /// The same chain of operators, with `rows` in the place of its leaf.
+    fn on_top_of(mut self, rows: Self) -> Self {
+        let Some(input) = self.inputs_mut().pop() else { return rows };
+        *input = std::mem::replace(input, Self::unit()).on_top_of(rows);
+        self
+    }
+
     /// Makes the counts that reach the top positive. Otherwise a row whose count is negative would take its value out of
     /// the domain, for itself and for other rows.
     fn drop_signs(&mut self) {
@@ -232,7 +253,7 @@ impl Tree {
                     *origin = Origin::Unsigned(relation.clone());
                 }
             }
-            Self::Filter { input, .. } | Self::Map { input, .. } => input.drop_signs(),
+            Self::Filter { input, .. } | Self::Map { input, .. } | Self::Unnest { input, .. } => input.drop_signs(),
             Self::Top { input, top } if top.is_fence() && !top.drops_signs => input.drop_signs(),
             Self::Union { branches, .. } => branches.iter_mut().for_each(|branch| branch.tree.drop_signs()),
             Self::Join(join) if join.kind == JoinKind::Inner => {

@@ -24,6 +24,7 @@ impl Tree {
             Self::Get { origin: Origin::Foreign { name, .. }, .. } => format!("Get {name}"),
             Self::Rows { rows, .. } => format!("Rows: {}", rows.len()),
             Self::Map { computed, .. } => format!("Map {}", listed(computed.iter().map(defined), ", ")),
+            Self::Unnest { lists, .. } => format!("Unnest {}", listed(lists.iter().map(defined), ", ")),
             Self::Filter { predicates, .. } => format!("Filter {}", listed(predicates, " AND ")),
             Self::Join(join) if join.on.is_empty() => format!("{} join", join.kind),
             Self::Join(join) => format!("{} join on {}", join.kind, listed(&join.on, " AND ")),

@@ -50,6 +50,7 @@ impl Tree {
                     let wanted = computed.iter().filter(|(column, _)| found.contains(column));
                     with_used(&Columns::new(), wanted.map(|(_, scalar)| scalar))
                 }
+                Self::Unnest { lists, .. } => with_used(&Columns::new(), lists.iter().map(|(_, list)| list)),
                 Self::Reduce { aggregates, .. } => {
                     let wanted = aggregates.iter().filter(|(column, _)| found.contains(column));
                     with_used(&Columns::new(), wanted.flat_map(|(_, each)| &each.args))

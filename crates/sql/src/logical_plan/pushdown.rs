@@ -41,6 +41,7 @@ pub(super) fn push(mut tree: Tree, mut predicates: Vec<Scalar>) -> Tree {
         Tree::Reduce { keys, .. } if !keys.is_empty() && !keys.iter().any(|(_, key)| key.is_volatile()) => {
             substituted(&take_within(&mut predicates, &keys.iter().map(|(key, _)| key.clone()).collect()), keys)
         }
+        Tree::Unnest { input, .. } => take_within(&mut predicates, &input.columns()),
         Tree::Top { top, .. } if top.drops_signs => std::mem::take(&mut predicates),
         Tree::Top { top, .. } if top.is_fence() => predicates.extract_if(.., |test| !test.can_fail()).collect(),
         Tree::Top { top, .. } => {

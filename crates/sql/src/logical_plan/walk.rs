@@ -12,6 +12,7 @@ macro_rules! parts {
                 Self::Get { .. } | Self::Rows { .. } => Vec::new(),
                 Self::Map { input, .. }
                 | Self::Filter { input, .. }
+                | Self::Unnest { input, .. }
                 | Self::Reduce { input, .. }
                 | Self::Top { input, .. }
                 | Self::Window { input, .. } => vec![input],
@@ -28,7 +29,7 @@ macro_rules! parts {
         /// This operator's own expressions.
         $visibility fn $scalars(&$($mutable)? self) -> Vec<&$($mutable)? Scalar> {
             match self {
-                Self::Map { computed, .. } => computed.$iter().map(|(_, scalar)| scalar).collect(),
+                Self::Map { computed, .. } | Self::Unnest { lists: computed, .. } => computed.$iter().map(|(_, scalar)| scalar).collect(),
                 Self::Filter { predicates, .. } => predicates.$iter().collect(),
                 Self::Join(join) => join.on.$iter().collect(),
                 Self::Reduce { keys, aggregates, .. } => {

@@ -90,7 +90,9 @@ impl Tree {
     fn carries_weights(&self, counts: Counts) -> bool {
         match self {
             // Each copy of a row has random numbers of its own.
-            Self::Map { computed, .. } => !computed.iter().any(|(_, scalar)| scalar.is_volatile()),
+            Self::Map { computed, .. } | Self::Unnest { lists: computed, .. } => {
+                !computed.iter().any(|(_, scalar)| scalar.is_volatile())
+            }
             Self::Get { .. } | Self::Filter { .. } | Self::Union { .. } => true,
             Self::Join(join) => join.kind == JoinKind::Inner || counts == Counts::Signed && join.is_linear_in_left(),
             Self::Top { top, .. } => counts == Counts::Signed && top.is_fence() && !top.drops_signs,
@@ -110,9 +112,10 @@ impl Tree {
                 columns.push(ids.column(crate::DIFF, SqlType::Int64));
                 columns.last().map(Column::scalar)
             }
-            Self::Map { input, .. } | Self::Filter { input, .. } | Self::Top { input, .. } => {
-                input.weigh(ids, counts)?
-            }
+            Self::Map { input, .. }
+            | Self::Filter { input, .. }
+            | Self::Top { input, .. }
+            | Self::Unnest { input, .. } => input.weigh(ids, counts)?,
             Self::Join(join) if join.kind != JoinKind::Inner => join.left.weigh(ids, counts)?,
             Self::Join(join) => match (join.left.weigh(ids, counts)?, join.right.weigh(ids, counts)?) {
                 (Some(left), Some(right)) => Some(build::arithmetic(left, Arithmetic::Multiply, right)?),

@@ -10,7 +10,7 @@ use trace::ColumnOrder;
 
 use super::join::scalars;
 use super::rows::Rows;
-use super::{Maintainer, constant, unmaintainable};
+use super::{Maintainer, constant};
 use crate::Result;
 use crate::kernel::{Kernel, Limit};
 use crate::logical_plan::{Aggregate, Aggregator, Direction, JoinKey, Top, Tree, with_used};
@@ -27,9 +27,6 @@ impl Maintainer<'_> {
         needed: &Columns,
     ) -> Result<Rows> {
         let aggregates: Vec<Wanted> = aggregates.iter().filter(|(column, _)| needed.contains(column)).collect();
-        if let Some((_, other)) = aggregates.iter().find(|(_, each)| each.function.name() == "array_agg") {
-            return Err(unmaintainable(format!("the aggregate {}()", other.function.name())));
-        }
         let (columns, keys): (Vec<_>, Vec<_>) = keys.iter().cloned().unzip();
         let mut used = Vec::from_iter(keys.iter().chain(aggregates.iter().flat_map(|(_, each)| &each.args)).cloned());
         let rows = self.lower(input, &with_used(&Columns::new(), &used))?;

@@ -9,6 +9,7 @@ use repr::SqlType;
 
 use super::compile::SHORT_TEXT_BYTES;
 use super::{Evaluator, Op, Scalar};
+use crate::functions::{Internal, Invocation};
 use crate::kernel::{Arithmetic, Kernel, Limit, PACKED, Period, Room, Zoned, value_bytes};
 use crate::types::{self, Digits, INTERVAL, MAX_DIGITS, TIMESTAMP};
 use crate::{Error, Result, SqlState, Zone, budget};
@@ -19,7 +20,9 @@ pub const SPAN: SqlType = SqlType::Decimal(MAX_DIGITS, 0);
 pub fn call(op: Op, args: Vec<Scalar>, data_type: SqlType) -> Scalar {
     let args = Vec::from_iter(args.iter().map(Scalar::unmarked).cloned());
     let is_open = matches!(op, Op::Now | Op::Random(_) | Op::Parameter(_) | Op::Quoted(_) | Op::Numeral(_));
-    let constant = !is_open && args.iter().all(|arg| arg.as_literal().is_some());
+    // A plan can't tell apart all lists as literals.
+    let is_list = matches!(&op, Op::Builtin(call) if call.function.returns_rows());
+    let constant = !is_open && !is_list && args.iter().all(|arg| arg.as_literal().is_some());
     let given_bytes: usize = args.iter().filter_map(Scalar::as_literal).map(value_bytes).sum();
     let call = Scalar::call(op, args, data_type);
     if !constant {
@@ -36,6 +39,16 @@ pub fn call(op: Op, args: Vec<Scalar>, data_type: SqlType) -> Scalar {
 
 pub fn kernel(kernel: Kernel, args: Vec<Scalar>, data_type: SqlType) -> Scalar {
     call(Op::Kernel(kernel), args, data_type)
+}
+
+/// A call of a function whose results depend on no time zone.
+pub fn internal(function: Internal, args: Vec<Scalar>, data_type: SqlType) -> Scalar {
+    in_zone_if_named(function, args, data_type, None)
+}
+
+pub fn in_zone_if_named(function: Internal, args: Vec<Scalar>, data_type: SqlType, zone: Option<String>) -> Scalar {
+    let types = args.iter().map(|arg| arg.data_type().or_plain_text()).collect();
+    call(Op::Builtin(Invocation { function: function.function(), types, zone, column: 0 }.into()), args, data_type)
 }
 
 /// A literal of the plainest type that holds `value`.
@@ -69,6 +82,9 @@ pub fn cast(value: Scalar, to: &SqlType) -> Scalar {
     let to = to.or_plain_text();
     match value.data_type().or_plain_text() {
         from if from == to => value,
+        SqlType::Array(_) if to.item().is_some() => internal(Internal::CastToArray, vec![value], to),
+        SqlType::Jsonb if to == SqlType::Boolean => internal(Internal::CastJson, vec![value], to),
+        SqlType::Jsonb if to.is_numeric() => cast(internal(Internal::CastJson, vec![value], SqlType::Numeric), &to),
         // The kernel reads it as text, which can't have a fraction if it is to be an integer.
         SqlType::Numeric if to.is_integer() => cast(cast(value, &SqlType::Decimal(MAX_DIGITS, 0)), &to),
         SqlType::Timestamp(_) if to == SqlType::Time => {
@@ -159,36 +175,42 @@ pub fn test(left: Scalar, operator: Operator, right: Scalar) -> Scalar {
     call(Op::Infix(operator), vec![left, right], SqlType::Boolean)
 }
 
-/// Whether two values of the type can be equal and yet differ, as `1.0` and `1.00` do, or a day and 24 hours.
-pub fn has_spellings(data_type: &SqlType) -> bool {
-    *data_type == INTERVAL || *data_type.item().unwrap_or(data_type) == SqlType::Numeric
+/// Whether Arrow orders its values otherwise than PostgreSQL does.
+pub fn needs_sort_key(data_type: &SqlType) -> bool {
+    *data_type == INTERVAL || data_type.is_held_as_printed()
 }
 
 /// Something that Arrow orders, and takes for equal, as PostgreSQL does `value`.
 pub fn sortable(value: Scalar) -> Scalar {
     match value.data_type() {
         INTERVAL => cast(value, &SPAN),
-        own if has_spellings(&own) => kernel(Kernel::SortKey, vec![value], shaped_like(&own, SqlType::Bytea)),
+        SqlType::Numeric => kernel(Kernel::SortKey, vec![value], SqlType::Bytea),
+        own if needs_sort_key(&own) => internal(Internal::SortKey, vec![value], SqlType::Bytea),
         _ => value,
     }
 }
 
-/// A value that [`has_spellings`] as something that sorts as it does and loses nothing, or that as the value again.
-/// Packed intervals can also be summed.
+/// As [`sortable`], where only equality matters.
+pub fn equatable(value: Scalar) -> Scalar {
+    if value.data_type().has_spellings() { sortable(value) } else { value }
+}
+
+/// A value that [`needs_sort_key`] as something that sorts as it does and loses nothing. Packed intervals can also be summed.
 pub fn packed(value: Scalar) -> Scalar {
     match value.data_type() {
         INTERVAL => kernel(Kernel::Pack, vec![value], PACKED),
-        PACKED => kernel(Kernel::Pack, vec![value], INTERVAL),
-        own => {
-            let other = if has_spellings(&own) { SqlType::Bytea } else { SqlType::Numeric };
-            kernel(Kernel::PackNumeric, vec![value], shaped_like(&own, other))
-        }
+        SqlType::Numeric => kernel(Kernel::PackNumeric, vec![value], SqlType::Bytea),
+        _ => internal(Internal::Pack, vec![value], SqlType::Bytea),
     }
 }
 
-/// `item`, or an array of that if `model` is an array.
-fn shaped_like(model: &SqlType, item: SqlType) -> SqlType {
-    if model.item().is_some() { item.array() } else { item }
+/// The value of type `to` that was [`packed`].
+pub fn unpacked(packed: Scalar, to: &SqlType) -> Scalar {
+    match to {
+        SqlType::Interval => kernel(Kernel::Pack, vec![packed], INTERVAL),
+        SqlType::Numeric => kernel(Kernel::PackNumeric, vec![packed], SqlType::Numeric),
+        _ => internal(Internal::Unpack, vec![packed], to.clone()),
+    }
 }
 
 /// `value`, or an error if it is outside `limit`.
@@ -215,8 +237,11 @@ pub fn compare(left: Scalar, operator: Operator, right: Scalar) -> Result<Scalar
     let right = narrowed(&right, &left.data_type()).unwrap_or(right);
     let left = narrowed(&left, &right.data_type()).unwrap_or(left);
     let common = types::comparable(&left.data_type(), &right.data_type())
+        .filter(types::has_equality)
         .ok_or_else(|| no_operator(&left, &operator.to_string(), &right))?;
-    Ok(test(sortable(cast(left, &common)), operator, sortable(cast(right, &common))))
+    let only_equates = matches!(operator, Operator::Eq | Operator::NotEq | Operator::IsNotDistinctFrom);
+    let compared = if only_equates { equatable } else { sortable };
+    Ok(test(compared(cast(left, &common)), operator, compared(cast(right, &common))))
 }
 
 pub fn arithmetic(left: Scalar, op: Arithmetic, right: Scalar) -> Result<Scalar> {

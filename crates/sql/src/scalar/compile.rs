@@ -141,6 +141,9 @@ impl Compiler<'_> {
             (Op::Kernel(Kernel::Cast), [value]) if widens_integer(&call.args[0].data_type(), &call.data_type) => {
                 physical::cast(value.clone(), self.schema, call.data_type.arrow())?
             }
+            (Op::Builtin(builtin), _) => {
+                self.function(Function::builtin(builtin, &call.data_type, self.room).into(), args)?
+            }
             (&Op::Kernel(which), _) => kernel(which, args)?,
             (Op::Function(udf), _)
                 if call.args.iter().any(|arg| arg.data_type().arrow().is_string())
@@ -188,7 +191,7 @@ pub fn may_search(op: &Op) -> bool {
 }
 
 fn may_be_long(data_type: &SqlType) -> bool {
-    data_type.is_text() || *data_type == SqlType::Bytea
+    data_type.is_text() || *data_type == SqlType::Bytea || data_type.is_held_as_printed() && !data_type.is_numeric()
 }
 
 fn widens_integer(from: &SqlType, to: &SqlType) -> bool {

@@ -7,7 +7,7 @@ use arrow::array::ArrayRef;
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::Operator;
 
-use crate::kernel::{Kernel, value_bytes};
+use crate::kernel::value_bytes;
 use crate::scalar::{Column, Op, Scalar};
 use crate::{Catalog, Kind, Layout, Relation};
 
@@ -48,8 +48,8 @@ pub fn candidates<'a>(
             (column, std::slice::from_ref(value))
         }
     };
-    let position = match column.as_call() {
-        Some((Op::Kernel(Kernel::SortKey), [Scalar::Column(column)])) if layout.sort_keyed.contains(&column.id) => {
+    let position = match column.sort_keyed() {
+        Some(Scalar::Column(column)) if layout.sort_keyed.contains(&column.id) => {
             layout.key.iter().position(|&key| key == column.id)?
         }
         _ => *layout.columns.get(column.as_column()?.id)?,

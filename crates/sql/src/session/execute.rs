@@ -11,7 +11,7 @@ use arrow::datatypes::DataType;
 use dataflow::Ranking;
 use datafusion::catalog::streaming::StreamingTable;
 use datafusion::catalog::{MemTable, TableProvider};
-use datafusion::common::{JoinConstraint, JoinType, NullEquality};
+use datafusion::common::{JoinConstraint, JoinType, NullEquality, UnnestOptions};
 use datafusion::datasource::provider_as_source;
 use datafusion::execution::SessionState;
 use datafusion::functions_aggregate::{count::count_udaf, min_max, sum::sum_udaf};
@@ -24,6 +24,7 @@ use super::source::{Negative, Scanned};
 use super::stage::Stage;
 use super::{exact_sum, self_sorting};
 use crate::bind::Bound;
+use crate::functions::Internal;
 use crate::kernel::decimal::scale_of;
 use crate::kernel::{Arithmetic, Function, Kernel, Room};
 use crate::logical_plan::{
@@ -198,6 +199,7 @@ impl<'a> Executor<'a> {
                 return self.keep(rows, needed, computed);
             }
             Tree::Filter { input, predicates } => self.filter(input, predicates, needed)?,
+            Tree::Unnest { input, lists, ordinal } => self.unnest(input, lists, ordinal, needed)?,
             Tree::Join(join) => self.join(join, needed)?,
             Tree::Reduce { input, keys, aggregates } => {
                 // As in a view, an aggregate that is not needed has no say in which counts cancel.
@@ -266,6 +268,31 @@ impl<'a> Executor<'a> {
             return self.scan(relation, &with_count, predicates, needed);
         }
         filter(self.lower(input, &with_used(needed, predicates))?, predicates.to_vec())
+    }
+
+    /// Each list has the name of its items until it is unnested.
+    fn unnest(
+        &mut self,
+        input: &Tree,
+        lists: &[(Column, Scalar)],
+        ordinal: &Column,
+        needed: &Columns,
+    ) -> Result<LogicalPlan> {
+        let rows = self.lower(input, &with_used(needed, lists.iter().map(|(_, list)| list)))?;
+        let mut unnested = Vec::from_iter(lists.iter().map(|(item, _)| item.clone()));
+        let mut rows = self.keep(rows, &needed.iter().chain(&unnested).cloned().collect(), lists)?;
+        if needed.contains(ordinal) {
+            let as_list =
+                |(item, list): &(Column, Scalar)| Column { data_type: list.data_type(), ..item.clone() }.scalar();
+            let ordinals = SqlType::Foreign(DataType::new_list(DataType::Int64, true));
+            let ordinals = build::internal(Internal::Ordinals, lists.iter().map(as_list).collect(), ordinals);
+            unnested.push(ordinal.clone());
+            rows =
+                self.keep(rows, &needed.iter().chain(&unnested).cloned().collect(), &[(ordinal.clone(), ordinals)])?;
+        }
+        let names = unnested.iter().map(|column| datafusion::common::Column::new_unqualified(column.field_name()));
+        let options = UnnestOptions::new().with_preserve_nulls(false);
+        Ok(logical::builder::unnest_with_options(self.staged(rows)?, names.collect(), options)?)
     }
 
     /// DataFusion holds its left input in memory, and ours is the larger, so the sides change places.

@@ -1,4 +1,4 @@
-//! `string_agg` and `array_agg`, each of which sorts its own values.
+//! `string_agg`, each call of which sorts its own values.
 //!
 //! DataFusion would sort the input once for all aggregates, and so refuses two that have different orders. Their
 //! accumulators sort anyway unless they are told that there is no need, and this never tells them.

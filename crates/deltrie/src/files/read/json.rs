@@ -11,9 +11,10 @@ use arrow::datatypes::SchemaRef;
 use serde::de::{MapAccess, Visitor};
 use serde::{Deserialize, Deserializer};
 use serde_json::value::RawValue;
-use sql::{DIFF, Relation};
+use sql::{DIFF, Relation, SqlType};
 
 use super::{Text, TextBatch};
+use crate::files::exact;
 use crate::files::fit::{position_of, unknown_column};
 use crate::files::folders::Partition;
 use crate::files::options::Options;
@@ -41,6 +42,7 @@ pub(super) fn batches(
         options: options.clone(),
         batch: TextBatch::new(columns.fields().iter().map(|field| (field.name().as_str(), Some(field.data_type())))),
         last_given: vec![0; columns.fields().len()],
+        types: columns.fields().iter().map(|field| SqlType::of_field(field)).collect(),
         columns,
         fallbacks,
         positions: HashMap::new(),
@@ -54,6 +56,7 @@ struct Reader {
     table: String,
     options: Options,
     columns: SchemaRef,
+    types: Vec<SqlType>,
     /// For each column, what a row holds that lacks its key.
     fallbacks: Vec<Option<String>>,
     /// For each column, the last row that had its key, counting from 1.
@@ -103,7 +106,11 @@ impl Reader {
             let json = value.get();
             let value = match json.as_bytes()[0] {
                 b'n' => None,
-                b'[' | b'{' => bail!("column \"{key}\" holds an array or an object, which no column can"),
+                _ if matches!(self.types[position], SqlType::Json | SqlType::Jsonb) => Some(exact::json_of_line(json)?),
+                b'[' if let Some(item) = self.types[position].item() => {
+                    Some(Cow::Owned(array_text(json, item).with_context(|| format!("column \"{key}\""))?))
+                }
+                b'[' | b'{' => bail!("column \"{key}\" holds an array or an object, which its type can't"),
                 b'"' if json.contains('\\') => {
                     let text = serde_json::from_str(json).ok();
                     Some(Cow::Owned(
@@ -139,6 +146,20 @@ impl Reader {
         self.positions.insert(key.to_owned(), position);
         Ok(position)
     }
+}
+
+/// A JSON array as the text of one of SQL's.
+fn array_text(json: &str, item_type: &SqlType) -> Result<String> {
+    let text = |item: &RawValue| match item.get().as_bytes()[0] {
+        b'n' => Ok(None),
+        _ if matches!(item_type, SqlType::Json | SqlType::Jsonb) => Ok(Some(item.get().to_owned())),
+        b'[' | b'{' => bail!("an item is an array or an object"),
+        b'"' => Ok(Some(serde_json::from_str(item.get())?)),
+        _ => Ok(Some(item.get().to_owned())),
+    };
+    Ok(sql::print::array(
+        serde_json::from_str::<Vec<&RawValue>>(json)?.into_iter().map(text).collect::<Result<Vec<_>>>()?,
+    ))
 }
 
 /// A number that the window cuts short, as `1.` or `-`, is reported as invalid, and not as unfinished.

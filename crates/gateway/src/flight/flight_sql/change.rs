@@ -138,7 +138,8 @@ fn create_table(name: &str, schema: &Schema) -> Result<String> {
     let mut columns = Vec::new();
     for field in schema.fields().iter().filter(|field| field.name() != sql::DIFF) {
         let extension = field.extension_type_name();
-        let Some(sql_type) = column_type(field).filter(|_| extension.is_none_or(|name| name == sql::UUID_EXTENSION))
+        let Some(sql_type) = column_type(field)
+            .filter(|_| extension.is_none_or(|name| [sql::UUID_EXTENSION, sql::JSON_EXTENSION].contains(&name)))
         else {
             let unknown = extension.map_or_else(|| field.data_type().to_string(), str::to_owned);
             let error = Error::unsupported(format!("the type {unknown} of column \"{}\"", field.name()));
@@ -164,7 +165,9 @@ fn column_type(field: &Field) -> Option<String> {
         SqlType::Float32 => Some(SqlType::Float64.to_string()),
         SqlType::Uuid if field.extension_type_name().is_none() => Some(SqlType::Bytea.to_string()),
         SqlType::Unknown => Some(SqlType::Text.to_string()),
-        SqlType::Array(_) | SqlType::Foreign(_) => None,
+        SqlType::Text if field.extension_type_name() == Some(sql::JSON_EXTENSION) => Some(SqlType::Json.to_string()),
+        SqlType::Array(item) => column_type(&item.field("")).map(|item| item + "[]"),
+        SqlType::Foreign(_) => None,
         plain => Some(plain.or_plain_text().to_string()),
     }
 }

@@ -43,8 +43,14 @@ pub async fn of(frontend: &Frontend, command: Command) -> Result<RecordBatch> {
                     Kind::MaterializedView => KINDS[2],
                     Kind::Index { .. } => continue,
                 };
-                rows.append(CATALOG, SCHEMA, &relation.name, kind, relation.schema_for_arrow())
-                    .map_err(Error::internal)?;
+                rows.append(
+                    CATALOG,
+                    SCHEMA,
+                    &relation.name,
+                    kind,
+                    &sql::schema_for_arrow_clients(relation.schema_for_arrow()),
+                )
+                .map_err(Error::internal)?;
             }
             rows.build()
         }

@@ -7,7 +7,7 @@ use pgwire::api::Type;
 use session::pg_types::item_type;
 use sql::{Error, Result, SqlState};
 
-use super::{EPOCH_DAYS, EPOCH_MICROS, MICROS_PER_DAY, numeric};
+use super::{EPOCH_DAYS, EPOCH_MICROS, JSONB_VERSION, MICROS_PER_DAY, numeric};
 use crate::postgres::wire::{Fields, Format, utf8};
 
 const INVALID_BINARY: SqlState = SqlState::new(b"22P03");
@@ -16,7 +16,9 @@ pub fn decode_parameter(postgres: &Type, format: Format, bytes: Option<Bytes>) -
     let value = match (bytes, format, item_type(postgres)) {
         (None, ..) => ScalarValue::Null,
         (Some(bytes), Format::Binary, _) => decode_binary(postgres, bytes)?,
-        (Some(bytes), Format::Text, Some(_)) => list(text_items(utf8(&bytes)?)?),
+        (Some(bytes), Format::Text, Some(_)) => {
+            list(sql::array_items(utf8(&bytes)?)?.into_iter().map(|item| Some(item?.as_ref().into())).collect())
+        }
         (Some(bytes), Format::Text, None) => utf8(&bytes)?.into(),
     };
     Ok(match value {
@@ -65,7 +67,11 @@ pub fn decode_binary(postgres: &Type, bytes: Bytes) -> Result<ScalarValue> {
         Type::FLOAT4 => widened(f32::from_be_bytes(exactly(postgres, &bytes)?)).into(),
         Type::FLOAT8 => f64::from_be_bytes(exactly(postgres, &bytes)?).into(),
         Type::NUMERIC => numeric::decode(Fields(bytes))?.into(),
-        Type::TEXT | Type::VARCHAR | Type::BPCHAR | Type::NAME | Type::CHAR => utf8(&bytes)?.into(),
+        Type::TEXT | Type::VARCHAR | Type::BPCHAR | Type::NAME | Type::CHAR | Type::JSON => utf8(&bytes)?.into(),
+        Type::JSONB => match bytes.split_first() {
+            Some((&JSONB_VERSION, text)) => utf8(text)?.into(),
+            _ => return Err(Error::new(INVALID_BINARY, "a binary value of type jsonb starts with the version 1")),
+        },
         Type::BYTEA => ScalarValue::Binary(Some(bytes.into())),
         Type::UUID => ScalarValue::FixedSizeBinary(16, Some(exactly::<16>(postgres, &bytes)?.into())),
         Type::DATE => ScalarValue::Date32(Some(match i32::from_be_bytes(exactly(postgres, &bytes)?) {
@@ -111,47 +117,14 @@ fn list(items: Vec<Option<ScalarValue>>) -> ScalarValue {
 
 fn binary_items(item: &Type, mut fields: Fields) -> Result<Vec<Option<ScalarValue>>> {
     let (dimensions, _has_nulls, _item_oid) = (fields.i32()?, fields.i32()?, fields.i32()?);
-    let (length, _lower_bound) = match dimensions {
+    let (length, lower_bound) = match dimensions {
         0 => (0, 1),
         1 => (fields.i32()?, fields.i32()?),
         _ => return Err(Error::unsupported("an array of several dimensions")),
     };
+    // Some drivers send 0, which means nothing to them.
+    if !matches!(lower_bound, 0 | 1) {
+        return Err(Error::unsupported("an array with bounds of its own"));
+    }
     (0..length).map(|_| fields.value()?.map(|bytes| decode_binary(item, bytes)).transpose()).collect()
-}
-
-fn text_items(text: &str) -> Result<Vec<Option<ScalarValue>>> {
-    let inner = text.trim().strip_prefix('{').and_then(|rest| rest.strip_suffix('}'));
-    let malformed = || Error::new(SqlState::INVALID_TEXT, format!("\"{text}\" is not an array"));
-    let inner = inner.ok_or_else(malformed)?;
-    let is_blank = |character| matches!(character, ' ' | '\t'..='\r');
-    let mut items = Vec::new();
-    let mut item = String::new();
-    let mut in_quotes = false;
-    // The length of `item` up to its last quote or escape, if it has any. That much is text as it stands.
-    let mut literal_bytes = None;
-    let mut characters = inner.chars().chain((!inner.trim_matches(is_blank).is_empty()).then_some(','));
-    while let Some(character) = characters.next() {
-        match character {
-            '\\' => {
-                item.extend(characters.next());
-                literal_bytes = Some(item.len());
-            }
-            '"' => (in_quotes, literal_bytes) = (!in_quotes, Some(item.len())),
-            _ if in_quotes => item.push(character),
-            '{' => return Err(Error::unsupported("an array of several dimensions")),
-            ',' => {
-                item.truncate(item.trim_end_matches(is_blank).len().max(literal_bytes.unwrap_or(0)));
-                let is_null = literal_bytes.take().is_none() && item.eq_ignore_ascii_case("null");
-                let text = std::mem::take(&mut item);
-                items.push((!is_null).then(|| text.into()));
-            }
-            _ if is_blank(character) && item.is_empty() => {}
-            _ => item.push(character),
-        }
-    }
-    // An open quote, or a backslash at the end, has swallowed the last comma.
-    if literal_bytes.is_some() {
-        return Err(malformed());
-    }
-    Ok(items)
 }

@@ -9,7 +9,7 @@ use bytes::{BufMut, BytesMut};
 use session::pg_types::{item_type, postgres_type, sql_type};
 use sql::{Result, SqlType, TimeZone, Zone, print};
 
-use super::{EPOCH_DAYS, EPOCH_MICROS, numeric};
+use super::{EPOCH_DAYS, EPOCH_MICROS, JSONB_VERSION, numeric};
 use crate::postgres::wire::{Format, with_length};
 
 pub struct Column {
@@ -26,6 +26,7 @@ enum Values {
     Float8(Float64Array),
     Numeric(StringArray),
     Text(StringArray),
+    Jsonb(StringArray),
     Bytea(BinaryArray),
     Uuid(FixedSizeBinaryArray),
     Date(Date32Array),
@@ -65,9 +66,16 @@ impl Column {
             SqlType::Timestamp(TimeZone::Without) => Values::Timestamp(twin()?.as_primitive().clone()),
             SqlType::Timestamp(TimeZone::With) => Values::Instant(twin()?.as_primitive().clone(), zone.clone()),
             SqlType::Interval => Values::Interval(twin()?.as_primitive().clone()),
-            SqlType::Unknown | SqlType::Text | SqlType::Varchar | SqlType::Char | SqlType::Foreign(_) => {
-                Values::Text(as_text(array)?)
+            SqlType::Jsonb => Values::Jsonb(as_text(array)?),
+            SqlType::Array(_) if let (Some(texts), Some(item)) = (array.as_string_opt(), data_type.item()) => {
+                return Self::of_type(&sql::to_lists(texts, item)?, data_type, zone);
             }
+            SqlType::Unknown
+            | SqlType::Text
+            | SqlType::Varchar
+            | SqlType::Char
+            | SqlType::Json
+            | SqlType::Foreign(_) => Values::Text(as_text(array)?),
             SqlType::Array(ref sent_item) => match (array.as_list_opt::<i32>(), item_type(&postgres)) {
                 (Some(lists), Some(item)) => {
                     let items = Box::new(Self::of_type(lists.values(), sent_item, zone)?);
@@ -100,7 +108,9 @@ impl Column {
             Values::Int8(values) => output.write_str(itoa::Buffer::new().format(values.value(row))),
             Values::Float4(values) => print::real(output, values.value(row)),
             Values::Float8(values) => print::double(output, values.value(row)),
-            Values::Numeric(values) | Values::Text(values) => output.write_str(values.value(row)),
+            Values::Numeric(values) | Values::Text(values) | Values::Jsonb(values) => {
+                output.write_str(values.value(row))
+            }
             Values::Bytea(values) => print::bytes(output, values.value(row)),
             Values::Uuid(values) => print::uuid(output, values.value(row)),
             Values::Date(days) => print::date(output, days.value(row)),
@@ -123,6 +133,10 @@ impl Column {
             Values::Float8(values) => output.put_f64(values.value(row)),
             Values::Numeric(values) => numeric::encode(values.value(row), output),
             Values::Text(values) => output.put_slice(values.value(row).as_bytes()),
+            Values::Jsonb(values) => {
+                output.put_u8(JSONB_VERSION);
+                output.put_slice(values.value(row).as_bytes());
+            }
             Values::Bytea(values) => output.put_slice(values.value(row)),
             Values::Uuid(values) => output.put_slice(values.value(row)),
             Values::Date(days) => output.put_i32(match days.value(row) {
@@ -142,34 +156,22 @@ impl Column {
             }
             Values::Array { lists, items, item_oid } => {
                 let rows = items_of(lists, row);
-                let (dimensions, has_nulls, lower_bound) = (1, rows.clone().any(|item| items.is_null(item)), 1);
-                for word in [dimensions, has_nulls.into(), *item_oid, rows.len() as u32, lower_bound] {
-                    output.put_u32(word);
-                }
+                let has_nulls = rows.clone().any(|item| items.is_null(item));
+                // An empty array has no dimension, and so no length and no lower bound.
+                let header = [(!rows.is_empty()).into(), has_nulls.into(), *item_oid, rows.len() as u32, 1];
+                header[..if rows.is_empty() { 3 } else { 5 }].iter().for_each(|&word| output.put_u32(word));
                 rows.for_each(|item| items.put_field(item, Format::Binary, output));
             }
         }
     }
 
     fn put_array_text(&self, rows: std::ops::Range<usize>, output: &mut BytesMut) -> fmt::Result {
-        output.write_char('{')?;
-        for (index, row) in rows.enumerate() {
-            output.write_str(if index == 0 { "" } else { "," })?;
-            if self.is_null(row) {
-                output.write_str("NULL")?;
-                continue;
-            }
-            let mut item = BytesMut::new();
-            self.put_text(row, &mut item);
-            let item = String::from_utf8_lossy(&item);
-            let special = |character: char| character.is_whitespace() || "{},\"\\".contains(character);
-            if item.is_empty() || item.eq_ignore_ascii_case("null") || item.contains(special) {
-                write!(output, "\"{}\"", item.replace('\\', "\\\\").replace('"', "\\\""))?;
-            } else {
-                output.write_str(&item)?;
-            }
-        }
-        output.write_char('}')
+        let item = |row: usize| {
+            let mut text = BytesMut::new();
+            (!self.is_null(row)).then(|| self.put_text(row, &mut text))?;
+            Some(String::from_utf8_lossy(&text).into_owned())
+        };
+        output.write_str(&print::array(rows.map(item)))
     }
 }
 

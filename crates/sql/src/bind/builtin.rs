@@ -1,0 +1,79 @@
+//! Finds the entry of the table of functions that fits a call, and converts the arguments for it.
+
+use arrow::datatypes::DataType;
+use repr::SqlType;
+
+use super::Binder;
+use super::function::arguments;
+use crate::functions::{Builtin, Invocation, Type};
+use crate::scalar::{Op, Scalar, build};
+use crate::{Result, ast, types};
+
+impl Binder<'_> {
+    /// The arguments of a call of `function`, or of another with its name.
+    pub(super) fn builtin_arguments(&mut self, function: &Builtin, args: &[ast::FunctionArg]) -> Result<Vec<Scalar>> {
+        match function.takes {
+            [Type::AsJson] => args.iter().map(|arg| self.value_or_row(arg)).collect(),
+            _ => arguments(args)?.into_iter().map(|arg| self.expr(arg)).collect(),
+        }
+    }
+
+    /// Binds the call if the table has a function of one value that fits.
+    pub(super) fn builtin(&mut self, name: &str, args: &[Scalar]) -> Result<Option<Scalar>> {
+        Ok(self.builtin_column(name, args, 0)?.map(|(call, _)| call))
+    }
+
+    /// The call, and the type of that `column` of its function. One that returns rows gives a list of such values.
+    pub(super) fn builtin_column(
+        &mut self,
+        name: &str,
+        args: &[Scalar],
+        column: usize,
+    ) -> Result<Option<(Scalar, SqlType)>> {
+        let fitting = Builtin::named(name).iter().find_map(|&function| Some((function, item_type(function, args)?)));
+        let Some((function, item)) = fitting else { return Ok(None) };
+        let resolved = |declared: Type| match declared {
+            Type::Is(data_type) => Some(data_type.clone()),
+            Type::ArrayOf(item) => Some(item.clone().array()),
+            Type::Item => Some(item.clone()),
+            Type::Array | Type::ShownArray => Some(item.clone().array()),
+            Type::AsJson => None,
+        };
+        let convert = |(index, arg): (usize, &Scalar)| match resolved(function.parameter(index)) {
+            Some(to) => self.decide(arg.clone(), &to).map(|arg| self.convert(arg.unmarked().clone(), &to)),
+            None => self.decide(arg.clone(), &SqlType::Text),
+        };
+        let args = args.iter().enumerate().map(convert).collect::<Result<Vec<_>>>()?;
+        let types = Vec::from_iter(args.iter().map(|arg| arg.data_type().or_plain_text()));
+        let shows = function.takes.iter().any(|parameter| matches!(parameter, Type::AsJson | Type::ShownArray));
+        let zone = shows.then(|| self.zone_for(types.iter().cloned())).flatten();
+        let is_last = column + 1 >= function.columns.len();
+        let result = resolved(function.gives).filter(|_| is_last).unwrap_or(SqlType::Text);
+        let call = Op::Builtin(Invocation { function, types, zone, column }.into());
+        let list = SqlType::Foreign(DataType::new_list(result.arrow(), true));
+        Ok(Some((build::call(call, args, if function.returns_rows() { list } else { result.clone() }), result)))
+    }
+}
+
+/// What [`Type::Item`] stands for in a call, if the arguments fit `function`.
+fn item_type(function: &Builtin, args: &[Scalar]) -> Option<SqlType> {
+    let mut item = Some(SqlType::Unknown).filter(|_| function.takes_so_many(args.len()))?;
+    for (index, arg) in args.iter().enumerate() {
+        let own = arg.data_type();
+        let widens_to = |to: &SqlType| (types::common(&own, to)? == *to).then_some(());
+        match function.parameter(index) {
+            _ if own == SqlType::Unknown => {}
+            Type::Is(to) => widens_to(to)?,
+            Type::ArrayOf(to) => widens_to(&to.clone().array())?,
+            Type::Item => item = types::common_item(&item, own.item().is_none().then_some(&own)?)?,
+            Type::Array | Type::ShownArray => item = types::common_item(&item, own.item()?)?,
+            Type::AsJson => {}
+        }
+    }
+    Some(match item {
+        SqlType::Unknown => SqlType::Text,
+        // A quoted number keeps the digits that it is written with.
+        SqlType::Decimal(..) if args.iter().any(Scalar::is_open_text) => SqlType::Numeric,
+        own => own.or_plain_text(),
+    })
+}
