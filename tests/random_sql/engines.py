@@ -19,6 +19,8 @@ from psycopg import OperationalError, pq
 
 PATIENCE_SECONDS = 60
 NUMERIC, REAL, DOUBLE, TEXT, VARCHAR, INTERVAL = 1700, 700, 701, 25, 1043, 1186
+# Clients are told of one type of text, also in arrays.
+AS_TEXT = {VARCHAR: TEXT, 1015: 1009}
 
 
 class Lost(Exception):
@@ -88,7 +90,7 @@ class Connection:
             tuple(_text(result.get_value(row, column), type) for column, type in enumerate(types))
             for row in range(result.ntuples)
         ]
-        return Answer(rows, tuple(TEXT if type == VARCHAR else type for type in types))
+        return Answer(rows, tuple(AS_TEXT.get(type, type) for type in types))
 
     def run(self, statement, parameters=()):
         self.send(statement, parameters)

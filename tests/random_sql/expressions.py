@@ -11,7 +11,7 @@ from typing import Any
 from .operations import FEW, OPERATIONS, MayFail, checked, narrower, one_of
 from .syntax import NOTHING, Node, clause, optional
 from .values import BIG, BOOL, DECIMAL, DOUBLE, DURATION, INEXACT, INT, INTEGERS, NUMBERS, TEXT, TIMESTAMP, TYPES, family, literal
-from .values import BYTES, EXACT, UUID
+from .values import BYTES, EXACT, INTS, JSONB, TEXTS, UUID
 
 MOST_ROWS = 10**6
 
@@ -94,7 +94,7 @@ class Draw:
         type = value.sort
         names = ["count", "count(*)"] + (["bool_and", "bool_or", "every"] if type == BOOL else ["min", "max"])
         # PostgreSQL 15 has no extremes of these.
-        names = names[:2] if type in (UUID, BYTES) else names
+        names = names[:2] if type in (UUID, BYTES, JSONB) else names
         names += ["sum"] * (type in (DURATION, EXACT))
         if type in NUMBERS:
             names += ["sum", "sum", "sum", "avg", self.pick(["var_pop", "var_samp", "variance"])]
@@ -103,6 +103,11 @@ class Draw:
             forms = ["string_agg({0}, ',' ORDER BY {0})", "string_agg(DISTINCT {0}, '' ORDER BY {0} DESC)"]
             durations = [f"{name}({{0}} - TIMESTAMP '2024-01-01')::text" for name in ("min", "max", "sum")]
             return Node(TEXT, self.pick(forms if type == TEXT else durations), (value,))
+        if over is NOTHING and type in (INT, TEXT, JSONB, BOOL, TIMESTAMP, INTS) and self.chance.random() < 0.2:
+            name, result = self.pick([("jsonb_agg", JSONB)] + [("array_agg", f"{type}[]")] * 2 * (type in (INT, TEXT)))
+            arguments = self.pick(["{0} ORDER BY {0}", "{0} ORDER BY {0} DESC NULLS LAST"] + ["DISTINCT {0}"] * (type != INTS))
+            only = optional(" FILTER (WHERE {0})", self.operation(BOOL)) if self.chance.random() < 0.2 else NOTHING
+            return Node(result, f"{name}({arguments}){{1}}", (value, only))
         name = self.pick(names)
         distinct = optional("DISTINCT ") if over is NOTHING and self.chance.random() < 0.2 else NOTHING
         only = optional(" FILTER (WHERE {0})", self.operation(BOOL)) if self.chance.random() < 0.2 else NOTHING

@@ -1,7 +1,7 @@
 """Queries with the frames of windows, which only a one-off query may have."""
 
 from .syntax import Node, clause
-from .values import BYTES, DECIMAL, DOUBLE, DURATION, EXACT, INTEGERS, REAL, TIME, TIMES, UUID
+from .values import BYTES, DECIMAL, DOUBLE, DURATION, EXACT, INTEGERS, JSONB, REAL, TIME, TIMES, UUID
 
 COUNTS = ["0", "1", "2", "3", "1 + 1", "32767", "2147483647", "4611686018427387904"]
 DISTANCES = {
@@ -32,7 +32,7 @@ def query(chance, table):
         bounds[at].replace("@", chance.choice(offsets or [""])) for at in sorted(chance.sample(range(len(bounds)), 2))
     )
     calls = ["count(*)", "count(@)", "first_value(@)", "last_value(@)", "nth_value(@, 2)"]
-    calls += ["min(@)", "max(@)"] * (type not in ("boolean", UUID, BYTES)) + ["sum(@)"] * (type in [*INTEGERS, DURATION, EXACT])
+    calls += ["min(@)", "max(@)"] * (type not in ("boolean", UUID, BYTES, JSONB)) + ["sum(@)"] * (type in [*INTEGERS, DURATION, EXACT])
     partition = chance.choice(["", "", "PARTITION BY i "])
     window = f"{partition}ORDER BY @{chance.choice(DIRECTIONS)} {units} BETWEEN {start} AND {end}"
     text = f"SELECT @, {chance.choice(calls)} OVER ({window}) AS c FROM {{0}} ".replace("@", key.name)

@@ -11,7 +11,7 @@ from . import spellings
 from .syntax import Node, clause
 from .values import (
     BIG, BOOL, DATE, DECIMAL, DOUBLE, DURATION, INEXACT, INT, INTEGERS, LARGEST, NUMBERS, SMALL, TEXT, TIMES, TIMESTAMP,
-    TIMESTAMPTZ, TYPES, BYTES, ENDLESS, EXACT, REAL, TIME, UUID, array, domain, family, literal, quoted,
+    TIMESTAMPTZ, TYPES, BYTES, ENDLESS, EXACT, REAL, TIME, UUID, INTS, JSONB, TEXTS, array, domain, family, literal, quoted,
 )  # fmt: skip
 
 OPERATIONS = collections.defaultdict(list)
@@ -203,6 +203,25 @@ for _type in ENDLESS:
     simple(TEXT, ("to_char({0}, 'YYYY-MM-DD')", _type))
     simple(TIME, ("{0}::time", _type))
 
+KEY, PATH = ["'a'", "'b'", "0", "1", "(-1)"], ["'{a}'", "'{b,1}'", "'{a,a}'", "'{}'", "'{0}'"]
+simple(JSONB, ("({0} -> {1})", JSONB, KEY), ("({0} #> {1})", JSONB, TEXTS), ("({0} || {1})", JSONB, JSONB))
+simple(JSONB, ("jsonb_strip_nulls({0})", JSONB), ("(jsonb_build_array({0}, {1}) - {2})", JSONB, TEXT, KEY))
+simple(JSONB, ("jsonb_set(jsonb_build_object('a', {0}, 'c', {1}), '{{b}}', {2})", INT, TEXTS, JSONB), ("{0}::json::jsonb", JSONB))
+for _type in (BOOL, BIG, TEXT, DATE, TIMESTAMPTZ, UUID, INTS):
+    simple(JSONB, (f"to_jsonb({{0}}::{_type})", _type))
+simple(TEXT, ("({0} ->> {1})", JSONB, KEY), ("({0} #>> {1})", JSONB, PATH), ("jsonb_typeof({0})", JSONB))
+simple(TEXT, ("({0})[{1}]", TEXTS, FEW), ("array_to_string({0}, '/', '-')", INTS), ("json_build_array({0})::text", TEXTS))
+simple(BOOL, ("({0} {2} {1})", JSONB, JSONB, ["@>", "<@"]), ("({0} ? {1})", JSONB, TEXT))
+simple(BOOL, ("({0} {2} {1})", JSONB, TEXTS, ["?|", "?&"]))
+simple(INTS, ("ARRAY[{0}, {1}]", INT, INT), ("array_positions({0}, {1})", TEXTS, TEXT))
+simple(TEXTS, ("ARRAY[{0}::text]", TEXT), ("string_to_array({0}, {1})", TEXT, ["','", "NULL", "'b'"]), ("{0}::text[]", INTS))
+for _type, _item in [(INTS, INT), (TEXTS, TEXT)]:
+    simple(_type, ("({0} || {1})", _type, _type), (f"({{0}} || {{1}}::{_item})", _type, _item), ("({0})[{1}:{2}]", _type, FEW, FEW))
+    simple(_type, (f"array_remove({{0}}, {{1}}::{_item})", _type, _item))
+    simple(BOOL, ("({0} {2} {1})", _type, _type, ["@>", "<@", "&&"]))
+    simple(BOOL, ("({0} {2} {3} ({1}))", _item, _type, COMPARISONS[:7], ["ANY", "ALL"]))
+    simple(INT, ("cardinality({0})", _type), (f"array_position({{0}}, {{1}}::{_item})", _type, _item), size=10**6)
+
 
 @gives(BOOL, weight=24)
 def compare(draw, _):
@@ -226,7 +245,7 @@ def is_null(draw, _):
 def among(draw, _):
     left = draw.any()
     forms = ["IN ({1}, {2})", "NOT IN ({1}, {2})", "IN ({1}, NULL, {2})", "BETWEEN {1} AND {2}"]
-    forms += ["NOT BETWEEN {1} AND {2}", "= ANY (ARRAY[{1}, {2}])"]
+    forms += ["NOT BETWEEN {1} AND {2}"] + ["= ANY (ARRAY[{1}, {2}])"] * (left.sort not in (INTS, TEXTS))
     others = draw.of(left.sort), draw.of(left.sort)
     one_of(left.sort, "", (), (left, *others))
     return Node(BOOL, f"({{0}} {draw.pick(forms)})", (left, *others))
@@ -240,12 +259,15 @@ def among_mixed(draw, _):
     typed = literal(draw.chance, type)
     untyped = clause(quoted(draw.pick(domain(draw.chance, type, extreme=False).values)))
     forms = ["IN ({1}, {2})", "NOT IN ({2}, {1})", "= ANY (ARRAY[{2}, {1}])", "< ALL (ARRAY[{1}, {2}])"]
+    forms = forms[:2] if type in (INTS, TEXTS) else forms
     return Node(BOOL, f"({{0}} {draw.pick(forms)})", (left, typed, untyped))
 
 
 @gives(BOOL, weight=4)
 def quantified(draw, _):
     left = draw.any()
+    if left.sort in (INTS, TEXTS):
+        raise MayFail(None)
     test = f"{draw.pick(COMPARISONS[:7])} {draw.pick(['ANY', 'ALL'])}"
     return Node(BOOL, f"({{0}} {test} ({{1}}))", (left, array(draw.chance, draw.pick(family(left.sort)))))
 

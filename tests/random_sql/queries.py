@@ -8,13 +8,20 @@ from . import structure
 from .expressions import MOST_ROWS, Draw
 from .operations import COMPARISONS, MayFail, narrower, one_of
 from .syntax import NOTHING, Node, clause, listed, optional
-from .values import BIG, BOOL, DECIMAL, INT, INTEGERS, TIMES, TIMESTAMP, family, quoted
+from .values import BIG, BOOL, DECIMAL, INT, INTEGERS, INTS, JSONB, TEXT, TEXTS, TIMES, TIMESTAMP, family, quoted
 
 DIRECTIONS = ["", "", " DESC", " DESC", " NULLS FIRST", " DESC NULLS LAST"]
 # No value is near the present, so it does not matter that the engines ask at different times.
 CLOCKED = ["({0} < now())", "({0} >= now() - INTERVAL '1 hour')", "(now() <= {0} + INTERVAL '2 days')"]
 CLOCKED += ["({0} > current_date OR {0} IS NULL)", "({0} BETWEEN now() - INTERVAL '30000 days' AND now())"]
 NEAR = ["({0} BETWEEN {1} - 1 AND {1} + 2)", "({0} > {1} AND {0} <= {1} + 3)", "({1} - 2 < {0} AND {1} >= {0})"]
+
+FUNCTIONS_OF_ROWS = [
+    ("unnest({0})", INTS, [INT]),
+    ("unnest({0}, ARRAY[1, 2])", TEXTS, [TEXT, INT]),
+    ("jsonb_array_elements({0} || '[]')", JSONB, [JSONB]),
+    ("jsonb_each_text(CASE WHEN jsonb_typeof({0}) = 'object' THEN {0} END)", JSONB, [TEXT, TEXT]),
+]
 
 
 @dataclass(frozen=True)
@@ -284,6 +291,10 @@ class Queries:
         kind = self.chance.choice(["JOIN", "JOIN", "LEFT JOIN", "LEFT JOIN", "RIGHT JOIN", "FULL JOIN"])
         left, ours = self.source(context.deeper())
         ours = [column for column in ours if "." in column.text]
+        if kind in ("JOIN", "LEFT JOIN") and self.odds(0.12):
+            right, theirs = self.rows_of_function(ours)
+            on = Draw(self.chance, ours + theirs, 1).of(BOOL) if self.odds(0.3) else Node(BOOL, "true")
+            return Node("source", f"({{0}} {kind} {{1}} ON {{2}})", (left, right, on)), ours + theirs
         if kind in ("JOIN", "LEFT JOIN") and context.depth > 0 and self.odds(0.12):
             inner, columns = self.query(context.deeper(outer=(*context.outer, *ours)))
             right, theirs = self.aliased("LATERAL ({0})", inner, columns)
@@ -377,6 +388,14 @@ class Queries:
             ["(VALUES (1), (2), (2), (NULL))", "(VALUES (0))", "generate_series(-1, 3)", "unnest(ARRAY[1, 1, 3])"]
         )
         return Node("source", f"{rows} {alias}({name})"), [Node(INT, f"{alias}.{name}", size=3)]
+
+    def rows_of_function(self, columns):
+        call, argument, types = self.chance.choice(FUNCTIONS_OF_ROWS)
+        is_numbered, alias = self.odds(0.4), self.name("a")
+        names = {self.name("c"): type for type in [*types, *[BIG] * is_numbered]}
+        text = f"{call}{' WITH ORDINALITY' * is_numbered} {alias}({', '.join(names)})"
+        made = [Node(type, f"{alias}.{name}", size=2**31 if type == INT else 10**4) for name, type in names.items()]
+        return Node("source", text, (Draw(self.chance, columns, 1).of(argument),)), made
 
     def ranked(self, context):
         """The first rows of each group."""

@@ -28,6 +28,9 @@ from .values import (
     TIMESTAMP,
     TIMESTAMPTZ,
     UUID,
+    INTS,
+    JSONB,
+    TEXTS,
     Domain,
     domain,
     quoted,
@@ -37,6 +40,7 @@ from .values import (
 COLUMNS = {"i": INT, "j": INT, "s": SMALL, "b": BIG, "d": DECIMAL, "e": DECIMAL, "f": DOUBLE, "x": TEXT, "y": TEXT}
 COLUMNS |= {"ok": BOOL, "dt": DATE, "ts": TIMESTAMP, "tz": TIMESTAMPTZ, "iv": DURATION}
 COLUMNS |= {"m": EXACT, "r": REAL, "u": UUID, "bs": BYTES, "tm": TIME, "ts3": ENDLESS[0], "tz0": ENDLESS[1]}
+COLUMNS |= {"doc": JSONB, "ns": INTS, "xs": TEXTS}
 STEPS = 7
 # Enough for several chunks.
 LARGE_ROWS = 10_000

@@ -12,16 +12,18 @@ DURATION = "interval"
 # These meet other types only in operations of their own. The first has a scale for each value, and the last two may be infinite.
 EXACT, REAL, UUID, BYTES, TIME = "decimal", "real", "uuid", "bytea", "time"
 ENDLESS = ["timestamp(3)", "timestamptz(0)"]
+JSONB, INTS, TEXTS = "jsonb", "integer[]", "text[]"
 INTEGERS = [SMALL, INT, BIG]
 NUMBERS = [*INTEGERS, DECIMAL, DOUBLE]
 TIMES = [DATE, TIMESTAMP, TIMESTAMPTZ]
-TYPES = [BOOL, *NUMBERS, TEXT, *TIMES, DURATION, EXACT, REAL, UUID, BYTES, TIME, *ENDLESS]
+TYPES = [BOOL, *NUMBERS, TEXT, *TIMES, DURATION, EXACT, REAL, UUID, BYTES, TIME, *ENDLESS, JSONB, INTS, TEXTS]
 # PostgreSQL's numbers for each type, and for an array of it.
 OIDS = {BOOL: (16, 1000), SMALL: (21, 1005), INT: (23, 1007), BIG: (20, 1016), DECIMAL: (1700, 1231)}
 OIDS |= {DOUBLE: (701, 1022), TEXT: (25, 1009), DATE: (1082, 1182), TIMESTAMP: (1114, 1115)}
 OIDS |= {TIMESTAMPTZ: (1184, 1185), DURATION: (1186, 1187)}
 OIDS |= {EXACT: OIDS[DECIMAL], REAL: (700, 1021), UUID: (2950, 2951), BYTES: (17, 1001), TIME: (1083, 1183)}
 OIDS |= dict(zip(ENDLESS, [OIDS[TIMESTAMP], OIDS[TIMESTAMPTZ]]))
+OIDS |= {JSONB: (3802, 3807), INTS: (1007, None), TEXTS: (1009, None)}
 LARGEST = {SMALL: 2**15 - 1, INT: 2**31 - 1, BIG: 2**63 - 1, DOUBLE: 1e300}
 # The scale of a double that is not a short binary fraction, so that PostgreSQL's sum of it depends on the order.
 INEXACT = 99
@@ -61,6 +63,13 @@ LISTED = {
     ),
     BYTES: (["", "a", "ab", "\\x00", "\\x6100", "\\xff"], ["\\\\", "é", "\\001\\377", "\\x" + "80" * 17, "z" * 57, "\\xDE AD"]),
     TIME: (["00:00", "12:30", "07:14:59.5", "1:02 pm"], ["24:00", "23:59:59.999999", "00:00:00.000001", "040506"]),
+    # No two numbers are equal and yet differ, since either could then stand for both.
+    JSONB: (
+        ["1", '"a"', "null", "[]", '[1, "a"]', '{"a": 1}', '{"b":[2,{"a":null}],"a":"b"}', '{"a": {"a": 10}}'],
+        ["{}", "true", "-1e30", '"\\u00e9\\n"', '{"": 0, "a": 2, "a": [[]]}', '[null, 2, 2]', '"' + "z" * 70 + '"'],
+    ),
+    INTS: (["{}", "{1}", "{1,2}", "{2,1,1}", "{10}", "{NULL,3}"], ["{ -1 , 0 }", "{NULL}", "{7,7,7,7,7,7,7,7,7}", '{"2"}']),
+    TEXTS: (["{}", "{a}", "{a,b}", "{b,NULL}", '{""}', '{"a b",a}'], ['{"NULL"}', '{é,"\\\\"}', '{"{,}"}', "{1,a,0}"]),
     **dict.fromkeys(ENDLESS, (MOMENTS, ["0002-01-01", "1999-12-31 23:59:58.5", "1969-12-31 12:00:00.0005", "9999-12-31"])),
 }
 
@@ -149,7 +158,7 @@ def array(chance, type):
     items = chance.sample([v for v in values if type != DECIMAL or len(v or "") < 19], chance.choice([0, 1, 2, 3]))
     if chance.random() < 0.05:
         return Node("clause", f"NULL::{type}[]", parameter=(OIDS[type][1], None, "@"))
-    escaped = (item.replace("\\", "\\\\") if item else item for item in items)
+    escaped = (item.replace("\\", "\\\\").replace('"', '\\"') if item else item for item in items)
     text = "{" + ",".join("NULL" if item is None else f'"{item}"' for item in escaped) + "}"
     sent = f"@::{type}[]" if type in ENDLESS else "@"
     return Node("clause", f"ARRAY[{', '.join(map(quoted, items))}]::{type}[]", parameter=(OIDS[type][1], text, sent))

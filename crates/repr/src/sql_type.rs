@@ -216,11 +216,11 @@ impl SqlType {
         if let Self::Array(item) = self { Some(item) } else { None }
     }
 
-    /// `TEXT` for any type of text, also as an array's items, and otherwise this type.
+    /// `TEXT` for any type of text, `TEXT[]` for `VARCHAR[]`, and otherwise this type.
     pub fn or_plain_text(&self) -> Self {
         match self {
             Self::Varchar | Self::Char => Self::Text,
-            Self::Array(item) if matches!(**item, Self::Varchar | Self::Char) => Self::Text.array(),
+            Self::Array(item) if **item == Self::Varchar => Self::Text.array(),
             _ => self.clone(),
         }
     }

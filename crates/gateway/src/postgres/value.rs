@@ -7,7 +7,7 @@ mod decode;
 mod encode;
 mod numeric;
 
-pub use decode::{decode_binary, decode_parameter, decoding_bytes};
+pub use decode::{decode_field, decode_parameter, decoding_bytes};
 pub use encode::Column;
 
 /// From Arrow's epoch, 1970, to Postgres's, 2000.

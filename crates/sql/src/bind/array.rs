@@ -83,6 +83,9 @@ impl Binder<'_> {
             (own, _) if own.is_decimal() && items.iter().any(Scalar::is_open_text) => SqlType::Numeric,
             (own, _) => own.or_plain_text(),
         };
+        if item_type.is_text() && self.common_text_type(&items) == SqlType::Char {
+            return Ok(build::internal(Internal::ArrayOf, self.unify("ARRAY", items)?, SqlType::Char.array()));
+        }
         let items = items.into_iter().map(|item| self.implicit(item, &item_type)).collect::<Result<_>>()?;
         Ok(build::internal(Internal::ArrayOf, items, item_type.or_plain_text().array()))
     }

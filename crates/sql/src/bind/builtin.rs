@@ -74,6 +74,7 @@ fn item_type(function: &Builtin, args: &[Scalar]) -> Option<SqlType> {
         SqlType::Unknown => SqlType::Text,
         // A quoted number keeps the digits that it is written with.
         SqlType::Decimal(..) if args.iter().any(Scalar::is_open_text) => SqlType::Numeric,
+        SqlType::Char if function.returns_rows() => SqlType::Char,
         own => own.or_plain_text(),
     })
 }

@@ -132,14 +132,6 @@ fn a_bare_number_is_no_range_of_dates() {
 }
 
 #[test]
-fn a_subquery_in_unnest_is_refused() {
-    assert_refused(
-        "0A000",
-        &["CREATE MATERIALIZED VIEW v AS SELECT x FROM t, unnest(ARRAY[(SELECT max(a) FROM t)]) x"],
-    );
-}
-
-#[test]
 fn a_parameter_with_no_type_takes_the_one_that_postgresql_gives_it() {
     assert_eq!(answer("SELECT round($1, 2)", &[Some("1.005")]), "1.01");
     assert_eq!(answer("SELECT round($1, $2)::text", &[Some("1.005"), Some("2")]), "1.01");

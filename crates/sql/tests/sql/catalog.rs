@@ -214,19 +214,17 @@ fn what_is_not_supported_is_refused_by_name() {
         (view("SELECT random() FROM parcels"), "random()"),
         (view("SELECT now() FROM parcels"), "now()"),
         (view("SELECT lag(id) OVER (ORDER BY id) FROM parcels"), "lag()"),
-        (view("SELECT array_agg(note) FROM parcels"), "array_agg()"),
         (view("WITH RECURSIVE r AS (SELECT 1 UNION SELECT * FROM r) SELECT * FROM r"), "RECURSIVE"),
         (view("SELECT to_char(id, '999') FROM parcels"), "to_char"),
         ("SELECT lag(id, NULL) OVER () FROM parcels".into(), "lag()"),
         ("SELECT nth_value(id, -1) OVER () FROM parcels".into(), "greater than zero"),
-        ("SELECT array_agg(1)::text".into(), "array"),
         ("SELECT array_agg((SELECT array_agg(1)))".into(), "array"),
         ("SELECT rank() FILTER (WHERE id > 1) OVER () FROM parcels".into(), "FILTER"),
         ("SELECT count(*) OVER (ORDER BY note RANGE 1 PRECEDING) FROM parcels".into(), "RANGE"),
         ("SELECT count(*) OVER (ORDER BY id::float8 RANGE 'Infinity' PRECEDING) FROM parcels".into(), "RANGE"),
         ("SELECT extract(year FROM to_timestamp(9e12))".into(), "out of range"),
         ("CREATE TABLE t (a INTEGER UNIQUE)".into(), "UNIQUE"),
-        ("CREATE TABLE t (a JSONB)".into(), "JSONB"),
+        ("CREATE TABLE t (a TIMETZ)".into(), "TIMETZ"),
         ("CREATE TABLE t (_diff BIGINT)".into(), "_diff"),
         ("CREATE TABLE t (a INTEGER) WITH (key = 'b')".into(), "\"b\""),
         ("COPY parcels TO '/etc/passwd'".into(), "file"),
@@ -263,7 +261,7 @@ fn statements_built_to_exhaust_the_planner_are_refused() {
         assert!(matches!(&engine.refusal(&query)[..5], "54000" | "42601"), "{}", &query[..40]);
     }
     assert!(engine.refusal(&format!("SELECT 1{}", " AS OF ,".repeat(100_000))).contains("not a time"));
-    assert!(engine.refusal(&format!("SELECT {} FROM parcels", nested("(", ")[1]::int", 40))).contains("array"));
+    assert!(engine.refusal(&format!("SELECT {} FROM parcels", nested("(", ")[1]::int", 40))).contains("[1]"));
     engine.run("INSERT INTO parcels VALUES (1, 1, 1, 1)").unwrap();
     let fields = ", id / id".repeat(40);
     let rows = |first| format!("SELECT 1 FROM parcels WHERE ({first}{fields}) < ANY (SELECT 1{fields} FROM parcels)");

@@ -13,7 +13,7 @@ use session::pg_types::postgres_type;
 use sql::{Error, Result, SqlState};
 
 use super::{Dialect, ESCAPES, SIGNATURE, Syntax};
-use crate::postgres::value::decode_binary;
+use crate::postgres::value::decode_field;
 use crate::postgres::wire::{Fields, utf8};
 
 const BAD_FORMAT: SqlState = SqlState::new(b"22P04");
@@ -220,7 +220,7 @@ impl Reader {
             Ok(count) if count != self.columns.len() => return Err(self.wrong_count(count)),
             Ok(_) => {
                 for column in &mut self.columns {
-                    let value = fields.value()?.map(|bytes| decode_binary(&column.postgres, bytes)).transpose();
+                    let value = fields.value()?.map(|bytes| decode_field(&column.postgres, bytes)).transpose();
                     let value = value.map_err(|error| column.blame(error))?;
                     self.bytes_gathered += value.as_ref().map_or(size_of::<ScalarValue>(), ScalarValue::size);
                     column.binary.push(value);

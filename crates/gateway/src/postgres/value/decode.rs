@@ -5,7 +5,7 @@ use bytes::Bytes;
 use datafusion::common::ScalarValue;
 use pgwire::api::Type;
 use session::pg_types::item_type;
-use sql::{Error, Result, SqlState};
+use sql::{Error, Result, SqlState, SqlType};
 
 use super::{EPOCH_DAYS, EPOCH_MICROS, JSONB_VERSION, MICROS_PER_DAY, numeric};
 use crate::postgres::wire::{Fields, Format, utf8};
@@ -50,8 +50,16 @@ pub fn decoding_bytes(postgres: &Type, format: Format, bytes: &[u8]) -> usize {
     total_bytes
 }
 
+/// A value of a binary `COPY`. An array comes out as its text, since an empty one has no type of items.
+pub fn decode_field(postgres: &Type, bytes: Bytes) -> Result<ScalarValue> {
+    match decode_binary(postgres, bytes)? {
+        ScalarValue::List(list) => Ok(ScalarValue::try_from_array(&sql::convert(&(list as _), &SqlType::Text)?, 0)?),
+        value => Ok(value),
+    }
+}
+
 /// A NUMERIC comes out as its text, since values of one column may differ in scale.
-pub fn decode_binary(postgres: &Type, bytes: Bytes) -> Result<ScalarValue> {
+fn decode_binary(postgres: &Type, bytes: Bytes) -> Result<ScalarValue> {
     let out_of_range =
         || Error::new(SqlState::DATETIME_OVERFLOW, format!("a value of type {postgres} is out of range"));
     let micros = |bytes| match i64::from_be_bytes(exactly(postgres, bytes)?) {
