@@ -111,8 +111,13 @@ impl Plan {
 
 /// The engine's arrays start at 1.
 fn refuse_vectors(query: &ast::Query) -> Result<()> {
-    let stop_at_one = |part: &ast::Expr| if rewrite::is_vector(part) { ControlFlow::Break(()) } else { ControlFlow::Continue(()) };
-    if sql::visit::visit_expressions(query, stop_at_one).is_break() { Err(Error::unsupported("a vector")) } else { Ok(()) }
+    let stop_at_one =
+        |part: &ast::Expr| if rewrite::is_vector(part) { ControlFlow::Break(()) } else { ControlFlow::Continue(()) };
+    if sql::visit::visit_expressions(query, stop_at_one).is_break() {
+        Err(Error::unsupported("a vector"))
+    } else {
+        Ok(())
+    }
 }
 
 /// `pg_depend` tells which relations a view reads, but not which of their columns.
