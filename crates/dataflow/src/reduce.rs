@@ -184,7 +184,8 @@ impl Operator {
         for whole in wholes {
             match self {
                 Operator::Upsert(table, aliases) => {
-                    let resolved = upsert::resolve(&whole.into_groups(key_columns)?, aliases, table, span, &out.meter).await?;
+                    let resolved =
+                        upsert::resolve(&whole.into_groups(key_columns)?, aliases, table, span, &out.meter).await?;
                     resolved.give(out).await?;
                 }
                 Operator::Accumulate(sums, stored) => sums.reduce(whole, stored, span, out).await?,

@@ -368,7 +368,9 @@ async fn run(
         worker_state.cannot_spill = mover.is_stuck;
         before_step(&mut worker_state);
         let step = worker_state
-            .unless_unreadable(|worker_state| turns::in_turn(&memory, || trace::without_blocking(&waker, || worker_state.worker.step())))
+            .unless_unreadable(|worker_state| {
+                turns::in_turn(&memory, || trace::without_blocking(&waker, || worker_state.worker.step()))
+            })
             .unwrap_or(Step::Idle);
         sql::under_way::set(None);
         while let Some(event) = worker_state.worker.poll() {

@@ -94,7 +94,9 @@ impl Sums {
     /// Adds partial sums to their keys' totals: retracts what each key had, and inserts what it has.
     pub(super) async fn reduce(&self, whole: Whole, stored: &Stored, span: Span, out: &mut Outputs) -> Result<()> {
         let portions = match whole {
-            Whole::Keys(partials) => return self.add(&partials, stored, &mut None, span, &out.meter).await?.give(out).await,
+            Whole::Keys(partials) => {
+                return self.add(&partials, stored, &mut None, span, &out.meter).await?.give(out).await;
+            }
             Whole::LargeKey(portions) => Portions::new(portions, self.partials.key().len()),
         };
         let mut updates = Vec::with_capacity(portions.len());
@@ -112,7 +114,14 @@ impl Sums {
     }
 
     /// One large key comes in slices, in order of time. Each leaves its last totals in `carried` for the next.
-    async fn add(&self, partials: &Groups, stored: &Stored, carried: &mut Option<Vec<Exact>>, span: Span, meter: &Meter) -> Result<Reduced> {
+    async fn add(
+        &self,
+        partials: &Groups,
+        stored: &Stored,
+        carried: &mut Option<Vec<Exact>>,
+        span: Span,
+        meter: &Meter,
+    ) -> Result<Reduced> {
         let mut reduced = Reduced::default();
         let moments = Moments::of(partials);
         let mut totals = vec![vec![Exact::default(); moments.times.len()]; self.totals.len()];

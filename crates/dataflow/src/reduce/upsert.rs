@@ -97,7 +97,13 @@ pub(crate) fn last_writes(writes: Batch, aliases: &Aliases) -> Result<Batch> {
 }
 
 /// Retracts each written key's row, and inserts its last write unless that deletes.
-pub(super) async fn resolve(writes: &Groups, aliases: &Aliases, table: &Snapshot, span: Span, meter: &Meter) -> Result<Reduced> {
+pub(super) async fn resolve(
+    writes: &Groups,
+    aliases: &Aliases,
+    table: &Snapshot,
+    span: Span,
+    meter: &Meter,
+) -> Result<Reduced> {
     let mut reduced = Reduced::default();
     let ([row @ .., _, _], Some(before)) = (&writes.updates.columns[..], span.lower) else {
         return Ok(reduced);

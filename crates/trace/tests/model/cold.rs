@@ -1,9 +1,9 @@
 //! A spine on disk takes little memory, reads only what it needs, and never believes damage.
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::task::Wake;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use arrow::array::{ArrayRef, Int64Array};
 use bytes::Bytes;
