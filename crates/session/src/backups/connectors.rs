@@ -1,0 +1,93 @@
+//! Sources, sinks and secrets, on their way into a backup and back.
+//!
+//! What is secret is sealed under a key from the cluster's credentials, and is left out if it has none. Sources and sinks come
+//! back paused, so a trial restore touches nothing that the original uses.
+
+use std::collections::BTreeMap;
+
+use repr::RelationId;
+use ring::aead::LessSafeKey;
+use serde::{Deserialize, Serialize};
+use sql::{Catalog, Connector, OptionValue, Result, Role, Unreadable, quote_identifier};
+
+use super::{seal, unseal};
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct SealedConnectors {
+    secrets: BTreeMap<String, String>,
+    connectors: Vec<Connector>,
+}
+
+impl SealedConnectors {
+    pub fn of(catalog: &Catalog, key: Option<&LessSafeKey>) -> Result<Self> {
+        let seal = |name: &str, text: &str| key.map_or(Ok(String::new()), |key| seal(key, name, text));
+        let mut sealed = Self::default();
+        for (name, value) in catalog.secrets() {
+            sealed.secrets.insert(name.to_owned(), seal(name, value)?);
+        }
+        for connector in catalog.connectors() {
+            let mut connector = Connector::clone(connector);
+            for (name, value) in &mut connector.options {
+                if let OptionValue::Text(text) = value {
+                    let is_sealed = sql::is_sensitive_option(name, text);
+                    *text = if is_sealed { format!("{SEALED}{}", seal(name, text)?) } else { format!("{PLAIN}{text}") };
+                }
+            }
+            sealed.connectors.push(connector);
+        }
+        Ok(sealed)
+    }
+
+    /// Adds those that `catalog` lacks. Gives what an administrator must do about them.
+    pub fn restore(
+        &self,
+        catalog: &mut Catalog,
+        key: &LessSafeKey,
+        new_id: impl Fn(RelationId) -> Option<RelationId>,
+    ) -> Result<Vec<String>> {
+        let mut remarks = Vec::new();
+        for (name, sealed) in &self.secrets {
+            if catalog.secret(name).is_err() {
+                let value = unseal(key, name, sealed);
+                let statement = format!("ALTER SECRET {} AS '...'", quote_identifier(name));
+                remarks.extend(value.is_none().then(|| format!("A secret needs its value again: {statement}")));
+                *catalog = catalog.with_secret(name, Some(&value.unwrap_or_default()))?;
+            }
+        }
+        for old in &self.connectors {
+            let alter = format!("ALTER {} {}", old.object().noun().to_uppercase(), quote_identifier(&old.name));
+            if catalog.connector(old.object(), &old.name).is_ok() {
+                continue;
+            }
+            let Some(mut connector) = paused(old, &new_id) else {
+                remarks.push(format!("The {} {} is left out, as its relation is", old.object().noun(), old.name));
+                continue;
+            };
+            for (name, value) in &mut connector.options {
+                let OptionValue::Text(text) = value else { continue };
+                let plain = text.strip_prefix(PLAIN).map(str::to_owned);
+                let plain = plain.or_else(|| unseal(key, name, text.strip_prefix(SEALED)?));
+                remarks.extend(plain.is_none().then(|| format!("An option needs its value again: {alter} SET ({name} = '...')")));
+                *text = plain.unwrap_or_default();
+            }
+            remarks.push(format!("The {} {} is paused: {alter} RESUME", old.object().noun(), old.name));
+            *catalog = catalog.with_connector(connector)?;
+        }
+        Ok(remarks)
+    }
+}
+
+/// One of these comes before the text of each option.
+const SEALED: &str = "sealed:";
+const PLAIN: &str = "plain:";
+
+/// `old` as it is in the restored cluster. `None` if that lacks one of its relations.
+fn paused(old: &Connector, new_id: impl Fn(RelationId) -> Option<RelationId>) -> Option<Connector> {
+    let role = match &old.role {
+        Role::Source { tables } => Role::Source { tables: tables.iter().map(|id| new_id(*id)).collect::<Option<_>>()? },
+        Role::Sink { from } => Role::Sink { from: new_id(*from)? },
+    };
+    let unreadable = old.unreadable.iter().filter(|(_, why)| !matches!(why, Unreadable::Before(_)));
+    let unreadable = unreadable.map(|(id, why)| Some((new_id(*id)?, why.clone()))).collect::<Option<_>>()?;
+    Some(Connector { role, unreadable, is_paused: true, failure: None, is_from_backup: true, created: None, ..old.clone() })
+}
