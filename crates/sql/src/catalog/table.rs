@@ -1,0 +1,165 @@
+//! Tables and indexes as data: what `CREATE` is parsed into, `ALTER` changes and the catalog saves.
+//!
+//! Types and expressions are kept as SQL. Printing gives a statement that parses into the same again.
+
+use serde::{Deserialize, Serialize};
+
+use super::{ColumnId, QualifiedName};
+use crate::statement::{quote_literal, spelled};
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Table {
+    pub columns: Vec<TableColumn>,
+    pub constraints: Vec<Constraint>,
+    /// Those in `WITH` that have a meaning here.
+    pub options: Vec<(String, String)>,
+    /// How many columns it has ever had.
+    pub columns_made: u32,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct TableColumn {
+    pub id: ColumnId,
+    pub name: String,
+    pub data_type: String,
+    pub not_null: bool,
+    pub default: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Constraint {
+    /// Empty until the catalog has chosen one, if the statement gives none.
+    pub name: String,
+    pub columns: Vec<String>,
+    pub kind: ConstraintKind,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum ConstraintKind {
+    PrimaryKey,
+    /// One that is `NOT VALID` is not enforced.
+    Check { condition: String, is_valid: bool },
+    Unique,
+    /// With all that follows the word `REFERENCES`.
+    ForeignKey(String),
+    /// With all that follows the word `EXCLUDE`.
+    Exclude(String),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Index {
+    pub on: super::WrittenName,
+    pub is_unique: bool,
+    pub method: String,
+    /// Each is a column's name or an expression, in SQL.
+    pub elements: Vec<String>,
+    pub predicate: Option<String>,
+}
+
+impl Table {
+    pub fn add_column(&mut self, column: TableColumn) {
+        self.columns.push(TableColumn { id: ColumnId(self.columns_made), ..column });
+        self.columns_made += 1;
+    }
+
+    pub fn primary_key(&self) -> Option<&Constraint> {
+        self.constraints.iter().find(|constraint| constraint.kind == ConstraintKind::PrimaryKey)
+    }
+
+    /// Gives each constraint that has no name the one that PostgreSQL would.
+    pub(super) fn name_constraints(&mut self, table: &str) {
+        let mut taken = std::collections::BTreeSet::from_iter(self.constraints.iter().map(|it| it.name.clone()));
+        for constraint in self.constraints.iter_mut().filter(|constraint| constraint.name.is_empty()) {
+            let (columns, suffix) = match constraint.kind {
+                ConstraintKind::PrimaryKey => (&[][..], "pkey"),
+                ConstraintKind::Check { .. } => (&constraint.columns[..], "check"),
+                ConstraintKind::Unique => (&constraint.columns[..], "key"),
+                ConstraintKind::ForeignKey(_) => (&constraint.columns[..], "fkey"),
+                ConstraintKind::Exclude(_) => (&[][..], "excl"),
+            };
+            let stem = format!("{table}_{}{suffix}", String::from_iter(columns.iter().map(|name| format!("{name}_"))));
+            constraint.name = free_name(&stem, |name| taken.contains(name));
+            taken.insert(constraint.name.clone());
+        }
+    }
+
+    pub fn statement(&self, name: &QualifiedName) -> String {
+        let constraints = self.constraints.iter().map(|it| format!("CONSTRAINT {} {}", spelled(&it.name), it.sql()));
+        let elements = Vec::from_iter(self.columns.iter().map(TableColumn::sql).chain(constraints));
+        let option = |(name, value): &(String, String)| format!("{name} = {}", quote_literal(value));
+        let with = match Vec::from_iter(self.options.iter().map(option)).join(", ") {
+            options if options.is_empty() => options,
+            options => format!(" WITH ({options})"),
+        };
+        format!("CREATE TABLE {} ({}){with}", name.sql(), elements.join(", "))
+    }
+}
+
+/// `stem`, or that with the lowest number that makes it free.
+pub(super) fn free_name(stem: &str, is_taken: impl Fn(&str) -> bool) -> String {
+    let mut names = [stem.to_owned()].into_iter().chain((1_u64..).map(|number| format!("{stem}{number}")));
+    names.find(|name| !is_taken(name)).expect("numbers never run out")
+}
+
+impl TableColumn {
+    fn sql(&self) -> String {
+        let default = self.default.as_ref().map_or_else(String::new, |default| format!(" DEFAULT {default}"));
+        let not_null = if self.not_null { " NOT NULL" } else { "" };
+        format!("{} {}{not_null}{default}", spelled(&self.name), self.data_type)
+    }
+}
+
+impl Constraint {
+    /// Without its name.
+    pub fn sql(&self) -> String {
+        let columns = Vec::from_iter(self.columns.iter().map(|name| spelled(name))).join(", ");
+        match &self.kind {
+            ConstraintKind::PrimaryKey => format!("PRIMARY KEY ({columns})"),
+            ConstraintKind::Check { condition, is_valid: true } => format!("CHECK ({condition})"),
+            ConstraintKind::Check { condition, is_valid: false } => format!("CHECK ({condition}) NOT VALID"),
+            ConstraintKind::Unique => format!("UNIQUE ({columns})"),
+            ConstraintKind::ForeignKey(target) => format!("FOREIGN KEY ({columns}) REFERENCES {target}"),
+            ConstraintKind::Exclude(rule) => format!("EXCLUDE {rule}"),
+        }
+    }
+
+    /// Says so, if it is not enforced.
+    pub(super) fn warning(&self) -> Option<String> {
+        let name = &self.name;
+        Some(match self.kind {
+            ConstraintKind::PrimaryKey | ConstraintKind::Check { is_valid: true, .. } => return None,
+            ConstraintKind::Check { .. } => format!("CHECK constraint \"{name}\" is not enforced until it is validated"),
+            ConstraintKind::Unique => format!("UNIQUE constraint \"{name}\" is not enforced"),
+            ConstraintKind::ForeignKey(_) => format!("foreign key \"{name}\" is not enforced, and nothing cascades"),
+            ConstraintKind::Exclude(_) => format!("EXCLUDE constraint \"{name}\" is not enforced"),
+        })
+    }
+}
+
+impl Index {
+    /// `on` is in SQL.
+    pub fn statement(&self, name: &str, on: &str) -> String {
+        let unique = if self.is_unique { "UNIQUE " } else { "" };
+        let predicate = self.predicate.as_ref().map_or_else(String::new, |predicate| format!(" WHERE {predicate}"));
+        let (method, elements) = (&self.method, self.elements.join(", "));
+        format!("CREATE {unique}INDEX {} ON {on} USING {method} ({elements}){predicate}", spelled(name))
+    }
+
+    /// The columns that its rows are arranged by. `None` if no lookup or join could use it, so that it stores nothing.
+    pub(super) fn key(&self) -> Option<Vec<String>> {
+        let column = |element: &String| match crate::parse_expression(element) {
+            Ok(crate::ast::Expr::Identifier(name)) => Some(crate::identifier(&name)),
+            _ => None,
+        };
+        self.elements.iter().map(column).collect::<Option<_>>().filter(|_| ["btree", "hash"].contains(&&*self.method))
+    }
+
+    pub(super) fn warnings(&self, name: &str) -> Vec<String> {
+        let caveats = [
+            (self.is_unique, "does not enforce UNIQUE"),
+            (self.key().is_none(), "stores nothing and speeds nothing up, as it is not a btree or hash of plain columns"),
+            (self.key().is_some() && self.predicate.is_some(), "holds all rows, and not only those of its WHERE"),
+        ];
+        caveats.iter().filter(|(applies, _)| *applies).map(|(_, caveat)| format!("index \"{name}\" {caveat}")).collect()
+    }
+}

@@ -1,0 +1,257 @@
+//! `CREATE TABLE` and `CREATE INDEX`, and the columns and constraints that `ALTER TABLE` adds.
+
+use std::sync::Arc;
+
+use datafusion::sql::sqlparser::tokenizer::Token;
+
+use super::{Command, IfExists};
+use crate::bind::refuse;
+use crate::catalog::{Constraint, ConstraintKind, Form, Index, Table, TableColumn, is_storage_parameter};
+use crate::statement::Cursor;
+use crate::{Error, Result, SqlState};
+
+/// The words that start a column's next clause, and so end its `DEFAULT`.
+const COLUMN_CLAUSES: [&str; 9] =
+    ["constraint", "not null", "null", "default", "primary key", "unique", "check", "references", "collate"];
+const BYTEWISE_COLLATIONS: [&str; 5] = ["C", "POSIX", "default", "ucs_basic", "C.UTF-8"];
+
+fn if_exists(cursor: &mut Cursor) -> IfExists {
+    if cursor.eat("if not exists") { IfExists::Skip } else { IfExists::Fail }
+}
+
+pub fn create_table(cursor: &mut Cursor) -> Result<Command> {
+    let (if_exists, name) = (if_exists(cursor), cursor.name()?);
+    refuse(&[
+        (cursor.is_at("partition of"), "PARTITION OF"),
+        (cursor.is_at("of"), "a typed table"),
+        (cursor.is_at("as"), "CREATE TABLE AS"),
+        (cursor.is_at("( )"), "a table with no columns"),
+    ])?;
+    let mut table = Table::default();
+    cursor.in_parentheses(|cursor| cursor.list(|cursor| element(cursor, &mut table)))?;
+    refuse(&[(cursor.is_at("inherits"), "INHERITS"), (table.columns.is_empty(), "a table with no columns")])?;
+    if cursor.eat("partition by") {
+        cursor.word()?;
+        cursor.skip_group();
+        cursor.ignore("PARTITION BY");
+    }
+    if cursor.eat("using") {
+        cursor.word()?;
+        cursor.ignore("USING");
+    }
+    cursor.eat("without oids");
+    if cursor.eat("with") {
+        table.options = options(cursor)?;
+    }
+    tablespace(cursor, "tablespace")?;
+    Ok(Command::Create { name: Some(name), form: Form::Table(Arc::new(table)), if_exists })
+}
+
+/// `(name = value, ...)`, without those that only tune PostgreSQL's storage.
+pub fn options(cursor: &mut Cursor) -> Result<Vec<(String, String)>> {
+    let option = |cursor: &mut Cursor| {
+        let name = cursor.name()?.to_string();
+        if is_storage_parameter(&name) {
+            cursor.skip_until(|_| false);
+            cursor.ignore(format_args!("the option {name}"));
+            return Ok(None);
+        }
+        if !cursor.eat("=") || matches!(cursor.peek(0).token, Token::Word(_) | Token::Number(..) | Token::Minus) {
+            return Err(crate::catalog::invalid_option(&name));
+        }
+        Ok(Some((name, cursor.literal()?)))
+    };
+    Ok(cursor.in_parentheses(|cursor| cursor.list(option))?.into_iter().flatten().collect())
+}
+
+fn tablespace(cursor: &mut Cursor, words: &str) -> Result<()> {
+    if cursor.eat(words) {
+        cursor.word()?;
+        cursor.ignore("TABLESPACE");
+    }
+    Ok(())
+}
+
+pub fn is_at_constraint(cursor: &Cursor) -> bool {
+    let starts = ["constraint", "primary key", "unique (", "unique nulls", "unique using", "check (", "foreign key"];
+    starts.into_iter().chain(["exclude (", "exclude using"]).any(|words| cursor.is_at(words))
+}
+
+/// Adds a column or a constraint to `table`.
+pub fn element(cursor: &mut Cursor, table: &mut Table) -> Result<()> {
+    refuse(&[(cursor.is_at("like"), "a table that is LIKE another")])?;
+    if !is_at_constraint(cursor) {
+        return column(cursor, table);
+    }
+    let name = if cursor.eat("constraint") { cursor.word()? } else { String::new() };
+    table.constraints.push(constraint(cursor, name, None)?.ok_or_else(|| cursor.expected("a constraint"))?);
+    Ok(())
+}
+
+pub fn column(cursor: &mut Cursor, table: &mut Table) -> Result<()> {
+    let mut column = TableColumn { name: cursor.word()?, data_type: cursor.data_type()?, ..TableColumn::default() };
+    let mut is_nullable = false;
+    let mut has_conflict = false;
+    loop {
+        let name = if cursor.eat("constraint") { cursor.word()? } else { String::new() };
+        if cursor.eat("not null") {
+            column.not_null = true;
+        } else if cursor.eat("null") {
+            is_nullable = true;
+        } else if cursor.eat("default") {
+            let default = cursor.expression_until(|it| COLUMN_CLAUSES.iter().any(|words| it.is_at(words)))?;
+            has_conflict |= column.default.replace(default).is_some();
+        } else if cursor.eat("collate") {
+            collation(cursor)?;
+        } else if let Some(clause) = cursor.eat_any(&["storage", "compression"]) {
+            cursor.word()?;
+            cursor.ignore(clause.to_uppercase());
+        } else if cursor.is_at("generated") {
+            return Err(Error::unsupported("a GENERATED column"));
+        } else if let Some(constraint) = constraint(cursor, name, Some(&column.name))? {
+            table.constraints.push(constraint);
+        } else {
+            break;
+        }
+    }
+    if has_conflict || is_nullable && column.not_null {
+        return Err(Error::new(SqlState::SYNTAX_ERROR, format!("conflicting declarations for column {}", column.name)));
+    }
+    table.add_column(column);
+    Ok(())
+}
+
+pub fn collation(cursor: &mut Cursor) -> Result<()> {
+    let name = cursor.name()?.name;
+    if !BYTEWISE_COLLATIONS.contains(&name.as_str()) {
+        cursor.warnings.push(format!("the collation \"{name}\" has no effect: text compares and sorts by its bytes"));
+    }
+    Ok(())
+}
+
+/// That of a `column` leaves out its list of columns.
+fn constraint(cursor: &mut Cursor, name: String, column: Option<&str>) -> Result<Option<Constraint>> {
+    let own = Vec::from_iter(column.map(str::to_owned));
+    let columns = |cursor: &mut Cursor| match column {
+        Some(_) => Ok(own.clone()),
+        None if cursor.is_at("using index") => Err(Error::unsupported("a constraint USING INDEX")),
+        None => cursor.in_parentheses(|cursor| cursor.list(key_column)),
+    };
+    let (columns, mut kind) = if cursor.eat("primary key") {
+        (columns(cursor)?, ConstraintKind::PrimaryKey)
+    } else if cursor.eat("unique") {
+        cursor.eat_any(&["nulls distinct", "nulls not distinct"]);
+        (columns(cursor)?, ConstraintKind::Unique)
+    } else if cursor.eat("check") {
+        (own, ConstraintKind::Check { condition: cursor.in_parentheses(Cursor::expression)?, is_valid: true })
+    } else if cursor.eat("foreign key") || cursor.is_at("references") {
+        let columns = columns(cursor)?;
+        cursor.expect("references")?;
+        (columns, ConstraintKind::ForeignKey(cursor.written(references)?))
+    } else if cursor.eat("exclude") {
+        let rule = cursor.written(|cursor| {
+            cursor.skip_until(|_| false);
+            Ok(())
+        });
+        (own, ConstraintKind::Exclude(rule?))
+    } else {
+        return Ok(None);
+    };
+    if cursor.eat("include") {
+        cursor.skip_group();
+    }
+    if cursor.eat("with") {
+        index_options(cursor)?;
+    }
+    tablespace(cursor, "using index tablespace")?;
+    let attributes = ["not deferrable", "initially immediate", "no inherit", "enforced", "not valid", "not enforced"];
+    while let Some(words) = cursor.eat_any(&attributes).or_else(|| cursor.eat_any(&["deferrable", "initially deferred"])) {
+        match (&mut kind, words) {
+            (ConstraintKind::PrimaryKey, "deferrable" | "initially deferred" | "not enforced") => {
+                return Err(Error::unsupported("a PRIMARY KEY that is deferred or not enforced"));
+            }
+            (ConstraintKind::Check { is_valid, .. }, "not valid" | "not enforced") => *is_valid = false,
+            _ => {}
+        }
+    }
+    Ok(Some(Constraint { name, columns, kind }))
+}
+
+/// A key serves only lookups and joins, so its direction changes nothing.
+fn key_column(cursor: &mut Cursor) -> Result<String> {
+    let name = cursor.word()?;
+    cursor.eat_any(&["asc", "desc"]);
+    cursor.eat_any(&["nulls first", "nulls last"]);
+    Ok(name)
+}
+
+fn references(cursor: &mut Cursor) -> Result<()> {
+    cursor.name()?;
+    if cursor.is_at("(") {
+        cursor.in_parentheses(|cursor| cursor.list(Cursor::word))?;
+    }
+    cursor.eat_any(&["match full", "match simple"]);
+    while cursor.eat_any(&["on delete", "on update"]).is_some() {
+        let actions = ["cascade", "restrict", "no action", "set null", "set default"];
+        cursor.eat_any(&actions).ok_or_else(|| cursor.expected("an action"))?;
+        if cursor.is_at("(") {
+            cursor.skip_group();
+        }
+    }
+    Ok(())
+}
+
+fn index_options(cursor: &mut Cursor) -> Result<()> {
+    refuse(&[(!options(cursor)?.is_empty(), "this option of an index")])
+}
+
+/// Every index includes all columns, and is built while writes go on.
+pub fn create_index(cursor: &mut Cursor, is_unique: bool) -> Result<Command> {
+    cursor.eat("concurrently");
+    let if_exists = if_exists(cursor);
+    let name = if cursor.is_at("on") { None } else { Some(cursor.name()?) };
+    cursor.expect("on")?;
+    if !cursor.is_at("only (") {
+        cursor.eat("only");
+    }
+    let on = cursor.name()?;
+    let method = if cursor.eat("using") { crate::statement::spelled(&cursor.word()?) } else { "btree".to_owned() };
+    let elements = cursor.in_parentheses(|cursor| cursor.list(index_element))?;
+    let included = cursor.eat("include").then(|| cursor.in_parentheses(|cursor| cursor.list(Cursor::word)));
+    let included = included.transpose()?.unwrap_or_default();
+    cursor.eat_any(&["nulls distinct", "nulls not distinct"]);
+    if cursor.eat("with") {
+        index_options(cursor)?;
+    }
+    tablespace(cursor, "tablespace")?;
+    let predicate = cursor.eat("where").then(|| cursor.expression()).transpose()?;
+    let index = Index { on, is_unique, method, elements, included, predicate };
+    Ok(Command::Create { name, form: Form::Index(Arc::new(index)), if_exists })
+}
+
+/// Without its collation, operator class and direction, none of which changes what is equal.
+fn index_element(cursor: &mut Cursor) -> Result<String> {
+    let element = cursor.written(|cursor| {
+        if !cursor.is_at("(") {
+            cursor.name()?;
+        }
+        if cursor.is_at("(") {
+            cursor.skip_group();
+        }
+        Ok(())
+    })?;
+    if cursor.eat("collate") {
+        collation(cursor)?;
+    }
+    let order = ["asc", "desc", "nulls"];
+    if matches!(cursor.peek(0).token, Token::Word(_)) && !order.iter().any(|word| cursor.is_at(word)) {
+        let class = cursor.name()?;
+        cursor.ignore(format_args!("the operator class {class}"));
+        if cursor.is_at("(") {
+            cursor.skip_group();
+        }
+    }
+    cursor.eat_any(&["asc", "desc"]);
+    cursor.eat_any(&["nulls first", "nulls last"]);
+    Ok(element)
+}
