@@ -17,6 +17,7 @@ mod replicas;
 mod start;
 mod status;
 mod system;
+mod tasks;
 mod tick;
 mod workers;
 mod write;
@@ -43,7 +44,11 @@ pub use read::{Change, Contact, ReadPoint, Reading, Start, Subscribe};
 pub use replicas::Backup;
 pub use repr::Time;
 pub use status::{ArrangementStatus, NodeStatus, Status, WorkerStatus};
-pub use write::{Ack, IfLocked, Lock, LockSet, Permission, Producer, Receipt, SHARED_PRODUCER_PREFIX};
+pub use tasks::{TaskReport, TaskStatus, Tasks};
+pub use write::{
+    Ack, IfLocked, Lock, LockSet, Permission, Producer, Receipt, SHARED_PRODUCER_PREFIX, Signs, StagedWrite,
+};
+pub use write::{POSITION_SUFFIX, Position, PositionWriter};
 
 use crate::core::Progress;
 use crate::errors::{from_control, outcome_unknown};
@@ -83,7 +88,9 @@ pub struct Node(Arc<Parts>);
 impl Node {
     /// Opens the folder and the peers' port, and returns without waiting for the cluster.
     pub async fn start(config: Config) -> Result<Self> {
-        start::start(config).await.map(Self)
+        let node = Self(start::start(config).await?);
+        tokio::spawn(write::roll_back_abandoned(node.clone()));
+        Ok(node)
     }
 
     /// Waits until the node can't go on, as when its folder belongs to another cluster, and says why.
@@ -120,7 +127,17 @@ impl Node {
         lock: Option<&Lock>,
         change: impl Fn(&Catalog) -> Result<Altered> + Send + Sync,
     ) -> Result<Altered> {
-        let mut write = if batches.is_empty() { None } else { Some(self.0.ingest.attach(batches, lock).await?) };
+        let write = if batches.is_empty() { None } else { Some(self.0.ingest.attach(batches, lock).await?) };
+        Ok(self.commit_change(write, lock, change).await?.0)
+    }
+
+    /// Also gives the time of the change, or the latest if there was nothing to do.
+    async fn commit_change(
+        &self,
+        mut write: Option<AttachedWrite<'_>>,
+        lock: Option<&Lock>,
+        change: impl Fn(&Catalog) -> Result<Altered> + Send + Sync,
+    ) -> Result<(Altered, Time)> {
         let attachment = write.as_ref().map(|write| write.attachment);
         lock.map_or(Ok(()), Lock::pin)?;
         loop {
@@ -130,7 +147,7 @@ impl Node {
             let (latest, altered) = self.draft_change(&change).await?;
             let lease = lock.map(Lock::lease).transpose()?;
             if altered.catalog.is_none() && write.is_none() {
-                return Ok(altered);
+                return Ok((altered, latest.committed));
             }
             let has_room = |progress: &Progress| progress.pressure.inserts.full() != Some(control::Resource::Memory);
             if altered.created.is_some()
@@ -144,12 +161,13 @@ impl Node {
                 let time =
                     self.0.core.control.change_catalog(latest.catalog_version, entries, lease, attachment).await?;
                 let shows_it = |it: &Progress| it.committed >= time && it.catalog_version > latest.catalog_version;
-                Ok(self.0.core.until(shows_it).await)
+                self.0.core.until(shows_it).await;
+                Ok(time)
             };
             match self.0.core.patiently(changed).await.map_err(|_| outcome_unknown(self.0.core.why_waiting()))? {
-                Ok(_) => {
+                Ok(time) => {
                     write.into_iter().for_each(AttachedWrite::count_as_acknowledged);
-                    return Ok(altered);
+                    return Ok((altered, time));
                 }
                 Err(control::Error::Conflict) => {}
                 Err(error) => return Err(from_control(error)),
@@ -259,6 +277,11 @@ impl Node {
         self.0.ingest.lock(lock, wanted, if_locked).await
     }
 
+    /// False if some node's memory or disk is full.
+    pub fn has_room_for_inserts(&self) -> bool {
+        self.0.core.progress.borrow().pressure.inserts.full().is_none()
+    }
+
     /// Whether a transaction's lock holds back any writes to `table`.
     pub fn is_locked(&self, table: repr::RelationId) -> bool {
         self.0.ingest.admission.lock().is_locked(table)
@@ -272,6 +295,16 @@ impl Node {
     /// Takes over the producer called `name`, ending its older streams on every node.
     pub async fn producer(&self, name: &str, permission: Permission) -> Result<Producer> {
         Producer::claim(self.0.ingest.clone(), name, permission).await
+    }
+
+    /// Takes over the position of a source's partition called `name`, fencing its older writers on every node.
+    pub async fn position_writer(&self, name: &str, permission: Permission) -> Result<PositionWriter> {
+        PositionWriter::claim(self.0.ingest.clone(), name, permission).await
+    }
+
+    /// Those of sources and sinks that run here.
+    pub fn tasks(&self) -> &Tasks {
+        &self.0.meters.tasks
     }
 
     pub fn memory(&self) -> &Arc<Memory> {
