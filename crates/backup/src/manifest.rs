@@ -26,7 +26,7 @@ pub struct Manifest {
     pub pieces: Vec<Piece>,
 }
 
-/// A table, a view or an index.
+/// A table, a view, an index or another object.
 #[derive(Serialize, Deserialize)]
 pub struct Relation {
     /// As grants name it.
@@ -38,6 +38,9 @@ pub struct Relation {
     pub name: String,
     pub sql: String,
     pub edition: i16,
+    /// What it is, if it is no relation, such as `schema`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub noun: Option<String>,
 }
 
 /// Some consecutive chunks of a sorted batch.

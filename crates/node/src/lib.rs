@@ -215,10 +215,10 @@ impl Node {
     }
 
     /// The lines of `EXPLAIN subject`, with the keys that are hot now.
-    pub async fn explain(&self, subject: &sql::Statement, zone: &sql::Zone) -> Result<Vec<String>> {
+    pub async fn explain(&self, subject: &sql::Statement, session: &sql::Session) -> Result<Vec<String>> {
         let catalog = self.catalog().await?;
         let hot = self.0.hot_keys().await.into_iter().map(|(id, keys)| (id, keys.to_string()));
-        catalog.explain(subject, zone, &hot.collect())
+        catalog.explain(subject, session, &hot.collect())
     }
 
     /// Holds the latest complete time, or `as_of`, for reading.

@@ -11,7 +11,7 @@ use node::{Lock, StagedWrite};
 use parking_lot::Mutex;
 use repr::RelationId;
 use sql::{
-    Altered, Applied, Catalog, Change, Created, Deferred, Error, Kind, Relation, Result, Rights, SqlState, Staging, ast,
+    Altered, Applied, Catalog, Change, Created, Deferred, Error, Kind, Relation, Result, Rights, SqlState, Staging,
 };
 
 use crate::Frontend;
@@ -155,11 +155,7 @@ fn needs_build(kind: Kind) -> bool {
 /// The tag and the subject of `change`. A definition may hold a secret, so only its name is logged.
 fn line(change: &Change) -> (&'static str, String) {
     match change {
-        Change::Relation(statement) => match &*statement.ast {
-            ast::Statement::CreateTable(table) => (statement.tag, table.name.to_string()),
-            ast::Statement::CreateView(view) => (statement.tag, view.name.to_string()),
-            other => (statement.tag, other.to_string()),
-        },
+        Change::Relation(statement) => (statement.tag, statement.subject()),
         Change::User(user, _) => (user.tag, format!("{}: {:?}", user.name, user.action)),
     }
 }

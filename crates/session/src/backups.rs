@@ -61,7 +61,7 @@ impl Frontend {
         }
         let add = |catalog: &Catalog| {
             self.access.require(caller, Rights::Administer)?;
-            let new_id = |old| Some(catalog.relation(relations.get(old)?).ok()?.id);
+            let new_id = |old| Some(catalog.relation(relations.get(old)?).ok()?.lineage);
             let mut changed = None;
             for user in users.iter().filter(|user| catalog.user(&user.name).is_none()) {
                 let privileges = user.privileges.iter().filter_map(|(id, held)| Some((new_id(id)?, held.clone())));
@@ -92,19 +92,29 @@ impl Frontend {
 }
 
 fn relations(catalog: &Catalog) -> Vec<backup::Relation> {
-    let describe = |id: RelationId, name: &str, statement: &str| backup::Relation {
-        id: id.0,
+    let describe = |id: RelationId, name: &str| backup::Relation {
+        id: catalog.by_id(id).map_or(id, |relation| relation.lineage).0,
         oid: catalog.by_id(id).map(|relation| introspection::oid(relation)),
-        table: catalog
-            .by_id(id)
-            .filter(|it| it.is_table())
-            .and_then(|table| Some(table.layout.as_ref()?.arrangement.0)),
+        table: catalog.table(name).ok().and_then(|table| Some(table.layout.as_ref()?.arrangement.0)),
         name: name.to_owned(),
-        sql: sql::with_name(statement, name),
+        sql: catalog.statement_of(id),
         edition: catalog.edition_of(id).expect("every relation has a definition").number(),
+        noun: None,
     };
-    let planned = catalog.relations().map(|relation| describe(relation.id, &relation.name, &relation.sql));
-    planned.chain(catalog.set_aside_statements().map(|(id, name, statement)| describe(id, name, statement))).collect()
+    let object = |object: &Arc<sql::Object>| {
+        Some(backup::Relation {
+            id: object.id.0,
+            oid: Some(introspection::oid_of(object.id)),
+            table: None,
+            name: object.name.to_string(),
+            sql: object.body.statement(&object.name)?,
+            edition: sql::Edition::CURRENT.number(),
+            noun: Some(object.body.noun().to_owned()),
+        })
+    };
+    let planned = catalog.relations().map(|relation| describe(relation.id, &relation.name));
+    let set_aside = catalog.set_aside_ids().map(|(id, name)| describe(id, &name));
+    catalog.objects().filter_map(object).chain(planned).chain(set_aside).collect()
 }
 
 fn seal(key: &LessSafeKey, user: &User) -> Result<String> {

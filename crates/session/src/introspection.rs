@@ -32,7 +32,7 @@ use sql::visit::{visit_expressions, visit_relations};
 use sql::{Catalog, Error, Result, identifier};
 
 use crate::monitor::Facts;
-pub use tables::oid;
+pub use tables::{oid, oid_of};
 
 const DATABASE: &str = "deltrie";
 

@@ -196,7 +196,7 @@ impl Transaction {
     }
 
     /// Keeps `change` for the commit. Gives its notices.
-    pub fn defer(&mut self, latest: &Arc<Catalog>, change: &Change) -> Result<Vec<String>> {
+    pub fn defer(&mut self, latest: &Arc<Catalog>, change: &Change) -> Result<Vec<sql::Notice>> {
         // What is copied into a new table should not lack the rows since some earlier read.
         if let Change::Relation(_) = change {
             self.state.used.check_all(latest)?;

@@ -26,6 +26,7 @@ mod numeric;
 mod operator;
 mod pattern;
 mod query;
+mod resolve;
 mod scope;
 mod select;
 mod subquery;
@@ -50,6 +51,7 @@ pub use environment::{Environment, OwnRules};
 pub use for_arrow::parameter_for_arrow;
 pub use operator::comparison;
 pub use query::QueryClauses;
+pub use resolve::Mention;
 pub use write::BoundWrite;
 
 use crate::budget::{self};
@@ -111,6 +113,7 @@ pub struct Binder<'a> {
     pub effects: Effects,
     /// The relations that the statement names itself.
     pub named: BTreeSet<RelationId>,
+    pub names: resolve::Names,
     pub ids: Ids,
     /// One for each enclosing `SELECT`, the innermost last.
     scopes: Vec<Scope>,
@@ -141,6 +144,7 @@ impl<'a> Binder<'a> {
             moves_keys: false,
             effects: Effects::default(),
             named: BTreeSet::new(),
+            names: resolve::Names::default(),
             ids: Ids::default(),
             scopes: Vec::new(),
             with: Vec::new(),

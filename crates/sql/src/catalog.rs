@@ -1,20 +1,25 @@
-//! The tables, views, indexes and users of a cluster, as an immutable value.
+//! The schemas, tables, views, indexes, users and other objects of a cluster, as an immutable value.
 //!
-//! Each relation is saved as its statement, with the shared arrangements that it chose to use. Planning those gives
-//! every node the same plan, in whatever steps it got there, and gives a view the same arrangements whatever is created
-//! or dropped after it. A change plans only the relations that it adds.
+//! Each relation is saved as its [`Definition`], with the shared arrangements that it chose to use. Planning those gives
+//! every node the same plan, in whatever steps it got there, and gives a view the same arrangements whatever is created,
+//! renamed or dropped after it. A change plans only the relations that it adds or rewrites.
 
-mod connectors;
+mod check;
 mod create;
 mod deferred;
+mod definition;
+mod drop;
 mod entries;
 mod expiry;
 mod explain;
 mod lifetime;
+mod name;
+mod object;
 mod options;
+mod print;
 mod relation;
 mod set_aside;
-mod staged_writes;
+mod table;
 mod users;
 mod zone;
 
@@ -22,19 +27,24 @@ use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::sync::Arc;
 
 use dataflow::Plan;
-use repr::{RelationId, Time};
-use serde::{Deserialize, Serialize};
+use repr::RelationId;
 
 pub use connectors::{Connector, OptionValue, Role, System, Unreadable};
 pub use deferred::{Applied, Change, Created, Deferred, Staging};
+use definition::Definition;
+pub use definition::{ColumnId, Edition, Form, Input};
+pub use name::{PUBLIC, QualifiedName, SearchPath, WrittenName};
+pub use object::{Body, Object};
+pub(crate) use options::{invalid_option, is_storage_parameter};
 pub(crate) use relation::Rule;
+pub use table::{Constraint, ConstraintKind, Index, Table, TableColumn};
 pub use relation::{Kind, Layout, Relation};
 pub use users::{Need, Privilege, Rights, User};
 
 use crate::budget::{self, Planning};
 use crate::lowering::Offer;
-use crate::statement::relation_name;
-use crate::{Alter, Error, Result, SqlState, ast};
+use crate::statement::{Command, IfExists};
+use crate::{Alter, Error, Result, SqlState};
 
 /// Every worker compiles a new view between two ticks, in up to a microsecond for each unit of its
 /// [weight](dataflow::Flow::weight). This is enough for thousands of arrangements, for an outer join of the widest tables,
@@ -53,7 +63,9 @@ pub struct Catalog {
     next_id: RelationId,
     /// Of every relation, those that are set aside too.
     definitions: BTreeMap<RelationId, Arc<Definition>>,
+    /// By [`Relation::name`].
     ids: BTreeMap<Arc<str>, RelationId>,
+    objects: BTreeMap<RelationId, Arc<Object>>,
     relations: BTreeMap<RelationId, Arc<Relation>>,
     /// Why each of the other relations is set aside.
     set_aside: BTreeMap<RelationId, Arc<str>>,
@@ -67,57 +79,8 @@ pub struct Catalog {
     /// In one transaction's preview: the tables that it has written, and the relations that are made from them.
     outdated: BTreeSet<RelationId>,
     edition: Edition,
-}
-
-/// The rules by which a stored definition is read. When a default changes, older relations keep their meaning.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Edition {
-    /// That of entries that name none.
-    #[default]
-    First,
-    /// Has the safer defaults of `CHANGELOG.md`.
-    Second,
-}
-
-impl Edition {
-    /// That of new relations, and of one-off statements.
-    pub const CURRENT: Self = Self::Second;
-
-    /// As SQL and dumps name it.
-    pub fn number(self) -> i16 {
-        self as i16 + 1
-    }
-
-    pub(crate) fn numbered(number: &str) -> Result<Self> {
-        let known = [Self::First, Self::Second].into_iter().find(|edition| number.parse() == Ok(edition.number()));
-        known.ok_or_else(|| Error::unsupported(format!("EDITION {number}")))
-    }
-}
-
-/// All that is saved of a relation.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-struct Definition {
-    id: RelationId,
-    name: String,
-    sql: String,
-    #[serde(default)]
-    edition: Edition,
-    accepted: Vec<Offer>,
-    /// These two follow from `sql`, and are saved so that a relation can be dropped without being planned.
-    kind: Kind,
-    depends_on: Vec<RelationId>,
-    /// Set while a table waits for a commit to give it its rows and its own name. Until then no name leads to it.
-    #[serde(default, skip_serializing_if = "Option::is_none", rename = "staged_for")]
-    staging: Option<Staging>,
-    /// The tick that created it, once that has committed.
-    #[serde(skip)]
-    created: Option<Time>,
-    /// The size of its entry.
-    #[serde(skip)]
-    size_bytes: usize,
-    /// What it takes to plan, compile and start, in steps of planning. It is known only until the commit.
-    #[serde(skip)]
-    effort: usize,
+    /// While a commit makes the change that creates it: the table that was staged for that.
+    staged_table: Option<RelationId>,
 }
 
 impl Default for Catalog {
@@ -126,6 +89,7 @@ impl Default for Catalog {
             next_id: RelationId::FIRST,
             definitions: BTreeMap::new(),
             ids: BTreeMap::new(),
+            objects: BTreeMap::new(),
             relations: BTreeMap::new(),
             set_aside: BTreeMap::new(),
             users: BTreeMap::new(),
@@ -136,17 +100,47 @@ impl Default for Catalog {
             plan: Arc::default(),
             outdated: BTreeSet::new(),
             edition: Edition::CURRENT,
+            staged_table: None,
         }
     }
 }
 
-/// What came of a `CREATE` or a `DROP`.
+/// What came of a change.
 #[derive(Debug)]
 pub struct Altered {
     /// `None` if `IF EXISTS` or `IF NOT EXISTS` left nothing to do.
     pub catalog: Option<Catalog>,
     pub created: Option<RelationId>,
-    pub notices: Vec<String>,
+    pub notices: Vec<Notice>,
+}
+
+/// What a client is told of a change that succeeds.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Notice {
+    Info(String),
+    /// Something that it asks for is not done.
+    Warning(String),
+}
+
+impl Altered {
+    pub fn to(catalog: Catalog) -> Self {
+        Self { catalog: Some(catalog), created: None, notices: Vec::new() }
+    }
+
+    pub fn creating(catalog: Catalog, id: RelationId) -> Self {
+        Self { created: Some(id), ..Self::to(catalog) }
+    }
+
+    /// `error`, unless the statement says to do nothing instead.
+    pub fn skipped_if(is_allowed: bool, error: Error) -> Result<Self> {
+        let notices = vec![Notice::Info(format!("{error}, skipping"))];
+        if is_allowed { Ok(Self { catalog: None, created: None, notices }) } else { Err(error) }
+    }
+
+    fn with_warnings(mut self, warnings: impl IntoIterator<Item = String>) -> Self {
+        self.notices.extend(warnings.into_iter().map(Notice::Warning));
+        self
+    }
 }
 
 impl Catalog {
@@ -170,105 +164,109 @@ impl Catalog {
         self.relations.values().filter(|relation| !self.is_staged(relation.id))
     }
 
+    /// By its [`Relation::name`], which may also start with `public.`.
     pub fn relation(&self, name: &str) -> Result<&Arc<Relation>> {
-        let Definition { id, .. } = self.definition(name)?;
-        self.relations.get(id).ok_or_else(|| self.set_aside_error(*id))
+        let id = self.ids.get(name).or_else(|| self.ids.get(name.strip_prefix("public.")?));
+        self.planned(*id.ok_or_else(|| no_relation(name))?)
     }
 
-    fn definition(&self, name: &str) -> Result<&Definition> {
-        let missing = || Error::new(SqlState::UNDEFINED_TABLE, format!("relation \"{name}\" does not exist"));
-        self.ids.get(name).map(|id| &*self.definitions[id]).ok_or_else(missing)
+    /// The relation that a statement calls `name`.
+    pub fn relation_on(&self, name: &WrittenName, path: &SearchPath) -> Result<&Arc<Relation>> {
+        self.planned(self.definition_on(name, path)?.id)
     }
 
-    /// The relation called `name`, if it can be written to.
+    fn planned(&self, id: RelationId) -> Result<&Arc<Relation>> {
+        self.relations.get(&id).ok_or_else(|| self.set_aside_error(id))
+    }
+
+    fn definition_on(&self, name: &WrittenName, path: &SearchPath) -> Result<&Arc<Definition>> {
+        let find = |wanted: QualifiedName| self.holder_of(&wanted).filter(|found| found.name == wanted);
+        path.candidates(name).find_map(find).ok_or_else(|| no_relation(name))
+    }
+
+    /// The relation that keeps another from being called `name`.
+    fn holder_of(&self, name: &QualifiedName) -> Option<&Arc<Definition>> {
+        self.ids.get(&*name.to_string()).map(|id| &self.definitions[id])
+    }
+
+    /// As [`Self::relation`], if it can be written to.
     pub fn table(&self, name: &str) -> Result<&Arc<Relation>> {
-        let relation = self.relation(name)?;
-        self.check_has_no_source(relation)?;
-        if relation.is_table() { Ok(relation) } else { Err(wrong_kind(name, "table")) }
+        self.relation(name).and_then(only_table)
+    }
+
+    pub fn table_on(&self, name: &WrittenName, path: &SearchPath) -> Result<&Arc<Relation>> {
+        self.relation_on(name, path).and_then(only_table)
     }
 
     pub fn by_id(&self, id: RelationId) -> Option<&Arc<Relation>> {
         self.relations.get(&id)
     }
 
-    pub fn alter(&self, statement: &Alter) -> Result<Altered> {
-        if let ast::Statement::Drop { if_exists, names, cascade, .. } = &*statement.ast {
-            let noun = statement.tag.trim_start_matches("DROP ").to_lowercase();
-            return self.drop(&noun, names, *if_exists, *cascade);
-        }
-        let (name, if_not_exists) = self.name_to_create(&statement.ast)?;
-        if self.definition(&name).is_ok() {
-            if let ast::Statement::CreateIndex(index) = &*statement.ast {
-                self.indexed(index)?;
-            }
-            let message = format!("relation \"{name}\" already exists");
-            if if_not_exists {
-                return Ok(Altered { catalog: None, created: None, notices: vec![format!("{message}, skipping")] });
-            }
-            if let ast::Statement::CreateView(view @ ast::CreateView { or_replace: true, .. }) = &*statement.ast {
-                let refusal = |error: Error| error.with_hint("Only a view that nothing depends on can be replaced.");
-                crate::bind::refuse(&[(view.materialized, "replacing a materialized view")])?;
-                let dropped = self.drop("view", std::slice::from_ref(&view.name), false, false).map_err(refusal)?;
-                let mut catalog = dropped.catalog.ok_or_else(|| Error::internal(&name))?;
-                catalog.pass_on_privileges(self.definition(&name)?.id);
-                return catalog.alter(statement);
-            }
-            return Err(Error::new(SqlState::DUPLICATE_TABLE, message));
-        }
-        self.create(name, statement, None)
+    /// The latest version of the relation with this [`Relation::lineage`].
+    pub fn current(&self, lineage: RelationId) -> Option<&Arc<Relation>> {
+        let first = self.definitions.get(&lineage).filter(|first| first.is_visible());
+        let later = || self.definitions.values().find(|it| it.first_version == Some(lineage) && it.is_visible());
+        self.by_id(first.or_else(later)?.id)
     }
 
-    fn create(&self, name: String, statement: &Alter, staging: Option<Staging>) -> Result<Altered> {
-        let id = self.next_id;
+    pub fn alter(&self, statement: &Alter) -> Result<Altered> {
+        let altered = match &*statement.command {
+            Command::Create { name, form, if_exists } => self.create(name.as_ref(), form, *if_exists, statement),
+            Command::CreateSchema { name, if_not_exists } => self.create_schema(name, *if_not_exists),
+            Command::Drop { noun, names, if_exists, cascade } => {
+                self.drop(noun, names, &statement.path, *if_exists, *cascade)
+            }
+        };
+        Ok(altered?.with_warnings(statement.warnings.iter().cloned()))
+    }
+
+    fn create(&self, name: Option<&WrittenName>, form: &Form, if_exists: IfExists, statement: &Alter) -> Result<Altered> {
+        let definition = self.draft(name, form, statement)?;
+        let Some(taken) = self.holder_of(&definition.name) else {
+            let warnings = match &definition.form {
+                Some(Form::Table(table)) => table.constraints.iter().filter_map(Constraint::warning).collect(),
+                Some(Form::Index(index)) => index.warnings(&definition.name.name),
+                _ => Vec::new(),
+            };
+            return Ok(self.add(definition, &statement.path)?.with_warnings(warnings));
+        };
+        if if_exists != IfExists::Replace {
+            let exists = Error::new(SqlState::DUPLICATE_TABLE, format!("relation \"{}\" already exists", taken.name));
+            return Altered::skipped_if(if_exists == IfExists::Skip, exists);
+        }
+        crate::bind::refuse(&[(statement.tag != "CREATE VIEW", "replacing a materialized view")])?;
+        let refusal = |error: Error| error.with_hint("Only a view that nothing depends on can be replaced.");
+        let dropped = self.drop("view", &[(&taken.name).into()], &statement.path, false, false).map_err(refusal)?;
+        let catalog = dropped.catalog.ok_or_else(|| Error::internal(&definition.name))?;
+        catalog.add(Definition { first_version: Some(taken.lineage()), ..definition }, &statement.path)
+    }
+
+    /// Plans and adds a relation. Its names that are not among its `inputs` yet are looked for along `path`.
+    fn add(&self, mut definition: Definition, path: &SearchPath) -> Result<Altered> {
+        let id = definition.id;
         let mut catalog = self.clone();
-        catalog.next_id.0 += 1;
+        catalog.next_id.0 = catalog.next_id.0.max(id.0 + 1);
         Arc::make_mut(&mut catalog.plan).limit_weight(MAX_VIEW_WEIGHT);
-        catalog.edition = statement.edition;
-        // The text is what every node will plan from, so it is what is planned here.
-        let ((relation, accepted), steps) = Planning::Definition.run(|| {
-            Ok((
-                catalog.plan_relation(id, &name, &self.text_with_zone(statement), &self.offers())?,
-                budget::steps_taken(),
-            ))
-        })?;
-        catalog.edition = Edition::CURRENT;
+        let ((relation, accepted), steps) = Planning::Definition
+            .run(|| Ok((catalog.plan_relation(&definition, path, &self.offers())?, budget::steps_taken())))?;
         let stored = relation.layout.as_ref().and_then(|layout| catalog.plan.arrangement(layout.arrangement));
         if stored.is_some_and(|stored| stored.stage > MAX_LEVELS) {
-            return Err(Error::new(
-                SqlState::LIMIT_EXCEEDED,
-                format!("\"{name}\" would end too long a chain of views"),
-            )
-            .with_detail(format!("At most {MAX_LEVELS} arrangements may each be made from the one before."))
-            .with_hint("Make it from the tables, or from views that are nearer to them."));
+            let message = format!("\"{}\" would end too long a chain of views", relation.name);
+            return Err(Error::new(SqlState::LIMIT_EXCEEDED, message)
+                .with_detail(format!("At most {MAX_LEVELS} arrangements may each be made from the one before."))
+                .with_hint("Make it from the tables, or from views that are nearer to them."));
         }
         let weight = MAX_VIEW_WEIGHT - catalog.plan.weight_left().unwrap_or(MAX_VIEW_WEIGHT);
         let arrangements = catalog.plan.arrangements().count() - self.plan.arrangements().count();
-        let mut definition = Definition {
-            edition: statement.edition,
-            id,
-            name,
-            sql: relation.sql.clone(),
-            accepted,
-            kind: relation.kind,
-            depends_on: relation.depends_on.clone(),
-            staging,
-            created: None,
-            size_bytes: 0,
-            effort: steps + weight + if relation.is_table() { TABLE_EFFORT } else { arrangements * ARRANGEMENT_EFFORT },
-        };
+        definition.accepted = accepted;
+        definition.adopt(&relation);
+        definition.effort =
+            steps + weight + if relation.is_table() { TABLE_EFFORT } else { arrangements * ARRANGEMENT_EFFORT };
         definition.size_bytes = self.room_for(&definition)?;
         catalog.relations.insert(id, Arc::new(relation));
         catalog.insert(definition);
         catalog.prune_plan();
-        Ok(Altered { catalog: Some(catalog), created: Some(id), notices: Vec::new() })
-    }
-
-    /// Drops `relation`, whose build has failed, unless that has been done. Fails if another has made a view of it.
-    /// One that has been set aside stays, for the status to name it.
-    pub fn undo(&self, relation: &Relation) -> Result<Altered> {
-        let name = ast::ObjectName::from(vec![ast::Ident::with_quote('"', &relation.name)]);
-        let names = if self.relations.contains_key(&relation.id) { vec![name] } else { Vec::new() };
-        self.drop(relation.kind.noun(), &names, false, false)
+        Ok(Altered::creating(catalog, id))
     }
 
     /// The arrangements that a new view's joins may use, the preferred first.
@@ -283,28 +281,29 @@ impl Catalog {
     }
 
     fn insert(&mut self, definition: Definition) {
-        if definition.staging.is_none() {
-            self.ids.insert(definition.name.as_str().into(), definition.id);
+        if definition.is_visible() {
+            self.ids.insert(definition.name.to_string().into(), definition.id);
         }
         self.definitions.insert(definition.id, Arc::new(definition));
     }
 
-    /// Gives a table another name, and the statement to go with it. Its arrangement stays.
-    fn rename(&mut self, table: Definition) -> Result<()> {
-        let mut apart = Self { edition: table.edition, ..Self::default() };
-        let (relation, _) = Planning::Replay.run(|| apart.plan_relation(table.id, &table.name, &table.sql, &[]))?;
-        self.remove(table.id);
-        self.relations.insert(table.id, Arc::new(relation));
-        self.insert(table);
+    /// Gives a relation a definition that leads to the same arrangements.
+    fn redefine(&mut self, mut definition: Definition, path: &SearchPath) -> Result<()> {
+        let (relation, _) = Planning::Replay.run(|| self.plan_relation(&definition, path, &definition.accepted))?;
+        definition.adopt(&relation);
+        self.remove(definition.id);
+        self.relations.insert(definition.id, Arc::new(relation));
+        self.insert(definition);
         Ok(())
     }
 
     fn remove(&mut self, id: RelationId) {
-        if let Some(definition) = self.definitions.remove(&id).filter(|it| it.staging.is_none()) {
-            self.ids.remove(definition.name.as_str());
+        if let Some(definition) = self.definitions.remove(&id).filter(|it| it.is_visible()) {
+            self.ids.remove(&*definition.name.to_string());
         }
         self.relations.remove(&id);
         self.set_aside.remove(&id);
+        self.objects.remove(&id);
     }
 
     fn prune_plan(&mut self) {
@@ -313,42 +312,14 @@ impl Catalog {
         self.plan = Arc::new(self.plan.needed_by(roots));
         self.plan_staged_spans();
     }
+}
 
-    fn drop(&self, noun: &str, names: &[ast::ObjectName], if_exists: bool, cascade: bool) -> Result<Altered> {
-        let (mut dropped, mut notices) = (BTreeSet::new(), Vec::new());
-        for name in names {
-            match self.definition(&relation_name(name)?) {
-                Ok(relation) if relation.kind.noun() == noun => dropped.extend([relation.id]),
-                Ok(relation) => {
-                    return Err(wrong_kind(&relation.name, noun)
-                        .with_hint(format!("Use DROP {}.", relation.kind.noun().to_uppercase())));
-                }
-                Err(missing) if if_exists => notices.push(format!("{missing}, skipping")),
-                Err(missing) if noun == "index" => return Err(Error { sqlstate: SqlState::new(b"42704"), ..missing }),
-                Err(missing) => return Err(missing),
-            }
-        }
-        // A relation depends only on older ones, so one pass finds all that must go.
-        for relation in self.definitions.values() {
-            let Some(needed) = relation.depends_on.iter().find(|id| dropped.contains(id)) else { continue };
-            if dropped.contains(&relation.id) || matches!(relation.kind, Kind::Index { .. }) {
-                dropped.insert(relation.id);
-            } else if cascade {
-                notices.push(format!("drop cascades to {} {}", relation.kind.noun(), relation.name));
-                dropped.insert(relation.id);
-            } else {
-                let (needed, kind) = (&self.definitions[needed].name, relation.kind.noun());
-                let message = format!("cannot drop {noun} {needed} because {kind} {} depends on it", relation.name);
-                return Err(Error::new(SqlState::DEPENDENT_OBJECTS, message)
-                    .with_hint("Use DROP ... CASCADE to drop that too."));
-            }
-        }
-        let mut catalog = self.clone();
-        catalog.drop_from_connectors(&dropped, cascade, &mut notices)?;
-        dropped.iter().for_each(|&id| catalog.remove(id));
-        catalog.prune_plan();
-        Ok(Altered { catalog: (!dropped.is_empty()).then_some(catalog), created: None, notices })
-    }
+fn no_relation(name: impl std::fmt::Display) -> Error {
+    Error::new(SqlState::UNDEFINED_TABLE, format!("relation \"{name}\" does not exist"))
+}
+
+fn only_table(relation: &Arc<Relation>) -> Result<&Arc<Relation>> {
+    if relation.is_table() { Ok(relation) } else { Err(wrong_kind(&relation.name, "table")) }
 }
 
 fn wrong_kind(name: &str, wanted: &str) -> Error {

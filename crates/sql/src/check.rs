@@ -144,6 +144,7 @@ impl Relation {
         let signed = RecordBatch::try_new(schema, columns)?;
         row_size::check(&self.name, &signed)?;
         self.check_expiry(&signed)?;
+        self.check_constraints(&signed)?;
         Ok(signed)
     }
 

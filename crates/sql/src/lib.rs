@@ -36,6 +36,7 @@ pub use catalog::{
     Staging, User,
 };
 pub use catalog::{Connector, OptionValue, Role, System, Unreadable};
+pub use catalog::{Body, Constraint, ConstraintKind, Form, Notice, Object, PUBLIC, QualifiedName, SearchPath, WrittenName};
 pub use check::spelled_out_bytes;
 pub use check::{IS_AMBIGUOUS, MAX_ROW_BYTES, Rounding, WOULD_ROUND, can_be_stored, require_whole_microseconds};
 pub use evaluator::evaluator_id;
@@ -49,8 +50,8 @@ pub use statement::{
     Alter, CopyFrom, CopyOptions, CopyTo, Declare, Moment, Query, Statement, Subscribe, Verb, Write, parse,
 };
 pub use statement::{ConnectorAction, ConnectorChange, ConnectorDefinition, ConnectorObject};
-pub use statement::{DropProducer, Password, UserAction, UserChange, identifier, parse_expression};
-pub use statement::{printable, quote_identifier, quote_literal, with_name};
+pub use statement::{Command, DropProducer, Password, UserAction, UserChange, identifier, parse_expression};
+pub use statement::{printable, quote_identifier, quote_literal, spelled, with_name};
 pub use zone::{Zone, zone_data_version};
 
 /// The syntax tree that statements are made of.

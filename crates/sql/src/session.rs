@@ -39,7 +39,7 @@ use crate::logical_plan::{Counts, Origin, Tree};
 use crate::scalar::{Scalar, build};
 use crate::statement::write_in;
 use crate::{
-    Catalog, Error, Kind, Moment, Need, Privilege, Relation, Result, Scan, Source, SqlState, SqlType, Statement, Verb,
+    Catalog, Error, Kind, Moment, Need, Privilege, Relation, Result, Scan, SearchPath, Source, SqlState, SqlType, Statement, Verb,
     Write, Zone, ast, types,
 };
 use execute::Executor;
@@ -57,6 +57,7 @@ pub type RowStream = BoxStream<'static, Result<RecordBatch>>;
 #[derive(Clone)]
 pub struct Session {
     zone: Zone,
+    path: SearchPath,
     state: Arc<SessionState>,
 }
 
@@ -65,6 +66,7 @@ pub struct Prepared {
     catalog: Arc<Catalog>,
     state: Arc<SessionState>,
     zone: Zone,
+    path: SearchPath,
     statement: Statement,
     /// With its parameters and the time unknown.
     bound: Bound,
@@ -132,6 +134,7 @@ impl Default for Session {
         let state = state.with_physical_optimizer_rules(rules::all());
         Self {
             zone: Zone::default(),
+ path: SearchPath::DEFAULT,
             state: Arc::new(state.with_runtime_env(runtime.expect("with no disk, nothing can fail")).build()),
         }
     }
@@ -144,6 +147,14 @@ impl Session {
 
     pub fn zone(&self) -> &Zone {
         &self.zone
+    }
+
+    pub fn set_path(&mut self, path: SearchPath) {
+        self.path = path;
+    }
+
+    pub fn path(&self) -> &SearchPath {
+        &self.path
     }
 
     /// A session whose queries can use `environment` too.
@@ -167,7 +178,7 @@ impl Session {
     }
 
     fn bind(&self, catalog: &Arc<Catalog>, statement: &Statement, declared: &[Option<SqlType>]) -> Result<Prepared> {
-        let mut binder = Binder::new(catalog, Some(&self.state)).in_zone(&self.zone);
+        let mut binder = Binder::new(catalog, Some(&self.state)).in_zone(&self.zone).on_path(&self.path);
         binder.declared_types = declared;
         // A `REAL` stays one only where it meets one. Elsewhere the binder takes it as a `DOUBLE PRECISION`.
         let settled =
@@ -201,6 +212,7 @@ impl Session {
             statement: statement.clone(),
             state: self.state.clone(),
             zone: self.zone.clone(),
+ path: self.path.clone(),
             columns: bound.schema(),
             bound,
             target,
@@ -261,9 +273,9 @@ impl Prepared {
         Arc::new(Schema::new(&self.columns.fields()[self.written_columns()..]))
     }
 
-    /// The zone that it was prepared in.
-    pub fn zone(&self) -> &Zone {
-        &self.zone
+    /// Whether it was prepared with the zone and the search path that `session` has now.
+    pub fn suits(&self, session: &Session) -> bool {
+        self.zone == session.zone && self.path == session.path
     }
 
     /// The same statement, with its answer in the types that Arrow's clients get. `parameters` may be empty.
@@ -373,7 +385,7 @@ impl Prepared {
     }
 
     fn binder<'a>(&'a self, parameters: &'a [ScalarValue]) -> Binder<'a> {
-        let mut binder = Binder::new(&self.catalog, Some(&self.state)).in_zone(&self.zone);
+        let mut binder = Binder::new(&self.catalog, Some(&self.state)).in_zone(&self.zone).on_path(&self.path);
         binder.parameter_types = self.parameter_types.iter().cloned().map(Some).collect();
         binder.declared_types = &self.declared_types;
         binder.parameters = Some(parameters);

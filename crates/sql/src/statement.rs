@@ -4,6 +4,8 @@
 
 mod clauses;
 mod connector;
+mod cursor;
+mod ddl;
 mod declare;
 mod depth;
 mod dialect;
@@ -20,16 +22,18 @@ use datafusion::common::ScalarValue;
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::parser::Parser;
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
+pub use cursor::Cursor;
+pub use ddl::{Alter, Command, IfExists};
 pub use declare::Declare;
 pub use producer::DropProducer;
 use repr::Time;
-pub(crate) use spelling::with_option;
-pub use spelling::{printable, quote_identifier, quote_literal, with_name};
+pub(crate) use spelling::{span_of, spliced, with_object_names, with_option};
+pub use spelling::{printable, quote_identifier, quote_literal, spelled, with_name};
 pub use subscribe::Subscribe;
 pub use user::{Objects, Password, UserAction, UserChange};
 
 use crate::budget::{self, Planning};
-use crate::{Edition, Error, Result, SqlState, ast};
+use crate::{Edition, Error, Result, SqlState, WrittenName, ast};
 
 #[derive(Clone, Debug)]
 pub enum Statement {
@@ -104,24 +108,10 @@ impl Verb {
     }
 }
 
-/// A `CREATE` or `DROP` of a table, a view or an index.
-#[derive(Clone, Debug)]
-pub struct Alter {
-    /// The command's tag in the Postgres protocol, such as `CREATE TABLE`.
-    pub tag: &'static str,
-    pub ast: Box<ast::Statement>,
-    /// The statement as it was written, which is what the catalog keeps.
-    pub(crate) text: String,
-    /// That of the session which runs it.
-    pub zone: crate::Zone,
-    /// The current one, unless the statement starts as `EDITION 1 CREATE` does. That is no part of `text`.
-    pub(crate) edition: Edition,
-}
-
 /// `COPY table (columns) FROM STDIN`.
 #[derive(Clone, Debug)]
 pub struct CopyFrom {
-    pub table: String,
+    pub table: WrittenName,
     /// Empty if the statement names none. It may include `_diff`.
     pub columns: Vec<String>,
     pub options: CopyOptions,
@@ -208,12 +198,23 @@ fn parse_one(text: &str, tokens: &[TokenWithSpan]) -> Result<Statement> {
                 _ => Err(Error::new(SqlState::SYNTAX_ERROR, "only a table, a view or an index has an EDITION")),
             }
         }
+        [first, ..] if let Some(definition) = parse_definition(text, first, tokens)? => Ok(Statement::Alter(definition)),
         [first, rest @ ..] if is_word(first, "subscribe") => subscribe::parse(text, rest),
         [first, ..] if is_word(first, "declare") => declare::parse(text, tokens),
         [first, rest @ ..] if is_word(first, "explain") => parse_explain(text, rest),
         [first, open, rest @ ..] if is_word(first, "copy") && open.token == Token::LParen => parse_copy_to(text, rest),
         [first, ..] if is_word(first, "refresh") => {
             Err(Error::unsupported("REFRESH").with_hint("A materialized view is always up to date."))
+        }
+        // A materialized view always has its data.
+        [view @ .., with, no, data] if is_word(with, "with") && is_word(no, "no") && is_word(data, "data") => {
+            match parse_one(text, view)? {
+                Statement::Alter(mut created @ Alter { tag: "CREATE MATERIALIZED VIEW", .. }) => {
+                    created.warnings.push("WITH NO DATA has no effect: the view is built now".to_owned());
+                    Ok(Statement::Alter(created))
+                }
+                _ => Err(Error::new(SqlState::SYNTAX_ERROR, "WITH NO DATA can only end CREATE MATERIALIZED VIEW")),
+            }
         }
         [view @ .., with, data] if is_word(with, "with") && is_word(data, "data") => {
             match Statement::classify(parse_standard(view.to_vec())?, || source_text(text, view))? {
@@ -237,6 +238,33 @@ fn parse_one(text: &str, tokens: &[TokenWithSpan]) -> Result<Statement> {
         }
         _ => Statement::classify(parse_standard(tokens.to_vec())?, || source_text(text, tokens)),
     }
+}
+
+/// `None` if the statement is left to the standard parser.
+fn parse_definition(text: &str, first: &TokenWithSpan, tokens: &[TokenWithSpan]) -> Result<Option<Alter>> {
+    if !["create", "drop", "alter", "comment"].iter().any(|verb| is_word(first, verb)) {
+        return Ok(None);
+    }
+    ddl::parse(&source_text(text, tokens)).map_err(|error| match error.sqlstate {
+        SqlState::SYNTAX_ERROR if error.message.starts_with("syntax") && parse_standard(tokens.to_vec()).is_ok() => {
+            Error::unsupported("a clause of this statement").with_detail(error.message)
+        }
+        _ => error,
+    })
+}
+
+/// Parses the statement of a stored view.
+pub(crate) fn parse_view(text: &str) -> Result<ast::CreateView> {
+    match Planning::Statement.run(|| parse_standard(tokens::tokenize(text)?))? {
+        ast::Statement::CreateView(view) => Ok(view),
+        _ => Err(Error::internal(text)),
+    }
+}
+
+/// Parses a type that has been parsed before.
+pub(crate) fn parse_type(text: &str) -> Result<ast::DataType> {
+    let dialect = dialect::Bounded::for_tokens(text.len());
+    Ok(Parser::new(&dialect).with_tokens_with_locations(tokens::tokenize(text)?).parse_data_type()?)
 }
 
 fn parse_standard(tokens: Vec<TokenWithSpan>) -> Result<ast::Statement> {
@@ -315,10 +343,10 @@ fn parse_copy_to(text: &str, tokens: &[TokenWithSpan]) -> Result<Statement> {
 
 impl Statement {
     fn classify(statement: ast::Statement, text: impl FnOnce() -> String) -> Result<Self> {
-        use ast::{ObjectType, Statement as Ast};
+        use ast::Statement as Ast;
 
         clauses::check(&statement)?;
-        let tag = match statement {
+        let view = match statement {
             _ if let Some(verb) = Verb::of(&statement) => {
                 return Ok(Self::Write(Write { verb, ast: Arc::new(statement) }));
             }
@@ -333,23 +361,25 @@ impl Statement {
                 crate::bind::refuse(&[(!values.is_empty(), "data in the text of COPY")])?;
                 return Self::copy(source, to, &target, CopyOptions { options, legacy_options });
             }
-            Ast::CreateTable(_) => "CREATE TABLE",
-            Ast::CreateView(ref view) if view.materialized => "CREATE MATERIALIZED VIEW",
-            Ast::CreateView(_) => "CREATE VIEW",
-            Ast::CreateIndex(_) => "CREATE INDEX",
-            Ast::Drop { object_type: ObjectType::Table, .. } => "DROP TABLE",
-            Ast::Drop { object_type: ObjectType::MaterializedView, .. } => "DROP MATERIALIZED VIEW",
-            Ast::Drop { object_type: ObjectType::View, .. } => "DROP VIEW",
-            Ast::Drop { object_type: ObjectType::Index, .. } => "DROP INDEX",
+            Ast::CreateTable(_) => return Err(Error::unsupported("a temporary, external or replaced table")),
+            Ast::CreateView(view) => view,
             _ => return Ok(Self::Other(Box::new(statement))),
         };
-        Ok(Self::Alter(Alter {
-            tag,
-            ast: Box::new(statement),
-            text: text(),
-            zone: crate::Zone::default(),
-            edition: Edition::CURRENT,
-        }))
+        let if_exists = match (view.if_not_exists, view.or_replace) {
+            (true, _) => IfExists::Skip,
+            (_, true) => IfExists::Replace,
+            _ => IfExists::Fail,
+        };
+        let command = Command::Create { name: Some(WrittenName::of(&view.name)?), form: crate::Form::View, if_exists };
+        let tag = if view.materialized { "CREATE MATERIALIZED VIEW" } else { "CREATE VIEW" };
+        let mut alter = Alter::new(tag, command, text());
+        if let ast::CreateTableOptions::With(options) = &view.options {
+            let is_ignored = |option: &&ast::SqlOption| {
+                matches!(option, ast::SqlOption::KeyValue { key, .. } if crate::catalog::is_storage_parameter(&identifier(key)))
+            };
+            alter.warnings.extend(options.iter().filter(is_ignored).map(|it| format!("the option {it} has no effect")));
+        }
+        Ok(Self::Alter(alter))
     }
 
     /// As in PostgreSQL, `STDIN` and `STDOUT` both mean the client, and only `TO` or `FROM` says which way rows go.
@@ -361,7 +391,7 @@ impl Statement {
         let query = match (source, to) {
             (ast::CopySource::Table { table_name, columns }, false) => {
                 let columns = columns.iter().map(identifier).collect();
-                return Ok(Self::CopyFrom(CopyFrom { table: relation_name(&table_name)?, columns, options }));
+                return Ok(Self::CopyFrom(CopyFrom { table: WrittenName::of(&table_name)?, columns, options }));
             }
             (ast::CopySource::Table { table_name, columns }, true) => {
                 let columns: Vec<_> = columns.iter().map(|column| quote_identifier(&identifier(column))).collect();
@@ -397,13 +427,4 @@ fn source_text(text: &str, tokens: &[TokenWithSpan]) -> String {
 /// The name that `ident` stands for: in lower case, unless it is quoted.
 pub fn identifier(ident: &ast::Ident) -> String {
     if ident.quote_style.is_some() { ident.value.clone() } else { ident.value.to_ascii_lowercase() }
-}
-
-/// The name of a relation, which may be qualified by the only schema that holds any.
-pub(crate) fn relation_name(name: &ast::ObjectName) -> Result<String> {
-    let parts: Vec<_> = name.0.iter().filter_map(|part| part.as_ident()).map(identifier).collect();
-    match parts.iter().map(String::as_str).collect::<Vec<_>>()[..] {
-        [name] | ["public", name] | ["deltrie", "public", name] => Ok(name.to_owned()),
-        _ => Err(Error::unsupported(format!("a schema other than public, as in {name},"))),
-    }
 }

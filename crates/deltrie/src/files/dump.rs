@@ -19,7 +19,7 @@ use indicatif::ProgressBar;
 
 use super::digest::checksum;
 use super::write::{Draft, Writer};
-use super::{Definition, Format, Manifest, counted, definitions, progress_bar, separate_loads, signed_rows};
+use super::{Definition, Format, Manifest, counted, created_name, definitions, progress_bar, separate_loads, signed_rows};
 use crate::output::{remark, say};
 use crate::remote::Remote;
 
@@ -79,10 +79,12 @@ pub async fn run(Arguments { path, table, format, remote }: Arguments) -> Result
 /// One table or view. It gives counts only if plain rows can't stand for what a table holds.
 async fn dump_one(cluster: &Cluster, name: &str, path: &Path, format: Format, bar: &ProgressBar) -> Result<()> {
     let mut client = cluster.client(0);
-    let is_table = definitions(&mut client).await?.iter().any(|it| it.name == name && it.is_table);
+    let found = definitions(&mut client).await?.into_iter().find(|it| it.name == name && it.noun.is_none());
+    let is_table = found.as_ref().is_some_and(|it| it.is_table);
+    let in_sql = found.and_then(|it| created_name(&it.sql)).unwrap_or_else(|| sql::QualifiedName::new(sql::PUBLIC, name)).sql();
     // The counts are looked at as of the time that is written, since plain rows would leave out one that became negative.
     let held = if is_table { Some(hold_time(&client).await?) } else { None };
-    let mut sql = format!("SELECT * FROM {}", sql::quote_identifier(name));
+    let mut sql = format!("SELECT * FROM {in_sql}");
     let odd_count = format!("SELECT 1 FROM {} WHERE _diff < 0 OR _diff > {MAX_REPEATS} LIMIT 1", signed_rows(name));
     if let Some((holder, _)) = &held
         && !holder.execute(&odd_count).await?.is_empty()

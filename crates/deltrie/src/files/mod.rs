@@ -81,14 +81,19 @@ impl Manifest {
     const FORMAT: u32 = 2;
 }
 
-/// A table, a view or an index.
+/// A table, a view, an index or another object.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 struct Definition {
     /// Never reused within a cluster.
     #[serde(skip)]
     oid: String,
     name: String,
+    /// What it is, if it is no relation, such as `schema`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    noun: Option<String>,
     is_table: bool,
+    #[serde(skip)]
+    surroundings: Surroundings,
     /// Such a view can't be planned, or has crashed nodes. A dump keeps its statement, and a restore does not run it.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     is_set_aside: bool,
@@ -102,6 +107,27 @@ struct Definition {
     /// In a dump, the identities of the files that had been loaded into a table, wholly or in part.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     loaded: Vec<String>,
+}
+
+/// A catalog with all that tables may name.
+#[derive(Clone, Default)]
+struct Surroundings(Arc<Catalog>);
+
+impl PartialEq for Surroundings {
+    fn eq(&self, _: &Self) -> bool {
+        true
+    }
+}
+
+/// Gives each table the objects among `definitions`.
+fn surround(definitions: &mut [Definition]) -> Result<()> {
+    let mut catalog = Catalog::default();
+    for object in definitions.iter().filter(|definition| definition.precedes_tables()) {
+        catalog = object.added_to(&catalog).with_context(|| format!("cannot make sense of {}", object.name))?;
+    }
+    let surroundings = Surroundings(Arc::new(catalog));
+    definitions.iter_mut().for_each(|definition| definition.surroundings = surroundings.clone());
+    Ok(())
 }
 
 fn first_edition() -> i16 {
@@ -124,23 +150,47 @@ impl Definition {
         Ok(self.catalog()?.table(&self.name)?.clone())
     }
 
-    /// A catalog with only this table.
+    fn is_same(&self, other: &Self) -> bool {
+        self.name == other.name && self.noun == other.noun
+    }
+
+    /// Whether a table may name it.
+    fn precedes_tables(&self) -> bool {
+        matches!(self.noun.as_deref(), Some("schema" | "type" | "sequence"))
+    }
+
+    /// A catalog with no relation but this table.
     fn catalog(&self) -> Result<Catalog> {
+        self.added_to(&self.surroundings.0)
+    }
+
+    fn added_to(&self, catalog: &Catalog) -> Result<Catalog> {
         let Some(Statement::Alter(create)) = sql::parse(&self.statement())?.pop() else { bail!("it creates nothing") };
-        Catalog::default().alter(&create)?.catalog.context("it creates nothing")
+        catalog.alter(&create)?.catalog.context("it creates nothing")
     }
 }
 
 async fn definitions(client: &mut Client) -> Result<Vec<Definition>> {
-    let query = "SELECT oid, name, kind, definition, edition FROM pg_catalog.pg_definitions ORDER BY oid";
+    let query = "SELECT oid, name, kind, definition, edition FROM pg_catalog.pg_definitions ORDER BY \"position\"";
     let definition = |row: Vec<String>| {
         let [oid, name, kind, sql, edition] = row.try_into().ok()?;
         let edition = edition.parse().ok()?;
         let (is_table, is_set_aside) = (kind == "r", kind == "set aside");
-        Some(Definition { oid, name, is_table, is_set_aside, sql, edition, files: Vec::new(), loaded: Vec::new() })
+        let noun = Some(kind).filter(|kind| kind.len() > 1 && !is_set_aside);
+        Some(Definition { oid, name, noun, surroundings: Surroundings::default(), is_table, is_set_aside, sql, edition, files: Vec::new(), loaded: Vec::new() })
     };
     let rows = client.execute_anywhere(query).await.context("cannot list the tables")?;
-    rows.into_iter().map(definition).collect::<Option<_>>().context("the cluster's catalog has other columns")
+    let all = rows.into_iter().map(definition).collect::<Option<Vec<_>>>();
+    let mut all = all.context("the cluster's catalog has other columns")?;
+    surround(&mut all).map(|()| all)
+}
+
+/// The name of the relation that `sql` creates, if it does only that.
+fn created_name(sql: &str) -> Option<sql::QualifiedName> {
+    let [Statement::Alter(statement)] = &sql::parse(sql).ok()?[..] else { return None };
+    let sql::Command::Create { name: Some(name), form, .. } = &*statement.command else { return None };
+    let schema = if let sql::Form::Index(index) = form { &index.on.schema } else { &name.schema };
+    Some(sql::QualifiedName::new(schema.as_deref().unwrap_or(sql::PUBLIC), &name.name))
 }
 
 /// Takes the producers of loads out of `producers`, and notes their files in the tables. Their names hold only in one cluster.

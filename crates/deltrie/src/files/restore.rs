@@ -10,7 +10,7 @@ use std::path::Path;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use client::{Client, Cluster, Failure};
 use futures::future::try_join_all;
-use sql::{Alter, Catalog, Statement};
+use sql::{Alter, Statement};
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::backup::rows::Tables;
@@ -20,7 +20,7 @@ use super::options::Options;
 use super::read::{self, Parts};
 use super::refills::Refills;
 use super::send::{Tally, first_producer, has_begun, send};
-use super::{Definition, Format, Manifest, definitions, is_empty, report_loaded, signed_rows};
+use super::{Definition, Format, Manifest, created_name, surround, definitions, is_empty, report_loaded, signed_rows};
 use crate::output::{remark, say};
 
 /// Reading a table back starts over if a node fails. After this many tries, running the command again does the same.
@@ -151,10 +151,11 @@ pub async fn restore(cluster: &Cluster, contents: Contents<'_>) -> Result<Vec<St
         check_statement(relation, source)
             .with_context(|| format!("cannot restore {}, so nothing was restored", relation.name))?;
     }
+    surround(&mut relations)?;
     let restore = Restore { cluster, source, identity };
     let mut client = cluster.client(0);
     let present = definitions(&mut client).await?;
-    let existing = |relation: &Definition| present.iter().find(|other| other.name == relation.name);
+    let existing = |relation: &Definition| present.iter().find(|other| other.is_same(relation));
     for relation in &relations {
         let name = &relation.name;
         ensure!(
@@ -231,6 +232,9 @@ pub async fn restore(cluster: &Cluster, contents: Contents<'_>) -> Result<Vec<St
     if !was_read_back && !empty.is_empty() {
         hold_back(&mut client, &known).await?;
     }
+    for object in relations.iter().filter(|relation| relation.precedes_tables()) {
+ create(&mut client, object).await?;
+}
     for relation in &empty {
         create(&mut client, relation).await?;
         read_back.insert(restore.table(&mut client, relation).await?);
@@ -238,7 +242,7 @@ pub async fn restore(cluster: &Cluster, contents: Contents<'_>) -> Result<Vec<St
     set_numbers(&mut client, &[(restore.receipt(&read_back), 1)].into(), true).await.context(PRODUCERS_FAILED)?;
     set_numbers(&mut client, &numbers, true).await.context(PRODUCERS_FAILED)?;
     let mut left_out = Vec::new();
-    for relation in relations.iter().filter(|relation| !relation.is_table) {
+    for relation in relations.iter().filter(|relation| !relation.is_table && !relation.precedes_tables()) {
         match (create(&mut client, relation).await, source) {
             // Unlike a dump's, its statement can't be corrected, so it must not keep the rest from being restored.
             (Err(error), Source::Backup(_)) => {
@@ -261,7 +265,7 @@ impl Restore<'_> {
 
     /// Gives the name of the load that it has read back.
     async fn table(&self, client: &mut Client, relation: &Definition) -> Result<String> {
-        let created = definitions(client).await?.into_iter().find(|it| it.name == relation.name);
+        let created = definitions(client).await?.into_iter().find(|it| it.is_same(relation));
         let created = created.with_context(|| format!("{} has just been dropped", relation.name))?;
         let loads = relation.loaded.iter().map(|identity| (first_producer(&created.load_name(identity)), 1));
         set_numbers(client, &loads.collect(), true).await.context("cannot restore which files were loaded")?;
@@ -389,9 +393,12 @@ async fn set_numbers(
 }
 
 fn check_statement(relation: &Definition, source: &Source) -> Result<()> {
-    let creates_it = |statement: &Alter| {
-        let named = Catalog::default().name_to_create(&statement.ast);
-        named.is_ok_and(|(name, _)| name == relation.name) && relation.is_table == (statement.tag == "CREATE TABLE")
+    let creates_it = |statement: &Alter| match &relation.noun {
+        Some(noun) => statement.tag == format!("CREATE {}", noun.to_uppercase()),
+        None => {
+            created_name(&relation.sql).is_some_and(|name| name.to_string() == relation.name)
+                && relation.is_table == (statement.tag == "CREATE TABLE")
+        }
     };
     match &sql::parse(&relation.sql)?[..] {
         [Statement::Alter(statement)] if creates_it(statement) => Ok(()),

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use node::Node;
-use sql::{Alter, Altered, Change, Error, Relation, Result, Rights, SqlState};
+use sql::{Alter, Altered, Change, Error, Notice, Relation, Result, Rights, SqlState};
 
 use super::connection::Connection;
 use super::wire::Wire;
@@ -18,8 +18,7 @@ impl Connection {
     /// `is_last` says that an implicit transaction ends with this statement.
     pub async fn alter(&mut self, statement: &Alter, is_last: bool) -> Result<()> {
         self.begin_change(Rights::Administer).await?;
-        let mut statement = statement.clone();
-        statement.zone = self.session.zone().clone();
+        let statement = statement.within(self.session.zone(), self.session.path());
         self.change_catalog(Change::Relation(statement), is_last).await
     }
 
@@ -30,8 +29,17 @@ impl Connection {
         let latest = self.interrupt.guard(&mut self.wire, self.frontend.node.catalog()).await?;
         self.require(change.rights(&self.caller.name))?;
         let notices = self.transaction.defer(&latest, &change)?;
-        notices.iter().for_each(|notice| self.wire.put_notice("NOTICE", notice));
+        self.tell(&notices);
         Ok(())
+    }
+
+    fn tell(&mut self, notices: &[Notice]) {
+        for notice in notices {
+            match notice {
+                Notice::Info(text) => self.wire.put_notice("NOTICE", text),
+                Notice::Warning(text) => self.wire.put_notice("WARNING", text),
+            }
+        }
     }
 
     async fn change_at_once(&mut self, change: &Change) -> Result<()> {
@@ -39,7 +47,7 @@ impl Connection {
         self.transaction.commit().await?;
         let Altered { catalog, created, notices } = self.frontend.alter(&self.caller, change).await?;
         self.stay_signed_in(change.new_verifier(&self.caller.name));
-        notices.iter().for_each(|notice| self.wire.put_notice("NOTICE", notice));
+        self.tell(&notices);
         let Some(relation) = created.and_then(|id| catalog?.by_id(id).cloned()) else { return Ok(()) };
         let waited = self.wait_for(&relation).await;
         self.frontend.settle_build(&relation, &[], waited).await

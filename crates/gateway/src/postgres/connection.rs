@@ -152,6 +152,8 @@ impl Connection {
         if self.settings.chosen(TIME_ZONE).unwrap_or("UTC") != self.session.zone().name() {
             self.session.set_zone(self.settings.zone());
         }
+        let path = self.settings.chosen("search_path").map(|path| sql::SearchPath::parse(path, &self.caller.name));
+        self.session.set_path(path.unwrap_or_default());
         self.transaction.set_lock_timeout(self.settings.limit("lock_timeout"));
         self.wire.mute(self.settings.muted_severities());
     }

@@ -138,9 +138,9 @@ impl Connection {
             Statement::Explain(subject) => {
                 self.begin_statement(false)?;
                 let lines = if self.transaction.has_deferred() {
-                    self.transaction.catalog().await?.explain(subject, self.session.zone(), &Default::default())?
+                    self.transaction.catalog().await?.explain(subject, &self.session, &Default::default())?
                 } else {
-                    self.frontend.node.explain(subject, self.session.zone()).await?
+                    self.frontend.node.explain(subject, &self.session).await?
                 };
                 self.require(Rights::Read)?;
                 Rows::text("EXPLAIN", vec![(PLAN_COLUMN.to_owned(), lines)]).map(Outcome::Rows)
@@ -476,7 +476,7 @@ impl Connection {
         self.begin_change(Need::AnyWrite).await?;
         let dialect = Dialect::new(&copy.options)?;
         let latest = self.interrupt.guard(&mut self.wire, self.frontend.node.catalog()).await?;
-        let table = self.transaction.preview(&latest)?.table(&copy.table)?.clone();
+        let table = self.transaction.preview(&latest)?.table_on(&copy.table, self.session.path())?.clone();
         let need = Need::to_copy(&table, copy.columns.iter().any(|name| name == sql::DIFF));
         self.require(need.clone())?;
         let now = self.interrupt.guard(&mut self.wire, self.transaction.time_for(&table)).await?;

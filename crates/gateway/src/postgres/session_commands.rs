@@ -144,7 +144,12 @@ impl Connection {
     fn set(&mut self, set: &ast::Set) -> Result<()> {
         match set {
             ast::Set::SingleAssignment { scope, hivevar: _, variable, values } => {
-                let value = values.iter().map(setting_value).collect::<Vec<_>>().join(", ");
+                let is_path = variable.to_string().eq_ignore_ascii_case("search_path");
+                let item = |value: &ast::Expr| match value {
+                    ast::Expr::Identifier(word) if is_path => sql::spelled(&sql::identifier(word)),
+                    _ => setting_value(value),
+                };
+                let value = values.iter().map(item).collect::<Vec<_>>().join(", ");
                 let is_default = matches!(&values[..], [only] if only.to_string().eq_ignore_ascii_case("default"));
                 let value = (!is_default).then_some(&*value);
                 self.change_setting(&variable.to_string(), value, *scope == Some(ast::ContextModifier::Local))

@@ -23,7 +23,7 @@ enum Rule {
     /// A list of a format and an order of fields, each of which must be the initial one.
     DateStyle,
     OneOf(&'static [&'static str]),
-    /// A list of schemas that leads to `public`. As in PostgreSQL, those that don't exist are passed over.
+    /// A list of schemas. As in PostgreSQL, those that don't exist are passed over.
     SearchPath,
     TimeZone,
     /// The release of the time zone data, which can only be shown.
@@ -45,9 +45,13 @@ const fn setting(name: &'static str, initial: &'static str, rule: Rule, reported
 const SETTINGS: &[Setting] = &[
     setting("application_name", "", Rule::Free, true),
     setting("bytea_output", "hex", Rule::Fixed(&[]), false),
+    // There are no functions for it to check.
+    setting("check_function_bodies", "on", Rule::Boolean, false),
     setting("client_encoding", "UTF8", Rule::Fixed(&["utf8", "utf-8", "unicode", "sql_ascii"]), true),
     setting("client_min_messages", "notice", Rule::OneOf(&MESSAGE_LEVELS), false),
     setting("DateStyle", "ISO, MDY", Rule::DateStyle, true),
+    setting("default_table_access_method", "heap", Rule::Fixed(&[]), false),
+    setting("default_tablespace", "", Rule::Fixed(&["pg_default"]), false),
     setting("default_transaction_isolation", "read committed", Rule::IsolationLevel, false),
     setting("default_transaction_read_only", "off", Rule::Boolean, true),
     // Each of these asks for the shortest text that is exact.
@@ -74,6 +78,8 @@ const SETTINGS: &[Setting] = &[
     setting("synchronous_commit", "on", Rule::Free, false),
     setting(TIME_ZONE, "UTC", Rule::TimeZone, true),
     setting("timezone_data", "", Rule::ZoneData, false),
+    setting("transaction_timeout", "0", Rule::Fixed(&[]), false),
+    setting("xmloption", "content", Rule::Fixed(&[]), false),
 ];
 
 const DATE_STYLE_PARTS: [&str; 7] = ["iso", "mdy", "us", "noneuro", "noneuropean", "default", ""];
@@ -156,10 +162,8 @@ impl Settings {
                 let known = values.iter().find(|known| known.eq_ignore_ascii_case(value)).ok_or_else(refusal)?;
                 in_force.insert(setting.name, (*known).to_owned());
             }
-            (Some(value), Rule::SearchPath) if !leads_to_public(value) => {
-                return Err(
-                    Error::unsupported("a search_path other than public").with_hint("All tables are in that schema.")
-                );
+            (Some(value), Rule::SearchPath) if let Some(schema) = unsearched_schema(value) => {
+                return Err(Error::unsupported(format!("{schema} in search_path")).with_hint("Name its tables in full."));
             }
             (Some(value), rule) => {
                 let is_no_level = matches!(rule, Rule::IsolationLevel) && isolation_named(value).is_none();
@@ -273,13 +277,9 @@ fn find(name: &str) -> Result<&'static Setting> {
     found.ok_or_else(|| Error::new(UNDEFINED_OBJECT, format!("unrecognized configuration parameter \"{name}\"")))
 }
 
-fn leads_to_public(path: &str) -> bool {
-    let name = |written: &str| match written.trim().strip_prefix('"') {
-        Some(quoted) => quoted.trim_end_matches('"').to_owned(),
-        None => written.trim().to_lowercase(),
-    };
-    let mut schemas = path.split(',').map(name);
-    schemas.clone().any(|schema| schema == "public") && !schemas.any(|schema| UNSEARCHED_SCHEMAS.contains(&&*schema))
+fn unsearched_schema(path: &str) -> Option<&'static str> {
+    let path = sql::SearchPath::parse(path, "");
+    UNSEARCHED_SCHEMAS.into_iter().find(|unsearched| path.schemas().any(|schema| schema == *unsearched))
 }
 
 /// There is one database, which tools also know as `postgres`.
@@ -295,7 +295,7 @@ pub fn check_database(name: &str) -> Result<()> {
 pub fn check_header(name: &str, value: &str) -> Result<()> {
     let name = match &*name.replace('-', "_") {
         "database" | "dbname" | "catalog" => return check_database(value),
-        "schema" | "search_path" => return Settings::default().set("search_path", Some(value)),
+        "schema" => "search_path".to_owned(),
         "time_zone" => TIME_ZONE.to_owned(),
         other => other.to_owned(),
     };
@@ -304,6 +304,7 @@ pub fn check_header(name: &str, value: &str) -> Result<()> {
     asked.set(&name, Some(value))?;
     let holds = match setting.rule {
         Rule::Free => true,
+        Rule::SearchPath => sql::SearchPath::parse(value, "public").schemas().all(|schema| schema == sql::PUBLIC),
         Rule::TimeZone => asked.zone().is_utc(),
         _ => asked.value(setting) == setting.initial,
     };

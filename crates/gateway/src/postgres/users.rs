@@ -14,7 +14,7 @@ impl Connection {
                 .with_hint("Its password is part of the cluster's credentials."));
         }
         // Only the verifier is kept until the commit.
-        let mut statement = statement.clone();
+        let mut statement = UserChange { path: self.session.path().clone(), ..statement.clone() };
         let verifier = match &mut statement.action {
             UserAction::Create(password) | UserAction::SetPassword(password) => {
                 if Verifier::is_ambiguous(&password.0) {

@@ -14,6 +14,8 @@ use datafusion::sql::sqlparser::parser::Parser;
 use pgwire::api::Type;
 use sql::{Error, Privilege, Rights, SqlState};
 
+use sql::spelled;
+
 use super::Context;
 use super::tables::{BUILT_IN, Class, SYSTEM_OIDS, classes, users};
 use crate::SERVER_VERSION;
@@ -37,7 +39,7 @@ const FUNCTIONS: &[(&[&str], DataType, Body)] = &[
     (&["version"], Utf8, |_, _| Some(format!("PostgreSQL {SERVER_VERSION} (Deltrie {})", env!("CARGO_PKG_VERSION")))),
     (&["current_user", "session_user"], Utf8, |context, _| Some(context.user.to_string())),
     (&["current_catalog", "current_database"], Utf8, |_, _| Some(super::DATABASE.into())),
-    (&["current_schema"], Utf8, |_, _| Some("public".into())),
+    (&["current_schema"], Utf8, |context, _| searched(context).next().map(Into::into)),
     (&["current_setting"], Utf8, setting),
     (&["pg_get_userbyid"], Utf8, |context, arguments| {
         let wanted = text(arguments, 0)?;
@@ -48,7 +50,7 @@ const FUNCTIONS: &[(&[&str], DataType, Body)] = &[
     (&["pg_table_is_visible"], Boolean, |context, arguments| {
         let wanted = text(arguments, 0)?;
         let oid = wanted.parse().ok().or_else(|| Some(relation(context, wanted)?.0))?;
-        Some((!SYSTEM_OIDS.contains(&oid)).to_string())
+        Some((!SYSTEM_OIDS.contains(&oid) && with_class(context, &[Some(oid.to_string())], |class| (!is_visible(context, class)).then(String::new)).is_none()).to_string())
     }),
     (&["pg_type_is_visible", "pg_function_is_visible"], Boolean, |_, _| Some("true".into())),
     (&["pg_collation_is_visible"], Boolean, |_, _| Some("true".into())),
@@ -80,19 +82,19 @@ const FUNCTIONS: &[(&[&str], DataType, Body)] = &[
         let wanted = text(arguments, 0)?;
         relation(context, wanted).map(|(_, name)| name).or_else(|| Some(wanted.parse::<i32>().ok()?.to_string()))
     }),
-    (&["regnamespace_oid"], Int32, |_, arguments| {
+    (&["regnamespace_oid"], Int32, |context, arguments| {
         let wanted = text(arguments, 0)?;
-        Some(wanted.parse().ok().or_else(|| Some(schema(wanted)?.0))?.to_string())
+        Some(wanted.parse().ok().or_else(|| Some(schema(context, wanted)?.0))?.to_string())
     }),
-    (&["regnamespace_name"], Utf8, |_, arguments| {
+    (&["regnamespace_name"], Utf8, |context, arguments| {
         let wanted = text(arguments, 0)?;
-        schema(wanted).map(|(_, name)| name.to_owned()).or_else(|| Some(wanted.parse::<i32>().ok()?.to_string()))
+        schema(context, wanted).map(|(_, name)| name.to_owned()).or_else(|| Some(wanted.parse::<i32>().ok()?.to_string()))
     }),
     // Nor is this. It takes an array of numbers, which arrives as `[1, 2]`, and shows it as an `int2vector`.
     (&["vector_text"], Utf8, |_, arguments| Some(text(arguments, 0)?.replace(['[', ',', ']'], ""))),
     // Nor is this. It takes the count of a subquery's rows.
     (&["at_most_one_row"], Boolean, |_, arguments| matches!(text(arguments, 0)?, "0" | "1").then(|| "true".into())),
-    (&["pg_get_viewdef"], Utf8, |context, arguments| with_class(context, arguments, view_definition)),
+    (&["pg_get_viewdef"], Utf8, |context, arguments| with_class(context, arguments, |class| view_definition(context, class))),
     (&["pg_get_indexdef"], Utf8, |context, arguments| with_class(context, arguments, |class| index(class, arguments))),
     (&["pg_get_constraintdef"], Utf8, |context, arguments| {
         with_class(context, arguments, |class| Some(format!("PRIMARY KEY ({})", key_names(class).join(", "))))
@@ -211,14 +213,9 @@ fn has_privilege(context: &Context, arguments: &[Option<String>]) -> Option<Stri
         _ => return None,
     };
     let (_, user, rights) = users(&context.catalog).find(|(oid, name, _)| *name == user || user.parse() == Ok(*oid))?;
-    let name = object.strip_prefix("public.").unwrap_or(object);
-    let is_meant = |relation: &&Arc<sql::Relation>| {
-        relation.name == name.to_lowercase()
-            || sql::quote_identifier(&relation.name) == name
-            || name.parse() == Ok(super::oid(relation))
-    };
-    let grantee = || context.catalog.user(user).zip(context.catalog.relations().find(is_meant));
-    let has = |privilege| grantee().is_some_and(|(user, relation)| user.has(privilege, relation.id));
+    let oid = relation(context, object).map(|(oid, _)| oid);
+    let grantee = || context.catalog.user(user).zip(context.catalog.relations().find(|it| Some(super::oid(it)) == oid));
+    let has = |privilege| grantee().is_some_and(|(user, relation)| user.has(privilege, relation.lineage));
     let is_held = |privilege: &str| match &*privilege.trim().to_lowercase() {
         "usage" | "connect" => true,
         "select" => rights >= Rights::Read || has(Privilege::Select),
@@ -301,53 +298,38 @@ fn relation(context: &Context, wanted: &str) -> Option<(i32, String)> {
         Parser::new(&PostgreSqlDialect {}).try_with_sql(wanted).and_then(|mut it| it.parse_multipart_identifier());
     let words = Vec::from_iter(words.unwrap_or_default().iter().map(sql::identifier));
     let classes = classes(&context.catalog);
-    let own = classes.iter().map(|class| (class.oid, "public", class.name.as_str()));
-    let is_on_path = |schema| ["public", "pg_catalog"].contains(&schema);
-    let (oid, schema, name) = own.chain(BUILT_IN.iter().copied()).find(|&(oid, schema, name)| match &words[..] {
-        [only] => only == name && is_on_path(schema),
+    let own = classes.iter().map(|it| (it.oid, &*it.relation.qualified.schema, it.name.as_str(), is_visible(context, it)));
+    let built_in = BUILT_IN.iter().map(|&(oid, schema, name)| (oid, schema, name, schema == "pg_catalog"));
+    let (oid, schema, name, is_visible) = own.chain(built_in).find(|&(oid, schema, name, is_visible)| match &words[..] {
+        [only] => only == name && is_visible,
         [first, second] => first == schema && second == name,
         [database, first, second] => database == super::DATABASE && first == schema && second == name,
         _ => wanted.parse() == Ok(oid),
     })?;
-    Some((oid, if is_on_path(schema) { spelled(name) } else { format!("{schema}.{name}") }))
+    Some((oid, if is_visible { spelled(name) } else { format!("{}.{}", spelled(schema), spelled(name)) }))
+}
+
+/// The schemas of the search path that exist.
+pub fn searched(context: &Context) -> impl Iterator<Item = &str> {
+    context.session.path().schemas().filter(|schema| context.catalog.has_schema(schema))
+}
+
+/// Whether its name alone leads to it.
+fn is_visible(context: &Context, class: &Class) -> bool {
+    let name = sql::WrittenName::bare(&class.relation.qualified.name);
+    context.catalog.relation_on(&name, context.session.path()).is_ok_and(|found| found.id == class.relation.id)
 }
 
 /// The row of `pg_namespace` that has this number or name.
-fn schema(wanted: &str) -> Option<(i32, &'static str)> {
+fn schema<'a>(context: &'a Context, wanted: &str) -> Option<(i32, &'a str)> {
     let unquoted = wanted.strip_prefix('"').and_then(|rest| rest.strip_suffix('"'));
     let is_named = |name: &str| unquoted.map_or_else(|| wanted.eq_ignore_ascii_case(name), |exact| exact == name);
-    let all = [(11, "pg_catalog"), (2200, "public"), (13000, "information_schema"), (15000, "system")];
+    let all = super::tables::schemas(&context.catalog);
     all.into_iter().find(|(oid, name)| wanted.parse() == Ok(*oid) || is_named(name))
 }
 
-/// Those that PostgreSQL quotes when they are names.
-const KEYWORDS: &str = "\
-    all analyse analyze and any array as asc asymmetric authorization between bigint binary bit boolean both case \
-    cast char character check coalesce collate collation column concurrently constraint create cross \
-    current_catalog current_date current_role current_schema current_time current_timestamp current_user dec \
-    decimal default deferrable desc distinct do else end except exists extract false fetch float for foreign freeze \
-    from full grant greatest group grouping having ilike in initially inner inout int integer intersect interval \
-    into is isnull join lateral leading least left like limit localtime localtimestamp national natural nchar none \
-    normalize not notnull null nullif numeric offset on only or order out outer overlaps overlay placing position \
-    precision primary real references returning right row select session_user setof similar smallint some substring \
-    symmetric table tablesample then time timestamp to trailing treat trim true union unique user using values \
-    varchar variadic verbose when where window with xmlattributes xmlconcat xmlelement xmlexists xmlforest \
-    xmlnamespaces xmlparse xmlpi xmlroot xmlserialize xmltable";
-
-/// A name as it would be written in SQL.
-fn spelled(name: &str) -> String {
-    let is_plain =
-        |(at, each): (usize, char)| each.is_ascii_lowercase() || each == '_' || at > 0 && each.is_ascii_digit();
-    let is_word = !name.is_empty() && name.char_indices().all(is_plain);
-    if is_word && KEYWORDS.split(' ').all(|keyword| keyword != name) {
-        name.to_owned()
-    } else {
-        sql::quote_identifier(name)
-    }
-}
-
-fn view_definition(class: &Class) -> Option<String> {
-    Some(format!("{:#};", sql::printable(&class.relation.query().ok()??)))
+fn view_definition(context: &Context, class: &Class) -> Option<String> {
+    Some(format!("{:#};", sql::printable(&context.catalog.query_of(class.relation)?)))
 }
 
 fn key_names(class: &Class) -> Vec<String> {
@@ -356,12 +338,15 @@ fn key_names(class: &Class) -> Vec<String> {
 
 /// The whole definition, or one column's if the second argument numbers one.
 fn index(class: &Class, arguments: &[Option<String>]) -> Option<String> {
-    let (unique, on) = (if class.is_primary_key() { "UNIQUE " } else { "" }, spelled(&class.on?.name));
-    let schema = if text(arguments, 2) == Some("true") { "" } else { "public." };
+    let (unique, on) = (if class.is_primary_key() { "UNIQUE " } else { "" }, &class.on?.qualified);
+    let on = if text(arguments, 2) == Some("true") { on.sql() } else { format!("{}.{}", spelled(&on.schema), spelled(&on.name)) };
+    if let sql::Form::Index(index) = &class.relation.form && text(arguments, 1).is_none_or(|column| column == "0") {
+ return Some(index.statement(&class.name, &on));
+}
     match text(arguments, 1).and_then(|number| number.parse::<usize>().ok()?.checked_sub(1)) {
         Some(column) => Some(key_names(class).get(column).cloned().unwrap_or_default()),
         None => Some(format!(
-            "CREATE {unique}INDEX {} ON {schema}{on} USING btree ({})",
+            "CREATE {unique}INDEX {} ON {on} USING btree ({})",
             spelled(&class.name),
             key_names(class).join(", ")
         )),

@@ -74,12 +74,7 @@ impl Class<'_> {
     }
 
     fn kind(&self) -> &'static str {
-        match self.relation.kind {
-            _ if self.on.is_some() => "i",
-            Kind::MaterializedView => "m",
-            Kind::View => "v",
-            _ => "r",
-        }
+        if self.on.is_some() { "i" } else { kind_of(self.relation) }
     }
 
     fn options(&self) -> Option<String> {
@@ -96,9 +91,8 @@ pub fn classes(catalog: &Catalog) -> Vec<Class<'_>> {
     let mut classes = Vec::new();
     for relation in catalog.relations() {
         let on = if let Kind::Index { on } = relation.kind { catalog.by_id(on).map(Arc::as_ref) } else { None };
-        classes.push(Class { oid: oid(relation), name: relation.name.clone(), relation, on });
-        if relation.kind == Kind::UpsertTable {
-            let name = format!("{}_pkey", relation.name);
+        classes.push(Class { oid: oid(relation), name: relation.qualified.name.clone(), relation, on });
+        if let Some(name) = relation.primary_key_name().map(str::to_owned) {
             classes.push(Class { oid: oid(relation) + 1, name, relation, on: Some(relation) });
         }
     }
@@ -106,9 +100,19 @@ pub fn classes(catalog: &Catalog) -> Vec<Class<'_>> {
 }
 
 pub fn oid(relation: &Relation) -> i32 {
+    oid_of(relation.lineage)
+}
+
+pub fn oid_of(id: repr::RelationId) -> i32 {
     // The low bits of a provisional id count from zero, and must not meet those of a real one.
-    let first = if relation.id.is_provisional() { 1 << 30 } else { FIRST_OID };
-    first + 2 * relation.id.0 as i32
+    let first = if id.is_provisional() { 1 << 30 } else { FIRST_OID };
+    first + 2 * id.0 as i32
+}
+
+/// The rows of `pg_namespace`.
+pub fn schemas(catalog: &Catalog) -> Vec<(i32, &str)> {
+    let built_in = [(11, "pg_catalog"), (2200, "public"), (13000, "information_schema"), (15000, "system")];
+    built_in.into_iter().chain(catalog.schemas().map(|(id, name)| (oid_of(id), name))).collect()
 }
 
 fn key(relation: &Relation) -> &[usize] {
@@ -123,7 +127,8 @@ pub fn of(context: &Context) -> Result<Arc<dyn SchemaProvider>> {
     ];
     let tables = [
         ("relations", relations(&classes, &context.catalog)),
-        ("set_aside", set_aside(&context.catalog)),
+        ("definitions", definitions(&context.catalog)),
+        ("schemas", schema_list(&context.catalog)),
         ("system_relations", system_relations()),
         ("columns", columns(&classes)),
         ("indexes", indexes(&classes)),
@@ -149,6 +154,8 @@ where
 }
 
 fn relations(classes: &[Class], catalog: &Catalog) -> Vec<Column> {
+    let schemas = schemas(catalog);
+    let schema_oid = |wanted: &str| schemas.iter().find(|(_, name)| *name == wanted).map(|(oid, _)| *oid);
     let has_index = |class: &Class| classes.iter().any(|index| index.on.map(oid) == Some(class.oid));
     vec![
         column::<Int32Array, _, _>("oid", classes, |class| class.oid),
@@ -157,23 +164,43 @@ fn relations(classes: &[Class], catalog: &Catalog) -> Vec<Column> {
         column::<Int16Array, _, _>("column_count", classes, |class| class.fields().len() as i16),
         column::<BooleanArray, _, _>("has_index", classes, has_index),
         column::<StringArray, _, _>("options", classes, Class::options),
-        column::<Int16Array, _, _>("edition", classes, |class| {
-            catalog.edition_of(class.relation.id).map(Edition::number)
-        }),
-        column::<StringArray, _, _>("sql", classes, |class| {
-            (!class.is_primary_key()).then(|| sql::with_name(&class.relation.sql, &class.relation.name))
-        }),
+        column::<StringArray, _, _>("schema_name", classes, |class| class.relation.qualified.schema.clone()),
+        column::<Int32Array, _, _>("schema_oid", classes, |class| schema_oid(&class.relation.qualified.schema)),
     ]
 }
 
-fn set_aside(catalog: &Catalog) -> Vec<Column> {
-    let rows = Vec::from_iter(catalog.set_aside_statements());
+fn schema_list(catalog: &Catalog) -> Vec<Column> {
+    let rows = schemas(catalog);
+    vec![column::<Int32Array, _, _>("oid", &rows, |row| row.0), column::<StringArray, _, _>("name", &rows, |row| row.1)]
+}
+
+/// What creates each object and relation, in an order in which that can be done.
+fn definitions(catalog: &Catalog) -> Vec<Column> {
+    let objects = catalog.objects().filter_map(|it| {
+        Some((it.id, oid_of(it.id), it.name.to_string(), it.body.noun(), it.body.statement(&it.name)?))
+    });
+    let relations = catalog.relations().map(|relation| {
+        let kind = if let Kind::Index { .. } = relation.kind { "i" } else { kind_of(relation) };
+        (relation.id, oid(relation), relation.name.clone(), kind, catalog.statement_of(relation.id))
+    });
+    let set_aside = catalog.set_aside_ids().map(|(id, name)| (id, oid_of(id), name, "set aside", catalog.statement_of(id)));
+    let rows = Vec::from_iter(objects.chain(relations).chain(set_aside));
     vec![
-        column::<Int32Array, _, _>("oid", &rows, |(id, ..)| FIRST_OID + 2 * id.0 as i32),
-        column::<StringArray, _, _>("name", &rows, |(_, name, _)| *name),
-        column::<Int16Array, _, _>("edition", &rows, |(id, ..)| catalog.edition_of(*id).map(Edition::number)),
-        column::<StringArray, _, _>("sql", &rows, |(_, name, sql)| sql::with_name(sql, name)),
+        column::<Int32Array, _, _>("position", &rows, |row| oid_of(row.0)),
+        column::<Int32Array, _, _>("oid", &rows, |row| row.1),
+        column::<StringArray, _, _>("name", &rows, |row| row.2.clone()),
+        column::<StringArray, _, _>("kind", &rows, |row| row.3),
+        column::<StringArray, _, _>("sql", &rows, |row| row.4.clone()),
+        column::<Int16Array, _, _>("edition", &rows, |row| catalog.edition_of(row.0).unwrap_or(Edition::CURRENT).number()),
     ]
+}
+
+fn kind_of(relation: &Relation) -> &'static str {
+    match relation.kind {
+        Kind::MaterializedView => "m",
+        Kind::View => "v",
+        _ => "r",
+    }
 }
 
 fn system_relations() -> Vec<Column> {

@@ -2,8 +2,7 @@
 -- Each holds the columns of PostgreSQL 15 that tools are known to ask for.
 
 CREATE VIEW pg_namespace AS
-SELECT column1::INT AS oid, column2 AS nspname, 10::INT AS nspowner, NULL::TEXT[] AS nspacl
-FROM (VALUES (11, 'pg_catalog'), (2200, 'public'), (13000, 'information_schema'), (15000, 'system'));
+SELECT oid, name AS nspname, 10::INT AS nspowner, NULL::TEXT[] AS nspacl FROM own.schemas;
 
 CREATE VIEW pg_database AS
 SELECT 5::INT AS oid, 'deltrie' AS datname, 10::INT AS datdba, 6::INT AS encoding, 'c' AS datlocprovider,
@@ -38,8 +37,8 @@ SELECT oid, name AS relname, schema_oid::INT AS relnamespace, 0::INT AS reltype,
     true AS relispopulated, CASE WHEN kind IN ('r', 'm') THEN 'd' ELSE 'n' END AS relreplident, false AS relispartition, NULL::TEXT[] AS relacl,
     string_to_array(options, ';') AS reloptions, NULL::TEXT AS relpartbound
 FROM (
-    SELECT oid, name, 2200 AS schema_oid, kind, column_count, has_index, options FROM own.relations
-    UNION ALL SELECT oid, name, 15000 AS schema_oid, 'r' AS kind, column_count, false AS has_index, NULL AS options
+    SELECT oid, name, schema_oid, kind, column_count, has_index, options FROM own.relations
+    UNION ALL SELECT oid, name, 15000::INT AS schema_oid, 'r' AS kind, column_count, false AS has_index, NULL AS options
     FROM own.system_relations
 );
 
@@ -66,12 +65,12 @@ SELECT oid AS indexrelid, relation AS indrelid, key_count AS indnatts, key_count
 FROM own.indexes;
 
 CREATE VIEW pg_constraint AS
-SELECT oid, name AS conname, 2200::INT AS connamespace, 'p' AS contype, false AS condeferrable, false AS condeferred,
-    true AS convalidated, relation AS conrelid, 0::INT AS contypid, oid AS conindid, 0::INT AS conparentid,
+SELECT i.oid, i.name AS conname, r.schema_oid AS connamespace, 'p' AS contype, false AS condeferrable, false AS condeferred,
+    true AS convalidated, relation AS conrelid, 0::INT AS contypid, i.oid AS conindid, 0::INT AS conparentid,
     0::INT AS confrelid, ' ' AS confupdtype, ' ' AS confdeltype, ' ' AS confmatchtype, true AS conislocal,
     false AS conperiod, string_to_array(key, ' ')::SMALLINT[] AS conkey, NULL::SMALLINT[] AS confkey,
     NULL::TEXT AS conbin
-FROM own.indexes WHERE is_primary;
+FROM own.indexes i JOIN own.relations r ON r.oid = i.relation WHERE is_primary;
 
 CREATE VIEW pg_rewrite AS
 SELECT (oid + 1)::INT AS oid, '_RETURN' AS rulename, oid AS ev_class, '1' AS ev_type, 'O' AS ev_enabled, true AS is_instead
@@ -83,13 +82,13 @@ SELECT listed_in AS classid, oid AS objid, 0::INT AS objsubid, 1259::INT AS refc
 FROM own.dependencies;
 
 CREATE VIEW pg_tables AS
-SELECT 'public' AS schemaname, name AS tablename, 'deltrie' AS tableowner, NULL::TEXT AS tablespace,
+SELECT schema_name AS schemaname, name AS tablename, 'deltrie' AS tableowner, NULL::TEXT AS tablespace,
     has_index AS hasindexes, false AS hasrules, false AS hastriggers, false AS rowsecurity
 FROM own.relations WHERE kind = 'r';
 
 -- No statistics are kept, so all are unknown.
 CREATE VIEW pg_stat_user_tables AS
-SELECT oid AS relid, 'public' AS schemaname, name AS relname, NULL::BIGINT AS seq_scan, NULL::BIGINT AS seq_tup_read,
+SELECT oid AS relid, schema_name AS schemaname, name AS relname, NULL::BIGINT AS seq_scan, NULL::BIGINT AS seq_tup_read,
     NULL::BIGINT AS idx_scan, NULL::BIGINT AS idx_tup_fetch, NULL::BIGINT AS n_tup_ins, NULL::BIGINT AS n_tup_upd,
     NULL::BIGINT AS n_tup_del, NULL::BIGINT AS n_tup_hot_upd, NULL::BIGINT AS n_live_tup, NULL::BIGINT AS n_dead_tup,
     NULL::BIGINT AS n_mod_since_analyze, NULL::BIGINT AS n_ins_since_vacuum, NULL::TIMESTAMPTZ AS last_vacuum,
@@ -99,42 +98,41 @@ SELECT oid AS relid, 'public' AS schemaname, name AS relname, NULL::BIGINT AS se
 FROM own.relations WHERE kind IN ('r', 'm');
 
 CREATE VIEW pg_views AS
-SELECT 'public' AS schemaname, name AS viewname, 'deltrie' AS viewowner, pg_get_viewdef(oid) AS definition
+SELECT schema_name AS schemaname, name AS viewname, 'deltrie' AS viewowner, pg_get_viewdef(oid) AS definition
 FROM own.relations WHERE kind = 'v';
 
 CREATE VIEW pg_matviews AS
-SELECT 'public' AS schemaname, name AS matviewname, 'deltrie' AS matviewowner, NULL::TEXT AS tablespace,
+SELECT schema_name AS schemaname, name AS matviewname, 'deltrie' AS matviewowner, NULL::TEXT AS tablespace,
     has_index AS hasindexes, true AS ispopulated, pg_get_viewdef(oid) AS definition
 FROM own.relations WHERE kind = 'm';
 
 CREATE VIEW pg_indexes AS
-SELECT 'public' AS schemaname, r.name AS tablename, i.name AS indexname, NULL::TEXT AS tablespace,
+SELECT r.schema_name AS schemaname, r.name AS tablename, i.name AS indexname, NULL::TEXT AS tablespace,
     pg_get_indexdef(i.oid) AS indexdef
 FROM own.indexes i JOIN own.relations r ON r.oid = i.relation;
 
--- Not PostgreSQL's: the statement that made each relation. In the order of oid, and each in its edition, they
--- make the same again.
-CREATE VIEW pg_definitions AS SELECT oid, name, kind, sql AS definition, edition FROM own.relations WHERE sql IS NOT NULL
-UNION ALL SELECT oid, name, 'set aside', sql, edition FROM own.set_aside;
+-- Not PostgreSQL's: the statement that would create each relation and other object. In the order of position, and each
+-- in its edition, they make the same again.
+CREATE VIEW pg_definitions AS SELECT oid, name, kind, sql AS definition, edition, "position" FROM own.definitions;
 
 CREATE VIEW information_schema.schemata AS
-SELECT 'deltrie' AS catalog_name, column1 AS schema_name, 'deltrie' AS schema_owner
-FROM (VALUES ('pg_catalog'), ('public'), ('information_schema'));
+SELECT 'deltrie' AS catalog_name, name AS schema_name, 'deltrie' AS schema_owner
+FROM own.schemas WHERE name <> 'system';
 
 -- As in PostgreSQL, these leave out materialized views, which the standard lacks.
 CREATE VIEW information_schema.tables AS
-SELECT 'deltrie' AS table_catalog, 'public' AS table_schema, name AS table_name,
+SELECT 'deltrie' AS table_catalog, schema_name AS table_schema, name AS table_name,
     CASE kind WHEN 'r' THEN 'BASE TABLE' ELSE 'VIEW' END AS table_type,
     CASE kind WHEN 'r' THEN 'YES' ELSE 'NO' END AS is_insertable_into
 FROM own.relations WHERE kind IN ('r', 'v');
 
 CREATE VIEW information_schema.views AS
-SELECT 'deltrie' AS table_catalog, 'public' AS table_schema, name AS table_name,
+SELECT 'deltrie' AS table_catalog, schema_name AS table_schema, name AS table_name,
     pg_get_viewdef(oid) AS view_definition, 'NO' AS is_updatable
 FROM own.relations WHERE kind = 'v';
 
 CREATE VIEW information_schema.columns AS
-SELECT 'deltrie' AS table_catalog, 'public' AS table_schema, r.name AS table_name, c.name AS column_name,
+SELECT 'deltrie' AS table_catalog, schema_name AS table_schema, r.name AS table_name, c.name AS column_name,
     c.number::INT AS ordinal_position, c.default_value AS column_default,
     CASE WHEN c.nullable THEN 'YES' ELSE 'NO' END AS is_nullable, format_type(c.type_oid, NULL) AS data_type,
     (CASE WHEN c.type_name <> 'numeric' AND c.type_modifier > 0 THEN c.type_modifier - 4 END)::INT AS character_maximum_length,
@@ -146,15 +144,15 @@ SELECT 'deltrie' AS table_catalog, 'public' AS table_schema, r.name AS table_nam
 FROM own.columns c JOIN own.relations r ON r.oid = c.relation WHERE r.kind IN ('r', 'v');
 
 CREATE VIEW information_schema.table_constraints AS
-SELECT 'deltrie' AS constraint_catalog, 'public' AS constraint_schema, i.name AS constraint_name,
-    'deltrie' AS table_catalog, 'public' AS table_schema, r.name AS table_name, 'PRIMARY KEY' AS constraint_type
+SELECT 'deltrie' AS constraint_catalog, schema_name AS constraint_schema, i.name AS constraint_name,
+    'deltrie' AS table_catalog, schema_name AS table_schema, r.name AS table_name, 'PRIMARY KEY' AS constraint_type
 FROM own.indexes i JOIN own.relations r ON r.oid = i.relation WHERE i.is_primary
-UNION ALL SELECT 'deltrie', 'public', concat('2200_', r.oid, '_', c.number, '_not_null'), 'deltrie', 'public', r.name, 'CHECK'
+UNION ALL SELECT 'deltrie', schema_name, concat(r.schema_oid, '_', r.oid, '_', c.number, '_not_null'), 'deltrie', schema_name, r.name, 'CHECK'
 FROM own.columns c JOIN own.relations r ON r.oid = c.relation WHERE r.kind = 'r' AND NOT c.nullable;
 
 CREATE VIEW information_schema.key_column_usage AS
-SELECT 'deltrie' AS constraint_catalog, 'public' AS constraint_schema, i.name AS constraint_name,
-    'deltrie' AS table_catalog, 'public' AS table_schema, r.name AS table_name, c.name AS column_name,
+SELECT 'deltrie' AS constraint_catalog, schema_name AS constraint_schema, i.name AS constraint_name,
+    'deltrie' AS table_catalog, schema_name AS table_schema, r.name AS table_name, c.name AS column_name,
     c.number::INT AS ordinal_position
 FROM own.indexes i JOIN own.relations r ON r.oid = i.relation JOIN own.columns c ON c.relation = i.oid
 WHERE i.is_primary;

@@ -118,7 +118,7 @@ impl Survey {
                 name: relation.name.clone(),
                 kind: relation.kind.noun(),
                 arrangement,
-                sql: relation.sql.clone(),
+                sql: catalog.statement_of(relation.id),
             })
         };
         let relations = catalog.relations().filter_map(|relation| describe(relation)).collect();

@@ -140,7 +140,7 @@ fn conflict_key(
             named.iter().all(|at| key.contains(at)) && key.iter().all(|at| named.contains(at))
         }
         (Some(ast::ConflictTarget::OnConstraint(name)), Some(_)) => {
-            super::last_name(name) == format!("{}_pkey", table.name)
+            [table.primary_key_name(), Some(&format!("{}_pkey", table.qualified.name))].contains(&Some(&super::last_name(name)))
         }
         (Some(_), None) => false,
     };

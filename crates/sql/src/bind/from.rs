@@ -10,7 +10,6 @@ use super::scope::{Name, Scope, find, name_all, no_column};
 use super::{Binder, Bound, check_size, column_name, last_name, refuse, refuse_foreign};
 use crate::logical_plan::{Dependent, JoinKind, Order, Origin, Tree, definitions};
 use crate::scalar::{Column, Scalar, build};
-use crate::statement::relation_name;
 use crate::{Error, Kind, Relation, Result, SqlState, ast};
 
 /// Planning a join takes time that is cubic in its inputs.
@@ -191,8 +190,7 @@ impl Binder<'_> {
         if let Some(rows) = self.table_of_environment(name) {
             return Ok(rows);
         }
-        let unknown = |_| Error::new(SqlState::UNDEFINED_TABLE, format!("relation \"{name}\" does not exist"));
-        self.relation(self.catalog.relation(&relation_name(name).map_err(unknown)?)?)
+        self.relation_named(name)
     }
 
     pub fn relation(&mut self, relation: &Arc<Relation>) -> Result<Bound> {
@@ -223,7 +221,10 @@ impl Binder<'_> {
         }
         let edition = self.edition;
         self.edition = self.catalog.edition_of(view.id).map_or(edition, |own| own.min(edition));
+        let own = super::resolve::Names { inputs: view.inputs.clone(), ..Default::default() };
+        let names = std::mem::replace(&mut self.names, own);
         let bound = self.query(&query);
+        self.names = names;
         self.edition = edition;
         self.zones = zones;
         (self.scopes, self.with, self.named) = around;

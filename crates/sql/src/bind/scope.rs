@@ -129,7 +129,7 @@ impl Binder<'_> {
 /// The table that `parts` name, as in `public.t.a` or `t.*`.
 pub fn table_name(parts: &[String]) -> Result<&str> {
     match Vec::from_iter(parts.iter().map(String::as_str))[..] {
-        [table] | ["public", table] | ["deltrie", "public", table] => Ok(table),
+        [table] | [_, table] | ["deltrie" | "postgres", _, table] => Ok(table),
         _ => Err(no_table(&parts.join("."))),
     }
 }

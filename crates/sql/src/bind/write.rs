@@ -12,7 +12,7 @@ use super::{Binder, Bound, RowChange, alias_name, column_name, last_name, refuse
 use crate::kernel::Kernel;
 use crate::logical_plan::{Branch, Dependent, JoinKind, Top, Tree};
 use crate::scalar::{Column, Scalar, build};
-use crate::statement::{identifier, relation_name};
+use crate::statement::identifier;
 use crate::{DIFF, Error, Relation, Result, SqlState, ast, types};
 
 pub struct BoundWrite {
@@ -148,7 +148,7 @@ impl Binder<'_> {
 
     fn insert(&mut self, clauses: InsertClauses) -> Result<BoundWrite> {
         let InsertClauses { name, alias, columns, source, on_conflict, returning } = clauses;
-        let table = self.catalog.table(&relation_name(name)?)?.clone();
+        let table = self.table(name)?;
         let mut targets = Vec::new();
         for name in columns {
             let name = column_name(name)?;
@@ -177,7 +177,7 @@ impl Binder<'_> {
             };
             row.push((String::new(), self.assigned(value, &table, position)?));
         }
-        let name = alias.map_or_else(|| Ok(table.name.clone()), alias_name)?;
+        let name = alias.map_or_else(|| Ok(table.qualified.name.clone()), alias_name)?;
         let rows = self.present(Selection { tree, outputs: row, order })?;
         let names_diff = targets.contains(&table.schema.fields().len());
         self.effects.needs_new_keys = table.refuses_duplicates && on_conflict.is_none() && !names_diff;
@@ -252,7 +252,7 @@ impl Binder<'_> {
         let (Some(Mention { name, alias, args: None }), []) = (Mention::of(relation)?, &joins[..]) else {
             return Err(Error::unsupported(format!("changing {target}")));
         };
-        let table = self.catalog.table(&relation_name(name)?)?.clone();
+        let table = self.table(name)?;
         let Bound { tree, outputs, .. } = self.relation(&table)?;
         let old: Vec<_> = outputs.iter().map(|(_, column)| column.clone()).collect();
         refuse_foreign(&[alias.as_ref().is_some_and(|alias| !alias.columns.is_empty())])?;
@@ -394,6 +394,18 @@ impl Binder<'_> {
                 return Err(Error::new(SqlState::DATATYPE_MISMATCH, message));
             }
             Ok(binder.convert(value, &types::timestamptz()).without_marks())
+        })
+    }
+
+    /// Binds a `CHECK` of `table`, over its named `columns`.
+    pub fn check(&mut self, written: &ast::Expr, table: &str, columns: Vec<(String, Column)>) -> Result<Scalar> {
+        self.within(Scope::of(name_all(Some(table.to_owned()), None, columns)?), |binder| {
+            let condition = binder.condition(written)?;
+            refuse(&[
+                (!binder.scope().subqueries.is_empty(), "a subquery in a CHECK"),
+                (condition.uses_now() || condition.is_volatile(), "a CHECK of a value that changes, such as now(),"),
+            ])?;
+            Ok(condition.without_marks())
         })
     }
 

@@ -1,24 +1,25 @@
 //! `CREATE TABLE`, `CREATE [MATERIALIZED] VIEW` and `CREATE INDEX`.
-//!
-//! A constraint that would not be enforced is refused.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use arrow::datatypes::{Field, Schema};
 use repr::SqlType;
-use repr::{ArrangementId, RelationId};
+use repr::ArrangementId;
 
 use super::expiry::Expiry;
 use super::options::Options;
-use super::{Catalog, Edition, Kind, Layout, Relation, Rule};
+use super::check::Check;
+use super::print::is_on_default_path;
+use super::table::free_name;
+use super::{Catalog, ColumnId, ConstraintKind, Definition, Edition, Form, Index, Input, Kind, Layout, QualifiedName, Relation, Rule, SearchPath, Table, TableColumn, WrittenName};
 use crate::bind::{Binder, refuse};
 use crate::kernel::Kernel;
 use crate::lowering::{Maintainer, Offer};
 use crate::scalar::{Op, Scalar, build};
-use crate::statement::{identifier, printable, relation_name};
+use crate::statement::{identifier, parse_type, parse_view, printable};
 use crate::types::{self, Declared, INTERVAL};
-use crate::{DIFF, Error, Result, SqlState, Statement, Zone, ast, budget, parse};
+use crate::{Alter, DIFF, Error, Result, SqlState, Zone, ast, budget, parse_expression};
 
 /// Subscriptions add columns with these names.
 const RESERVED_NAMES: [&str; 3] = [DIFF, "_time", "_complete"];
@@ -26,66 +27,93 @@ const MAX_COLUMNS: usize = 1_600;
 const ONLY_FOR_PRIMARY_KEYS: &str = "on_conflict is only for a table with a PRIMARY KEY";
 
 impl Catalog {
-    /// The name that `statement` creates, and whether it says `IF NOT EXISTS`.
-    pub fn name_to_create(&self, statement: &ast::Statement) -> Result<(String, bool)> {
-        match statement {
-            ast::Statement::CreateTable(table) => Ok((relation_name(&table.name)?, table.if_not_exists)),
-            ast::Statement::CreateView(view) => Ok((relation_name(&view.name)?, view.if_not_exists)),
-            ast::Statement::CreateIndex(ast::CreateIndex { name: Some(name), if_not_exists, .. }) => {
-                Ok((relation_name(name)?, *if_not_exists))
+    /// The definition that `statement` asks for, with its name settled, and not yet planned.
+    pub(super) fn draft(&self, name: Option<&WrittenName>, form: &Form, statement: &Alter) -> Result<Definition> {
+        let Alter { path, .. } = statement;
+        let mut form = form.clone();
+        let mut is_as_written = true;
+        let qualified = match (&form, name) {
+            (Form::Index(index), _) => {
+                let on = self.relation_on(&index.on, path)?;
+                is_as_written = is_on_default_path(&index.on, &on.qualified);
+                self.index_key(index, on)?;
+                self.index_name(name, index, &on.qualified)
             }
-            ast::Statement::CreateIndex(index) => {
-                let stem =
-                    format!("{}_{}_idx", relation_name(&index.table_name)?, column_names(&index.columns)?.join("_"));
-                let names =
-                    [stem.clone()].into_iter().chain((1..=self.definitions.len()).map(|n| format!("{stem}{n}")));
-                Ok((names.into_iter().find(|name| self.definition(name).is_err()).unwrap_or(stem), false))
+            (_, Some(name)) => {
+                let qualified = self.new_name(name, path)?;
+                is_as_written &= matches!(form, Form::View) || is_on_default_path(name, &qualified);
+                qualified
             }
-            other => Err(Error::unsupported(other)),
+            (_, None) => return Err(Error::internal("a relation has no name")),
+        };
+        if let Form::Table(table) = &mut form {
+            Arc::make_mut(table).name_constraints(&qualified.name);
         }
+        let sql = self.text_with_zone(&mut form, statement);
+        let sql = if is_as_written { sql } else { String::new() };
+        Ok(Definition::new(self.id_for(&form), qualified, sql, form, statement.edition))
     }
 
-    /// Adds the arrangements of the relation that `sql` creates to the plan. Gives it, and the offers that it uses.
+    /// An index is in the schema of what it is `on`.
+    fn index_name(&self, given: Option<&WrittenName>, index: &Index, on: &QualifiedName) -> QualifiedName {
+        let qualified = |name: &str| QualifiedName::new(&on.schema, name);
+        let stem = || format!("{}_{}_idx", on.name, index.key().map_or_else(|| "expr".into(), |key| key.join("_")));
+        let chosen = || free_name(&stem(), |name| self.holder_of(&qualified(name)).is_some());
+        qualified(&given.map_or_else(chosen, |given| given.name.clone()))
+    }
+
+    /// Adds the arrangements of `definition` to the plan. Gives its relation, and the offers that it uses.
     pub(super) fn plan_relation(
         &mut self,
-        id: RelationId,
-        name: &str,
-        sql: &str,
+        definition: &Definition,
+        path: &SearchPath,
         offers: &[Offer],
     ) -> Result<(Relation, Vec<Offer>)> {
-        let Some(Statement::Alter(statement)) = parse(sql)?.pop() else { return Err(Error::internal(sql)) };
         let mut relation = Relation {
-            id,
-            name: name.to_owned(),
+            id: definition.id,
+            lineage: definition.lineage(),
+            name: definition.name.to_string(),
+            qualified: definition.name.clone(),
             kind: Kind::Table,
+            form: definition.form()?,
+            inputs: definition.inputs.clone(),
             schema: Arc::new(Schema::empty()),
+            column_ids: Vec::new(),
             for_arrow: None,
             layout: None,
             retain: None,
             refuses_duplicates: false,
             expiry: None,
-            sql: sql.to_owned(),
+            checks: Vec::new(),
+            sql: definition.sql.clone(),
             zone: Zone::default(),
             depends_on: Vec::new(),
             rules: Vec::new(),
             offers: Vec::new(),
         };
-        let mut accepted = Vec::new();
-        match &*statement.ast {
-            ast::Statement::CreateTable(table) => self.define_table(&mut relation, table)?,
-            ast::Statement::CreateView(view) => accepted = self.define_view(&mut relation, view, offers)?,
-            ast::Statement::CreateIndex(index) => self.define_index(&mut relation, index)?,
-            other => return Err(Error::unsupported(other)),
-        }
-        Ok((relation, accepted))
+        self.edition = definition.edition;
+        let accepted = match relation.form.clone() {
+            Form::Table(table) => self.define_table(&mut relation, &table, path).map(|()| Vec::new()),
+            Form::Index(index) => self.define_index(&mut relation, &index, path).map(|()| Vec::new()),
+            Form::View => self.define_view(&mut relation, path, offers),
+        };
+        self.edition = Edition::CURRENT;
+        relation.depends_on.extend(relation.inputs.iter().map(|input| input.id));
+        relation.depends_on.sort();
+        relation.depends_on.dedup();
+        Ok((relation, accepted?))
     }
 
-    fn define_table(&mut self, table: &mut Relation, statement: &ast::CreateTable) -> Result<()> {
-        let (options, primary) = (Options::parse(&statement.table_options)?, primary_key(statement)?);
+    fn define_table(&mut self, table: &mut Relation, form: &Table, path: &SearchPath) -> Result<()> {
+        let mut form = form.clone();
+        form.name_constraints(&table.qualified.name);
+        check_constraints(&form)?;
+        let (options, primary) = (Options::of(&form.options)?, form.primary_key().map(|key| key.columns.clone()));
         table.zone = options.zone.clone().unwrap_or_default();
+        let mut binder = Binder::of_definition(self, table, &table.inputs).on_path(path);
         let mut fields = Vec::new();
-        for column in &statement.columns {
-            let (field, rule) = self.define_column(column, &table.zone)?;
+        for column in &form.columns {
+            let (field, rule) = self.define_column(&mut binder, column)?;
             let in_primary = primary.as_ref().is_some_and(|key| key.contains(field.name()));
             if in_primary && SqlType::of_field(&field) == INTERVAL {
                 return Err(Error::unsupported("an INTERVAL in a PRIMARY KEY")
@@ -95,14 +123,25 @@ impl Catalog {
             table.rules.push(rule);
         }
         (table.schema, table.retain) = (schema(fields)?, options.retain);
+        table.column_ids = form.columns.iter().map(|column| column.id).collect();
+        for constraint in &mut form.constraints {
+            positions(table, &constraint.columns)?;
+            if let ConstraintKind::Check { condition, is_valid: true } = &constraint.kind {
+                let check = Check::bind(&mut binder, table, &constraint.name, condition)?;
+                constraint.columns = check.columns().iter().map(|&at| table.schema.field(at).name().clone()).collect();
+                table.checks.push(check);
+            }
+        }
+        table.form = Form::Table(Arc::new(form));
         if primary.is_some() && options.key.is_some() && primary != options.key {
             return Err(invalid("a table with a PRIMARY KEY can have no other key"));
         }
         if let Some(expires_at) = &options.expires_at {
             let columns = table.schema.fields().iter().map(|field| (field.name().clone(), SqlType::of_field(field)));
             table.expiry =
-                Some(Expiry::bind(&mut Binder::new(self, None).in_zone(&table.zone), expires_at, columns.collect())?);
+                Some(Expiry::bind(&mut binder, expires_at, columns.collect())?);
         }
+        table.inputs = binder.names.found().into();
         if options.replaces.is_some() && primary.is_none() {
             return Err(invalid(ONLY_FOR_PRIMARY_KEYS));
         }
@@ -126,48 +165,40 @@ impl Catalog {
             trace::Schema::new(key.iter().map(in_key).collect(), order[key.len()..].iter().map(stored).collect());
         let (stored, id) = (stored.map_err(Error::unsupported)?, ArrangementId(table.id.0));
         let plan = Arc::make_mut(&mut self.plan);
-        if primary.is_some() {
-            table.kind = Kind::UpsertTable;
-            plan.add_upsert_table(id, stored)?;
-        } else {
-            plan.add_table(id, stored)?;
+        table.kind = if primary.is_some() { Kind::UpsertTable } else { Kind::Table };
+        match plan.arrangement(id) {
+            Some(existing) if existing.schema == stored => {}
+            _ if primary.is_some() => plan.add_upsert_table(id, stored)?,
+            _ => plan.add_table(id, stored)?,
         }
         table.layout = Some(Layout::keyed(plan, id, key, sort_keyed, width));
         Ok(())
     }
 
-    fn define_column(&self, column: &ast::ColumnDef, zone: &Zone) -> Result<(Field, Rule)> {
-        let (name, declared) = (identifier(&column.name), Declared::of(&column.data_type, self.edition)?);
+    pub(super) fn define_column(&self, binder: &mut Binder, column: &TableColumn) -> Result<(Field, Rule)> {
+        let name = &column.name;
+        let declared = Declared::of(&parse_type(&column.data_type)?, self.edition)?;
         let max_characters =
             if let Declared::Varchar(Some(length)) | Declared::Char(length) = declared { Some(length) } else { None };
-        let (mut nullable, mut default, mut default_sql, mut default_error) = (true, None, None, None);
-        for option in &column.options {
-            match &option.option {
-                ast::ColumnOption::Null | ast::ColumnOption::PrimaryKey(_) => {}
-                ast::ColumnOption::NotNull => nullable = false,
-                ast::ColumnOption::Collation(collation) if collation.to_string() == "\"C\"" => {}
-                ast::ColumnOption::Default(value) => match self.bind_default(value, &name, &declared, zone) {
-                    Ok(bound) => {
-                        (default_sql, default, default_error) = (shown_default(value, &bound), Some(bound), None)
-                    }
-                    // A table can't be set aside, so this would stop the node.
-                    Err(error) if budget::is_replaying() => {
-                        let message =
-                            format!("the DEFAULT of column \"{name}\" is no longer accepted: {}", error.message);
-                        default_error = Some(Error::new(error.sqlstate, message).with_hint("Give the column a value."));
-                        (default_sql, default) = (Some(printable(value).to_string()), None);
-                    }
-                    Err(error) => return Err(error),
-                },
-                other => return Err(Error::unsupported(format!("the constraint {other}"))),
+        let (mut default, mut default_sql, mut default_error) = (None, None, None);
+        if let Some(value) = column.default.as_deref().map(parse_expression).transpose()? {
+            match Self::bind_default(binder, &value, name, &declared) {
+                Ok(bound) => (default_sql, default) = (shown_default(&value, &bound), Some(bound)),
+                // A table can't be set aside, so this would stop the node.
+                Err(error) if budget::is_replaying() => {
+                    let message = format!("the DEFAULT of column \"{name}\" is no longer accepted: {}", error.message);
+                    default_error = Some(Error::new(error.sqlstate, message).with_hint("Give the column a value."));
+                    default_sql = column.default.clone();
+                }
+                Err(error) => return Err(error),
             }
         }
         let rule = Rule { default, default_sql, default_error, max_characters, precision: declared.precision() };
-        Ok((declared.data_type().field(name).with_nullable(nullable), rule))
+        Ok((declared.data_type().field(name).with_nullable(!column.not_null), rule))
     }
 
-    fn bind_default(&self, value: &ast::Expr, column: &str, declared: &Declared, zone: &Zone) -> Result<Scalar> {
-        let bound = Binder::new(self, None).in_zone(zone).column_default(value, column, &declared.data_type())?;
+    fn bind_default(binder: &mut Binder, value: &ast::Expr, column: &str, declared: &Declared) -> Result<Scalar> {
+        let bound = binder.column_default(value, column, &declared.data_type())?;
         let is_uuid = |value: &Scalar| matches!(value.as_call(), Some((Op::Kernel(Kernel::RandomUuid), _)));
         let is_its_text = matches!(bound.as_call(), Some((Op::Kernel(Kernel::Cast), [value])) if is_uuid(value));
         refuse(&[(
@@ -181,12 +212,8 @@ impl Catalog {
     }
 
     /// Gives the offers that the view uses.
-    fn define_view(
-        &mut self,
-        view: &mut Relation,
-        statement: &ast::CreateView,
-        offers: &[Offer],
-    ) -> Result<Vec<Offer>> {
+    fn define_view(&mut self, view: &mut Relation, path: &SearchPath, offers: &[Offer]) -> Result<Vec<Offer>> {
+        let statement = parse_view(&view.sql)?;
         let options = Options::parse(&statement.options)?;
         if options.replaces.is_some() {
             return Err(invalid(ONLY_FOR_PRIMARY_KEYS));
@@ -195,8 +222,9 @@ impl Catalog {
             return Err(invalid("expires_at is only for a table").with_hint("A view can compare with now()."));
         }
         view.zone = options.zone.clone().unwrap_or_default();
-        let mut binder = Binder::new(self, None).in_zone(&view.zone);
+        let mut binder = Binder::of_definition(self, view, &view.inputs).on_path(path);
         let bound = binder.plan(&statement.query)?;
+        view.inputs = binder.names.found().into();
         view.depends_on = binder.named.into_iter().collect();
         if statement.columns.len() > bound.outputs.len() {
             return Err(invalid("the view names more columns than its query has"));
@@ -206,6 +234,7 @@ impl Catalog {
             column.data_type.field(name)
         };
         view.schema = schema(bound.outputs.iter().enumerate().map(field).collect())?;
+        view.column_ids = (0..).map(ColumnId).take(bound.outputs.len()).collect();
         if !statement.materialized {
             view.kind = Kind::View;
             refuse(&[(options.key.is_some() || options.retain.is_some(), "WITH on a plain view")])?;
@@ -222,26 +251,28 @@ impl Catalog {
             field.as_ref().clone().with_nullable(stored.columns().field(position).is_nullable())
         });
         view.schema = schema(tightened.collect())?;
-        view.for_arrow = Some(Binder::new(self, None).schema_for_arrow(&statement.query, &view.schema)?);
+        view.for_arrow = Some(Binder::of_definition(self, view, &view.inputs).schema_for_arrow(&statement.query, &view.schema)?);
         (view.kind, view.layout, view.retain) = (Kind::MaterializedView, Some(layout), options.retain);
         Ok(accepted.into_iter().map(|index| offers[index].clone()).collect())
     }
 
-    /// The relation that `statement` indexes, and the positions of its key.
-    pub(super) fn indexed(&self, statement: &ast::CreateIndex) -> Result<(Arc<Relation>, Vec<usize>)> {
-        let on = self.relation(&relation_name(&statement.table_name)?)?.clone();
+    /// The positions of the key of `index`, if it stores anything.
+    fn index_key(&self, index: &Index, on: &Relation) -> Result<Option<Vec<usize>>> {
         refuse(&[(matches!(on.kind, Kind::Index { .. }), "an index on an index")])?;
-        statement.include.iter().try_for_each(|name| on.position(&identifier(name)).map(drop))?;
+        index.included.iter().try_for_each(|name| on.position(name).map(drop))?;
         on.stored()?;
-        let key = positions(&on, &column_names(&statement.columns)?)?;
-        Ok((on, key))
+        index.key().map(|key| positions(on, &key)).transpose()
     }
 
-    fn define_index(&mut self, index: &mut Relation, statement: &ast::CreateIndex) -> Result<()> {
-        let (on, key) = self.indexed(statement)?;
+    fn define_index(&mut self, index: &mut Relation, form: &Index, path: &SearchPath) -> Result<()> {
+        let on = index.inputs.first().map_or_else(|| self.relation_on(&form.on, path), |input| self.planned(input.id));
+        let on = on?.clone();
+        let key = self.index_key(form, &on)?;
         let source = on.stored()?;
-        (index.kind, index.schema) = (Kind::Index { on: on.id }, on.schema.clone());
-        (index.depends_on, index.retain) = (vec![on.id], on.retain);
+        (index.kind, index.schema, index.retain) = (Kind::Index { on: on.id }, on.schema.clone(), on.retain);
+        index.column_ids.clone_from(&on.column_ids);
+        index.inputs = [Input { written: form.on.clone(), id: on.id, columns: Vec::new() }].into();
+        let Some(key) = key else { return Ok(()) };
         if !Layout::needing_sort_keys(&on.schema, &key).is_empty() {
             let rows = Binder::new(self, None).relation(&on)?;
             let layout = Maintainer::new(Arc::make_mut(&mut self.plan), &[]).view(&rows, Some(key))?;
@@ -281,27 +312,15 @@ fn shown_default(written: &ast::Expr, bound: &Scalar) -> Option<String> {
     Some(format!("{}::{type_name}", printable(written)))
 }
 
-fn primary_key(table: &ast::CreateTable) -> Result<Option<Vec<String>>> {
-    let mut keys = Vec::new();
-    for column in &table.columns {
-        let marks = column.options.iter().filter(|option| matches!(option.option, ast::ColumnOption::PrimaryKey(_)));
-        keys.extend(marks.map(|_| vec![identifier(&column.name)]));
+fn check_constraints(table: &Table) -> Result<()> {
+    if table.constraints.iter().filter(|constraint| constraint.kind == ConstraintKind::PrimaryKey).count() > 1 {
+        return Err(invalid("a table can have only one PRIMARY KEY"));
     }
-    for constraint in &table.constraints {
-        match constraint {
-            ast::TableConstraint::PrimaryKey(key) => keys.push(column_names(&key.columns)?),
-            other => return Err(Error::unsupported(format!("the constraint {other}"))),
-        }
+    let mut names = BTreeSet::new();
+    match table.constraints.iter().find(|constraint| !names.insert(&constraint.name)) {
+        Some(twin) => Err(Error::new(super::object::DUPLICATE_OBJECT, format!("constraint \"{}\" already exists", twin.name))),
+        None => Ok(()),
     }
-    if keys.len() > 1 { Err(invalid("a table can have only one PRIMARY KEY")) } else { Ok(keys.pop()) }
-}
-
-fn column_names(columns: &[ast::IndexColumn]) -> Result<Vec<String>> {
-    let name = |column: &ast::IndexColumn| match &column.column.expr {
-        ast::Expr::Identifier(name) => Ok(identifier(name)),
-        other => Err(Error::unsupported(format!("a key that is an expression, such as {other},"))),
-    };
-    columns.iter().map(name).collect()
 }
 
 fn positions(relation: &Relation, key: &[String]) -> Result<Vec<usize>> {

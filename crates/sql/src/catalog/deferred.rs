@@ -12,8 +12,9 @@ use std::sync::Arc;
 use repr::RelationId;
 use serde::{Deserialize, Serialize};
 
-use super::{Altered, Catalog, Definition, Kind, Relation, Rights};
-use crate::{Alter, Error, Result, SqlState, UserAction, UserChange, ast, budget};
+use super::{Altered, Catalog, Definition, Notice, Relation, Rights, SearchPath};
+use crate::statement::{Command, IfExists};
+use crate::{Alter, Error, Result, SqlState, UserAction, UserChange, budget};
 
 /// Enough to drop all that a catalog can hold, and create it again.
 const MAX_STEPS: usize = 30_000;
@@ -85,7 +86,7 @@ impl Change {
 
     fn may_replace(&self) -> bool {
         let Self::Relation(statement) = self else { return false };
-        matches!(&*statement.ast, ast::Statement::CreateView(view) if view.or_replace)
+        matches!(&*statement.command, Command::Create { if_exists: IfExists::Replace, .. })
     }
 
     /// What `user` needs to make it.
@@ -143,7 +144,7 @@ impl Deferred {
     }
 
     /// Adds `change`, unless it fails or does nothing. Gives its notices.
-    pub fn push(&mut self, committed: &Arc<Catalog>, change: &Change) -> Result<Vec<String>> {
+    pub fn push(&mut self, committed: &Arc<Catalog>, change: &Change) -> Result<Vec<Notice>> {
         if self.len() == MAX_STEPS {
             let message = format!("a transaction may make at most {MAX_STEPS} changes to the catalog");
             return Err(Error::new(SqlState::LIMIT_EXCEEDED, message));
@@ -176,13 +177,14 @@ impl Deferred {
     pub fn stage(&self, base: &Catalog, wanted: &BTreeSet<RelationId>, staging: Staging) -> Result<(Catalog, Created)> {
         let mut catalog = base.clone();
         let mut staged = Created::new();
-        for step in &self.steps {
-            let Some(id) = step.created.filter(|id| wanted.contains(id)) else { continue };
-            let Change::Relation(statement) = &step.change else { continue };
-            let real_id = catalog.next_id;
-            let altered = catalog.create(format!("uncommitted_{}", real_id.0), statement, Some(staging))?;
+        let preview = self.apply(&provisional(base), &Created::new())?.catalog;
+        for table in wanted.iter().filter_map(|id| preview.by_id(*id)) {
+            let id = catalog.next_id;
+            let name = super::QualifiedName::new(super::PUBLIC, &format!("uncommitted_{}", id.0));
+            let storage = Definition::new(id, name, String::new(), table.storage(), preview.definitions[&table.id].edition);
+            let altered = catalog.add(Definition { staging: Some(staging), ..storage }, &SearchPath::DEFAULT)?;
             catalog = altered.catalog.ok_or_else(|| Error::internal("a table was not staged"))?;
-            staged.insert(id, catalog.relations[&real_id].clone());
+            staged.insert(table.id, catalog.relations[&id].clone());
         }
         Ok((catalog, staged))
     }
@@ -193,7 +195,7 @@ impl Deferred {
         let mut made = Vec::new();
         for step in &self.steps {
             let altered = match (step.created.and_then(|id| staged.get(&id)), &step.change) {
-                (Some(table), Change::Relation(statement)) => catalog.publish(table, statement),
+                (Some(table), change) => catalog.publish(table, change),
                 (_, change) => change.apply(&catalog),
             };
             let altered = altered.map_err(|error| match error.sqlstate {
@@ -202,7 +204,7 @@ impl Deferred {
             })?;
             if altered.created.is_none() && step.created.is_some() {
                 if self.has_written {
-                    return Err(conflict(altered.notices.concat()));
+                    return Err(conflict("A name that was free has been taken.".to_owned()));
                 }
                 // Later steps keep their provisional ids.
                 catalog.next_id.0 += u64::from(catalog.next_id.is_provisional());
@@ -210,7 +212,7 @@ impl Deferred {
             let Some(after) = altered.catalog else { continue };
             let unseen = dropped(&catalog, &after).into_iter().filter(|id| !step.dropped.contains(id));
             let mut unseen = unseen.filter_map(|id| base.definitions.get(&id));
-            if let Some(table) = unseen.find(|unseen| matches!(unseen.kind, Kind::Table | Kind::UpsertTable)) {
+            if let Some(table) = unseen.find(|unseen| unseen.is_table()) {
                 return Err(conflict(format!("\"{}\" is not the table that this transaction dropped", table.name)));
             }
             ids.extend(step.created.zip(altered.created));
@@ -257,19 +259,37 @@ impl Catalog {
         Altered { catalog, created: None, notices: Vec::new() }
     }
 
-    /// Makes `staged` the table that `statement` creates.
-    fn publish(&self, staged: &Relation, statement: &Alter) -> Result<Altered> {
-        let (name, _) = self.name_to_create(&statement.ast)?;
-        if self.definition(&name).is_ok() {
-            return Err(Error::new(SqlState::DUPLICATE_TABLE, format!("relation \"{name}\" already exists")));
-        }
-        let Some(definition) = self.definitions.get(&staged.id) else {
-            let message = format!("table \"{name}\" was given up while this node was left out of the cluster");
+    /// Makes `change`, with `staged` as the table that it creates.
+    fn publish(&self, staged: &Relation, change: &Change) -> Result<Altered> {
+        if !self.definitions.contains_key(&staged.id) {
+            let message = "a new table was given up while this node was left out of the cluster";
             return Err(Error::new(SqlState::UNDEFINED_TABLE, message));
-        };
-        let mut catalog = self.clone();
-        catalog.rename(Definition { name, staging: None, ..Definition::clone(definition) })?;
-        Ok(Altered { catalog: Some(catalog), created: Some(staged.id), notices: Vec::new() })
+        }
+        let mut catalog = Self { staged_table: Some(staged.id), ..self.clone() };
+        catalog.remove(staged.id);
+        let mut altered = change.apply(&catalog)?;
+        match &mut altered.catalog {
+            Some(after) if altered.created == Some(staged.id) => after.staged_table = None,
+            _ => return Err(Error::new(SqlState::DUPLICATE_TABLE, "the name of a new table has been taken")),
+        }
+        Ok(altered)
+    }
+
+    /// The id for the relation with this `form` that is about to be created.
+    pub(super) fn id_for(&self, form: &super::Form) -> RelationId {
+        self.staged_table.filter(|_| matches!(form, super::Form::Table(_))).unwrap_or(self.next_id)
+    }
+}
+
+impl Relation {
+    /// A table that stores its rows just as this one does, and names nothing else in the catalog.
+    fn storage(&self) -> super::Form {
+        let super::Form::Table(table) = &self.form else { return self.form.clone() };
+        let mut table = super::Table::clone(table);
+        table.constraints.retain(|constraint| constraint.kind == super::ConstraintKind::PrimaryKey);
+        table.options.retain(|(name, _)| name != "expires_at");
+        table.columns.iter_mut().for_each(|column| column.default = None);
+        super::Form::Table(Arc::new(table))
     }
 }
 

@@ -119,6 +119,14 @@ impl Definition {
         }
     }
 
+    /// Takes on what planning it has found.
+    pub fn adopt(&mut self, planned: &super::Relation) {
+        self.form = Some(planned.form.clone());
+        self.inputs = planned.inputs.clone();
+        self.kind = planned.kind;
+        self.depends_on.clone_from(&planned.depends_on);
+    }
+
     pub fn lineage(&self) -> RelationId {
         self.first_version.unwrap_or(self.id)
     }

@@ -1,4 +1,4 @@
-//! The catalog as it is saved: an entry for each relation and each user, one for the next id, and one once a user is dropped.
+//! The catalog as it is saved: an entry for each relation, user and other object, one for the next id, and one once a user is dropped.
 //!
 //! A change is saved and sent as only the entries that it writes or removes.
 
@@ -18,6 +18,7 @@ const NEXT_ID: &str = "next id";
 const DROPPED_A_USER: &str = "dropped a user";
 const RELATION_PREFIX: &str = "relation/";
 const STAGED_WRITES_PREFIX: &str = "staged writes/";
+const OBJECT_PREFIX: &str = "object/";
 const USER_PREFIX: &str = "user/";
 const CONNECTOR_PREFIX: &str = "connector/";
 const SECRET_PREFIX: &str = "secret/";
@@ -32,6 +33,8 @@ impl Catalog {
     pub fn entries_since(&self, earlier: &Self) -> Vec<(String, Option<Bytes>)> {
         let relations = changed(&earlier.definitions, &self.definitions);
         let relations = relations.map(|(id, bytes)| (format!("{RELATION_PREFIX}{}", id.0), bytes));
+        let objects = changed(&earlier.objects, &self.objects);
+        let objects = objects.map(|(id, bytes)| (format!("{OBJECT_PREFIX}{}", id.0), bytes));
         let users = changed(&earlier.users, &self.users).map(|(name, bytes)| (format!("{USER_PREFIX}{name}"), bytes));
         let staged = changed(&earlier.staged_writes, &self.staged_writes);
         let staged = staged.map(|(id, bytes)| (format!("{STAGED_WRITES_PREFIX}{}", id.0), bytes));
@@ -64,8 +67,10 @@ impl Catalog {
         for (name, entry) in entries {
             match (name.strip_prefix(RELATION_PREFIX), name.strip_prefix(USER_PREFIX), entry) {
                 (Some(_), _, Some((time, bytes))) => {
-                    let definition =
-                        Definition { created: Some(time), size_bytes: bytes.len(), ..decode(name, bytes)? };
+                    let mut definition: Definition = decode(name, bytes)?;
+                    definition.created.get_or_insert(time);
+                    definition.size_bytes = bytes.len();
+                    catalog.remove(definition.id);
                     added.insert(definition.id, definition);
                 }
                 (Some(id), _, None) => catalog.remove(decode(name, id.as_bytes())?),
@@ -85,18 +90,21 @@ impl Catalog {
                         catalog.staged_writes.insert(decode(name, id.as_bytes())?, Arc::new(record));
                     }
                 }
+                (None, None, _) if let Some(id) = name.strip_prefix(OBJECT_PREFIX) => {
+                    let id = decode(name, id.as_bytes())?;
+                    catalog.remove(id);
+                    if let Some((_, bytes)) = entry {
+                        catalog.objects.insert(id, Arc::new(decode::<Object>(name, bytes)?));
+                    }
+                }
                 (None, None, _) => return Err(unreadable(name, "this version knows no such entry")),
             }
         }
         catalog.set_aside_planned(&is_blamed);
         // A relation depends only on older ones.
-        for definition in added.into_values() {
-            if catalog.definitions.contains_key(&definition.id) {
-                catalog.rename(definition)?;
-            } else {
-                catalog.plan_or_set_aside(&definition, &is_blamed)?;
-                catalog.insert(definition);
-            }
+        for mut definition in added.into_values() {
+            catalog.plan_or_set_aside(&mut definition, &is_blamed)?;
+            catalog.insert(definition);
         }
         catalog.prune_plan();
         Ok(catalog)
@@ -119,10 +127,10 @@ impl Catalog {
     }
 
     /// The size of the entry for `definition`, if the catalog has room for it.
-    pub(super) fn room_for(&self, definition: &Definition) -> Result<usize> {
+    pub(super) fn room_for(&self, definition: &impl Serialize) -> Result<usize> {
         let size_bytes = encode(definition).len();
         let used_bytes: usize = self.definitions.values().map(|definition| definition.size_bytes).sum();
-        if self.definitions.len() < MAX_RELATIONS && used_bytes + size_bytes <= MAX_CATALOG_BYTES {
+        if self.definitions.len() + self.objects.len() < MAX_RELATIONS && used_bytes + size_bytes <= MAX_CATALOG_BYTES {
             return Ok(size_bytes);
         }
         let limits = format!("It holds at most {MAX_RELATIONS} relations, in {} MiB.", MAX_CATALOG_BYTES >> 20);

@@ -12,20 +12,20 @@ use crate::bind::{Binder, Bound};
 use crate::budget::{self, Planning};
 use crate::logical_plan::{self, Tree};
 use crate::scalar::{build, listed};
-use crate::{Alter, Error, Result, Scan, SqlType, Statement, Zone};
+use crate::{Error, Result, Scan, Session, SqlType, Statement};
 
 /// What the running cluster has to say of some arrangements.
 type Remarks = BTreeMap<ArrangementId, String>;
 
 impl Catalog {
     /// The lines of `EXPLAIN subject`.
-    pub fn explain(&self, subject: &Statement, zone: &Zone, remarks: &Remarks) -> Result<Vec<String>> {
-        Planning::Statement.run(|| self.explain_statement(subject, zone, remarks))
+    pub fn explain(&self, subject: &Statement, session: &Session, remarks: &Remarks) -> Result<Vec<String>> {
+        Planning::Statement.run(|| self.explain_statement(subject, session, remarks))
     }
 
-    fn explain_statement(&self, subject: &Statement, zone: &Zone, remarks: &Remarks) -> Result<Vec<String>> {
-        let session = SessionStateBuilder::new_with_default_features().build();
-        let mut binder = Binder::new(self, Some(&session)).in_zone(zone);
+    fn explain_statement(&self, subject: &Statement, session: &Session, remarks: &Remarks) -> Result<Vec<String>> {
+        let state = SessionStateBuilder::new_with_default_features().build();
+        let mut binder = Binder::new(self, Some(&state)).in_zone(session.zone()).on_path(session.path());
         binder.computes_unbuilt_views = false;
         match subject {
             Statement::Query(query) => self.explain_query(&binder.plan(&query.query)?, remarks),
@@ -35,8 +35,8 @@ impl Catalog {
                 self.explain_query(&binder.optimized(rows), remarks)
             }
             Statement::Alter(alter) => {
-                let altered = self.alter(&Alter { zone: zone.clone(), ..alter.clone() })?;
-                let created = altered.catalog.as_ref().zip(altered.created);
+                let altered = self.alter(&alter.within(session.zone(), session.path()))?;
+                let created = altered.catalog.as_ref().zip(altered.created).filter(|(it, id)| it.by_id(*id).is_some());
                 let (catalog, id) =
                     created.ok_or_else(|| Error::unsupported("EXPLAIN of a statement that creates nothing"))?;
                 catalog.explain_relation(&catalog.relations[&id], remarks)
@@ -78,7 +78,7 @@ impl Catalog {
             relation.layout.iter().flat_map(|layout| &layout.key).map(|&column| relation.schema.field(column).name());
         let mut lines = vec![format!("{} {}, with key ({})", relation.kind.noun(), relation.name, listed(key, ", "))];
         if let Some(query) = relation.query()? {
-            let tree = Binder::new(self, None).in_zone(&relation.zone).plan(&query)?.tree;
+            let tree = Binder::of_definition(self, relation, &relation.inputs).plan(&query)?.tree;
             lines.extend(tree.lines().into_iter().map(|line| format!("  {line}")));
         }
         let Some(layout) = &relation.layout else { return Ok(lines) };

@@ -26,17 +26,23 @@ impl Options {
             ast::CreateTableOptions::With(options) => options,
             other => return Err(Error::unsupported(other)),
         };
-        let mut parsed = Self::default();
+        let mut given = Vec::new();
         for option in options {
-            let invalid = || {
-                Error::new(SqlState::INVALID_PARAMETER_VALUE, format!("{option} is not a valid option"))
-                    .with_hint("Options look like this: WITH (key = 'a, b', retain = '1 minute').")
-            };
-            let ast::SqlOption::KeyValue { key, value: ast::Expr::Value(value) } = option else {
-                return Err(invalid());
-            };
-            let text = value.value.clone().into_string().ok_or_else(invalid)?;
-            match identifier(key).as_str() {
+            let ast::SqlOption::KeyValue { key, value } = option else { return Err(invalid_option(option)) };
+            let text = if let ast::Expr::Value(value) = value { value.value.clone().into_string() } else { None };
+            if !is_storage_parameter(&identifier(key)) {
+                given.push((identifier(key), text.ok_or_else(|| invalid_option(option))?));
+            }
+        }
+        Self::of(&given)
+    }
+
+    pub fn of(options: &[(String, String)]) -> Result<Self> {
+        let mut parsed = Self::default();
+        for (name, text) in options.iter().cloned() {
+            let written = format!("{name} = {}", crate::quote_literal(&text));
+            let invalid = || invalid_option(&written);
+            match name.as_str() {
                 "timezone" if parsed.zone.is_none() => parsed.zone = Some(Zone::parse(&text)?),
                 "expires_at" if parsed.expires_at.is_none() => parsed.expires_at = Some(text),
                 "key" if parsed.key.is_none() => parsed.key = Some(text.split(',').map(column_name).collect()),
@@ -53,7 +59,20 @@ impl Options {
     }
 }
 
-fn column_name(written: &str) -> String {
+pub fn invalid_option(option: impl std::fmt::Display) -> Error {
+    Error::new(SqlState::INVALID_PARAMETER_VALUE, format!("{option} is not a valid option"))
+        .with_hint("Options look like this: WITH (key = 'a, b', retain = '1 minute').")
+}
+
+/// Whether the option only tunes how PostgreSQL stores a table or an index.
+pub fn is_storage_parameter(name: &str) -> bool {
+    const NAMES: &str = "fillfactor oids parallel_workers toast_tuple_target log_autovacuum_min_duration \
+        user_catalog_table deduplicate_items fastupdate gin_pending_list_limit pages_per_range autosummarize buffering";
+    ["autovacuum_", "vacuum_", "toast."].iter().any(|start| name.starts_with(start))
+        || NAMES.split(' ').any(|known| known == name)
+}
+
+pub(super) fn column_name(written: &str) -> String {
     let written = written.trim();
     let quoted = written.strip_prefix('"').and_then(|rest| rest.strip_suffix('"'));
     quoted.map_or_else(|| written.to_ascii_lowercase(), str::to_owned)

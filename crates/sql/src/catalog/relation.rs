@@ -1,5 +1,6 @@
 //! What the catalog knows about one table, view or index.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use arrow::array::{ArrayRef, RecordBatch};
@@ -8,10 +9,11 @@ use dataflow::Plan;
 use repr::{ArrangementId, RelationId, SqlType};
 use serde::{Deserialize, Serialize};
 
+use super::{ColumnId, Form, Input, QualifiedName};
 use crate::kernel::{Precision, numeric};
 use crate::lowering::Offer;
 use crate::scalar::Scalar;
-use crate::{Error, Result, SqlState, Statement, ast, parse};
+use crate::{Error, Result, SqlState, ast};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Kind {
@@ -31,10 +33,17 @@ pub enum Kind {
 #[derive(Debug)]
 pub struct Relation {
     pub id: RelationId,
+    /// The id of its first version. Grants and tools go by this.
+    pub lineage: RelationId,
+    /// `qualified` as one text, which no other relation has.
     pub name: String,
+    pub qualified: QualifiedName,
     pub kind: Kind,
+    pub form: Form,
+    pub(crate) inputs: Arc<[Input]>,
     /// The columns in SQL's order.
     pub schema: SchemaRef,
+    pub(crate) column_ids: Vec<ColumnId>,
     /// Those of a materialized view as Arrow's clients get them.
     pub(crate) for_arrow: Option<SchemaRef>,
     /// Where the rows are. Only a plain view has none.
@@ -44,11 +53,12 @@ pub struct Relation {
     /// Whether a plain `INSERT` of a primary key that it has fails. Otherwise that replaces the row.
     pub refuses_duplicates: bool,
     pub expiry: Option<super::expiry::Expiry>,
-    /// The statement that created it.
-    pub sql: String,
+    pub(crate) checks: Vec<super::check::Check>,
+    /// A view's statement, as it was written. Others want [`Catalog::statement_of`](crate::Catalog::statement_of).
+    pub(crate) sql: String,
     /// The zone that the statement is read in.
     pub(crate) zone: crate::Zone,
-    /// The relations that the statement names.
+    /// The relations and other objects that it names.
     pub depends_on: Vec<RelationId>,
     /// One for each column of a table.
     pub(crate) rules: Vec<Rule>,
@@ -139,10 +149,27 @@ impl Relation {
         matches!(self.kind, Kind::Table | Kind::UpsertTable)
     }
 
-    /// The query of a view, materialized or not.
-    pub fn query(&self) -> Result<Option<Box<ast::Query>>> {
-        let Some(Statement::Alter(alter)) = parse(&self.sql)?.pop() else { return Err(Error::internal(&self.sql)) };
-        Ok(if let ast::Statement::CreateView(view) = *alter.ast { Some(view.query) } else { None })
+    /// The query of a view, materialized or not, as it was written.
+    pub(crate) fn query(&self) -> Result<Option<Box<ast::Query>>> {
+        (self.form == Form::View).then(|| Ok(crate::statement::parse_view(&self.sql)?.query)).transpose()
+    }
+
+    pub(crate) fn columns(&self) -> Vec<(ColumnId, String)> {
+        self.column_ids.iter().copied().zip(self.schema.fields().iter().map(|field| field.name().clone())).collect()
+    }
+
+    pub(crate) fn position_of(&self, column: ColumnId) -> Option<usize> {
+        self.column_ids.binary_search(&column).ok()
+    }
+
+    /// A table's. Other relations have none.
+    pub fn constraints(&self) -> &[super::Constraint] {
+        if let Form::Table(table) = &self.form { &table.constraints } else { &[] }
+    }
+
+    pub fn primary_key_name(&self) -> Option<&str> {
+        let Form::Table(table) = &self.form else { return None };
+        table.primary_key().map(|key| key.name.as_str())
     }
 
     /// The position of each column that has a `DEFAULT`, and that in SQL.
@@ -173,6 +200,8 @@ impl Relation {
 }
 
 impl Kind {
+    pub(crate) const NOUNS: [&str; 4] = ["table", "materialized view", "view", "index"];
+
     /// What it is called in SQL.
     pub fn noun(self) -> &'static str {
         match self {

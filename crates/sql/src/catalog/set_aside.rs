@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use repr::RelationId;
 
-use super::{Catalog, Definition, Edition, Kind};
+use super::{Catalog, Definition, SearchPath};
 use crate::budget::Planning;
 use crate::{Error, Result, SqlState, under_way};
 
@@ -15,13 +15,14 @@ const BLAMED: &str = "nodes kept crashing or getting stuck while they worked on 
 
 impl Catalog {
     /// The name of each relation that is set aside, and why it is.
-    pub fn set_aside(&self) -> impl Iterator<Item = (&str, &str)> {
-        self.set_aside.iter().map(|(id, why)| (self.definitions[id].name.as_str(), &**why))
+    pub fn set_aside(&self) -> impl Iterator<Item = (String, &str)> {
+        self.set_aside.iter().map(|(id, why)| (self.definitions[id].name.to_string(), &**why))
     }
 
-    /// The id, the name and the statement of each relation that is set aside.
-    pub fn set_aside_statements(&self) -> impl Iterator<Item = (RelationId, &str, &str)> {
-        self.set_aside.keys().map(|id| &self.definitions[id]).map(|it| (it.id, it.name.as_str(), it.sql.as_str()))
+    /// The id and the name of each relation that is set aside.
+    pub fn set_aside_ids(&self) -> impl Iterator<Item = (RelationId, String)> {
+        let visible = self.set_aside.keys().map(|id| &self.definitions[id]).filter(|it| it.is_visible());
+        visible.map(|definition| (definition.id, definition.name.to_string()))
     }
 
     pub(super) fn set_aside_error(&self, id: RelationId) -> Error {
@@ -43,36 +44,33 @@ impl Catalog {
     /// A view that an earlier release accepted may be refused by this one. That must not stop the node.
     pub(super) fn plan_or_set_aside(
         &mut self,
-        definition: &Definition,
+        definition: &mut Definition,
         is_blamed: impl Fn(RelationId) -> bool,
     ) -> Result<()> {
-        let Definition { id, name, sql, accepted, .. } = definition;
+        let id = &definition.id.clone();
         if let Some(why) = self.reason_to_set_aside(definition, is_blamed) {
             self.set_aside.insert(*id, why);
             return Ok(());
         }
         under_way::set(Some(*id));
-        self.edition = definition.edition;
-        let planned = Planning::Replay.run(|| self.plan_relation(*id, name, sql, accepted));
-        self.edition = Edition::CURRENT;
+        let planned = Planning::Replay.run(|| self.plan_relation(definition, &SearchPath::DEFAULT, &definition.accepted));
         under_way::set(None);
         match planned {
-            Ok((relation, _)) => _ = self.relations.insert(*id, Arc::new(relation)),
-            Err(error) if is_table(definition) => return Err(error),
+            Ok((relation, _)) => {
+ definition.adopt(&relation);
+ self.relations.insert(*id, Arc::new(relation));
+}
+            Err(error) if definition.is_table() => return Err(error),
             Err(error) => _ = self.set_aside.insert(*id, format!("it can't be planned: {error}").into()),
         }
         Ok(())
     }
 
     fn reason_to_set_aside(&self, definition: &Definition, is_blamed: impl Fn(RelationId) -> bool) -> Option<Arc<str>> {
-        if is_blamed(definition.id) && !is_table(definition) {
+        if is_blamed(definition.id) && !definition.is_table() {
             return Some(BLAMED.into());
         }
         let input = definition.depends_on.iter().find(|id| self.set_aside.contains_key(id))?;
         Some(format!("it depends on \"{}\", which is", self.definitions[input].name).into())
     }
-}
-
-fn is_table(definition: &Definition) -> bool {
-    matches!(definition.kind, Kind::Table | Kind::UpsertTable)
 }

@@ -53,6 +53,9 @@ pub struct Index {
     pub method: String,
     /// Each is a column's name or an expression, in SQL.
     pub elements: Vec<String>,
+    /// Every index has all columns anyway.
+    #[serde(skip)]
+    pub included: Vec<String>,
     pub predicate: Option<String>,
 }
 
@@ -64,6 +67,10 @@ impl Table {
 
     pub fn primary_key(&self) -> Option<&Constraint> {
         self.constraints.iter().find(|constraint| constraint.kind == ConstraintKind::PrimaryKey)
+    }
+
+    pub(super) fn option(&self, name: &str) -> Option<&str> {
+        self.options.iter().find(|(other, _)| other == name).map(|(_, value)| value.as_str())
     }
 
     /// Gives each constraint that has no name the one that PostgreSQL would.

@@ -1,7 +1,7 @@
 //! Users, what has been granted to them, and what a statement needs.
 //!
 //! A user can do nothing with data until it is granted that, and a `REVOKE` leaves only what other grants gave. A grant
-//! on a relation names its id, so it does not pass to a later relation of the same name.
+//! on a relation names its lineage, so it does not pass to a later relation of the same name.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{ControlFlow, Not};
@@ -10,7 +10,7 @@ use std::sync::Arc;
 use repr::RelationId;
 use serde::{Deserialize, Serialize};
 
-use super::{Altered, Catalog, Kind, Relation, wrong_kind};
+use super::{Altered, Catalog, Definition, Kind, Relation, SearchPath, wrong_kind};
 use crate::statement::{Objects, write_in};
 use crate::visit::visit_expressions;
 use crate::{DIFF, Error, Result, SqlState, UserAction, UserChange, Write, ast, identifier, quote_identifier};
@@ -57,7 +57,7 @@ pub enum Need {
     Rights(Rights),
     /// Each of these, or the rights that cover it.
     Each(Vec<(Privilege, Arc<Relation>)>),
-    /// Any way to write to each of these tables.
+    /// Any way to write to each of the tables with these lineages.
     AnyWriteTo(Vec<RelationId>),
     /// Any way to write to any table.
     AnyWrite,
@@ -137,7 +137,7 @@ impl User {
             Need::Rights(rights) => (self.rights < *rights).then(|| format!("{rights:?}").to_uppercase()),
             _ if self.rights >= Rights::Write => None,
             Need::Each(needs) => {
-                needs.iter().find(|(privilege, on)| !self.has(*privilege, on.id)).map(|(privilege, on)| {
+                needs.iter().find(|(privilege, on)| !self.has(*privilege, on.lineage)).map(|(privilege, on)| {
                     format!("{} ON {}", format!("{privilege:?}").to_uppercase(), quote_identifier(&on.name))
                 })
             }
@@ -205,13 +205,14 @@ impl Catalog {
             UserAction::Grant(rights) => user.change_rights(|granted| _ = granted.insert(*rights)),
             UserAction::Limit(most) => user.change_rights(|granted| granted.retain(|rights| rights <= most)),
             UserAction::GrantOn(privileges, objects) => {
-                user.privileges.retain(|id, _| self.definitions.contains_key(id));
-                for id in self.objects(objects)? {
+ let lineages = BTreeSet::from_iter(self.definitions.values().map(|it| it.lineage()));
+                user.privileges.retain(|id, _| lineages.contains(id));
+                for id in self.granted_on(objects, &change.path)? {
                     user.privileges.entry(id).or_default().extend(privileges);
                 }
             }
             UserAction::RevokeOn(privileges, objects) => {
-                for id in self.objects(objects)? {
+                for id in self.granted_on(objects, &change.path)? {
                     user.privileges.entry(id).or_default().retain(|held| !privileges.contains(held));
                     if privileges.iter().any(|privilege| user.has(*privilege, id)) {
                         return Err(error(b"0LP01", "has rights on all tables, and would keep them")
@@ -230,23 +231,21 @@ impl Catalog {
         altered(Some(self.with_user(user)))
     }
 
-    fn objects(&self, objects: &Objects) -> Result<Vec<RelationId>> {
-        let is_index = |id: &RelationId| matches!(self.definitions[id].kind, Kind::Index { .. });
-        let Objects::Named(names) = objects else {
-            return Ok(self.ids.values().copied().filter(|id| !is_index(id)).collect());
-        };
-        let id_of = |name: &String| match self.definition(name)?.id {
-            id if is_index(&id) => Err(wrong_kind(name, "table")),
-            id => Ok(id),
-        };
-        names.iter().map(id_of).collect()
-    }
-
-    /// Gives a view's privileges to the one that replaces it, which is created next.
-    pub(super) fn pass_on_privileges(&mut self, view: RelationId) {
-        for user in self.users.values_mut() {
-            if let Some(held) = user.privileges.get(&view).cloned() {
-                Arc::make_mut(user).privileges.insert(self.next_id, held);
+    /// The lineages of `objects`.
+    fn granted_on(&self, objects: &Objects, path: &SearchPath) -> Result<Vec<RelationId>> {
+        let is_index = |relation: &Definition| matches!(relation.kind, Kind::Index { .. });
+        match objects {
+            Objects::AllIn(schema) if !self.has_schema(schema) => Err(super::object::no_schema(schema)),
+            Objects::AllIn(schema) => {
+                let all = self.ids.values().map(|id| &self.definitions[id]);
+                Ok(all.filter(|it| it.name.schema == *schema && !is_index(it)).map(|it| it.lineage()).collect())
+            }
+            Objects::Named(names) => {
+                let lineage = |name| match self.definition_on(name, path)? {
+                    index if is_index(index) => Err(wrong_kind(&index.name.to_string(), "table")),
+                    relation => Ok(relation.lineage()),
+                };
+                names.iter().map(lineage).collect()
             }
         }
     }

@@ -10,55 +10,51 @@ use repr::Time;
 
 use super::expiry::Expiry;
 use super::options::Options;
-use super::{Catalog, Relation};
+use super::{Catalog, ConstraintKind, Form, Relation, Table};
 use crate::bind::Binder;
 use crate::budget::Planning;
 use crate::kernel::parse_instants;
-use crate::scalar::{Evaluator, build};
-use crate::statement::with_option;
-use crate::types::{Declared, timestamptz};
-use crate::{Alter, Result, Zone, ast, identifier, quote_literal};
+use crate::scalar::{Column, Evaluator, build};
+use crate::statement::{parse_view, with_option};
+use crate::types::timestamptz;
+use crate::{Alter, Result, SqlType, Zone, parse_expression, quote_literal};
 
 impl Catalog {
-    /// The text to keep of `statement`. If that can't be bound, planning it will say why.
-    pub(super) fn text_with_zone(&self, statement: &Alter) -> String {
-        let mut binder = Binder::new(self, None).in_zone(&statement.zone);
-        let names_no_zone = |options| Options::parse(options).is_ok_and(|options| options.zone.is_none());
-        let is_bound = match &*statement.ast {
+    /// The text to keep of `statement`, which has this `form`. If that can't be bound, planning it will say why.
+    pub(super) fn text_with_zone(&self, form: &mut Form, statement: &Alter) -> String {
+        let mut binder = Binder::new(self, None).in_zone(&statement.zone).on_path(&statement.path);
+        let is_bound = match &*form {
             _ if statement.zone.is_utc() => false,
-            ast::Statement::CreateView(view) if names_no_zone(&view.options) => binder.plan(&view.query).is_ok(),
-            ast::Statement::CreateTable(table) if names_no_zone(&table.table_options) => {
-                table.columns.iter().all(|column| bind_default(&mut binder, column).is_ok())
-                    && bind_expiry(&mut binder, table).is_ok()
-            }
-            _ => false,
+            Form::View => parse_view(&statement.text).is_ok_and(|view| {
+                Options::parse(&view.options).is_ok_and(|options| options.zone.is_none())
+                    && binder.plan(&view.query).is_ok()
+            }),
+            Form::Table(table) => table.option("timezone").is_none() && self.bind_table(&mut binder, table).is_ok(),
+            Form::Index(_) => false,
         };
         if !(is_bound && binder.asked_for_zone) {
             return statement.text.clone();
         }
+        if let Form::Table(table) = form {
+            Arc::make_mut(table).options.push(("timezone".to_owned(), statement.zone.name().to_owned()));
+        }
         with_option(&statement.text, &format!("timezone = {}", quote_literal(statement.zone.name())))
     }
-}
 
-fn bind_default(binder: &mut Binder, column: &ast::ColumnDef) -> Result<()> {
-    for option in &column.options {
-        if let ast::ColumnOption::Default(value) = &option.option {
-            binder.column_default(
-                value,
-                &column.name.value,
-                &Declared::of(&column.data_type, crate::Edition::CURRENT)?.data_type(),
-            )?;
+    /// Binds all the expressions of `table`.
+    fn bind_table(&self, binder: &mut Binder, table: &Table) -> Result<()> {
+        let mut columns = Vec::new();
+        for column in &table.columns {
+            columns.push((column.name.clone(), SqlType::of_field(&self.define_column(binder, column)?.0)));
         }
+        for constraint in &table.constraints {
+            if let ConstraintKind::Check { condition, is_valid: true } = &constraint.kind {
+                let named = columns.iter().enumerate().map(|(at, (name, own))| (name.clone(), Column::at(at, own)));
+                binder.check(&parse_expression(condition)?, "", named.collect())?;
+            }
+        }
+        table.option("expires_at").map_or(Ok(()), |expires_at| Expiry::bind(binder, expires_at, columns).map(drop))
     }
-    Ok(())
-}
-
-fn bind_expiry(binder: &mut Binder, table: &ast::CreateTable) -> Result<()> {
-    let Some(expires_at) = Options::parse(&table.table_options)?.expires_at else { return Ok(()) };
-    let typed = |column: &ast::ColumnDef| {
-        Ok((identifier(&column.name), Declared::of(&column.data_type, crate::Edition::CURRENT)?.data_type()))
-    };
-    Expiry::bind(binder, &expires_at, table.columns.iter().map(typed).collect::<Result<_>>()?).map(drop)
 }
 
 impl Relation {

@@ -3,13 +3,39 @@
 //! The parser's own printer does not: it takes two quotes in a row, or a quote after a backslash, for an escaped one.
 
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
-use datafusion::sql::sqlparser::tokenizer::{Token, Tokenizer};
+use datafusion::sql::sqlparser::tokenizer::{Location, Span, Token, Tokenizer};
 
 use super::{identifier, is_word, source_text};
-use crate::ast;
+use crate::{WrittenName, ast};
 
 pub fn quote_identifier(name: &str) -> String {
     format!("\"{}\"", name.replace('"', "\"\""))
+}
+
+/// Those that PostgreSQL quotes when they are names.
+const KEYWORDS: &str = "\
+    all analyse analyze and any array as asc asymmetric authorization between bigint binary bit boolean both case \
+    cast char character check coalesce collate collation column concurrently constraint create cross \
+    current_catalog current_date current_role current_schema current_time current_timestamp current_user dec \
+    decimal default deferrable desc distinct do else end except exists extract false fetch float for foreign freeze \
+    from full grant greatest group grouping having ilike in initially inner inout int integer intersect interval \
+    into is isnull join lateral leading least left like limit localtime localtimestamp national natural nchar none \
+    normalize not notnull null nullif numeric offset on only or order out outer overlaps overlay placing position \
+    precision primary real references returning right row select session_user setof similar smallint some substring \
+    symmetric table tablesample then time timestamp to trailing treat trim true union unique user using values \
+    varchar variadic verbose when where window with xmlattributes xmlconcat xmlelement xmlexists xmlforest \
+    xmlnamespaces xmlparse xmlpi xmlroot xmlserialize xmltable";
+
+/// A name as it would be written in SQL.
+pub fn spelled(name: &str) -> String {
+    let is_plain =
+        |(at, each): (usize, char)| each.is_ascii_lowercase() || each == '_' || at > 0 && each.is_ascii_digit();
+    let is_word = !name.is_empty() && name.char_indices().all(is_plain);
+    if is_word && KEYWORDS.split(' ').all(|keyword| keyword != name) {
+        name.to_owned()
+    } else {
+        quote_identifier(name)
+    }
 }
 
 /// A name that may have several parts.
@@ -66,4 +92,68 @@ pub fn printable<T: Clone + crate::visit::Syntax>(part: &T) -> T {
         std::ops::ControlFlow::<()>::Continue(())
     });
     copy
+}
+
+/// Finds the tokenizer's locations in a text.
+pub(super) struct Offsets(Vec<Vec<u32>>);
+
+impl Offsets {
+    pub fn of(text: &str) -> Self {
+        let mut lines = vec![Vec::new()];
+        for (offset, character) in text.char_indices().chain([(text.len(), ' ')]) {
+            lines.last_mut().expect("there is a line").push(offset as u32);
+            lines.extend((character == '\n').then(Vec::new));
+        }
+        Self(lines)
+    }
+
+    /// In bytes.
+    pub fn at(&self, location: Location) -> usize {
+        self.0[location.line as usize - 1][location.column as usize - 1] as usize
+    }
+}
+
+pub fn span_of(name: &ast::ObjectName) -> Span {
+    Span::union_iter(name.0.iter().filter_map(|part| part.as_ident()).map(|part| part.span))
+}
+
+/// `text` with others in place of some of its stretches, which are the same or apart.
+pub fn spliced(text: &str, mut edits: Vec<(Span, String)>) -> String {
+    edits.retain(|(span, _)| *span != Span::empty());
+    edits.sort();
+    edits.dedup_by_key(|(span, _)| *span);
+    let mut spliced = text.to_owned();
+    let offsets = Offsets::of(if edits.is_empty() { "" } else { text });
+    for (span, replacement) in edits.into_iter().rev() {
+        spliced.replace_range(offsets.at(span.start)..offsets.at(span.end), &replacement);
+    }
+    spliced
+}
+
+/// `text` with other names, in SQL, for some of the types in its casts and the sequences in its calls.
+pub fn with_object_names(text: &str, names: &[(&WrittenName, String)]) -> String {
+    let tokens = if names.is_empty() { Vec::new() } else { super::tokens::tokenize(text).unwrap_or_default() };
+    let new_name = |written: &str| {
+        let written = super::Cursor::over(written, |cursor| cursor.name()).ok()?;
+        names.iter().find(|(old, _)| **old == written).map(|(_, new)| new)
+    };
+    let mut edits = Vec::new();
+    for start in 0..tokens.len() {
+        let (before, rest) = (&tokens[start], &tokens[start + 1..]);
+        let length = if rest.get(1).is_some_and(|next| next.token == Token::Period) { 3 } else { 1 };
+        let is_call = is_word(before, "nextval");
+        let is_cast = before.token == Token::DoubleColon
+            || is_word(before, "as") && rest.get(length).is_some_and(|next| next.token == Token::RParen);
+        match rest {
+            [_, literal, ..] if is_call && let Token::SingleQuotedString(written) = &literal.token => {
+                edits.extend(new_name(written).map(|new| (literal.span, quote_literal(new))));
+            }
+            _ if is_cast && let Some(name) = rest.get(..length) => {
+                let written = String::from_iter(name.iter().map(|part| part.token.to_string()));
+                edits.extend(new_name(&written).map(|new| (name[0].span.union(&name[length - 1].span), new.clone())));
+            }
+            _ => {}
+        }
+    }
+    spliced(text, edits)
 }

@@ -6,8 +6,8 @@ use std::fmt;
 
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
 
-use super::{identifier, is_word, relation_name};
-use crate::{Error, Privilege, Result, Rights, SqlState, ast};
+use super::{identifier, is_word};
+use crate::{Error, Privilege, Result, Rights, SearchPath, SqlState, WrittenName, ast};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct UserChange {
@@ -15,6 +15,8 @@ pub struct UserChange {
     pub tag: &'static str,
     pub name: String,
     pub action: UserAction,
+    /// That of the session which runs it.
+    pub path: SearchPath,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -35,9 +37,9 @@ pub enum UserAction {
 /// The relations that a grant is on.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Objects {
-    Named(Vec<String>),
-    /// The tables and views that exist at the time.
-    All,
+    Named(Vec<WrittenName>),
+    /// The tables and views that a schema has at the time.
+    AllIn(String),
 }
 
 #[derive(Clone, PartialEq, Eq)]
@@ -117,7 +119,7 @@ pub(super) fn parse(tokens: &[TokenWithSpan]) -> Result<UserChange> {
     if matches!(&action, UserAction::Create(password) | UserAction::SetPassword(password) if password.is_hash()) {
         return Err(Error::unsupported("a password that is already hashed").with_hint("Give the password itself."));
     }
-    Ok(UserChange { tag, name: name.to_owned(), action })
+    Ok(UserChange { tag, name: name.to_owned(), action, path: SearchPath::DEFAULT })
 }
 
 /// `GRANT privileges ON objects TO user`, or its `REVOKE`. `None` for anything else.
@@ -137,8 +139,8 @@ fn grant_on_relations(tokens: &[TokenWithSpan]) -> Option<Result<UserChange>> {
     };
     let name = identifier(&only_name(std::slice::from_ref(user))?);
     Some(objects(&middle[on + 1..])?.map(|objects| match grants {
-        true => UserChange { tag: "GRANT", name, action: UserAction::GrantOn(privileges, objects) },
-        false => UserChange { tag: "REVOKE", name, action: UserAction::RevokeOn(privileges, objects) },
+        true => UserChange { tag: "GRANT", name, action: UserAction::GrantOn(privileges, objects), path: SearchPath::DEFAULT },
+        false => UserChange { tag: "REVOKE", name, action: UserAction::RevokeOn(privileges, objects), path: SearchPath::DEFAULT },
     }))
 }
 
@@ -146,15 +148,14 @@ fn objects(tokens: &[TokenWithSpan]) -> Option<Result<Objects>> {
     let list = match tokens {
         [words @ .., schema] if spells(words, "all tables in schema") => {
             let schema = identifier(&only_name(std::slice::from_ref(schema))?);
-            let missing = Error::new(SqlState::new(b"3F000"), format!("schema \"{schema}\" does not exist"));
-            return Some(if schema == "public" { Ok(Objects::All) } else { Err(missing) });
+            return Some(Ok(Objects::AllIn(schema)));
         }
         [noun, list @ ..] if is_word(noun, "table") => list,
         list => list,
     };
     let name = |item| {
         let parts = split(item, Token::Period).map(only_name).collect::<Option<Vec<_>>>()?;
-        Some(relation_name(&parts.into()))
+        Some(WrittenName::of(&parts.into()))
     };
     Some(split(list, Token::Comma).map(name).collect::<Option<Result<_>>>()?.map(Objects::Named))
 }

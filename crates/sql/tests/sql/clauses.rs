@@ -65,7 +65,6 @@ fn a_clause_that_nothing_acts_on_is_refused() {
         ("CREATE TABLE t (a INT DEFAULT 1 DEFAULT 2)", "42601"),
         ("CREATE TABLE t (a INT NULL NOT NULL)", "42601"),
         ("CREATE TABLE t (a INT) WITH (retain = '1 hour', retain = '1 second')", "22023"),
-        ("CREATE INDEX ON orders USING gin (n)", "0A000"),
         ("CREATE INDEX ON orders (n) INCLUDE (nothing)", "42703"),
         ("DROP TABLE orders PURGE", "0A000"),
         ("CREATE USER somebody PASSWORD NULL", "42601"),

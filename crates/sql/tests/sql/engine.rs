@@ -131,7 +131,7 @@ impl Engine {
             }
             Statement::Explain(subject) => Ok(self
                 .catalog
-                .explain(subject, &sql::Zone::default(), &Default::default())?
+                .explain(subject, &sql::Session::default(), &Default::default())?
                 .into_iter()
                 .map(|line| vec![line])
                 .collect()),

@@ -233,7 +233,7 @@ fn explain_of_a_long_chain_of_views_stops_when_it_is_no_longer_wanted() {
         ..3 => Ok(()),
         _ => Err(Error::new(SqlState::QUERY_CANCELED, "stopped")),
     });
-    let outcome = budget.run(|| catalog.explain(&subject, &sql::Zone::default(), &Default::default()));
+    let outcome = budget.run(|| catalog.explain(&subject, &sql::Session::default(), &Default::default()));
     assert_eq!(outcome.err().map(|error| error.sqlstate), Some(SqlState::QUERY_CANCELED));
 }
 

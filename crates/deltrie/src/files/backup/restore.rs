@@ -49,7 +49,7 @@ pub async fn run(Arguments { location, time, remote }: Arguments) -> Result<()> 
     separate_loads(&mut producers, &mut definitions);
     let source = Source::Backup(Tables::new(location, &relations, pieces));
     let left_out = restore(&cluster, Contents { relations: definitions, numbers: producers, identity, source }).await?;
-    let names = relations.iter().map(|relation| (relation.id, relation.name.as_str())).collect();
+    let names = relations.iter().filter(|it| it.noun.is_none()).map(|relation| (relation.id, relation.name.as_str())).collect();
     for user in restore_users(&mut client, &users, names).await.context("cannot restore the users")? {
         let user = sql::quote_identifier(&user);
         remark!("{user} needs a new password, as this cluster has other credentials: ALTER USER {user} PASSWORD '...'");
@@ -87,6 +87,8 @@ fn definition(relation: &backup::Relation) -> Definition {
     Definition {
         oid: relation.oid.unwrap_or_default().to_string(),
         name: relation.name.clone(),
+        noun: relation.noun.clone(),
+        surroundings: Default::default(),
         is_table: relation.table.is_some(),
         is_set_aside: relation.oid.is_none(),
         sql: relation.sql.clone(),

@@ -61,9 +61,11 @@ impl Call {
         mut batches: BoxStream<'static, Result<RecordBatch>>,
     ) -> Result<u64> {
         self.frontend.access.require(&self.caller, Need::AnyWrite)?;
-        let (name, options) = (&ingest.table, ingest.table_definition_options.unwrap_or_default());
+        let options = ingest.table_definition_options.unwrap_or_default();
         refuse_other("catalog", ingest.catalog.as_deref(), listing::CATALOG)?;
-        refuse_other("schema", ingest.schema.as_deref(), listing::SCHEMA)?;
+        let schema = ingest.schema.as_deref().filter(|schema| !schema.is_empty()).unwrap_or(sql::PUBLIC);
+ let qualified = sql::QualifiedName::new(schema, &ingest.table);
+ let name = &qualified.to_string();
         let mut batch = batches.try_next().await?;
         let catalog = self.frontend.node.catalog().await?;
         let may_append = options.if_exists() == TableExistsOption::Append;
@@ -75,7 +77,7 @@ impl Call {
             (true, _) if !may_append => return Err(already_exists(name)),
             (false, Some(first)) if options.if_not_exist() == TableNotExistOption::Create => {
                 self.frontend.access.require(&self.caller, Rights::Administer)?;
-                Some(only_statement(&create_table(name, &first.schema())?)?)
+                Some(only_statement(&create_table(&qualified, &first.schema())?)?)
             }
             _ => None,
         };
@@ -106,7 +108,7 @@ impl Call {
                     // The same table, which another call has just made, will do.
                     let catalog = node.catalog().await?;
                     let made = catalog.relation(&table.name).map_err(|_| error)?;
-                    if !may_append || made.sql != table.sql {
+                    if !may_append || made.form != table.form {
                         return Err(already_exists(&table.name));
                     }
                     written.into_iter().try_for_each(|signed| transaction.write(made, signed))?;
@@ -134,7 +136,7 @@ fn already_exists(name: &str) -> Error {
     Error::new(SqlState::DUPLICATE_TABLE, format!("relation \"{name}\" already exists"))
 }
 
-fn create_table(name: &str, schema: &Schema) -> Result<String> {
+fn create_table(name: &sql::QualifiedName, schema: &Schema) -> Result<String> {
     let mut columns = Vec::new();
     for field in schema.fields().iter().filter(|field| field.name() != sql::DIFF) {
         let extension = field.extension_type_name();
@@ -146,7 +148,7 @@ fn create_table(name: &str, schema: &Schema) -> Result<String> {
         };
         columns.push(format!("{} {sql_type}", sql::quote_identifier(field.name())));
     }
-    Ok(format!("CREATE TABLE {} ({})", sql::quote_identifier(name), columns.join(", ")))
+    Ok(format!("CREATE TABLE {} ({})", name.sql(), columns.join(", ")))
 }
 
 /// `None` if no table can hold such values. A decimal keeps all its digits.

@@ -7,7 +7,6 @@ use session::Frontend;
 use sql::{Error, Kind, Result};
 
 pub const CATALOG: &str = "deltrie";
-pub const SCHEMA: &str = "public";
 const KINDS: [&str; 3] = ["TABLE", "VIEW", "MATERIALIZED VIEW"];
 
 pub async fn of(frontend: &Frontend, command: Command) -> Result<RecordBatch> {
@@ -26,7 +25,8 @@ pub async fn of(frontend: &Frontend, command: Command) -> Result<RecordBatch> {
         }
         Command::CommandGetDbSchemas(request) => {
             let mut rows = request.into_builder();
-            rows.append(CATALOG, SCHEMA);
+            rows.append(CATALOG, sql::PUBLIC);
+ frontend.node.catalog().await?.schemas().for_each(|(_, schema)| rows.append(CATALOG, schema));
             rows.build()
         }
         Command::CommandGetTableTypes(request) => {
@@ -43,7 +43,7 @@ pub async fn of(frontend: &Frontend, command: Command) -> Result<RecordBatch> {
                     Kind::MaterializedView => KINDS[2],
                     Kind::Index { .. } => continue,
                 };
-                rows.append(CATALOG, SCHEMA, &relation.name, kind, relation.schema_for_arrow())
+                rows.append(CATALOG, &relation.qualified.schema, &relation.qualified.name, kind, relation.schema_for_arrow())
                     .map_err(Error::internal)?;
             }
             rows.build()

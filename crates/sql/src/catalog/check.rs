@@ -1,0 +1,60 @@
+//! `CHECK` constraints. They hold for every row that is added, by whatever way it comes. Any row may be retracted.
+
+use arrow::array::{AsArray, BooleanArray, RecordBatch};
+use arrow::compute::filter_record_batch;
+use arrow::datatypes::Int64Type;
+
+use super::Relation;
+use crate::bind::Binder;
+use crate::budget::Planning;
+use crate::scalar::{Column, Evaluator, Scalar, schema_of};
+use crate::{Error, Result, SqlState, SqlType, parse_expression};
+
+#[derive(Clone, Debug)]
+pub struct Check {
+    name: String,
+    /// Of [`Relation::scalar_columns`].
+    condition: Scalar,
+}
+
+impl Check {
+    pub(super) fn bind(binder: &mut Binder, table: &Relation, name: &str, condition: &str) -> Result<Self> {
+        let names = table.schema.fields().iter().map(|field| field.name().clone());
+        let columns = names.zip(table.scalar_columns()).collect();
+        let condition = binder.check(&parse_expression(condition)?, &table.qualified.name, columns)?;
+        Ok(Self { name: name.to_owned(), condition })
+    }
+
+    /// The positions of the columns that it uses.
+    pub(super) fn columns(&self) -> Vec<usize> {
+        self.condition.columns().iter().map(|column| column.id).collect()
+    }
+}
+
+impl Relation {
+    fn scalar_columns(&self) -> Vec<Column> {
+        self.schema.fields().iter().enumerate().map(|(at, field)| Column::at(at, &SqlType::of_field(field))).collect()
+    }
+
+    pub fn has_checks(&self) -> bool {
+        !self.checks.is_empty()
+    }
+
+    /// Fails if a row that `signed` adds makes a constraint false.
+    pub(crate) fn check_constraints(&self, signed: &RecordBatch) -> Result<()> {
+        if self.checks.is_empty() {
+            return Ok(());
+        }
+        let (schema, width) = (schema_of(&self.scalar_columns()), self.schema.fields().len());
+        let is_added = BooleanArray::from_unary(signed.column(width).as_primitive::<Int64Type>(), |diff| diff > 0);
+        let added = filter_record_batch(&RecordBatch::try_new(schema.clone(), signed.columns()[..width].to_vec())?, &is_added)?;
+        for Check { name, condition } in self.checks.iter().filter(|_| added.num_rows() > 0) {
+            let verdicts = Planning::Statement.run(|| Evaluator::new(condition, &schema))?.evaluate(&added)?;
+            let Some(failed) = verdicts.as_boolean().iter().position(|verdict| verdict == Some(false)) else { continue };
+            let row = is_added.values().set_indices().nth(failed).unwrap_or(failed);
+            let message = format!("new row for relation \"{}\" violates check constraint \"{name}\"", self.name);
+            return Err(Error::new(SqlState::new(b"23514"), message).with_detail(format!("It is row {row}.")));
+        }
+        Ok(())
+    }
+}
