@@ -57,6 +57,8 @@ def cluster(shared_clusters, tmp_path_factory):
         on_failure.callback(lambda: print(cluster.logs()))
         yield cluster.wait_ready()
         cluster.check_alive()
+        for (schema,) in cluster[0].sql("SELECT name FROM pg_definitions WHERE kind = 'schema'"):
+            cluster[0].sql(f'DROP SCHEMA "{schema}" CASCADE')
         for (table,) in cluster[0].sql("SELECT tablename FROM pg_tables"):
             cluster[0].sql(f'DROP TABLE "{table}" CASCADE')
         on_failure.pop_all()

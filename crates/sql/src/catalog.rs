@@ -5,6 +5,7 @@
 //! renamed or dropped after it. A change plans only the relations that it adds or rewrites.
 
 mod check;
+mod connectors;
 mod create;
 mod deferred;
 mod definition;
@@ -19,6 +20,7 @@ mod options;
 mod print;
 mod relation;
 mod set_aside;
+mod staged_writes;
 mod table;
 mod users;
 mod zone;
@@ -191,11 +193,16 @@ impl Catalog {
 
     /// As [`Self::relation`], if it can be written to.
     pub fn table(&self, name: &str) -> Result<&Arc<Relation>> {
-        self.relation(name).and_then(only_table)
+        self.relation(name).and_then(|relation| self.writable(relation))
     }
 
     pub fn table_on(&self, name: &WrittenName, path: &SearchPath) -> Result<&Arc<Relation>> {
-        self.relation_on(name, path).and_then(only_table)
+        self.relation_on(name, path).and_then(|relation| self.writable(relation))
+    }
+
+    fn writable<'a>(&self, relation: &'a Arc<Relation>) -> Result<&'a Arc<Relation>> {
+        self.check_has_no_source(relation)?;
+        if relation.is_table() { Ok(relation) } else { Err(wrong_kind(&relation.name, "table")) }
     }
 
     pub fn by_id(&self, id: RelationId) -> Option<&Arc<Relation>> {
@@ -288,6 +295,7 @@ impl Catalog {
     }
 
     /// Gives a relation a definition that leads to the same arrangements.
+    #[allow(dead_code)]
     fn redefine(&mut self, mut definition: Definition, path: &SearchPath) -> Result<()> {
         let (relation, _) = Planning::Replay.run(|| self.plan_relation(&definition, path, &definition.accepted))?;
         definition.adopt(&relation);
@@ -316,10 +324,6 @@ impl Catalog {
 
 fn no_relation(name: impl std::fmt::Display) -> Error {
     Error::new(SqlState::UNDEFINED_TABLE, format!("relation \"{name}\" does not exist"))
-}
-
-fn only_table(relation: &Arc<Relation>) -> Result<&Arc<Relation>> {
-    if relation.is_table() { Ok(relation) } else { Err(wrong_kind(&relation.name, "table")) }
 }
 
 fn wrong_kind(name: &str, wanted: &str) -> Error {

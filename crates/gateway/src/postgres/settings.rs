@@ -54,6 +54,7 @@ const SETTINGS: &[Setting] = &[
     setting("default_tablespace", "", Rule::Fixed(&["pg_default"]), false),
     setting("default_transaction_isolation", "read committed", Rule::IsolationLevel, false),
     setting("default_transaction_read_only", "off", Rule::Boolean, true),
+    setting("default_with_oids", "off", Rule::Fixed(&[]), false),
     // Each of these asks for the shortest text that is exact.
     setting("extra_float_digits", "1", Rule::OneOf(&["1", "2", "3"]), false),
     setting("idle_in_transaction_session_timeout", "0", Rule::Milliseconds, false),

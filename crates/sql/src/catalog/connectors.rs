@@ -129,7 +129,7 @@ impl Catalog {
     }
 
     pub fn relation_named(&self, name: &crate::ast::ObjectName) -> Result<&Arc<Relation>> {
-        self.relation(&crate::statement::relation_name(name)?)
+        self.relation_on(&crate::WrittenName::of(name)?, &crate::SearchPath::DEFAULT)
     }
 
     /// The source that alone writes to `table`.
@@ -209,7 +209,7 @@ impl Catalog {
         &mut self,
         dropped: &BTreeSet<RelationId>,
         cascade: bool,
-        notices: &mut Vec<String>,
+        notices: &mut Vec<super::Notice>,
     ) -> Result<()> {
         for connector in Vec::from_iter(self.connectors().cloned()) {
             let name = &connector.name;
@@ -221,7 +221,7 @@ impl Catalog {
                     return Err(Error::new(SqlState::DEPENDENT_OBJECTS, message)
                         .with_hint("Use DROP ... CASCADE to drop that too."));
                 }
-                notices.push(format!("drop cascades to sink {name}"));
+                notices.push(super::Notice::Info(format!("drop cascades to sink {name}")));
                 self.connectors.remove(&connector.id);
             }
             let (gone, tables): (Vec<_>, _) = connector.tables().iter().partition(|table| dropped.contains(table));

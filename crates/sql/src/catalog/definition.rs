@@ -145,7 +145,7 @@ impl Definition {
             return Ok(form.clone());
         }
         match parse(&self.sql)?.pop() {
-            Some(Statement::Alter(alter)) if let Command::Create { form, .. } = &*alter.command => Ok(form.clone()),
+            Some(Statement::Alter(ref alter)) if let Command::Create { form, .. } = &*alter.command => Ok(form.clone()),
             _ => Err(Error::internal(&self.sql)),
         }
     }

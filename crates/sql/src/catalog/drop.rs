@@ -110,6 +110,8 @@ impl Catalog {
             }
         }
         let mut catalog = self.clone();
+        let lineages = nodes.iter().filter(|node| ids.contains(&node.id)).flat_map(|node| [node.id, node.lineage]);
+        catalog.drop_from_connectors(&lineages.collect(), cascade, &mut notices)?;
         ids.iter().for_each(|&id| catalog.remove(id));
         catalog.prune_plan();
         Ok(Altered { catalog: (!ids.is_empty()).then_some(catalog), created: None, notices })

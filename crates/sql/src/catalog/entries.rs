@@ -11,7 +11,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::staged_writes::StagedWrites;
-use super::{Catalog, Connector, Definition, User};
+use super::{Catalog, Connector, Definition, Object, User};
 use crate::{Error, Result, SqlState};
 
 const NEXT_ID: &str = "next id";
@@ -46,6 +46,7 @@ impl Catalog {
         let secrets =
             changed(&earlier.secrets, &self.secrets).map(|(name, bytes)| (format!("{SECRET_PREFIX}{name}"), bytes));
         relations
+            .chain(objects)
             .chain(connectors)
             .chain(secrets)
             .chain(users)

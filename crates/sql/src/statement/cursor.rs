@@ -79,6 +79,7 @@ impl<'a> Cursor<'a> {
         Ok(self.parser.parse_literal_string()?)
     }
 
+    #[allow(dead_code)]
     pub fn integer(&mut self) -> Result<i64> {
         let digits = format!("{}{}", self.eat_any(&["-", "+"]).unwrap_or_default(), self.peek(0).token);
         let number = digits.parse().map_err(|_| self.expected("a BIGINT"))?;
