@@ -45,8 +45,8 @@ def test_schemas_come_back_from_a_dump_or_a_backup(cluster, db, tmp_path, save, 
     db.execute('CREATE SCHEMA "Shop"; SET search_path = "Shop"')
     db.execute("CREATE TABLE orders (id BIGINT PRIMARY KEY, n BIGINT CHECK (n > 0)); CREATE INDEX ON orders (n)")
     db.execute("CREATE MATERIALIZED VIEW total AS SELECT sum(orders.n) AS n FROM orders")
-    with Producer(cluster[1], "Shop.orders", save) as producer:
-        producer.put(pa.table({"id": [1, 2], "n": [3, 4]}))
+    with Producer(cluster[1], "Shop.orders") as producer:
+        producer.write(1, {"id": [1, 2], "n": [3, 4]})
     for words in [(save, tmp_path / "saved"), None, (restore, tmp_path / "saved")]:
         if words is None:
             db.execute('DROP SCHEMA "Shop" CASCADE')
@@ -75,8 +75,8 @@ def test_a_check_holds_for_every_way_of_writing(cluster, db):
             db.execute(statement)
     with pytest.raises(errors.CheckViolation), db.cursor().copy("COPY t FROM STDIN") as copy:
         copy.write_row((3, 10))
-    with pytest.raises(pa.ArrowException, match="small"), Producer(cluster[1], "t", "checked") as producer:
-        producer.put(pa.table({"k": [3], "n": [10]}))
+    with pytest.raises(pa.ArrowException, match="small"), Producer(cluster[1], "t") as producer:
+        producer.write(1, {"k": [3], "n": [10]})
     assert db.execute("SELECT * FROM t ORDER BY k").fetchall() == [(1, 1), (2, None)]
 
 

@@ -93,7 +93,7 @@ impl Execution<'_> {
             |catalog: &Catalog| access.require(self.caller, Rights::Administer).and_then(|()| change(catalog));
         let altered = node.alter(allowed).await?;
         tracing::info!(by = &*self.caller.name, command = self.change.tag(), what = self.name, "changed the catalog");
-        Ok(altered.notices)
+        Ok(altered.notices.into_iter().map(|(sql::Notice::Info(text) | sql::Notice::Warning(text))| text).collect())
     }
 
     async fn edit(&self, edit: impl Fn(&mut Connector) + Send + Sync) -> Result<Vec<String>> {
