@@ -329,7 +329,7 @@ def test_session_characteristics_do_not_make_a_local_setting_last(db, name, loca
 ENDLESS = "SELECT count(*) FROM generate_series(1, 1000000000000)"
 
 
-@pytest.mark.parametrize("statement", ["SET search_path = notpublic", "SELECT * FROM pg_class AS OF 5"])
+@pytest.mark.parametrize("statement", ["SET search_path = system", "SELECT * FROM pg_class AS OF 5"])
 def test_what_would_have_no_effect_is_refused(db, statement):
     with pytest.raises(errors.FeatureNotSupported):
         db.execute(statement)

@@ -6,9 +6,11 @@
 
 mod aggregate;
 mod array;
+mod builtin;
 mod bytes;
 mod call;
 mod character;
+mod collect;
 mod conflict;
 mod constant;
 mod effects;
@@ -29,9 +31,11 @@ mod query;
 mod resolve;
 mod scope;
 mod select;
+mod set_function;
 mod subquery;
 mod table_function;
 mod time;
+mod whole_row;
 mod window;
 mod with;
 mod write;
@@ -122,6 +126,7 @@ pub struct Binder<'a> {
     extents: BTreeMap<usize, Extent>,
     /// Whether any text has been marked with its type.
     has_marks: bool,
+    whole_rows: whole_row::WholeRows,
 }
 
 impl<'a> Binder<'a> {
@@ -151,6 +156,7 @@ impl<'a> Binder<'a> {
             depth: 0,
             extents: BTreeMap::new(),
             has_marks: false,
+            whole_rows: whole_row::WholeRows::default(),
         }
     }
 

@@ -147,7 +147,7 @@ CREATE VIEW information_schema.table_constraints AS
 SELECT 'deltrie' AS constraint_catalog, schema_name AS constraint_schema, i.name AS constraint_name,
     'deltrie' AS table_catalog, schema_name AS table_schema, r.name AS table_name, 'PRIMARY KEY' AS constraint_type
 FROM own.indexes i JOIN own.relations r ON r.oid = i.relation WHERE i.is_primary
-UNION ALL SELECT 'deltrie', schema_name, concat(r.schema_oid, '_', r.oid, '_', c.number, '_not_null'), 'deltrie', schema_name, r.name, 'CHECK'
+UNION ALL SELECT 'deltrie', schema_name AS constraint_schema, concat(r.schema_oid, '_', r.oid, '_', c.number, '_not_null'), 'deltrie', schema_name, r.name, 'CHECK'
 FROM own.columns c JOIN own.relations r ON r.oid = c.relation WHERE r.kind = 'r' AND NOT c.nullable;
 
 CREATE VIEW information_schema.key_column_usage AS

@@ -178,8 +178,7 @@ impl Catalog {
     pub(super) fn define_column(&self, binder: &mut Binder, column: &TableColumn) -> Result<(Field, Rule)> {
         let name = &column.name;
         let declared = Declared::of(&parse_type(&column.data_type)?, self.edition)?;
-        let max_characters =
-            if let Declared::Varchar(Some(length)) | Declared::Char(length) = declared { Some(length) } else { None };
+        let max_characters = declared.max_characters();
         let (mut default, mut default_sql, mut default_error) = (None, None, None);
         if let Some(value) = column.default.as_deref().map(parse_expression).transpose()? {
             match Self::bind_default(binder, &value, name, &declared) {

@@ -43,8 +43,13 @@ pub async fn of(frontend: &Frontend, command: Command) -> Result<RecordBatch> {
                     Kind::MaterializedView => KINDS[2],
                     Kind::Index { .. } => continue,
                 };
-                rows.append(CATALOG, &relation.qualified.schema, &relation.qualified.name, kind, relation.schema_for_arrow())
-                    .map_err(Error::internal)?;
+                rows.append(
+                    CATALOG,
+                    &relation.qualified.schema, &relation.qualified.name,
+                    kind,
+                    &sql::schema_for_arrow_clients(relation.schema_for_arrow()),
+                )
+                .map_err(Error::internal)?;
             }
             rows.build()
         }
