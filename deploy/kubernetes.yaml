@@ -1,4 +1,4 @@
-# Three nodes in the namespace "deltrie". Build the image from the Dockerfile beside this, and name it below. Then:
+# Three nodes in the namespace "deltrie". Make an image with `image` beside this, and name it below. Then:
 #
 #   deltrie credentials --dir secrets --hosts '*.deltrie.deltrie.svc,deltrie-clients.deltrie.svc'
 #   kubectl create namespace deltrie

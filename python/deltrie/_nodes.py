@@ -1,0 +1,91 @@
+"""A connection to one node at a time, which moves to the next when that one fails."""
+
+import dataclasses
+import json
+import time
+from collections.abc import Callable
+from typing import Any, TypeVar
+
+from pyarrow import flight
+
+from ._errors import Error, Unavailable, translated
+
+T = TypeVar("T")
+
+# A node that leaves a ping or a new connection unanswered for a second is given up on, which is about when the cluster
+# evicts it. Leaving a node that was only busy costs no more than sending a batch again.
+_GRPC_OPTIONS = [
+    ("grpc.keepalive_time_ms", 250),
+    ("grpc.http2.ping_timeout_ms", 1_000),
+    ("grpc.http2.max_pings_without_data", 0),
+    ("grpc.min_reconnect_backoff_ms", 1_000),
+    # Otherwise a new connection would inherit the back-off of one that has failed.
+    ("grpc.use_local_subchannel_pool", 1),
+]
+_RETRY_PAUSE_S = 0.1
+
+
+@dataclasses.dataclass(frozen=True)
+class Settings:
+    locations: list[str]
+    authority: bytes | None
+    headers: list[tuple[bytes, bytes]] = dataclasses.field(repr=False)
+    timeout_s: float
+
+
+def encode(value: dict[str, Any]) -> bytes:
+    return json.dumps({name: item for name, item in value.items() if item is not None}).encode()
+
+
+class Nodes:
+    """For one thread at a time."""
+
+    def __init__(self, settings: Settings, first: int) -> None:
+        self._settings = settings
+        self._client: flight.FlightClient | None = None
+        self._failing_since: float | None = None
+        self.position = first
+        self.options = flight.FlightCallOptions(headers=settings.headers)
+
+    def client(self) -> flight.FlightClient:
+        if self._client is None:
+            location = self._settings.locations[self.position % len(self._settings.locations)]
+            authority = self._settings.authority
+            self._client = flight.FlightClient(location, tls_root_certs=authority, generic_options=_GRPC_OPTIONS)
+        return self._client
+
+    def note_progress(self) -> None:
+        self._failing_since = None
+
+    def move_on(self, failure: Error) -> None:
+        """Raises `failure` instead if there has been no progress for too long."""
+        self.close()
+        self.position += 1
+        if self._failing_since is None:
+            self._failing_since = time.monotonic()
+        elif time.monotonic() - self._failing_since < self._settings.timeout_s:
+            time.sleep(_RETRY_PAUSE_S)
+        else:
+            self._failing_since = None
+            raise failure
+
+    def anywhere(self, request: Callable[[flight.FlightClient], T]) -> T:
+        """Tries one node after another, so the `request` must be one that can be made twice."""
+        while True:
+            try:
+                with translated():
+                    answer = request(self.client())
+            except Unavailable as failure:
+                self.move_on(failure)
+            else:
+                self.note_progress()
+                return answer
+
+    def act(self, client: flight.FlightClient, action: str, body: dict[str, Any]) -> dict[str, Any]:
+        (answer,) = client.do_action(flight.Action(action, encode(body)), self.options)
+        return json.loads(answer.body.to_pybytes())
+
+    def close(self) -> None:
+        if self._client is not None:
+            self._client.close()
+            self._client = None

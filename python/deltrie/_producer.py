@@ -1,0 +1,191 @@
+"""A producer that outlives any node.
+
+Each batch is numbered once, and kept until it is acknowledged. When a stream fails, the others go to another node under
+the same numbers, so each takes effect exactly once.
+
+It stops when another producer of its name takes over. But a stream that it gave up on can do that too, from a node that
+was only paused. So each stream that was never answered excuses a few such endings.
+"""
+
+import collections
+import contextlib
+import json
+import threading
+from typing import Any, Self
+
+import pyarrow as pa
+from pyarrow import flight
+
+from ._errors import Error, Superseded, Unavailable, translated
+from ._nodes import Nodes, encode
+
+# A node recognises a producer's last 1,024 batches.
+_MAX_UNANSWERED_BATCHES = 1_000
+_MAX_UNANSWERED_BYTES = 64 << 20
+_EXCUSES_A_STREAM = 4
+
+
+class Producer:
+    """Made by `Cluster.producer`. Leaving a `with` block waits until every batch is saved.
+
+    After an error it sends nothing more. Batches up to number `saved` have taken effect, and a new producer of the
+    same name knows whether any later one has.
+    """
+
+    saved: int
+    """The number of the last batch that is known to be saved, or 0. A program that restarts goes on from here."""
+    time: int | None
+    """The time at which that batch took effect."""
+
+    def __init__(self, nodes: Nodes, table: str, name: str) -> None:
+        last = nodes.anywhere(lambda client: nodes.act(client, "producer", {"producer": name}))
+        self.saved, self.time = last["seq"], last.get("time")
+        self._nodes = nodes
+        self._descriptor = flight.FlightDescriptor.for_command(encode({"table": table, "producer": name}))
+        self._changed = threading.Condition()
+        self._unanswered: collections.deque[pa.RecordBatch] = collections.deque()
+        self._unanswered_bytes = 0
+        self._is_closed = self._has_stream_ended = False
+        self._error: Exception | None = None
+        self._sender = threading.Thread(target=self._run, name=f"deltrie producer {name}", daemon=True)
+        self._sender.start()
+
+    def send(self, rows: Any) -> int:
+        """Queues one batch, which takes effect at one time, and returns its number. It waits if many are unanswered.
+
+        `rows` are a list of dicts, or anything that `pyarrow.table` takes: an Arrow table or batch, a data frame, or a
+        dict of columns. A column `_diff` gives signed counts. Their memory must not be changed until they are saved.
+        """
+        batch = _as_batch(rows)
+        with self._changed:
+            self._changed.wait_for(lambda: self._error or self._has_room())
+            if self._error:
+                raise self._error
+            if self._is_closed:
+                raise ValueError("the producer is closed")
+            self._unanswered.append(batch)
+            self._unanswered_bytes += batch.nbytes
+            self._changed.notify_all()
+            return self.saved + len(self._unanswered)
+
+    def flush(self) -> int | None:
+        """Waits until every batch is saved and visible, and returns the time of the last."""
+        with self._changed:
+            self._changed.wait_for(lambda: self._error or not self._unanswered)
+            if self._error:
+                raise self._error
+            return self.time
+
+    def close(self) -> None:
+        """Flushes, and ends the stream."""
+        try:
+            self.flush()
+        finally:
+            self._stop()
+        self._sender.join()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, kind: object, error: BaseException | None, trace: object) -> None:
+        if error is None:
+            self.close()
+        else:
+            self._stop()
+
+    def _stop(self) -> None:
+        with self._changed:
+            self._is_closed = True
+            if self._unanswered:
+                self._error = self._error or Error("CANCELLED", "the producer was closed with batches unanswered")
+            self._changed.notify_all()
+
+    def _has_room(self) -> bool:
+        return len(self._unanswered) < _MAX_UNANSWERED_BATCHES and self._unanswered_bytes < _MAX_UNANSWERED_BYTES
+
+    def _run(self) -> None:
+        excuses = 0
+        try:
+            while schema := self._next_schema():
+                saved_before = self.saved
+                try:
+                    with translated():
+                        self._stream(schema)
+                except Superseded as failure:
+                    if excuses == 0:
+                        raise
+                    excuses -= 1
+                    self._nodes.move_on(failure)
+                except Error as failure:
+                    if not isinstance(failure, Unavailable) and failure.status != "RESOURCE_EXHAUSTED":
+                        raise
+                    excuses += _EXCUSES_A_STREAM if self.saved == saved_before else 0
+                    self._nodes.move_on(failure)
+        except Exception as error:  # noqa: BLE001 - The caller's thread raises it.
+            with self._changed:
+                self._error = error
+                self._changed.notify_all()
+        finally:
+            self._nodes.close()
+
+    def _next_schema(self) -> pa.Schema | None:
+        """Waits until there is a batch to open a stream for."""
+        with self._changed:
+            if not self._unanswered:
+                self._nodes.note_progress()
+            self._changed.wait_for(lambda: self._is_closed or self._unanswered)
+            self._has_stream_ended = False
+            return None if self._is_closed else self._unanswered[0].schema
+
+    def _stream(self, schema: pa.Schema) -> None:
+        """Sends batches until one has other columns or the producer is closed, and waits for their answers."""
+        writer, answers = self._nodes.client().do_put(self._descriptor, schema, self._nodes.options)
+        sent = self.saved
+        listener = threading.Thread(target=self._listen, args=[answers], daemon=True)
+        listener.start()
+        try:
+            while (batch := self._batch_after(sent)) is not None and batch.schema.equals(schema):
+                sent += 1
+                writer.write_with_metadata(batch, encode({"seq": sent}))
+            writer.done_writing()
+        finally:
+            listener.join()
+            # This raises whatever ended the stream.
+            writer.close()
+        if self.saved < sent:
+            raise Unavailable("UNAVAILABLE", "a node ended a producer's stream")
+
+    def _batch_after(self, sent: int) -> pa.RecordBatch | None:
+        def is_over() -> bool:
+            return self._is_closed or self._has_stream_ended
+
+        with self._changed:
+            self._changed.wait_for(lambda: is_over() or sent < self.saved + len(self._unanswered))
+            return None if is_over() else self._unanswered[sent - self.saved]
+
+    def _listen(self, answers: flight.FlightMetadataReader) -> None:
+        # The sender hears of any error too.
+        with contextlib.suppress(flight.FlightError, pa.ArrowException, OSError):
+            while (answer := answers.read()) is not None:
+                acknowledgement = json.loads(answer.to_pybytes())
+                self._nodes.note_progress()
+                with self._changed:
+                    self._unanswered_bytes -= self._unanswered.popleft().nbytes
+                    self.saved, self.time = acknowledgement["seq"], acknowledgement["time"]
+                    self._changed.notify_all()
+        with self._changed:
+            self._has_stream_ended = True
+            self._changed.notify_all()
+
+
+def _as_batch(rows: Any) -> pa.RecordBatch:
+    if isinstance(rows, list):
+        # `from_pylist` would take the columns from the first row alone.
+        rows = {name: [row.get(name) for row in rows] for name in dict.fromkeys(name for row in rows for name in row)}
+    table = pa.table(rows)
+    # A data frame's unnamed index is no column of the table.
+    table = table.drop_columns([name for name in table.column_names if name.startswith("__index_level_")])
+    if table.num_columns == 0:
+        raise ValueError("a batch needs at least one column")
+    columns = [column.chunk(0) if column.num_chunks == 1 else column.combine_chunks() for column in table.columns]
+    return pa.RecordBatch.from_arrays(columns, schema=table.schema.remove_metadata())

@@ -1,0 +1,55 @@
+"""A subscription that outlives any node.
+
+Only complete times count. When a stream fails, whatever came after the last one is dropped, and the subscription
+resumes from that time on another node.
+"""
+
+import contextlib
+import dataclasses
+import json
+from collections.abc import Generator
+
+import pyarrow as pa
+from pyarrow import flight
+
+from ._errors import Unavailable, translated
+from ._nodes import Nodes, encode
+
+
+@dataclasses.dataclass(frozen=True)
+class Changes:
+    """All that changed at one `time`. Each of the `rows` has a signed count, `_diff`."""
+
+    time: int
+    rows: pa.Table
+
+
+def follow(nodes: Nodes, sql: str, held: int | None, merge: bool, every_time: bool) -> Generator[Changes, None, None]:
+    with contextlib.closing(nodes):
+        while True:
+            ticket = flight.Ticket(encode({"subscribe": sql, "after": held, "merge": merge}))
+            try:
+                with contextlib.closing(_complete_times(nodes, ticket)) as times:
+                    for changes in times:
+                        nodes.note_progress()
+                        is_snapshot, held = held is None, changes.time
+                        if is_snapshot or every_time or changes.rows.num_rows:
+                            yield changes
+            except Unavailable as failure:
+                nodes.move_on(failure)
+
+
+def _complete_times(nodes: Nodes, ticket: flight.Ticket) -> Generator[Changes, None, None]:
+    with translated():
+        stream = nodes.client().do_get(ticket, nodes.options)
+        try:
+            batches = []
+            for batch, metadata in stream:
+                batches.append(batch)
+                label = json.loads(metadata.to_pybytes())
+                if label["complete"]:
+                    yield Changes(label["time"], pa.Table.from_batches(batches))
+                    batches = []
+        finally:
+            stream.cancel()
+    raise Unavailable("UNAVAILABLE", "a node ended a subscription")

@@ -1,0 +1,126 @@
+"""The client in `python/`, on real clusters."""
+
+import collections
+import threading
+import time
+
+import deltrie
+import harness
+import pandas as pd
+import pyarrow as pa
+import pytest
+
+
+def connect(cluster, **options):
+    return deltrie.connect(*(node.address for node in cluster.nodes), **options)
+
+
+def test_rows_go_in_as_people_have_them_and_come_out_as_arrow(cluster):
+    cluster[0].sql("CREATE TABLE t (id BIGINT, name TEXT)")
+    client = connect(cluster)
+    frame = pd.DataFrame({"id": [9, 3, 4, 9, 5], "name": pd.Categorical(["x", "c", "d", "x", "e"])})
+    with client.producer("t", name="shapes") as producer:
+        numbers = [
+            producer.send([{"id": 1}, {"id": 2, "name": "b"}]),
+            producer.send(frame[frame.id != 9]),
+            producer.send(pa.concat_tables([pa.table({"id": [6], "name": ["f"]})] * 2)),
+            producer.send({"id": [6], "name": ["f"], "_diff": [-1]}),
+            producer.send(pa.table({"id": [0], "name": [""]}).slice(1)),
+        ]
+        last_time = producer.flush()
+    assert numbers == [1, 2, 3, 4, 5]
+    rows = client.query("SELECT * FROM t ORDER BY id")
+    assert rows.to_pydict() == {"id": [1, 2, 3, 4, 5, 6], "name": [None, *"bcdef"]}
+    assert int(rows.schema.metadata[b"time"]) >= last_time
+    assert client.query("SELECT count(*) AS n FROM t").to_pandas().n[0] == 6
+    with client.producer("t", name="shapes") as producer:
+        assert (producer.saved, producer.time) == (5, last_time)
+        assert producer.send({"id": [7], "name": ["g"]}) == 6
+
+
+def test_a_bad_batch_ends_the_producer_and_those_before_it_stay(cluster):
+    cluster[0].sql("CREATE TABLE t (id BIGINT NOT NULL)")
+    client = connect(cluster)
+    with pytest.raises(deltrie.Error, match="^INVALID_ARGUMENT: .*id"), client.producer("t", name="bad") as producer:
+        for ids in [1], [2, None], [3]:
+            producer.send({"id": ids})
+    assert client.producer("t", name="bad").saved == 1
+    assert client.query("SELECT * FROM t").to_pydict() == {"id": [1]}
+
+
+def test_mistakes_are_named_at_once(cluster):
+    client = connect(cluster)
+    with pytest.raises(deltrie.Error, match='^NOT_FOUND: .*"unavailable"'):
+        client.query("SELECT * FROM unavailable")
+    with pytest.raises(deltrie.Error, match="^NOT_FOUND"):
+        next(client.subscribe("SELECT * FROM nothing"))
+    with pytest.raises(deltrie.Error, match="^NOT_FOUND"), client.producer("nothing", name="lost") as producer:
+        producer.send({"id": [1]})
+    with pytest.raises(ValueError, match="HOST:PORT"):
+        deltrie.connect("localhost")
+    with pytest.raises(deltrie.Unavailable, match="no node answers"):
+        deltrie.connect(f"127.0.0.1:{cluster[2].port + 8}")
+
+
+def test_a_second_producer_of_one_name_stops_the_first(cluster):
+    cluster[0].sql("CREATE TABLE t (id BIGINT)")
+    client = connect(cluster)
+    first = client.producer("t", name="twin")
+    first.send({"id": [1]})
+    first.flush()
+    with client.producer("t", name="twin") as second:
+        second.send({"id": [2]})
+    with pytest.raises(deltrie.Superseded):
+        first.send({"id": [3]})
+        first.flush()
+    assert client.query("SELECT * FROM t ORDER BY id").to_pydict() == {"id": [1, 2]}
+
+
+def test_a_password_and_an_authority_open_a_secure_cluster(start_cluster, tmp_path):
+    folder = tmp_path / "credentials"
+    assert harness.deltrie("credentials", "--dir", folder, "--hosts", "127.0.0.1").returncode == 0
+    cluster = start_cluster(nodes=1, flags=["--copies", 1], credentials=folder)
+    client = connect(cluster, password=cluster[0].password(), authority=folder / "ca.pem")
+    assert client.query("SELECT 1 AS one").to_pydict() == {"one": [1]}
+    with pytest.raises(deltrie.Error, match="^UNAUTHENTICATED"):
+        connect(cluster, password="wrong", authority=folder / "ca.pem")
+
+
+def test_each_row_is_written_and_heard_once_while_every_node_fails_in_turn(start_cluster):
+    cluster = start_cluster(nodes=3, workers=1)
+    cluster[0].sql("CREATE TABLE t (id BIGINT NOT NULL) WITH (retain = '5 minutes')")
+    client = connect(cluster, timeout_s=120)
+    subscription = client.subscribe("SELECT * FROM t")
+    heard, times = collections.Counter(), [next(subscription).time]
+
+    def listen():
+        for changes in subscription:
+            times.append(changes.time)
+            for row in changes.rows.to_pylist():
+                heard[row["id"]] += row["_diff"]
+            if -1 in heard:
+                return subscription.close()
+
+    def fail_each():
+        for node in cluster.nodes:
+            node.pause()
+            time.sleep(2)
+            node.resume()
+            cluster.wait_whole()
+            node.restart()
+            cluster.wait_ready().wait_whole()
+
+    listener, failures = (threading.Thread(target=work, daemon=True) for work in [listen, fail_each])
+    listener.start()
+    failures.start()
+    count = 0
+    with client.producer("t", name="steady") as producer:
+        while failures.is_alive():
+            producer.send({"id": range(count, count + 10)})
+            count += 10
+            time.sleep(0.01)
+        producer.send({"id": [-1]})
+    listener.join(120)
+    assert heard == dict.fromkeys(range(-1, count), 1)
+    assert times == sorted(set(times))
+    assert sorted(client.query("SELECT * FROM t")["id"].to_pylist()) == list(range(-1, count))
