@@ -37,8 +37,7 @@ def test_a_parameter_never_becomes_sql(db, text):
 
 def test_an_array_of_a_subquery_that_has_rows_is_not_taken_for_empty(db):
     db.execute("CREATE TABLE t (a INT)")
-    with pytest.raises(psycopg.errors.FeatureNotSupported):
-        db.execute("SELECT ARRAY(SELECT tablename FROM pg_tables)")
+    assert db.execute("SELECT ARRAY(SELECT tablename FROM pg_tables)").fetchall() == [(["t"],)]
 
 
 def test_a_subquery_that_stands_for_one_value_may_not_have_two_rows(db):
@@ -140,14 +139,14 @@ def test_a_relation_in_an_array_is_shown_by_name(db):
 
 
 def test_no_array_is_printed_with_brackets(db):
-    for query in [
-        "SELECT a::text FROM (SELECT ARRAY[oid] AS a FROM pg_namespace) s",
-        "SELECT string_to_array(nspname, 'b')::varchar FROM pg_namespace",
-        "SELECT (SELECT array_agg(nspname) FROM pg_namespace)::text",
-        "SELECT concat('x', ARRAY[oid]) FROM pg_namespace",
-    ]:
-        with pytest.raises(psycopg.errors.FeatureNotSupported):
-            db.execute(query)
+    public = "FROM pg_namespace WHERE nspname = 'public'"
+    for query, expected in {
+        f"SELECT a::text FROM (SELECT ARRAY[oid] AS a {public}) s": "{2200}",
+        f"SELECT string_to_array(nspname, 'b')::varchar {public}": "{pu,lic}",
+        f"SELECT (SELECT array_agg(nspname) {public})::text": "{public}",
+        f"SELECT concat('x', ARRAY[oid]) {public}": "x{2200}",
+    }.items():
+        assert db.execute(query).fetchall() == [(expected,)]
     null = "(CASE WHEN oid < 0 THEN ARRAY[1] END)::text"
     assert db.execute(f"SELECT DISTINCT {null} FROM pg_namespace").fetchall() == [
         (None,)
@@ -282,7 +281,7 @@ def test_the_size_of_a_relation_is_an_unknown_number(db):
 
 
 def beside_two_lists(db, query):
-    lists = """unused AS (SELECT ARRAY[oid] FROM pg_namespace),
+    lists = """unused AS (SELECT ARRAY[oid::regclass] FROM pg_namespace),
         a (i, j) AS (VALUES (1, 1), (1, NULL), (2, 2), (NULL, 3), (3, 1), (3, 1)),
         b (i, j) AS (VALUES (1, 2), (2, NULL), (2, 1), (4, 4), (NULL, 1))"""
     return db.execute(f"WITH {lists} {query}").fetchall()

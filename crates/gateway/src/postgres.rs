@@ -5,8 +5,8 @@
 
 mod alter;
 mod connection;
+mod connectors;
 pub mod copy;
-mod delete_in_parts;
 mod execute;
 mod inner_client;
 mod interrupt;

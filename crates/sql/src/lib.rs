@@ -15,6 +15,7 @@ pub mod budget;
 mod catalog;
 mod check;
 mod evaluator;
+mod functions;
 mod identity;
 mod kernel;
 mod keyed;
@@ -35,18 +36,21 @@ pub use catalog::{
     Altered, Applied, Catalog, Change, Created, Deferred, Edition, Kind, Layout, Need, Privilege, Relation, Rights,
     Staging, User,
 };
+pub use catalog::{Connector, OptionValue, Role, System, Unreadable};
 pub use check::spelled_out_bytes;
 pub use check::{IS_AMBIGUOUS, MAX_ROW_BYTES, Rounding, WOULD_ROUND, can_be_stored, require_whole_microseconds};
 pub use evaluator::evaluator_id;
 pub use identity::Identity;
+pub use kernel::array::{for_arrow_clients, items as array_items, schema_for_arrow_clients, to_lists};
 pub use kernel::{Syntax, convert, text_bytes};
 pub use keyed::KeyedWrite;
-pub use repr::{Error, Result, SqlState, SqlType, TimeZone, UUID_EXTENSION};
+pub use repr::{Error, JSON_EXTENSION, Result, SqlState, SqlType, TimeZone, UUID_EXTENSION};
 pub use scan::{Scan, SignedStream, Source};
 pub use session::{Changes, Lookup, LookupTarget, Prepared, Reach, RowStream, Session, answer};
 pub use statement::{
     Alter, CopyFrom, CopyOptions, CopyTo, Declare, Moment, Query, Statement, Subscribe, Verb, Write, parse,
 };
+pub use statement::{ConnectorAction, ConnectorChange, ConnectorDefinition, ConnectorObject};
 pub use statement::{DropProducer, Password, UserAction, UserChange, identifier, parse_expression};
 pub use statement::{printable, quote_identifier, quote_literal, with_name};
 pub use zone::{Zone, zone_data_version};

@@ -7,10 +7,12 @@ mod decode;
 mod encode;
 mod numeric;
 
-pub use decode::{decode_binary, decode_parameter, decoding_bytes};
+pub use decode::{decode_field, decode_parameter, decoding_bytes};
 pub use encode::Column;
 
 /// From Arrow's epoch, 1970, to Postgres's, 2000.
 const EPOCH_DAYS: i32 = 10_957;
 const EPOCH_MICROS: i64 = EPOCH_DAYS as i64 * MICROS_PER_DAY;
 const MICROS_PER_DAY: i64 = 86_400_000_000;
+/// The byte before the text of a binary `JSONB`.
+const JSONB_VERSION: u8 = 1;

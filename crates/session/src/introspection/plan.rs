@@ -58,8 +58,8 @@ impl Context {
         let functions = functions::of(context.clone()).map(|function| (function.name().to_owned(), function));
         let environment = Environment { tables, functions: functions.collect() };
         let statement = sql::Statement::Query(sql::Query { query: for_engine(query)?, as_of: None });
-        let planned = match context.session.with_environment(environment).prepare(&Arc::default(), &statement, declared)
-        {
+        let prepare = |()| context.session.with_environment(environment).prepare(&Arc::default(), &statement, declared);
+        let planned = match refuse_vectors(query).and_then(prepare) {
             Ok(prepared) => Planned::Engine { prepared: Box::new(prepared), follows_ticks: context.facts.is_none() },
             // These are the classes of what is unsupported, and of names and types that are unknown.
             Err(refusal) if ["0A", "42"].iter().any(|class| refusal.sqlstate.as_str().starts_with(class)) => {
@@ -106,6 +106,17 @@ impl Plan {
         };
         let memory = self.memory.clone();
         Ok(rows.inspect(move |_| _ = &memory).boxed())
+    }
+}
+
+/// The engine's arrays start at 1.
+fn refuse_vectors(query: &ast::Query) -> Result<()> {
+    let stop_at_one =
+        |part: &ast::Expr| if rewrite::is_vector(part) { ControlFlow::Break(()) } else { ControlFlow::Continue(()) };
+    if sql::visit::visit_expressions(query, stop_at_one).is_break() {
+        Err(Error::unsupported("a vector"))
+    } else {
+        Ok(())
     }
 }
 
