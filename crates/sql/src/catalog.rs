@@ -39,8 +39,8 @@ pub use name::{PUBLIC, QualifiedName, SearchPath, WrittenName};
 pub use object::{Body, Object};
 pub(crate) use options::{invalid_option, is_storage_parameter};
 pub(crate) use relation::Rule;
-pub use table::{Constraint, ConstraintKind, Index, Table, TableColumn};
 pub use relation::{Kind, Layout, Relation};
+pub use table::{Constraint, ConstraintKind, Index, Table, TableColumn};
 pub use users::{Need, Privilege, Rights, User};
 
 use crate::budget::{self, Planning};
@@ -227,7 +227,13 @@ impl Catalog {
         Ok(altered?.with_warnings(statement.warnings.iter().cloned()))
     }
 
-    fn create(&self, name: Option<&WrittenName>, form: &Form, if_exists: IfExists, statement: &Alter) -> Result<Altered> {
+    fn create(
+        &self,
+        name: Option<&WrittenName>,
+        form: &Form,
+        if_exists: IfExists,
+        statement: &Alter,
+    ) -> Result<Altered> {
         let definition = self.draft(name, form, statement)?;
         let Some(taken) = self.holder_of(&definition.name) else {
             let warnings = match &definition.form {

@@ -36,8 +36,10 @@ pub use catalog::{
     Altered, Applied, Catalog, Change, Created, Deferred, Edition, Kind, Layout, Need, Privilege, Relation, Rights,
     Staging, User,
 };
+pub use catalog::{
+    Body, Constraint, ConstraintKind, Form, Notice, Object, PUBLIC, QualifiedName, SearchPath, WrittenName,
+};
 pub use catalog::{Connector, OptionValue, Role, System, Unreadable};
-pub use catalog::{Body, Constraint, ConstraintKind, Form, Notice, Object, PUBLIC, QualifiedName, SearchPath, WrittenName};
 pub use check::spelled_out_bytes;
 pub use check::{IS_AMBIGUOUS, MAX_ROW_BYTES, Rounding, WOULD_ROUND, can_be_stored, require_whole_microseconds};
 pub use evaluator::evaluator_id;
@@ -51,8 +53,8 @@ pub use session::{Changes, Lookup, LookupTarget, Prepared, Reach, RowStream, Ses
 pub use statement::{
     Alter, CopyFrom, CopyOptions, CopyTo, Declare, Moment, Query, Statement, Subscribe, Verb, Write, parse,
 };
-pub use statement::{ConnectorAction, ConnectorChange, ConnectorDefinition, ConnectorObject};
 pub use statement::{Command, DropProducer, Password, UserAction, UserChange, identifier, parse_expression};
+pub use statement::{ConnectorAction, ConnectorChange, ConnectorDefinition, ConnectorObject};
 pub use statement::{printable, quote_identifier, quote_literal, spelled, with_name};
 pub use zone::{Zone, zone_data_version};
 

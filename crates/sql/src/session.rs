@@ -39,8 +39,8 @@ use crate::logical_plan::{Counts, Origin, Tree};
 use crate::scalar::{Scalar, build};
 use crate::statement::write_in;
 use crate::{
-    Catalog, Error, Kind, Moment, Need, Privilege, Relation, Result, Scan, SearchPath, Source, SqlState, SqlType, Statement, Verb,
-    Write, Zone, ast, types,
+    Catalog, Error, Kind, Moment, Need, Privilege, Relation, Result, Scan, SearchPath, Source, SqlState, SqlType,
+    Statement, Verb, Write, Zone, ast, types,
 };
 use execute::Executor;
 pub use lookup::{Lookup, LookupTarget};
@@ -134,7 +134,7 @@ impl Default for Session {
         let state = state.with_physical_optimizer_rules(rules::all());
         Self {
             zone: Zone::default(),
- path: SearchPath::DEFAULT,
+            path: SearchPath::DEFAULT,
             state: Arc::new(state.with_runtime_env(runtime.expect("with no disk, nothing can fail")).build()),
         }
     }
@@ -212,7 +212,7 @@ impl Session {
             statement: statement.clone(),
             state: self.state.clone(),
             zone: self.zone.clone(),
- path: self.path.clone(),
+            path: self.path.clone(),
             columns: bound.schema(),
             bound,
             target,

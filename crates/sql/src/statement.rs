@@ -18,17 +18,17 @@ mod user;
 use std::sync::Arc;
 
 pub use connector::{ConnectorAction, ConnectorChange, ConnectorDefinition, ConnectorObject};
+pub use cursor::Cursor;
 use datafusion::common::ScalarValue;
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::parser::Parser;
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
-pub use cursor::Cursor;
 pub use ddl::{Alter, Command, IfExists};
 pub use declare::Declare;
 pub use producer::DropProducer;
 use repr::Time;
-pub(crate) use spelling::{span_of, spliced, with_object_names, with_option};
 pub use spelling::{printable, quote_identifier, quote_literal, spelled, with_name};
+pub(crate) use spelling::{span_of, spliced, with_object_names, with_option};
 pub use subscribe::Subscribe;
 pub use user::{Objects, Password, UserAction, UserChange};
 
@@ -198,7 +198,9 @@ fn parse_one(text: &str, tokens: &[TokenWithSpan]) -> Result<Statement> {
                 _ => Err(Error::new(SqlState::SYNTAX_ERROR, "only a table, a view or an index has an EDITION")),
             }
         }
-        [first, ..] if let Some(definition) = parse_definition(text, first, tokens)? => Ok(Statement::Alter(definition)),
+        [first, ..] if let Some(definition) = parse_definition(text, first, tokens)? => {
+            Ok(Statement::Alter(definition))
+        }
         [first, rest @ ..] if is_word(first, "subscribe") => subscribe::parse(text, rest),
         [first, ..] if is_word(first, "declare") => declare::parse(text, tokens),
         [first, rest @ ..] if is_word(first, "explain") => parse_explain(text, rest),
@@ -374,9 +376,7 @@ impl Statement {
         let tag = if view.materialized { "CREATE MATERIALIZED VIEW" } else { "CREATE VIEW" };
         let mut alter = Alter::new(tag, command, text());
         if let ast::CreateTableOptions::With(options) = &view.options {
-            let is_ignored = |option: &&ast::SqlOption| {
-                matches!(option, ast::SqlOption::KeyValue { key, .. } if crate::catalog::is_storage_parameter(&identifier(key)))
-            };
+            let is_ignored = |option: &&ast::SqlOption| matches!(option, ast::SqlOption::KeyValue { key, .. } if crate::catalog::is_storage_parameter(&identifier(key)));
             alter.warnings.extend(options.iter().filter(is_ignored).map(|it| format!("the option {it} has no effect")));
         }
         Ok(Self::Alter(alter))

@@ -19,7 +19,9 @@ use indicatif::ProgressBar;
 
 use super::digest::checksum;
 use super::write::{Draft, Writer};
-use super::{Definition, Format, Manifest, counted, created_name, definitions, progress_bar, separate_loads, signed_rows};
+use super::{
+    Definition, Format, Manifest, counted, created_name, definitions, progress_bar, separate_loads, signed_rows,
+};
 use crate::output::{remark, say};
 use crate::remote::Remote;
 
@@ -81,7 +83,8 @@ async fn dump_one(cluster: &Cluster, name: &str, path: &Path, format: Format, ba
     let mut client = cluster.client(0);
     let found = definitions(&mut client).await?.into_iter().find(|it| it.name == name && it.noun.is_none());
     let is_table = found.as_ref().is_some_and(|it| it.is_table);
-    let in_sql = found.and_then(|it| created_name(&it.sql)).unwrap_or_else(|| sql::QualifiedName::new(sql::PUBLIC, name)).sql();
+    let in_sql =
+        found.and_then(|it| created_name(&it.sql)).unwrap_or_else(|| sql::QualifiedName::new(sql::PUBLIC, name)).sql();
     // The counts are looked at as of the time that is written, since plain rows would leave out one that became negative.
     let held = if is_table { Some(hold_time(&client).await?) } else { None };
     let mut sql = format!("SELECT * FROM {in_sql}");

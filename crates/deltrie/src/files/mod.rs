@@ -177,7 +177,18 @@ async fn definitions(client: &mut Client) -> Result<Vec<Definition>> {
         let edition = edition.parse().ok()?;
         let (is_table, is_set_aside) = (kind == "r", kind == "set aside");
         let noun = Some(kind).filter(|kind| kind.len() > 1 && !is_set_aside);
-        Some(Definition { oid, name, noun, surroundings: Surroundings::default(), is_table, is_set_aside, sql, edition, files: Vec::new(), loaded: Vec::new() })
+        Some(Definition {
+            oid,
+            name,
+            noun,
+            surroundings: Surroundings::default(),
+            is_table,
+            is_set_aside,
+            sql,
+            edition,
+            files: Vec::new(),
+            loaded: Vec::new(),
+        })
     };
     let rows = client.execute_anywhere(query).await.context("cannot list the tables")?;
     let all = rows.into_iter().map(definition).collect::<Option<Vec<_>>>();

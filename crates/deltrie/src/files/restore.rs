@@ -20,7 +20,7 @@ use super::options::Options;
 use super::read::{self, Parts};
 use super::refills::Refills;
 use super::send::{Tally, first_producer, has_begun, send};
-use super::{Definition, Format, Manifest, created_name, surround, definitions, is_empty, report_loaded, signed_rows};
+use super::{Definition, Format, Manifest, created_name, definitions, is_empty, report_loaded, signed_rows, surround};
 use crate::output::{remark, say};
 
 /// Reading a table back starts over if a node fails. After this many tries, running the command again does the same.
@@ -233,8 +233,8 @@ pub async fn restore(cluster: &Cluster, contents: Contents<'_>) -> Result<Vec<St
         hold_back(&mut client, &known).await?;
     }
     for object in relations.iter().filter(|relation| relation.precedes_tables()) {
- create(&mut client, object).await?;
-}
+        create(&mut client, object).await?;
+    }
     for relation in &empty {
         create(&mut client, relation).await?;
         read_back.insert(restore.table(&mut client, relation).await?);

@@ -164,7 +164,9 @@ impl Settings {
                 in_force.insert(setting.name, (*known).to_owned());
             }
             (Some(value), Rule::SearchPath) if let Some(schema) = unsearched_schema(value) => {
-                return Err(Error::unsupported(format!("{schema} in search_path")).with_hint("Name its tables in full."));
+                return Err(
+                    Error::unsupported(format!("{schema} in search_path")).with_hint("Name its tables in full.")
+                );
             }
             (Some(value), rule) => {
                 let is_no_level = matches!(rule, Rule::IsolationLevel) && isolation_named(value).is_none();

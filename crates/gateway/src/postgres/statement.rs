@@ -105,11 +105,8 @@ impl Parsed {
 
     /// Plans `subject`, which is this statement or the query within it, unless that was last done for this catalog, zone and path.
     pub fn plan(&self, session: &Session, catalog: &Arc<Catalog>, subject: &Statement) -> Result<Arc<Prepared>> {
-        if let Some((_, plan)) = self
-            .plan
-            .lock()
-            .as_ref()
-            .filter(|(planned, plan)| Arc::ptr_eq(planned, catalog) && plan.suits(session))
+        if let Some((_, plan)) =
+            self.plan.lock().as_ref().filter(|(planned, plan)| Arc::ptr_eq(planned, catalog) && plan.suits(session))
         {
             return Ok(plan.clone());
         }

@@ -50,7 +50,14 @@ const FUNCTIONS: &[(&[&str], DataType, Body)] = &[
     (&["pg_table_is_visible"], Boolean, |context, arguments| {
         let wanted = text(arguments, 0)?;
         let oid = wanted.parse().ok().or_else(|| Some(relation(context, wanted)?.0))?;
-        Some((!SYSTEM_OIDS.contains(&oid) && with_class(context, &[Some(oid.to_string())], |class| (!is_visible(context, class)).then(String::new)).is_none()).to_string())
+        Some(
+            (!SYSTEM_OIDS.contains(&oid)
+                && with_class(context, &[Some(oid.to_string())], |class| {
+                    (!is_visible(context, class)).then(String::new)
+                })
+                .is_none())
+            .to_string(),
+        )
     }),
     (&["pg_type_is_visible", "pg_function_is_visible"], Boolean, |_, _| Some("true".into())),
     (&["pg_collation_is_visible"], Boolean, |_, _| Some("true".into())),
@@ -88,13 +95,17 @@ const FUNCTIONS: &[(&[&str], DataType, Body)] = &[
     }),
     (&["regnamespace_name"], Utf8, |context, arguments| {
         let wanted = text(arguments, 0)?;
-        schema(context, wanted).map(|(_, name)| name.to_owned()).or_else(|| Some(wanted.parse::<i32>().ok()?.to_string()))
+        schema(context, wanted)
+            .map(|(_, name)| name.to_owned())
+            .or_else(|| Some(wanted.parse::<i32>().ok()?.to_string()))
     }),
     // Nor is this. It takes an array of numbers, which arrives as `[1, 2]`, and shows it as an `int2vector`.
     (&["vector_text"], Utf8, |_, arguments| Some(text(arguments, 0)?.replace(['[', ',', ']'], ""))),
     // Nor is this. It takes the count of a subquery's rows.
     (&["at_most_one_row"], Boolean, |_, arguments| matches!(text(arguments, 0)?, "0" | "1").then(|| "true".into())),
-    (&["pg_get_viewdef"], Utf8, |context, arguments| with_class(context, arguments, |class| view_definition(context, class))),
+    (&["pg_get_viewdef"], Utf8, |context, arguments| {
+        with_class(context, arguments, |class| view_definition(context, class))
+    }),
     (&["pg_get_indexdef"], Utf8, |context, arguments| with_class(context, arguments, |class| index(class, arguments))),
     (&["pg_get_constraintdef"], Utf8, |context, arguments| {
         with_class(context, arguments, |class| Some(format!("PRIMARY KEY ({})", key_names(class).join(", "))))
@@ -298,14 +309,16 @@ fn relation(context: &Context, wanted: &str) -> Option<(i32, String)> {
         Parser::new(&PostgreSqlDialect {}).try_with_sql(wanted).and_then(|mut it| it.parse_multipart_identifier());
     let words = Vec::from_iter(words.unwrap_or_default().iter().map(sql::identifier));
     let classes = classes(&context.catalog);
-    let own = classes.iter().map(|it| (it.oid, &*it.relation.qualified.schema, it.name.as_str(), is_visible(context, it)));
+    let own =
+        classes.iter().map(|it| (it.oid, &*it.relation.qualified.schema, it.name.as_str(), is_visible(context, it)));
     let built_in = BUILT_IN.iter().map(|&(oid, schema, name)| (oid, schema, name, schema == "pg_catalog"));
-    let (oid, schema, name, is_visible) = own.chain(built_in).find(|&(oid, schema, name, is_visible)| match &words[..] {
-        [only] => only == name && is_visible,
-        [first, second] => first == schema && second == name,
-        [database, first, second] => database == super::DATABASE && first == schema && second == name,
-        _ => wanted.parse() == Ok(oid),
-    })?;
+    let (oid, schema, name, is_visible) =
+        own.chain(built_in).find(|&(oid, schema, name, is_visible)| match &words[..] {
+            [only] => only == name && is_visible,
+            [first, second] => first == schema && second == name,
+            [database, first, second] => database == super::DATABASE && first == schema && second == name,
+            _ => wanted.parse() == Ok(oid),
+        })?;
     Some((oid, if is_visible { spelled(name) } else { format!("{}.{}", spelled(schema), spelled(name)) }))
 }
 
@@ -339,10 +352,16 @@ fn key_names(class: &Class) -> Vec<String> {
 /// The whole definition, or one column's if the second argument numbers one.
 fn index(class: &Class, arguments: &[Option<String>]) -> Option<String> {
     let (unique, on) = (if class.is_primary_key() { "UNIQUE " } else { "" }, &class.on?.qualified);
-    let on = if text(arguments, 2) == Some("true") { on.sql() } else { format!("{}.{}", spelled(&on.schema), spelled(&on.name)) };
-    if let sql::Form::Index(index) = &class.relation.form && text(arguments, 1).is_none_or(|column| column == "0") {
- return Some(index.statement(&class.name, &on));
-}
+    let on = if text(arguments, 2) == Some("true") {
+        on.sql()
+    } else {
+        format!("{}.{}", spelled(&on.schema), spelled(&on.name))
+    };
+    if let sql::Form::Index(index) = &class.relation.form
+        && text(arguments, 1).is_none_or(|column| column == "0")
+    {
+        return Some(index.statement(&class.name, &on));
+    }
     match text(arguments, 1).and_then(|number| number.parse::<usize>().ok()?.checked_sub(1)) {
         Some(column) => Some(key_names(class).get(column).cloned().unwrap_or_default()),
         None => Some(format!(

@@ -183,7 +183,8 @@ fn definitions(catalog: &Catalog) -> Vec<Column> {
         let kind = if let Kind::Index { .. } = relation.kind { "i" } else { kind_of(relation) };
         (relation.id, oid(relation), relation.name.clone(), kind, catalog.statement_of(relation.id))
     });
-    let set_aside = catalog.set_aside_ids().map(|(id, name)| (id, oid_of(id), name, "set aside", catalog.statement_of(id)));
+    let set_aside =
+        catalog.set_aside_ids().map(|(id, name)| (id, oid_of(id), name, "set aside", catalog.statement_of(id)));
     let rows = Vec::from_iter(objects.chain(relations).chain(set_aside));
     vec![
         column::<Int32Array, _, _>("position", &rows, |row| oid_of(row.0)),
@@ -191,7 +192,9 @@ fn definitions(catalog: &Catalog) -> Vec<Column> {
         column::<StringArray, _, _>("name", &rows, |row| row.2.clone()),
         column::<StringArray, _, _>("kind", &rows, |row| row.3),
         column::<StringArray, _, _>("sql", &rows, |row| row.4.clone()),
-        column::<Int16Array, _, _>("edition", &rows, |row| catalog.edition_of(row.0).unwrap_or(Edition::CURRENT).number()),
+        column::<Int16Array, _, _>("edition", &rows, |row| {
+            catalog.edition_of(row.0).unwrap_or(Edition::CURRENT).number()
+        }),
     ]
 }
 

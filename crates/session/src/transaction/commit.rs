@@ -183,7 +183,8 @@ impl Transaction {
 
     async fn send(&self, writes: &Writes, state: &State, owners_check_keys: bool) -> Result<()> {
         let lock = state.lock.as_ref();
-        let is_allowed = self.caller.permission(Need::AnyWriteTo(writes.iter().map(|(table, _)| table.lineage).collect()));
+        let is_allowed =
+            self.caller.permission(Need::AnyWriteTo(writes.iter().map(|(table, _)| table.lineage).collect()));
         if let Some(staged) = &state.staged {
             let unchanged =
                 |latest: &_| is_allowed(latest).map(|()| Altered { catalog: None, created: None, notices: Vec::new() });

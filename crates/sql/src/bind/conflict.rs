@@ -140,7 +140,8 @@ fn conflict_key(
             named.iter().all(|at| key.contains(at)) && key.iter().all(|at| named.contains(at))
         }
         (Some(ast::ConflictTarget::OnConstraint(name)), Some(_)) => {
-            [table.primary_key_name(), Some(&format!("{}_pkey", table.qualified.name))].contains(&Some(&super::last_name(name)))
+            [table.primary_key_name(), Some(&format!("{}_pkey", table.qualified.name))]
+                .contains(&Some(&super::last_name(name)))
         }
         (Some(_), None) => false,
     };

@@ -133,7 +133,8 @@ impl Binder<'_> {
     /// The table that `parts` name, as in `public.t.a` or `t.*`.
     pub(super) fn table_name<'p>(&self, parts: &'p [String]) -> Result<&'p str> {
         let is_schema = |schema: &str| {
-            self.catalog.has_schema(schema) || self.names.inputs.iter().any(|it| it.written.schema.as_deref() == Some(schema))
+            self.catalog.has_schema(schema)
+                || self.names.inputs.iter().any(|it| it.written.schema.as_deref() == Some(schema))
         };
         match Vec::from_iter(parts.iter().map(String::as_str))[..] {
             [table] => Ok(table),

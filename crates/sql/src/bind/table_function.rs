@@ -169,7 +169,9 @@ impl Binder<'_> {
     fn signed_rows(&mut self, function: &str, name: &Scalar) -> Result<Bound> {
         let no_name = || Error::new(SqlState::UNDEFINED_FUNCTION, format!("{function}() takes one quoted name"));
         let (catalog, name) = (self.catalog, name.as_text().ok_or_else(no_name)?);
-        let relation = catalog.relation_on(&crate::WrittenName::bare(name), &self.names.path).or_else(|_| catalog.relation(name))?;
+        let relation = catalog
+            .relation_on(&crate::WrittenName::bare(name), &self.names.path)
+            .or_else(|_| catalog.relation(name))?;
         refuse(&[(
             matches!(relation.kind, Kind::View | Kind::Index { .. }),
             &format!("{function}() of a plain view or an index"),

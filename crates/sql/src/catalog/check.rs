@@ -47,10 +47,13 @@ impl Relation {
         }
         let (schema, width) = (schema_of(&self.scalar_columns()), self.schema.fields().len());
         let is_added = BooleanArray::from_unary(signed.column(width).as_primitive::<Int64Type>(), |diff| diff > 0);
-        let added = filter_record_batch(&RecordBatch::try_new(schema.clone(), signed.columns()[..width].to_vec())?, &is_added)?;
+        let added =
+            filter_record_batch(&RecordBatch::try_new(schema.clone(), signed.columns()[..width].to_vec())?, &is_added)?;
         for Check { name, condition } in self.checks.iter().filter(|_| added.num_rows() > 0) {
             let verdicts = Planning::Statement.run(|| Evaluator::new(condition, &schema))?.evaluate(&added)?;
-            let Some(failed) = verdicts.as_boolean().iter().position(|verdict| verdict == Some(false)) else { continue };
+            let Some(failed) = verdicts.as_boolean().iter().position(|verdict| verdict == Some(false)) else {
+                continue;
+            };
             let row = is_added.values().set_indices().nth(failed).unwrap_or(failed);
             let message = format!("new row for relation \"{}\" violates check constraint \"{name}\"", self.name);
             return Err(Error::new(SqlState::new(b"23514"), message).with_detail(format!("It is row {row}.")));

@@ -4,15 +4,18 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use arrow::datatypes::{Field, Schema};
-use repr::SqlType;
 use repr::ArrangementId;
+use repr::SqlType;
 
+use super::check::Check;
 use super::expiry::Expiry;
 use super::options::Options;
-use super::check::Check;
 use super::print::is_on_default_path;
 use super::table::free_name;
-use super::{Catalog, ColumnId, ConstraintKind, Definition, Edition, Form, Index, Input, Kind, Layout, QualifiedName, Relation, Rule, SearchPath, Table, TableColumn, WrittenName};
+use super::{
+    Catalog, ColumnId, ConstraintKind, Definition, Edition, Form, Index, Input, Kind, Layout, QualifiedName, Relation,
+    Rule, SearchPath, Table, TableColumn, WrittenName,
+};
 use crate::bind::{Binder, refuse};
 use crate::kernel::Kernel;
 use crate::lowering::{Maintainer, Offer};
@@ -138,8 +141,7 @@ impl Catalog {
         }
         if let Some(expires_at) = &options.expires_at {
             let columns = table.schema.fields().iter().map(|field| (field.name().clone(), SqlType::of_field(field)));
-            table.expiry =
-                Some(Expiry::bind(&mut binder, expires_at, columns.collect())?);
+            table.expiry = Some(Expiry::bind(&mut binder, expires_at, columns.collect())?);
         }
         table.inputs = binder.names.found().into();
         if options.replaces.is_some() && primary.is_none() {
@@ -250,7 +252,8 @@ impl Catalog {
             field.as_ref().clone().with_nullable(stored.columns().field(position).is_nullable())
         });
         view.schema = schema(tightened.collect())?;
-        view.for_arrow = Some(Binder::of_definition(self, view, &view.inputs).schema_for_arrow(&statement.query, &view.schema)?);
+        view.for_arrow =
+            Some(Binder::of_definition(self, view, &view.inputs).schema_for_arrow(&statement.query, &view.schema)?);
         (view.kind, view.layout, view.retain) = (Kind::MaterializedView, Some(layout), options.retain);
         Ok(accepted.into_iter().map(|index| offers[index].clone()).collect())
     }
@@ -317,7 +320,9 @@ fn check_constraints(table: &Table) -> Result<()> {
     }
     let mut names = BTreeSet::new();
     match table.constraints.iter().find(|constraint| !names.insert(&constraint.name)) {
-        Some(twin) => Err(Error::new(super::object::DUPLICATE_OBJECT, format!("constraint \"{}\" already exists", twin.name))),
+        Some(twin) => {
+            Err(Error::new(super::object::DUPLICATE_OBJECT, format!("constraint \"{}\" already exists", twin.name)))
+        }
         None => Ok(()),
     }
 }

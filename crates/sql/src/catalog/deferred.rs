@@ -181,7 +181,8 @@ impl Deferred {
         for table in wanted.iter().filter_map(|id| preview.by_id(*id)) {
             let id = catalog.next_id;
             let name = super::QualifiedName::new(super::PUBLIC, &format!("uncommitted_{}", id.0));
-            let storage = Definition::new(id, name, String::new(), table.storage(), preview.definitions[&table.id].edition);
+            let storage =
+                Definition::new(id, name, String::new(), table.storage(), preview.definitions[&table.id].edition);
             let altered = catalog.add(Definition { staging: Some(staging), ..storage }, &SearchPath::DEFAULT)?;
             catalog = altered.catalog.ok_or_else(|| Error::internal("a table was not staged"))?;
             staged.insert(table.id, catalog.relations[&id].clone());

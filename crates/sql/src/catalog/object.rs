@@ -76,7 +76,12 @@ impl Catalog {
     }
 
     /// This catalog with one more object, and its id. `name` is from [`Self::new_name`], or has an empty schema.
-    pub fn with_object(&self, name: QualifiedName, depends_on: Vec<RelationId>, body: Body) -> Result<(Self, RelationId)> {
+    pub fn with_object(
+        &self,
+        name: QualifiedName,
+        depends_on: Vec<RelationId>,
+        body: Body,
+    ) -> Result<(Self, RelationId)> {
         if self.find_object(body.noun(), &name).is_some() {
             return Err(Error::new(DUPLICATE_OBJECT, format!("{} \"{name}\" already exists", body.noun())));
         }

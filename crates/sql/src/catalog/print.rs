@@ -96,7 +96,8 @@ pub(super) fn is_on_default_path(written: &WrittenName, name: &super::QualifiedN
 
 /// A subquery that gives `relation` the columns that `input` knows.
 fn as_it_was(input: &Input, relation: &Relation) -> String {
-    let column = |(id, old): &(super::ColumnId, String)| match relation.schema.field(relation.position_of(*id)?).name() {
+    let column = |(id, old): &(super::ColumnId, String)| match relation.schema.field(relation.position_of(*id)?).name()
+    {
         new if new == old => Some(spelled(new)),
         new => Some(format!("{} AS {}", spelled(new), spelled(old))),
     };

@@ -53,13 +53,14 @@ impl Catalog {
             return Ok(());
         }
         under_way::set(Some(*id));
-        let planned = Planning::Replay.run(|| self.plan_relation(definition, &SearchPath::DEFAULT, &definition.accepted));
+        let planned =
+            Planning::Replay.run(|| self.plan_relation(definition, &SearchPath::DEFAULT, &definition.accepted));
         under_way::set(None);
         match planned {
             Ok((relation, _)) => {
- definition.adopt(&relation);
- self.relations.insert(*id, Arc::new(relation));
-}
+                definition.adopt(&relation);
+                self.relations.insert(*id, Arc::new(relation));
+            }
             Err(error) if definition.is_table() => return Err(error),
             Err(error) => _ = self.set_aside.insert(*id, format!("it can't be planned: {error}").into()),
         }

@@ -38,7 +38,10 @@ pub struct Constraint {
 pub enum ConstraintKind {
     PrimaryKey,
     /// One that is `NOT VALID` is not enforced.
-    Check { condition: String, is_valid: bool },
+    Check {
+        condition: String,
+        is_valid: bool,
+    },
     Unique,
     /// With all that follows the word `REFERENCES`.
     ForeignKey(String),
@@ -135,7 +138,9 @@ impl Constraint {
         let name = &self.name;
         Some(match self.kind {
             ConstraintKind::PrimaryKey | ConstraintKind::Check { is_valid: true, .. } => return None,
-            ConstraintKind::Check { .. } => format!("CHECK constraint \"{name}\" is not enforced until it is validated"),
+            ConstraintKind::Check { .. } => {
+                format!("CHECK constraint \"{name}\" is not enforced until it is validated")
+            }
             ConstraintKind::Unique => format!("UNIQUE constraint \"{name}\" is not enforced"),
             ConstraintKind::ForeignKey(_) => format!("foreign key \"{name}\" is not enforced, and nothing cascades"),
             ConstraintKind::Exclude(_) => format!("EXCLUDE constraint \"{name}\" is not enforced"),
@@ -164,7 +169,10 @@ impl Index {
     pub(super) fn warnings(&self, name: &str) -> Vec<String> {
         let caveats = [
             (self.is_unique, "does not enforce UNIQUE"),
-            (self.key().is_none(), "stores nothing and speeds nothing up, as it is not a btree or hash of plain columns"),
+            (
+                self.key().is_none(),
+                "stores nothing and speeds nothing up, as it is not a btree or hash of plain columns",
+            ),
             (self.key().is_some() && self.predicate.is_some(), "holds all rows, and not only those of its WHERE"),
         ];
         caveats.iter().filter(|(applies, _)| *applies).map(|(_, caveat)| format!("index \"{name}\" {caveat}")).collect()

@@ -205,7 +205,7 @@ impl Catalog {
             UserAction::Grant(rights) => user.change_rights(|granted| _ = granted.insert(*rights)),
             UserAction::Limit(most) => user.change_rights(|granted| granted.retain(|rights| rights <= most)),
             UserAction::GrantOn(privileges, objects) => {
- let lineages = BTreeSet::from_iter(self.definitions.values().map(|it| it.lineage()));
+                let lineages = BTreeSet::from_iter(self.definitions.values().map(|it| it.lineage()));
                 user.privileges.retain(|id, _| lineages.contains(id));
                 for id in self.granted_on(objects, &change.path)? {
                     user.privileges.entry(id).or_default().extend(privileges);

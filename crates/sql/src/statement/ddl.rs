@@ -31,9 +31,21 @@ pub struct Alter {
 #[derive(Clone, Debug)]
 pub enum Command {
     /// Of a relation. Only an index may have no name.
-    Create { name: Option<WrittenName>, form: Form, if_exists: IfExists },
-    CreateSchema { name: String, if_not_exists: bool },
-    Drop { noun: &'static str, names: Vec<WrittenName>, if_exists: bool, cascade: bool },
+    Create {
+        name: Option<WrittenName>,
+        form: Form,
+        if_exists: IfExists,
+    },
+    CreateSchema {
+        name: String,
+        if_not_exists: bool,
+    },
+    Drop {
+        noun: &'static str,
+        names: Vec<WrittenName>,
+        if_exists: bool,
+        cascade: bool,
+    },
 }
 
 /// What `CREATE` does if its name is taken.

@@ -31,11 +31,7 @@ pub fn spelled(name: &str) -> String {
     let is_plain =
         |(at, each): (usize, char)| each.is_ascii_lowercase() || each == '_' || at > 0 && each.is_ascii_digit();
     let is_word = !name.is_empty() && name.char_indices().all(is_plain);
-    if is_word && KEYWORDS.split(' ').all(|keyword| keyword != name) {
-        name.to_owned()
-    } else {
-        quote_identifier(name)
-    }
+    if is_word && KEYWORDS.split(' ').all(|keyword| keyword != name) { name.to_owned() } else { quote_identifier(name) }
 }
 
 /// A name that may have several parts.

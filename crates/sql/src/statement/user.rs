@@ -139,8 +139,18 @@ fn grant_on_relations(tokens: &[TokenWithSpan]) -> Option<Result<UserChange>> {
     };
     let name = identifier(&only_name(std::slice::from_ref(user))?);
     Some(objects(&middle[on + 1..])?.map(|objects| match grants {
-        true => UserChange { tag: "GRANT", name, action: UserAction::GrantOn(privileges, objects), path: SearchPath::DEFAULT },
-        false => UserChange { tag: "REVOKE", name, action: UserAction::RevokeOn(privileges, objects), path: SearchPath::DEFAULT },
+        true => UserChange {
+            tag: "GRANT",
+            name,
+            action: UserAction::GrantOn(privileges, objects),
+            path: SearchPath::DEFAULT,
+        },
+        false => UserChange {
+            tag: "REVOKE",
+            name,
+            action: UserAction::RevokeOn(privileges, objects),
+            path: SearchPath::DEFAULT,
+        },
     }))
 }
 

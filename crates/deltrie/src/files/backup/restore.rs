@@ -49,7 +49,8 @@ pub async fn run(Arguments { location, time, remote }: Arguments) -> Result<()> 
     separate_loads(&mut producers, &mut definitions);
     let source = Source::Backup(Tables::new(location, &relations, pieces));
     let left_out = restore(&cluster, Contents { relations: definitions, numbers: producers, identity, source }).await?;
-    let names = relations.iter().filter(|it| it.noun.is_none()).map(|relation| (relation.id, relation.name.as_str())).collect();
+    let names =
+        relations.iter().filter(|it| it.noun.is_none()).map(|relation| (relation.id, relation.name.as_str())).collect();
     for user in restore_users(&mut client, &users, names).await.context("cannot restore the users")? {
         let user = sql::quote_identifier(&user);
         remark!("{user} needs a new password, as this cluster has other credentials: ALTER USER {user} PASSWORD '...'");

@@ -64,8 +64,8 @@ impl Call {
         let options = ingest.table_definition_options.unwrap_or_default();
         refuse_other("catalog", ingest.catalog.as_deref(), listing::CATALOG)?;
         let schema = ingest.schema.as_deref().filter(|schema| !schema.is_empty()).unwrap_or(sql::PUBLIC);
- let qualified = sql::QualifiedName::new(schema, &ingest.table);
- let name = &qualified.to_string();
+        let qualified = sql::QualifiedName::new(schema, &ingest.table);
+        let name = &qualified.to_string();
         let mut batch = batches.try_next().await?;
         let catalog = self.frontend.node.catalog().await?;
         let may_append = options.if_exists() == TableExistsOption::Append;

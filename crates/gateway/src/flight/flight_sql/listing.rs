@@ -26,7 +26,7 @@ pub async fn of(frontend: &Frontend, command: Command) -> Result<RecordBatch> {
         Command::CommandGetDbSchemas(request) => {
             let mut rows = request.into_builder();
             rows.append(CATALOG, sql::PUBLIC);
- frontend.node.catalog().await?.schemas().for_each(|(_, schema)| rows.append(CATALOG, schema));
+            frontend.node.catalog().await?.schemas().for_each(|(_, schema)| rows.append(CATALOG, schema));
             rows.build()
         }
         Command::CommandGetTableTypes(request) => {
@@ -45,7 +45,8 @@ pub async fn of(frontend: &Frontend, command: Command) -> Result<RecordBatch> {
                 };
                 rows.append(
                     CATALOG,
-                    &relation.qualified.schema, &relation.qualified.name,
+                    &relation.qualified.schema,
+                    &relation.qualified.name,
                     kind,
                     &sql::schema_for_arrow_clients(relation.schema_for_arrow()),
                 )

@@ -165,7 +165,9 @@ fn constraint(cursor: &mut Cursor, name: String, column: Option<&str>) -> Result
     }
     tablespace(cursor, "using index tablespace")?;
     let attributes = ["not deferrable", "initially immediate", "no inherit", "enforced", "not valid", "not enforced"];
-    while let Some(words) = cursor.eat_any(&attributes).or_else(|| cursor.eat_any(&["deferrable", "initially deferred"])) {
+    while let Some(words) =
+        cursor.eat_any(&attributes).or_else(|| cursor.eat_any(&["deferrable", "initially deferred"]))
+    {
         match (&mut kind, words) {
             (ConstraintKind::PrimaryKey, "deferrable" | "initially deferred" | "not enforced") => {
                 return Err(Error::unsupported("a PRIMARY KEY that is deferred or not enforced"));
