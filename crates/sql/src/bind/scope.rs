@@ -114,7 +114,7 @@ impl Binder<'_> {
     pub(super) fn column(&mut self, parts: &[ast::Ident]) -> Result<Scalar> {
         let parts: Vec<_> = parts.iter().map(identifier).collect();
         let (name, qualifiers) = parts.split_last().ok_or_else(|| no_column(""))?;
-        let table = (!qualifiers.is_empty()).then(|| table_name(qualifiers)).transpose()?;
+        let table = (!qualifiers.is_empty()).then(|| self.table_name(qualifiers)).transpose()?;
         for scope in self.scopes.iter_mut().rev() {
             if let Some(column) = scope.find(table, name)?.map(Column::scalar) {
                 scope.references += 1;
@@ -129,13 +129,18 @@ impl Binder<'_> {
             None => self.only_column_of(name),
         }
     }
-}
 
-/// The table that `parts` name, as in `public.t.a` or `t.*`.
-pub fn table_name(parts: &[String]) -> Result<&str> {
-    match Vec::from_iter(parts.iter().map(String::as_str))[..] {
-        [table] | ["public", table] | ["deltrie", "public", table] => Ok(table),
-        _ => Err(no_table(&parts.join("."))),
+    /// The table that `parts` name, as in `public.t.a` or `t.*`.
+    pub(super) fn table_name<'p>(&self, parts: &'p [String]) -> Result<&'p str> {
+        let is_schema = |schema: &str| {
+            self.catalog.has_schema(schema)
+                || self.names.inputs.iter().any(|it| it.written.schema.as_deref() == Some(schema))
+        };
+        match Vec::from_iter(parts.iter().map(String::as_str))[..] {
+            [table] => Ok(table),
+            [schema, table] | ["deltrie" | "postgres", schema, table] if is_schema(schema) => Ok(table),
+            _ => Err(no_table(&parts.join("."))),
+        }
     }
 }
 

@@ -5,7 +5,7 @@ use repr::SqlType;
 use super::from::Source;
 use super::group::Sets;
 use super::naming::output_name;
-use super::scope::{Grouping, Scope, name_all, table_name};
+use super::scope::{Grouping, Scope, name_all};
 use super::subquery::take_dependents;
 use super::{Binder, Bound, alias_name, refuse, refuse_foreign, syntax};
 use crate::logical_plan::{Direction, JoinKind, Order, Tree};
@@ -245,7 +245,7 @@ impl Binder<'_> {
             SelectItem::Wildcard(options) if is_plain(options) => None,
             SelectItem::QualifiedWildcard(ObjectName(table), options) if is_plain(options) => {
                 let parts = Vec::from_iter(table.0.iter().filter_map(|part| part.as_ident()).map(identifier));
-                Some(table_name(&parts)?.to_owned())
+                Some(self.table_name(&parts)?.to_owned())
             }
             other => return Err(Error::unsupported(other)),
         };

@@ -7,7 +7,6 @@ use session::Frontend;
 use sql::{Error, Kind, Result};
 
 pub const CATALOG: &str = "deltrie";
-pub const SCHEMA: &str = "public";
 const KINDS: [&str; 3] = ["TABLE", "VIEW", "MATERIALIZED VIEW"];
 
 pub async fn of(frontend: &Frontend, command: Command) -> Result<RecordBatch> {
@@ -26,7 +25,8 @@ pub async fn of(frontend: &Frontend, command: Command) -> Result<RecordBatch> {
         }
         Command::CommandGetDbSchemas(request) => {
             let mut rows = request.into_builder();
-            rows.append(CATALOG, SCHEMA);
+            rows.append(CATALOG, sql::PUBLIC);
+            frontend.node.catalog().await?.schemas().for_each(|(_, schema)| rows.append(CATALOG, schema));
             rows.build()
         }
         Command::CommandGetTableTypes(request) => {
@@ -45,8 +45,8 @@ pub async fn of(frontend: &Frontend, command: Command) -> Result<RecordBatch> {
                 };
                 rows.append(
                     CATALOG,
-                    SCHEMA,
-                    &relation.name,
+                    &relation.qualified.schema,
+                    &relation.qualified.name,
                     kind,
                     &sql::schema_for_arrow_clients(relation.schema_for_arrow()),
                 )
