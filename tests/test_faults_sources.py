@@ -4,6 +4,7 @@ A subscriber sees every time of one view over all the tables. At each, it must s
 """
 
 import contextlib
+import functools
 import random
 import threading
 import time
@@ -11,7 +12,7 @@ import time
 import psycopg
 import pytest
 from harness import eventually
-from harness.network import Network, in_namespace
+from harness.network import Network, in_namespace, shell
 from harness.upstream import Upstream
 
 ACCOUNTS = 100_000
@@ -29,6 +30,8 @@ INSERT INTO transfers VALUES ({amount})"""
 # `transfers` has no key, so a transaction that is lost or applied twice shows.
 BOOKS = """SELECT (SELECT sum(balance) FROM bank.checking) AS checking, (SELECT sum(balance) FROM bank.savings) AS savings,
     (SELECT coalesce(sum(amount), 0) FROM bank.transfers) AS moved"""
+GATE = """add table ip gate; add chain ip gate in { type filter hook input priority 0; };
+    add rule ip gate in ip saddr 10.0.0.254 tcp sport %d quota over 8 mbytes drop"""
 
 
 class Bank(contextlib.ExitStack):
@@ -111,6 +114,7 @@ class Bank(contextlib.ExitStack):
         for checking, savings, moved in self.books + watched:
             assert (checking, savings) == (100 * ACCOUNTS - moved, 100 * ACCOUNTS + moved)
         assert [moved for *_, moved in watched] == sorted(moved for *_, moved in watched)
+        self.cluster.restart_all()
         self.follows(self.cluster[0])
         for table in ["checking", "savings", "transfers"]:
             assert self.cluster[0].sql(f"SELECT * FROM bank.{table} ORDER BY 1") == self.upstream.sql(f"TABLE {table} ORDER BY 1")
@@ -154,22 +158,23 @@ def test_balances_add_up_at_every_time(request, tmp_path, start_cluster, version
             with contextlib.suppress(psycopg.Error):
                 cluster[0].sql(f"CREATE SOURCE bank FROM POSTGRES ({options})")
 
-        # The snapshot copies `checking`, and then waits at `gate` for as long as this lock is held.
-        upstream.sql(
-            """CREATE FUNCTION is_open(int) RETURNS bool LANGUAGE sql AS 'SELECT pg_advisory_xact_lock_shared(1) IS NOT NULL';
-            CREATE TABLE gate (n int); INSERT INTO gate VALUES (1)"""
-        )
+        def go_on(past):
+            for node in cluster.nodes:
+                shell(*node.prefix, "nft", "flush table ip gate")
+            bank.follows(next(node for node in cluster.nodes if node is not past))
+
+        # The snapshot gets no further than the middle of the second table, until the first fault has begun.
+        for node in cluster.nodes:
+            shell(*node.prefix, "nft", GATE % upstream.ports.first)
         threading.Thread(target=create, daemon=True).start()
+        eventually(lambda: bank.sql(f"SELECT 1 FROM system.sources WHERE records > {ACCOUNTS}"), what="a part of the snapshot")
+        seen = []
         for state in ["snapshotting", "running", "running"]:
             node = bank.holder(state)
-            other = next(other for other in cluster.nodes if other is not node)
-            fault(bank, node, lambda other=other: bank.follows(other))
+            fault(bank, node, functools.partial(go_on, node))
             cluster.wait_whole()
             if state == "snapshotting":
                 cluster[0].sql(f"CREATE MATERIALIZED VIEW books AS {BOOKS}")
-                seen = []
                 bank.keep(bank.watch_books, seen)
-        cluster.restart_all()
-        bank.follows(cluster[0])
         bank.check(seen)
-        assert len(upstream.sql("SELECT FROM pg_replication_slots WHERE NOT temporary") or [()]) == 1
+        assert len(upstream.sql("SELECT slot_name FROM pg_replication_slots WHERE NOT temporary")) == 1

@@ -346,7 +346,7 @@ def test_only_its_source_changes_a_table(node, upstream):
 
 
 def test_secrets_are_for_administrators_and_never_show(start_cluster, upstream, tmp_path):
-    assert deltrie("credentials", tmp_path / "credentials").returncode == 0
+    assert deltrie("credentials", "--dir", tmp_path / "credentials").returncode == 0
     cluster = start_cluster(nodes=1, credentials=tmp_path / "credentials")
     node = cluster[0]
     upstream.sql("CREATE TABLE t (n int); INSERT INTO t VALUES (1); CREATE PUBLICATION p FOR TABLE t")
@@ -367,7 +367,7 @@ def test_secrets_are_for_administrators_and_never_show(start_cluster, upstream, 
     for command in ["dump", "backup"]:
         done = deltrie(command, tmp_path / "out" / command, *at)
         assert done.returncode == 0, done.stderr
-    shown = [node.log(), node.http("/status"), node.http("/metrics"), node.http("/console.json"), refusal(node, f"EXPLAIN {create}")]
+    shown = [node.log(), node.http("/status"), node.http("/metrics"), node.http("/console/facts"), refusal(node, f"EXPLAIN {create}")]
     shown += [path.read_text(errors="replace") for path in (tmp_path / "out").rglob("*") if path.is_file()]
     assert not [text for text in shown if PASSWORD in text]
 
@@ -377,7 +377,7 @@ def test_secrets_are_for_administrators_and_never_show(start_cluster, upstream, 
 
 def test_a_restored_source_is_paused_and_leaves_the_originals_slot_alone(start_cluster, upstream, tmp_path):
     credentials = tmp_path / "credentials"
-    assert deltrie("credentials", credentials).returncode == 0
+    assert deltrie("credentials", "--dir", credentials).returncode == 0
     original = start_cluster("original", nodes=1, credentials=credentials)[0]
     follow(original, upstream, "CREATE TABLE t (n int); INSERT INTO t VALUES (1)")
     assert deltrie("backup", tmp_path / "backup", "--at", original.address, "--credentials", credentials).returncode == 0

@@ -8,6 +8,7 @@ use node::Node;
 use sql::{Connector, ConnectorObject, Error, Relation, Result, System};
 
 use crate::options::Options;
+use crate::postgres;
 use crate::task::{Failure, Task};
 
 /// A source or a sink that is being created, or given other options.
@@ -38,14 +39,14 @@ pub struct Checked {
 /// Fails, and says what to do, unless the other system can be used as the options say.
 pub async fn check(new: &New) -> Result<Checked> {
     match (new.object, new.system) {
-        (ConnectorObject::Source, System::Postgres) => Err(Error::unsupported("a PostgreSQL source")),
+        (ConnectorObject::Source, System::Postgres) => postgres::source::check(new).await,
         _ => Err(Error::unsupported("this kind of source or sink")),
     }
 }
 
 pub async fn run(task: &Task) -> Result<Infallible, Failure> {
     match (task.connector.object(), task.connector.system) {
-        (ConnectorObject::Source, System::Postgres) => Err(Failure::Stop(Error::unsupported("a PostgreSQL source"))),
+        (ConnectorObject::Source, System::Postgres) => postgres::source::run(task).await,
         _ => Err(Failure::Stop(Error::unsupported("this kind of source or sink"))),
     }
 }
@@ -53,7 +54,7 @@ pub async fn run(task: &Task) -> Result<Infallible, Failure> {
 /// Removes what a paused connector keeps in the other system, before it is dropped.
 pub async fn remove(connector: &Connector, options: Result<Options>) -> Result<()> {
     match (connector.object(), connector.system) {
-        (ConnectorObject::Source, System::Postgres) => options.map(drop),
+        (ConnectorObject::Source, System::Postgres) => postgres::source::remove(connector, options).await,
         _ => Ok(()),
     }
 }

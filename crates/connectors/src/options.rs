@@ -22,8 +22,7 @@ impl Options {
                 OptionValue::Text(text) => text,
                 OptionValue::Secret(secret) => catalog.secret(secret)?,
             };
-            let is_sensitive = ["connection", "password", "secret"].iter().any(|word| name.contains(word));
-            if is_sensitive || matches!(value, OptionValue::Secret(_)) {
+            if sql::is_sensitive_option(name, text) || matches!(value, OptionValue::Secret(_)) {
                 options.hidden.push(text.to_owned());
             }
             if name == "connection" {

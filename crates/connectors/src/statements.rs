@@ -11,7 +11,7 @@ use repr::RelationId;
 use session::Frontend;
 use session::access::Caller;
 use sql::{
-    Altered, Catalog, Connector, ConnectorAction, ConnectorChange, ConnectorDefinition, ConnectorObject, Error,
+    SearchPath, WrittenName,    Altered, Catalog, Connector, ConnectorAction, ConnectorChange, ConnectorDefinition, ConnectorObject, Error,
     OptionValue, Result, Rights, Role, Source, SqlState, Statement, System, quote_identifier, quote_literal,
 };
 
@@ -28,9 +28,9 @@ const REJECTED_SCHEMA: &str = "rejected_records";
 const WAIT_STEP: Duration = Duration::from_millis(20);
 
 /// Gives the notices for the client.
-pub async fn execute(frontend: Arc<Frontend>, caller: Caller, change: ConnectorChange) -> Result<Vec<String>> {
+pub async fn execute(frontend: Arc<Frontend>, caller: Caller, change: ConnectorChange, path: SearchPath) -> Result<Vec<String>> {
     let ConnectorChange { object, name, action } = &change;
-    let statement = Execution { frontend: &frontend, caller: &caller, change: &change, object: *object, name };
+    let statement = Execution { frontend: &frontend, caller: &caller, change: &change, object: *object, name, path: &path };
     let catalog = frontend.node.catalog().await?;
     match (action, statement.check_exists(&catalog)) {
         (
@@ -68,6 +68,7 @@ struct Execution<'a> {
     change: &'a ConnectorChange,
     object: ConnectorObject,
     name: &'a str,
+    path: &'a SearchPath,
 }
 
 impl Execution<'_> {
@@ -111,16 +112,16 @@ impl Execution<'_> {
     async fn create(&self, catalog: &Catalog, definition: &ConnectorDefinition) -> Result<Vec<String>> {
         let id = rand::random();
         let draft = self.with_new(catalog, id, definition, &Checked::default())?;
-        let mut checked = self.check(&draft, draft.connector(self.object, self.name)?, None).await?;
+        let checked = self.check(&draft, draft.connector(self.object, self.name)?, None).await?;
         self.commit(|catalog| self.with_new(catalog, id, definition, &checked)).await?;
-        if let Err(failure) = loaded(&self.frontend.node, id).await {
+        let outcome = loaded(&self.frontend.node, id).await;
+        if outcome.is_err() {
             let catalog = self.frontend.node.catalog().await?;
             if let Some(source) = catalog.connector_by_id(id).filter(|source| source.failure.is_some()) {
                 self.drop(&catalog, source, false).await?;
             }
-            return Err(failure);
         }
-        Ok(std::mem::take(&mut checked.notices))
+        Ok([checked.notices, outcome?].concat())
     }
 
     /// `catalog` with the connector that `definition` makes, and with a source's table or schema.
@@ -135,7 +136,7 @@ impl Execution<'_> {
         let mut options = definition.options.clone();
         let name = quote_identifier(self.name);
         let role = match (&definition.from, definition.system, &definition.columns) {
-            (Some(from), ..) => Role::Sink { from: catalog.relation_named(from)?.id },
+            (Some(from), ..) => Role::Sink { from: catalog.relation_on(&WrittenName::of(from)?, self.path)?.lineage },
             (None, System::Postgres, None) => {
                 apply(&mut catalog, &format!("CREATE SCHEMA {name}"))?;
                 Role::Source { tables: Vec::new() }
@@ -175,7 +176,7 @@ impl Execution<'_> {
         connector: &Connector,
         existing: Option<&Arc<Connector>>,
     ) -> Result<Checked> {
-        let relation = |id: &RelationId| catalog.by_id(*id).cloned();
+        let relation = |id: &RelationId| catalog.current(*id).cloned();
         let new = New {
             node: self.frontend.node.clone(),
             name: connector.name.clone(),
@@ -206,12 +207,20 @@ impl Execution<'_> {
         if source.system != System::Postgres {
             return Err(Error::unsupported("RELOAD of a Kafka source"));
         }
-        let start_over = |source: &mut Connector| {
-            (source.is_paused, source.failure) = (false, None);
-            (source.is_loading, source.reloads) = (true, source.reloads + 1);
+        // One from a backup becomes another source, with a slot of its own.
+        let id = if source.is_from_backup { rand::random() } else { source.id };
+        let start_over = |catalog: &Catalog| {
+            let old = catalog.connector(self.object, self.name)?;
+            let new = Connector { id, is_paused: false, failure: None, is_from_backup: false, ..Connector::clone(old) };
+            catalog.without_connector(old.id).with_connector(Connector { is_loading: true, reloads: old.reloads + 1, ..new })
         };
-        self.edit(start_over).await?;
-        loaded(&self.frontend.node, source.id).await.map(|()| Vec::new())
+        self.commit(start_over).await?;
+        let mut notices = loaded(&self.frontend.node, id).await?;
+        if source.is_from_backup {
+            notices.extend(kinds::remove(source, Ok(Options::default())).await.err().map(|left| left.in_full()));
+            _ = erase_positions(&self.frontend.node, source.id, |_| true).await;
+        }
+        Ok(notices)
     }
 
     async fn drop_secret(&self, catalog: &Catalog, cascade: bool) -> Result<Vec<String>> {
@@ -273,7 +282,7 @@ fn altered_by(catalog: &Catalog, statement: &str) -> Result<Altered> {
 fn without(catalog: &Catalog, id: u64, cascade: bool) -> Result<Altered> {
     let Some(connector) = catalog.connector_by_id(id) else { return Ok(changed_to(catalog.clone())) };
     let mut dropped = changed_to(catalog.without_connector(id));
-    let tables = connector.tables().iter().filter_map(|table| Some(quote_identifier(&catalog.by_id(*table)?.name)));
+    let tables = connector.tables().iter().filter_map(|table| Some(catalog.current(*table)?.qualified.sql()));
     let tables = Vec::from_iter(tables).join(", ");
     let has_schema = connector.object() == ConnectorObject::Source && connector.system == System::Postgres;
     let statements = [
@@ -299,14 +308,16 @@ fn take_table_options(options: &mut BTreeMap<String, OptionValue>) -> Result<Str
     Ok(if taken.is_empty() { String::new() } else { format!(" WITH ({})", taken.join(", ")) })
 }
 
-/// Waits until a source has its snapshot. Fails if it stops first.
-async fn loaded(node: &Node, id: u64) -> Result<()> {
+/// Waits until a source has its snapshot. Fails if it stops first. Gives why any of its tables has stopped.
+async fn loaded(node: &Node, id: u64) -> Result<Vec<String>> {
     let canceled =
         |how| Error::new(SqlState::QUERY_CANCELED, format!("the source was {how} before it had its snapshot"));
     loop {
         match node.known_catalog().connector_by_id(id) {
             None => return Err(canceled("dropped")),
-            Some(source) if !source.is_loading => return Ok(()),
+            Some(source) if !source.is_loading => {
+ return Ok(source.tables().iter().filter_map(|table| source.why_stopped(*table)).map(Error::in_full).collect());
+}
             Some(source) if source.is_paused => {
                 return Err(source.failure.clone().unwrap_or_else(|| canceled("paused")));
             }

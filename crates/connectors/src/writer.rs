@@ -59,7 +59,7 @@ impl Task {
 
     fn nth_table(&self, index: usize) -> Result<Arc<Relation>> {
         let catalog = self.node.known_catalog();
-        let table = self.connector.tables().get(index).and_then(|table| catalog.by_id(*table));
+        let table = self.connector.tables().get(index).and_then(|table| catalog.current(*table));
         table.cloned().ok_or_else(|| Error::internal("a source's table is gone"))
     }
 }

@@ -107,6 +107,15 @@ pub fn subject(query: &ast::Query, catalog: &Catalog) -> Subject {
     catalog_function.break_value().unwrap_or(otherwise)
 }
 
+/// Whether `query` names `system.rejected_records`, whose rows must be read from the cluster.
+pub fn reads_rejected_records(query: &ast::Query) -> bool {
+    let names_it = |name: &ast::ObjectName| match &parts(name)[..] {
+        [.., schema, table] if schema == system::SCHEMA && table == system::REJECTED_RECORDS => ControlFlow::Break(()),
+        _ => ControlFlow::Continue(()),
+    };
+    visit_relations(query, names_it).is_break()
+}
+
 impl Context {
     /// Also gives the charge for its copy of the catalog.
     fn state(self: &Arc<Self>) -> Result<(SessionState, Kept)> {

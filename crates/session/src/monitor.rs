@@ -5,6 +5,7 @@
 
 mod connectors;
 mod findings;
+mod rejected;
 mod survey;
 mod views;
 
@@ -40,6 +41,8 @@ pub struct Facts {
     pub events: Vec<Event>,
     /// The worst first. There is always one.
     pub findings: Vec<Finding>,
+    /// Left for those who ask for them, with [`Monitor::rejected_records`].
+    pub rejected_records: Vec<arrow::array::RecordBatch>,
 }
 
 impl Monitor {
@@ -51,7 +54,7 @@ impl Monitor {
         let survey = self.survey().await;
         let (cluster, samples) = (self.node.outline(), self.node.samples());
         let findings = findings::of(&cluster, &survey, &samples);
-        Facts { cluster, survey, samples, events: self.node.events(), findings }
+        Facts { cluster, survey, samples, events: self.node.events(), findings, rejected_records: Vec::new() }
     }
 
     async fn survey(&self) -> Arc<Survey> {

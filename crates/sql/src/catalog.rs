@@ -31,7 +31,7 @@ use std::sync::Arc;
 use dataflow::Plan;
 use repr::RelationId;
 
-pub use connectors::{Connector, OptionValue, Role, System, Unreadable};
+pub use connectors::{Connector, OptionValue, Role, System, Unreadable, is_sensitive_option};
 pub use deferred::{Applied, Change, Created, Deferred, Staging};
 use definition::Definition;
 pub use definition::{ColumnId, Edition, Form, Input};

@@ -1,5 +1,6 @@
 //! PostgreSQL: how to reach it, and the source that follows it.
 
 mod connect;
+pub mod source;
 
-pub use connect::{Server, connect, describe, describe_replication, password_in};
+pub use connect::{connect, describe, password_in};

@@ -25,7 +25,9 @@ pub async fn dump(frontend: &Frontend, body: &[u8]) -> Result<impl Iterator<Item
         as_of: u64,
     }
     let Body { as_of } = from_json("the action's body", body)?;
-    let numbers = frontend.node.last_numbers(Time(as_of)).await?;
+    let mut numbers = frontend.node.last_numbers(Time(as_of)).await?;
+    // A dump has a source's tables, and not the source.
+    numbers.retain(|name, _| !name.ends_with(node::POSITION_SUFFIX));
     let memory = frontend.charge(numbers.keys().map(|name| name.len() + ENTRY_BYTES).sum()).map_err(|error| {
         Error::new(error.sqlstate, "this node has no memory to spare for the producers' numbers")
             .with_hint("Try again.")

@@ -1,14 +1,16 @@
 //! One node's figures in Prometheus's format. A scrape asks no other node, so it costs the same in any cluster.
 
 use std::fmt;
+use std::sync::Arc;
 
-use node::{ArrangementStatus, NodeStatus, Sample, Status, WorkerStatus};
+use node::{ArrangementStatus, NodeStatus, Sample, Status, TaskStatus, WorkerStatus};
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, text};
 use prometheus_client::metrics::MetricType::{self, Counter, Gauge};
 use prometheus_client::registry::Registry;
 use session::Frontend;
 use session::monitor::View;
+use sql::Connector;
 
 /// A name, its type, its help, and how to read it.
 type Metric<T> = (&'static str, MetricType, &'static str, fn(&T) -> f64);
@@ -78,6 +80,23 @@ const VIEW: [Metric<View>; 4] = [
     ("view_stored_bytes", Gauge, "Bytes on this node, with those that it shares", |view| view.stored_bytes as f64),
 ];
 
+const CONNECTOR: [Metric<Arc<Connector>>; 3] = [
+    ("connector_paused", Gauge, "1 if a source or a sink is paused, or has stopped", |it| u8::from(it.is_paused).into()),
+    ("connector_stopped", Gauge, "1 if it has stopped by itself", |it| u8::from(it.failure.is_some()).into()),
+    ("connector_stopped_tables", Gauge, "A source's tables that no longer follow their upstream", |source| {
+        source.tables().iter().filter_map(|table| source.why_stopped(*table)).count() as f64
+    }),
+];
+
+const TASK: [Metric<TaskStatus>; 4] = [
+    ("connector_failing", Gauge, "1 while its task here is retried, or is stalled", |task| {
+        u8::from(task.error.is_some() || task.state == "stalled").into()
+    }),
+    ("connector_lag_seconds", Gauge, "The age of the oldest change that it has yet to deliver", |task| task.lag_ms as f64 / 1e3),
+    ("connector_records", Counter, "Records that it has delivered", |task| task.records as f64),
+    ("connector_rejected_records", Counter, "Records that it has rejected", |task| task.rejected_records as f64),
+];
+
 /// A scrape that comes at least this often misses no slow second.
 const RECENT_SAMPLES: usize = 15;
 
@@ -100,6 +119,7 @@ struct Scrape {
     cluster: Status,
     node: NodeStatus,
     views: Vec<View>,
+    connectors: Vec<Arc<Connector>>,
     recent: Vec<Sample>,
     query_memory_bytes: usize,
     refused_sign_ins: u64,
@@ -115,6 +135,7 @@ pub async fn render(frontend: &Frontend) -> String {
         cluster,
         node,
         views,
+        connectors: frontend.node.known_catalog().connectors().cloned().collect(),
         recent,
         query_memory_bytes,
         refused_sign_ins,
@@ -142,6 +163,13 @@ impl Collector for Scrape {
         put(&mut encoder, &PORTS, &[(Vec::new(), self)])?;
         let views = Vec::from_iter(self.views.iter().map(|view| (vec![("view", label(&view.name))], view)));
         put(&mut encoder, &VIEW, &views)?;
+        let named = |it: &Connector| vec![("kind", it.object().noun().to_owned()), ("name", label(&it.name))];
+        put(&mut encoder, &CONNECTOR, &Vec::from_iter(self.connectors.iter().map(|it| (named(it), it))))?;
+        let tasks = self.node.tasks.iter().filter_map(|task| {
+            let connector = self.connectors.iter().find(|connector| connector.id == task.connector)?;
+            Some(([named(connector), vec![("task", task.index.to_string())]].concat(), task))
+        });
+        put(&mut encoder, &TASK, &Vec::from_iter(tasks))?;
         put(&mut encoder, &WORKER, &workers)?;
         put(&mut encoder, &ARRANGEMENT, &arrangements)
     }

@@ -180,7 +180,11 @@ impl Connection {
             introspection::Subject::Connection => frontend.node.known_catalog(),
             introspection::Subject::Catalog => self.interrupt.guard(&mut self.wire, frontend.node.catalog()).await?,
             introspection::Subject::System => {
-                facts = Some(frontend.monitor.facts().await);
+                let facts = facts.insert(frontend.monitor.facts().await);
+                if introspection::reads_rejected_records(query) {
+                    self.require(Rights::Read)?;
+                    facts.rejected_records = self.interrupt.guard(&mut self.wire, frontend.monitor.rejected_records()).await?;
+                }
                 frontend.node.known_catalog()
             }
         };

@@ -13,10 +13,11 @@ use sql::Result;
 use crate::monitor::Facts;
 
 pub const SCHEMA: &str = "system";
+pub const REJECTED_RECORDS: &str = "rejected_records";
 
 /// Each table's name, and its columns: a type, and the names of those that have it.
 #[rustfmt::skip]
-fn definitions() -> [(&'static str, Vec<(DataType, &'static str)>); 11] {
+fn definitions() -> [(&'static str, Vec<(DataType, &'static str)>); 12] {
     let connectors = vec![(Utf8, "name state position"), (Int64, "lag_ms"), (Utf8, "error system nodes"), (Int64, "records")];
     [
         ("cluster", vec![
@@ -58,11 +59,12 @@ fn definitions() -> [(&'static str, Vec<(DataType, &'static str)>); 11] {
         ]),
         ("sources", [connectors.clone(), vec![(Int64, "rejected_records")]].concat()),
         ("sinks", connectors),
+        (REJECTED_RECORDS, vec![(Utf8, "source position"), (DataType::Binary, "bytes"), (Utf8, "reason")]),
         ("hot_keys", vec![(Utf8, "arrangement relation key"), (Int64, "stored_updates")]),
     ]
 }
 
-pub static TABLES: LazyLock<[(&str, SchemaRef); 11]> = LazyLock::new(|| {
+pub static TABLES: LazyLock<[(&str, SchemaRef); 12]> = LazyLock::new(|| {
     let fields =
         |(of, names): (DataType, &'static str)| names.split(' ').map(move |name| Field::new(name, of.clone(), true));
     definitions()
@@ -70,7 +72,7 @@ pub static TABLES: LazyLock<[(&str, SchemaRef); 11]> = LazyLock::new(|| {
 });
 
 pub fn of(facts: &Facts) -> Result<Arc<dyn SchemaProvider>> {
-    let (Facts { cluster, survey, samples, events, findings }, provider) = (facts, MemorySchemaProvider::new());
+    let (Facts { cluster, survey, samples, events, findings, rejected_records }, provider) = (facts, MemorySchemaProvider::new());
     for (name, schema) in TABLES.iter() {
         let mut rows = ReaderBuilder::new(schema.clone()).build_decoder()?;
         match *name {
@@ -88,7 +90,11 @@ pub fn of(facts: &Facts) -> Result<Arc<dyn SchemaProvider>> {
             _ => Ok(()),
         }?;
         let batch = rows.flush()?.unwrap_or_else(|| RecordBatch::new_empty(schema.clone()));
-        provider.register_table((*name).into(), Arc::new(MemTable::try_new(schema.clone(), vec![vec![batch]])?))?;
+        let mut batches = vec![batch];
+        for rejected in rejected_records.iter().filter(|_| *name == REJECTED_RECORDS) {
+            batches.push(RecordBatch::try_new(schema.clone(), rejected.columns().to_vec())?);
+        }
+        provider.register_table((*name).into(), Arc::new(MemTable::try_new(schema.clone(), vec![batches])?))?;
     }
     Ok(Arc::new(provider))
 }

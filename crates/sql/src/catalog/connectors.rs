@@ -10,7 +10,7 @@ use std::sync::Arc;
 use repr::{RelationId, Time};
 use serde::{Deserialize, Serialize};
 
-use super::{Catalog, Relation};
+use super::{Catalog, Notice, Relation};
 use crate::{ConnectorObject, Error, Result, SqlState};
 
 /// Of each kind. Every node goes through them several times a second.
@@ -52,6 +52,7 @@ pub enum System {
     Kafka,
 }
 
+/// Relations are named by their lineages.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Role {
     Source { tables: Vec<RelationId> },
@@ -78,6 +79,12 @@ pub enum OptionValue {
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Secret(String);
+
+/// Whether an option's text is treated as a secret, though it is not given as one.
+pub fn is_sensitive_option(name: &str, text: &str) -> bool {
+    let has_user_in_url = text.split_once("://").is_some_and(|(_, rest)| rest.contains('@'));
+    has_user_in_url || ["connection", "password", "secret", "key_pem"].iter().any(|word| name.contains(word))
+}
 
 impl fmt::Debug for OptionValue {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
@@ -128,11 +135,7 @@ impl Catalog {
         found.ok_or_else(|| missing(object, name))
     }
 
-    pub fn relation_named(&self, name: &crate::ast::ObjectName) -> Result<&Arc<Relation>> {
-        self.relation_on(&crate::WrittenName::of(name)?, &crate::SearchPath::DEFAULT)
-    }
-
-    /// The source that alone writes to `table`.
+    /// The source that alone writes to the table of this lineage.
     pub fn source_of(&self, table: RelationId) -> Option<&Arc<Connector>> {
         self.connectors().find(|connector| connector.tables().contains(&table))
     }
@@ -172,7 +175,7 @@ impl Catalog {
 
     /// Fails if `table` is a source's.
     pub(super) fn check_has_no_source(&self, table: &Relation) -> Result<()> {
-        let Some(source) = self.source_of(table.id) else { return Ok(()) };
+        let Some(source) = self.source_of(table.lineage) else { return Ok(()) };
         let message = format!("only source \"{}\" can change table \"{}\"", source.name, table.name);
         Err(Error::new(SqlState::WRONG_OBJECT_TYPE, message).with_hint("Make the change where the source reads from."))
     }
@@ -188,7 +191,7 @@ impl Catalog {
         while let Some(id) = unvisited.pop_last() {
             let Some(relation) = self.by_id(id).filter(|_| visited.insert(id)) else { continue };
             unvisited.extend(&relation.depends_on);
-            let why = self.connectors().find_map(|source| source.unreadable.get(&id));
+            let why = self.connectors().find_map(|source| source.unreadable.get(&relation.lineage));
             let name = &relation.name;
             return Err(match why.filter(|why| is_unreadable(why)) {
                 None => continue,
@@ -209,7 +212,7 @@ impl Catalog {
         &mut self,
         dropped: &BTreeSet<RelationId>,
         cascade: bool,
-        notices: &mut Vec<super::Notice>,
+        notices: &mut Vec<Notice>,
     ) -> Result<()> {
         for connector in Vec::from_iter(self.connectors().cloned()) {
             let name = &connector.name;
@@ -221,7 +224,7 @@ impl Catalog {
                     return Err(Error::new(SqlState::DEPENDENT_OBJECTS, message)
                         .with_hint("Use DROP ... CASCADE to drop that too."));
                 }
-                notices.push(super::Notice::Info(format!("drop cascades to sink {name}")));
+                notices.push(Notice::Info(format!("drop cascades to sink {name}")));
                 self.connectors.remove(&connector.id);
             }
             let (gone, tables): (Vec<_>, _) = connector.tables().iter().partition(|table| dropped.contains(table));

@@ -58,6 +58,7 @@ export function draw(facts) {
   drawEvents(events);
   if (drawn.survey !== survey || drawn.width !== innerWidth) {
     drawWorkers(survey);
+    drawConnectors(survey);
     drawViews(survey);
     drawNodes(facts);
     drawHotKeys(survey);
@@ -151,6 +152,23 @@ function drawNodes({ cluster, survey }) {
     : `those that are down or busiest; system.nodes has all ${survey.nodes.length}`;
   find("#nodes .rows").replaceChildren(
     table(["Node", "Machine", "#Busiest worker", "#Memory", "#Disk", "#Queued", "#Last sync"], listed.map(row)),
+  );
+}
+
+function drawConnectors({ sources, sinks }) {
+  const severities = { running: "good", starting: "notice", snapshotting: "notice", stopped: "critical", degraded: "critical" };
+  const row = (noun) => (it) => [
+    [it.name, element("small", `${it.system} ${noun}`)],
+    element(`span.state.${severities[it.state] ?? "warning"}`, it.state),
+    it.lag_ms === null ? "" : duration(it.lag_ms),
+    count(it.records),
+    noun === "source" ? count(it.rejected_records) : "",
+    it.error ?? it.position ?? "",
+  ];
+  const rows = [...sources.map(row("source")), ...sinks.map(row("sink"))];
+  find("#connectors").hidden = !rows.length;
+  find("#connectors .rows").replaceChildren(
+    table(["Name", "State", "#Lag", "#Records", "#Rejected", "Position, or error"], rows),
   );
 }
 
