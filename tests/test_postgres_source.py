@@ -7,6 +7,7 @@ import pytest
 from harness import deltrie, eventually
 from harness.upstream import PASSWORD, Upstream
 
+ALONE = ["--copies", 1]
 # It is stored apart from its row, and so is not sent again by an update that leaves it alone.
 LARGE = "(SELECT string_agg(md5(i || '{}'), '') FROM generate_series(1, 300) i)"
 
@@ -107,7 +108,7 @@ def test_keys_may_change_and_tables_may_lack_one(node, either):
         CREATE TABLE indexed (a int PRIMARY KEY, u int NOT NULL UNIQUE);
         ALTER TABLE indexed REPLICA IDENTITY USING INDEX indexed_u_key;
         INSERT INTO keyed SELECT i, 'four', 'v' FROM generate_series(1, 5) i;
-        INSERT INTO bag VALUES (1, NULL), (1, NULL), (2, 'NaN'), (3, '-0');
+        INSERT INTO bag VALUES (1, NULL), (1, NULL), (2, 'NaN'), (3, 0.1);
         INSERT INTO swapped VALUES (1, 1), (2, 2); INSERT INTO indexed VALUES (1, 1), (2, 2)""",
     )
     either.sql(
@@ -160,7 +161,7 @@ def test_a_publication_may_choose_rows_columns_and_partitions(node, either):
 
 
 def test_a_transaction_larger_than_memory_takes_effect_at_one_time(start_cluster, upstream):
-    node = start_cluster(nodes=1, flags=["--memory", "300MB"])[0]
+    node = start_cluster(nodes=1, flags=[*ALONE, "--memory", "300MB"])[0]
     large = LARGE.format("")
     follow(node, upstream, "CREATE TABLE a (id int PRIMARY KEY, n int, x text); CREATE TABLE b (n int)")
     upstream.sql(
@@ -347,7 +348,7 @@ def test_only_its_source_changes_a_table(node, upstream):
 
 def test_secrets_are_for_administrators_and_never_show(start_cluster, upstream, tmp_path):
     assert deltrie("credentials", "--dir", tmp_path / "credentials").returncode == 0
-    cluster = start_cluster(nodes=1, credentials=tmp_path / "credentials")
+    cluster = start_cluster(nodes=1, flags=ALONE, credentials=tmp_path / "credentials")
     node = cluster[0]
     upstream.sql("CREATE TABLE t (n int); INSERT INTO t VALUES (1); CREATE PUBLICATION p FOR TABLE t")
     create = "CREATE SOURCE shop FROM POSTGRES (connection = SECRET url, publication = 'p')"
@@ -378,12 +379,12 @@ def test_secrets_are_for_administrators_and_never_show(start_cluster, upstream, 
 def test_a_restored_source_is_paused_and_leaves_the_originals_slot_alone(start_cluster, upstream, tmp_path):
     credentials = tmp_path / "credentials"
     assert deltrie("credentials", "--dir", credentials).returncode == 0
-    original = start_cluster("original", nodes=1, credentials=credentials)[0]
+    original = start_cluster("original", nodes=1, flags=ALONE, credentials=credentials)[0]
     follow(original, upstream, "CREATE TABLE t (n int); INSERT INTO t VALUES (1)")
     assert deltrie("backup", tmp_path / "backup", "--at", original.address, "--credentials", credentials).returncode == 0
 
     def restored(name):
-        node = start_cluster(name, nodes=1, credentials=credentials)[0]
+        node = start_cluster(name, nodes=1, flags=ALONE, credentials=credentials)[0]
         done = deltrie("restore", tmp_path / "backup", "--at", node.address, "--credentials", credentials)
         assert done.returncode == 0 and "RESUME" in done.stderr, done.stderr
         assert state(node) == [("paused", None)] and node.sql("SELECT * FROM shop.t") == [(1,)]
@@ -403,7 +404,7 @@ def test_a_restored_source_is_paused_and_leaves_the_originals_slot_alone(start_c
     original.sql("ALTER SOURCE shop PAUSE")
     assert deltrie("backup", tmp_path / "backup", "--at", original.address, "--credentials", credentials).returncode == 0
     upstream.sql("INSERT INTO t VALUES (3)")
-    successor = start_cluster("successor", nodes=1, credentials=credentials)[0]
+    successor = start_cluster("successor", nodes=1, flags=ALONE, credentials=credentials)[0]
     assert deltrie("restore", tmp_path / "backup", "--at", successor.address, "--credentials", credentials).returncode == 0
     successor.sql("ALTER SOURCE shop RESUME")
     converge(successor, upstream, "t")

@@ -52,7 +52,7 @@ class Upstream:
 
     def _spawn(self, program, *arguments):
         with open(self.folder / "log", "a") as log:
-            command = [*unprivileged(), self.programs / program, *arguments]
+            command = [*unprivileged(), "setpriv", "--pdeathsig=QUIT", self.programs / program, *arguments]
             return subprocess.Popen(command, cwd=self.folder, stdout=log, stderr=log, start_new_session=True)
 
     def start(self):
