@@ -2,6 +2,8 @@
 //!
 //! It is below all of them, and small, so that the crates that never see a row build without Arrow or DataFusion.
 
+#[cfg(feature = "datafusion")]
+mod enum_type;
 mod error;
 mod exchange;
 mod hash_range;
@@ -12,6 +14,8 @@ mod sql_type;
 mod staged_spans;
 mod time;
 
+#[cfg(feature = "datafusion")]
+pub use enum_type::EnumType;
 pub use error::{Error, OUT_OF_MEMORY_MARK, Result, SqlState};
 pub use exchange::{Exchange, Frame, Received, RoundId, Stream};
 pub use hash_range::{HashRange, HashRanges};

@@ -11,10 +11,12 @@ use std::sync::Arc;
 use datafusion_common::arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, Field, IntervalUnit, TimeUnit};
 use serde::{Deserialize, Serialize};
 
+use crate::EnumType;
+
 /// The key in a field's metadata that names its type, if its Arrow type alone would stand for another.
 const TYPE_KEY: &str = "sql_type";
 /// The types without parameters, by whose names that key goes.
-const PLAIN: [SqlType; 19] = {
+const PLAIN: [SqlType; 22] = {
     use SqlType::*;
     let [local, instant] = [TimeZone::Without, TimeZone::With];
     [
@@ -37,8 +39,16 @@ const PLAIN: [SqlType; 19] = {
         Timestamp(local),
         Timestamp(instant),
         Interval,
+        Inet,
+        Cidr,
+        Citext,
     ]
 };
+
+/// The names of the [opaque](SqlType::Opaque) types: PostgreSQL's own, and those of common extensions.
+const OPAQUE: &str = "bit varbit money timetz xml macaddr macaddr8 tsvector tsquery jsonpath pg_lsn point line lseg box path \
+    polygon circle int4range int8range numrange tsrange tstzrange daterange int4multirange int8multirange nummultirange \
+    tsmultirange tstzmultirange datemultirange hstore ltree cube geometry geography vector";
 
 const EXTENSION_KEY: &str = "ARROW:extension:name";
 /// The name that Arrow's metadata gives to a column of UUIDs.
@@ -81,6 +91,13 @@ pub enum SqlType {
     Foreign(#[serde(with = "by_name")] DataType),
     Json,
     Jsonb,
+    Enum(Arc<EnumType>),
+    Inet,
+    Cidr,
+    /// Text that is compared in lower case.
+    Citext,
+    /// A type of PostgreSQL's, by its name, of which nothing is known here. Its values are the texts that they were given as.
+    Opaque(Arc<str>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -110,7 +127,8 @@ impl SqlType {
             Self::Timestamp(TimeZone::Without) => DataType::Timestamp(TimeUnit::Microsecond, None),
             Self::Timestamp(TimeZone::With) => DataType::Timestamp(TimeUnit::Microsecond, Some("UTC".into())),
             Self::Interval => DataType::Interval(IntervalUnit::MonthDayNano),
-            Self::Json | Self::Jsonb | Self::Array(_) => DataType::Utf8,
+            Self::Json | Self::Jsonb | Self::Array(_) | Self::Enum(_) => DataType::Utf8,
+            Self::Inet | Self::Cidr | Self::Citext | Self::Opaque(_) => DataType::Utf8,
             Self::Foreign(arrow) => arrow.clone(),
         }
     }
@@ -165,12 +183,17 @@ impl SqlType {
         };
         let own_name = (Self::of(&self.arrow()) != *self).then(|| (TYPE_KEY.to_owned(), self.to_string()));
         let metadata = extension.map(|name| (EXTENSION_KEY.to_owned(), name.to_owned())).into_iter().chain(own_name);
-        Field::new(name, self.arrow(), true).with_metadata(metadata.collect())
+        let labels = self.item().unwrap_or(self).as_enum().into_iter().flat_map(EnumType::metadata);
+        Field::new(name, self.arrow(), true).with_metadata(metadata.chain(labels).collect())
     }
 
     /// A name in the metadata counts only if it fits the field's Arrow type, since a client may have made it up.
     pub fn of_field(field: &Field) -> Self {
-        let named = field.metadata().get(TYPE_KEY).and_then(|name| Self::named(name));
+        let named = field.metadata().get(TYPE_KEY).and_then(|name| match EnumType::of_metadata(field.metadata()) {
+            Some(own) if own.name == *name => Some(Self::Enum(own.into())),
+            Some(item) => Some(Self::Enum(item.into()).array()),
+            None => Self::named(name),
+        });
         named.filter(|named| named.arrow() == *field.data_type()).unwrap_or_else(|| Self::of(field.data_type()))
     }
 
@@ -185,7 +208,15 @@ impl SqlType {
             let is_narrow = precision <= DECIMAL128_MAX_PRECISION;
             return Some(if is_narrow { Self::Decimal(precision, scale) } else { Self::WideDecimal(precision, scale) });
         }
-        PLAIN.into_iter().find(|plain| plain.plain_name() == name)
+        PLAIN.into_iter().find(|plain| plain.plain_name() == name).or_else(|| Self::opaque(name))
+    }
+
+    pub fn opaque(name: &str) -> Option<Self> {
+        OPAQUE.split(' ').any(|known| known == name).then(|| Self::Opaque(name.into()))
+    }
+
+    pub fn as_enum(&self) -> Option<&EnumType> {
+        if let Self::Enum(own) = self { Some(own) } else { None }
     }
 
     /// A field of ours as Arrow's clients get it: an array is a list there.
@@ -203,7 +234,7 @@ impl SqlType {
 
     /// Whether two of its values can be equal and yet differ, as `1.0` and `1.00` do, or a day and 24 hours.
     pub fn has_spellings(&self) -> bool {
-        matches!(self.item().unwrap_or(self), Self::Numeric | Self::Interval | Self::Jsonb)
+        matches!(self.item().unwrap_or(self), Self::Numeric | Self::Interval | Self::Jsonb | Self::Citext)
     }
 
     /// The type of an array of these.
@@ -256,7 +287,7 @@ impl SqlType {
     }
 
     /// Its name, less any parameters.
-    fn plain_name(&self) -> &'static str {
+    fn plain_name(&self) -> &str {
         match self {
             Self::Unknown | Self::Foreign(_) => "unknown",
             Self::Boolean => "BOOLEAN",
@@ -280,6 +311,11 @@ impl SqlType {
             Self::Array(_) => "ARRAY",
             Self::Json => "JSON",
             Self::Jsonb => "JSONB",
+            Self::Enum(own) => &own.name,
+            Self::Inet => "INET",
+            Self::Cidr => "CIDR",
+            Self::Citext => "CITEXT",
+            Self::Opaque(name) => name,
         }
     }
 }
@@ -318,7 +354,9 @@ mod tests {
 
     #[test]
     fn a_field_tells_apart_the_types_that_share_an_arrow_type() {
-        for scalar in PLAIN.into_iter().chain([SqlType::Decimal(5, 2)]) {
+        let labels = EnumType { name: "JSON".into(), labels: vec![String::new(), "1:é".into()] };
+        let others = [SqlType::Decimal(5, 2), SqlType::Enum(labels.into()), SqlType::opaque("xml").unwrap()];
+        for scalar in PLAIN.into_iter().chain(others) {
             for each in [scalar.clone(), scalar.array()] {
                 assert_eq!(SqlType::of_field(&each.field("a")), each);
             }

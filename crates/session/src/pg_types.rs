@@ -4,7 +4,9 @@ use postgres_types::Type;
 use repr::{SqlType, TimeZone};
 
 /// Each Postgres type that is sent, the type of an array of it, and its size in bytes if that is fixed.
-const TYPES: [(Type, Type, i16); 18] = [
+const TYPES: [(Type, Type, i16); 20] = [
+    (Type::INET, Type::INET_ARRAY, -1),
+    (Type::CIDR, Type::CIDR_ARRAY, -1),
     (Type::JSON, Type::JSON_ARRAY, -1),
     (Type::JSONB, Type::JSONB_ARRAY, -1),
     (Type::VARCHAR, Type::VARCHAR_ARRAY, -1),
@@ -34,7 +36,9 @@ pub fn postgres_type(data_type: &SqlType) -> Type {
         SqlType::Int64 => Type::INT8,
         SqlType::Float64 => Type::FLOAT8,
         SqlType::Decimal(..) | SqlType::WideDecimal(..) | SqlType::Numeric => Type::NUMERIC,
-        SqlType::Unknown | SqlType::Text => Type::TEXT,
+        SqlType::Unknown | SqlType::Text | SqlType::Enum(_) | SqlType::Citext | SqlType::Opaque(_) => Type::TEXT,
+        SqlType::Inet => Type::INET,
+        SqlType::Cidr => Type::CIDR,
         SqlType::Varchar => Type::VARCHAR,
         SqlType::Char => Type::BPCHAR,
         SqlType::Bytea => Type::BYTEA,
@@ -89,6 +93,8 @@ pub fn sql_type(postgres: &Type) -> Option<SqlType> {
         Type::TIME => SqlType::Time,
         Type::UUID => SqlType::Uuid,
         Type::JSON => SqlType::Json,
+        Type::INET => SqlType::Inet,
+        Type::CIDR => SqlType::Cidr,
         Type::JSONB => SqlType::Jsonb,
         Type::TIMESTAMP => SqlType::Timestamp(TimeZone::Without),
         Type::TIMESTAMPTZ => SqlType::Timestamp(TimeZone::With),

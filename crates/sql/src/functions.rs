@@ -8,6 +8,7 @@ mod call;
 mod internal;
 mod json;
 mod json_change;
+mod network;
 
 use std::borrow::Cow;
 use std::collections::HashMap;
@@ -23,10 +24,11 @@ use crate::Result;
 use crate::kernel::array::Item;
 
 /// Each section of the documents, and its functions. Of those with one name, the first that fits a call is taken.
-const SECTIONS: [(&str, &[Builtin]); 3] = [
+const SECTIONS: [(&str, &[Builtin]); 4] = [
     ("Reading JSON", json::FUNCTIONS),
     ("Making and changing JSON", json_change::FUNCTIONS),
     ("Arrays", array::FUNCTIONS),
+    ("Network addresses", network::FUNCTIONS),
 ];
 
 #[derive(Clone, Copy)]

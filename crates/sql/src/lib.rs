@@ -42,9 +42,9 @@ pub use check::{IS_AMBIGUOUS, MAX_ROW_BYTES, Rounding, WOULD_ROUND, can_be_store
 pub use evaluator::evaluator_id;
 pub use identity::Identity;
 pub use kernel::array::{for_arrow_clients, items as array_items, schema_for_arrow_clients, to_lists};
-pub use kernel::{Syntax, convert, text_bytes};
+pub use kernel::{Network, Syntax, convert, text_bytes};
 pub use keyed::KeyedWrite;
-pub use repr::{Error, JSON_EXTENSION, Result, SqlState, SqlType, TimeZone, UUID_EXTENSION};
+pub use repr::{EnumType, Error, JSON_EXTENSION, Result, SqlState, SqlType, TimeZone, UUID_EXTENSION};
 pub use scan::{Scan, SignedStream, Source};
 pub use session::{Changes, Lookup, LookupTarget, Prepared, Reach, RowStream, Session, answer};
 pub use statement::{

@@ -3,9 +3,10 @@
 use repr::{Numeric, SqlType, TimeZone};
 
 use crate::kernel::Precision;
-use crate::{Edition, Error, Result, SqlState, ast};
+use crate::{Edition, Error, Result, SqlState, ast, identifier, parse_expression};
 
 pub const MAX_DIGITS: u8 = 38;
+const MAX_NAME_CHARACTERS: u64 = 63;
 pub const TIMESTAMP: SqlType = SqlType::Timestamp(TimeZone::Without);
 pub const INTERVAL: SqlType = SqlType::Interval;
 /// What `NUMERIC` with no precision is in the first edition, where no value says better.
@@ -32,7 +33,20 @@ pub enum Declared {
 }
 
 impl Declared {
+    /// One of the types that need no catalog.
     pub fn of(spelled: &ast::DataType, edition: Edition) -> Result<Self> {
+        Self::among(spelled, edition, &mut |_| Ok(None))
+    }
+
+    /// `created` finds the type that a user has given a name.
+    pub fn among(
+        spelled: &ast::DataType,
+        edition: Edition,
+        created: &mut dyn FnMut(&ast::ObjectName) -> Result<Option<Self>>,
+    ) -> Result<Self> {
+        use ast::IntervalFields::{DayToSecond, HourToSecond, Second};
+        let opaque =
+            |name: &str| SqlType::opaque(name).ok_or_else(|| Error::unsupported(format!("the type {spelled}")));
         use ast::{CharacterLength::IntegerLength, DataType as Sql, TimezoneInfo};
         Ok(Self::Exactly(match spelled {
             Sql::Boolean | Sql::Bool => SqlType::Boolean,
@@ -43,7 +57,7 @@ impl Declared {
             Sql::Float(ast::ExactNumberInfo::None | ast::ExactNumberInfo::Precision(25..=53)) => SqlType::Float64,
             Sql::Real | Sql::Float4 | Sql::Float(ast::ExactNumberInfo::Precision(1..=24)) => SqlType::Float32,
             Sql::Decimal(digits) | Sql::Numeric(digits) | Sql::Dec(digits) => return Self::decimal(*digits, edition),
-            Sql::Varchar(length) | Sql::CharacterVarying(length) => match length {
+            Sql::Varchar(length) | Sql::CharacterVarying(length) | Sql::CharVarying(length) => match length {
                 Some(IntegerLength { length, .. }) => return Ok(Self::Varchar(Some(*length))),
                 _ => return Ok(Self::Varchar(None)),
             },
@@ -57,7 +71,7 @@ impl Declared {
             Sql::JSON => SqlType::Json,
             Sql::JSONB => SqlType::Jsonb,
             Sql::Array(ast::ArrayElemTypeDef::SquareBracket(item, _)) => {
-                return Self::of(item, Edition::CURRENT)?.array();
+                return Self::among(item, Edition::CURRENT, created)?.array();
             }
             Sql::Date => SqlType::Date,
             Sql::Time(places, TimezoneInfo::None | TimezoneInfo::WithoutTimeZone) => {
@@ -67,8 +81,48 @@ impl Declared {
                 return Ok(Self::time(TIMESTAMP, *places));
             }
             Sql::Timestamp(places, _) => return Ok(Self::time(timestamptz(), *places)),
-            Sql::Interval { fields: None, precision: None } => INTERVAL,
+            Sql::Interval { fields: None | Some(DayToSecond | HourToSecond | Second), precision } => {
+                return Ok(Self::time(INTERVAL, *precision));
+            }
+            Sql::Time(..) => opaque("timetz")?,
+            Sql::Bit(_) => opaque("bit")?,
+            Sql::BitVarying(_) | Sql::VarBit(_) => opaque("varbit")?,
+            Sql::TsVector | Sql::TsQuery | Sql::GeometricType(_) => opaque(&spelled.to_string().to_lowercase())?,
+            Sql::Custom(name, modifiers) => {
+                let unknown = || Error::new(SqlState::new(b"42704"), format!("type \"{name:.100}\" does not exist"));
+                return created(name)?.or_else(|| Self::named(name, modifiers, edition)).ok_or_else(unknown);
+            }
             _ => return Err(Error::unsupported(format!("the type {spelled}"))),
+        }))
+    }
+
+    /// A type whose name is no keyword, or is quoted or qualified. Those of extensions may be in any schema.
+    fn named(name: &ast::ObjectName, modifiers: &[String], edition: Edition) -> Option<Self> {
+        let parts = Vec::from_iter(name.0.iter().filter_map(|part| part.as_ident()).map(identifier));
+        let (last, schema) = parts.split_last()?;
+        let number = |index: usize| modifiers.get(index).and_then(|digits| digits.parse::<u64>().ok());
+        let is_built_in = schema.is_empty() || schema == ["pg_catalog"];
+        Some(Self::Exactly(match (last.as_str(), modifiers.len()) {
+            ("citext", 0) => SqlType::Citext,
+            _ if let Some(opaque) = SqlType::opaque(last) => opaque,
+            _ if !is_built_in => return None,
+            ("inet", 0) => SqlType::Inet,
+            ("cidr", 0) => SqlType::Cidr,
+            ("oid", 0) => SqlType::Int64,
+            ("name", 0) => return Some(Self::Varchar(Some(MAX_NAME_CHARACTERS))),
+            ("char", 0) => return Some(Self::Varchar(Some(1))),
+            ("bpchar", 0) => return Some(Self::Char(u64::MAX)),
+            ("bpchar", 1) => return number(0).map(Self::Char),
+            _ if last.bytes().chain(modifiers.concat().bytes()).all(|byte| byte.is_ascii_alphanumeric()) => {
+                let modifiers =
+                    if modifiers.is_empty() { String::new() } else { format!("({})", modifiers.join(", ")) };
+                let ast::Expr::Cast { data_type, .. } = parse_expression(&format!("NULL::{last}{modifiers}")).ok()?
+                else {
+                    return None;
+                };
+                return Self::of(Some(&data_type).filter(|it| !matches!(it, ast::DataType::Custom(..)))?, edition).ok();
+            }
+            _ => return None,
         }))
     }
 
@@ -183,6 +237,8 @@ pub fn common(left: &SqlType, right: &SqlType) -> Option<SqlType> {
         _ if left == right => Some(left.clone()),
         (Unknown, other) | (other, Unknown) => Some(other.clone()),
         _ if left.is_text() && right.is_text() => Some(SqlType::Text),
+        (SqlType::Citext, other) | (other, SqlType::Citext) => other.is_text().then_some(SqlType::Text),
+        (SqlType::Inet, SqlType::Cidr) | (SqlType::Cidr, SqlType::Inet) => Some(SqlType::Inet),
         (SqlType::Array(left), SqlType::Array(right)) => common_item(left, right).map(SqlType::array),
         (Float64, other) | (other, Float64) => other.is_numeric().then_some(Float64),
         (SqlType::Float32, other) | (other, SqlType::Float32) => other.is_numeric().then_some(SqlType::Float32),
@@ -216,7 +272,7 @@ pub fn of_operands(left: &SqlType, right: &SqlType) -> Option<SqlType> {
 
 /// Whether its values can be compared at all.
 pub fn has_equality(data_type: &SqlType) -> bool {
-    *data_type.item().unwrap_or(data_type) != SqlType::Json
+    !matches!(data_type.item().unwrap_or(data_type), SqlType::Json | SqlType::Opaque(_))
 }
 
 /// Whether every value of `from` converts to `to`.
@@ -264,6 +320,9 @@ pub fn mismatch(context: &str, left: &SqlType, right: &SqlType) -> Error {
 pub fn short_name(spelled: &ast::DataType) -> String {
     if let ast::DataType::Array(ast::ArrayElemTypeDef::SquareBracket(item, _)) = spelled {
         return short_name(item);
+    }
+    if let ast::DataType::Custom(name, _) = spelled {
+        return name.0.last().and_then(|part| part.as_ident()).map(identifier).unwrap_or_default();
     }
     match Declared::of(spelled, Edition::CURRENT).map(|declared| declared.data_type()) {
         Ok(SqlType::Boolean) => "bool".to_owned(),

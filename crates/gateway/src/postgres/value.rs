@@ -16,3 +16,6 @@ const EPOCH_MICROS: i64 = EPOCH_DAYS as i64 * MICROS_PER_DAY;
 const MICROS_PER_DAY: i64 = 86_400_000_000;
 /// The byte before the text of a binary `JSONB`.
 const JSONB_VERSION: u8 = 1;
+/// The first byte of a binary `INET` or `CIDR`.
+const IPV4_FAMILY: u8 = 2;
+const IPV6_FAMILY: u8 = 3;

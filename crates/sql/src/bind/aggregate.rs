@@ -201,7 +201,7 @@ impl Call {
                 let variance = parts.variance(value, !name.ends_with("_pop"))?;
                 if name.starts_with("stddev") { borrowed("sqrt", vec![variance]) } else { Ok(variance) }
             }
-            ("string_agg", [_, _]) if args.iter().any(|arg| !arg.data_type().is_text()) => {
+            ("string_agg", [_, _]) if args.iter().any(|arg| !arg.is_text() && arg.data_type() != SqlType::Citext) => {
                 Err(no_function(name, &args))
             }
             ("string_agg", [_, _]) => {

@@ -111,6 +111,10 @@ impl Binder<'_> {
             return Ok(chosen);
         }
         let args = Vec::from_iter(args.iter().map(Scalar::unmarked).cloned());
+        let searches = name.starts_with("regexp_") || ["strpos", "replace", "split_part", "translate"].contains(&name);
+        if searches && args.iter().any(|arg| arg.data_type() == SqlType::Citext) {
+            return Err(no_function(name, &args).with_hint("Cast it to text, in which case counts."));
+        }
         if let Some(result) = self.function_of_environment(name, &args)? {
             return Ok(result);
         }
@@ -429,8 +433,11 @@ fn finite(floats: Vec<Scalar>, result: Scalar) -> Scalar {
     build::kernel(Kernel::Finite, [floats, vec![result]].concat(), SqlType::Float64)
 }
 
-/// A value as a client would see it, which for a boolean is not what a cast gives.
+/// A value as a client would see it, which for a boolean or an `INET` is not what a cast gives.
 fn as_output(binder: &mut Binder, value: Scalar) -> Scalar {
+    if value.data_type() == SqlType::Inet {
+        return build::kernel(Kernel::Cast, vec![value], SqlType::Text);
+    }
     if value.data_type() != SqlType::Boolean {
         return binder.convert(value, &SqlType::Text);
     }

@@ -117,10 +117,12 @@ impl Binder<'_> {
 
     pub(super) fn binary(&mut self, left: Scalar, op: &ast::BinaryOperator, right: Scalar) -> Result<Scalar> {
         use ast::BinaryOperator as Sql;
-        let is_composite =
-            |side: &Scalar| matches!(side.data_type(), SqlType::Json | SqlType::Jsonb | SqlType::Array(_));
-        let is_overloaded = matches!(op, Sql::Minus | Sql::StringConcat);
-        if !is_overloaded || is_composite(&left) || is_composite(&right) {
+        let uses_table = |side: &Scalar| {
+            matches!(side.data_type(), SqlType::Jsonb | SqlType::Array(_) | SqlType::Inet | SqlType::Cidr)
+        };
+        let is_overloaded =
+            matches!(op, Sql::Minus | Sql::StringConcat | Sql::PGBitwiseShiftLeft | Sql::PGBitwiseShiftRight);
+        if !is_overloaded || uses_table(&left) || uses_table(&right) {
             let symbol = op.to_string();
             if let Some(result) = self.builtin(&symbol, &[left.clone(), right.clone()])? {
                 return Ok(result);
@@ -144,7 +146,7 @@ impl Binder<'_> {
             }
             Sql::StringConcat => {
                 let (left, right) = (self.decide(left, &SqlType::Text)?, self.decide(right, &SqlType::Text)?);
-                if !left.data_type().is_text() && !right.data_type().is_text() {
+                if ![&left, &right].iter().any(|side| side.is_text() || side.data_type() == SqlType::Citext) {
                     return Err(build::no_operator(&left, "||", &right));
                 }
                 let texts = [left, right].map(|side| self.convert(side, &SqlType::Text));

@@ -13,6 +13,8 @@ use crate::{Error, Result, SqlState, ast};
 impl Binder<'_> {
     pub(super) fn matches(&mut self, text: Scalar, operator: Operator, pattern: Scalar) -> Result<Scalar> {
         let is_like = matches!(operator, Operator::LikeMatch | Operator::ILikeMatch);
+        let ignoring_case = if is_like { Operator::ILikeMatch } else { Operator::RegexIMatch };
+        let operator = if text.data_type() == SqlType::Citext { ignoring_case } else { operator };
         let pattern = if is_like { self.implicit(pattern, &SqlType::Text)? } else { self.regex(pattern)? };
         Ok(build::test(self.implicit(text, &SqlType::Text)?, operator, pattern))
     }

@@ -12,7 +12,7 @@ use super::Body::{Columns, Test, Text};
 use super::Type::{Array, AsJson, Item, ShownArray};
 use super::array::{identity, made};
 use super::json_change::put_member;
-use super::{Arguments, BIGINT, BOOLEAN, Builtin, JSON, JSONB, Row, TEXT, function};
+use super::{Arguments, BIGINT, BOOLEAN, Builtin, JSON, JSONB, Row, TEXT, function, network};
 use crate::kernel::json::scan::Kind;
 use crate::kernel::{array, json, printed};
 use crate::{Error, Result, SqlState};
@@ -52,6 +52,8 @@ internal! {
     CastArrayToText: function("cast array", &[ShownArray], TEXT, Text(itself)).strict().infallible(),
     /// A `JSONB` as a `NUMERIC` or a `BOOLEAN`.
     CastJson: function("cast json", &[JSONB], Item, Text(cast_json)).strict(),
+    CastNetworkToText: function("cast network", &[Item], TEXT, Text(network::with_prefix)).strict(),
+    CastToCidr: function("cast to cidr", &[Item], Item, Text(network::masked)).strict(),
     /// A whole row as JSON, of each column's name and value in turn.
     RowAsJson: function("row", &[AsJson], JSON, Text(row_as_json)).variadic().lenient(),
     /// A value as it is written among the items of an array.

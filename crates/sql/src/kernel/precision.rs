@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, ArrowPrimitiveType, AsArray};
 use arrow::compute::kernels::cmp::distinct;
-use arrow::datatypes::{Time64MicrosecondType, TimestampMicrosecondType};
+use arrow::datatypes::{
+    IntervalMonthDayNano, IntervalMonthDayNanoType, Time64MicrosecondType, TimestampMicrosecondType,
+};
 use repr::SqlType;
 use serde::{Deserialize, Serialize};
 
@@ -18,7 +20,7 @@ const MICROS_TO_2000: i64 = 946_684_800_000_000;
 pub enum Precision {
     /// That of a `NUMERIC` which no `DECIMAL` of 38 digits holds.
     Digits { precision: u16, scale: i16 },
-    /// That of a `TIME` or a timestamp which has fewer than six.
+    /// That of a `TIME`, a timestamp or an interval which has fewer than six.
     Seconds { places: u8 },
 }
 
@@ -32,6 +34,15 @@ impl Precision {
             Self::Digits { precision, scale } => numeric::fit(values, precision, scale),
             Self::Seconds { places } if SqlType::of(values.data_type()) == SqlType::Time => {
                 round_micros::<Time64MicrosecondType>(values, places, 0)
+            }
+            Self::Seconds { places } if let Some(intervals) = values.as_primitive_opt::<IntervalMonthDayNanoType>() => {
+                let unit = 1_000_000_000 / 10_i64.pow(places.into());
+                let round = |interval: IntervalMonthDayNano| {
+                    let moved = interval.nanoseconds.checked_add(unit / 2 * interval.nanoseconds.signum());
+                    let nanoseconds = moved.ok_or_else(|| out_of_range(data_type))? / unit * unit;
+                    Ok::<_, Error>(IntervalMonthDayNano { nanoseconds, ..interval })
+                };
+                Ok(Arc::new(intervals.try_unary::<_, IntervalMonthDayNanoType, _>(round)?))
             }
             Self::Seconds { places } => infinite::kept(values, |stamps| {
                 round_micros::<TimestampMicrosecondType>(stamps, places, MICROS_TO_2000)

@@ -12,7 +12,7 @@ use super::convert::span_of;
 use super::datetime::DateTime;
 use super::interval::{self, Qualifier};
 use super::json::Json;
-use super::{array, convert, infinite, numeric, text};
+use super::{Network, array, convert, infinite, numeric, text};
 use crate::{Error, Result, SqlState, Zone};
 
 /// Arrow's offsets reach 2 GiB.
@@ -90,6 +90,9 @@ pub fn put_sort_key(text: &str, data_type: &SqlType, key: &mut Vec<u8>) -> Resul
         }
         SqlType::Interval => return put_number(interval::parse(text, Qualifier::NONE).transpose()?.map(span_of), key),
         SqlType::Jsonb => Json::read(text)?.put_sort_key(key),
+        SqlType::Enum(own) => key.extend(own.position(text).map_or(u32::MAX, |position| position as u32).to_be_bytes()),
+        SqlType::Inet | SqlType::Cidr => Network::parse(text, data_type)?.put_sort_key(key),
+        SqlType::Citext => key.extend(text.to_lowercase().bytes().chain([0])),
         SqlType::Array(item_type) => {
             for item in array::items(text)? {
                 key.push(if item.is_some() { 1 } else { 2 });
@@ -106,6 +109,7 @@ pub fn put_sort_key(text: &str, data_type: &SqlType, key: &mut Vec<u8>) -> Resul
         | SqlType::Uuid
         | SqlType::Time
         | SqlType::Json
+        | SqlType::Opaque(_)
         | SqlType::Foreign(_) => key.extend(text.bytes().chain([0])),
     }
     Ok(())

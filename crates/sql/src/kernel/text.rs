@@ -1,5 +1,6 @@
 //! Values to and from text, spelled as PostgreSQL spells them. The time zone is UTC unless one is given.
 
+use std::collections::HashSet;
 use std::fmt;
 use std::sync::Arc;
 
@@ -16,7 +17,9 @@ use repr::{Numeric, Rounding, SqlType, TimeZone};
 use super::datetime::DateTime;
 use super::decimal::{Decimal, scale_of};
 use super::interval::{self, Qualifier};
-use super::{STRICT, array, bytes, convert, infinite, json, numeric, one_nan_and_zero, out_of_range, printed, uuid};
+use super::{
+    Network, STRICT, array, bytes, convert, infinite, json, numeric, one_nan_and_zero, out_of_range, printed, uuid,
+};
 use crate::zone::Rules;
 use crate::{Error, Result, SqlState, Zone, print, types};
 
@@ -62,7 +65,19 @@ pub fn parse(texts: &StringArray, to: &SqlType) -> Result<ArrayRef> {
         SqlType::Interval => {
             parse_each::<IntervalMonthDayNanoType>(texts, to, to, |text| interval::parse(text, Qualifier::NONE))
         }
-        SqlType::Text | SqlType::Varchar | SqlType::Char => Ok(Arc::new(texts.clone())),
+        SqlType::Text | SqlType::Varchar | SqlType::Char | SqlType::Citext | SqlType::Opaque(_) => {
+            Ok(Arc::new(texts.clone()))
+        }
+        SqlType::Enum(own) => {
+            let labels = HashSet::<&str>::from_iter(own.labels.iter().map(String::as_str));
+            let Some(other) = texts.iter().flatten().find(|text| !labels.contains(text)) else {
+                return Ok(Arc::new(texts.clone()));
+            };
+            Err(Error::new(SqlState::INVALID_TEXT, format!("invalid input value for enum {to}: \"{other:.100}\"")))
+        }
+        SqlType::Inet | SqlType::Cidr => Ok(Arc::new(printed::map(texts, |text, held| {
+            Network::parse(text, to).map(|network| held.push_str(&network.text(to)))
+        })?)),
         SqlType::Json => texts.iter().flatten().try_for_each(json::validate).map(|()| Arc::new(texts.clone()) as _),
         SqlType::Jsonb => Ok(Arc::new(printed::map(texts, |text, held| {
             json::validate(text)?;
@@ -124,7 +139,8 @@ pub fn print(array: &ArrayRef) -> Result<ArrayRef> {
         SqlType::Date => print_each::<Date32Type>(array, print::date),
         SqlType::Timestamp(TimeZone::With) => print_instants(array, &Zone::default()),
         SqlType::Timestamp(TimeZone::Without) => print_each::<TimestampMicrosecondType>(array, print::timestamp),
-        SqlType::Json | SqlType::Jsonb | SqlType::Array(_) => Ok(array.clone()),
+        SqlType::Json | SqlType::Jsonb | SqlType::Array(_) | SqlType::Enum(_) => Ok(array.clone()),
+        SqlType::Inet | SqlType::Cidr | SqlType::Citext | SqlType::Opaque(_) => Ok(array.clone()),
         SqlType::Bytea => print_all(array.as_binary::<i32>(), print::bytes),
         SqlType::Numeric | SqlType::Text | SqlType::Varchar | SqlType::Char => Ok(array.clone()),
         SqlType::Unknown

@@ -83,6 +83,8 @@ pub fn cast(value: Scalar, to: &SqlType) -> Scalar {
     match value.data_type().or_plain_text() {
         from if from == to => value,
         SqlType::Array(_) if to.item().is_some() => internal(Internal::CastToArray, vec![value], to),
+        SqlType::Inet if to == SqlType::Text => internal(Internal::CastNetworkToText, vec![value], to),
+        SqlType::Inet if to == SqlType::Cidr => internal(Internal::CastToCidr, vec![value], to),
         SqlType::Jsonb if to == SqlType::Boolean => internal(Internal::CastJson, vec![value], to),
         SqlType::Jsonb if to.is_numeric() => cast(internal(Internal::CastJson, vec![value], SqlType::Numeric), &to),
         // The kernel reads it as text, which can't have a fraction if it is to be an integer.

@@ -224,7 +224,7 @@ fn what_is_not_supported_is_refused_by_name() {
         ("SELECT count(*) OVER (ORDER BY id::float8 RANGE 'Infinity' PRECEDING) FROM parcels".into(), "RANGE"),
         ("SELECT extract(year FROM to_timestamp(9e12))".into(), "out of range"),
         ("CREATE TABLE t (a INTEGER UNIQUE)".into(), "UNIQUE"),
-        ("CREATE TABLE t (a TIMETZ)".into(), "TIMETZ"),
+        ("CREATE TABLE t (a INTERVAL YEAR)".into(), "INTERVAL YEAR"),
         ("CREATE TABLE t (_diff BIGINT)".into(), "_diff"),
         ("CREATE TABLE t (a INTEGER) WITH (key = 'b')".into(), "\"b\""),
         ("COPY parcels TO '/etc/passwd'".into(), "file"),

@@ -1,5 +1,7 @@
 //! Reads the values that clients send as parameters, and in binary `COPY`.
 
+use std::net::IpAddr;
+
 use arrow::datatypes::{DataType, IntervalMonthDayNano};
 use bytes::Bytes;
 use datafusion::common::ScalarValue;
@@ -7,7 +9,7 @@ use pgwire::api::Type;
 use session::pg_types::item_type;
 use sql::{Error, Result, SqlState, SqlType};
 
-use super::{EPOCH_DAYS, EPOCH_MICROS, JSONB_VERSION, MICROS_PER_DAY, numeric};
+use super::{EPOCH_DAYS, EPOCH_MICROS, IPV4_FAMILY, IPV6_FAMILY, JSONB_VERSION, MICROS_PER_DAY, numeric};
 use crate::postgres::wire::{Fields, Format, utf8};
 
 const INVALID_BINARY: SqlState = SqlState::new(b"22P03");
@@ -79,6 +81,20 @@ fn decode_binary(postgres: &Type, bytes: Bytes) -> Result<ScalarValue> {
         Type::JSONB => match bytes.split_first() {
             Some((&JSONB_VERSION, text)) => utf8(text)?.into(),
             _ => return Err(Error::new(INVALID_BINARY, "a binary value of type jsonb starts with the version 1")),
+        },
+        Type::INET | Type::CIDR => match bytes[..] {
+            [IPV4_FAMILY, bits, _, 4, ref address @ ..] => {
+                format!("{}/{bits}", IpAddr::from(exactly::<4>(postgres, address)?)).into()
+            }
+            [IPV6_FAMILY, bits, _, 16, ref address @ ..] => {
+                format!("{}/{bits}", IpAddr::from(exactly::<16>(postgres, address)?)).into()
+            }
+            _ => {
+                return Err(Error::new(
+                    INVALID_BINARY,
+                    format!("a binary value of type {postgres} has no known family"),
+                ));
+            }
         },
         Type::BYTEA => ScalarValue::Binary(Some(bytes.into())),
         Type::UUID => ScalarValue::FixedSizeBinary(16, Some(exactly::<16>(postgres, &bytes)?.into())),

@@ -1,15 +1,16 @@
 //! Writes the values of an Arrow array. All that can fail is done once for the array, so no row is left half written.
 
 use std::fmt::{self, Write};
+use std::net::IpAddr;
 
 use arrow::array::*;
 use arrow::compute::{CastOptions, cast_with_options};
 use arrow::util::display::{ArrayFormatter, FormatOptions};
 use bytes::{BufMut, BytesMut};
 use session::pg_types::{item_type, postgres_type, sql_type};
-use sql::{Result, SqlType, TimeZone, Zone, print};
+use sql::{Network, Result, SqlType, TimeZone, Zone, print};
 
-use super::{EPOCH_DAYS, EPOCH_MICROS, JSONB_VERSION, numeric};
+use super::{EPOCH_DAYS, EPOCH_MICROS, IPV4_FAMILY, IPV6_FAMILY, JSONB_VERSION, numeric};
 use crate::postgres::wire::{Format, with_length};
 
 pub struct Column {
@@ -27,6 +28,7 @@ enum Values {
     Numeric(StringArray),
     Text(StringArray),
     Jsonb(StringArray),
+    Network { texts: StringArray, networks: Vec<Option<Network>>, is_cidr: bool },
     Bytea(BinaryArray),
     Uuid(FixedSizeBinaryArray),
     Date(Date32Array),
@@ -66,6 +68,12 @@ impl Column {
             SqlType::Timestamp(TimeZone::Without) => Values::Timestamp(twin()?.as_primitive().clone()),
             SqlType::Timestamp(TimeZone::With) => Values::Instant(twin()?.as_primitive().clone(), zone.clone()),
             SqlType::Interval => Values::Interval(twin()?.as_primitive().clone()),
+            SqlType::Inet | SqlType::Cidr => {
+                let texts = as_text(array)?;
+                let networks = texts.iter().map(|text| text.map(|text| Network::parse(text, &sent)).transpose());
+                Values::Network { networks: networks.collect::<Result<_>>()?, texts, is_cidr: sent == SqlType::Cidr }
+            }
+            SqlType::Enum(_) | SqlType::Citext | SqlType::Opaque(_) => Values::Text(as_text(array)?),
             SqlType::Jsonb => Values::Jsonb(as_text(array)?),
             SqlType::Array(_) if let (Some(texts), Some(item)) = (array.as_string_opt(), data_type.item()) => {
                 return Self::of_type(&sql::to_lists(texts, item)?, data_type, zone);
@@ -111,6 +119,7 @@ impl Column {
             Values::Numeric(values) | Values::Text(values) | Values::Jsonb(values) => {
                 output.write_str(values.value(row))
             }
+            Values::Network { texts, .. } => output.write_str(texts.value(row)),
             Values::Bytea(values) => print::bytes(output, values.value(row)),
             Values::Uuid(values) => print::uuid(output, values.value(row)),
             Values::Date(days) => print::date(output, days.value(row)),
@@ -136,6 +145,15 @@ impl Column {
             Values::Jsonb(values) => {
                 output.put_u8(JSONB_VERSION);
                 output.put_slice(values.value(row).as_bytes());
+            }
+            Values::Network { networks, is_cidr, .. } => {
+                let Some(Network { address, prefix_bits }) = networks[row] else { return };
+                let (family, bytes) = match address {
+                    IpAddr::V4(address) => (IPV4_FAMILY, address.octets().to_vec()),
+                    IpAddr::V6(address) => (IPV6_FAMILY, address.octets().to_vec()),
+                };
+                output.put_slice(&[family, prefix_bits, u8::from(*is_cidr), bytes.len() as u8]);
+                output.put_slice(&bytes);
             }
             Values::Bytea(values) => output.put_slice(values.value(row)),
             Values::Uuid(values) => output.put_slice(values.value(row)),
