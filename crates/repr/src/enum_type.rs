@@ -1,10 +1,11 @@
 //! Enums. A value is held as its label, so a new label changes no stored value, wherever it goes in the order.
 
 use std::collections::HashMap;
+use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct EnumType {
     /// As SQL writes it.
     pub name: String,
@@ -35,5 +36,12 @@ impl EnumType {
             labels.push(label.to_owned());
         }
         Some(Self { name: metadata.get(NAME_KEY)?.clone(), labels })
+    }
+}
+
+/// Without its labels. Arrangements are named by what this writes, and most stay as they are when a label is added.
+impl fmt::Debug for EnumType {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&self.name)
     }
 }

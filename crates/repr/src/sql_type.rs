@@ -215,6 +215,11 @@ impl SqlType {
         OPAQUE.split(' ').any(|known| known == name).then(|| Self::Opaque(name.into()))
     }
 
+    /// Those of an enum or of an array of one. Any other type has none.
+    pub fn labels(&self) -> &[String] {
+        self.item().unwrap_or(self).as_enum().map_or(&[], |own| &own.labels)
+    }
+
     pub fn as_enum(&self) -> Option<&EnumType> {
         if let Self::Enum(own) = self { Some(own) } else { None }
     }

@@ -28,12 +28,14 @@ mod numeric;
 mod operator;
 mod pattern;
 mod query;
+mod resolve;
 mod scope;
 mod select;
 mod set_function;
 mod subquery;
 mod table_function;
 mod time;
+mod user_type;
 mod whole_row;
 mod window;
 mod with;
@@ -54,6 +56,7 @@ pub use environment::{Environment, OwnRules};
 pub use for_arrow::parameter_for_arrow;
 pub use operator::comparison;
 pub use query::QueryClauses;
+pub use resolve::Mention;
 pub use write::BoundWrite;
 
 use crate::budget::{self};
@@ -115,6 +118,7 @@ pub struct Binder<'a> {
     pub effects: Effects,
     /// The relations that the statement names itself.
     pub named: BTreeSet<RelationId>,
+    pub names: resolve::Names,
     pub ids: Ids,
     /// One for each enclosing `SELECT`, the innermost last.
     scopes: Vec<Scope>,
@@ -146,6 +150,7 @@ impl<'a> Binder<'a> {
             moves_keys: false,
             effects: Effects::default(),
             named: BTreeSet::new(),
+            names: resolve::Names::default(),
             ids: Ids::default(),
             scopes: Vec::new(),
             with: Vec::new(),

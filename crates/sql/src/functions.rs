@@ -45,6 +45,8 @@ pub struct Builtin {
     pub columns: &'static [&'static str],
     pub nulls: Nulls,
     pub can_fail: bool,
+    /// Whether its results depend on which labels an enum has, or on their order.
+    reads_labels: bool,
     version: u8,
     body: Body,
     #[cfg_attr(not(test), expect(dead_code, reason = "a test writes the documents"))]
@@ -104,6 +106,7 @@ const fn function(name: &'static str, takes: &'static [Type], gives: Type, body:
         columns: &[],
         nulls: Nulls::StrictAndMore,
         can_fail: true,
+        reads_labels: false,
         version: 1,
         body,
         meaning: "",
@@ -133,6 +136,10 @@ impl Builtin {
 
     const fn lenient(self) -> Self {
         Self { nulls: Nulls::Lenient, ..self }
+    }
+
+    const fn reads_labels(self) -> Self {
+        Self { reads_labels: true, ..self }
     }
 
     const fn infallible(self) -> Self {

@@ -90,7 +90,10 @@ impl Declared {
             Sql::TsVector | Sql::TsQuery | Sql::GeometricType(_) => opaque(&spelled.to_string().to_lowercase())?,
             Sql::Custom(name, modifiers) => {
                 let unknown = || Error::new(SqlState::new(b"42704"), format!("type \"{name:.100}\" does not exist"));
-                return created(name)?.or_else(|| Self::named(name, modifiers, edition)).ok_or_else(unknown);
+                let built_in = Self::named(name, modifiers, edition);
+                // As in PostgreSQL, pg_catalog comes first. Where an extension's type is, nobody knows.
+                let is_first = name.0.len() == 1 && built_in.as_ref().is_some_and(|it| !it.is_of_extension());
+                return (if is_first { None } else { created(name)? }).or(built_in).ok_or_else(unknown);
             }
             _ => return Err(Error::unsupported(format!("the type {spelled}"))),
         }))
@@ -124,6 +127,10 @@ impl Declared {
             }
             _ => return None,
         }))
+    }
+
+    fn is_of_extension(&self) -> bool {
+        matches!(self, Self::Exactly(SqlType::Citext | SqlType::Opaque(_)))
     }
 
     /// An array of these. As in PostgreSQL, a declaration's number of dimensions means nothing.

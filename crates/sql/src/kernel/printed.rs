@@ -90,7 +90,10 @@ pub fn put_sort_key(text: &str, data_type: &SqlType, key: &mut Vec<u8>) -> Resul
         }
         SqlType::Interval => return put_number(interval::parse(text, Qualifier::NONE).transpose()?.map(span_of), key),
         SqlType::Jsonb => Json::read(text)?.put_sort_key(key),
-        SqlType::Enum(own) => key.extend(own.position(text).map_or(u32::MAX, |position| position as u32).to_be_bytes()),
+        SqlType::Enum(own) => {
+            let position = own.position(text).ok_or_else(|| text::invalid(text, data_type))?;
+            key.extend((position as u32).to_be_bytes());
+        }
         SqlType::Inet | SqlType::Cidr => Network::parse(text, data_type)?.put_sort_key(key),
         SqlType::Citext => key.extend(text.to_lowercase().bytes().chain([0])),
         SqlType::Array(item_type) => {
