@@ -19,7 +19,8 @@ from psycopg import OperationalError, pq
 
 PATIENCE_SECONDS = 60
 NUMERIC, REAL, DOUBLE, TEXT, VARCHAR, INTERVAL = 1700, 700, 701, 25, 1043, 1186
-# Clients are told of one type of text, also in arrays.
+# Clients are told of one type of text, also in arrays and for enums.
+FIRST_USER_OID = 16384
 AS_TEXT = {VARCHAR: TEXT, 1015: 1009}
 
 
@@ -90,7 +91,7 @@ class Connection:
             tuple(_text(result.get_value(row, column), type) for column, type in enumerate(types))
             for row in range(result.ntuples)
         ]
-        return Answer(rows, tuple(AS_TEXT.get(type, type) for type in types))
+        return Answer(rows, tuple(TEXT if type >= FIRST_USER_OID else AS_TEXT.get(type, type) for type in types))
 
     def run(self, statement, parameters=()):
         self.send(statement, parameters)

@@ -11,7 +11,7 @@ from . import spellings
 from .syntax import Node, clause
 from .values import (
     BIG, BOOL, DATE, DECIMAL, DOUBLE, DURATION, INEXACT, INT, INTEGERS, LARGEST, NUMBERS, SMALL, TEXT, TIMES, TIMESTAMP,
-    TIMESTAMPTZ, TYPES, BYTES, ENDLESS, EXACT, REAL, TIME, UUID, INTS, JSONB, TEXTS, array, domain, family, literal, quoted,
+    TIMESTAMPTZ, TYPES, BYTES, ENDLESS, EXACT, REAL, TIME, UUID, INET, INTS, JSONB, MOOD, TEXTS, array, domain, family, literal, quoted,
 )  # fmt: skip
 
 OPERATIONS = collections.defaultdict(list)
@@ -215,6 +215,9 @@ simple(BOOL, ("({0} {2} {1})", JSONB, JSONB, ["@>", "<@"]), ("({0} ? {1})", JSON
 simple(BOOL, ("({0} {2} {1})", JSONB, TEXTS, ["?|", "?&"]))
 simple(INTS, ("ARRAY[{0}, {1}]", INT, INT), ("array_positions({0}, {1})", TEXTS, TEXT))
 simple(TEXTS, ("ARRAY[{0}::text]", TEXT), ("string_to_array({0}, {1})", TEXT, ["','", "NULL", "'b'"]), ("{0}::text[]", INTS))
+simple(MOOD, ("{0}::text::mood", MOOD), ("(ARRAY[{0}, {1}])[{2}]", MOOD, MOOD, FEW))
+simple(INET, ("network({0})::inet", INET), ("host({0})::inet", INET))
+simple(BOOL, ("({0} {2} {1})", INET, INET, ["<<", "<<=", ">>", ">>=", "&&"]))
 for _type, _item in [(INTS, INT), (TEXTS, TEXT)]:
     simple(_type, ("({0} || {1})", _type, _type), (f"({{0}} || {{1}}::{_item})", _type, _item), ("({0})[{1}:{2}]", _type, FEW, FEW))
     simple(_type, (f"array_remove({{0}}, {{1}}::{_item})", _type, _item))

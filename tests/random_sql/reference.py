@@ -4,7 +4,7 @@ import collections
 import contextlib
 
 from .engines import Connection
-from .values import DURATION, EXACT, quoted
+from .values import CREATE_MOOD, DURATION, EXACT, quoted
 
 MOST_ROWS = 12_000
 
@@ -12,6 +12,7 @@ MOST_ROWS = 12_000
 def answers(address, scenario):
     """For each watch that PostgreSQL accepts, an answer for each time: `None` while some count is negative."""
     with contextlib.closing(Connection(address)) as db:
+        db.run(CREATE_MOOD)
         tables = {table.name: table for table in scenario.tables}
         for table in scenario.tables:
             db.must(*table.definitions(for_reference=True))

@@ -29,6 +29,8 @@ from .values import (
     TIMESTAMPTZ,
     UUID,
     INTS,
+    INET,
+    MOOD,
     JSONB,
     TEXTS,
     Domain,
@@ -40,7 +42,7 @@ from .values import (
 COLUMNS = {"i": INT, "j": INT, "s": SMALL, "b": BIG, "d": DECIMAL, "e": DECIMAL, "f": DOUBLE, "x": TEXT, "y": TEXT}
 COLUMNS |= {"ok": BOOL, "dt": DATE, "ts": TIMESTAMP, "tz": TIMESTAMPTZ, "iv": DURATION}
 COLUMNS |= {"m": EXACT, "r": REAL, "u": UUID, "bs": BYTES, "tm": TIME, "ts3": ENDLESS[0], "tz0": ENDLESS[1]}
-COLUMNS |= {"doc": JSONB, "ns": INTS, "xs": TEXTS}
+COLUMNS |= {"doc": JSONB, "ns": INTS, "xs": TEXTS, "mo": MOOD, "ip": INET}
 STEPS = 7
 # Enough for several chunks.
 LARGE_ROWS = 10_000

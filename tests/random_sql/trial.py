@@ -18,7 +18,7 @@ from psycopg import OperationalError
 from . import reference
 from .engines import Answer, Lost, connect
 from .scenario import Watch
-from .values import quoted
+from .values import CREATE_MOOD, quoted
 
 # What docs/sql.md says is refused, and the generator sometimes writes. Such a query is not counted.
 REFUSALS = (
@@ -157,6 +157,8 @@ class _Trial:
 
     def run(self):
         self.counts["queries"] += len(self.watches)
+        # An earlier scenario may have left it.
+        self.ask(CREATE_MOOD)
         for table in self.scenario.tables:
             for statement in table.definitions():
                 self.must(statement)

@@ -13,17 +13,19 @@ DURATION = "interval"
 EXACT, REAL, UUID, BYTES, TIME = "decimal", "real", "uuid", "bytea", "time"
 ENDLESS = ["timestamp(3)", "timestamptz(0)"]
 JSONB, INTS, TEXTS = "jsonb", "integer[]", "text[]"
+MOOD, INET = "mood", "inet"
+CREATE_MOOD = "CREATE TYPE mood AS ENUM ('sad', 'ok', 'happy', '', 'NULL', 'a b', 'é')"
 INTEGERS = [SMALL, INT, BIG]
 NUMBERS = [*INTEGERS, DECIMAL, DOUBLE]
 TIMES = [DATE, TIMESTAMP, TIMESTAMPTZ]
-TYPES = [BOOL, *NUMBERS, TEXT, *TIMES, DURATION, EXACT, REAL, UUID, BYTES, TIME, *ENDLESS, JSONB, INTS, TEXTS]
+TYPES = [BOOL, *NUMBERS, TEXT, *TIMES, DURATION, EXACT, REAL, UUID, BYTES, TIME, *ENDLESS, JSONB, INTS, TEXTS, MOOD, INET]
 # PostgreSQL's numbers for each type, and for an array of it.
 OIDS = {BOOL: (16, 1000), SMALL: (21, 1005), INT: (23, 1007), BIG: (20, 1016), DECIMAL: (1700, 1231)}
 OIDS |= {DOUBLE: (701, 1022), TEXT: (25, 1009), DATE: (1082, 1182), TIMESTAMP: (1114, 1115)}
 OIDS |= {TIMESTAMPTZ: (1184, 1185), DURATION: (1186, 1187)}
 OIDS |= {EXACT: OIDS[DECIMAL], REAL: (700, 1021), UUID: (2950, 2951), BYTES: (17, 1001), TIME: (1083, 1183)}
 OIDS |= dict(zip(ENDLESS, [OIDS[TIMESTAMP], OIDS[TIMESTAMPTZ]]))
-OIDS |= {JSONB: (3802, 3807), INTS: (1007, None), TEXTS: (1009, None)}
+OIDS |= {JSONB: (3802, 3807), INTS: (1007, None), TEXTS: (1009, None), MOOD: (0, 0), INET: (869, 1041)}
 LARGEST = {SMALL: 2**15 - 1, INT: 2**31 - 1, BIG: 2**63 - 1, DOUBLE: 1e300}
 # The scale of a double that is not a short binary fraction, so that PostgreSQL's sum of it depends on the order.
 INEXACT = 99
@@ -70,6 +72,8 @@ LISTED = {
     ),
     INTS: (["{}", "{1}", "{1,2}", "{2,1,1}", "{10}", "{NULL,3}"], ["{ -1 , 0 }", "{NULL}", "{7,7,7,7,7,7,7,7,7}", '{"2"}']),
     TEXTS: (["{}", "{a}", "{a,b}", "{b,NULL}", '{""}', '{"a b",a}'], ['{"NULL"}', '{é,"\\\\"}', '{"{,}"}', "{1,a,0}"]),
+    MOOD: (["sad", "ok", "happy"], ["", "NULL", "a b", "é"]),
+    INET: (["10.0.0.1", "10.0.0.1/8", "9.0.0.0/8", "::1", "10.0.0.0/24"], ["0.0.0.0/0", "::/0", "FFFF::1/64", "10.1/16"]),
     **dict.fromkeys(ENDLESS, (MOMENTS, ["0002-01-01", "1999-12-31 23:59:58.5", "1969-12-31 12:00:00.0005", "9999-12-31"])),
 }
 
@@ -147,7 +151,7 @@ def literal(chance, type):
     if type == TEXT:
         return source.node(quoted(value)).but(parameter=bare)
     form = chance.choice(["{0}::{1}", "CAST({0} AS {1})"] + ["{1} {0}"] * (type in TIMES))
-    parameter = OIDS[type][0], value, f"@::{source.declared}" if type in (DECIMAL, REAL, *ENDLESS) else "@"
+    parameter = OIDS[type][0], value, f"@::{source.declared}" if type in (DECIMAL, REAL, MOOD, *ENDLESS) else "@"
     return source.node(form.format(quoted(value), source.declared), [value]).but(parameter=parameter)
 
 
@@ -157,8 +161,8 @@ def array(chance, type):
     # The items of an array of decimals have one scale here.
     items = chance.sample([v for v in values if type != DECIMAL or len(v or "") < 19], chance.choice([0, 1, 2, 3]))
     if chance.random() < 0.05:
-        return Node("clause", f"NULL::{type}[]", parameter=(OIDS[type][1], None, "@"))
+        return Node("clause", f"NULL::{type}[]", parameter=(OIDS[type][1], None, "@::mood[]" if type == MOOD else "@"))
     escaped = (item.replace("\\", "\\\\").replace('"', '\\"') if item else item for item in items)
     text = "{" + ",".join("NULL" if item is None else f'"{item}"' for item in escaped) + "}"
-    sent = f"@::{type}[]" if type in ENDLESS else "@"
+    sent = f"@::{type}[]" if type in (*ENDLESS, MOOD) else "@"
     return Node("clause", f"ARRAY[{', '.join(map(quoted, items))}]::{type}[]", parameter=(OIDS[type][1], text, sent))

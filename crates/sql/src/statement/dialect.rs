@@ -229,6 +229,13 @@ impl Dialect for Bounded {
             parser.advance_token();
             return Some(Ok(Expr::IsNull(Box::new(left.clone()))));
         }
+        // The tokenizer reads `<<=` as two operators.
+        for shift in [Token::ShiftLeft, Token::ShiftRight] {
+            if parser.consume_tokens(&[shift.clone(), Token::Eq]) {
+                let (left, op) = (Box::new(left.clone()), BinaryOperator::Custom(format!("{shift}=")));
+                return Some(parser.parse_subexpr(precedence).map(|right| Expr::BinaryOp { left, op, right: right.into() }));
+            }
+        }
         for (keyword, op) in [(Keyword::AND, BinaryOperator::And), (Keyword::OR, BinaryOperator::Or)] {
             if parser.peek_keyword(keyword) {
                 return Some(parse_chain(parser, left, keyword, &op, precedence));
