@@ -314,6 +314,17 @@ def test_users_come_back_with_their_grants_and_passwords_only_under_the_same_cre
                 ann.execute("SELECT * FROM hidden")
 
 
+def test_a_backup_of_a_cluster_without_credentials_holds_no_password(start_cluster, tmp_path):
+    old, new = (start_cluster(name, nodes=2, workers=1)[0] for name in ("old", "new"))
+    old.sql("CREATE USER ann PASSWORD 'her words'")
+    run("backup", tmp_path / "b", old)
+    (manifest,) = (tmp_path / "b/manifests").iterdir()
+    assert [user["verifier"] for user in json.loads(manifest.read_text())["users"]] == [""]
+    assert '"ann" needs a new password' in run("restore", tmp_path / "b", new).stderr
+    for password in ["her words", "x"]:
+        pytest.raises(psycopg.OperationalError, new.connect, user="ann", password=password)
+
+
 def test_nodes_write_only_for_an_administrator_and_only_where_the_command_has_left_its_mark(start_cluster, tmp_path):
     node = start_cluster(nodes=2, workers=1)[0]
     put(node, notes(range(10)))

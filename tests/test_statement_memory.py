@@ -3,6 +3,7 @@
 import contextlib
 import re
 import select
+from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pytest
@@ -96,3 +97,18 @@ def test_a_crowd_of_scans_whose_clients_do_not_read_fills_neither_their_node_nor
             assert node.sql("SELECT b FROM notes WHERE a = 123") == [(23,)]
         eventually(lambda: all(charged_bytes(each) == 0 for each in cluster.nodes))
     assert max(each.peak_memory_bytes() for each in cluster.nodes) < MEMORY_MIB * MIB
+
+
+def test_a_modest_query_is_answered_while_a_greedy_one_reaches_the_limit(start_cluster):
+    (node,) = start_cluster(nodes=1, workers=2, flags=["--copies", 1, "--memory", "384MiB"]).nodes
+
+    def be_greedy():
+        for _ in range(10):
+            with pytest.raises(psycopg.errors.OutOfMemory):
+                node.sql("SELECT array_agg(g::text) FROM generate_series(1, 2000000000) g")
+
+    with ThreadPoolExecutor() as pool:
+        greedy = pool.submit(be_greedy)
+        while not greedy.done():
+            assert node.sql("SELECT count(DISTINCT g) FROM generate_series(1, 200000) g") == [(200_000,)]
+        greedy.result()

@@ -6,6 +6,7 @@ A greedy query on the same node was refused 3 ms later. That run had about 3,700
 **Cause:** All statements of a node draw on one pool (`sql/src/budget/memory.rs`). Whichever asks while the pool is empty is refused, and not the one
 that holds most. Only work that keeps under 128 KiB, and whose polls are short, is exempt.
 
-**Fix:** None. The small statement would have to wait while the largest is ended.
+**Fix:** A reservation of up to a 24th of `--memory` is judged by what the other such ones hold, and not by all. They have a twelfth beyond the pool's share.
+So nobody has to wait. A query that is larger than that can still be refused beside a greedy one.
 
-**Test:** `tests/known_bugs/test_greedy_neighbour.py`, which is expected to fail. It depends on timing.
+**Test:** `test_a_modest_query_is_answered_while_a_greedy_one_reaches_the_limit` in `tests/test_statement_memory.py`.

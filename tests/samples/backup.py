@@ -1,4 +1,4 @@
-"""Adds a backup of the current format. Its cluster has no credentials, so any other without them gets its password."""
+"""Adds a backup of the current format. Its cluster has no credentials, so it holds no password."""
 
 import json
 import tarfile

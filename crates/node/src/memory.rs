@@ -5,6 +5,7 @@
 //! to get out, deleting and reading, stops last.
 
 mod io_pool;
+mod query_space;
 pub(crate) mod spill;
 pub(crate) mod turns;
 

@@ -196,9 +196,9 @@ impl Access {
         Error::new(NOT_AUTHENTICATED, format!("password authentication failed for user \"{name}\""))
     }
 
-    /// 32 bytes that only nodes with these credentials know. Without credentials they are no secret.
-    pub(crate) fn key_for(&self, purpose: &str) -> Vec<u8> {
-        self.administrator.as_ref().map_or_else(|| vec![0; 32], |verifier| verifier.keyed_hash("key", purpose))
+    /// 32 bytes that only nodes with these credentials know. Without credentials nothing is secret.
+    pub(crate) fn key_for(&self, purpose: &str) -> Option<Vec<u8>> {
+        self.administrator.as_ref().map(|verifier| verifier.keyed_hash("key", purpose))
     }
 
     /// How many wrong passwords and unknown users there have been.

@@ -1,7 +1,8 @@
 //! The catalog's way into a backup, and its users' way back. Both need `ADMINISTER`.
 //!
 //! A user's verifier is enough to sign in with, so a backup holds it sealed under a key from the cluster's credentials.
-//! A cluster with other credentials gets the user and its rights, but no password that works.
+//! A cluster with other credentials gets the user and its rights, but no password that works. One without credentials has no
+//! key, so its backups hold no verifier at all.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -51,10 +52,9 @@ impl Frontend {
         let SealedUsers { mut users, relations } = sealed;
         let known = self.node.catalog().await?;
         users.retain(|user| user.name != ADMINISTRATOR && known.user(&user.name).is_none());
-        let key = self.sealing_key();
         let mut locked_out = Vec::new();
         for user in &mut users {
-            user.verifier = unseal(&key, user).unwrap_or_else(|| {
+            user.verifier = self.unseal(&user.name, &user.verifier).unwrap_or_else(|| {
                 locked_out.push(user.name.clone());
                 Verifier::of_no_password().to_string()
             });
@@ -78,16 +78,31 @@ impl Frontend {
     }
 
     fn sealed_users(&self, catalog: &Catalog) -> Result<Vec<serde_json::Value>> {
-        let key = self.sealing_key();
         let sealed = |user: &User| {
-            serde_json::to_value(User { verifier: seal(&key, user)?, ..user.clone() }).map_err(Error::internal)
+            serde_json::to_value(User { verifier: self.seal(&user.name, &user.verifier)?, ..user.clone() }).map_err(Error::internal)
         };
         catalog.users().map(sealed).collect()
     }
 
-    fn sealing_key(&self) -> LessSafeKey {
-        let key = UnboundKey::new(&CHACHA20_POLY1305, &self.access.key_for("backup"));
-        LessSafeKey::new(key.expect("SHA-256 gives a key's length"))
+    /// What a backup may hold of the `secret` of `owner`. That is an empty text if there are no credentials.
+    pub fn seal(&self, owner: &str, secret: &str) -> Result<String> {
+        let Some(key) = self.access.key_for("backup") else { return Ok(String::new()) };
+        let nonce: [u8; NONCE_LEN] = rand::random();
+        let mut bytes = secret.as_bytes().to_vec();
+        cipher(&key)
+            .seal_in_place_append_tag(Nonce::assume_unique_for_key(nonce), Aad::from(owner), &mut bytes)
+            .map_err(Error::internal)?;
+        Ok(BASE64.encode([&nonce[..], &bytes].concat()))
+    }
+
+    /// `None` unless it was sealed under these credentials.
+    pub fn unseal(&self, owner: &str, sealed: &str) -> Option<String> {
+        // Without credentials, the first backups were sealed under zeros.
+        let key = self.access.key_for("backup").unwrap_or_else(|| vec![0; 32]);
+        let mut bytes = BASE64.decode(sealed).ok()?;
+        let (nonce, sealed) = bytes.split_first_chunk_mut()?;
+        let secret = cipher(&key).open_in_place(Nonce::assume_unique_for_key(*nonce), Aad::from(owner), sealed).ok()?;
+        String::from_utf8(secret.to_vec()).ok()
     }
 }
 
@@ -107,17 +122,6 @@ fn relations(catalog: &Catalog) -> Vec<backup::Relation> {
     planned.chain(catalog.set_aside_statements().map(|(id, name, statement)| describe(id, name, statement))).collect()
 }
 
-fn seal(key: &LessSafeKey, user: &User) -> Result<String> {
-    let nonce: [u8; NONCE_LEN] = rand::random();
-    let mut bytes = user.verifier.clone().into_bytes();
-    key.seal_in_place_append_tag(Nonce::assume_unique_for_key(nonce), Aad::from(&user.name), &mut bytes)
-        .map_err(Error::internal)?;
-    Ok(BASE64.encode([&nonce[..], &bytes].concat()))
-}
-
-fn unseal(key: &LessSafeKey, user: &User) -> Option<String> {
-    let mut bytes = BASE64.decode(&user.verifier).ok()?;
-    let (nonce, sealed) = bytes.split_first_chunk_mut()?;
-    let verifier = key.open_in_place(Nonce::assume_unique_for_key(*nonce), Aad::from(&user.name), sealed).ok()?;
-    String::from_utf8(verifier.to_vec()).ok()
+fn cipher(key: &[u8]) -> LessSafeKey {
+    LessSafeKey::new(UnboundKey::new(&CHACHA20_POLY1305, key).expect("SHA-256 gives a key's length"))
 }

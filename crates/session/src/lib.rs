@@ -49,7 +49,7 @@ impl Frontend {
             access: access::Access::new(node.clone(), administrator),
             monitor: monitor::Monitor::new(node.clone()),
             stagings: staged::Stagings::default(),
-            session: sql::Session::default(),
+            session: sql::Session::spilling(node.query_space(), memory::spilling_bytes(&node)),
             node,
             memory,
             query_time,

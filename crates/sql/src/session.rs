@@ -8,11 +8,13 @@ mod execute;
 mod lookup;
 mod negative;
 mod pace;
+mod partitioned_join;
 mod reach;
 mod removal;
 mod rules;
 mod self_sorting;
 mod source;
+mod spill;
 mod stage;
 
 use std::collections::BTreeMap;
@@ -23,8 +25,7 @@ use arrow::buffer::BooleanBuffer;
 use arrow::compute::kernels::cmp::not_distinct;
 use arrow::datatypes::{DataType, Field, Int64Type, Schema, SchemaRef};
 use datafusion::common::ScalarValue;
-use datafusion::execution::disk_manager::{DiskManagerBuilder, DiskManagerMode};
-use datafusion::execution::runtime_env::RuntimeEnvBuilder;
+use datafusion::execution::runtime_env::RuntimeEnv;
 use datafusion::execution::{SessionState, SessionStateBuilder};
 use datafusion::logical_expr::LogicalPlan;
 use datafusion::prelude::SessionConfig;
@@ -46,6 +47,7 @@ use execute::Executor;
 pub use lookup::{Lookup, LookupTarget};
 use pace::run_plan;
 pub use reach::Reach;
+pub use spill::{SpillSpace, SpilledBlock};
 pub(crate) use removal::whole_rows_where;
 
 /// An `INSERT` of more rows of literals than this is run like any other, in steps.
@@ -118,10 +120,19 @@ impl Changes {
 }
 
 impl Default for Session {
-    /// Queries never spill to disk. DataFusion is given no limit on memory, since the [`budget`] counts what it really takes.
+    /// Its queries never spill.
     fn default() -> Self {
-        let no_disk = DiskManagerBuilder::default().with_mode(DiskManagerMode::Disabled);
-        let runtime = RuntimeEnvBuilder::new().with_disk_manager_builder(no_disk).build_arc();
+        Self::within(spill::runtime_in_memory())
+    }
+}
+
+impl Session {
+    /// One whose sorts, groupings and joins go to `space` once together they hold about `allowance_bytes`.
+    pub fn spilling(space: Arc<dyn SpillSpace>, allowance_bytes: usize) -> Self {
+        Self::within(spill::runtime(space, allowance_bytes))
+    }
+
+    fn within(runtime: Arc<RuntimeEnv>) -> Self {
         // Scans are spread over the cluster. What is left of a query takes one thread, and leaves the rest to others.
         let mut config = SessionConfig::new().with_target_partitions(1);
         let options = config.options_mut();
@@ -132,12 +143,10 @@ impl Default for Session {
         let state = state.with_physical_optimizer_rules(rules::all());
         Self {
             zone: Zone::default(),
-            state: Arc::new(state.with_runtime_env(runtime.expect("with no disk, nothing can fail")).build()),
+            state: Arc::new(state.with_runtime_env(runtime).build()),
         }
     }
-}
 
-impl Session {
     pub fn set_zone(&mut self, zone: Zone) {
         self.zone = zone;
     }

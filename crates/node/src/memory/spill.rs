@@ -42,7 +42,7 @@ pub struct Spill {
     /// Set once a chunk in the workers' spines can't be read from its file. They must then be cleared.
     pub have_lost_chunks: AtomicBool,
     memory: Arc<Memory>,
-    store: Store,
+    pub(super) store: Store,
     readers: Arc<IoPool>,
     movers: Arc<IoPool>,
     /// One for each worker.

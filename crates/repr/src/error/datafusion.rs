@@ -12,6 +12,12 @@ impl Error {
         DataFusionError::Execution(format!("{CODE_MARK}{}: {}", self.sqlstate.as_str(), self.message))
     }
 
+    /// The error of a file that a query spills to comes wrapped in one of these.
+    fn from_io(error: &std::io::Error) -> Self {
+        let wrapped = error.get_ref().and_then(|inner| inner.downcast_ref().cloned());
+        wrapped.unwrap_or_else(|| Self::from_text(&error.to_string()))
+    }
+
     fn from_planner(message: &str) -> Self {
         let says = |words| message.contains(words);
         let sqlstate = if says("must appear in the GROUP BY") || says("Aggregate functions are not allowed") {
@@ -32,6 +38,7 @@ impl From<DataFusionError> for Error {
         match error.find_root() {
             DataFusionError::External(inner) => inner.downcast_ref().cloned().unwrap_or_else(|| Self::internal(inner)),
             DataFusionError::ArrowError(inner, _) => inner.as_ref().into(),
+            DataFusionError::IoError(inner) => Self::from_io(inner),
             DataFusionError::SQL(inner, _) => inner.as_ref().clone().into(),
             DataFusionError::NotImplemented(what) => Self::new(SqlState::FEATURE_NOT_SUPPORTED, what),
             DataFusionError::Plan(message) => Self::from_planner(message),
@@ -56,6 +63,7 @@ impl From<DataFusionError> for Error {
 impl From<&ArrowError> for Error {
     fn from(error: &ArrowError) -> Self {
         match error {
+            ArrowError::IoError(_, inner) => Self::from_io(inner),
             ArrowError::DivideByZero => Self::new(SqlState::DIVISION_BY_ZERO, "division by zero"),
             ArrowError::ArithmeticOverflow(text) => Self::new(SqlState::NUMERIC_OUT_OF_RANGE, text),
             ArrowError::CastError(text) | ArrowError::ParseError(text) => Self::new(SqlState::INVALID_TEXT, text),

@@ -294,7 +294,7 @@ impl JoinSetTracer for InheritAccount {
             .boxed()
     }
 
-    /// Only spilling has such tasks, and queries never spill.
+    /// Only the files that DataFusion makes itself have such tasks.
     fn trace_block(&self, task: Box<dyn FnOnce() -> Output + Send>) -> Box<dyn FnOnce() -> Output + Send> {
         task
     }

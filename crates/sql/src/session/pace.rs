@@ -20,6 +20,7 @@ use datafusion::physical_plan::{
 };
 use futures::{StreamExt, stream};
 
+use super::{partitioned_join, spill};
 use crate::budget::{self, Budget};
 use crate::kernel::text_bytes;
 
@@ -39,7 +40,8 @@ pub async fn run_plan(plan: &LogicalPlan, state: &SessionState) -> Result<Sendab
     let planning = state.query_planner().create_physical_plan(plan, state);
     let plan = if columns > MAX_QUICK_COLUMNS { budget::aside(planning).await?? } else { planning.await? };
     let (budget, stop) = Budget::until_dropped();
-    let rows = execute_stream(Arc::new(Paced::of(plan, &budget)?), state.task_ctx())?;
+    let context = state.task_ctx();
+    let rows = execute_stream(Arc::new(Paced::of(plan, &budget, &context)?), context)?;
     let schema = rows.schema();
     Ok(Box::pin(RecordBatchStreamAdapter::new(schema, rows.inspect(move |_| _ = &stop))))
 }
@@ -49,22 +51,25 @@ struct Paced {
     operator: Arc<dyn ExecutionPlan>,
     /// For when DataFusion runs it in a task of its own.
     budget: Budget,
+    /// It goes by this, and not by its parent's, which may be kept from spilling.
+    context: Arc<TaskContext>,
 }
 
 impl Paced {
-    fn of(mut operator: Arc<dyn ExecutionPlan>, budget: &Budget) -> Result<Self> {
+    fn of(mut operator: Arc<dyn ExecutionPlan>, budget: &Budget, context: &Arc<TaskContext>) -> Result<Self> {
         if let Some(filter) = operator.downcast_ref::<FilterExec>() {
             // It would gather thousands of rows, however long they are. Now it passes on any two or more as they come.
             operator = Arc::new(filter.with_batch_size(2)?);
         }
         let mut inputs = Vec::<Arc<dyn ExecutionPlan>>::new();
         for input in operator.children() {
-            inputs.push(Arc::new(Self::of(input.clone(), budget)?));
+            inputs.push(Arc::new(Self::of(input.clone(), budget, context)?));
         }
         if !inputs.is_empty() {
             operator = operator.replace_children(inputs, ReplaceChildrenOptions::new(ChildrenPropertiesMode::Keep))?;
         }
-        Ok(Self { operator, budget: budget.clone() })
+        let context = if spill::must_stay_in_memory(&*operator) { spill::in_memory(context) } else { context.clone() };
+        Ok(Self { operator, budget: budget.clone(), context })
     }
 }
 
@@ -98,8 +103,9 @@ impl ExecutionPlan for Paced {
         Ok(Arc::new(Self { operator: inputs.swap_remove(0), ..Self::clone(&self) }))
     }
 
-    fn execute(&self, partition: usize, context: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
-        let mut batches = self.operator.execute(partition, context)?;
+    fn execute(&self, partition: usize, _: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
+        let whole = || self.operator.execute(partition, self.context.clone());
+        let mut batches = partitioned_join::execute(&self.operator, &self.context).unwrap_or_else(whole)?;
         let mut rows = Box::pin(async_stream::try_stream! {
             while let Some(batch) = batches.next().await.transpose()? {
                 let mut parts = vec![batch];

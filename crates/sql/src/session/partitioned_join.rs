@@ -1,0 +1,138 @@
+//! Lets a hash join outgrow memory, which DataFusion's can't.
+//!
+//! The side that the join holds is read first. If it fits, the join runs as it is. Otherwise both sides are dealt out among files
+//! by a hash of their keys, and each pair of files is joined in the same way. Rows that match are in one pair, so that gives every
+//! kind of join's rows, though in another order.
+
+use std::fmt;
+use std::sync::{Arc, Mutex, PoisonError};
+
+use arrow::array::{RecordBatch, UInt32Array};
+use arrow::compute::take_record_batch;
+use arrow::datatypes::SchemaRef;
+use datafusion::common::Result;
+use datafusion::common::hash_utils::{QualityRandomState, create_hashes};
+use datafusion::common::utils::memory::get_record_batch_memory_size;
+use datafusion::execution::memory_pool::MemoryConsumer;
+use datafusion::execution::{SendableRecordBatchStream as Rows, TaskContext};
+use datafusion::physical_expr::PhysicalExpr;
+use datafusion::physical_plan::joins::HashJoinExec;
+use datafusion::physical_plan::metrics::{ExecutionPlanMetricsSet, SpillMetrics};
+use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
+use datafusion::physical_plan::streaming::{PartitionStream, StreamingTableExec};
+use datafusion::physical_plan::{ChildrenPropertiesMode, ExecutionPlan, ReplaceChildrenOptions, SpillManager};
+use futures::{Stream, StreamExt, TryStreamExt, stream};
+
+use crate::budget;
+
+const PARTITIONS: usize = 16;
+/// What is still too large after so many rounds is mostly one key.
+const MAX_DEPTH: u64 = 3;
+/// The join copies its rows into one batch, and has an entry in its table for each.
+const COPIES: usize = 2;
+const ENTRY_BYTES: usize = 32;
+
+/// `None` if `operator` is no hash join, or has promised an order.
+pub fn execute(operator: &Arc<dyn ExecutionPlan>, context: &Arc<TaskContext>) -> Option<Result<Rows>> {
+    let join = operator.downcast_ref::<HashJoinExec>().filter(|it| it.properties().output_ordering().is_none())?;
+    let sides = join.left().execute(0, context.clone()).and_then(|held| {
+        Ok(joined(operator.clone(), held, join.right().execute(0, context.clone())?, 0, context.clone()))
+    });
+    Some(sides)
+}
+
+fn joined(operator: Arc<dyn ExecutionPlan>, mut held: Rows, probing: Rows, depth: u64, context: Arc<TaskContext>) -> Rows {
+    let schema = operator.schema();
+    let rows = async_stream::try_stream! {
+        let memory = MemoryConsumer::new("join").with_can_spill(depth < MAX_DEPTH).register(context.memory_pool());
+        let mut batches = Vec::new();
+        let mut fits = true;
+        while fits {
+            let Some(batch) = held.try_next().await? else { break };
+            fits = memory.try_grow(COPIES * get_record_batch_memory_size(&batch) + ENTRY_BYTES * batch.num_rows()).is_ok();
+            batches.push(Ok(batch));
+        }
+        let batches = stream::iter(batches);
+        if fits {
+            for await batch in in_memory(operator, with_schema(held.schema(), batches), probing, context)? {
+                yield batch?;
+            }
+            return;
+        }
+        drop(memory);
+        let join = operator.downcast_ref::<HashJoinExec>().expect("it is a hash join");
+        let (held_keys, probing_keys): (Vec<_>, Vec<_>) = join.on().iter().cloned().unzip();
+        let held = partition(with_schema(held.schema(), batches.chain(held)), &held_keys, depth, &context).await?;
+        let probing = partition(probing, &probing_keys, depth, &context).await?;
+        for (held, probing) in held.into_iter().zip(probing) {
+            for await batch in joined(operator.clone(), held, probing, depth + 1, context.clone()) {
+                yield batch?;
+            }
+        }
+    };
+    with_schema(schema, rows)
+}
+
+fn in_memory(join: Arc<dyn ExecutionPlan>, held: Rows, probing: Rows, context: Arc<TaskContext>) -> Result<Rows> {
+    let options = ReplaceChildrenOptions::new(ChildrenPropertiesMode::Keep);
+    join.replace_children(vec![source(held)?, source(probing)?], options)?.reset_state()?.execute(0, context)
+}
+
+/// Writes `rows` to files, and gives the rows of each.
+async fn partition(mut rows: Rows, keys: &[Arc<dyn PhysicalExpr>], depth: u64, context: &TaskContext) -> Result<Vec<Rows>> {
+    let schema = rows.schema();
+    let metrics = SpillMetrics::new(&ExecutionPlanMetricsSet::new(), 0);
+    let disk = SpillManager::new(context.runtime_env(), metrics, schema.clone());
+    let mut files = (0..PARTITIONS).map(|_| disk.create_in_progress_file("join")).collect::<Result<Vec<_>>>()?;
+    while let Some(batch) = rows.try_next().await? {
+        let columns = keys.iter().map(|key| key.evaluate(&batch)?.into_array(batch.num_rows()));
+        let mut hashes = vec![0; batch.num_rows()];
+        create_hashes(columns.collect::<Result<Vec<_>>>()?, &QualityRandomState::with_seed(depth), &mut hashes)?;
+        let mut shares = vec![Vec::new(); PARTITIONS];
+        // Each round takes other bits too, since not every type's hash depends on the seed.
+        let share_of = |hash: u64| (hash >> (32 + depth as u32 * PARTITIONS.ilog2())) as usize % PARTITIONS;
+        (0..).zip(hashes).for_each(|(row, hash)| shares[share_of(hash)].push(row));
+        for (file, share) in files.iter_mut().zip(shares).filter(|(_, share)| !share.is_empty()) {
+            file.append_batch(&take_record_batch(&batch, &UInt32Array::from(share))?)?;
+        }
+    }
+    let checked = |batch| budget::check().map_err(Into::into).and(batch);
+    let mut partitions = Vec::new();
+    for mut file in files {
+        let rows = file.finish()?.map(|file| disk.read_spill_as_stream_unbuffered(file, None)).transpose()?;
+        partitions.push(with_schema(schema.clone(), stream::iter(rows).flatten().map(checked)));
+    }
+    Ok(partitions)
+}
+
+fn with_schema(schema: SchemaRef, batches: impl Stream<Item = Result<RecordBatch>> + Send + 'static) -> Rows {
+    Box::pin(RecordBatchStreamAdapter::new(schema, batches))
+}
+
+fn source(rows: Rows) -> Result<Arc<dyn ExecutionPlan>> {
+    let schema = rows.schema();
+    let once = Arc::new(Once { schema: schema.clone(), rows: Mutex::new(Some(rows)) });
+    Ok(Arc::new(StreamingTableExec::try_new(schema, vec![once], None, [], false, None)?))
+}
+
+/// A table that can be read once.
+struct Once {
+    schema: SchemaRef,
+    rows: Mutex<Option<Rows>>,
+}
+
+impl PartitionStream for Once {
+    fn schema(&self) -> &SchemaRef {
+        &self.schema
+    }
+
+    fn execute(&self, _: Arc<TaskContext>) -> Rows {
+        self.rows.lock().unwrap_or_else(PoisonError::into_inner).take().expect("a hash join reads each side once")
+    }
+}
+
+impl fmt::Debug for Once {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("one side of a join")
+    }
+}
