@@ -79,7 +79,8 @@ impl Frontend {
 
     fn sealed_users(&self, catalog: &Catalog) -> Result<Vec<serde_json::Value>> {
         let sealed = |user: &User| {
-            serde_json::to_value(User { verifier: self.seal(&user.name, &user.verifier)?, ..user.clone() }).map_err(Error::internal)
+            serde_json::to_value(User { verifier: self.seal(&user.name, &user.verifier)?, ..user.clone() })
+                .map_err(Error::internal)
         };
         catalog.users().map(sealed).collect()
     }

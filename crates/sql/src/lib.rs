@@ -49,7 +49,9 @@ pub use kernel::{Syntax, convert, text_bytes};
 pub use keyed::KeyedWrite;
 pub use repr::{Error, JSON_EXTENSION, Result, SqlState, SqlType, TimeZone, UUID_EXTENSION};
 pub use scan::{Scan, SignedStream, Source};
-pub use session::{Changes, Lookup, LookupTarget, Prepared, Reach, RowStream, Session, SpillSpace, SpilledBlock, answer};
+pub use session::{
+    Changes, Lookup, LookupTarget, Prepared, Reach, RowStream, Session, SpillSpace, SpilledBlock, answer,
+};
 pub use statement::{
     Alter, CopyFrom, CopyOptions, CopyTo, Declare, Moment, Query, Statement, Subscribe, Verb, Write, parse,
 };

@@ -47,8 +47,8 @@ use execute::Executor;
 pub use lookup::{Lookup, LookupTarget};
 use pace::run_plan;
 pub use reach::Reach;
-pub use spill::{SpillSpace, SpilledBlock};
 pub(crate) use removal::whole_rows_where;
+pub use spill::{SpillSpace, SpilledBlock};
 
 /// An `INSERT` of more rows of literals than this is run like any other, in steps.
 const MAX_LITERAL_ROWS: usize = 1_000;

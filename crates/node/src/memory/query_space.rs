@@ -49,9 +49,12 @@ impl QuerySpace {
         let stored_bytes = (disk.log_bytes + disk.snapshot_bytes) * self.node.member_incarnations().len() as u64;
         let allowance_bytes = MAX_SPILLED_BYTES_A_MEMORY_BYTE * self.node.memory().limit_bytes();
         if used_bytes > MAX_SPILLED_BYTES_A_STORED_BYTE * stored_bytes + allowance_bytes {
-            return Err(Error::new(SqlState::OUT_OF_MEMORY, "the statement needs more memory than this node can spare")
-                .with_detail(format!("Queries have spilled {} MiB, which is far more than is stored.", used_bytes >> 20))
-                .with_hint("Use fewer rows or shorter values, and check the conditions of its joins."));
+            return Err(Error::new(
+                SqlState::OUT_OF_MEMORY,
+                "the statement needs more memory than this node can spare",
+            )
+            .with_detail(format!("Queries have spilled {} MiB, which is far more than is stored.", used_bytes >> 20))
+            .with_hint("Use fewer rows or shorter values, and check the conditions of its joins."));
         }
         if disk.fits_views(used_bytes) { Ok(()) } else { Err(unwritten("The disk is nearly full.")) }
     }
@@ -60,7 +63,8 @@ impl QuerySpace {
 impl SpillSpace for QuerySpace {
     fn has_room(&self) -> bool {
         // Some of a query's files must not keep it from writing more, and failing for that.
-        self.used_bytes.load(Relaxed) > 0 || heap::unlimited(|| self.check_room(self.node.memory().limit_bytes() / 8).is_ok())
+        self.used_bytes.load(Relaxed) > 0
+            || heap::unlimited(|| self.check_room(self.node.memory().limit_bytes() / 8).is_ok())
     }
 
     fn write(&self, bytes: Bytes) -> Result<SpilledBlock> {

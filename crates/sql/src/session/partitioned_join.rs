@@ -41,7 +41,13 @@ pub fn execute(operator: &Arc<dyn ExecutionPlan>, context: &Arc<TaskContext>) ->
     Some(sides)
 }
 
-fn joined(operator: Arc<dyn ExecutionPlan>, mut held: Rows, probing: Rows, depth: u64, context: Arc<TaskContext>) -> Rows {
+fn joined(
+    operator: Arc<dyn ExecutionPlan>,
+    mut held: Rows,
+    probing: Rows,
+    depth: u64,
+    context: Arc<TaskContext>,
+) -> Rows {
     let schema = operator.schema();
     let rows = async_stream::try_stream! {
         let memory = MemoryConsumer::new("join").with_can_spill(depth < MAX_DEPTH).register(context.memory_pool());
@@ -79,7 +85,12 @@ fn in_memory(join: Arc<dyn ExecutionPlan>, held: Rows, probing: Rows, context: A
 }
 
 /// Writes `rows` to files, and gives the rows of each.
-async fn partition(mut rows: Rows, keys: &[Arc<dyn PhysicalExpr>], depth: u64, context: &TaskContext) -> Result<Vec<Rows>> {
+async fn partition(
+    mut rows: Rows,
+    keys: &[Arc<dyn PhysicalExpr>],
+    depth: u64,
+    context: &TaskContext,
+) -> Result<Vec<Rows>> {
     let schema = rows.schema();
     let metrics = SpillMetrics::new(&ExecutionPlanMetricsSet::new(), 0);
     let disk = SpillManager::new(context.runtime_env(), metrics, schema.clone());

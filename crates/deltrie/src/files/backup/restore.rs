@@ -53,7 +53,9 @@ pub async fn run(Arguments { location, time, remote }: Arguments) -> Result<()> 
         relations.iter().filter(|it| it.noun.is_none()).map(|relation| (relation.id, relation.name.as_str())).collect();
     for user in restore_users(&mut client, &users, names).await.context("cannot restore the users")? {
         let user = sql::quote_identifier(&user);
-        remark!("{user} needs a new password, as the backup has none for these credentials: ALTER USER {user} PASSWORD '...'");
+        remark!(
+            "{user} needs a new password, as the backup has none for these credentials: ALTER USER {user} PASSWORD '...'"
+        );
     }
     ensure!(
         left_out.is_empty(),
