@@ -11,7 +11,7 @@ use node::{Ack, Receipt};
 use serde::Deserialize;
 use session::access::Caller;
 use session::{Frontend, introspection};
-use sql::{Error, Need, Result, Rights, SqlState};
+use sql::{Error, Need, Relation, Result, Rights, SqlState};
 use tokio::sync::mpsc;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -76,7 +76,7 @@ async fn read(
             .with_hint("ADBC sends none for data without batches. To ingest no rows, give it one empty RecordBatch.")
     })?;
     let command: Command = from_json("the descriptor's command", &descriptor.cmd)?;
-    let table = frontend.node.catalog().await?.table(&command.table)?.clone();
+    let mut table = frontend.node.catalog().await?.table(&command.table)?.clone();
     if command.oid.is_some_and(|oid| oid != introspection::oid(&table)) {
         let message = format!("relation \"{}\" has been dropped, and another has its name", table.name);
         return Err(Error::new(SqlState::UNDEFINED_TABLE, message));
@@ -102,11 +102,18 @@ async fn read(
             let batch_bytes = data.data_body.len().max(batch.num_rows() * batch.num_columns());
             drop(data);
             let conversion_bytes = node::in_place(batch_bytes, || table.conversion_bytes(&batch));
-            let check = || node::in_place(batch_bytes + conversion_bytes, || table.check(&batch));
-            let checked = match conversion_bytes {
+            let check = |table: &Relation| node::in_place(batch_bytes + conversion_bytes, || table.check(&batch));
+            let mut checked = match conversion_bytes {
                 MAX_CONVERSION_BYTES.. => Err(too_large()),
-                _ => input.reserve_for_conversion(conversion_bytes).await.map(|()| check())?,
+                _ => input.reserve_for_conversion(conversion_bytes).await.map(|()| check(&table))?,
             };
+            // An enum may have gained the label since the stream began.
+            if checked.as_ref().is_err_and(|error| error.sqlstate == SqlState::INVALID_TEXT)
+                && let Some(latest) = frontend.node.catalog().await?.by_id(table.id)
+            {
+                table = latest.clone();
+                checked = check(&table);
+            }
             drop(batch);
             let signed = match checked {
                 Ok(signed) => signed,
