@@ -51,7 +51,7 @@ def test_enums_sort_in_their_own_order_also_after_a_label_is_added(cluster, post
 
 
 def test_a_new_label_reaches_open_producers_and_outlasts_restarts_and_dumps(cluster, db, tmp_path):
-    db.execute(f"CREATE SCHEMA s; SET search_path = s; {MOOD}; CREATE TABLE t (m mood); INSERT INTO t VALUES ('ok')")
+    db.execute(f"CREATE SCHEMA s; SET search_path = s; {MOOD}; CREATE TABLE t (m s.mood); INSERT INTO t VALUES ('ok')")
     with Producer(cluster[0], "s.t") as producer:
         producer.write(1, pa.record_batch({"m": ["sad"]}))
         db.execute("ALTER TYPE mood ADD VALUE 'first' BEFORE 'sad'")
