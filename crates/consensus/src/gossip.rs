@@ -26,6 +26,8 @@ use crate::{
 
 pub(crate) const GREET: Call<Greeting, Greeting> = Call::new("consensus.greet");
 pub(crate) const ROUND: Duration = Duration::from_millis(150);
+/// Rounds are this far apart while nobody is sought.
+const CALM_ROUND: Duration = Duration::from_millis(300);
 const GREETING_TIMEOUT: Duration = Duration::from_secs(1);
 /// A node asks after a leader that it has not heard of for this long, searches after twice, and forgets it after thrice.
 const LEADER_FRESH: Duration = Duration::from_secs(1);
@@ -334,6 +336,12 @@ impl Shared {
         });
     }
 
+    /// Whether the leader has just been heard of, and this node knows of none that is evicted.
+    fn is_calm(&self) -> bool {
+        let seeks_evicted = self.nodes.lock().1.iter().any(|(_, standing)| *standing == Standing::Evicted);
+        !seeks_evicted && self.heard.lock().leader(LEADER_FRESH).is_some_and(|(_, age)| age <= LISTEN / 2)
+    }
+
     /// Whom to greet in this round.
     fn targets(&self, round: usize) -> BTreeSet<Address> {
         let logged = self.contents.lock().seating();
@@ -384,7 +392,12 @@ pub(crate) async fn run(shared: Arc<Shared>) {
         }
         shared.publish();
         round += 1;
-        let _ = tokio::time::timeout(ROUND, shared.news.notified()).await;
+        let pause = if shared.is_calm() { host::next_beat(CALM_ROUND) } else { tokio::time::sleep(ROUND) };
+        tokio::select! {
+            biased;
+            () = shared.news.notified() => {}
+            () = pause => {}
+        }
     }
 }
 

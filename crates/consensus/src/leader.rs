@@ -153,10 +153,11 @@ impl Chair<'_> {
         let mut watched = self.voter.raft.metrics();
         let mut answers = self.voter.followers.subscribe();
         let mut polled = Instant::now();
+        let mut pause = POLL;
         loop {
             let metrics = watched.borrow_watched().clone();
             let gap = std::mem::replace(&mut polled, Instant::now()).elapsed();
-            let max_silence = CUT_OFF + self.shared.leader_watch.lock().ran_late(gap.saturating_sub(POLL));
+            let max_silence = CUT_OFF + self.shared.leader_watch.lock().ran_late(gap.saturating_sub(pause));
             let Some(seating) = raft::stored_seating(&metrics.membership_config) else { return false };
             let deposed = metrics.running_state.is_err() || !metrics.state.is_leader() || metrics.vote != self.vote;
             let is_cut_off = !self.hears_quorum(&metrics, &seating.seats, max_silence);
@@ -184,8 +185,11 @@ impl Chair<'_> {
             }
             // Usually a majority is a quorum, and Raft's commit is the only news to wake for.
             let awaits_answers = *self.confirmed.borrow() < metrics.last_applied;
+            let is_calm = !awaits_answers && self.hears_quorum(&metrics, &seating.seats, LATE);
+            pause = if is_calm { raft::HEARTBEAT } else { POLL };
             tokio::select! {
-                _ = timeout(POLL, watched.changed()) => {}
+                () = host::next_beat(pause) => {}
+                _ = watched.changed() => {}
                 _ = answers.changed(), if awaits_answers => {}
             }
         }

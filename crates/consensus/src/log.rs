@@ -149,7 +149,7 @@ async fn save_charters(shared: Arc<Shared>, mut saved: Option<Charter>) {
                 failure => tracing::debug!(?failure, "could not save the charter"),
             }
         }
-        shared.until_stopped(tokio::time::sleep(gossip::ROUND)).await;
+        shared.until_stopped(host::next_beat(crate::raft::HEARTBEAT)).await;
     }
 }
 

@@ -10,6 +10,7 @@
 use std::time::{Duration, Instant};
 
 use openraft::raft::TransferLeaderRequest;
+use tokio::sync::Notify;
 use tokio::time::sleep;
 
 use crate::{
@@ -20,8 +21,10 @@ use crate::{
 };
 
 const POLL: Duration = Duration::from_millis(20);
-/// A longer gap between two polls means that this process was not running, and is not held against the leader.
-const MAX_POLL_GAP: Duration = Duration::from_millis(100);
+/// Until the leader has been silent for this long, a poll each heartbeat is enough.
+const CALM_SILENCE: Duration = Duration::from_millis(200);
+/// A poll that is later than this means that this process was not running, which is not held against the leader.
+const MAX_POLL_DELAY: Duration = Duration::from_millis(80);
 /// Time for one follower's request for pre-votes to reach the next, which then lets it finish.
 const TURN: Duration = Duration::from_millis(50);
 /// The first turn comes this late, so that the other followers have given up too.
@@ -36,8 +39,11 @@ pub(crate) struct LeaderWatch {
     started: Instant,
     /// Forgotten once this node has voted in a later election.
     leader: Option<Vote>,
-    /// Since the last request of any leader.
+    /// Since the last request of any leader, as of `counted`.
     silence: Duration,
+    counted: Instant,
+    /// How long after the last poll the next is due, at most.
+    pause: Duration,
     /// The silence at which the leader was given up on.
     given_up_at: Option<Duration>,
     is_refused: bool,
@@ -60,6 +66,8 @@ impl LeaderWatch {
             started: Instant::now(),
             leader: None,
             silence: Duration::ZERO,
+            counted: Instant::now(),
+            pause: POLL,
             given_up_at: None,
             is_refused: false,
             turns_taken: 0,
@@ -71,9 +79,16 @@ impl LeaderWatch {
     /// A silence that ended in an election counts as lateness too, so needless elections can't go on at one pace.
     pub(crate) fn hear(&mut self, leader: &Vote) {
         if !self.is_refused {
-            self.lateness.observe(self.started.elapsed(), self.silence.saturating_sub(HEARTBEAT));
+            // If this process stood still, it may hear the leader before it polls.
+            self.ran_late(self.counted.elapsed().saturating_sub(self.pause));
+            let silence = self.silence + self.counted.elapsed().min(self.pause);
+            self.lateness.observe(self.started.elapsed(), silence.saturating_sub(HEARTBEAT));
         }
-        *self = Self { started: self.started, lateness: self.lateness, leader: Some(leader.clone()), ..Self::new() };
+        *self = Self { leader: Some(leader.clone()), ..self.afresh() };
+    }
+
+    fn afresh(&self) -> Self {
+        Self { started: self.started, lateness: self.lateness, pause: self.pause, ..Self::new() }
     }
 
     pub(crate) fn trusts_leader(&self) -> bool {
@@ -87,7 +102,7 @@ impl LeaderWatch {
     /// For a node that has just been elected: how long the last leader had been silent. It then starts afresh.
     pub(crate) fn take_silence(&mut self) -> Duration {
         let silence = self.given_up_at.unwrap_or_default();
-        *self = Self { started: self.started, lateness: self.lateness, ..Self::new() };
+        *self = self.afresh();
         silence
     }
 
@@ -98,13 +113,20 @@ impl LeaderWatch {
         self.lateness.get(now)
     }
 
-    /// `rank` is this node's place among the `followers`, from 0.
-    fn advance(&mut self, elapsed: Duration, rank: u32, followers: u32) -> Step {
-        let lateness = self.ran_late(elapsed.saturating_sub(POLL));
+    /// Says whether the next poll can wait for a heartbeat's time.
+    fn plan_pause(&mut self, is_leading: bool) -> bool {
+        let is_calm = is_leading || self.trusts_leader() && self.silence < CALM_SILENCE;
+        self.pause = if is_calm { HEARTBEAT } else { POLL };
+        is_calm
+    }
+
+    /// The leader has been `silent` for this much longer. `rank` is this node's place among the `followers`, from 0.
+    fn advance(&mut self, silent: Duration, rank: u32, followers: u32) -> Step {
+        let lateness = self.ran_late(silent.saturating_sub(self.pause));
         if self.leader.is_none() {
             return Step::LeaveToRaft;
         }
-        self.silence += elapsed.min(MAX_POLL_GAP);
+        self.silence += silent.min(self.pause + MAX_POLL_DELAY);
         if self.is_refused || self.silence >= LEADER_LEASE + lateness {
             self.given_up_at.get_or_insert(self.silence);
         }
@@ -123,8 +145,9 @@ impl LeaderWatch {
 
 /// Starts elections while this node's log may be the best. Never returns.
 pub(crate) async fn run(shared: &Shared, voter: &Voter) {
-    let mut polled = Instant::now();
+    shared.leader_watch.lock().counted = Instant::now();
     loop {
+        let refusal = Notify::new();
         let leader = shared.leader_watch.lock().leader.clone();
         let is_refused = async {
             match &leader {
@@ -135,12 +158,17 @@ pub(crate) async fn run(shared: &Shared, voter: &Voter) {
         let report_refusal = async {
             is_refused.await;
             end_lease(shared, voter, leader.clone()).await;
+            refusal.notify_one();
             std::future::pending().await
         };
         let follow = async {
             while shared.leader_watch.lock().leader == leader {
-                poll(shared, voter, std::mem::replace(&mut polled, Instant::now()).elapsed()).await;
-                sleep(POLL).await;
+                let is_calm = poll(shared, voter).await;
+                tokio::select! {
+                    biased;
+                    () = refusal.notified() => {}
+                    () = if is_calm { host::next_beat(HEARTBEAT) } else { sleep(POLL) } => {}
+                }
             }
         };
         tokio::select! {
@@ -156,32 +184,32 @@ async fn end_lease(shared: &Shared, voter: &Voter, leader: Option<Vote>) {
     let address = leader.leader_id.node_id.clone();
     let _ = voter.raft.handle_transfer_leader(TransferLeaderRequest::new(leader.clone(), address, None)).await;
     let mut watch = shared.leader_watch.lock();
-    if watch.leader == Some(leader) {
-        let silence = watch.silence;
-        watch.is_refused = true;
-        watch.given_up_at.get_or_insert(silence);
-    }
+    watch.is_refused |= watch.leader == Some(leader);
 }
 
-async fn poll(shared: &Shared, voter: &Voter, elapsed: Duration) {
+/// Says whether the next poll can wait for a heartbeat's time.
+async fn poll(shared: &Shared, voter: &Voter) -> bool {
     let confirmed = shared.known_confirmed();
     let (may_stand, vote) = {
         let contents = shared.contents.lock();
         (contents.last() >= confirmed.as_ref(), contents.vote.clone())
     };
     let voters = Vec::from_iter(shared.status.borrow().seats.voters().cloned());
-    let step = {
+    let is_leading = shared.status.borrow().leading.is_some();
+    let (step, is_calm) = {
         let mut watch = shared.leader_watch.lock();
         watch.leader.take_if(|leader| vote.is_some_and(|vote| vote.leader_id > leader.leader_id));
         let leader = watch.leader.as_ref().map(|leader| &leader.leader_id.node_id);
         let followers = Vec::from_iter(voters.iter().filter(|voter| Some(*voter) != leader));
         let rank = followers.iter().take_while(|follower| **follower != shared.me()).count();
-        watch.advance(elapsed, rank as u32, followers.len() as u32)
+        let silent = std::mem::replace(&mut watch.counted, Instant::now()).elapsed();
+        (watch.advance(silent, rank as u32, followers.len() as u32), watch.plan_pause(is_leading))
     };
     voter.raft.runtime_config().elect(may_stand && step == Step::LeaveToRaft);
     if may_stand && step == Step::Stand {
         let _ = voter.raft.trigger().elect(true).await;
     }
+    is_calm
 }
 
 #[cfg(test)]

@@ -16,7 +16,7 @@ const KEPT_BYTES: usize = 1 << 20;
 /// A request has two seconds to be sent and synced, and is sent again whole. It also holds up the probes behind it,
 /// at this size for a fifth of a second at 10 Mbit/s. A larger entry goes alone.
 pub(crate) const MAX_APPEND_BYTES: usize = 256 << 10;
-const POLL: Duration = Duration::from_millis(50);
+const POLL: Duration = Duration::from_millis(100);
 
 /// Returns only if Raft has failed.
 pub(crate) async fn run(voter: &Voter) -> io::Result<()> {
@@ -28,7 +28,7 @@ pub(crate) async fn run(voter: &Voter) -> io::Result<()> {
             None => Ok(()),
         };
         asked.map_err(io::Error::other)?;
-        tokio::time::sleep(POLL).await;
+        host::next_beat(POLL).await;
     }
 }
 

@@ -83,7 +83,7 @@ impl Shared {
 
     async fn until_unseated(&self, cluster: ClusterId) {
         while self.seat() == Some(cluster) && !self.is_stopping() {
-            sleep(POLL).await;
+            host::next_beat(raft::HEARTBEAT).await;
         }
     }
 }
@@ -192,6 +192,6 @@ async fn take_part(shared: &Arc<Shared>, voter: &Arc<Voter>) -> io::Result<()> {
 async fn explain_waits(shared: &Shared) {
     loop {
         shared.wait_for(shared.why_leaderless());
-        sleep(POLL).await;
+        host::next_beat(raft::HEARTBEAT).await;
     }
 }

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::Urgency;
 use crate::coordinator::Settings;
 use crate::ledger::Ledger;
 use crate::membership::{Call, Event, Membership, Report};
@@ -189,9 +190,14 @@ impl Control {
         self.shell.tell(Event::Report(generation, Report::Strike(time)));
     }
 
-    /// Asks for a tick, because there is input that no `Open` has taken. It is cheap to call for every batch.
+    /// Asks for a tick that someone waits for.
     pub fn wake(&self) {
-        self.shell.tell(Event::Wake);
+        self.want_tick(Urgency::Awaited);
+    }
+
+    /// Asks for a tick, because there is input that no `Open` has taken. It is cheap to call for every batch.
+    pub fn want_tick(&self, urgency: Urgency) {
+        self.shell.tell(Event::Wake(urgency));
     }
 
     /// Asks for `bytes` to be shown to every member in an `Open` of `generation`, and for that tick.

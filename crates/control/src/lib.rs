@@ -42,10 +42,11 @@ pub use catalog::{Catalog, CatalogEntry, Edit, EditedEntries};
 pub use checkpoint::{CheckpointVote, Checkpoints};
 pub use clock::OVERDUE_TICK;
 pub use consensus::{Init, InitStage};
+pub use coordinator::STREAMING_TICK;
 pub use handle::{Config, Control, Error, Outlook, Witnessed};
 pub use measurements::{Measurements, Remedy, Slowness, Space, Straggler};
 pub use tick::{
     Attachment, BroadcastCommand, Commit, Demand, Directive, Headroom, Lease, Open, Preparation, Pressure, Resource,
-    RoundCost, Trouble, Vote,
+    RoundCost, Trouble, Urgency, Vote,
 };
 pub use topology::{Ends, Goal, Holds, Incarnation, Member, NodeId, Owner, Replica, Shard, Shed, Topology};

@@ -12,6 +12,7 @@ use exchange::Address;
 use repr::{Generation, HashRange, HashRanges, Time};
 use serde::{Deserialize, Serialize};
 
+use crate::Urgency;
 use crate::ledger::ReplicaReport;
 use crate::{
     Commit, Edit, Measurements, Member, NodeId, Open, Preparation, Straggler, Topology, Trouble, Vote, Witnessed,
@@ -116,8 +117,8 @@ pub(crate) struct Tally {
     pub voted: Option<Time>,
     /// Each node's latest vote, with `updates` counted from the start of the generation.
     pub vote: Vote,
-    /// Some node wants a tick later than this one.
-    pub wake_after: Option<Time>,
+    /// Some node wants a tick later than this one, and how urgently.
+    pub wake_after: Option<(Time, Urgency)>,
     /// The last tick that is to commit without its change to the catalog, as the member that asked for that says.
     pub struck: Option<Time>,
 }

@@ -20,6 +20,8 @@ use crate::{Measurements, Space};
 
 /// A pause is seen as a sleep that overruns, so it is measured short by up to this much.
 const SLEEP: Duration = Duration::from_millis(25);
+/// Until it sees a pause it sleeps this long instead, since each waking costs. Pauses that matter are long, or come often.
+const CALM_SLEEP: Duration = Duration::from_millis(100);
 /// A shorter overrun is the scheduler's ordinary delay.
 const MIN_PAUSE: Duration = Duration::from_millis(20);
 /// Each test costs a disk up to ten operations.
@@ -103,16 +105,19 @@ impl Meter {
         threads.running_and_waiting();
         let mut cores = Cores::read().unwrap_or_default();
         let mut window = VecDeque::new();
+        let mut watchful_until = Instant::now();
         loop {
             let began = Instant::now();
             let waited_before = own_wait_for_cores();
             let mut paused = Duration::ZERO;
             while began.elapsed() < PERIOD {
                 let fell_asleep = Instant::now();
-                host::sleep(SLEEP).await;
-                let overrun = fell_asleep.elapsed().saturating_sub(SLEEP);
+                let sleep = if fell_asleep < watchful_until { SLEEP } else { CALM_SLEEP };
+                host::sleep(sleep).await;
+                let overrun = fell_asleep.elapsed().saturating_sub(sleep);
                 if overrun >= MIN_PAUSE {
                     paused += overrun;
+                    watchful_until = Instant::now() + WINDOW;
                 }
             }
             let paused = paused.saturating_sub(own_wait_for_cores().saturating_sub(waited_before));

@@ -16,7 +16,6 @@ use parking_lot::Mutex;
 use repr::{Generation, Time};
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::MissedTickBehavior;
 
 use crate::clock::{BEAT, HEARTBEAT, Now};
 use crate::coordinator::{self, Coordinator, Settings, Turns};
@@ -207,15 +206,15 @@ impl Shell {
     }
 
     async fn beat(self: &Arc<Self>) {
-        let mut beats = tokio::time::interval(BEAT);
-        beats.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
-            beats.tick().await;
             let voters = self.voters();
-            let mut state = self.state.lock();
-            self.handle(&mut state, Event::Member(membership::Event::Beat));
-            self.handle(&mut state, Event::Coordinator(coordinator::Event::Voters(voters)));
-            self.handle(&mut state, Event::Coordinator(coordinator::Event::Beat));
+            {
+                let mut state = self.state.lock();
+                self.handle(&mut state, Event::Member(membership::Event::Beat));
+                self.handle(&mut state, Event::Coordinator(coordinator::Event::Voters(voters)));
+                self.handle(&mut state, Event::Coordinator(coordinator::Event::Beat));
+            }
+            host::next_beat(BEAT).await;
         }
     }
 

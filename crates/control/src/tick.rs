@@ -42,6 +42,15 @@ pub struct Preparation {
     pub set_aside: BTreeSet<u64>,
 }
 
+/// How soon a tick is wanted. The more urgent sorts last.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Urgency {
+    /// The input's sender goes on without an answer, so it may wait for company.
+    Streamed,
+    /// Someone waits for the tick.
+    Awaited,
+}
+
 /// The start of a tick.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Open {

@@ -10,7 +10,7 @@ use std::io;
 use std::sync::{Arc, OnceLock};
 use std::task::{Context, Wake, Waker};
 use std::thread::{self, Thread};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use futures::future::BoxFuture;
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -122,6 +122,13 @@ pub async fn sleep(time: Duration) {
         None => thread::sleep(time),
         Some(_) => tokio::time::sleep(time).await,
     }
+}
+
+/// Sleeps until the wall clock shows a multiple of `period`, which is never for longer than that. To wake a process costs
+/// more than most chores do, and those that wait here wake it together.
+pub fn next_beat(period: Duration) -> tokio::time::Sleep {
+    let into_period_ns = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() % period.as_nanos();
+    tokio::time::sleep(period - Duration::from_nanos(into_period_ns as u64))
 }
 
 /// In a simulation, lets others run for as long as a step of work takes. Real work takes its time by itself.

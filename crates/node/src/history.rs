@@ -89,7 +89,7 @@ pub(crate) async fn keep(parts: Arc<Parts>) {
     loop {
         let began = Instant::now();
         for _ in 0..LOOKS_A_SAMPLE {
-            tokio::time::sleep(SAMPLE_PERIOD / LOOKS_A_SAMPLE as u32).await;
+            host::next_beat(SAMPLE_PERIOD / LOOKS_A_SAMPLE as u32).await;
             let last_commit = parts.core.pulse.lock().committed;
             for (severity, what) in watch.look(Instant::now(), last_commit, parts.outline()) {
                 parts.history.lock().note(severity, what);

@@ -32,6 +32,7 @@ use crate::message::{Drain, Message, Notice, Request, ToCoordinator, ToMember};
 use crate::{Member, NodeId, Remedy, Topology, Trouble, tree};
 use clocks::Clocks;
 use draft::Moves;
+pub use pace::STREAMING_TICK;
 use review::Concerns;
 use roster::{Offence, Roster};
 use run::Run;

@@ -16,7 +16,7 @@ use crate::clock::{Every, HEARTBEAT, OVERDUE_TICK};
 use crate::ledger::{Command, Ledger, ReplicaReport};
 use crate::message::{CallId, Change, Message, Tally, Tick, ToMember, Up};
 use crate::tree::{Children, Feed};
-use crate::{BroadcastCommand, Commit, Edit, NodeId, Open, Straggler, Topology, Vote};
+use crate::{BroadcastCommand, Commit, Edit, NodeId, Open, Straggler, Topology, Urgency, Vote};
 
 const MAX_OPEN_TICKS: usize = 2;
 const MAX_BROADCASTS_A_TICK: usize = 16_384;
@@ -286,9 +286,11 @@ impl Run {
 
     fn next_open(&mut self) -> Option<Duration> {
         let ticks = &self.feed.ticks;
-        let woken = self.tally.wake_after >= Some(self.feed.known().opened);
-        if woken || !self.broadcasts.is_empty() || self.change.is_some() {
-            self.pace.want(ticks.is_empty());
+        if let Some((_, urgency)) = self.tally.wake_after.filter(|(after, _)| *after >= self.feed.known().opened) {
+            self.pace.want(urgency, ticks.is_empty());
+        }
+        if !self.broadcasts.is_empty() || self.change.is_some() {
+            self.pace.want(Urgency::Awaited, ticks.is_empty());
         }
         let has_room = ticks.len() < MAX_OPEN_TICKS && ticks.iter().all(|tick| tick.change.is_none());
         self.pace

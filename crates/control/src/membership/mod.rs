@@ -19,7 +19,8 @@ use repr::{Generation, HashRange, HashRanges, Time};
 use crate::clock::{Awake, Every, HEARTBEAT, Now, time_limit};
 use crate::message::{CallId, CatalogAt, Cut, Down, Message, Notice, Status, ToCoordinator, ToMember};
 use crate::{
-    Catalog, Directive, Error, Measurements, Member, Outlook, Preparation, Space, Topology, Trouble, Vote, Witnessed,
+    Catalog, Directive, Error, Measurements, Member, Outlook, Preparation, Space, Topology, Trouble, Urgency, Vote,
+    Witnessed,
 };
 pub(crate) use calls::Call;
 use calls::Calls;
@@ -35,7 +36,7 @@ const STALE: Duration = Duration::from_secs(3);
 pub(crate) enum Event {
     Beat,
     Message(ToMember),
-    Wake,
+    Wake(Urgency),
     /// Without the round trip, which is measured here.
     Measured(Measurements),
     Call(CallId, Call),
@@ -86,8 +87,8 @@ pub(crate) struct Membership {
     catalog: Catalog,
     /// The uptime at this generation's last commit.
     committed_at: Option<Duration>,
-    /// Whether the node has input that no tick has taken. It carries over into the next generation.
-    has_input: bool,
+    /// How urgent the input is that no tick has taken, if there is any. It carries over into the next generation.
+    input: Option<Urgency>,
     measurements: Measurements,
     round_trips: RoundTrips,
     calls: Calls,
@@ -116,7 +117,7 @@ impl Membership {
             part: None,
             catalog: Catalog::default(),
             committed_at: None,
-            has_input: false,
+            input: None,
             measurements: Measurements::default(),
             round_trips: RoundTrips::default(),
             calls: Calls::default(),
@@ -143,7 +144,7 @@ impl Membership {
                 out.extend(heartbeat.then(|| self.measure_distance(now)).flatten());
             }
             Event::Message(message) => self.receive(now, awake, message, &mut out),
-            Event::Wake => self.has_input = true,
+            Event::Wake(urgency) => self.input = self.input.max(Some(urgency)),
             Event::Blame(views) => self.blamed_views = views,
             Event::Held(held) => self.held = held,
             Event::Prepared => {
@@ -164,7 +165,7 @@ impl Membership {
             }
         }
         if let Some(part) = &mut self.part {
-            part.send(awake, self.has_input, heartbeat, &mut self.calls, &mut out);
+            part.send(awake, self.input, heartbeat, &mut self.calls, &mut out);
         }
         out
     }
@@ -347,7 +348,7 @@ impl Membership {
         let before = part.known();
         part.hear_parent(awake, down, &mut self.catalog, &mut self.calls, out);
         let after = part.known();
-        self.has_input &= after.opened == before.opened;
+        self.input.take_if(|_| after.opened != before.opened);
         if after.committed > before.committed {
             self.witnessed.time = after.committed;
             self.cuts = Default::default();

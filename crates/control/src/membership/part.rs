@@ -13,11 +13,14 @@ use crate::clock::{BEAT, SILENCE, time_limit};
 use crate::ledger::ReplicaReport;
 use crate::message::{Down, Known, Message, Request, Tally, Tick, ToCoordinator, ToMember, Up};
 use crate::tree::{self, Children, Feed};
-use crate::{Catalog, Commit, Directive, Measurements, NodeId, Straggler, Topology, Trouble, Vote};
+use crate::{Catalog, Commit, Directive, Measurements, NodeId, Straggler, Topology, Trouble, Urgency, Vote};
 
 const MAX_BROADCASTS: usize = 4096;
 /// Orders that so many ticks have passed over, for so long, are not reaching the coordinator.
 const MAX_PASSED_OVER: (u32, Duration) = (8, Duration::from_secs(5));
+
+/// A tally's `voted` and `wake_after`, and a read's ticket. Any other change can wait for a heartbeat.
+type News = (Option<Time>, Option<(Time, Urgency)>, u64);
 
 pub(super) struct Part {
     me: NodeId,
@@ -30,8 +33,7 @@ pub(super) struct Part {
     vote: Vote,
     /// As in [`Tally`].
     struck: Option<Time>,
-    /// The `voted`, `wake_after` and ticket last sent up. Any other change can wait for a heartbeat.
-    sent_up: Option<(Option<Time>, Option<Time>, u64)>,
+    sent_up: Option<News>,
     sent_up_at: Duration,
     read_ticket: u64,
     read_in_flight: bool,
@@ -239,7 +241,14 @@ impl Part {
     }
 
     /// Tells the neighbours and the coordinator what is new, and on a heartbeat what they may have missed.
-    pub fn send(&mut self, now: Duration, has_input: bool, heartbeat: bool, calls: &mut Calls, out: &mut Vec<Action>) {
+    pub fn send(
+        &mut self,
+        now: Duration,
+        input: Option<Urgency>,
+        heartbeat: bool,
+        calls: &mut Calls,
+        out: &mut Vec<Action>,
+    ) {
         if !self.read_in_flight && (calls.want_read() || self.children.want_read()) {
             (self.read_ticket, self.read_in_flight) = (self.read_ticket + 1, true);
             self.children.forward_reads();
@@ -251,7 +260,7 @@ impl Part {
         let (max_ticks, max_wait) = MAX_PASSED_OVER;
         let is_unheard = self.passed_over.is_some_and(|(ticks, since)| ticks >= max_ticks && now >= since + max_wait);
         if !is_unheard {
-            self.send_up(now, has_input, heartbeat, out);
+            self.send_up(now, input, heartbeat, out);
         }
         let has_ticked = self.known().opened > self.topology().start;
         out.extend(calls.requests(heartbeat, has_ticked).into_iter().map(|request| self.request(request)));
@@ -261,12 +270,12 @@ impl Part {
         }
     }
 
-    fn send_up(&mut self, now: Duration, has_input: bool, heartbeat: bool, out: &mut Vec<Action>) {
+    fn send_up(&mut self, now: Duration, input: Option<Urgency>, heartbeat: bool, out: &mut Vec<Action>) {
         let known = self.known();
         let own = Tally {
             voted: self.voted(),
             vote: self.vote.clone(),
-            wake_after: has_input.then_some(known.opened),
+            wake_after: input.map(|urgency| (known.opened, urgency)),
             struck: self.struck,
         };
         let tally = self.children.tally(own);

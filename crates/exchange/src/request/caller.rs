@@ -147,7 +147,7 @@ impl Link {
     async fn until_stuck(self: &Arc<Self>) -> std::io::Error {
         let (mut silent_looks, mut ping) = (0, None);
         while silent_looks < LOOKS_UNTIL_STUCK {
-            sleep(LOOK_PERIOD).await;
+            host::next_beat(LOOK_PERIOD).await;
             let is_silent = {
                 let mut state = self.state.lock();
                 !std::mem::take(&mut state.answered) && !state.waiting.is_empty()

@@ -199,7 +199,7 @@ async fn keep_reviewing(core: &Replication, generation: Generation) {
         if let Err(error) = review(core, generation).await {
             tracing::warn!(%error, "the disk can't be weighed");
         }
-        tokio::time::sleep(PERIOD).await;
+        host::next_beat(PERIOD).await;
     }
 }
 
@@ -236,7 +236,7 @@ async fn review(core: &Replication, generation: Generation) -> store::Result<()>
 async fn scrub(core: &Arc<Replication>) {
     let mut pass_began = Instant::now();
     loop {
-        tokio::time::sleep(PERIOD).await;
+        host::next_beat(PERIOD).await;
         let store = core.store.clone();
         match blocking(move || store.scrub(SCRUB_BYTES_A_PERIOD)).await {
             Ok(false) => continue,

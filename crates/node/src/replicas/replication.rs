@@ -163,14 +163,14 @@ impl Replication {
             let replication = self.clone();
             _ = blocking(move || replication.weigh_disk()).await;
             self.report_space();
-            tokio::time::sleep(DISK_WATCH_PERIOD).await;
+            host::next_beat(DISK_WATCH_PERIOD).await;
         }
     }
 
     /// Runs for as long as the node.
     async fn watch_quota(self: Arc<Self>) {
         loop {
-            tokio::time::sleep(QUOTA_WATCH_PERIOD).await;
+            host::next_beat(QUOTA_WATCH_PERIOD).await;
             let is_stalled = self.last_logged.borrow().elapsed() > QUOTA_WATCH_PERIOD;
             let store = self.store.clone();
             _ = blocking(move || store.review_quota(is_stalled)).await;
@@ -180,7 +180,7 @@ impl Replication {
     /// Runs for as long as the node. While ticks go on, owners replace what can't be read. Otherwise it may be the last copy.
     async fn retry_failed_reads(self: Arc<Self>) {
         loop {
-            tokio::time::sleep(READ_RETRY).await;
+            host::next_beat(READ_RETRY).await;
             self.until(|progress| !progress.ticking).await;
             let store = self.store.clone();
             blocking(move || store.retry_failed_reads()).await;

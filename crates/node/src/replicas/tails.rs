@@ -155,7 +155,7 @@ fn extend(core: &Replication, TailDelivery { build, shards }: TailDelivery) {
 /// Runs for as long as the node. It frees what no owner asks about any more, and everything if memory is short.
 async fn keep_trimmed(core: Arc<Replication>) {
     for period in 0_u64.. {
-        tokio::time::sleep(Duration::from_millis(PERIOD_MS)).await;
+        host::next_beat(Duration::from_millis(PERIOD_MS)).await;
         let is_short = core.memory.is_past(Mark::GiveBack);
         if !is_short && !period.is_multiple_of(PERIODS_PER_TRIM) {
             continue;

@@ -49,8 +49,7 @@ impl Shell {
         mut directives: mpsc::Receiver<Directive>,
         mut reports: mpsc::UnboundedReceiver<(Generation, Report)>,
     ) -> sql::Error {
-        let mut watch = tokio::time::interval(WATCH_PERIOD);
-        watch.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
+        let mut watch = std::pin::pin!(host::next_beat(WATCH_PERIOD));
         loop {
             let event = tokio::select! {
                 biased;
@@ -59,7 +58,10 @@ impl Shell {
                     Event::Directive(directive)
                 }
                 Some((generation, report)) = reports.recv() => Event::Report(generation, report),
-                _ = watch.tick() => self.watch(),
+                () = &mut watch => {
+                    watch.set(host::next_beat(WATCH_PERIOD));
+                    self.watch()
+                }
             };
             if let Err(failure) = self.handle(event).await {
                 return failure;

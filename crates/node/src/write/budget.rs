@@ -38,6 +38,10 @@ impl Budget {
         size_bytes <= (self.limit_bytes / RESERVES_IN_A_BUDGET) as usize
     }
 
+    pub fn is_half_full(&self) -> bool {
+        self.moving.available_permits() <= self.limit_bytes() / 2
+    }
+
     pub fn limit_bytes(&self) -> usize {
         self.limit_bytes as usize
     }

@@ -4,6 +4,7 @@ mod admission;
 mod backpressure;
 mod broadcasts;
 mod budget;
+mod cadence;
 mod content;
 mod idle;
 mod lock;
@@ -20,6 +21,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use arrow::array::{ArrayRef, RecordBatch};
+use control::Urgency;
 use dataflow::WriteId;
 use parking_lot::Mutex;
 use repr::Time;
@@ -104,9 +106,20 @@ impl Ingest {
         author: Author,
         permission: Permission,
     ) -> Result<oneshot::Receiver<Result<Time>>> {
+        self.submit_with(Urgency::Awaited, parts, author, permission).await
+    }
+
+    async fn submit_with(
+        &self,
+        urgency: Urgency,
+        parts: Vec<Part>,
+        author: Author,
+        permission: Permission,
+    ) -> Result<oneshot::Receiver<Result<Time>>> {
         let (write, outcome) = self.prepare(parts, author, permission).await?;
         self.admission.lock().submit(write);
-        self.core.control.wake();
+        // Producers are about to wait for room in the queue.
+        self.core.control.want_tick(if self.budget.is_half_full() { Urgency::Awaited } else { urgency });
         Ok(outcome)
     }
 

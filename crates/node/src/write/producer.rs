@@ -9,6 +9,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::SystemTime;
 
 use arrow::array::RecordBatch;
 use futures::future::{BoxFuture, Shared};
@@ -18,6 +19,7 @@ use sql::{Catalog, Error, Relation, Result, SqlState};
 
 use super::Ingest;
 use super::broadcasts::{Asked, BroadcastCommand, Claim, Number, Purpose};
+use super::cadence::Cadence;
 use super::queued::Author;
 use super::saved::{REMEMBERED, RESTORING_HASH, Saved, UNKNOWN_HASH};
 use super::{Permission, content};
@@ -55,6 +57,7 @@ pub struct Producer {
     next: u64,
     /// While a restore holds this producer back.
     mark: Option<Saved>,
+    cadence: Cadence,
 }
 
 impl Producer {
@@ -92,8 +95,14 @@ impl Producer {
         let (claim, mut saved) = ingest.core.patiently(claimed).await??;
         let next = saved.last().map_or(1, |last| last.seq + 1);
         let mark = saved.pop_if(|last| last.is_mark());
-        let sent = |saved: Saved| Sent { hash: saved.hash, time: std::future::ready(Ok(saved.time)).boxed().shared() };
-        Ok(Self { ingest, claim, permission, recent: saved.into_iter().map(sent).collect(), next, mark })
+        let sent = |saved: Saved| {
+            let time = std::future::ready(Ok(saved.time)).boxed().shared();
+            // It counts as acknowledged once it has been polled.
+            _ = time.clone().now_or_never();
+            Sent { hash: saved.hash, time }
+        };
+        let cadence = Cadence::default();
+        Ok(Self { ingest, claim, permission, recent: saved.into_iter().map(sent).collect(), next, mark, cadence })
     }
 
     /// Queues signed batch number `seq`, waiting while the cluster is busy. Await the receipts in order.
@@ -113,8 +122,10 @@ impl Producer {
         let author =
             Author::Producer { claim: self.claim.clone(), batch: Some((seq, hash)), forgets: Vec::from_iter(forgets) };
         let batches = [(table.clone(), signed)];
+        let unacknowledged = self.recent.iter().rev().take_while(|sent| sent.time.peek().is_none()).count();
+        let urgency = self.cadence.observe(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default(), unacknowledged + 1);
         let outcome = tokio::select! {
-            outcome = self.ingest.submit(super::parts_of(&batches), author, self.permission.clone()) => outcome?,
+            outcome = self.ingest.submit_with(urgency, super::parts_of(&batches), author, self.permission.clone()) => outcome?,
             why = self.ended() => return Err(why),
         };
 
