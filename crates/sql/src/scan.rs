@@ -2,6 +2,7 @@
 //!
 //! A scan always applies its whole filter, so its keys and equalities only spare work: reading more is never wrong.
 
+mod by_values;
 pub(crate) mod keys;
 
 use std::collections::BTreeSet;
@@ -356,13 +357,18 @@ impl Scan {
 
     /// Filters and projects `updates`, which have the arrangement's [`Self::columns`].
     pub fn apply(&self, updates: &Updates) -> Result<RecordBatch> {
+        let inputs = self.input_columns(updates);
+        refusable(|| self.evaluate(inputs))
+    }
+
+    fn input_columns(&self, updates: &Updates) -> Vec<ArrayRef> {
         let mut inputs = Vec::from_iter(self.inputs.iter().map(|&(_, index)| updates.columns[index].clone()));
         inputs.push(Arc::new(Int64Array::from(updates.diffs.to_vec())));
         if self.has_times() {
             let times = (0..updates.len()).map(|row| updates.times.get(row).0.cast_signed());
             inputs.push(Arc::new(Int64Array::from_iter_values(times)));
         }
-        refusable(|| self.evaluate(inputs))
+        inputs
     }
 
     /// Filters and projects a signed batch of the relation.

@@ -8,11 +8,12 @@ use serde::{Deserialize, Serialize};
 use sql::{Error, Result};
 
 use super::protocol::Packed;
+use super::slices::{Slice, Slices, concatenate};
 
 /// The answer to one ask.
 #[derive(Clone, Debug)]
 pub enum Polled {
-    Changed(Changed),
+    Changed(Slices),
     /// Too much for one answer, or among rows that move: fetch it as a stream.
     Many,
     /// One of its keys is spread: fetch it as a stream, and from now on poll every key hash.
@@ -45,6 +46,7 @@ enum Entry {
         batch: usize,
         rows: usize,
         size_bytes: usize,
+        are_inputs: bool,
     },
     Many,
     Spread,
@@ -54,16 +56,16 @@ enum Entry {
 
 impl Bundle {
     pub fn of(answers: Vec<Polled>) -> Result<Self> {
-        let mut alike = Vec::<Vec<RecordBatch>>::new();
+        let mut alike = Vec::<Vec<Slice>>::new();
         let entry = |answer| match answer {
-            Polled::Changed(Changed { rows, .. }) if rows.is_empty() => Entry::Unchanged,
-            Polled::Changed(Changed { rows, size_bytes }) => {
-                let known = alike.iter().position(|batches| batches[0].schema_ref() == rows[0].schema_ref());
-                let batch = known.unwrap_or(alike.len());
-                let entry = Entry::Changed { batch, rows: rows.iter().map(RecordBatch::num_rows).sum(), size_bytes };
+            Polled::Changed(changed) if changed.is_empty() => Entry::Unchanged,
+            Polled::Changed(Slices { slices, size_bytes, are_inputs }) => {
+                let schema = slices[0].batch.schema_ref();
+                let batch = alike.iter().position(|known| known[0].batch.schema_ref() == schema).unwrap_or(alike.len());
+                let rows = slices.iter().map(|slice| slice.rows.len()).sum();
                 alike.resize_with(alike.len().max(batch + 1), Vec::new);
-                alike[batch].extend(rows);
-                entry
+                alike[batch].extend(slices);
+                Entry::Changed { batch, rows, size_bytes, are_inputs }
             }
             Polled::Many => Entry::Many,
             Polled::Spread => Entry::Spread,
@@ -71,18 +73,21 @@ impl Bundle {
             Polled::Failed(error) => Entry::Failed(error),
         };
         let entries = answers.into_iter().map(entry).collect();
-        Ok(Self { batches: alike.iter().map(|batches| Packed::of(batches)).collect::<Result<_>>()?, entries })
+        let batches = alike.iter().map(|slices| Packed::of(&[concatenate(slices)?]));
+        Ok(Self { batches: batches.collect::<Result<_>>()?, entries })
     }
 
     pub fn open(self) -> Result<Vec<Polled>> {
-        let mut batches = self.batches.into_iter().map(|batch| Ok((batch.unpack()?, 0))).collect::<Result<Vec<_>>>()?;
+        let untaken = self.batches.into_iter().map(|batch| batch.unpack().map(Slice::whole));
+        let mut untaken = untaken.collect::<Result<Vec<_>>>()?;
         let answer = |entry| match entry {
-            Entry::Unchanged => Ok(Polled::Changed(Changed::default())),
-            Entry::Changed { batch, rows, size_bytes } => {
-                let found = batches.get_mut(batch).filter(|(all, taken)| rows <= all.num_rows() - taken);
-                let (all, taken) = found.ok_or_else(|| Error::internal("a peer's answer lacks rows that it lists"))?;
-                *taken += rows;
-                Ok(Polled::Changed(Changed { rows: vec![all.slice(*taken - rows, rows)], size_bytes }))
+            Entry::Unchanged => Ok(Polled::Changed(Slices::default())),
+            Entry::Changed { batch, rows, size_bytes, are_inputs } => {
+                let found = untaken.get_mut(batch).filter(|rest| (1..=rest.rows.len()).contains(&rows));
+                let rest = found.ok_or_else(|| Error::internal("a peer's answer lacks rows that it lists"))?;
+                let slice = Slice { batch: rest.batch.clone(), rows: rest.rows.start..rest.rows.start + rows };
+                rest.rows.start += rows;
+                Ok(Polled::Changed(Slices { slices: vec![slice], size_bytes, are_inputs }))
             }
             Entry::Many => Ok(Polled::Many),
             Entry::Spread => Ok(Polled::Spread),
@@ -108,7 +113,9 @@ mod tests {
         let numbers = |numbers: &[i64]| batch(Arc::new(Int64Array::from(numbers.to_vec())));
         let texts = |texts: &[&str]| batch(Arc::new(StringArray::from(texts.to_vec())));
         let sent = [vec![numbers(&[1, 2]), numbers(&[3])], vec![texts(&["x"])], vec![], vec![numbers(&[4])]];
-        let changed = |rows: &Vec<_>| Polled::Changed(Changed { rows: rows.clone(), size_bytes: 0 });
+        let changed = |rows: &Vec<RecordBatch>| {
+            Polled::Changed(Slices { slices: rows.iter().cloned().map(Slice::whole).collect(), ..Slices::default() })
+        };
         let bundle = Bundle::of(sent.iter().map(changed).chain([Polled::Many]).collect()).unwrap();
         assert_eq!(bundle.batches.len(), 2);
 
@@ -116,7 +123,8 @@ mod tests {
         assert!(matches!(got.pop(), Some(Polled::Many)));
         for (got, sent) in got.iter().zip(&sent) {
             let whole = sent.first().map(|first| concat_batches(first.schema_ref(), sent).unwrap());
-            assert!(matches!(got, Polled::Changed(got) if got.rows == Vec::from_iter(whole)));
+            let Polled::Changed(got) = got else { panic!("{got:?}") };
+            assert_eq!((!got.is_empty()).then(|| concatenate(&got.slices).unwrap()), whole);
         }
     }
 }

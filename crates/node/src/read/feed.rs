@@ -15,7 +15,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use repr::{ArrangementId, HashRanges, Time};
-use sql::{Error, Result};
+use sql::{Error, Result, Scan};
 use tokio::sync::oneshot;
 
 use super::Serving;
@@ -74,7 +74,7 @@ pub struct News {
 impl Serving {
     /// Waits for a committed time later than `after`, and returns what has changed by then. Once one of the
     /// subscriber's keys is spread, its interest is in every key hash.
-    pub(super) async fn news(self: &Arc<Self>, interest: &mut Arc<Interest>, after: Time) -> Result<News> {
+    pub(super) async fn news(self: &Arc<Self>, interest: &mut Arc<Interest>, scan: &Scan, after: Time) -> Result<News> {
         let (reply, news) = oneshot::channel();
         let feed = || {
             let (serving, arrangement) = (self.clone(), interest.arrangement);
@@ -90,7 +90,7 @@ impl Serving {
             Ticket { interest: interest.clone(), after, began: Wait::begin().began, taken: Instant::now(), reply };
         self.feeds.0.lock().entry(interest.arrangement).or_insert_with(feed).push(ticket);
         match self.core.patiently(news).await?.map_err(unavailable)? {
-            (span, Polled::Changed(changed)) => Ok(News { span, rows: Some(changed) }),
+            (span, Polled::Changed(changed)) => Ok(News { span, rows: Some(changed.finish(scan)?) }),
             (span, Polled::Many) => Ok(News { span, rows: None }),
             (span, Polled::Spread) => {
                 Arc::make_mut(interest).key_hashes = HashRanges::all();
@@ -230,7 +230,7 @@ fn wake(tickets: Vec<Ticket>, answers: Vec<Polled>, through: Time, quiet_time: D
     let now = Instant::now();
     let mut asleep = Vec::new();
     for (ticket, answer) in tickets.into_iter().zip(answers) {
-        let is_unchanged = matches!(&answer, Polled::Changed(changed) if changed.rows.is_empty());
+        let is_unchanged = matches!(&answer, Polled::Changed(changed) if changed.is_empty());
         if is_unchanged && now < ticket.taken + quiet_time {
             asleep.push(Ticket { after: through, ..ticket });
         } else {

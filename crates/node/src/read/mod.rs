@@ -18,6 +18,7 @@ mod registry;
 mod relay;
 mod selection;
 mod sieve;
+mod slices;
 mod snapshots;
 mod stalls;
 mod starts;

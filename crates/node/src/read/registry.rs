@@ -47,11 +47,14 @@ pub struct SiftedScan {
     pub scan: Arc<Scan>,
     /// By which a sieve knows it. `None` if it may want any row.
     pub number: Option<u64>,
+    /// Whether the sieve finds just its rows, so that applying it can be left to its subscriber's node.
+    pub is_deferred: bool,
 }
 
 struct DecodedScan {
     scan: Scan,
     needles: Option<Needles>,
+    is_deferred: bool,
     size_bytes: usize,
 }
 
@@ -102,7 +105,8 @@ fn decode(catalog: &Catalog, bytes: &[u8]) -> Result<DecodedScan> {
     let (scan, size_bytes) = budget::measured(|| Budget::default().run(|| Scan::decode(catalog, bytes)));
     let scan = scan?;
     let needles = Needles::of(&scan);
-    Ok(DecodedScan { size_bytes: size_bytes + needles.as_ref().map_or(0, Needles::size_bytes), scan, needles })
+    let size_bytes = size_bytes + needles.as_ref().map_or(0, Needles::size_bytes);
+    Ok(DecodedScan { is_deferred: needles.is_some() && scan.only_picks_values(), size_bytes, scan, needles })
 }
 
 impl Scans {
@@ -119,13 +123,14 @@ impl Scans {
 
     fn register(&mut self, arrangement: ArrangementId, scans: Vec<(ScanDigest, DecodedScan)>) {
         let mut all_needles = Vec::new();
-        for (digest, DecodedScan { scan, needles, size_bytes }) in scans {
+        for (digest, DecodedScan { scan, needles, is_deferred, size_bytes }) in scans {
             self.by_digest.entry(digest).or_insert_with(|| {
                 self.next_number += 1;
                 self.size_bytes += size_bytes;
                 let number = needles.is_some().then_some(self.next_number);
                 all_needles.extend(number.zip(needles));
-                RegisteredScan { scan: SiftedScan { scan: Arc::new(scan), number }, size_bytes, was_asked_for: true }
+                let scan = SiftedScan { scan: Arc::new(scan), number, is_deferred };
+                RegisteredScan { scan, size_bytes, was_asked_for: true }
             });
         }
         if !all_needles.is_empty() {

@@ -2,7 +2,7 @@
 //!
 //! A poll is for a range of members. A small range is polled directly. A larger one is cut into groups, and one
 //! member of each group passes the poll on. A large cluster's nodes all poll for the same times, so a relay gets
-//! several polls that differ only in their scans, and passes them on as one.
+//! several polls that differ only in their scans, and passes them on as one. An owner likewise answers them as one.
 
 use std::collections::HashMap;
 use std::ops::Range;
@@ -16,9 +16,10 @@ use sql::{Error, Result};
 use tokio::sync::oneshot;
 
 use super::Serving;
-use super::bundle::{Bundle, Changed, Polled};
+use super::bundle::{Bundle, Polled};
 use super::gather::OWNER_TIMEOUT;
 use super::protocol::{Ask, POLL, POLL_BYTES, Poll};
+use super::slices::Slices;
 use crate::core::LocalTopology;
 use crate::errors::unavailable;
 
@@ -27,11 +28,13 @@ pub const FAN_OUT: usize = 16;
 const MAX_NODES_A_RELAY: usize = 4;
 /// How long a relay waits for more polls like the first. Nodes hear of a commit at slightly different moments.
 const COMPANY: Duration = Duration::from_millis(25);
+/// An owner waits this long for each other member, and at most half as long as a relay. The tick is being synced meanwhile.
+const COMPANY_A_MEMBER: Duration = Duration::from_micros(700);
 
 /// An answer for each ask, or `None` if some owner is not yet complete through the time.
 pub type Answers = Result<Option<Vec<Polled>>>;
 
-type Alike = (Generation, ArrangementId, Time, Range<usize>);
+type Alike = (Generation, u64, ArrangementId, Time, Range<usize>);
 type Waiting = (Vec<Ask>, oneshot::Sender<Answers>);
 
 /// The polls that wait for company. Each asker has at most one for an arrangement.
@@ -63,11 +66,12 @@ impl Serving {
         {
             return Err(unavailable("nodes have joined or left"));
         }
-        if members.len() == 1 {
+        let others = local_topology.topology.members.len() as u32 - 1;
+        if others == 0 {
             return self.changes_here(subject, local_topology.owned_by(members), through, asks).await;
         }
         let (reply, answers) = oneshot::channel();
-        let alike = (subject.generation, subject.arrangement, through, members.clone());
+        let alike = (subject.generation, subject.catalog_version, subject.arrangement, through, members.clone());
         let is_first = {
             let mut relay = self.relay.0.lock();
             let waiting = relay.entry(alike.clone()).or_default();
@@ -75,12 +79,17 @@ impl Serving {
             waiting.len() == 1
         };
         if is_first {
-            tokio::time::sleep(COMPANY).await;
-            let waiting = self.relay.0.lock().remove(&alike).unwrap_or_default();
-            let asks = waiting.iter().flat_map(|(asks, _)| asks).cloned().collect();
-            let mut all = self.poll(&local_topology, &Poll { subject, members, through, asks }).await;
-            for (asks, reply) in waiting.into_iter().rev() {
-                let own = |all: &mut Option<Vec<Polled>>| all.as_mut().map(|all| all.split_off(all.len() - asks.len()));
+            let is_owner = members.len() == 1;
+            tokio::time::sleep(if is_owner { (COMPANY_A_MEMBER * others).min(COMPANY / 2) } else { COMPANY }).await;
+            let mut waiting = self.relay.0.lock().remove(&alike).unwrap_or_default();
+            let counts = Vec::from_iter(waiting.iter().map(|(asks, _)| asks.len()));
+            let asks = waiting.iter_mut().flat_map(|(asks, _)| std::mem::take(asks)).collect();
+            let mut all = match is_owner {
+                true => self.clone().changes_here(subject, local_topology.owned_by(members), through, asks).await,
+                false => self.poll(&local_topology, &Poll { subject, members, through, asks }).await,
+            };
+            for ((_, reply), count) in waiting.into_iter().zip(counts).rev() {
+                let own = |all: &mut Option<Vec<Polled>>| all.as_mut().map(|all| all.split_off(all.len() - count));
                 _ = reply.send(all.as_mut().map(own).map_err(|error| error.clone()));
             }
         }
@@ -89,15 +98,14 @@ impl Serving {
 
     /// Polls those of the members that own what is asked for, and the one that owns the error rows.
     pub(super) fn poll<'a>(&'a self, local_topology: &'a LocalTopology, poll: &'a Poll) -> BoxFuture<'a, Answers> {
+        let mut alike = HashMap::<&Ask, Vec<usize>>::new();
+        poll.asks.iter().enumerate().for_each(|(position, ask)| alike.entry(ask).or_default().push(position));
+        let distinct = Vec::from_iter(alike.into_values().map(Arc::<[usize]>::from));
         let poll_group = move |members: Range<usize>| {
             let owned = local_topology.owned_by(members.clone());
-            let mut alike = HashMap::<Ask, Vec<usize>>::new();
-            for (position, ask) in poll.asks.iter().enumerate() {
-                if ask.key_hashes.ranges().iter().any(|range| owned.overlaps(*range)) {
-                    alike.entry(ask.clone()).or_default().push(position);
-                }
-            }
-            let (asks, positions): (Vec<_>, Vec<_>) = alike.into_iter().unzip();
+            let is_owned = |ask: &Ask| ask.key_hashes.ranges().iter().any(|range| owned.overlaps(*range));
+            let positions = Vec::from_iter(distinct.iter().filter(|alike| is_owned(&poll.asks[alike[0]])).cloned());
+            let asks = positions.iter().map(|alike| poll.asks[alike[0]].clone()).collect();
             let relay =
                 &local_topology.topology.members[members.start + relay_among(members.len(), local_topology)].address;
             let part = Poll { subject: poll.subject.clone(), members, through: poll.through, asks };
@@ -121,16 +129,15 @@ impl Serving {
 }
 
 /// Each ask's answer from all groups, given theirs with the positions of the asks that they are for.
-fn combine(asks: usize, answers: impl Iterator<Item = (Vec<usize>, Polled)>) -> Vec<Polled> {
-    let (mut combined, mut room_bytes) = (vec![Polled::Changed(Changed::default()); asks], POLL_BYTES);
+fn combine(asks: usize, answers: impl Iterator<Item = (Arc<[usize]>, Polled)>) -> Vec<Polled> {
+    let (mut combined, mut room_bytes) = (vec![Polled::Changed(Slices::default()); asks], POLL_BYTES);
     for (positions, answer) in answers {
-        for position in positions {
+        for &position in positions.iter() {
             match (&mut combined[position], &answer) {
                 (Polled::Changed(so_far), Polled::Changed(more)) => match room_bytes.checked_sub(more.size_bytes) {
                     Some(left) => {
                         room_bytes = left;
-                        so_far.rows.extend(more.rows.iter().cloned());
-                        so_far.size_bytes += more.size_bytes;
+                        so_far.extend(more);
                     }
                     None => combined[position] = Polled::Many,
                 },

@@ -109,7 +109,12 @@ fn pass(sharers: Vec<Sharer>, room_bytes: usize) -> Result<()> {
     let mut replies = Vec::new();
     for (number, Sharer { scan, needles, time, reply, .. }) in (0..).zip(sharers.into_iter().filter(can_share)) {
         all_needles.push((number, needles));
-        selections.push(Selection::new(SiftedScan { scan, number: Some(number) }, time, MAX_SCAN_TIME, &room_bytes));
+        selections.push(Selection::new(
+            SiftedScan { scan, number: Some(number), is_deferred: false },
+            time,
+            MAX_SCAN_TIME,
+            &room_bytes,
+        ));
         replies.push((time, reply));
     }
     let Some(first) = replies.iter().map(|(time, _)| *time).min() else { return Ok(()) };
@@ -118,10 +123,11 @@ fn pass(sharers: Vec<Sharer>, room_bytes: usize) -> Result<()> {
     select_for_all(&readers, Read::history(first, last), &sieve, &mut selections)?;
 
     for (selection, (time, reply)) in selections.into_iter().zip(replies) {
-        let schema = selection.scan.scan.schema();
-        let Polled::Changed(Changed { mut rows, size_bytes }) = selection.into_answer() else { continue };
+        let scan = selection.scan.scan.clone();
+        let Polled::Changed(selected) = selection.into_answer() else { continue };
+        let Changed { mut rows, size_bytes } = selected.finish(&scan)?;
         if time > first {
-            rows = Tally::of(schema, &rows)?.into_rows().collect::<Result<_>>()?;
+            rows = Tally::of(scan.schema(), &rows)?.into_rows().collect::<Result<_>>()?;
         }
         _ = reply.send(SharedRows { rows, memory: Kept::of(size_bytes)? });
     }

@@ -25,7 +25,6 @@ use super::consolidate::consolidate;
 use super::feed::{Interest, News};
 use super::gather::may_be_the_index;
 use super::holds::{Contact, Hold, RESUME_WINDOW};
-use super::owner::STEP_BYTES;
 use super::protocol::{Pass, ScanDigest, Span};
 use super::stalls::{must_give_way, pieces, unless_stalled};
 use super::timeline::{TimeChanges, Timeline, without_times};
@@ -170,7 +169,7 @@ impl Route {
 
     /// Also gives the scan that the news are of.
     async fn news(&mut self, serving: &Arc<Serving>, after: Time) -> Result<(News, Arc<Scan>)> {
-        Ok((serving.news(&mut self.interest, after).await?, self.scan.clone()))
+        Ok((serving.news(&mut self.interest, &self.scan, after).await?, self.scan.clone()))
     }
 }
 
@@ -236,9 +235,6 @@ impl Subscription {
         let serving = self.serving.clone();
         let rows = match rows {
             Some(Changed { rows, .. }) if rows.is_empty() => return Ok(stream::empty().boxed()),
-            Some(Changed { rows, size_bytes }) if rows.len() > 1 && size_bytes <= STEP_BYTES => {
-                stream::iter([Ok(arrow::compute::concat_batches(&scan.schema(), &rows)?)]).boxed()
-            }
             Some(Changed { rows, .. }) => stream::iter(rows.into_iter().flat_map(pieces)).boxed(),
             None => serving.gather(scan.clone(), span),
         };
