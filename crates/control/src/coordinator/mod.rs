@@ -344,7 +344,7 @@ impl Coordinator {
         if topology.generation == last.generation() {
             if let Phase::Running(run) = &mut self.phase {
                 if let Some(latency) = run.decided(awake, &self.ledger) {
-                    self.stragglers.committed(now.uptime, latency);
+                    self.stragglers.committed(now.uptime, latency, run.rest());
                     self.concerns.committed(&topology);
                     self.cut_off = None;
                 }

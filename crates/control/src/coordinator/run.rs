@@ -90,6 +90,11 @@ impl Run {
         &self.feed.topology
     }
 
+    /// See [`Pace::rest`].
+    pub fn rest(&self) -> Duration {
+        self.pace.rest()
+    }
+
     pub fn has_committed(&self) -> bool {
         self.feed.commit.is_some()
     }

@@ -144,7 +144,8 @@ impl Membership {
                 out.extend(heartbeat.then(|| self.measure_distance(now)).flatten());
             }
             Event::Message(message) => self.receive(now, awake, message, &mut out),
-            Event::Wake(urgency) => self.input = self.input.max(Some(urgency)),
+            Event::Wake(urgency) if self.input >= Some(urgency) => return out,
+            Event::Wake(urgency) => self.input = Some(urgency),
             Event::Blame(views) => self.blamed_views = views,
             Event::Held(held) => self.held = held,
             Event::Prepared => {

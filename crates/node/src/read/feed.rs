@@ -36,11 +36,11 @@ const MAX_SPACING: Duration = Duration::from_millis(100);
 /// A subscriber with no changes is told of progress after so long for each ticket, which makes 5,000 such words a second.
 const QUIET_TIME_A_TICKET: Duration = Duration::from_micros(200);
 /// With the wait for the next tick, that is still a time each second.
-const MAX_QUIET_TIME: Duration = Duration::from_millis(500);
+const MAX_QUIET_TIME: Duration = Duration::from_millis(400);
 const PERIOD_MS_A_MEMBER: u64 = 2;
 const LONGEST_PERIOD_MS: u64 = 400;
 /// Periods go by the ticks' times, which stand nearly still after clocks are set back.
-const LONGEST_SILENCE: Duration = Duration::from_millis(700);
+const LONGEST_SILENCE: Duration = Duration::from_millis(450);
 
 /// The waiting tickets of each arrangement that is being polled. A subscriber has at most one.
 #[derive(Default)]

@@ -25,6 +25,9 @@ use crate::replicas::{Replication, pages};
 /// A link carries only messages of bounded size, so a longer channel message goes in several.
 const PACKET_BYTES: usize = 64 << 20;
 
+/// To cut batches of this size takes under a millisecond, and is not worth waking another thread.
+const MAX_BRIEF_BYTES: usize = 256 << 10;
+
 /// One generation's saving. Its queues hold only ticks that are open.
 pub struct Saver {
     to_send: UnboundedSender<(Time, Vec<(SpineId, Batch)>)>,
@@ -66,7 +69,7 @@ async fn send_channel_messages(
     let copies = |shard: &control::Shard| Vec::from_iter(shard.copies.iter().map(|copy| copy.node.index()));
     let owned = Arc::new(Vec::from_iter(owned.map(|shard| (shard.range, copies(shard)))));
     while let Some((time, tables)) = ticks.recv().await {
-        let channel_messages = if tables.is_empty() {
+        let channel_messages = if tables.iter().map(|(_, batch)| batch.size_bytes()).sum::<usize>() <= MAX_BRIEF_BYTES {
             address(&owned, &tables)
         } else {
             let owned = owned.clone();

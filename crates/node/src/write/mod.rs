@@ -10,11 +10,13 @@ mod idle;
 mod lock;
 mod lock_set;
 mod locks;
+mod position;
 mod presort;
 mod producer;
 mod queued;
 mod room;
 pub(crate) mod saved;
+mod staged;
 mod statement;
 
 use std::sync::Arc;
@@ -35,8 +37,11 @@ use budget::Budget;
 pub use lock::Lock;
 pub use lock_set::LockSet;
 pub use locks::IfLocked;
+pub use position::{POSITION_SUFFIX, Position, PositionWriter};
 pub use producer::{Ack, Producer, Receipt, SHARED_PRODUCER_PREFIX};
 use queued::{Author, Part, Write};
+pub(crate) use staged::roll_back_abandoned;
+pub use staged::{Signs, StagedWrite};
 pub(crate) use statement::AttachedWrite;
 
 use crate::core::{Core, in_place};
@@ -62,6 +67,7 @@ pub(crate) struct Ingest {
     /// Bounds the threads that sort large writes, each of which has buffers of its own.
     sorting: Semaphore,
     pub admission: Mutex<Admission>,
+    writers: staged::Writers,
 }
 
 impl Ingest {
@@ -78,6 +84,7 @@ impl Ingest {
             workers,
             sorting: Semaphore::new(workers),
             admission,
+            writers: staged::Writers::default(),
         }
     }
 
@@ -117,10 +124,14 @@ impl Ingest {
         permission: Permission,
     ) -> Result<oneshot::Receiver<Result<Time>>> {
         let (write, outcome) = self.prepare(parts, author, permission).await?;
+        self.queue(write, urgency);
+        Ok(outcome)
+    }
+
+    fn queue(&self, write: Write, urgency: Urgency) {
         self.admission.lock().submit(write);
         // Producers are about to wait for room in the queue.
         self.core.control.want_tick(if self.budget.is_half_full() { Urgency::Awaited } else { urgency });
-        Ok(outcome)
     }
 
     /// Makes a write ready for a tick, once there is room for it.
@@ -175,6 +186,7 @@ impl Ingest {
             reservation,
             id: WriteId(0),
             turn: None,
+            stage: None,
         };
         Ok((write, outcome))
     }
