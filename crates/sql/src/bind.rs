@@ -6,9 +6,11 @@
 
 mod aggregate;
 mod array;
+mod builtin;
 mod bytes;
 mod call;
 mod character;
+mod collect;
 mod conflict;
 mod constant;
 mod effects;
@@ -26,11 +28,14 @@ mod numeric;
 mod operator;
 mod pattern;
 mod query;
+mod resolve;
 mod scope;
 mod select;
+mod set_function;
 mod subquery;
 mod table_function;
 mod time;
+mod whole_row;
 mod window;
 mod with;
 mod write;
@@ -50,6 +55,7 @@ pub use environment::{Environment, OwnRules};
 pub use for_arrow::parameter_for_arrow;
 pub use operator::comparison;
 pub use query::QueryClauses;
+pub use resolve::Mention;
 pub use write::BoundWrite;
 
 use crate::budget::{self};
@@ -111,6 +117,7 @@ pub struct Binder<'a> {
     pub effects: Effects,
     /// The relations that the statement names itself.
     pub named: BTreeSet<RelationId>,
+    pub names: resolve::Names,
     pub ids: Ids,
     /// One for each enclosing `SELECT`, the innermost last.
     scopes: Vec<Scope>,
@@ -119,6 +126,7 @@ pub struct Binder<'a> {
     extents: BTreeMap<usize, Extent>,
     /// Whether any text has been marked with its type.
     has_marks: bool,
+    whole_rows: whole_row::WholeRows,
 }
 
 impl<'a> Binder<'a> {
@@ -141,12 +149,14 @@ impl<'a> Binder<'a> {
             moves_keys: false,
             effects: Effects::default(),
             named: BTreeSet::new(),
+            names: resolve::Names::default(),
             ids: Ids::default(),
             scopes: Vec::new(),
             with: Vec::new(),
             depth: 0,
             extents: BTreeMap::new(),
             has_marks: false,
+            whole_rows: whole_row::WholeRows::default(),
         }
     }
 

@@ -84,8 +84,6 @@ impl Parsed {
     pub fn format_to_read(&self, index: usize, sent: Format) -> Result<Format> {
         let is_open = |oid: u32| oid == 0 || oid == Type::UNKNOWN.oid();
         match self.declared_oids.get(index) {
-            // Its two forms are the same.
-            Some(&oid) if oid == Type::JSON.oid() => Ok(Format::Text),
             Some(&oid) if sent == Format::Binary && !is_open(oid) && self.declared[index].is_none() => {
                 let name = Type::from_oid(oid).map_or_else(|| oid.to_string(), |postgres| postgres.name().to_owned());
                 Err(Error::unsupported(format!("a binary parameter of type {name}")).with_hint("Send it as text."))
@@ -105,13 +103,10 @@ impl Parsed {
         }
     }
 
-    /// Plans `subject`, which is this statement or the query within it, unless that was last done for this catalog and zone.
+    /// Plans `subject`, which is this statement or the query within it, unless that was last done for this catalog, zone and path.
     pub fn plan(&self, session: &Session, catalog: &Arc<Catalog>, subject: &Statement) -> Result<Arc<Prepared>> {
-        if let Some((_, plan)) = self
-            .plan
-            .lock()
-            .as_ref()
-            .filter(|(planned, plan)| Arc::ptr_eq(planned, catalog) && plan.zone() == session.zone())
+        if let Some((_, plan)) =
+            self.plan.lock().as_ref().filter(|(planned, plan)| Arc::ptr_eq(planned, catalog) && plan.suits(session))
         {
             return Ok(plan.clone());
         }

@@ -233,7 +233,7 @@ fn explain_of_a_long_chain_of_views_stops_when_it_is_no_longer_wanted() {
         ..3 => Ok(()),
         _ => Err(Error::new(SqlState::QUERY_CANCELED, "stopped")),
     });
-    let outcome = budget.run(|| catalog.explain(&subject, &sql::Zone::default(), &Default::default()));
+    let outcome = budget.run(|| catalog.explain(&subject, &sql::Session::default(), &Default::default()));
     assert_eq!(outcome.err().map(|error| error.sqlstate), Some(SqlState::QUERY_CANCELED));
 }
 
@@ -256,7 +256,7 @@ fn a_chain_of_over_a_thousand_levels_is_refused_but_one_that_was_saved_still_loa
     // An entry such as earlier versions could save.
     let saved = alter(&catalog, &one_more.replace("v100", "v99")).unwrap().entries_since(&catalog);
     let saved = saved.into_iter().map(|(name, bytes)| (name, String::from_utf8(bytes.unwrap().into()).unwrap()));
-    let saved = Vec::from_iter(saved.map(|(name, text)| (name, text.replace("v99", "v100"))));
+    let saved = Vec::from_iter(saved.map(|(name, text)| (name, text.replace("FROM v99", "FROM v100"))));
     let entries = saved.iter().map(|(name, text)| (name.as_str(), Some((Time(1), text.as_bytes()))));
     let loaded = catalog.with_entries(entries, |_| false).unwrap();
     let arrangement = loaded.relation("w").unwrap().layout.as_ref().unwrap().arrangement;
