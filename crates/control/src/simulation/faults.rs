@@ -222,6 +222,15 @@ impl World {
         }
     }
 
+    /// A sync's length is fixed as it begins, so one that is under way would outlast its disk's stall.
+    pub(super) fn end_syncs(&mut self) {
+        let is_sync =
+            |event: &mut Event| matches!(event, Event::For(.., super::Local::Work(_, super::node::Step::Synced)));
+        for (_, sync) in Vec::from_iter(self.events.extract_if(.., |_, event| is_sync(event))) {
+            self.after(ms(3), sync);
+        }
+    }
+
     /// What keeps the cluster from being whole and at rest, if anything.
     pub(super) fn unrepaired(&self) -> Option<String> {
         let Some(topology) = &self.log.ledger.topology else { return Some("there is no generation".into()) };

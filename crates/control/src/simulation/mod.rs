@@ -8,6 +8,7 @@ mod capacity;
 mod disk;
 mod faults;
 mod history;
+mod known_cuts;
 mod log;
 mod node;
 mod refusals;

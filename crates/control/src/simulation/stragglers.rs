@@ -180,6 +180,7 @@ fn the_last_disk_to_come_out_of_a_stall_that_all_shared_is_left_alone() {
             (0..nodes).filter(|host| *host != last).for_each(|host| world.hosts[host].sync_takes = ms(3));
             world.run_for(ms(1_000)).unwrap();
             world.heal();
+            world.end_syncs();
             world.run_for(ms(20_000)).unwrap();
             assert!(world.history.evictions.is_empty(), "{:?} among {nodes} nodes", world.history.evictions);
         }

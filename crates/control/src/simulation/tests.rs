@@ -380,8 +380,13 @@ fn with_these_cuts_and_a_hung_disk(
     world.await_repair(ms(30_000)).unwrap();
     world.filling_needs_ticks = true;
     world.link_report_takes = ms(if seed % 7 < 3 { 7_000 } else { 0 });
-    cut(&mut world, Some(nodes - 1)).then_some(())?;
-    let delay = world.up_to(ms(12_000));
+    let delay = match super::known_cuts::of(seed) {
+        Some((cuts, delay)) => {
+            world.cut(|from, to| cuts.contains(&[from.min(to), from.max(to)]), FOR_EVER);
+            delay
+        }
+        None => cut(&mut world, Some(nodes - 1)).then(|| world.up_to(ms(12_000)))?,
+    };
     if changes_coordinator {
         world.inflict(Fault::SlowDisk(nodes - 1, FOR_EVER)).unwrap();
         world.run_for(delay).unwrap();
