@@ -174,6 +174,9 @@ wrong. An entry describes the commit that it names, and is not kept up to date.
 
 - [420](420-did-the-new-work-keep-the-promises.md) Did the new work keep the promises?
 - [450](450-what-did-the-safer-engine-cost.md) What did the safer engine cost, on a quiet machine?
+- [510](510-who-waits-for-a-tick.md) Who waits for a tick?
+- [511](511-what-does-an-idle-node-do.md) What does an idle node do?
+- [512](512-where-is-a-subscribers-batch-made.md) Where is a subscriber's batch made?
 - [290](290-why-was-the-build-slow.md) Why was the build slow, and which words do we use?
 - [470](470-how-are-json-and-arrays-held.md) How are JSON and arrays held?
 

@@ -490,10 +490,16 @@ fn a_new_coordinator_starts_from_the_cuts_that_the_last_one_found() {
 #[should_panic(expected = "the lead wandered for over half a minute")]
 fn the_lead_soon_comes_to_a_voter_that_can_go_on() {
     let cut = |world: &mut World, hung| cut_at_random_but(world, None, hung);
-    let mut world = with_these_cuts_and_a_hung_disk(5216, true, cut).unwrap();
-    let is_soon = commits_within(&mut world, 30);
-    assert!(is_soon || commits_within(&mut world, 90), "{}\nit never went on", world.story.join("\n"));
-    assert!(is_soon, "the lead wandered for over half a minute");
+    // The same cuts take from half a minute to ten, by the timing of single messages.
+    let mut seconds = Vec::from_iter((0..20).map(|skipped_draws| {
+        let mut world = with_these_cuts_and_a_hung_disk(5216, true, cut).unwrap();
+        (0..skipped_draws).for_each(|_| _ = world.up_to(ms(1)));
+        let went_on = (0..600).find(|_| commits_within(&mut world, 1));
+        went_on.unwrap_or_else(|| panic!("{}\nit never went on", world.story.join("\n")))
+    }));
+    seconds.sort_unstable();
+    assert!(seconds[seconds.len() / 3] < 120, "few went on within two minutes: {seconds:?}");
+    assert!(seconds.iter().all(|seconds| *seconds < 30), "the lead wandered for over half a minute");
 }
 
 #[test]
