@@ -375,6 +375,16 @@ fn with_these_cuts_and_a_hung_disk(
     changes_coordinator: bool,
     cut: fn(&mut World, Option<HostId>) -> bool,
 ) -> Option<World> {
+    with_another_timing(0, seed, changes_coordinator, cut)
+}
+
+/// Each `timing` gives the messages after the cuts other delays.
+fn with_another_timing(
+    timing: u32,
+    seed: u64,
+    changes_coordinator: bool,
+    cut: fn(&mut World, Option<HostId>) -> bool,
+) -> Option<World> {
     let nodes = 4 + seed as usize % 5;
     let mut world = World::new(seed, Shape { copies: 2 + seed as u32 / 30 % 2, fan_out: 16, ..shape(nodes) }, None);
     world.await_repair(ms(30_000)).unwrap();
@@ -387,6 +397,7 @@ fn with_these_cuts_and_a_hung_disk(
         }
         None => cut(&mut world, Some(nodes - 1)).then(|| world.up_to(ms(12_000)))?,
     };
+    (0..timing).for_each(|_| _ = world.up_to(ms(5)));
     if changes_coordinator {
         world.inflict(Fault::SlowDisk(nodes - 1, FOR_EVER)).unwrap();
         world.run_for(delay).unwrap();
@@ -491,9 +502,8 @@ fn a_new_coordinator_starts_from_the_cuts_that_the_last_one_found() {
 fn the_lead_soon_comes_to_a_voter_that_can_go_on() {
     let cut = |world: &mut World, hung| cut_at_random_but(world, None, hung);
     // The same cuts take from half a minute to ten, by the timing of single messages.
-    let mut seconds = Vec::from_iter((0..20).map(|skipped_draws| {
-        let mut world = with_these_cuts_and_a_hung_disk(5216, true, cut).unwrap();
-        (0..skipped_draws).for_each(|_| _ = world.up_to(ms(1)));
+    let mut seconds = Vec::from_iter((0..40).map(|timing| {
+        let mut world = with_another_timing(timing, 5216, true, cut).unwrap();
         let went_on = (0..600).find(|_| commits_within(&mut world, 1));
         went_on.unwrap_or_else(|| panic!("{}\nit never went on", world.story.join("\n")))
     }));
