@@ -128,10 +128,10 @@ impl Stragglers {
         self.nodes.get(address)?.recent(now)
     }
 
-    /// A tick has committed that was opened `latency` ago.
-    pub fn committed(&mut self, uptime: Duration, latency: Duration) {
+    /// A tick has committed that was opened `latency` ago. The cluster means to `rest` for so long, which makes no tick late.
+    pub fn committed(&mut self, uptime: Duration, latency: Duration, rest: Duration) {
         self.note_lateness(uptime);
-        self.fresh_as_of = Some(uptime.saturating_sub(latency));
+        self.fresh_as_of = Some(uptime.saturating_sub(latency) + rest);
     }
 
     fn note_lateness(&mut self, uptime: Duration) {
