@@ -233,7 +233,11 @@ impl Dialect for Bounded {
         for shift in [Token::ShiftLeft, Token::ShiftRight] {
             if parser.consume_tokens(&[shift.clone(), Token::Eq]) {
                 let (left, op) = (Box::new(left.clone()), BinaryOperator::Custom(format!("{shift}=")));
-                return Some(parser.parse_subexpr(precedence).map(|right| Expr::BinaryOp { left, op, right: right.into() }));
+                return Some(parser.parse_subexpr(precedence).map(|right| Expr::BinaryOp {
+                    left,
+                    op,
+                    right: right.into(),
+                }));
             }
         }
         for (keyword, op) in [(Keyword::AND, BinaryOperator::And), (Keyword::OR, BinaryOperator::Or)] {
