@@ -8,6 +8,7 @@ mod call;
 mod internal;
 mod json;
 mod json_change;
+mod network;
 
 use std::borrow::Cow;
 use std::collections::HashMap;
@@ -23,10 +24,11 @@ use crate::Result;
 use crate::kernel::array::Item;
 
 /// Each section of the documents, and its functions. Of those with one name, the first that fits a call is taken.
-const SECTIONS: [(&str, &[Builtin]); 3] = [
+const SECTIONS: [(&str, &[Builtin]); 4] = [
     ("Reading JSON", json::FUNCTIONS),
     ("Making and changing JSON", json_change::FUNCTIONS),
     ("Arrays", array::FUNCTIONS),
+    ("Network addresses", network::FUNCTIONS),
 ];
 
 #[derive(Clone, Copy)]
@@ -43,6 +45,8 @@ pub struct Builtin {
     pub columns: &'static [&'static str],
     pub nulls: Nulls,
     pub can_fail: bool,
+    /// Whether its results depend on which labels an enum has, or on their order.
+    reads_labels: bool,
     version: u8,
     body: Body,
     #[cfg_attr(not(test), expect(dead_code, reason = "a test writes the documents"))]
@@ -102,6 +106,7 @@ const fn function(name: &'static str, takes: &'static [Type], gives: Type, body:
         columns: &[],
         nulls: Nulls::StrictAndMore,
         can_fail: true,
+        reads_labels: false,
         version: 1,
         body,
         meaning: "",
@@ -131,6 +136,10 @@ impl Builtin {
 
     const fn lenient(self) -> Self {
         Self { nulls: Nulls::Lenient, ..self }
+    }
+
+    const fn reads_labels(self) -> Self {
+        Self { reads_labels: true, ..self }
     }
 
     const fn infallible(self) -> Self {

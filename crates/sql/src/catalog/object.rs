@@ -30,16 +30,21 @@ pub struct Object {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Body {
     Schema,
+    /// Its labels, in order.
+    Enum(Vec<String>),
+    Domain(super::Domain),
 }
 
 impl Body {
     /// Those that `DROP` knows.
-    pub(crate) const NOUNS: &[&str] = &["schema"];
+    pub(crate) const NOUNS: &[&str] = &["schema", "type", "domain"];
 
     /// What it is called in SQL.
     pub fn noun(&self) -> &'static str {
         match self {
             Self::Schema => "schema",
+            Self::Enum(_) => "type",
+            Self::Domain(_) => "domain",
         }
     }
 
@@ -47,6 +52,8 @@ impl Body {
     pub fn statement(&self, name: &QualifiedName) -> Option<String> {
         match self {
             Self::Schema => Some(format!("CREATE SCHEMA {}", name.sql())),
+            Self::Enum(labels) => Some(super::user_type::enum_statement(labels, name)),
+            Self::Domain(domain) => Some(domain.statement(name)),
         }
     }
 }

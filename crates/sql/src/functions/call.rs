@@ -99,9 +99,14 @@ impl Invocation {
     }
 
     /// Says all that the results depend on, since calls with equal names share an arrangement.
-    pub fn name(&self) -> String {
+    pub fn name(&self, result: &SqlType) -> String {
         let Self { function, types, zone, column } = self;
-        format!("{function} version {} of {types:?} in {zone:?} column {column}", function.version)
+        let labels =
+            Vec::from_iter(types.iter().chain([result]).flat_map(SqlType::labels).filter(|_| function.reads_labels));
+        format!(
+            "{function} version {} of {types:?} in {zone:?} column {column} as {result:?} {labels:?}",
+            function.version
+        )
     }
 }
 
