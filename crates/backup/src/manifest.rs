@@ -20,6 +20,9 @@ pub struct Manifest {
     pub relations: Vec<Relation>,
     /// As the catalog saves them, but with their verifiers sealed.
     pub users: Vec<serde_json::Value>,
+    /// Sources, sinks and secrets, sealed likewise.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub connectors: Option<serde_json::Value>,
     /// Each producer's last number.
     pub producers: BTreeMap<String, u64>,
     /// The tables are the sum of these.

@@ -173,6 +173,12 @@ impl Service {
                 backups::restore_users(&self.frontend, &caller, &request.get_ref().body).await.map_err(status)?;
             return answers(stream::iter([Ok(arrow_flight::Result::new(body.to_string()))]));
         }
+        if request.get_ref().r#type == "restore connectors" {
+            let caller = self.caller(request.extensions(), Rights::Administer)?;
+            let body =
+                backups::restore_connectors(&self.frontend, &caller, &request.get_ref().body).await.map_err(status)?;
+            return answers(stream::iter([Ok(arrow_flight::Result::new(body.to_string()))]));
+        }
         if request.get_ref().r#type == "evicted" {
             let body = json!({ "evicted": self.frontend.node.evicted() });
             return answers(stream::iter([Ok(arrow_flight::Result::new(body.to_string()))]));

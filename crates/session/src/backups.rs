@@ -4,6 +4,8 @@
 //! A cluster with other credentials gets the user and its rights, but no password that works. One without credentials has no
 //! key, so its backups hold no verifier at all.
 
+mod connectors;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -41,8 +43,9 @@ impl Frontend {
             let time = backup.time.0;
             let relations = relations(&backup.catalog);
             let users = self.sealed_users(&backup.catalog)?;
+            let connectors = connectors::SealedConnectors::of(&backup.catalog, &self)?;
             let (pieces, producers) = backup.finish().await?;
-            yield Report::Done(Manifest { format: Manifest::FORMAT, time, relations, users, producers, pieces });
+            yield Report::Done(Manifest { format: Manifest::FORMAT, time, relations, users, connectors, producers, pieces });
         }
     }
 

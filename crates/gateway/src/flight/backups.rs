@@ -22,6 +22,10 @@ pub fn back_up(
         .boxed())
 }
 
+pub async fn restore_connectors(frontend: &Frontend, caller: &Caller, body: &[u8]) -> Result<Value> {
+    Ok(json!(frontend.restore_connectors(caller, from_json("the action's body", body)?).await?))
+}
+
 pub async fn restore_users(frontend: &Frontend, caller: &Caller, body: &[u8]) -> Result<Value> {
     Ok(json!(frontend.restore_users(caller, from_json("the action's body", body)?).await?))
 }

@@ -6,49 +6,77 @@
 use std::collections::BTreeMap;
 
 use repr::RelationId;
-use ring::aead::LessSafeKey;
 use serde::{Deserialize, Serialize};
-use sql::{Catalog, Connector, OptionValue, Result, Role, Unreadable, quote_identifier};
+use sql::{Altered, Notice, Rights, Catalog, Connector, OptionValue, Result, Role, Unreadable, quote_identifier};
 
-use super::{seal, unseal};
+use crate::Frontend;
+use crate::access::Caller;
+
+/// One of these comes before the text of each option.
+const SEALED: &str = "sealed:";
+const PLAIN: &str = "plain:";
+
+#[derive(Deserialize)]
+pub struct ConnectorsToRestore {
+    sealed: SealedConnectors,
+    /// The name of each relation that they may use.
+    relations: BTreeMap<RelationId, String>,
+}
+
+impl Frontend {
+    /// Adds those that the cluster lacks, all at once. Gives what an administrator must do about them.
+    pub async fn restore_connectors(&self, caller: &Caller, backed_up: ConnectorsToRestore) -> Result<Vec<String>> {
+        let add = |catalog: &Catalog| {
+            self.access.require(caller, Rights::Administer)?;
+            let new_id = |old| Some(catalog.relation(backed_up.relations.get(&old)?).ok()?.lineage);
+            let mut changed = catalog.clone();
+            let remarks = backed_up.sealed.restore(&mut changed, self, new_id)?;
+            Ok(Altered { catalog: Some(changed), created: None, notices: remarks.into_iter().map(Notice::Info).collect() })
+        };
+        let notices = self.node.alter(add).await?.notices;
+        tracing::info!(by = &*caller.name, "restored sources, sinks and secrets");
+        Ok(notices.into_iter().map(|(Notice::Info(text) | Notice::Warning(text))| text).collect())
+    }
+}
 
 #[derive(Default, Serialize, Deserialize)]
-pub struct SealedConnectors {
+pub(super) struct SealedConnectors {
     secrets: BTreeMap<String, String>,
     connectors: Vec<Connector>,
 }
 
 impl SealedConnectors {
-    pub fn of(catalog: &Catalog, key: Option<&LessSafeKey>) -> Result<Self> {
-        let seal = |name: &str, text: &str| key.map_or(Ok(String::new()), |key| seal(key, name, text));
+    /// `None` if there are none.
+    pub(super) fn of(catalog: &Catalog, frontend: &Frontend) -> Result<Option<serde_json::Value>> {
         let mut sealed = Self::default();
         for (name, value) in catalog.secrets() {
-            sealed.secrets.insert(name.to_owned(), seal(name, value)?);
+            sealed.secrets.insert(name.to_owned(), frontend.seal(name, value)?);
         }
         for connector in catalog.connectors() {
             let mut connector = Connector::clone(connector);
             for (name, value) in &mut connector.options {
                 if let OptionValue::Text(text) = value {
                     let is_sealed = sql::is_sensitive_option(name, text);
-                    *text = if is_sealed { format!("{SEALED}{}", seal(name, text)?) } else { format!("{PLAIN}{text}") };
+                    *text = if is_sealed { format!("{SEALED}{}", frontend.seal(name, text)?) } else { format!("{PLAIN}{text}") };
                 }
             }
             sealed.connectors.push(connector);
         }
-        Ok(sealed)
+        let has_any = !sealed.secrets.is_empty() || !sealed.connectors.is_empty();
+        has_any.then(|| serde_json::to_value(sealed).map_err(sql::Error::internal)).transpose()
     }
 
     /// Adds those that `catalog` lacks. Gives what an administrator must do about them.
-    pub fn restore(
+    fn restore(
         &self,
         catalog: &mut Catalog,
-        key: &LessSafeKey,
+        frontend: &Frontend,
         new_id: impl Fn(RelationId) -> Option<RelationId>,
     ) -> Result<Vec<String>> {
         let mut remarks = Vec::new();
         for (name, sealed) in &self.secrets {
             if catalog.secret(name).is_err() {
-                let value = unseal(key, name, sealed);
+                let value = frontend.unseal(name, sealed);
                 let statement = format!("ALTER SECRET {} AS '...'", quote_identifier(name));
                 remarks.extend(value.is_none().then(|| format!("A secret needs its value again: {statement}")));
                 *catalog = catalog.with_secret(name, Some(&value.unwrap_or_default()))?;
@@ -66,7 +94,7 @@ impl SealedConnectors {
             for (name, value) in &mut connector.options {
                 let OptionValue::Text(text) = value else { continue };
                 let plain = text.strip_prefix(PLAIN).map(str::to_owned);
-                let plain = plain.or_else(|| unseal(key, name, text.strip_prefix(SEALED)?));
+                let plain = plain.or_else(|| frontend.unseal(name, text.strip_prefix(SEALED)?));
                 remarks.extend(plain.is_none().then(|| format!("An option needs its value again: {alter} SET ({name} = '...')")));
                 *text = plain.unwrap_or_default();
             }
@@ -76,10 +104,6 @@ impl SealedConnectors {
         Ok(remarks)
     }
 }
-
-/// One of these comes before the text of each option.
-const SEALED: &str = "sealed:";
-const PLAIN: &str = "plain:";
 
 /// `old` as it is in the restored cluster. `None` if that lacks one of its relations.
 fn paused(old: &Connector, new_id: impl Fn(RelationId) -> Option<RelationId>) -> Option<Connector> {

@@ -16,11 +16,13 @@ mod tables;
 mod upstream;
 
 use std::convert::Infallible;
-use std::time::Duration;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 
-use node::PositionWriter;
+use arrow::array::RecordBatch;
+use node::{PositionWriter, StagedWrite};
 use pgwire_replication::{ReplicationClient, ReplicationConfig};
-use sql::{Catalog, Connector, Error, Result, Unreadable, quote_identifier};
+use sql::{Catalog, Connector, Error, Relation, Result, SqlState, Unreadable, quote_identifier};
 
 use super::connect::{Server, describe_replication};
 use crate::kinds::{Checked, New};
@@ -35,6 +37,8 @@ const DEFAULT_SNAPSHOT_CONNECTIONS: usize = 4;
 const MAX_SNAPSHOT_CONNECTIONS: usize = 64;
 /// A task that has just been paused may take so long to end, and could still create the slot.
 const TASK_END_TIME: Duration = Duration::from_millis(300);
+const MAX_WAIT_FOR_MEMORY: Duration = Duration::from_secs(60);
+const MEMORY_WAIT_STEP: Duration = Duration::from_millis(100);
 
 pub async fn check(new: &New) -> Result<Checked> {
     let options = &new.options;
@@ -116,6 +120,19 @@ fn snapshot_connections(options: &Options) -> Result<usize> {
     let count = options.get("snapshot_connections").map_or(Some(DEFAULT_SNAPSHOT_CONNECTIONS), |text| text.parse().ok());
     let count = count.filter(|count| (1..=MAX_SNAPSHOT_CONNECTIONS).contains(count));
     count.ok_or_else(|| invalid(format!("snapshot_connections is a number from 1 to {MAX_SNAPSHOT_CONNECTIONS}")))
+}
+
+/// Stages a part, waiting a while if memory is full. Giving up would throw away all the parts before it.
+async fn stage_part(staged: &StagedWrite, part: Vec<(Arc<Relation>, RecordBatch)>) -> Result<()> {
+    let deadline = Instant::now() + MAX_WAIT_FOR_MEMORY;
+    loop {
+        match staged.write(part.clone()).await {
+            Err(full) if full.sqlstate == SqlState::OUT_OF_MEMORY && Instant::now() < deadline => {
+                tokio::time::sleep(MEMORY_WAIT_STEP).await;
+            }
+            outcome => return outcome,
+        }
+    }
 }
 
 /// A connection for replication that has yet to start streaming. Dropping it closes it at once.

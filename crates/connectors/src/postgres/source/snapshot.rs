@@ -22,7 +22,7 @@ use super::rows::Rows;
 use super::shape::Shape;
 use super::tables::{Followed, is_about_a_value};
 use super::upstream::{Upstream, lsn, slot_name};
-use super::{HISTORY, Replication, history, snapshot_connections};
+use super::{HISTORY, Replication, history, snapshot_connections, stage_part};
 use crate::postgres::connect::{Server, describe, describe_replication};
 use crate::task::{Failure, Progress, Task, changed_to};
 
@@ -219,7 +219,7 @@ async fn copy_pieces(
     };
     let write = |(table, rows): Part| async move {
         match rows {
-            Ok(rows) => staged.write(vec![(tables[table].relation.clone(), rows)]).await.map(|()| None),
+            Ok(rows) => stage_part(staged, vec![(tables[table].relation.clone(), rows)]).await.map(|()| None),
             Err(error) if is_about_a_value(&error) => Ok(Some((table, error))),
             Err(error) => Err(error),
         }

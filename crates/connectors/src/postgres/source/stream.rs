@@ -21,7 +21,7 @@ use super::pgoutput::{self, Layout, Message, Oid};
 use super::review::{self, Verdict};
 use super::tables::{Followed, is_about_a_value};
 use super::upstream::{Upstream, slot_name};
-use super::{Replication, resume, rows};
+use super::{Replication, resume, rows, stage_part};
 use crate::postgres::connect::{CONNECTION_FAILURE, Server};
 use crate::task::{Failure, Progress, Task, changed_to};
 
@@ -247,7 +247,7 @@ impl Stream<'_> {
         }
         let batches = self.take_batches().await?;
         if let Some(staged) = self.staged.as_ref().filter(|_| !batches.is_empty()) {
-            staged.write(batches).await?;
+            stage_part(staged, batches).await?;
         }
         Ok(self.confirm_and_report()?)
     }

@@ -34,7 +34,7 @@ pub async fn run(Arguments { location, time, remote }: Arguments) -> Result<()> 
     let location = location.with_context(|| format!("{address} has no backups. A dump is restored by deltrie load"))?;
     let manifest = Manifest::load(&location, time).await?;
     let identity = xxh3_128(&serde_json::to_vec(&manifest)?);
-    let Manifest { time, relations, users, mut producers, pieces, .. } = manifest;
+    let Manifest { time, relations, users, connectors, mut producers, pieces, .. } = manifest;
 
     let cluster = remote.cluster().await?;
     let mut client = cluster.client(0);
@@ -49,8 +49,13 @@ pub async fn run(Arguments { location, time, remote }: Arguments) -> Result<()> 
     separate_loads(&mut producers, &mut definitions);
     let source = Source::Backup(Tables::new(location, &relations, pieces));
     let left_out = restore(&cluster, Contents { relations: definitions, numbers: producers, identity, source }).await?;
-    let names =
+    let names: BTreeMap<_, _> =
         relations.iter().filter(|it| it.noun.is_none()).map(|relation| (relation.id, relation.name.as_str())).collect();
+    if let Some(sealed) = connectors {
+        let restored = client.act_anywhere("restore connectors", json!({ "sealed": sealed, "relations": names })).await;
+        let remarks = restored.context("cannot restore the sources and sinks")?.pop().unwrap_or_default();
+        serde_json::from_value::<Vec<String>>(remarks)?.iter().for_each(|line| remark!("{line}"));
+    }
     for user in restore_users(&mut client, &users, names).await.context("cannot restore the users")? {
         let user = sql::quote_identifier(&user);
         remark!(
