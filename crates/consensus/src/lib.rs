@@ -26,6 +26,7 @@ mod raft;
 mod replica;
 pub mod seats;
 mod succession;
+mod testimony;
 mod trim;
 mod voter;
 mod waiting;
@@ -39,6 +40,7 @@ pub use init::{Init, InitStage};
 pub use log::Log;
 pub use raft::{Ballot, Position, Vote};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
+pub use testimony::{Claim, Testimony};
 
 /// The small, deterministic state that the log replicates. It starts as `Default`.
 pub trait Machine: Default + Serialize + DeserializeOwned + Send + Sync + 'static {

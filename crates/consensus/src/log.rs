@@ -155,7 +155,7 @@ async fn save_charters(shared: Arc<Shared>, mut saved: Option<Charter>) {
 
 /// A cloneable handle to this node's part in the log, which runs until [`Log::stop`].
 pub struct Log<M> {
-    shared: Arc<Shared>,
+    pub(crate) shared: Arc<Shared>,
     tasks: Arc<Mutex<Vec<JoinHandle<()>>>>,
     machine: PhantomData<M>,
 }
@@ -356,7 +356,7 @@ impl<M: Machine> Log<M> {
         futures::future::join_all(tasks).await;
     }
 
-    fn office(&self, term: Term) -> Result<Office, Error> {
+    pub(crate) fn office(&self, term: Term) -> Result<Office, Error> {
         self.shared.office.lock().clone().filter(|office| office.term == term).ok_or(Error::TermEnded)
     }
 }

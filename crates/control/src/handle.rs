@@ -231,6 +231,11 @@ impl Control {
         self.shell.read_time_at_once()
     }
 
+    /// The same in one round trip, if the cluster is small and all is well with `topology`'s coordinator and the voters.
+    pub async fn read_time_directly(&self, topology: &Topology) -> Option<Time> {
+        self.shell.read_time_directly(topology).await
+    }
+
     /// Says that this node's disk has all of the shards within `range`, and logs on without a gap. Say so again
     /// after an `Enter` that still shows the copy as filling.
     pub fn replica_in_sync(&self, generation: Generation, range: HashRange) {

@@ -10,6 +10,7 @@
 //! | `ledger`, `retention`, `checkpoint` | the replicated state: commits, the history that they keep, and what is saved |
 //! | `coordinator`, `membership` | the two sides of the protocol, with no I/O or clock |
 //! | `message`, `tree` | what they say, and along which links |
+//! | `direct_read` | a read's time in one round trip |
 //! | `placement` | which node holds which shard |
 //! | `measurements` | what a node measures of itself, by which stragglers are found |
 //! | `backoff` | how long a node that keeps causing trouble is left alone |
@@ -21,6 +22,7 @@ mod catalog;
 mod checkpoint;
 mod clock;
 mod coordinator;
+mod direct_read;
 mod handle;
 mod ledger;
 mod measurements;

@@ -40,7 +40,7 @@ type Proposal = (Command, Pin<Box<dyn Future<Output = Result<Option<u64>, consen
 pub(crate) struct Shell {
     pub log: Log<Ledger>,
     pub meter: Arc<Meter>,
-    network: Network,
+    pub network: Network,
     transfers: Transfers,
     runtime: Handle,
     started: Instant,
@@ -124,6 +124,7 @@ impl Shell {
             deliver(&weak, Message::Member(ToMember::Probe { coordinator, asked }).into());
             async {}
         });
+        crate::direct_read::serve(&shell.network, Arc::downgrade(&shell));
         shell
     }
 
@@ -170,11 +171,15 @@ impl Shell {
         })
     }
 
-    pub fn read_time_at_once(&self) -> Option<Time> {
+    /// What a read is to be told, if this node is the coordinator and still leads in that term.
+    pub fn unconfirmed_read_time(&self) -> Option<(Term, Time)> {
         let uptime = self.started.elapsed();
-        let (term, time) =
-            self.state.lock().lead.as_ref().map(|lead| (lead.term, lead.coordinator.read_time(uptime)))?;
-        time.filter(|_| self.log.leads_alone(term) || host::is_planted(host::Bug::UnconfirmedLookup))
+        self.state.lock().lead.as_ref().and_then(|lead| Some((lead.term, lead.coordinator.read_time(uptime)?)))
+    }
+
+    pub fn read_time_at_once(&self) -> Option<Time> {
+        let (term, time) = self.unconfirmed_read_time()?;
+        (self.log.leads_alone(term) || host::is_planted(host::Bug::UnconfirmedLookup)).then_some(time)
     }
 
     pub fn outlook(&self) -> Outlook {
@@ -197,7 +202,7 @@ impl Shell {
         log.incompatible.or(log.waiting_for.map(|what| format!("this node is waiting for {what}")))
     }
 
-    fn voters(&self) -> Vec<Address> {
+    pub fn voters(&self) -> Vec<Address> {
         self.log.status().borrow().seats.voters().cloned().collect()
     }
 

@@ -38,6 +38,12 @@ pub enum Bug {
     UnsyncedPublication,
     /// A coordinator gives lookups their time as if it were the only voter.
     UnconfirmedLookup,
+    /// A voter confirms a coordinator, whoever it has voted for since.
+    UncheckedVote,
+    /// A read goes on once the coordinator is confirmed, though its own node has not heard of the last commit.
+    UnawaitedCommit,
+    /// A read does not wait for a tick that is overdue, though a client may have been told to read for its outcome.
+    UnawaitedOverdueTick,
 }
 
 /// The world around simulated nodes. Each call is on behalf of the node that is running.

@@ -12,8 +12,9 @@ use repr::{HashRanges, Time};
 use sql::{Catalog, Result};
 use tokio::sync::watch;
 
+use crate::batcher::Batcher;
 use crate::deadline::Pulse;
-use crate::errors::{from_control, unavailable};
+use crate::errors::unavailable;
 
 const OUTLOOK_PERIOD: Duration = Duration::from_millis(200);
 
@@ -25,6 +26,7 @@ pub struct Core {
     /// `progress` because every request waits on it.
     pub drained: watch::Sender<bool>,
     pub pulse: Mutex<Pulse>,
+    pub confirmations: Batcher<(), ()>,
 }
 
 /// How far this node has come.
@@ -100,6 +102,7 @@ impl Core {
             progress: watch::Sender::new(Progress::default()),
             drained: watch::Sender::new(false),
             pulse: Mutex::new(Pulse::new(Instant::now())),
+            confirmations: Batcher::default(),
         }
     }
 
@@ -122,15 +125,6 @@ impl Core {
                 return self.progress.borrow().clone();
             }
         }
-    }
-
-    /// This node's progress, once it includes everything that any node had confirmed or shown before the call.
-    pub async fn latest(&self) -> Result<Progress> {
-        let caught_up = async {
-            let time = self.control.read_time().await.map_err(from_control)?;
-            Ok(self.until(|progress| progress.ticking && progress.committed >= time).await)
-        };
-        self.patiently(caught_up).await?
     }
 }
 

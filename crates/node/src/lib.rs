@@ -4,7 +4,9 @@
 //! and go out through `read` (serving). Each owns its state, and `start` puts them together. Every call that needs the
 //! cluster waits through a failure for under 15 s, and then fails with [`UNAVAILABLE`].
 
+mod batcher;
 mod blame;
+mod confirm;
 mod core;
 mod deadline;
 mod errors;

@@ -43,6 +43,8 @@ pub struct History {
     orders_made: i64,
     /// By the id of the row that each puts into `notes`.
     inserts: Vec<Insert>,
+    /// Those whose clients were told to read for the outcome, and have yet to.
+    pub in_doubt: BTreeSet<i64>,
     answers: Vec<(Time, &'static str, Rows)>,
     /// The latest time that any client has been told is complete.
     pub latest: Time,
@@ -129,6 +131,7 @@ impl History {
 
     pub fn end_insert(&mut self, id: i64, outcome: Insert) {
         self.inserts[id as usize] = outcome;
+        self.in_doubt.extend(matches!(outcome, Insert::Unknown).then_some(id));
         if let Insert::Applied(time) = outcome {
             count("acknowledgements", 1);
             self.latest = self.latest.max(time);

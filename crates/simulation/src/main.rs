@@ -11,6 +11,7 @@
 //! | `SIMULATION_JOBS` | how many seeds run at once; by default one for each core |
 //! | `SIMULATION_LOG` | shows the faults and the nodes' logs, through a filter such as `info` or `info,node=debug` |
 //! | `SIMULATION_KEYS` | if set, adds clients that insert and update by primary key |
+//! | `SIMULATION_LOOKUPS` | if set, adds clients that read by the short path for lookups |
 //! | `SIMULATION_COMMITS` | if set, adds two clients whose commits both write and change the catalog |
 //! | `SIMULATION_UNSAVED` | if set, one node can't write snapshots during each storm, and one that is drained never can |
 //! | `SIMULATION_BUG` | plants a [`host::Bug`], by its name, and stops at the first seed that fails; not in a release build |

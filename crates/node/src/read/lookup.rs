@@ -4,7 +4,6 @@
 //! If anything is unusual (a failure, a view that lags, an error row, a hot key, many rows), it gives up within
 //! [`MAX_WAIT`] for each step, and the caller takes the long path, which knows what to do.
 
-mod batcher;
 mod readers;
 mod remote;
 
@@ -18,13 +17,11 @@ use control::{NodeId, Topology};
 use parking_lot::RwLock;
 use repr::{ArrangementId, Time};
 use sql::{Catalog, Lookup};
-use tokio::time::timeout;
 use trace::Updates;
 
 use super::Serving;
-use crate::core::{Core, Progress};
+use crate::core::Progress;
 use crate::deadline::Wait;
-use batcher::Batcher;
 use readers::{Readers, Source};
 pub use remote::serve;
 
@@ -33,7 +30,6 @@ const MAX_WAIT: Duration = Duration::from_millis(500);
 /// What a node's lookups share.
 #[derive(Default)]
 pub struct Lookups {
-    read_points: Batcher<(), ReadPoint>,
     readers: Readers,
     peers: remote::Peers,
     /// A time, and views that are known to have no error rows then.
@@ -55,9 +51,8 @@ pub struct ReadPoint {
 type Owner = (NodeId, u32);
 
 impl ReadPoint {
-    /// The latest, if the node has come as far as `time`.
-    fn reaching(time: Time, progress: &Progress) -> Option<Self> {
-        let local = progress.local_topology.as_ref().filter(|_| progress.ticking && progress.committed >= time)?;
+    fn latest_in(progress: &Progress) -> Option<Self> {
+        let local = progress.local_topology.as_ref().filter(|_| progress.ticking)?;
         Some(Self {
             time: progress.committed,
             catalog: progress.catalog.clone(),
@@ -65,11 +60,6 @@ impl ReadPoint {
             me: local.me,
             last_reopened: progress.last_reopened,
         })
-    }
-
-    async fn by_read_index(core: &Core) -> Option<Self> {
-        let time = core.control.read_time().await.ok()?;
-        Self::reaching(time, &core.until(|progress| !progress.ticking || progress.committed >= time).await)
     }
 
     fn owner_of(&self, key_hash: u64) -> Owner {
@@ -118,23 +108,11 @@ impl Serving {
         if *self.core.drained.borrow() {
             return None;
         }
-        let at_once = self.core.control.read_time_at_once();
-        if let Some(point) = at_once.and_then(|time| ReadPoint::reaching(time, &self.core.progress.borrow())) {
-            return Some(point);
-        }
-        if !self.core.progress.borrow().ticking {
-            return None;
+        if let Some(point) = self.core.if_confirmed_at_once(ReadPoint::latest_in) {
+            return point;
         }
         let _wait = Wait::begin();
-        let core = self.core.clone();
-        let for_all = move |readers: Vec<()>| {
-            let core = core.clone();
-            async move {
-                let point = timeout(MAX_WAIT, ReadPoint::by_read_index(&core)).await;
-                point.ok().flatten().map_or_else(Vec::new, |point| vec![point; readers.len()])
-            }
-        };
-        self.lookups.read_points.submit((), for_all).await.ok()
+        self.core.confirm_quickly().await.then(|| ReadPoint::latest_in(&self.core.progress.borrow()))?
     }
 
     /// The answer to `lookup`, which is of the catalog of `point`.

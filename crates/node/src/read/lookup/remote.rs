@@ -16,8 +16,8 @@ use sql::LookupTarget;
 use trace::{Schema, Updates};
 
 use super::MAX_WAIT;
-use super::batcher::Batcher;
 use super::readers::Source;
+use crate::batcher::Batcher;
 use crate::read::Serving;
 
 /// The reply may answer only the first probes, but answers at least one.
