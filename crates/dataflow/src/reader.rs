@@ -4,6 +4,8 @@
 //! time at which any arrangement upstream has one must be answered with that error. All error rows
 //! are at [`error_key_hash`], so only its owner need be asked.
 
+mod pieces;
+
 use std::sync::{Arc, OnceLock};
 
 use arrow::array::{ArrayRef, AsArray, Int32Array, StringArray};
@@ -14,6 +16,7 @@ use trace::{Column, Read, Schema, Snapshot, Updates};
 use crate::fault::Result;
 use crate::hot::{HotKeys, Rows};
 use crate::linear::hash_rows;
+pub use pieces::{Piece, PieceRows};
 
 /// Messages can quote values.
 pub(crate) const MESSAGE_BYTES: usize = 400;

@@ -154,6 +154,11 @@ impl Workers {
         self.handles.len()
     }
 
+    /// How many have work at hand.
+    pub fn busy(&self) -> usize {
+        self.handles.iter().filter(|handle| handle.step.lock().is_some()).count()
+    }
+
     /// Has the worker with a given number look for work again.
     pub fn waker(&self) -> impl Fn(usize) + Send + Sync + 'static + use<> {
         let wakes = Vec::from_iter(self.handles.iter().map(|handle| handle.wake.clone()));

@@ -42,7 +42,7 @@ pub use identity::Identity;
 pub use kernel::{Syntax, convert, text_bytes};
 pub use keyed::KeyedWrite;
 pub use repr::{Error, Result, SqlState, SqlType, TimeZone, UUID_EXTENSION};
-pub use scan::{Scan, SignedStream, Source};
+pub use scan::{Lane, Scan, SignedStream, Source};
 pub use session::{Changes, Lookup, LookupTarget, Prepared, Reach, RowStream, Session, answer};
 pub use statement::{
     Alter, CopyFrom, CopyOptions, CopyTo, Declare, Moment, Query, Statement, Subscribe, Verb, Write, parse,

@@ -1,8 +1,10 @@
-//! A filter and a projection of one relation, which runs where the rows are.
+//! A filter and a projection of one relation, and perhaps a [`summary`] of what they give. It runs where the rows are.
 //!
 //! A scan always applies its whole filter, so its keys and equalities only spare work: reading more is never wrong.
 
 pub(crate) mod keys;
+mod pieces;
+pub(crate) mod summary;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -27,6 +29,8 @@ use crate::logical_plan::with_used;
 use crate::scalar::{Column, Columns, Evaluator, Op, Scalar, build, schema_of};
 use crate::{Catalog, Error, Layout, Relation, Result, SqlState};
 use keys::{access_paths, allowed, by_position, combinations, keys, limits};
+pub use pieces::Lane;
+use summary::{Summarizer, Summary};
 
 /// How many rows [`Scan::near`] looks up one by one, and how large their keys may be. Every owner gets the whole list.
 const MAX_LISTED_ROWS: usize = 10_000;
@@ -74,6 +78,8 @@ pub struct Scan {
     input_schema: SchemaRef,
     filter: Option<Evaluator>,
     outputs: Vec<Evaluator>,
+    /// Of the outputs, before any summary.
+    selected_schema: SchemaRef,
     schema: SchemaRef,
 }
 
@@ -86,6 +92,7 @@ struct Request {
     outputs: Vec<(String, Scalar)>,
     /// The only keys to read, in Arrow's IPC format, if the filter does not say them.
     keys: Option<Bytes>,
+    summary: Option<Summary>,
 }
 
 impl Scan {
@@ -104,7 +111,7 @@ impl Scan {
         let through =
             ways.find(|way| way.layout.iter().any(|layout| keys(&filter, layout).is_some())).unwrap_or(relation);
         Self::compile(
-            Request { relation: relation.id, through: through.id, filter, outputs, keys: None },
+            Request { relation: relation.id, through: through.id, filter, outputs, keys: None, summary: None },
             relation.clone(),
             through.clone(),
         )
@@ -123,10 +130,43 @@ impl Scan {
 
     /// Those of its rows whose count is negative.
     pub(crate) fn only_negative(self) -> Result<Self> {
-        let count = Column::at(self.relation.schema.fields().len(), &SqlType::Int64);
-        let is_negative = build::test(count.scalar(), Operator::Lt, build::literal(0_i64));
-        let filter = build::and([is_negative, self.request.filter]);
+        let filter = build::and([self.count_is_negative(), self.request.filter]);
         Self::compile(Request { filter, ..self.request }, self.relation, self.through)
+    }
+
+    fn compare_count(&self, operator: Operator) -> Scalar {
+        let count = Column::at(self.relation.schema.fields().len(), &SqlType::Int64);
+        build::test(count.scalar(), operator, build::literal(0_i64))
+    }
+
+    fn count_is_negative(&self) -> Scalar {
+        self.compare_count(Operator::Lt)
+    }
+
+    /// A scan that gives summaries of these rows. Only those whose count is positive are ranked.
+    pub(crate) fn summarized(self, summary: Summary) -> Result<Self> {
+        let is_positive = matches!(summary, Summary::Top { .. }).then(|| self.compare_count(Operator::Gt));
+        let filter = build::and(is_positive.into_iter().chain([self.request.filter]));
+        Self::compile(Request { filter, summary: Some(summary), ..self.request }, self.relation, self.through)
+    }
+
+    /// The rows that a summary is made of, in the columns that it depends on. `None` if it makes none.
+    pub fn unsummarized(&self) -> Result<Option<Self>> {
+        let Some(_) = self.request.summary else { return Ok(None) };
+        let used = with_used(&Columns::new(), self.request.outputs.iter().map(|(_, output)| output));
+        let outputs = used.iter().map(|column| (column.name.to_string(), column.scalar())).collect();
+        let filter = build::and(self.request.filter.conjuncts().into_iter().filter(|it| !self.uses_count(it)));
+        let request = Request { filter, outputs, summary: None, ..self.request.clone() };
+        Self::compile(request, self.relation.clone(), self.through.clone()).map(Some)
+    }
+
+    fn summarizer(&self) -> Result<Option<Box<dyn Summarizer>>> {
+        self.request.summary.as_ref().map(|summary| summary.start(&self.selected_schema, &self.schema)).transpose()
+    }
+
+    /// Whether it goes through all rows, and may give far fewer.
+    pub fn condenses(&self) -> bool {
+        self.keys.is_none() && !self.has_times() && (self.filter.is_some() || self.request.summary.is_some())
     }
 
     fn compile(request: Request, relation: Arc<Relation>, through: Arc<Relation>) -> Result<Self> {
@@ -157,12 +197,20 @@ impl Scan {
             (position, values) if values.len() == 1 => Some((*position, values[0].clone())),
             _ => None,
         };
+        let signed = |fields: Vec<_>| Arc::new(Schema::new([fields, vec![diff_field()]].concat()));
+        let selected_schema = signed(request.outputs.iter().map(field).collect());
+        let summary_schema = request.summary.as_ref().map(|summary| {
+            let types = summary.types(&Vec::from_iter(request.outputs.iter().map(|(_, output)| output.data_type())));
+            let types = types.ok_or_else(|| Error::internal("a scan's summary does not fit its columns"))?;
+            Ok::<_, Error>(signed(types.iter().map(|data_type| data_type.or_plain_text().field("")).collect()))
+        });
         Ok(Self {
             keys: request.keys.as_deref().map(decode_keys).transpose()?.or_else(|| keys(&request.filter, &layout)),
             equalities: request.filter.conjuncts().into_iter().filter_map(equality).collect(),
             filter: (request.filter != build::boolean(true)).then(|| compile(&request.filter)).transpose()?,
             outputs: request.outputs.iter().map(|(_, output)| compile(output)).collect::<Result<_>>()?,
-            schema: Arc::new(Schema::new(Vec::from_iter(request.outputs.iter().map(field).chain([diff_field()])))),
+            schema: summary_schema.transpose()?.unwrap_or_else(|| selected_schema.clone()),
+            selected_schema,
             request,
             relation,
             through,
@@ -208,10 +256,14 @@ impl Scan {
     /// The conditions that no row can make fail and that ignore its count, with all of the relation's columns as the
     /// output. So it can be applied to each term of a sum.
     pub fn whole_rows(&self) -> Result<Self> {
-        let is_kept = |conjunct: &Scalar| !conjunct.can_fail() && !self.uses_count(conjunct);
-        let filter = build::and(self.request.filter.conjuncts().into_iter().filter(is_kept));
-        let outputs = all_columns(&self.relation);
-        Self::compile(Request { filter, outputs, ..self.request.clone() }, self.relation.clone(), self.through.clone())
+        let (filter, outputs) = (build::and(self.safe_conditions()), all_columns(&self.relation));
+        let request = Request { filter, outputs, summary: None, ..self.request.clone() };
+        Self::compile(request, self.relation.clone(), self.through.clone())
+    }
+
+    fn safe_conditions(&self) -> Vec<Scalar> {
+        let is_safe = |conjunct: &Scalar| !conjunct.can_fail() && !self.uses_count(conjunct);
+        self.request.filter.conjuncts().into_iter().filter(is_safe).collect()
     }
 
     /// Every row of `relation`, with all its columns.
@@ -227,6 +279,7 @@ impl Scan {
             filter: build::boolean(true),
             outputs: all_columns(relation),
             keys: Some(encode_keys(keys)?),
+            summary: None,
         };
         Self::compile(request, relation.clone(), relation.clone())
     }
@@ -261,14 +314,14 @@ impl Scan {
         }
         let filter = build::and(conditions);
         let request =
-            Request { relation: relation.id, through: relation.id, filter, outputs: all_columns(relation), keys: None };
+            Request { relation: relation.id, through: relation.id, filter, outputs: all_columns(relation), keys: None, summary: None };
         Self::compile(request, relation.clone(), relation.clone())
     }
 
     /// Whether it only gives columns of a table as they are stored, so that every build gives the same.
     pub fn evaluates_nothing(&self) -> bool {
         let are_columns = self.request.outputs.iter().all(|(_, output)| output.as_column().is_some());
-        self.relation.is_table() && self.filter.is_none() && are_columns
+        self.relation.is_table() && self.filter.is_none() && are_columns && self.request.summary.is_none()
     }
 
     /// Whether it reads an index, in place of the relation itself.
@@ -356,8 +409,17 @@ impl Scan {
 
     /// Filters and projects `updates`, which have the arrangement's [`Self::columns`].
     pub fn apply(&self, updates: &Updates) -> Result<RecordBatch> {
+        self.summarize(self.select(updates)?)
+    }
+
+    fn summarize(&self, rows: RecordBatch) -> Result<RecordBatch> {
+        let Some(mut summarizer) = self.summarizer()? else { return Ok(rows) };
+        refusable(|| summarizer.add(&rows).and_then(|()| summarizer.take()))
+    }
+
+    fn select(&self, updates: &Updates) -> Result<RecordBatch> {
         let mut inputs = Vec::from_iter(self.inputs.iter().map(|&(_, index)| updates.columns[index].clone()));
-        inputs.push(Arc::new(Int64Array::from(updates.diffs.to_vec())));
+        inputs.push(Arc::new(Int64Array::new(updates.diffs.clone(), None)));
         if self.has_times() {
             let times = (0..updates.len()).map(|row| updates.times.get(row).0.cast_signed());
             inputs.push(Arc::new(Int64Array::from_iter_values(times)));
@@ -368,7 +430,7 @@ impl Scan {
     /// Filters and projects a signed batch of the relation.
     pub fn apply_to(&self, signed: &RecordBatch) -> Result<RecordBatch> {
         let inputs = self.inputs.iter().map(|&(column, _)| signed.column(column).clone());
-        self.evaluate(inputs.chain([signed.column(signed.num_columns() - 1).clone()]).collect())
+        self.summarize(self.evaluate(inputs.chain([signed.column(signed.num_columns() - 1).clone()]).collect())?)
     }
 
     fn evaluate(&self, inputs: Vec<ArrayRef>) -> Result<RecordBatch> {
@@ -377,11 +439,11 @@ impl Scan {
             rows = filter_record_batch(&rows, filter.evaluate(&rows)?.as_boolean())?;
         }
         if rows.num_rows() == 0 {
-            return Ok(RecordBatch::new_empty(self.schema()));
+            return Ok(RecordBatch::new_empty(self.selected_schema.clone()));
         }
         let outputs = self.outputs.iter().map(|output| output.evaluate(&rows));
         let outputs = outputs.chain([Ok(rows.column(self.inputs.len()).clone())]).collect::<Result<_>>()?;
-        Ok(RecordBatch::try_new(self.schema(), outputs)?)
+        Ok(RecordBatch::try_new(self.selected_schema.clone(), outputs)?)
     }
 }
 

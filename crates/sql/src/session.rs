@@ -14,6 +14,7 @@ mod rules;
 mod self_sorting;
 mod source;
 mod stage;
+mod summarize;
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};

@@ -54,6 +54,16 @@ impl Builder {
         if is_whole { chunks.push(chunk.clone()) } else { chunk.loaded().unpack(rows, &mut self.rows) }
     }
 
+    /// Takes the updates of `chunk`, which is loaded, at `picked`, which rise.
+    pub fn pick(&mut self, chunk: &Chunk, picked: &[u32], chunks: &mut Vec<Chunk>) {
+        if self.rows.len() + picked.len() > chunk.schema().chunk_rows() || self.rows.all_tail_bytes() >= CHUNK_BYTES {
+            self.flush(chunk.schema(), chunks);
+        }
+        if !picked.is_empty() {
+            chunk.pick(picked, &mut self.rows);
+        }
+    }
+
     /// Makes a chunk of the rows that are waiting, if any are.
     pub fn flush(&mut self, schema: &Schema, chunks: &mut Vec<Chunk>) {
         if self.rows.len() > 0 {

@@ -11,6 +11,7 @@ mod consolidate;
 mod feed;
 mod gather;
 mod holds;
+mod lanes;
 mod lookup;
 mod owner;
 mod protocol;
@@ -57,6 +58,7 @@ pub(crate) struct Serving {
     memory: Arc<Memory>,
     /// Bounds the threads that read rows, each of which has buffers of its own.
     scanning: Semaphore,
+    cores: usize,
     starts: starts::Starts,
     holds: holds::Holds,
     lookups: lookup::Lookups,
@@ -73,6 +75,7 @@ impl Serving {
     pub fn start(core: Arc<Core>, network: Network, workers: Arc<Workers>, memory: Arc<Memory>) -> Arc<Self> {
         let serving = Arc::new(Self {
             scanning: Semaphore::new(workers.count() + 1),
+            cores: std::thread::available_parallelism().ok().filter(|_| host::simulator().is_none()).map_or(2, usize::from),
             starts: starts::Starts::new(memory.limit_bytes()),
             holds: Default::default(),
             lookups: Default::default(),

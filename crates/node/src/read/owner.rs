@@ -192,7 +192,7 @@ pub(super) fn check_errors(readers: &[(Reader, HashRanges)], view: &str, time: T
     error.map_or(Ok(()), |text| Err(Error::from_error_row(view, &text)))
 }
 
-type Selected = Box<dyn Iterator<Item = Result<RecordBatch>> + Send>;
+pub(super) type Selected = Box<dyn Iterator<Item = Result<RecordBatch>> + Send>;
 type Cursor = Box<dyn Iterator<Item = trace::Result<Updates>> + Send>;
 
 /// The updates that `scan` may select, in the columns that it needs.
@@ -251,43 +251,28 @@ impl Serving {
         self: Arc<Self>,
         scan: Arc<Scan>,
         span: Span,
-        readers: Vec<(Reader, HashRanges)>,
+        mut readers: Vec<(Reader, HashRanges)>,
         shared: Option<SharedRows>,
         budget: Budget,
     ) -> impl Stream<Item = Result<Option<Packed>>> {
-        let (sender, mut steps) = mpsc::channel(1);
+        let lanes = if span.after.is_none() && scan.condenses() { self.workers.count() } else { 1 };
+        let (sender, mut steps) = mpsc::channel(lanes);
         let produce = tokio::spawn(async move {
-            let selected: Selected = match shared {
+            let is_shared_out = shared.is_none() && span.after.is_none() && scan.condenses();
+            let lanes: Vec<Selected> = match shared {
                 Some(SharedRows { rows, memory }) => {
-                    Box::new(rows.into_iter().flat_map(pieces).inspect(move |_| _ = &memory))
+                    vec![Box::new(rows.into_iter().flat_map(pieces).inspect(move |_| _ = &memory))]
                 }
+                None if is_shared_out => self.lanes(std::mem::take(&mut readers), &scan, span.through),
                 None => {
                     let updates = unless_unreadable(|| cursor(&readers, &scan, span))?;
                     let scan = scan.clone();
-                    Box::new(updates.map(move |updates| scan.apply(&updates.map_err(from_trace)?)))
+                    vec![Box::new(updates.map(move |updates| scan.apply(&updates.map_err(from_trace)?)))]
                 }
             };
-            let mut remaining = Some(selected);
             drop(readers);
-            let mut memory = Kept::default();
-            while let Some(mut cursor) = remaining {
-                let key_hash = self.wait_for_asker(&sender, scan.arrangement(), span.through).await?;
-                if scan.keys().is_none() {
-                    self.memory.wait_for(STEP_BYTES, Mark::Reads, "this read").await?;
-                }
-                let budget = budget.clone();
-                let step = move || budget.run(|| step(&mut cursor)).map(|(rows, more)| (rows, more.then_some(cursor)));
-                let rows;
-                (rows, remaining) = self.in_turn(step).await?;
-                let bytes = rows.as_ref().map_or(0, Packed::size_bytes);
-                if bytes > MAX_UNCHARGED_BYTES {
-                    memory.resize(bytes)?;
-                }
-                // One step waits here while the last is on its way.
-                keep(&mut memory, 2 * bytes).await?;
-                key_hash.send(rows);
-            }
-            Ok::<_, Error>(())
+            let run = |cursor| self.send_steps(cursor, &scan, span, is_shared_out, &budget, &sender);
+            futures::future::try_join_all(lanes.into_iter().map(run)).await.map(drop)
         });
         async_stream::try_stream! {
             while let Some(rows) = timeout(SILENCE, steps.recv()).await.unwrap_or(Some(None)) {
@@ -295,6 +280,40 @@ impl Serving {
             }
             produce.await.map_err(Error::internal)??;
         }
+    }
+
+    async fn send_steps(
+        &self,
+        cursor: Selected,
+        scan: &Scan,
+        span: Span,
+        gives_way: bool,
+        budget: &Budget,
+        sender: &mpsc::Sender<Option<Packed>>,
+    ) -> Result<()> {
+        let mut remaining = Some(cursor);
+        let mut memory = Kept::default();
+        while let Some(mut cursor) = remaining {
+            let place = self.wait_for_asker(sender, scan.arrangement(), span.through).await?;
+            if scan.keys().is_none() {
+                self.memory.wait_for(STEP_BYTES, Mark::Reads, "this read").await?;
+            }
+            let budget = budget.clone();
+            let step = move || budget.run(|| step(&mut cursor)).map(|(rows, more)| (rows, more.then_some(cursor)));
+            let rows;
+            (rows, remaining) = self.in_turn(step).await?;
+            let bytes = rows.as_ref().map_or(0, Packed::size_bytes);
+            if bytes > MAX_UNCHARGED_BYTES {
+                memory.resize(bytes)?;
+            }
+            // One step waits here while the last is on its way.
+            keep(&mut memory, 2 * bytes).await?;
+            place.send(rows);
+            if gives_way && remaining.is_some() {
+                self.give_way_to_ticks().await;
+            }
+        }
+        Ok(())
     }
 
     /// Waits until the asker has taken the last step's rows, unless it seems to have stalled.

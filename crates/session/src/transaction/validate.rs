@@ -32,6 +32,7 @@ pub struct ReadSet(Mutex<BTreeMap<RelationId, Vec<Arc<Scan>>>>);
 
 impl ReadSet {
     pub fn add(&self, scan: &Arc<Scan>) -> Result<()> {
+        let scan = &scan.unsummarized()?.map_or_else(|| scan.clone(), Arc::new);
         let mut by_relation = self.0.lock();
         let scans = by_relation.entry(scan.relation().id).or_default();
         // The counts of changes are not those of the contents, so a condition on counts would pass changes over.

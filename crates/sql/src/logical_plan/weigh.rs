@@ -70,19 +70,9 @@ impl Tree {
             return Ok(has_weights);
         }
         let Some(weight) = input.weigh(ids, counts)? else { return Ok(false) };
-        let mut sums = Sums { ids, weight, aggregates: Vec::new() };
-        let present = is_positive(sums.count(None));
-        let mut results = Vec::new();
-        for (column, aggregate) in std::mem::take(aggregates) {
-            let (result, of_nothing) = sums.result(&column, aggregate);
-            results.push((
-                column,
-                if keys.is_empty() { build::case([(present.clone(), result)], of_nothing) } else { result },
-            ));
-        }
-        let filter = if keys.is_empty() { Vec::new() } else { vec![present] };
-        *aggregates = sums.aggregates;
-        *self = std::mem::replace(self, Self::unit()).filter(filter).map(results);
+        let results;
+        (*aggregates, results) = add_up(ids, &mut Weight(weight), keys.is_empty(), std::mem::take(aggregates));
+        *self = results.of(std::mem::replace(self, Self::unit()));
         Ok(true)
     }
 
@@ -197,10 +187,49 @@ fn of_no_rows(column: &Column, aggregate: &Aggregate) -> Scalar {
     if aggregate.function == Aggregator::Count { build::literal(0_i64) } else { build::null(&column.data_type) }
 }
 
+/// What a `Reduce` aggregates, if each of its input's rows stands for several.
+pub trait Terms {
+    /// What sums to the number of rows, or of those in which `value` is not NULL.
+    fn counted(&mut self, ids: &mut Ids, value: Option<&Scalar>) -> Scalar;
+    /// The arguments of the sum of `value`.
+    fn summed(&mut self, ids: &mut Ids, value: &Scalar) -> Vec<Scalar>;
+    /// The argument of any other `function`, to which repeats make no difference.
+    fn chosen(&mut self, ids: &mut Ids, function: &Aggregator, value: &Scalar) -> Scalar;
+}
+
+/// What makes the wanted aggregates of those that stand in for them.
+pub struct Results {
+    filter: Vec<Scalar>,
+    computed: Vec<(Column, Scalar)>,
+}
+
+impl Results {
+    pub fn of(self, groups: Tree) -> Tree {
+        groups.filter(self.filter).map(self.computed)
+    }
+}
+
+/// The aggregates of `terms` that stand in for `aggregates`.
+pub fn add_up(
+    ids: &mut Ids,
+    terms: &mut dyn Terms,
+    has_no_keys: bool,
+    aggregates: Vec<(Column, Aggregate)>,
+) -> (Vec<(Column, Aggregate)>, Results) {
+    let mut sums = Sums { ids, terms, aggregates: Vec::new() };
+    let present = is_positive(sums.count(None));
+    let mut computed = Vec::new();
+    for (column, aggregate) in aggregates {
+        let (result, of_nothing) = sums.result(&column, aggregate);
+        computed.push((column, if has_no_keys { build::case([(present.clone(), result)], of_nothing) } else { result }));
+    }
+    (sums.aggregates, Results { filter: if has_no_keys { Vec::new() } else { vec![present] }, computed })
+}
+
 /// The aggregates that stand in for those of one `Reduce`.
 struct Sums<'a> {
     ids: &'a mut Ids,
-    weight: Scalar,
+    terms: &'a mut dyn Terms,
     aggregates: Vec<(Column, Aggregate)>,
 }
 
@@ -218,8 +247,7 @@ impl Sums<'_> {
 
     /// The weight of all rows, or of those in which `value` is not NULL.
     fn count(&mut self, value: Option<&Scalar>) -> Scalar {
-        let counted = |value: &Scalar| build::only_if(build::not(build::is_null(value.clone())), self.weight.clone());
-        let weight = value.map_or_else(|| self.weight.clone(), counted);
+        let weight = self.terms.counted(self.ids, value);
         build::coalesce(self.of(Aggregate::of(Aggregator::Sum, vec![weight]), &SqlType::Int64), build::literal(0_i64))
     }
 
@@ -229,28 +257,42 @@ impl Sums<'_> {
         let result = match (&aggregate.function, aggregate.args.first(), aggregate.distinct) {
             (Aggregator::Count, value, false) => self.count(value),
             (Aggregator::Sum, Some(value), false) => {
-                let sum = self.of(Aggregate::of(Aggregator::Sum, self.terms(value)), &column.data_type);
+                let terms = self.terms.summed(self.ids, value);
+                let sum = self.of(Aggregate::of(Aggregator::Sum, terms), &column.data_type);
                 build::only_if(is_positive(self.count(Some(value))), sum)
             }
             _ => {
-                let positive = |arg: &Scalar| build::only_if(is_positive(self.weight.clone()), arg.clone());
-                let args = aggregate.args.iter().map(positive).collect();
+                let args = aggregate.args.iter().map(|arg| self.terms.chosen(self.ids, &aggregate.function, arg)).collect();
                 self.of(Aggregate { args, ..aggregate }, &column.data_type)
             }
         };
         (result, of_nothing)
     }
 
-    /// What to sum for `value`. A float's product would be rounded, so its weight goes beside it.
-    fn terms(&self, value: &Scalar) -> Vec<Scalar> {
+}
+
+struct Weight(Scalar);
+
+impl Terms for Weight {
+    fn counted(&mut self, _: &mut Ids, value: Option<&Scalar>) -> Scalar {
+        let counted = |value: &Scalar| build::only_if(build::not(build::is_null(value.clone())), self.0.clone());
+        value.map_or_else(|| self.0.clone(), counted)
+    }
+
+    fn chosen(&mut self, _: &mut Ids, _: &Aggregator, value: &Scalar) -> Scalar {
+        build::only_if(is_positive(self.0.clone()), value.clone())
+    }
+
+    /// A float's product would be rounded, so its weight goes beside it.
+    fn summed(&mut self, _: &mut Ids, value: &Scalar) -> Vec<Scalar> {
         let (wide, whole) = match value.data_type() {
-            SqlType::Float64 | SqlType::Numeric => return vec![value.clone(), self.weight.clone()],
+            SqlType::Float64 | SqlType::Numeric => return vec![value.clone(), self.0.clone()],
             SqlType::Decimal(29.., scale) | SqlType::WideDecimal(_, scale) => {
                 (SqlType::WideDecimal(76, scale), SqlType::WideDecimal(19, 0))
             }
             exact => (SqlType::Decimal(38, scale_of(&exact.arrow())), SqlType::Decimal(19, 0)),
         };
-        let factors = vec![build::cast(value.clone(), &wide), build::cast(self.weight.clone(), &whole)];
+        let factors = vec![build::cast(value.clone(), &wide), build::cast(self.0.clone(), &whole)];
         vec![build::kernel(Kernel::Arithmetic(Arithmetic::Multiply), factors, wide)]
     }
 }

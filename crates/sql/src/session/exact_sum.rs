@@ -17,14 +17,20 @@ use crate::Error;
 use crate::kernel::out_of_range;
 
 /// Its arguments are a value of `data_type`, and how many times to add it. With `DISTINCT`, each value is added once.
-pub fn udaf(data_type: &SqlType) -> Arc<AggregateUDF> {
-    let is_of_floats = data_type.is_floating();
+/// A `BYTEA` is an owner's encoded sum.
+pub fn udaf(data_type: &SqlType, result: &SqlType) -> Arc<AggregateUDF> {
+    let result = if *data_type == SqlType::Bytea { result } else { data_type }.arrow();
+    let is_of_floats = result.is_floating();
     let inputs = vec![data_type.arrow(), DataType::Int64];
     let state = Arc::new(vec![DataType::Binary, DataType::Int64]);
     let start = Arc::new(move |args: AccumulatorArgs| {
         Ok(Box::new(Sum { is_of_floats, seen: args.is_distinct.then(HashSet::new), ..Sum::default() }) as _)
     });
-    Arc::new(create_udaf("exact_sum", inputs, Arc::new(data_type.arrow()), Volatility::Immutable, start, state))
+    Arc::new(create_udaf("exact_sum", inputs, Arc::new(result), Volatility::Immutable, start, state))
+}
+
+fn decode(part: &[u8]) -> Result<Exact> {
+    Exact::decode(part).ok_or_else(|| Error::internal("a partial sum is damaged").raise())
 }
 
 #[derive(Debug, Default)]
@@ -50,6 +56,7 @@ impl Sum {
             let times = counts[row].saturating_mul(sign);
             match floats {
                 Some(floats) => self.total.add_float(floats.value(row), times),
+                None if let Some(parts) = values.as_binary_opt::<i32>() => self.total.add(&decode(parts.value(row))?, times),
                 None => self.total.add_numeric(values.as_string::<i32>().value(row), times),
             }
             self.terms = self.terms.saturating_add(times);
@@ -96,7 +103,7 @@ impl Accumulator for Sum {
 
     fn merge_batch(&mut self, states: &[ArrayRef]) -> Result<()> {
         for part in states[0].as_binary::<i32>().iter().flatten() {
-            self.total.add(&Exact::decode(part).ok_or_else(|| Error::internal("a partial sum is damaged").raise())?, 1);
+            self.total.add(&decode(part)?, 1);
         }
         self.terms = states[1].as_primitive::<Int64Type>().iter().flatten().fold(self.terms, i64::saturating_add);
         Ok(())

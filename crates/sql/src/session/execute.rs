@@ -22,6 +22,7 @@ use repr::SqlType;
 
 use super::source::{Negative, Scanned};
 use super::stage::Stage;
+use super::summarize::Selection;
 use super::{exact_sum, self_sorting};
 use crate::bind::Bound;
 use crate::kernel::decimal::scale_of;
@@ -202,6 +203,11 @@ impl<'a> Executor<'a> {
             Tree::Reduce { input, keys, aggregates } => {
                 // As in a view, an aggregate that is not needed has no say in which counts cancel.
                 let wanted = Vec::from_iter(aggregates.iter().filter(|(column, _)| needed.contains(column)).cloned());
+                let selection = Selection::of(self.catalog, self.source.as_ref(), input);
+                let reduced = selection.map(|rows| rows.reduced(keys, &wanted, self.counts, &mut self.ids));
+                if let Some(reduced) = reduced.transpose()?.flatten() {
+                    return self.lower(&reduced, needed);
+                }
                 let mut weighed = Tree::clone(input).reduce(keys.clone(), wanted.clone());
                 return match weighed.weigh_groups(&mut self.ids, self.counts)? {
                     true => self.lower(&weighed, needed),
@@ -340,7 +346,7 @@ impl<'a> Executor<'a> {
             return self.lower(&Tree::unit(), needed);
         }
         for (column, aggregate) in wanted {
-            let (udaf, mut args) = self.call(aggregate, &mut computed);
+            let (udaf, mut args) = self.call(aggregate, &column.data_type, &mut computed);
             let directions =
                 if let Aggregator::Other(_, directions) = &aggregate.function { &directions[..] } else { &[] };
             // A key's repeat decides nothing, and DataFusion would take it for the next key.
@@ -362,9 +368,9 @@ impl<'a> Executor<'a> {
     }
 
     /// DataFusion's sums wrap, so they are given a type with ten digits to spare, and their result is checked.
-    fn call(&mut self, aggregate: &Aggregate, computed: &mut Vec<(Column, Scalar)>) -> (Arc<AggregateUDF>, Vec<Expr>) {
+    fn call(&mut self, aggregate: &Aggregate, result: &SqlType, computed: &mut Vec<(Column, Scalar)>) -> (Arc<AggregateUDF>, Vec<Expr>) {
         let (function, mut args) = (&aggregate.function, aggregate.args.clone());
-        let exact = *function == Aggregator::Sum && matches!(args[0].data_type(), SqlType::Float64 | SqlType::Numeric);
+        let exact = *function == Aggregator::Sum && matches!(args[0].data_type(), SqlType::Float64 | SqlType::Numeric | SqlType::Bytea);
         args.resize(args.len().max(if exact { 2 } else { 1 }), build::literal(1_i64));
         let roomy = |arg: &Scalar| match (function, arg.data_type()) {
             (_, data_type) if exact => data_type,
@@ -385,7 +391,7 @@ impl<'a> Executor<'a> {
             }
         };
         (
-            if exact { exact_sum::udaf(&args[0].data_type()) } else { udaf(function) },
+            if exact { exact_sum::udaf(&args[0].data_type(), result) } else { udaf(function) },
             args.iter().map(argument).collect(),
         )
     }
@@ -451,8 +457,11 @@ impl<'a> Executor<'a> {
             {
                 return self.lower(&Tree::Top { input: input.clone(), top: top.clone() }.map(computed.clone()), needed);
             }
-            let rows = self
-                .settled(input, &needed.iter().chain(top.order.iter().map(|(column, _)| column)).cloned().collect())?;
+            let needed = needed.iter().chain(top.order.iter().map(|(column, _)| column)).cloned().collect();
+            let selection = Selection::of(self.catalog, self.source.as_ref(), input);
+            let selection = selection.zip(reach).filter(|_| self.counts == Counts::Positive);
+            let first = selection.map(|(rows, reach)| rows.first_rows(&top.order, reach as usize, &needed, &mut self.ids));
+            let rows = self.settled(first.transpose()?.flatten().as_ref().unwrap_or(input), &needed)?;
             let rows = self.sort(rows, &top.order, reach.map(|reach| reach as usize))?;
             let count = |count: u64| Box::new(lit(count as i64));
             let (skip, fetch) = (Some(count(top.offset)), top.limit.map(count));
@@ -479,7 +488,7 @@ impl<'a> Executor<'a> {
         let mut computed = Vec::new();
         let mut call = match &window.function {
             WindowFunction::Aggregate(function) => {
-                let (udaf, args) = self.call(&Aggregate::of(function.clone(), window.args.clone()), &mut computed);
+                let (udaf, args) = self.call(&Aggregate::of(function.clone(), window.args.clone()), &column.data_type, &mut computed);
                 WindowCall::new(udaf, args)
             }
             WindowFunction::Other(udwf) => {
