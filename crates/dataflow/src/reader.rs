@@ -93,6 +93,11 @@ impl Reader {
         self.rows.probe(keys, count, read)
     }
 
+    /// See [`Snapshot::probe_one`]. The key must not be hot.
+    pub fn probe_one(&self, key: &[ArrayRef], key_hash: u64, time: Time, columns: &[usize]) -> Option<Updates> {
+        self.rows.home.probe_one(key, key_hash, time, columns)
+    }
+
     /// Whether a probe of keys that are not hot would need no disk. `key_hashes` are distinct and in order.
     pub fn is_resident_at(&self, key_hashes: &[u64]) -> bool {
         self.rows.home.is_resident_at(key_hashes)

@@ -28,7 +28,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use arrow::array::RecordBatch;
+use arrow::array::{ArrayRef, RecordBatch};
 use futures::stream::BoxStream;
 use sql::{Altered, Catalog, Changes, KeyedWrite, Relation, Result};
 
@@ -233,6 +233,15 @@ impl Node {
     /// The answer to `lookup`, which must have been prepared with the catalog of `point`.
     pub async fn look_up(&self, point: &ReadPoint, lookup: &sql::Lookup) -> Option<RecordBatch> {
         self.0.serving.look_up(point, lookup).await
+    }
+
+    /// The rows of `table` under `keys`, as a signed batch, if the short path for lookups finds them.
+    pub async fn rows_by_key(&self, point: &ReadPoint, table: &Relation, keys: &[ArrayRef]) -> Option<RecordBatch> {
+        let target = sql::LookupTarget::whole_rows(&point.catalog, table)?;
+        match self.0.serving.find(point, &target, keys).await? {
+            Some(found) => table.signed_rows(&found).ok(),
+            None => Some(RecordBatch::new_empty(table.signed_schema())),
+        }
     }
 
     /// Applies signed batches (see `Relation::check`) to their tables, all at one time, which it returns.

@@ -70,7 +70,7 @@ pub enum Isolation {
 }
 
 impl Isolation {
-    fn repeats_reads(self) -> bool {
+    pub fn repeats_reads(self) -> bool {
         matches!(self, Self::RepeatableRead | Self::Serializable)
     }
 }

@@ -214,6 +214,9 @@ impl Scenario {
         let node = self.victim();
         let other = self.any_member();
         let lasts = up_to(pick(&[ms(300), ms(2000), ms(10_000)]));
+        if std::env::var_os("SIMULATION_LOOKUPS").is_some() && chance(0.3) {
+            return self.unsettle_reads(node);
+        }
         match draw(0..23) {
             0..3 => self.crash(node, vec![node], World::kill, lasts, |_| {}),
             3..6 => self.crash(node, self.members_on_machine_of(node), World::power_off, lasts, |_| {}),
@@ -256,6 +259,29 @@ impl Scenario {
             }
             _ => {}
         }
+    }
+
+    /// Faults after which a read may be stale, and that are too rare among the others.
+    fn unsettle_reads(&mut self, node: NodeId) {
+        let coordinator = self.world.node(node).and_then(|node| node.outline().coordinator);
+        let is_coordinator = |node: &NodeId| Some(address_of(*node).to_string()) == coordinator;
+        let coordinator = self.members.iter().copied().find(is_coordinator).unwrap_or(node);
+        let until_replaced = ms(1000) + up_to(ms(2000));
+        let until_in_doubt = ms(13_000) + up_to(ms(3000));
+        match draw(0..8) {
+            0..3 => self.world.pause(coordinator, until_replaced),
+            3..6 => self.cut(until_replaced, |from, to| from == coordinator || to == coordinator),
+            6 => {
+                self.cut(until_in_doubt, |from, to| from == node || to == node);
+                self.world.run_for(until_in_doubt);
+            }
+            _ => {
+                self.members.iter().for_each(|&node| context::of(node, |it| it.health.slowness = (0.5, ms(20_000))));
+                self.world.run_for(until_in_doubt);
+                self.members.iter().for_each(|&node| context::of(node, |it| it.health = self.usual_health));
+            }
+        }
+        self.world.run_for(until_replaced);
     }
 
     /// Stops `nodes` at once, or when `trigger` is about to sync something. They start again within `lasts`.

@@ -82,6 +82,13 @@ impl Relation {
         Updates::new(columns, time, signed.column(width).as_primitive::<Int64Type>().values().clone())
     }
 
+    /// The inverse of [`Self::updates`].
+    pub fn signed_rows(&self, updates: &Updates) -> Result<RecordBatch> {
+        let columns = self.stored()?.columns.iter().map(|&position| updates.columns[position].clone());
+        let diffs: ArrayRef = Arc::new(Int64Array::new(updates.diffs.clone(), None));
+        Ok(RecordBatch::try_new(self.signed_schema(), columns.chain([diffs]).collect())?)
+    }
+
     /// The schema of this relation's signed batches.
     pub fn signed_schema(&self) -> SchemaRef {
         Arc::new(Schema::new([&self.schema.fields()[..], &[Arc::new(diff_field())]].concat()))

@@ -96,10 +96,10 @@ impl Connection {
         self.put_ready();
         let (mut idle, mut skipping) = (true, false);
         loop {
-            let frame = if idle { self.frame_after_idling().await? } else { self.wire.frame().await? };
+            let mut frame = if idle { self.frame_after_idling().await? } else { self.wire.frame().await? };
             if std::mem::take(&mut idle) {
-                self.interrupt.forget_requests();
-                node::next_request();
+                self.begin_request();
+                frame = self.answer_lookups(frame).await?;
             }
             let ends_exchange = matches!(frame.tag, b'Q' | b'S');
             if skipping && !matches!(frame.tag, b'S' | b'X') {
@@ -130,6 +130,11 @@ impl Connection {
                 self.wire.flush().await?;
             }
         }
+    }
+
+    pub fn begin_request(&mut self) {
+        self.interrupt.forget_requests();
+        node::next_request();
     }
 
     /// The client's next message, unless it stays idle for longer than it has asked to be allowed.

@@ -2,14 +2,19 @@
 //!
 //! As on the long path, the time comes first, and the statement is planned, and rights are checked, with its catalog.
 
+mod exchange;
 mod recent;
 mod template;
 
 use std::pin::pin;
 
+use arrow::array::RecordBatch;
 use datafusion::common::ScalarValue;
+use node::Time;
+use session::Frontend;
+use session::access::Caller;
 use session::introspection::{self, Subject};
-use sql::{Query, Result, Statement};
+use sql::{Query, Result, Session, Statement};
 
 use super::connection::Connection;
 use super::rows::Rows;
@@ -31,18 +36,11 @@ impl Connection {
         if !parsed.was_lookup() && !Box::pin(self.may_be_lookup(parsed, subject)).await? {
             return Ok(None);
         }
-        let node = &self.frontend.node;
-        let answer = pin!(async {
-            let point = node.read_point().await?;
-            let plan = parsed.plan(&self.session, &point.catalog, subject).ok()?;
-            self.frontend.access.require(&self.caller, plan.need()).ok()?;
-            let lookup = plan.lookup(parameters, point.time, self.transaction.now().unwrap_or(point.time))?;
-            let answer = node.look_up(&point, &lookup).await?;
-            self.transaction.note_lookup(point.time);
-            Some(answer)
-        });
-        let answer = self.interrupt.watch_if_slow(answer).await?;
-        answer.map(|answer| Rows::whole(&answer, self.session.zone())).transpose()
+        let now = self.transaction.now();
+        let answer = pin!(find(&self.frontend, &self.caller, &self.session, parsed, subject, parameters, now));
+        let Some((answer, time)) = self.interrupt.watch_if_slow(answer).await? else { return Ok(None) };
+        self.transaction.note_lookup(time);
+        Rows::whole(&answer, self.session.zone()).map(Some)
     }
 
     async fn may_be_lookup(&mut self, parsed: &Parsed, subject: &Statement) -> Result<bool> {
@@ -50,4 +48,23 @@ impl Connection {
         let reads_data = matches!(introspection::subject(query, &self.frontend.node.known_catalog()), Subject::Data);
         Ok(reads_data && self.plan(parsed, subject).await?.may_be_lookup())
     }
+}
+
+/// The answer, and the time that it is of. `now` is the transaction's, if it has one.
+async fn find(
+    frontend: &Frontend,
+    caller: &Caller,
+    session: &Session,
+    parsed: &Parsed,
+    subject: &Statement,
+    parameters: &[ScalarValue],
+    now: Option<Time>,
+) -> Option<(RecordBatch, Time)> {
+    let point = frontend.node.read_point().await?;
+    let plan = parsed.plan(session, &point.catalog, subject).ok()?;
+    if !caller.is_administrator() {
+        frontend.access.require(caller, plan.need()).ok()?;
+    }
+    let lookup = plan.lookup(parameters, point.time, now.unwrap_or(point.time))?;
+    Some((frontend.node.look_up(&point, &lookup).await?, point.time))
 }

@@ -137,10 +137,7 @@ impl Rows {
     }
 
     fn load(&mut self, batch: &RecordBatch, zone: &Zone) -> Result<()> {
-        let types = batch.schema_ref().fields().iter().map(|field| sql::SqlType::of_field(field));
-        let columns =
-            batch.columns().iter().zip(types).map(|(array, data_type)| Column::of_type(array, &data_type, zone));
-        self.columns = columns.collect::<Result<_>>()?;
+        self.columns = columns_of(batch, zone)?;
         self.unsent = 0..batch.num_rows();
         self.completes_time = self.kind == Kind::FetchedSubscription && batch[COMPLETE].as_boolean().has_true();
         Ok(())
@@ -179,12 +176,7 @@ impl Rows {
                 Layout::Copy(dialect) => {
                     wire.put_with(b'd', |out| dialect.put_row(&self.columns, row, count, &mut scratch, out))
                 }
-                Layout::Rows(formats) => wire.put_with(b'D', |out| {
-                    out.put_i16(self.columns.len() as i16);
-                    for (index, column) in self.columns.iter().enumerate() {
-                        column.put_field(row, formats.of(index), out);
-                    }
-                }),
+                Layout::Rows(formats) => put_row(wire, &self.columns, row, formats),
             }
             count += 1;
             if wire.is_full() {
@@ -193,6 +185,20 @@ impl Rows {
         }
         Ok(count)
     }
+}
+
+pub fn columns_of(batch: &RecordBatch, zone: &Zone) -> Result<Vec<Column>> {
+    let types = batch.schema_ref().fields().iter().map(|field| sql::SqlType::of_field(field));
+    batch.columns().iter().zip(types).map(|(array, data_type)| Column::of_type(array, &data_type, zone)).collect()
+}
+
+pub fn put_row(wire: &mut Wire, columns: &[Column], row: usize, formats: &Formats) {
+    wire.put_with(b'D', |output| {
+        output.put_i16(columns.len() as i16);
+        for (index, column) in columns.iter().enumerate() {
+            column.put_field(row, formats.of(index), output);
+        }
+    });
 }
 
 pub fn subscription_schema(columns: &Schema) -> SchemaRef {

@@ -1,7 +1,7 @@
 //! A statement as a connection keeps it, with its types and its latest plan.
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 
 use arrow::datatypes::{FieldRef, Schema, SchemaRef};
 use datafusion::common::ScalarValue;
@@ -12,7 +12,7 @@ use session::pg_types::{postgres_type, sql_type};
 use sql::{Catalog, Error, Prepared, Result, Session, SqlType, Statement};
 
 use super::value::decode_parameter;
-use super::wire::{Bind, Format};
+use super::wire::{Bind, Format, Formats};
 
 pub struct Parsed {
     /// `None` if the text was empty.
@@ -25,6 +25,8 @@ pub struct Parsed {
     /// What a long statement takes, for as long as it is kept.
     pub memory: Option<MemoryReservation>,
     pub size_bytes: usize,
+    /// The `RowDescription` of `schema`, in the first formats that a lookup was asked for in.
+    pub description: OnceLock<(Formats, Box<[u8]>)>,
     /// What the client declared, which may be types that are not known here.
     declared_oids: Vec<u32>,
     /// The parameters' types in the first plan, of which the client has been told.
@@ -48,6 +50,7 @@ impl Parsed {
             described: Vec::new(),
             memory: None,
             size_bytes: 0,
+            description: OnceLock::new(),
             uses: BTreeMap::new(),
             plan: Mutex::default(),
         }

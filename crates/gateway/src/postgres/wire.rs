@@ -87,7 +87,7 @@ pub enum Format {
 }
 
 /// None for text throughout, one for all values, or one for each.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct Formats(pub Vec<Format>);
 
 impl Formats {
@@ -169,6 +169,16 @@ impl Wire {
     /// Lets other long messages in. What is left of the last one must be charged for in some other way.
     pub fn end_turn(&mut self) {
         self.arrived = None;
+    }
+
+    /// What has arrived of the next messages.
+    pub fn unread(&self) -> &[u8] {
+        &self.input
+    }
+
+    /// Passes over whole messages among those.
+    pub fn skip(&mut self, bytes: usize) {
+        self.input.advance(bytes);
     }
 
     /// The type of the next message, if it has begun to arrive.
@@ -268,6 +278,17 @@ impl Wire {
     pub fn put_with(&mut self, tag: u8, body: impl FnOnce(&mut BytesMut)) {
         self.output.put_u8(tag);
         with_length(&mut self.output, 4, body);
+    }
+
+    /// A copy of the messages that `put` puts, for [`Self::put_encoded`].
+    pub fn record(&mut self, put: impl FnOnce(&mut Self)) -> Box<[u8]> {
+        let start = self.output.len();
+        put(self);
+        self.output[start..].into()
+    }
+
+    pub fn put_encoded(&mut self, messages: &[u8]) {
+        self.output.put_slice(messages);
     }
 
     pub fn put_byte(&mut self, byte: u8) {

@@ -16,7 +16,7 @@ use arrow::compute::take_arrays;
 use control::{NodeId, Topology};
 use parking_lot::RwLock;
 use repr::{ArrangementId, Time};
-use sql::{Catalog, Lookup};
+use sql::{Catalog, Lookup, LookupTarget};
 use trace::Updates;
 
 use super::Serving;
@@ -67,10 +67,12 @@ impl ReadPoint {
         (owner.node, owner.worker)
     }
 
-    fn keys_by_owner(&self, lookup: &Lookup) -> Option<Vec<(Owner, Vec<ArrayRef>)>> {
-        let keys = lookup.keys();
-        let Some(first) = keys.first() else { return Some(Vec::new()) };
-        let key_hashes = lookup.target().schema.key_hashes(keys, first.len()).ok()?;
+    fn source(&self, arrangement: ArrangementId, worker: u32) -> Source {
+        let generation = self.topology.generation;
+        Source { generation, worker, arrangement, time: self.time, last_reopened: self.last_reopened }
+    }
+
+    fn keys_by_owner(&self, keys: &[ArrayRef], key_hashes: Vec<u64>) -> Option<Vec<(Owner, Vec<ArrayRef>)>> {
         if let [only] = key_hashes[..] {
             return Some(vec![(self.owner_of(only), keys.to_vec())]);
         }
@@ -117,21 +119,45 @@ impl Serving {
 
     /// The answer to `lookup`, which is of the catalog of `point`.
     pub async fn look_up(self: &Arc<Self>, point: &ReadPoint, lookup: &Lookup) -> Option<RecordBatch> {
-        let target = lookup.target();
-        let mut probes = point.keys_by_owner(lookup)?;
-        // A probe is refused by a worker that has error rows, even if it asks for no key.
+        let found = self.find(point, lookup.target(), lookup.keys()).await?;
+        lookup.answer(found).inspect(|_| _ = self.lookups.answered.fetch_add(1, Relaxed))
+    }
+
+    /// The rows under `keys`, if there are any. Those are distinct, and have no NULL.
+    pub async fn find(
+        self: &Arc<Self>,
+        point: &ReadPoint,
+        target: &LookupTarget,
+        keys: &[ArrayRef],
+    ) -> Option<Option<Updates>> {
+        let key_hashes = keys.first().map(|first| target.schema.key_hashes(keys, first.len()));
+        let key_hashes = key_hashes.transpose().ok()?.unwrap_or_default();
         let checks_errors = target.is_fallible && !self.lookups.has_no_errors(target.arrangement, point.time);
+        if let [key_hash] = key_hashes[..]
+            && let (node, worker) = point.owner_of(key_hash)
+            && node == point.me
+            && !checks_errors
+            && let source = point.source(target.arrangement, worker)
+            && let Some(found) = self.lookups.readers.probe_one(&source, keys, key_hash, &target.columns)
+        {
+            return Some((!found.is_empty()).then_some(found));
+        }
+        Box::pin(self.ask_owners_for(point, target, point.keys_by_owner(keys, key_hashes)?, checks_errors)).await
+    }
+
+    async fn ask_owners_for(
+        self: &Arc<Self>,
+        point: &ReadPoint,
+        target: &LookupTarget,
+        mut probes: Vec<(Owner, Vec<ArrayRef>)>,
+        checks_errors: bool,
+    ) -> Option<Option<Updates>> {
+        // A probe is refused by a worker that has error rows, even if it asks for no key.
         if checks_errors {
             let owner = point.owner_of(dataflow::error_key_hash());
             probes.extend(probes.iter().all(|(other, _)| *other != owner).then(|| (owner, Vec::new())));
         }
-        let source = |worker| Source {
-            generation: point.topology.generation,
-            worker,
-            arrangement: target.arrangement,
-            time: point.time,
-            last_reopened: point.last_reopened,
-        };
+        let source = |worker| point.source(target.arrangement, worker);
         let mut asked = Vec::new();
         for ((node, worker), keys) in probes.extract_if(.., |((node, _), _)| *node != point.me) {
             asked.push(self.probe_at(&point.topology.member(node).address, source(worker), &keys, target)?);
@@ -147,8 +173,7 @@ impl Serving {
         if checks_errors {
             self.lookups.note_no_errors(target.arrangement, point.time);
         }
-        let found = if found.len() > 1 { Some(Updates::concat(&found).ok()?) } else { found.pop() };
-        lookup.answer(found).inspect(|_| _ = self.lookups.answered.fetch_add(1, Relaxed))
+        Some(if found.len() > 1 { Some(Updates::concat(&found).ok()?) } else { found.pop() })
     }
 
     /// How many of its clients' queries this node has answered by the short path.

@@ -7,7 +7,8 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, RecordBatch};
 use datafusion::common::ScalarValue;
-use futures::TryStreamExt;
+use futures::future::OptionFuture;
+use futures::{StreamExt, TryStreamExt};
 use node::{IfLocked, LockSet};
 use repr::RelationId;
 use sql::{Catalog, Changes, Error, KeyedWrite, Prepared, Reach, Result, Scan, Source, SqlState};
@@ -158,12 +159,17 @@ impl Transaction {
             }
         }
         self.waits.lock(&mut self.state.lock, wanted, IfLocked::Wait).await?;
-        let reading = self.reading().await?;
+        let point = self.node.read_point().await;
+        point.iter().for_each(|point| self.note_lookup(point.time));
         let mut fetched_bytes = 0;
         by_table.retain(|table, _| !table.is_provisional());
         for writes in by_table.into_values() {
-            let table = writes[0].table();
-            let mut stored = reading.scan(Arc::new(Scan::of_keys(table, &keys_of(&writes)?)?));
+            let (table, keys) = (writes[0].table(), keys_of(&writes)?);
+            let found = OptionFuture::from(point.as_ref().map(|point| self.node.rows_by_key(point, table, &keys))).await;
+            let mut stored = match found.flatten() {
+                Some(rows) => futures::stream::iter([Ok(rows)]).boxed(),
+                None => Box::pin(self.reading()).await?.scan(Arc::new(Scan::of_keys(table, &keys)?)),
+            };
             while let Some(rows) = stored.try_next().await? {
                 fetched_bytes += kept_bytes(&rows);
                 if fetched_bytes > MAX_FETCHED_BYTES {

@@ -25,7 +25,7 @@ use crate::kernel::text_bytes;
 use crate::scalar::{Evaluator, Op, Scalar};
 use crate::scan::keys::product;
 use crate::visit::visit_expressions;
-use crate::{Query, Result, Statement, ast};
+use crate::{Catalog, Query, Relation, Result, Statement, ast};
 use step::{Rows, Step};
 
 /// Larger statements take long to bind, and should not be bound twice.
@@ -63,6 +63,16 @@ pub struct LookupTarget {
     pub columns: Vec<usize>,
     /// Whether an error row, in the arrangement or upstream, would make the query fail.
     pub is_fallible: bool,
+}
+
+impl LookupTarget {
+    /// All the stored columns of `table`, unless `catalog` no longer has it.
+    pub fn whole_rows(catalog: &Catalog, table: &Relation) -> Option<Self> {
+        let layout = catalog.by_id(table.id).and(table.layout.as_ref())?;
+        let schema = catalog.plan().arrangement(layout.arrangement)?.schema.clone();
+        let columns = (0..layout.width).collect();
+        Some(Self { arrangement: layout.arrangement, schema, columns, is_fallible: !layout.fallible.is_empty() })
+    }
 }
 
 /// One run of a lookup.

@@ -77,6 +77,13 @@ impl Cached {
         (self.generation, self.reader.frontier, self.committed)
     }
 
+    fn probe_one(&self, key: &[ArrayRef], key_hash: u64, time: Time, columns: &[usize]) -> Option<Updates> {
+        if self.may_have_errors || self.is_any_hot(&[key_hash], time) {
+            return None;
+        }
+        self.reader.probe_one(key, key_hash, time, columns).filter(|found| Lookup::is_short(&found.columns))
+    }
+
     /// Whether some of these keys have rows on other workers too.
     fn is_any_hot(&self, key_hashes: &[u64], time: Time) -> bool {
         let homes = || key_hashes.iter().map(|&key_hash| HashRange::new(key_hash, key_hash)).collect();
@@ -85,14 +92,19 @@ impl Cached {
 }
 
 impl Readers {
-    fn covering(&self, source: &Source) -> Option<Arc<Cached>> {
+    fn with_covering<T>(&self, source: &Source, look: impl FnOnce(&Arc<Cached>) -> Option<T>) -> Option<T> {
         let entries = self.0.read();
         let entry = entries.get(&(source.arrangement, source.worker))?;
         // Only the first use writes, so that cores go on sharing the cache line.
         if !entry.was_used.load(Relaxed) {
             entry.was_used.store(true, Relaxed);
         }
-        entry.latest.covers(source).then(|| entry.latest.clone())
+        look(Some(&entry.latest).filter(|latest| latest.covers(source))?)
+    }
+
+    /// What [`Serving::probe`] would give for one `key`, if that can be told at once.
+    pub fn probe_one(&self, source: &Source, key: &[ArrayRef], key_hash: u64, columns: &[usize]) -> Option<Updates> {
+        self.with_covering(source, |cached| cached.probe_one(key, key_hash, source.time, columns))
     }
 
     /// Keeps the more recent of `cached` and what is there. Says whether the entry is new.
@@ -118,7 +130,7 @@ impl Serving {
         keys: impl FnOnce(&Schema) -> Option<Vec<ArrayRef>>,
         columns: &[usize],
     ) -> Option<Vec<Updates>> {
-        let cached = match self.lookups.readers.covering(&source) {
+        let cached = match self.lookups.readers.with_covering(&source, |cached| Some(cached.clone())) {
             Some(cached) => cached,
             None => Box::pin(self.ask_worker(source)).await?,
         };
@@ -129,6 +141,11 @@ impl Serving {
         let keys = keys(schema)?;
         let Some(count) = keys.first().map(|key| key.len()) else { return Some(Vec::new()) };
         let mut key_hashes = schema.key_hashes(&keys, count).ok()?;
+        if let [key_hash] = key_hashes[..]
+            && let Some(found) = cached.probe_one(&keys, key_hash, source.time, columns)
+        {
+            return Some(Vec::from_iter((!found.is_empty()).then_some(found)));
+        }
         key_hashes.sort_unstable();
         key_hashes.dedup();
         if cached.is_any_hot(&key_hashes, source.time) {
