@@ -1,0 +1,59 @@
+"""Owners filter, aggregate and rank a large table's rows in pieces, and mostly without merging its runs."""
+
+import duckdb
+import pytest
+from psycopg import errors
+
+ROWS = """SELECT k, CAST(k % 1000 AS INTEGER) AS g, CAST(nullif(k % 7, 0) AS SMALLINT) AS s, 'name ' || k % 5000 AS name,
+    CAST(k % 911 AS DECIMAL(30, 2)) AS price, CAST(k % 64 AS DOUBLE PRECISION) / 8 AS x, k * 20000000000000 AS big
+    FROM generate_series(1, 450000) AS series(k)"""
+COLUMNS = "k BIGINT, g INTEGER, s SMALLINT, name TEXT, price DECIMAL(30, 2), x DOUBLE PRECISION, big BIGINT"
+CHANGES = [
+    "UPDATE t SET g = g + 1, s = NULL WHERE k % 97 = 0",
+    "DELETE FROM t WHERE g = 5 OR k > 449990 OR k % 1013 = 0",
+    "UPDATE t SET g = 0, price = 1000 + k WHERE g = 777 AND k % 3 = 0",
+]
+QUERIES = [
+    "SELECT k, name FROM t WHERE g = 777 AND s <> 4 ORDER BY k",
+    "SELECT k FROM t WHERE g IN (5, 6) AND k < 30000 ORDER BY k",
+    "SELECT count(*) FROM (SELECT k FROM t WHERE g > 100 OFFSET 0) AS most",
+    "SELECT g, s, count(*), count(s), sum(s), sum(price), sum(x), sum(big) FROM t GROUP BY 1, 2 ORDER BY 1, 2",
+    "SELECT s, name, count(*) FROM t WHERE g < 9 GROUP BY 1, 2 ORDER BY 1, 2",
+    "SELECT big, k, s, count(*) FROM t WHERE g = 6 GROUP BY 1, 2, 3 ORDER BY 1",
+    "SELECT count(*), sum(n), max(n) FROM (SELECT k, sum(g) AS n FROM t GROUP BY k) AS each_alone",
+    "SELECT s, min(name), max(k), max(price), sum(g * 2) FROM t GROUP BY s ORDER BY s",
+    "SELECT count(*), sum(g), min(k) FROM t WHERE g = 5",
+    "SELECT DISTINCT g FROM t WHERE g < 9 ORDER BY g",
+    "SELECT k, name FROM t ORDER BY k DESC LIMIT 5 OFFSET 2",
+    "SELECT k, s FROM t ORDER BY s DESC NULLS FIRST, price DESC, k LIMIT 300",
+    "SELECT k, g + s FROM t WHERE name LIKE '%7' ORDER BY g + s NULLS LAST, name, k LIMIT 20",
+]
+
+
+@pytest.mark.parametrize("key", ["WITH (key = 'k', retain = '1 hour')", "WITH (key = 's')"])
+def test_answers_are_duckdbs_before_and_after_rows_are_retracted(start_cluster, key):
+    db, duck = start_cluster(nodes=2, workers=2)[0].connect(), duckdb.connect()
+    db.execute(f"CREATE TABLE t ({COLUMNS}) {key}")
+    duck.execute(f"CREATE TABLE t ({COLUMNS})")
+    for statements in [f"INSERT INTO t {ROWS}"], CHANGES:
+        for statement in statements:
+            db.execute(statement), duck.execute(statement)
+        for query in QUERIES:
+            assert db.execute(query).fetchall() == duck.execute(query).fetchall(), query
+
+
+def test_an_expression_that_can_fail_sees_no_retracted_row(start_cluster):
+    db = start_cluster(nodes=2, workers=2)[0].connect()
+    db.execute("CREATE TABLE t (k BIGINT, d INTEGER) WITH (key = 'k', retain = '1 hour')")
+    db.execute("INSERT INTO t SELECT k, k % 100 FROM generate_series(1, 300000) AS k")
+    queries = {
+        "SELECT sum(1 / d) FROM t": [(3000,)],
+        "SELECT count(*) FROM t WHERE d < 2 AND 1 / d = 1": [(3000,)],
+        "SELECT k FROM t WHERE d < 2 AND 1 / d = 1 AND k < 200 ORDER BY k": [(1,), (101,)],
+        "SELECT 100 / d FROM t ORDER BY 1 DESC LIMIT 1": [(100,)],
+    }
+    for query in queries:
+        with pytest.raises(errors.DivisionByZero):
+            db.execute(query)
+    db.execute("DELETE FROM t WHERE d = 0")
+    assert {query: db.execute(query).fetchall() for query in queries} == queries
