@@ -61,9 +61,11 @@ impl Call {
         mut batches: BoxStream<'static, Result<RecordBatch>>,
     ) -> Result<u64> {
         self.frontend.access.require(&self.caller, Need::AnyWrite)?;
-        let (name, options) = (&ingest.table, ingest.table_definition_options.unwrap_or_default());
+        let options = ingest.table_definition_options.unwrap_or_default();
         refuse_other("catalog", ingest.catalog.as_deref(), listing::CATALOG)?;
-        refuse_other("schema", ingest.schema.as_deref(), listing::SCHEMA)?;
+        let schema = ingest.schema.as_deref().filter(|schema| !schema.is_empty()).unwrap_or(sql::PUBLIC);
+        let qualified = sql::QualifiedName::new(schema, &ingest.table);
+        let name = &qualified.to_string();
         let mut batch = batches.try_next().await?;
         let catalog = self.frontend.node.catalog().await?;
         let may_append = options.if_exists() == TableExistsOption::Append;
@@ -75,7 +77,7 @@ impl Call {
             (true, _) if !may_append => return Err(already_exists(name)),
             (false, Some(first)) if options.if_not_exist() == TableNotExistOption::Create => {
                 self.frontend.access.require(&self.caller, Rights::Administer)?;
-                Some(only_statement(&create_table(name, &first.schema())?)?)
+                Some(only_statement(&create_table(&qualified, &first.schema())?)?)
             }
             _ => None,
         };
@@ -106,7 +108,7 @@ impl Call {
                     // The same table, which another call has just made, will do.
                     let catalog = node.catalog().await?;
                     let made = catalog.relation(&table.name).map_err(|_| error)?;
-                    if !may_append || made.sql != table.sql {
+                    if !may_append || made.form != table.form {
                         return Err(already_exists(&table.name));
                     }
                     written.into_iter().try_for_each(|signed| transaction.write(made, signed))?;
@@ -134,11 +136,12 @@ fn already_exists(name: &str) -> Error {
     Error::new(SqlState::DUPLICATE_TABLE, format!("relation \"{name}\" already exists"))
 }
 
-fn create_table(name: &str, schema: &Schema) -> Result<String> {
+fn create_table(name: &sql::QualifiedName, schema: &Schema) -> Result<String> {
     let mut columns = Vec::new();
     for field in schema.fields().iter().filter(|field| field.name() != sql::DIFF) {
         let extension = field.extension_type_name();
-        let Some(sql_type) = column_type(field).filter(|_| extension.is_none_or(|name| name == sql::UUID_EXTENSION))
+        let Some(sql_type) = column_type(field)
+            .filter(|_| extension.is_none_or(|name| [sql::UUID_EXTENSION, sql::JSON_EXTENSION].contains(&name)))
         else {
             let unknown = extension.map_or_else(|| field.data_type().to_string(), str::to_owned);
             let error = Error::unsupported(format!("the type {unknown} of column \"{}\"", field.name()));
@@ -146,7 +149,7 @@ fn create_table(name: &str, schema: &Schema) -> Result<String> {
         };
         columns.push(format!("{} {sql_type}", sql::quote_identifier(field.name())));
     }
-    Ok(format!("CREATE TABLE {} ({})", sql::quote_identifier(name), columns.join(", ")))
+    Ok(format!("CREATE TABLE {} ({})", name.sql(), columns.join(", ")))
 }
 
 /// `None` if no table can hold such values. A decimal keeps all its digits.
@@ -164,7 +167,9 @@ fn column_type(field: &Field) -> Option<String> {
         SqlType::Float32 => Some(SqlType::Float64.to_string()),
         SqlType::Uuid if field.extension_type_name().is_none() => Some(SqlType::Bytea.to_string()),
         SqlType::Unknown => Some(SqlType::Text.to_string()),
-        SqlType::Array(_) | SqlType::Foreign(_) => None,
+        SqlType::Text if field.extension_type_name() == Some(sql::JSON_EXTENSION) => Some(SqlType::Json.to_string()),
+        SqlType::Array(item) => column_type(&item.field("")).map(|item| item + "[]"),
+        SqlType::Foreign(_) => None,
         plain => Some(plain.or_plain_text().to_string()),
     }
 }
