@@ -2,6 +2,7 @@
 //!
 //! A scan always applies its whole filter, so its keys and equalities only spare work: reading more is never wrong.
 
+mod by_values;
 pub(crate) mod keys;
 mod pieces;
 pub(crate) mod summary;
@@ -418,13 +419,18 @@ impl Scan {
     }
 
     fn select(&self, updates: &Updates) -> Result<RecordBatch> {
+        let inputs = self.input_columns(updates);
+        refusable(|| self.evaluate(inputs))
+    }
+
+    fn input_columns(&self, updates: &Updates) -> Vec<ArrayRef> {
         let mut inputs = Vec::from_iter(self.inputs.iter().map(|&(_, index)| updates.columns[index].clone()));
         inputs.push(Arc::new(Int64Array::new(updates.diffs.clone(), None)));
         if self.has_times() {
             let times = (0..updates.len()).map(|row| updates.times.get(row).0.cast_signed());
             inputs.push(Arc::new(Int64Array::from_iter_values(times)));
         }
-        refusable(|| self.evaluate(inputs))
+        inputs
     }
 
     /// Filters and projects a signed batch of the relation.
