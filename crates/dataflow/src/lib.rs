@@ -45,7 +45,7 @@ pub use memory::{StepMemory, refused_steps};
 pub use observer::observe_work;
 pub use plan::{Arrangement, MAX_CONCATENATED_BYTES, Origin, Plan, PlanError, Reducer, Top};
 pub use presort::Presort;
-pub use reader::{Piece, PieceRows, HotKey, Reader, error_key_hash};
+pub use reader::{HotKey, Piece, PieceRows, Reader, error_key_hash};
 pub use reduce::Exact;
 pub use routes::Routes;
 pub use saved::SpineId;

@@ -15,7 +15,16 @@ use tracing_subscriber::fmt::format::Writer;
 
 use crate::{clients, context, libc_hooks, scenario};
 
-const BUGS: [Bug; 8] = [Bug::EarlyDeletion, Bug::StaleViews, Bug::OverlappingTail, Bug::UnsyncedPublication, Bug::UncheckedVote, Bug::UnawaitedCommit, Bug::UnawaitedOverdueTick, Bug::UnconfirmedLookup];
+const BUGS: [Bug; 8] = [
+    Bug::EarlyDeletion,
+    Bug::StaleViews,
+    Bug::OverlappingTail,
+    Bug::UnsyncedPublication,
+    Bug::UncheckedVote,
+    Bug::UnawaitedCommit,
+    Bug::UnawaitedOverdueTick,
+    Bug::UnconfirmedLookup,
+];
 /// A seed takes well under a second of CPU time, so one that takes this much is in an endless loop.
 const MAX_CPU_SECONDS: u64 = 120;
 /// A seed never waits for anything real, so one that takes this long is deadlocked.

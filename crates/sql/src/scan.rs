@@ -314,8 +314,14 @@ impl Scan {
             conditions.push(build::call(Op::In, list, SqlType::Boolean));
         }
         let filter = build::and(conditions);
-        let request =
-            Request { relation: relation.id, through: relation.id, filter, outputs: all_columns(relation), keys: None, summary: None };
+        let request = Request {
+            relation: relation.id,
+            through: relation.id,
+            filter,
+            outputs: all_columns(relation),
+            keys: None,
+            summary: None,
+        };
         Self::compile(request, relation.clone(), relation.clone())
     }
 

@@ -44,7 +44,9 @@ impl Reader {
     pub fn rows_of(&self, piece: Piece, time: Time, columns: &[usize]) -> PieceRows {
         let read = Read::contents(time);
         match piece {
-            Piece::Spread(range) => PieceRows::Merged(Box::new(self.rows.read_spread(read.within(range).project(columns)))),
+            Piece::Spread(range) => {
+                PieceRows::Merged(Box::new(self.rows.read_spread(read.within(range).project(columns))))
+            }
             Piece::Home(range) => {
                 let part = self.rows.home.part(range, &read);
                 let is_small = part.stored_updates(&read) <= 4 * PIECE_UPDATES

@@ -77,7 +77,10 @@ impl Serving {
     pub fn start(core: Arc<Core>, network: Network, workers: Arc<Workers>, memory: Arc<Memory>) -> Arc<Self> {
         let serving = Arc::new(Self {
             scanning: Semaphore::new(workers.count() + 1),
-            cores: std::thread::available_parallelism().ok().filter(|_| host::simulator().is_none()).map_or(2, usize::from),
+            cores: std::thread::available_parallelism()
+                .ok()
+                .filter(|_| host::simulator().is_none())
+                .map_or(2, usize::from),
             starts: starts::Starts::new(memory.limit_bytes()),
             holds: Default::default(),
             lookups: Default::default(),

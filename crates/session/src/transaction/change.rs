@@ -165,7 +165,8 @@ impl Transaction {
         by_table.retain(|table, _| !table.is_provisional());
         for writes in by_table.into_values() {
             let (table, keys) = (writes[0].table(), keys_of(&writes)?);
-            let found = OptionFuture::from(point.as_ref().map(|point| self.node.rows_by_key(point, table, &keys))).await;
+            let found =
+                OptionFuture::from(point.as_ref().map(|point| self.node.rows_by_key(point, table, &keys))).await;
             let mut stored = match found.flatten() {
                 Some(rows) => futures::stream::iter([Ok(rows)]).boxed(),
                 None => Box::pin(self.reading()).await?.scan(Arc::new(Scan::of_keys(table, &keys)?)),

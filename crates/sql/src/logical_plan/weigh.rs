@@ -224,7 +224,8 @@ pub fn add_up(
     let mut computed = Vec::new();
     for (column, aggregate) in aggregates {
         let (result, of_nothing) = sums.result(&column, aggregate);
-        computed.push((column, if has_no_keys { build::case([(present.clone(), result)], of_nothing) } else { result }));
+        computed
+            .push((column, if has_no_keys { build::case([(present.clone(), result)], of_nothing) } else { result }));
     }
     (sums.aggregates, Results { filter: if has_no_keys { Vec::new() } else { vec![present] }, computed })
 }
@@ -265,13 +266,13 @@ impl Sums<'_> {
                 build::only_if(is_positive(self.count(Some(value))), sum)
             }
             _ => {
-                let args = aggregate.args.iter().map(|arg| self.terms.chosen(self.ids, &aggregate.function, arg)).collect();
+                let args =
+                    aggregate.args.iter().map(|arg| self.terms.chosen(self.ids, &aggregate.function, arg)).collect();
                 self.of(Aggregate { args, ..aggregate }, &column.data_type)
             }
         };
         (result, of_nothing)
     }
-
 }
 
 struct Weight(Scalar);

@@ -67,7 +67,7 @@ pub struct Lane {
 impl Lane {
     pub fn new(scan: Arc<Scan>, time: Time) -> Result<Self> {
         let request = &scan.request;
-                let is_safe = |scalar: &Scalar| !scalar.can_fail() && !scan.uses_count(scalar);
+        let is_safe = |scalar: &Scalar| !scalar.can_fail() && !scan.uses_count(scalar);
         let are_safe = is_safe(&request.filter) && request.outputs.iter().all(|(_, output)| is_safe(output));
         Ok(Self {
             is_linear: request.summary.as_ref().is_some_and(|summary| summary.is_linear()) && are_safe,

@@ -56,7 +56,9 @@ impl Sum {
             let times = counts[row].saturating_mul(sign);
             match floats {
                 Some(floats) => self.total.add_float(floats.value(row), times),
-                None if let Some(parts) = values.as_binary_opt::<i32>() => self.total.add(&decode(parts.value(row))?, times),
+                None if let Some(parts) = values.as_binary_opt::<i32>() => {
+                    self.total.add(&decode(parts.value(row))?, times)
+                }
                 None => self.total.add_numeric(values.as_string::<i32>().value(row), times),
             }
             self.terms = self.terms.saturating_add(times);

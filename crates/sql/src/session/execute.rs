@@ -395,9 +395,15 @@ impl<'a> Executor<'a> {
     }
 
     /// DataFusion's sums wrap, so they are given a type with ten digits to spare, and their result is checked.
-    fn call(&mut self, aggregate: &Aggregate, result: &SqlType, computed: &mut Vec<(Column, Scalar)>) -> (Arc<AggregateUDF>, Vec<Expr>) {
+    fn call(
+        &mut self,
+        aggregate: &Aggregate,
+        result: &SqlType,
+        computed: &mut Vec<(Column, Scalar)>,
+    ) -> (Arc<AggregateUDF>, Vec<Expr>) {
         let (function, mut args) = (&aggregate.function, aggregate.args.clone());
-        let exact = *function == Aggregator::Sum && matches!(args[0].data_type(), SqlType::Float64 | SqlType::Numeric | SqlType::Bytea);
+        let exact = *function == Aggregator::Sum
+            && matches!(args[0].data_type(), SqlType::Float64 | SqlType::Numeric | SqlType::Bytea);
         args.resize(args.len().max(if exact { 2 } else { 1 }), build::literal(1_i64));
         let roomy = |arg: &Scalar| match (function, arg.data_type()) {
             (_, data_type) if exact => data_type,
@@ -487,7 +493,8 @@ impl<'a> Executor<'a> {
             let needed = needed.iter().chain(top.order.iter().map(|(column, _)| column)).cloned().collect();
             let selection = Selection::of(self.catalog, self.source.as_ref(), input);
             let selection = selection.zip(reach).filter(|_| self.counts == Counts::Positive);
-            let first = selection.map(|(rows, reach)| rows.first_rows(&top.order, reach as usize, &needed, &mut self.ids));
+            let first =
+                selection.map(|(rows, reach)| rows.first_rows(&top.order, reach as usize, &needed, &mut self.ids));
             let rows = self.settled(first.transpose()?.flatten().as_ref().unwrap_or(input), &needed)?;
             let rows = self.sort(rows, &top.order, reach.map(|reach| reach as usize))?;
             let count = |count: u64| Box::new(lit(count as i64));
@@ -515,7 +522,8 @@ impl<'a> Executor<'a> {
         let mut computed = Vec::new();
         let mut call = match &window.function {
             WindowFunction::Aggregate(function) => {
-                let (udaf, args) = self.call(&Aggregate::of(function.clone(), window.args.clone()), &column.data_type, &mut computed);
+                let (udaf, args) =
+                    self.call(&Aggregate::of(function.clone(), window.args.clone()), &column.data_type, &mut computed);
                 WindowCall::new(udaf, args)
             }
             WindowFunction::Other(udwf) => {

@@ -45,7 +45,14 @@ impl<'a> Selection<'a> {
             _ => (tree, &[][..]),
         };
         let Tree::Get { origin: Origin::Relation(relation), columns } = tree else { return None };
-        Some(Self { catalog, source: source?, relation, columns, predicates, computed: computed.iter().cloned().collect() })
+        Some(Self {
+            catalog,
+            source: source?,
+            relation,
+            columns,
+            predicates,
+            computed: computed.iter().cloned().collect(),
+        })
     }
 
     /// A tree with the same rows as a `Reduce` of this has, unless the owners can't do a part of it.
@@ -68,7 +75,8 @@ impl<'a> Selection<'a> {
         let key_columns = Vec::from_iter(keys.iter().map(|(column, _)| ids.copy(column)));
         let outputs = keys.iter().map(|(_, key)| key.clone()).collect();
         let mut partials = Partials { outputs, partials: Vec::new(), is_possible: true };
-        let same_keys = keys.iter().zip(&key_columns).map(|((column, _), own)| (column.clone(), own.scalar())).collect();
+        let same_keys =
+            keys.iter().zip(&key_columns).map(|((column, _), own)| (column.clone(), own.scalar())).collect();
         let (sums, results) = crate::logical_plan::add_up(ids, &mut partials, keys.is_empty(), aggregates.to_vec());
         let (columns, kinds): (Vec<_>, Vec<_>) = partials.partials.into_iter().unzip();
         let summary = Summary::Groups { keys: keys.len(), partials: kinds };
@@ -108,7 +116,8 @@ impl<'a> Selection<'a> {
         if !outputs.iter().all(|(_, output)| can_be_sent(output)) || self.predicates.iter().any(Scalar::is_volatile) {
             return Ok(None);
         }
-        let scan = Scan::of(self.catalog, self.relation, self.columns, self.predicates, outputs)?.summarized(summary)?;
+        let scan =
+            Scan::of(self.catalog, self.relation, self.columns, self.predicates, outputs)?.summarized(summary)?;
         columns.push(ids.column(crate::DIFF, SqlType::Int64));
         let schema = schema_of(&columns);
         let scanned = Scanned { source: self.source.clone(), scan: Arc::new(scan), schema: schema.clone(), negative };

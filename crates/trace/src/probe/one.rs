@@ -25,7 +25,8 @@ impl Snapshot {
                 let guess = ((u128::from(key_hash) * chunks.len() as u128) >> 64) as usize;
                 let first = gallop(0..chunks.len(), guess, |index| chunks[index].key_hashes().last < key_hash);
                 for index in (first..chunks.len()).take_while(|&index| chunks[index].key_hashes().first <= key_hash) {
-                    let chunk = Some(&chunks[index]).filter(|chunk| chunk.is_loaded() && !chunk.ends_with_huge_row())?;
+                    let chunk =
+                        Some(&chunks[index]).filter(|chunk| chunk.is_loaded() && !chunk.ends_with_huge_row())?;
                     let (own, found) = (run.rows_of(index), chunk.rows_in(HashRange::new(key_hash, key_hash)));
                     let rows = own.start.max(found.start)..own.end.min(found.end);
                     if rows.is_empty() {
@@ -33,7 +34,8 @@ impl Snapshot {
                     }
                     // Keys that share a hash are in order.
                     let has_key = |row| {
-                        key.iter().all(|key| chunk.row(row).compare_lanes(&key.row(0), schema, schema.key_lanes()).is_eq())
+                        key.iter()
+                            .all(|key| chunk.row(row).compare_lanes(&key.row(0), schema, schema.key_lanes()).is_eq())
                     };
                     if window.rows.len() + rows.len() > MAX_UPDATES || !has_key(rows.start) || !has_key(rows.end - 1) {
                         return None;

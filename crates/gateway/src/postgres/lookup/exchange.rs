@@ -26,7 +26,8 @@ struct Rest {
 
 impl Rest {
     fn of(frame: &Frame, wire: &Wire) -> Option<Self> {
-        let is_short_bind = frame.tag == b'B' && frame.body.0.len() <= MAX_BIND_BYTES && frame.body.0.starts_with(b"\0");
+        let is_short_bind =
+            frame.tag == b'B' && frame.body.0.len() <= MAX_BIND_BYTES && frame.body.0.starts_with(b"\0");
         let describes = wire.unread().starts_with(DESCRIBE);
         let describe_bytes = if describes { DESCRIBE.len() } else { 0 };
         (is_short_bind && wire.unread()[describe_bytes..].starts_with(EXECUTE_AND_SYNC))
@@ -59,7 +60,8 @@ impl Connection {
 
     /// Whether a query would be a transaction of its own that reads the latest time, with no clock to watch.
     fn is_plain(&self) -> bool {
-        let has_limit = ["statement_timeout", "idle_session_timeout"].iter().any(|it| self.settings.limit(it).is_some());
+        let has_limit =
+            ["statement_timeout", "idle_session_timeout"].iter().any(|it| self.settings.limit(it).is_some());
         self.transaction.is_blank() && !self.default_mode().isolation.repeats_reads() && !has_limit
     }
 
@@ -70,7 +72,8 @@ impl Connection {
             return None;
         }
         let parameters = parsed.decode_parameters(bind).ok()?;
-        let (answer, _) = super::find(&self.frontend, &self.caller, &self.session, parsed, subject, &parameters, None).await?;
+        let (answer, _) =
+            super::find(&self.frontend, &self.caller, &self.session, parsed, subject, &parameters, None).await?;
         parsed.check_unchanged(answer.schema_ref()).ok()?;
         let columns = columns_of(&answer, self.session.zone()).ok()?;
 

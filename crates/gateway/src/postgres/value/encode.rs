@@ -36,7 +36,11 @@ enum Values {
     Timestamp(TimestampMicrosecondArray),
     Instant(TimestampMicrosecondArray, Zone),
     Interval(IntervalMonthDayNanoArray),
-    Array { lists: ListArray, items: Box<Column>, item_oid: u32 },
+    Array {
+        lists: ListArray,
+        items: Box<Column>,
+        item_oid: u32,
+    },
 }
 
 impl Column {
@@ -60,7 +64,9 @@ impl Column {
             SqlType::Int64 => Values::Int8(twin()?.as_primitive().clone()),
             SqlType::Float32 => Values::Float4(twin()?.as_primitive().clone()),
             SqlType::Float64 => Values::Float8(twin()?.as_primitive().clone()),
-            _ if let arrow::datatypes::DataType::Decimal128(_, 0) = array.data_type() => Values::Whole(array.as_primitive().clone()),
+            _ if let arrow::datatypes::DataType::Decimal128(_, 0) = array.data_type() => {
+                Values::Whole(array.as_primitive().clone())
+            }
             SqlType::Decimal(..) | SqlType::WideDecimal(..) | SqlType::Numeric => Values::Numeric(as_text(array)?),
             SqlType::Bytea => Values::Bytea(downcast_array(&twin()?)),
             SqlType::Uuid => Values::Uuid(downcast_array(&twin()?)),

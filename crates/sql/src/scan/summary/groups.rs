@@ -52,7 +52,8 @@ fn extreme(function: Arc<AggregateUDF>, data_type: &DataType) -> Result<Aggregat
 
 pub fn has_extremes(data_type: &SqlType) -> bool {
     // DataFusion's accumulators for groups and for a single one differ on NaN.
-    !data_type.is_floating() && extreme(min_udaf(), &data_type.arrow()).is_ok_and(|it| it.groups_accumulator_supported())
+    !data_type.is_floating()
+        && extreme(min_udaf(), &data_type.arrow()).is_ok_and(|it| it.groups_accumulator_supported())
 }
 
 impl Groups {
@@ -82,7 +83,10 @@ impl Groups {
             schema: schema.clone(),
             values: (keys > 0).then(|| new_group_values(key_schema, &GroupOrdering::None)).transpose()?,
             count: 0,
-            states: [Ok(State::Count(Vec::new()))].into_iter().chain(partials.iter().map(start)).collect::<Result<_>>()?,
+            states: [Ok(State::Count(Vec::new()))]
+                .into_iter()
+                .chain(partials.iter().map(start))
+                .collect::<Result<_>>()?,
             groups: Vec::new(),
         })
     }
@@ -214,7 +218,9 @@ fn add_integers<T: ArrowPrimitiveType<Native: Into<i128>>>(
         }
     };
     match values.nulls() {
-        None => values.values().iter().zip(diffs).zip(groups).for_each(|((&value, &diff), &group)| add(value, diff, group)),
+        None => {
+            values.values().iter().zip(diffs).zip(groups).for_each(|((&value, &diff), &group)| add(value, diff, group))
+        }
         Some(valid) => valid.valid_indices().for_each(|row| add(values.value(row), diffs[row], groups[row])),
     }
 }

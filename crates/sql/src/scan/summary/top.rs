@@ -2,7 +2,9 @@
 
 use arrow::array::{Array, ArrayRef, BooleanArray, RecordBatch, Scalar};
 use arrow::compute::kernels::cmp::{gt_eq, lt_eq};
-use arrow::compute::{SortColumn, SortOptions, concat_batches, filter_record_batch, lexsort_to_indices, take_record_batch};
+use arrow::compute::{
+    SortColumn, SortOptions, concat_batches, filter_record_batch, lexsort_to_indices, take_record_batch,
+};
 use arrow::datatypes::SchemaRef;
 
 use super::{MAX_BYTES, Summarizer};
@@ -35,7 +37,8 @@ impl Top {
     fn within_bound(&self, rows: &RecordBatch) -> Result<RecordBatch> {
         let Some(bound) = self.bound.as_ref().map(Scalar::new) else { return Ok(rows.clone()) };
         let (key, options) = self.order[0];
-        let within = if options.descending { gt_eq(rows.column(key), &bound) } else { lt_eq(rows.column(key), &bound) }?;
+        let within =
+            if options.descending { gt_eq(rows.column(key), &bound) } else { lt_eq(rows.column(key), &bound) }?;
         let within = match within.nulls() {
             Some(valid) if options.nulls_first => BooleanArray::new(within.values() | &!valid.inner(), None),
             _ => within,
@@ -67,7 +70,8 @@ impl Summarizer for Top {
         if rows.num_rows() <= self.limit {
             return Ok(rows);
         }
-        let key = |&(key, options): &(usize, _)| SortColumn { values: rows.column(key).clone(), options: Some(options) };
+        let key =
+            |&(key, options): &(usize, _)| SortColumn { values: rows.column(key).clone(), options: Some(options) };
         let first = lexsort_to_indices(&Vec::from_iter(self.order.iter().map(key)), Some(self.limit))?;
         let first = take_record_batch(&rows, &first)?;
         let last = self.limit.checked_sub(1).map(|last| first.column(self.order[0].0).slice(last, 1));
