@@ -290,6 +290,13 @@ impl Relation {
         table.constraints.retain(|constraint| constraint.kind == super::ConstraintKind::PrimaryKey);
         table.options.retain(|(name, _)| name != "expires_at");
         table.columns.iter_mut().for_each(|column| column.default = None);
+        // Users' types may not be committed yet.
+        for (column, field) in table.columns.iter_mut().zip(self.schema.fields()).filter(|_| !self.inputs.is_empty()) {
+            let own = crate::SqlType::of_field(field).or_plain_text();
+            column.data_type =
+                if own.item().unwrap_or(&own).as_enum().is_some() { "TEXT".into() } else { own.to_string() };
+            column.not_null = !field.is_nullable();
+        }
         super::Form::Table(Arc::new(table))
     }
 }
