@@ -30,7 +30,11 @@ enum Values {
     Whole(Decimal128Array),
     Text(StringArray),
     Jsonb(StringArray),
-    Network { texts: StringArray, networks: Vec<Option<Network>>, is_cidr: bool },
+    Network {
+        texts: StringArray,
+        networks: Vec<Option<Network>>,
+        is_cidr: bool,
+    },
     Bytea(BinaryArray),
     Uuid(FixedSizeBinaryArray),
     Date(Date32Array),
