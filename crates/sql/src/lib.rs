@@ -48,7 +48,7 @@ pub use kernel::array::{for_arrow_clients, items as array_items, schema_for_arro
 pub use kernel::{Network, Syntax, convert, text_bytes};
 pub use keyed::KeyedWrite;
 pub use repr::{EnumType, Error, JSON_EXTENSION, Result, SqlState, SqlType, TimeZone, UUID_EXTENSION};
-pub use scan::{Scan, SignedStream, Source};
+pub use scan::{Lane, Scan, SignedStream, Source};
 pub use session::{
     Changes, Lookup, LookupTarget, Prepared, Reach, RowStream, Session, SpillSpace, SpilledBlock, answer,
 };

@@ -26,9 +26,15 @@ enum Values {
     Float4(Float32Array),
     Float8(Float64Array),
     Numeric(StringArray),
+    /// A decimal with no fraction, as the sum of a `BIGINT` is.
+    Whole(Decimal128Array),
     Text(StringArray),
     Jsonb(StringArray),
-    Network { texts: StringArray, networks: Vec<Option<Network>>, is_cidr: bool },
+    Network {
+        texts: StringArray,
+        networks: Vec<Option<Network>>,
+        is_cidr: bool,
+    },
     Bytea(BinaryArray),
     Uuid(FixedSizeBinaryArray),
     Date(Date32Array),
@@ -36,7 +42,11 @@ enum Values {
     Timestamp(TimestampMicrosecondArray),
     Instant(TimestampMicrosecondArray, Zone),
     Interval(IntervalMonthDayNanoArray),
-    Array { lists: ListArray, items: Box<Column>, item_oid: u32 },
+    Array {
+        lists: ListArray,
+        items: Box<Column>,
+        item_oid: u32,
+    },
 }
 
 impl Column {
@@ -60,6 +70,9 @@ impl Column {
             SqlType::Int64 => Values::Int8(twin()?.as_primitive().clone()),
             SqlType::Float32 => Values::Float4(twin()?.as_primitive().clone()),
             SqlType::Float64 => Values::Float8(twin()?.as_primitive().clone()),
+            _ if let arrow::datatypes::DataType::Decimal128(_, 0) = array.data_type() => {
+                Values::Whole(array.as_primitive().clone())
+            }
             SqlType::Decimal(..) | SqlType::WideDecimal(..) | SqlType::Numeric => Values::Numeric(as_text(array)?),
             SqlType::Bytea => Values::Bytea(downcast_array(&twin()?)),
             SqlType::Uuid => Values::Uuid(downcast_array(&twin()?)),
@@ -114,6 +127,7 @@ impl Column {
             Values::Int2(values) => output.write_str(itoa::Buffer::new().format(values.value(row))),
             Values::Int4(values) => output.write_str(itoa::Buffer::new().format(values.value(row))),
             Values::Int8(values) => output.write_str(itoa::Buffer::new().format(values.value(row))),
+            Values::Whole(values) => output.write_str(itoa::Buffer::new().format(values.value(row))),
             Values::Float4(values) => print::real(output, values.value(row)),
             Values::Float8(values) => print::double(output, values.value(row)),
             Values::Numeric(values) | Values::Text(values) | Values::Jsonb(values) => {
@@ -141,6 +155,7 @@ impl Column {
             Values::Float4(values) => output.put_f32(values.value(row)),
             Values::Float8(values) => output.put_f64(values.value(row)),
             Values::Numeric(values) => numeric::encode(values.value(row), output),
+            Values::Whole(values) => numeric::encode(itoa::Buffer::new().format(values.value(row)), output),
             Values::Text(values) => output.put_slice(values.value(row).as_bytes()),
             Values::Jsonb(values) => {
                 output.put_u8(JSONB_VERSION);
