@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use repr::RelationId;
 use serde::{Deserialize, Serialize};
-use sql::{Altered, Notice, Rights, Catalog, Connector, OptionValue, Result, Role, Unreadable, quote_identifier};
+use sql::{Altered, Catalog, Connector, Notice, OptionValue, Result, Rights, Role, Unreadable, quote_identifier};
 
 use crate::Frontend;
 use crate::access::Caller;
@@ -31,7 +31,11 @@ impl Frontend {
             let new_id = |old| Some(catalog.relation(backed_up.relations.get(&old)?).ok()?.lineage);
             let mut changed = catalog.clone();
             let remarks = backed_up.sealed.restore(&mut changed, self, new_id)?;
-            Ok(Altered { catalog: Some(changed), created: None, notices: remarks.into_iter().map(Notice::Info).collect() })
+            Ok(Altered {
+                catalog: Some(changed),
+                created: None,
+                notices: remarks.into_iter().map(Notice::Info).collect(),
+            })
         };
         let notices = self.node.alter(add).await?.notices;
         tracing::info!(by = &*caller.name, "restored sources, sinks and secrets");
@@ -57,7 +61,11 @@ impl SealedConnectors {
             for (name, value) in &mut connector.options {
                 if let OptionValue::Text(text) = value {
                     let is_sealed = sql::is_sensitive_option(name, text);
-                    *text = if is_sealed { format!("{SEALED}{}", frontend.seal(name, text)?) } else { format!("{PLAIN}{text}") };
+                    *text = if is_sealed {
+                        format!("{SEALED}{}", frontend.seal(name, text)?)
+                    } else {
+                        format!("{PLAIN}{text}")
+                    };
                 }
             }
             sealed.connectors.push(connector);
@@ -95,7 +103,9 @@ impl SealedConnectors {
                 let OptionValue::Text(text) = value else { continue };
                 let plain = text.strip_prefix(PLAIN).map(str::to_owned);
                 let plain = plain.or_else(|| frontend.unseal(name, text.strip_prefix(SEALED)?));
-                remarks.extend(plain.is_none().then(|| format!("An option needs its value again: {alter} SET ({name} = '...')")));
+                remarks.extend(
+                    plain.is_none().then(|| format!("An option needs its value again: {alter} SET ({name} = '...')")),
+                );
                 *text = plain.unwrap_or_default();
             }
             remarks.push(format!("The {} {} is paused: {alter} RESUME", old.object().noun(), old.name));
@@ -113,5 +123,13 @@ fn paused(old: &Connector, new_id: impl Fn(RelationId) -> Option<RelationId>) ->
     };
     let unreadable = old.unreadable.iter().filter(|(_, why)| !matches!(why, Unreadable::Before(_)));
     let unreadable = unreadable.map(|(id, why)| Some((new_id(*id)?, why.clone()))).collect::<Option<_>>()?;
-    Some(Connector { role, unreadable, is_paused: true, failure: None, is_from_backup: true, created: None, ..old.clone() })
+    Some(Connector {
+        role,
+        unreadable,
+        is_paused: true,
+        failure: None,
+        is_from_backup: true,
+        created: None,
+        ..old.clone()
+    })
 }
