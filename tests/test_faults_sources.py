@@ -51,7 +51,7 @@ class Bank(contextlib.ExitStack):
                     work(*arguments)
                 except psycopg.Error:
                     time.sleep(0.05)
-                except Exception as error:
+                except Exception as error:  # noqa: BLE001
                     self.failures.append(error)
                     return
 
