@@ -209,6 +209,12 @@ def test_a_cold_start_with_shards_that_do_not_fit_loses_nothing_and_keeps_to_the
         node.flags += ["--memory", "320MiB"]
     cluster.restart_all()
     assert cluster[2].sql("SELECT count(*) FROM ballast") == [(18_000_001,)]
+
+    def is_shared_out():
+        stored = [node["workers"][0]["stored_bytes"] for node in cluster[0].status()["nodes"]]
+        return min(stored) > sum(stored) / 4
+
+    eventually(is_shared_out)
     assert all(node.peak_memory_bytes() <= 320 << 20 for node in cluster.nodes)
 
 

@@ -44,6 +44,7 @@ const GREETING: Duration = Duration::from_secs(20);
 const SILENCE: Duration = Duration::from_secs(60);
 /// How long producers and subscribers go on trying other nodes without any progress.
 const TIME_LIMIT: Duration = Duration::from_secs(300);
+/// A client changes nodes no more often than this.
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 const WINDOW_BYTES: u32 = 4 << 20;
 
@@ -81,6 +82,7 @@ impl Cluster {
             cluster: self.clone(),
             node: client % self.nodes.len(),
             turn: client / self.nodes.len(),
+            moved: None,
             flight: None,
             rows_per_s: u64::MAX,
         }
@@ -92,6 +94,8 @@ pub struct Client {
     cluster: Cluster,
     node: usize,
     turn: usize,
+    /// When it last changed nodes.
+    moved: Option<Instant>,
     flight: Option<FlightServiceClient<Channel>>,
     rows_per_s: u64,
 }
@@ -105,7 +109,10 @@ impl Client {
     /// Leaves this node for another, on another host if there is one. The clients of one node go to different ones.
     pub async fn move_on(&mut self) {
         self.choose_another_node();
-        tokio::time::sleep(RETRY_PAUSE).await;
+        if let Some(moved) = self.moved {
+            tokio::time::sleep_until(moved + RETRY_PAUSE).await;
+        }
+        self.moved = Some(Instant::now());
     }
 
     fn choose_another_node(&mut self) {

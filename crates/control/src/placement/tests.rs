@@ -149,7 +149,7 @@ fn restart(before: &Topology, number: u16, is_replaced: bool) -> (Topology, usiz
 
 #[test]
 fn nodes_that_restart_in_turn_get_back_the_replicas_that_they_had() {
-    for (nodes, workers) in [(4, 2), (8, 2), (20, 4)] {
+    for (nodes, workers) in [(4, 2), (8, 2), (20, 4), (64, 2)] {
         for is_replaced in [false, true] {
             let mut topology = topology(members(0..nodes, 1, workers), 3, found);
             for number in 0..nodes {

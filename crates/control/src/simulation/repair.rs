@@ -113,5 +113,6 @@ fn a_new_node_takes_shards_over_while_others_are_still_filling() {
     let first = world.topology().generation;
     let took = world.time_until(|world| world.unrepaired().is_none());
     let switches = (world.topology().generation.0 - first.0) as u32;
+    assert!(switches <= 10 && took <= ms(100_000), "{switches} switches paused the ticks in {took:?}");
     assert!(took / switches >= ms(5000), "{switches} switches paused the ticks in {took:?}");
 }
