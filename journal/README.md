@@ -161,6 +161,7 @@ wrong. An entry describes the commit that it names, and is not kept up to date.
 
 - [380](380-where-do-rows-go-that-do-not-fit.md) Where do rows go that don't fit in memory?
 - [430](430-what-stops-first-on-a-filling-disk.md) What stops first on a filling disk?
+- [530](530-how-does-a-write-larger-than-memory-take-effect-at-one-time.md) How does a write larger than memory take effect at one time?
 - [390](390-what-is-a-backup-made-of.md) What is a backup made of?
 - [391](391-how-do-rows-expire.md) How do rows expire?
 
@@ -174,6 +175,7 @@ wrong. An entry describes the commit that it names, and is not kept up to date.
 - [420](420-did-the-new-work-keep-the-promises.md) Did the new work keep the promises?
 - [450](450-what-did-the-safer-engine-cost.md) What did the safer engine cost, on a quiet machine?
 - [290](290-why-was-the-build-slow.md) Why was the build slow, and which words do we use?
+- [470](470-how-are-json-and-arrays-held.md) How are JSON and arrays held?
 
 ## Bugs
 

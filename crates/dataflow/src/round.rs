@@ -52,7 +52,7 @@ const CLOSING_STAGE: u16 = u16::MAX - 1;
 
 /// What a step came to.
 pub(crate) enum Progress<T> {
-    /// Waiting for other workers.
+    /// Waiting for other workers, or for the disk.
     Blocked,
     Moved,
     Done(T),
@@ -281,6 +281,9 @@ impl Round {
                 }
             },
             Phase::Landing(landing) => {
+                if landing.is_blocked() {
+                    return Ok(Progress::Blocked);
+                }
                 if !landing.step(&self.members, allowance, arrangements)? {
                     let (stage_summary, tables) =
                         (std::mem::take(&mut landing.stage_summary), std::mem::take(&mut landing.tables));
@@ -336,7 +339,10 @@ impl Round {
 
     fn hear(&mut self, stage_summary: &StageSummary, workers: u32, arrangements: &mut Arrangements) {
         self.members.remove(stage_summary.left.clone(), arrangements);
-        self.members.changed.extend(&stage_summary.changed);
+        self.members.changed.extend(stage_summary.changed.iter().chain(&stage_summary.published));
+        for &table in &stage_summary.published {
+            arrangements.get_mut(table).into_iter().for_each(|table| table.publish(self.members.upper));
+        }
         self.members.passes.iter_mut().for_each(|passes| passes.covered.clone_from(&stage_summary.covered));
         stage_summary.hot.iter().for_each(|&(id, key_hash)| self.members.spread(id, key_hash, workers, arrangements));
         for (&id, &floor) in &stage_summary.floors {

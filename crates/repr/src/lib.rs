@@ -9,6 +9,7 @@ mod ids;
 mod numeric;
 #[cfg(feature = "datafusion")]
 mod sql_type;
+mod staged_spans;
 mod time;
 
 pub use error::{Error, OUT_OF_MEMORY_MARK, Result, SqlState};
@@ -17,5 +18,6 @@ pub use hash_range::{HashRange, HashRanges};
 pub use ids::{ArrangementId, RelationId, WorkerId};
 pub use numeric::{Numeric, NumericSum, Rounding};
 #[cfg(feature = "datafusion")]
-pub use sql_type::{SqlType, TimeZone, UUID_EXTENSION};
+pub use sql_type::{JSON_EXTENSION, SqlType, TimeZone, UUID_EXTENSION};
+pub use staged_spans::{StagedSpan, StagedSpans};
 pub use time::{Generation, Lineage, Stamp, Time};

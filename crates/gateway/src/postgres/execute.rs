@@ -65,6 +65,7 @@ impl Connection {
         match &parsed.statement {
             None
             | Some(Statement::Alter(_) | Statement::CopyFrom(_) | Statement::User(_) | Statement::DropProducer(_)) => {}
+            Some(Statement::Connector(_)) => {}
             Some(Statement::Explain(_)) => schema = Some(text_schema([PLAN_COLUMN.to_owned()])),
             Some(Statement::Other(command)) => (parameters, schema) = self.command_types(command)?,
             Some(Statement::Declare(cursor)) => parameters = self.types_of(parsed, &cursor.rows).await?.0,
@@ -130,6 +131,7 @@ impl Connection {
             Statement::User(change) => {
                 self.change_user(change, is_last).await.map(|()| Outcome::Done(change.tag.into()))
             }
+            Statement::Connector(change) => self.change_connector(change).await.map(|()| Outcome::Done(change.tag())),
             Statement::DropProducer(producer) => {
                 self.drop_producer(producer).await.map(|()| Outcome::Done("DROP PRODUCER".into()))
             }
@@ -143,12 +145,8 @@ impl Connection {
                 self.require(Rights::Read)?;
                 Rows::text("EXPLAIN", vec![(PLAN_COLUMN.to_owned(), lines)]).map(Outcome::Rows)
             }
-            Statement::Write(write) if self.deletes_in_parts(write.verb) => {
-                Ok(Outcome::Done(write.verb.tag(self.delete_in_parts(parsed, statement, parameters, is_last).await?)))
-            }
             Statement::Write(write) => {
-                let written = self.write_with_retries(parsed, statement, parameters, is_last).await;
-                let (rows, answer) = written.map_err(|error| super::delete_in_parts::suggest(write.verb, error))?;
+                let (rows, answer) = self.write_with_retries(parsed, statement, parameters, is_last).await?;
                 Ok(answer
                     .map_or_else(|| Outcome::Done(write.verb.tag(rows)), |answer| Outcome::Rows(answer.of(write.verb))))
             }

@@ -10,13 +10,17 @@ use repr::{RelationId, Time};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use super::{Catalog, Definition, User};
+use super::staged_writes::StagedWrites;
+use super::{Catalog, Connector, Definition, User};
 use crate::{Error, Result, SqlState};
 
 const NEXT_ID: &str = "next id";
 const DROPPED_A_USER: &str = "dropped a user";
 const RELATION_PREFIX: &str = "relation/";
+const STAGED_WRITES_PREFIX: &str = "staged writes/";
 const USER_PREFIX: &str = "user/";
+const CONNECTOR_PREFIX: &str = "connector/";
+const SECRET_PREFIX: &str = "secret/";
 
 /// Each new generation brings every node the whole catalog, and a node that starts plans all of it.
 const MAX_CATALOG_BYTES: usize = 16 << 20;
@@ -29,10 +33,23 @@ impl Catalog {
         let relations = changed(&earlier.definitions, &self.definitions);
         let relations = relations.map(|(id, bytes)| (format!("{RELATION_PREFIX}{}", id.0), bytes));
         let users = changed(&earlier.users, &self.users).map(|(name, bytes)| (format!("{USER_PREFIX}{name}"), bytes));
+        let staged = changed(&earlier.staged_writes, &self.staged_writes);
+        let staged = staged.map(|(id, bytes)| (format!("{STAGED_WRITES_PREFIX}{}", id.0), bytes));
         let next_id = (self.next_id != earlier.next_id).then(|| (NEXT_ID.to_owned(), Some(encode(&self.next_id))));
         let dropped_a_user = (self.has_dropped_a_user != earlier.has_dropped_a_user)
             .then(|| (DROPPED_A_USER.to_owned(), Some(encode(&self.has_dropped_a_user))));
-        relations.chain(users).chain(next_id).chain(dropped_a_user).collect()
+        let connectors = changed(&earlier.connectors, &self.connectors)
+            .map(|(id, bytes)| (format!("{CONNECTOR_PREFIX}{id}"), bytes));
+        let secrets =
+            changed(&earlier.secrets, &self.secrets).map(|(name, bytes)| (format!("{SECRET_PREFIX}{name}"), bytes));
+        relations
+            .chain(connectors)
+            .chain(secrets)
+            .chain(users)
+            .chain(staged)
+            .chain(next_id)
+            .chain(dropped_a_user)
+            .collect()
     }
 
     /// This catalog, with entries that were written at the given times or removed. Views that `is_blamed` are set aside
@@ -60,6 +77,14 @@ impl Catalog {
                 (None, None, Some((_, bytes))) if name == DROPPED_A_USER => {
                     catalog.has_dropped_a_user = decode(name, bytes)?;
                 }
+                _ if catalog.take_connector_entry(name, entry)? => {}
+                (None, None, entry) if let Some(id) = name.strip_prefix(STAGED_WRITES_PREFIX) => {
+                    // One is removed only with its table.
+                    if let Some((time, bytes)) = entry {
+                        let record = decode::<StagedWrites>(name, bytes)?.written_at(time);
+                        catalog.staged_writes.insert(decode(name, id.as_bytes())?, Arc::new(record));
+                    }
+                }
                 (None, None, _) => return Err(unreadable(name, "this version knows no such entry")),
             }
         }
@@ -75,6 +100,22 @@ impl Catalog {
         }
         catalog.prune_plan();
         Ok(catalog)
+    }
+
+    /// Says whether it was the entry of a source, a sink or a secret.
+    fn take_connector_entry(&mut self, name: &str, entry: Option<(Time, &[u8])>) -> Result<bool> {
+        match (name.strip_prefix(CONNECTOR_PREFIX), name.strip_prefix(SECRET_PREFIX), entry) {
+            (Some(_), _, Some((time, bytes))) => {
+                let mut connector: Connector = decode(name, bytes)?;
+                connector.created.get_or_insert(time);
+                self.connectors.insert(connector.id, Arc::new(connector));
+            }
+            (Some(id), _, None) => _ = self.connectors.remove(&decode(name, id.as_bytes())?),
+            (_, Some(secret), Some((_, bytes))) => _ = self.secrets.insert(secret.into(), decode(name, bytes)?),
+            (_, Some(secret), None) => _ = self.secrets.remove(secret),
+            (None, None, _) => return Ok(false),
+        }
+        Ok(true)
     }
 
     /// The size of the entry for `definition`, if the catalog has room for it.
