@@ -22,6 +22,8 @@ const ASK_PERIOD: Duration = Duration::from_millis(100);
 const ASK_TIMEOUT: Duration = Duration::from_millis(500);
 /// An evicted node may join again, so an answer is believed only for this long.
 const ANSWER_LIFE: Duration = Duration::from_millis(500);
+/// It costs little to pass over a node that has joined again.
+const ADVICE_LIFE: Duration = Duration::from_secs(5);
 
 /// What the cluster last said.
 #[derive(Default)]
@@ -41,6 +43,15 @@ struct State {
 #[derive(Deserialize)]
 struct Answer {
     evicted: Vec<String>,
+}
+
+impl Evictions {
+    /// The nodes that were out when the cluster was last asked, if that is recent enough to go by in choosing one.
+    pub fn lately(&self) -> Vec<String> {
+        let state = self.0.lock().expect("no holder panics");
+        let recent = state.answer.as_ref().filter(|(at, _)| at.elapsed() < ADVICE_LIFE);
+        recent.map_or_else(Vec::new, |(_, answer)| answer.evicted.clone())
+    }
 }
 
 /// The outcome of `work`, unless `evicted` comes first.
@@ -78,20 +89,19 @@ impl Client {
         if self.cluster.nodes.len() > 1 && state.next_question.is_none_or(|due| due <= now) {
             state.next_question = Some(now + ASK_TIMEOUT);
             let mut asker = self.cluster.client(self.node);
-            match state.informant.take().filter(|(node, _)| *node != self.node) {
-                Some((node, flight)) => (asker.node, asker.flight) = (node, Some(flight)),
-                None => {
-                    asker.turn = state.searches;
-                    asker.choose_another_node();
-                    state.searches += 1;
-                }
-            }
-            tokio::spawn(asker.ask_for_evictions());
+            let informant = state.informant.take().filter(|(node, _)| *node != self.node);
+            asker.turn = state.searches;
+            state.searches += usize::from(informant.is_none());
+            tokio::spawn(asker.ask_for_evictions(informant));
         }
         state.answer.as_ref().is_some_and(|(at, answer)| now < *at + ANSWER_LIFE && answer.evicted.contains(address))
     }
 
-    async fn ask_for_evictions(mut self) {
+    async fn ask_for_evictions(mut self, informant: Option<(usize, FlightServiceClient<Channel>)>) {
+        match informant {
+            Some((node, flight)) => (self.node, self.flight) = (node, Some(flight)),
+            None => self.choose_another_node(),
+        }
         let asked = Instant::now();
         let answer = timeout(ASK_TIMEOUT, self.act("evicted", String::new())).await;
         let answer = answer.ok().and_then(|answer| serde_json::from_value(answer.ok()?.pop()?).ok());

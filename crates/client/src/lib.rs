@@ -106,7 +106,7 @@ impl Client {
         Self { rows_per_s, ..self }
     }
 
-    /// Leaves this node for another, on another host if there is one. The clients of one node go to different ones.
+    /// Leaves this node for another, if it can on another host, and one that is not evicted. The clients of one node go to different ones.
     pub async fn move_on(&mut self) {
         self.choose_another_node();
         if let Some(moved) = self.moved {
@@ -118,7 +118,12 @@ impl Client {
     fn choose_another_node(&mut self) {
         let nodes = &self.cluster.nodes;
         let others = || (1..nodes.len()).map(|step| (self.node + step) % nodes.len());
-        let elsewhere = Vec::from_iter(others().filter(|&other| nodes[other].0 != nodes[self.node].0));
+        let evicted = self.cluster.evictions.lately();
+        let is_better = |&other: &usize| {
+            let (host, port) = &nodes[other];
+            *host != nodes[self.node].0 && !evicted.contains(&format!("{host}:{port}"))
+        };
+        let elsewhere = Vec::from_iter(others().filter(is_better));
         let choices = if elsewhere.is_empty() { others().collect() } else { elsewhere };
         self.node = choices.get(self.turn % choices.len().max(1)).copied().unwrap_or(self.node);
         self.turn += 1;

@@ -259,6 +259,11 @@ impl Control {
         self.shell.set_disk(disk);
     }
 
+    /// The share of this node's cores that nobody has lately used, or 0 if that is not known.
+    pub fn idle_percent(&self) -> u32 {
+        self.shell.meter.idle_percent.load(std::sync::atomic::Ordering::Relaxed)
+    }
+
     /// Says which key hashes this node's disk has snapshots of. If it returns to the cluster, it is given those again.
     pub fn set_held(&self, held: repr::HashRanges) {
         self.shell.tell(Event::Held(held));

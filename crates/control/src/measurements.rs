@@ -28,6 +28,8 @@ pub struct Measurements {
     pub cores_taken_percent: u32,
     /// The share of them that nobody used.
     pub cores_idle_percent: u32,
+    /// What it sends to other nodes, and fetches from them. The network's work on that may count as other processes'.
+    pub traffic_mb_per_s: u32,
     /// For one block.
     pub sync_ms: u32,
     /// To nodes on other machines.

@@ -10,7 +10,7 @@ use std::fs::{self, File};
 use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -35,6 +35,8 @@ pub(crate) struct Meter {
     /// For memory and for the disk, and the bytes that its workers store, as the node last said.
     pub space: Mutex<(Space, Space, u64)>,
     pub refuses_replicas: AtomicBool,
+    /// As last measured.
+    pub idle_percent: AtomicU32,
 }
 
 #[derive(Default)]
@@ -65,6 +67,7 @@ struct Times {
     /// These are means over the cores that this process may use.
     taken_by_others: Duration,
     idle: Duration,
+    traffic_bytes: u64,
 }
 
 impl Meter {
@@ -98,13 +101,13 @@ impl Meter {
     }
 
     /// Blocks its thread, and calls `report` once a period until that returns false. It measures no round trip.
-    pub async fn run(&self, mut report: impl FnMut(Measurements) -> bool) {
+    pub async fn run(&self, traffic_bytes: impl Fn() -> u64, mut report: impl FnMut(Measurements) -> bool) {
         let mut threads = Threads::default();
         threads.running_and_waiting();
         let mut cores = Cores::read().unwrap_or_default();
         let mut window = VecDeque::new();
         loop {
-            let began = Instant::now();
+            let (began, traffic_before) = (Instant::now(), traffic_bytes());
             let waited_before = own_wait_for_cores();
             let mut paused = Duration::ZERO;
             while began.elapsed() < PERIOD {
@@ -128,11 +131,14 @@ impl Meter {
                 waiting,
                 taken_by_others,
                 idle: elapsed.saturating_sub(busy),
+                traffic_bytes: traffic_bytes().saturating_sub(traffic_before),
             });
             while window.iter().skip(1).map(|times| times.elapsed).sum::<Duration>() >= WINDOW {
                 window.pop_front();
             }
-            if !report(self.measurements(&window)) {
+            let measurements = self.measurements(&window);
+            self.idle_percent.store(measurements.cores_idle_percent, Ordering::Relaxed);
+            if !report(measurements) {
                 return;
             }
         }
@@ -141,6 +147,7 @@ impl Meter {
     fn measurements(&self, window: &VecDeque<Times>) -> Measurements {
         let total = |part: fn(&Times) -> Duration| window.iter().map(part).sum::<Duration>();
         let percent = |part| (100.0 * total(part).div_duration_f64(total(|times| times.elapsed))) as u32;
+        let traffic_bytes: u64 = window.iter().map(|times| times.traffic_bytes).sum();
         let (memory, disk, stored_bytes) = *self.space.lock();
         Measurements {
             paused_percent: percent(|times| times.paused),
@@ -148,6 +155,7 @@ impl Meter {
             waiting_for_cores_percent: percent(|times| times.waiting),
             cores_taken_percent: percent(|times| times.taken_by_others),
             cores_idle_percent: percent(|times| times.idle),
+            traffic_mb_per_s: (traffic_bytes as f64 / 1e6 / total(|times| times.elapsed).as_secs_f64()) as u32,
             sync_ms: self.sync.lock().typical().as_millis() as u32,
             round_trip_ms: 0,
             memory,

@@ -232,9 +232,9 @@ impl Shell {
             shell.handle(&mut state, Event::Member(membership::Event::Measured(measurements)));
             state.directives.is_some()
         };
-        let meter = self.meter.clone();
+        let (meter, network) = (self.meter.clone(), self.network.clone());
         let thread = std::thread::Builder::new().name("meter".into());
-        if let Err(error) = host::spawn_thread(thread, async move { meter.run(report).await }) {
+        if let Err(error) = host::spawn_thread(thread, async move { meter.run(|| network.moved_bytes(), report).await }) {
             tracing::warn!(%error, "this node can't measure itself, so it won't be shed if it is slow");
         }
     }

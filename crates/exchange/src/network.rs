@@ -298,6 +298,11 @@ impl Network {
         &self.0.pending_connections
     }
 
+    /// All that this node has sent, and the answers that it has received, which have its copies and its readers' rows.
+    pub fn moved_bytes(&self) -> u64 {
+        self.0.counters.bytes.load(Ordering::Relaxed) + self.0.counters.received_answer_bytes.load(Ordering::Relaxed)
+    }
+
     pub(crate) fn counters(&self) -> Arc<Counters> {
         self.0.counters.clone()
     }

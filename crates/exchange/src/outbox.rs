@@ -31,6 +31,7 @@ pub(crate) struct Counters {
     pub messages: AtomicU64,
     pub bytes: AtomicU64,
     pub writes: AtomicU64,
+    pub received_answer_bytes: AtomicU64,
 }
 
 pub(crate) struct Outbox {
@@ -40,7 +41,7 @@ pub(crate) struct Outbox {
     queued_bytes: AtomicUsize,
     writable: Arc<Writable>,
     drained: Notify,
-    counters: Arc<Counters>,
+    pub counters: Arc<Counters>,
 }
 
 struct Socket {

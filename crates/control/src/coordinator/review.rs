@@ -1,7 +1,7 @@
 //! Decides when a new generation is needed, and who is in it.
 //!
 //! A failure is acted on as soon as the verdicts on its neighbours are in. Arrivals, drains and moves wait until the
-//! cluster is committing. No generation starts unless some member may hold each shard, and no living node is left
+//! cluster is committing, and has caught up with the last change. No generation starts unless some member may hold each shard, and no living node is left
 //! out while the cluster needs it. None starts with both ends of a link that is known to be cut, if other members would do.
 
 use std::cmp::Reverse;
@@ -220,7 +220,8 @@ impl Coordinator {
 
     /// Whether there is a change to make that no failure forces.
     fn has_plans(&self, now: Duration, topology: &Topology, members: &[Member]) -> bool {
-        let committing = matches!(&self.phase, Phase::Running(run) if run.has_committed());
+        let committing = matches!(&self.phase, Phase::Running(run) if run.has_committed())
+            && !self.stragglers.is_catching_up(now);
         if members != topology.members {
             let settled = now >= self.roster.last_arrival + ARRIVAL_WAIT;
             // A disk that hangs never says that it lacks data.

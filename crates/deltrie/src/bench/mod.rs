@@ -53,8 +53,10 @@ struct Target {
 pub async fn run(arguments: Arguments) -> Result<()> {
     match arguments.job {
         Job::Larchmont(flags) => tokio::select! {
-            () = process::told_to_stop()? => bail!("interrupted"),
+            // A run that is under way hears of it too, and first writes its record.
+            biased;
             outcome = larchmont(&flags) => outcome,
+            () = process::told_to_stop()? => bail!("interrupted"),
         },
         Job::Report { records, json } => {
             let records = records.iter().map(|path| read_record(path)).collect::<Result<Vec<_>>>()?;
@@ -130,6 +132,7 @@ async fn measure(flags: &Flags, target: &Target) -> Result<()> {
     };
     let record = tokio::select! {
         record = drive => record,
+        () = process::told_to_stop()? => Err(anyhow::anyhow!("interrupted")),
         never = show_progress(&monitor) => match never {},
     };
     if std::io::stderr().is_terminal() {

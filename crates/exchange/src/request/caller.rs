@@ -169,7 +169,11 @@ impl Link {
     async fn read(&self, mut reader: Reader) -> std::io::Error {
         loop {
             match reader.next_with_progress(MAX_MESSAGE_BYTES, |head| self.note_progress(head)).await {
-                Ok((head, parts)) => self.deliver(head, parts),
+                Ok((head, parts)) => {
+                    let bytes = parts.iter().map(|part| part.len() as u64).sum();
+                    self.outbox.counters.received_answer_bytes.fetch_add(bytes, std::sync::atomic::Ordering::Relaxed);
+                    self.deliver(head, parts);
+                }
                 Err(error) => return error,
             }
         }

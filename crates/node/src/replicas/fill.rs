@@ -130,14 +130,9 @@ async fn fetch_chain(core: &Replication, local_topology: &LocalTopology, shard: 
     if !is_behind(core, shard.range) {
         return;
     }
-    let started = Instant::now();
     keeper::fetch(core, local_topology, shard, Wanted::Chain).await;
     let saved = core.progress.borrow().checkpoints.saved;
     promote(core, saved).await;
-    if urgency == Urgency::Move {
-        // It rests for as long as it works, which leaves the ticks their share of the disk and the network.
-        tokio::time::sleep(started.elapsed()).await;
-    }
 }
 
 #[cfg(test)]

@@ -17,7 +17,7 @@ use store::{Snapshot, SnapshotId};
 
 use super::supply::TIMEOUT;
 use super::{NetSize, NoRoom, Replication, end_of};
-use crate::core::blocking;
+use crate::core::{LocalTopology, blocking};
 
 const SNAPSHOTS: Streaming<Request, WithBytes<Result<Item, String>>> = Streaming::new("node.snapshot");
 /// How often an owner looks whether a snapshot is written, and says that it is still at it.
@@ -83,6 +83,7 @@ pub async fn fetch(
             (Item::Begin(id), None) => Some(blocking(move || store.begin_copy(id)).await?),
             (Item::Section { is_base, has_views }, Some(mut writer)) => {
                 room.take(core, is_base, has_views, section.len() as u64)?;
+                pace(core, shard.range, wanted, section.len()).await;
                 Some(blocking(move || writer.copy(section).map(|()| writer)).await?)
             }
             (Item::End, Some(writer)) => blocking(move || writer.finish_copy().map(|()| None)).await?,
@@ -93,6 +94,15 @@ pub async fn fetch(
         tracing::debug!(range = %shard.range, bytes = room.net_size.written_bytes, "fetched what a replica lacked");
     }
     writer.is_none().then_some(()).context("it was cut short")
+}
+
+/// Throttles the filling of a replica, unless its shard is down to one whole copy. A checkpoint must keep up with the writes.
+async fn pace(core: &Replication, range: HashRange, wanted: Wanted, bytes: usize) {
+    let is_safe = |shard: &Shard| shard.copies.iter().filter(|copy| copy.whole).count() > 1;
+    let can_wait = |it: &LocalTopology| it.topology.shards_in(range).iter().all(is_safe);
+    if matches!(wanted, Wanted::Chain) && core.progress.borrow().local_topology.as_ref().is_some_and(can_wait) {
+        core.throttle(bytes).await;
+    }
 }
 
 /// Keeps what is copied of one shard out of the room that the disk needs for other things.
@@ -173,7 +183,9 @@ fn supply(core: Arc<Replication>, request: Request) -> impl Stream<Item = WithBy
                     Some(section) => Ok(section),
                     None => blocking(move || snapshot.read_section(position)).await,
                 };
-                yield (Item::Section { is_base, has_views }, section.map_err(|error| error.to_string())?);
+                let section = section.map_err(|error| error.to_string())?;
+                pace(&core, range, wanted, section.len()).await;
+                yield (Item::Section { is_base, has_views }, section);
             }
             yield (Item::End, Bytes::new());
         }

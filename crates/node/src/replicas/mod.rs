@@ -31,6 +31,7 @@ mod restore;
 mod schedule;
 mod supply;
 mod tails;
+mod throttle;
 mod unsent;
 mod unstored;
 mod upload;

@@ -12,6 +12,7 @@ use tokio::sync::watch;
 
 use super::keeper::Keeping;
 use super::tails::Tails;
+use super::throttle::Throttle;
 use crate::core::{Core, Progress, blocking};
 use crate::memory::{Mark, Memory};
 use crate::workers::Workers;
@@ -41,6 +42,7 @@ pub struct Replication {
     pub(super) store: Store,
     pub(super) keeping: Mutex<Keeping>,
     pub(super) tails: Tails,
+    throttle: Throttle,
     /// Weighed after each tick's record, and a few times a second besides.
     pub(super) disk: Mutex<Usage>,
     pub(super) folder: Folder,
@@ -66,6 +68,7 @@ impl Replication {
             progress: core.progress.subscribe(),
             keeping: Mutex::default(),
             tails: Tails::default(),
+            throttle: Throttle::new(Instant::now(), workers.count()),
             disk: Mutex::default(),
             last_room_bytes: Mutex::default(),
             last_sync_micros: AtomicU64::new(0),
@@ -121,6 +124,13 @@ impl Replication {
                 _ = self.until(|progress| !progress.ticking) => {}
                 _ = tokio::time::timeout(limit, logged.changed()) => {}
             }
+        }
+    }
+
+    /// Waits after `bytes` of work that no tick needs. Until a generation's ticks begin, it is they that wait for the files.
+    pub(super) async fn throttle(&self, bytes: usize) {
+        if self.progress.borrow().ticking {
+            tokio::time::sleep(self.throttle.charge(Instant::now(), bytes, self.control.idle_percent())).await;
         }
     }
 

@@ -8,6 +8,7 @@
 //! away all that its workers have, and says that it is unfit. From then on it reads snapshots first, since each
 //! further piece of damage would cost another generation.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
@@ -29,8 +30,8 @@ use super::{SHARDS_AT_ONCE_A_WORKER, end_of, promote};
 use crate::core::{LocalTopology, blocking};
 use crate::memory::{Mark, Memory, Reservation};
 
-/// The disk is asked for this many chunks, some megabytes, ahead of the one that is being loaded.
-const CHUNKS_AHEAD: usize = 64;
+/// Some megabytes. The disk is asked for a step's chunks one step ahead.
+const CHUNKS_A_STEP: usize = 64;
 /// Loading all the chunks takes a core for seconds. The views need that core first, and read only a few of the chunks.
 const WARM_UP_DELAY: Duration = Duration::from_secs(3);
 /// Loading looks for room again after this long.
@@ -90,7 +91,7 @@ async fn restore_worker(
                 tracing::info!(worker, count, log_ms, views_behind_ms, took = ?began.elapsed(), "took shards over");
             }
             // The chunks outlive the generation, and so does this.
-            tokio::spawn(warm_up(core.memory.clone(), loaders));
+            tokio::spawn(warm_up(core.clone(), loaders.into()));
             missing.difference(&key_hashes)
         }
         Err(error) => {
@@ -219,29 +220,25 @@ impl ChunkSource for UnreadChunk {
     }
 }
 
-async fn warm_up(memory: Arc<Memory>, mut loaders: Vec<ChunkLoader>) {
+async fn warm_up(core: Arc<Replication>, mut loaders: VecDeque<ChunkLoader>) {
     tokio::time::sleep(WARM_UP_DELAY).await;
-    loop {
-        let memory = memory.clone();
-        loaders = blocking(move || load_while_there_is_room(&memory, loaders)).await;
-        if loaders.is_empty() {
-            return;
+    while !loaders.is_empty() {
+        let memory = core.memory.clone();
+        let loaded_bytes;
+        (loaded_bytes, loaders) = blocking(move || (load_some(&memory, &mut loaders), loaders)).await;
+        match loaded_bytes {
+            Some(bytes) => core.throttle(bytes).await,
+            None => tokio::time::sleep(WARM_UP_PAUSE).await,
         }
-        tokio::time::sleep(WARM_UP_PAUSE).await;
     }
 }
 
-/// Gives back those that have to wait. Their room was reserved, but a node that has since begun to serve may have used it.
-fn load_while_there_is_room(memory: &Memory, mut loaders: Vec<ChunkLoader>) -> Vec<ChunkLoader> {
-    loaders.iter().take(CHUNKS_AHEAD).for_each(ChunkLoader::prefetch);
-    for (position, loader) in loaders.iter().enumerate() {
-        if memory.is_resident_past(Mark::Reads) {
-            return loaders.split_off(position);
-        }
-        loaders.get(position + CHUNKS_AHEAD).into_iter().for_each(ChunkLoader::prefetch);
-        loader.load();
-    }
-    Vec::new()
+/// Gives the bytes that it loaded, or `None` if the rest have to wait. Their room was reserved, but a node that has since
+/// begun to serve may have used it.
+fn load_some(memory: &Memory, loaders: &mut VecDeque<ChunkLoader>) -> Option<usize> {
+    loaders.iter().take(2 * CHUNKS_A_STEP).for_each(ChunkLoader::prefetch);
+    let load = |_| (!memory.is_resident_past(Mark::Reads)).then(|| loaders.pop_front().map_or(0, |next| next.load()));
+    (0..CHUNKS_A_STEP).map(load).sum()
 }
 
 #[cfg(all(test, target_os = "linux"))]
@@ -257,7 +254,11 @@ mod tests {
         let schema = Schema::new(vec![Column::new(DataType::Int64, false)], Vec::new()).unwrap();
         let row = Updates::new(vec![Arc::new(Int64Array::from(vec![1]))], Time::MIN, vec![1]);
         let batch = Batch::sort(&schema, &[row]).unwrap();
-        let left = |limit_bytes| load_while_there_is_room(&Memory::new(limit_bytes), vec![batch.chunks()[0].loader()]);
-        assert_eq!((left(1 << 20).len(), left(1 << 40).len()), (1, 0));
+        let left = |limit_bytes| {
+            let mut loaders = VecDeque::from([batch.chunks()[0].loader()]);
+            load_some(&Memory::new(limit_bytes), &mut loaders);
+            loaders.len()
+        };
+        assert_eq!((left(1 << 20), left(1 << 40)), (1, 0));
     }
 }

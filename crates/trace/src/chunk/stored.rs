@@ -100,11 +100,10 @@ impl Chunk {
 }
 
 impl ChunkLoader {
-    /// Does nothing if the chunk is loaded or gone. A failure is reported to the source.
-    pub fn load(&self) {
-        if let Some(chunk) = self.0.upgrade() {
-            chunk.load();
-        }
+    /// Does nothing if the chunk is loaded or gone. A failure is reported to the source. Gives the bytes that it read.
+    pub fn load(&self) -> usize {
+        let Some(chunk) = self.0.upgrade().filter(|chunk| chunk.trie.get().is_none()) else { return 0 };
+        chunk.load().map_or(0, |_| chunk.summary.encoded_bytes as usize)
     }
 
     pub fn prefetch(&self) {

@@ -13,8 +13,7 @@ const MIN_PAUSED_PERCENT: u32 = 20;
 const MIN_SYNC_MS: u32 = 200;
 /// A tick crosses each link about ten times in sequence.
 const MIN_ROUND_TRIP_MS: u32 = 40;
-/// Beyond the median member's. Nodes that share cores see the same figure, however busy those are. A network that runs on
-/// a node's cores takes a third more of them while that node copies a replica, which is no fault of its machine.
+/// Beyond the median member's. Nodes that share cores see the same figure, however busy those are.
 const MIN_CORES_TAKEN_PERCENT: u32 = 40;
 /// For each worker, beyond the median member's. Rivals that give way at once do no harm.
 const MIN_WAITING_PERCENT: u32 = 25;
@@ -23,6 +22,9 @@ const CROWDED_OUT_WAITING_PERCENT: u32 = 300;
 /// A node that uses this many percent of the median's CPU time has more work, as the owner of a hot key or the host
 /// of a large query has. Its threads are in each other's way, and would be on any other machine.
 const OVERWORKED_PERCENT: u32 = 150;
+/// For each worker. A node that has this much traffic, and twice the median's, is copying replicas or passing a large answer on.
+/// A network that runs on its cores can then take most of them, which is no fault of its machine.
+const HEAVY_TRAFFIC_MB_PER_S: u32 = 20;
 /// Below this share of a core for each worker, its own work can't be what makes a node slow to answer.
 const BUSY_PERCENT: u32 = 50;
 /// More than seven busy nodes take from an eighth on the same machine.
@@ -34,11 +36,12 @@ const MIN_OWN_PERCENT_IF_OVERLOADED: u32 = 35;
 /// A node that was shed must get this many times further from each limit, so that one near a limit does not flap.
 const HYSTERESIS: u32 = 2;
 
-/// The same measurements, with CPU times for one worker, so that nodes of different sizes can be compared.
+/// The same measurements, with CPU times and traffic for one worker, so that nodes of different sizes can be compared.
 pub(super) fn for_one_worker(node: Measurements, workers: u32) -> Measurements {
     Measurements {
         running_percent: node.running_percent / workers.max(1),
         waiting_for_cores_percent: node.waiting_for_cores_percent / workers.max(1),
+        traffic_mb_per_s: node.traffic_mb_per_s / workers.max(1),
         ..node
     }
 }
@@ -56,6 +59,7 @@ pub(super) fn median(nodes: &[Measurements]) -> Measurements {
         waiting_for_cores_percent: median_of(|node| node.waiting_for_cores_percent),
         cores_taken_percent: median_of(|node| node.cores_taken_percent),
         cores_idle_percent: median_of(|node| node.cores_idle_percent),
+        traffic_mb_per_s: median_of(|node| node.traffic_mb_per_s),
         sync_ms: median_of(|node| node.sync_ms),
         round_trip_ms: median_of(|node| node.round_trip_ms),
         ..Measurements::default()
@@ -64,8 +68,8 @@ pub(super) fn median(nodes: &[Measurements]) -> Measurements {
 
 /// Why a member would hold up others that are like `median`, if it would.
 pub(super) fn diagnose(node: &Measurements, median: &Measurements) -> Option<Slowness> {
-    let is_overworked =
-        u64::from(node.running_percent) * 100 > u64::from(median.running_percent) * u64::from(OVERWORKED_PERCENT);
+    let is_overworked = node.traffic_mb_per_s >= HEAVY_TRAFFIC_MB_PER_S.max(median.traffic_mb_per_s.saturating_mul(2))
+        || u64::from(node.running_percent) * 100 > u64::from(median.running_percent) * u64::from(OVERWORKED_PERCENT);
     let waits = node.waiting_for_cores_percent >= median.waiting_for_cores_percent.saturating_add(MIN_WAITING_PERCENT);
     // Where no core is ever idle, others take as much from the members that wait for it, and only its queue stands out.
     let is_crowded_out = node.cores_taken_percent >= SATURATED_PERCENT
@@ -156,6 +160,14 @@ mod tests {
         assert_eq!(diagnose(&node(3, 518), &node(8, 30)), Some(Slowness::ShortOfCores { taken_percent: 96 }));
         assert_eq!(diagnose(&node(70, 323), &node(53, 161)), None);
         assert_eq!(diagnose(&node(42, 244), &node(46, 177)), None);
+    }
+
+    #[test]
+    fn cores_that_its_own_traffic_takes_are_not_held_against_a_node() {
+        let median = Measurements { cores_taken_percent: 15, traffic_mb_per_s: 15, ..node(25, 10) };
+        let starved = Measurements { traffic_mb_per_s: 18, ..node(30, 60) };
+        assert_eq!(diagnose(&starved, &median), Some(Slowness::ShortOfCores { taken_percent: 69 }));
+        assert_eq!(diagnose(&Measurements { traffic_mb_per_s: 80, ..starved }, &median), None);
     }
 
     #[test]

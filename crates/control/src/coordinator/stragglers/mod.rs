@@ -22,6 +22,8 @@ use crate::{Backoff, Measurements, Member, NodeId, Remedy, Shed, Slowness, Strag
 
 /// Ticks are late when the newest committed one was opened this long ago. An idle cluster's are 250 ms apart.
 const LATE: Duration = Duration::from_millis(400);
+/// Arrivals and moves wait this long, at most, for a new generation's ticks to be on time.
+const MAX_CATCHING_UP: Duration = Duration::from_secs(6);
 /// One stall earns at most a [`WINDOW`] of blame, and is over by the time that it is known. This takes more.
 const BLAME_TO_SHED_S: f64 = 3.0;
 /// A failing disk is given this long where leaving it out costs a copy.
@@ -63,6 +65,7 @@ pub(super) struct Stragglers {
     fresh_as_of: Option<Duration>,
     /// The uptime until which ticks count as late. Measurements describe the last [`WINDOW`], so this does too.
     late_until: Duration,
+    are_ticks_late: bool,
     last_watch: Option<Duration>,
     generation_began: Duration,
     /// The members that should not be in the next generation.
@@ -140,6 +143,11 @@ impl Stragglers {
         }
     }
 
+    /// Whether the generation is young, and its ticks are still late. One that ended now would lengthen the same delay.
+    pub fn is_catching_up(&self, now: Duration) -> bool {
+        self.are_ticks_late && now < self.generation_began + MAX_CATCHING_UP
+    }
+
     /// Whether this very process should not be in the next generation.
     pub fn keeps_out(&self, member: &Member) -> bool {
         self.on_probation.contains(member) || self.to_shed.iter().any(|shed| shed.member == *member)
@@ -158,6 +166,7 @@ impl Stragglers {
     pub fn watch(&mut self, now: Duration, uptime: Duration, topology: &Topology, progress: Progress) {
         let elapsed = now - self.last_watch.replace(now).unwrap_or(now);
         self.note_lateness(uptime);
+        self.are_ticks_late = uptime < self.late_until;
         let recent = |member: &Member| self.recent_measurements(now, &member.address);
         let measured = Vec::from_iter(topology.members.iter().map(recent));
         let median = diagnosis::median(&Vec::from_iter(measured.iter().flatten().copied()));
