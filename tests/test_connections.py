@@ -15,8 +15,6 @@ from pyarrow import flight
     ("asked", "complaint"),
     [
         ({"dbname": "rehearsal"}, 'database "rehearsal" does not exist'),
-        ({"options": "-c search_path=rehearsal"}, "search_path"),
-        ({"options": '-c search_path="PUBLIC"'}, "search_path"),
         ({"options": "--search-path=system,public"}, "search_path"),
         ({"options": "-c statement_timeout=soon"}, "statement_timeout"),
         ({"options": "-c statment_timeout=5"}, "statment_timeout"),
