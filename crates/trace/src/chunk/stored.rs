@@ -94,6 +94,11 @@ impl Chunk {
         self.shared.trie.get().is_some()
     }
 
+    /// Whether it is unread, and somebody still has a [`ChunkLoader`] for it.
+    pub(crate) fn awaits_loader(&self) -> bool {
+        !self.is_loaded() && self.shared.cold.is_none() && Arc::weak_count(&self.shared) > 0
+    }
+
     pub(crate) fn was_stored(&self) -> bool {
         self.shared.was_stored
     }

@@ -124,3 +124,33 @@ fn deleted_rows_do_not_count_as_live_while_their_history_is_kept() {
     let stats = table.spine.stats();
     assert!(stats.live_bytes < stats.stored_bytes / 20, "{stats:?}");
 }
+
+/// A chunk's bytes, as a snapshot has them.
+struct Saved(bytes::Bytes);
+
+impl ChunkSource for Saved {
+    fn read(&self) -> Option<bytes::Bytes> {
+        Some(self.0.clone())
+    }
+
+    fn report_unreadable(&self) {
+        panic!("it is whole");
+    }
+}
+
+#[test]
+fn batches_that_are_taken_over_merge_once_they_have_been_loaded_and_not_before() {
+    let mut table = Table::new();
+    let mut loaders = Vec::new();
+    for diff in [1, -1] {
+        let batch = Batch::sort(&table.schema, &[rows(0..100_000, 0, diff)]).unwrap();
+        let stored = |it: &Chunk| Chunk::stored(&table.schema, it.summary(), Box::new(Saved(it.as_bytes()))).unwrap();
+        let chunks = Vec::from_iter(batch.chunks().iter().map(stored));
+        loaders.extend(chunks.iter().map(Chunk::loader));
+        table.spine.inherit(Batch::from_stored(&table.schema, chunks).unwrap());
+    }
+    table.trickle(5);
+    assert!(loaders.iter().all(|loader| loader.load() > 0), "a merge has read a chunk");
+    table.trickle(1);
+    table.assert_is_within_three_times();
+}
