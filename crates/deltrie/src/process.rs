@@ -39,6 +39,8 @@ fn runtime_named(name: &str, cores: usize) -> anyhow::Result<Runtime> {
         .worker_threads(cores.clamp(2, 16))
         .thread_keep_alive(SPARE_THREAD_LIFE)
         .on_thread_park(heap::tidy_this_thread)
+        .on_thread_unpark(|| heap::reuse_blocks(true))
+        .on_thread_stop(|| heap::reuse_blocks(false))
         .thread_name(name)
         .thread_stack_size(sql::budget::STACK_BYTES)
         .enable_all()

@@ -15,7 +15,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use repr::{ArrangementId, HashRanges, Time};
-use sql::{Error, Result};
+use sql::{Error, Result, Scan};
 use tokio::sync::oneshot;
 
 use super::Serving;
@@ -36,11 +36,11 @@ const MAX_SPACING: Duration = Duration::from_millis(100);
 /// A subscriber with no changes is told of progress after so long for each ticket, which makes 5,000 such words a second.
 const QUIET_TIME_A_TICKET: Duration = Duration::from_micros(200);
 /// With the wait for the next tick, that is still a time each second.
-const MAX_QUIET_TIME: Duration = Duration::from_millis(500);
+const MAX_QUIET_TIME: Duration = Duration::from_millis(400);
 const PERIOD_MS_A_MEMBER: u64 = 2;
 const LONGEST_PERIOD_MS: u64 = 400;
 /// Periods go by the ticks' times, which stand nearly still after clocks are set back.
-const LONGEST_SILENCE: Duration = Duration::from_millis(700);
+const LONGEST_SILENCE: Duration = Duration::from_millis(450);
 
 /// The waiting tickets of each arrangement that is being polled. A subscriber has at most one.
 #[derive(Default)]
@@ -74,7 +74,7 @@ pub struct News {
 impl Serving {
     /// Waits for a committed time later than `after`, and returns what has changed by then. Once one of the
     /// subscriber's keys is spread, its interest is in every key hash.
-    pub(super) async fn news(self: &Arc<Self>, interest: &mut Arc<Interest>, after: Time) -> Result<News> {
+    pub(super) async fn news(self: &Arc<Self>, interest: &mut Arc<Interest>, scan: &Scan, after: Time) -> Result<News> {
         let (reply, news) = oneshot::channel();
         let feed = || {
             let (serving, arrangement) = (self.clone(), interest.arrangement);
@@ -90,7 +90,7 @@ impl Serving {
             Ticket { interest: interest.clone(), after, began: Wait::begin().began, taken: Instant::now(), reply };
         self.feeds.0.lock().entry(interest.arrangement).or_insert_with(feed).push(ticket);
         match self.core.patiently(news).await?.map_err(unavailable)? {
-            (span, Polled::Changed(changed)) => Ok(News { span, rows: Some(changed) }),
+            (span, Polled::Changed(changed)) => Ok(News { span, rows: Some(changed.finish(scan)?) }),
             (span, Polled::Many) => Ok(News { span, rows: None }),
             (span, Polled::Spread) => {
                 Arc::make_mut(interest).key_hashes = HashRanges::all();
@@ -230,7 +230,7 @@ fn wake(tickets: Vec<Ticket>, answers: Vec<Polled>, through: Time, quiet_time: D
     let now = Instant::now();
     let mut asleep = Vec::new();
     for (ticket, answer) in tickets.into_iter().zip(answers) {
-        let is_unchanged = matches!(&answer, Polled::Changed(changed) if changed.rows.is_empty());
+        let is_unchanged = matches!(&answer, Polled::Changed(changed) if changed.is_empty());
         if is_unchanged && now < ticket.taken + quiet_time {
             asleep.push(Ticket { after: through, ..ticket });
         } else {
