@@ -43,7 +43,7 @@ impl Binder<'_> {
             Expr::Nested(inner) => return self.array(inner, like),
             Expr::Array(array) => Some(array.elem.iter().map(|item| self.expr(item)).collect::<Result<_>>()?),
             Expr::Cast { expr, data_type: ast::DataType::Array(SquareBracket(item, _)), .. } => {
-                let declared = Declared::of(item, self.edition)?;
+                let declared = self.declared(item)?;
                 let items = self.array(expr, &declared.data_type())?.items;
                 let items = items.map(|items| items.into_iter().map(|item| self.cast(item, &declared)).collect());
                 return Ok(Items { items: items.transpose()?, item_type: declared.data_type() });
@@ -162,7 +162,8 @@ impl Binder<'_> {
         let mut args = vec![self.convert(value, &common), self.convert(array, &common.clone().array())];
         // `ALL` holds if the opposite holds of none.
         args.extend(holds.map(|holds| build::boolean(holds != all)));
-        let any = build::internal(Internal::Any, args, SqlType::Boolean);
+        let function = if holds[0] == holds[2] { Internal::Any } else { Internal::AnyInOrder };
+        let any = build::internal(function, args, SqlType::Boolean);
         Ok(if all { build::not(any) } else { any })
     }
 

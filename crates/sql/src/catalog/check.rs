@@ -25,6 +25,22 @@ impl Check {
         Ok(Self { name: name.to_owned(), condition })
     }
 
+    /// Those that the column at `position` has from its type, if that is a domain.
+    pub(super) fn of_domain(
+        binder: &mut Binder,
+        table: &Relation,
+        position: usize,
+        spelled: &str,
+    ) -> Result<Vec<Self>> {
+        let (_, domain) = binder.declared_for_column(&crate::statement::parse_type(spelled)?)?;
+        let bind = |(name, condition): &(String, String)| {
+            let value = ("value".to_owned(), table.scalar_columns().swap_remove(position));
+            let condition = binder.check(&parse_expression(condition)?, &table.qualified.name, vec![value])?;
+            Ok(Self { name: name.clone(), condition })
+        };
+        domain.iter().flat_map(|domain| &domain.checks).map(bind).collect()
+    }
+
     /// The positions of the columns that it uses.
     pub(super) fn columns(&self) -> Vec<usize> {
         self.condition.columns().iter().map(|column| column.id).collect()
