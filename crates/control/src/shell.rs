@@ -233,7 +233,8 @@ impl Shell {
         };
         let (meter, network) = (self.meter.clone(), self.network.clone());
         let thread = std::thread::Builder::new().name("meter".into());
-        if let Err(error) = host::spawn_thread(thread, async move { meter.run(|| network.moved_bytes(), report).await }) {
+        if let Err(error) = host::spawn_thread(thread, async move { meter.run(|| network.moved_bytes(), report).await })
+        {
             tracing::warn!(%error, "this node can't measure itself, so it won't be shed if it is slow");
         }
     }

@@ -220,8 +220,8 @@ impl Coordinator {
 
     /// Whether there is a change to make that no failure forces.
     fn has_plans(&self, now: Duration, topology: &Topology, members: &[Member]) -> bool {
-        let committing = matches!(&self.phase, Phase::Running(run) if run.has_committed())
-            && !self.stragglers.is_catching_up(now);
+        let committing =
+            matches!(&self.phase, Phase::Running(run) if run.has_committed()) && !self.stragglers.is_catching_up(now);
         if members != topology.members {
             let settled = now >= self.roster.last_arrival + ARRIVAL_WAIT;
             // A disk that hangs never says that it lacks data.
