@@ -4,6 +4,8 @@
 //! time at which any arrangement upstream has one must be answered with that error. All error rows
 //! are at [`error_key_hash`], so only its owner need be asked.
 
+mod pieces;
+
 use std::sync::{Arc, OnceLock};
 
 use arrow::array::{ArrayRef, AsArray, Int32Array, StringArray};
@@ -14,6 +16,7 @@ use trace::{Column, Read, Schema, Snapshot, Updates};
 use crate::fault::Result;
 use crate::hot::{HotKeys, Rows};
 use crate::linear::hash_rows;
+pub use pieces::{Piece, PieceRows};
 
 /// Messages can quote values.
 pub(crate) const MESSAGE_BYTES: usize = 400;
@@ -88,6 +91,11 @@ impl Reader {
         read: Read,
     ) -> trace::Result<impl Iterator<Item = trace::Result<Updates>> + use<>> {
         self.rows.probe(keys, count, read)
+    }
+
+    /// See [`Snapshot::probe_one`]. The key must not be hot.
+    pub fn probe_one(&self, key: &[ArrayRef], key_hash: u64, time: Time, columns: &[usize]) -> Option<Updates> {
+        self.rows.home.probe_one(key, key_hash, time, columns)
     }
 
     /// Whether a probe of keys that are not hot would need no disk. `key_hashes` are distinct and in order.

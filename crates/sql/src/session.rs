@@ -16,6 +16,7 @@ mod self_sorting;
 mod source;
 mod spill;
 mod stage;
+mod summarize;
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
