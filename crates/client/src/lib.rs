@@ -44,6 +44,7 @@ const GREETING: Duration = Duration::from_secs(20);
 const SILENCE: Duration = Duration::from_secs(60);
 /// How long producers and subscribers go on trying other nodes without any progress.
 const TIME_LIMIT: Duration = Duration::from_secs(300);
+/// A client changes nodes no more often than this.
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 const WINDOW_BYTES: u32 = 4 << 20;
 
@@ -81,6 +82,7 @@ impl Cluster {
             cluster: self.clone(),
             node: client % self.nodes.len(),
             turn: client / self.nodes.len(),
+            moved: None,
             flight: None,
             rows_per_s: u64::MAX,
         }
@@ -92,6 +94,8 @@ pub struct Client {
     cluster: Cluster,
     node: usize,
     turn: usize,
+    /// When it last changed nodes.
+    moved: Option<Instant>,
     flight: Option<FlightServiceClient<Channel>>,
     rows_per_s: u64,
 }
@@ -102,16 +106,24 @@ impl Client {
         Self { rows_per_s, ..self }
     }
 
-    /// Leaves this node for another, on another host if there is one. The clients of one node go to different ones.
+    /// Leaves this node for another, if it can on another host, and one that is not evicted. The clients of one node go to different ones.
     pub async fn move_on(&mut self) {
         self.choose_another_node();
-        tokio::time::sleep(RETRY_PAUSE).await;
+        if let Some(moved) = self.moved {
+            tokio::time::sleep_until(moved + RETRY_PAUSE).await;
+        }
+        self.moved = Some(Instant::now());
     }
 
     fn choose_another_node(&mut self) {
         let nodes = &self.cluster.nodes;
         let others = || (1..nodes.len()).map(|step| (self.node + step) % nodes.len());
-        let elsewhere = Vec::from_iter(others().filter(|&other| nodes[other].0 != nodes[self.node].0));
+        let evicted = self.cluster.evictions.lately();
+        let is_better = |&other: &usize| {
+            let (host, port) = &nodes[other];
+            *host != nodes[self.node].0 && !evicted.contains(&format!("{host}:{port}"))
+        };
+        let elsewhere = Vec::from_iter(others().filter(is_better));
         let choices = if elsewhere.is_empty() { others().collect() } else { elsewhere };
         self.node = choices.get(self.turn % choices.len().max(1)).copied().unwrap_or(self.node);
         self.turn += 1;
