@@ -226,7 +226,11 @@ impl Round {
     ) -> Result<Progress<Milestone>> {
         let is_limited = self.allowance.is_limited();
         let began = (is_limited || self.members.passes.is_some()).then(self.tuning.clock);
+        let began_by_wall = is_limited.then(self.tuning.wall_clock);
         let progress = self.step_phase(may_compute, arrangements, links)?;
+        if let Some(began) = began_by_wall {
+            self.allowance.elapsed += (self.tuning.wall_clock)().saturating_sub(began);
+        }
         if let Some(began) = began {
             let cpu = (self.tuning.clock)().saturating_sub(began);
             match &mut self.members.passes {

@@ -295,25 +295,15 @@ impl Shards {
         self.spines_and_caches().any(Spine::is_behind)
     }
 
-    fn awaits_reads(&self) -> bool {
-        self.spines_and_caches().any(Spine::awaits_reads)
-    }
-
-    /// What is left of a debt after a step that has `paid` some. It is forgiven only if nothing is left to merge.
-    fn still_owed(&self, owed: Fuel, paid: Fuel, has_more: bool) -> Fuel {
-        match has_more {
-            true => Fuel(owed.0.saturating_sub(paid.0)),
-            false if owed.0 > 0 && self.awaits_reads() => owed,
-            false => Fuel(0),
-        }
-    }
-
     /// Does one step of merging, unless there is none to do.
-    fn merge(&mut self, compaction_mode: CompactionMode) -> bool {
+    fn merge(&mut self, compaction_mode: CompactionMode) -> Option<MergeStep> {
         if compaction_mode == CompactionMode::LastBytes {
             self.caches.iter_mut().for_each(ProbeCache::clear);
         }
-        self.spines_and_caches_mut().any(|spine| spine.merge(STEP_FUEL, compaction_mode))
+        self.spines_and_caches_mut().find_map(|spine| match spine.merge(STEP_FUEL, compaction_mode) {
+            true => Some(MergeStep::Moved),
+            false => spine.awaits_reads().then_some(MergeStep::Blocked),
+        })
     }
 }
 
@@ -512,43 +502,55 @@ impl Arrangements {
     }
 
     /// Does one step of the merging that must come before a build's next pass, unless there is none.
-    pub fn pay_for_builds(&mut self, compaction_mode: CompactionMode) -> bool {
-        self.shards.values_mut().filter(|shards| shards.owed_by_build.0 > 0).any(|shards| {
-            let more = shards.backfills.is_building() && shards.merge(compaction_mode);
-            shards.owed_by_build = shards.still_owed(shards.owed_by_build, STEP_FUEL, more);
-            more
+    pub fn pay_for_builds(&mut self, compaction_mode: CompactionMode) -> Option<MergeStep> {
+        self.shards.values_mut().filter(|shards| shards.owed_by_build.0 > 0).find_map(|shards| {
+            let step = shards.backfills.is_building().then(|| shards.merge(compaction_mode)).flatten();
+            shards.owed_by_build = still_owed(shards.owed_by_build, STEP_FUEL, step);
+            step
         })
     }
 
     /// Does one step of the merging that must come before the next tick, unless there is none.
-    pub fn pay(&mut self, compaction_mode: CompactionMode) -> bool {
+    pub fn pay(&mut self, compaction_mode: CompactionMode) -> Option<MergeStep> {
         let paid =
             if compaction_mode == CompactionMode::Time { STEP_FUEL.0 } else { STEP_FUEL.0 / PRESSED_FUEL_FACTOR };
-        self.shards.values_mut().any(|shards| {
+        self.shards.values_mut().find_map(|shards| {
             let is_over_credit = |owed| {
                 compaction_mode != CompactionMode::Time || owed > shards.stats().stored_updates / STORED_PER_OWED
             };
-            let due = shards.owed.0 > 0 && is_over_credit(shards.owed.0) || shards.is_behind();
-            let more = due && shards.merge(compaction_mode);
-            if due {
-                shards.owed = shards.still_owed(shards.owed, Fuel(paid), more);
+            if !(shards.owed.0 > 0 && is_over_credit(shards.owed.0) || shards.is_behind()) {
+                return None;
             }
-            more
+            let step = shards.merge(compaction_mode);
+            shards.owed = still_owed(shards.owed, Fuel(paid), step);
+            step
         })
-    }
-
-    /// Whether the next tick must wait, for the reads of a spine whose merges are far behind.
-    pub fn must_await_merges(&self) -> bool {
-        self.shards.values().flat_map(Shards::spines_and_caches).any(|spine| spine.awaits_reads() && spine.is_behind())
     }
 
     /// Does one step of any merging that is worth an idle moment, unless there is none.
-    pub fn merge(&mut self, compaction_mode: CompactionMode) -> bool {
-        self.shards.values_mut().any(|shards| {
-            let more = shards.merge(compaction_mode);
-            shards.owed = shards.still_owed(shards.owed, STEP_FUEL, more);
-            more
+    pub fn merge(&mut self, compaction_mode: CompactionMode) -> Option<MergeStep> {
+        self.shards.values_mut().find_map(|shards| {
+            let step = shards.merge(compaction_mode);
+            shards.owed = still_owed(shards.owed, STEP_FUEL, step);
+            step
         })
+    }
+}
+
+/// What came of asking for some merging, where more is left.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum MergeStep {
+    Moved,
+    /// It waits for cold chunks. No later spine gets the step, or each would come to hold what it has read ahead.
+    Blocked,
+}
+
+/// A debt is forgiven once nothing is left to merge.
+fn still_owed(owed: Fuel, paid: Fuel, step: Option<MergeStep>) -> Fuel {
+    match step {
+        Some(MergeStep::Moved) => Fuel(owed.0.saturating_sub(paid.0)),
+        Some(MergeStep::Blocked) => owed,
+        None => Fuel(0),
     }
 }
 

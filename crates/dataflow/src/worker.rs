@@ -37,7 +37,7 @@ use crate::reader::Reader;
 use crate::round::{Entry, Links, Milestone, Progress, Round, StageSummary};
 use crate::routes::Routes;
 use crate::saved::SpineId;
-use crate::shards::{Arrangements, Shards};
+use crate::shards::{Arrangements, MergeStep, Shards};
 use background::Background;
 use evenness::Evenness;
 use image::CheckpointHold;
@@ -120,6 +120,8 @@ pub struct Tuning {
     pub pass_updates: usize,
     /// Tells slow expressions from fast ones. The default stands still, so that a run can be replayed.
     pub clock: Clock,
+    /// Also runs while the worker waits for a core. The default stands still too.
+    pub wall_clock: Clock,
     /// Names the program that the worker is part of. This alone may differ between workers, during an upgrade.
     pub program: u64,
 }
@@ -133,6 +135,7 @@ impl Default for Tuning {
             held_history_percent: 50,
             pass_updates: 1_000_000,
             clock: || Duration::ZERO,
+            wall_clock: || Duration::ZERO,
             program: 0,
         }
     }
@@ -334,7 +337,7 @@ impl Worker {
             self.fail(fault);
             true
         });
-        if moved || self.arrangements.merge(self.compaction_mode) { Step::Busy } else { Step::Idle }
+        if moved || self.arrangements.merge(self.compaction_mode) == Some(MergeStep::Moved) { Step::Busy } else { Step::Idle }
     }
 
     /// The next event, in order.
@@ -470,8 +473,8 @@ impl Worker {
 
     fn step_background(&mut self) -> Result<bool> {
         let Some(Rounds { background, foreground, links, .. }) = &mut self.rounds else { return Ok(false) };
-        if self.arrangements.pay_for_builds(self.compaction_mode) {
-            return Ok(true);
+        if let Some(step) = self.arrangements.pay_for_builds(self.compaction_mode) {
+            return Ok(step == MergeStep::Moved);
         }
         let was_rebuilding = background.is_rebuilding();
         let moved = background.step(self.tuning.clock, foreground.is_some(), &mut self.arrangements, links)?;
@@ -550,11 +553,8 @@ impl Worker {
     /// Takes up what is queued next, once the merges that it must wait for are paid.
     fn start_next(&mut self) -> Result<bool> {
         let Some(rounds) = self.rounds.as_mut().filter(|rounds| !rounds.queue.is_empty()) else { return Ok(false) };
-        if self.arrangements.pay(self.compaction_mode) {
-            return Ok(true);
-        }
-        if self.arrangements.must_await_merges() {
-            return Ok(false);
+        if let Some(step) = self.arrangements.pay(self.compaction_mode) {
+            return Ok(step == MergeStep::Moved);
         }
         if let Some(Queued::Tick(_, entry)) = rounds.queue.front_mut() {
             entry.derives_views =

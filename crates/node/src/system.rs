@@ -55,6 +55,12 @@ pub fn thread_work_time() -> Duration {
     thread_cpu_time() + trace::time_spent_reading()
 }
 
+/// Since some fixed moment.
+pub fn steady_time() -> Duration {
+    static START: LazyLock<Instant> = LazyLock::new(Instant::now);
+    START.elapsed()
+}
+
 /// The process's resident memory, or zero on a system that has no `/proc`.
 pub fn resident_bytes() -> u64 {
     static STATM: LazyLock<Option<File>> = LazyLock::new(|| File::open("/proc/self/statm").ok());

@@ -19,6 +19,9 @@ const SHRINKAGE: usize = 4;
 /// After this long every view that has work left leaves. It does not grow with the input as a period does, since one
 /// write can be of any size.
 const MAX_TIME: Duration = Duration::from_secs(1);
+/// They also leave once their steps have lasted this long, on a machine that has no core to spare. Otherwise ticks would seem to
+/// stand still there, and writes would be refused.
+const MAX_ELAPSED: Duration = Duration::from_secs(2);
 /// A stage waits for every worker, which no CPU clock shows. This is about that wait among busy machines.
 const STAGE_TIME: Duration = Duration::from_millis(2);
 
@@ -49,6 +52,8 @@ pub(crate) struct Allowance {
     /// That of the step under way.
     account: Account,
     pub longest_step: Duration,
+    /// In all its steps, by the wall clock.
+    pub elapsed: Duration,
 }
 
 impl Allowance {
@@ -59,6 +64,7 @@ impl Allowance {
         spent_recovering: Duration::ZERO,
         account: Account::Live,
         longest_step: Duration::ZERO,
+        elapsed: Duration::ZERO,
     };
 
     /// Sets the limit, or with `None` lifts it and stops the clock. What has been spent stays spent.
@@ -79,7 +85,7 @@ impl Allowance {
             Account::Live | Account::Lagging => (updates, self.spent),
         };
         let periods = spent.div_duration_f64(period) as u32;
-        let is_over = spent >= MAX_TIME || account == Account::Lagging && self.spent_lagging > period;
+        let is_over = spent >= MAX_TIME || self.elapsed >= MAX_ELAPSED || account == Account::Lagging && self.spent_lagging > period;
         (!is_over).then(|| updates / SHRINKAGE.pow(periods))
     }
 
