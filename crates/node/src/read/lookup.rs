@@ -4,7 +4,6 @@
 //! If anything is unusual (a failure, a view that lags, an error row, a hot key, many rows), it gives up within
 //! [`MAX_WAIT`] for each step, and the caller takes the long path, which knows what to do.
 
-mod batcher;
 mod readers;
 mod remote;
 
@@ -17,14 +16,12 @@ use arrow::compute::take_arrays;
 use control::{NodeId, Topology};
 use parking_lot::RwLock;
 use repr::{ArrangementId, Time};
-use sql::{Catalog, Lookup};
-use tokio::time::timeout;
+use sql::{Catalog, Lookup, LookupTarget};
 use trace::Updates;
 
 use super::Serving;
-use crate::core::{Core, Progress};
+use crate::core::Progress;
 use crate::deadline::Wait;
-use batcher::Batcher;
 use readers::{Readers, Source};
 pub use remote::serve;
 
@@ -33,7 +30,6 @@ const MAX_WAIT: Duration = Duration::from_millis(500);
 /// What a node's lookups share.
 #[derive(Default)]
 pub struct Lookups {
-    read_points: Batcher<(), ReadPoint>,
     readers: Readers,
     peers: remote::Peers,
     /// A time, and views that are known to have no error rows then.
@@ -55,9 +51,8 @@ pub struct ReadPoint {
 type Owner = (NodeId, u32);
 
 impl ReadPoint {
-    /// The latest, if the node has come as far as `time`.
-    fn reaching(time: Time, progress: &Progress) -> Option<Self> {
-        let local = progress.local_topology.as_ref().filter(|_| progress.ticking && progress.committed >= time)?;
+    fn latest_in(progress: &Progress) -> Option<Self> {
+        let local = progress.local_topology.as_ref().filter(|_| progress.ticking)?;
         Some(Self {
             time: progress.committed,
             catalog: progress.catalog.clone(),
@@ -67,20 +62,17 @@ impl ReadPoint {
         })
     }
 
-    async fn by_read_index(core: &Core) -> Option<Self> {
-        let time = core.control.read_time().await.ok()?;
-        Self::reaching(time, &core.until(|progress| !progress.ticking || progress.committed >= time).await)
-    }
-
     fn owner_of(&self, key_hash: u64) -> Owner {
         let owner = self.topology.shard_at(key_hash).owner;
         (owner.node, owner.worker)
     }
 
-    fn keys_by_owner(&self, lookup: &Lookup) -> Option<Vec<(Owner, Vec<ArrayRef>)>> {
-        let keys = lookup.keys();
-        let Some(first) = keys.first() else { return Some(Vec::new()) };
-        let key_hashes = lookup.target().schema.key_hashes(keys, first.len()).ok()?;
+    fn source(&self, arrangement: ArrangementId, worker: u32) -> Source {
+        let generation = self.topology.generation;
+        Source { generation, worker, arrangement, time: self.time, last_reopened: self.last_reopened }
+    }
+
+    fn keys_by_owner(&self, keys: &[ArrayRef], key_hashes: Vec<u64>) -> Option<Vec<(Owner, Vec<ArrayRef>)>> {
         if let [only] = key_hashes[..] {
             return Some(vec![(self.owner_of(only), keys.to_vec())]);
         }
@@ -118,42 +110,54 @@ impl Serving {
         if *self.core.drained.borrow() {
             return None;
         }
-        let at_once = self.core.control.read_time_at_once();
-        if let Some(point) = at_once.and_then(|time| ReadPoint::reaching(time, &self.core.progress.borrow())) {
-            return Some(point);
-        }
-        if !self.core.progress.borrow().ticking {
-            return None;
+        if let Some(point) = self.core.if_confirmed_at_once(ReadPoint::latest_in) {
+            return point;
         }
         let _wait = Wait::begin();
-        let core = self.core.clone();
-        let for_all = move |readers: Vec<()>| {
-            let core = core.clone();
-            async move {
-                let point = timeout(MAX_WAIT, ReadPoint::by_read_index(&core)).await;
-                point.ok().flatten().map_or_else(Vec::new, |point| vec![point; readers.len()])
-            }
-        };
-        self.lookups.read_points.submit((), for_all).await.ok()
+        self.core.confirm_quickly().await.then(|| ReadPoint::latest_in(&self.core.progress.borrow()))?
     }
 
     /// The answer to `lookup`, which is of the catalog of `point`.
     pub async fn look_up(self: &Arc<Self>, point: &ReadPoint, lookup: &Lookup) -> Option<RecordBatch> {
-        let target = lookup.target();
-        let mut probes = point.keys_by_owner(lookup)?;
-        // A probe is refused by a worker that has error rows, even if it asks for no key.
+        let found = self.find(point, lookup.target(), lookup.keys()).await?;
+        lookup.answer(found).inspect(|_| _ = self.lookups.answered.fetch_add(1, Relaxed))
+    }
+
+    /// The rows under `keys`, if there are any. Those are distinct, and have no NULL.
+    pub async fn find(
+        self: &Arc<Self>,
+        point: &ReadPoint,
+        target: &LookupTarget,
+        keys: &[ArrayRef],
+    ) -> Option<Option<Updates>> {
+        let key_hashes = keys.first().map(|first| target.schema.key_hashes(keys, first.len()));
+        let key_hashes = key_hashes.transpose().ok()?.unwrap_or_default();
         let checks_errors = target.is_fallible && !self.lookups.has_no_errors(target.arrangement, point.time);
+        if let [key_hash] = key_hashes[..]
+            && let (node, worker) = point.owner_of(key_hash)
+            && node == point.me
+            && !checks_errors
+            && let source = point.source(target.arrangement, worker)
+            && let Some(found) = self.lookups.readers.probe_one(&source, keys, key_hash, &target.columns)
+        {
+            return Some((!found.is_empty()).then_some(found));
+        }
+        Box::pin(self.ask_owners_for(point, target, point.keys_by_owner(keys, key_hashes)?, checks_errors)).await
+    }
+
+    async fn ask_owners_for(
+        self: &Arc<Self>,
+        point: &ReadPoint,
+        target: &LookupTarget,
+        mut probes: Vec<(Owner, Vec<ArrayRef>)>,
+        checks_errors: bool,
+    ) -> Option<Option<Updates>> {
+        // A probe is refused by a worker that has error rows, even if it asks for no key.
         if checks_errors {
             let owner = point.owner_of(dataflow::error_key_hash());
             probes.extend(probes.iter().all(|(other, _)| *other != owner).then(|| (owner, Vec::new())));
         }
-        let source = |worker| Source {
-            generation: point.topology.generation,
-            worker,
-            arrangement: target.arrangement,
-            time: point.time,
-            last_reopened: point.last_reopened,
-        };
+        let source = |worker| point.source(target.arrangement, worker);
         let mut asked = Vec::new();
         for ((node, worker), keys) in probes.extract_if(.., |((node, _), _)| *node != point.me) {
             asked.push(self.probe_at(&point.topology.member(node).address, source(worker), &keys, target)?);
@@ -169,8 +173,7 @@ impl Serving {
         if checks_errors {
             self.lookups.note_no_errors(target.arrangement, point.time);
         }
-        let found = if found.len() > 1 { Some(Updates::concat(&found).ok()?) } else { found.pop() };
-        lookup.answer(found).inspect(|_| _ = self.lookups.answered.fetch_add(1, Relaxed))
+        Some(if found.len() > 1 { Some(Updates::concat(&found).ok()?) } else { found.pop() })
     }
 
     /// How many of its clients' queries this node has answered by the short path.

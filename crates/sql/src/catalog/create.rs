@@ -127,6 +127,10 @@ impl Catalog {
         }
         (table.schema, table.retain) = (schema(fields)?, options.retain);
         table.column_ids = form.columns.iter().map(|column| column.id).collect();
+        for (position, column) in form.columns.iter().enumerate() {
+            let checks = Check::of_domain(&mut binder, table, position, &column.data_type)?;
+            table.checks.extend(checks);
+        }
         for constraint in &mut form.constraints {
             positions(table, &constraint.columns)?;
             if let ConstraintKind::Check { condition, is_valid: true } = &constraint.kind {
@@ -179,10 +183,12 @@ impl Catalog {
 
     pub(super) fn define_column(&self, binder: &mut Binder, column: &TableColumn) -> Result<(Field, Rule)> {
         let name = &column.name;
-        let declared = Declared::of(&parse_type(&column.data_type)?, self.edition)?;
+        let (declared, domain) = binder.declared_for_column(&parse_type(&column.data_type)?)?;
+        let not_null = column.not_null || domain.is_some_and(|domain| domain.not_null);
+        let written_default = column.default.as_ref().or_else(|| domain?.default.as_ref());
         let max_characters = declared.max_characters();
         let (mut default, mut default_sql, mut default_error) = (None, None, None);
-        if let Some(value) = column.default.as_deref().map(parse_expression).transpose()? {
+        if let Some(value) = written_default.map(|default| parse_expression(default)).transpose()? {
             match Self::bind_default(binder, &value, name, &declared) {
                 Ok(bound) => (default_sql, default) = (shown_default(&value, &bound), Some(bound)),
                 // A table can't be set aside, so this would stop the node.
@@ -195,7 +201,7 @@ impl Catalog {
             }
         }
         let rule = Rule { default, default_sql, default_error, max_characters, precision: declared.precision() };
-        Ok((declared.data_type().field(name).with_nullable(!column.not_null), rule))
+        Ok((declared.data_type().field(name).with_nullable(!not_null), rule))
     }
 
     fn bind_default(binder: &mut Binder, value: &ast::Expr, column: &str, declared: &Declared) -> Result<Scalar> {
@@ -309,6 +315,7 @@ fn shown_default(written: &ast::Expr, bound: &Scalar) -> Option<String> {
         SqlType::Timestamp(..) => "timestamp with time zone".to_owned(),
         SqlType::Decimal(..) | SqlType::Numeric => "numeric".to_owned(),
         SqlType::Boolean | SqlType::Int32 => return Some(bound.to_string()),
+        other if !other.labels().is_empty() => other.to_string(),
         other => other.or_plain_text().to_string().to_lowercase(),
     };
     Some(format!("{}::{type_name}", printable(written)))

@@ -86,7 +86,11 @@ impl Catalog {
                     continue;
                 }
                 if !is_owned && !node.follows {
-                    if !cascade {
+                    // PostgreSQL would drop only its columns of the type.
+                    let is_lost_type =
+                        |id: &RelationId| keys.contains(id) && self.object(*id).is_some_and(|it| it.is_type());
+                    let keeps_rows = node.noun == "table" && !schemas.contains(&node.name.schema);
+                    if !cascade || keeps_rows && node.depends_on.iter().any(is_lost_type) {
                         obstacle.get_or_insert(node);
                         continue;
                     }
@@ -104,8 +108,12 @@ impl Catalog {
                         "cannot drop {} {} because {} {} depends on it",
                         needed.noun, needed.name, node.noun, node.name
                     );
-                    return Err(Error::new(SqlState::DEPENDENT_OBJECTS, message)
-                        .with_hint("Use DROP ... CASCADE to drop that too."));
+                    let hint = if cascade {
+                        "Drop the table, or that column, first."
+                    } else {
+                        "Use DROP ... CASCADE to drop that too."
+                    };
+                    return Err(Error::new(SqlState::DEPENDENT_OBJECTS, message).with_hint(hint));
                 }
             }
         }

@@ -112,6 +112,16 @@ pub(super) fn free_name(stem: &str, is_taken: impl Fn(&str) -> bool) -> String {
 }
 
 impl TableColumn {
+    /// Says so, if its type is only stored.
+    pub(super) fn warning(&self) -> Option<String> {
+        let spelled = crate::statement::parse_type(&self.data_type).ok()?;
+        let own = crate::types::Declared::of(&spelled, super::Edition::CURRENT).ok()?.data_type();
+        let what =
+            "are kept as the texts that they are given as: nothing checks or compares them, and they sort as texts";
+        matches!(own.item().unwrap_or(&own), crate::SqlType::Opaque(_))
+            .then(|| format!("the {own} values of column \"{}\" {what}", self.name))
+    }
+
     fn sql(&self) -> String {
         let default = self.default.as_ref().map_or_else(String::new, |default| format!(" DEFAULT {default}"));
         let not_null = if self.not_null { " NOT NULL" } else { "" };

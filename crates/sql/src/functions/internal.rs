@@ -12,7 +12,7 @@ use super::Body::{Columns, Test, Text};
 use super::Type::{Array, AsJson, Item, ShownArray};
 use super::array::{identity, made};
 use super::json_change::put_member;
-use super::{Arguments, BIGINT, BOOLEAN, Builtin, JSON, JSONB, Row, TEXT, function};
+use super::{Arguments, BIGINT, BOOLEAN, Builtin, JSON, JSONB, Row, TEXT, function, network};
 use crate::kernel::json::scan::Kind;
 use crate::kernel::{array, json, printed};
 use crate::{Error, Result, SqlState};
@@ -33,9 +33,9 @@ macro_rules! internal {
 
 internal! {
     /// See [`printed::sort_keys`].
-    SortKey: function("sort key", &[Item], Item, Columns(sort_key)).strict().infallible(),
+    SortKey: function("sort key", &[Item], Item, Columns(sort_key)).reads_labels().strict().infallible(),
     /// See [`printed::pack`].
-    Pack: function("pack", &[Item], Item, Columns(pack)).strict().infallible(),
+    Pack: function("pack", &[Item], Item, Columns(pack)).reads_labels().strict().infallible(),
     Unpack: function("unpack", &[Item], Item, Columns(|given| printed::unpack(&given.column(0)?))).strict().infallible(),
     /// Of Arrow's lists: the list from 1 to the length of the longest.
     Ordinals: function("ordinals", &[Item], Item, Columns(ordinals)).variadic().lenient().infallible(),
@@ -46,12 +46,16 @@ internal! {
     /// `a[i:j]`.
     Slice: function("slice", &[Array, BIGINT, BIGINT], Array, Text(slice)).strict().infallible(),
     /// `x op ANY (a)`. Its last three arguments say whether `op` holds of less, of equal and of greater.
+    AnyInOrder: function("any in order", &[Item, Array, BOOLEAN, BOOLEAN, BOOLEAN], BOOLEAN, Test(any)).reads_labels().lenient().infallible(),
+    /// The same for `=` and `<>`.
     Any: function("any", &[Item, Array, BOOLEAN, BOOLEAN, BOOLEAN], BOOLEAN, Test(any)).lenient().infallible(),
     /// A text or an array as another array. It may be followed by the most characters that an item may keep.
-    CastToArray: function("cast to array", &[Array, BIGINT], Array, Columns(cast_to_array)).optional(1).strict(),
+    CastToArray: function("cast to array", &[Array, BIGINT], Array, Columns(cast_to_array)).reads_labels().optional(1).strict(),
     CastArrayToText: function("cast array", &[ShownArray], TEXT, Text(itself)).strict().infallible(),
     /// A `JSONB` as a `NUMERIC` or a `BOOLEAN`.
     CastJson: function("cast json", &[JSONB], Item, Text(cast_json)).strict(),
+    CastNetworkToText: function("cast network", &[Item], TEXT, Text(network::with_prefix)).strict(),
+    CastToCidr: function("cast to cidr", &[Item], Item, Text(network::masked)).strict(),
     /// A whole row as JSON, of each column's name and value in turn.
     RowAsJson: function("row", &[AsJson], JSON, Text(row_as_json)).variadic().lenient(),
     /// A value as it is written among the items of an array.
@@ -63,7 +67,7 @@ internal! {
     /// The text of items between an opening and a closing one.
     Enclose: function("enclose", &[TEXT, TEXT, TEXT], Item, Text(enclose)).strict(),
     /// An array's distinct items in order. The flags say whether that is descending, and whether NULL comes first.
-    SortDistinct: function("sort distinct", &[Array, BOOLEAN, BOOLEAN], Array, Text(sort_distinct)).strict(),
+    SortDistinct: function("sort distinct", &[Array, BOOLEAN, BOOLEAN], Array, Text(sort_distinct)).reads_labels().strict(),
     /// An array as JSON, with a blank after each of its commas.
     SpacedJson: function("spaced json", &[AsJson], JSON, Text(spaced_json)).strict(),
 }
@@ -77,11 +81,17 @@ impl Internal {
 type Made<'a> = Result<Option<Cow<'a, str>>>;
 
 fn sort_key(given: &Arguments) -> Result<ArrayRef> {
-    Ok(printed::sort_keys(&given.column(0)?, &given.call.types[0]))
+    Ok(printed::sort_keys(&with_known_labels(given)?, &given.call.types[0]))
 }
 
 fn pack(given: &Arguments) -> Result<ArrayRef> {
-    Ok(printed::pack(&given.column(0)?, &given.call.types[0]))
+    Ok(printed::pack(&with_known_labels(given)?, &given.call.types[0]))
+}
+
+/// A statement that is older than a label, as a subscription may be, can't tell where that goes, and fails.
+fn with_known_labels(given: &Arguments) -> Result<ArrayRef> {
+    let (values, data_type) = (given.column(0)?, &given.call.types[0]);
+    if data_type.labels().is_empty() { Ok(values) } else { crate::convert(&values, data_type) }
 }
 
 fn ordinals(given: &Arguments) -> Result<ArrayRef> {

@@ -4,6 +4,7 @@
 //! is refused, or gives a warning that says so.
 
 mod table;
+mod user_type;
 
 use std::sync::Arc;
 
@@ -40,6 +41,10 @@ pub enum Command {
         name: String,
         if_not_exists: bool,
     },
+    Type {
+        name: WrittenName,
+        change: crate::catalog::TypeChange,
+    },
     Drop {
         noun: &'static str,
         names: Vec<WrittenName>,
@@ -72,6 +77,7 @@ impl Alter {
         match &*self.command {
             Command::Create { name, .. } => name.as_ref().map(ToString::to_string).unwrap_or_default(),
             Command::CreateSchema { name, .. } => name.clone(),
+            Command::Type { name, .. } => name.to_string(),
             Command::Drop { .. } => self.text.clone(),
         }
     }
@@ -101,7 +107,7 @@ fn command(cursor: &mut Cursor) -> Result<Option<(&'static str, Command)>> {
     } else if cursor.eat("drop") {
         return drop(cursor);
     } else {
-        return Ok(None);
+        return user_type::command(cursor);
     }))
 }
 
