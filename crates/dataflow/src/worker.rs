@@ -337,7 +337,11 @@ impl Worker {
             self.fail(fault);
             true
         });
-        if moved || self.arrangements.merge(self.compaction_mode) == Some(MergeStep::Moved) { Step::Busy } else { Step::Idle }
+        if moved || self.arrangements.merge(self.compaction_mode) == Some(MergeStep::Moved) {
+            Step::Busy
+        } else {
+            Step::Idle
+        }
     }
 
     /// The next event, in order.

@@ -348,7 +348,12 @@ async fn run(
     let _guard = AbortOnPanic;
     let memory = mover.memory();
     let _reuse = heap::BlockReuse::begin();
-    let mut tuning = Tuning { clock: thread_work_time, wall_clock: crate::system::steady_time, program: crate::replicas::build_id(), ..Tuning::default() };
+    let mut tuning = Tuning {
+        clock: thread_work_time,
+        wall_clock: crate::system::steady_time,
+        program: crate::replicas::build_id(),
+        ..Tuning::default()
+    };
     for updates in [&mut tuning.allowance_updates, &mut tuning.hot_updates, &mut tuning.pass_updates] {
         *updates = host::scaled(*updates as u64) as usize;
     }

@@ -85,7 +85,9 @@ impl Allowance {
             Account::Live | Account::Lagging => (updates, self.spent),
         };
         let periods = spent.div_duration_f64(period) as u32;
-        let is_over = spent >= MAX_TIME || self.elapsed >= MAX_ELAPSED || account == Account::Lagging && self.spent_lagging > period;
+        let is_over = spent >= MAX_TIME
+            || self.elapsed >= MAX_ELAPSED
+            || account == Account::Lagging && self.spent_lagging > period;
         (!is_over).then(|| updates / SHRINKAGE.pow(periods))
     }
 
