@@ -21,6 +21,15 @@ groups:
         for: 2m
         labels: {severity: page}
         annotations: {summary: "Writes take {{ $value | humanizeDuration }} to reach their views. The console names the cause."}
+      - alert: DeltrieConnectorStopped
+        expr: max by (kind, name) (deltrie_connector_stopped + deltrie_connector_stopped_tables) > 0
+        labels: {severity: page}
+        annotations: {summary: "The {{ $labels.kind }} {{ $labels.name }}, or one of its tables, has stopped. The console says why."}
+      - alert: DeltrieConnectorBehind
+        expr: max by (kind, name) (deltrie_connector_lag_seconds) > 60
+        for: 5m
+        labels: {severity: page}
+        annotations: {summary: "The {{ $labels.kind }} {{ $labels.name }} is {{ $value | humanizeDuration }} behind."}
       - alert: DeltrieNodeDown
         expr: up{job="deltrie"} == 0 or deltrie_ready == 0
         for: 5m

@@ -13,6 +13,7 @@ from pathlib import Path
 import pytest
 import yaml
 from harness import BINARY, ROOT, Node, Ports, deltrie, eventually, require
+from harness.upstream import Upstream
 
 EXAMPLES = {
     "python": [sys.executable, ROOT / "examples/producer.py"],
@@ -72,6 +73,25 @@ def test_the_tutorial_prints_what_it_says(tmp_path, ports):
                 command = {"sh": ["bash", "-e"], "sql": psql}[label]
                 assert subprocess.run(command, input=text, check=False, **options).returncode == 0, screen.read_text()
     assert sorted(path.name for path in tmp_path.iterdir()) == ["deltrie", "deltrie-tutorial", "examples", "screen"]
+
+
+def test_the_tutorial_for_postgresql_prints_what_it_says(start_cluster):
+    node = start_cluster()[0]
+    with Upstream() as upstream:
+        servers = {"sql postgres": upstream.url, "sql deltrie": f"postgresql://deltrie@{node.address}/deltrie"}
+
+        def run(label, text):
+            text = text.replace("postgresql://postgres:password@localhost:5432/postgres", upstream.url)
+            command = ["psql", "-X", "-v", "ON_ERROR_STOP=1", servers[label]]
+            return subprocess.run(command, input=text, stdout=subprocess.PIPE, text=True, check=True).stdout
+
+        steps = blocks("docs/postgres-tutorial.md")
+        for step, (label, text) in enumerate(steps):
+            if label == "text":
+                eventually(lambda: is_shown(text, run(*steps[step - 1])), what=text)
+            else:
+                run(label, text)
+        assert upstream.sql("SELECT * FROM pg_replication_slots") == []
 
 
 def test_the_readmes_sql_runs(cluster):

@@ -16,6 +16,7 @@ pub use connectors::ConnectorRow;
 pub use findings::Finding;
 use node::{Event, Node, Sample, Status};
 use parking_lot::Mutex;
+use sql::ConnectorObject::{Sink, Source};
 pub use survey::Survey;
 use tokio::sync::watch;
 pub use views::View;
@@ -37,6 +38,8 @@ pub struct Facts {
     /// It lists no nodes.
     pub cluster: Status,
     pub survey: Arc<Survey>,
+    pub sources: Vec<ConnectorRow>,
+    pub sinks: Vec<ConnectorRow>,
     pub samples: Vec<Sample>,
     pub events: Vec<Event>,
     /// The worst first. There is always one.
@@ -53,8 +56,10 @@ impl Monitor {
     pub async fn facts(&self) -> Facts {
         let survey = self.survey().await;
         let (cluster, samples) = (self.node.outline(), self.node.samples());
-        let findings = findings::of(&cluster, &survey, &samples);
-        Facts { cluster, survey, samples, events: self.node.events(), findings, rejected_records: Vec::new() }
+        let catalog = self.node.known_catalog();
+        let [sources, sinks] = [Source, Sink].map(|object| ConnectorRow::all(object, &catalog, &survey.nodes));
+        let findings = findings::of(&cluster, &survey, &samples, [&sources, &sinks]);
+        Facts { cluster, survey, sources, sinks, samples, events: self.node.events(), findings, rejected_records: Vec::new() }
     }
 
     async fn survey(&self) -> Arc<Survey> {

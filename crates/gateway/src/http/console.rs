@@ -62,6 +62,8 @@ async fn facts(
         "version": env!("CARGO_PKG_VERSION"),
         "cluster": facts.cluster,
         "findings": facts.findings,
+        "sources": facts.sources,
+        "sinks": facts.sinks,
         "events": facts.events,
         "samples": facts.samples[last_known.map_or(0, |position| position + 1)..],
         "survey": Some(&facts.survey).filter(|survey| Some(survey.time) != known.survey),

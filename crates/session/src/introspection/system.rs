@@ -72,7 +72,7 @@ pub static TABLES: LazyLock<[(&str, SchemaRef); 12]> = LazyLock::new(|| {
 });
 
 pub fn of(facts: &Facts) -> Result<Arc<dyn SchemaProvider>> {
-    let (Facts { cluster, survey, samples, events, findings, rejected_records }, provider) =
+    let (Facts { cluster, survey, sources, sinks, samples, events, findings, rejected_records }, provider) =
         (facts, MemorySchemaProvider::new());
     for (name, schema) in TABLES.iter() {
         let mut rows = ReaderBuilder::new(schema.clone()).build_decoder()?;
@@ -85,8 +85,8 @@ pub fn of(facts: &Facts) -> Result<Arc<dyn SchemaProvider>> {
             "workers" => rows.serialize(&survey.workers),
             "arrangements" => rows.serialize(&survey.arrangements),
             "views" => rows.serialize(&survey.views),
-            "sources" => rows.serialize(&survey.sources),
-            "sinks" => rows.serialize(&survey.sinks),
+            "sources" => rows.serialize(sources),
+            "sinks" => rows.serialize(sinks),
             "hot_keys" => rows.serialize(&survey.hot_keys),
             _ => Ok(()),
         }?;

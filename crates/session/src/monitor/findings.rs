@@ -35,7 +35,7 @@ pub struct Finding {
 }
 
 /// The worst first. If nothing is wrong, the first says so.
-pub fn of(cluster: &Status, survey: &Survey, samples: &[Sample]) -> Vec<Finding> {
+pub fn of(cluster: &Status, survey: &Survey, samples: &[Sample], [sources, sinks]: [&[ConnectorRow]; 2]) -> Vec<Finding> {
     let mut findings = Vec::from_iter(availability(cluster).into_iter().chain(foreign_nodes(cluster)));
     findings.extend(stragglers(cluster, survey));
     findings.extend(lateness(survey, samples).filter(|_| cluster.ready));
@@ -43,7 +43,7 @@ pub fn of(cluster: &Status, survey: &Survey, samples: &[Sample]) -> Vec<Finding>
         [members(cluster, survey), late_workers(survey), memory(survey), merging(survey)].into_iter().flatten(),
     );
     findings.extend(arrangements(survey, is_idle(samples)));
-    findings.extend(connectors("Source", &survey.sources).chain(connectors("Sink", &survey.sinks)));
+    findings.extend(connectors("Source", sources).chain(connectors("Sink", sinks)));
     findings.sort_by_key(|finding| std::cmp::Reverse(finding.severity));
     if findings.iter().all(|finding| finding.severity < Severity::Warning) {
         findings.insert(0, all_is_well(survey, samples));
@@ -320,7 +320,7 @@ mod tests {
             });
         }
         let samples = [Sample { freshness_ms, updates_per_s: 1e6, ticks: 2, ..Sample::default() }; 20];
-        let first = of(&Status { ready: true, ..Status::default() }, &survey, &samples).remove(0);
+        let first = of(&Status { ready: true, ..Status::default() }, &survey, &samples, [&[], &[]]).remove(0);
         format!("{}. {}", first.what, first.detail)
     }
 

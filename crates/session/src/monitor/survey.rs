@@ -5,9 +5,9 @@ use std::time::SystemTime;
 
 use node::{ArrangementStatus, NodeStatus, Status};
 use serde::Serialize;
-use sql::{Catalog, ConnectorObject};
+use sql::Catalog;
 
-use super::{ConnectorRow, View};
+use super::View;
 
 #[derive(Default, Serialize)]
 pub struct Survey {
@@ -20,8 +20,6 @@ pub struct Survey {
     pub arrangements: Vec<Arrangement>,
     pub relations: Vec<Relation>,
     pub views: Vec<View>,
-    pub sources: Vec<ConnectorRow>,
-    pub sinks: Vec<ConnectorRow>,
     /// The largest few of each arrangement.
     pub hot_keys: Vec<HotKey>,
 }
@@ -131,9 +129,7 @@ impl Survey {
             })
         });
         let time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
-        let [sources, sinks] =
-            [ConnectorObject::Source, ConnectorObject::Sink].map(|object| ConnectorRow::all(object, catalog, &nodes));
-        Self { time, nodes, workers, arrangements, relations, views, sources, sinks, hot_keys: hot_keys.collect() }
+        Self { time, nodes, workers, arrangements, relations, views, hot_keys: hot_keys.collect() }
     }
 }
 

@@ -56,9 +56,9 @@ export function draw(facts) {
   });
   drawChart(find("#rate"), { samples, events, spanSeconds, series: RATE, format: count, least: 100 });
   drawEvents(events);
+  drawConnectors(facts);
   if (drawn.survey !== survey || drawn.width !== innerWidth) {
     drawWorkers(survey);
-    drawConnectors(survey);
     drawViews(survey);
     drawNodes(facts);
     drawHotKeys(survey);
