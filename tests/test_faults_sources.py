@@ -150,7 +150,7 @@ def crash_upstream(bank, _node, meanwhile):
 @pytest.mark.parametrize("version", [15, 18])
 @in_namespace
 def test_balances_add_up_at_every_time(request, tmp_path, start_cluster, version, fault):
-    cluster = start_cluster(network=Network(), flags=["--memory", "400MB"])
+    cluster = start_cluster(network=Network(), flags=["--insecure"])
     with Upstream(version, host="10.0.0.254") as upstream, Bank(cluster, upstream) as bank:
 
         def create():

@@ -180,6 +180,42 @@ def test_a_transaction_larger_than_memory_takes_effect_at_one_time(start_cluster
     assert node.sql("SELECT n, length(x) FROM shop.a WHERE id = 0") == [(1, 9600)]
 
 
+def test_added_columns_arrive_with_their_values_in_older_rows(node, either):
+    follow(
+        node,
+        either,
+        """CREATE TABLE t (id int PRIMARY KEY); CREATE TABLE bag (n int); ALTER TABLE bag REPLICA IDENTITY FULL;
+        INSERT INTO t VALUES (1), (2); INSERT INTO bag VALUES (1), (2)""",
+    )
+    node.sql("CREATE MATERIALIZED VIEW total AS SELECT sum(id) AS sum FROM shop.t")
+    either.sql("INSERT INTO t VALUES (3); ALTER TABLE t ADD a text, ADD b int DEFAULT 7; INSERT INTO t VALUES (4, 'x', 8)")
+    either.sql("ALTER TABLE bag ADD c text NOT NULL DEFAULT 'it''s'; DELETE FROM bag WHERE n = 1")
+    converge(node, either, "t", "bag")
+    either.sql("ALTER TABLE t ADD r float8 DEFAULT random()")
+    converge(node, either, "t")
+    either.sql("INSERT INTO t VALUES (5)")
+    eventually(lambda: node.sql("SELECT * FROM total") == [(15,)])
+
+
+def test_an_enum_keeps_its_order_and_gets_new_labels(node, either):
+    follow(
+        node,
+        either,
+        """CREATE TYPE size AS ENUM ('small', 'large'); CREATE TABLE t (s size PRIMARY KEY, more size[]);
+        INSERT INTO t VALUES ('large', '{small}'), ('small', NULL)""",
+    )
+    node.sql("CREATE MATERIALIZED VIEW v AS SELECT min(s) AS least, max(s) AS greatest FROM shop.t")
+    assert node.sql("SELECT * FROM v") == [("small", "large")]
+    either.sql("ALTER TYPE size ADD VALUE 'tiny' BEFORE 'small'; ALTER TYPE size ADD VALUE 'huge'")
+    either.sql("INSERT INTO t VALUES ('tiny', '{huge}'), ('huge', '{}')")
+    converge(node, either, "t")
+    assert node.sql("SELECT * FROM v") == [("tiny", "huge")]
+    either.sql("ALTER TYPE size RENAME VALUE 'huge' TO 'vast'")
+    converge(node, either, "t")
+    node.sql("DROP MATERIALIZED VIEW v")
+    node.sql("DROP SOURCE shop")
+
+
 def test_a_rewrite_that_the_log_does_not_show_is_copied_again(node, upstream):
     follow(node, upstream, "CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 1)")
     upstream.sql("ALTER TABLE t ALTER n TYPE int USING n + 1")

@@ -70,7 +70,7 @@ pub async fn run(frontend: Arc<Frontend>) -> Infallible {
                 let kept = earlier.remove(&key).filter(|old| old.settings == settings && !old.task.is_finished());
                 let start = || {
                     node.tasks().add(connector.id, index);
-                    let task = frontend.sql_runtime.spawn(keep_trying(node.clone(), connector.id, index));
+                    let task = frontend.sql_runtime.spawn(keep_trying(frontend.clone(), connector.id, index));
                     Running { node: node.clone(), key, settings, task }
                 };
                 running.insert(key, kept.unwrap_or_else(start));
@@ -80,7 +80,8 @@ pub async fn run(frontend: Arc<Frontend>) -> Infallible {
 }
 
 /// Ends once the connector is paused or gone.
-async fn keep_trying(node: Node, id: u64, index: u32) {
+async fn keep_trying(frontend: Arc<Frontend>, id: u64, index: u32) {
+    let node = &frontend.node;
     let (mut pause, mut last_message) = (MIN_RETRY_PAUSE, String::new());
     loop {
         let catalog = node.known_catalog();
@@ -88,6 +89,7 @@ async fn keep_trying(node: Node, id: u64, index: u32) {
         let options = Options::resolve(&connector.options, &catalog);
         let task = Task {
             node: node.clone(),
+            frontend: frontend.clone(),
             options: options.clone().unwrap_or_default(),
             connector,
             index,

@@ -284,8 +284,12 @@ pub(crate) fn apply(catalog: &mut Catalog, statement: &str) -> Result<Option<Rel
 }
 
 fn altered_by(catalog: &Catalog, statement: &str) -> Result<Altered> {
+    catalog.alter(&parse_change(statement)?)
+}
+
+pub(crate) fn parse_change(statement: &str) -> Result<sql::Alter> {
     match &sql::parse(statement)?[..] {
-        [Statement::Alter(alter)] => catalog.alter(alter),
+        [Statement::Alter(alter)] => Ok(alter.clone()),
         _ => Err(Error::new(SqlState::SYNTAX_ERROR, "syntax error in the list of columns")),
     }
 }
@@ -297,8 +301,11 @@ fn without(catalog: &Catalog, id: u64, cascade: bool) -> Result<Altered> {
     let tables = connector.tables().iter().filter_map(|table| Some(catalog.current(*table)?.qualified.sql()));
     let tables = Vec::from_iter(tables).join(", ");
     let has_schema = connector.object() == ConnectorObject::Source && connector.system == System::Postgres;
+    let types = catalog.objects().filter(|it| has_schema && it.name.schema == connector.name && it.body.noun() == "type");
+    let types = Vec::from_iter(types.map(|it| it.name.sql())).join(", ");
     let statements = [
         (!tables.is_empty()).then(|| format!("DROP TABLE {tables}")),
+        (!types.is_empty()).then(|| format!("DROP TYPE {types}")),
         has_schema.then(|| format!("DROP SCHEMA IF EXISTS {}", quote_identifier(&connector.name))),
     ];
     for statement in statements.into_iter().flatten() {

@@ -5,12 +5,14 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::SystemTime;
 
 use node::{Node, Permission};
+use session::Frontend;
 use sql::{Altered, Catalog, Connector, Error, Result, SqlState};
 
 use crate::options::Options;
 
 pub struct Task {
     pub node: Node,
+    pub frontend: Arc<Frontend>,
     /// As it was when this attempt began.
     pub connector: Arc<Connector>,
     /// Among the connector's tasks.

@@ -27,7 +27,7 @@ use sql::{Catalog, Connector, Error, Relation, Result, SqlState, Unreadable, quo
 use super::connect::{Server, describe_replication};
 use crate::kinds::{Checked, New};
 use crate::options::{Options, invalid};
-use crate::statements::{apply, erase_positions, position_name};
+use crate::statements::{erase_positions, position_name};
 use crate::task::{Failure, Task};
 use upstream::{NOT_READY, Upstream, slot_name};
 
@@ -61,7 +61,7 @@ pub async fn check(new: &New) -> Result<Checked> {
     for (shape, filter) in tables {
         let name = shape.sql_name();
         let about = |error: Error| Error { message: format!("cannot follow {name}: {error}"), ..error };
-        apply(&mut Catalog::default(), &format!("CREATE TABLE t {}", shape.definition())).map_err(about)?;
+        tables::create_table(&mut Catalog::default(), "public", &shape)?;
         upstream.execute(&format!("{} LIMIT 0", snapshot::select(&shape, filter.as_deref()))).await.map_err(
             |error| {
                 about(error).with_hint(

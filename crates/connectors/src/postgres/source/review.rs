@@ -1,6 +1,6 @@
 //! Acts on the changes to the upstream's tables that its log does not show.
 //!
-//! A table that no longer fits is stopped. One that has new columns gets them. If rows may have been rewritten, the source
+//! A table that no longer fits is stopped. One that has new columns or labels gets them. If rows may have been rewritten, the source
 //! takes a new snapshot, and until that is published its tables stay as they were.
 
 use std::collections::HashMap;
@@ -8,7 +8,7 @@ use std::collections::HashMap;
 use sql::{Catalog, Connector, Error, Result, SqlState};
 
 use super::shape::{Drift, Shape};
-use super::tables::Followed;
+use super::tables::{Followed, is_about_a_value};
 use super::upstream::Upstream;
 use crate::task::Task;
 
@@ -71,11 +71,10 @@ pub async fn carry_out(task: &Task, verdicts: &[(Followed, Verdict)]) -> Result<
 /// No write of the source may be under way.
 pub async fn widen(task: &Task, widenings: Vec<Widening>) -> Result<()> {
     for Widening { table, shape } in widenings {
-        let stop = |_: &mut Catalog, source: &mut Connector| {
-            table.stop(source, &format!("it has {} columns now", shape.columns.len()));
-            Ok(())
-        };
-        task.alter(stop).await?;
+        match table.widen(task, &shape, |_| ()).await {
+            Err(error) if is_about_a_value(&error) => table.stop_for(task, &error.message).await?,
+            outcome => outcome?,
+        }
     }
     Ok(())
 }

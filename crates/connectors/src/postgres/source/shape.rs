@@ -5,7 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 use session::pg_types;
-use sql::{Catalog, Error, Result, SqlType, quote_identifier};
+use sql::{Catalog, Error, QualifiedName, Result, SqlType, quote_identifier};
 use tokio_postgres::Client;
 use tokio_postgres::types::Type;
 
@@ -40,14 +40,23 @@ pub struct Column {
     pub modifier: i32,
     /// The type itself, or what a domain is over.
     base_oid: Oid,
-    /// That type in SQL, if it has a length or a precision.
+    /// That type in SQL, if its id does not say all.
     declared: Option<String>,
-    /// An enum's, in the order in which they were added.
-    labels: String,
+    pub enum_type: Option<Enum>,
     /// It changes with any `ALTER` of the column.
     version: String,
     /// Its value in the rows that are older than it, until the table is rewritten.
     pub missing: Option<String>,
+}
+
+/// The type of a column, or of its items.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Enum {
+    /// Ours for it.
+    pub name: String,
+    is_array: bool,
+    /// In their order, with their ids.
+    pub labels: Vec<(Oid, String)>,
 }
 
 /// How a table's shape has changed.
@@ -55,7 +64,7 @@ pub struct Column {
 pub enum Drift {
     /// In no way that touches its rows.
     Harmless,
-    /// It has more columns. The rows that it had may have been `rewritten` too.
+    /// It has more columns, or its enums more labels. The rows that it had may have been `rewritten` too.
     Widened { rewritten: bool },
     /// Its rows may have changed with nothing in the log.
     Rewritten,
@@ -84,9 +93,9 @@ impl Shape {
     }
 
     /// The list of columns for our `CREATE TABLE`. None is `NOT NULL`, so the upstream is free to drop that.
-    pub fn definition(&self) -> String {
+    pub fn definition(&self, schema: &str) -> String {
         let key = self.key();
-        let column = |(position, column): (usize, &Column)| column.definition(key.contains(&position));
+        let column = |(position, column): (usize, &Column)| column.definition(schema, key.contains(&position));
         let mut items = Vec::from_iter(self.columns.iter().enumerate().map(column));
         let names = Vec::from_iter(key.iter().map(|&position| quote_identifier(&self.columns[position].name)));
         items.extend((!key.is_empty()).then(|| format!("PRIMARY KEY ({})", names.join(", "))));
@@ -115,9 +124,9 @@ impl Shape {
         // A TRUNCATE also makes a new file, and is in the log, unless it is of one partition.
         let rewritten = self.files != later.files && (is_altered || self.is_partitioned)
             || self.publication_version != later.publication_version
-            || pairs().any(|(old, new)| !new.labels.starts_with(&old.labels));
+            || pairs().any(|(old, new)| old.labels().any(|label| !new.labels().any(|it| it == label)));
         match rewritten {
-            _ if later.columns.len() > self.columns.len() => Drift::Widened { rewritten },
+            _ if later.columns.len() > self.columns.len() || pairs().any(|(old, new)| old.enum_type != new.enum_type) => Drift::Widened { rewritten },
             true => Drift::Rewritten,
             false => Drift::Harmless,
         }
@@ -128,7 +137,7 @@ impl Shape {
         for (position, old) in self.columns.iter().enumerate() {
             match other.columns.get(position).filter(|new| new.name == old.name) {
                 None => return Some(format!("its column \"{}\" was dropped or renamed", old.name)),
-                Some(new) if new.built_in_type() != old.built_in_type() => {
+                Some(new) if new.portable_type() != old.portable_type() => {
                     return Some(format!("the type of its column \"{}\" was changed", old.name));
                 }
                 Some(_) => {}
@@ -139,20 +148,26 @@ impl Shape {
 }
 
 impl Column {
-    /// Its name and our type for it.
-    pub fn definition(&self, is_key: bool) -> String {
-        format!("{} {}", quote_identifier(&self.name), self.sql_type(is_key))
+    /// Its name and our type for it. Our enums are in `schema`.
+    pub fn definition(&self, schema: &str, is_key: bool) -> String {
+        let of_enum = |it: &Enum| QualifiedName::new(schema, &it.name).sql() + if it.is_array { "[]" } else { "" };
+        format!("{} {}", quote_identifier(&self.name), self.enum_type.as_ref().map_or_else(|| self.sql_type(is_key), of_enum))
     }
 
-    /// Other types have ids that differ between databases, and all arrive as text.
-    fn built_in_type(&self) -> (Option<Type>, Option<&str>) {
-        (Type::from_oid(self.base_oid), self.declared.as_deref())
+    fn labels(&self) -> impl Iterator<Item = &(Oid, String)> {
+        self.enum_type.iter().flat_map(|it| &it.labels)
+    }
+
+    /// All that decides our type for it. The ids of types that are not built in differ between databases.
+    fn portable_type(&self) -> (Option<Type>, Option<&str>, Option<(&str, bool)>) {
+        let enum_type = self.enum_type.as_ref().map(|it| (it.name.as_str(), it.is_array));
+        (Type::from_oid(self.base_oid), self.declared.as_deref(), enum_type)
     }
 
     /// The closest type that our tables accept, which in the end is text.
     fn sql_type(&self, is_key: bool) -> String {
         let ours = Type::from_oid(self.base_oid).and_then(|known| pg_types::sql_type(&known));
-        let declared = self.declared.clone().filter(|_| ours.is_some());
+        let declared = self.declared.clone().filter(|name| ours.is_some() || name == "citext");
         // A plain CHAR has the length 1.
         let plain = ours.filter(|ours| *ours.item().unwrap_or(ours) != SqlType::Char).map(|ours| ours.to_string());
         let is_accepted = |name: &String| {

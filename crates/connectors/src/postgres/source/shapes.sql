@@ -25,11 +25,22 @@ SELECT json_build_object(
             'type_oid', a.atttypid::int8,
             'modifier', a.atttypmod,
             'base_oid', base.oid::int8,
-            'declared', CASE WHEN base.modifier >= 0 THEN format_type(base.oid, base.modifier) END,
-            'labels', coalesce((
-                SELECT string_agg(oid || ' ' || enumlabel || ',', '' ORDER BY oid) FROM pg_enum
-                WHERE enumtypid IN (base.oid, t.typelem)
-            ), ''),
+            'declared', CASE
+                WHEN base.modifier >= 0 THEN format_type(base.oid, base.modifier)
+                WHEN t.typname = 'citext' THEN 'citext'
+            END,
+            'enum_type', (
+                SELECT json_build_object(
+                    'name', CASE WHEN nspname = 'public' THEN e.typname ELSE nspname || '_' || e.typname END,
+                    'is_array', e.oid <> base.oid,
+                    'labels', coalesce((
+                        SELECT json_agg(json_build_array(oid::int8, enumlabel) ORDER BY enumsortorder)
+                        FROM pg_enum WHERE enumtypid = e.oid
+                    ), '[]')
+                )
+                FROM pg_type e JOIN pg_namespace ON pg_namespace.oid = e.typnamespace
+                WHERE e.oid IN (base.oid, t.typelem) AND e.typtype = 'e'
+            ),
             'version', a.xmin::text,
             'missing', (a.attmissingval::text::text[])[1]
         ) ORDER BY a.attnum)

@@ -84,8 +84,20 @@ async fn copy_all(
     lock(&connections, &published).await?;
 
     task.alter(|catalog, source| prepare_tables(catalog, source, &published)).await?;
-    let catalog = task.node.known_catalog();
-    let mut tables = Followed::running(&catalog, task.current(&catalog)?)?;
+    let running = || {
+        let catalog = task.node.known_catalog();
+        Followed::running(&catalog, task.current(&catalog)?)
+    };
+    for table in running()? {
+        let Some((shape, _)) = same_name(&published, &table).filter(|(shape, _)| shape.columns != table.shape.columns) else { continue };
+        let lacks_values = |source: &mut Connector| {
+            if shape.columns.len() > table.shape.columns.len() {
+                source.unreadable.insert(table.relation.lineage, Unreadable::Loading);
+            }
+        };
+        table.widen(task, shape, lacks_values).await?;
+    }
+    let mut tables = running()?;
     let mut pieces = VecDeque::new();
     for (position, table) in tables.iter_mut().enumerate() {
         let (shape, filter) =
@@ -163,11 +175,7 @@ fn prepare_tables(catalog: &mut Catalog, source: &mut Connector, published: &[(S
     let existing = Followed::all(catalog, source)?;
     for table in &existing {
         let gone = || Some("it is not in the publication".to_owned());
-        match same_name(published, table).map_or_else(gone, |(shape, _)| {
-            table.shape.misfit(shape).or_else(|| {
-                (shape.columns.len() > table.shape.columns.len()).then(|| "it has more columns now".to_owned())
-            })
-        }) {
+        match same_name(published, table).map_or_else(gone, |(shape, _)| table.shape.misfit(shape)) {
             Some(why) => table.stop(source, &why),
             None if source.why_stopped(table.relation.lineage).is_some() => {
                 source.unreadable.insert(table.relation.lineage, Unreadable::Loading);

@@ -11,7 +11,7 @@ use std::time::{Duration, SystemTime};
 use arrow::array::RecordBatch;
 use node::{PositionWriter, StagedWrite};
 use pgwire_replication::{Lsn, ReplicationEvent};
-use sql::{Catalog, Connector, Error, Relation, Result, SqlState};
+use sql::{Error, Relation, Result, SqlState};
 use tokio::task::block_in_place;
 use tokio::time::{Instant, sleep_until};
 
@@ -274,7 +274,11 @@ impl Stream<'_> {
                     let filled = self.fill(&table, &signed, &gaps).await?;
                     batches.push((table, filled));
                 }
-                Err(error) if is_about_a_value(&error) => self.stop_table(oid, &error.message).await?,
+                Err(error) if is_about_a_value(&error) => {
+                    // It may be an enum's new label.
+                    self.review().await?;
+                    self.stop_table(oid, &error.message).await?;
+                }
                 Err(error) => return Err(error.into()),
             }
         }
@@ -347,10 +351,6 @@ impl Stream<'_> {
     /// No later position is written until this has committed, so no reader sees the table fall behind the others.
     async fn stop_table(&mut self, oid: Oid, why: &str) -> Result<()> {
         let Some(TableChanges { table, .. }) = self.tables.remove(&oid) else { return Ok(()) };
-        let stop = |_: &mut Catalog, source: &mut Connector| {
-            table.stop(source, why);
-            Ok(())
-        };
-        self.task.alter(stop).await
+        table.stop_for(self.task, why).await
     }
 }

@@ -2,10 +2,11 @@
 
 use std::sync::Arc;
 
-use sql::{Catalog, Connector, Error, QualifiedName, Relation, Result, Role, SqlState, Unreadable};
+use sql::{Altered, Body, SearchPath, quote_literal, Catalog, Connector, Error, QualifiedName, Relation, Result, Role, SqlState, Unreadable};
 
-use super::shape::Shape;
-use crate::statements::apply;
+use super::shape::{Column, Shape};
+use crate::statements::{apply, parse_change};
+use crate::task::Task;
 
 const NOTE_PREFIX: &str = "table ";
 const TABLE_STOPPED: SqlState = SqlState::new(b"55000");
@@ -33,25 +34,58 @@ impl Followed {
         Ok(tables)
     }
 
-    /// Adds a table for `shape` to `source`, under the upstream's name. If two schemas have that, the second's comes before it.
+    /// Adds a table for `shape` to `source`.
     pub fn create(catalog: &mut Catalog, source: &mut Connector, shape: &Shape) -> Result<()> {
-        let names = [shape.name.clone(), format!("{}_{}", shape.schema, shape.name)];
-        let [plain, prefixed] = names.map(|name| QualifiedName::new(&source.name, &name));
-        let name = if catalog.relation(&plain.to_string()).is_err() { plain } else { prefixed };
-        let created =
-            apply(catalog, &format!("CREATE TABLE {} {}", name.sql(), shape.definition())).map_err(|error| {
-                Error { message: format!("cannot make a table for {}: {error}", shape.sql_name()), ..error }
-                    .with_hint("Leave that table, or that column, out of the publication.")
-            })?;
-        let relation = created.and_then(|id| catalog.by_id(id)).ok_or_else(|| Error::internal("no table was made"))?;
+        let relation = &create_table(catalog, &source.name, shape)?;
         source.role = Role::Source { tables: [source.tables(), &[relation.lineage]].concat() };
         source.unreadable.insert(relation.lineage, Unreadable::Loading);
         Self { relation: relation.clone(), shape: shape.clone() }.save(source)
     }
 
+    /// Gives our table the columns that `shape` has after its own, with their values in its rows, and `shape` as its own.
+    /// No write of the source may be under way. `also` changes the source at the same time.
+    pub async fn widen(&self, task: &Task, shape: &Shape, also: impl Fn(&mut Connector) + Send + Sync) -> Result<()> {
+        let widened = Self { relation: self.relation.clone(), shape: shape.clone() };
+        let note = |source: &mut Connector| widened.save(source).map(|()| also(source));
+        let added = &shape.columns[self.shape.columns.len()..];
+        let schema = &task.connector.name;
+        task.alter(|catalog, source| {
+            add_enums(catalog, schema, shape)?;
+            if added.is_empty() { note(source) } else { Ok(()) }
+        })
+        .await?;
+        if added.is_empty() {
+            return Ok(());
+        }
+        let add = |column: &Column| {
+            let default = column.missing.as_deref().map_or_else(|| "NULL".to_owned(), quote_literal);
+            format!("ADD COLUMN {} DEFAULT {default}", column.definition(schema, false))
+        };
+        let actions = Vec::from_iter(added.iter().map(add)).join(", ");
+        let statement = parse_change(&format!("ALTER TABLE {} {actions}", self.relation.qualified.sql()))?;
+        let change = |catalog: &Catalog| {
+            let mut source = Connector::clone(task.current(catalog)?);
+            note(&mut source)?;
+            let altered = catalog.without_connector(source.id).alter(&statement)?;
+            Ok(Altered { catalog: altered.catalog.map(|it| it.with_connector(source)).transpose()?, ..altered })
+        };
+        let frontend = &task.frontend;
+        let rewrite = frontend.prepare_rewrite(&statement, change, &frontend.session, task.permission()).await?;
+        frontend.switch(rewrite.ok_or_else(|| Error::internal("a table was not rewritten"))?, change).await.map(drop)
+    }
+
     pub fn save(&self, source: &mut Connector) -> Result<()> {
         source.notes.insert(note_name(&self.relation), serde_json::to_string(&self.shape).map_err(Error::internal)?);
         Ok(())
+    }
+
+    /// Commits [`Self::stop`].
+    pub async fn stop_for(&self, task: &Task, why: &str) -> Result<()> {
+        let stop = |_: &mut Catalog, source: &mut Connector| {
+            self.stop(source, why);
+            Ok(())
+        };
+        task.alter(stop).await
     }
 
     /// Has every read of it fail from now on.
@@ -67,11 +101,44 @@ impl Followed {
     }
 }
 
+/// It gets the upstream's name, unless another has that. Then the upstream's schema comes before it.
+pub fn create_table(catalog: &mut Catalog, schema: &str, shape: &Shape) -> Result<Arc<Relation>> {
+    let names = [shape.name.clone(), format!("{}_{}", shape.schema, shape.name)];
+    let [plain, prefixed] = names.map(|name| QualifiedName::new(schema, &name));
+    let name = if catalog.relation(&plain.to_string()).is_err() { plain } else { prefixed };
+    let statement = format!("CREATE TABLE {} {}", name.sql(), shape.definition(schema));
+    let created = add_enums(catalog, schema, shape).and_then(|()| apply(catalog, &statement)).map_err(|error| {
+        Error { message: format!("cannot make a table for {}: {error}", shape.sql_name()), ..error }
+            .with_hint("Leave that table, or that column, out of the publication.")
+    })?;
+    created.and_then(|id| catalog.by_id(id).cloned()).ok_or_else(|| Error::internal("no table was made"))
+}
+
+/// Gives `schema` the enums that `shape` uses, with all their labels in the upstream's order.
+fn add_enums(catalog: &mut Catalog, schema: &str, shape: &Shape) -> Result<()> {
+    for upstream in shape.columns.iter().filter_map(|column| column.enum_type.as_ref()) {
+        let name = QualifiedName::new(schema, &upstream.name);
+        let labels = Vec::from_iter(upstream.labels.iter().map(|(_, label)| quote_literal(label)));
+        let Ok(ours) = catalog.object_named("type", &(&name).into(), &SearchPath::DEFAULT) else {
+            apply(catalog, &format!("CREATE TYPE {} AS ENUM ({})", name.sql(), labels.join(", ")))?;
+            continue;
+        };
+        let known = if let Body::Enum(known) = &ours.body { known.clone() } else { Vec::new() };
+        // From the last, so that the one after each is there already.
+        for (position, _) in upstream.labels.iter().enumerate().rev().filter(|(_, (_, label))| !known.contains(label)) {
+            let place = labels.get(position + 1).map_or_else(String::new, |next| format!(" BEFORE {next}"));
+            apply(catalog, &format!("ALTER TYPE {} ADD VALUE {}{place}", name.sql(), labels[position]))?;
+        }
+    }
+    Ok(())
+}
+
 fn note_name(table: &Relation) -> String {
     format!("{NOTE_PREFIX}{}", table.qualified.name)
 }
 
-/// Whether `error`, from making a batch, is about a value and so would come again.
+/// Whether `error`, from making a batch or a column, is about a value or a name, and so would come again.
 pub fn is_about_a_value(error: &Error) -> bool {
-    ![SqlState::OUT_OF_MEMORY, SqlState::QUERY_CANCELED].contains(&error.sqlstate)
+    let is_of_class = |class: &&str| error.sqlstate.as_str().starts_with(class);
+    ["0A", "22", "23", "54", "42P16"].iter().any(is_of_class)
 }
