@@ -1,0 +1,69 @@
+//! Takes a subscription from one version of its relation to the next, when that is altered or replaced.
+//!
+//! The subscriber is given the old version's changes before the time of the switch, at that time whatever makes its rows
+//! those of the new version, and then the new version's changes.
+
+use std::sync::Arc;
+
+use arrow::array::{AsArray, RecordBatch};
+use arrow::datatypes::Int64Type;
+use futures::StreamExt;
+use repr::Time;
+use sql::{Catalog, Error, Kind, Relation, Result, Scan, SignedStream, SqlState};
+
+use super::Serving;
+use super::consolidate::consolidate;
+use super::protocol::Span;
+use crate::errors::dropped;
+
+/// The time at which `relation` gave way to its successor.
+pub fn retired_at(catalog: &Catalog, relation: &Relation) -> Option<Time> {
+    catalog.retirement(relation.id)?.time
+}
+
+/// `scan`, and the relations that its query `named`, in the versions that they had at `time`, as far as those are kept.
+pub fn at_time(
+    catalog: &Catalog,
+    scan: &Arc<Scan>,
+    named: &[Arc<Relation>],
+    time: Time,
+) -> Result<(Arc<Scan>, Vec<Arc<Relation>>)> {
+    let relation = version_at(catalog, scan.relation(), time)?;
+    let scan = if relation.id == scan.relation().id { scan.clone() } else { Arc::new(scan.of_version(catalog, &relation)?) };
+    Ok((scan, named.iter().map(|relation| version_at(catalog, relation, time)).collect::<Result<_>>()?))
+}
+
+fn version_at<'a>(catalog: &'a Catalog, mut version: &'a Arc<Relation>, time: Time) -> Result<Arc<Relation>> {
+    // A plain view's query is part of the scan.
+    let is_followed = |old: &Relation| old.kind != Kind::View || catalog.retirement(old.id).is_some_and(|it| !it.has_other_query);
+    while let Some(earlier) = catalog.predecessor(version.id)
+        && retired_at(catalog, earlier).is_some_and(|retired| time < retired)
+        && is_followed(earlier)
+    {
+        version = earlier;
+    }
+    while let Some(retirement) = catalog.retirement(version.id).filter(|it| it.time.is_some_and(|retired| retired <= time)) {
+        if !is_followed(version) {
+            return Err(Error::new(SqlState::UNDEFINED_TABLE, format!("view \"{}\" has been replaced", version.name)));
+        }
+        version = catalog.by_id(retirement.successor).ok_or_else(|| dropped(&version.name))?;
+    }
+    Ok(version.clone())
+}
+
+/// The rows of the `new` scan at its time, less those of the `old` at its own. Each comes once.
+pub fn difference(serving: &Arc<Serving>, old: (Arc<Scan>, Time), new: (Arc<Scan>, Time)) -> SignedStream {
+    let (memory, schema, serving) = (serving.memory.clone(), new.0.schema(), serving.clone());
+    let both = move || {
+        let contents = |(scan, time): &(Arc<Scan>, Time)| serving.gather(scan.clone(), Span::contents(*time));
+        contents(&old).map(|rows| negated(&rows?)).chain(contents(&new)).boxed()
+    };
+    consolidate(memory, schema, both(), both)
+}
+
+fn negated(signed: &RecordBatch) -> Result<RecordBatch> {
+    let mut columns = signed.columns().to_vec();
+    let counts = columns.pop().expect("a signed batch has counts");
+    columns.push(Arc::new(counts.as_primitive::<Int64Type>().unary::<_, Int64Type>(i64::wrapping_neg)));
+    Ok(RecordBatch::try_new(signed.schema(), columns)?)
+}

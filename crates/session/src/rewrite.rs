@@ -1,0 +1,193 @@
+//! Gives a table or a materialized view its next version while the cluster goes on.
+//!
+//! The successors are staged, where no statement sees them. A table's rows are copied as of one time, and then its changes
+//! since, until few are left. Writers wait only for the last of those, and for the switch, which is one change to the
+//! catalog. After any failure the staged versions are swept up, and nothing has changed.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use arrow::array::{AsArray, BooleanArray, RecordBatch};
+use arrow::compute::{concat_batches, filter_record_batch};
+use arrow::datatypes::Int64Type;
+use futures::{FutureExt, StreamExt, TryStreamExt};
+use node::{Permission, Reading, StagedWrite};
+use parking_lot::Mutex;
+use sql::{Alter, Altered, Carrier, Catalog, Error, Relation, Result, Scan, Session, SignedStream, Source, SqlState, Staging};
+
+use crate::Frontend;
+use crate::transaction::kept_bytes;
+
+const PART_BYTES: usize = 1 << 20;
+const PARTS_AT_ONCE: usize = 16;
+/// Writers are stopped once a round of catching up takes no longer than this, or no less than the one before.
+const LAST_ROUND: Duration = Duration::from_millis(100);
+const BUILD_POLL: Duration = Duration::from_millis(20);
+
+/// Successors that are ready. Dropping this gives them up.
+pub struct Rewrite {
+    staging: Arc<Staging>,
+    old: Arc<Relation>,
+    new: Arc<Relation>,
+    /// Keeps writers out of the old table.
+    claim: Option<StagedWrite>,
+}
+
+impl Frontend {
+    /// Stages, fills and builds the successors that `change` makes by running `statement`. `None` if it makes none, or
+    /// needs a transaction for that.
+    pub async fn prepare_rewrite(
+        &self,
+        statement: &Alter,
+        change: impl Fn(&Catalog) -> Result<Altered> + Send + Sync,
+        session: &Session,
+        permission: Permission,
+    ) -> Result<Option<Rewrite>> {
+        let node = &self.node;
+        let staging = self.stagings.begin(node);
+        let outcome = Mutex::new(None);
+        let stage = |catalog: &Catalog| {
+            permission(catalog)?;
+            let (catalog, staged) = catalog.stage_successors(&change, *staging)?.unzip();
+            let created = staged.as_ref().map(|staged| staged[0].id);
+            *outcome.lock() = staged;
+            Ok(Altered { catalog, created, notices: Vec::new() })
+        };
+        let catalog = node.alter(stage).await.map_err(nothing_changed)?.catalog;
+        let Some((catalog, staged)) = catalog.map(Arc::new).zip(outcome.into_inner()) else { return Ok(None) };
+        let new = staged[0].clone();
+        let old = catalog.current(new.lineage).ok_or_else(|| Error::internal(&new.name))?.clone();
+        let built = futures::future::try_join_all(staged.iter().map(|relation| node.built(relation)));
+        let mut rewrite = Rewrite { staging, old: old.clone(), new: new.clone(), claim: None };
+        if !new.is_table() {
+            return built.await.map(|_| Some(rewrite));
+        }
+        let carrier = Carrier::new([old.clone(), new], statement, catalog, session, node.read(None).await?.time())?;
+        let copy = Copy { frontend: self, carrier: &carrier, scan: Arc::new(Scan::everything(&old)?), permission };
+        let claim = || node.stage(std::slice::from_ref(&old.id), copy.permission.clone());
+        // A later retraction could not be carried to the row that it cancels.
+        if carrier.needs_new_keys() || carrier.is_volatile() {
+            rewrite.claim = Some(claim().await?);
+            copy.all().await?;
+            return Ok(Some(rewrite));
+        }
+        let mut copied = copy.all().await?;
+        let mut built = std::pin::pin!(built.fuse());
+        let (mut is_built, mut last_round) = (false, Duration::MAX);
+        loop {
+            let began = Instant::now();
+            copied = copy.since(&copied).await?;
+            let round = began.elapsed();
+            if is_built && (round <= LAST_ROUND || round >= last_round) {
+                break;
+            }
+            last_round = round;
+            if !is_built && let Ok(outcome) = tokio::time::timeout(BUILD_POLL, &mut built).await {
+                is_built = outcome.map(|_| true)?;
+            }
+        }
+        rewrite.claim = Some(claim().await?);
+        copy.since(&copied).await.map(|_| Some(rewrite))
+    }
+
+    /// Makes the `change` that `rewrite` was prepared for.
+    pub async fn switch(
+        &self,
+        rewrite: Rewrite,
+        change: impl Fn(&Catalog) -> Result<Altered> + Send + Sync,
+    ) -> Result<Altered> {
+        let Rewrite { staging, old, new, claim } = rewrite;
+        // All that it creates has its memory already.
+        let switch = |catalog: &Catalog| Ok(Altered { created: None, ..catalog.switch(&change, &old, &new, *staging)? });
+        let switch = |catalog: &Catalog| sql::budget::to_its_end(|| switch(catalog));
+        match claim {
+            Some(claim) => Ok(claim.publish_with(&[], None, switch).await?.0),
+            None => self.node.alter(switch).await,
+        }
+    }
+}
+
+struct Copy<'a> {
+    frontend: &'a Frontend,
+    carrier: &'a Carrier,
+    scan: Arc<Scan>,
+    permission: Permission,
+}
+
+impl Copy<'_> {
+    /// Gives the time that the successor then equals.
+    async fn all(&self) -> Result<Arc<Reading>> {
+        let reading = self.frontend.node.read(None).await?;
+        self.write(reading.scan(self.scan.clone())).await.map(|()| reading)
+    }
+
+    async fn since(&self, copied: &Reading) -> Result<Arc<Reading>> {
+        let latest = self.frontend.node.read(None).await?;
+        let changes = || copied.changes_until(&latest, self.scan.clone());
+        if self.carrier.new.kind == sql::Kind::UpsertTable {
+            // A row's retraction deletes by key, and so must come before the row that replaces it.
+            for sign in [-1, 1] {
+                self.write(changes().map(move |signed| with_sign(&signed?, sign)).boxed()).await?;
+            }
+        } else {
+            self.write(changes()).await?;
+        }
+        Ok(latest)
+    }
+
+    async fn write(&self, mut rows: SignedStream) -> Result<()> {
+        let Self { frontend: Frontend { node, .. }, carrier, permission, .. } = self;
+        let parts = async_stream::try_stream! {
+            let (mut part, mut part_bytes) = (Vec::new(), 0);
+            while let Some(signed) = rows.try_next().await? {
+                part_bytes += kept_bytes(&signed);
+                part.extend((signed.num_rows() > 0).then_some(signed));
+                if part_bytes >= PART_BYTES {
+                    part_bytes = 0;
+                    yield std::mem::take(&mut part);
+                }
+            }
+            yield part;
+        };
+        let write = |part: Vec<RecordBatch>| {
+            node::request(async move {
+                let Some(first) = part.first() else { return Ok(()) };
+                let carried = node::in_place(PART_BYTES, || carry(carrier, &concat_batches(first.schema_ref(), &part)?))?;
+                let batches = vec![(carrier.new.clone(), carried)];
+                let written = match carrier.needs_new_keys() {
+                    true => node.insert(batches, None, permission.clone()).await,
+                    false => node.write(batches, None, permission.clone()).await,
+                };
+                written.map(drop).map_err(nothing_changed)
+            })
+        };
+        parts.try_for_each_concurrent(PARTS_AT_ONCE, write).await
+    }
+}
+
+/// As [`Carrier::carry`]. Under a new primary key, each row must be there once.
+pub fn carry(carrier: &Carrier, signed: &RecordBatch) -> Result<RecordBatch> {
+    let carried = carrier.carry(signed)?;
+    let counts = carried.column(carried.num_columns() - 1).as_primitive::<Int64Type>().values();
+    match counts.iter().position(|&count| count != 1).filter(|_| carrier.needs_new_keys()) {
+        None => Ok(carried),
+        Some(row) if counts[row] > 1 => Err(carrier.new.duplicate_key(&carried, row)),
+        Some(_) => Err(Error::new(SqlState::DATA_EXCEPTION, "a table with a primary key can have no negative counts")
+            .with_hint("negative_rows() lists them. Insert them to cancel them.")),
+    }
+}
+
+fn with_sign(signed: &RecordBatch, sign: i64) -> Result<RecordBatch> {
+    let counts = signed.column(signed.num_columns() - 1).as_primitive::<Int64Type>();
+    Ok(filter_record_batch(signed, &BooleanArray::from_unary(counts, |count| count.signum() == sign))?)
+}
+
+/// What is in doubt is only staged.
+fn nothing_changed(error: Error) -> Error {
+    match error.sqlstate {
+        SqlState::OUTCOME_UNKNOWN => Error::new(node::UNAVAILABLE, "the cluster is unavailable, and nothing was changed")
+            .with_detail(error.message)
+            .with_hint("Try again, on any node."),
+        _ => error,
+    }
+}

@@ -1,0 +1,166 @@
+//! `nextval` and its kin. A call is evaluated once for each row, on the node that runs the statement.
+
+use std::collections::BTreeSet;
+use std::hash::{Hash, Hasher};
+use std::sync::Arc;
+
+use arrow::array::{AsArray, Int64Array};
+use arrow::datatypes::{DataType, Int64Type};
+use datafusion::logical_expr::{ColumnarValue, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility};
+
+use super::{Binder, Bound, last_name, refuse};
+use crate::catalog::SEQUENCE;
+use crate::scalar::{Op, Scalar, build};
+use crate::statement::Cursor;
+use crate::{Error, Object, Result, SqlState, SqlType, WrittenName, ast};
+
+pub const SEQUENCE_FUNCTIONS: [&str; 4] = ["nextval", "setval", "currval", "lastval"];
+
+/// One session's use of sequences. A call may block while the cluster is asked.
+pub trait Sequences: Send + Sync + std::fmt::Debug {
+    fn next(&self, sequence: &Object, count: usize) -> Result<Vec<i64>>;
+
+    fn set(&self, sequence: &Object, value: i64, is_called: bool) -> Result<()>;
+
+    /// What the session was last given by `sequence`, or by any.
+    fn last(&self, sequence: Option<&Object>) -> Result<i64>;
+}
+
+impl Binder<'_> {
+    /// `None` if `name` is another function's.
+    pub(super) fn sequence_function(&mut self, name: &str, args: &[&ast::Expr]) -> Result<Option<Scalar>> {
+        let Some(name) = SEQUENCE_FUNCTIONS.into_iter().find(|known| *known == name) else { return Ok(None) };
+        let (sequence, rest) = match (name, args) {
+            ("lastval", []) => (None, args),
+            ("nextval" | "currval", [sequence, rest @ ..]) if rest.is_empty() => (Some(*sequence), rest),
+            ("setval", [sequence, rest @ ..]) if (1..=2).contains(&rest.len()) => (Some(*sequence), rest),
+            _ => return Err(Error::new(SqlState::UNDEFINED_FUNCTION, format!("{name}() does not take these arguments"))),
+        };
+        self.effects.uses_sequences = true;
+        let sequence = sequence.map(|written| self.sequence_named(written)).transpose()?;
+        let mut values = Vec::new();
+        for (arg, data_type) in rest.iter().zip([SqlType::Int64, SqlType::Boolean]) {
+            let value = self.expr(arg)?;
+            values.push(self.implicit(value, &data_type)?);
+        }
+        if matches!(sequence, Some(None)) {
+            return Ok(Some(build::null(&SqlType::Int64)));
+        }
+        let signature = Signature::user_defined(Volatility::Volatile);
+        let call = Call { name, sequence: sequence.flatten(), sequences: self.sequences.clone(), signature };
+        let op = Op::Effect(self.ids.column(name, SqlType::Int64).id, Arc::new(ScalarUDF::new_from_impl(call)));
+        Ok(Some(build::call(op, values, SqlType::Int64)))
+    }
+
+    /// `None` for NULL.
+    fn sequence_named(&mut self, written: &ast::Expr) -> Result<Option<Arc<Object>>> {
+        match written {
+            ast::Expr::Cast { expr, .. } | ast::Expr::Nested(expr) => self.sequence_named(expr),
+            ast::Expr::Function(ast::Function { name, args: ast::FunctionArguments::List(list), .. })
+                if last_name(name) == "pg_get_serial_sequence"
+                    && let [Some(table), Some(column)] = Vec::from_iter(list.args.iter().map(plain))[..] =>
+            {
+                let Some((table, column)) = self.name_in(table)?.zip(self.name_in(column)?) else { return Ok(None) };
+                let table = self.catalog.relation_on(&parse_name(&table)?, &self.names.path)?;
+                Ok(self.catalog.sequence_of(table, &column)?.cloned())
+            }
+            _ => {
+                let Some(name) = self.name_in(written)? else { return Ok(None) };
+                let found = self.object(SEQUENCE, &parse_name(&name)?);
+                found.map(|it| Some(it.clone())).map_err(|error| Error { sqlstate: SqlState::UNDEFINED_TABLE, ..error })
+            }
+        }
+    }
+
+    /// `None` for NULL, and for a parameter until the statement runs.
+    fn name_in(&mut self, written: &ast::Expr) -> Result<Option<String>> {
+        let name = self.expr(written)?;
+        let name = self.implicit(name, &SqlType::Text)?;
+        Ok(self.constant(&name, "a sequence's name")?.and_then(|name| Some(name.try_as_str()??.to_owned())))
+    }
+}
+
+impl Bound {
+    /// Fails if a call has been copied to several places of the plan, where it would give different values.
+    pub fn check_effects(&self) -> Result<()> {
+        let mut seen = BTreeSet::new();
+        let mut is_repeated = |part: &Scalar| matches!(part.as_call(), Some((Op::Effect(number, _), _)) if !seen.insert(*number));
+        let is_copied = self.tree.all_scalars().any(|scalar| scalar.any(&mut is_repeated));
+        refuse(&[(is_copied, "a sequence's function in a query that is used more than once")])
+    }
+}
+
+fn plain(arg: &ast::FunctionArg) -> Option<&ast::Expr> {
+    if let ast::FunctionArg::Unnamed(ast::FunctionArgExpr::Expr(value)) = arg { Some(value) } else { None }
+}
+
+fn parse_name(text: &str) -> Result<WrittenName> {
+    Cursor::over(text, |cursor| cursor.name())
+}
+
+#[derive(Debug)]
+struct Call {
+    name: &'static str,
+    sequence: Option<Arc<Object>>,
+    sequences: Option<Arc<dyn Sequences>>,
+    signature: Signature,
+}
+
+impl Call {
+    fn evaluate(&self, call: ScalarFunctionArgs) -> Result<Int64Array> {
+        let rows = call.number_rows;
+        let no_session = || Error::unsupported(format!("{}() outside a statement of a session", self.name));
+        let sequences = self.sequences.as_ref().ok_or_else(no_session)?;
+        Ok(match (self.name, self.sequence.as_deref()) {
+            _ if rows == 0 => Int64Array::new_null(0),
+            ("nextval", Some(sequence)) => sequences.next(sequence, rows)?.into(),
+            ("setval", Some(sequence)) => {
+                let args = call.args.iter().map(|arg| arg.to_array(rows)).collect::<Result<Vec<_>, _>>()?;
+                let set = |(row, value): (usize, Option<i64>)| {
+                    let flags = args.get(1).map(|flags| flags.as_boolean());
+                    let is_called = flags.map_or(Some(true), |flags| flags.slice(row, 1).iter().next().flatten());
+                    value.zip(is_called).map(|(value, called)| sequences.set(sequence, value, called).map(|()| value)).transpose()
+                };
+                args[0].as_primitive::<Int64Type>().iter().enumerate().map(set).collect::<Result<_>>()?
+            }
+            (_, sequence) => Int64Array::from_value(sequences.last(sequence)?, rows),
+        })
+    }
+}
+
+impl ScalarUDFImpl for Call {
+    fn name(&self) -> &str {
+        self.name
+    }
+
+    fn signature(&self) -> &Signature {
+        &self.signature
+    }
+
+    fn coerce_types(&self, given: &[DataType]) -> datafusion::common::Result<Vec<DataType>> {
+        Ok(given.to_vec())
+    }
+
+    fn return_type(&self, _: &[DataType]) -> datafusion::common::Result<DataType> {
+        Ok(DataType::Int64)
+    }
+
+    fn invoke_with_args(&self, call: ScalarFunctionArgs) -> datafusion::common::Result<ColumnarValue> {
+        Ok(ColumnarValue::Array(Arc::new(self.evaluate(call).map_err(Error::raise)?)))
+    }
+}
+
+/// The number beside it tells calls apart.
+impl PartialEq for Call {
+    fn eq(&self, other: &Self) -> bool {
+        self.name == other.name
+    }
+}
+
+impl Eq for Call {}
+
+impl Hash for Call {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        self.name.hash(hasher);
+    }
+}

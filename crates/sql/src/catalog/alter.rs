@@ -1,0 +1,407 @@
+//! `ALTER` of a relation or a sequence.
+//!
+//! A change that leaves the stored rows valid as they are rewrites the definition in place. Any other makes a
+//! [successor](super::succession), to which whoever runs the statement must carry the rows.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use repr::RelationId;
+
+use super::object::UNDEFINED_OBJECT;
+use super::{
+    Altered, Catalog, ColumnId, Constraint, ConstraintKind, Definition, Form, Generator, Input, Kind, Notice, Object,
+    QualifiedName, Relation, SEQUENCE, SearchPath, Table, WrittenName, already_exists, wrong_kind,
+};
+use crate::bind::{Binder, refuse};
+use crate::budget::Planning;
+use crate::statement::{Action, ColumnAction, names_column, spelled, with_column_renamed};
+use crate::{Alter, Error, Result, SqlState};
+
+/// A table as the actions so far leave it.
+struct Draft<'a> {
+    catalog: Catalog,
+    old: &'a Relation,
+    table: Table,
+    path: &'a SearchPath,
+    needs_rewrite: bool,
+    /// The sequences of the columns that no longer have them.
+    orphans: BTreeSet<RelationId>,
+    notices: Vec<Notice>,
+}
+
+impl Catalog {
+    pub(super) fn alter_named(
+        &self,
+        noun: &str,
+        name: &WrittenName,
+        if_exists: bool,
+        actions: &[Action],
+        statement: &Alter,
+    ) -> Result<Altered> {
+        let path = &statement.path;
+        // As in PostgreSQL, `ALTER TABLE` serves for any relation and for sequences.
+        let definition = match (self.definition_on(name, path), self.object_named(SEQUENCE, name, path)) {
+            (Ok(found), _) if noun == "table" || noun == found.kind.noun() => found,
+            (_, Ok(sequence)) if noun == "table" || noun == SEQUENCE => return self.alter_object(sequence, actions, path),
+            (Ok(found), _) => return Err(wrong_kind(&found.name.to_string(), noun)),
+            (Err(missing), _) => return Altered::skipped_if(if_exists, missing),
+        };
+        if actions.is_empty() {
+            return Ok(Altered { catalog: None, created: None, notices: Vec::new() });
+        }
+        let relation = self.planned(definition.id)?;
+        self.check_has_no_source(relation)?;
+        match self.new_name_of(&definition.name, actions)? {
+            Some(name) => self.rename(definition, name).map(Altered::to),
+            None if relation.is_table() => self.alter_table(relation, actions, statement),
+            None => Err(Error::unsupported(format!("this change to a {}", relation.kind.noun()))
+                .with_hint("It can be renamed, moved to another schema, or replaced.")),
+        }
+    }
+
+    /// `None` unless `actions` rename or move what is called `old`.
+    fn new_name_of(&self, old: &QualifiedName, actions: &[Action]) -> Result<Option<QualifiedName>> {
+        let new = match actions {
+            [Action::Rename(name)] => QualifiedName::new(&old.schema, name),
+            [Action::SetSchema(schema)] if *schema == old.schema => return Ok(Some(old.clone())),
+            [Action::SetSchema(schema)] => self.new_name(&(&QualifiedName::new(schema, &old.name)).into(), &SearchPath::DEFAULT)?,
+            _ => return Ok(None),
+        };
+        if self.is_taken(&new) { Err(already_exists(&new)) } else { Ok(Some(new)) }
+    }
+
+    fn alter_object(&self, object: &Object, actions: &[Action], path: &SearchPath) -> Result<Altered> {
+        let catalog = match (self.new_name_of(&object.name, actions)?, actions) {
+            (Some(name), _) => Some(self.replace_object(Object { name, ..object.clone() })),
+            (_, [Action::Sequence(options)]) => Some(self.alter_sequence(object, options, path)?),
+            (_, []) => None,
+            _ => return Err(wrong_kind(&object.name.to_string(), "table")),
+        };
+        Ok(Altered { catalog, created: None, notices: Vec::new() })
+    }
+
+    /// Its indexes and its sequences move to another schema with it.
+    fn rename(&self, old: &Definition, name: QualifiedName) -> Result<Self> {
+        let is_moved = name.schema != old.name.schema;
+        refuse(&[(is_moved && matches!(old.kind, Kind::Index { .. }), "moving an index without its table")])?;
+        let moved = |own: &QualifiedName| match QualifiedName::new(&name.schema, &own.name) {
+            new if is_moved && self.is_taken(&new) => Err(already_exists(&new)),
+            new => Ok(new),
+        };
+        let mut catalog = self.clone();
+        for sequence in self.objects().filter(|object| is_moved && object.owner == Some(old.lineage())) {
+            catalog = catalog.replace_object(Object { name: moved(&sequence.name)?, ..Object::clone(sequence) });
+        }
+        catalog.redefine(Definition { name: name.clone(), ..old.reprinted() }, &SearchPath::DEFAULT)?;
+        for index in self.indexes_on(old.id) {
+            catalog.redefine(Definition { name: moved(&index.name)?, ..index.reprinted() }, &SearchPath::DEFAULT)?;
+        }
+        catalog.save_inputs_of_readers(old.id);
+        Ok(catalog)
+    }
+
+    pub(super) fn indexes_on(&self, on: RelationId) -> impl Iterator<Item = &Arc<Definition>> {
+        self.definitions.values().filter(move |it| it.kind == Kind::Index { on } && it.is_visible())
+    }
+
+    /// The entries of earlier releases find `input` by its name, and so must be written again before that changes.
+    pub(super) fn save_inputs_of_readers(&mut self, input: RelationId) {
+        for reader in self.definitions.values_mut().filter(|it| it.is_bound_by_name && it.depends_on.contains(&input)) {
+            *reader = Arc::new(Definition { is_bound_by_name: false, ..Definition::clone(reader) });
+        }
+    }
+
+    fn alter_table(&self, old: &Relation, actions: &[Action], statement: &Alter) -> Result<Altered> {
+        let (Form::Table(table), path) = (&old.form, &statement.path) else { return Err(Error::internal(&old.name)) };
+        let mut draft = Draft {
+            catalog: self.clone(),
+            old,
+            table: Table::clone(table),
+            path,
+            needs_rewrite: false,
+            orphans: BTreeSet::new(),
+            notices: Vec::new(),
+        };
+        actions.iter().try_for_each(|action| draft.apply(action))?;
+        let Draft { mut catalog, mut table, needs_rewrite, orphans, mut notices, .. } = draft;
+        table.name_constraints(&old.qualified.name);
+        let is_new = |constraint: &&Constraint| old.constraints().iter().all(|other| other.name != constraint.name);
+        notices.extend(table.constraints.iter().filter(is_new).filter_map(Constraint::warning).map(Notice::Warning));
+        catalog.settle_generators(&mut table, &old.qualified, old.lineage, path)?;
+        catalog.settle_zone(old, &mut table, statement)?;
+        let definition = Definition { form: Some(Form::Table(Arc::new(table))), ..self.definitions[&old.id].reprinted() };
+        let mut created = None;
+        if needs_rewrite {
+            let successor = catalog.succeed(definition, path, false)?;
+            (catalog, created) = (successor.0, Some(successor.1));
+        } else {
+            catalog.redefine(definition, path)?;
+            for index in Vec::from_iter(catalog.indexes_on(old.id).cloned()) {
+                catalog.redefine(index.reprinted(), path)?;
+            }
+            catalog.save_inputs_of_readers(old.id);
+        }
+        catalog.prune_plan();
+        // A former version may still name them.
+        for &orphan in &orphans {
+            let is_used = |it: &&Arc<Definition>| it.is_visible() && it.depends_on.contains(&orphan);
+            if let Some(user) = catalog.definitions.values().find(is_used) {
+                let message = format!("cannot drop sequence {} because {} depends on it", catalog.objects[&orphan].name, user.name);
+                return Err(Error::new(SqlState::DEPENDENT_OBJECTS, message));
+            }
+            catalog.remove(orphan);
+        }
+        Ok(Altered { catalog: Some(catalog), created, notices })
+    }
+
+    /// Gives `table` the session's zone, if what the statement adds is read differently there.
+    fn settle_zone(&self, old: &Relation, table: &mut Table, statement: &Alter) -> Result<()> {
+        let Form::Table(before) = &old.form else { return Ok(()) };
+        let asks_for_zone = |table: &Table| {
+            let mut binder = Binder::of_definition(self, old, &old.inputs).in_zone(&statement.zone).on_path(&statement.path);
+            self.bind_table(&mut binder, table).is_ok() && binder.asked_for_zone
+        };
+        let mut added = table.clone();
+        added.options.retain(|option| !before.options.contains(option));
+        added.constraints.retain(|constraint| !before.constraints.contains(constraint));
+        for column in &mut added.columns {
+            column.default.take_if(|default| before.columns.iter().any(|it| it.default.as_ref() == Some(default)));
+        }
+        if statement.zone == old.zone || !(statement.zone.is_utc() || asks_for_zone(&added)) {
+            return Ok(());
+        }
+        if old.zone.is_utc() && !asks_for_zone(before) {
+            table.options.retain(|(name, _)| name != "timezone");
+            table.options.push(("timezone".to_owned(), statement.zone.name().to_owned()));
+            return Ok(());
+        }
+        let mut binder = Binder::of_definition(self, old, &old.inputs).on_path(&statement.path);
+        let differs = !statement.zone.is_utc() || self.bind_table(&mut binder, &added).is_ok() && binder.asked_for_zone;
+        let hint = format!("First SET TIME ZONE '{}'.", old.zone.name());
+        refuse(&[(differs, "an expression in another time zone than its table's")]).map_err(|it| it.with_hint(hint))
+    }
+}
+
+impl Draft<'_> {
+    fn apply(&mut self, action: &Action) -> Result<()> {
+        match action {
+            Action::Add { what, if_not_exists } => self.add(what, *if_not_exists),
+            Action::DropColumn { name, if_exists, cascade } => match self.column(name) {
+                Ok(position) => self.drop_column(position, *cascade),
+                Err(missing) => self.skip(*if_exists, missing),
+            },
+            Action::RenameColumn { old, new } => self.rename_column(old, new),
+            Action::AlterColumn(name, action) => self.alter_column(self.column(name)?, action),
+            Action::DropConstraint { name, if_exists } => match self.constraint(name) {
+                Ok(position) => {
+                    if self.table.constraints.remove(position).kind == ConstraintKind::PrimaryKey {
+                        self.table.options.retain(|(name, _)| name != "on_conflict");
+                        self.needs_rewrite = true;
+                    }
+                    Ok(())
+                }
+                Err(missing) => self.skip(*if_exists, missing),
+            },
+            Action::RenameConstraint { old, new } => {
+                self.constraint(old).map(|position| self.table.constraints[position].name.clone_from(new))
+            }
+            Action::ValidateConstraint(name) => {
+                let position = self.constraint(name)?;
+                match &mut self.table.constraints[position].kind {
+                    ConstraintKind::Check { is_valid, .. } => self.needs_rewrite |= !std::mem::replace(is_valid, true),
+                    _ => self.notices.extend(self.table.constraints[position].warning().map(Notice::Warning)),
+                }
+                Ok(())
+            }
+            Action::SetOptions(options) => {
+                for (name, value) in options {
+                    self.needs_rewrite |= ["key", "expires_at", "timezone"].contains(&name.as_str());
+                    self.table.options.retain(|(other, _)| other != name);
+                    self.table.options.extend(value.clone().map(|value| (name.clone(), value)));
+                }
+                Ok(())
+            }
+            Action::Rename(_) | Action::SetSchema(_) | Action::Sequence(_) => Err(Error::internal("it stands alone")),
+        }
+    }
+
+    fn skip(&mut self, is_allowed: bool, error: Error) -> Result<()> {
+        Altered::skipped_if(is_allowed, error).map(|skipped| self.notices.extend(skipped.notices))
+    }
+
+    fn column(&self, name: &str) -> Result<usize> {
+        let message = || format!("column \"{name}\" of relation \"{}\" does not exist", self.old.name);
+        let position = self.table.columns.iter().position(|column| column.name == name);
+        position.ok_or_else(|| Error::new(SqlState::UNDEFINED_COLUMN, message()))
+    }
+
+    fn constraint(&self, name: &str) -> Result<usize> {
+        let message = || format!("constraint \"{name}\" of relation \"{}\" does not exist", self.old.name);
+        let position = self.table.constraints.iter().position(|constraint| constraint.name == name);
+        position.ok_or_else(|| Error::new(UNDEFINED_OBJECT, message()))
+    }
+
+    fn taken(&self, column: &str) -> Error {
+        let message = format!("column \"{column}\" of relation \"{}\" already exists", self.old.name);
+        Error::new(SqlState::DUPLICATE_COLUMN, message)
+    }
+
+    fn add(&mut self, what: &Table, if_not_exists: bool) -> Result<()> {
+        for column in &what.columns {
+            if self.column(&column.name).is_ok() {
+                return self.skip(if_not_exists, self.taken(&column.name));
+            }
+            let mut column = column.clone();
+            // A producer may leave out a column that has a constant default.
+            if column.generated.is_none() {
+                column.default.get_or_insert_with(|| "NULL".to_owned());
+            }
+            self.table.add_column(column);
+            self.needs_rewrite = true;
+        }
+        for constraint in &what.constraints {
+            if constraint.kind == ConstraintKind::PrimaryKey {
+                self.table.options.retain(|(name, _)| name != "key");
+            }
+            self.needs_rewrite |= constraint.warning().is_none();
+            self.table.constraints.push(constraint.clone());
+        }
+        Ok(())
+    }
+
+    fn drop_column(&mut self, position: usize, cascade: bool) -> Result<()> {
+        let column = self.table.columns.remove(position);
+        let name = &column.name;
+        let key = self.table.primary_key().map(|key| key.columns.clone()).or_else(|| self.table.named_key());
+        let expressions = self.table.columns.iter().filter_map(|it| it.generated.as_deref());
+        let mut expressions = expressions.chain(self.table.option("expires_at"));
+        refuse(&[
+            (self.table.columns.is_empty(), "a table with no columns"),
+            (key.is_some_and(|key| key.contains(name)), "dropping a column of a table's key"),
+            (expressions.any(|it| names_column(it, name)), "dropping a column that expires_at or a generated column uses"),
+        ])?;
+        self.table.constraints.retain(|constraint| match &constraint.kind {
+            ConstraintKind::Check { condition, .. } => !names_column(condition, name),
+            _ => !constraint.columns.contains(name),
+        });
+        let is_on_it = |index: &&Arc<Definition>| {
+            let Some(Form::Index(index)) = &index.form else { return false };
+            index.elements.iter().chain(&index.predicate).any(|element| names_column(element, name))
+        };
+        let mut doomed = BTreeSet::from_iter(self.catalog.indexes_on(self.old.id).filter(is_on_it).map(|it| it.id));
+        for view in self.views_of(column.id)? {
+            let (noun, view_name) = (view.kind.noun(), &view.name);
+            if !cascade {
+                let message = format!("cannot drop column {name} of table {} because {noun} {view_name} depends on it", self.old.name);
+                return Err(Error::new(SqlState::DEPENDENT_OBJECTS, message).with_hint("Use DROP ... CASCADE to drop that too."));
+            }
+            self.notices.push(Notice::Info(format!("drop cascades to {noun} {view_name}")));
+            doomed.insert(view.id);
+        }
+        let dropped = self.catalog.drop_ids(doomed, true)?;
+        self.notices.extend(dropped.notices);
+        self.catalog = dropped.catalog.unwrap_or_else(|| self.catalog.clone());
+        self.orphans.extend(self.catalog.owned_sequence(self.old.lineage, column.id).map(|it| it.id));
+        self.needs_rewrite = true;
+        Ok(())
+    }
+
+    /// The views that would mean something else without `column`.
+    fn views_of(&self, column: ColumnId) -> Result<Vec<Arc<Relation>>> {
+        let without = |input: &Input| {
+            let kept = input.columns.iter().filter(|(id, _)| input.id != self.old.id || *id != column);
+            Input { columns: kept.cloned().collect(), ..input.clone() }
+        };
+        let mut views = Vec::new();
+        for view in self.catalog.relations().filter(|it| it.form == Form::View && it.depends_on.contains(&self.old.id)) {
+            let meaning = |inputs| Planning::Replay.run(|| self.catalog.meaning(view, inputs)).map(|(text, _)| text);
+            let fewer = view.inputs.iter().map(without).collect();
+            if meaning(&fewer).ok() != Some(meaning(&view.inputs)?) {
+                views.push(view.clone());
+            }
+        }
+        Ok(views)
+    }
+
+    fn rename_column(&mut self, old: &str, new: &str) -> Result<()> {
+        let position = self.column(old)?;
+        if self.column(new).is_ok() {
+            return Err(self.taken(new));
+        }
+        let rename = |name: &mut String| *name = if name == old { new.to_owned() } else { std::mem::take(name) };
+        let respell = |expression: &mut String| *expression = with_column_renamed(expression, old, new);
+        rename(&mut self.table.columns[position].name);
+        self.table.columns.iter_mut().filter_map(|column| column.generated.as_mut()).for_each(respell);
+        for constraint in &mut self.table.constraints {
+            constraint.columns.iter_mut().for_each(rename);
+            if let ConstraintKind::Check { condition, .. } = &mut constraint.kind {
+                respell(condition);
+            }
+        }
+        let mut key = self.table.named_key().unwrap_or_default();
+        key.iter_mut().for_each(rename);
+        for (name, value) in &mut self.table.options {
+            match name.as_str() {
+                "key" => *value = Vec::from_iter(key.iter().map(|column| spelled(column))).join(", "),
+                "expires_at" => respell(value),
+                _ => {}
+            }
+        }
+        for definition in self.catalog.definitions.values_mut().filter(|it| it.kind == Kind::Index { on: self.old.id }) {
+            if let Some(Form::Index(index)) = &mut Arc::make_mut(definition).form {
+                let index = Arc::make_mut(index);
+                index.included.clear();
+                index.elements.iter_mut().chain(&mut index.predicate).for_each(respell);
+            }
+        }
+        Ok(())
+    }
+
+    fn alter_column(&mut self, position: usize, action: &ColumnAction) -> Result<()> {
+        let column = self.table.columns[position].clone();
+        let name = &column.name;
+        let wrong = |why: &str| Err(Error::new(SqlState::new(b"55000"), format!("column \"{name}\" {why}")));
+        let sequence = self.catalog.owned_sequence(self.old.lineage, column.id).filter(|_| column.identity.is_some()).cloned();
+        let is_in_key = self.table.primary_key().is_some_and(|key| key.columns.contains(name));
+        let is_used = matches!(action, ColumnAction::SetType { .. }) && !self.views_of(column.id)?.is_empty();
+        let new = &mut self.table.columns[position];
+        match (action, sequence) {
+            (ColumnAction::SetDefault(_) | ColumnAction::SetNotNull(false) | ColumnAction::AddIdentity { .. }, Some(_)) => {
+                return wrong("is an identity column");
+            }
+            (ColumnAction::SetDefault(_), _) if column.generated.is_some() => return wrong("is a generated column"),
+            // A producer that could leave it out still can.
+            (ColumnAction::SetDefault(None), _) => new.default = column.default.and(Some("NULL".to_owned())),
+            (ColumnAction::SetDefault(default), _) => new.default.clone_from(default),
+            (ColumnAction::SetNotNull(false), _) if is_in_key => {
+                return Err(Error::new(SqlState::INVALID_DEFINITION, format!("column \"{name}\" is in a primary key")));
+            }
+            (ColumnAction::SetNotNull(not_null), _) => {
+                self.needs_rewrite |= column.not_null != *not_null && !is_in_key;
+                new.not_null = *not_null;
+            }
+            (ColumnAction::SetType { data_type, .. }, _) => {
+                refuse(&[(is_used, "changing the type of a column that a view uses")])?;
+                new.data_type.clone_from(data_type);
+                self.needs_rewrite = true;
+            }
+            (ColumnAction::AddIdentity { .. }, _) if !(column.not_null || is_in_key) => return wrong("must first be NOT NULL"),
+            (ColumnAction::AddIdentity { .. }, _) if column.default.is_some_and(|it| it != "NULL") => return wrong("has a default"),
+            (ColumnAction::AddIdentity { is_always, options }, _) => {
+                (new.identity, new.generator) = (Some(*is_always), Some(Generator::New(options.clone().into())));
+            }
+            (ColumnAction::SetIdentity { is_always, options }, Some(sequence)) => {
+                new.identity = is_always.or(column.identity);
+                self.catalog = self.catalog.alter_sequence(&sequence, options, self.path)?;
+            }
+            (ColumnAction::DropIdentity { .. }, Some(sequence)) => {
+                (new.identity, new.default) = (None, None);
+                self.orphans.insert(sequence.id);
+            }
+            (ColumnAction::DropIdentity { if_exists: true }, None) => {}
+            (_, None) => return wrong("is not an identity column"),
+        }
+        Ok(())
+    }
+}

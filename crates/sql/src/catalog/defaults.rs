@@ -1,0 +1,68 @@
+//! The values of the columns that a writer leaves out or can't give: defaults that differ from row to row, and generated columns.
+
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, AsArray, BooleanArray, RecordBatch, RecordBatchOptions, UInt32Array};
+use arrow::compute::{filter_record_batch, take};
+use arrow::datatypes::{Int64Type, Schema};
+use repr::Time;
+
+use super::{Catalog, Kind, Relation};
+use crate::budget::Planning;
+use crate::scalar::{Evaluator, Scalar, build, schema_of};
+use crate::{Result, Session};
+
+impl Relation {
+    /// Whether a column of the primary key takes a sequence's value, unless it `is_given`.
+    pub fn generates_key(&self, is_given: impl Fn(usize) -> bool) -> bool {
+        let mut key = self.layout.iter().flat_map(|layout| &layout.key).filter(|_| self.kind == Kind::UpsertTable);
+        key.any(|&at| !is_given(at) && self.rules[at].default.as_ref().is_some_and(Scalar::has_effects))
+    }
+
+    pub fn is_generated(&self, position: usize) -> bool {
+        self.rules.get(position).is_some_and(|rule| rule.generated.is_some())
+    }
+
+    /// `rows`, with those of the absent columns whose defaults use sequences.
+    pub fn with_defaults(
+        &self,
+        rows: RecordBatch,
+        catalog: &Catalog,
+        session: &Session,
+        now: Option<Time>,
+    ) -> Result<RecordBatch> {
+        let options = RecordBatchOptions::new().with_row_count(Some(rows.num_rows()));
+        let no_columns = RecordBatch::try_new_with_options(Arc::new(Schema::empty()), Vec::new(), &options)?;
+        let mut fields = rows.schema().fields().to_vec();
+        let mut columns = rows.columns().to_vec();
+        for (position, (field, rule)) in self.schema.fields().iter().zip(&self.rules).enumerate() {
+            if rule.default.as_ref().is_some_and(Scalar::has_effects) && rows.column_by_name(field.name()).is_none() {
+                let default = Planning::Statement.run(|| {
+                    let default = session.binder(catalog).default(self, position)?.without_marks();
+                    let default = now.map_or_else(|| default.clone(), |now| default.at_time(&build::instant(now)));
+                    Evaluator::new(&default, no_columns.schema_ref())
+                })?;
+                fields.push(field.as_ref().clone().with_nullable(true).into());
+                columns.push(default.evaluate(&no_columns)?);
+            }
+        }
+        Ok(RecordBatch::try_new_with_options(Arc::new(Schema::new(fields)), columns, &options)?)
+    }
+
+    /// Computes the generated ones among the `columns` of a signed batch. A deletion by key needs none but its key's.
+    pub(crate) fn generate(&self, columns: &mut [ArrayRef]) -> Result<()> {
+        for (position, rule) in self.rules.iter().enumerate() {
+            let Some(value) = &rule.generated else { continue };
+            let schema = schema_of(&self.scalar_columns());
+            let (counts, given) = columns.split_last().expect("a signed batch has counts");
+            let is_optional = self.kind == Kind::UpsertTable && !self.stored()?.key.contains(&position);
+            let is_needed = BooleanArray::from_unary(counts.as_primitive::<Int64Type>(), |count| count > 0 || !is_optional);
+            let rows = filter_record_batch(&RecordBatch::try_new(schema.clone(), given.to_vec())?, &is_needed)?;
+            let values = Planning::Statement.run(|| Evaluator::new(value, &schema))?.evaluate(&rows)?;
+            let mut places = 0..;
+            let places = UInt32Array::from_iter(is_needed.values().iter().map(|it| it.then(|| places.next()).flatten()));
+            columns[position] = take(&values, &places, None)?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,257 @@
+//! Sequences. The catalog keeps the first value that no node has been given.
+//!
+//! A node takes values only by committing a change that moves that mark past them, so none is given twice, whatever
+//! fails. A dump has the mark, and so a restore gives none again either.
+
+use std::sync::Arc;
+
+use repr::RelationId;
+use serde::{Deserialize, Serialize};
+
+use super::{Altered, Body, Catalog, ColumnId, Generator, Object, QualifiedName, Relation, SearchPath, Table, WrittenName};
+use crate::statement::{parse_type, quote_literal};
+use crate::types::Declared;
+use crate::{Edition, Error, Result, SqlState, SqlType};
+
+pub const SEQUENCE: &str = "sequence";
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Sequence {
+    /// Those of its type.
+    pub bits: u32,
+    pub increment: i64,
+    pub min: i64,
+    pub max: i64,
+    pub start: i64,
+    pub cycles: bool,
+    /// It is out of range once all values are used.
+    pub next: i128,
+    /// Rises whenever a user changes it, which voids the values that nodes have taken and not yet used.
+    pub epoch: u64,
+    /// That of its owner, if it has one.
+    pub column: Option<ColumnId>,
+}
+
+/// What a statement says of a sequence. An inner `None` asks for the default.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct SequenceOptions {
+    pub name: Option<WrittenName>,
+    pub data_type: Option<String>,
+    pub increment: Option<i64>,
+    pub min: Option<Option<i64>>,
+    pub max: Option<Option<i64>>,
+    pub start: Option<i64>,
+    pub restart: Option<Option<i128>>,
+    pub cycles: Option<bool>,
+    /// A table and its column.
+    pub owner: Option<Option<(WrittenName, String)>>,
+}
+
+impl Sequence {
+    fn new(options: &SequenceOptions) -> Result<Self> {
+        let blank =
+            Self { bits: 64, increment: 1, min: 1, max: i64::MAX, start: 1, cycles: false, next: 1, epoch: 0, column: None };
+        let (min, max) = (options.min.or(Some(None)), options.max.or(Some(None)));
+        let mut sequence = blank.with_bounds(&SequenceOptions { min, max, ..options.clone() })?;
+        sequence.start = if sequence.increment > 0 { sequence.min } else { sequence.max };
+        sequence.with_position(&SequenceOptions { restart: options.restart.or(Some(None)), ..options.clone() })
+    }
+
+    fn with_bounds(mut self, options: &SequenceOptions) -> Result<Self> {
+        let largest = |bits: u32| i64::MAX >> (64 - bits);
+        let old_largest = largest(self.bits);
+        if let Some(data_type) = &options.data_type {
+            self.bits = match Declared::of(&parse_type(data_type)?, Edition::CURRENT).map(|it| it.data_type()) {
+                Ok(SqlType::Int16) => 16,
+                Ok(SqlType::Int32) => 32,
+                Ok(SqlType::Int64) => 64,
+                _ => return Err(invalid("a sequence's type must be smallint, integer or bigint".into())),
+            };
+        }
+        let largest = largest(self.bits);
+        self.increment = options.increment.unwrap_or(self.increment);
+        let (lowest, highest) = if self.increment > 0 { (1, largest) } else { (!largest, -1) };
+        let kept = |bound| if bound == old_largest { largest } else if bound == !old_largest { !largest } else { bound };
+        self.min = options.min.map_or(kept(self.min), |min| min.unwrap_or(lowest));
+        self.max = options.max.map_or(kept(self.max), |max| max.unwrap_or(highest));
+        self.cycles = options.cycles.unwrap_or(self.cycles);
+        if self.increment == 0 || self.min >= self.max || self.min < !largest || self.max > largest {
+            let rule = "a sequence needs an INCREMENT other than zero, and a MINVALUE below its MAXVALUE, both of its type";
+            return Err(invalid(rule.into()));
+        }
+        Ok(self)
+    }
+
+    fn with_position(mut self, options: &SequenceOptions) -> Result<Self> {
+        self.start = options.start.unwrap_or(self.start);
+        self.next = options.restart.map_or(self.next, |value| value.unwrap_or(self.start.into()));
+        // One step past the end is where a sequence that has run out stands.
+        let is_reachable = self.has(self.next) || self.has(self.next - i128::from(self.increment));
+        if !self.has(self.start.into()) || options.restart.is_some() && !is_reachable {
+            return Err(invalid(format!("START and RESTART must be from {} to {}", self.min, self.max)));
+        }
+        Ok(self)
+    }
+
+    fn has(&self, value: i128) -> bool {
+        (self.min.into()..=self.max.into()).contains(&value)
+    }
+
+    /// Takes at least one value and up to `wanted`. Gives the first, and how many.
+    pub fn take(&mut self, wanted: u64, name: &QualifiedName) -> Result<(i64, u64)> {
+        let (first, last) = if self.increment > 0 { (self.min, self.max) } else { (self.max, self.min) };
+        if !self.has(self.next) {
+            if !self.cycles {
+                let message = format!("nextval: reached the end of sequence \"{name}\" ({last})");
+                return Err(Error::new(SqlState::new(b"2200H"), message));
+            }
+            self.next = first.into();
+        }
+        let left = (i128::from(last) - self.next) / i128::from(self.increment) + 1;
+        let (taken, count) = (self.next as i64, left.min(wanted.into()));
+        self.next += count * i128::from(self.increment);
+        Ok((taken, count as u64))
+    }
+
+    /// As `setval` does.
+    pub fn set(&mut self, value: i64, is_called: bool, name: &QualifiedName) -> Result<()> {
+        if !self.has(value.into()) {
+            let message = format!("setval: value {value} is out of bounds for sequence \"{name}\"");
+            return Err(Error::new(SqlState::NUMERIC_OUT_OF_RANGE, message));
+        }
+        self.next = i128::from(value) + if is_called { self.increment.into() } else { 0 };
+        self.epoch += 1;
+        Ok(())
+    }
+
+    pub fn type_name(&self) -> &'static str {
+        match self.bits {
+            16 => "smallint",
+            32 => "integer",
+            _ => "bigint",
+        }
+    }
+
+    pub(super) fn statement(&self, name: &QualifiedName) -> String {
+        let Self { increment, min, max, start, next, .. } = self;
+        let (name, data_type, cycle) = (name.sql(), self.type_name(), if self.cycles { " CYCLE" } else { "" });
+        format!(
+            "CREATE SEQUENCE {name} AS {data_type} INCREMENT {increment} MINVALUE {min} MAXVALUE {max} START {start}{cycle} \
+             RESTART {next}"
+        )
+    }
+}
+
+impl Object {
+    pub fn sequence(&self) -> Option<&Sequence> {
+        if let Body::Sequence(sequence) = &self.body { Some(sequence) } else { None }
+    }
+
+    pub fn with_sequence(&self, sequence: Sequence) -> Self {
+        Self { body: Body::Sequence(sequence), ..self.clone() }
+    }
+}
+
+impl Catalog {
+    pub(super) fn create_sequence(
+        &self,
+        name: &WrittenName,
+        options: &SequenceOptions,
+        if_not_exists: bool,
+        path: &SearchPath,
+    ) -> Result<Altered> {
+        let name = self.new_name(name, path)?;
+        if self.is_taken(&name) {
+            return Altered::skipped_if(if_not_exists, super::already_exists(&name));
+        }
+        let (mut catalog, id) = self.with_object(name, Vec::new(), Body::Sequence(Sequence::new(options)?))?;
+        catalog.change_owner(id, options, path)?;
+        Ok(Altered::creating(catalog, id))
+    }
+
+    /// Relations and sequences share their names.
+    pub(super) fn is_taken(&self, name: &QualifiedName) -> bool {
+        self.holder_of(name).is_some() || self.find_object(SEQUENCE, name).is_some()
+    }
+
+    pub(super) fn alter_sequence(&self, object: &Object, options: &SequenceOptions, path: &SearchPath) -> Result<Self> {
+        let old = object.sequence().ok_or_else(|| Error::internal(&object.name))?;
+        let mut new = old.clone().with_bounds(options)?.with_position(options)?;
+        new.epoch += u64::from(new != *old || options.restart.is_some());
+        let mut catalog = self.replace_object(object.with_sequence(new));
+        catalog.change_owner(object.id, options, path).map(|()| catalog)
+    }
+
+    fn change_owner(&mut self, sequence: RelationId, options: &SequenceOptions, path: &SearchPath) -> Result<()> {
+        let Some(owner) = &options.owner else { return Ok(()) };
+        let find = |(table, column): &(WrittenName, String)| {
+            let table = self.table_on(table, path)?;
+            Ok((table.lineage, table.column_ids[table.position(column)?]))
+        };
+        let owner: Result<_> = owner.as_ref().map(find).transpose();
+        self.own_sequence(sequence, owner?);
+        Ok(())
+    }
+
+    fn own_sequence(&mut self, sequence: RelationId, owner: Option<(RelationId, ColumnId)>) {
+        if let Some(Object { owner: table, body: Body::Sequence(sequence), .. }) =
+            self.objects.get_mut(&sequence).map(Arc::make_mut)
+        {
+            (*table, sequence.column) = owner.unzip();
+        }
+    }
+
+    /// The sequence that goes with a column of the table with this `lineage`.
+    pub(super) fn owned_sequence(&self, lineage: RelationId, column: ColumnId) -> Option<&Arc<Object>> {
+        let is_its = |object: &&Arc<Object>| object.sequence().is_some_and(|it| it.column == Some(column));
+        self.objects().filter(|object| object.owner == Some(lineage)).find(is_its)
+    }
+
+    /// As `pg_get_serial_sequence` finds it.
+    pub fn sequence_of(&self, table: &Relation, column: &str) -> Result<Option<&Arc<Object>>> {
+        Ok(self.owned_sequence(table.lineage, table.column_ids[table.position(column)?]))
+    }
+
+    /// Creates or takes over the sequence of each column of `table` that asks for one.
+    pub(super) fn settle_generators(
+        &mut self,
+        table: &mut Table,
+        name: &QualifiedName,
+        lineage: RelationId,
+        path: &SearchPath,
+    ) -> Result<()> {
+        for column in &mut table.columns {
+            let sequence = match column.generator.take() {
+                None => continue,
+                Some(Generator::Existing(name)) => self.object_named(SEQUENCE, &name, path)?.id,
+                Some(Generator::New(options)) => {
+                    let in_schema = |own: &str| QualifiedName::new(&name.schema, own);
+                    let stem = format!("{}_{}_seq", name.name, column.name);
+                    let own = match &options.name {
+                        Some(given) if given.schema.is_some() => given.clone(),
+                        Some(given) => (&in_schema(&given.name)).into(),
+                        None => (&in_schema(&super::table::free_name(&stem, |it| self.is_taken(&in_schema(it))))).into(),
+                    };
+                    let options = SequenceOptions { data_type: Some(column.data_type.clone()), owner: None, ..*options };
+                    let id = self.next_id;
+                    *self = self.create_sequence(&own, &options, false, path)?.catalog.expect("it is not skipped");
+                    let in_sql = self.objects[&id].name.sql();
+                    // With its schema, so that it means the same on any path.
+                    let in_sql = if own.schema.as_deref() == Some(super::PUBLIC) && *path != SearchPath::DEFAULT {
+                        format!("public.{in_sql}")
+                    } else {
+                        in_sql
+                    };
+                    column.default = Some(format!("nextval({}::regclass)", quote_literal(&in_sql)));
+                    id
+                }
+            };
+            self.own_sequence(sequence, Some((lineage, column.id)));
+        }
+        Ok(())
+    }
+}
+
+fn invalid(message: String) -> Error {
+    Error::new(SqlState::INVALID_PARAMETER_VALUE, message)
+}

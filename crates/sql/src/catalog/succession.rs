@@ -1,0 +1,154 @@
+//! Versions of a relation. A change to what it stores gives it a *successor*: a new relation with its name and its lineage.
+//!
+//! All that is made from it gets a successor in the same change, so each version still has one id, one set of
+//! arrangements, and only older inputs. The former versions are *retired*: no name leads to them, and nothing is written
+//! to them. They stay for a while, so that a subscriber can read them up to the change, and their successors from there.
+//!
+//! Successors may first be *staged*, to be filled and built unseen. Equal definitions share their arrangements, so the
+//! change itself then finds those ready.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use repr::{RelationId, Time};
+use serde::{Deserialize, Serialize};
+
+use super::{Altered, Catalog, Change, Definition, Form, Relation, SearchPath, Staging};
+use crate::{Error, Result, SqlState};
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Retirement {
+    pub successor: RelationId,
+    /// Whether the successor has another query, or is a plain view of one that has.
+    pub has_other_query: bool,
+    /// The tick of the change, once that has committed.
+    pub time: Option<Time>,
+}
+
+impl Catalog {
+    /// Puts `new` in the place of the relation whose id it has. Gives the id that it gets.
+    pub(super) fn succeed(&self, new: Definition, path: &SearchPath, has_other_query: bool) -> Result<(Self, RelationId)> {
+        let first = new.id;
+        let mut affected = BTreeMap::from([(first, new)]);
+        for reader in self.definitions.values().filter(|it| it.is_visible() && it.id > first) {
+            if reader.depends_on.iter().any(|id| affected.contains_key(id)) {
+                self.planned(reader.id)?;
+                affected.insert(reader.id, reader.reprinted());
+            }
+        }
+        let mut catalog = self.clone();
+        for &id in affected.keys() {
+            catalog.retire(id, Retirement { successor: id, has_other_query, time: None });
+        }
+        let (mut successors, mut other_queries) = (BTreeMap::new(), BTreeSet::new());
+        for (old, mut definition) in affected {
+            let is_first = old == first;
+            let is_plain = definition.kind == super::Kind::View;
+            let differs = is_first && has_other_query || is_plain && definition.depends_on.iter().any(|id| other_queries.contains(id));
+            other_queries.extend((differs && is_plain).then_some(old));
+            let mut inputs = definition.inputs.to_vec();
+            inputs.iter_mut().for_each(|input| input.id = successors.get(&input.id).copied().unwrap_or(input.id));
+            definition.first_version = Some(self.definitions[&old].lineage());
+            definition.id = catalog.id_for(&definition.form()?);
+            (definition.inputs, definition.created) = (inputs.into(), None);
+            let (id, name) = (definition.id, definition.name.clone());
+            let added = catalog.add(definition, if is_first { path } else { &SearchPath::DEFAULT });
+            let of_reader = |error: Error| Error { message: format!("\"{name}\" can't follow the change: {error}"), ..error };
+            catalog = added.map_err(|error| if is_first { error } else { of_reader(error) })?.catalog.expect("it is added");
+            catalog.retire(old, Retirement { successor: id, has_other_query: differs, time: None });
+            successors.insert(old, id);
+        }
+        // Nobody can have followed what the same commit has created.
+        let unseen = successors.keys().filter(|id| self.definitions[id].created.is_none());
+        for old in unseen {
+            for earlier in catalog.definitions.values_mut().filter(|it| it.retirement.is_some_and(|it| it.successor == *old)) {
+                Arc::make_mut(earlier).retirement.iter_mut().for_each(|it| it.successor = successors[old]);
+            }
+            catalog.remove(*old);
+        }
+        catalog.prune_plan();
+        Ok((catalog, successors[&first]))
+    }
+
+    fn retire(&mut self, id: RelationId, retirement: Retirement) {
+        let definition = Arc::make_mut(self.definitions.get_mut(&id).expect("it is in the catalog"));
+        if definition.retirement.replace(retirement).is_none() {
+            self.ids.remove(&*definition.name.to_string());
+        }
+    }
+
+    /// `CREATE OR REPLACE` of the view `old`.
+    pub(super) fn replace(&self, old: &Definition, new: Definition, path: &SearchPath, noun: &str) -> Result<Altered> {
+        if old.kind.noun() != noun {
+            return Err(super::wrong_kind(&old.name.to_string(), noun));
+        }
+        let (catalog, id) = self.succeed(Definition { id: old.id, kind: old.kind, ..new }, path, true)?;
+        let has_readers = self.definitions.values().any(|it| it.is_visible() && it.depends_on.contains(&old.id));
+        if let Some((before, after)) = self.by_id(old.id).zip(catalog.by_id(id)).filter(|_| has_readers)
+            && let Some(lost) = (0..before.column_ids.len()).find(|&at| after.counterpart(before, at).is_none())
+        {
+            let message = format!("the new query must keep column \"{}\" and its type", before.schema.field(lost).name());
+            return Err(Error::new(SqlState::INVALID_DEFINITION, message).with_hint("Columns can only be added at the end."));
+        }
+        Ok(Altered::creating(catalog, id))
+    }
+
+    /// How the version `id` has ended, if it has.
+    pub fn retirement(&self, id: RelationId) -> Option<Retirement> {
+        self.definitions.get(&id)?.retirement
+    }
+
+    /// The version before `id`, while that is kept.
+    pub fn predecessor(&self, id: RelationId) -> Option<&Arc<Relation>> {
+        self.definitions.get(&id)?.first_version?;
+        self.by_id(self.definitions.values().find(|it| it.retirement.is_some_and(|it| it.successor == id))?.id)
+    }
+
+    /// Drops the versions that were retired before `time`.
+    pub fn forget_retired(&self, time: Time) -> Result<Altered> {
+        let is_over = |it: &&Arc<Definition>| it.retirement.and_then(|it| it.time).is_some_and(|retired| retired < time);
+        self.drop_ids(self.definitions.values().filter(is_over).map(|it| it.id).collect(), false)
+    }
+
+    /// This catalog with the successors that `change` would make, staged. Also gives them, the changed relation's first.
+    /// `None` unless it makes some, and nothing else that they need.
+    pub fn stage_successors(&self, change: &Change, staging: Staging) -> Result<Option<(Self, Vec<Arc<Relation>>)>> {
+        let Altered { catalog: Some(after), created: Some(first), .. } = change.apply(self)? else { return Ok(None) };
+        if after.predecessor(first).is_none() || after.objects.keys().any(|id| !self.objects.contains_key(id)) {
+            return Ok(None);
+        }
+        let mut catalog = Self { next_id: after.next_id, ..self.clone() };
+        let mut staged = Vec::new();
+        for definition in after.definitions.range(first..).map(|(_, definition)| definition) {
+            catalog.redefine(Definition { staging: Some(staging), ..Definition::clone(definition) }, &SearchPath::DEFAULT)?;
+            staged.push(catalog.relations[&definition.id].clone());
+        }
+        catalog.prune_plan();
+        Ok(Some((catalog, staged)))
+    }
+
+    /// Makes the `change` for which `staged` has been made the successor of `old`.
+    pub fn switch(&self, change: &Change, old: &Relation, staged: &Relation, staging: Staging) -> Result<Altered> {
+        let altered = if staged.is_table() { self.publish(staged, change)? } else { change.apply(self)? };
+        let is_as_planned = |after: &&Self| {
+            let new = altered.created.and_then(|id| after.by_id(id));
+            new.is_some_and(|new| new.form == staged.form && after.predecessor(new.id).is_some_and(|it| it.id == old.id))
+        };
+        let Some(after) = altered.catalog.as_ref().filter(is_as_planned) else {
+            let message = format!("another session has changed \"{}\" meanwhile", old.name);
+            return Err(Error::new(SqlState::SERIALIZATION_FAILURE, message).with_hint("Run the statement again."));
+        };
+        Ok(Altered { catalog: after.unstage(|other| other == staging).catalog.or(altered.catalog), ..altered })
+    }
+}
+
+impl Relation {
+    /// The position here of a column of another `version`, if this has it with the same type.
+    pub(crate) fn counterpart(&self, version: &Self, position: usize) -> Option<usize> {
+        let own = self.position_of(version.column_ids[position])?;
+        let (ours, theirs) = (self.schema.field(own), version.schema.field(position));
+        let is_same = self.form != Form::View || ours.name() == theirs.name();
+        (is_same && crate::SqlType::of_field(ours).or_plain_text() == crate::SqlType::of_field(theirs).or_plain_text())
+            .then_some(own)
+    }
+}
