@@ -375,13 +375,29 @@ fn with_these_cuts_and_a_hung_disk(
     changes_coordinator: bool,
     cut: fn(&mut World, Option<HostId>) -> bool,
 ) -> Option<World> {
+    with_another_timing(0, seed, changes_coordinator, cut)
+}
+
+/// Each `timing` gives the messages after the cuts other delays.
+fn with_another_timing(
+    timing: u32,
+    seed: u64,
+    changes_coordinator: bool,
+    cut: fn(&mut World, Option<HostId>) -> bool,
+) -> Option<World> {
     let nodes = 4 + seed as usize % 5;
     let mut world = World::new(seed, Shape { copies: 2 + seed as u32 / 30 % 2, fan_out: 16, ..shape(nodes) }, None);
     world.await_repair(ms(30_000)).unwrap();
     world.filling_needs_ticks = true;
     world.link_report_takes = ms(if seed % 7 < 3 { 7_000 } else { 0 });
-    cut(&mut world, Some(nodes - 1)).then_some(())?;
-    let delay = world.up_to(ms(12_000));
+    let delay = match super::known_cuts::of(seed) {
+        Some((cuts, delay)) => {
+            world.cut(|from, to| cuts.contains(&[from.min(to), from.max(to)]), FOR_EVER);
+            delay
+        }
+        None => cut(&mut world, Some(nodes - 1)).then(|| world.up_to(ms(12_000)))?,
+    };
+    (0..timing).for_each(|_| _ = world.up_to(ms(5)));
     if changes_coordinator {
         world.inflict(Fault::SlowDisk(nodes - 1, FOR_EVER)).unwrap();
         world.run_for(delay).unwrap();
@@ -485,10 +501,15 @@ fn a_new_coordinator_starts_from_the_cuts_that_the_last_one_found() {
 #[should_panic(expected = "the lead wandered for over half a minute")]
 fn the_lead_soon_comes_to_a_voter_that_can_go_on() {
     let cut = |world: &mut World, hung| cut_at_random_but(world, None, hung);
-    let mut world = with_these_cuts_and_a_hung_disk(5216, true, cut).unwrap();
-    let is_soon = commits_within(&mut world, 30);
-    assert!(is_soon || commits_within(&mut world, 90), "{}\nit never went on", world.story.join("\n"));
-    assert!(is_soon, "the lead wandered for over half a minute");
+    // The same cuts take from half a minute to ten, by the timing of single messages.
+    let mut seconds = Vec::from_iter((0..40).map(|timing| {
+        let mut world = with_another_timing(timing, 5216, true, cut).unwrap();
+        let went_on = (0..600).find(|_| commits_within(&mut world, 1));
+        went_on.unwrap_or_else(|| panic!("{}\nit never went on", world.story.join("\n")))
+    }));
+    seconds.sort_unstable();
+    assert!(seconds[seconds.len() / 3] < 120, "few went on within two minutes: {seconds:?}");
+    assert!(seconds.iter().all(|seconds| *seconds < 30), "the lead wandered for over half a minute");
 }
 
 #[test]
