@@ -61,6 +61,8 @@ def cluster(shared_clusters, tmp_path_factory):
             cluster[0].sql(f'DROP SCHEMA "{schema}" CASCADE')
         for (table,) in cluster[0].sql("SELECT tablename FROM pg_tables"):
             cluster[0].sql(f'DROP TABLE "{table}" CASCADE')
+        for (sequence,) in cluster[0].sql("SELECT name FROM pg_definitions WHERE kind = 'sequence'"):
+            cluster[0].sql(f'DROP SEQUENCE "{sequence}"')
         on_failure.pop_all()
     shared_clusters.append(cluster)
 

@@ -103,6 +103,11 @@ impl Node {
         self.0.core.progress.borrow().catalog.clone()
     }
 
+    /// The last time that this node has seen committed.
+    pub fn known_time(&self) -> Time {
+        self.0.core.progress.borrow().committed
+    }
+
     /// Whether [`Self::known_catalog`] is the cluster's. It is empty from the node's start until it first sees a commit.
     pub fn knows_catalog(&self) -> bool {
         self.0.core.progress.borrow().committed > Time::MIN

@@ -16,6 +16,7 @@ use sql::{
 
 use crate::Frontend;
 use crate::access::Caller;
+use crate::rewrite::Rewrite;
 
 /// Writes its lines when it is dropped.
 struct Log<'a> {
@@ -23,6 +24,15 @@ struct Log<'a> {
     /// The tag and subject of each change that has been proposed, and not refused.
     proposed: Mutex<Vec<(&'static str, String)>>,
     is_confirmed: bool,
+}
+
+impl Log<'_> {
+    fn settle(&mut self, outcome: &Result<Altered>) {
+        self.is_confirmed = outcome.is_ok();
+        if outcome.as_ref().is_err_and(|error| error.sqlstate != SqlState::OUTCOME_UNKNOWN) {
+            self.proposed.get_mut().clear();
+        }
+    }
 }
 
 impl Drop for Log<'_> {
@@ -43,16 +53,36 @@ pub struct Attached<'a> {
 }
 
 impl Frontend {
-    /// Makes one change, without waiting for what it creates to be built.
+    /// Makes one change that carries no rows, without waiting for what it creates to be built.
     pub async fn alter(&self, caller: &Caller, change: &Change) -> Result<Altered> {
         let apply = |catalog: &Catalog| {
             let altered = change.apply(catalog)?;
             let created = altered.created.and_then(|id| altered.catalog.as_ref()?.by_id(id));
+            if created.is_some_and(|new| new.is_table() && new.id != new.lineage) {
+                return Err(Error::new(SqlState::SERIALIZATION_FAILURE, "another session has changed the table meanwhile"));
+            }
             let (tag, what) = line(change);
             let what = created.map_or(what, |relation| relation.name.clone());
             Ok((altered, vec![(tag, what)]))
         };
         self.alter_and_log(caller, change.rights(&caller.name), Attached::default(), apply).await
+    }
+
+    /// The part of a lone `statement` that takes long, and can be given up. See [`Self::prepare_rewrite`].
+    pub async fn prepare(&self, caller: &Caller, statement: &sql::Alter, session: &sql::Session) -> Result<Option<Rewrite>> {
+        if !statement.may_rewrite() {
+            return Ok(None);
+        }
+        self.prepare_rewrite(statement, |catalog| catalog.alter(statement), session, caller.permission(Rights::Administer.into())).await
+    }
+
+    /// The rest of it.
+    pub async fn finish(&self, caller: &Caller, statement: &sql::Alter, rewrite: Rewrite) -> Result<Altered> {
+        let mut log = Log { caller, proposed: Mutex::new(vec![(statement.tag, statement.subject())]), is_confirmed: false };
+        let change = |catalog: &Catalog| self.access.require(caller, Rights::Administer).and_then(|()| catalog.alter(statement));
+        let outcome = self.switch(rewrite, change).await;
+        log.settle(&outcome);
+        outcome
     }
 
     /// Stages the `wanted` among a transaction's new tables.
@@ -118,10 +148,7 @@ impl Frontend {
             Some(staged) => staged.publish_with(batches, lock, change).await.map(|(altered, _)| altered),
             None => self.node.alter_and_write(batches, lock, change).await,
         };
-        log.is_confirmed = outcome.is_ok();
-        if outcome.as_ref().is_err_and(|error| error.sqlstate != SqlState::OUTCOME_UNKNOWN) {
-            log.proposed.get_mut().clear();
-        }
+        log.settle(&outcome);
         outcome
     }
 
@@ -129,7 +156,8 @@ impl Frontend {
     /// again, so are the views and indexes in `along`.
     pub async fn settle_build(&self, relation: &Relation, along: &[Arc<Relation>], waited: Result<()>) -> Result<()> {
         let Err(error) = waited else { return Ok(()) };
-        if !needs_build(relation.kind) {
+        // To drop a successor would not bring back the version before it.
+        if !needs_build(relation.kind) || relation.id != relation.lineage {
             return Ok(());
         }
         let by_age = BTreeMap::from_iter(along.iter().map(Arc::as_ref).chain([relation]).map(|it| (it.id, it)));

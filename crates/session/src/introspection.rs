@@ -70,6 +70,10 @@ pub struct Context {
 }
 
 pub fn subject(query: &ast::Query, catalog: &Catalog) -> Subject {
+    let of_sequence = |expression: &ast::Expr| match rewrite::function_name(expression) {
+        Some(name) if sql::SEQUENCE_FUNCTIONS.contains(&&*name) => ControlFlow::Break(()),
+        _ => ControlFlow::Continue(()),
+    };
     let in_system = |name: &ast::ObjectName| match &parts(name)[..] {
         [.., schema, _] if schema == system::SCHEMA => ControlFlow::Break(()),
         _ => ControlFlow::Continue(()),
@@ -90,7 +94,7 @@ pub fn subject(query: &ast::Query, catalog: &Catalog) -> Subject {
     if system_table.is_break() {
         return Subject::Catalog;
     }
-    if names_a_relation {
+    if names_a_relation || visit_expressions(query, of_sequence).is_break() {
         return Subject::Data;
     }
     let mut otherwise = Subject::Data;

@@ -11,6 +11,8 @@ mod memory;
 pub mod monitor;
 pub mod pg_types;
 pub mod replaced;
+pub mod rewrite;
+mod sequences;
 pub mod staged;
 mod sweep;
 pub mod transaction;
@@ -32,6 +34,7 @@ pub struct Frontend {
     pub access: access::Access,
     pub monitor: monitor::Monitor,
     stagings: staged::Stagings,
+    sequence_blocks: sequences::Blocks,
     pub session: sql::Session,
     pub memory: Arc<dyn MemoryPool>,
     /// The limit for one query or write. Subscriptions and the building of views have none.
@@ -49,6 +52,7 @@ impl Frontend {
             access: access::Access::new(node.clone(), administrator),
             monitor: monitor::Monitor::new(node.clone()),
             stagings: staged::Stagings::default(),
+            sequence_blocks: sequences::Blocks::default(),
             session: sql::Session::spilling(node.query_space(), memory::spilling_bytes(&node)),
             node,
             memory,

@@ -92,7 +92,9 @@ impl SessionSequences {
             let object = preview.object(id).filter(|it| it.sequence().is_some_and(|it| it.epoch == epoch))?;
             Some(Change::Relation(Alter::restarting(&object.name, used.next)))
         };
-        self.state.lock().own.drain().filter_map(saving).collect()
+        let changes = self.state.lock().own.clone().into_iter().filter_map(saving).collect();
+        self.forget_own();
+        changes
     }
 
     pub(crate) fn has_own(&self) -> bool {

@@ -1,6 +1,7 @@
-//! Drops the tables that commits have staged and then left, because of a crash or another failure.
+//! Drops the tables that commits have staged and then left, because of a crash or another failure, and the versions of
+//! relations that have been retired for long enough.
 //!
-//! They are empty, and no statement can see them. A commit whose table is dropped fails with nothing done, so to take one
+//! No statement can see them. A commit whose table is dropped fails with nothing done, so to take one
 //! for abandoned too soon loses nothing.
 
 use std::convert::Infallible;
@@ -51,6 +52,10 @@ pub async fn sweep(frontend: Arc<Frontend>) -> Infallible {
             && node.alter(|catalog| Ok(unstage(catalog))).await.is_ok_and(|altered| altered.catalog.is_some())
         {
             tracing::info!("dropped the tables that a commit had staged and left");
+        }
+        let forget = |catalog: &sql::Catalog| catalog.forget_retired(node::Time(node.known_time().0.saturating_sub(sql::RETIREMENT_MS)));
+        if forget(&node.known_catalog()).is_ok_and(|altered| altered.catalog.is_some()) {
+            _ = node.alter(forget).await;
         }
     }
 }

@@ -12,6 +12,7 @@
 //!
 //! Changes to the catalog wait here too, and the transaction sees the catalog as they will leave it.
 
+mod alter;
 mod change;
 mod commit;
 mod lookup;
@@ -35,6 +36,7 @@ use sql::{Catalog, Change, Deferred, Error, Prepared, Relation, Result, Source, 
 use crate::Frontend;
 use crate::access::Caller;
 use crate::replaced::Used;
+use crate::sequences::SessionSequences;
 use change::Fetched;
 use overlay::Overlay;
 use validate::{Checks, ReadSet};
@@ -86,6 +88,7 @@ pub struct Transaction {
     node: Node,
     waits: Waits,
     caller: Caller,
+    sequences: Arc<SessionSequences>,
     memory: MemoryReservation,
     /// What the connection's default was at the transaction's first statement.
     default_mode: Mode,
@@ -147,6 +150,7 @@ impl Transaction {
                 lock_timeout: None,
                 claimed: Vec::new(),
             },
+            sequences: Arc::new(SessionSequences::new(frontend, caller.clone())),
             caller,
             memory,
             default_mode: Mode::default(),
@@ -164,7 +168,15 @@ impl Transaction {
     }
 
     pub fn set_caller(&mut self, caller: Caller) {
+        *self.sequences.caller.lock() = caller.clone();
         self.caller = caller;
+    }
+
+    /// One whose statements use sequences as part of this transaction and of those after it.
+    pub fn session(&self) -> sql::Session {
+        let mut session = self.frontend.session.clone();
+        session.set_sequences(self.sequences.clone());
+        session
     }
 
     pub fn is_explicit(&self) -> bool {
@@ -188,6 +200,10 @@ impl Transaction {
     /// Whether changes to the catalog wait for the commit.
     pub fn has_deferred(&self) -> bool {
         !self.state.deferred.is_empty()
+    }
+
+    pub fn deferred_count(&self) -> usize {
+        self.state.deferred.len()
     }
 
     /// Whether to drop what the commit creates would leave nothing of it.
@@ -239,6 +255,7 @@ impl Transaction {
         if !std::mem::replace(&mut self.state.has_started, true) {
             self.default_mode = default_mode;
         }
+        self.sequences.is_read_only.store(self.mode().read_only, std::sync::atomic::Ordering::Relaxed);
     }
 
     pub fn set_mode(&mut self, mode: Mode) -> Result<()> {
@@ -276,6 +293,7 @@ impl Transaction {
 
     pub fn roll_back(&mut self) {
         self.state = State::default();
+        self.sequences.forget_own();
         self.waits.claimed.clear();
         self.memory.free();
     }
@@ -287,7 +305,7 @@ impl Transaction {
         self.start(mode);
     }
 
-    fn require_block(&self, command: &str) -> Result<()> {
+    pub fn require_block(&self, command: &str) -> Result<()> {
         let refusal = || Error::new(NO_TRANSACTION, format!("{command} can only be used in transaction blocks"));
         if self.state.explicit { Ok(()) } else { Err(refusal()) }
     }
@@ -465,7 +483,7 @@ impl Transaction {
         }
         let tables = tables_under(reading.catalog(), plan.reads());
         for relation in plan.named().iter().chain(plan.reads()).chain(tables.values()) {
-            if self.shares_time() { self.note_use(relation) } else { self.state.used.check(relation) }?;
+            if self.shares_time() { self.note_use(relation) } else { self.state.used.check(&self.as_committed(relation)) }?;
         }
         let mut writes = BTreeMap::new();
         for &table in tables.keys() {
@@ -476,8 +494,15 @@ impl Transaction {
         Ok(Arc::new(Overlay::new(reading, now, writes, reads)))
     }
 
-    fn note_use(&mut self, relation: &Relation) -> Result<()> {
-        self.state.used.add(relation, self.state.savepoints_made)
+    fn note_use(&mut self, relation: &Arc<Relation>) -> Result<()> {
+        let relation = self.as_committed(relation);
+        self.state.used.add(&relation, self.state.savepoints_made)
+    }
+
+    /// `relation` under the name that others know it by, if this transaction has renamed it.
+    fn as_committed(&self, relation: &Arc<Relation>) -> Arc<Relation> {
+        let committed = self.has_deferred().then(|| self.node.known_catalog().by_id(relation.id).cloned());
+        committed.flatten().unwrap_or_else(|| relation.clone())
     }
 
     /// How much more may be written.
@@ -486,12 +511,14 @@ impl Transaction {
     }
 
     /// Keeps `rows` as an `INSERT` of them would. `now` is from [`Self::time_for`].
-    pub fn insert(&mut self, table: &Arc<Relation>, rows: &RecordBatch, now: Option<Time>) -> Result<()> {
+    pub fn insert(&mut self, table: &Arc<Relation>, rows: &RecordBatch, session: &sql::Session, now: Option<Time>) -> Result<()> {
+        let generates_key = table.generates_key(|at| rows.column_by_name(table.schema.field(at).name()).is_some());
+        let rows = &table.with_defaults(rows.clone(), &*self.preview(&self.node.known_catalog())?, session, now)?;
         let converting = self.memory.new_empty();
         converting.try_grow(table.conversion_bytes(rows).min(isize::MAX as usize)).map_err(|_| out_of_memory())?;
         let signed = table.assign(rows, now)?;
         drop(converting);
-        self.keep(table, signed, table.refuses_duplicates && rows.column_by_name(sql::DIFF).is_none())
+        self.keep(table, signed, table.refuses_duplicates && rows.column_by_name(sql::DIFF).is_none() || generates_key)
     }
 
     /// The signed batches that wait for the commit.

@@ -32,6 +32,7 @@ mod resolve;
 mod scope;
 mod select;
 mod set_function;
+mod sequence;
 mod subquery;
 mod table_function;
 mod time;
@@ -56,6 +57,7 @@ pub use for_arrow::parameter_for_arrow;
 pub use operator::comparison;
 pub use query::QueryClauses;
 pub use resolve::Mention;
+pub use sequence::{SEQUENCE_FUNCTIONS, Sequences};
 pub use write::BoundWrite;
 
 use crate::budget::{self};
@@ -118,6 +120,8 @@ pub struct Binder<'a> {
     /// The relations that the statement names itself.
     pub named: BTreeSet<RelationId>,
     pub names: resolve::Names,
+    /// Those of the session. Without one, their functions can be bound and not evaluated.
+    pub sequences: Option<Arc<dyn Sequences>>,
     pub ids: Ids,
     /// One for each enclosing `SELECT`, the innermost last.
     scopes: Vec<Scope>,
@@ -150,6 +154,7 @@ impl<'a> Binder<'a> {
             effects: Effects::default(),
             named: BTreeSet::new(),
             names: resolve::Names::default(),
+            sequences: None,
             ids: Ids::default(),
             scopes: Vec::new(),
             with: Vec::new(),

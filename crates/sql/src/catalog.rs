@@ -4,9 +4,12 @@
 //! every node the same plan, in whatever steps it got there, and gives a view the same arrangements whatever is created,
 //! renamed or dropped after it. A change plans only the relations that it adds or rewrites.
 
+mod alter;
+mod carry;
 mod check;
 mod connectors;
 mod create;
+mod defaults;
 mod deferred;
 mod definition;
 mod drop;
@@ -19,8 +22,10 @@ mod object;
 mod options;
 mod print;
 mod relation;
+mod sequence;
 mod set_aside;
 mod staged_writes;
+mod succession;
 mod table;
 mod users;
 mod zone;
@@ -40,7 +45,10 @@ pub use object::{Body, Object};
 pub(crate) use options::{invalid_option, is_storage_parameter};
 pub(crate) use relation::Rule;
 pub use relation::{Kind, Layout, Relation};
-pub use table::{Constraint, ConstraintKind, Index, Table, TableColumn};
+pub use carry::Carrier;
+pub use sequence::{SEQUENCE, Sequence, SequenceOptions};
+pub use succession::Retirement;
+pub use table::{Constraint, ConstraintKind, Generator, Index, Table, TableColumn};
 pub use users::{Need, Privilege, Rights, User};
 
 use crate::budget::{self, Planning};
@@ -57,6 +65,8 @@ const MAX_VIEW_WEIGHT: usize = 1_500_000;
 const MAX_LEVELS: u16 = 1_000;
 /// To start an arrangement on every worker holds up a tick about as long as so many steps of planning do.
 const ARRANGEMENT_EFFORT: usize = 4_000;
+/// For so long after a relation gets a successor, a subscriber can still follow it there.
+pub const RETIREMENT_MS: u64 = 20_000;
 /// A table's has nothing to build.
 const TABLE_EFFORT: usize = 1_000;
 
@@ -129,6 +139,10 @@ impl Altered {
         Self { catalog: Some(catalog), created: None, notices: Vec::new() }
     }
 
+    pub fn nothing() -> Self {
+        Self { catalog: None, created: None, notices: Vec::new() }
+    }
+
     pub fn creating(catalog: Catalog, id: RelationId) -> Self {
         Self { created: Some(id), ..Self::to(catalog) }
     }
@@ -161,9 +175,9 @@ impl Catalog {
         self.plan.clone()
     }
 
-    /// In the order of their creation, without the tables that are staged.
-    pub fn relations(&self) -> impl Iterator<Item = &Arc<Relation>> {
-        self.relations.values().filter(|relation| !self.is_staged(relation.id))
+    /// In the order of their creation, without the versions that are staged or retired.
+    pub fn relations(&self) -> impl DoubleEndedIterator<Item = &Arc<Relation>> {
+        self.relations.values().filter(|relation| self.definitions.get(&relation.id).is_some_and(|it| it.is_visible()))
     }
 
     /// By its [`Relation::name`], which may also start with `public.`.
@@ -220,6 +234,16 @@ impl Catalog {
         let altered = match &*statement.command {
             Command::Create { name, form, if_exists } => self.create(name.as_ref(), form, *if_exists, statement),
             Command::CreateSchema { name, if_not_exists } => self.create_schema(name, *if_not_exists),
+            Command::CreateSequence { name, options, if_not_exists } => {
+                self.create_sequence(name, options, *if_not_exists, &statement.path)
+            }
+            Command::Alter { noun, name, if_exists, actions } => self.alter_named(noun, name, *if_exists, actions, statement),
+            Command::Refresh(name) => match self.relation_on(name, &statement.path)? {
+                view if view.kind == Kind::MaterializedView => Ok(Altered::nothing()),
+                other => Err(wrong_kind(&other.name, "materialized view")),
+            },
+            Command::Nothing => Ok(Altered::nothing()),
+            Command::CreateAs { .. } | Command::Lock { .. } => Err(Error::unsupported(format!("here, {}", statement.tag))),
             Command::Drop { noun, names, if_exists, cascade } => {
                 self.drop(noun, names, &statement.path, *if_exists, *cascade)
             }
@@ -234,24 +258,25 @@ impl Catalog {
         if_exists: IfExists,
         statement: &Alter,
     ) -> Result<Altered> {
-        let definition = self.draft(name, form, statement)?;
-        let Some(taken) = self.holder_of(&definition.name) else {
-            let warnings = match &definition.form {
-                Some(Form::Table(table)) => table.constraints.iter().filter_map(Constraint::warning).collect(),
-                Some(Form::Index(index)) => index.warnings(&definition.name.name),
-                _ => Vec::new(),
+        let (mut definition, path) = (self.draft(name, form, statement)?, &statement.path);
+        if self.is_taken(&definition.name) {
+            return match (if_exists, self.holder_of(&definition.name)) {
+                (IfExists::Replace, Some(old)) => {
+                    self.replace(old, definition, path, &statement.tag.trim_start_matches("CREATE ").to_lowercase())
+                }
+                _ => Altered::skipped_if(if_exists == IfExists::Skip, already_exists(&definition.name)),
             };
-            return Ok(self.add(definition, &statement.path)?.with_warnings(warnings));
-        };
-        if if_exists != IfExists::Replace {
-            let exists = Error::new(SqlState::DUPLICATE_TABLE, format!("relation \"{}\" already exists", taken.name));
-            return Altered::skipped_if(if_exists == IfExists::Skip, exists);
         }
-        crate::bind::refuse(&[(statement.tag != "CREATE VIEW", "replacing a materialized view")])?;
-        let refusal = |error: Error| error.with_hint("Only a view that nothing depends on can be replaced.");
-        let dropped = self.drop("view", &[(&taken.name).into()], &statement.path, false, false).map_err(refusal)?;
-        let catalog = dropped.catalog.ok_or_else(|| Error::internal(&definition.name))?;
-        catalog.add(Definition { first_version: Some(taken.lineage()), ..definition }, &statement.path)
+        let mut catalog = Self { next_id: self.next_id.max(RelationId(definition.id.0 + 1)), ..self.clone() };
+        let warnings = match &mut definition.form {
+            Some(Form::Table(table)) => {
+                catalog.settle_generators(Arc::make_mut(table), &definition.name, definition.id, path)?;
+                table.constraints.iter().filter_map(Constraint::warning).collect()
+            }
+            Some(Form::Index(index)) => index.warnings(&definition.name.name),
+            _ => Vec::new(),
+        };
+        Ok(catalog.add(definition, path)?.with_warnings(warnings))
     }
 
     /// Plans and adds a relation. Its names that are not among its `inputs` yet are looked for along `path`.
@@ -286,7 +311,7 @@ impl Catalog {
     fn offers(&self) -> Vec<Offer> {
         // What is kept anyway costs a join nothing, so indexes come first.
         let is_index = |relation: &&Arc<Relation>| matches!(relation.kind, Kind::Index { .. });
-        let indexes = self.relations.values().rev().filter(is_index);
+        let indexes = self.relations().rev().filter(is_index);
         let makers = indexes.chain(self.relations().filter(|relation| !is_index(relation)));
         let mut seen = HashSet::new();
         let offers = makers.flat_map(|relation| &relation.offers).filter(|offer| seen.insert(*offer));
@@ -301,7 +326,6 @@ impl Catalog {
     }
 
     /// Gives a relation a definition that leads to the same arrangements.
-    #[allow(dead_code)]
     fn redefine(&mut self, mut definition: Definition, path: &SearchPath) -> Result<()> {
         let (relation, _) = Planning::Replay.run(|| self.plan_relation(&definition, path, &definition.accepted))?;
         definition.adopt(&relation);
@@ -321,11 +345,19 @@ impl Catalog {
     }
 
     fn prune_plan(&mut self) {
-        let retain_ms = |relation: &Relation| relation.retain.map_or(0, |retain| retain.as_millis() as u64);
+        let successors = BTreeSet::from_iter(self.definitions.values().filter_map(|it| Some(it.retirement?.successor)));
+        let retain_ms = |relation: &Relation| {
+            let own_ms = relation.retain.map_or(0, |retain| retain.as_millis() as u64);
+            if successors.contains(&relation.id) { own_ms.max(RETIREMENT_MS) } else { own_ms }
+        };
         let roots = self.relations.values().filter_map(|it| Some((it.layout.as_ref()?.arrangement, retain_ms(it))));
         self.plan = Arc::new(self.plan.needed_by(roots));
         self.plan_staged_spans();
     }
+}
+
+fn already_exists(name: &QualifiedName) -> Error {
+    Error::new(SqlState::DUPLICATE_TABLE, format!("relation \"{name}\" already exists"))
 }
 
 fn no_relation(name: impl std::fmt::Display) -> Error {

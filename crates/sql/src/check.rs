@@ -109,7 +109,9 @@ impl Relation {
             ),
             None => self.absent(position, batch.num_rows(), conversion),
         };
-        self.constrained(given.into_iter().enumerate().map(column).collect::<Result<_>>()?)
+        let mut columns = given.into_iter().enumerate().map(column).collect::<Result<Vec<_>>>()?;
+        self.generate(&mut columns)?;
+        self.constrained(columns)
     }
 
     /// Makes a signed batch of columns that have the right types, if they keep the table's constraints.
@@ -196,13 +198,14 @@ impl Relation {
         let field = self.schema.field(position);
         let repeated = |default: &Scalar| Ok(Evaluator::constant(default)?.to_array_of_size(rows)?);
         match (&rule.default, conversion) {
-            (Some(default), _) if default.is_volatile() && conversion != Conversion::Lossless => {
+            _ if rule.generated.is_some() => Ok(new_null_array(field.data_type(), rows)),
+            (Some(default), _) if default.is_volatile() && !default.has_effects() && !default.uses_now() && conversion != Conversion::Lossless => {
                 let options = RecordBatchOptions::new().with_row_count(Some(rows));
                 let rows = RecordBatch::try_new_with_options(Arc::new(Schema::empty()), Vec::new(), &options)?;
                 Evaluator::new(default, rows.schema_ref())?.evaluate(&rows)
             }
             (Some(default), _) if !default.uses_now() && !default.is_volatile() => repeated(default),
-            (Some(default), Conversion::AsInsert { now: Some(now) } | Conversion::Exact { now: Some(now), .. }) => {
+            (Some(default), Conversion::AsInsert { now: Some(now) } | Conversion::Exact { now: Some(now), .. }) if !default.is_volatile() => {
                 repeated(&default.at_time(&build::instant(now)))
             }
             (None, Conversion::AsInsert { .. } | Conversion::Exact { .. }) => {

@@ -40,6 +40,9 @@ pub use catalog::{
     Body, Constraint, ConstraintKind, Form, Notice, Object, PUBLIC, QualifiedName, SearchPath, WrittenName,
 };
 pub use catalog::{Connector, OptionValue, Role, System, Unreadable};
+pub use bind::{SEQUENCE_FUNCTIONS, Sequences};
+pub use catalog::{Carrier, RETIREMENT_MS, Retirement, Sequence};
+pub use statement::SetConfig;
 pub use check::spelled_out_bytes;
 pub use check::{IS_AMBIGUOUS, MAX_ROW_BYTES, Rounding, WOULD_ROUND, can_be_stored, require_whole_microseconds};
 pub use evaluator::evaluator_id;

@@ -44,7 +44,7 @@ impl<'a> Maintainer<'a> {
     /// Arranges a view's rows, by the outputs `key` if it is given.
     pub fn view(&mut self, bound: &Bound, key: Option<Vec<usize>>) -> Result<Layout> {
         if bound.tree.all_scalars().any(Scalar::is_volatile) {
-            return Err(unmaintainable("random(), which is not deterministic,"));
+            return Err(unmaintainable("random() or a sequence, which is not deterministic,"));
         }
         let columns = bound.columns();
         let rows = self.lower(&bound.tree, &columns.iter().cloned().collect())?;

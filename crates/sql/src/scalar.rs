@@ -118,6 +118,9 @@ pub enum Op {
     Relabel {
         open: bool,
     },
+    /// One call of a function that changes a sequence or reads one, numbered as [`Self::Random`] is.
+    #[serde(skip)]
+    Effect(usize, Arc<ScalarUDF>),
 }
 
 impl Scalar {
@@ -279,7 +282,11 @@ impl Scalar {
 
     /// Whether it may differ between two evaluations for one row, which only `random()` does.
     pub fn is_volatile(&self) -> bool {
-        self.has_op(|op| matches!(op, Op::Random(_)))
+        self.has_op(|op| matches!(op, Op::Random(_) | Op::Effect(..)))
+    }
+
+    pub fn has_effects(&self) -> bool {
+        self.has_op(|op| matches!(op, Op::Effect(..)))
     }
 
     pub fn can_fail(&self) -> bool {
@@ -287,7 +294,7 @@ impl Scalar {
             Some((Op::Kernel(Kernel::Cast), [value])) => !types::always_converts(&value.data_type(), &part.data_type()),
             Some((Op::Kernel(Kernel::SortKey | Kernel::PackNumeric | Kernel::IsInfinite), _)) => false,
             Some((Op::Builtin(call), _)) => call.function.can_fail,
-            Some((Op::Kernel(_) | Op::Function(_) | Op::Random(_), _)) => true,
+            Some((Op::Kernel(_) | Op::Function(_) | Op::Effect(..) | Op::Random(_), _)) => true,
             Some((Op::Infix(operator), _)) => REGEX_OPERATORS.contains(operator),
             _ => false,
         })
@@ -381,7 +388,7 @@ impl fmt::Display for Scalar {
             (Op::Kernel(Kernel::Arithmetic(op)), [left, right]) => write!(f, "({left} {} {right})", op.symbol()),
             (Op::Kernel(Kernel::Cast), [value]) => write!(f, "{value}::{}", call.data_type),
             (Op::Kernel(kernel), args) => write!(f, "{}({})", format!("{kernel:?}").to_lowercase(), listed(args, ", ")),
-            (Op::Function(udf), args) => write!(f, "{}({})", udf.name(), listed(args, ", ")),
+            (Op::Function(udf) | Op::Effect(_, udf), args) => write!(f, "{}({})", udf.name(), listed(args, ", ")),
             (Op::Builtin(call), [left, right]) if call.function.is_operator() => {
                 write!(f, "({left} {} {right})", call.function.name)
             }

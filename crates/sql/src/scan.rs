@@ -266,6 +266,27 @@ impl Scan {
         Self::compile(request, relation.clone(), relation.clone())
     }
 
+    /// The same scan of another `version` of its relation. Fails unless that has all the columns that it uses.
+    pub fn of_version(&self, catalog: &Catalog, version: &Arc<Relation>) -> Result<Self> {
+        let mut columns = self.relation.scalar_columns();
+        for &(position, _) in &self.inputs {
+            let lost = || {
+                let (column, name) = (self.relation.schema.field(position).name(), &version.name);
+                Error::new(SqlState::UNDEFINED_COLUMN, format!("column \"{column}\" of \"{name}\" has been added, dropped or changed"))
+            };
+            columns[position].id = version.counterpart(&self.relation, position).ok_or_else(lost)?;
+        }
+        let new = version.scalar_columns();
+        let moved = |scalar: &Scalar| {
+            scalar.rewrite(&|part| match columns.get(part.as_column()?.id) {
+                Some(column) => Some(new[column.id].scalar()),
+                None => Some(Column::at(new.len(), &SqlType::Int64).scalar()),
+            })
+        };
+        let outputs = self.request.outputs.iter().map(|(name, output)| (name.clone(), moved(output))).collect();
+        Planning::Statement.run(|| Self::of(catalog, version, &new, &[moved(&self.request.filter)], outputs))
+    }
+
     /// Whether it only gives columns of a table as they are stored, so that every build gives the same.
     pub fn evaluates_nothing(&self) -> bool {
         let are_columns = self.request.outputs.iter().all(|(_, output)| output.as_column().is_some());

@@ -3,6 +3,7 @@
 //! Preparing binds a statement with its parameters and the time unknown, which settles its types. Running binds it
 //! again with their values, so that they are literals like any others: a key among them is a lookup.
 
+mod create_as;
 mod exact_sum;
 mod execute;
 mod lookup;
@@ -60,6 +61,7 @@ pub type RowStream = BoxStream<'static, Result<RecordBatch>>;
 pub struct Session {
     zone: Zone,
     path: SearchPath,
+    sequences: Option<Arc<dyn crate::Sequences>>,
     state: Arc<SessionState>,
 }
 
@@ -69,6 +71,7 @@ pub struct Prepared {
     state: Arc<SessionState>,
     zone: Zone,
     path: SearchPath,
+    sequences: Option<Arc<dyn crate::Sequences>>,
     statement: Statement,
     /// With its parameters and the time unknown.
     bound: Bound,
@@ -146,6 +149,7 @@ impl Session {
         Self {
             zone: Zone::default(),
             path: SearchPath::DEFAULT,
+ sequences: None,
             state: Arc::new(state.with_runtime_env(runtime).build()),
         }
     }
@@ -160,6 +164,16 @@ impl Session {
 
     pub fn set_path(&mut self, path: SearchPath) {
         self.path = path;
+    }
+
+    pub fn set_sequences(&mut self, sequences: Arc<dyn crate::Sequences>) {
+        self.sequences = Some(sequences);
+    }
+
+    pub(crate) fn binder<'a>(&'a self, catalog: &'a Catalog) -> Binder<'a> {
+        let mut binder = Binder::new(catalog, Some(&self.state)).in_zone(&self.zone).on_path(&self.path);
+        binder.sequences.clone_from(&self.sequences);
+        binder
     }
 
     pub fn path(&self) -> &SearchPath {
@@ -187,7 +201,7 @@ impl Session {
     }
 
     fn bind(&self, catalog: &Arc<Catalog>, statement: &Statement, declared: &[Option<SqlType>]) -> Result<Prepared> {
-        let mut binder = Binder::new(catalog, Some(&self.state)).in_zone(&self.zone).on_path(&self.path);
+        let mut binder = self.binder(catalog);
         binder.declared_types = declared;
         // A `REAL` stays one only where it meets one. Elsewhere the binder takes it as a `DOUBLE PRECISION`.
         let settled =
@@ -222,6 +236,7 @@ impl Session {
             state: self.state.clone(),
             zone: self.zone.clone(),
             path: self.path.clone(),
+ sequences: self.sequences.clone(),
             columns: bound.schema(),
             bound,
             target,
@@ -264,7 +279,11 @@ fn with_room_to_send(batches: RowStream) -> RowStream {
 
 fn bind(binder: &mut Binder, statement: &Statement) -> Result<(Bound, Option<Arc<Relation>>)> {
     let (bound, target) = bind_unoptimized(binder, statement)?;
-    Ok((binder.optimized(bound), target))
+    let bound = binder.optimized(bound);
+    if binder.effects.uses_sequences {
+        bound.check_effects()?;
+    }
+    Ok((bound, target))
 }
 
 fn bind_unoptimized(binder: &mut Binder, statement: &Statement) -> Result<(Bound, Option<Arc<Relation>>)> {
@@ -340,9 +359,9 @@ impl Prepared {
         &self.named
     }
 
-    /// Whether it needs a [`Source`]: it scans something, or asks for the time.
+    /// Whether it needs a [`Source`]: it scans something, asks for the time, or must know how sequences have been set.
     pub fn needs_source(&self) -> bool {
-        self.uses_now || !self.reads.is_empty()
+        self.uses_now || !self.reads.is_empty() || self.effects.uses_sequences && self.target.is_none()
     }
 
     pub fn uses_now(&self) -> bool {
@@ -398,6 +417,7 @@ impl Prepared {
         binder.parameter_types = self.parameter_types.iter().cloned().map(Some).collect();
         binder.declared_types = &self.declared_types;
         binder.parameters = Some(parameters);
+        binder.sequences.clone_from(&self.sequences);
         binder.moves_keys = self.moves_keys;
         binder
     }

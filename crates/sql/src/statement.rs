@@ -10,6 +10,7 @@ mod declare;
 mod depth;
 mod dialect;
 mod producer;
+mod set_config;
 mod spelling;
 mod subscribe;
 mod tokens;
@@ -23,12 +24,13 @@ use datafusion::common::ScalarValue;
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::parser::Parser;
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
-pub use ddl::{Alter, Command, IfExists};
+pub use ddl::{Action, Alter, ColumnAction, Command, IfExists};
 pub use declare::Declare;
 pub use producer::DropProducer;
 use repr::Time;
 pub use spelling::{printable, quote_identifier, quote_literal, spelled, with_name};
-pub(crate) use spelling::{span_of, spliced, with_object_names, with_option};
+pub(crate) use spelling::{names_column, with_column_renamed, span_of, spliced, with_object_names, with_option};
+pub use set_config::SetConfig;
 pub use subscribe::Subscribe;
 pub use user::{Objects, Password, UserAction, UserChange};
 
@@ -205,9 +207,6 @@ fn parse_one(text: &str, tokens: &[TokenWithSpan]) -> Result<Statement> {
         [first, ..] if is_word(first, "declare") => declare::parse(text, tokens),
         [first, rest @ ..] if is_word(first, "explain") => parse_explain(text, rest),
         [first, open, rest @ ..] if is_word(first, "copy") && open.token == Token::LParen => parse_copy_to(text, rest),
-        [first, ..] if is_word(first, "refresh") => {
-            Err(Error::unsupported("REFRESH").with_hint("A materialized view is always up to date."))
-        }
         // A materialized view always has its data.
         [view @ .., with, no, data] if is_word(with, "with") && is_word(no, "no") && is_word(data, "data") => {
             match parse_one(text, view)? {
@@ -223,6 +222,14 @@ fn parse_one(text: &str, tokens: &[TokenWithSpan]) -> Result<Statement> {
                 created @ Statement::Alter(Alter { tag: "CREATE MATERIALIZED VIEW", .. }) => Ok(created),
                 _ => Err(Error::new(SqlState::SYNTAX_ERROR, "WITH DATA can only end CREATE MATERIALIZED VIEW")),
             }
+        }
+        // The standard parser lacks these words. It has no other use for the flag that they are passed on in.
+        [first, ..] if is_word(first, "insert") && let Some(at) = tokens.windows(3).position(is_overriding) => {
+            let mut insert = parse_standard([&tokens[..at], &tokens[at + 3..]].concat())?;
+            if let ast::Statement::Insert(insert) = &mut insert {
+                insert.has_table_keyword = true;
+            }
+            Statement::classify(insert, String::new)
         }
         [first, cursor] if is_word(first, "fetch") => {
             let word = |word| TokenWithSpan::new(Token::make_keyword(word), first.span);
@@ -242,9 +249,13 @@ fn parse_one(text: &str, tokens: &[TokenWithSpan]) -> Result<Statement> {
     }
 }
 
+fn is_overriding(tokens: &[TokenWithSpan]) -> bool {
+    tokens.iter().zip(["overriding", "system", "value"]).all(|(token, word)| is_word(token, word))
+}
+
 /// `None` if the statement is left to the standard parser.
 fn parse_definition(text: &str, first: &TokenWithSpan, tokens: &[TokenWithSpan]) -> Result<Option<Alter>> {
-    if !["create", "drop", "alter", "comment"].iter().any(|verb| is_word(first, verb)) {
+    if !["create", "drop", "alter", "comment", "lock", "refresh"].iter().any(|verb| is_word(first, verb)) {
         return Ok(None);
     }
     ddl::parse(&source_text(text, tokens)).map_err(|error| match error.sqlstate {
@@ -352,6 +363,7 @@ impl Statement {
             _ if let Some(verb) = Verb::of(&statement) => {
                 return Ok(Self::Write(Write { verb, ast: Arc::new(statement) }));
             }
+            Ast::Query(ref query) if SetConfig::all_in(query).is_some() => return Ok(Self::Other(Box::new(statement))),
             Ast::Query(query) => return Ok(Self::Query(Query { query, as_of: None })),
             Ast::Truncate(ast::Truncate { table_names, .. }) => {
                 let delete = Parser::new(&PostgreSqlDialect {})

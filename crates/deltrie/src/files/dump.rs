@@ -152,6 +152,11 @@ async fn dump_all(cluster: &Cluster, dir: &Path, format: Format, bar: &ProgressB
     let tables_are_the_same = before.iter().filter(|it| it.is_table).eq(after.iter().filter(|it| it.is_table));
     ensure!(tables_are_the_same, "a table was created or dropped during the dump; start again");
 
+    // These have passed all the values that the rows have.
+    for sequence in relations.iter_mut().filter(|it| it.noun.as_deref() == Some("sequence")) {
+        let later = after.iter().find(|it| it.oid == sequence.oid && it.name == sequence.name);
+        sequence.sql = later.with_context(|| format!("{} was changed during the dump; start again", sequence.name))?.sql.clone();
+    }
     separate_loads(&mut producers, &mut relations);
 
     let mut checksums = BTreeMap::new();

@@ -6,29 +6,81 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use node::Node;
-use sql::{Alter, Altered, Change, Error, Notice, Relation, Result, Rights, SqlState};
+use datafusion::common::ScalarValue;
+use node::{IfLocked, Node};
+use sql::{Alter, Altered, Change, Command, Need, Privilege, WrittenName, Error, Notice, Relation, Result, Rights, SqlState};
 
 use super::connection::Connection;
+use super::statement::Parsed;
 use super::wire::Wire;
 
 const PROGRESS_PERIOD: Duration = Duration::from_secs(2);
 
 impl Connection {
     /// `is_last` says that an implicit transaction ends with this statement.
-    pub async fn alter(&mut self, statement: &Alter, is_last: bool) -> Result<()> {
+    /// Gives the command's tag.
+    pub async fn alter(&mut self, statement: &Alter, parameters: &[ScalarValue], is_last: bool) -> Result<String> {
+        if let Command::Lock { names, excludes_writers, waits } = &*statement.command {
+            return self.lock_tables(names, *excludes_writers, *waits).await.map(|()| statement.tag.into());
+        }
         self.begin_change(Rights::Administer).await?;
         let statement = statement.within(self.session.zone(), self.session.path());
-        self.change_catalog(Change::Relation(statement), is_last).await
+        if let Command::CreateAs { .. } = &*statement.command {
+            return self.create_as(&statement, parameters).await;
+        }
+        let mut is_last = is_last;
+        if statement.may_rewrite() && self.is_alone(is_last) {
+            self.transaction.commit().await?;
+            let preparing = self.frontend.prepare(&self.caller, &statement, &self.session);
+            if let Some(rewrite) = self.interrupt.watch(preparing).await? {
+                let notices = self.frontend.finish(&self.caller, &statement, rewrite).await?.notices;
+                self.tell(&notices);
+                return Ok(statement.tag.into());
+            }
+            // A new column's sequence must be created with its first values, which takes a transaction.
+            let Altered { catalog, created, .. } = self.frontend.node.known_catalog().alter(&statement)?;
+            is_last = !created.zip(catalog).is_some_and(|(id, catalog)| catalog.by_id(id).is_some_and(|it| it.is_table()));
+        }
+        self.change_catalog(Change::Relation(statement.clone()), is_last).await.map(|()| statement.tag.into())
+    }
+
+    fn is_alone(&self, is_last: bool) -> bool {
+        is_last && !self.transaction.is_explicit() && !self.transaction.has_changes()
+    }
+
+    async fn lock_tables(&mut self, names: &[WrittenName], excludes_writers: bool, waits: bool) -> Result<()> {
+        self.begin_statement(false)?;
+        self.transaction.require_block("LOCK TABLE")?;
+        let catalog = self.interrupt.guard(&mut self.wire, self.transaction.catalog()).await?;
+        let relations = names.iter().map(|name| catalog.relation_on(name, self.session.path()).cloned());
+        let relations = relations.collect::<Result<Vec<_>>>()?;
+        let privilege = if excludes_writers { Privilege::Update } else { Privilege::Select };
+        self.require(Need::Each(relations.iter().map(|relation| (privilege, relation.clone())).collect()))?;
+        let if_locked = if waits { IfLocked::Wait } else { IfLocked::Fail };
+        let locking = self.transaction.lock_tables(&catalog, if excludes_writers { &relations } else { &[] }, if_locked);
+        self.interrupt.guard(&mut self.wire, locking).await
+    }
+
+    /// The table and its rows come at one time.
+    async fn create_as(&mut self, statement: &Alter, parameters: &[ScalarValue]) -> Result<String> {
+        let catalog = self.interrupt.guard(&mut self.wire, self.transaction.catalog()).await?;
+        let (create, insert) = self.session.table_of_query(&catalog, statement)?;
+        let steps_before = self.transaction.deferred_count();
+        self.change_catalog(Change::Relation(create), false).await?;
+        match insert.filter(|_| self.transaction.deferred_count() > steps_before) {
+            Some(insert) => Ok(format!("SELECT {}", self.write(&Parsed::new(None, &[]), &insert, parameters, false).await?.0)),
+            None => Ok("CREATE TABLE AS".to_owned()),
+        }
     }
 
     pub async fn change_catalog(&mut self, change: Change, is_last: bool) -> Result<()> {
-        if is_last && !self.transaction.is_explicit() && !self.transaction.has_changes() {
+        if self.is_alone(is_last) {
             return self.change_at_once(&change).await;
         }
         let latest = self.interrupt.guard(&mut self.wire, self.frontend.node.catalog()).await?;
         self.require(change.rights(&self.caller.name))?;
-        let notices = self.transaction.defer(&latest, &change)?;
+        let notices = self.transaction.alter(&latest, &change, &self.session);
+        let notices = self.interrupt.guard(&mut self.wire, notices).await?;
         self.tell(&notices);
         Ok(())
     }

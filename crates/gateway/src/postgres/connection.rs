@@ -81,7 +81,7 @@ impl Connection {
     pub fn new(frontend: Arc<Frontend>, caller: Caller, wire: Wire, settings: Settings, interrupt: Interrupt) -> Self {
         let transaction = Transaction::new(&frontend, caller.clone()).while_wanted(interrupt.is_wanted());
         let (statements, portals) = (HashMap::new(), HashMap::new());
-        let session = frontend.session.clone();
+        let session = transaction.session();
         let recent_lookups = RecentLookups::default();
         Self { frontend, caller, wire, settings, session, interrupt, transaction, statements, portals, recent_lookups }
     }

@@ -127,7 +127,7 @@ impl Connection {
                 let tag = self.copy_from(copy).await?;
                 self.check_inserts(is_last).await.map(|()| Outcome::Done(tag))
             }
-            Statement::Alter(alter) => self.alter(alter, is_last).await.map(|()| Outcome::Done(alter.tag.into())),
+            Statement::Alter(alter) => Box::pin(self.alter(alter, parameters, is_last)).await.map(Outcome::Done),
             Statement::User(change) => {
                 self.change_user(change, is_last).await.map(|()| Outcome::Done(change.tag.into()))
             }
@@ -421,7 +421,7 @@ impl Connection {
     }
 
     /// The number of rows, and the answer if there is a `RETURNING`. A statement that `is_alone` in its transaction may commit.
-    async fn write(
+    pub async fn write(
         &mut self,
         parsed: &Parsed,
         subject: &Statement,
@@ -498,7 +498,7 @@ impl Connection {
             while let Some(batch) = reader.next_batch(ended)? {
                 self.require(need.clone())?;
                 let batch = table.settle_zone(batch, self.session.zone(), now)?;
-                self.transaction.insert(&table, &batch, now).map_err(|error| {
+                self.transaction.insert(&table, &batch, &self.session, now).map_err(|error| {
                     match reader.rows() - batch.num_rows() {
                         0 => error,
                         before => {
@@ -528,7 +528,7 @@ pub fn text_schema(names: impl IntoIterator<Item = String>) -> Arc<Schema> {
 
 fn copied_fields(table: &Relation, names: &[String]) -> Result<Vec<Field>> {
     if names.is_empty() {
-        return Ok(table.schema.fields().iter().map(|field| field.as_ref().clone()).collect());
+        return Ok(table.schema.fields().iter().enumerate().filter(|(at, _)| !table.is_generated(*at)).map(|(_, field)| field.as_ref().clone()).collect());
     }
     let field = |name: &String| match table.schema.field_with_name(name) {
         Ok(field) => Ok(field.clone()),

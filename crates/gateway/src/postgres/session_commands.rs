@@ -31,6 +31,10 @@ impl Connection {
             Ast::ShowVariable { variable } => {
                 (Vec::new(), Some(text_schema(self.show(variable)?.into_iter().map(|(name, _)| name))))
             }
+            Ast::Query(query) => {
+ let calls = sql::SetConfig::all_in(query).unwrap_or_default();
+ (Vec::new(), Some(text_schema(calls.iter().map(|_| "set_config".to_owned()))))
+}
             _ => (Vec::new(), None),
         })
     }
@@ -63,6 +67,15 @@ impl Connection {
             Ast::Reset(_) => {
                 self.settings.reset_all();
                 "RESET"
+            }
+            Ast::Query(query) => {
+                let mut values = Vec::new();
+                for sql::SetConfig { name, value, is_local } in sql::SetConfig::all_in(query).unwrap_or_default() {
+                    self.change_setting(&name, value.as_deref(), is_local)?;
+                    let shown = self.show(&[ast::Ident::new(name)])?.pop().unwrap_or_default().1;
+                    values.push(("set_config".to_owned(), shown));
+                }
+                return Rows::text("SELECT 1", values).map(Outcome::Rows);
             }
             Ast::ShowVariable { variable } => return Rows::text("SHOW", self.show(variable)?).map(Outcome::Rows),
             Ast::Fetch { name, direction, into: None, .. } => {

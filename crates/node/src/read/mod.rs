@@ -25,6 +25,7 @@ mod starts;
 mod subscribe;
 pub(crate) mod ticks;
 mod timeline;
+mod versions;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

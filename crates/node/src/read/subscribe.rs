@@ -6,6 +6,8 @@
 //! Each stretch begins where the last one ended, so there is no gap and no repeat, and the subscriber's position is
 //! just a time. That is why it can resume on any node, and why it outlives a generation.
 //!
+//! It follows a relation that is altered or replaced to its next [version](super::versions).
+//!
 //! It ends when a relation that it names is dropped, before it gives that time or any later one. Indexes come and go
 //! unnoticed. It can't resume from a time that was never committed, or at which the cluster evaluated SQL differently.
 
@@ -28,6 +30,7 @@ use super::holds::{Contact, Hold, RESUME_WINDOW};
 use super::protocol::{Pass, ScanDigest, Span};
 use super::stalls::{must_give_way, pieces, unless_stalled};
 use super::timeline::{TimeChanges, Timeline, without_times};
+use super::versions;
 use crate::core::Progress;
 use crate::deadline;
 use crate::errors::{never_committed, other_evaluator};
@@ -85,6 +88,7 @@ struct Subscription {
     /// Asks fewer owners for the same rows.
     indexed: Option<Route>,
     hold: Arc<Hold>,
+    contact: Contact,
 }
 
 /// One way to a subscription's rows.
@@ -113,17 +117,14 @@ impl Serving {
             Start::Snapshot | Start::Now => latest,
             Start::After(time) => super::complete(time, latest)?,
         };
+        let (scan, named) = versions::at_time(&catalog, &scan, &named, position)?;
         catalog.check_existed(&named, position)?;
         let evaluator_changed =
             local_topology.map_or(latest, |local_topology| local_topology.topology.evaluator_changed);
         if matches!(start, Start::After(_)) && position <= evaluator_changed && !scan.evaluates_nothing() {
             return Err(other_evaluator(position));
         }
-        let polled = if merge { scan.clone() } else { Arc::new(scan.with_times()?) };
-        let direct = if polled.uses_index() { Arc::new(polled.without_index()?) } else { polled.clone() };
-        let direct = Route::new(self, direct)?;
-        // The index may have been dropped since the scan was planned.
-        let indexed = if polled.uses_index() { Route::new(self, polled).ok() } else { None };
+        let (direct, indexed) = Route::both(self, &scan, merge)?;
         let arrangement = direct.scan.arrangement();
         if position != latest && !self.recent_ticks.contains(position) {
             let last_tick = self.tick_at(position).await?;
@@ -135,11 +136,11 @@ impl Serving {
             self.check_readable(&direct.scan, Span::changes(position, latest)).await?;
         }
 
-        let hold = self.holds.hold_for_subscriber(arrangement, position, contact);
+        let hold = self.holds.hold_for_subscriber(arrangement, position, contact.clone());
         self.subscribers.fetch_add(1, Ordering::Relaxed);
         let follows_the_clock = catalog.plan().follows_the_clock(arrangement);
         let subscription =
-            Subscription { serving: self.clone(), named, scan, follows_the_clock, direct, indexed, hold };
+            Subscription { serving: self.clone(), named, scan, follows_the_clock, direct, indexed, hold, contact };
         let serving = self.clone();
         let is_too_long = move |stall| must_give_way(stall, serving.lease(), |mark| serving.memory.is_past(mark));
         Ok(unless_stalled(subscription.follow(position, start == Start::Snapshot), is_too_long))
@@ -147,6 +148,16 @@ impl Serving {
 }
 
 impl Route {
+    /// The direct one, and that through an index.
+    fn both(serving: &Serving, scan: &Arc<Scan>, merge: bool) -> Result<(Self, Option<Self>)> {
+        let polled = if merge { scan.clone() } else { Arc::new(scan.with_times()?) };
+        let direct = if polled.uses_index() { Arc::new(polled.without_index()?) } else { polled.clone() };
+        let direct = Route::new(serving, direct)?;
+        // The index may have been dropped since the scan was planned.
+        let indexed = if polled.uses_index() { Route::new(serving, polled).ok() } else { None };
+        Ok((direct, indexed))
+    }
+
     fn new(serving: &Serving, scan: Arc<Scan>) -> Result<Self> {
         let mut key_hashes = serving.key_hashes_of(&scan)?;
         // Only the owner of the error rows knows of a time at which the view failed.
@@ -176,7 +187,6 @@ impl Route {
 impl Subscription {
     fn follow(mut self, mut position: Time, snapshot: bool) -> BoxStream<'static, Result<Change>> {
         let changes = async_stream::try_stream! {
-            let hold = self.hold.clone();
             let no_rows = RecordBatch::new_empty(self.scan.schema());
             if snapshot {
                 let rows = self.serving.gather_in(Pass::Shared, self.scan.clone(), Span::contents(position));
@@ -187,15 +197,17 @@ impl Subscription {
                 deadline::next_request();
             }
             loop {
+                let hold = self.hold.clone();
                 hold.advance(position);
                 let (news, scan) = hold.while_prompt(self.news(position)).await?;
                 let through = news.span.through;
                 // This node's catalog is at least as new as any time that it shows.
                 let catalog = self.serving.core.progress.borrow().catalog.clone();
-                catalog.check_existed(&self.named, through)?;
+                let switch = versions::retired_at(&catalog, self.scan.relation()).filter(|time| *time <= through);
+                catalog.check_existed(&self.named, switch.map_or(through, |time| Time(time.0 - 1)))?;
                 if news.rows.as_ref().is_none_or(|changed| !changed.rows.is_empty()) {
                     let mut times = hold.during(self.times(scan, news)).await?;
-                    while let Some(changes) = hold.during(times.try_next()).await? {
+                    while let Some(changes) = hold.during(times.try_next()).await?.filter(|it| switch.is_none_or(|time| it.time < time)) {
                         let after = std::mem::replace(&mut position, changes.time);
                         assert!(after < position && position <= through, "{position} is not in ({after}, {through}]");
                         for await change in self.one_time(Some(after), changes) {
@@ -206,13 +218,32 @@ impl Subscription {
                         deadline::next_request();
                     }
                 }
-                if std::mem::replace(&mut position, through) < through {
+                if let Some(time) = switch {
+                    let old = (self.scan.clone(), std::mem::replace(&mut position, time));
+                    self.switch(&catalog, time)?;
+                    let rows = versions::difference(&self.serving, old, (self.scan.clone(), time));
+                    let mut changes = self.marked(time, rows);
+                    while let Some(change) = hold.during(changes.try_next()).await? {
+                        yield change;
+                    }
+                    deadline::next_request();
+                } else if std::mem::replace(&mut position, through) < through {
                     yield Change { time: through, complete: true, rows: no_rows.clone(), has_more: false };
                     deadline::next_request();
                 }
             }
         };
         changes.boxed()
+    }
+
+    /// Goes on with the versions that `time` has brought.
+    fn switch(&mut self, catalog: &sql::Catalog, time: Time) -> Result<()> {
+        (self.scan, self.named) = versions::at_time(catalog, &self.scan, &self.named, time)?;
+        (self.direct, self.indexed) = Route::both(&self.serving, &self.scan, !self.direct.scan.has_times())?;
+        let arrangement = self.direct.scan.arrangement();
+        self.follows_the_clock = catalog.plan().follows_the_clock(arrangement);
+        self.hold = self.serving.holds.hold_for_subscriber(arrangement, time, self.contact.clone());
+        Ok(())
     }
 
     async fn news(&mut self, after: Time) -> Result<(News, Arc<Scan>)> {
@@ -259,9 +290,14 @@ impl Subscription {
             let serving = self.serving.clone();
             let scan = self.scan.clone();
             let again = move || serving.gather(scan.clone(), Span { after, ..Span::contents(time) });
-            rows = consolidate(self.serving.memory.clone(), schema.clone(), rows, again);
+            rows = consolidate(self.serving.memory.clone(), schema, rows, again);
         }
-        let hold = self.hold.clone();
+        self.marked(time, rows)
+    }
+
+    /// All the `rows` of one time, with the last batch marked.
+    fn marked(&self, time: Time, mut rows: sql::SignedStream) -> BoxStream<'static, Result<Change>> {
+        let (hold, schema) = (self.hold.clone(), self.scan.schema());
         let changes = async_stream::try_stream! {
             let mut last = None;
             while let Some(next) = hold.during(rows.try_next()).await? {

@@ -101,7 +101,7 @@ async fn next_checkpoint(core: &Replication) -> (Time, Arc<Catalog>) {
         let begun = core.until(|progress| progress.checkpoints.target > before.committed);
         if let Ok(after) = tokio::time::timeout(PERIOD, begun).await
             && after.committed >= after.checkpoints.target
-            && after.catalog_version == before.catalog_version
+            && after.catalog.only_advances_sequences(&before.catalog)
         {
             return (after.checkpoints.target, after.catalog);
         }

@@ -270,6 +270,10 @@ impl Admission {
         while sealed.updates < quota.updates
             && let Some(mut write) = self.waiting.pop_front()
         {
+            if let Err(why) = write.follow_versions(catalog) {
+                write.fail(why);
+                continue;
+            }
             let max_bytes = quota.bytes_for(&write, earlier_bytes + sealed.bytes);
             match max_bytes.and_then(|bytes| Ok((self.may_seal(&write, catalog, writable)?, bytes))) {
                 Ok((true, _)) if self.is_slowed(&write, tick.time) => {
@@ -435,7 +439,7 @@ impl Admission {
         if !writable {
             return Err(unavailable("too few machines are up to save a write on two of them"));
         }
-        if let Some(part) = write.parts.iter().find(|part| catalog.by_id(part.table.id).is_none()) {
+        if let Some(part) = write.parts.iter().find(|part| catalog.by_id(part.table.id).is_none() || catalog.retirement(part.table.id).is_some()) {
             return Err(dropped(&part.table.name));
         }
         let is_behind_another = write.producer().is_some_and(|producer| self.held_producers.contains(producer));

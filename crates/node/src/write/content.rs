@@ -1,6 +1,6 @@
 //! A hash of a batch's rows, by which a resent batch is told from another with the same number.
 //!
-//! It depends on the table's id, and on the values and their order. So a batch of a dropped table never passes for one of
+//! It depends on the table's lineage, and on the values and their order. So a batch of a dropped table never passes for one of
 //! a new table with that name. It does not depend on how Arrow holds the values: offsets, padding, or what lies under
 //! a NULL. Hashes are saved, so this is part of the stored format.
 //!
@@ -29,6 +29,15 @@ pub fn hash(table: RelationId, signed: &RecordBatch) -> u64 {
         }
     }
     hasher.finalize()
+}
+
+/// Whether `signed` had the hash `earlier` before the last few columns were added to `table`.
+pub fn had_fewer_columns(table: &sql::Relation, signed: &RecordBatch, earlier: u64) -> bool {
+    const MAX_ADDED: usize = 16;
+    let width = signed.num_columns() - 1;
+    let first_columns = |kept: usize| signed.project(&Vec::from_iter((0..kept).chain([width]))).ok();
+    let mut narrower = (1..width).rev().take(MAX_ADDED).filter_map(first_columns);
+    table.id != table.lineage && narrower.any(|rows| hash(table.lineage, &rows) == earlier)
 }
 
 /// Hashes a column that has no NULLs.

@@ -114,9 +114,9 @@ impl Producer {
 
     /// Queues signed batch number `seq`, waiting while the cluster is busy. Await the receipts in order.
     pub async fn send(&mut self, seq: u64, table: &Arc<Relation>, signed: RecordBatch) -> Result<Receipt> {
-        let hash = in_place(super::size_bytes(signed.columns()), || content::hash(table.id, &signed));
+        let hash = in_place(super::size_bytes(signed.columns()), || content::hash(table.lineage, &signed));
         if !self.expects(seq) {
-            return match self.sent(seq).filter(|first| first.hash == hash) {
+            return match self.sent(seq).filter(|first| first.hash == hash || content::had_fewer_columns(table, &signed, first.hash)) {
                 Some(first) => Ok(self.duplicate(seq, first, table.clone())),
                 None => Err(self.refusal(seq).await?),
             };
@@ -128,9 +128,11 @@ impl Producer {
         };
         let author =
             Author::Producer { claim: self.claim.clone(), batch: Some((seq, hash)), forgets: Vec::from_iter(forgets) };
-        let batches = [(table.clone(), signed)];
-        let unacknowledged = self.recent.iter().rev().take_while(|sent| sent.time.peek().is_none()).count();
-        let urgency = self.cadence.observe(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default(), unacknowledged + 1);
+        let catalog = self.ingest.core.progress.borrow().catalog.clone();
+        let batches = [match catalog.current(table.lineage).filter(|current| current.id != table.id) {
+            Some(current) => (current.clone(), current.adopt(table, &signed)?),
+            None => (table.clone(), signed),
+        }];
         let outcome = tokio::select! {
             outcome = self.ingest.submit_with(urgency, super::parts_of(&batches), author, self.permission.clone()) => outcome?,
             why = self.ended() => return Err(why),
@@ -236,7 +238,7 @@ impl Producer {
         _ = confirmed.clone().now_or_never();
         Box::pin(async move {
             let time = time.await?;
-            confirmed.await?.by_id(table.id).ok_or_else(|| dropped(&table.name))?;
+            confirmed.await?.current(table.lineage).ok_or_else(|| dropped(&table.name))?;
             Ok(Ack { seq, time, duplicate: true })
         })
     }

@@ -57,6 +57,12 @@ impl Transaction {
     }
 
     async fn try_commit(&mut self) -> Result<Vec<Arc<Relation>>> {
+        if self.sequences.has_own() {
+            let latest = self.node.known_catalog();
+            for change in self.sequences.take_own(&*self.preview(&latest)?) {
+                self.state.deferred.push(&latest, &change)?;
+            }
+        }
         let isolation = self.mode().isolation;
         let has_changes = self.has_changes();
         let mut state = std::mem::take(&mut self.state);

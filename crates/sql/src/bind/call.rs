@@ -63,11 +63,11 @@ pub fn args_of<'a>(expr: &'a ast::Expr, name: &str) -> Result<Option<&'a [ast::F
     (call.name == name && call.over.is_none()).then(|| call.plain_args()).transpose()
 }
 
-/// The name of a function, which may be qualified by the only schema that holds any.
+/// The name of a function, which may be qualified by `pg_catalog`, or by `public`, where extensions put theirs.
 pub fn function_name(name: &ast::ObjectName) -> Result<String> {
     match &name.0[..] {
         [_] => Ok(last_name(name)),
-        [schema, _] if schema.as_ident().is_some_and(|schema| identifier(schema) == "pg_catalog") => {
+        [schema, _] if schema.as_ident().is_some_and(|schema| ["pg_catalog", "public"].contains(&&*identifier(schema))) => {
             Ok(last_name(name))
         }
         _ => Err(Error::new(SqlState::UNDEFINED_FUNCTION, format!("function {name} does not exist"))),

@@ -17,6 +17,7 @@ impl Binder<'_> {
     /// The value of `scalar`, which is a part of `construct`. `None` if it is known only when the statement runs.
     pub(super) fn constant(&mut self, scalar: &Scalar, construct: &str) -> Result<Option<ScalarValue>> {
         refuse(&[(!scalar.columns().is_empty(), &format!("{construct} that is not constant"))])?;
+        refuse(&[(scalar.has_effects(), &format!("{construct} that uses a sequence"))])?;
         let varies = |part: &Scalar| matches!(part.as_call(), Some((Op::Now | Op::Parameter(_) | Op::Random(_), _)));
         if !scalar.any(&mut { varies }) {
             return Evaluator::constant(scalar).map(Some);

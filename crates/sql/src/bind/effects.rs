@@ -14,6 +14,7 @@ pub struct Effects {
     pub locks_rows: bool,
     /// Whether that has `NOWAIT`.
     pub fails_if_locked: bool,
+    pub uses_sequences: bool,
     pub row_change: Option<RowChange>,
 }
 

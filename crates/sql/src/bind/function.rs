@@ -102,6 +102,10 @@ impl Binder<'_> {
         name: &str,
         args: impl IntoIterator<Item = &'e ast::Expr>,
     ) -> Result<Scalar> {
+        let args = Vec::from_iter(args);
+        if let Some(result) = self.sequence_function(name, &args)? {
+            return Ok(result);
+        }
         let args = args.into_iter().map(|arg| self.expr(arg)).collect::<Result<_>>()?;
         self.call(name, args)
     }

@@ -48,7 +48,6 @@ impl<'a> Binder<'a> {
     }
 
     /// The object of the kind `noun` that `name` stands for. A definition that is being bound then depends on it.
-    #[allow(dead_code)]
     pub fn object(&mut self, noun: &str, name: &WrittenName) -> Result<&'a Arc<Object>> {
         let catalog = self.catalog;
         let inputs = self.names.inputs.iter().filter(|input| input.written == *name);

@@ -31,6 +31,8 @@ struct InsertClauses<'a> {
     source: Option<&'a ast::Query>,
     on_conflict: Option<&'a ast::OnConflict>,
     returning: &'a [ast::SelectItem],
+    /// Whether it says `OVERRIDING SYSTEM VALUE`.
+    overrides: bool,
 }
 
 impl<'a> InsertClauses<'a> {
@@ -49,7 +51,7 @@ impl<'a> InsertClauses<'a> {
             assignments,
             partitioned,
             after_columns,
-            has_table_keyword: _,
+            has_table_keyword,
             on,
             returning,
             output,
@@ -83,6 +85,7 @@ impl<'a> InsertClauses<'a> {
             columns,
             source: source.as_deref(),
             on_conflict,
+            overrides: *has_table_keyword,
             returning: returning.as_deref().unwrap_or_default(),
         })
     }
@@ -147,7 +150,7 @@ impl Binder<'_> {
     }
 
     fn insert(&mut self, clauses: InsertClauses) -> Result<BoundWrite> {
-        let InsertClauses { name, alias, columns, source, on_conflict, returning } = clauses;
+        let InsertClauses { name, alias, columns, source, on_conflict, returning, overrides } = clauses;
         let table = self.table(name)?;
         let mut targets = Vec::new();
         for name in columns {
@@ -161,6 +164,8 @@ impl Binder<'_> {
             }
             targets.push(position);
         }
+        let values = source.map(bare_values).transpose()?.flatten().map(rows_of).transpose()?;
+        let is_given = |index: usize| values.as_ref().is_none_or(|rows| rows.iter().any(|row| row.get(index).is_some_and(|it| !is_default(it))));
         let Selection { tree, outputs, order } = match source {
             Some(query) if let Some(values) = bare_values(query)? => {
                 self.within(Scope::default(), |binder| binder.inserted_values(&table, &mut targets, values))?
@@ -169,6 +174,9 @@ impl Binder<'_> {
             None => Selection { tree: Tree::unit(), outputs: Vec::new(), order: Vec::new() },
         };
         settle_targets(&table, &mut targets, outputs.len())?;
+        for (_, &position) in targets.iter().enumerate().filter(|(index, _)| is_given(*index)) {
+            refuse_value(&table, position, overrides)?;
+        }
         let mut row = Vec::new();
         for position in 0..=table.schema.fields().len() {
             let value = match targets.iter().position(|&target| target == position) {
@@ -177,10 +185,15 @@ impl Binder<'_> {
             };
             row.push((String::new(), self.assigned(value, &table, position)?));
         }
+        let (names, mut cells): (Vec<_>, Vec<_>) = row.into_iter().unzip();
+        compute_generated(&table, &mut cells);
+        let row = names.into_iter().zip(cells).collect();
+        let has_no_default = |index: usize| values.iter().flatten().all(|row| !is_default(&row[index]));
+        let generates_key = table.generates_key(|at| targets.iter().position(|&it| it == at).is_some_and(has_no_default));
         let name = alias.map_or_else(|| Ok(table.qualified.name.clone()), alias_name)?;
         let rows = self.present(Selection { tree, outputs: row, order })?;
         let names_diff = targets.contains(&table.schema.fields().len());
-        self.effects.needs_new_keys = table.refuses_duplicates && on_conflict.is_none() && !names_diff;
+        self.effects.needs_new_keys = on_conflict.is_none() && (table.refuses_duplicates && !names_diff || generates_key);
         let rows = match on_conflict {
             None => rows,
             Some(clause) => self.on_conflict(&table, name.clone(), rows, clause, !returning.is_empty())?,
@@ -227,10 +240,19 @@ impl Binder<'_> {
     ) -> Result<Selection> {
         let rows = rows_of(values)?;
         let mut cells = vec![Vec::new(); rows.first().map_or(0, |row| row.len())];
+        // Each call is evaluated for all the rows, so equal cells of a column share one.
+        let mut calls: Vec<Option<(&ast::Expr, Scalar)>> = vec![None; cells.len()];
         for row in rows {
             settle_targets(table, targets, row.len())?;
-            for ((cell, &position), column) in row.iter().zip(targets.iter()).zip(&mut cells) {
-                let value = if is_default(cell) { self.default(table, position)? } else { self.expr(cell)? };
+            for (((cell, &position), column), call) in row.iter().zip(targets.iter()).zip(&mut cells).zip(&mut calls) {
+                let value = match call {
+                    Some((written, value)) if *written == cell => value.clone(),
+                    _ if is_default(cell) => self.default(table, position)?,
+                    _ => self.expr(cell)?,
+                };
+                if value.has_effects() {
+                    *call = Some((cell, value.clone()));
+                }
                 column.push(self.assigned(value, table, position)?);
             }
         }
@@ -342,31 +364,36 @@ impl Binder<'_> {
             };
             for (name, value) in names.iter().zip(values) {
                 let position = table.position(&column_name(name)?)?;
+                if !is_default(value) {
+                    refuse_value(table, position, false)?;
+                }
                 let value = if is_default(value) { self.default(table, position)? } else { self.expr(value)? };
                 if new[position].replace(self.assigned(value, table, position)?).is_some() {
                     return Err(syntax(format!("multiple assignments to column \"{name}\"")));
                 }
             }
         }
-        Ok(new.into_iter().zip(old).map(|(new, old)| new.unwrap_or_else(|| old.scalar())).collect())
+        let mut new = Vec::from_iter(new.into_iter().zip(old).map(|(new, old)| new.unwrap_or_else(|| old.scalar())));
+        compute_generated(table, &mut new);
+        Ok(new)
     }
 
     /// The position after the last column is that of `_diff`.
     pub(crate) fn default(&mut self, table: &Relation, position: usize) -> Result<Scalar> {
         table.rules.get(position).and_then(|rule| rule.default_error.clone()).map_or(Ok(()), Err)?;
         let value = match table.rules.get(position).map(|rule| &rule.default) {
-            // As in PostgreSQL, `current_date` is the writer's.
-            Some(Some(default)) if default.uses_now() && table.zone != self.zones.of_operations => {
+            // As in PostgreSQL, `current_date` is the writer's. And each use has draws of its own.
+            Some(Some(default)) if default.is_volatile() || default.uses_now() && table.zone != self.zones.of_operations => {
                 let written = crate::parse_expression(table.rules[position].default_sql.as_deref().unwrap_or("NULL"))?;
                 let field = table.schema.field(position);
-                let around = std::mem::replace(&mut self.zones.of_literals, table.zone.clone());
+                let zone = std::mem::replace(&mut self.zones.of_literals, table.zone.clone());
+                let own = super::resolve::Names { inputs: table.inputs.clone(), ..Default::default() };
+                let names = std::mem::replace(&mut self.names, own);
                 let default = self.column_default(&written, field.name(), &SqlType::of_field(field));
-                self.zones.of_literals = around;
+                (self.zones.of_literals, self.names) = (zone, names);
                 default?
             }
             Some(Some(default)) if default.uses_now() => default.at_time(&self.now()),
-            // Each use has draws of its own.
-            Some(Some(default)) if default.is_volatile() => self.call("gen_random_uuid", Vec::new())?,
             Some(Some(default)) => default.clone(),
             Some(None) => build::null(&SqlType::Unknown),
             None => build::literal(1_i64),
@@ -394,6 +421,19 @@ impl Binder<'_> {
                 return Err(Error::new(SqlState::DATATYPE_MISMATCH, message));
             }
             Ok(binder.convert(value, &types::timestamptz()).without_marks())
+        })
+    }
+
+    /// Binds what a column of `table` is computed by, over the columns of `source`.
+    pub fn of_row(&mut self, written: &ast::Expr, source: &Relation, table: &Relation, position: usize) -> Result<Scalar> {
+        let columns = source.schema.fields().iter().map(|field| field.name().clone()).zip(source.scalar_columns());
+        self.within(Scope::of(name_all(Some(source.qualified.name.clone()), None, columns.collect())?), |binder| {
+            let value = binder.expr(written)?;
+            refuse(&[
+                (!binder.scope().subqueries.is_empty(), "a subquery here"),
+                (value.uses_now() || value.is_volatile(), "here, a value that changes, such as now(),"),
+            ])?;
+            Ok(binder.assigned(value, table, position)?.without_marks())
         })
     }
 
@@ -428,6 +468,26 @@ impl Binder<'_> {
         }
         let value = self.convert(value, to);
         Ok(self.marked(value, Some(to.clone())))
+    }
+}
+
+/// Fails if a statement may not give that column a value. One that `overrides` may give one to an identity column.
+fn refuse_value(table: &Relation, position: usize, overrides: bool) -> Result<()> {
+    match table.rules.get(position) {
+        Some(rule) if rule.refuses_values && (rule.generated.is_some() || !overrides) => {
+            let message = format!("column \"{}\" is GENERATED ALWAYS, and can only be DEFAULT", table.schema.field(position).name());
+            Err(Error::new(SqlState::new(b"428C9"), message))
+        }
+        _ => Ok(()),
+    }
+}
+
+/// Puts the values of the generated columns into `row`.
+fn compute_generated(table: &Relation, row: &mut [Scalar]) {
+    for (position, rule) in table.rules.iter().enumerate() {
+        if let Some(value) = &rule.generated {
+            row[position] = value.rewrite(&|part| Some(row[part.as_column()?.id].without_marks()));
+        }
     }
 }
 

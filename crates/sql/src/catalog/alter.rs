@@ -48,7 +48,7 @@ impl Catalog {
             (Err(missing), _) => return Altered::skipped_if(if_exists, missing),
         };
         if actions.is_empty() {
-            return Ok(Altered { catalog: None, created: None, notices: Vec::new() });
+            return Ok(Altered::nothing());
         }
         let relation = self.planned(definition.id)?;
         self.check_has_no_source(relation)?;
@@ -113,11 +113,12 @@ impl Catalog {
     }
 
     fn alter_table(&self, old: &Relation, actions: &[Action], statement: &Alter) -> Result<Altered> {
-        let (Form::Table(table), path) = (&old.form, &statement.path) else { return Err(Error::internal(&old.name)) };
+        let path = &statement.path;
+        let (table, inputs) = self.respelled(&self.definitions[&old.id]).ok_or_else(|| Error::internal(&old.name))?;
         let mut draft = Draft {
             catalog: self.clone(),
             old,
-            table: Table::clone(table),
+            table,
             path,
             needs_rewrite: false,
             orphans: BTreeSet::new(),
@@ -130,7 +131,7 @@ impl Catalog {
         notices.extend(table.constraints.iter().filter(is_new).filter_map(Constraint::warning).map(Notice::Warning));
         catalog.settle_generators(&mut table, &old.qualified, old.lineage, path)?;
         catalog.settle_zone(old, &mut table, statement)?;
-        let definition = Definition { form: Some(Form::Table(Arc::new(table))), ..self.definitions[&old.id].reprinted() };
+        let definition = Definition { form: Some(Form::Table(Arc::new(table))), inputs, ..self.definitions[&old.id].reprinted() };
         let mut created = None;
         if needs_rewrite {
             let successor = catalog.succeed(definition, path, false)?;

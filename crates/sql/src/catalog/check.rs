@@ -32,12 +32,8 @@ impl Check {
 }
 
 impl Relation {
-    fn scalar_columns(&self) -> Vec<Column> {
+    pub(crate) fn scalar_columns(&self) -> Vec<Column> {
         self.schema.fields().iter().enumerate().map(|(at, field)| Column::at(at, &SqlType::of_field(field))).collect()
-    }
-
-    pub fn has_checks(&self) -> bool {
-        !self.checks.is_empty()
     }
 
     /// Fails if a row that `signed` adds makes a constraint false.

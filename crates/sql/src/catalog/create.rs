@@ -19,7 +19,7 @@ use super::{
 use crate::bind::{Binder, refuse};
 use crate::kernel::Kernel;
 use crate::lowering::{Maintainer, Offer};
-use crate::scalar::{Op, Scalar, build};
+use crate::scalar::{Scalar, build};
 use crate::statement::{identifier, parse_type, parse_view, printable};
 use crate::types::{self, Declared, INTERVAL};
 use crate::{Alter, DIFF, Error, Result, SqlState, Zone, ast, budget, parse_expression};
@@ -127,6 +127,12 @@ impl Catalog {
         }
         (table.schema, table.retain) = (schema(fields)?, options.retain);
         table.column_ids = form.columns.iter().map(|column| column.id).collect();
+        for (position, column) in form.columns.iter().enumerate() {
+            let Some(written) = &column.generated else { continue };
+            let value = binder.of_row(&parse_expression(written)?, table, table, position)?;
+            refuse(&[(value.columns().iter().any(|it| form.columns[it.id].generated.is_some()), "a generated column that uses another")])?;
+            table.rules[position].generated = Some(value);
+        }
         for constraint in &mut form.constraints {
             positions(table, &constraint.columns)?;
             if let ConstraintKind::Check { condition, is_valid: true } = &constraint.kind {
@@ -194,18 +200,12 @@ impl Catalog {
                 Err(error) => return Err(error),
             }
         }
-        let rule = Rule { default, default_sql, default_error, max_characters, precision: declared.precision() };
+        let rule = Rule { default, default_sql, default_error, generated: None, refuses_values: column.identity == Some(true) || column.generated.is_some(), max_characters, precision: declared.precision() };
         Ok((declared.data_type().field(name).with_nullable(!column.not_null), rule))
     }
 
     fn bind_default(binder: &mut Binder, value: &ast::Expr, column: &str, declared: &Declared) -> Result<Scalar> {
         let bound = binder.column_default(value, column, &declared.data_type())?;
-        let is_uuid = |value: &Scalar| matches!(value.as_call(), Some((Op::Kernel(Kernel::RandomUuid), _)));
-        let is_its_text = matches!(bound.as_call(), Some((Op::Kernel(Kernel::Cast), [value])) if is_uuid(value));
-        refuse(&[(
-            bound.is_volatile() && !is_uuid(&bound) && !is_its_text,
-            "a DEFAULT that is random, but for a plain gen_random_uuid(),",
-        )])?;
         Ok(match declared.precision() {
             Some(precision) => build::kernel(Kernel::Round(precision), vec![bound], declared.data_type()),
             None => bound,

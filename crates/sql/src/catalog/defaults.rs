@@ -23,7 +23,7 @@ impl Relation {
         self.rules.get(position).is_some_and(|rule| rule.generated.is_some())
     }
 
-    /// `rows`, with those of the absent columns whose defaults use sequences.
+    /// `rows`, with those of the absent columns whose defaults differ from row to row.
     pub fn with_defaults(
         &self,
         rows: RecordBatch,
@@ -36,7 +36,7 @@ impl Relation {
         let mut fields = rows.schema().fields().to_vec();
         let mut columns = rows.columns().to_vec();
         for (position, (field, rule)) in self.schema.fields().iter().zip(&self.rules).enumerate() {
-            if rule.default.as_ref().is_some_and(Scalar::has_effects) && rows.column_by_name(field.name()).is_none() {
+            if rule.default.as_ref().is_some_and(Scalar::is_volatile) && rows.column_by_name(field.name()).is_none() {
                 let default = Planning::Statement.run(|| {
                     let default = session.binder(catalog).default(self, position)?.without_marks();
                     let default = now.map_or_else(|| default.clone(), |now| default.at_time(&build::instant(now)));

@@ -86,7 +86,7 @@ impl Change {
 
     fn may_replace(&self) -> bool {
         let Self::Relation(statement) = self else { return false };
-        matches!(&*statement.command, Command::Create { if_exists: IfExists::Replace, .. })
+        matches!(&*statement.command, Command::Create { if_exists: IfExists::Replace, .. } | Command::Alter { .. })
     }
 
     /// What `user` needs to make it.
@@ -128,6 +128,11 @@ impl Deferred {
     /// What `user` needs to make all the changes.
     pub fn rights(&self, user: &str) -> Rights {
         self.changes().map(|change| change.rights(user)).max().unwrap_or(Rights::None)
+    }
+
+    /// What the change after the first `len` has created, if there is one.
+    pub fn created_since(&self, len: usize) -> Option<RelationId> {
+        self.steps.get(len)?.created
     }
 
     pub fn drops(&self, id: RelationId) -> bool {
@@ -196,7 +201,7 @@ impl Deferred {
         let mut made = Vec::new();
         for step in &self.steps {
             let altered = match (step.created.and_then(|id| staged.get(&id)), &step.change) {
-                (Some(table), change) => catalog.publish(table, change),
+                (Some(table), change) => catalog.publish(table, |catalog| change.apply(catalog)),
                 (_, change) => change.apply(&catalog),
             };
             let altered = altered.map_err(|error| match error.sqlstate {
@@ -243,10 +248,6 @@ impl Catalog {
         view.is_provisional() || self.outdated.contains(&view)
     }
 
-    pub(super) fn is_staged(&self, id: RelationId) -> bool {
-        self.definitions.get(&id).is_some_and(|definition| definition.staging.is_some())
-    }
-
     /// Drops the staged tables of each commit that `is_over`.
     pub fn unstage(&self, is_over: impl Fn(Staging) -> bool) -> Altered {
         let left = self.definitions.values().filter(|definition| definition.staging.is_some_and(&is_over));
@@ -261,14 +262,14 @@ impl Catalog {
     }
 
     /// Makes `change`, with `staged` as the table that it creates.
-    fn publish(&self, staged: &Relation, change: &Change) -> Result<Altered> {
+    pub(super) fn publish(&self, staged: &Relation, change: impl Fn(&Self) -> Result<Altered>) -> Result<Altered> {
         if !self.definitions.contains_key(&staged.id) {
             let message = "a new table was given up while this node was left out of the cluster";
             return Err(Error::new(SqlState::UNDEFINED_TABLE, message));
         }
         let mut catalog = Self { staged_table: Some(staged.id), ..self.clone() };
         catalog.remove(staged.id);
-        let mut altered = change.apply(&catalog)?;
+        let mut altered = change(&catalog)?;
         match &mut altered.catalog {
             Some(after) if altered.created == Some(staged.id) => after.staged_table = None,
             _ => return Err(Error::new(SqlState::DUPLICATE_TABLE, "the name of a new table has been taken")),
@@ -289,7 +290,7 @@ impl Relation {
         let mut table = super::Table::clone(table);
         table.constraints.retain(|constraint| constraint.kind == super::ConstraintKind::PrimaryKey);
         table.options.retain(|(name, _)| name != "expires_at");
-        table.columns.iter_mut().for_each(|column| column.default = None);
+        table.columns.iter_mut().for_each(|column| (column.default, column.generated) = (None, None));
         super::Form::Table(Arc::new(table))
     }
 }
@@ -310,7 +311,8 @@ fn provisional(committed: &Catalog) -> Catalog {
 }
 
 fn dropped(before: &Catalog, after: &Catalog) -> Vec<RelationId> {
-    before.definitions.keys().copied().filter(|id| !after.definitions.contains_key(id)).collect()
+    let is_gone = |id: &RelationId| after.definitions.get(id).is_none_or(|it| it.retirement.is_some());
+    before.definitions.values().filter(|it| it.retirement.is_none()).map(|it| it.id).filter(is_gone).collect()
 }
 
 fn conflict(detail: String) -> Error {

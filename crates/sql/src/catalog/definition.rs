@@ -87,6 +87,12 @@ pub struct Definition {
     /// Set while it waits for a commit to make it visible. Until then no name leads to it.
     #[serde(default, skip_serializing_if = "Option::is_none", rename = "staged_for")]
     pub staging: Option<Staging>,
+    /// Set once it has a successor. No name leads to it then either.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub retirement: Option<super::Retirement>,
+    /// Whether its entry is an earlier release's.
+    #[serde(skip)]
+    pub is_bound_by_name: bool,
     /// The tick that created it, once that has committed. The entry's own time says it, unless the entry is rewritten.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub created: Option<Time>,
@@ -113,6 +119,8 @@ impl Definition {
             depends_on: Vec::new(),
             owner: None,
             staging: None,
+ retirement: None,
+ is_bound_by_name: false,
             created: None,
             size_bytes: 0,
             effort: 0,
@@ -127,6 +135,12 @@ impl Definition {
         self.depends_on.clone_from(&planned.depends_on);
     }
 
+    /// A copy that is about to be changed, and so has its statement printed from its form.
+    pub fn reprinted(&self) -> Self {
+        let sql = if self.form == Some(Form::View) { self.sql.clone() } else { String::new() };
+        Self { sql, is_bound_by_name: false, ..self.clone() }
+    }
+
     pub fn lineage(&self) -> RelationId {
         self.first_version.unwrap_or(self.id)
     }
@@ -137,7 +151,7 @@ impl Definition {
 
     /// Whether a name leads to it.
     pub fn is_visible(&self) -> bool {
-        self.staging.is_none()
+        self.staging.is_none() && self.retirement.is_none()
     }
 
     pub fn form(&self) -> Result<Form> {

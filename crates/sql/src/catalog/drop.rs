@@ -11,7 +11,9 @@ use crate::{Error, Result, SqlState};
 /// A relation or another object, as far as dropping goes.
 struct Node<'a> {
     id: RelationId,
-    lineage: RelationId,
+    /// That by which objects know it. A version that is staged or retired has none.
+    lineage: Option<RelationId>,
+    is_object: bool,
     noun: &'static str,
     name: &'a QualifiedName,
     depends_on: &'a [RelationId],
@@ -71,29 +73,30 @@ impl Catalog {
         loop {
             let (gone, left): (Vec<_>, Vec<_>) = nodes.iter().partition(|node| ids.contains(&node.id));
             let is_needed_by = |gone: &Node, node: &Node| {
-                node.depends_on.iter().any(|id| [gone.id, gone.lineage].contains(id))
+                node.depends_on.iter().any(|id| [Some(gone.id), gone.lineage].contains(&Some(*id)))
                     || gone.noun == "schema" && gone.name.name == node.name.schema
             };
-            let mut keys = BTreeSet::from_iter(gone.iter().flat_map(|node| [node.id, node.lineage]));
+            let mut lineages = BTreeSet::from_iter(gone.iter().filter_map(|node| node.lineage));
             let schemas = BTreeSet::from_iter(gone.iter().filter(|it| it.noun == "schema").map(|it| &it.name.name));
             let count_before = ids.len();
             let mut obstacle = None;
             for node in left {
-                let is_owned = node.owner.is_some_and(|owner| keys.contains(&owner));
+                let is_owned = node.owner.is_some_and(|owner| lineages.contains(&owner));
                 let loses_input =
-                    node.depends_on.iter().any(|id| keys.contains(id)) || schemas.contains(&node.name.schema);
+                    node.depends_on.iter().any(|id| if node.is_object { &lineages } else { &ids }.contains(id)) || schemas.contains(&node.name.schema);
                 if !is_owned && !loses_input {
                     continue;
                 }
                 if !is_owned && !node.follows {
-                    if !cascade {
+                    // PostgreSQL would drop a default or a column, and never the rows.
+                    if !cascade || node.noun == "table" && !schemas.contains(&node.name.schema) {
                         obstacle.get_or_insert(node);
                         continue;
                     }
                     notices.push(Notice::Info(format!("drop cascades to {} {}", node.noun, node.name)));
                 }
                 ids.insert(node.id);
-                keys.extend([node.id, node.lineage]);
+                lineages.extend(node.lineage);
             }
             match obstacle {
                 _ if ids.len() > count_before => {}
@@ -104,13 +107,16 @@ impl Catalog {
                         "cannot drop {} {} because {} {} depends on it",
                         needed.noun, needed.name, node.noun, node.name
                     );
-                    return Err(Error::new(SqlState::DEPENDENT_OBJECTS, message)
-                        .with_hint("Use DROP ... CASCADE to drop that too."));
+                    let hint = match node.noun {
+                        "table" if needed.noun != "schema" => "First alter or drop the table.",
+                        _ => "Use DROP ... CASCADE to drop that too.",
+                    };
+                    return Err(Error::new(SqlState::DEPENDENT_OBJECTS, message).with_hint(hint));
                 }
             }
         }
         let mut catalog = self.clone();
-        let lineages = nodes.iter().filter(|node| ids.contains(&node.id)).flat_map(|node| [node.id, node.lineage]);
+        let lineages = nodes.iter().filter(|node| ids.contains(&node.id)).flat_map(|node| node.lineage.into_iter().flat_map(|lineage| [node.id, lineage]));
         catalog.drop_from_connectors(&lineages.collect(), cascade, &mut notices)?;
         ids.iter().for_each(|&id| catalog.remove(id));
         catalog.prune_plan();
@@ -121,7 +127,8 @@ impl Catalog {
     fn nodes(&self) -> Vec<Node<'_>> {
         let relations = self.definitions.values().map(|relation| Node {
             id: relation.id,
-            lineage: if relation.is_visible() { relation.lineage() } else { relation.id },
+            lineage: relation.is_visible().then(|| relation.lineage()),
+ is_object: false,
             noun: relation.kind.noun(),
             name: &relation.name,
             depends_on: &relation.depends_on,
@@ -130,7 +137,8 @@ impl Catalog {
         });
         let objects = self.objects().map(|object| Node {
             id: object.id,
-            lineage: object.id,
+            lineage: Some(object.id),
+ is_object: true,
             noun: object.body.noun(),
             name: &object.name,
             depends_on: &object.depends_on,

@@ -56,6 +56,16 @@ impl Catalog {
             .collect()
     }
 
+    /// Whether nothing but sequences has changed since `earlier`. Even a change that was undone has used up an id, or has
+    /// rewritten an entry.
+    pub fn only_advances_sequences(&self, earlier: &Self) -> bool {
+        let is_sequence = |name: &str| {
+            let id = RelationId(name.strip_prefix(OBJECT_PREFIX)?.parse().ok()?);
+            earlier.object(id)?.sequence().and(self.object(id)?.sequence())
+        };
+        self.entries_since(earlier).iter().all(|(name, _)| is_sequence(name).is_some())
+    }
+
     /// This catalog, with entries that were written at the given times or removed. Views that `is_blamed` are set aside
     /// without being planned.
     pub fn with_entries<'a>(
@@ -70,6 +80,8 @@ impl Catalog {
                 (Some(_), _, Some((time, bytes))) => {
                     let mut definition: Definition = decode(name, bytes)?;
                     definition.created.get_or_insert(time);
+                    definition.retirement.iter_mut().for_each(|retirement| _ = retirement.time.get_or_insert(time));
+                    definition.is_bound_by_name = definition.form.is_none();
                     definition.size_bytes = bytes.len();
                     catalog.remove(definition.id);
                     added.insert(definition.id, definition);

@@ -1,4 +1,4 @@
-//! A relation can be read from the tick that created it until the tick that dropped it, and at no other time.
+//! A relation can be read from the tick that created it until the tick that dropped it or gave it a successor, and at no other time.
 //!
 //! Before that its name may have stood for another relation, whose readers were given other rows. The arrangements
 //! can't tell: a new table is empty at every earlier time, and a view has the history of its inputs.
@@ -15,7 +15,7 @@ impl Catalog {
     pub fn check_existed(&self, relations: &[Arc<Relation>], time: Time) -> Result<()> {
         for relation in relations {
             let name = &relation.name;
-            if self.by_id(relation.id).is_none() {
+            if self.by_id(relation.id).is_none() || self.retirement(relation.id).and_then(|it| it.time).is_some_and(|end| end <= time) {
                 return Err(Error::new(SqlState::UNDEFINED_TABLE, format!("relation \"{name}\" has been dropped")));
             }
             if let Some(created) = self.definitions[&relation.id].created.filter(|created| time < *created) {

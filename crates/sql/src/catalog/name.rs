@@ -68,6 +68,10 @@ impl WrittenName {
         Ok(Self { schema: schema.cloned(), name: own.clone() })
     }
 
+    pub fn sql(&self) -> String {
+        Vec::from_iter(self.schema.iter().chain([&self.name]).map(|part| spelled(part))).join(".")
+    }
+
     pub fn bare(name: &str) -> Self {
         Self { schema: None, name: name.to_owned() }
     }

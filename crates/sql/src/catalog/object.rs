@@ -30,22 +30,25 @@ pub struct Object {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Body {
     Schema,
+    Sequence(super::Sequence),
 }
 
 impl Body {
     /// Those that `DROP` knows.
-    pub(crate) const NOUNS: &[&str] = &["schema"];
+    pub(crate) const NOUNS: &[&str] = &["schema", super::SEQUENCE];
 
     /// What it is called in SQL.
     pub fn noun(&self) -> &'static str {
         match self {
             Self::Schema => "schema",
+ Self::Sequence(_) => super::SEQUENCE,
         }
     }
 
     /// What creates it again in a dump or a backup. `None` if those leave it out.
     pub fn statement(&self, name: &QualifiedName) -> Option<String> {
         match self {
+            Self::Sequence(sequence) => Some(sequence.statement(name)),
             Self::Schema => Some(format!("CREATE SCHEMA {}", name.sql())),
         }
     }

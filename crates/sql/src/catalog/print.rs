@@ -8,7 +8,7 @@ use std::sync::Arc;
 use datafusion::sql::sqlparser::tokenizer::Span;
 use repr::RelationId;
 
-use super::{Catalog, Definition, Form, Input, Kind, Relation, SearchPath, WrittenName};
+use super::{Catalog, ConstraintKind, Definition, Form, Generator, Table, Input, Kind, Relation, SearchPath, WrittenName};
 use crate::bind::{Binder, Mention};
 use crate::budget::Planning;
 use crate::statement::{parse_view, span_of, spelled, spliced, with_name, with_object_names};
@@ -20,7 +20,15 @@ impl Catalog {
         let definition = &self.definitions[&id];
         let name = &definition.name;
         let text = match (&definition.form, definition.kind) {
-            (Some(Form::Table(table)), _) if definition.sql.is_empty() => table.statement(name),
+            _ if let Some((mut table, inputs)) = self.respelled(definition) => {
+                let mut is_as_written = !definition.sql.is_empty() && inputs == definition.inputs;
+                for column in &mut table.columns {
+                    let sequence = self.owned_sequence(definition.lineage(), column.id);
+                    column.generator = sequence.map(|it| Generator::Existing((&it.name).into()));
+                    is_as_written &= sequence.is_none();
+                }
+                return if is_as_written { definition.sql.clone() } else { table.statement(name) };
+            }
             (Some(Form::Index(index)), Kind::Index { on }) if definition.sql.is_empty() => {
                 index.statement(&name.name, &self.definitions[&on].name.sql())
             }
@@ -29,11 +37,40 @@ impl Catalog {
             }
             _ => with_name(&definition.sql, &name.name),
         };
-        let moved = definition.inputs.iter().filter_map(|input| {
+        with_object_names(&text, &self.moved_objects(definition))
+    }
+
+    /// The objects that `definition` names otherwise than it would now on the default path, with how it would.
+    fn moved_objects<'a>(&self, definition: &'a Definition) -> Vec<(&'a WrittenName, String)> {
+        let moved = |input: &'a Input| {
             let name = &self.object(input.id)?.name;
             (!is_on_default_path(&input.written, name)).then(|| (&input.written, name.sql()))
-        });
-        with_object_names(&text, &Vec::from_iter(moved))
+        };
+        definition.inputs.iter().filter_map(moved).collect()
+    }
+
+    /// A table's form and inputs, with the names that its types and sequences have now.
+    pub(super) fn respelled(&self, definition: &Definition) -> Option<(Table, Arc<[Input]>)> {
+        let Some(Form::Table(table)) = &definition.form else { return None };
+        let (mut table, moved) = (Table::clone(table), self.moved_objects(definition));
+        let respell = |sql: &mut String| *sql = with_object_names(sql, &moved);
+        for column in &mut table.columns {
+            column.data_type = with_object_names(&format!("::{}", column.data_type), &moved).split_off(2);
+            column.default.iter_mut().chain(&mut column.generated).for_each(respell);
+        }
+        for constraint in &mut table.constraints {
+            if let ConstraintKind::Check { condition, .. } = &mut constraint.kind {
+                respell(condition);
+            }
+        }
+        let current = |input: &Input| match self.object(input.id).map(|object| &object.name) {
+            Some(name) if !is_on_default_path(&input.written, name) => {
+                let schema = Some(name.schema.clone()).filter(|schema| schema != super::PUBLIC);
+                Input { written: WrittenName { schema, name: name.name.clone() }, ..input.clone() }
+            }
+            _ => input.clone(),
+        };
+        Some((table, definition.inputs.iter().map(current).collect()))
     }
 
     /// The query of a view, as [`Self::statement_of`] has it.

@@ -74,6 +74,9 @@ pub(crate) struct Rule {
     pub default_sql: Option<String>,
     /// Why this release refuses a default that an earlier one accepted. Writes that need it fail with this.
     pub default_error: Option<Error>,
+    /// Its value, of [`Relation::scalar_columns`], if that is always computed.
+    pub generated: Option<Scalar>,
+    pub refuses_values: bool,
     pub max_characters: Option<u64>,
     pub precision: Option<Precision>,
 }

@@ -13,7 +13,7 @@ use std::sync::Arc;
 use repr::{RelationId, Time};
 use serde::{Deserialize, Serialize};
 
-use super::{Altered, Catalog, Change, Definition, Form, Relation, SearchPath, Staging};
+use super::{Altered, Catalog, Definition, Form, Relation, SearchPath, Staging};
 use crate::{Error, Result, SqlState};
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -72,6 +72,7 @@ impl Catalog {
 
     fn retire(&mut self, id: RelationId, retirement: Retirement) {
         let definition = Arc::make_mut(self.definitions.get_mut(&id).expect("it is in the catalog"));
+        definition.is_bound_by_name = false;
         if definition.retirement.replace(retirement).is_none() {
             self.ids.remove(&*definition.name.to_string());
         }
@@ -112,8 +113,8 @@ impl Catalog {
 
     /// This catalog with the successors that `change` would make, staged. Also gives them, the changed relation's first.
     /// `None` unless it makes some, and nothing else that they need.
-    pub fn stage_successors(&self, change: &Change, staging: Staging) -> Result<Option<(Self, Vec<Arc<Relation>>)>> {
-        let Altered { catalog: Some(after), created: Some(first), .. } = change.apply(self)? else { return Ok(None) };
+    pub fn stage_successors(&self, change: impl Fn(&Self) -> Result<Altered>, staging: Staging) -> Result<Option<(Self, Vec<Arc<Relation>>)>> {
+        let Altered { catalog: Some(after), created: Some(first), .. } = change(self)? else { return Ok(None) };
         if after.predecessor(first).is_none() || after.objects.keys().any(|id| !self.objects.contains_key(id)) {
             return Ok(None);
         }
@@ -128,8 +129,8 @@ impl Catalog {
     }
 
     /// Makes the `change` for which `staged` has been made the successor of `old`.
-    pub fn switch(&self, change: &Change, old: &Relation, staged: &Relation, staging: Staging) -> Result<Altered> {
-        let altered = if staged.is_table() { self.publish(staged, change)? } else { change.apply(self)? };
+    pub fn switch(&self, change: impl Fn(&Self) -> Result<Altered>, old: &Relation, staged: &Relation, staging: Staging) -> Result<Altered> {
+        let altered = if staged.is_table() { self.publish(staged, change)? } else { change(self)? };
         let is_as_planned = |after: &&Self| {
             let new = altered.created.and_then(|id| after.by_id(id));
             new.is_some_and(|new| new.form == staged.form && after.predecessor(new.id).is_some_and(|it| it.id == old.id))

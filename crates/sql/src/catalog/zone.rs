@@ -42,7 +42,7 @@ impl Catalog {
     }
 
     /// Binds all the expressions of `table`.
-    fn bind_table(&self, binder: &mut Binder, table: &Table) -> Result<()> {
+    pub(super) fn bind_table(&self, binder: &mut Binder, table: &Table) -> Result<()> {
         let mut columns = Vec::new();
         for column in &table.columns {
             columns.push((column.name.clone(), SqlType::of_field(&self.define_column(binder, column)?.0)));
@@ -83,7 +83,7 @@ impl Relation {
         let mut binder = Binder::new(&catalog, None).in_zone(zone);
         for (position, (field, rule)) in self.schema.fields().iter().zip(&self.rules).enumerate() {
             if let Some(now) = now
-                && rule.default.as_ref().is_some_and(|it| it.uses_now())
+                && rule.default.as_ref().is_some_and(|it| it.uses_now() && !it.is_volatile())
                 && rows.column_by_name(field.name()).is_none()
             {
                 let value = Planning::Statement

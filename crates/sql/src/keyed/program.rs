@@ -105,7 +105,7 @@ fn is_quick(part: &Scalar) -> bool {
     can_be_stored(&part.data_type().arrow())
         && match part.as_call() {
             None => true,
-            Some((Op::Now | Op::Random(_), _)) => false,
+            Some((Op::Now | Op::Random(_) | Op::Effect(..), _)) => false,
             Some((Op::Builtin(call), _)) if call.function.name == "@>" || call.function.name == "<@" => false,
             Some((
                 Op::Kernel(Kernel::OnNumerics(OnNumerics::Exp | OnNumerics::Ln | OnNumerics::Log | OnNumerics::Power)),

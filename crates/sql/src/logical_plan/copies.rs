@@ -269,7 +269,7 @@ impl<'a> Copies<'a> {
             **input = Tree::Top { input: Box::new(std::mem::replace(*input, Tree::unit())), top };
         }
         let hashed = |part: &Scalar| {
-            let number = number_of(part)?;
+            let number = number_of(part).filter(|_| !part.has_effects())?;
             let shared = self.draws.get(&number)?;
             let row = columns.iter().filter(|column| shared.contains(&self.ids.original(column))).map(Column::scalar);
             Some(build::call(Op::Random(number), row.chain([ordinal.clone()]).collect(), SqlType::Float64))

@@ -53,7 +53,7 @@ impl Tree {
         }
         let mut calls = BTreeMap::new();
         for (number, call) in self.draws() {
-            calls.insert(columns.entry(number).or_insert_with(|| ids.column(DRAWN, SqlType::Float64)).clone(), call);
+            calls.insert(columns.entry(number).or_insert_with(|| ids.column(DRAWN, call.data_type())).clone(), call);
         }
         if calls.is_empty() || matches!(self, Self::Join(_)) {
             return;
@@ -75,5 +75,5 @@ impl Tree {
 }
 
 pub(super) fn number_of(scalar: &Scalar) -> Option<usize> {
-    if let Some((&Op::Random(number), _)) = scalar.as_call() { Some(number) } else { None }
+    if let Some((&(Op::Random(number) | Op::Effect(number, _)), _)) = scalar.as_call() { Some(number) } else { None }
 }

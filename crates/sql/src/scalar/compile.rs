@@ -151,7 +151,7 @@ impl Compiler<'_> {
             {
                 self.function(Function::borrowed(udf, &call.data_type, self.room).into(), args)?
             }
-            (Op::Function(udf), _) => self.function(ScalarUDF::clone(udf), args)?,
+            (Op::Function(udf) | Op::Effect(_, udf), _) => self.function(ScalarUDF::clone(udf), args)?,
             (Op::Random(_), []) => self.function(ScalarUDF::clone(&datafusion::functions::math::random()), args)?,
             _ => return Err(Error::internal(format!("{scalar} has no value yet"))),
         })

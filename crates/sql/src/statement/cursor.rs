@@ -79,8 +79,11 @@ impl<'a> Cursor<'a> {
         Ok(self.parser.parse_literal_string()?)
     }
 
-    #[allow(dead_code)]
-    pub fn integer(&mut self) -> Result<i64> {
+    pub fn is_at_number(&self) -> bool {
+ matches!(self.peek(0).token, Token::Number(..) | Token::Minus | Token::Plus)
+}
+
+    pub fn integer<T: std::str::FromStr>(&mut self) -> Result<T> {
         let digits = format!("{}{}", self.eat_any(&["-", "+"]).unwrap_or_default(), self.peek(0).token);
         let number = digits.parse().map_err(|_| self.expected("a BIGINT"))?;
         self.advance();

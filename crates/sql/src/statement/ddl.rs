@@ -3,13 +3,22 @@
 //! They are read by hand, since the standard parser lacks much of what `pg_dump` writes. A clause that nothing acts on
 //! is refused, or gives a warning that says so.
 
+mod alter;
 mod table;
 
 use std::sync::Arc;
 
+pub use alter::{Action, ColumnAction};
+
 use super::Cursor;
-use crate::catalog::{Body, Form, Kind};
-use crate::{Edition, Result, SearchPath, WrittenName, Zone};
+use crate::catalog::{Body, Form, Kind, QualifiedName, SEQUENCE, SequenceOptions};
+use crate::{Edition, Error, Result, SearchPath, WrittenName, Zone};
+
+/// What is refused by name before it is read any further.
+const UNSUPPORTED: [&str; 12] = [
+    "function", "procedure", "aggregate", "trigger", "constraint trigger", "event trigger", "rule", "policy", "operator",
+    "cast", "text search", "publication",
+];
 
 /// A statement that changes the catalog.
 #[derive(Clone, Debug)]
@@ -30,6 +39,15 @@ pub struct Alter {
 
 #[derive(Clone, Debug)]
 pub enum Command {
+    /// `CREATE TABLE AS`. A session makes a `CREATE TABLE` and an `INSERT` of it.
+    CreateAs { name: WrittenName, if_not_exists: bool, columns: Vec<String>, with: String, query: String, has_data: bool },
+    CreateSequence { name: WrittenName, options: SequenceOptions, if_not_exists: bool },
+    Alter { noun: &'static str, name: WrittenName, if_exists: bool, actions: Vec<Action> },
+    Refresh(WrittenName),
+    /// For a session too. Only the stronger modes keep writers out, and none keeps readers out.
+    Lock { names: Vec<WrittenName>, excludes_writers: bool, waits: bool },
+    /// It only gives its warnings.
+    Nothing,
     /// Of a relation. Only an index may have no name.
     Create {
         name: Option<WrittenName>,
@@ -62,6 +80,18 @@ impl Alter {
         Self { tag, command: Arc::new(command), text, warnings: Vec::new(), zone, path, edition: Edition::CURRENT }
     }
 
+    /// Sets a sequence to give `next`.
+    pub fn restarting(sequence: &QualifiedName, next: i128) -> Self {
+        let actions = vec![Action::Sequence(SequenceOptions { restart: Some(Some(next)), ..SequenceOptions::default() })];
+        let command = Command::Alter { noun: SEQUENCE, name: sequence.into(), if_exists: false, actions };
+        Self::new("ALTER SEQUENCE", command, String::new())
+    }
+
+    /// Whether it may give a table or a materialized view its next version.
+    pub fn may_rewrite(&self) -> bool {
+        matches!(*self.command, Command::Alter { noun: "table", .. } | Command::Create { if_exists: IfExists::Replace, .. })
+    }
+
     /// As a session in `zone` and with `path` runs it.
     pub fn within(&self, zone: &Zone, path: &SearchPath) -> Self {
         Self { zone: zone.clone(), path: path.clone(), ..self.clone() }
@@ -72,7 +102,8 @@ impl Alter {
         match &*self.command {
             Command::Create { name, .. } => name.as_ref().map(ToString::to_string).unwrap_or_default(),
             Command::CreateSchema { name, .. } => name.clone(),
-            Command::Drop { .. } => self.text.clone(),
+            Command::CreateAs { name, .. } | Command::CreateSequence { name, .. } | Command::Alter { name, .. } => name.to_string(),
+            Command::Drop { .. } | Command::Refresh(_) | Command::Lock { .. } | Command::Nothing => self.text.clone(),
         }
     }
 }
@@ -98,11 +129,58 @@ fn command(cursor: &mut Cursor) -> Result<Option<(&'static str, Command)>> {
         ("CREATE INDEX", table::create_index(cursor, words.contains("unique"))?)
     } else if cursor.eat("create schema") {
         ("CREATE SCHEMA", create_schema(cursor)?)
+    } else if cursor.eat_any(&["create sequence", "create unlogged sequence"]).is_some() {
+        let (if_not_exists, name) = (cursor.eat("if not exists"), cursor.name()?);
+        ("CREATE SEQUENCE", Command::CreateSequence { name, options: alter::sequence_options(cursor)?, if_not_exists })
+    } else if cursor.eat("create extension") {
+        cursor.eat("if not exists");
+        let name = cursor.word()?;
+        cursor.rest();
+        cursor.warnings.push(format!("extension \"{name}\" adds nothing: only built-in types and functions can be used"));
+        ("CREATE EXTENSION", Command::Nothing)
+    } else if cursor.eat("drop extension") {
+        cursor.rest();
+        cursor.ignore("DROP EXTENSION");
+        ("DROP EXTENSION", Command::Nothing)
+    } else if cursor.eat("comment on") {
+        cursor.rest();
+        cursor.warnings.push("COMMENT has no effect: comments are not kept".to_owned());
+        ("COMMENT", Command::Nothing)
+    } else if cursor.eat("refresh materialized view") {
+        cursor.eat("concurrently");
+        let name = cursor.name()?;
+        crate::bind::refuse(&[(cursor.eat_any(&["with data", "with no data"]) == Some("with no data"), "emptying a view")])?;
+        ("REFRESH MATERIALIZED VIEW", Command::Refresh(name))
+    } else if cursor.eat("lock") {
+        ("LOCK TABLE", lock(cursor)?)
+    } else if cursor.eat("alter") {
+        return alter::alter(cursor);
+    } else if cursor.eat("create") {
+        cursor.eat("or replace");
+        return cursor.eat_any(&UNSUPPORTED).map_or(Ok(None), |noun| Err(Error::unsupported(tag("CREATE", noun))));
     } else if cursor.eat("drop") {
         return drop(cursor);
     } else {
         return Ok(None);
     }))
+}
+
+fn lock(cursor: &mut Cursor) -> Result<Command> {
+    cursor.eat("table");
+    let names = cursor.list(|cursor| {
+        cursor.eat("only");
+        cursor.name()
+    })?;
+    let mut excludes_writers = true;
+    if cursor.eat("in") {
+        excludes_writers = cursor.eat_any(&["access share", "row share", "row exclusive", "share update exclusive"]).is_none();
+        if excludes_writers {
+            let modes = ["share row exclusive", "share", "exclusive", "access exclusive"];
+            cursor.eat_any(&modes).ok_or_else(|| cursor.expected("a mode"))?;
+        }
+        cursor.expect("mode")?;
+    }
+    Ok(Command::Lock { names, excludes_writers, waits: !cursor.eat("nowait") })
 }
 
 fn create_schema(cursor: &mut Cursor) -> Result<Command> {

@@ -153,3 +153,28 @@ pub fn with_object_names(text: &str, names: &[(&WrittenName, String)]) -> String
     }
     spliced(text, edits)
 }
+
+/// Where `expression` names `column`.
+fn uses_of(expression: &str, column: &str) -> Vec<Span> {
+    let mut spans = Vec::new();
+    for parsed in super::parse_expression(expression).iter() {
+        _ = crate::visit::visit_expressions(parsed, |part| {
+            let name = match part {
+                ast::Expr::Identifier(name) => Some(name),
+                ast::Expr::CompoundIdentifier(parts) => parts.last(),
+                _ => None,
+            };
+            spans.extend(name.filter(|name| identifier(name) == column).map(|name| name.span));
+            std::ops::ControlFlow::<()>::Continue(())
+        });
+    }
+    spans
+}
+
+pub fn names_column(expression: &str, column: &str) -> bool {
+    !uses_of(expression, column).is_empty()
+}
+
+pub fn with_column_renamed(expression: &str, old: &str, new: &str) -> String {
+    spliced(expression, uses_of(expression, old).into_iter().map(|span| (span, spelled(new))).collect())
+}

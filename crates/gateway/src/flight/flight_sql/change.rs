@@ -24,9 +24,10 @@ impl Call {
         let Statement::Write(_) = statement else { return self.to_its_end(self.alter(statement)).await.map(|()| 0) };
         self.frontend.access.require(&self.caller, Need::AnyWrite)?;
         let (mut transaction, mut rows) = (Transaction::new(&self.frontend, self.caller.clone()), 0);
+        let session = transaction.session();
         while let Some(values) = parameters.try_next().await? {
             let plan_for = |catalog: &_| {
-                let plan = self.frontend.session.prepare(catalog, statement, &types(&values))?;
+                let plan = session.prepare(catalog, statement, &types(&values))?;
                 self.frontend.access.require(&self.caller, plan.need()).map(|()| Arc::new(plan))
             };
             let plan = plan_for(&transaction.catalog().await?)?;
@@ -45,6 +46,9 @@ impl Call {
             return Err(Error::unsupported("this statement, in Flight SQL,").with_hint(hint));
         };
         self.frontend.access.require(&self.caller, Rights::Administer)?;
+        if let Some(rewrite) = self.frontend.prepare(&self.caller, alter, &self.frontend.session).await? {
+            return self.frontend.finish(&self.caller, alter, rewrite).await.map(drop);
+        }
         let Altered { catalog, created, .. } =
             self.frontend.alter(&self.caller, &Change::Relation(alter.clone())).await?;
         match created.and_then(|id| catalog?.by_id(id).cloned()) {

@@ -6,13 +6,13 @@ use datafusion::sql::sqlparser::tokenizer::Token;
 
 use super::{Command, IfExists};
 use crate::bind::refuse;
-use crate::catalog::{Constraint, ConstraintKind, Form, Index, Table, TableColumn, is_storage_parameter};
+use crate::catalog::{Constraint, ConstraintKind, Form, Generator, Index, SequenceOptions, Table, TableColumn, is_storage_parameter};
 use crate::statement::Cursor;
 use crate::{Error, Result, SqlState};
 
 /// The words that start a column's next clause, and so end its `DEFAULT`.
-const COLUMN_CLAUSES: [&str; 9] =
-    ["constraint", "not null", "null", "default", "primary key", "unique", "check", "references", "collate"];
+const COLUMN_CLAUSES: [&str; 11] =
+    ["constraint", "not null", "null", "default", "primary key", "unique", "check", "references", "collate", "generated", "owns sequence"];
 const BYTEWISE_COLLATIONS: [&str; 5] = ["C", "POSIX", "default", "ucs_basic", "C.UTF-8"];
 
 fn if_exists(cursor: &mut Cursor) -> IfExists {
@@ -24,9 +24,11 @@ pub fn create_table(cursor: &mut Cursor) -> Result<Command> {
     refuse(&[
         (cursor.is_at("partition of"), "PARTITION OF"),
         (cursor.is_at("of"), "a typed table"),
-        (cursor.is_at("as"), "CREATE TABLE AS"),
         (cursor.is_at("( )"), "a table with no columns"),
     ])?;
+    if cursor.is_at("as") || cursor.is_at("with") || cursor.is_at("(") && [",", ")"].contains(&&*cursor.peek(2).token.to_string()) {
+        return create_as(cursor, name, if_exists == IfExists::Skip);
+    }
     let mut table = Table::default();
     cursor.in_parentheses(|cursor| cursor.list(|cursor| element(cursor, &mut table)))?;
     refuse(&[(cursor.is_at("inherits"), "INHERITS"), (table.columns.is_empty(), "a table with no columns")])?;
@@ -45,6 +47,41 @@ pub fn create_table(cursor: &mut Cursor) -> Result<Command> {
     }
     tablespace(cursor, "tablespace")?;
     Ok(Command::Create { name: Some(name), form: Form::Table(Arc::new(table)), if_exists })
+}
+
+fn create_as(cursor: &mut Cursor, name: crate::WrittenName, if_not_exists: bool) -> Result<Command> {
+    let columns = cursor.is_at("(").then(|| cursor.in_parentheses(|cursor| cursor.list(Cursor::word))).transpose()?;
+    let with = cursor.written(|cursor| cursor.eat("with").then(|| options(cursor)).transpose())?;
+    cursor.expect("as")?;
+    let query = cursor.written(|cursor| {
+        while !(cursor.is_at_end() || cursor.is_at("with no data") || cursor.is_at("with data") && cursor.peek(2).token == Token::EOF) {
+            cursor.skip_group();
+        }
+        Ok(())
+    })?;
+    let has_data = cursor.eat_any(&["with data", "with no data"]) != Some("with no data");
+    Ok(Command::CreateAs { name, if_not_exists, columns: columns.unwrap_or_default(), with, query, has_data })
+}
+
+/// What follows `GENERATED`. Says whether that is `ALWAYS`.
+pub fn identity(cursor: &mut Cursor) -> Result<(bool, SequenceOptions)> {
+    let is_always = cursor.eat("always");
+    if !is_always {
+        cursor.expect("by default")?;
+    }
+    cursor.expect("as identity")?;
+    let options = cursor.is_at("(").then(|| cursor.in_parentheses(super::alter::sequence_options)).transpose()?;
+    Ok((is_always, options.unwrap_or_default()))
+}
+
+/// The type that `SERIAL` or one of its kin stands for.
+fn serial_type(written: &str) -> Option<&'static str> {
+    match &*written.to_ascii_lowercase() {
+        "smallserial" | "serial2" => Some("smallint"),
+        "serial" | "serial4" => Some("integer"),
+        "bigserial" | "serial8" => Some("bigint"),
+        _ => None,
+    }
 }
 
 /// `(name = value, ...)`, without those that only tune PostgreSQL's storage.
@@ -90,6 +127,10 @@ pub fn element(cursor: &mut Cursor, table: &mut Table) -> Result<()> {
 
 pub fn column(cursor: &mut Cursor, table: &mut Table) -> Result<()> {
     let mut column = TableColumn { name: cursor.word()?, data_type: cursor.data_type()?, ..TableColumn::default() };
+    if let Some(data_type) = serial_type(&column.data_type) {
+        (column.data_type, column.not_null) = (data_type.to_owned(), true);
+        column.generator = Some(Generator::New(Box::default()));
+    }
     let mut is_nullable = false;
     let mut has_conflict = false;
     loop {
@@ -106,14 +147,23 @@ pub fn column(cursor: &mut Cursor, table: &mut Table) -> Result<()> {
         } else if let Some(clause) = cursor.eat_any(&["storage", "compression"]) {
             cursor.word()?;
             cursor.ignore(clause.to_uppercase());
-        } else if cursor.is_at("generated") {
-            return Err(Error::unsupported("a GENERATED column"));
+        } else if cursor.is_at("generated always as (") && cursor.eat("generated always as") {
+            has_conflict |= column.generated.replace(cursor.in_parentheses(Cursor::expression)?).is_some();
+            cursor.eat_any(&["stored", "virtual"]);
+        } else if cursor.eat("generated") {
+            let (is_always, options) = identity(cursor)?;
+            (column.identity, column.not_null) = (Some(is_always), true);
+            has_conflict |= column.generator.replace(Generator::New(options.into())).is_some();
+        } else if cursor.eat("owns sequence") {
+            column.generator = Some(Generator::Existing(cursor.name()?));
         } else if let Some(constraint) = constraint(cursor, name, Some(&column.name))? {
             table.constraints.push(constraint);
         } else {
             break;
         }
     }
+    let origins = [column.default.is_some(), column.generated.is_some(), matches!(column.generator, Some(Generator::New(_)))];
+    has_conflict |= origins.into_iter().filter(|is_there| *is_there).count() > 1;
     if has_conflict || is_nullable && column.not_null {
         return Err(Error::new(SqlState::SYNTAX_ERROR, format!("conflicting declarations for column {}", column.name)));
     }

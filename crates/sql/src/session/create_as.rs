@@ -1,0 +1,34 @@
+//! `CREATE TABLE AS`, as the two statements that it stands for.
+
+use std::sync::Arc;
+
+use super::Session;
+use crate::{Alter, Catalog, Command, Error, Result, SqlState, SqlType, Statement, parse, spelled};
+
+impl Session {
+    /// Gives the `CREATE TABLE`, and the `INSERT` unless the statement says `WITH NO DATA`.
+    pub fn table_of_query(&self, catalog: &Arc<Catalog>, statement: &Alter) -> Result<(Alter, Option<Statement>)> {
+        let Command::CreateAs { name, if_not_exists, columns, with, query, has_data } = &*statement.command else {
+            return Err(Error::internal(statement.tag));
+        };
+        let Some(parsed @ Statement::Query(crate::Query { as_of: None, .. })) = parse(query)?.pop() else {
+            return Err(Error::unsupported("CREATE TABLE AS of anything but a query of the latest time"));
+        };
+        let schema = self.prepare(catalog, &parsed, &[])?.schema();
+        if columns.len() > schema.fields().len() {
+            return Err(Error::new(SqlState::SYNTAX_ERROR, "too many column names were specified"));
+        }
+        let column = |(position, field): (usize, &arrow::datatypes::FieldRef)| {
+            let data_type = Some(SqlType::of_field(field)).filter(|own| *own != SqlType::Unknown).unwrap_or(SqlType::Text);
+            format!("{} {data_type}", spelled(columns.get(position).unwrap_or(field.name())))
+        };
+        let columns = Vec::from_iter(schema.fields().iter().enumerate().map(column)).join(", ");
+        let name = crate::WrittenName::from(&catalog.new_name(name, self.path())?).sql();
+        let unless = if *if_not_exists { "IF NOT EXISTS " } else { "" };
+        let Some(Statement::Alter(create)) = parse(&format!("CREATE TABLE {unless}{name} ({columns}) {with}"))?.pop() else {
+            return Err(Error::internal(statement.tag));
+        };
+        let insert = has_data.then(|| parse(&format!("INSERT INTO {name} SELECT * FROM ({query}) AS rows"))).transpose()?;
+        Ok((create.within(self.zone(), self.path()), insert.and_then(|mut statements| statements.pop())))
+    }
+}
