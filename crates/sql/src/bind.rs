@@ -36,6 +36,7 @@ mod sequence;
 mod subquery;
 mod table_function;
 mod time;
+mod user_type;
 mod whole_row;
 mod window;
 mod with;

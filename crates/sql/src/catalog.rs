@@ -27,6 +27,7 @@ mod set_aside;
 mod staged_writes;
 mod succession;
 mod table;
+mod user_type;
 mod users;
 mod zone;
 
@@ -49,6 +50,7 @@ pub use carry::Carrier;
 pub use sequence::{SEQUENCE, Sequence, SequenceOptions};
 pub use succession::Retirement;
 pub use table::{Constraint, ConstraintKind, Generator, Index, Table, TableColumn};
+pub use user_type::{Domain, Place, TypeChange};
 pub use users::{Need, Privilege, Rights, User};
 
 use crate::budget::{self, Planning};
@@ -244,6 +246,7 @@ impl Catalog {
             },
             Command::Nothing => Ok(Altered::nothing()),
             Command::CreateAs { .. } | Command::Lock { .. } => Err(Error::unsupported(format!("here, {}", statement.tag))),
+            Command::Type { name, change } => self.change_type(name, change, &statement.path),
             Command::Drop { noun, names, if_exists, cascade } => {
                 self.drop(noun, names, &statement.path, *if_exists, *cascade)
             }
@@ -271,7 +274,8 @@ impl Catalog {
         let warnings = match &mut definition.form {
             Some(Form::Table(table)) => {
                 catalog.settle_generators(Arc::make_mut(table), &definition.name, definition.id, path)?;
-                table.constraints.iter().filter_map(Constraint::warning).collect()
+                let of_columns = table.columns.iter().filter_map(TableColumn::warning);
+ of_columns.chain(table.constraints.iter().filter_map(Constraint::warning)).collect()
             }
             Some(Form::Index(index)) => index.warnings(&definition.name.name),
             _ => Vec::new(),

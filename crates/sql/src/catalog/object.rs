@@ -31,17 +31,22 @@ pub struct Object {
 pub enum Body {
     Schema,
     Sequence(super::Sequence),
+    /// Its labels, in order.
+    Enum(Vec<String>),
+    Domain(super::Domain),
 }
 
 impl Body {
     /// Those that `DROP` knows.
-    pub(crate) const NOUNS: &[&str] = &["schema", super::SEQUENCE];
+    pub(crate) const NOUNS: &[&str] = &["schema", super::SEQUENCE, "type", "domain"];
 
     /// What it is called in SQL.
     pub fn noun(&self) -> &'static str {
         match self {
             Self::Schema => "schema",
  Self::Sequence(_) => super::SEQUENCE,
+            Self::Enum(_) => "type",
+            Self::Domain(_) => "domain",
         }
     }
 
@@ -50,6 +55,8 @@ impl Body {
         match self {
             Self::Sequence(sequence) => Some(sequence.statement(name)),
             Self::Schema => Some(format!("CREATE SCHEMA {}", name.sql())),
+            Self::Enum(labels) => Some(super::user_type::enum_statement(labels, name)),
+            Self::Domain(domain) => Some(domain.statement(name)),
         }
     }
 }

@@ -5,6 +5,7 @@
 
 mod alter;
 mod table;
+mod user_type;
 
 use std::sync::Arc;
 
@@ -58,6 +59,10 @@ pub enum Command {
         name: String,
         if_not_exists: bool,
     },
+    Type {
+        name: WrittenName,
+        change: crate::catalog::TypeChange,
+    },
     Drop {
         noun: &'static str,
         names: Vec<WrittenName>,
@@ -102,7 +107,7 @@ impl Alter {
         match &*self.command {
             Command::Create { name, .. } => name.as_ref().map(ToString::to_string).unwrap_or_default(),
             Command::CreateSchema { name, .. } => name.clone(),
-            Command::CreateAs { name, .. } | Command::CreateSequence { name, .. } | Command::Alter { name, .. } => name.to_string(),
+            Command::CreateAs { name, .. } | Command::CreateSequence { name, .. } | Command::Alter { name, .. } | Command::Type { name, .. } => name.to_string(),
             Command::Drop { .. } | Command::Refresh(_) | Command::Lock { .. } | Command::Nothing => self.text.clone(),
         }
     }
@@ -161,7 +166,7 @@ fn command(cursor: &mut Cursor) -> Result<Option<(&'static str, Command)>> {
     } else if cursor.eat("drop") {
         return drop(cursor);
     } else {
-        return Ok(None);
+        return user_type::command(cursor);
     }))
 }
 

@@ -1,0 +1,180 @@
+//! Enums and domains.
+//!
+//! A column of a domain has the domain's base type, and gets its constraints and its default. A new label of an enum
+//! changes no stored value, so all that uses the enum is planned again onto the arrangements that it has.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use repr::{EnumType, RelationId, SqlType};
+use serde::{Deserialize, Serialize};
+
+use super::object::DUPLICATE_OBJECT;
+use super::{Altered, Body, Catalog, Object, QualifiedName, SearchPath, WrittenName};
+use crate::bind::Binder;
+use crate::scalar::Column;
+use crate::statement::{parse_type, quote_literal, spelled};
+use crate::{Error, Result, SqlState, parse_expression};
+
+const MAX_LABEL_BYTES: usize = 63;
+/// Each field of the type lists them all.
+const MAX_LABELS: usize = 10_000;
+
+/// Its parts are in SQL.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Domain {
+    /// Once it is created, this is never another domain.
+    pub base: String,
+    pub default: Option<String>,
+    pub not_null: bool,
+    /// Each one's name, and its condition of `VALUE`.
+    pub checks: Vec<(String, String)>,
+}
+
+#[derive(Clone, Debug)]
+pub enum TypeChange {
+    CreateEnum(Vec<String>),
+    CreateDomain(Domain),
+    AddLabel {
+        label: String,
+        if_not_exists: bool,
+        place: Place,
+    },
+    /// A statement that only warns, such as `OWNER TO`.
+    Nothing,
+}
+
+#[derive(Clone, Debug)]
+pub enum Place {
+    Last,
+    Before(String),
+    After(String),
+}
+
+impl Domain {
+    pub fn has_constraints(&self) -> bool {
+        self.not_null || !self.checks.is_empty()
+    }
+
+    pub(super) fn statement(&self, name: &QualifiedName) -> String {
+        let mut clauses = vec![format!("CREATE DOMAIN {} AS {}", name.sql(), self.base)];
+        clauses.extend(self.default.iter().map(|default| format!("DEFAULT {default}")));
+        clauses.extend(self.not_null.then(|| "NOT NULL".to_owned()));
+        clauses.extend(self.checks.iter().map(|(name, test)| format!("CONSTRAINT {} CHECK ({test})", spelled(name))));
+        clauses.join(" ")
+    }
+}
+
+pub(super) fn enum_statement(labels: &[String], name: &QualifiedName) -> String {
+    let labels = Vec::from_iter(labels.iter().map(|label| quote_literal(label)));
+    format!("CREATE TYPE {} AS ENUM ({})", name.sql(), labels.join(", "))
+}
+
+impl Object {
+    pub fn is_type(&self) -> bool {
+        matches!(self.body, Body::Enum(_) | Body::Domain(_))
+    }
+
+    pub fn as_enum(&self) -> Option<SqlType> {
+        let Body::Enum(labels) = &self.body else { return None };
+        Some(SqlType::Enum(Arc::new(EnumType { name: self.name.sql(), labels: labels.clone() })))
+    }
+}
+
+impl Catalog {
+    pub(super) fn change_type(&self, name: &WrittenName, change: &TypeChange, path: &SearchPath) -> Result<Altered> {
+        let (depends_on, body) = match change {
+            TypeChange::CreateEnum(labels) => (Vec::new(), Body::Enum(checked(labels.clone())?)),
+            TypeChange::CreateDomain(domain) => self.settled_domain(&name.name, domain.clone(), path)?,
+            TypeChange::AddLabel { label, if_not_exists, place } => {
+                return self.add_label(self.object_named("type", name, path)?, label, place, *if_not_exists);
+            }
+            TypeChange::Nothing => {
+                self.object_named("domain", name, path).or_else(|_| self.object_named("type", name, path))?;
+                return Ok(Altered { catalog: None, created: None, notices: Vec::new() });
+            }
+        };
+        let name = self.new_name(name, path)?;
+        if self.objects().any(|object| object.is_type() && object.name == name) {
+            return Err(Error::new(DUPLICATE_OBJECT, format!("type \"{name}\" already exists")));
+        }
+        let (catalog, id) = self.with_object(name, depends_on, body)?;
+        Ok(Altered::creating(catalog, id))
+    }
+
+    /// Checks a domain, takes in the one that it is made from, and gives what it depends on.
+    fn settled_domain(&self, name: &str, mut domain: Domain, path: &SearchPath) -> Result<(Vec<RelationId>, Body)> {
+        let mut binder = Binder::new(self, None).on_path(path);
+        let (declared, parent) = binder.declared_for_column(&parse_type(&domain.base)?)?;
+        let data_type = declared.data_type();
+        for (number, (own_name, condition)) in domain.checks.iter_mut().enumerate() {
+            binder.check(&parse_expression(condition)?, name, vec![("value".to_owned(), Column::at(0, &data_type))])?;
+            if own_name.is_empty() {
+                *own_name = if number == 0 { format!("{name}_check") } else { format!("{name}_check{number}") };
+            }
+        }
+        if let Some(default) = &domain.default {
+            binder.column_default(&parse_expression(default)?, name, &data_type)?;
+        }
+        if let Some(parent) = parent.cloned() {
+            let checks = [parent.checks, domain.checks].concat();
+            let (default, not_null) = (domain.default.or(parent.default), domain.not_null || parent.not_null);
+            domain = Domain { base: parent.base, default, not_null, checks };
+        } else if data_type.item().unwrap_or(&data_type).as_enum().is_some() {
+            domain.base = data_type.to_string();
+        }
+        Ok((binder.names.found().iter().map(|input| input.id).collect(), Body::Domain(domain)))
+    }
+
+    fn add_label(&self, object: &Object, label: &str, place: &Place, if_not_exists: bool) -> Result<Altered> {
+        let Body::Enum(labels) = &object.body else { return Err(Error::internal("a type is no enum")) };
+        if labels.iter().any(|own| own == label) {
+            let exists = Error::new(DUPLICATE_OBJECT, format!("enum label \"{label}\" already exists"));
+            return Altered::skipped_if(if_not_exists, exists);
+        }
+        let position = |neighbour: &String| {
+            let message = || format!("\"{neighbour:.100}\" is not an existing enum label");
+            let found = labels.iter().position(|own| own == neighbour);
+            found.ok_or_else(|| Error::new(SqlState::INVALID_PARAMETER_VALUE, message()))
+        };
+        let index = match place {
+            Place::Last => labels.len(),
+            Place::Before(neighbour) => position(neighbour)?,
+            Place::After(neighbour) => position(neighbour)? + 1,
+        };
+        let labels = checked([&labels[..index], &[label.to_owned()], &labels[index..]].concat())?;
+        let mut catalog = self.replace_object(Object { body: Body::Enum(labels), ..object.clone() });
+        let mut changed = BTreeSet::from([object.id]);
+        // A relation depends only on older ones, so one pass finds them all.
+        for relation in self.relations.values() {
+            if relation.depends_on.iter().any(|id| changed.contains(id)) {
+                changed.extend([relation.id, relation.lineage]);
+                catalog.redefine(self.definitions[&relation.id].as_ref().clone(), &SearchPath::DEFAULT)?;
+                let arrangement = |catalog: &Self| Some(catalog.by_id(relation.id)?.layout.as_ref()?.arrangement);
+                if arrangement(&catalog) != arrangement(self) {
+                    let construct = format!("a new label while \"{}\" sorts by the enum or casts to it", relation.name);
+                    return Err(
+                        Error::unsupported(construct).with_hint("Drop that view, add the label, and create it again.")
+                    );
+                }
+            }
+        }
+        catalog.prune_plan();
+        Ok(Altered::to(catalog))
+    }
+}
+
+fn checked(labels: Vec<String>) -> Result<Vec<String>> {
+    let mut seen = BTreeSet::new();
+    if let Some(twin) = labels.iter().find(|label| !seen.insert(*label)) {
+        return Err(Error::new(SqlState::new(b"23505"), format!("enum label \"{twin:.100}\" is listed twice")));
+    }
+    if let Some(odd) = labels.iter().find(|label| label.len() > MAX_LABEL_BYTES || label.contains('\0')) {
+        let error = Error::new(SqlState::new(b"42602"), format!("invalid enum label \"{odd:.100}\""));
+        return Err(error.with_detail(format!("A label has at most {MAX_LABEL_BYTES} bytes.")));
+    }
+    if labels.len() > MAX_LABELS {
+        return Err(Error::new(SqlState::LIMIT_EXCEEDED, format!("an enum has at most {MAX_LABELS} labels")));
+    }
+    Ok(labels)
+}
