@@ -73,7 +73,7 @@ impl Frontend {
         if !statement.may_rewrite() {
             return Ok(None);
         }
-        self.prepare_rewrite(statement, |catalog| catalog.alter(statement), session, caller.permission(Rights::Administer.into())).await
+        self.prepare_rewrite(statement, |catalog| catalog.alter(statement), session, caller.permission(Rights::Administer)).await
     }
 
     /// The rest of it.

@@ -133,6 +133,8 @@ impl Producer {
             Some(current) => (current.clone(), current.adopt(table, &signed)?),
             None => (table.clone(), signed),
         }];
+        let unacknowledged = self.recent.iter().rev().take_while(|sent| sent.time.peek().is_none()).count();
+        let urgency = self.cadence.observe(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default(), unacknowledged + 1);
         let outcome = tokio::select! {
             outcome = self.ingest.submit_with(urgency, super::parts_of(&batches), author, self.permission.clone()) => outcome?,
             why = self.ended() => return Err(why),

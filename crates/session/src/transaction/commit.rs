@@ -59,7 +59,8 @@ impl Transaction {
     async fn try_commit(&mut self) -> Result<Vec<Arc<Relation>>> {
         if self.sequences.has_own() {
             let latest = self.node.known_catalog();
-            for change in self.sequences.take_own(&*self.preview(&latest)?) {
+            let preview = self.preview(&latest)?;
+            for change in self.sequences.take_own(&preview) {
                 self.state.deferred.push(&latest, &change)?;
             }
         }

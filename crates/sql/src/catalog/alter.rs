@@ -255,9 +255,10 @@ impl Draft<'_> {
             }
             let mut column = column.clone();
             // A producer may leave out a column that has a constant default.
-            if column.generated.is_none() {
+            if column.generated.is_none() && !self.has_default_of_its_type(&column) {
                 column.default.get_or_insert_with(|| "NULL".to_owned());
             }
+            self.notices.extend(column.warning().map(Notice::Warning));
             self.table.add_column(column);
             self.needs_rewrite = true;
         }
@@ -269,6 +270,11 @@ impl Draft<'_> {
             self.table.constraints.push(constraint.clone());
         }
         Ok(())
+    }
+
+    fn has_default_of_its_type(&self, column: &super::TableColumn) -> bool {
+        let mut binder = Binder::new(&self.catalog, None).on_path(self.path);
+        self.catalog.define_column(&mut binder, column).is_ok_and(|(_, rule)| rule.default.is_some())
     }
 
     fn drop_column(&mut self, position: usize, cascade: bool) -> Result<()> {

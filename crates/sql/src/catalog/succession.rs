@@ -53,7 +53,10 @@ impl Catalog {
             (definition.inputs, definition.created) = (inputs.into(), None);
             let (id, name) = (definition.id, definition.name.clone());
             let added = catalog.add(definition, if is_first { path } else { &SearchPath::DEFAULT });
-            let of_reader = |error: Error| Error { message: format!("\"{name}\" can't follow the change: {error}"), ..error };
+            let of_reader = |error: Error| Error {
+ message: format!("\"{name}\" can't follow the change: {error}"),
+ sqlstate: if error.sqlstate.as_str().starts_with("42") { SqlState::INVALID_DEFINITION } else { error.sqlstate },
+ ..error };
             catalog = added.map_err(|error| if is_first { error } else { of_reader(error) })?.catalog.expect("it is added");
             catalog.retire(old, Retirement { successor: id, has_other_query: differs, time: None });
             successors.insert(old, id);

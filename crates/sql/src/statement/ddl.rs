@@ -158,6 +158,8 @@ fn command(cursor: &mut Cursor) -> Result<Option<(&'static str, Command)>> {
         ("REFRESH MATERIALIZED VIEW", Command::Refresh(name))
     } else if cursor.eat("lock") {
         ("LOCK TABLE", lock(cursor)?)
+    } else if let Some(command) = user_type::command(cursor)? {
+ command
     } else if cursor.eat("alter") {
         return alter::alter(cursor);
     } else if cursor.eat("create") {
@@ -166,7 +168,7 @@ fn command(cursor: &mut Cursor) -> Result<Option<(&'static str, Command)>> {
     } else if cursor.eat("drop") {
         return drop(cursor);
     } else {
-        return user_type::command(cursor);
+        return Ok(None);
     }))
 }
 

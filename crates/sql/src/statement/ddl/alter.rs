@@ -59,7 +59,7 @@ pub fn alter(cursor: &mut Cursor) -> Result<Option<(&'static str, Command)>> {
 
 /// `ALTER SCHEMA s OWNER TO`, and the like.
 fn owner_of_other(cursor: &mut Cursor) -> Option<(&'static str, Command)> {
-    let noun = cursor.eat_any(&["schema", "type", "domain", "database"])?;
+    let noun = cursor.eat_any(&["schema", "database"])?;
     cursor.name().ok()?;
     owner(cursor).then(|| (tag("ALTER", noun), Command::Nothing))
 }
