@@ -59,7 +59,10 @@ impl Frontend {
             let altered = change.apply(catalog)?;
             let created = altered.created.and_then(|id| altered.catalog.as_ref()?.by_id(id));
             if created.is_some_and(|new| new.is_table() && new.id != new.lineage) {
-                return Err(Error::new(SqlState::SERIALIZATION_FAILURE, "another session has changed the table meanwhile"));
+                return Err(Error::new(
+                    SqlState::SERIALIZATION_FAILURE,
+                    "another session has changed the table meanwhile",
+                ));
             }
             let (tag, what) = line(change);
             let what = created.map_or(what, |relation| relation.name.clone());
@@ -69,17 +72,30 @@ impl Frontend {
     }
 
     /// The part of a lone `statement` that takes long, and can be given up. See [`Self::prepare_rewrite`].
-    pub async fn prepare(&self, caller: &Caller, statement: &sql::Alter, session: &sql::Session) -> Result<Option<Rewrite>> {
+    pub async fn prepare(
+        &self,
+        caller: &Caller,
+        statement: &sql::Alter,
+        session: &sql::Session,
+    ) -> Result<Option<Rewrite>> {
         if !statement.may_rewrite() {
             return Ok(None);
         }
-        self.prepare_rewrite(statement, |catalog| catalog.alter(statement), session, caller.permission(Rights::Administer)).await
+        self.prepare_rewrite(
+            statement,
+            |catalog| catalog.alter(statement),
+            session,
+            caller.permission(Rights::Administer),
+        )
+        .await
     }
 
     /// The rest of it.
     pub async fn finish(&self, caller: &Caller, statement: &sql::Alter, rewrite: Rewrite) -> Result<Altered> {
-        let mut log = Log { caller, proposed: Mutex::new(vec![(statement.tag, statement.subject())]), is_confirmed: false };
-        let change = |catalog: &Catalog| self.access.require(caller, Rights::Administer).and_then(|()| catalog.alter(statement));
+        let mut log =
+            Log { caller, proposed: Mutex::new(vec![(statement.tag, statement.subject())]), is_confirmed: false };
+        let change =
+            |catalog: &Catalog| self.access.require(caller, Rights::Administer).and_then(|()| catalog.alter(statement));
         let outcome = self.switch(rewrite, change).await;
         log.settle(&outcome);
         outcome

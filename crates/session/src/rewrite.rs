@@ -13,7 +13,9 @@ use arrow::datatypes::Int64Type;
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use node::{Permission, Reading, StagedWrite};
 use parking_lot::Mutex;
-use sql::{Alter, Altered, Carrier, Catalog, Error, Relation, Result, Scan, Session, SignedStream, Source, SqlState, Staging};
+use sql::{
+    Alter, Altered, Carrier, Catalog, Error, Relation, Result, Scan, Session, SignedStream, Source, SqlState, Staging,
+};
 
 use crate::Frontend;
 use crate::transaction::kept_bytes;
@@ -98,7 +100,8 @@ impl Frontend {
     ) -> Result<Altered> {
         let Rewrite { staging, old, new, claim } = rewrite;
         // All that it creates has its memory already.
-        let switch = |catalog: &Catalog| Ok(Altered { created: None, ..catalog.switch(&change, &old, &new, *staging)? });
+        let switch =
+            |catalog: &Catalog| Ok(Altered { created: None, ..catalog.switch(&change, &old, &new, *staging)? });
         let switch = |catalog: &Catalog| sql::budget::to_its_end(|| switch(catalog));
         match claim {
             Some(claim) => Ok(claim.publish_with(&[], None, switch).await?.0),
@@ -152,7 +155,8 @@ impl Copy<'_> {
         let write = |part: Vec<RecordBatch>| {
             node::request(async move {
                 let Some(first) = part.first() else { return Ok(()) };
-                let carried = node::in_place(PART_BYTES, || carry(carrier, &concat_batches(first.schema_ref(), &part)?))?;
+                let carried =
+                    node::in_place(PART_BYTES, || carry(carrier, &concat_batches(first.schema_ref(), &part)?))?;
                 let batches = vec![(carrier.new.clone(), carried)];
                 let written = match carrier.needs_new_keys() {
                     true => node.insert(batches, None, permission.clone()).await,
@@ -185,9 +189,11 @@ fn with_sign(signed: &RecordBatch, sign: i64) -> Result<RecordBatch> {
 /// What is in doubt is only staged.
 fn nothing_changed(error: Error) -> Error {
     match error.sqlstate {
-        SqlState::OUTCOME_UNKNOWN => Error::new(node::UNAVAILABLE, "the cluster is unavailable, and nothing was changed")
-            .with_detail(error.message)
-            .with_hint("Try again, on any node."),
+        SqlState::OUTCOME_UNKNOWN => {
+            Error::new(node::UNAVAILABLE, "the cluster is unavailable, and nothing was changed")
+                .with_detail(error.message)
+                .with_hint("Try again, on any node.")
+        }
         _ => error,
     }
 }

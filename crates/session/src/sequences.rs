@@ -149,7 +149,9 @@ impl SessionSequences {
         }));
         match tokio::task::block_in_place(|| outcome.recv()).map_err(Error::internal)? {
             // At worst some values are skipped. The statement itself has written nothing.
-            Err(error) if error.sqlstate == SqlState::OUTCOME_UNKNOWN => Err(Error { sqlstate: node::UNAVAILABLE, ..error }),
+            Err(error) if error.sqlstate == SqlState::OUTCOME_UNKNOWN => {
+                Err(Error { sqlstate: node::UNAVAILABLE, ..error })
+            }
             outcome => outcome,
         }
     }

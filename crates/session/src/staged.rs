@@ -53,7 +53,9 @@ pub async fn sweep(frontend: Arc<Frontend>) -> Infallible {
         {
             tracing::info!("dropped the tables that a commit had staged and left");
         }
-        let forget = |catalog: &sql::Catalog| catalog.forget_retired(node::Time(node.known_time().0.saturating_sub(sql::RETIREMENT_MS)));
+        let forget = |catalog: &sql::Catalog| {
+            catalog.forget_retired(node::Time(node.known_time().0.saturating_sub(sql::RETIREMENT_MS)))
+        };
         if forget(&node.known_catalog()).is_ok_and(|altered| altered.catalog.is_some()) {
             _ = node.alter(forget).await;
         }

@@ -483,7 +483,11 @@ impl Transaction {
         }
         let tables = tables_under(reading.catalog(), plan.reads());
         for relation in plan.named().iter().chain(plan.reads()).chain(tables.values()) {
-            if self.shares_time() { self.note_use(relation) } else { self.state.used.check(&self.as_committed(relation)) }?;
+            if self.shares_time() {
+                self.note_use(relation)
+            } else {
+                self.state.used.check(&self.as_committed(relation))
+            }?;
         }
         let mut writes = BTreeMap::new();
         for &table in tables.keys() {
@@ -511,7 +515,13 @@ impl Transaction {
     }
 
     /// Keeps `rows` as an `INSERT` of them would. `now` is from [`Self::time_for`].
-    pub fn insert(&mut self, table: &Arc<Relation>, rows: &RecordBatch, session: &sql::Session, now: Option<Time>) -> Result<()> {
+    pub fn insert(
+        &mut self,
+        table: &Arc<Relation>,
+        rows: &RecordBatch,
+        session: &sql::Session,
+        now: Option<Time>,
+    ) -> Result<()> {
         let generates_key = table.generates_key(|at| rows.column_by_name(table.schema.field(at).name()).is_some());
         let rows = &table.with_defaults(rows.clone(), &*self.preview(&self.node.known_catalog())?, session, now)?;
         let converting = self.memory.new_empty();

@@ -37,6 +37,7 @@ use std::sync::Arc;
 use dataflow::Plan;
 use repr::RelationId;
 
+pub use carry::Carrier;
 pub use connectors::{Connector, OptionValue, Role, System, Unreadable};
 pub use deferred::{Applied, Change, Created, Deferred, Staging};
 use definition::Definition;
@@ -46,7 +47,6 @@ pub use object::{Body, Object};
 pub(crate) use options::{invalid_option, is_storage_parameter};
 pub(crate) use relation::Rule;
 pub use relation::{Kind, Layout, Relation};
-pub use carry::Carrier;
 pub use sequence::{SEQUENCE, Sequence, SequenceOptions};
 pub use succession::Retirement;
 pub use table::{Constraint, ConstraintKind, Generator, Index, Table, TableColumn};
@@ -239,13 +239,17 @@ impl Catalog {
             Command::CreateSequence { name, options, if_not_exists } => {
                 self.create_sequence(name, options, *if_not_exists, &statement.path)
             }
-            Command::Alter { noun, name, if_exists, actions } => self.alter_named(noun, name, *if_exists, actions, statement),
+            Command::Alter { noun, name, if_exists, actions } => {
+                self.alter_named(noun, name, *if_exists, actions, statement)
+            }
             Command::Refresh(name) => match self.relation_on(name, &statement.path)? {
                 view if view.kind == Kind::MaterializedView => Ok(Altered::nothing()),
                 other => Err(wrong_kind(&other.name, "materialized view")),
             },
             Command::Nothing => Ok(Altered::nothing()),
-            Command::CreateAs { .. } | Command::Lock { .. } => Err(Error::unsupported(format!("here, {}", statement.tag))),
+            Command::CreateAs { .. } | Command::Lock { .. } => {
+                Err(Error::unsupported(format!("here, {}", statement.tag)))
+            }
             Command::Type { name, change } => self.change_type(name, change, &statement.path),
             Command::Drop { noun, names, if_exists, cascade } => {
                 self.drop(noun, names, &statement.path, *if_exists, *cascade)
@@ -275,7 +279,7 @@ impl Catalog {
             Some(Form::Table(table)) => {
                 catalog.settle_generators(Arc::make_mut(table), &definition.name, definition.id, path)?;
                 let of_columns = table.columns.iter().filter_map(TableColumn::warning);
- of_columns.chain(table.constraints.iter().filter_map(Constraint::warning)).collect()
+                of_columns.chain(table.constraints.iter().filter_map(Constraint::warning)).collect()
             }
             Some(Form::Index(index)) => index.warnings(&definition.name.name),
             _ => Vec::new(),

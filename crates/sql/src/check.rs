@@ -206,13 +206,20 @@ impl Relation {
         let repeated = |default: &Scalar| Ok(Evaluator::constant(default)?.to_array_of_size(rows)?);
         match (&rule.default, conversion) {
             _ if rule.generated.is_some() => Ok(new_null_array(field.data_type(), rows)),
-            (Some(default), _) if default.is_volatile() && !default.has_effects() && !default.uses_now() && conversion != Conversion::Lossless => {
+            (Some(default), _)
+                if default.is_volatile()
+                    && !default.has_effects()
+                    && !default.uses_now()
+                    && conversion != Conversion::Lossless =>
+            {
                 let options = RecordBatchOptions::new().with_row_count(Some(rows));
                 let rows = RecordBatch::try_new_with_options(Arc::new(Schema::empty()), Vec::new(), &options)?;
                 Evaluator::new(default, rows.schema_ref())?.evaluate(&rows)
             }
             (Some(default), _) if !default.uses_now() && !default.is_volatile() => repeated(default),
-            (Some(default), Conversion::AsInsert { now: Some(now) } | Conversion::Exact { now: Some(now), .. }) if !default.is_volatile() => {
+            (Some(default), Conversion::AsInsert { now: Some(now) } | Conversion::Exact { now: Some(now), .. })
+                if !default.is_volatile() =>
+            {
                 repeated(&default.at_time(&build::instant(now)))
             }
             (None, Conversion::AsInsert { .. } | Conversion::Exact { .. }) => {

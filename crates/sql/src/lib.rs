@@ -32,6 +32,7 @@ pub mod visit;
 mod zone;
 
 pub use bind::{Environment, OwnRules, parameter_for_arrow};
+pub use bind::{SEQUENCE_FUNCTIONS, Sequences};
 pub use catalog::{
     Altered, Applied, Catalog, Change, Created, Deferred, Edition, Kind, Layout, Need, Privilege, Relation, Rights,
     Staging, User,
@@ -39,10 +40,8 @@ pub use catalog::{
 pub use catalog::{
     Body, Constraint, ConstraintKind, Form, Notice, Object, PUBLIC, QualifiedName, SearchPath, WrittenName,
 };
-pub use catalog::{Connector, OptionValue, Role, System, Unreadable};
-pub use bind::{SEQUENCE_FUNCTIONS, Sequences};
 pub use catalog::{Carrier, RETIREMENT_MS, Retirement, Sequence};
-pub use statement::SetConfig;
+pub use catalog::{Connector, OptionValue, Role, System, Unreadable};
 pub use check::spelled_out_bytes;
 pub use check::{IS_AMBIGUOUS, MAX_ROW_BYTES, Rounding, WOULD_ROUND, can_be_stored, require_whole_microseconds};
 pub use evaluator::evaluator_id;
@@ -55,6 +54,7 @@ pub use scan::{Lane, Scan, SignedStream, Source};
 pub use session::{
     Changes, Lookup, LookupTarget, Prepared, Reach, RowStream, Session, SpillSpace, SpilledBlock, answer,
 };
+pub use statement::SetConfig;
 pub use statement::{
     Alter, CopyFrom, CopyOptions, CopyTo, Declare, Moment, Query, Statement, Subscribe, Verb, Write, parse,
 };

@@ -331,7 +331,10 @@ impl Scan {
         for &(position, _) in &self.inputs {
             let lost = || {
                 let (column, name) = (self.relation.schema.field(position).name(), &version.name);
-                Error::new(SqlState::UNDEFINED_COLUMN, format!("column \"{column}\" of \"{name}\" has been added, dropped or changed"))
+                Error::new(
+                    SqlState::UNDEFINED_COLUMN,
+                    format!("column \"{column}\" of \"{name}\" has been added, dropped or changed"),
+                )
             };
             columns[position].id = version.counterpart(&self.relation, position).ok_or_else(lost)?;
         }

@@ -150,7 +150,7 @@ impl Session {
         Self {
             zone: Zone::default(),
             path: SearchPath::DEFAULT,
- sequences: None,
+            sequences: None,
             state: Arc::new(state.with_runtime_env(runtime).build()),
         }
     }
@@ -237,7 +237,7 @@ impl Session {
             state: self.state.clone(),
             zone: self.zone.clone(),
             path: self.path.clone(),
- sequences: self.sequences.clone(),
+            sequences: self.sequences.clone(),
             columns: bound.schema(),
             bound,
             target,

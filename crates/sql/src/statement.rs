@@ -28,9 +28,9 @@ pub use ddl::{Action, Alter, ColumnAction, Command, IfExists};
 pub use declare::Declare;
 pub use producer::DropProducer;
 use repr::Time;
-pub use spelling::{printable, quote_identifier, quote_literal, spelled, with_name};
-pub(crate) use spelling::{names_column, with_column_renamed, span_of, spliced, with_object_names, with_option};
 pub use set_config::SetConfig;
+pub(crate) use spelling::{names_column, span_of, spliced, with_column_renamed, with_object_names, with_option};
+pub use spelling::{printable, quote_identifier, quote_literal, spelled, with_name};
 pub use subscribe::Subscribe;
 pub use user::{Objects, Password, UserAction, UserChange};
 
@@ -224,7 +224,10 @@ fn parse_one(text: &str, tokens: &[TokenWithSpan]) -> Result<Statement> {
             }
         }
         // The standard parser lacks these words. It has no other use for the flag that they are passed on in.
-        [first, ..] if is_word(first, "insert") && let Some(at) = tokens.windows(3).position(is_overriding) => {
+        [first, ..]
+            if is_word(first, "insert")
+                && let Some(at) = tokens.windows(3).position(is_overriding) =>
+        {
             let mut insert = parse_standard([&tokens[..at], &tokens[at + 3..]].concat())?;
             if let ast::Statement::Insert(insert) = &mut insert {
                 insert.has_table_keyword = true;

@@ -155,7 +155,8 @@ async fn dump_all(cluster: &Cluster, dir: &Path, format: Format, bar: &ProgressB
     // These have passed all the values that the rows have.
     for sequence in relations.iter_mut().filter(|it| it.noun.as_deref() == Some("sequence")) {
         let later = after.iter().find(|it| it.oid == sequence.oid && it.name == sequence.name);
-        sequence.sql = later.with_context(|| format!("{} was changed during the dump; start again", sequence.name))?.sql.clone();
+        sequence.sql =
+            later.with_context(|| format!("{} was changed during the dump; start again", sequence.name))?.sql.clone();
     }
     separate_loads(&mut producers, &mut relations);
 

@@ -8,7 +8,9 @@ use std::time::Duration;
 
 use datafusion::common::ScalarValue;
 use node::{IfLocked, Node};
-use sql::{Alter, Altered, Change, Command, Need, Privilege, WrittenName, Error, Notice, Relation, Result, Rights, SqlState};
+use sql::{
+    Alter, Altered, Change, Command, Error, Need, Notice, Privilege, Relation, Result, Rights, SqlState, WrittenName,
+};
 
 use super::connection::Connection;
 use super::statement::Parsed;
@@ -39,7 +41,8 @@ impl Connection {
             }
             // A new column's sequence must be created with its first values, which takes a transaction.
             let Altered { catalog, created, .. } = self.frontend.node.known_catalog().alter(&statement)?;
-            is_last = !created.zip(catalog).is_some_and(|(id, catalog)| catalog.by_id(id).is_some_and(|it| it.is_table()));
+            is_last =
+                !created.zip(catalog).is_some_and(|(id, catalog)| catalog.by_id(id).is_some_and(|it| it.is_table()));
         }
         self.change_catalog(Change::Relation(statement.clone()), is_last).await.map(|()| statement.tag.into())
     }
@@ -57,7 +60,8 @@ impl Connection {
         let privilege = if excludes_writers { Privilege::Update } else { Privilege::Select };
         self.require(Need::Each(relations.iter().map(|relation| (privilege, relation.clone())).collect()))?;
         let if_locked = if waits { IfLocked::Wait } else { IfLocked::Fail };
-        let locking = self.transaction.lock_tables(&catalog, if excludes_writers { &relations } else { &[] }, if_locked);
+        let locking =
+            self.transaction.lock_tables(&catalog, if excludes_writers { &relations } else { &[] }, if_locked);
         self.interrupt.guard(&mut self.wire, locking).await
     }
 
@@ -68,7 +72,9 @@ impl Connection {
         let steps_before = self.transaction.deferred_count();
         self.change_catalog(Change::Relation(create), false).await?;
         match insert.filter(|_| self.transaction.deferred_count() > steps_before) {
-            Some(insert) => Ok(format!("SELECT {}", self.write(&Parsed::new(None, &[]), &insert, parameters, false).await?.0)),
+            Some(insert) => {
+                Ok(format!("SELECT {}", self.write(&Parsed::new(None, &[]), &insert, parameters, false).await?.0))
+            }
             None => Ok("CREATE TABLE AS".to_owned()),
         }
     }

@@ -528,7 +528,14 @@ pub fn text_schema(names: impl IntoIterator<Item = String>) -> Arc<Schema> {
 
 fn copied_fields(table: &Relation, names: &[String]) -> Result<Vec<Field>> {
     if names.is_empty() {
-        return Ok(table.schema.fields().iter().enumerate().filter(|(at, _)| !table.is_generated(*at)).map(|(_, field)| field.as_ref().clone()).collect());
+        return Ok(table
+            .schema
+            .fields()
+            .iter()
+            .enumerate()
+            .filter(|(at, _)| !table.is_generated(*at))
+            .map(|(_, field)| field.as_ref().clone())
+            .collect());
     }
     let field = |name: &String| match table.schema.field_with_name(name) {
         Ok(field) => Ok(field.clone()),

@@ -32,9 +32,9 @@ impl Connection {
                 (Vec::new(), Some(text_schema(self.show(variable)?.into_iter().map(|(name, _)| name))))
             }
             Ast::Query(query) => {
- let calls = sql::SetConfig::all_in(query).unwrap_or_default();
- (Vec::new(), Some(text_schema(calls.iter().map(|_| "set_config".to_owned()))))
-}
+                let calls = sql::SetConfig::all_in(query).unwrap_or_default();
+                (Vec::new(), Some(text_schema(calls.iter().map(|_| "set_config".to_owned()))))
+            }
             _ => (Vec::new(), None),
         })
     }

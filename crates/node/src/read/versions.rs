@@ -29,20 +29,24 @@ pub fn at_time(
     time: Time,
 ) -> Result<(Arc<Scan>, Vec<Arc<Relation>>)> {
     let relation = version_at(catalog, scan.relation(), time)?;
-    let scan = if relation.id == scan.relation().id { scan.clone() } else { Arc::new(scan.of_version(catalog, &relation)?) };
+    let scan =
+        if relation.id == scan.relation().id { scan.clone() } else { Arc::new(scan.of_version(catalog, &relation)?) };
     Ok((scan, named.iter().map(|relation| version_at(catalog, relation, time)).collect::<Result<_>>()?))
 }
 
 fn version_at<'a>(catalog: &'a Catalog, mut version: &'a Arc<Relation>, time: Time) -> Result<Arc<Relation>> {
     // A plain view's query is part of the scan.
-    let is_followed = |old: &Relation| old.kind != Kind::View || catalog.retirement(old.id).is_some_and(|it| !it.has_other_query);
+    let is_followed =
+        |old: &Relation| old.kind != Kind::View || catalog.retirement(old.id).is_some_and(|it| !it.has_other_query);
     while let Some(earlier) = catalog.predecessor(version.id)
         && retired_at(catalog, earlier).is_some_and(|retired| time < retired)
         && is_followed(earlier)
     {
         version = earlier;
     }
-    while let Some(retirement) = catalog.retirement(version.id).filter(|it| it.time.is_some_and(|retired| retired <= time)) {
+    while let Some(retirement) =
+        catalog.retirement(version.id).filter(|it| it.time.is_some_and(|retired| retired <= time))
+    {
         if !is_followed(version) {
             return Err(Error::new(SqlState::UNDEFINED_TABLE, format!("view \"{}\" has been replaced", version.name)));
         }

@@ -439,7 +439,11 @@ impl Admission {
         if !writable {
             return Err(unavailable("too few machines are up to save a write on two of them"));
         }
-        if let Some(part) = write.parts.iter().find(|part| catalog.by_id(part.table.id).is_none() || catalog.retirement(part.table.id).is_some()) {
+        if let Some(part) = write
+            .parts
+            .iter()
+            .find(|part| catalog.by_id(part.table.id).is_none() || catalog.retirement(part.table.id).is_some())
+        {
             return Err(dropped(&part.table.name));
         }
         let is_behind_another = write.producer().is_some_and(|producer| self.held_producers.contains(producer));

@@ -116,7 +116,10 @@ impl Producer {
     pub async fn send(&mut self, seq: u64, table: &Arc<Relation>, signed: RecordBatch) -> Result<Receipt> {
         let hash = in_place(super::size_bytes(signed.columns()), || content::hash(table.lineage, &signed));
         if !self.expects(seq) {
-            return match self.sent(seq).filter(|first| first.hash == hash || content::had_fewer_columns(table, &signed, first.hash)) {
+            return match self
+                .sent(seq)
+                .filter(|first| first.hash == hash || content::had_fewer_columns(table, &signed, first.hash))
+            {
                 Some(first) => Ok(self.duplicate(seq, first, table.clone())),
                 None => Err(self.refusal(seq).await?),
             };

@@ -29,7 +29,8 @@ impl Transaction {
         let reading = self.node.read(None).await?;
         let now = *self.state.now.get_or_insert(reading.time());
         let own = self.state.writes.of(old.id)?.map(|writes| (old.id, writes));
-        let mut rows = Overlay::new(reading, now, BTreeMap::from_iter(own), None).scan(Arc::new(Scan::everything(old)?));
+        let mut rows =
+            Overlay::new(reading, now, BTreeMap::from_iter(own), None).scan(Arc::new(Scan::everything(old)?));
         let carrier = Carrier::new([old.clone(), new.clone()], statement, after.clone(), session, now)?;
         while let Some(signed) = rows.try_next().await? {
             if signed.num_rows() > 0 {
@@ -42,12 +43,20 @@ impl Transaction {
     }
 
     /// Keeps other writers out of `relations`, or of the tables that they are made from, until the transaction ends.
-    pub async fn lock_tables(&mut self, catalog: &Catalog, relations: &[Arc<Relation>], if_locked: IfLocked) -> Result<()> {
+    pub async fn lock_tables(
+        &mut self,
+        catalog: &Catalog,
+        relations: &[Arc<Relation>],
+        if_locked: IfLocked,
+    ) -> Result<()> {
         if let Some(index) = relations.iter().find(|relation| matches!(relation.kind, Kind::Index { .. })) {
             return Err(Error::unsupported(format!("locking the index \"{}\"", index.name)));
         }
         let mut wanted = LockSet::default();
-        tables_under(catalog, relations).into_keys().filter(|id| !id.is_provisional()).for_each(|id| wanted.add_table(id));
+        tables_under(catalog, relations)
+            .into_keys()
+            .filter(|id| !id.is_provisional())
+            .for_each(|id| wanted.add_table(id));
         if wanted.is_empty() {
             return Ok(());
         }

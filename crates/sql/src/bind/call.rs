@@ -67,7 +67,9 @@ pub fn args_of<'a>(expr: &'a ast::Expr, name: &str) -> Result<Option<&'a [ast::F
 pub fn function_name(name: &ast::ObjectName) -> Result<String> {
     match &name.0[..] {
         [_] => Ok(last_name(name)),
-        [schema, _] if schema.as_ident().is_some_and(|schema| ["pg_catalog", "public"].contains(&&*identifier(schema))) => {
+        [schema, _]
+            if schema.as_ident().is_some_and(|schema| ["pg_catalog", "public"].contains(&&*identifier(schema))) =>
+        {
             Ok(last_name(name))
         }
         _ => Err(Error::new(SqlState::UNDEFINED_FUNCTION, format!("function {name} does not exist"))),

@@ -34,7 +34,9 @@ impl Binder<'_> {
             ("lastval", []) => (None, args),
             ("nextval" | "currval", [sequence, rest @ ..]) if rest.is_empty() => (Some(*sequence), rest),
             ("setval", [sequence, rest @ ..]) if (1..=2).contains(&rest.len()) => (Some(*sequence), rest),
-            _ => return Err(Error::new(SqlState::UNDEFINED_FUNCTION, format!("{name}() does not take these arguments"))),
+            _ => {
+                return Err(Error::new(SqlState::UNDEFINED_FUNCTION, format!("{name}() does not take these arguments")));
+            }
         };
         self.effects.uses_sequences = true;
         let sequence = sequence.map(|written| self.sequence_named(written)).transpose()?;
@@ -84,7 +86,8 @@ impl Bound {
     /// Fails if a call has been copied to several places of the plan, where it would give different values.
     pub fn check_effects(&self) -> Result<()> {
         let mut seen = BTreeSet::new();
-        let mut is_repeated = |part: &Scalar| matches!(part.as_call(), Some((Op::Effect(number, _), _)) if !seen.insert(*number));
+        let mut is_repeated =
+            |part: &Scalar| matches!(part.as_call(), Some((Op::Effect(number, _), _)) if !seen.insert(*number));
         let is_copied = self.tree.all_scalars().any(|scalar| scalar.any(&mut is_repeated));
         refuse(&[(is_copied, "a sequence's function in a query that is used more than once")])
     }
@@ -119,7 +122,10 @@ impl Call {
                 let set = |(row, value): (usize, Option<i64>)| {
                     let flags = args.get(1).map(|flags| flags.as_boolean());
                     let is_called = flags.map_or(Some(true), |flags| flags.slice(row, 1).iter().next().flatten());
-                    value.zip(is_called).map(|(value, called)| sequences.set(sequence, value, called).map(|()| value)).transpose()
+                    value
+                        .zip(is_called)
+                        .map(|(value, called)| sequences.set(sequence, value, called).map(|()| value))
+                        .transpose()
                 };
                 args[0].as_primitive::<Int64Type>().iter().enumerate().map(set).collect::<Result<_>>()?
             }

@@ -165,7 +165,9 @@ impl Binder<'_> {
             targets.push(position);
         }
         let values = source.map(bare_values).transpose()?.flatten().map(rows_of).transpose()?;
-        let is_given = |index: usize| values.as_ref().is_none_or(|rows| rows.iter().any(|row| row.get(index).is_some_and(|it| !is_default(it))));
+        let is_given = |index: usize| {
+            values.as_ref().is_none_or(|rows| rows.iter().any(|row| row.get(index).is_some_and(|it| !is_default(it))))
+        };
         let Selection { tree, outputs, order } = match source {
             Some(query) if let Some(values) = bare_values(query)? => {
                 self.within(Scope::default(), |binder| binder.inserted_values(&table, &mut targets, values))?
@@ -189,11 +191,13 @@ impl Binder<'_> {
         compute_generated(&table, &mut cells);
         let row = names.into_iter().zip(cells).collect();
         let has_no_default = |index: usize| values.iter().flatten().all(|row| !is_default(&row[index]));
-        let generates_key = table.generates_key(|at| targets.iter().position(|&it| it == at).is_some_and(has_no_default));
+        let generates_key =
+            table.generates_key(|at| targets.iter().position(|&it| it == at).is_some_and(has_no_default));
         let name = alias.map_or_else(|| Ok(table.qualified.name.clone()), alias_name)?;
         let rows = self.present(Selection { tree, outputs: row, order })?;
         let names_diff = targets.contains(&table.schema.fields().len());
-        self.effects.needs_new_keys = on_conflict.is_none() && (table.refuses_duplicates && !names_diff || generates_key);
+        self.effects.needs_new_keys =
+            on_conflict.is_none() && (table.refuses_duplicates && !names_diff || generates_key);
         let rows = match on_conflict {
             None => rows,
             Some(clause) => self.on_conflict(&table, name.clone(), rows, clause, !returning.is_empty())?,
@@ -383,7 +387,9 @@ impl Binder<'_> {
         table.rules.get(position).and_then(|rule| rule.default_error.clone()).map_or(Ok(()), Err)?;
         let value = match table.rules.get(position).map(|rule| &rule.default) {
             // As in PostgreSQL, `current_date` is the writer's. And each use has draws of its own.
-            Some(Some(default)) if default.is_volatile() || default.uses_now() && table.zone != self.zones.of_operations => {
+            Some(Some(default))
+                if default.is_volatile() || default.uses_now() && table.zone != self.zones.of_operations =>
+            {
                 let written = crate::parse_expression(table.rules[position].default_sql.as_deref().unwrap_or("NULL"))?;
                 let field = table.schema.field(position);
                 let zone = std::mem::replace(&mut self.zones.of_literals, table.zone.clone());
@@ -425,7 +431,13 @@ impl Binder<'_> {
     }
 
     /// Binds what a column of `table` is computed by, over the columns of `source`.
-    pub fn of_row(&mut self, written: &ast::Expr, source: &Relation, table: &Relation, position: usize) -> Result<Scalar> {
+    pub fn of_row(
+        &mut self,
+        written: &ast::Expr,
+        source: &Relation,
+        table: &Relation,
+        position: usize,
+    ) -> Result<Scalar> {
         let columns = source.schema.fields().iter().map(|field| field.name().clone()).zip(source.scalar_columns());
         self.within(Scope::of(name_all(Some(source.qualified.name.clone()), None, columns.collect())?), |binder| {
             let value = binder.expr(written)?;
@@ -475,7 +487,10 @@ impl Binder<'_> {
 fn refuse_value(table: &Relation, position: usize, overrides: bool) -> Result<()> {
     match table.rules.get(position) {
         Some(rule) if rule.refuses_values && (rule.generated.is_some() || !overrides) => {
-            let message = format!("column \"{}\" is GENERATED ALWAYS, and can only be DEFAULT", table.schema.field(position).name());
+            let message = format!(
+                "column \"{}\" is GENERATED ALWAYS, and can only be DEFAULT",
+                table.schema.field(position).name()
+            );
             Err(Error::new(SqlState::new(b"428C9"), message))
         }
         _ => Ok(()),

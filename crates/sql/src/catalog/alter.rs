@@ -43,7 +43,9 @@ impl Catalog {
         // As in PostgreSQL, `ALTER TABLE` serves for any relation and for sequences.
         let definition = match (self.definition_on(name, path), self.object_named(SEQUENCE, name, path)) {
             (Ok(found), _) if noun == "table" || noun == found.kind.noun() => found,
-            (_, Ok(sequence)) if noun == "table" || noun == SEQUENCE => return self.alter_object(sequence, actions, path),
+            (_, Ok(sequence)) if noun == "table" || noun == SEQUENCE => {
+                return self.alter_object(sequence, actions, path);
+            }
             (Ok(found), _) => return Err(wrong_kind(&found.name.to_string(), noun)),
             (Err(missing), _) => return Altered::skipped_if(if_exists, missing),
         };
@@ -65,7 +67,9 @@ impl Catalog {
         let new = match actions {
             [Action::Rename(name)] => QualifiedName::new(&old.schema, name),
             [Action::SetSchema(schema)] if *schema == old.schema => return Ok(Some(old.clone())),
-            [Action::SetSchema(schema)] => self.new_name(&(&QualifiedName::new(schema, &old.name)).into(), &SearchPath::DEFAULT)?,
+            [Action::SetSchema(schema)] => {
+                self.new_name(&(&QualifiedName::new(schema, &old.name)).into(), &SearchPath::DEFAULT)?
+            }
             _ => return Ok(None),
         };
         if self.is_taken(&new) { Err(already_exists(&new)) } else { Ok(Some(new)) }
@@ -131,7 +135,8 @@ impl Catalog {
         notices.extend(table.constraints.iter().filter(is_new).filter_map(Constraint::warning).map(Notice::Warning));
         catalog.settle_generators(&mut table, &old.qualified, old.lineage, path)?;
         catalog.settle_zone(old, &mut table, statement)?;
-        let definition = Definition { form: Some(Form::Table(Arc::new(table))), inputs, ..self.definitions[&old.id].reprinted() };
+        let definition =
+            Definition { form: Some(Form::Table(Arc::new(table))), inputs, ..self.definitions[&old.id].reprinted() };
         let mut created = None;
         if needs_rewrite {
             let successor = catalog.succeed(definition, path, false)?;
@@ -148,7 +153,10 @@ impl Catalog {
         for &orphan in &orphans {
             let is_used = |it: &&Arc<Definition>| it.is_visible() && it.depends_on.contains(&orphan);
             if let Some(user) = catalog.definitions.values().find(is_used) {
-                let message = format!("cannot drop sequence {} because {} depends on it", catalog.objects[&orphan].name, user.name);
+                let message = format!(
+                    "cannot drop sequence {} because {} depends on it",
+                    catalog.objects[&orphan].name, user.name
+                );
                 return Err(Error::new(SqlState::DEPENDENT_OBJECTS, message));
             }
             catalog.remove(orphan);
@@ -160,7 +168,8 @@ impl Catalog {
     fn settle_zone(&self, old: &Relation, table: &mut Table, statement: &Alter) -> Result<()> {
         let Form::Table(before) = &old.form else { return Ok(()) };
         let asks_for_zone = |table: &Table| {
-            let mut binder = Binder::of_definition(self, old, &old.inputs).in_zone(&statement.zone).on_path(&statement.path);
+            let mut binder =
+                Binder::of_definition(self, old, &old.inputs).in_zone(&statement.zone).on_path(&statement.path);
             self.bind_table(&mut binder, table).is_ok() && binder.asked_for_zone
         };
         let mut added = table.clone();
@@ -286,7 +295,10 @@ impl Draft<'_> {
         refuse(&[
             (self.table.columns.is_empty(), "a table with no columns"),
             (key.is_some_and(|key| key.contains(name)), "dropping a column of a table's key"),
-            (expressions.any(|it| names_column(it, name)), "dropping a column that expires_at or a generated column uses"),
+            (
+                expressions.any(|it| names_column(it, name)),
+                "dropping a column that expires_at or a generated column uses",
+            ),
         ])?;
         self.table.constraints.retain(|constraint| match &constraint.kind {
             ConstraintKind::Check { condition, .. } => !names_column(condition, name),
@@ -300,8 +312,12 @@ impl Draft<'_> {
         for view in self.views_of(column.id)? {
             let (noun, view_name) = (view.kind.noun(), &view.name);
             if !cascade {
-                let message = format!("cannot drop column {name} of table {} because {noun} {view_name} depends on it", self.old.name);
-                return Err(Error::new(SqlState::DEPENDENT_OBJECTS, message).with_hint("Use DROP ... CASCADE to drop that too."));
+                let message = format!(
+                    "cannot drop column {name} of table {} because {noun} {view_name} depends on it",
+                    self.old.name
+                );
+                return Err(Error::new(SqlState::DEPENDENT_OBJECTS, message)
+                    .with_hint("Use DROP ... CASCADE to drop that too."));
             }
             self.notices.push(Notice::Info(format!("drop cascades to {noun} {view_name}")));
             doomed.insert(view.id);
@@ -321,7 +337,8 @@ impl Draft<'_> {
             Input { columns: kept.cloned().collect(), ..input.clone() }
         };
         let mut views = Vec::new();
-        for view in self.catalog.relations().filter(|it| it.form == Form::View && it.depends_on.contains(&self.old.id)) {
+        for view in self.catalog.relations().filter(|it| it.form == Form::View && it.depends_on.contains(&self.old.id))
+        {
             let meaning = |inputs| Planning::Replay.run(|| self.catalog.meaning(view, inputs)).map(|(text, _)| text);
             let fewer = view.inputs.iter().map(without).collect();
             if meaning(&fewer).ok() != Some(meaning(&view.inputs)?) {
@@ -355,7 +372,8 @@ impl Draft<'_> {
                 _ => {}
             }
         }
-        for definition in self.catalog.definitions.values_mut().filter(|it| it.kind == Kind::Index { on: self.old.id }) {
+        for definition in self.catalog.definitions.values_mut().filter(|it| it.kind == Kind::Index { on: self.old.id })
+        {
             if let Some(Form::Index(index)) = &mut Arc::make_mut(definition).form {
                 let index = Arc::make_mut(index);
                 index.included.clear();
@@ -369,12 +387,16 @@ impl Draft<'_> {
         let column = self.table.columns[position].clone();
         let name = &column.name;
         let wrong = |why: &str| Err(Error::new(SqlState::new(b"55000"), format!("column \"{name}\" {why}")));
-        let sequence = self.catalog.owned_sequence(self.old.lineage, column.id).filter(|_| column.identity.is_some()).cloned();
+        let sequence =
+            self.catalog.owned_sequence(self.old.lineage, column.id).filter(|_| column.identity.is_some()).cloned();
         let is_in_key = self.table.primary_key().is_some_and(|key| key.columns.contains(name));
         let is_used = matches!(action, ColumnAction::SetType { .. }) && !self.views_of(column.id)?.is_empty();
         let new = &mut self.table.columns[position];
         match (action, sequence) {
-            (ColumnAction::SetDefault(_) | ColumnAction::SetNotNull(false) | ColumnAction::AddIdentity { .. }, Some(_)) => {
+            (
+                ColumnAction::SetDefault(_) | ColumnAction::SetNotNull(false) | ColumnAction::AddIdentity { .. },
+                Some(_),
+            ) => {
                 return wrong("is an identity column");
             }
             (ColumnAction::SetDefault(_), _) if column.generated.is_some() => return wrong("is a generated column"),
@@ -393,8 +415,12 @@ impl Draft<'_> {
                 new.data_type.clone_from(data_type);
                 self.needs_rewrite = true;
             }
-            (ColumnAction::AddIdentity { .. }, _) if !(column.not_null || is_in_key) => return wrong("must first be NOT NULL"),
-            (ColumnAction::AddIdentity { .. }, _) if column.default.is_some_and(|it| it != "NULL") => return wrong("has a default"),
+            (ColumnAction::AddIdentity { .. }, _) if !(column.not_null || is_in_key) => {
+                return wrong("must first be NOT NULL");
+            }
+            (ColumnAction::AddIdentity { .. }, _) if column.default.is_some_and(|it| it != "NULL") => {
+                return wrong("has a default");
+            }
             (ColumnAction::AddIdentity { is_always, options }, _) => {
                 (new.identity, new.generator) = (Some(*is_always), Some(Generator::New(options.clone().into())));
             }

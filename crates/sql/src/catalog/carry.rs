@@ -46,7 +46,8 @@ impl Carrier {
             {
                 let written = parse_expression(using.as_ref().unwrap_or(&crate::quote_identifier(name)))?;
                 let mut binder = Binder::new(&catalog, None).in_zone(session.zone()).on_path(session.path());
-                conversions.insert(position, Planning::Statement.run(|| binder.of_row(&written, &old, &new, position))?);
+                conversions
+                    .insert(position, Planning::Statement.run(|| binder.of_row(&written, &old, &new, position))?);
             }
         }
         Ok(Self { old, new, conversions, catalog, session: session.clone(), now })
@@ -54,15 +55,20 @@ impl Carrier {
 
     /// Whether rows that the old table tells apart may have one primary key in the new.
     pub fn needs_new_keys(&self) -> bool {
-        let key = |table: &Relation| Vec::from_iter(table.layout.iter().flat_map(|it| &it.key).map(|&at| table.column_ids[at]));
+        let key = |table: &Relation| {
+            Vec::from_iter(table.layout.iter().flat_map(|it| &it.key).map(|&at| table.column_ids[at]))
+        };
         let is_converted = self.new.layout.iter().flat_map(|it| &it.key).any(|at| self.conversions.contains_key(at));
-        self.new.kind == Kind::UpsertTable && (self.old.kind == Kind::Table || key(&self.old) != key(&self.new) || is_converted)
+        self.new.kind == Kind::UpsertTable
+            && (self.old.kind == Kind::Table || key(&self.old) != key(&self.new) || is_converted)
     }
 
     /// Whether a row may be carried differently each time.
     pub fn is_volatile(&self) -> bool {
         let is_added = |position: &usize| self.old.position_of(self.new.column_ids[*position]).is_none();
-        (0..self.new.rules.len()).filter(is_added).any(|at| self.new.rules[at].default.as_ref().is_some_and(Scalar::is_volatile))
+        (0..self.new.rules.len())
+            .filter(is_added)
+            .any(|at| self.new.rules[at].default.as_ref().is_some_and(Scalar::is_volatile))
     }
 
     /// `signed` is of the old table.
@@ -75,7 +81,12 @@ impl Carrier {
             let name = self.new.schema.field(position).name();
             columns.insert(name, Planning::Statement.run(|| Evaluator::new(conversion, &schema))?.evaluate(&rows)?);
         }
-        let rows = self.new.with_defaults(RecordBatch::try_from_iter(columns)?, &self.catalog, &self.session, Some(self.now))?;
+        let rows = self.new.with_defaults(
+            RecordBatch::try_from_iter(columns)?,
+            &self.catalog,
+            &self.session,
+            Some(self.now),
+        )?;
         self.new.assign(&rows, Some(self.now))
     }
 }
@@ -83,7 +94,9 @@ impl Carrier {
 impl Relation {
     /// The columns of `signed` that this table still has, and its counts, by their names here.
     fn kept_columns(&self, old: &Self, signed: &RecordBatch) -> BTreeMap<&str, ArrayRef> {
-        let kept = |(id, values): (&_, &ArrayRef)| Some((self.schema.field(self.position_of(*id)?).name().as_str(), values.clone()));
+        let kept = |(id, values): (&_, &ArrayRef)| {
+            Some((self.schema.field(self.position_of(*id)?).name().as_str(), values.clone()))
+        };
         let counts = (DIFF, signed.column(old.column_ids.len()).clone());
         let is_given = |(name, _): &(&str, _)| self.position(name).is_ok_and(|at| self.rules[at].generated.is_none());
         old.column_ids.iter().zip(signed.columns()).filter_map(kept).filter(is_given).chain([counts]).collect()
@@ -110,7 +123,10 @@ fn one_by_one(signed: &RecordBatch) -> Result<RecordBatch> {
         return Ok(signed.clone());
     }
     if counts.iter().map(|count| count.unsigned_abs() as usize).fold(0, usize::saturating_add) > MAX_COPIES {
-        return Err(Error::new(SqlState::LIMIT_EXCEEDED, "some rows have too many copies to give each a value of its own"));
+        return Err(Error::new(
+            SqlState::LIMIT_EXCEEDED,
+            "some rows have too many copies to give each a value of its own",
+        ));
     }
     let rows = (0..).zip(counts).flat_map(|(row, count)| std::iter::repeat_n(row, count.unsigned_abs() as usize));
     let repeated = take_record_batch(signed, &UInt32Array::from_iter_values(rows))?;

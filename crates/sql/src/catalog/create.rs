@@ -132,7 +132,10 @@ impl Catalog {
             table.checks.extend(checks);
             let Some(written) = &column.generated else { continue };
             let value = binder.of_row(&parse_expression(written)?, table, table, position)?;
-            refuse(&[(value.columns().iter().any(|it| form.columns[it.id].generated.is_some()), "a generated column that uses another")])?;
+            refuse(&[(
+                value.columns().iter().any(|it| form.columns[it.id].generated.is_some()),
+                "a generated column that uses another",
+            )])?;
             table.rules[position].generated = Some(value);
         }
         for constraint in &mut form.constraints {
@@ -204,7 +207,15 @@ impl Catalog {
                 Err(error) => return Err(error),
             }
         }
-        let rule = Rule { default, default_sql, default_error, generated: None, refuses_values: column.identity == Some(true) || column.generated.is_some(), max_characters, precision: declared.precision() };
+        let rule = Rule {
+            default,
+            default_sql,
+            default_error,
+            generated: None,
+            refuses_values: column.identity == Some(true) || column.generated.is_some(),
+            max_characters,
+            precision: declared.precision(),
+        };
         Ok((declared.data_type().field(name).with_nullable(!not_null), rule))
     }
 

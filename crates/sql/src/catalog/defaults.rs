@@ -56,11 +56,13 @@ impl Relation {
             let schema = schema_of(&self.scalar_columns());
             let (counts, given) = columns.split_last().expect("a signed batch has counts");
             let is_optional = self.kind == Kind::UpsertTable && !self.stored()?.key.contains(&position);
-            let is_needed = BooleanArray::from_unary(counts.as_primitive::<Int64Type>(), |count| count > 0 || !is_optional);
+            let is_needed =
+                BooleanArray::from_unary(counts.as_primitive::<Int64Type>(), |count| count > 0 || !is_optional);
             let rows = filter_record_batch(&RecordBatch::try_new(schema.clone(), given.to_vec())?, &is_needed)?;
             let values = Planning::Statement.run(|| Evaluator::new(value, &schema))?.evaluate(&rows)?;
             let mut places = 0..;
-            let places = UInt32Array::from_iter(is_needed.values().iter().map(|it| it.then(|| places.next()).flatten()));
+            let places =
+                UInt32Array::from_iter(is_needed.values().iter().map(|it| it.then(|| places.next()).flatten()));
             columns[position] = take(&values, &places, None)?;
         }
         Ok(())

@@ -83,7 +83,8 @@ impl Catalog {
             for node in left {
                 let is_owned = node.owner.is_some_and(|owner| lineages.contains(&owner));
                 let loses_input =
-                    node.depends_on.iter().any(|id| if node.is_object { &lineages } else { &ids }.contains(id)) || schemas.contains(&node.name.schema);
+                    node.depends_on.iter().any(|id| if node.is_object { &lineages } else { &ids }.contains(id))
+                        || schemas.contains(&node.name.schema);
                 if !is_owned && !loses_input {
                     continue;
                 }
@@ -116,7 +117,10 @@ impl Catalog {
             }
         }
         let mut catalog = self.clone();
-        let lineages = nodes.iter().filter(|node| ids.contains(&node.id)).flat_map(|node| node.lineage.into_iter().flat_map(|lineage| [node.id, lineage]));
+        let lineages = nodes
+            .iter()
+            .filter(|node| ids.contains(&node.id))
+            .flat_map(|node| node.lineage.into_iter().flat_map(|lineage| [node.id, lineage]));
         catalog.drop_from_connectors(&lineages.collect(), cascade, &mut notices)?;
         ids.iter().for_each(|&id| catalog.remove(id));
         catalog.prune_plan();
@@ -128,7 +132,7 @@ impl Catalog {
         let relations = self.definitions.values().map(|relation| Node {
             id: relation.id,
             lineage: relation.is_visible().then(|| relation.lineage()),
- is_object: false,
+            is_object: false,
             noun: relation.kind.noun(),
             name: &relation.name,
             depends_on: &relation.depends_on,
@@ -138,7 +142,7 @@ impl Catalog {
         let objects = self.objects().map(|object| Node {
             id: object.id,
             lineage: Some(object.id),
- is_object: true,
+            is_object: true,
             noun: object.body.noun(),
             name: &object.name,
             depends_on: &object.depends_on,

@@ -15,7 +15,9 @@ impl Catalog {
     pub fn check_existed(&self, relations: &[Arc<Relation>], time: Time) -> Result<()> {
         for relation in relations {
             let name = &relation.name;
-            if self.by_id(relation.id).is_none() || self.retirement(relation.id).and_then(|it| it.time).is_some_and(|end| end <= time) {
+            if self.by_id(relation.id).is_none()
+                || self.retirement(relation.id).and_then(|it| it.time).is_some_and(|end| end <= time)
+            {
                 return Err(Error::new(SqlState::UNDEFINED_TABLE, format!("relation \"{name}\" has been dropped")));
             }
             if let Some(created) = self.definitions[&relation.id].created.filter(|created| time < *created) {

@@ -44,7 +44,7 @@ impl Body {
     pub fn noun(&self) -> &'static str {
         match self {
             Self::Schema => "schema",
- Self::Sequence(_) => super::SEQUENCE,
+            Self::Sequence(_) => super::SEQUENCE,
             Self::Enum(_) => "type",
             Self::Domain(_) => "domain",
         }

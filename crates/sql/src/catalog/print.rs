@@ -8,7 +8,9 @@ use std::sync::Arc;
 use datafusion::sql::sqlparser::tokenizer::Span;
 use repr::RelationId;
 
-use super::{Catalog, ConstraintKind, Definition, Form, Generator, Table, Input, Kind, Relation, SearchPath, WrittenName};
+use super::{
+    Catalog, ConstraintKind, Definition, Form, Generator, Input, Kind, Relation, SearchPath, Table, WrittenName,
+};
 use crate::bind::{Binder, Mention};
 use crate::budget::Planning;
 use crate::statement::{parse_view, span_of, spelled, spliced, with_name, with_object_names};

@@ -8,7 +8,9 @@ use std::sync::Arc;
 use repr::RelationId;
 use serde::{Deserialize, Serialize};
 
-use super::{Altered, Body, Catalog, ColumnId, Generator, Object, QualifiedName, Relation, SearchPath, Table, WrittenName};
+use super::{
+    Altered, Body, Catalog, ColumnId, Generator, Object, QualifiedName, Relation, SearchPath, Table, WrittenName,
+};
 use crate::statement::{parse_type, quote_literal};
 use crate::types::Declared;
 use crate::{Edition, Error, Result, SqlState, SqlType};
@@ -49,8 +51,17 @@ pub struct SequenceOptions {
 
 impl Sequence {
     fn new(options: &SequenceOptions) -> Result<Self> {
-        let blank =
-            Self { bits: 64, increment: 1, min: 1, max: i64::MAX, start: 1, cycles: false, next: 1, epoch: 0, column: None };
+        let blank = Self {
+            bits: 64,
+            increment: 1,
+            min: 1,
+            max: i64::MAX,
+            start: 1,
+            cycles: false,
+            next: 1,
+            epoch: 0,
+            column: None,
+        };
         let (min, max) = (options.min.or(Some(None)), options.max.or(Some(None)));
         let mut sequence = blank.with_bounds(&SequenceOptions { min, max, ..options.clone() })?;
         sequence.start = if sequence.increment > 0 { sequence.min } else { sequence.max };
@@ -71,12 +82,21 @@ impl Sequence {
         let largest = largest(self.bits);
         self.increment = options.increment.unwrap_or(self.increment);
         let (lowest, highest) = if self.increment > 0 { (1, largest) } else { (!largest, -1) };
-        let kept = |bound| if bound == old_largest { largest } else if bound == !old_largest { !largest } else { bound };
+        let kept = |bound| {
+            if bound == old_largest {
+                largest
+            } else if bound == !old_largest {
+                !largest
+            } else {
+                bound
+            }
+        };
         self.min = options.min.map_or(kept(self.min), |min| min.unwrap_or(lowest));
         self.max = options.max.map_or(kept(self.max), |max| max.unwrap_or(highest));
         self.cycles = options.cycles.unwrap_or(self.cycles);
         if self.increment == 0 || self.min >= self.max || self.min < !largest || self.max > largest {
-            let rule = "a sequence needs an INCREMENT other than zero, and a MINVALUE below its MAXVALUE, both of its type";
+            let rule =
+                "a sequence needs an INCREMENT other than zero, and a MINVALUE below its MAXVALUE, both of its type";
             return Err(invalid(rule.into()));
         }
         Ok(self)
@@ -230,9 +250,12 @@ impl Catalog {
                     let own = match &options.name {
                         Some(given) if given.schema.is_some() => given.clone(),
                         Some(given) => (&in_schema(&given.name)).into(),
-                        None => (&in_schema(&super::table::free_name(&stem, |it| self.is_taken(&in_schema(it))))).into(),
+                        None => {
+                            (&in_schema(&super::table::free_name(&stem, |it| self.is_taken(&in_schema(it))))).into()
+                        }
                     };
-                    let options = SequenceOptions { data_type: Some(column.data_type.clone()), owner: None, ..*options };
+                    let options =
+                        SequenceOptions { data_type: Some(column.data_type.clone()), owner: None, ..*options };
                     let id = self.next_id;
                     *self = self.create_sequence(&own, &options, false, path)?.catalog.expect("it is not skipped");
                     let in_sql = self.objects[&id].name.sql();

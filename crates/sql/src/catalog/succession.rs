@@ -27,7 +27,12 @@ pub struct Retirement {
 
 impl Catalog {
     /// Puts `new` in the place of the relation whose id it has. Gives the id that it gets.
-    pub(super) fn succeed(&self, new: Definition, path: &SearchPath, has_other_query: bool) -> Result<(Self, RelationId)> {
+    pub(super) fn succeed(
+        &self,
+        new: Definition,
+        path: &SearchPath,
+        has_other_query: bool,
+    ) -> Result<(Self, RelationId)> {
         let first = new.id;
         let mut affected = BTreeMap::from([(first, new)]);
         for reader in self.definitions.values().filter(|it| it.is_visible() && it.id > first) {
@@ -44,7 +49,8 @@ impl Catalog {
         for (old, mut definition) in affected {
             let is_first = old == first;
             let is_plain = definition.kind == super::Kind::View;
-            let differs = is_first && has_other_query || is_plain && definition.depends_on.iter().any(|id| other_queries.contains(id));
+            let differs = is_first && has_other_query
+                || is_plain && definition.depends_on.iter().any(|id| other_queries.contains(id));
             other_queries.extend((differs && is_plain).then_some(old));
             let mut inputs = definition.inputs.to_vec();
             inputs.iter_mut().for_each(|input| input.id = successors.get(&input.id).copied().unwrap_or(input.id));
@@ -54,17 +60,25 @@ impl Catalog {
             let (id, name) = (definition.id, definition.name.clone());
             let added = catalog.add(definition, if is_first { path } else { &SearchPath::DEFAULT });
             let of_reader = |error: Error| Error {
- message: format!("\"{name}\" can't follow the change: {error}"),
- sqlstate: if error.sqlstate.as_str().starts_with("42") { SqlState::INVALID_DEFINITION } else { error.sqlstate },
- ..error };
-            catalog = added.map_err(|error| if is_first { error } else { of_reader(error) })?.catalog.expect("it is added");
+                message: format!("\"{name}\" can't follow the change: {error}"),
+                sqlstate: if error.sqlstate.as_str().starts_with("42") {
+                    SqlState::INVALID_DEFINITION
+                } else {
+                    error.sqlstate
+                },
+                ..error
+            };
+            catalog =
+                added.map_err(|error| if is_first { error } else { of_reader(error) })?.catalog.expect("it is added");
             catalog.retire(old, Retirement { successor: id, has_other_query: differs, time: None });
             successors.insert(old, id);
         }
         // Nobody can have followed what the same commit has created.
         let unseen = successors.keys().filter(|id| self.definitions[id].created.is_none());
         for old in unseen {
-            for earlier in catalog.definitions.values_mut().filter(|it| it.retirement.is_some_and(|it| it.successor == *old)) {
+            for earlier in
+                catalog.definitions.values_mut().filter(|it| it.retirement.is_some_and(|it| it.successor == *old))
+            {
                 Arc::make_mut(earlier).retirement.iter_mut().for_each(|it| it.successor = successors[old]);
             }
             catalog.remove(*old);
@@ -91,8 +105,11 @@ impl Catalog {
         if let Some((before, after)) = self.by_id(old.id).zip(catalog.by_id(id)).filter(|_| has_readers)
             && let Some(lost) = (0..before.column_ids.len()).find(|&at| after.counterpart(before, at).is_none())
         {
-            let message = format!("the new query must keep column \"{}\" and its type", before.schema.field(lost).name());
-            return Err(Error::new(SqlState::INVALID_DEFINITION, message).with_hint("Columns can only be added at the end."));
+            let message =
+                format!("the new query must keep column \"{}\" and its type", before.schema.field(lost).name());
+            return Err(
+                Error::new(SqlState::INVALID_DEFINITION, message).with_hint("Columns can only be added at the end.")
+            );
         }
         Ok(Altered::creating(catalog, id))
     }
@@ -110,13 +127,18 @@ impl Catalog {
 
     /// Drops the versions that were retired before `time`.
     pub fn forget_retired(&self, time: Time) -> Result<Altered> {
-        let is_over = |it: &&Arc<Definition>| it.retirement.and_then(|it| it.time).is_some_and(|retired| retired < time);
+        let is_over =
+            |it: &&Arc<Definition>| it.retirement.and_then(|it| it.time).is_some_and(|retired| retired < time);
         self.drop_ids(self.definitions.values().filter(is_over).map(|it| it.id).collect(), false)
     }
 
     /// This catalog with the successors that `change` would make, staged. Also gives them, the changed relation's first.
     /// `None` unless it makes some, and nothing else that they need.
-    pub fn stage_successors(&self, change: impl Fn(&Self) -> Result<Altered>, staging: Staging) -> Result<Option<(Self, Vec<Arc<Relation>>)>> {
+    pub fn stage_successors(
+        &self,
+        change: impl Fn(&Self) -> Result<Altered>,
+        staging: Staging,
+    ) -> Result<Option<(Self, Vec<Arc<Relation>>)>> {
         let Altered { catalog: Some(after), created: Some(first), .. } = change(self)? else { return Ok(None) };
         if after.predecessor(first).is_none() || after.objects.keys().any(|id| !self.objects.contains_key(id)) {
             return Ok(None);
@@ -124,7 +146,10 @@ impl Catalog {
         let mut catalog = Self { next_id: after.next_id, ..self.clone() };
         let mut staged = Vec::new();
         for definition in after.definitions.range(first..).map(|(_, definition)| definition) {
-            catalog.redefine(Definition { staging: Some(staging), ..Definition::clone(definition) }, &SearchPath::DEFAULT)?;
+            catalog.redefine(
+                Definition { staging: Some(staging), ..Definition::clone(definition) },
+                &SearchPath::DEFAULT,
+            )?;
             staged.push(catalog.relations[&definition.id].clone());
         }
         catalog.prune_plan();
@@ -132,11 +157,19 @@ impl Catalog {
     }
 
     /// Makes the `change` for which `staged` has been made the successor of `old`.
-    pub fn switch(&self, change: impl Fn(&Self) -> Result<Altered>, old: &Relation, staged: &Relation, staging: Staging) -> Result<Altered> {
+    pub fn switch(
+        &self,
+        change: impl Fn(&Self) -> Result<Altered>,
+        old: &Relation,
+        staged: &Relation,
+        staging: Staging,
+    ) -> Result<Altered> {
         let altered = if staged.is_table() { self.publish(staged, change)? } else { change(self)? };
         let is_as_planned = |after: &&Self| {
             let new = altered.created.and_then(|id| after.by_id(id));
-            new.is_some_and(|new| new.form == staged.form && after.predecessor(new.id).is_some_and(|it| it.id == old.id))
+            new.is_some_and(|new| {
+                new.form == staged.form && after.predecessor(new.id).is_some_and(|it| it.id == old.id)
+            })
         };
         let Some(after) = altered.catalog.as_ref().filter(is_as_planned) else {
             let message = format!("another session has changed \"{}\" meanwhile", old.name);

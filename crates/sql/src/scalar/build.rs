@@ -19,7 +19,8 @@ pub const SPAN: SqlType = SqlType::Decimal(MAX_DIGITS, 0);
 
 pub fn call(op: Op, args: Vec<Scalar>, data_type: SqlType) -> Scalar {
     let args = Vec::from_iter(args.iter().map(Scalar::unmarked).cloned());
-    let is_open = matches!(op, Op::Now | Op::Random(_) | Op::Effect(..) | Op::Parameter(_) | Op::Quoted(_) | Op::Numeral(_));
+    let is_open =
+        matches!(op, Op::Now | Op::Random(_) | Op::Effect(..) | Op::Parameter(_) | Op::Quoted(_) | Op::Numeral(_));
     // A plan can't tell apart all lists as literals.
     let is_list = matches!(&op, Op::Builtin(call) if call.function.returns_rows());
     let constant = !is_open && !is_list && args.iter().all(|arg| arg.as_literal().is_some());

@@ -19,16 +19,19 @@ impl Session {
             return Err(Error::new(SqlState::SYNTAX_ERROR, "too many column names were specified"));
         }
         let column = |(position, field): (usize, &arrow::datatypes::FieldRef)| {
-            let data_type = Some(SqlType::of_field(field)).filter(|own| *own != SqlType::Unknown).unwrap_or(SqlType::Text);
+            let data_type =
+                Some(SqlType::of_field(field)).filter(|own| *own != SqlType::Unknown).unwrap_or(SqlType::Text);
             format!("{} {data_type}", spelled(columns.get(position).unwrap_or(field.name())))
         };
         let columns = Vec::from_iter(schema.fields().iter().enumerate().map(column)).join(", ");
         let name = crate::WrittenName::from(&catalog.new_name(name, self.path())?).sql();
         let unless = if *if_not_exists { "IF NOT EXISTS " } else { "" };
-        let Some(Statement::Alter(create)) = parse(&format!("CREATE TABLE {unless}{name} ({columns}) {with}"))?.pop() else {
+        let Some(Statement::Alter(create)) = parse(&format!("CREATE TABLE {unless}{name} ({columns}) {with}"))?.pop()
+        else {
             return Err(Error::internal(statement.tag));
         };
-        let insert = has_data.then(|| parse(&format!("INSERT INTO {name} SELECT * FROM ({query}) AS rows"))).transpose()?;
+        let insert =
+            has_data.then(|| parse(&format!("INSERT INTO {name} SELECT * FROM ({query}) AS rows"))).transpose()?;
         Ok((create.within(self.zone(), self.path()), insert.and_then(|mut statements| statements.pop())))
     }
 }

@@ -80,8 +80,8 @@ impl<'a> Cursor<'a> {
     }
 
     pub fn is_at_number(&self) -> bool {
- matches!(self.peek(0).token, Token::Number(..) | Token::Minus | Token::Plus)
-}
+        matches!(self.peek(0).token, Token::Number(..) | Token::Minus | Token::Plus)
+    }
 
     pub fn integer<T: std::str::FromStr>(&mut self) -> Result<T> {
         let digits = format!("{}{}", self.eat_any(&["-", "+"]).unwrap_or_default(), self.peek(0).token);

@@ -17,8 +17,18 @@ use crate::{Edition, Error, Result, SearchPath, WrittenName, Zone};
 
 /// What is refused by name before it is read any further.
 const UNSUPPORTED: [&str; 12] = [
-    "function", "procedure", "aggregate", "trigger", "constraint trigger", "event trigger", "rule", "policy", "operator",
-    "cast", "text search", "publication",
+    "function",
+    "procedure",
+    "aggregate",
+    "trigger",
+    "constraint trigger",
+    "event trigger",
+    "rule",
+    "policy",
+    "operator",
+    "cast",
+    "text search",
+    "publication",
 ];
 
 /// A statement that changes the catalog.
@@ -41,12 +51,32 @@ pub struct Alter {
 #[derive(Clone, Debug)]
 pub enum Command {
     /// `CREATE TABLE AS`. A session makes a `CREATE TABLE` and an `INSERT` of it.
-    CreateAs { name: WrittenName, if_not_exists: bool, columns: Vec<String>, with: String, query: String, has_data: bool },
-    CreateSequence { name: WrittenName, options: SequenceOptions, if_not_exists: bool },
-    Alter { noun: &'static str, name: WrittenName, if_exists: bool, actions: Vec<Action> },
+    CreateAs {
+        name: WrittenName,
+        if_not_exists: bool,
+        columns: Vec<String>,
+        with: String,
+        query: String,
+        has_data: bool,
+    },
+    CreateSequence {
+        name: WrittenName,
+        options: SequenceOptions,
+        if_not_exists: bool,
+    },
+    Alter {
+        noun: &'static str,
+        name: WrittenName,
+        if_exists: bool,
+        actions: Vec<Action>,
+    },
     Refresh(WrittenName),
     /// For a session too. Only the stronger modes keep writers out, and none keeps readers out.
-    Lock { names: Vec<WrittenName>, excludes_writers: bool, waits: bool },
+    Lock {
+        names: Vec<WrittenName>,
+        excludes_writers: bool,
+        waits: bool,
+    },
     /// It only gives its warnings.
     Nothing,
     /// Of a relation. Only an index may have no name.
@@ -87,14 +117,18 @@ impl Alter {
 
     /// Sets a sequence to give `next`.
     pub fn restarting(sequence: &QualifiedName, next: i128) -> Self {
-        let actions = vec![Action::Sequence(SequenceOptions { restart: Some(Some(next)), ..SequenceOptions::default() })];
+        let actions =
+            vec![Action::Sequence(SequenceOptions { restart: Some(Some(next)), ..SequenceOptions::default() })];
         let command = Command::Alter { noun: SEQUENCE, name: sequence.into(), if_exists: false, actions };
         Self::new("ALTER SEQUENCE", command, String::new())
     }
 
     /// Whether it may give a table or a materialized view its next version.
     pub fn may_rewrite(&self) -> bool {
-        matches!(*self.command, Command::Alter { noun: "table", .. } | Command::Create { if_exists: IfExists::Replace, .. })
+        matches!(
+            *self.command,
+            Command::Alter { noun: "table", .. } | Command::Create { if_exists: IfExists::Replace, .. }
+        )
     }
 
     /// As a session in `zone` and with `path` runs it.
@@ -107,7 +141,10 @@ impl Alter {
         match &*self.command {
             Command::Create { name, .. } => name.as_ref().map(ToString::to_string).unwrap_or_default(),
             Command::CreateSchema { name, .. } => name.clone(),
-            Command::CreateAs { name, .. } | Command::CreateSequence { name, .. } | Command::Alter { name, .. } | Command::Type { name, .. } => name.to_string(),
+            Command::CreateAs { name, .. }
+            | Command::CreateSequence { name, .. }
+            | Command::Alter { name, .. }
+            | Command::Type { name, .. } => name.to_string(),
             Command::Drop { .. } | Command::Refresh(_) | Command::Lock { .. } | Command::Nothing => self.text.clone(),
         }
     }
@@ -141,7 +178,9 @@ fn command(cursor: &mut Cursor) -> Result<Option<(&'static str, Command)>> {
         cursor.eat("if not exists");
         let name = cursor.word()?;
         cursor.rest();
-        cursor.warnings.push(format!("extension \"{name}\" adds nothing: only built-in types and functions can be used"));
+        cursor
+            .warnings
+            .push(format!("extension \"{name}\" adds nothing: only built-in types and functions can be used"));
         ("CREATE EXTENSION", Command::Nothing)
     } else if cursor.eat("drop extension") {
         cursor.rest();
@@ -154,12 +193,15 @@ fn command(cursor: &mut Cursor) -> Result<Option<(&'static str, Command)>> {
     } else if cursor.eat("refresh materialized view") {
         cursor.eat("concurrently");
         let name = cursor.name()?;
-        crate::bind::refuse(&[(cursor.eat_any(&["with data", "with no data"]) == Some("with no data"), "emptying a view")])?;
+        crate::bind::refuse(&[(
+            cursor.eat_any(&["with data", "with no data"]) == Some("with no data"),
+            "emptying a view",
+        )])?;
         ("REFRESH MATERIALIZED VIEW", Command::Refresh(name))
     } else if cursor.eat("lock") {
         ("LOCK TABLE", lock(cursor)?)
     } else if let Some(command) = user_type::command(cursor)? {
- command
+        command
     } else if cursor.eat("alter") {
         return alter::alter(cursor);
     } else if cursor.eat("create") {
@@ -180,7 +222,8 @@ fn lock(cursor: &mut Cursor) -> Result<Command> {
     })?;
     let mut excludes_writers = true;
     if cursor.eat("in") {
-        excludes_writers = cursor.eat_any(&["access share", "row share", "row exclusive", "share update exclusive"]).is_none();
+        excludes_writers =
+            cursor.eat_any(&["access share", "row share", "row exclusive", "share update exclusive"]).is_none();
         if excludes_writers {
             let modes = ["share row exclusive", "share", "exclusive", "access exclusive"];
             cursor.eat_any(&modes).ok_or_else(|| cursor.expected("a mode"))?;

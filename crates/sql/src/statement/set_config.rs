@@ -24,10 +24,13 @@ impl SetConfig {
         let ast::FunctionArguments::List(list) = &call.args else { return None };
         call.name.0.last()?.as_ident().filter(|name| identifier(name) == "set_config")?;
         let literal = |arg: &ast::FunctionArg| match arg {
-            ast::FunctionArg::Unnamed(ast::FunctionArgExpr::Expr(ast::Expr::Value(literal))) => Some(literal.value.clone()),
+            ast::FunctionArg::Unnamed(ast::FunctionArgExpr::Expr(ast::Expr::Value(literal))) => {
+                Some(literal.value.clone())
+            }
             _ => None,
         };
-        let [name, value, ast::Value::Boolean(is_local)] = &list.args.iter().map(literal).collect::<Option<Vec<_>>>()?[..]
+        let [name, value, ast::Value::Boolean(is_local)] =
+            &list.args.iter().map(literal).collect::<Option<Vec<_>>>()?[..]
         else {
             return None;
         };

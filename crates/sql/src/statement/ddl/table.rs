@@ -6,13 +6,26 @@ use datafusion::sql::sqlparser::tokenizer::Token;
 
 use super::{Command, IfExists};
 use crate::bind::refuse;
-use crate::catalog::{Constraint, ConstraintKind, Form, Generator, Index, SequenceOptions, Table, TableColumn, is_storage_parameter};
+use crate::catalog::{
+    Constraint, ConstraintKind, Form, Generator, Index, SequenceOptions, Table, TableColumn, is_storage_parameter,
+};
 use crate::statement::Cursor;
 use crate::{Error, Result, SqlState};
 
 /// The words that start a column's next clause, and so end its `DEFAULT`.
-const COLUMN_CLAUSES: [&str; 11] =
-    ["constraint", "not null", "null", "default", "primary key", "unique", "check", "references", "collate", "generated", "owns sequence"];
+const COLUMN_CLAUSES: [&str; 11] = [
+    "constraint",
+    "not null",
+    "null",
+    "default",
+    "primary key",
+    "unique",
+    "check",
+    "references",
+    "collate",
+    "generated",
+    "owns sequence",
+];
 const BYTEWISE_COLLATIONS: [&str; 5] = ["C", "POSIX", "default", "ucs_basic", "C.UTF-8"];
 
 fn if_exists(cursor: &mut Cursor) -> IfExists {
@@ -26,7 +39,10 @@ pub fn create_table(cursor: &mut Cursor) -> Result<Command> {
         (cursor.is_at("of"), "a typed table"),
         (cursor.is_at("( )"), "a table with no columns"),
     ])?;
-    if cursor.is_at("as") || cursor.is_at("with") || cursor.is_at("(") && [",", ")"].contains(&&*cursor.peek(2).token.to_string()) {
+    if cursor.is_at("as")
+        || cursor.is_at("with")
+        || cursor.is_at("(") && [",", ")"].contains(&&*cursor.peek(2).token.to_string())
+    {
         return create_as(cursor, name, if_exists == IfExists::Skip);
     }
     let mut table = Table::default();
@@ -54,7 +70,10 @@ fn create_as(cursor: &mut Cursor, name: crate::WrittenName, if_not_exists: bool)
     let with = cursor.written(|cursor| cursor.eat("with").then(|| options(cursor)).transpose())?;
     cursor.expect("as")?;
     let query = cursor.written(|cursor| {
-        while !(cursor.is_at_end() || cursor.is_at("with no data") || cursor.is_at("with data") && cursor.peek(2).token == Token::EOF) {
+        while !(cursor.is_at_end()
+            || cursor.is_at("with no data")
+            || cursor.is_at("with data") && cursor.peek(2).token == Token::EOF)
+        {
             cursor.skip_group();
         }
         Ok(())
@@ -162,7 +181,8 @@ pub fn column(cursor: &mut Cursor, table: &mut Table) -> Result<()> {
             break;
         }
     }
-    let origins = [column.default.is_some(), column.generated.is_some(), matches!(column.generator, Some(Generator::New(_)))];
+    let origins =
+        [column.default.is_some(), column.generated.is_some(), matches!(column.generator, Some(Generator::New(_)))];
     has_conflict |= origins.into_iter().filter(|is_there| *is_there).count() > 1;
     if has_conflict || is_nullable && column.not_null {
         return Err(Error::new(SqlState::SYNTAX_ERROR, format!("conflicting declarations for column {}", column.name)));
