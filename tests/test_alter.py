@@ -2,6 +2,7 @@
 
 import collections
 import threading
+from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pytest
@@ -179,7 +180,7 @@ def test_no_write_is_lost_to_changes_under_load_and_through_a_failure(start_clus
     cluster[0].sql("CREATE MATERIALIZED VIEW v AS SELECT k % 10 AS g, sum(n)::BIGINT AS n FROM t GROUP BY 1")
     cluster[0].sql("CREATE MATERIALIZED VIEW total AS SELECT sum(n)::BIGINT AS n FROM v")
     subscriber = Subscriber(cluster[0], "SELECT * FROM total")
-    done, expected, failures = threading.Event(), collections.Counter(), []
+    done, expected = threading.Event(), collections.Counter()
 
     def produce():
         with Producer(cluster[1], "t") as producer:
@@ -190,12 +191,6 @@ def test_no_write_is_lost_to_changes_under_load_and_through_a_failure(start_clus
                 producer.write(seq, {"k": keys, "n": [seq] * 100})
                 for k in keys:
                     expected[k] = seq if key else expected[k] + seq
-
-    def guarded(work):
-        try:
-            work()
-        except Exception as error:
-            failures.append(error)
 
     def follow():
         while not done.is_set():
@@ -210,8 +205,8 @@ def test_no_write_is_lost_to_changes_under_load_and_through_a_failure(start_clus
 
         eventually(attempt)
 
-    threads = [threading.Thread(target=guarded, args=[work]) for work in (produce, follow)]
-    [thread.start() for thread in threads]
+    pool = ThreadPoolExecutor()
+    clients = [pool.submit(produce), pool.submit(follow)]
     try:
         for number in range(1, 7):
             if number == 4:
@@ -222,8 +217,8 @@ def test_no_write_is_lost_to_changes_under_load_and_through_a_failure(start_clus
             )
     finally:
         done.set()
-        [thread.join() for thread in threads]
-    assert failures == []
+    for client in clients:
+        client.result()
     with cluster[0].connect() as db:
         assert dict(db.execute("SELECT k, sum(n) FROM t WHERE c1 = 1 GROUP BY k").fetchall()) == expected
         assert catch_up(subscriber, db) == {(6 * expected.total(),): 1}
