@@ -161,22 +161,22 @@ def test_a_publication_may_choose_rows_columns_and_partitions(node, either):
 
 
 def test_a_transaction_larger_than_memory_takes_effect_at_one_time(start_cluster, upstream):
-    node = start_cluster(nodes=1, flags=[*ALONE, "--memory", "300MB"])[0]
+    node = start_cluster(nodes=1, flags=[*ALONE, "--memory", "512MiB"])[0]
     large = LARGE.format("")
     follow(node, upstream, "CREATE TABLE a (id int PRIMARY KEY, n int, x text); CREATE TABLE b (n int)")
     upstream.sql(
         f"""INSERT INTO a VALUES (0, 0, {large});
-        INSERT INTO a SELECT i, 0, repeat(md5(i::text), 40) FROM generate_series(1, 250000) i;
+        INSERT INTO a SELECT i, 0, repeat(md5(i::text), 200) FROM generate_series(1, 100000) i;
         UPDATE a SET n = 1 WHERE id = 0; INSERT INTO b VALUES (1)"""
     )
     seen = set()
 
     def has_arrived():
         seen.update(node.sql("SELECT (SELECT count(*) FROM shop.a), (SELECT count(*) FROM shop.b)"))
-        return (250001, 1) in seen
+        return (100001, 1) in seen
 
     eventually(has_arrived, 240)
-    assert seen <= {(0, 0), (250001, 1)}
+    assert seen <= {(0, 0), (100001, 1)}
     assert node.sql("SELECT n, length(x) FROM shop.a WHERE id = 0") == [(1, 9600)]
 
 
