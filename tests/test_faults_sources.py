@@ -167,7 +167,7 @@ def test_balances_add_up_at_every_time(request, tmp_path, start_cluster, version
         for node in cluster.nodes:
             shell(*node.prefix, "nft", GATE % upstream.ports.first)
         threading.Thread(target=create, daemon=True).start()
-        eventually(lambda: bank.sql(f"SELECT 1 FROM system.sources WHERE records > {ACCOUNTS}"), what="a part of the snapshot")
+        eventually(lambda: bank.sql(f"SELECT 1 FROM system.sources WHERE records >= {ACCOUNTS}"), what="a part of the snapshot")
         seen = []
         for state in ["snapshotting", "running", "running"]:
             node = bank.holder(state)

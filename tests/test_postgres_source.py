@@ -38,7 +38,7 @@ def follow(node, upstream, setup, published="FOR ALL TABLES"):
 
 def texts(connection, query):
     """The rows as they are printed, in order."""
-    result = connection.execute(query).pgresult
+    result = connection.execute(query, prepare=False).pgresult
     return sorted((tuple(result.get_value(r, c) for c in range(result.nfields)) for r in range(result.ntuples)), key=repr)
 
 
@@ -204,12 +204,12 @@ def test_an_enum_keeps_its_order_and_gets_new_labels(node, either):
         """CREATE TYPE size AS ENUM ('small', 'large'); CREATE TABLE t (s size PRIMARY KEY, more size[]);
         INSERT INTO t VALUES ('large', '{small}'), ('small', NULL)""",
     )
-    node.sql("CREATE MATERIALIZED VIEW v AS SELECT min(s) AS least, max(s) AS greatest FROM shop.t")
-    assert node.sql("SELECT * FROM v") == [("small", "large")]
+    node.sql("CREATE MATERIALIZED VIEW v AS SELECT s, count(*) FROM shop.t GROUP BY s")
+    assert node.sql("SELECT min(s), max(s) FROM v") == [("small", "large")]
     either.sql("ALTER TYPE size ADD VALUE 'tiny' BEFORE 'small'; ALTER TYPE size ADD VALUE 'huge'")
     either.sql("INSERT INTO t VALUES ('tiny', '{huge}'), ('huge', '{}')")
     converge(node, either, "t")
-    assert node.sql("SELECT * FROM v") == [("tiny", "huge")]
+    assert node.sql("SELECT min(s), max(s) FROM v") == [("tiny", "huge")]
     either.sql("ALTER TYPE size RENAME VALUE 'huge' TO 'vast'")
     converge(node, either, "t")
     node.sql("DROP MATERIALIZED VIEW v")

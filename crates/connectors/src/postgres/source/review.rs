@@ -8,7 +8,7 @@ use std::collections::HashMap;
 use sql::{Catalog, Connector, Error, Result, SqlState};
 
 use super::shape::{Drift, Shape};
-use super::tables::{Followed, is_about_a_value};
+use super::tables::Followed;
 use super::upstream::Upstream;
 use crate::task::Task;
 
@@ -71,10 +71,7 @@ pub async fn carry_out(task: &Task, verdicts: &[(Followed, Verdict)]) -> Result<
 /// No write of the source may be under way.
 pub async fn widen(task: &Task, widenings: Vec<Widening>) -> Result<()> {
     for Widening { table, shape } in widenings {
-        match table.widen(task, &shape, |_| ()).await {
-            Err(error) if is_about_a_value(&error) => table.stop_for(task, &error.message).await?,
-            outcome => outcome?,
-        }
+        table.widen(task, &shape, |_| ()).await?;
     }
     Ok(())
 }

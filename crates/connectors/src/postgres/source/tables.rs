@@ -43,8 +43,15 @@ impl Followed {
     }
 
     /// Gives our table the columns that `shape` has after its own, with their values in its rows, and `shape` as its own.
-    /// No write of the source may be under way. `also` changes the source at the same time.
+    /// No write of the source may be under way. `also` changes the source at the same time. A table that can't have them stops.
     pub async fn widen(&self, task: &Task, shape: &Shape, also: impl Fn(&mut Connector) + Send + Sync) -> Result<()> {
+        match self.try_to_widen(task, shape, also).await {
+            Err(error) if is_about_a_value(&error) => self.stop_for(task, &error.message).await,
+            outcome => outcome,
+        }
+    }
+
+    async fn try_to_widen(&self, task: &Task, shape: &Shape, also: impl Fn(&mut Connector) + Send + Sync) -> Result<()> {
         let widened = Self { relation: self.relation.clone(), shape: shape.clone() };
         let note = |source: &mut Connector| widened.save(source).map(|()| also(source));
         let added = &shape.columns[self.shape.columns.len()..];
