@@ -4,6 +4,8 @@
 //! A cluster with other credentials gets the user and its rights, but no password that works. One without credentials has no
 //! key, so its backups hold no verifier at all.
 
+mod connectors;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -41,8 +43,9 @@ impl Frontend {
             let time = backup.time.0;
             let relations = relations(&backup.catalog);
             let users = self.sealed_users(&backup.catalog)?;
+            let connectors = connectors::SealedConnectors::of(&backup.catalog, &self)?;
             let (pieces, producers) = backup.finish().await?;
-            yield Report::Done(Manifest { format: Manifest::FORMAT, time, relations, users, producers, pieces });
+            yield Report::Done(Manifest { format: Manifest::FORMAT, time, relations, users, connectors, producers, pieces });
         }
     }
 
@@ -111,7 +114,10 @@ fn relations(catalog: &Catalog) -> Vec<backup::Relation> {
     let describe = |id: RelationId, name: &str| backup::Relation {
         id: catalog.by_id(id).map_or(id, |relation| relation.lineage).0,
         oid: catalog.by_id(id).map(|relation| introspection::oid(relation)),
-        table: catalog.table(name).ok().and_then(|table| Some(table.layout.as_ref()?.arrangement.0)),
+        table: catalog
+            .by_id(id)
+            .filter(|it| it.is_table())
+            .and_then(|table| Some(table.layout.as_ref()?.arrangement.0)),
         name: name.to_owned(),
         sql: catalog.statement_of(id),
         edition: catalog.edition_of(id).expect("every relation has a definition").number(),

@@ -38,7 +38,7 @@ use dataflow::Plan;
 use repr::RelationId;
 
 pub use carry::Carrier;
-pub use connectors::{Connector, OptionValue, Role, System, Unreadable};
+pub use connectors::{Connector, OptionValue, Role, System, Unreadable, is_sensitive_option};
 pub use deferred::{Applied, Change, Created, Deferred, Staging};
 use definition::Definition;
 pub use definition::{ColumnId, Edition, Form, Input};
