@@ -35,7 +35,10 @@ impl Binder<'_> {
             ("nextval" | "currval", [sequence, rest @ ..]) if rest.is_empty() => (Some(*sequence), rest),
             ("setval", [sequence, rest @ ..]) if (1..=2).contains(&rest.len()) => (Some(*sequence), rest),
             _ => {
-                return Err(Error::new(SqlState::UNDEFINED_FUNCTION, format!("{name}() does not take these arguments")));
+                return Err(Error::new(
+                    SqlState::UNDEFINED_FUNCTION,
+                    format!("{name}() does not take these arguments"),
+                ));
             }
         };
         self.effects.uses_sequences = true;
