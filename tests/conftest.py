@@ -8,6 +8,7 @@ pytest.register_assert_rewrite("harness")
 
 from harness import Cluster  # noqa: E402
 from harness.faults import Audit  # noqa: E402
+from harness.kafka import broker, own_broker  # noqa: E402, F401
 
 
 def pytest_addoption(parser):

@@ -200,7 +200,8 @@ impl Vote {
     /// Makes this the vote of both.
     pub(crate) fn merge(&mut self, other: &Vote) {
         for (held, time) in &other.holds {
-            self.holds.entry(*held).and_modify(|least| *least = (*least).min(*time)).or_insert(*time);
+            let choose = if crate::is_durable(*held) { Time::max } else { Time::min };
+            self.holds.entry(*held).and_modify(|chosen| *chosen = choose(*chosen, *time)).or_insert(*time);
         }
         self.checkpoint.merge(other.checkpoint);
         self.pressure.inserts = self.pressure.inserts.min(other.pressure.inserts);

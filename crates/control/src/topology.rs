@@ -96,6 +96,18 @@ pub struct Shed {
 /// For each thing held, such as an arrangement, the oldest time that some node still reads.
 pub type Holds = BTreeMap<u64, Time>;
 
+/// Tables' ids are below this, and other arrangements' have their top bit set.
+const FIRST_DURABLE_KEY: u64 = 1 << 56;
+
+/// Where [`Holds`] has the position of the sink with this random id. Of the members' votes for it, the latest counts.
+pub fn durable_key(sink: u64) -> u64 {
+    FIRST_DURABLE_KEY + sink % FIRST_DURABLE_KEY
+}
+
+pub fn is_durable(key: u64) -> bool {
+    (FIRST_DURABLE_KEY..2 * FIRST_DURABLE_KEY).contains(&key)
+}
+
 /// The last committed time of every generation that is over.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Ends(Vec<(Generation, Time)>);

@@ -10,7 +10,7 @@ use serde_json::json;
 
 use crate::output::say;
 use crate::remote::{self, Refused, Remote, Status, WorkerStatus};
-use crate::size::Size;
+use connectors::format::size::Size;
 
 const POLL: Duration = Duration::from_millis(250);
 const ANSWER: Duration = Duration::from_secs(8);

@@ -15,7 +15,7 @@ use tokio::process::{Child, ChildStdin, Command};
 
 use crate::cores::Cores;
 use crate::output::remark;
-use crate::size::Size;
+use connectors::format::size::Size;
 use crate::{init, process, remote};
 
 pub const USUAL_PORT: u16 = 7400;

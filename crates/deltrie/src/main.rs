@@ -16,7 +16,6 @@ mod output;
 mod process;
 mod remote;
 mod serve;
-mod size;
 mod status;
 mod up;
 

@@ -12,7 +12,7 @@ use node::{Address, Node};
 use tracing_subscriber::EnvFilter;
 
 use crate::process;
-use crate::size::Size;
+use connectors::format::size::Size;
 
 #[derive(clap::Args)]
 pub struct Arguments {

@@ -4,7 +4,7 @@ use std::fmt::{self, Display, Formatter};
 
 use crate::output;
 use crate::remote::{self, NodeStatus, Remote, Status, Straggler};
-use crate::size::Size;
+use connectors::format::size::Size;
 
 #[derive(clap::Args)]
 pub struct Arguments {

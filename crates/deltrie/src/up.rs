@@ -11,7 +11,7 @@ use crate::files::Draft;
 use crate::local_cluster::{Layout, LocalCluster, USUAL_PORT, was_founded};
 use crate::output::{remark, say};
 use crate::process;
-use crate::size::Size;
+use connectors::format::size::Size;
 
 #[derive(clap::Args)]
 pub struct Arguments {

@@ -39,7 +39,7 @@ pub use exchange::{Address, Tls};
 pub use history::{Event, Sample, Severity};
 pub use hot_keys::{HotKeyStatus, HotKeysStatus};
 pub use memory::{Mark, Memory};
-pub use read::{Change, Contact, ReadPoint, Reading, Start, Subscribe};
+pub use read::{Change, Contact, RELEASED, ReadPoint, Reading, Start, Subscribe};
 pub use replicas::Backup;
 pub use repr::Time;
 pub use status::{ArrangementStatus, NodeStatus, Status, WorkerStatus};
@@ -305,6 +305,22 @@ impl Node {
     /// Follows a scan. Times with no changes are given too, several a second.
     pub async fn subscribe(&self, request: Subscribe) -> Result<BoxStream<'static, Result<Change>>> {
         self.0.serving.subscribe(request).await
+    }
+
+    /// The time from which the cluster keeps history for `sink`, or [`RELEASED`]. This node may not know it yet, or know
+    /// only an earlier one.
+    pub fn sink_position(&self, sink: u64) -> Option<Time> {
+        self.0.serving.sink_position(sink)
+    }
+
+    /// Lets go of what `sink` holds before `position`. A position never goes back.
+    pub fn advance_sink(&self, sink: u64, position: Time) {
+        self.0.serving.advance_sink(sink, position);
+    }
+
+    /// About how much the cluster stores only so that `scan` can be followed from `after`. It asks every node.
+    pub async fn history_bytes(&self, scan: &sql::Scan, after: Time) -> u64 {
+        self.0.serving.history_bytes(scan.arrangement(), after).await
     }
 
     /// Takes a founding, or the acceptance of a loss, one step further. Repeat it until the node is ready.

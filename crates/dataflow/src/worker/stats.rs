@@ -43,6 +43,18 @@ impl Worker {
             .collect()
     }
 
+    /// About what `id` and all that it reads could free if nobody held `after`. Rows that were only added count for
+    /// nothing, and neither does history that is retained anyway.
+    pub fn history_bytes(&self, id: ArrangementId, after: Time) -> usize {
+        let needed = self.arrangements.needed_since(self.time, self.time, &BTreeMap::new());
+        let held = self.plan.upstream(id).into_iter().filter(|id| needed.get(id).is_some_and(|since| after < *since));
+        let freed = |spine: &trace::Spine| {
+            let SpineStats { stored_bytes, live_bytes, .. } = spine.stats();
+            stored_bytes.saturating_sub(live_bytes).min(spine.bytes_after(after))
+        };
+        held.flat_map(|id| self.arrangements[id].spines()).map(|(_, spine)| freed(spine)).sum()
+    }
+
     pub fn stats(&self) -> Vec<ArrangementStats> {
         let failures = self.arrangements.failures();
         let stats = self.arrangements.iter().map(|(id, shards)| ArrangementStats {

@@ -8,7 +8,7 @@ use larchmont::workload::{Format, Mix, Workload};
 
 use crate::cores::Cores;
 use crate::local_cluster::Layout;
-use crate::size::Size;
+use connectors::format::size::Size;
 
 const FULL_SIZE_WORKERS: u32 = 128;
 const FULL_SIZE_PRODUCERS: u32 = 400;

@@ -11,6 +11,7 @@ use anyhow::{Result, anyhow, bail, ensure};
 use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, StringArray};
 use arrow::datatypes::{Field, Schema, SchemaRef};
 
+use connectors::format::position_of;
 use sql::{Relation, SqlType};
 
 use super::folders::Partition;
@@ -120,17 +121,6 @@ impl Fitter {
         let respelled = |text| respell(text).map_or(Cow::Borrowed(text), Cow::Owned);
         Ok(Arc::new(StringArray::from_iter(texts.as_string::<i32>().iter().map(|text| text.map(respelled)))))
     }
-}
-
-/// The column with exactly this name, or else the only one that differs just in case, or by spaces around it.
-pub fn position_of(columns: &Schema, name: &str) -> Option<usize> {
-    if let Some((position, _)) = columns.column_with_name(name) {
-        return Some(position);
-    }
-    let folded = name.trim().to_lowercase();
-    let mut alike =
-        (0..columns.fields().len()).filter(|&position| columns.field(position).name().to_lowercase() == folded);
-    alike.next().filter(|_| alike.next().is_none())
 }
 
 pub fn unknown_column(table: &str, name: &str) -> anyhow::Error {

@@ -3,7 +3,6 @@
 mod csv;
 mod json;
 mod parquet;
-mod records;
 
 use std::fs::File;
 use std::io::{Read, Seek};

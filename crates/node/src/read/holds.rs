@@ -15,7 +15,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
-use control::{Commit, Headroom, Resource, Topology};
+use control::{Commit, Headroom, Resource, Topology, is_durable};
 use dataflow::{ArrangementStats, Plan};
 use futures::future::join_all;
 use parking_lot::Mutex;
@@ -146,8 +146,14 @@ pub(crate) fn inherited_holds(topology: &Topology) -> BTreeMap<ArrangementId, Ti
     // This also keeps a series of failures from holding one time for ever.
     let oldest_resumable =
         Time(topology.start.0.saturating_sub((RESUME_WINDOW + MAX_RESUMABLE_LAG).as_millis() as u64));
-    let holds = topology.holds.iter().filter(|(what, _)| **what != EVERYTHING);
-    with_ticks(holds.map(|(what, time)| (*what, oldest_resumable.max(*time))).collect())
+    // A sink resumes however late.
+    let positions = topology.holds.iter().filter(|(what, _)| is_durable(**what));
+    let oldest_resumable = positions.map(|(_, position)| *position).fold(oldest_resumable, Time::min);
+    with_ticks(on_arrangements(&topology.holds).map(|(what, time)| (what, oldest_resumable.max(time))).collect())
+}
+
+fn on_arrangements(holds: &control::Holds) -> impl Iterator<Item = (u64, Time)> {
+    holds.iter().map(|(what, time)| (*what, *time)).filter(|(what, _)| *what != EVERYTHING && !is_durable(*what))
 }
 
 /// To read a held time, or to resume from it, also takes the record of ticks.
@@ -166,8 +172,8 @@ pub(crate) fn holds_in_force(
     let mut holds = control::Holds::clone(&commit.holds);
     let age = Duration::from_millis(commit.time.0 - first_commit.0);
     if age < RESUME_WINDOW && lease_for(commit.pressure.inserts) == LEASE {
-        for (what, held) in topology.holds.iter().filter(|(what, _)| **what != EVERYTHING) {
-            holds.entry(*what).and_modify(|time| *time = Time::min(*held, *time));
+        for (what, held) in on_arrangements(&topology.holds) {
+            holds.entry(what).and_modify(|time| *time = held.min(*time));
         }
     }
     with_ticks(holds)
@@ -181,7 +187,7 @@ fn current_lease(progress: &Progress) -> Duration {
     if progress.ticking { lease_for(progress.pressure.inserts) } else { LEASE }
 }
 
-fn hold_back(holds: &mut control::Holds, what: u64, held: Time) {
+pub(super) fn hold_back(holds: &mut control::Holds, what: u64, held: Time) {
     holds.entry(what).and_modify(|time| *time = held.min(*time)).or_insert(held);
 }
 
@@ -219,11 +225,13 @@ impl Serving {
                 }
             }
         }
+        self.positions.vote(&self.core.progress.borrow(), &mut oldest);
         oldest
     }
 
     /// Notes what a commit has the workers keep: everything from `since` on, and the whole cluster's `holds`.
     pub(crate) fn note_kept(&self, since: Time, holds: Arc<BTreeMap<ArrangementId, Time>>) {
+        self.positions.learn(holds.iter().map(|(what, time)| (what.0, *time)));
         self.holds.note_kept(since, holds);
     }
 

@@ -8,6 +8,7 @@ mod absence;
 mod bundle;
 mod changes;
 mod consolidate;
+mod durable;
 mod feed;
 mod gather;
 mod holds;
@@ -34,6 +35,7 @@ use repr::Time;
 use sql::{Catalog, Error, Result, Scan, SignedStream, Source};
 use tokio::sync::Semaphore;
 
+pub use durable::RELEASED;
 pub(crate) use feed::is_shown;
 pub use holds::Contact;
 pub(crate) use holds::{EVERYTHING, holds_in_force, inherited_holds};
@@ -59,6 +61,7 @@ pub(crate) struct Serving {
     scanning: Semaphore,
     starts: starts::Starts,
     holds: holds::Holds,
+    positions: durable::Positions,
     lookups: lookup::Lookups,
     recent_ticks: ticks::RecentTicks,
     feeds: feed::Feeds,
@@ -75,6 +78,7 @@ impl Serving {
             scanning: Semaphore::new(workers.count() + 1),
             starts: starts::Starts::new(memory.limit_bytes()),
             holds: Default::default(),
+            positions: Default::default(),
             lookups: Default::default(),
             recent_ticks: Default::default(),
             feeds: Default::default(),
@@ -90,6 +94,7 @@ impl Serving {
         lookup::serve(&serving);
         owner::serve(&serving);
         absence::serve(&serving);
+        durable::serve(&serving);
         tokio::spawn(serving.clone().weigh_histories());
         serving
     }

@@ -50,6 +50,8 @@ pub enum Start {
     /// With the changes after the latest complete time.
     Now,
     After(Time),
+    /// With the contents at a tick that is still held.
+    SnapshotAt(Time),
 }
 
 /// Some of the changes at one time, in `Scan::schema`'s columns.
@@ -60,7 +62,7 @@ pub struct Change {
     pub complete: bool,
     pub rows: RecordBatch,
     /// Whether more rows, of this time or of later ones, have been fetched and wait for the subscriber.
-    pub(super) has_more: bool,
+    pub has_more: bool,
 }
 
 /// What a client asks to follow.
@@ -112,7 +114,7 @@ impl Serving {
         let Progress { committed: latest, catalog, local_topology, .. } = self.core.latest().await?;
         let position = match start {
             Start::Snapshot | Start::Now => latest,
-            Start::After(time) => super::complete(time, latest)?,
+            Start::After(time) | Start::SnapshotAt(time) => super::complete(time, latest)?,
         };
         catalog.check_existed(&named, position)?;
         let evaluator_changed =
@@ -143,7 +145,7 @@ impl Serving {
             Subscription { serving: self.clone(), named, scan, follows_the_clock, direct, indexed, hold };
         let serving = self.clone();
         let is_too_long = move |stall| must_give_way(stall, serving.lease(), |mark| serving.memory.is_past(mark));
-        Ok(unless_stalled(subscription.follow(position, start == Start::Snapshot), is_too_long))
+        Ok(unless_stalled(subscription.follow(position, matches!(start, Start::Snapshot | Start::SnapshotAt(_))), is_too_long))
     }
 }
 

@@ -9,11 +9,11 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use arrow::array::RecordBatch;
 use arrow::datatypes::{DataType, Schema};
+use connectors::format::csv::{Dialect, Field, Record, value};
+use connectors::format::position_of;
 use sql::Relation;
 
-use super::records::{Dialect, Field, Record};
 use super::{Text, TextBatch};
-use crate::files::fit::position_of;
 use crate::files::folders::is_tsv;
 use crate::files::options::{EmptyRows, Options};
 use crate::output::remark;
@@ -141,12 +141,6 @@ fn next_line(text: &mut Text) -> Result<&[u8]> {
         }
     };
     Ok(&text.rest()[..length])
-}
-
-#[inline]
-fn value<'a>(line: &'a str, field: &Field) -> Cow<'a, str> {
-    let text = &line[field.span.clone()];
-    if field.has_doubled_quotes { text.replace("\"\"", "\"").into() } else { text.into() }
 }
 
 struct Column {

@@ -1,20 +1,17 @@
 //! Reads JSON lines. Every value is taken as text, so that no digit of a number is lost. A key that is left out is NULL.
 
-use std::borrow::Cow;
 use std::collections::HashMap;
-use std::fmt;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
-use serde::de::{MapAccess, Visitor};
-use serde::{Deserialize, Deserializer};
-use serde_json::value::RawValue;
+use connectors::format::json::{Key, Object, text_of};
+use connectors::format::position_of;
 use sql::{DIFF, Relation};
 
 use super::{Text, TextBatch};
-use crate::files::fit::{position_of, unknown_column};
+use crate::files::fit::unknown_column;
 use crate::files::folders::Partition;
 use crate::files::options::Options;
 use crate::output::remark;
@@ -100,19 +97,9 @@ impl Reader {
             let Some(position) = self.position(&key, index)? else { continue };
             ensure!(self.last_given[position] < self.rows, "it has column \"{key}\" twice");
             self.last_given[position] = self.rows;
-            let json = value.get();
-            let value = match json.as_bytes()[0] {
-                b'n' => None,
-                b'[' | b'{' => bail!("column \"{key}\" holds an array or an object, which no column can"),
-                b'"' if json.contains('\\') => {
-                    let text = serde_json::from_str(json).ok();
-                    Some(Cow::Owned(
-                        text.with_context(|| format!("column \"{key}\" has an escape that is no character"))?,
-                    ))
-                }
-                b'"' => Some(Cow::Borrowed(&json[1..json.len() - 1])),
-                _ => Some(Cow::Borrowed(json)),
-            };
+            let is_nested = value.get().starts_with(['[', '{']);
+            ensure!(!is_nested, "column \"{key}\" holds an array or an object, which no column can");
+            let value = text_of(value).map_err(|why| anyhow!("column \"{key}\" has {why}"))?;
             self.batch.push(position, value.as_deref());
         }
         for (position, fallback) in self.fallbacks.iter().enumerate() {
@@ -144,32 +131,4 @@ impl Reader {
 /// A number that the window cuts short, as `1.` or `-`, is reported as invalid, and not as unfinished.
 fn is_in_last_line(error: &serde_json::Error, window: &[u8]) -> bool {
     error.is_syntax() && error.line() > memchr::memchr_iter(b'\n', window).count()
-}
-
-/// Every entry in order, so that a key which comes twice is seen.
-#[derive(Default)]
-struct Object<'a>(Vec<(Key<'a>, &'a RawValue)>);
-
-#[derive(Deserialize)]
-struct Key<'a>(#[serde(borrow)] Cow<'a, str>);
-
-impl<'a> Deserialize<'a> for Object<'a> {
-    fn deserialize<D: Deserializer<'a>>(deserializer: D) -> Result<Self, D::Error> {
-        deserializer.deserialize_map(Self::default())
-    }
-}
-
-impl<'a> Visitor<'a> for Object<'a> {
-    type Value = Self;
-
-    fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        formatter.write_str("an object")
-    }
-
-    fn visit_map<A: MapAccess<'a>>(mut self, mut entries: A) -> Result<Self, A::Error> {
-        while let Some(entry) = entries.next_entry()? {
-            self.0.push(entry);
-        }
-        Ok(self)
-    }
 }

@@ -3,6 +3,7 @@
 //! A quote opens a field only at its start, so `2" bore` is plain text. A quoted field must be closed, and end there:
 //! readers that forgive this make one row of several. The `csv` crate is one, and also hides which fields were quoted.
 
+use std::borrow::Cow;
 use std::ops::Range;
 
 #[derive(Clone, Copy)]
@@ -72,6 +73,13 @@ impl Record {
             start = end + 1 + usize::from(dialect.is_spaced && bytes.get(end + 1) == Some(&b' '));
         }
     }
+}
+
+/// The text of a field of the record that `line` starts with.
+#[inline]
+pub fn value<'a>(line: &'a str, field: &Field) -> Cow<'a, str> {
+    let text = &line[field.span.clone()];
+    if field.has_doubled_quotes { text.replace("\"\"", "\"").into() } else { text.into() }
 }
 
 /// `start` is just after the opening quote.

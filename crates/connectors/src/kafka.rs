@@ -1,0 +1,214 @@
+//! Kafka, as a source and as a sink: the options and the errors that both have.
+
+mod decode;
+mod encode;
+mod messages;
+mod progress;
+pub mod sink;
+pub mod source;
+mod thread;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use rdkafka::client::Client;
+use rdkafka::config::{FromClientConfigAndContext, RDKafkaLogLevel};
+use rdkafka::consumer::{BaseConsumer, ConsumerContext};
+use rdkafka::error::{KafkaError, RDKafkaErrorCode};
+use rdkafka::producer::{DeliveryResult, ProducerContext};
+use rdkafka::{ClientConfig, ClientContext};
+use sql::{Error, Result, SqlState};
+
+use crate::kinds::New;
+use crate::options::{Options, invalid};
+
+/// For one request.
+const TIMEOUT: Duration = Duration::from_secs(10);
+const UNREACHABLE: SqlState = SqlState::new(b"08006");
+const UNDEFINED_TOPIC: SqlState = SqlState::new(b"42704");
+const MAX_TOPIC_BYTES: usize = 249;
+
+/// The options of sources and sinks alike.
+const OPTIONS: [&str; 12] = [
+    "brokers",
+    "topic",
+    "format",
+    "envelope",
+    "tls",
+    "tls_ca",
+    "tls_certificate",
+    "tls_secret_key",
+    "tls_key_password",
+    "sasl",
+    "user",
+    "password",
+];
+
+/// What a message says about its row.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Envelope {
+    None,
+    Upsert,
+    Debezium,
+}
+
+impl Envelope {
+    fn of(options: &Options) -> Result<Self> {
+        Ok(match options.one_of("envelope", &["none", "upsert", "debezium"])? {
+            Some("upsert") => Self::Upsert,
+            Some("debezium") => Self::Debezium,
+            _ => Self::None,
+        })
+    }
+}
+
+/// A topic, and how to reach its brokers.
+#[derive(Clone)]
+struct Topic {
+    name: String,
+    config: ClientConfig,
+    context: Context,
+}
+
+/// Keeps the library's last complaint. A call that fails mostly says only that it has timed out, and this says why.
+#[derive(Clone, Default)]
+struct Context(Arc<Mutex<Option<String>>>);
+
+impl Topic {
+    fn of(options: &Options) -> Result<Self> {
+        let name = options.require("topic")?;
+        let is_legal = |byte: u8| byte.is_ascii_alphanumeric() || b"._-".contains(&byte);
+        if !(1..=MAX_TOPIC_BYTES).contains(&name.len()) || !name.bytes().all(is_legal) {
+            return Err(invalid(format!("\"{name:.300}\" is not the name of a topic")));
+        }
+        let mut config = ClientConfig::new();
+        config.set_log_level(RDKafkaLogLevel::Emerg);
+        config.set("bootstrap.servers", options.require("brokers")?).set("client.id", "deltrie");
+        config.set("socket.keepalive.enable", "true").set("enable.metrics.push", "false");
+        let mut uses_tls = false;
+        for (option, setting) in [
+            ("tls_ca", "ssl.ca.pem"),
+            ("tls_certificate", "ssl.certificate.pem"),
+            ("tls_secret_key", "ssl.key.pem"),
+            ("tls_key_password", "ssl.key.password"),
+        ] {
+            if let Some(value) = options.get(option) {
+                config.set(setting, value);
+                uses_tls = true;
+            }
+        }
+        let mechanism = options.one_of("sasl", &["plain", "scram-sha-256", "scram-sha-512"])?;
+        let uses_sasl = mechanism.or(options.get("user")).or(options.get("password")).is_some();
+        if uses_sasl {
+            config.set("sasl.mechanism", mechanism.unwrap_or("plain").to_uppercase());
+            config.set("sasl.username", options.require("user")?).set("sasl.password", options.require("password")?);
+        }
+        // A password travels in the clear only if that is asked for.
+        uses_tls = if options.get("tls").is_some() { options.flag("tls")? } else { uses_tls || uses_sasl };
+        let protocol = match (uses_sasl, uses_tls) {
+            (false, false) => "plaintext",
+            (false, true) => "ssl",
+            (true, false) => "sasl_plaintext",
+            (true, true) => "sasl_ssl",
+        };
+        config.set("security.protocol", protocol);
+        Ok(Self { name: name.into(), config, context: Context::default() })
+    }
+
+    fn client<T: FromClientConfigAndContext<Context>>(&self, settings: &[(&str, &str)]) -> Result<T> {
+        let mut config = self.config.clone();
+        settings.iter().for_each(|(setting, value)| _ = config.set(*setting, *value));
+        config.create_with_context(self.context.clone()).map_err(|error| match error {
+            // Its own text has the value, which may be secret.
+            KafkaError::ClientConfig(_, _, setting, _) => invalid(format!("Kafka's setting {setting} is not valid")),
+            other => invalid(format!("the options for Kafka are not valid: {other}")),
+        })
+    }
+
+    /// One that reads committed messages at the offsets that it is given, and tells the brokers nothing of them.
+    fn consumer(&self, settings: &[(&str, &str)]) -> Result<BaseConsumer<Context>> {
+        let usual = [
+            // The library wants one. It is never joined.
+            ("group.id", "deltrie"),
+            ("enable.auto.commit", "false"),
+            ("enable.auto.offset.store", "false"),
+            ("isolation.level", "read_committed"),
+            ("auto.offset.reset", "error"),
+            ("check.crcs", "true"),
+            // Other requests wait behind a fetch.
+            ("fetch.wait.max.ms", "100"),
+        ];
+        self.client(&[&usual, settings].concat())
+    }
+
+    /// How many partitions it has. `poll` lets the client hear the library's complaints.
+    fn partitions(&self, client: &Client<Context>, poll: impl Fn()) -> Result<i32> {
+        let metadata = client.fetch_metadata(Some(&self.name), TIMEOUT).map_err(|error| {
+            poll();
+            self.failure(error)
+        })?;
+        let topic = metadata.topics().first();
+        match topic.and_then(|topic| topic.error()).map(RDKafkaErrorCode::from) {
+            None if topic.is_some_and(|topic| !topic.partitions().is_empty()) => {
+                Ok(topic.map_or(0, |topic| topic.partitions().len() as i32))
+            }
+            None | Some(RDKafkaErrorCode::UnknownTopicOrPartition | RDKafkaErrorCode::UnknownTopic) => {
+                Err(Error::new(UNDEFINED_TOPIC, format!("topic \"{}\" does not exist", self.name))
+                    .with_hint("Create it first, or correct the option topic."))
+            }
+            Some(code) => Err(self.failure(KafkaError::MetadataFetch(code))),
+        }
+    }
+
+    fn failure(&self, error: KafkaError) -> Error {
+        let cause = self.context.0.lock().take().map_or_else(String::new, |cause| format!("; {cause}"));
+        let hint = match error.rdkafka_error_code() {
+            Some(RDKafkaErrorCode::MessageSizeTooLarge) => "Raise the topic's max.message.bytes.",
+            _ => "Check the options brokers, tls, user and password, the user's rights, and that every node can reach the addresses that the brokers advertise.",
+        };
+        Error::new(UNREACHABLE, format!("Kafka failed, for topic \"{}\": {error}{cause}", self.name)).with_hint(hint)
+    }
+}
+
+/// The library connects again by itself, and some request fails if it can't. The group is not needed.
+fn is_harmless(error: &KafkaError) -> bool {
+    use RDKafkaErrorCode::{AllBrokersDown, BrokerTransportFailure, GroupAuthorizationFailed, Resolve};
+    matches!(
+        error,
+        KafkaError::MessageConsumption(AllBrokersDown | BrokerTransportFailure | GroupAuthorizationFailed | Resolve)
+    )
+}
+
+/// What the catalog is to keep of a new source's or sink's topic. Positions in one topic mean nothing in another.
+fn topic_note(new: &New) -> Result<(String, String)> {
+    let topic = new.options.require("topic")?;
+    if new.existing.as_ref().is_some_and(|existing| existing.notes.get("topic").is_some_and(|old| old != topic)) {
+        return Err(invalid("the topic can't be changed").with_hint(format!("Create another {}.", new.object.noun())));
+    }
+    Ok(("topic".into(), topic.into()))
+}
+
+impl ClientContext for Context {
+    fn log(&self, _: RDKafkaLogLevel, _: &str, _: &str) {}
+
+    fn error(&self, error: KafkaError, reason: &str) {
+        use RDKafkaErrorCode::{AllBrokersDown, PartitionEOF};
+        if !matches!(error.rdkafka_error_code(), Some(AllBrokersDown | PartitionEOF)) {
+            *self.0.lock() = Some(reason.to_owned());
+        }
+    }
+}
+
+impl ConsumerContext for Context {}
+
+impl ProducerContext for Context {
+    type DeliveryOpaque = ();
+
+    /// A message that is not delivered also makes its transaction fail.
+    fn delivery(&self, outcome: &DeliveryResult, (): ()) {
+        if let Err((error, _)) = outcome {
+            self.0.lock().get_or_insert_with(|| error.to_string());
+        }
+    }
+}

@@ -1,0 +1,165 @@
+//! The ways in which JSON writes a column's values, and how each becomes the text that its column takes.
+//!
+//! A value that could be read in two ways is refused.
+
+use std::borrow::Cow;
+
+use base64::prelude::{BASE64_STANDARD, Engine};
+use num_bigint::BigInt;
+use serde_json::value::RawValue;
+use sql::{SqlType, print};
+
+use super::Reason;
+use crate::format::json::text_of;
+
+/// No column holds a longer number, and printing one takes quadratic time.
+const MAX_DECIMAL_BYTES: usize = 1024;
+/// Debezium's counts for PostgreSQL's infinite timestamps, in any unit.
+const INFINITY: i64 = 9_223_372_036_825_200_000;
+const MINUS_INFINITY: i64 = -9_223_372_036_832_400_000;
+
+/// What the strings in a decimal column are, in Debezium's messages that have no schema.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Decimals {
+    Base64,
+    Text,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Unit {
+    Millis,
+    Micros,
+    Nanos,
+}
+
+/// Each also takes a value of another kind than it names, as plain text.
+#[derive(Clone, PartialEq, Eq)]
+pub enum Spelling {
+    Text,
+    /// The value itself is the column's JSON.
+    Json,
+    Array(Box<Spelling>),
+    /// A string in base64.
+    Bytes,
+    /// A string with the unscaled number's bytes in base64, or an object with that and its own scale.
+    Decimal { scale: i32, is_certain: bool },
+    /// A number, counted from 1970.
+    Days,
+    Timestamp(Unit),
+    /// A number, counted from midnight.
+    Time(Unit),
+    Duration(Unit),
+}
+
+impl Spelling {
+    pub fn plain(to: &SqlType) -> Self {
+        match to {
+            SqlType::Json | SqlType::Jsonb => Self::Json,
+            SqlType::Array(item) => Self::Array(Self::plain(item).into()),
+            _ => Self::Text,
+        }
+    }
+
+    /// A failure goes on from "the column has ...".
+    #[inline]
+    pub fn text<'a>(&self, value: &'a RawValue) -> Result<Option<Cow<'a, str>>, Reason> {
+        let json = value.get();
+        if *self == Self::Json && json != "null" {
+            return Ok(Some(json.into()));
+        }
+        match text_of(value).map_err(|why| why.to_string())? {
+            Some(text) if *self != Self::Text => Ok(Some(self.respelled(json, &text)?.map_or(text, Cow::Owned))),
+            text => Ok(text),
+        }
+    }
+
+    fn respelled(&self, json: &str, text: &str) -> Result<Option<String>, Reason> {
+        let count = json.parse::<i64>().ok();
+        Ok(Some(match (self, json.as_bytes()[0], count) {
+            (Self::Array(items), b'[', _) => items.array(json)?,
+            (Self::Bytes, b'"', _) => hex(&bytes_of(text).ok_or("text that is not base64")?),
+            (&Self::Decimal { scale, is_certain }, b'"', _) => match bytes_of(text) {
+                Some(_) if !is_certain && text.parse::<f64>().is_ok() => {
+                    return Err(format!(
+                        "\"{text:.100}\", which is both a number and base64; set the option decimals to 'text' or 'base64'"
+                    ));
+                }
+                Some(bytes) => decimal(&bytes, scale)?,
+                None => return Ok(None),
+            },
+            (Self::Decimal { .. }, b'{', _) => variable_decimal(json)?,
+            (Self::Days, _, Some(days)) => {
+                let days = days.try_into().map_err(|_| "a day that is out of range")?;
+                printed(|text| print::date(text, days))
+            }
+            (Self::Timestamp(_), _, Some(INFINITY)) => "infinity".into(),
+            (Self::Timestamp(_), _, Some(MINUS_INFINITY)) => "-infinity".into(),
+            (Self::Timestamp(unit), _, Some(count)) => timestamp(unit.micros(count)?),
+            (Self::Time(unit), _, Some(count @ 0..)) => {
+                let micros = unit.micros(count)?.unsigned_abs();
+                printed(|text| print::clock(text, micros))
+            }
+            (Self::Duration(unit), _, Some(count)) => format!("{} microseconds", unit.micros(count)?),
+            _ => return Ok(None),
+        }))
+    }
+
+    /// A JSON array of such values, as SQL writes an array.
+    fn array(&self, json: &str) -> Result<String, Reason> {
+        let items: Vec<&RawValue> = serde_json::from_str(json).map_err(|error| error.to_string())?;
+        let quoted = |text: Cow<str>| format!("\"{}\"", text.replace('\\', "\\\\").replace('"', "\\\""));
+        let items = items.into_iter().map(|item| Ok(self.text(item)?.map_or_else(|| "NULL".into(), quoted)));
+        Ok(format!("{{{}}}", items.collect::<Result<Vec<_>, Reason>>()?.join(",")))
+    }
+}
+
+impl Unit {
+    fn micros(self, count: i64) -> Result<i64, Reason> {
+        match self {
+            Self::Millis => count.checked_mul(1000).ok_or_else(|| "a time that is out of range".into()),
+            Self::Micros => Ok(count),
+            Self::Nanos if count % 1000 == 0 => Ok(count / 1000),
+            Self::Nanos => Err("a time with a fraction of a microsecond".into()),
+        }
+    }
+}
+
+/// Bytes that were Avro's have been written as SQL writes them.
+fn bytes_of(text: &str) -> Option<Vec<u8>> {
+    let Some(digits) = text.strip_prefix("\\x") else { return BASE64_STANDARD.decode(text).ok() };
+    (0..digits.len()).step_by(2).map(|at| u8::from_str_radix(digits.get(at..at + 2)?, 16).ok()).collect()
+}
+
+fn variable_decimal(json: &str) -> Result<String, Reason> {
+    #[derive(serde::Deserialize)]
+    struct Parts {
+        scale: i32,
+        value: String,
+    }
+    let parts = serde_json::from_str::<Parts>(json).ok();
+    let parts = parts.and_then(|parts| Some((bytes_of(&parts.value)?, parts.scale)));
+    let (bytes, scale) = parts.ok_or("an object that is no number")?;
+    decimal(&bytes, scale)
+}
+
+fn decimal(bytes: &[u8], scale: i32) -> Result<String, Reason> {
+    if !(1..=MAX_DECIMAL_BYTES).contains(&bytes.len()) {
+        return Err(format!("a number of {} bytes", bytes.len()));
+    }
+    Ok(format!("{}e{}", BigInt::from_signed_bytes_be(bytes), -i64::from(scale)))
+}
+
+pub fn hex(bytes: &[u8]) -> String {
+    printed(|text| print::bytes(text, bytes))
+}
+
+/// In UTC, as which a column with a time zone reads it too.
+pub fn timestamp(micros: i64) -> String {
+    printed(|text| print::timestamp(text, micros))
+}
+
+/// Empty if it can't be printed, which no such column takes.
+fn printed(print: impl FnOnce(&mut String) -> std::fmt::Result) -> String {
+    let mut text = String::new();
+    print(&mut text).map_or_else(|_| String::new(), |()| text)
+}

@@ -1,0 +1,65 @@
+//! Some messages of a topic, in the order in which they were read, copied into one buffer.
+
+use std::ops::Range;
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Message<'a> {
+    pub partition: i32,
+    pub offset: i64,
+    pub time_ms: Option<i64>,
+    pub key: Option<&'a [u8]>,
+    pub value: Option<&'a [u8]>,
+}
+
+#[derive(Default)]
+pub struct Messages {
+    bytes: Vec<u8>,
+    entries: Vec<Entry>,
+}
+
+struct Entry {
+    partition: i32,
+    offset: i64,
+    time_ms: Option<i64>,
+    key: Option<Range<usize>>,
+    value: Option<Range<usize>>,
+}
+
+impl Messages {
+    pub fn push(&mut self, Message { partition, offset, time_ms, key, value }: Message) {
+        let mut copy = |part: &[u8]| {
+            self.bytes.extend_from_slice(part);
+            self.bytes.len() - part.len()..self.bytes.len()
+        };
+        let key = key.map(&mut copy);
+        let value = value.map(&mut copy);
+        self.entries.push(Entry { partition, offset, time_ms, key, value });
+    }
+
+    pub fn get(&self, index: usize) -> Message<'_> {
+        let &Entry { partition, offset, time_ms, ref key, ref value } = &self.entries[index];
+        let part = |range: &Option<Range<usize>>| range.clone().map(|range| &self.bytes[range]);
+        Message { partition, offset, time_ms, key: part(key), value: part(value) }
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = Message<'_>> {
+        (0..self.len()).map(|index| self.get(index))
+    }
+
+    pub fn len(&self) -> usize {
+        self.entries.len()
+    }
+
+    pub fn size_bytes(&self) -> usize {
+        self.bytes.len()
+    }
+
+    pub fn truncate(&mut self, count: usize) {
+        self.entries.truncate(count);
+    }
+
+    pub fn clear(&mut self) {
+        self.bytes.clear();
+        self.entries.clear();
+    }
+}

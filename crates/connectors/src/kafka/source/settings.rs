@@ -1,0 +1,91 @@
+//! The options of a Kafka source, checked against its table.
+
+use sql::{Error, Kind, Relation, Result, Rounding, SqlState, SqlType};
+
+use crate::options::{Options};
+use crate::kafka::decode::avro::Registry;
+use crate::kafka::decode::{Decimals, Metadata, Rules, Syntax};
+use crate::kafka::{self, Envelope, Topic, invalid};
+
+const OPTIONS: [&str; 8] =
+    ["registry", "registry_user", "registry_password", "delimiter", "decimals", "round", "on_error", "on_gap"];
+const METADATA: [(&str, Metadata); 4] = [
+    ("key_column", Metadata::Key),
+    ("partition_column", Metadata::Partition),
+    ("offset_column", Metadata::Offset),
+    ("time_column", Metadata::Time),
+];
+
+pub struct Settings {
+    pub topic: Topic,
+    /// Only for Avro.
+    pub registry: Option<Registry>,
+    pub rules: Rules,
+    pub stops_on_error: bool,
+    pub stops_on_gap: bool,
+}
+
+impl Settings {
+    pub fn of(options: &Options, table: &Relation) -> Result<Self> {
+        options.allow(&[&kafka::OPTIONS[..], &OPTIONS, &METADATA.map(|(option, _)| option)].concat())?;
+        let envelope = Envelope::of(options)?;
+        if envelope != Envelope::None && table.kind != Kind::UpsertTable {
+            return Err(Error::new(SqlState::INVALID_DEFINITION, "this envelope needs a primary key")
+                .with_hint("Add PRIMARY KEY (...) to the source's columns."));
+        }
+        let format = options.one_of("format", &["json", "csv", "avro"])?.unwrap_or("json");
+        for (option, wanted) in [("registry", "avro"), ("delimiter", "csv")] {
+            if options.get(option).is_some() && format != wanted {
+                return Err(invalid(format!("the option {option} needs format = '{wanted}'")));
+            }
+        }
+        let syntax = match (format, options.get("delimiter").unwrap_or(",").as_bytes()) {
+            ("csv", _) if envelope == Envelope::Debezium => return Err(invalid("Debezium's messages are not CSV")),
+            ("csv", &[delimiter]) if !b"\"\r\n".contains(&delimiter) => Syntax::Csv { delimiter },
+            ("csv", _) => return Err(invalid("the option delimiter must be one byte, and no quote or line end")),
+            _ => Syntax::Json,
+        };
+        let login = options.get("registry_user").map(|user| (user, options.get("registry_password")));
+        let registry = (format == "avro").then(|| Registry::new(options.require("registry")?, login)).transpose()?;
+        let decimals = options.one_of("decimals", &["base64", "text"])?;
+        let rules = Rules {
+            syntax,
+            envelope,
+            metadata: metadata(options, table)?,
+            rounding: if options.flag("round")? { Rounding::Allowed } else { Rounding::Refused },
+            decimals: decimals.map(|form| if form == "text" { Decimals::Text } else { Decimals::Base64 }),
+        };
+        let stops = |option| Ok::<_, Error>(options.one_of(option, &["skip", "stop"])?.map(|what| what == "stop"));
+        Ok(Self {
+            topic: Topic::of(options)?,
+            registry,
+            rules,
+            stops_on_error: stops("on_error")?.unwrap_or(envelope != Envelope::None),
+            stops_on_gap: stops("on_gap")?.unwrap_or(true),
+        })
+    }
+}
+
+fn metadata(options: &Options, table: &Relation) -> Result<Vec<(Metadata, usize)>> {
+    let mut columns = Vec::new();
+    for (option, metadata) in METADATA {
+        let Some(name) = options.get(option) else { continue };
+        let Some((position, column)) = table.schema.column_with_name(name) else {
+            return Err(Error::new(SqlState::UNDEFINED_COLUMN, format!("{option} names \"{name}\", which is no column")));
+        };
+        let (fits, wanted) = match (metadata, SqlType::of_field(column)) {
+            (Metadata::Key, _) => (true, ""),
+            (Metadata::Partition, to) => (to.is_integer(), "an integer"),
+            (Metadata::Offset, to) => (to == SqlType::Int64, "a BIGINT"),
+            (Metadata::Time, to) => (matches!(to, SqlType::Int64 | SqlType::Timestamp(_)), "a timestamp or a BIGINT"),
+        };
+        if !fits {
+            return Err(Error::new(SqlState::DATATYPE_MISMATCH, format!("the column of {option} must be {wanted}")));
+        }
+        if columns.iter().any(|(_, taken)| *taken == position) {
+            return Err(invalid(format!("two options name column \"{name}\"")));
+        }
+        columns.push((metadata, position));
+    }
+    Ok(columns)
+}

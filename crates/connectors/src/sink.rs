@@ -1,0 +1,237 @@
+//! Delivers a relation's changes to a destination, each once and in whole times.
+//!
+//! The destination commits a time together with its changes, and is the only judge of what it has. A writer first fences
+//! the one before it, and then goes on from that time. The cluster keeps history from a time that the destination has
+//! confirmed, so nothing is skipped however long either side is down. A quota bounds that history.
+
+pub(crate) mod pairs;
+pub mod postgres;
+mod quota;
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::{Duration, Instant, SystemTime};
+
+use arrow::array::{AsArray, RecordBatch};
+use arrow::datatypes::Int64Type;
+use futures::TryStreamExt;
+use node::{Change, Contact, Start, Subscribe, Time};
+use sql::{Error, Relation, Result, Role, Scan, SqlState};
+
+pub use self::quota::watch_quotas;
+pub(crate) use self::quota::{OPTION as QUOTA_OPTION, quota_note};
+use crate::options::{Options};
+use crate::task::{Failure, Progress, Task};
+
+/// An idle sink commits its time this often, so that the history before it can go.
+const HEARTBEAT: Duration = Duration::from_secs(1);
+/// Times that are waiting join a transaction until it is this old.
+const MAX_TRANSACTION_AGE: Duration = Duration::from_millis(500);
+
+/// One writer's connection to a destination. After any error it is dropped, and what it has not committed is lost.
+pub(crate) trait Destination: Sized {
+    /// Whether a snapshot replaces all that it has, so that it can do without lost history.
+    const CAN_START_OVER: bool;
+
+    /// Fences every earlier writer. Also gives what has been committed.
+    async fn open(task: &Task, relation: &Relation, sink: Identity) -> Result<(Self, Option<Delivered>)>;
+
+    /// Whether several times may be written as one.
+    fn merges(&self) -> bool;
+
+    /// Adds some of a time's signed rows to the transaction.
+    async fn write(&mut self, step: Step, rows: RecordBatch) -> Result<()>;
+
+    /// Follows the last rows of a time, which may have had none.
+    async fn end_time(&mut self, step: Step) -> Result<()>;
+
+    /// `time` is the last that has been ended.
+    async fn commit(&mut self, time: Time) -> Result<()>;
+}
+
+/// The time that is being written.
+#[derive(Clone, Copy)]
+pub(crate) struct Step {
+    pub time: Time,
+    pub is_snapshot: bool,
+}
+
+/// Tells a sink from an earlier one of its name, and from its copy in a cluster that was restored from a backup.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Identity {
+    pub id: u64,
+    pub created: Time,
+}
+
+/// What a destination says of its last transaction.
+pub(crate) struct Delivered {
+    pub sink: Identity,
+    pub time: Time,
+}
+
+/// The destination does not have the rows that it was given.
+pub(crate) const DIVERGED: SqlState = SqlState::DATA_CORRUPTED;
+
+pub(crate) async fn run<D: Destination>(task: &Task) -> Result<Infallible, Failure> {
+    let Role::Sink { from } = task.connector.role else { return Err(Error::internal("it is no sink").into()) };
+    let catalog = task.node.catalog().await?;
+    let relation = catalog.by_id(from).ok_or_else(|| Error::new(SqlState::UNDEFINED_TABLE, "its relation can't be read"))?;
+    let created = task.connector.created.ok_or_else(|| Error::internal("the sink has not been committed"))?;
+    let sink = Identity { id: task.connector.id, created };
+    let mut has_started_over = false;
+    loop {
+        let held = task.node.sink_position(sink.id).unwrap_or(created);
+        if held == node::RELEASED {
+            return Err(Failure::Stop(quota::exceeded()));
+        }
+        let (destination, delivered) = D::open(task, relation, sink).await?;
+        let start = match start_of::<D>(sink, held, delivered).map_err(Failure::Stop)? {
+            Start::SnapshotAt(_) if has_started_over => Start::Snapshot,
+            Start::After(_) if has_started_over && D::CAN_START_OVER => Start::Snapshot,
+            start => start,
+        };
+        let mut delivery = Delivery { task, destination, committed: None, has_read: false };
+        let Err(error) = delivery.follow(relation, start).await;
+        let is_lost = [node::OUT_OF_RANGE, DIVERGED].contains(&error.sqlstate);
+        // Any later snapshot will do, if the view can't be read at the first.
+        let is_passing = [node::UNAVAILABLE, SqlState::OUT_OF_MEMORY].contains(&error.sqlstate);
+        let is_unreadable = matches!(start, Start::SnapshotAt(_)) && !delivery.has_read && !is_passing;
+        if std::mem::replace(&mut has_started_over, true) || !(is_lost && D::CAN_START_OVER || is_unreadable) {
+            return Err(error.into());
+        }
+    }
+}
+
+/// `held` is a time that the destination has once confirmed, unless it is that of the sink's creation.
+fn start_of<D: Destination>(sink: Identity, held: Time, delivered: Option<Delivered>) -> Result<Start> {
+    let refusal = |message: &str, hint: &str| Err(Error::new(node::OUT_OF_SEQUENCE, message).with_hint(hint));
+    match delivered {
+        Some(delivered) if delivered.sink == sink => Ok(Start::After(delivered.time)),
+        Some(delivered) if delivered.sink.created > sink.created => {
+            refusal("a newer sink has taken over the destination", "Drop this one.")
+        }
+        _ if D::CAN_START_OVER => Ok(Start::Snapshot),
+        Some(delivered) if delivered.sink.id == sink.id => refusal(
+            "the sink has been restored from a backup, and its destination has the changes of the original",
+            "Create it again, with a new topic.",
+        ),
+        _ if held > sink.created => {
+            refusal("the destination has lost the record of what it was given", "Create the sink again, with a new topic.")
+        }
+        _ => Ok(Start::SnapshotAt(sink.created)),
+    }
+}
+
+struct Delivery<'a, D> {
+    task: &'a Task,
+    destination: D,
+    committed: Option<Time>,
+    /// Whether the subscription has given anything.
+    has_read: bool,
+}
+
+impl<D: Destination> Delivery<'_, D> {
+    async fn follow(&mut self, relation: &Arc<Relation>, start: Start) -> Result<Infallible> {
+        let Task { node, connector, .. } = self.task;
+        let contact = Contact::default();
+        let request = Subscribe {
+            scan: Arc::new(Scan::everything(relation)?),
+            named: vec![relation.clone()],
+            merge: self.destination.merges(),
+            contact: contact.clone(),
+            start,
+        };
+        if let Start::After(time) = start {
+            self.committed = Some(time);
+            self.report(Some(time), 0);
+        }
+        let mut changes = node.subscribe(request).await?;
+        // When the open transaction got its first rows, and their time.
+        let mut unsaved: Option<(Instant, Time)> = None;
+        let mut last_commit = Instant::now();
+        while let Some(Change { time, complete, rows, has_more }) = changes.try_next().await? {
+            contact.confirm();
+            self.has_read = true;
+            let step = Step { time, is_snapshot: self.committed.is_none() };
+            if rows.num_rows() > 0 {
+                let (_, oldest) = *unsaved.get_or_insert((Instant::now(), time));
+                self.report(Some(oldest), rows.num_rows() as u64);
+                self.destination.write(step, rows).await?;
+            }
+            if !complete {
+                continue;
+            }
+            self.destination.end_time(step).await?;
+            let is_due = match unsaved {
+                Some((began, _)) => !has_more || began.elapsed() >= MAX_TRANSACTION_AGE,
+                None => last_commit.elapsed() >= HEARTBEAT,
+            };
+            if is_due || step.is_snapshot {
+                self.report(Some(unsaved.take().map_or(time, |(_, oldest)| oldest)), 0);
+                self.destination.commit(time).await?;
+                self.committed = Some(time);
+                last_commit = Instant::now();
+                node.advance_sink(connector.id, time);
+                if node.sink_position(connector.id) == Some(node::RELEASED) {
+                    return Err(quota::exceeded());
+                }
+            }
+            if unsaved.is_none() {
+                let is_recent = moment(time).elapsed().is_ok_and(|age| age < HEARTBEAT) && !has_more;
+                self.report((!is_recent).then_some(time), 0);
+            }
+        }
+        Err(Error::new(node::UNAVAILABLE, "the node is stopping"))
+    }
+
+    fn report(&self, behind_since: Option<Time>, records: u64) {
+        self.task.report(Progress {
+            state: if self.committed.is_some() { "running" } else { "snapshotting" },
+            position: self.committed.map_or_else(String::new, |time| time.to_string()),
+            behind_since: behind_since.map(moment),
+            records,
+        });
+    }
+}
+
+fn moment(time: Time) -> SystemTime {
+    SystemTime::UNIX_EPOCH + Duration::from_millis(time.0)
+}
+
+/// The counts of signed rows.
+pub(crate) fn diffs(rows: &RecordBatch) -> &[i64] {
+    rows.column(rows.num_columns() - 1).as_primitive::<Int64Type>().values()
+}
+
+/// The columns that the option `key` names.
+pub(crate) fn named_key(options: &Options, relation: &Relation) -> Result<Option<Vec<usize>>> {
+    let Some(names) = options.get("key") else { return Ok(None) };
+    let position = |name: &str| {
+        let bare = name.trim().trim_matches('"');
+        crate::format::position_of(&relation.schema, bare).ok_or_else(|| {
+            Error::new(SqlState::UNDEFINED_COLUMN, format!("\"{}\" has no column \"{bare}\"", relation.name))
+        })
+    };
+    let mut key = names.split(',').map(position).collect::<Result<Vec<_>>>()?;
+    let mut seen = std::collections::BTreeSet::new();
+    key.retain(|column| seen.insert(*column));
+    Ok(Some(key))
+}
+
+/// The same, or else the primary key.
+pub(crate) fn unique_key(options: &Options, relation: &Relation) -> Result<Vec<usize>> {
+    let primary = relation.layout.as_ref().filter(|_| relation.kind == sql::Kind::UpsertTable);
+    named_key(options, relation)?.or_else(|| primary.map(|layout| layout.key.clone())).ok_or_else(|| {
+        Error::new(SqlState::INVALID_PARAMETER_VALUE, "this sink needs the option key")
+            .with_hint("Name the columns that tell all rows apart, as in key = 'a, b'.")
+    })
+}
+
+/// A snapshot by key has no way to say that a row is owed.
+pub(crate) fn check_positive(step: Step, rows: &RecordBatch) -> Result<()> {
+    if step.is_snapshot && diffs(rows).iter().any(|diff| *diff < 0) {
+        return Err(Error::new(SqlState::DATA_EXCEPTION, "the sink's relation has a row with a negative count")
+            .with_hint("Insert the row that was retracted, or sink a view that passes over it, such as SELECT DISTINCT."));
+    }
+    Ok(())
+}

@@ -1,0 +1,95 @@
+//! Sinks' holds, which outlast their reader, its node and a restart of the whole cluster.
+//!
+//! A sink's *position* is a time that its destination is known to have. It rides in the ledger among the holds. Every
+//! member votes for the latest position that it knows of, and holds the sink's relation there. So the hold needs no
+//! particular node, and a member that has not heard of a step forward only keeps more. Checkpoints save held history,
+//! and it spills like any other.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use control::{durable_key, is_durable};
+use exchange::Call;
+use futures::future::join_all;
+use parking_lot::Mutex;
+use repr::{ArrangementId, Time};
+use sql::Role;
+
+use super::Serving;
+use super::holds::hold_back;
+use super::owner::SILENCE;
+use crate::core::Progress;
+
+const HISTORY_BYTES: Call<(ArrangementId, Time), u64> = Call::new("node.history_bytes");
+
+/// The position of a sink that has given up its history for good.
+pub const RELEASED: Time = Time::MAX;
+
+/// The latest positions that this node knows of, by [`durable_key`].
+#[derive(Default)]
+pub struct Positions(Mutex<control::Holds>);
+
+impl Positions {
+    /// Takes in those among `holds`.
+    pub fn learn(&self, holds: impl IntoIterator<Item = (u64, Time)>) {
+        let mut positions = self.0.lock();
+        for (key, time) in holds.into_iter().filter(|(key, _)| is_durable(*key)) {
+            let known = positions.entry(key).or_default();
+            *known = time.max(*known);
+        }
+    }
+
+    /// Adds each sink's position and its hold to a vote, and forgets the sinks that have been dropped.
+    pub fn vote(&self, progress: &Progress, vote: &mut control::Holds) {
+        self.learn(progress.local_topology.iter().flat_map(|local| local.topology.holds.clone()));
+        let mut positions = self.0.lock();
+        let mut current = BTreeMap::new();
+        for sink in progress.catalog.connectors() {
+            let (&Role::Sink { from }, Some(created)) = (&sink.role, sink.created) else { continue };
+            let key = durable_key(sink.id);
+            let position = positions.get(&key).map_or(created, |known| created.max(*known));
+            current.insert(key, position);
+            let layout = progress.catalog.by_id(from).and_then(|relation| relation.layout.as_ref());
+            if let Some(layout) = layout.filter(|_| position != RELEASED) {
+                hold_back(vote, layout.arrangement.0, position);
+            }
+        }
+        vote.extend(&current);
+        *positions = current;
+    }
+}
+
+pub fn serve(serving: &Arc<Serving>) {
+    let owner = serving.clone();
+    serving.network.serve(HISTORY_BYTES, move |_, (arrangement, after)| {
+        let owner = owner.clone();
+        async move { owner.own_history_bytes(arrangement, after).await }
+    });
+}
+
+impl Serving {
+    /// The latest position of `sink` that this node knows of. There is none before its first vote with that sink.
+    pub fn sink_position(&self, sink: u64) -> Option<Time> {
+        self.positions.0.lock().get(&durable_key(sink)).copied()
+    }
+
+    pub fn advance_sink(&self, sink: u64, position: Time) {
+        self.positions.learn([(durable_key(sink), position)]);
+    }
+
+    /// About what the history of `arrangement` and its inputs since `after` takes, on the members that answer.
+    pub async fn history_bytes(&self, arrangement: ArrangementId, after: Time) -> u64 {
+        let Some(local) = self.core.progress.borrow().local_topology.clone() else { return 0 };
+        let question = (arrangement, after);
+        let members = local.topology.members.iter();
+        let answers = members.map(|member| self.network.call(&member.address, HISTORY_BYTES, &question, SILENCE));
+        join_all(answers).await.into_iter().flatten().sum()
+    }
+
+    async fn own_history_bytes(&self, arrangement: ArrangementId, after: Time) -> u64 {
+        let ask = |worker| self.workers.ask(worker, move |state| state.worker.history_bytes(arrangement, after) as u64);
+        // A worker that meets damage never answers.
+        let answers = tokio::time::timeout(SILENCE, join_all((0..self.workers.count()).map(ask))).await;
+        answers.into_iter().flatten().sum()
+    }
+}

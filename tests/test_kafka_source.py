@@ -1,0 +1,255 @@
+"""A Kafka source reads each committed message once, in every format, and says what it can't read."""
+
+import contextlib
+import datetime
+import json
+import threading
+import time
+import uuid
+from decimal import Decimal
+from pathlib import Path
+
+import psycopg
+import pytest
+
+from harness import eventually
+from harness.kafka import Broker, Registry
+from harness.kafka_gate import Gate
+from harness.network import Network, in_namespace
+
+DEBEZIUM = Path(__file__).parent / "debezium"
+UTC = datetime.UTC
+
+
+@pytest.fixture
+def node(start_cluster):
+    return start_cluster()[0]
+
+
+def expect_rows(node, query, rows):
+    with contextlib.suppress(AssertionError):
+        eventually(lambda: node.sql(query) == rows, 30)
+    assert node.sql(query) == rows, node.sql("SELECT * FROM system.sources")
+
+
+def stopped(node):
+    return eventually(lambda: node.sql("SELECT error FROM system.sources WHERE state = 'stopped'"))[0][0]
+
+
+def test_json_is_matched_by_name_and_what_cannot_be_read_is_kept_with_its_reason(node, broker):
+    topic = broker.topic()
+    bad = [b"{", b"[1]", b"\xff", None, b'{"n": "x"}', b'{"n": 3000000000}', b'{"n": null}', b'{"n": 1, "price": 0.125}']
+    topic.send(
+        ("k", '{"price": 12345678901234567890.12, "n": 1, "userId": "é\\n", "other": {"deep": [1]}}'),
+        *bad,
+        {"n": "2", "at": "2024-02-29T10:30:00+01:00", "tags": ["a,b", None], "doc": {"a": "b"}},
+        timestamp=1_700_000_000_123,
+    )
+    columns = "n INT NOT NULL, price DECIMAL(30, 2), userid TEXT, at TIMESTAMPTZ, tags TEXT[], doc JSONB"
+    node.sql(f"""
+        CREATE SOURCE s ({columns}, k TEXT, p INT, o BIGINT, t TIMESTAMPTZ) FROM KAFKA ({topic.options}, format = 'json',
+            key_column = 'k', partition_column = 'p', offset_column = 'o', time_column = 't')""")
+    sent = datetime.datetime.fromtimestamp(1_700_000_000.123, UTC)
+    at = datetime.datetime(2024, 2, 29, 9, 30, tzinfo=UTC)
+    first = (1, Decimal("12345678901234567890.12"), "é\n", None, None, None, "k", 0, 0, sent)
+    expect_rows(node, "SELECT * FROM s ORDER BY n", [first, (2, None, None, at, ["a,b", None], {"a": "b"}, None, 0, 9, sent)])
+    rejected = node.sql("SELECT position, bytes, reason FROM system.rejected_records ORDER BY position")
+    assert [row[:2] for row in rejected] == [(f"0:{offset}", it or b"") for offset, it in enumerate(bad, 1)]
+    for (*_, reason), word in zip(rejected, ["JSON", "JSON", "UTF-8", "empty", "x", "3000000000", "NULL", "rounded"]):
+        assert word in reason
+    expect_rows(node, "SELECT state, position, lag_ms, error FROM system.sources", [("running", "0:10", 0, None)])
+
+
+def test_csv_tells_null_from_empty_text(node, broker):
+    topic = broker.topic()
+    topic.send('1;"a;""b""\nc"\r\n', '2;""', "3;", "4", "5;a\n6;b", '7;"open')
+    node.sql(f"CREATE SOURCE s (n INT, t TEXT) FROM KAFKA ({topic.options}, format = 'csv', delimiter = ';')")
+    expect_rows(node, "SELECT * FROM s ORDER BY n", [(1, 'a;"b"\nc'), (2, ""), (3, None)])
+    assert node.sql("SELECT count(*) FROM system.rejected_records") == [(3,)]
+
+
+def test_an_upsert_replaces_and_deletes_by_key_and_stops_at_a_message_that_it_cannot_read(node, broker):
+    topic = broker.topic()
+    topic.send(("a", {"n": 1}), ('"b"', {"n": 2}), ({"k": "c"}, {"n": 3}), {"k": "d", "n": 4}, ("a", {"n": 5}))
+    topic.send(("b", None), ({"k": "d"}, b""), ("e", {"n": "six"}), ("f", {"n": 7}))
+    node.sql(f"CREATE SOURCE s (k TEXT PRIMARY KEY, n INT NOT NULL) FROM KAFKA ({topic.options}, format = 'json', envelope = 'upsert')")
+    assert "offset 7 of partition 0" in stopped(node)
+    assert node.sql("SELECT * FROM s ORDER BY k") == [("a", 5), ("c", 3)]
+    node.sql("ALTER SOURCE s SET (on_error = 'skip')")
+    node.sql("ALTER SOURCE s RESUME")
+    expect_rows(node, "SELECT * FROM s ORDER BY k", [("a", 5), ("c", 3), ("f", 7)])
+
+
+@pytest.mark.parametrize("has_schemas", [True, False])
+def test_real_messages_of_debezium_give_the_rows_that_their_statements_did(node, broker, has_schemas):
+    topic = broker.topic()
+    messages = [json.loads(line) for line in (DEBEZIUM / "messages.jsonl").read_text().splitlines()]
+    if not has_schemas:
+        messages = [[part and json.loads(part)["payload"] for part in message] for message in messages]
+    # Debezium may send any stretch twice.
+    topic.send(*map(tuple, messages[:6] + messages[3:]))
+    table = (DEBEZIUM / "table.sql").read_text().strip("; \n")
+    for statement in [table, *((DEBEZIUM / "before.sql").read_text() + (DEBEZIUM / "changes.sql").read_text()).split(";\n")[:-1]]:
+        node.sql(statement)
+    columns = table.removeprefix("CREATE TABLE orders")
+    node.sql(f"CREATE SOURCE s {columns} FROM KAFKA ({topic.options}, format = 'json', envelope = 'debezium')")
+    expect_rows(node, "SELECT * FROM s ORDER BY id", node.sql("SELECT * FROM orders ORDER BY id"))
+    topic.send({"op": "u", "after": {"id": 2, "note": "__debezium_unavailable_value"}})
+    assert "REPLICA IDENTITY FULL" in stopped(node)
+
+
+def test_avro_is_read_by_each_writers_schema_and_waits_for_a_registry_that_is_down(node, broker):
+    def record(**fields):
+        return {"type": "record", "name": "r", "fields": [{"name": name, "type": it} for name, it in fields.items()]}
+
+    old = record(
+        x=["null", "double"],
+        price={"type": "bytes", "logicalType": "decimal", "precision": 20, "scale": 2},
+        at={"type": "long", "logicalType": "timestamp-micros"},
+        raw="bytes",
+        token={"type": "string", "logicalType": "uuid"},
+        mood={"type": "enum", "name": "mood", "symbols": ["calm", "cross"]},
+        other=["null", "int", "string", {"type": "map", "values": "long"}],
+    )
+    new = record(x="int", tags={"type": "array", "items": "string"})
+    at, token = datetime.datetime(2024, 1, 2, 3, 4, 5, 6, UTC), uuid.uuid4()
+    values = {"x": float("inf"), "price": Decimal("-123456789012345678.90"), "at": at, "raw": b"\0\xff", "token": token, "mood": "cross"}
+    topic = broker.topic()
+    with contextlib.closing(Registry()) as registry:
+        key = {name: registry.encode("string", name) for name in "abc"}
+        whole = registry.encode(old, values | {"other": {"a": 1}})
+        bad = [whole[:-3], whole + b"\1", b"\0\0\0\0\x63", b"plain"]
+        topic.send((key["a"], whole), *((key["c"], value) for value in bad), (key["b"], whole), (key["b"], None))
+        node.sql(f"""
+            CREATE SOURCE s (k TEXT PRIMARY KEY, x FLOAT8, price DECIMAL(20, 2), at TIMESTAMPTZ, raw BYTEA, token UUID, mood TEXT, tags TEXT[])
+            FROM KAFKA ({topic.options}, format = 'avro', registry = '{registry.url}', envelope = 'upsert', on_error = 'skip')""")
+        first = ("a", *values.values(), None)
+        expect_rows(node, "SELECT * FROM s", [first])
+        registry.is_down = True
+        topic.send((key["c"], registry.encode(new, {"x": 1, "tags": ["t"]})))
+        eventually(lambda: node.sql("SELECT 1 FROM system.sources WHERE error LIKE '%registry%'"))
+        registry.is_down = False
+        expect_rows(node, "SELECT * FROM s ORDER BY k", [first, ("c", 1, None, None, None, None, None, ["t"])])
+    assert node.sql("SELECT bytes FROM system.rejected_records ORDER BY position") == [(value,) for value in bad]
+
+
+def test_new_partitions_are_noticed_and_messages_that_were_deleted_unread_are_an_error(node, broker):
+    topic = broker.topic()
+    topic.send({"n": 0}, {"n": 1})
+    topic.delete_before(1)
+    node.sql(f"CREATE SOURCE s (n INT) FROM KAFKA ({topic.options}, format = 'json')")
+    expect_rows(node, "SELECT * FROM s", [(1,)])
+    topic.grow(5)
+    for partition in range(1, 5):
+        topic.send({"n": 1 + partition}, partition=partition)
+    expect_rows(node, "SELECT sum(n) FROM s", [(15,)])
+    node.sql("ALTER SOURCE s PAUSE")
+    expect_rows(node, "SELECT state FROM system.sources", [("paused",)])
+    time.sleep(2)
+    topic.send({"n": 100}, {"n": 200}, {"n": 400})
+    topic.delete_before(4)
+    node.sql("ALTER SOURCE s RESUME")
+    assert "offsets 2 to 3 of partition 0" in stopped(node)
+    node.sql("ALTER SOURCE s SET (on_gap = 'skip')")
+    node.sql("ALTER SOURCE s RESUME")
+    expect_rows(node, "SELECT sum(n) FROM s", [(415,)])
+    assert node.sql("SELECT position FROM system.rejected_records") == [("0:2",)]
+
+
+def test_mistakes_fail_at_create_and_say_what_to_do(node, broker):
+    topic = broker.topic()
+    for columns, options, words in [
+        ("n INT", f"brokers = '{broker.address}', topic = 'absent', format = 'json'", "does not exist"),
+        ("n INT", f"{topic.options}, format = 'xml'", "json"),
+        ("n INT", f"{topic.options}, format = 'avro'", "registry"),
+        ("n INT", f"{topic.options}, format = 'json', envelope = 'upsert'", "primary key"),
+        ("n INT", f"{topic.options}, format = 'json', offset_column = 'n'", "BIGINT"),
+        ("n INT", f"{topic.options}, format = 'json', topics = 'x'", "topics"),
+    ]:
+        with pytest.raises(psycopg.Error, match=words):
+            node.sql(f"CREATE SOURCE s ({columns}) FROM KAFKA ({options})")
+    assert node.sql("SELECT * FROM system.sources") == []
+
+
+def test_tls_and_sasl_are_used_and_a_wrong_password_or_certificate_is_named(node, own_broker, tmp_path):
+    topic = own_broker.topic()
+    topic.send({"n": 1})
+    with contextlib.closing(Gate(tmp_path, own_broker, "reader", "open sesame")) as gate:
+        start = f"CREATE SOURCE s (n INT) FROM KAFKA (brokers = '127.0.0.1:{gate.port}', topic = '{topic.name}', format = 'json', user = 'reader'"
+        with pytest.raises(psycopg.Error, match="Invalid username or password") as refusal:
+            node.sql(f"{start}, password = 'barley', tls_ca = '{gate.certificate}')")
+        assert "barley" not in str(refusal.value)
+        with pytest.raises(psycopg.Error, match="certificate"):
+            node.sql(f"{start}, password = 'open sesame')")
+        node.sql("CREATE SECRET word AS 'open sesame'")
+        node.sql(f"{start}, password = SECRET word, tls_ca = '{gate.certificate}')")
+        expect_rows(node, "SELECT * FROM s", [(1,)])
+    assert "sesame" not in node.log()
+
+
+def test_a_broker_that_is_down_shows_as_an_error_and_is_read_again_later(node, own_broker):
+    topic = own_broker.topic()
+    topic.send({"n": 1})
+    node.sql(f"CREATE SOURCE s (n INT) FROM KAFKA ({topic.options}, format = 'json')")
+    expect_rows(node, "SELECT * FROM s", [(1,)])
+    own_broker.stop()
+    eventually(lambda: node.sql("SELECT 1 FROM system.sources WHERE error IS NOT NULL AND lag_ms > 0"))
+    own_broker.start()
+    topic.send({"n": 2})
+    expect_rows(node, "SELECT * FROM s ORDER BY n", [(1,), (2,)])
+
+
+@in_namespace
+def test_each_partition_shows_a_growing_prefix_of_what_was_committed_while_nodes_fail(start_cluster, request, tmp_path):
+    network = Network()
+    cluster = start_cluster(workers=1, network=network, flags=["--insecure"])
+    with contextlib.closing(Broker(tmp_path / "broker", host="10.0.0.254")) as broker:
+        topic = broker.topic(partitions=6)
+        cluster[0].sql(f"CREATE SOURCE s (n BIGINT, p INT) FROM KAFKA ({topic.options}, format = 'json', partition_column = 'p')")
+        cluster[0].sql("CREATE MATERIALIZED VIEW v AS SELECT p, count(*) AS rows, sum(n) AS total, max(n) AS last FROM s GROUP BY p")
+        done, committed, seen = threading.Event(), [0], dict.fromkeys(range(6), 0)
+
+        def produce():
+            while not done.is_set():
+                # `noida-db` loses a producer's later messages once it has aborted.
+                producer = topic.producer(transactional=True)
+                for is_kept in [True] * 5 + [False]:
+                    producer.begin_transaction()
+                    for n in range(committed[0] + 1, committed[0] + 51):
+                        for partition in seen:
+                            producer.produce(topic.name, json.dumps({"n": n if is_kept else -n}), partition=partition)
+                    producer.flush(30)
+                    (producer.commit_transaction if is_kept else producer.abort_transaction)(30)
+                    committed[0] += 50 * is_kept
+                    time.sleep(0.02)
+
+        def watch(node, until):
+            def has_come():
+                for partition, rows, total, last in node.sql("SELECT * FROM v"):
+                    assert seen[partition] <= rows == last and total == rows * (rows + 1) // 2
+                    seen[partition] = rows
+                return min(seen.values()) >= until
+
+            eventually(has_come, what=f"message {until} of every partition")
+
+        producing = threading.Thread(target=produce)
+        producing.start()
+        try:
+            watch(cluster[0], 100)
+            for victim, fault, repair in [
+                (cluster[0], cluster[0].kill, cluster[0].start),
+                (cluster[1], cluster[1].pause, cluster[1].resume),
+                (cluster[2], lambda: network.cut(cluster.nodes[2:], cluster.nodes[:2]), lambda: network.heal(cluster.nodes)),
+            ]:
+                survivor = next(node for node in cluster.nodes if node is not victim)
+                fault()
+                watch(survivor, committed[0] + 500)
+                repair()
+                cluster.wait_whole()
+                watch(victim, committed[0] + 100)
+            cluster.restart_all()
+        finally:
+            done.set()
+            producing.join()
+        watch(cluster[0], committed[0])
+        assert set(seen.values()) == {committed[0]}
