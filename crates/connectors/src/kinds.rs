@@ -9,6 +9,7 @@ use sql::{Connector, ConnectorObject, Error, Relation, Result, System};
 
 use crate::options::Options;
 use crate::task::{Failure, Task};
+use crate::{kafka, sink};
 
 /// A source or a sink that is being created, or given other options.
 pub struct New {
@@ -39,14 +40,18 @@ pub struct Checked {
 pub async fn check(new: &New) -> Result<Checked> {
     match (new.object, new.system) {
         (ConnectorObject::Source, System::Postgres) => Err(Error::unsupported("a PostgreSQL source")),
-        _ => Err(Error::unsupported("this kind of source or sink")),
+        (ConnectorObject::Source, System::Kafka) => kafka::source::check(new).await,
+        (_, System::Postgres) => sink::postgres::check(new).await,
+        (_, System::Kafka) => kafka::sink::check(new).await,
     }
 }
 
 pub async fn run(task: &Task) -> Result<Infallible, Failure> {
     match (task.connector.object(), task.connector.system) {
         (ConnectorObject::Source, System::Postgres) => Err(Failure::Stop(Error::unsupported("a PostgreSQL source"))),
-        _ => Err(Failure::Stop(Error::unsupported("this kind of source or sink"))),
+        (ConnectorObject::Source, System::Kafka) => kafka::source::run(task).await,
+        (_, System::Postgres) => sink::run::<sink::postgres::Table>(task).await,
+        (_, System::Kafka) => sink::run::<kafka::sink::Sink>(task).await,
     }
 }
 

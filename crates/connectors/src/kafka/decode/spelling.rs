@@ -107,9 +107,7 @@ impl Spelling {
     /// A JSON array of such values, as SQL writes an array.
     fn array(&self, json: &str) -> Result<String, Reason> {
         let items: Vec<&RawValue> = serde_json::from_str(json).map_err(|error| error.to_string())?;
-        let quoted = |text: Cow<str>| format!("\"{}\"", text.replace('\\', "\\\\").replace('"', "\\\""));
-        let items = items.into_iter().map(|item| Ok(self.text(item)?.map_or_else(|| "NULL".into(), quoted)));
-        Ok(format!("{{{}}}", items.collect::<Result<Vec<_>, Reason>>()?.join(",")))
+        Ok(print::array(items.into_iter().map(|item| self.text(item)).collect::<Result<Vec<_>, _>>()?))
     }
 }
 

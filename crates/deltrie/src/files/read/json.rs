@@ -1,5 +1,6 @@
 //! Reads JSON lines. Every value is taken as text, so that no digit of a number is lost. A key that is left out is NULL.
 
+use std::borrow::Cow;
 use std::collections::HashMap;
 use std::path::{Path, PathBuf};
 
@@ -8,9 +9,11 @@ use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
 use connectors::format::json::{Key, Object, text_of};
 use connectors::format::position_of;
-use sql::{DIFF, Relation};
+use serde_json::value::RawValue;
+use sql::{DIFF, Relation, SqlType};
 
 use super::{Text, TextBatch};
+use crate::files::exact;
 use crate::files::fit::unknown_column;
 use crate::files::folders::Partition;
 use crate::files::options::Options;
@@ -38,6 +41,7 @@ pub(super) fn batches(
         options: options.clone(),
         batch: TextBatch::new(columns.fields().iter().map(|field| (field.name().as_str(), Some(field.data_type())))),
         last_given: vec![0; columns.fields().len()],
+        types: columns.fields().iter().map(|field| SqlType::of_field(field)).collect(),
         columns,
         fallbacks,
         positions: HashMap::new(),
@@ -51,6 +55,7 @@ struct Reader {
     table: String,
     options: Options,
     columns: SchemaRef,
+    types: Vec<SqlType>,
     /// For each column, what a row holds that lacks its key.
     fallbacks: Vec<Option<String>>,
     /// For each column, the last row that had its key, counting from 1.
@@ -97,9 +102,16 @@ impl Reader {
             let Some(position) = self.position(&key, index)? else { continue };
             ensure!(self.last_given[position] < self.rows, "it has column \"{key}\" twice");
             self.last_given[position] = self.rows;
-            let is_nested = value.get().starts_with(['[', '{']);
-            ensure!(!is_nested, "column \"{key}\" holds an array or an object, which no column can");
-            let value = text_of(value).map_err(|why| anyhow!("column \"{key}\" has {why}"))?;
+            let json = value.get();
+            let value = match json.as_bytes()[0] {
+                b'n' => None,
+                _ if matches!(self.types[position], SqlType::Json | SqlType::Jsonb) => Some(exact::json_of_line(json)?),
+                b'[' if let Some(item) = self.types[position].item() => {
+                    Some(Cow::Owned(array_text(json, item).with_context(|| format!("column \"{key}\""))?))
+                }
+                b'[' | b'{' => bail!("column \"{key}\" holds an array or an object, which its type can't"),
+                _ => text_of(value).map_err(|why| anyhow!("column \"{key}\" has {why}"))?,
+            };
             self.batch.push(position, value.as_deref());
         }
         for (position, fallback) in self.fallbacks.iter().enumerate() {
@@ -126,6 +138,20 @@ impl Reader {
         self.positions.insert(key.to_owned(), position);
         Ok(position)
     }
+}
+
+/// A JSON array as the text of one of SQL's.
+fn array_text(json: &str, item_type: &SqlType) -> Result<String> {
+    let text = |item: &RawValue| match item.get().as_bytes()[0] {
+        b'n' => Ok(None),
+        _ if matches!(item_type, SqlType::Json | SqlType::Jsonb) => Ok(Some(item.get().to_owned())),
+        b'[' | b'{' => bail!("an item is an array or an object"),
+        b'"' => Ok(Some(serde_json::from_str(item.get())?)),
+        _ => Ok(Some(item.get().to_owned())),
+    };
+    Ok(sql::print::array(
+        serde_json::from_str::<Vec<&RawValue>>(json)?.into_iter().map(text).collect::<Result<Vec<_>>>()?,
+    ))
 }
 
 /// A number that the window cuts short, as `1.` or `-`, is reported as invalid, and not as unfinished.
