@@ -2,7 +2,7 @@
 
 use std::io::Write;
 
-use arrow::array::{Array, AsArray, RecordBatch, StringArray};
+use arrow::array::{Array, RecordBatch, StringArray};
 use node::Time;
 use sql::{Error, Result, SqlType, Zone};
 
@@ -19,7 +19,7 @@ impl Objects {
         let columns = signed.schema_ref().fields().iter().zip(signed.columns()).take(signed.num_columns() - 1);
         let columns = columns.map(|(field, values)| {
             let name = serde_json::to_string(field.name()).map_err(Error::internal)? + ":";
-            Ok((name, sql::print::json(values, &SqlType::of_field(field), &Zone::default())?.as_string().clone()))
+            Ok((name, sql::print::json(values, &SqlType::of_field(field), &Zone::default())?))
         });
         Ok(Self { columns: columns.collect::<Result<_>>()? })
     }

@@ -50,16 +50,7 @@ impl Messages {
         self.entries.len()
     }
 
-    pub fn size_bytes(&self) -> usize {
-        self.bytes.len()
-    }
-
     pub fn truncate(&mut self, count: usize) {
         self.entries.truncate(count);
-    }
-
-    pub fn clear(&mut self) {
-        self.bytes.clear();
-        self.entries.clear();
     }
 }

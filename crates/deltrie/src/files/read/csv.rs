@@ -3,13 +3,12 @@
 //! The table's column names decide what the delimiter is. What could be read in two ways is refused, with the option
 //! that settles it.
 
-use std::borrow::Cow;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use arrow::array::RecordBatch;
 use arrow::datatypes::{DataType, Schema};
-use connectors::format::csv::{Dialect, Field, Record, value};
+use connectors::format::csv::{Dialect, Record, value};
 use connectors::format::position_of;
 use sql::Relation;
 
