@@ -14,6 +14,7 @@ mod runner;
 mod sink;
 mod statements;
 pub mod task;
+pub mod writer;
 
 pub use runner::run;
 pub use statements::execute;
