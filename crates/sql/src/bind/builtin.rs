@@ -58,6 +58,10 @@ impl Binder<'_> {
 /// What [`Type::Item`] stands for in a call, if the arguments fit `function`.
 fn item_type(function: &Builtin, args: &[Scalar]) -> Option<SqlType> {
     let mut item = Some(SqlType::Unknown).filter(|_| function.takes_so_many(args.len()))?;
+    let has_array = args.iter().any(|arg| arg.data_type().item().is_some());
+    if function.is_operator() && function.takes.contains(&Type::Array) && !has_array {
+        return None;
+    }
     for (index, arg) in args.iter().enumerate() {
         let own = arg.data_type();
         let widens_to = |to: &SqlType| (types::common(&own, to)? == *to).then_some(());
@@ -74,6 +78,7 @@ fn item_type(function: &Builtin, args: &[Scalar]) -> Option<SqlType> {
         SqlType::Unknown => SqlType::Text,
         // A quoted number keeps the digits that it is written with.
         SqlType::Decimal(..) if args.iter().any(Scalar::is_open_text) => SqlType::Numeric,
+        SqlType::Char if function.returns_rows() => SqlType::Char,
         own => own.or_plain_text(),
     })
 }
