@@ -170,6 +170,10 @@ wrong. An entry describes the commit that it names, and is not kept up to date.
 - [320](320-who-decides-a-write-by-key.md) Who decides a write by key?
 - [410](410-how-does-a-top-read-only-its-first-rows.md) How does a top read only its first rows?
 
+**Sources and sinks**
+
+- [490](490-how-does-a-sinks-backlog-last.md) How does a sink's backlog last?
+
 **The project**
 
 - [420](420-did-the-new-work-keep-the-promises.md) Did the new work keep the promises?
