@@ -9,7 +9,7 @@ use sql::{Connector, ConnectorObject, Error, Relation, Result, System};
 
 use crate::options::Options;
 use crate::task::{Failure, Task};
-use crate::{kafka, sink};
+use crate::{kafka, postgres, sink};
 
 /// A source or a sink that is being created, or given other options.
 pub struct New {
@@ -39,7 +39,7 @@ pub struct Checked {
 /// Fails, and says what to do, unless the other system can be used as the options say.
 pub async fn check(new: &New) -> Result<Checked> {
     match (new.object, new.system) {
-        (ConnectorObject::Source, System::Postgres) => Err(Error::unsupported("a PostgreSQL source")),
+        (ConnectorObject::Source, System::Postgres) => postgres::source::check(new).await,
         (ConnectorObject::Source, System::Kafka) => kafka::source::check(new).await,
         (_, System::Postgres) => sink::postgres::check(new).await,
         (_, System::Kafka) => kafka::sink::check(new).await,
@@ -48,7 +48,7 @@ pub async fn check(new: &New) -> Result<Checked> {
 
 pub async fn run(task: &Task) -> Result<Infallible, Failure> {
     match (task.connector.object(), task.connector.system) {
-        (ConnectorObject::Source, System::Postgres) => Err(Failure::Stop(Error::unsupported("a PostgreSQL source"))),
+        (ConnectorObject::Source, System::Postgres) => postgres::source::run(task).await,
         (ConnectorObject::Source, System::Kafka) => kafka::source::run(task).await,
         (_, System::Postgres) => sink::run::<sink::postgres::Table>(task).await,
         (_, System::Kafka) => sink::run::<kafka::sink::Sink>(task).await,
@@ -58,7 +58,7 @@ pub async fn run(task: &Task) -> Result<Infallible, Failure> {
 /// Removes what a paused connector keeps in the other system, before it is dropped.
 pub async fn remove(connector: &Connector, options: Result<Options>) -> Result<()> {
     match (connector.object(), connector.system) {
-        (ConnectorObject::Source, System::Postgres) => options.map(drop),
+        (ConnectorObject::Source, System::Postgres) => postgres::source::remove(connector, options).await,
         _ => Ok(()),
     }
 }

@@ -75,7 +75,7 @@ pub(crate) const DIVERGED: SqlState = SqlState::DATA_CORRUPTED;
 pub(crate) async fn run<D: Destination>(task: &Task) -> Result<Infallible, Failure> {
     let Role::Sink { from } = task.connector.role else { return Err(Error::internal("it is no sink").into()) };
     let catalog = task.node.catalog().await?;
-    let relation = catalog.by_id(from).ok_or_else(|| Error::new(SqlState::UNDEFINED_TABLE, "its relation can't be read"))?;
+    let relation = catalog.current(from).ok_or_else(|| Error::new(SqlState::UNDEFINED_TABLE, "its relation can't be read"))?;
     let created = task.connector.created.ok_or_else(|| Error::internal("the sink has not been committed"))?;
     let sink = Identity { id: task.connector.id, created };
     let mut has_started_over = false;

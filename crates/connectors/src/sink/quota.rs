@@ -47,7 +47,7 @@ pub async fn watch_quotas(node: Node) {
 async fn enforce(node: &Node, connector: &Connector) -> Result<()> {
     let (Role::Sink { from }, Some(held)) = (&connector.role, node.sink_position(connector.id)) else { return Ok(()) };
     let latest = Time(node.outline().time);
-    let Some(relation) = node.known_catalog().by_id(*from).cloned() else { return Ok(()) };
+    let Some(relation) = node.known_catalog().current(*from).cloned() else { return Ok(()) };
     if latest.0.saturating_sub(held.0) <= FREE_LAG_MS {
         return Ok(());
     }

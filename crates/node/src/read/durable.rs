@@ -49,7 +49,7 @@ impl Positions {
             let key = durable_key(sink.id);
             let position = positions.get(&key).map_or(created, |known| created.max(*known));
             current.insert(key, position);
-            let layout = progress.catalog.by_id(from).and_then(|relation| relation.layout.as_ref());
+            let layout = progress.catalog.current(from).and_then(|relation| relation.layout.as_ref());
             if let Some(layout) = layout.filter(|_| position != RELEASED) {
                 hold_back(vote, layout.arrangement.0, position);
             }

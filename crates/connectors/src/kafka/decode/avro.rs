@@ -191,7 +191,7 @@ struct Lossless;
 impl EncoderFactory for Lossless {
     fn make_default_encoder<'a>(
         &self,
-        _: &'a FieldRef,
+        field: &'a FieldRef,
         array: &'a dyn Array,
         options: &'a EncoderOptions,
     ) -> Result<Option<NullableEncoder<'a>>, ArrowError> {
@@ -200,6 +200,9 @@ impl EncoderFactory for Lossless {
                 let values = array.as_union();
                 let variants = fields.iter().map(|(id, field)| Ok((id, make_encoder(field, values.child(id), options)?)));
                 Box::new(Variants { values, encoders: variants.collect::<Result<_, ArrowError>>()? })
+            }
+            DataType::FixedSizeBinary(_) if field.metadata().get("logicalType").is_some_and(|it| it == "uuid") => {
+                Box::new(Printed::new(&make_array(array.to_data()), false)?)
             }
             DataType::FixedSizeBinary(_) => {
                 Box::new(Printed::new(&arrow::compute::cast(array, &DataType::Binary)?, false)?)
