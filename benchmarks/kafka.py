@@ -52,9 +52,13 @@ def fill(rig: Rig, topic: Topic, count: int, is_upsert: bool) -> list[str]:
     """Leaves DuckDB with the parcels that the messages amount to. Gives the source's last position."""
     rig.duck.execute(f"CREATE OR REPLACE TABLE messages AS {MESSAGES.format(count=count, upsert=is_upsert)}")
     last = "SELECT * FROM messages QUALIFY n = max(n) OVER (PARTITION BY parcel_id)"
-    rig.duck.execute(f"CREATE OR REPLACE TABLE parcels AS SELECT * EXCLUDE (n, deletes) FROM ({last}) WHERE NOT deletes")
+    rig.duck.execute(
+        f"CREATE OR REPLACE TABLE parcels AS SELECT * EXCLUDE (n, deletes) FROM ({last}) WHERE NOT deletes"
+    )
     value = ", ".join(f"{name} := {name}" for name in rig.duck.table("parcels").columns)
-    texts = f"SELECT parcel_id, CASE WHEN NOT deletes THEN to_json(struct_pack({value}))::TEXT END FROM messages ORDER BY n"
+    texts = (
+        f"SELECT parcel_id, CASE WHEN NOT deletes THEN to_json(struct_pack({value}))::TEXT END FROM messages ORDER BY n"
+    )
     producer, ends = topic.producer(), [0] * topic.partitions
     rig.duck.execute(texts)
     while messages := rig.duck.fetchmany(50_000):
@@ -78,7 +82,10 @@ def read_topic(rig: Rig, broker: Broker, flags: argparse.Namespace, envelope: st
         rig.sql("ALTER SOURCE parcels RESUME")
         with rig.cluster[0].connect() as connection:
             position = "SELECT position FROM system.sources"
-            eventually(lambda: set(ends) <= set((connection.execute(position).fetchone()[0] or "").replace(",", " ").split()), 280)
+            eventually(
+                lambda: set(ends) <= set((connection.execute(position).fetchone()[0] or "").replace(",", " ").split()),
+                280,
+            )
         for name in VIEWS:
             rig.sql(f"SELECT 1 FROM {name} LIMIT 1")
 
@@ -106,7 +113,9 @@ def write_out(rig: Rig, what: str, destination: str, count: int, rows_there: Cal
 
 
 def sinks(rig: Rig, broker: Broker, count: int) -> None:
-    rig.duck.execute(f"CREATE OR REPLACE TABLE parcels AS SELECT * EXCLUDE (n, deletes) FROM ({MESSAGES.format(count=count, upsert=False)})")
+    rig.duck.execute(
+        f"CREATE OR REPLACE TABLE parcels AS SELECT * EXCLUDE (n, deletes) FROM ({MESSAGES.format(count=count, upsert=False)})"
+    )
     names = rig.duck.table("parcels").columns
     for envelope in ("none", "upsert"):
         topic = broker.topic()
@@ -116,11 +125,23 @@ def sinks(rig: Rig, broker: Broker, count: int) -> None:
             rows = (value.get("row", value) for value in values if value.get("diff", 1) > 0)
             return pa.Table.from_pylist(list({row["parcel_id"]: row for row in rows}.values()))
 
-        write_out(rig, f"Kafka sink, `{envelope}`", f"KAFKA ({topic.options}, format = 'json', envelope = '{envelope}')", count, last_rows)
+        write_out(
+            rig,
+            f"Kafka sink, `{envelope}`",
+            f"KAFKA ({topic.options}, format = 'json', envelope = '{envelope}')",
+            count,
+            last_rows,
+        )
     with contextlib.closing(Upstream()) as postgres:
         postgres.sql(f"CREATE TABLE parcels ({COLUMNS}, PRIMARY KEY (parcel_id))")
         destination = f"POSTGRES (connection = '{postgres.url}', table = 'parcels')"
-        write_out(rig, "PostgreSQL sink", destination, count, lambda: pa.table(list(zip(*postgres.sql("TABLE parcels"))), names))
+        write_out(
+            rig,
+            "PostgreSQL sink",
+            destination,
+            count,
+            lambda: pa.table(list(zip(*postgres.sql("TABLE parcels"))), names),
+        )
 
 
 def main() -> None:
@@ -129,10 +150,16 @@ def main() -> None:
     arguments.add_argument("--partitions", type=int, default=4)
     arguments.add_argument("--rows", type=int, default=1_000_000, help="for the sinks")
     flags = arguments.parse_args()
-    with tempfile.TemporaryDirectory() as dir, contextlib.closing(Broker(Path(dir), GIVEN)) as broker, started(flags) as rig:
+    with (
+        tempfile.TemporaryDirectory() as dir,
+        contextlib.closing(Broker(Path(dir), GIVEN)) as broker,
+        started(flags) as rig,
+    ):
         print_heading("What", "Messages or rows", "A second", "A second of the nodes' CPU")
         rig.duck.execute(f"CREATE TABLE routes AS {ROUTES}")
-        rig.sql("CREATE TABLE routes (route_id INTEGER NOT NULL, dest_depot INTEGER NOT NULL, eta BIGINT NOT NULL) WITH (key = 'route_id')")
+        rig.sql(
+            "CREATE TABLE routes (route_id INTEGER NOT NULL, dest_depot INTEGER NOT NULL, eta BIGINT NOT NULL) WITH (key = 'route_id')"
+        )
         rig.sql(f"INSERT INTO routes {ROUTES}")
         for envelope in ("none", "upsert") if flags.messages else ():
             read_topic(rig, broker, flags, envelope)

@@ -38,7 +38,16 @@ def stopped(node):
 
 def test_json_is_matched_by_name_and_what_cannot_be_read_is_kept_with_its_reason(node, broker):
     topic = broker.topic()
-    bad = [b"{", b"[1]", b"\xff", None, b'{"n": "x"}', b'{"n": 3000000000}', b'{"n": null}', b'{"n": 1, "price": 0.125}']
+    bad = [
+        b"{",
+        b"[1]",
+        b"\xff",
+        None,
+        b'{"n": "x"}',
+        b'{"n": 3000000000}',
+        b'{"n": null}',
+        b'{"n": 1, "price": 0.125}',
+    ]
     topic.send(
         ("k", '{"price": 12345678901234567890.12, "n": 1, "userId": "é\\n", "other": {"deep": [1]}}'),
         *bad,
@@ -52,7 +61,9 @@ def test_json_is_matched_by_name_and_what_cannot_be_read_is_kept_with_its_reason
     sent = datetime.datetime.fromtimestamp(1_700_000_000.123, UTC)
     at = datetime.datetime(2024, 2, 29, 9, 30, tzinfo=UTC)
     first = (1, Decimal("12345678901234567890.12"), "é\n", None, None, None, "k", 0, 0, sent)
-    expect_rows(node, "SELECT * FROM s ORDER BY n", [first, (2, None, None, at, ["a,b", None], {"a": "b"}, None, 0, 9, sent)])
+    expect_rows(
+        node, "SELECT * FROM s ORDER BY n", [first, (2, None, None, at, ["a,b", None], {"a": "b"}, None, 0, 9, sent)]
+    )
     rejected = node.sql("SELECT position, bytes, reason FROM system.rejected_records ORDER BY position")
     assert [row[:2] for row in rejected] == [(f"0:{offset}", it or b"") for offset, it in enumerate(bad, 1)]
     for (*_, reason), word in zip(rejected, ["JSON", "JSON", "UTF-8", "empty", "x", "3000000000", "NULL", "rounded"]):
@@ -72,7 +83,9 @@ def test_an_upsert_replaces_and_deletes_by_key_and_stops_at_a_message_that_it_ca
     topic = broker.topic()
     topic.send(("a", {"n": 1}), ('"b"', {"n": 2}), ({"k": "c"}, {"n": 3}), {"k": "d", "n": 4}, ("a", {"n": 5}))
     topic.send(("b", None), ({"k": "d"}, b""), ("e", {"n": "six"}), ("f", {"n": 7}))
-    node.sql(f"CREATE SOURCE s (k TEXT PRIMARY KEY, n INT NOT NULL) FROM KAFKA ({topic.options}, format = 'json', envelope = 'upsert')")
+    node.sql(
+        f"CREATE SOURCE s (k TEXT PRIMARY KEY, n INT NOT NULL) FROM KAFKA ({topic.options}, format = 'json', envelope = 'upsert')"
+    )
     assert "offset 7 of partition 0" in stopped(node)
     assert node.sql("SELECT * FROM s ORDER BY k") == [("a", 5), ("c", 3)]
     node.sql("ALTER SOURCE s SET (on_error = 'skip')")
@@ -89,7 +102,10 @@ def test_real_messages_of_debezium_give_the_rows_that_their_statements_did(node,
     # Debezium may send any stretch twice.
     topic.send(*map(tuple, messages[:6] + messages[3:]))
     table = (DEBEZIUM / "table.sql").read_text().strip("; \n")
-    for statement in [table, *((DEBEZIUM / "before.sql").read_text() + (DEBEZIUM / "changes.sql").read_text()).split(";\n")[:-1]]:
+    for statement in [
+        table,
+        *((DEBEZIUM / "before.sql").read_text() + (DEBEZIUM / "changes.sql").read_text()).split(";\n")[:-1],
+    ]:
         node.sql(statement)
     columns = table.removeprefix("CREATE TABLE orders")
     node.sql(f"CREATE SOURCE s {columns} FROM KAFKA ({topic.options}, format = 'json', envelope = 'debezium')")
@@ -113,7 +129,14 @@ def test_avro_is_read_by_each_writers_schema_and_waits_for_a_registry_that_is_do
     )
     new = record(x="int", tags={"type": "array", "items": "string"})
     at, token = datetime.datetime(2024, 1, 2, 3, 4, 5, 6, UTC), uuid.uuid4()
-    values = {"x": float("inf"), "price": Decimal("-123456789012345678.90"), "at": at, "raw": b"\0\xff", "token": token, "mood": "cross"}
+    values = {
+        "x": float("inf"),
+        "price": Decimal("-123456789012345678.90"),
+        "at": at,
+        "raw": b"\0\xff",
+        "token": token,
+        "mood": "cross",
+    }
     topic = broker.topic()
     with contextlib.closing(Registry()) as registry:
         key = {name: registry.encode("string", name) for name in "abc"}
@@ -205,8 +228,12 @@ def test_each_partition_shows_a_growing_prefix_of_what_was_committed_while_nodes
     cluster = start_cluster(workers=1, network=network, flags=["--insecure"])
     with contextlib.closing(Broker(tmp_path / "broker", host="10.0.0.254")) as broker:
         topic = broker.topic(partitions=6)
-        cluster[0].sql(f"CREATE SOURCE s (n BIGINT, p INT) FROM KAFKA ({topic.options}, format = 'json', partition_column = 'p')")
-        cluster[0].sql("CREATE MATERIALIZED VIEW v AS SELECT p, count(*) AS rows, sum(n) AS total, max(n) AS last FROM s GROUP BY p")
+        cluster[0].sql(
+            f"CREATE SOURCE s (n BIGINT, p INT) FROM KAFKA ({topic.options}, format = 'json', partition_column = 'p')"
+        )
+        cluster[0].sql(
+            "CREATE MATERIALIZED VIEW v AS SELECT p, count(*) AS rows, sum(n) AS total, max(n) AS last FROM s GROUP BY p"
+        )
         done, committed, seen = threading.Event(), [0], dict.fromkeys(range(6), 0)
 
         def produce():
@@ -239,7 +266,11 @@ def test_each_partition_shows_a_growing_prefix_of_what_was_committed_while_nodes
             for victim, fault, repair in [
                 (cluster[0], cluster[0].kill, cluster[0].start),
                 (cluster[1], cluster[1].pause, cluster[1].resume),
-                (cluster[2], lambda: network.cut(cluster.nodes[2:], cluster.nodes[:2]), lambda: network.heal(cluster.nodes)),
+                (
+                    cluster[2],
+                    lambda: network.cut(cluster.nodes[2:], cluster.nodes[:2]),
+                    lambda: network.heal(cluster.nodes),
+                ),
             ]:
                 survivor = next(node for node in cluster.nodes if node is not victim)
                 fault()

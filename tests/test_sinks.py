@@ -44,7 +44,9 @@ def wait_delivered(node, sinks=1):
 
 
 def failure(node, name="s"):
-    return eventually(lambda: node.sql("SELECT error FROM system.sinks WHERE name = %s AND error IS NOT NULL", [name]))[0][0]
+    return eventually(lambda: node.sql("SELECT error FROM system.sinks WHERE name = %s AND error IS NOT NULL", [name]))[
+        0
+    ][0]
 
 
 def times_in(topic):
@@ -55,15 +57,21 @@ def times_in(topic):
     for change in topic.values():
         if change["time"] <= progress[-1]["time"]:
             times[change["time"]].append((*change["row"].values(), change["diff"]))
-    assert {it["time"]: it["messages"] for it in progress if it["messages"]} == {at: len(it) for at, it in times.items()}
+    assert {it["time"]: it["messages"] for it in progress if it["messages"]} == {
+        at: len(it) for at, it in times.items()
+    }
     return {at: sorted(times[at]) for at in sorted(times)}
 
 
 def test_kafka_gets_a_snapshot_and_then_every_time_however_soon_it_comes(start_cluster, broker):
     node, topic = start_cluster()[0], broker.topic(partitions=3)
     node.sql("CREATE TABLE t (n INT); INSERT INTO t VALUES (1), (1)")
-    node.sql("CREATE TABLE kinds (x FLOAT8, d DECIMAL(30, 2), b BOOL, t TEXT, day DATE, raw BYTEA, tags INT[], doc JSONB)")
-    node.sql("""INSERT INTO kinds VALUES ('NaN', 1234567890123456789012.30, true, 'é"', '2024-02-29', '\\x00ff', '{1,NULL}', '{"a": 1}')""")
+    node.sql(
+        "CREATE TABLE kinds (x FLOAT8, d DECIMAL(30, 2), b BOOL, t TEXT, day DATE, raw BYTEA, tags INT[], doc JSONB)"
+    )
+    node.sql(
+        """INSERT INTO kinds VALUES ('NaN', 1234567890123456789012.30, true, 'é"', '2024-02-29', '\\x00ff', '{1,NULL}', '{"a": 1}')"""
+    )
     with node.connect() as connection:
         connection.execute(f"CREATE SINK s FROM t INTO KAFKA ({topic.options}, format = 'json')")
         connection.execute("INSERT INTO t VALUES (2)")
@@ -73,7 +81,16 @@ def test_kafka_gets_a_snapshot_and_then_every_time_however_soon_it_comes(start_c
     wait_delivered(node, sinks=2)
     assert list(times_in(topic).values()) == [[(1, 2)], [(2, 1)], [(2, -1)]]
     row = json.loads(other.messages()[0].value(), parse_float=str)["row"]
-    assert list(row.values()) == ["NaN", "1234567890123456789012.30", True, 'é"', "2024-02-29", "\\x00ff", [1, None], {"a": 1}]
+    assert list(row.values()) == [
+        "NaN",
+        "1234567890123456789012.30",
+        True,
+        'é"',
+        "2024-02-29",
+        "\\x00ff",
+        [1, None],
+        {"a": 1},
+    ]
 
 
 def test_an_envelope_has_one_message_for_each_key_that_changed_and_a_source_reads_it_back(start_cluster, broker):
@@ -84,7 +101,11 @@ def test_an_envelope_has_one_message_for_each_key_that_changed_and_a_source_read
         options = f"{topic.options}, format = 'json', envelope = '{envelope}'"
         node.sql(f"CREATE SINK to_{envelope} FROM t INTO KAFKA ({options}, key = 'k')")
         node.sql(f"CREATE SOURCE {envelope} (k INT PRIMARY KEY, v TEXT) FROM KAFKA ({options})")
-    for statement in ("UPDATE t SET v = 'c' WHERE k = 1", "DELETE FROM t WHERE k = 2", "INSERT INTO t VALUES (3, NULL)"):
+    for statement in (
+        "UPDATE t SET v = 'c' WHERE k = 1",
+        "DELETE FROM t WHERE k = 2",
+        "INSERT INTO t VALUES (3, NULL)",
+    ):
         node.sql(statement)
     wait_delivered(node, sinks=2)
     a, b, c, d = ({"k": k, "v": v} for k, v in [(1, "a"), (2, "b"), (1, "c"), (3, None)])
@@ -97,13 +118,21 @@ def test_an_envelope_has_one_message_for_each_key_that_changed_and_a_source_read
         eventually(lambda: node.sql(f"SELECT * FROM {source} ORDER BY k") == [(1, "c"), (3, None)])
 
 
-def test_a_table_follows_its_view_with_null_keys_and_odd_text_and_is_mended_if_another_changes_it(start_cluster, postgres):
+def test_a_table_follows_its_view_with_null_keys_and_odd_text_and_is_mended_if_another_changes_it(
+    start_cluster, postgres
+):
     node = start_cluster()[0]
     node.sql("CREATE TABLE t (a INT, b TEXT, x FLOAT8, at TIMESTAMPTZ)")
-    node.sql('CREATE MATERIALIZED VIEW v AS SELECT a, b AS "B b", count(*) AS n, max(x) AS x, max(at) AS at FROM t GROUP BY a, b')
-    postgres.sql('CREATE SCHEMA out; CREATE TABLE out."T" (id SERIAL, n BIGINT NOT NULL, "B b" TEXT, a INT, x FLOAT8, at TIMESTAMPTZ)')
+    node.sql(
+        'CREATE MATERIALIZED VIEW v AS SELECT a, b AS "B b", count(*) AS n, max(x) AS x, max(at) AS at FROM t GROUP BY a, b'
+    )
+    postgres.sql(
+        'CREATE SCHEMA out; CREATE TABLE out."T" (id SERIAL, n BIGINT NOT NULL, "B b" TEXT, a INT, x FLOAT8, at TIMESTAMPTZ)'
+    )
     postgres.sql('INSERT INTO out."T" (n) VALUES (99)')
-    node.sql(f"""CREATE SINK s FROM v INTO POSTGRES (connection = '{postgres.url}', table = 'out."T"', key = 'a, B b')""")
+    node.sql(
+        f"""CREATE SINK s FROM v INTO POSTGRES (connection = '{postgres.url}', table = 'out."T"', key = 'a, B b')"""
+    )
 
     def check():
         wait_delivered(node)
@@ -225,7 +254,9 @@ def test_both_sinks_deliver_whole_times_once_while_nodes_and_destinations_fail(s
     ):
         node, topic = cluster[0], broker.topic(partitions=3)
         node.sql("CREATE TABLE moves (account INT, amount INT)")
-        node.sql("CREATE MATERIALIZED VIEW v WITH (retain = '1 hour') AS SELECT account, sum(amount) AS balance, count(*) AS moves FROM moves GROUP BY account")
+        node.sql(
+            "CREATE MATERIALIZED VIEW v WITH (retain = '1 hour') AS SELECT account, sum(amount) AS balance, count(*) AS moves FROM moves GROUP BY account"
+        )
         postgres.sql("CREATE TABLE v (account INT PRIMARY KEY, balance BIGINT, moves BIGINT)")
         start = now(node)
         node.sql(f"CREATE SINK k FROM v INTO KAFKA ({topic.options}, format = 'json')")

@@ -51,11 +51,15 @@ class Gate:
                 elif kind == SASL_AUTHENTICATE:
                     is_known = request.endswith(self.login)
                     why = b"" if is_known else b"Invalid username or password"
-                    answer = number + struct.pack(">hh", 0 if is_known else AUTHENTICATION_FAILED, len(why)) + why + bytes(4)
+                    answer = (
+                        number + struct.pack(">hh", 0 if is_known else AUTHENTICATION_FAILED, len(why)) + why + bytes(4)
+                    )
                 elif kind == API_VERSIONS or is_known:
                     send(broker, request)
                     answer = self._readdressed(receive(from_broker))
-                    answer = with_sasl(answer) if (kind, version, answer[4:6]) == (API_VERSIONS, 3, bytes(2)) else answer
+                    answer = (
+                        with_sasl(answer) if (kind, version, answer[4:6]) == (API_VERSIONS, 3, bytes(2)) else answer
+                    )
                 else:
                     return
                 send(client, answer)

@@ -165,7 +165,9 @@ impl Topic {
         let cause = self.context.0.lock().take().map_or_else(String::new, |cause| format!("; {cause}"));
         let hint = match error.rdkafka_error_code() {
             Some(RDKafkaErrorCode::MessageSizeTooLarge) => "Raise the topic's max.message.bytes.",
-            _ => "Check the options brokers, tls, user and password, the user's rights, and that every node can reach the addresses that the brokers advertise.",
+            _ => {
+                "Check the options brokers, tls, user and password, the user's rights, and that every node can reach the addresses that the brokers advertise."
+            }
         };
         Error::new(UNREACHABLE, format!("Kafka failed, for topic \"{}\": {error}{cause}", self.name)).with_hint(hint)
     }

@@ -5,7 +5,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 
 use node::Node;
-use sql::{Connector, ConnectorObject, Error, Relation, Result, System};
+use sql::{Connector, ConnectorObject, Relation, Result, System};
 
 use crate::options::Options;
 use crate::task::{Failure, Task};

@@ -20,7 +20,7 @@ use sql::{Error, Relation, Result, Role, Scan, SqlState};
 
 pub use self::quota::watch_quotas;
 pub(crate) use self::quota::{OPTION as QUOTA_OPTION, quota_note};
-use crate::options::{Options};
+use crate::options::Options;
 use crate::task::{Failure, Progress, Task};
 
 /// An idle sink commits its time this often, so that the history before it can go.
@@ -75,7 +75,8 @@ pub(crate) const DIVERGED: SqlState = SqlState::DATA_CORRUPTED;
 pub(crate) async fn run<D: Destination>(task: &Task) -> Result<Infallible, Failure> {
     let Role::Sink { from } = task.connector.role else { return Err(Error::internal("it is no sink").into()) };
     let catalog = task.node.catalog().await?;
-    let relation = catalog.current(from).ok_or_else(|| Error::new(SqlState::UNDEFINED_TABLE, "its relation can't be read"))?;
+    let relation =
+        catalog.current(from).ok_or_else(|| Error::new(SqlState::UNDEFINED_TABLE, "its relation can't be read"))?;
     let created = task.connector.created.ok_or_else(|| Error::internal("the sink has not been committed"))?;
     let sink = Identity { id: task.connector.id, created };
     let mut has_started_over = false;
@@ -115,9 +116,10 @@ fn start_of<D: Destination>(sink: Identity, held: Time, delivered: Option<Delive
             "the sink has been restored from a backup, and its destination has the changes of the original",
             "Create it again, with a new topic.",
         ),
-        _ if held > sink.created => {
-            refusal("the destination has lost the record of what it was given", "Create the sink again, with a new topic.")
-        }
+        _ if held > sink.created => refusal(
+            "the destination has lost the record of what it was given",
+            "Create the sink again, with a new topic.",
+        ),
         _ => Ok(Start::SnapshotAt(sink.created)),
     }
 }
@@ -231,7 +233,9 @@ pub(crate) fn unique_key(options: &Options, relation: &Relation) -> Result<Vec<u
 pub(crate) fn check_positive(step: Step, rows: &RecordBatch) -> Result<()> {
     if step.is_snapshot && diffs(rows).iter().any(|diff| *diff < 0) {
         return Err(Error::new(SqlState::DATA_EXCEPTION, "the sink's relation has a row with a negative count")
-            .with_hint("Insert the row that was retracted, or sink a view that passes over it, such as SELECT DISTINCT."));
+            .with_hint(
+                "Insert the row that was retracted, or sink a view that passes over it, such as SELECT DISTINCT.",
+            ));
     }
     Ok(())
 }

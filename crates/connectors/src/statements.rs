@@ -11,8 +11,9 @@ use repr::RelationId;
 use session::Frontend;
 use session::access::Caller;
 use sql::{
-    SearchPath, WrittenName,    Altered, Catalog, Connector, ConnectorAction, ConnectorChange, ConnectorDefinition, ConnectorObject, Error,
-    OptionValue, Result, Rights, Role, Source, SqlState, Statement, System, quote_identifier, quote_literal,
+    Altered, Catalog, Connector, ConnectorAction, ConnectorChange, ConnectorDefinition, ConnectorObject, Error,
+    OptionValue, Result, Rights, Role, SearchPath, Source, SqlState, Statement, System, WrittenName, quote_identifier,
+    quote_literal,
 };
 
 use crate::kinds::{self, Checked, New};
@@ -28,9 +29,15 @@ const REJECTED_SCHEMA: &str = "rejected_records";
 const WAIT_STEP: Duration = Duration::from_millis(20);
 
 /// Gives the notices for the client.
-pub async fn execute(frontend: Arc<Frontend>, caller: Caller, change: ConnectorChange, path: SearchPath) -> Result<Vec<String>> {
+pub async fn execute(
+    frontend: Arc<Frontend>,
+    caller: Caller,
+    change: ConnectorChange,
+    path: SearchPath,
+) -> Result<Vec<String>> {
     let ConnectorChange { object, name, action } = &change;
-    let statement = Execution { frontend: &frontend, caller: &caller, change: &change, object: *object, name, path: &path };
+    let statement =
+        Execution { frontend: &frontend, caller: &caller, change: &change, object: *object, name, path: &path };
     let catalog = frontend.node.catalog().await?;
     match (action, statement.check_exists(&catalog)) {
         (
@@ -145,7 +152,8 @@ impl Execution<'_> {
                 let statement = format!("CREATE TABLE {name} {columns}{}", take_table_options(&mut options)?);
                 let table = apply(&mut catalog, &statement)?;
                 apply(&mut catalog, &format!("CREATE SCHEMA IF NOT EXISTS {REJECTED_SCHEMA}"))?;
-                let rejected = apply(&mut catalog, &format!("CREATE TABLE {REJECTED_SCHEMA}.{name} {REJECTED_COLUMNS}"))?;
+                let rejected =
+                    apply(&mut catalog, &format!("CREATE TABLE {REJECTED_SCHEMA}.{name} {REJECTED_COLUMNS}"))?;
                 Role::Source { tables: table.into_iter().chain(rejected).collect() }
             }
             (None, System::Postgres, Some(_)) => return Err(invalid("a PostgreSQL source takes no list of columns")),
@@ -212,7 +220,11 @@ impl Execution<'_> {
         let start_over = |catalog: &Catalog| {
             let old = catalog.connector(self.object, self.name)?;
             let new = Connector { id, is_paused: false, failure: None, is_from_backup: false, ..Connector::clone(old) };
-            catalog.without_connector(old.id).with_connector(Connector { is_loading: true, reloads: old.reloads + 1, ..new })
+            catalog.without_connector(old.id).with_connector(Connector {
+                is_loading: true,
+                reloads: old.reloads + 1,
+                ..new
+            })
         };
         self.commit(start_over).await?;
         let mut notices = loaded(&self.frontend.node, id).await?;
@@ -316,8 +328,13 @@ async fn loaded(node: &Node, id: u64) -> Result<Vec<String>> {
         match node.known_catalog().connector_by_id(id) {
             None => return Err(canceled("dropped")),
             Some(source) if !source.is_loading => {
- return Ok(source.tables().iter().filter_map(|table| source.why_stopped(*table)).map(Error::in_full).collect());
-}
+                return Ok(source
+                    .tables()
+                    .iter()
+                    .filter_map(|table| source.why_stopped(*table))
+                    .map(Error::in_full)
+                    .collect());
+            }
             Some(source) if source.is_paused => {
                 return Err(source.failure.clone().unwrap_or_else(|| canceled("paused")));
             }

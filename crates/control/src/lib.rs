@@ -48,4 +48,6 @@ pub use tick::{
     Attachment, BroadcastCommand, Commit, Demand, Directive, Headroom, Lease, Open, Preparation, Pressure, Resource,
     RoundCost, Trouble, Vote,
 };
-pub use topology::{Ends, Goal, Holds, Incarnation, Member, NodeId, Owner, Replica, Shard, Shed, Topology, durable_key, is_durable};
+pub use topology::{
+    Ends, Goal, Holds, Incarnation, Member, NodeId, Owner, Replica, Shard, Shed, Topology, durable_key, is_durable,
+};

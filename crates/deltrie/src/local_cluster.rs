@@ -15,8 +15,8 @@ use tokio::process::{Child, ChildStdin, Command};
 
 use crate::cores::Cores;
 use crate::output::remark;
-use connectors::format::size::Size;
 use crate::{init, process, remote};
+use connectors::format::size::Size;
 
 pub const USUAL_PORT: u16 = 7400;
 const PORTS_PER_NODE: usize = 4;

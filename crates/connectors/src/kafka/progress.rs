@@ -70,12 +70,19 @@ pub fn create(topic: &Topic) -> Result<()> {
 
 /// What its last committed message says. It blocks.
 pub fn last(topic: &Topic) -> Result<Option<Delivered>> {
-    let json = last_message(topic, &topic.consumer(&[("enable.partition.eof", "true"), ("fetch.message.max.bytes", "16777216")])?);
-    let foreign = || Error::new(SqlState::DATA_CORRUPTED, format!("topic \"{}\" ends in no sink's message", topic.name));
+    let json = last_message(
+        topic,
+        &topic.consumer(&[("enable.partition.eof", "true"), ("fetch.message.max.bytes", "16777216")])?,
+    );
+    let foreign =
+        || Error::new(SqlState::DATA_CORRUPTED, format!("topic \"{}\" ends in no sink's message", topic.name));
     json.map_err(|error| topic.failure(error))?.map(|json| Entry::read(&json).ok_or_else(foreign)).transpose()
 }
 
-fn last_message(topic: &Topic, consumer: &rdkafka::consumer::BaseConsumer<Context>) -> Result<Option<Vec<u8>>, KafkaError> {
+fn last_message(
+    topic: &Topic,
+    consumer: &rdkafka::consumer::BaseConsumer<Context>,
+) -> Result<Option<Vec<u8>>, KafkaError> {
     let (first, end) = consumer.fetch_watermarks(&topic.name, PARTITION, TIMEOUT)?;
     let mut start = end;
     let mut last = None;

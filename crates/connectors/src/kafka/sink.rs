@@ -16,11 +16,11 @@ use super::encode::{Objects, put_event};
 use super::progress::{self, Entry};
 use super::thread::OnThread;
 use super::{Context, Envelope, MAX_TOPIC_BYTES, TIMEOUT, Topic, invalid};
+use crate::kinds::{Checked, New};
+use crate::options::Options;
 use crate::sink::pairs::{Pair, Pairs};
 use crate::sink::{self, Delivered, Destination, Identity, QUOTA_OPTION, Step, check_positive, diffs};
-use crate::kinds::{Checked, New};
-use crate::options::{Options};
-use crate::task::{Task};
+use crate::task::Task;
 
 /// A snapshot is one transaction. By default brokers allow up to a quarter of an hour.
 const DEFAULT_TRANSACTION_SECONDS: u32 = 600;

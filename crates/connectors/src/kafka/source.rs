@@ -141,7 +141,8 @@ impl Source<'_> {
         }
         let mut gaps = Vec::new();
         if wanted < kept.start {
-            let reason = format!("offsets {wanted} to {} of {place} were deleted before they were read", kept.start - 1);
+            let reason =
+                format!("offsets {wanted} to {} of {place} were deleted before they were read", kept.start - 1);
             if self.settings.stops_on_gap {
                 return Err(Failure::Stop(Error::new(SqlState::SNAPSHOT_TOO_OLD, reason).with_hint(
                     "Raise the topic's retention. To go on without them, SET (on_gap = 'skip') and RESUME the source.",

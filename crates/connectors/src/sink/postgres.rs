@@ -17,10 +17,10 @@ use tokio_postgres::{Client, CopyInSink, SimpleQueryMessage};
 use self::statements::Statements;
 use super::pairs::{Pair, Pairs};
 use super::{DIVERGED, Delivered, Destination, Identity, QUOTA_OPTION, Step, check_positive, diffs, unique_key};
-use crate::postgres::{connect, describe};
 use crate::kinds::{Checked, New};
-use crate::options::{Options};
-use crate::task::{Task};
+use crate::options::Options;
+use crate::postgres::{connect, describe};
+use crate::task::Task;
 
 const NULL: &[u8] = b"\\N";
 /// Rows are sent in pieces of about this size.
@@ -69,7 +69,10 @@ impl Table {
     async fn advance(&mut self, time: Time) -> Result<()> {
         let begin = if std::mem::replace(&mut self.in_transaction, true) { "" } else { "BEGIN; " };
         if self.run(&format!("{begin}{}", self.statements.advance(time))).await?.last() != Some(&1) {
-            return Err(Error::new(node::SUPERSEDED, "another writer has taken over the table, or it has been replaced"));
+            return Err(Error::new(
+                node::SUPERSEDED,
+                "another writer has taken over the table, or it has been replaced",
+            ));
         }
         Ok(())
     }

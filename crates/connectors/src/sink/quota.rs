@@ -7,8 +7,8 @@ use std::time::Duration;
 use node::{Node, Time};
 use sql::{Connector, Error, Result, Role, Scan, SqlState, System};
 
-use crate::options::{Options};
 use crate::format::size::Size;
+use crate::options::Options;
 
 pub const OPTION: &str = "quota";
 const NOTE: &str = "quota_bytes";

@@ -81,7 +81,9 @@ const VIEW: [Metric<View>; 4] = [
 ];
 
 const CONNECTOR: [Metric<Arc<Connector>>; 3] = [
-    ("connector_paused", Gauge, "1 if a source or a sink is paused, or has stopped", |it| u8::from(it.is_paused).into()),
+    ("connector_paused", Gauge, "1 if a source or a sink is paused, or has stopped", |it| {
+        u8::from(it.is_paused).into()
+    }),
     ("connector_stopped", Gauge, "1 if it has stopped by itself", |it| u8::from(it.failure.is_some()).into()),
     ("connector_stopped_tables", Gauge, "A source's tables that no longer follow their upstream", |source| {
         source.tables().iter().filter_map(|table| source.why_stopped(*table)).count() as f64
@@ -92,7 +94,9 @@ const TASK: [Metric<TaskStatus>; 4] = [
     ("connector_failing", Gauge, "1 while its task here is retried, or is stalled", |task| {
         u8::from(task.error.is_some() || task.state == "stalled").into()
     }),
-    ("connector_lag_seconds", Gauge, "The age of the oldest change that it has yet to deliver", |task| task.lag_ms as f64 / 1e3),
+    ("connector_lag_seconds", Gauge, "The age of the oldest change that it has yet to deliver", |task| {
+        task.lag_ms as f64 / 1e3
+    }),
     ("connector_records", Counter, "Records that it has delivered", |task| task.records as f64),
     ("connector_rejected_records", Counter, "Records that it has rejected", |task| task.rejected_records as f64),
 ];

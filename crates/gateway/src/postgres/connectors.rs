@@ -10,7 +10,12 @@ impl Connection {
         self.begin_change(Rights::Administer).await?;
         self.transaction.refuse_in_block(&change.tag())?;
         self.transaction.let_go();
-        let execution = connectors::execute(self.frontend.clone(), self.caller.clone(), change.clone(), self.session.path().clone());
+        let execution = connectors::execute(
+            self.frontend.clone(),
+            self.caller.clone(),
+            change.clone(),
+            self.session.path().clone(),
+        );
         let execution = AbortOnDropHandle::new(self.frontend.sql_runtime.spawn(execution));
         let outcome = async { execution.await.map_err(Error::internal)? };
         for notice in self.interrupt.guard(&mut self.wire, outcome).await? {

@@ -183,7 +183,8 @@ impl Connection {
                 let facts = facts.insert(frontend.monitor.facts().await);
                 if introspection::reads_rejected_records(query) {
                     self.require(Rights::Read)?;
-                    facts.rejected_records = self.interrupt.guard(&mut self.wire, frontend.monitor.rejected_records()).await?;
+                    facts.rejected_records =
+                        self.interrupt.guard(&mut self.wire, frontend.monitor.rejected_records()).await?;
                 }
                 frontend.node.known_catalog()
             }

@@ -145,7 +145,10 @@ impl Serving {
             Subscription { serving: self.clone(), named, scan, follows_the_clock, direct, indexed, hold };
         let serving = self.clone();
         let is_too_long = move |stall| must_give_way(stall, serving.lease(), |mark| serving.memory.is_past(mark));
-        Ok(unless_stalled(subscription.follow(position, matches!(start, Start::Snapshot | Start::SnapshotAt(_))), is_too_long))
+        Ok(unless_stalled(
+            subscription.follow(position, matches!(start, Start::Snapshot | Start::SnapshotAt(_))),
+            is_too_long,
+        ))
     }
 }
 

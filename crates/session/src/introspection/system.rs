@@ -72,7 +72,8 @@ pub static TABLES: LazyLock<[(&str, SchemaRef); 12]> = LazyLock::new(|| {
 });
 
 pub fn of(facts: &Facts) -> Result<Arc<dyn SchemaProvider>> {
-    let (Facts { cluster, survey, samples, events, findings, rejected_records }, provider) = (facts, MemorySchemaProvider::new());
+    let (Facts { cluster, survey, samples, events, findings, rejected_records }, provider) =
+        (facts, MemorySchemaProvider::new());
     for (name, schema) in TABLES.iter() {
         let mut rows = ReaderBuilder::new(schema.clone()).build_decoder()?;
         match *name {

@@ -13,7 +13,9 @@ impl Monitor {
         let reading = self.node.read(None).await?;
         let mut batches = Vec::new();
         for source in reading.catalog().connectors().filter(|source| source.system == System::Kafka) {
-            let Some(table) = source.tables().get(1).and_then(|table| reading.catalog().current(*table)) else { continue };
+            let Some(table) = source.tables().get(1).and_then(|table| reading.catalog().current(*table)) else {
+                continue;
+            };
             let mut stored = reading.scan(Arc::new(Scan::everything(table)?));
             while let Some(rows) = stored.try_next().await? {
                 let name: ArrayRef = Arc::new(StringArray::new_repeated(&source.name, rows.num_rows()));

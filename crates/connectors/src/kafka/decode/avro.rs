@@ -65,9 +65,8 @@ impl Registry {
         if !is_absent {
             response = response.error_for_status().map_err(failure)?;
         }
-        let body = serde_json::from_slice(&response.bytes().await.map_err(failure)?).map_err(|_| {
-            Error::new(UNREACHABLE, "what answers at the option registry is not a schema registry")
-        })?;
+        let body = serde_json::from_slice(&response.bytes().await.map_err(failure)?)
+            .map_err(|_| Error::new(UNREACHABLE, "what answers at the option registry is not a schema registry"))?;
         Ok((!is_absent).then_some(body))
     }
 
@@ -90,7 +89,11 @@ impl Registry {
     }
 
     /// The same messages in JSON, and those of them that are rejected. A key is left alone unless it `is_read`, and is Avro.
-    pub async fn translate(&mut self, messages: &Messages, is_read: bool) -> Result<(Messages, BTreeMap<usize, Reason>)> {
+    pub async fn translate(
+        &mut self,
+        messages: &Messages,
+        is_read: bool,
+    ) -> Result<(Messages, BTreeMap<usize, Reason>)> {
         let mut rejected = BTreeMap::new();
         let values = Vec::from_iter(messages.iter().map(|message| message.value.filter(|value| !value.is_empty())));
         for (index, value) in values.iter().enumerate() {
@@ -161,7 +164,11 @@ fn store_of(id: u32, schema: &str) -> Result<SchemaStore, ArrowError> {
 }
 
 /// Puts each of `parts` at its index in `translated`. If one is damaged, the decoder is too, so all fail.
-fn to_json(store: &SchemaStore, parts: &[(usize, &[u8])], translated: &mut [Option<Vec<u8>>]) -> Result<(), ArrowError> {
+fn to_json(
+    store: &SchemaStore,
+    parts: &[(usize, &[u8])],
+    translated: &mut [Option<Vec<u8>>],
+) -> Result<(), ArrowError> {
     let builder = ReaderBuilder::new().with_batch_size(parts.len() + 1).with_writer_schema_store(store.clone());
     let mut decoder = builder.build_decoder()?;
     for (_, bytes) in parts {
@@ -198,7 +205,8 @@ impl EncoderFactory for Lossless {
         let encoder: Box<dyn Encoder> = match array.data_type() {
             DataType::Union(fields, _) => {
                 let values = array.as_union();
-                let variants = fields.iter().map(|(id, field)| Ok((id, make_encoder(field, values.child(id), options)?)));
+                let variants =
+                    fields.iter().map(|(id, field)| Ok((id, make_encoder(field, values.child(id), options)?)));
                 Box::new(Variants { values, encoders: variants.collect::<Result<_, ArrowError>>()? })
             }
             DataType::FixedSizeBinary(_) if field.metadata().get("logicalType").is_some_and(|it| it == "uuid") => {

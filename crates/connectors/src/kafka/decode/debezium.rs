@@ -66,7 +66,9 @@ impl Schemas {
             let bare = text.as_deref().unwrap_or_default().trim_matches(['{', '"', '}']);
             if UNAVAILABLE.contains(&bare) {
                 let name = columns.table.schema.field(column).name();
-                return Err(format!("it lacks the value of \"{name}\"; set REPLICA IDENTITY FULL on the upstream table"));
+                return Err(format!(
+                    "it lacks the value of \"{name}\"; set REPLICA IDENTITY FULL on the upstream table"
+                ));
             }
         }
         Ok(diff)
@@ -80,7 +82,8 @@ impl Schemas {
     /// The payload of a key or a value, and how its columns are written.
     fn open<'a>(&mut self, json: &'a str, table: &Relation) -> Result<(Object<'a>, &[Spelling]), Reason> {
         let whole = object(json)?;
-        let (Some(payload), 1 | 2) = (whole.get("payload").filter(|it| it.get().starts_with('{')), whole.0.len()) else {
+        let (Some(payload), 1 | 2) = (whole.get("payload").filter(|it| it.get().starts_with('{')), whole.0.len())
+        else {
             return Ok((whole, &self.without_schema));
         };
         let payload = object(payload.get())?;

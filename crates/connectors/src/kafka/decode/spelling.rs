@@ -42,7 +42,10 @@ pub enum Spelling {
     /// A string in base64.
     Bytes,
     /// A string with the unscaled number's bytes in base64, or an object with that and its own scale.
-    Decimal { scale: i32, is_certain: bool },
+    Decimal {
+        scale: i32,
+        is_certain: bool,
+    },
     /// A number, counted from 1970.
     Days,
     Timestamp(Unit),

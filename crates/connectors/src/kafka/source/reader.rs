@@ -49,7 +49,10 @@ impl Reader {
             ("fetch.queue.backoff.ms", "5"),
         ])?;
         let client = Arc::new(Client { topic, consumer });
-        Ok(Self { fetching: OnThread::new("kafka-fetch", client.clone())?, asking: OnThread::new("kafka-ask", client)? })
+        Ok(Self {
+            fetching: OnThread::new("kafka-fetch", client.clone())?,
+            asking: OnThread::new("kafka-ask", client)?,
+        })
     }
 
     /// How many partitions the topic has. Only for a reader that reads none yet.
@@ -88,7 +91,9 @@ impl Reader {
         let add = move |client: &mut Arc<Client>| {
             let mut added = TopicPartitionList::new();
             let listed = added.add_partition_offset(&client.topic.name, partition, Offset::Offset(offset));
-            listed.and_then(|()| client.consumer.incremental_assign(&added)).map_err(|error| client.topic.failure(error))
+            listed
+                .and_then(|()| client.consumer.incremental_assign(&added))
+                .map_err(|error| client.topic.failure(error))
         };
         self.asking.call(add).await
     }

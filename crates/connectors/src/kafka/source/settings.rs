@@ -2,10 +2,10 @@
 
 use sql::{Error, Kind, Relation, Result, Rounding, SqlState, SqlType};
 
-use crate::options::{Options};
 use crate::kafka::decode::avro::Registry;
 use crate::kafka::decode::{Decimals, Metadata, Rules, Syntax};
 use crate::kafka::{self, Envelope, Topic, invalid};
+use crate::options::Options;
 
 const OPTIONS: [&str; 8] =
     ["registry", "registry_user", "registry_password", "delimiter", "decimals", "round", "on_error", "on_gap"];
@@ -71,7 +71,10 @@ fn metadata(options: &Options, table: &Relation) -> Result<Vec<(Metadata, usize)
     for (option, metadata) in METADATA {
         let Some(name) = options.get(option) else { continue };
         let Some((position, column)) = table.schema.column_with_name(name) else {
-            return Err(Error::new(SqlState::UNDEFINED_COLUMN, format!("{option} names \"{name}\", which is no column")));
+            return Err(Error::new(
+                SqlState::UNDEFINED_COLUMN,
+                format!("{option} names \"{name}\", which is no column"),
+            ));
         };
         let (fits, wanted) = match (metadata, SqlType::of_field(column)) {
             (Metadata::Key, _) => (true, ""),

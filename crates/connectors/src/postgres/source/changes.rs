@@ -55,11 +55,14 @@ impl TableChanges {
             return Err("a change has other columns than were announced".to_owned());
         }
         let is_keyed = !self.key.is_empty();
-        let is_whole = *old_is_whole && (is_keyed || self.table.shape.sends_whole_rows || !self.table.shape.is_partitioned);
+        let is_whole =
+            *old_is_whole && (is_keyed || self.table.shape.sends_whole_rows || !self.table.shape.is_partitioned);
         if !(*is_insertion || is_whole || is_keyed && self.sends_our_key) {
             return Err("its replica identity is neither its key nor FULL".to_owned());
         }
-        let differs = |old: &[Value], new: &[Value], column: usize| new.get(column) != Some(&Value::Unchanged) && old.get(column) != new.get(column);
+        let differs = |old: &[Value], new: &[Value], column: usize| {
+            new.get(column) != Some(&Value::Unchanged) && old.get(column) != new.get(column)
+        };
         let is_removed = |old: &&[Value]| {
             new.is_none_or(|new| !is_keyed || self.key.iter().any(|&column| differs(old, new, column)))
         };
@@ -82,7 +85,9 @@ impl TableChanges {
             match value {
                 Value::Null => self.rows.push(position, None),
                 Value::Text(text) => self.rows.push(position, Some(text)),
-                Value::Unchanged if is_keyed && !self.key.contains(&position) => self.rows.push_gap(position, has_moved),
+                Value::Unchanged if is_keyed && !self.key.contains(&position) => {
+                    self.rows.push_gap(position, has_moved)
+                }
                 Value::Unchanged => return Err(format!("a change lacks the value of its column \"{}\"", column.name)),
             }
         }

@@ -32,7 +32,8 @@ impl Commit {
 }
 
 pub fn position(at: Lsn, last: Option<Commit>) -> Position {
-    let fingerprint = |last: Commit| Some(u64::from(u32::try_from(at.0 - last.end.0).ok()?) << 32 | u64::from(last.time));
+    let fingerprint =
+        |last: Commit| Some(u64::from(u32::try_from(at.0 - last.end.0).ok()?) << 32 | u64::from(last.time));
     Position { offset: at.0, fingerprint: last.and_then(fingerprint).unwrap_or(0) }
 }
 
@@ -44,7 +45,8 @@ pub async fn identify(replication: &mut ReplicationClient) -> Result<(String, Ls
 
 /// Whether the history called `now` has all of the one called `known`, up to `position`.
 pub async fn continues(replication: &mut ReplicationClient, known: &str, now: &str, position: Lsn) -> Result<bool> {
-    let (Some((old_system, old_timeline)), Some((system, timeline))) = (known.split_once(' '), now.split_once(' ')) else {
+    let (Some((old_system, old_timeline)), Some((system, timeline))) = (known.split_once(' '), now.split_once(' '))
+    else {
         return Ok(false);
     };
     let timeline = match timeline.parse() {
@@ -53,6 +55,7 @@ pub async fn continues(replication: &mut ReplicationClient, known: &str, now: &s
     };
     let history = in_time(async { replication.timeline_history(timeline).await.map_err(describe_replication) }).await?;
     let lines = String::from_utf8_lossy(&history.content);
-    let left_at = lines.lines().find_map(|line| line.strip_prefix(old_timeline)?.strip_prefix('\t')?.split('\t').next());
+    let left_at =
+        lines.lines().find_map(|line| line.strip_prefix(old_timeline)?.strip_prefix('\t')?.split('\t').next());
     Ok(left_at.map(lsn).transpose()?.is_some_and(|left_at| left_at >= position))
 }

@@ -58,9 +58,13 @@ pub async fn check(new: &New) -> Result<Checked> {
         let name = shape.sql_name();
         let about = |error: Error| Error { message: format!("cannot follow {name}: {error}"), ..error };
         apply(&mut Catalog::default(), &format!("CREATE TABLE t {}", shape.definition())).map_err(about)?;
-        upstream.execute(&format!("{} LIMIT 0", snapshot::select(&shape, filter.as_deref()))).await.map_err(|error| {
-            about(error).with_hint("The user needs SELECT on it, USAGE on its schema, and BYPASSRLS if it has row security.")
-        })?;
+        upstream.execute(&format!("{} LIMIT 0", snapshot::select(&shape, filter.as_deref()))).await.map_err(
+            |error| {
+                about(error).with_hint(
+                    "The user needs SELECT on it, USAGE on its schema, and BYPASSRLS if it has row security.",
+                )
+            },
+        )?;
     }
     Ok(Checked::default())
 }
@@ -107,13 +111,15 @@ pub async fn remove(source: &Connector, options: Result<Options>) -> Result<()> 
         upstream.drop_slot(&slot).await
     };
     removed.await.map_err(|why| {
-        Error::new(why.sqlstate, format!("the replication slot {slot} was not removed: {why}"))
-            .with_hint(format!("A slot keeps PostgreSQL's log from being freed. There, run SELECT pg_drop_replication_slot('{slot}')."))
+        Error::new(why.sqlstate, format!("the replication slot {slot} was not removed: {why}")).with_hint(format!(
+            "A slot keeps PostgreSQL's log from being freed. There, run SELECT pg_drop_replication_slot('{slot}')."
+        ))
     })
 }
 
 fn snapshot_connections(options: &Options) -> Result<usize> {
-    let count = options.get("snapshot_connections").map_or(Some(DEFAULT_SNAPSHOT_CONNECTIONS), |text| text.parse().ok());
+    let count =
+        options.get("snapshot_connections").map_or(Some(DEFAULT_SNAPSHOT_CONNECTIONS), |text| text.parse().ok());
     let count = count.filter(|count| (1..=MAX_SNAPSHOT_CONNECTIONS).contains(count));
     count.ok_or_else(|| invalid(format!("snapshot_connections is a number from 1 to {MAX_SNAPSHOT_CONNECTIONS}")))
 }

@@ -33,7 +33,10 @@ pub async fn open(task: &Task, server: &Server, upstream: &Upstream, position: P
     }
     drop(probe);
     if task.connector.is_from_backup && upstream.slot(&slot).await?.is_some_and(|slot| slot.is_active) {
-        return Err(lost(task, format!("the source came out of a backup, and the original still uses its slot {slot}")));
+        return Err(lost(
+            task,
+            format!("the source came out of a backup, and the original still uses its slot {slot}"),
+        ));
     }
     upstream.release_slot(&slot).await?;
     let confirmed = match upstream.slot(&slot).await?.map(|slot| (slot.is_invalid, slot.confirmed)) {
@@ -83,7 +86,9 @@ impl Log {
                     return Ok(last);
                 }
                 ReplicationEvent::Begin { .. } => is_in_transaction = true,
-                ReplicationEvent::KeepAlive { wal_end, .. } if wal_end >= position && !is_in_transaction => return Ok(last),
+                ReplicationEvent::KeepAlive { wal_end, .. } if wal_end >= position && !is_in_transaction => {
+                    return Ok(last);
+                }
                 ReplicationEvent::Commit { end_lsn, commit_time_micros, .. } => {
                     (last, is_in_transaction) = (Some(Commit::new(end_lsn, commit_time_micros)), false);
                     if end_lsn >= position {
@@ -109,7 +114,10 @@ impl Replication {
 }
 
 fn restored(task: &Task) -> Failure {
-    lost(task, "the PostgreSQL server has been restored or replaced, and its log is not the one that was read".to_owned())
+    lost(
+        task,
+        "the PostgreSQL server has been restored or replaced, and its log is not the one that was read".to_owned(),
+    )
 }
 
 fn lost(task: &Task, why: String) -> Failure {

@@ -106,10 +106,12 @@ impl Shape {
             return Drift::Broken(misfit);
         }
         let pairs = || self.columns.iter().zip(&later.columns);
-        if let Some((old, _)) = pairs().find(|(old, new)| (old.type_oid, old.modifier) != (new.type_oid, new.modifier)) {
+        if let Some((old, _)) = pairs().find(|(old, new)| (old.type_oid, old.modifier) != (new.type_oid, new.modifier))
+        {
             return Drift::Broken(format!("the type of its column \"{}\" was changed", old.name));
         }
-        let is_altered = later.columns.len() > self.columns.len() || pairs().any(|(old, new)| old.version != new.version);
+        let is_altered =
+            later.columns.len() > self.columns.len() || pairs().any(|(old, new)| old.version != new.version);
         // A TRUNCATE also makes a new file, and is in the log, unless it is of one partition.
         let rewritten = self.files != later.files && (is_altered || self.is_partitioned)
             || self.publication_version != later.publication_version

@@ -64,7 +64,12 @@ pub async fn take(task: &Task, server: &Server, writer: &mut PositionWriter) -> 
     }
 }
 
-async fn copy_all(task: &Task, server: &Server, writer: &mut PositionWriter, counts: &Arc<Counts>) -> Result<(), Failure> {
+async fn copy_all(
+    task: &Task,
+    server: &Server,
+    writer: &mut PositionWriter,
+    counts: &Arc<Counts>,
+) -> Result<(), Failure> {
     let connect = |_| Upstream::connect(server, &task.options);
     let connections = try_join_all((0..snapshot_connections(&task.options)?).map(connect)).await?;
     let first = &connections[0];
@@ -83,7 +88,8 @@ async fn copy_all(task: &Task, server: &Server, writer: &mut PositionWriter, cou
     let mut tables = Followed::running(&catalog, task.current(&catalog)?)?;
     let mut pieces = VecDeque::new();
     for (position, table) in tables.iter_mut().enumerate() {
-        let (shape, filter) = same_name(&published, table).ok_or_else(|| Error::internal("a table is not published"))?;
+        let (shape, filter) =
+            same_name(&published, table).ok_or_else(|| Error::internal("a table is not published"))?;
         table.shape = shape.clone();
         pieces.extend(cut(first, &table.shape, filter.as_deref()).await?.into_iter().map(|copy| (position, copy)));
     }
@@ -157,7 +163,11 @@ fn prepare_tables(catalog: &mut Catalog, source: &mut Connector, published: &[(S
     let existing = Followed::all(catalog, source)?;
     for table in &existing {
         let gone = || Some("it is not in the publication".to_owned());
-        match same_name(published, table).map_or_else(gone, |(shape, _)| table.shape.misfit(shape).or_else(|| (shape.columns.len() > table.shape.columns.len()).then(|| "it has more columns now".to_owned()))) {
+        match same_name(published, table).map_or_else(gone, |(shape, _)| {
+            table.shape.misfit(shape).or_else(|| {
+                (shape.columns.len() > table.shape.columns.len()).then(|| "it has more columns now".to_owned())
+            })
+        }) {
             Some(why) => table.stop(source, &why),
             None if source.why_stopped(table.relation.lineage).is_some() => {
                 source.unreadable.insert(table.relation.lineage, Unreadable::Loading);
@@ -224,7 +234,8 @@ async fn copy_pieces(
             Err(error) => Err(error),
         }
     };
-    let written = futures::stream::poll_fn(|context| parts.poll_recv(context)).map(write).buffer_unordered(WRITES_AT_ONCE);
+    let written =
+        futures::stream::poll_fn(|context| parts.poll_recv(context)).map(write).buffer_unordered(WRITES_AT_ONCE);
     let refusals = written.try_filter_map(|refusal| std::future::ready(Ok(refusal))).try_collect();
     Ok(futures::try_join!(read, refusals)?.1)
 }

@@ -38,10 +38,11 @@ impl Followed {
         let names = [shape.name.clone(), format!("{}_{}", shape.schema, shape.name)];
         let [plain, prefixed] = names.map(|name| QualifiedName::new(&source.name, &name));
         let name = if catalog.relation(&plain.to_string()).is_err() { plain } else { prefixed };
-        let created = apply(catalog, &format!("CREATE TABLE {} {}", name.sql(), shape.definition())).map_err(|error| {
-            Error { message: format!("cannot make a table for {}: {error}", shape.sql_name()), ..error }
-                .with_hint("Leave that table, or that column, out of the publication.")
-        })?;
+        let created =
+            apply(catalog, &format!("CREATE TABLE {} {}", name.sql(), shape.definition())).map_err(|error| {
+                Error { message: format!("cannot make a table for {}: {error}", shape.sql_name()), ..error }
+                    .with_hint("Leave that table, or that column, out of the publication.")
+            })?;
         let relation = created.and_then(|id| catalog.by_id(id)).ok_or_else(|| Error::internal("no table was made"))?;
         source.role = Role::Source { tables: [source.tables(), &[relation.lineage]].concat() };
         source.unreadable.insert(relation.lineage, Unreadable::Loading);

@@ -41,7 +41,8 @@ pub fn slot_name(source: u64) -> String {
 
 impl Upstream {
     pub async fn connect(server: &Server, options: &Options) -> Result<Self> {
-        let upstream = Self { client: server.connect().await?, publication: options.require("publication")?.to_owned() };
+        let upstream =
+            Self { client: server.connect().await?, publication: options.require("publication")?.to_owned() };
         // Row security then refuses a snapshot, instead of hiding rows that the log would show.
         upstream.execute("SET search_path = pg_catalog; SET row_security = off; SET jit = off").await?;
         Ok(upstream)
@@ -73,7 +74,8 @@ impl Upstream {
         } else if level != "logical" {
             (format!("its wal_level is {level}"), "Run ALTER SYSTEM SET wal_level = logical there, and restart it.")
         } else if free_slots < needed_slots {
-            let hint = "A source needs one, and another during its snapshot. Raise max_replication_slots, or drop a slot.";
+            let hint =
+                "A source needs one, and another during its snapshot. Raise max_replication_slots, or drop a slot.";
             ("it has too few free replication slots".to_owned(), hint)
         } else {
             return Ok(());
@@ -90,9 +92,15 @@ impl Upstream {
         Ok(match row.get(0) {
             Some(true) => Ok(lsn(row.get(1))?),
             Some(false) => Err(Error::new(NOT_READY, format!("publication {name} leaves out some kinds of changes"))
-                .with_hint(format!("Run ALTER PUBLICATION {name} SET (publish = 'insert, update, delete, truncate') there."))),
-            None => Err(Error::new(SqlState::new(b"42704"), format!("publication {name} does not exist in PostgreSQL"))
-                .with_hint(format!("Run CREATE PUBLICATION {name} FOR TABLE ... in the database that the connection names."))),
+                .with_hint(format!(
+                    "Run ALTER PUBLICATION {name} SET (publish = 'insert, update, delete, truncate') there."
+                ))),
+            None => {
+                Err(Error::new(SqlState::new(b"42704"), format!("publication {name} does not exist in PostgreSQL"))
+                    .with_hint(format!(
+                        "Run CREATE PUBLICATION {name} FOR TABLE ... in the database that the connection names."
+                    )))
+            }
         })
     }
 
@@ -102,9 +110,14 @@ impl Upstream {
             JOIN pg_namespace n ON nspname = schemaname JOIN pg_class c ON relname = tablename AND relnamespace = n.oid \
             WHERE pubname = $1";
         let rows = self.ask(query, &self.publication).await?;
-        let filters = std::collections::HashMap::<Oid, Option<String>>::from_iter(rows.iter().map(|it| (it.get(0), it.get(1))));
+        let filters =
+            std::collections::HashMap::<Oid, Option<String>>::from_iter(rows.iter().map(|it| (it.get(0), it.get(1))));
         let shapes = self.shapes(&Vec::from_iter(filters.keys().copied())).await?;
-        Ok(shapes.into_iter().map(|shape| (filters[&shape.oid].clone(), shape)).map(|(filter, shape)| (shape, filter)).collect())
+        Ok(shapes
+            .into_iter()
+            .map(|shape| (filters[&shape.oid].clone(), shape))
+            .map(|(filter, shape)| (shape, filter))
+            .collect())
     }
 
     pub async fn shapes(&self, tables: &[Oid]) -> Result<Vec<Shape>> {
@@ -116,7 +129,11 @@ impl Upstream {
                 coalesce(wal_status = 'lost' OR to_jsonb(s) ->> 'invalidation_reason' IS NOT NULL, false), active \
             FROM pg_replication_slots s WHERE slot_name = $1 AND database = current_database()";
         let Some(row) = self.ask(query, name).await?.pop() else { return Ok(None) };
-        Ok(Some(Slot { confirmed: row.get::<_, Option<&str>>(0).map(lsn).transpose()?, is_invalid: row.get(1), is_active: row.get(2) }))
+        Ok(Some(Slot {
+            confirmed: row.get::<_, Option<&str>>(0).map(lsn).transpose()?,
+            is_invalid: row.get(1),
+            is_active: row.get(2),
+        }))
     }
 
     /// Ends the connection that uses the slot. A node that is paused or cut off would otherwise keep it for a minute.

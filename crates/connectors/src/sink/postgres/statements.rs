@@ -86,7 +86,13 @@ impl Statements {
     }
 
     pub fn advance(&self, time: Time) -> String {
-        format!("UPDATE {} SET time = {} WHERE {} AND writer = '{}'", self.progress, time.0, self.own_row(), self.writer)
+        format!(
+            "UPDATE {} SET time = {} WHERE {} AND writer = '{}'",
+            self.progress,
+            time.0,
+            self.own_row(),
+            self.writer
+        )
     }
 
     /// Needs the rights that [`Self::take_over`] needs, and changes nothing.
