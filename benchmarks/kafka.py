@@ -14,11 +14,11 @@ from collections.abc import Callable
 from pathlib import Path
 
 import pyarrow as pa
-
-from benchmarks.rig import Rig, parser, print_heading, print_row, started
 from harness import eventually
 from harness.kafka import GIVEN, Broker, Topic
 from harness.upstream import Upstream
+
+from benchmarks.rig import Rig, parser, print_heading, print_row, started
 
 COLUMNS = """parcel_id BIGINT NOT NULL, customer_id INTEGER NOT NULL, depot_id INTEGER NOT NULL, route_id INTEGER NOT NULL,
     status SMALLINT NOT NULL, weight_g INTEGER NOT NULL, charge_cents BIGINT NOT NULL, promised_at BIGINT NOT NULL"""
@@ -120,7 +120,7 @@ def sinks(rig: Rig, broker: Broker, count: int) -> None:
     for envelope in ("none", "upsert"):
         topic = broker.topic()
 
-        def last_rows() -> pa.Table:
+        def last_rows(topic: Topic = topic) -> pa.Table:
             values = (json.loads(message.value()) for message in topic.messages())
             rows = (value.get("row", value) for value in values if value.get("diff", 1) > 0)
             return pa.Table.from_pylist(list({row["parcel_id"]: row for row in rows}.values()))

@@ -11,7 +11,6 @@ from pathlib import Path
 
 import psycopg
 import pytest
-
 from harness import eventually
 from harness.kafka import Broker, Registry
 from harness.kafka_gate import Gate

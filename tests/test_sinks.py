@@ -10,7 +10,6 @@ import time
 
 import psycopg
 import pytest
-
 from harness import Subscriber, eventually
 from harness.kafka import Broker
 from harness.network import Network, in_namespace
@@ -115,7 +114,7 @@ def test_an_envelope_has_one_message_for_each_key_that_changed_and_a_source_read
     assert events[:2] in ([("r", None, a), ("r", None, b)], [("r", None, b), ("r", None, a)])
     assert events[2:] == [("u", a, c), ("d", b, None), ("c", None, d)]
     for source in topics:
-        eventually(lambda: node.sql(f"SELECT * FROM {source} ORDER BY k") == [(1, "c"), (3, None)])
+        eventually(lambda source=source: node.sql(f"SELECT * FROM {source} ORDER BY k") == [(1, "c"), (3, None)])
 
 
 def test_a_table_follows_its_view_with_null_keys_and_odd_text_and_is_mended_if_another_changes_it(
