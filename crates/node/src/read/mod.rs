@@ -19,6 +19,7 @@ mod registry;
 mod relay;
 mod selection;
 mod sieve;
+mod slices;
 mod snapshots;
 mod stalls;
 mod starts;

@@ -39,11 +39,13 @@ enum Body {
 
 impl Function {
     pub fn kernel(kernel: Kernel, result: &SqlType, room: Room) -> Self {
-        Self::new(format!("{kernel:?} as {result:?}"), Body::Kernel(kernel), result, room)
+        let labels = if kernel == Kernel::Cast { result.labels() } else { &[] };
+        let labels = if labels.is_empty() { String::new() } else { format!(" of {labels:?}") };
+        Self::new(format!("{kernel:?} as {result:?}{labels}"), Body::Kernel(kernel), result, room)
     }
 
     pub fn builtin(call: &Arc<Invocation>, result: &SqlType, room: Room) -> Self {
-        Self::new(format!("{} as {result:?}", call.name()), Body::Builtin(call.clone()), result, room)
+        Self::new(call.name(result), Body::Builtin(call.clone()), result, room)
     }
 
     pub fn borrowed(udf: &Arc<ScalarUDF>, result: &SqlType, room: Room) -> Self {
