@@ -1,6 +1,6 @@
 """Larchmont's job from a topic of JSON, and the rates of both sinks. DuckDB checks every view and destination.
 
-    python -m benchmarks.kafka --nodes 1 --workers 2 --messages 4000000
+    python -m benchmarks.kafka --nodes 2 --workers 1 --messages 4000000
 
 The topic is filled first. CPU time is the nodes', from the statement until the last message shows; the broker's is not counted.
 """
