@@ -48,9 +48,12 @@ def measure(rig: Rig, what: str, count: int, work: Callable[[], object]) -> None
     print_row(what, f"{count:,}", f"{count / seconds:,.0f}", f"{count / cpu:,.0f}")
 
 
-def fill(rig: Rig, topic: Topic, count: int, is_upsert: bool) -> list[str]:
-    """Leaves DuckDB with the parcels that the messages amount to. Gives the source's last position."""
+def fill(rig: Rig, topic: Topic, count: int, is_upsert: bool) -> None:
+    """Leaves DuckDB with the parcels that the messages amount to. The last of each partition is for customer -1."""
     rig.duck.execute(f"CREATE OR REPLACE TABLE messages AS {MESSAGES.format(count=count, upsert=is_upsert)}")
+    rig.duck.execute(
+        f"UPDATE messages SET deletes = false, parcel_id = n, customer_id = -1 WHERE n >= {count - topic.partitions}"
+    )
     last = "SELECT * FROM messages QUALIFY n = max(n) OVER (PARTITION BY parcel_id)"
     rig.duck.execute(
         f"CREATE OR REPLACE TABLE parcels AS SELECT * EXCLUDE (n, deletes) FROM ({last}) WHERE NOT deletes"
@@ -59,14 +62,12 @@ def fill(rig: Rig, topic: Topic, count: int, is_upsert: bool) -> list[str]:
     texts = (
         f"SELECT parcel_id, CASE WHEN NOT deletes THEN to_json(struct_pack({value}))::TEXT END FROM messages ORDER BY n"
     )
-    producer, ends = topic.producer(), [0] * topic.partitions
+    producer = topic.producer()
     rig.duck.execute(texts)
     while messages := rig.duck.fetchmany(50_000):
         for parcel, text in messages:
             producer.produce(topic.name, text, str(parcel), partition=parcel % topic.partitions)
-            ends[parcel % topic.partitions] += 1
         assert producer.flush(60) == 0
-    return [f"{partition}:{end}" for partition, end in enumerate(ends)]
 
 
 def read_topic(rig: Rig, broker: Broker, flags: argparse.Namespace, envelope: str) -> None:
@@ -76,16 +77,13 @@ def read_topic(rig: Rig, broker: Broker, flags: argparse.Namespace, envelope: st
     for name, query in VIEWS.items():
         rig.sql(f"CREATE MATERIALIZED VIEW {name} AS {query}")
     rig.sql("ALTER SOURCE parcels PAUSE")
-    ends = fill(rig, topic, flags.messages, envelope == "upsert")
+    fill(rig, topic, flags.messages, envelope == "upsert")
 
     def drain() -> None:
         rig.sql("ALTER SOURCE parcels RESUME")
         with rig.cluster[0].connect() as connection:
-            position = "SELECT position FROM system.sources"
-            eventually(
-                lambda: set(ends) <= set((connection.execute(position).fetchone()[0] or "").replace(",", " ").split()),
-                280,
-            )
+            last = "SELECT parcels FROM customer_totals WHERE customer_id = -1"
+            eventually(lambda: connection.execute(last).fetchall() == [(flags.partitions,)], 280)
         for name in VIEWS:
             rig.sql(f"SELECT 1 FROM {name} LIMIT 1")
 
@@ -95,11 +93,13 @@ def read_topic(rig: Rig, broker: Broker, flags: argparse.Namespace, envelope: st
     rig.sql("DROP SOURCE parcels CASCADE")
 
 
-def write_out(rig: Rig, what: str, destination: str, count: int, rows_there: Callable[[], pa.Table]) -> None:
+def write_out(
+    rig: Rig, what: str, destination: str, count: int, position: Callable[[], int], rows_there: Callable[[], pa.Table]
+) -> None:
     def run(statement: str) -> None:
         rig.sql(statement)
         ((latest,),) = rig.sql("SELECT current_tick()")
-        eventually(lambda: int(rig.sql("SELECT position FROM system.sinks")[0][0] or 0) >= latest, 280)
+        eventually(lambda: position() >= latest, 280)
 
     rig.sql(f"CREATE TABLE parcels ({COLUMNS}, PRIMARY KEY (parcel_id))")
     rig.send([("parcels", rig.duck.sql(f"FROM parcels ORDER BY parcel_id LIMIT {count}").to_arrow_table())])
@@ -125,13 +125,11 @@ def sinks(rig: Rig, broker: Broker, count: int) -> None:
             rows = (value.get("row", value) for value in values if value.get("diff", 1) > 0)
             return pa.Table.from_pylist(list({row["parcel_id"]: row for row in rows}.values()))
 
-        write_out(
-            rig,
-            f"Kafka sink, `{envelope}`",
-            f"KAFKA ({topic.options}, format = 'json', envelope = '{envelope}')",
-            count,
-            last_rows,
-        )
+        def last_time(topic: Topic = topic) -> int:
+            return max((entry["time"] for entry in topic.progress().values()), default=0)
+
+        destination = f"KAFKA ({topic.options}, format = 'json', envelope = '{envelope}')"
+        write_out(rig, f"Kafka sink, `{envelope}`", destination, count, last_time, last_rows)
     with contextlib.closing(Upstream()) as postgres:
         postgres.sql(f"CREATE TABLE parcels ({COLUMNS}, PRIMARY KEY (parcel_id))")
         destination = f"POSTGRES (connection = '{postgres.url}', table = 'parcels')"
@@ -140,6 +138,7 @@ def sinks(rig: Rig, broker: Broker, count: int) -> None:
             "PostgreSQL sink",
             destination,
             count,
+            lambda: postgres.sql("SELECT coalesce(max(time), 0) FROM deltrie_sinks")[0][0],
             lambda: pa.table(list(zip(*postgres.sql("TABLE parcels"))), names),
         )
 

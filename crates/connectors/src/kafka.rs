@@ -136,6 +136,8 @@ impl Topic {
             ("isolation.level", "read_committed"),
             ("auto.offset.reset", "error"),
             ("check.crcs", "true"),
+            // Not every broker keeps to the size that is asked for.
+            ("receive.message.max.bytes", "1000000000"),
             // Other requests wait behind a fetch.
             ("fetch.wait.max.ms", "100"),
         ];

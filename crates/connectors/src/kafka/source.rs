@@ -56,6 +56,7 @@ pub async fn run(task: &Task) -> Result<Infallible, Failure> {
         decoder: Decoder::new(table.clone(), settings.rules.clone()),
         partitions: BTreeMap::new(),
         unreached: VecDeque::new(),
+        has_advanced: false,
         task,
         table,
         settings,
@@ -99,6 +100,8 @@ struct Source<'a> {
     partitions: BTreeMap<i32, Partition>,
     /// Where the partitions ended at some moments, oldest first, if the table may lack any of that.
     unreached: VecDeque<(SystemTime, BTreeMap<i32, i64>)>,
+    /// Whether this attempt has read anything, or found that there is nothing to read.
+    has_advanced: bool,
 }
 
 struct Partition {
@@ -206,7 +209,11 @@ impl Source<'_> {
         while self.unreached.pop_front_if(|(_, ends)| is_reached(ends)).is_some() {}
         let position = Vec::from_iter(saved.iter().map(|(number, offset)| format!("{number}:{offset}"))).join(" ");
         let behind_since = self.unreached.front().map(|(when, _)| *when).or(in_doubt_since);
-        self.task.report(Progress { state: "running", position, behind_since, records });
+        // Until then the error and the lag of the last attempt stand.
+        self.has_advanced |= records > 0 || behind_since.is_none();
+        if self.has_advanced {
+            self.task.report(Progress { state: "running", position, behind_since, records });
+        }
         Ok(())
     }
 }
