@@ -73,7 +73,8 @@ def fill(rig: Rig, topic: Topic, count: int, is_upsert: bool) -> None:
 def read_topic(rig: Rig, broker: Broker, flags: argparse.Namespace, envelope: str) -> None:
     topic = broker.topic(flags.partitions)
     shape = f"({COLUMNS}, PRIMARY KEY (parcel_id))" if envelope == "upsert" else f"({COLUMNS})"
-    rig.sql(f"CREATE SOURCE parcels {shape} FROM KAFKA ({topic.options}, format = 'json', envelope = '{envelope}')")
+    options = "envelope = 'upsert'" if envelope == "upsert" else "key = 'parcel_id'"
+    rig.sql(f"CREATE SOURCE parcels {shape} FROM KAFKA ({topic.options}, format = 'json', {options})")
     for name, query in VIEWS.items():
         rig.sql(f"CREATE MATERIALIZED VIEW {name} AS {query}")
     rig.sql("ALTER SOURCE parcels PAUSE")

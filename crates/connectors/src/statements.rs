@@ -23,7 +23,7 @@ use crate::writer::REJECTED_COLUMNS;
 
 const DUPLICATE_OBJECT: SqlState = SqlState::new(b"42710");
 /// The options of a source that are really those of its table.
-const TABLE_OPTIONS: [&str; 2] = ["expires_at", "retain"];
+const TABLE_OPTIONS: [&str; 3] = ["expires_at", "key", "retain"];
 /// It has a table of rejected records for each source that can reject any.
 const REJECTED_SCHEMA: &str = "rejected_records";
 const WAIT_STEP: Duration = Duration::from_millis(20);

@@ -30,8 +30,10 @@ pub fn parse(texts: &StringArray, to: &SqlType) -> Result<ArrayRef> {
             Ok(Arc::new(values.map(Option::transpose).collect::<Result<BooleanArray>>()?))
         }
         SqlType::Int16 | SqlType::Int32 | SqlType::Int64 => {
-            let whole = SqlType::Decimal(types::MAX_DIGITS, 0);
-            let parsed = parse_each::<Decimal128Type>(texts, to, &whole, |text| Some(Ok(text.parse().ok()?)))?;
+            let parsed = parse_each::<Int64Type>(texts, to, &SqlType::Int64, |text| match text.parse() {
+                Ok(number) => Some(Ok(number)),
+                Err(_) => text.parse::<i128>().is_ok().then(|| Err(out_of_range(to))),
+            })?;
             cast_with_options(&parsed, &to.arrow(), &STRICT).map_err(|_| out_of_range(to))
         }
         &SqlType::Decimal(precision, scale) => parse_each::<Decimal128Type>(texts, to, to, |text| {

@@ -115,8 +115,9 @@ impl Client {
         let mut count = 0;
         let mut size_bytes = 0;
         while count < MAX_READ_MESSAGES && size_bytes < MAX_READ_BYTES {
-            let Some(wait) = deadline.checked_duration_since(Instant::now()) else { break };
-            let message = match self.consumer.poll(wait) {
+            // Most messages have arrived already, and need no look at the clock.
+            let wait = || self.consumer.poll(deadline.checked_duration_since(Instant::now())?);
+            let message = match self.consumer.poll(Duration::ZERO).or_else(wait) {
                 None => break,
                 Some(Ok(message)) => message,
                 Some(Err(error)) if is_harmless(&error) => continue,
