@@ -301,7 +301,8 @@ fn without(catalog: &Catalog, id: u64, cascade: bool) -> Result<Altered> {
     let tables = connector.tables().iter().filter_map(|table| Some(catalog.current(*table)?.qualified.sql()));
     let tables = Vec::from_iter(tables).join(", ");
     let has_schema = connector.object() == ConnectorObject::Source && connector.system == System::Postgres;
-    let types = catalog.objects().filter(|it| has_schema && it.name.schema == connector.name && it.body.noun() == "type");
+    let types =
+        catalog.objects().filter(|it| has_schema && it.name.schema == connector.name && it.body.noun() == "type");
     let types = Vec::from_iter(types.map(|it| it.name.sql())).join(", ");
     let statements = [
         (!tables.is_empty()).then(|| format!("DROP TABLE {tables}")),

@@ -59,7 +59,16 @@ impl Monitor {
         let catalog = self.node.known_catalog();
         let [sources, sinks] = [Source, Sink].map(|object| ConnectorRow::all(object, &catalog, &survey.nodes));
         let findings = findings::of(&cluster, &survey, &samples, [&sources, &sinks]);
-        Facts { cluster, survey, sources, sinks, samples, events: self.node.events(), findings, rejected_records: Vec::new() }
+        Facts {
+            cluster,
+            survey,
+            sources,
+            sinks,
+            samples,
+            events: self.node.events(),
+            findings,
+            rejected_records: Vec::new(),
+        }
     }
 
     async fn survey(&self) -> Arc<Survey> {

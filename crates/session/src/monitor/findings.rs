@@ -35,7 +35,12 @@ pub struct Finding {
 }
 
 /// The worst first. If nothing is wrong, the first says so.
-pub fn of(cluster: &Status, survey: &Survey, samples: &[Sample], [sources, sinks]: [&[ConnectorRow]; 2]) -> Vec<Finding> {
+pub fn of(
+    cluster: &Status,
+    survey: &Survey,
+    samples: &[Sample],
+    [sources, sinks]: [&[ConnectorRow]; 2],
+) -> Vec<Finding> {
     let mut findings = Vec::from_iter(availability(cluster).into_iter().chain(foreign_nodes(cluster)));
     findings.extend(stragglers(cluster, survey));
     findings.extend(lateness(survey, samples).filter(|_| cluster.ready));

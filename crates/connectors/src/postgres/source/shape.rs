@@ -126,7 +126,11 @@ impl Shape {
             || self.publication_version != later.publication_version
             || pairs().any(|(old, new)| old.labels().any(|label| !new.labels().any(|it| it == label)));
         match rewritten {
-            _ if later.columns.len() > self.columns.len() || pairs().any(|(old, new)| old.enum_type != new.enum_type) => Drift::Widened { rewritten },
+            _ if later.columns.len() > self.columns.len()
+                || pairs().any(|(old, new)| old.enum_type != new.enum_type) =>
+            {
+                Drift::Widened { rewritten }
+            }
             true => Drift::Rewritten,
             false => Drift::Harmless,
         }
@@ -151,7 +155,11 @@ impl Column {
     /// Its name and our type for it. Our enums are in `schema`.
     pub fn definition(&self, schema: &str, is_key: bool) -> String {
         let of_enum = |it: &Enum| QualifiedName::new(schema, &it.name).sql() + if it.is_array { "[]" } else { "" };
-        format!("{} {}", quote_identifier(&self.name), self.enum_type.as_ref().map_or_else(|| self.sql_type(is_key), of_enum))
+        format!(
+            "{} {}",
+            quote_identifier(&self.name),
+            self.enum_type.as_ref().map_or_else(|| self.sql_type(is_key), of_enum)
+        )
     }
 
     fn labels(&self) -> impl Iterator<Item = &(Oid, String)> {

@@ -89,7 +89,10 @@ async fn copy_all(
         Followed::running(&catalog, task.current(&catalog)?)
     };
     for table in running()? {
-        let Some((shape, _)) = same_name(&published, &table).filter(|(shape, _)| shape.columns != table.shape.columns) else { continue };
+        let Some((shape, _)) = same_name(&published, &table).filter(|(shape, _)| shape.columns != table.shape.columns)
+        else {
+            continue;
+        };
         let lacks_values = |source: &mut Connector| {
             if shape.columns.len() > table.shape.columns.len() {
                 source.unreadable.insert(table.relation.lineage, Unreadable::Loading);

@@ -2,7 +2,10 @@
 
 use std::sync::Arc;
 
-use sql::{Altered, Body, SearchPath, quote_literal, Catalog, Connector, Error, QualifiedName, Relation, Result, Role, SqlState, Unreadable};
+use sql::{
+    Altered, Body, Catalog, Connector, Error, QualifiedName, Relation, Result, Role, SearchPath, SqlState, Unreadable,
+    quote_literal,
+};
 
 use super::shape::{Column, Shape};
 use crate::statements::{apply, parse_change};
@@ -51,7 +54,12 @@ impl Followed {
         }
     }
 
-    async fn try_to_widen(&self, task: &Task, shape: &Shape, also: impl Fn(&mut Connector) + Send + Sync) -> Result<()> {
+    async fn try_to_widen(
+        &self,
+        task: &Task,
+        shape: &Shape,
+        also: impl Fn(&mut Connector) + Send + Sync,
+    ) -> Result<()> {
         let widened = Self { relation: self.relation.clone(), shape: shape.clone() };
         let note = |source: &mut Connector| widened.save(source).map(|()| also(source));
         let added = &shape.columns[self.shape.columns.len()..];
