@@ -184,6 +184,8 @@ wrong. An entry describes the commit that it names, and is not kept up to date.
 - [290](290-why-was-the-build-slow.md) Why was the build slow, and which words do we use?
 - [470](470-how-are-json-and-arrays-held.md) How are JSON and arrays held?
 - [471](471-what-does-a-new-label-cost.md) What does a new label of an enum cost?
+- [480](480-where-does-a-source-keep-its-place.md) Where does a source keep its place, and who runs it?
+- [481](481-how-does-a-snapshot-meet-the-log.md) How does a snapshot meet the log, and what does the log not say?
 
 ## Bugs
 

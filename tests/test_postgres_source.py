@@ -1,11 +1,13 @@
 """A PostgreSQL source against a real server: what arrives, and what happens when the upstream changes or is lost."""
 
 import contextlib
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pytest
-from harness import deltrie, eventually
-from harness.upstream import PASSWORD, Upstream
+from harness import deltrie, eventually, require
+from harness.upstream import PASSWORD, Upstream, unprivileged
 
 ALONE = ["--copies", 1]
 # It is stored apart from its row, and so is not sent again by an update that leaves it alone.
@@ -324,6 +326,49 @@ def test_a_lost_slot_or_a_restored_upstream_stops_the_source_until_it_is_reloade
     assert node.sql("SELECT * FROM v") == upstream.sql("SELECT count(*) FROM t")
     upstream.sql("INSERT INTO t VALUES (0)")
     converge(node, upstream, "t")
+
+
+def test_a_source_goes_on_across_a_promotion(node, either):
+    follow(node, either, "CREATE TABLE t (n int); INSERT INTO t VALUES (1)")
+    for value in [2, 3]:
+        either.crash()
+        (either.folder / "data/standby.signal").touch()
+        either.start()
+        either.sql("SELECT pg_promote()")
+        either.sql(f"INSERT INTO t VALUES ({value})")
+        converge(node, either, "t")
+
+
+def test_a_source_that_waits_for_its_snapshot_can_be_dropped(node, upstream):
+    upstream.sql("CREATE TABLE t (n int); CREATE PUBLICATION p FOR TABLE t")
+    create = f"CREATE SOURCE shop FROM POSTGRES (connection = '{upstream.url}', publication = 'p')"
+    with upstream.connect(autocommit=False) as writer, ThreadPoolExecutor() as pool:
+        writer.execute("INSERT INTO t VALUES (1)")
+        creating = pool.submit(refusal, node, create)
+        error_in_state(node, "snapshotting")
+        node.sql("DROP SOURCE shop")
+        assert "before it had its snapshot" in creating.result()
+    assert slots(upstream) == []
+
+
+def test_tls_is_used_and_checked_as_the_connection_string_says(node, upstream):
+    require("openssl")
+    for name in ["server", "stranger"]:
+        make = ["openssl", "req", "-x509", "-newkey", "rsa:2048", "-nodes", "-subj", "/CN=db", "-keyout", f"{name}.key"]
+        make += ["-addext", "subjectAltName=IP:127.0.0.1", "-addext", "basicConstraints=CA:FALSE", "-out", f"{name}.crt"]
+        subprocess.run([*unprivileged(), *make], cwd=upstream.folder, check=True, capture_output=True)
+    upstream.crash()
+    upstream.settings |= {"ssl": "on", "ssl_cert_file": "../server.crt", "ssl_key_file": "../server.key"}
+    upstream.start()
+    upstream.sql("CREATE TABLE t (n int); CREATE PUBLICATION p FOR TABLE t")
+    url = f"{upstream.url}?sslmode=verify-full&application_name=ours&sslrootcert={upstream.folder}/%s.crt"
+    create = f"CREATE SOURCE shop FROM POSTGRES (connection = '{url}', publication = 'p')"
+    assert "certificate" in refusal(node, create % "stranger")
+    node.sql(create % "server")
+    upstream.sql("INSERT INTO t VALUES (1)")
+    converge(node, upstream, "t")
+    query = "SELECT DISTINCT backend_type, ssl FROM pg_stat_ssl JOIN pg_stat_activity USING (pid) WHERE application_name = 'ours'"
+    assert sorted(upstream.sql(query)) == [("client backend", True), ("walsender", True)]
 
 
 def test_a_mistake_fails_at_create_says_what_to_do_and_leaves_nothing(node, upstream):

@@ -144,9 +144,11 @@ impl Upstream {
         self.ask(&query, name).await.map(drop)
     }
 
-    /// It waits for the transactions that are open there.
+    /// It waits for the transactions that are open there. Where standbys can keep a copy of a slot, they are asked to.
     pub async fn create_slot(&self, name: &str) -> Result<()> {
-        self.execute(&format!("SELECT pg_create_logical_replication_slot('{name}', 'pgoutput')")).await
+        let query = "SELECT current_setting('server_version_num')::int >= 170000 AND NOT pg_is_in_recovery()";
+        let failover = if self.ask_for_one(query, "").await?.get(0) { ", failover => true" } else { "" };
+        self.execute(&format!("SELECT pg_create_logical_replication_slot('{name}', 'pgoutput'{failover})")).await
     }
 
     pub async fn drop_slot(&self, name: &str) -> Result<()> {
