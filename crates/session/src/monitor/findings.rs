@@ -332,7 +332,10 @@ mod tests {
     #[test]
     fn the_old_figures_of_a_late_worker_do_not_say_that_all_is_well() {
         let survey = Survey { workers: vec![Worker { late: true, ..Worker::default() }], ..Survey::default() };
-        assert_eq!(of(&Status { ready: true, ..Status::default() }, &survey, &[], [&[], &[]])[0].what, "No answer from 1 worker");
+        assert_eq!(
+            of(&Status { ready: true, ..Status::default() }, &survey, &[], [&[], &[]])[0].what,
+            "No answer from 1 worker"
+        );
     }
 
     #[test]
