@@ -1,0 +1,129 @@
+//! What a user who is no administrator may do to the catalog.
+//!
+//! It may create in the schemas on which it has `CREATE`, and owns what it creates. Only that can it alter, replace, index
+//! or drop. A view takes `SELECT` on all that it names, so it shows nothing that its creator could not read then.
+
+use std::collections::BTreeSet;
+
+use repr::RelationId;
+
+use super::{Altered, Catalog, Form, Kind, Need, PUBLIC, Privilege, Rights, SEQUENCE, User, WrittenName};
+use crate::statement::{Action, Command, IfExists};
+use crate::{Alter, Error, Result, SqlState};
+
+/// Grants on the schema `public` are kept under this.
+const PUBLIC_ID: RelationId = RelationId(0);
+
+impl Catalog {
+    /// The id under which grants on a schema are kept.
+    pub fn schema_id(&self, name: &str) -> Result<RelationId> {
+        let created = self.schemas().find(|(_, schema)| *schema == name).map(|(id, _)| id);
+        created.or((name == PUBLIC).then_some(PUBLIC_ID)).ok_or_else(|| super::object::no_schema(name))
+    }
+
+    /// Runs `statement` if `user` may, and makes it the owner of what is new.
+    pub(super) fn alter_as(&self, user: &User, statement: &Alter) -> Result<Altered> {
+        self.check_targets(user, statement)?;
+        let mut altered = self.run(statement)?;
+        let Some(after) = &altered.catalog else { return Ok(altered) };
+        let relations = after.relations().filter(|it| self.by_id(it.id).is_none() && self.current(it.lineage).is_none());
+        let objects = after.objects().filter(|object| self.object(object.id).is_none());
+        let mut owner = user.clone();
+        for (id, name) in relations.map(|it| (it.lineage, &it.qualified)).chain(objects.map(|it| (it.id, &it.name))) {
+            after.check_may_create(user, &name.schema)?;
+            owner.privileges.insert(id, BTreeSet::from([Privilege::Own]));
+        }
+        if let Some(view) = altered.created.and_then(|id| after.by_id(id)).filter(|it| it.form == Form::View) {
+            let inputs = view.depends_on.iter().filter_map(|id| after.by_id(*id));
+            let unread = inputs.filter(|input| !user.has(Privilege::Select, input.lineage));
+            unread.into_iter().try_for_each(|input| user.check_each(&[(Privilege::Select, input.clone())]))?;
+        }
+        if owner != *user {
+            after.forget_lost_grants(&mut owner);
+            altered.catalog = Some(after.with_user(owner));
+        }
+        Ok(altered)
+    }
+
+    /// What does not exist is left for the statement to find.
+    fn check_targets(&self, user: &User, statement: &Alter) -> Result<()> {
+        let path = &statement.path;
+        let owns = |noun: &str, name: &WrittenName| {
+            let relation = self.definition_on(name, path).map(|it| it.lineage()).ok();
+            let objects = [noun, SEQUENCE].map(|noun| self.object_named(noun, name, path).map(|it| it.id).ok());
+            let mut named = objects.into_iter().chain([relation.filter(|_| Kind::NOUNS.contains(&noun))]).flatten();
+            match named.all(|id| user.owns(id)) {
+                true => Ok(()),
+                false => Err(denied(user, &format!("does not own \"{name}\""))),
+            }
+        };
+        match &*statement.command {
+            Command::Create { form: Form::Index(index), .. } => owns("table", &index.on),
+            Command::Create { name: Some(name), form, if_exists } => {
+                let name = self.new_name(name, path)?;
+                self.check_may_create(user, &name.schema)?;
+                let columns = if let Form::Table(table) = form { &table.columns[..] } else { &[] };
+                self.check_generators(user, columns, statement)?;
+                if *if_exists == IfExists::Replace { owns("table", &(&name).into()) } else { Ok(()) }
+            }
+            Command::CreateSequence { options, .. } => {
+                options.owner.iter().flatten().try_for_each(|(table, _)| owns("table", table))
+            }
+            Command::Alter { noun, name, actions, .. } => {
+                owns(noun, name)?;
+                actions.iter().try_for_each(|action| match action {
+                    Action::SetSchema(schema) => self.check_may_create(user, schema),
+                    Action::Add { what, .. } => self.check_generators(user, &what.columns, statement),
+                    Action::Sequence(options) => options.owner.iter().flatten().try_for_each(|(it, _)| owns("table", it)),
+                    _ => Ok(()),
+                })
+            }
+            Command::Drop { noun, names, .. } => names.iter().try_for_each(|name| owns(noun, name)),
+            Command::Type { name, change: super::TypeChange::AddLabel { .. } } => owns("type", name),
+            Command::CreateSchema { name, if_not_exists: true } if self.has_schema(name) => Ok(()),
+            Command::Type { .. } | Command::Refresh(_) | Command::Nothing => Ok(()),
+            _ => user.check(&Need::Rights(Rights::Administer)),
+        }
+    }
+
+    /// A column can take over only a sequence of the user's own.
+    fn check_generators(&self, user: &User, columns: &[super::TableColumn], statement: &Alter) -> Result<()> {
+        for column in columns {
+            if let Some(super::Generator::Existing(name)) = &column.generator
+                && !user.owns(self.object_named(SEQUENCE, name, &statement.path)?.id)
+            {
+                return Err(denied(user, &format!("does not own \"{name}\"")));
+            }
+        }
+        Ok(())
+    }
+
+    fn check_may_create(&self, user: &User, schema: &str) -> Result<()> {
+        match user.privileges.get(&self.schema_id(schema)?).is_some_and(|held| held.contains(&Privilege::Create)) {
+            true => Ok(()),
+            false => Err(denied(user, &format!("lacks CREATE ON SCHEMA {schema}"))),
+        }
+    }
+
+    /// Takes away its privileges on what has been dropped.
+    pub(super) fn forget_lost_grants(&self, user: &mut User) {
+        let lineages = BTreeSet::from_iter(self.definitions.values().map(|it| it.lineage()));
+        user.privileges.retain(|id, _| lineages.contains(id) || self.object(*id).is_some() || *id == PUBLIC_ID);
+    }
+
+    /// Gives a new table or view the privileges that users have by default in its schema.
+    pub(super) fn grant_by_default(&mut self, relation: RelationId, schema: &str) {
+        let Ok(schema) = self.schema_id(schema) else { return };
+        for user in self.users.values_mut() {
+            let held = user.privileges.get(&schema).into_iter().flatten();
+            let granted = BTreeSet::from_iter(held.copied().filter(|it| *it != Privilege::Create));
+            if !granted.is_empty() {
+                std::sync::Arc::make_mut(user).privileges.insert(relation, granted);
+            }
+        }
+    }
+}
+
+fn denied(user: &User, why: &str) -> Error {
+    Error::new(SqlState::INSUFFICIENT_PRIVILEGE, format!("permission denied: user \"{}\" {why}", user.name))
+}
