@@ -182,6 +182,7 @@ wrong. An entry describes the commit that it names, and is not kept up to date.
 - [511](511-what-does-an-idle-node-do.md) What does an idle node do?
 - [512](512-where-is-a-subscribers-batch-made.md) Where is a subscriber's batch made?
 - [290](290-why-was-the-build-slow.md) Why was the build slow, and which words do we use?
+- [460](460-how-is-a-definition-bound-by-id.md) How is a definition bound by id?
 - [470](470-how-are-json-and-arrays-held.md) How are JSON and arrays held?
 - [471](471-what-does-a-new-label-cost.md) What does a new label of an enum cost?
 

@@ -5,7 +5,7 @@ import json
 import pytest
 from harness import Producer, deltrie, eventually
 from samples import ARCHIVES, BACKUPS, EARLY_ROWS, LATE_ROWS, PROBES, SCHEMA, UNSTAMPED
-from samples import answers, behaviour, format_of, loader, lone_node, unpack
+from samples import answers, behaviour, format_of, loader, lone_node, objects_behave, unpack
 
 QUERIES = [
     "SELECT * FROM kinds",
@@ -39,11 +39,13 @@ def test_the_dump_of_every_format_loads(archive, cluster, expected, tmp_path):
     assert contents(cluster[0]) == expected
 
 
-def test_what_is_loaded_from_a_dump_behaves_as_it_did(cluster, tmp_path):
-    _, dump = unpack(ARCHIVES[-1], tmp_path)
+@pytest.mark.parametrize("archive", ARCHIVES[1:], ids=lambda archive: archive.name)
+def test_what_is_loaded_from_a_dump_behaves_as_it_did(archive, cluster, tmp_path):
+    _, dump = unpack(archive, tmp_path)
     loaded = deltrie("load", dump, "--at", cluster[0].address)
     assert loaded.returncode == 0, loaded.stderr
     assert answers(cluster[0], PROBES) == json.loads((tmp_path / "behaviour.json").read_text())["administrator"]
+    assert objects_behave(cluster[0], dump)
 
 
 @pytest.mark.parametrize("archive", BACKUPS, ids=lambda archive: archive.name)
@@ -71,22 +73,33 @@ def test_a_dump_of_the_first_format_takes_the_producers_numbers_by_hand_and_load
         assert producer.last_saved()["seq"] == 41
 
 
-def test_a_folder_of_this_format_behaves_as_it_did_and_those_of_others_are_refused_untouched(cluster, expected, tmp_path):
-    folders = [unpack(archive, tmp_path / archive.name)[0] for archive in ARCHIVES]
-    folders = {format_of(folder): folder for folder in folders}
-    node = lone_node(folders.pop(format_of(cluster[0].dir)))
-    node.start()
-    try:
-        eventually(lambda: node.status()["ready"])
-        assert contents(node) == expected
-        with loader(node) as producer:
-            assert producer.last_saved()["seq"] == 1
-        assert behaviour(node) == json.loads(node.dir.with_name("behaviour.json").read_text())
-        assert "damaged" not in node.log()
-    finally:
-        node.kill()
+def test_folders_from_the_second_format_on_behave_as_they_did_and_the_rest_are_refused_untouched(cluster, expected, tmp_path):
+    first, *readable = [unpack(archive, tmp_path / archive.name)[0] for archive in ARCHIVES]
+    assert format_of(readable[-1]) == format_of(cluster[0].dir), "the current format has no sample"
+    for folder in readable:
+        node = lone_node(folder)
+        node.start()
+        try:
+            eventually(lambda: node.status()["ready"])
+            assert contents(node) == expected
+            with loader(node) as producer:
+                assert producer.last_saved()["seq"] == 1
+            assert behaviour(node) == json.loads(node.dir.with_name("behaviour.json").read_text())
+            assert objects_behave(node, folder)
+            assert format_of(folder) == format_of(cluster[0].dir)
 
-    advice = dict.fromkeys(folders.values(), "dump it with the release that wrote it")
+            # Views that were saved by their inputs' names must outlast those names.
+            views = answers(node, ["SELECT * FROM dear", "SELECT * FROM days", "SELECT * FROM notes"])
+            node.sql("ALTER TABLE prices RENAME price TO cost; ALTER TABLE prices RENAME TO costs")
+            node.sql("ALTER TABLE latest ADD COLUMN count INT")
+            node.restart()
+            eventually(lambda: node.status()["ready"])
+            assert answers(node, [query for query, _ in views]) == views
+            assert "damaged" not in node.log()
+        finally:
+            node.kill()
+
+    advice = {first: "dump it with the release that wrote it"}
     advice[unpack(UNSTAMPED, tmp_path / "unstamped")[0]] = "dump the cluster with c356bd0"
     for folder, words in advice.items():
         before = {path: path.read_bytes() for path in folder.rglob("*") if path.is_file()}

@@ -24,7 +24,9 @@ def test_a_name_is_looked_for_along_the_path_and_a_view_keeps_what_it_found(clus
     db.execute("SET search_path = a, b")
     db.execute("CREATE VIEW v AS SELECT t.n FROM t")
     assert db.execute("SELECT n FROM t", prepare=True).fetchall() == [(2,)]
-    db.execute("CREATE TABLE t (n INT); INSERT INTO t VALUES (1)")
+    with pytest.raises(errors.FeatureNotSupported, match="hide"):
+        db.execute("CREATE TABLE t AS SELECT * FROM t")
+    db.execute("CREATE TABLE t AS SELECT n - 1 AS n FROM b.t")
     assert db.execute("SELECT n, current_schema FROM (SELECT 1 AS n) s").fetchall() == [(1, "a")]
     assert db.execute("SELECT n FROM t", prepare=True).fetchall() == [(1,)]
     assert cluster[1].sql("SELECT v.n, a.t.n FROM a.v, a.t") == [(2, 1)]
@@ -94,3 +96,55 @@ def test_what_is_not_enforced_is_said(db):
     assert db.execute("SELECT count(*) FROM t WHERE mail = 'a'").fetchall() == [(2,)]
     with pytest.raises(psycopg.Error, match="PRIMARY KEY"):
         db.execute("INSERT INTO t VALUES (3, 'a') ON CONFLICT (mail) DO NOTHING")
+
+
+def test_a_dumps_preamble_and_functions_of_its_own_keep_no_table_out(db):
+    db.execute("SELECT pg_catalog.set_config('search_path', '', false); SET default_tablespace = ''")
+    heard = warnings_of(
+        db,
+        """CREATE EXTENSION IF NOT EXISTS pgcrypto WITH SCHEMA public;
+           CREATE SCHEMA s CREATE TABLE t (id TEXT DEFAULT s.new_id(), n INT CHECK (s.is_fine(n))) CREATE VIEW v AS SELECT n FROM t;
+           ALTER TABLE s.t OWNER TO app; COMMENT ON TABLE s.t IS 'x'; REVOKE ALL ON SCHEMA s FROM PUBLIC""",
+    )
+    for word, warning in zip(["pgcrypto", "s.new_id", "s.is_fine", "OWNER", "COMMENT"], heard, strict=True):
+        assert word in warning
+    with pytest.raises(errors.UndefinedFunction, match="DEFAULT"):
+        db.execute("INSERT INTO s.t (n) VALUES (1)")
+    db.execute("INSERT INTO s.t VALUES ('given', 1)")
+    assert db.execute("SELECT * FROM s.v").fetchall() == [(1,)]
+
+
+def test_a_user_creates_only_in_its_schemas_and_changes_only_what_it_owns(start_cluster):
+    cluster = start_cluster()
+    cluster[0].sql("""CREATE SCHEMA work; CREATE USER ann PASSWORD 'a'; CREATE USER bob PASSWORD 'b';
+        CREATE TABLE open (n INT); CREATE TABLE closed (n INT); CREATE TABLE work.theirs (n INT); INSERT INTO open VALUES (1);
+        GRANT SELECT ON open TO ann; GRANT USAGE, CREATE ON SCHEMA work TO ann;
+        ALTER DEFAULT PRIVILEGES IN SCHEMA work GRANT SELECT ON TABLES TO bob""")
+    with cluster[1].connect(user="ann", password="a") as ann, cluster[2].connect(user="bob", password="b") as bob:
+        ann.execute("BEGIN; CREATE TABLE work.t (id SERIAL, n INT); INSERT INTO work.t (n) VALUES (5); COMMIT")
+        ann.execute("ALTER TABLE work.t ADD PRIMARY KEY (id)")
+        ann.execute("CREATE TABLE work.copy AS SELECT * FROM open")
+        ann.execute("CREATE MATERIALIZED VIEW work.v AS SELECT n FROM work.t UNION SELECT n FROM open")
+        for statement in [
+            "CREATE TABLE mine (n INT)",
+            "CREATE SCHEMA mine",
+            "CREATE VIEW work.peek AS SELECT * FROM closed",
+            "CREATE TABLE work.peek AS SELECT * FROM closed",
+            "CREATE OR REPLACE MATERIALIZED VIEW work.v AS SELECT n FROM closed",
+            "CREATE INDEX ON open (n)",
+            "ALTER TABLE work.theirs ADD COLUMN m INT",
+            "ALTER TABLE work.t SET SCHEMA public",
+            "DROP TABLE work.theirs",
+            "DROP SCHEMA work CASCADE",
+            "SELECT * FROM work.theirs",
+        ]:
+            with pytest.raises(errors.InsufficientPrivilege):
+                ann.execute(statement)
+        assert bob.execute("SELECT n FROM work.v ORDER BY n").fetchall() == [(1,), (5,)]
+        for statement in ["DROP TABLE work.t", "DELETE FROM work.t", "SELECT * FROM work.theirs"]:
+            with pytest.raises(errors.InsufficientPrivilege):
+                bob.execute(statement)
+        ann.execute("DROP TABLE work.t CASCADE")
+        cluster[0].sql("REVOKE CREATE ON SCHEMA work FROM ann")
+        with pytest.raises(errors.InsufficientPrivilege):
+            ann.execute("CREATE TABLE work.t (n INT)")

@@ -54,6 +54,14 @@ def test_options_and_ends(db):
     assert one(db, "SELECT nextval('s')") == 8
 
 
+def test_a_sequence_that_an_open_transaction_has_altered_is_still_shared(cluster, db):
+    db.execute("CREATE SEQUENCE s")
+    db.execute("BEGIN; ALTER SEQUENCE s MAXVALUE 100")
+    values = [one(db, "SELECT nextval('s')"), *(cluster[1].sql("SELECT nextval('s')")[0][0] for _ in range(3))]
+    db.execute("COMMIT")
+    assert len({*values, one(db, "SELECT nextval('s')")}) == 5
+
+
 def test_identity_and_generated_columns_take_no_values(cluster, db):
     db.execute("""CREATE TABLE t (id BIGINT GENERATED ALWAYS AS IDENTITY (START 10) PRIMARY KEY, n BIGINT,
                                   twice BIGINT GENERATED ALWAYS AS (2 * n) STORED)""")

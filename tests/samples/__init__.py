@@ -1,10 +1,11 @@
 """A node's folder, its dump and its backup, for each format that a release has had.
 
 `python -m samples` adds those of the current format. It replaces none: a change that can't read them needs a new number.
-Its arguments go to the node. Format 1 was written by f0d07c3, and format 2 by c356bd0. `python -m samples.backup` adds a backup.
+Its arguments go to the node. Format 1 was written by f0d07c3, and format 2 by c356bd0. A later build added editions to that. `python -m samples.backup` adds a backup.
 """
 
 import base64
+import json
 import tarfile
 from pathlib import Path
 
@@ -46,6 +47,32 @@ DEFAULTS = """
     CREATE INDEX by_price ON prices (price);
     INSERT INTO prices VALUES ('pin', 0.1234567890123456789, 1.5, '2027-01-04 23:30+00'),
         ('pen', 12.5, 0.3333, '2027-01-04 01:00+00'), ('ink', 1000000, NULL, NULL)"""
+# What format 3 has added. Earlier samples lack it.
+OBJECTS = """
+    CREATE SCHEMA shop;
+    CREATE TYPE shop.stage AS ENUM ('new', 'sent', 'done');
+    CREATE DOMAIN grams AS INTEGER CHECK (VALUE > 0);
+    CREATE TABLE shop.orders (id SERIAL, stage shop.stage, weight grams, token UUID, price NUMERIC, ratio REAL, raw BYTEA,
+        opens TIME, tags TEXT[], facts JSONB, host INET, mail CITEXT, spare INT, UNIQUE (token), CHECK (price >= 0));
+    INSERT INTO shop.orders VALUES (DEFAULT, 'sent', 5, '123e4567-e89b-12d3-a456-426614174000', 1.50, 0.25, '\\x00ff',
+        '09:30', '{a,NULL}', '{"k": [1]}', '10.0.0.1/8', 'Ann@Shop', 0);
+    CREATE MATERIALIZED VIEW shop.stages AS SELECT stage, sum(price) AS price FROM shop.orders GROUP BY stage;
+    CREATE VIEW shop.tags AS SELECT id, tags FROM shop.orders;
+    CREATE INDEX ON shop.orders (lower(stage::text))"""
+CHANGES = [
+    "ALTER TABLE shop.orders ADD PRIMARY KEY (id), DROP COLUMN spare",
+    "ALTER TABLE shop.orders RENAME price TO cost",
+    "ALTER TABLE shop.orders ADD COLUMN twice NUMERIC GENERATED ALWAYS AS (2 * cost) STORED",
+]
+OBJECT_PROBES = [
+    "SELECT * FROM shop.orders",
+    "INSERT INTO shop.orders (stage, cost) VALUES ('sent', 2) RETURNING id, twice",
+    "INSERT INTO shop.orders (cost) VALUES (-1)",
+    "INSERT INTO shop.orders (weight) VALUES (0)",
+    "SELECT * FROM shop.stages",
+    "SELECT id FROM shop.orders WHERE stage < 'done' AND mail = 'ann@shop'",
+    "SELECT * FROM shop.tags",
+]
 USER = "CREATE USER clerk PASSWORD 'never granted anything'"
 # What the release that wrote a sample answered to these is kept with it.
 PROBES = [
@@ -81,6 +108,12 @@ def answers(node, statements, **login):
 def behaviour(node):
     clerks = answers(node, USERS_PROBES, user="clerk", password="never granted anything")
     return {"clerk": clerks, "administrator": answers(node, PROBES)}
+
+
+def objects_behave(node, folder):
+    """Whether they do as in the release that wrote the sample, if that had any."""
+    recorded = folder.with_name("objects.json")
+    return not recorded.exists() or answers(node, OBJECT_PROBES) == json.loads(recorded.read_text())
 
 
 def lone_node(folder):

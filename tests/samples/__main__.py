@@ -9,7 +9,8 @@ from pathlib import Path
 import pyarrow as pa
 from harness import deltrie, eventually
 
-from . import DEFAULTS, EARLY_ROWS, LATE_ROWS, SCHEMA, USER, behaviour, format_of, loader, lone_node
+from . import CHANGES, DEFAULTS, EARLY_ROWS, LATE_ROWS, OBJECT_PROBES, OBJECTS, SCHEMA, USER
+from . import answers, behaviour, format_of, loader, lone_node
 
 
 @contextlib.contextmanager
@@ -26,7 +27,7 @@ def running(folder):
 
 def write(scratch):
     with running(scratch / "folder") as node:
-        for statements in (SCHEMA, DEFAULTS, USER, EARLY_ROWS):
+        for statements in (SCHEMA, DEFAULTS, USER, EARLY_ROWS, OBJECTS, *CHANGES):
             node.sql(statements)
         with loader(node) as producer:
             written = producer.write(1, pa.record_batch({"id": [0], "note": ["produced"]}))["time"]
@@ -35,11 +36,12 @@ def write(scratch):
         deltrie("dump", scratch / "dump", "--at", node.address, "--credentials", node.credentials).check_returncode()
     with running(shutil.copytree(scratch / "folder", scratch / "copy")) as node:
         (scratch / "behaviour.json").write_text(json.dumps(behaviour(node)))
+        (scratch / "objects.json").write_text(json.dumps(answers(node, OBJECT_PROBES)))
 
 
 with tempfile.TemporaryDirectory() as name:
     scratch = Path(name)
     write(scratch)
     with tarfile.open(Path(__file__).with_name(f"format-{format_of(scratch / 'folder')}.tar.xz"), "x:xz") as archive:
-        for part in ("folder", "dump", "behaviour.json"):
+        for part in ("folder", "dump", "behaviour.json", "objects.json"):
             archive.add(scratch / part, part)

@@ -268,6 +268,12 @@ impl Caller {
     }
 
     /// What goes with each of this user's writes, to be checked as it takes effect.
+    /// `statement`, to be checked against this caller's rights.
+    pub fn signed(&self, mut statement: sql::Alter) -> sql::Alter {
+        statement.user = (!self.is_administrator()).then(|| self.name.clone());
+        statement
+    }
+
     pub fn permission(&self, need: impl Into<Need>) -> node::Permission {
         let caller = self.clone();
         let need = need.into();

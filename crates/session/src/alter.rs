@@ -11,7 +11,7 @@ use node::{Lock, StagedWrite};
 use parking_lot::Mutex;
 use repr::RelationId;
 use sql::{
-    Altered, Applied, Catalog, Change, Created, Deferred, Error, Kind, Relation, Result, Rights, SqlState, Staging,
+    Altered, Applied, Catalog, Change, Created, Deferred, Error, Kind, Need, Relation, Result, Rights, SqlState, Staging,
 };
 
 use crate::Frontend;
@@ -85,7 +85,7 @@ impl Frontend {
             statement,
             |catalog| catalog.alter(statement),
             session,
-            caller.permission(Rights::Administer),
+            caller.permission(Need::AnyCreate),
         )
         .await
     }
@@ -95,7 +95,7 @@ impl Frontend {
         let mut log =
             Log { caller, proposed: Mutex::new(vec![(statement.tag, statement.subject())]), is_confirmed: false };
         let change =
-            |catalog: &Catalog| self.access.require(caller, Rights::Administer).and_then(|()| catalog.alter(statement));
+            |catalog: &Catalog| self.access.require(caller, Need::AnyCreate).and_then(|()| catalog.alter(statement));
         let outcome = self.switch(rewrite, change).await;
         log.settle(&outcome);
         outcome
@@ -116,7 +116,7 @@ impl Frontend {
             *staged.lock() = tables;
             Ok((Altered { catalog: Some(catalog), created, notices: Vec::new() }, Vec::new()))
         };
-        self.alter_and_log(caller, Rights::Administer, Attached::default(), change).await?;
+        self.alter_and_log(caller, Rights::None, Attached::default(), change).await?;
         Ok(staged.into_inner())
     }
 
@@ -129,7 +129,11 @@ impl Frontend {
         writes: Attached<'_>,
     ) -> Result<Created> {
         let all_created = Mutex::new(Created::new());
+        // A new table's rows come with its creation, which is checked as it is made.
+        let is_new = |table: &Relation| staged.values().any(|new| new.id == table.id);
+        let written = Vec::from_iter(writes.batches.iter().filter(|(it, _)| !is_new(it)).map(|(table, _)| table.lineage));
         let change = |catalog: &Catalog| {
+            self.access.require(caller, Need::AnyWriteTo(written.clone()))?;
             let Applied { catalog, created: relations, made } =
                 sql::budget::to_its_end(|| deferred.apply(catalog, staged))?;
             // To create waits for memory, but a `DROP` is the way out of a lack of it, and staged tables have theirs.
@@ -139,9 +143,7 @@ impl Frontend {
             let catalog = (!made.is_empty()).then_some(catalog);
             Ok((Altered { catalog, created, notices: Vec::new() }, made.into_iter().map(line).collect()))
         };
-        let needed =
-            deferred.rights(&caller.name).max(if writes.batches.is_empty() { Rights::None } else { Rights::Write });
-        self.alter_and_log(caller, needed, writes, change).await?;
+        self.alter_and_log(caller, deferred.rights(&caller.name), writes, change).await?;
         Ok(all_created.into_inner())
     }
 

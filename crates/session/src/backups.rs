@@ -27,6 +27,9 @@ pub struct SealedUsers {
     users: Vec<User>,
     /// The name of each relation that their grants may be on.
     relations: BTreeMap<RelationId, String>,
+    /// The noun and the name of each other object.
+    #[serde(default)]
+    objects: BTreeMap<RelationId, (String, String)>,
 }
 
 impl Frontend {
@@ -52,7 +55,7 @@ impl Frontend {
     /// Adds those of the users that the cluster lacks, all at once. Names those whose passwords it could not unseal.
     pub async fn restore_users(&self, caller: &Caller, sealed: SealedUsers) -> Result<Vec<String>> {
         self.access.require(caller, Rights::Administer)?;
-        let SealedUsers { mut users, relations } = sealed;
+        let SealedUsers { mut users, relations, objects } = sealed;
         let known = self.node.catalog().await?;
         users.retain(|user| user.name != ADMINISTRATOR && known.user(&user.name).is_none());
         let mut locked_out = Vec::new();
@@ -64,7 +67,11 @@ impl Frontend {
         }
         let add = |catalog: &Catalog| {
             self.access.require(caller, Rights::Administer)?;
-            let new_id = |old| Some(catalog.relation(relations.get(old)?).ok()?.lineage);
+            let new_id = |old: &RelationId| match objects.get(old) {
+                Some((noun, name)) => catalog.objects().find(|it| it.body.noun() == noun && it.name.to_string() == *name).map(|it| it.id),
+                None if catalog.schema_id(sql::PUBLIC).is_ok_and(|public| public == *old) => Some(*old),
+                None => Some(catalog.relation(relations.get(old)?).ok()?.lineage),
+            };
             let mut changed = None;
             for user in users.iter().filter(|user| catalog.user(&user.name).is_none()) {
                 let privileges = user.privileges.iter().filter_map(|(id, held)| Some((new_id(id)?, held.clone())));

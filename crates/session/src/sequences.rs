@@ -3,7 +3,7 @@
 //! A node takes a block of values by one change to the catalog, and its sessions share that. What it has not used when
 //! it stops is skipped. Blocks start at one value, and grow until one lasts for some seconds.
 //!
-//! A sequence that a transaction has created or altered is that transaction's own until the commit, which saves how far
+//! A sequence that a transaction has created or restarted is that transaction's own until the commit, which saves how far
 //! it has come.
 
 use std::collections::HashMap;
@@ -90,7 +90,7 @@ impl SessionSequences {
     pub(crate) fn take_own(&self, preview: &Catalog) -> Vec<Change> {
         let saving = |(id, (epoch, used)): (RelationId, (u64, Sequence))| {
             let object = preview.object(id).filter(|it| it.sequence().is_some_and(|it| it.epoch == epoch))?;
-            Some(Change::Relation(Alter::restarting(&object.name, used.next)))
+            Some(Change::Relation(self.caller.lock().signed(Alter::restarting(&object.name, used.next))))
         };
         let changes = self.state.lock().own.clone().into_iter().filter_map(saving).collect();
         self.forget_own();
@@ -117,10 +117,10 @@ impl SessionSequences {
         self.frontend.access.require(&self.caller.lock(), need)
     }
 
-    /// Runs `change` on the transaction's own copy, if it has created or altered the sequence.
+    /// Runs `change` on the transaction's own copy, if it has created or restarted the sequence.
     fn change_own<T>(&self, object: &Object, change: impl FnOnce(&mut Sequence) -> Result<T>) -> Result<Option<T>> {
         let seen = body(object)?;
-        if !object.id.is_provisional() && seen.epoch <= committed(&self.frontend.node.known_catalog(), object)?.epoch {
+        if !object.id.is_provisional() && seen.restarts <= committed(&self.frontend.node.known_catalog(), object)?.restarts {
             return Ok(None);
         }
         let own = &mut self.state.lock().own;
@@ -198,7 +198,9 @@ impl sql::Sequences for SessionSequences {
     }
 
     fn set(&self, object: &Object, value: i64, is_called: bool) -> Result<()> {
-        self.require(Rights::Write)?;
+        let catalog = self.frontend.node.known_catalog();
+        let is_own = object.id.is_provisional() || catalog.user(&self.caller.lock().name).is_some_and(|it| it.owns(object.id));
+        self.require(if is_own { Rights::None } else { Rights::Write })?;
         let name = object.name.clone();
         let set = move |sequence: &mut Sequence| sequence.set(value, is_called, &name);
         self.change_own(object, &set)?.map_or_else(|| self.commit(object, set), Ok)?;

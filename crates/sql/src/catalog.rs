@@ -20,6 +20,7 @@ mod lifetime;
 mod name;
 mod object;
 mod options;
+mod ownership;
 mod print;
 mod relation;
 mod sequence;
@@ -233,6 +234,14 @@ impl Catalog {
     }
 
     pub fn alter(&self, statement: &Alter) -> Result<Altered> {
+        match statement.user.as_ref().map(|name| self.user(name).ok_or(name)) {
+            Some(Ok(user)) if user.rights < Rights::Administer => self.alter_as(user, statement),
+            Some(Err(name)) => Err(Error::new(SqlState::INSUFFICIENT_PRIVILEGE, format!("user \"{name}\" was dropped"))),
+            _ => self.run(statement),
+        }
+    }
+
+    fn run(&self, statement: &Alter) -> Result<Altered> {
         let altered = match &*statement.command {
             Command::Create { name, form, if_exists } => self.create(name.as_ref(), form, *if_exists, statement),
             Command::CreateSchema { name, if_not_exists } => self.create_schema(name, *if_not_exists),
@@ -284,7 +293,13 @@ impl Catalog {
             Some(Form::Index(index)) => index.warnings(&definition.name.name),
             _ => Vec::new(),
         };
-        Ok(catalog.add(definition, path)?.with_warnings(warnings))
+        if !matches!(form, Form::Index(_)) {
+            catalog.grant_by_default(definition.id, &definition.name.schema);
+        }
+        let id = definition.id;
+        let added = catalog.add(definition, path)?;
+        let unusable = added.catalog.iter().flat_map(|it| it.relations[&id].warnings.clone()).collect::<Vec<_>>();
+        Ok(added.with_warnings(warnings).with_warnings(unusable))
     }
 
     /// Plans and adds a relation. Its names that are not among its `inputs` yet are looked for along `path`.

@@ -178,17 +178,45 @@ pub fn parse(text: &str) -> Result<Vec<Statement>> {
 }
 
 fn parse_all(text: &str) -> Result<Vec<Statement>> {
-    tokens::tokenize(text)?
-        .split(|token| token.token == Token::SemiColon)
-        .filter(|tokens| !tokens.is_empty())
-        .map(|tokens| depth::check_tokens(tokens).and_then(|()| parse_one(text, tokens)))
-        .collect()
+    let mut statements = Vec::new();
+    for tokens in tokens::tokenize(text)?.split(|token| token.token == Token::SemiColon).filter(|it| !it.is_empty()) {
+        depth::check_tokens(tokens)?;
+        match tokens {
+            [first, second, ..] if is_word(first, "create") && is_word(second, "schema") => {
+                statements.extend(parse_schema(text, tokens)?);
+            }
+            _ => statements.push(parse_one(text, tokens)?),
+        }
+    }
+    Ok(statements)
+}
+
+/// `CREATE SCHEMA`, and as statements of their own the `CREATE`s that it may go on with.
+fn parse_schema(text: &str, tokens: &[TokenWithSpan]) -> Result<Vec<Statement>> {
+    let mut home = None;
+    let mut parse_part = |tokens| match parse_one(text, tokens)? {
+        Statement::Alter(mut part) => {
+            if let Command::CreateSchema { name, .. } = &*part.command {
+                home = Some(name.clone());
+            } else {
+                part.home.clone_from(&home);
+            }
+            Ok(Statement::Alter(part))
+        }
+        _ => Err(Error::unsupported("this statement, within CREATE SCHEMA,")),
+    };
+    tokens.chunk_by(|_, next| !is_word(next, "create")).map(&mut parse_part).collect()
 }
 
 fn parse_one(text: &str, tokens: &[TokenWithSpan]) -> Result<Statement> {
     budget::step();
     match tokens {
         _ if let Some(change) = connector::parse(text, tokens) => change.map(Statement::Connector),
+        _ if let Some(warning) = user::why_needless(tokens) => {
+            let tag = if is_word(&tokens[0], "revoke") { "REVOKE" } else { "GRANT" };
+            let nothing = Alter::new(tag, Command::Nothing, source_text(text, tokens));
+            Ok(Statement::Alter(Alter { warnings: Vec::from_iter(warning.map(str::to_owned)), ..nothing }))
+        }
         _ if user::is_user_change(tokens) => user::parse(tokens).map(Statement::User),
         [first, second, rest @ ..] if is_word(first, "drop") && is_word(second, "producer") => {
             producer::parse(rest).map(Statement::DropProducer)
@@ -258,7 +286,7 @@ fn is_overriding(tokens: &[TokenWithSpan]) -> bool {
 
 /// `None` if the statement is left to the standard parser.
 fn parse_definition(text: &str, first: &TokenWithSpan, tokens: &[TokenWithSpan]) -> Result<Option<Alter>> {
-    if !["create", "drop", "alter", "comment", "lock", "refresh"].iter().any(|verb| is_word(first, verb)) {
+    if !["create", "drop", "alter", "cluster", "comment", "lock", "refresh"].iter().any(|verb| is_word(first, verb)) {
         return Ok(None);
     }
     ddl::parse(&source_text(text, tokens)).map_err(|error| match error.sqlstate {

@@ -17,8 +17,12 @@ use crate::space::{Ballast, Usage};
 use crate::store::Store;
 use crate::survey;
 
-/// Of the identity, and of a store's files and the chunks in them. The Raft log has a number of its own.
-const FORMAT: u32 = 2;
+/// Of the identity, of a store's files and the chunks in them, and of the catalog's entries. The Raft log has a number
+/// of its own.
+const FORMAT: u32 = 3;
+/// All that these wrote can be read as it is. Such a folder gets the current number before anything else is written, so
+/// that its old release refuses it from then on.
+const READABLE_FORMATS: std::ops::RangeInclusive<u32> = 2..=FORMAT;
 const IDENTITY_FILES: [&str; 3] = ["identity", "identity.spare", "tables/identity"];
 const TABLES: &str = "tables";
 
@@ -51,12 +55,12 @@ impl Folder {
             TryLockError::Error(error) => during("lock", &path)(error),
         })?;
         let found = Identity::read_all(&path)?;
-        if let Some(other) = found.iter().flatten().find(|identity| identity.format != FORMAT) {
+        if let Some(other) = found.iter().flatten().find(|identity| !READABLE_FORMATS.contains(&identity.format)) {
             return Err(Error::Format { path, found: other.format, supported: FORMAT });
         }
         survey::require_stamps(&path.join(TABLES))?;
         let identity = Identity { format: FORMAT, cluster: found.iter().flatten().find_map(|found| found.cluster) };
-        if found.iter().flatten().any(|other| other.cluster.is_some() && *other != identity) {
+        if found.iter().flatten().any(|other| other.cluster.is_some() && other.cluster != identity.cluster) {
             return Err(Error::TwoClusters(path));
         }
         if found.iter().any(|found| *found != Some(identity)) {

@@ -77,8 +77,8 @@ struct Manifest {
 
 impl Manifest {
     const FILE: &str = "dump.json";
-    /// Format 1 differs only in that it names no editions.
-    const FORMAT: u32 = 2;
+    /// Format 1 differs only in that it names no editions, and format 2 in that it has only relations.
+    const FORMAT: u32 = 3;
 }
 
 /// A table, a view, an index or another object.
@@ -156,7 +156,7 @@ impl Definition {
 
     /// Whether a table may name it.
     fn precedes_tables(&self) -> bool {
-        matches!(self.noun.as_deref(), Some("schema" | "type" | "sequence"))
+        matches!(self.noun.as_deref(), Some("schema" | "type" | "domain" | "sequence"))
     }
 
     /// A catalog with no relation but this table.

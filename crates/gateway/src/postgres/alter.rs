@@ -9,7 +9,7 @@ use std::time::Duration;
 use datafusion::common::ScalarValue;
 use node::{IfLocked, Node};
 use sql::{
-    Alter, Altered, Change, Command, Error, Need, Notice, Privilege, Relation, Result, Rights, SqlState, WrittenName,
+    Alter, Altered, Change, Command, Error, Need, Notice, Privilege, Relation, Result, SqlState, WrittenName,
 };
 
 use super::connection::Connection;
@@ -25,8 +25,8 @@ impl Connection {
         if let Command::Lock { names, excludes_writers, waits } = &*statement.command {
             return self.lock_tables(names, *excludes_writers, *waits).await.map(|()| statement.tag.into());
         }
-        self.begin_change(Rights::Administer).await?;
-        let statement = statement.within(self.session.zone(), self.session.path());
+        self.begin_change(Need::AnyCreate).await?;
+        let statement = self.caller.signed(statement.within(self.session.zone(), self.session.path()));
         if let Command::CreateAs { .. } = &*statement.command {
             return self.create_as(&statement, parameters).await;
         }
@@ -70,7 +70,7 @@ impl Connection {
         let catalog = self.interrupt.guard(&mut self.wire, self.transaction.catalog()).await?;
         let (create, insert) = self.session.table_of_query(&catalog, statement)?;
         let steps_before = self.transaction.deferred_count();
-        self.change_catalog(Change::Relation(create), false).await?;
+        self.change_catalog(Change::Relation(self.caller.signed(create)), false).await?;
         match insert.filter(|_| self.transaction.deferred_count() > steps_before) {
             Some(insert) => {
                 Ok(format!("SELECT {}", self.write(&Parsed::new(None, &[]), &insert, parameters, false).await?.0))

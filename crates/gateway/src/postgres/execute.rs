@@ -333,7 +333,7 @@ impl Connection {
 
     pub async fn begin_change(&mut self, need: impl Into<Need>) -> Result<()> {
         let need = need.into();
-        self.begin_statement(matches!(need, Need::Rights(Rights::Administer)))?;
+        self.begin_statement(matches!(need, Need::Rights(Rights::Administer) | Need::AnyCreate))?;
         if self.require(need.clone()).is_err() {
             // They may have just been granted through another node.
             self.interrupt.guard(&mut self.wire, self.frontend.node.catalog()).await?;

@@ -149,6 +149,8 @@ impl Catalog {
             catalog.save_inputs_of_readers(old.id);
         }
         catalog.prune_plan();
+        let warnings = catalog.current(old.lineage).into_iter().flat_map(|new| &new.warnings);
+        notices.extend(warnings.filter(|it| !old.warnings.contains(it)).cloned().map(Notice::Warning));
         // A former version may still name them.
         for &orphan in &orphans {
             let is_used = |it: &&Arc<Definition>| it.is_visible() && it.depends_on.contains(&orphan);

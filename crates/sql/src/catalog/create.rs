@@ -88,6 +88,7 @@ impl Catalog {
             refuses_duplicates: false,
             expiry: None,
             checks: Vec::new(),
+ warnings: Vec::new(),
             sql: definition.sql.clone(),
             zone: Zone::default(),
             depends_on: Vec::new(),
@@ -123,6 +124,7 @@ impl Catalog {
                     .with_hint("'1 month' equals '30 days', but is another value. Use a number, such as of seconds."));
             }
             fields.push(if in_primary { field.with_nullable(false) } else { field });
+            table.warnings.extend(rule.default_error.iter().map(|why| format!("{why}, so each write must give a value")));
             table.rules.push(rule);
         }
         (table.schema, table.retain) = (schema(fields)?, options.retain);
@@ -140,8 +142,15 @@ impl Catalog {
         }
         for constraint in &mut form.constraints {
             positions(table, &constraint.columns)?;
-            if let ConstraintKind::Check { condition, is_valid: true } = &constraint.kind {
-                let check = Check::bind(&mut binder, table, &constraint.name, condition)?;
+            if let ConstraintKind::Check { condition, is_valid: is_valid @ true } = &mut constraint.kind {
+                let check = match Check::bind(&mut binder, table, &constraint.name, condition) {
+                    Err(why) if lacks_function(&why) || why.message.contains("such as now()") => {
+                        table.warnings.push(format!("CHECK constraint \"{}\" is not enforced: {why}", constraint.name));
+                        *is_valid = false;
+                        continue;
+                    }
+                    check => check?,
+                };
                 constraint.columns = check.columns().iter().map(|&at| table.schema.field(at).name().clone()).collect();
                 table.checks.push(check);
             }
@@ -199,8 +208,13 @@ impl Catalog {
             match Self::bind_default(binder, &value, name, &declared) {
                 Ok(bound) => (default_sql, default) = (shown_default(&value, &bound), Some(bound)),
                 // A table can't be set aside, so this would stop the node.
-                Err(error) if budget::is_replaying() => {
+                Err(error) if budget::is_replaying() && !lacks_function(&error) => {
                     let message = format!("the DEFAULT of column \"{name}\" is no longer accepted: {}", error.message);
+                    default_error = Some(Error::new(error.sqlstate, message).with_hint("Give the column a value."));
+                    default_sql = column.default.clone();
+                }
+                Err(error) if lacks_function(&error) => {
+                    let message = format!("the DEFAULT of column \"{name}\" can't be computed: {}", error.message);
                     default_error = Some(Error::new(error.sqlstate, message).with_hint("Give the column a value."));
                     default_sql = column.default.clone();
                 }
@@ -328,6 +342,12 @@ fn shown_default(written: &ast::Expr, bound: &Scalar) -> Option<String> {
         other => other.or_plain_text().to_string().to_lowercase(),
     };
     Some(format!("{}::{type_name}", printable(written)))
+}
+
+/// Real schemas call functions of their own, and of extensions. That must not keep a table out.
+fn lacks_function(error: &Error) -> bool {
+    error.message.starts_with("the function ") && error.sqlstate == SqlState::FEATURE_NOT_SUPPORTED
+        || error.message.starts_with("function ") && error.sqlstate == SqlState::UNDEFINED_FUNCTION
 }
 
 fn check_constraints(table: &Table) -> Result<()> {

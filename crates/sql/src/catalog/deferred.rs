@@ -89,9 +89,10 @@ impl Change {
         matches!(&*statement.command, Command::Create { if_exists: IfExists::Replace, .. } | Command::Alter { .. })
     }
 
-    /// What `user` needs to make it.
+    /// What `user` needs to make it, beyond what [`Self::apply`] checks.
     pub fn rights(&self, user: &str) -> Rights {
-        if self.new_verifier(user).is_some() { Rights::None } else { Rights::Administer }
+        let is_checked = matches!(self, Self::Relation(Alter { user: Some(_), .. }));
+        if is_checked || self.new_verifier(user).is_some() { Rights::None } else { Rights::Administer }
     }
 }
 

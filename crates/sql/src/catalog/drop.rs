@@ -44,7 +44,7 @@ impl Catalog {
         Ok(altered)
     }
 
-    fn id_to_drop(&self, noun: &str, name: &WrittenName, path: &SearchPath) -> Result<RelationId> {
+    pub(super) fn id_to_drop(&self, noun: &str, name: &WrittenName, path: &SearchPath) -> Result<RelationId> {
         if noun == "schema" && name.name == PUBLIC {
             return Err(Error::new(SqlState::WRONG_OBJECT_TYPE, "the schema public can't be dropped"));
         }

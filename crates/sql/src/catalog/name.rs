@@ -118,6 +118,11 @@ impl SearchPath {
         chosen.chain(self.0.is_none().then_some(PUBLIC))
     }
 
+    /// This path, with `first` before it.
+    pub(crate) fn after(&self, first: &str) -> Self {
+        Self(Some([first].into_iter().chain(self.schemas()).map(str::to_owned).collect()))
+    }
+
     /// What `name` may stand for, in order.
     pub(crate) fn candidates<'a>(&'a self, name: &'a WrittenName) -> impl Iterator<Item = QualifiedName> + 'a {
         let searched = self.schemas().filter(|_| name.schema.is_none());

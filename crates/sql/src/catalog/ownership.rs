@@ -31,12 +31,11 @@ impl Catalog {
         let mut owner = user.clone();
         for (id, name) in relations.map(|it| (it.lineage, &it.qualified)).chain(objects.map(|it| (it.id, &it.name))) {
             after.check_may_create(user, &name.schema)?;
-            owner.privileges.insert(id, BTreeSet::from([Privilege::Own]));
+            owner.privileges.entry(id).or_default().insert(Privilege::Own);
         }
         if let Some(view) = altered.created.and_then(|id| after.by_id(id)).filter(|it| it.form == Form::View) {
             let inputs = view.depends_on.iter().filter_map(|id| after.by_id(*id));
-            let unread = inputs.filter(|input| !user.has(Privilege::Select, input.lineage));
-            unread.into_iter().try_for_each(|input| user.check_each(&[(Privilege::Select, input.clone())]))?;
+            user.check_each(&Vec::from_iter(inputs.map(|input| (Privilege::Select, input.clone()))))?;
         }
         if owner != *user {
             after.forget_lost_grants(&mut owner);
@@ -78,7 +77,13 @@ impl Catalog {
                     _ => Ok(()),
                 })
             }
-            Command::Drop { noun, names, .. } => names.iter().try_for_each(|name| owns(noun, name)),
+            Command::Drop { noun, names, .. } => {
+                let is_foreign = |name: &&WrittenName| {
+                    let lineage = |id| self.definitions.get(&id).map_or(id, |it| it.lineage());
+                    self.id_to_drop(noun, name, path).is_ok_and(|id| !user.owns(lineage(id)))
+                };
+                names.iter().find(is_foreign).map_or(Ok(()), |name| Err(denied(user, &format!("does not own \"{name}\""))))
+            }
             Command::Type { name, change: super::TypeChange::AddLabel { .. } } => owns("type", name),
             Command::CreateSchema { name, if_not_exists: true } if self.has_schema(name) => Ok(()),
             Command::Type { .. } | Command::Refresh(_) | Command::Nothing => Ok(()),

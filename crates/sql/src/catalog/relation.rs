@@ -53,6 +53,8 @@ pub struct Relation {
     /// Whether a plain `INSERT` of a primary key that it has fails. Otherwise that replaces the row.
     pub refuses_duplicates: bool,
     pub expiry: Option<super::expiry::Expiry>,
+    /// What its definition says that could not be bound, and so is not done.
+    pub(crate) warnings: Vec<String>,
     pub(crate) checks: Vec<super::check::Check>,
     /// A view's statement, as it was written. Others want [`Catalog::statement_of`](crate::Catalog::statement_of).
     pub(crate) sql: String,
@@ -72,7 +74,7 @@ pub(crate) struct Rule {
     pub default: Option<Scalar>,
     /// The same in SQL, unless it is just NULL.
     pub default_sql: Option<String>,
-    /// Why this release refuses a default that an earlier one accepted. Writes that need it fail with this.
+    /// Why its default can't be computed, as with a function of the user's own. Writes that need it fail with this.
     pub default_error: Option<Error>,
     /// Its value, of [`Relation::scalar_columns`], if that is always computed.
     pub generated: Option<Scalar>,

@@ -30,6 +30,9 @@ pub struct Sequence {
     pub next: i128,
     /// Rises whenever a user changes it, which voids the values that nodes have taken and not yet used.
     pub epoch: u64,
+    /// How often `RESTART` has set it.
+    #[serde(default)]
+    pub restarts: u64,
     /// That of its owner, if it has one.
     pub column: Option<ColumnId>,
 }
@@ -59,7 +62,7 @@ impl Sequence {
             start: 1,
             cycles: false,
             next: 1,
-            epoch: 0,
+            epoch: 0, restarts: 0,
             column: None,
         };
         let (min, max) = (options.min.or(Some(None)), options.max.or(Some(None)));
@@ -197,7 +200,8 @@ impl Catalog {
     pub(super) fn alter_sequence(&self, object: &Object, options: &SequenceOptions, path: &SearchPath) -> Result<Self> {
         let old = object.sequence().ok_or_else(|| Error::internal(&object.name))?;
         let mut new = old.clone().with_bounds(options)?.with_position(options)?;
-        new.epoch += u64::from(new != *old || options.restart.is_some());
+        new.restarts += u64::from(options.restart.is_some());
+        new.epoch += u64::from(new != *old);
         let mut catalog = self.replace_object(object.with_sequence(new));
         catalog.change_owner(object.id, options, path).map(|()| catalog)
     }

@@ -83,6 +83,12 @@ impl Catalog {
             }
             catalog.remove(*old);
         }
+        // No subscriber follows a plain view to another query, so only what is made from it can need it.
+        for &old in other_queries.iter().rev() {
+            if !catalog.definitions.values().any(|reader| reader.depends_on.contains(&old)) {
+                catalog.remove(old);
+            }
+        }
         catalog.prune_plan();
         Ok((catalog, successors[&first]))
     }

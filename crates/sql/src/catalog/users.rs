@@ -42,13 +42,17 @@ pub enum Rights {
     Administer,
 }
 
-/// A right on one relation.
+/// A right on one relation. On a schema, the first four are what its new relations are granted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Privilege {
     Select,
     Insert,
     Update,
     Delete,
+    /// On a schema.
+    Create,
+    /// That of a creator. It includes all the others.
+    Own,
 }
 
 /// What a user must have been granted.
@@ -61,6 +65,8 @@ pub enum Need {
     AnyWriteTo(Vec<RelationId>),
     /// Any way to write to any table.
     AnyWrite,
+    /// Any way to change the catalog. [`Catalog::alter`] checks the rest.
+    AnyCreate,
 }
 
 impl From<Rights> for Need {
@@ -133,18 +139,37 @@ impl User {
     /// Fails unless the user has been granted what is needed.
     pub fn check(&self, need: &Need) -> Result<()> {
         let writes = |held: &BTreeSet<Privilege>| held.last() > Some(&Privilege::Select);
+        // Only the transaction that creates a relation knows its provisional id, and its commit checks that it may.
+        let may_write = |id: &RelationId| id.is_provisional() || self.privileges.get(id).is_some_and(writes);
         let lacked = match need {
             Need::Rights(rights) => (self.rights < *rights).then(|| format!("{rights:?}").to_uppercase()),
-            _ if self.rights >= Rights::Write => None,
-            Need::Each(needs) => {
-                needs.iter().find(|(privilege, on)| !self.has(*privilege, on.lineage)).map(|(privilege, on)| {
-                    format!("{} ON {}", format!("{privilege:?}").to_uppercase(), quote_identifier(&on.name))
-                })
+            Need::AnyCreate => {
+                let creates = self.privileges.values().any(|held| held.last() >= Some(&Privilege::Create));
+                (self.rights < Rights::Administer && !creates).then(|| "ADMINISTER".to_owned())
             }
-            Need::AnyWriteTo(tables) if tables.iter().all(|id| self.privileges.get(id).is_some_and(writes)) => None,
+            _ if self.rights >= Rights::Write => None,
+            Need::Each(needs) => return self.check_each(needs.iter().filter(|(_, on)| !on.lineage.is_provisional())),
+            Need::AnyWriteTo(tables) if tables.iter().all(may_write) => None,
             Need::AnyWrite if self.privileges.values().any(writes) => None,
             Need::AnyWriteTo(_) | Need::AnyWrite => Some("WRITE".to_owned()),
         };
+        self.refuse(lacked)
+    }
+
+    pub(super) fn check_each<'a>(&self, needs: impl IntoIterator<Item = &'a (Privilege, Arc<Relation>)>) -> Result<()> {
+        let lacked = needs.into_iter().find(|(privilege, on)| !self.has(*privilege, on.lineage));
+        let spelled = |(privilege, on): &(Privilege, Arc<Relation>)| {
+            let name = if on.qualified.schema == super::PUBLIC { quote_identifier(&on.name) } else { on.qualified.sql() };
+            format!("{} ON {name}", format!("{privilege:?}").to_uppercase())
+        };
+        self.refuse(lacked.map(spelled))
+    }
+
+    pub fn owns(&self, id: RelationId) -> bool {
+        self.privileges.get(&id).is_some_and(|held| held.contains(&Privilege::Own))
+    }
+
+    fn refuse(&self, lacked: Option<String>) -> Result<()> {
         let Some(lacked) = lacked else { return Ok(()) };
         let message = format!("permission denied: user \"{}\" lacks {lacked}", self.name);
         Err(Error::new(SqlState::INSUFFICIENT_PRIVILEGE, message)
@@ -154,6 +179,7 @@ impl User {
     pub fn has(&self, privilege: Privilege, relation: RelationId) -> bool {
         self.rights >= if privilege == Privilege::Select { Rights::Read } else { Rights::Write }
             || self.privileges.get(&relation).is_some_and(|held| held.contains(&privilege))
+ || self.owns(relation)
     }
 
     /// Changes which rights have been granted by name.
@@ -205,8 +231,7 @@ impl Catalog {
             UserAction::Grant(rights) => user.change_rights(|granted| _ = granted.insert(*rights)),
             UserAction::Limit(most) => user.change_rights(|granted| granted.retain(|rights| rights <= most)),
             UserAction::GrantOn(privileges, objects) => {
-                let lineages = BTreeSet::from_iter(self.definitions.values().map(|it| it.lineage()));
-                user.privileges.retain(|id, _| lineages.contains(id));
+                self.forget_lost_grants(&mut user);
                 for id in self.granted_on(objects, &change.path)? {
                     user.privileges.entry(id).or_default().extend(privileges);
                 }
@@ -214,7 +239,10 @@ impl Catalog {
             UserAction::RevokeOn(privileges, objects) => {
                 for id in self.granted_on(objects, &change.path)? {
                     user.privileges.entry(id).or_default().retain(|held| !privileges.contains(held));
-                    if privileges.iter().any(|privilege| user.has(*privilege, id)) {
+                    if user.owns(id) && self.object(id).is_none() {
+ return Err(error(b"0LP01", "owns the relation, and would keep all rights on it"));
+}
+ if !matches!(objects, Objects::Schema(_)) && privileges.iter().any(|privilege| user.has(*privilege, id)) {
                         return Err(error(b"0LP01", "has rights on all tables, and would keep them")
                             .with_hint("First REVOKE READ or WRITE, and grant what it should keep."));
                     }
@@ -240,6 +268,7 @@ impl Catalog {
                 let all = self.ids.values().map(|id| &self.definitions[id]);
                 Ok(all.filter(|it| it.name.schema == *schema && !is_index(it)).map(|it| it.lineage()).collect())
             }
+            Objects::Schema(schemas) => schemas.iter().map(|schema| self.schema_id(schema)).collect(),
             Objects::Named(names) => {
                 let lineage = |name| match self.definition_on(name, path)? {
                     index if is_index(index) => Err(wrong_kind(&index.name.to_string(), "table")),

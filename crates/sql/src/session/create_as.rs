@@ -6,6 +6,22 @@ use super::Session;
 use crate::{Alter, Catalog, Command, Error, Result, SqlState, SqlType, Statement, parse, spelled};
 
 impl Session {
+    /// The `INSERT` is bound once the table is there, and must not take it for one further along the path.
+    fn refuse_hidden_input(&self, catalog: &Catalog, query: &Statement, new: &crate::QualifiedName) -> Result<()> {
+        let mut binder = self.binder(catalog);
+        crate::budget::Planning::Statement.run(|| super::bind_unoptimized(&mut binder, query))?;
+        let is_hidden = |input: &crate::catalog::Input| {
+            let candidates = self.path().candidates(&input.written);
+            let found = catalog.by_id(input.id).map(|relation| &relation.qualified);
+            found.is_some() && candidates.take_while(|it| Some(it) != found).any(|it| it == *new)
+        };
+        match binder.names.found().into_iter().find(is_hidden) {
+            Some(input) => Err(Error::unsupported(format!("a new table that would hide \"{}\" from its own query", input.written))
+                .with_hint("Name that with its schema.")),
+            None => Ok(()),
+        }
+    }
+
     /// Gives the `CREATE TABLE`, and the `INSERT` unless the statement says `WITH NO DATA`.
     pub fn table_of_query(&self, catalog: &Arc<Catalog>, statement: &Alter) -> Result<(Alter, Option<Statement>)> {
         let Command::CreateAs { name, if_not_exists, columns, with, query, has_data } = &*statement.command else {
@@ -24,7 +40,9 @@ impl Session {
             format!("{} {data_type}", spelled(columns.get(position).unwrap_or(field.name())))
         };
         let columns = Vec::from_iter(schema.fields().iter().enumerate().map(column)).join(", ");
-        let name = crate::WrittenName::from(&catalog.new_name(name, self.path())?).sql();
+        let name = catalog.new_name(name, self.path())?;
+        self.refuse_hidden_input(catalog, &parsed, &name)?;
+        let name = crate::WrittenName::from(&name).sql();
         let unless = if *if_not_exists { "IF NOT EXISTS " } else { "" };
         let Some(Statement::Alter(create)) = parse(&format!("CREATE TABLE {unless}{name} ({columns}) {with}"))?.pop()
         else {

@@ -44,6 +44,10 @@ pub struct Alter {
     /// These two are those of the session which runs it.
     pub zone: Zone,
     pub path: SearchPath,
+    /// The schema whose `CREATE` it is a part of. That comes first on the path.
+    pub(super) home: Option<String>,
+    /// Whose rights it is checked against. `None` if it may do anything.
+    pub user: Option<Arc<str>>,
     /// The current one, unless the statement starts as `EDITION 1 CREATE` does. That is no part of `text`.
     pub(crate) edition: Edition,
 }
@@ -112,7 +116,7 @@ pub enum IfExists {
 impl Alter {
     pub(super) fn new(tag: &'static str, command: Command, text: String) -> Self {
         let (zone, path) = Default::default();
-        Self { tag, command: Arc::new(command), text, warnings: Vec::new(), zone, path, edition: Edition::CURRENT }
+        Self { tag, command: Arc::new(command), text, warnings: Vec::new(), zone, path, home: None, user: None, edition: Edition::CURRENT }
     }
 
     /// Sets a sequence to give `next`.
@@ -133,7 +137,7 @@ impl Alter {
 
     /// As a session in `zone` and with `path` runs it.
     pub fn within(&self, zone: &Zone, path: &SearchPath) -> Self {
-        Self { zone: zone.clone(), path: path.clone(), ..self.clone() }
+        Self { zone: zone.clone(), path: self.home.as_ref().map_or_else(|| path.clone(), |home| path.after(home)), ..self.clone() }
     }
 
     /// What it is about, for the log. A definition may hold a secret, so this has only names.
@@ -186,6 +190,10 @@ fn command(cursor: &mut Cursor) -> Result<Option<(&'static str, Command)>> {
         cursor.rest();
         cursor.ignore("DROP EXTENSION");
         ("DROP EXTENSION", Command::Nothing)
+    } else if cursor.eat("cluster") {
+        cursor.rest();
+        cursor.ignore("CLUSTER");
+        ("CLUSTER", Command::Nothing)
     } else if cursor.eat("comment on") {
         cursor.rest();
         cursor.warnings.push("COMMENT has no effect: comments are not kept".to_owned());

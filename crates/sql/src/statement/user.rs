@@ -40,6 +40,8 @@ pub enum Objects {
     Named(Vec<WrittenName>),
     /// The tables and views that a schema has at the time.
     AllIn(String),
+    /// The schemas themselves.
+    Schema(Vec<String>),
 }
 
 #[derive(Clone, PartialEq, Eq)]
@@ -62,10 +64,46 @@ impl fmt::Debug for Password {
 
 pub(super) fn is_user_change(tokens: &[TokenWithSpan]) -> bool {
     let one_of = |index: usize, words: &[&str]| tokens.get(index).is_some_and(|t| words.iter().any(|w| is_word(t, w)));
-    one_of(0, &["grant", "revoke"]) || one_of(0, &["create", "alter", "drop"]) && one_of(1, &["user", "role"])
+    one_of(0, &["grant", "revoke"]) || one_of(0, &["create", "alter", "drop"]) && one_of(1, &["user", "role"]) || tokens.get(..3).is_some_and(|start| spells(start, "alter default privileges"))
+}
+
+/// If this is a `GRANT` or a `REVOKE` of dumps that has nothing to do here: the warning to give, if any.
+pub(super) fn why_needless(tokens: &[TokenWithSpan]) -> Option<Option<&'static str>> {
+    let has = |words: &str| tokens.windows(words.split(' ').count()).any(|some| spells(some, words));
+    let ends_with = |words| tokens.last_chunk::<2>().is_some_and(|end| spells(end, words));
+    if is_word(tokens.first()?, "revoke") {
+        return (has("on") && ends_with("from public")).then_some(None);
+    }
+    let needless = [
+        (has("on") && ends_with("to public"), "GRANT ... TO PUBLIC has no effect: grant to each user"),
+        (has("grant usage on schema"), "USAGE has no effect: any user can name what is in any schema"),
+        (has("on sequence") || has("on all sequences"), "GRANT on a sequence has no effect: any writer can use it"),
+    ];
+    needless.into_iter().find(|(applies, _)| *applies && is_word(&tokens[0], "grant")).map(|(_, why)| Some(why))
+}
+
+/// `ALTER DEFAULT PRIVILEGES IN SCHEMA s {GRANT | REVOKE} ... ON TABLES ...`, whoever creates the tables.
+fn default_privileges(tokens: &[TokenWithSpan]) -> Result<UserChange> {
+    let parsed = || {
+        let (start, [schema, rest @ ..]) = tokens.split_at_checked(5)? else { return None };
+        let (tables, schema) = (rest.get(rest.len().checked_sub(3)?)?, identifier(&only_name(std::slice::from_ref(schema))?));
+        let is_right = spells(start, "alter default privileges in schema") && is_word(tables, "tables");
+        let mut change = grant_on_relations(rest)?.ok().filter(|_| is_right)?;
+        if let UserAction::GrantOn(_, objects) | UserAction::RevokeOn(_, objects) = &mut change.action {
+            *objects = Objects::Schema(vec![schema]);
+        }
+        Some(UserChange { tag: "ALTER DEFAULT PRIVILEGES", ..change })
+    };
+    parsed().ok_or_else(|| {
+        Error::unsupported("this form of ALTER DEFAULT PRIVILEGES")
+            .with_hint("Write ALTER DEFAULT PRIVILEGES IN SCHEMA s GRANT ... ON TABLES TO name.")
+    })
 }
 
 pub(super) fn parse(tokens: &[TokenWithSpan]) -> Result<UserChange> {
+    if tokens.get(1).is_some_and(|second| is_word(second, "default")) {
+ return default_privileges(tokens);
+}
     if let Some(change) = grant_on_relations(tokens) {
         return change;
     }
@@ -116,6 +154,9 @@ pub(super) fn parse(tokens: &[TokenWithSpan]) -> Result<UserChange> {
         let message = "a user's name has from 1 to 63 bytes, and no colon or control character";
         return Err(Error::new(SqlState::INVALID_PARAMETER_VALUE, message));
     }
+    if name == "public" && matches!(action, UserAction::Create(_)) {
+        return Err(Error::new(SqlState::new(b"42939"), "the name \"public\" is reserved"));
+    }
     if matches!(&action, UserAction::Create(password) | UserAction::SetPassword(password) if password.is_hash()) {
         return Err(Error::unsupported("a password that is already hashed").with_hint("Give the password itself."));
     }
@@ -130,7 +171,13 @@ fn grant_on_relations(tokens: &[TokenWithSpan]) -> Option<Result<UserChange>> {
     let revokes = is_word(verb, "revoke") && is_word(direction, "from");
     let on = middle.iter().position(|token| is_word(token, "on")).filter(|_| grants || revokes)?;
     let all = [("select", Select), ("insert", Insert), ("update", Update), ("delete", Delete)];
+    let is_on_schema = middle.len() > on + 2 && is_word(&middle[on + 1], "schema");
     let privileges = match &middle[..on] {
+        list if is_on_schema => {
+            let is_known = |item| ["create", "all", "all privileges"].iter().any(|words| spells(item, words));
+            let is_valid = split(list, Token::Comma).all(|item| is_known(item) || grants && spells(item, "usage"));
+            (is_valid && split(list, Token::Comma).any(is_known)).then(|| vec![Privilege::Create])?
+        }
         list if spells(list, "all") || spells(list, "all privileges") => all.map(|(_, privilege)| privilege).into(),
         list => {
             let named = |item| all.iter().find(|(word, _)| spells(item, word)).map(|(_, privilege)| *privilege);
@@ -159,6 +206,10 @@ fn objects(tokens: &[TokenWithSpan]) -> Option<Result<Objects>> {
         [words @ .., schema] if spells(words, "all tables in schema") => {
             let schema = identifier(&only_name(std::slice::from_ref(schema))?);
             return Some(Ok(Objects::AllIn(schema)));
+        }
+        [noun, list @ ..] if is_word(noun, "schema") && !list.is_empty() => {
+            let names = split(list, Token::Comma).map(|name| Some(identifier(&only_name(name)?)));
+            return Some(Ok(Objects::Schema(names.collect::<Option<_>>()?)));
         }
         [noun, list @ ..] if is_word(noun, "table") => list,
         list => list,

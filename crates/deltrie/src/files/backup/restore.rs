@@ -56,7 +56,8 @@ pub async fn run(Arguments { location, time, remote }: Arguments) -> Result<()> 
         let remarks = restored.context("cannot restore the sources and sinks")?.pop().unwrap_or_default();
         serde_json::from_value::<Vec<String>>(remarks)?.iter().for_each(|line| remark!("{line}"));
     }
-    for user in restore_users(&mut client, &users, names).await.context("cannot restore the users")? {
+    let objects = relations.iter().filter_map(|it| Some((it.id, (it.noun.as_deref()?, it.name.as_str())))).collect();
+    for user in restore_users(&mut client, &users, names, objects).await.context("cannot restore the users")? {
         let user = sql::quote_identifier(&user);
         remark!(
             "{user} needs a new password, as the backup has none for these credentials: ALTER USER {user} PASSWORD '...'"
@@ -73,12 +74,12 @@ pub async fn run(Arguments { location, time, remote }: Arguments) -> Result<()> 
 
 /// To restore no users takes that right, and changes nothing.
 pub async fn require_administer(client: &mut Client) -> Result<()> {
-    restore_users(client, &[], BTreeMap::new()).await.map(drop)
+    restore_users(client, &[], BTreeMap::new(), BTreeMap::new()).await.map(drop)
 }
 
 /// Gives those whose passwords are lost.
-async fn restore_users(client: &mut Client, users: &[Value], relations: BTreeMap<u64, &str>) -> Result<Vec<String>> {
-    let mut answers = client.act_anywhere("restore users", json!({ "users": users, "relations": relations })).await?;
+async fn restore_users(client: &mut Client, users: &[Value], relations: BTreeMap<u64, &str>, objects: BTreeMap<u64, (&str, &str)>) -> Result<Vec<String>> {
+    let mut answers = client.act_anywhere("restore users", json!({ "users": users, "relations": relations, "objects": objects })).await?;
     Ok(serde_json::from_value(answers.pop().unwrap_or_default())?)
 }
 

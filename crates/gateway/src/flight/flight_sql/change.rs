@@ -10,7 +10,7 @@ use futures::stream::BoxStream;
 use futures::{Stream, TryStreamExt};
 
 use session::transaction::Transaction;
-use sql::{Altered, Change, Error, Need, Result, Rights, Rounding, SqlState, SqlType, Statement};
+use sql::{Altered, Change, Error, Need, Result, Rounding, SqlState, SqlType, Statement};
 
 use super::{Call, listing, only_statement, types};
 
@@ -45,7 +45,8 @@ impl Call {
             let hint = "It runs SELECT, INSERT, UPDATE, DELETE, CREATE and DROP. The rest go to the Postgres port.";
             return Err(Error::unsupported("this statement, in Flight SQL,").with_hint(hint));
         };
-        self.frontend.access.require(&self.caller, Rights::Administer)?;
+        self.frontend.access.require(&self.caller, Need::AnyCreate)?;
+        let alter = &self.caller.signed(alter.clone());
         if let Some(rewrite) = self.frontend.prepare(&self.caller, alter, &self.frontend.session).await? {
             return self.frontend.finish(&self.caller, alter, rewrite).await.map(drop);
         }
@@ -80,7 +81,7 @@ impl Call {
             }
             (true, _) if !may_append => return Err(already_exists(name)),
             (false, Some(first)) if options.if_not_exist() == TableNotExistOption::Create => {
-                self.frontend.access.require(&self.caller, Rights::Administer)?;
+                self.frontend.access.require(&self.caller, Need::AnyCreate)?;
                 Some(only_statement(&create_table(&qualified, &first.schema())?)?)
             }
             _ => None,
@@ -89,7 +90,7 @@ impl Call {
         // others had written to it.
         let (mut transaction, mut rows) = (Transaction::new(&self.frontend, self.caller.clone()), 0);
         if let Some(Statement::Alter(create)) = &creation {
-            transaction.defer(&catalog, &Change::Relation(create.clone()))?;
+            transaction.defer(&catalog, &Change::Relation(self.caller.signed(create.clone())))?;
         }
         let table = transaction.preview(&catalog)?.table(name)?.clone();
         let now = transaction.time_for(&table).await?;
