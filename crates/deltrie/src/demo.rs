@@ -2,19 +2,24 @@
 //!
 //! It is a small benchmark run: the same producers, subscribers and oracle. Nothing is left behind.
 
+mod keys;
+mod names;
+
+use std::cell::Cell;
 use std::io::{self, IsTerminal, Write};
 use std::time::Duration;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, ensure};
 use arrow::util::pretty::pretty_format_batches;
 use client::{Client, Cluster};
 use larchmont::bench::{Monitor, Phase, Rate, Report, Run, Settings, Stage, count, grouped};
 use larchmont::workload::{Format, Mix, Workload};
-use tokio::sync::watch;
+use tokio::sync::{mpsc, watch};
 
 use crate::local_cluster::{Layout, LocalCluster, USUAL_PORT, ports_are_free};
 use crate::output::{self, say};
 use crate::process;
+use keys::Key;
 
 const NODES: u32 = 3;
 const GIVE_UP_MS: u64 = 60_000;
@@ -22,14 +27,31 @@ const TO_TOP: &str = "\x1b[H";
 const CLEAR_REST_OF_LINE: &str = "\x1b[K";
 const CLEAR_REST_OF_SCREEN: &str = "\x1b[J";
 
-/// Each view, what it is, and which of its rows are shown.
+/// The load is offered in stretches of this length, so that it can end soon when asked to.
+const STRETCH_S: u64 = 2;
+
+/// Each view, what it is, and what is shown of it. With three rows of each, the screen has 24 lines.
 const PANELS: [(&str, &str, &str); 3] = [
-    ("depot_inventory", "undelivered parcels by depot and status", "parcels DESC, depot_id, status"),
-    ("late_parcels", "parcels joined with routes that will arrive too late", "parcel_id DESC"),
-    ("customer_totals", "parcels and charges by customer", "parcels DESC, customer_id"),
+    (
+        "depot_inventory",
+        "undelivered parcels by depot and status",
+        "SELECT d.name AS depot, s.name AS status, parcels, div(weight_g, 1000) AS kilograms
+         FROM depot_inventory JOIN depot_names d USING (depot_id) JOIN status_names s USING (status)
+         ORDER BY parcels DESC, 1, 2 LIMIT 3",
+    ),
+    (
+        "late_parcels",
+        "parcels joined with routes that will arrive too late",
+        "SELECT parcel_id, name AS depot, route_id, late_by
+         FROM (SELECT * FROM late_parcels ORDER BY parcel_id DESC LIMIT 3) late JOIN depot_names USING (depot_id)
+         ORDER BY parcel_id DESC",
+    ),
+    (
+        "customer_totals",
+        "parcels and charges by customer",
+        "SELECT * FROM customer_totals ORDER BY parcels DESC, customer_id LIMIT 3",
+    ),
 ];
-/// With this many rows of each, the screen has 24 lines.
-const PANEL_ROWS: usize = 3;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -66,39 +88,70 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     let mut nodes = LocalCluster::start(&layout).await?;
     let outcome = tokio::select! {
         () = stop => Ok(()),
-        outcome = perform(&arguments, &mut nodes) => outcome,
+        outcome = perform(&arguments, &layout, &mut nodes) => outcome,
     };
     nodes.stop().await;
     outcome
 }
 
-async fn perform(arguments: &Arguments, nodes: &mut LocalCluster) -> Result<()> {
+async fn perform(arguments: &Arguments, layout: &Layout, nodes: &mut LocalCluster) -> Result<()> {
     let addresses: Vec<_> = nodes.nodes.iter().map(|node| node.address.clone()).collect();
     let cluster = Cluster::new(&addresses, None)?;
     let monitor = Monitor::new(settings(arguments.parcels))?;
-    let (next_footer, shown_footer) = watch::channel(footer(nodes));
+    names::create(&cluster.client(0)).await?;
+    let keys = keys::listen();
+    let (next_footer, shown_footer) = watch::channel(footer(nodes, keys.is_some()));
     let screen = Screen { footer: shown_footer, client: cluster.client(0), monitor: monitor.clone() };
+    let is_finishing = Cell::new(false);
     let drive = async {
         let mut run = Run::prepare(cluster, &monitor, Vec::new()).await?;
-        run.phase(Phase { mix: Mix::Steady, seconds: arguments.seconds.into(), rate: arguments.rate }, GIVE_UP_MS)
-            .await?;
-        run.finish().await
+        let mut left_s = u64::from(arguments.seconds);
+        loop {
+            let seconds = left_s.min(STRETCH_S);
+            run.phase(Phase { mix: Mix::Steady, seconds, rate: arguments.rate }, GIVE_UP_MS).await?;
+            left_s -= seconds;
+            if left_s == 0 || is_finishing.get() {
+                return run.finish().await;
+            }
+        }
     };
-    let record = tokio::select! {
+    let mut record = tokio::select! {
         record = drive => record?,
         () = screen.keep_drawing() => return Ok(()),
-        obituary = second_exit(nodes, next_footer) => bail!("{obituary}\nA cluster of {NODES} can't go on without two of them"),
+        Err(error) = tend(layout, nodes, keys, &is_finishing, next_footer) => return Err(error),
     };
+    record.phases.dedup_by(|next, whole| {
+        (whole.end_ms, whole.finished) = (next.end_ms, whole.finished && next.finished);
+        whole.phase.seconds += next.phase.seconds;
+        true
+    });
     let report = Report::of(&[record])?;
     output::answer(format_args!("\n{report}"))?;
     ensure!(report.answers.right, "an answer was wrong");
     Ok(())
 }
 
-async fn second_exit(nodes: &mut LocalCluster, next_footer: watch::Sender<String>) -> String {
-    nodes.next_exit().await;
-    next_footer.send_replace(footer(nodes));
-    nodes.next_exit().await
+/// Does what the `keys` ask for, and keeps the footer true. It returns only if the cluster can't go on.
+async fn tend(
+    layout: &Layout,
+    nodes: &mut LocalCluster,
+    mut keys: Option<mpsc::UnboundedReceiver<Key>>,
+    is_finishing: &Cell<bool>,
+    next_footer: watch::Sender<String>,
+) -> Result<()> {
+    let first_port = nodes.nodes[0].port as u16;
+    loop {
+        let is_whole = nodes.nodes.len() == layout.nodes;
+        tokio::select! {
+            obituary = nodes.next_exit() => ensure!(is_whole, "{obituary}\nA cluster of {NODES} can't go on without two of them"),
+            Some(key) = async { keys.as_mut()?.recv().await } => match key {
+                Key::Toggle if is_whole => nodes.kill_last().await,
+                Key::Toggle => nodes.start_missing(layout, first_port)?,
+                Key::Finish => is_finishing.set(true),
+            },
+        }
+        next_footer.send_replace(footer(nodes, keys.is_some()));
+    }
 }
 
 fn settings(parcels: u64) -> Settings {
@@ -120,16 +173,18 @@ fn settings(parcels: u64) -> Settings {
 }
 
 /// Names only nodes that live. The pid of one that has died may come to be another program's.
-fn footer(nodes: &LocalCluster) -> String {
+fn footer(nodes: &LocalCluster, has_keys: bool) -> String {
     let first = &nodes.nodes[0];
     let dare = match nodes.nodes.get(NODES as usize - 1) {
+        Some(_) if has_keys => "Enter kills a node; q, Enter checks and ends".to_owned(),
+        None if has_keys => "One node is down. Enter starts it again.".to_owned(),
         Some(last) => format!("Break a node: kill -9 {}", last.pid),
         None => "One node is down, and the others go on".to_owned(),
     };
     format!(
         "Connect   psql postgresql://deltrie@{}/deltrie\n\
          Follow    COPY (SUBSCRIBE depot_inventory) TO STDOUT;\n\
-         Watch     http://127.0.0.1:{}      {dare}",
+         Watch     http://127.0.0.1:{}   {dare}",
         first.address,
         first.port + 2,
     )
@@ -179,14 +234,13 @@ impl Screen {
 
     async fn panels(&mut self, running: bool) -> Result<String> {
         let mut panels = String::new();
-        for (view, meaning, order) in PANELS.into_iter().filter(|_| running) {
+        for (view, meaning, sql) in PANELS.into_iter().filter(|_| running) {
             let mut batches = Vec::new();
-            let sql = format!("SELECT * FROM {view} ORDER BY {order} LIMIT {PANEL_ROWS}");
             let keep = |batch| {
                 batches.push(batch);
                 Ok(())
             };
-            self.client.query(&sql, None, keep).await?;
+            self.client.query(sql, None, keep).await?;
             panels += &format!("\n{view}: {meaning}\n");
             let table = pretty_format_batches(&batches)?.to_string();
             panels

@@ -134,6 +134,23 @@ impl LocalCluster {
         }
     }
 
+    /// Kills the last node, as a crash would, and removes it from `nodes`.
+    pub async fn kill_last(&mut self) {
+        if let Some(mut node) = self.nodes.pop() {
+            node.child.kill().await.ok();
+        }
+    }
+
+    /// Starts those of the layout's nodes that are not in `nodes`, on their own folders.
+    pub fn start_missing(&mut self, layout: &Layout, first_port: u16) -> anyhow::Result<()> {
+        for index in 0..layout.nodes {
+            if !self.nodes.iter().any(|node| node.dir == node_dir(&layout.dir, index)) {
+                self.nodes.insert(index, LocalNode::spawn(layout, first_port, index)?);
+            }
+        }
+        Ok(())
+    }
+
     /// Kills the nodes and waits until their ports and folders are free. Nothing acknowledged needs a gentler end.
     pub async fn stop(mut self) {
         for node in &mut self.nodes {
