@@ -27,6 +27,7 @@ mod starts;
 mod subscribe;
 pub(crate) mod ticks;
 mod timeline;
+mod versions;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
