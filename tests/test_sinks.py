@@ -215,6 +215,45 @@ def test_a_backlog_outlasts_a_machines_loss_and_a_restart_of_all_and_then_is_let
     eventually(is_gone)
 
 
+def test_a_sink_that_is_behind_follows_a_view_that_was_replaced_and_a_table_that_was_altered(start_cluster, broker):
+    node, of_table, of_view = start_cluster()[0], broker.topic(), broker.topic()
+    node.sql("CREATE TABLE t (n INT); INSERT INTO t VALUES (1)")
+    node.sql("CREATE MATERIALIZED VIEW v AS SELECT n * 10 AS m FROM t")
+    for relation, topic in (("t", of_table), ("v", of_view)):
+        node.sql(f"CREATE SINK from_{relation} FROM {relation} INTO KAFKA ({topic.options}, format = 'json')")
+        node.sql(f"ALTER SINK from_{relation} PAUSE")
+    node.sql("INSERT INTO t VALUES (2)")
+    node.sql("ALTER TABLE t RENAME COLUMN n TO k")
+    node.sql("ALTER TABLE t ADD COLUMN n TEXT DEFAULT 'new'")
+    node.sql("CREATE OR REPLACE MATERIALIZED VIEW v AS SELECT k * 20 AS m FROM t")
+    node.sql("DELETE FROM t WHERE k = 1")
+    # Old versions are otherwise dropped after 20 s.
+    time.sleep(25)
+    for relation in "tv":
+        node.sql(f"ALTER SINK from_{relation} RESUME")
+    wait_delivered(node, sinks=2)
+    assert list(times_in(of_table).values()) == [[(1, 1)], [(2, 1)], [(1, -1)]]
+    assert of_table.values()[-1]["row"] == {"n": 1}
+    assert list(times_in(of_view).values()) == [[(10, 1)], [(20, 1)], [(10, -1), (40, 1)], [(20, -1)]]
+
+
+def test_a_newer_sink_takes_over_a_destination_and_the_older_stops(start_cluster, broker, postgres):
+    node, topic = start_cluster()[0], broker.topic()
+    node.sql("CREATE TABLE old (n INT PRIMARY KEY); CREATE TABLE new (n INT PRIMARY KEY)")
+    node.sql("INSERT INTO old VALUES (1); INSERT INTO new VALUES (2)")
+    postgres.sql("CREATE TABLE t (n INT)")
+    for table in ("old", "new"):
+        node.sql(f"CREATE SINK {table}_k FROM {table} INTO KAFKA ({topic.options}, format = 'json')")
+        node.sql(f"CREATE SINK {table}_p FROM {table} INTO POSTGRES (connection = '{postgres.url}', table = 't')")
+        wait_delivered(node, sinks=2)
+    stopped = "SELECT name FROM system.sinks WHERE state = 'stopped' AND error LIKE '%newer sink%' ORDER BY name"
+    eventually(lambda: node.sql(stopped) == [("old_k",), ("old_p",)])
+    node.sql("INSERT INTO old VALUES (3); INSERT INTO new VALUES (4)")
+    wait_delivered(node, sinks=2)
+    assert postgres.sql("SELECT * FROM t ORDER BY n") == [(2,), (4,)]
+    assert [change["row"]["n"] for change in topic.values()] == [1, 2, 4]
+
+
 def test_past_its_quota_a_kafka_sink_stops_and_a_postgres_sink_starts_over(start_cluster, broker, postgres):
     node, topic = start_cluster()[0], broker.topic()
     node.sql("CREATE TABLE t (k INT PRIMARY KEY, v TEXT); INSERT INTO t SELECT n, '' FROM generate_series(1, 1000) n")

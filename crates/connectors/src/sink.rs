@@ -4,6 +4,7 @@
 //! the one before it, and then goes on from that time. The cluster keeps history from a time that the destination has
 //! confirmed, so nothing is skipped however long either side is down. A quota bounds that history.
 
+mod columns;
 pub(crate) mod pairs;
 pub mod postgres;
 mod quota;
@@ -16,11 +17,11 @@ use arrow::array::{AsArray, RecordBatch};
 use arrow::datatypes::Int64Type;
 use futures::TryStreamExt;
 use node::{Change, Contact, Start, Subscribe, Time};
-use sql::{Error, Relation, Result, Role, Scan, SqlState};
+use sql::{Error, Result, Role, Scan, SqlState};
 
+pub(crate) use self::columns::Columns;
 pub use self::quota::watch_quotas;
 pub(crate) use self::quota::{OPTION as QUOTA_OPTION, quota_note};
-use crate::options::Options;
 use crate::task::{Failure, Progress, Task};
 
 /// An idle sink commits its time this often, so that the history before it can go.
@@ -34,7 +35,7 @@ pub(crate) trait Destination: Sized {
     const CAN_START_OVER: bool;
 
     /// Fences every earlier writer. Also gives what has been committed.
-    async fn open(task: &Task, relation: &Relation, sink: Identity) -> Result<(Self, Option<Delivered>)>;
+    async fn open(task: &Task, columns: &Columns, sink: Identity) -> Result<(Self, Option<Delivered>)>;
 
     /// Whether several times may be written as one.
     fn merges(&self) -> bool;
@@ -77,6 +78,7 @@ pub(crate) async fn run<D: Destination>(task: &Task) -> Result<Infallible, Failu
     let catalog = task.node.catalog().await?;
     let relation =
         catalog.current(from).ok_or_else(|| Error::new(SqlState::UNDEFINED_TABLE, "its relation can't be read"))?;
+    let columns = Columns::of(&task.connector, relation).map_err(Failure::Stop)?;
     let created = task.connector.created.ok_or_else(|| Error::internal("the sink has not been committed"))?;
     let sink = Identity { id: task.connector.id, created };
     let mut has_started_over = false;
@@ -85,14 +87,14 @@ pub(crate) async fn run<D: Destination>(task: &Task) -> Result<Infallible, Failu
         if held == node::RELEASED {
             return Err(Failure::Stop(quota::exceeded()));
         }
-        let (destination, delivered) = D::open(task, relation, sink).await?;
+        let (destination, delivered) = D::open(task, &columns, sink).await?;
         let start = match start_of::<D>(sink, held, delivered).map_err(Failure::Stop)? {
             Start::SnapshotAt(_) if has_started_over => Start::Snapshot,
             Start::After(_) if has_started_over && D::CAN_START_OVER => Start::Snapshot,
             start => start,
         };
         let mut delivery = Delivery { task, destination, committed: None, has_read: false };
-        let Err(error) = delivery.follow(relation, start).await;
+        let Err(error) = delivery.follow(&columns.scan, start).await;
         let is_lost = [node::OUT_OF_RANGE, DIVERGED].contains(&error.sqlstate);
         // Any later snapshot will do, if the view can't be read at the first.
         let is_passing = [node::UNAVAILABLE, SqlState::OUT_OF_MEMORY].contains(&error.sqlstate);
@@ -133,12 +135,12 @@ struct Delivery<'a, D> {
 }
 
 impl<D: Destination> Delivery<'_, D> {
-    async fn follow(&mut self, relation: &Arc<Relation>, start: Start) -> Result<Infallible> {
+    async fn follow(&mut self, scan: &Arc<Scan>, start: Start) -> Result<Infallible> {
         let Task { node, connector, .. } = self.task;
         let contact = Contact::default();
         let request = Subscribe {
-            scan: Arc::new(Scan::everything(relation)?),
-            named: vec![relation.clone()],
+            scan: scan.clone(),
+            named: vec![scan.relation().clone()],
             merge: self.destination.merges(),
             contact: contact.clone(),
             start,
@@ -203,30 +205,6 @@ fn moment(time: Time) -> SystemTime {
 /// The counts of signed rows.
 pub(crate) fn diffs(rows: &RecordBatch) -> &[i64] {
     rows.column(rows.num_columns() - 1).as_primitive::<Int64Type>().values()
-}
-
-/// The columns that the option `key` names.
-pub(crate) fn named_key(options: &Options, relation: &Relation) -> Result<Option<Vec<usize>>> {
-    let Some(names) = options.get("key") else { return Ok(None) };
-    let position = |name: &str| {
-        let bare = name.trim().trim_matches('"');
-        crate::format::position_of(&relation.schema, bare).ok_or_else(|| {
-            Error::new(SqlState::UNDEFINED_COLUMN, format!("\"{}\" has no column \"{bare}\"", relation.name))
-        })
-    };
-    let mut key = names.split(',').map(position).collect::<Result<Vec<_>>>()?;
-    let mut seen = std::collections::BTreeSet::new();
-    key.retain(|column| seen.insert(*column));
-    Ok(Some(key))
-}
-
-/// The same, or else the primary key.
-pub(crate) fn unique_key(options: &Options, relation: &Relation) -> Result<Vec<usize>> {
-    let primary = relation.layout.as_ref().filter(|_| relation.kind == sql::Kind::UpsertTable);
-    named_key(options, relation)?.or_else(|| primary.map(|layout| layout.key.clone())).ok_or_else(|| {
-        Error::new(SqlState::INVALID_PARAMETER_VALUE, "this sink needs the option key")
-            .with_hint("Name the columns that tell all rows apart, as in key = 'a, b'.")
-    })
 }
 
 /// A snapshot by key has no way to say that a row is owed.

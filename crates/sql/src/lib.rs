@@ -34,7 +34,7 @@ mod zone;
 pub use bind::{Environment, OwnRules, parameter_for_arrow};
 pub use bind::{SEQUENCE_FUNCTIONS, Sequences};
 pub use catalog::{
-    Altered, Applied, Catalog, Change, Created, Deferred, Edition, Kind, Layout, Need, Privilege, Relation, Rights,
+    Altered, Applied, Catalog, Change, ColumnId, Created, Deferred, Edition, Kind, Layout, Need, Privilege, Relation, Rights,
     Staging, User,
 };
 pub use catalog::{

@@ -272,6 +272,13 @@ impl Scan {
         Self::matching_keys(relation, None)
     }
 
+    /// Every row of `relation`, with the columns at some positions under the names that come with them.
+    pub fn of_columns(relation: &Arc<Relation>, columns: &[(usize, String)]) -> Result<Self> {
+        let all = Self::everything(relation)?.request;
+        let outputs = columns.iter().map(|(position, name)| (name.clone(), all.outputs[*position].1.clone())).collect();
+        Self::compile(Request { outputs, ..all }, relation.clone(), relation.clone())
+    }
+
     /// The whole rows under `keys`, which are distinct, and are the columns of the relation's key.
     pub fn of_keys(relation: &Arc<Relation>, keys: &[ArrayRef]) -> Result<Self> {
         let request = Request {

@@ -10,7 +10,7 @@ use node::Time;
 use rdkafka::error::{KafkaError, RDKafkaErrorCode};
 use rdkafka::message::{Header, OwnedHeaders};
 use rdkafka::producer::{BaseProducer, BaseRecord, Producer};
-use sql::{Error, Relation, Result};
+use sql::{Error, Result};
 
 use super::encode::{Objects, put_event};
 use super::progress::{self, Entry};
@@ -19,7 +19,7 @@ use super::{Context, Envelope, MAX_TOPIC_BYTES, TIMEOUT, Topic, invalid};
 use crate::kinds::{Checked, New};
 use crate::options::Options;
 use crate::sink::pairs::{Pair, Pairs};
-use crate::sink::{self, Delivered, Destination, Identity, QUOTA_OPTION, Step, check_positive, diffs};
+use crate::sink::{self, Columns, Delivered, Destination, Identity, QUOTA_OPTION, Step, check_positive, diffs};
 use crate::task::Task;
 
 /// A snapshot is one transaction. By default brokers allow up to a quarter of an hour.
@@ -38,13 +38,13 @@ struct Settings {
 }
 
 impl Settings {
-    fn of(options: &Options, relation: &Relation) -> Result<Self> {
+    fn of(options: &Options, columns: &Columns) -> Result<Self> {
         options.allow(&[&super::OPTIONS[..], &["key", "merge", "transaction_seconds", QUOTA_OPTION]].concat())?;
         options.one_of("format", &["json"])?;
         let envelope = Envelope::of(options)?;
         let key = match envelope {
-            Envelope::None => sink::named_key(options, relation)?.unwrap_or_default(),
-            Envelope::Upsert | Envelope::Debezium => sink::unique_key(options, relation)?,
+            Envelope::None => columns.named_key(options)?.unwrap_or_default(),
+            Envelope::Upsert | Envelope::Debezium => columns.unique_key(options)?,
         };
         let topic = Topic::of(options)?;
         if topic.name.len() + progress::SUFFIX.len() > MAX_TOPIC_BYTES {
@@ -59,9 +59,9 @@ impl Settings {
 
 /// Does not take up the transactional id, which would fence a sink that runs.
 pub async fn check(new: &New) -> Result<Checked> {
-    let relation = new.from.as_ref().ok_or_else(|| Error::internal("a sink has a relation"))?;
-    let notes = [sink::quota_note(&new.options)?, super::topic_note(new)?].into();
-    let writer = OnThread::new("kafka-sink", Writer::new(Settings::of(&new.options, relation)?)?)?;
+    let (columns, columns_note) = Columns::of_new(new)?;
+    let notes = [sink::quota_note(&new.options)?, super::topic_note(new)?, columns_note].into();
+    let writer = OnThread::new("kafka-sink", Writer::new(Settings::of(&new.options, &columns)?)?)?;
     writer.call(|writer| writer.find_topics().and_then(|()| progress::last(&writer.progress))).await?;
     Ok(Checked { tasks: 1, notes, ..Checked::default() })
 }
@@ -75,8 +75,8 @@ pub(crate) struct Sink {
 impl Destination for Sink {
     const CAN_START_OVER: bool = false;
 
-    async fn open(task: &Task, relation: &Relation, identity: Identity) -> Result<(Self, Option<Delivered>)> {
-        let settings = Settings::of(&task.options, relation)?;
+    async fn open(task: &Task, columns: &Columns, identity: Identity) -> Result<(Self, Option<Delivered>)> {
+        let settings = Settings::of(&task.options, columns)?;
         let merges = settings.merges;
         let writer = OnThread::new("kafka-sink", Writer::new(settings)?)?;
         let delivered = writer.call(Writer::take_over).await?;

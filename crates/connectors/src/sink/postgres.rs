@@ -11,12 +11,12 @@ use arrow::array::{Array, AsArray, RecordBatch, StringArray};
 use bytes::Bytes;
 use futures::SinkExt;
 use node::Time;
-use sql::{Error, Relation, Result, SqlState, SqlType};
+use sql::{Error, Result, SqlState, SqlType};
 use tokio_postgres::{Client, CopyInSink, SimpleQueryMessage};
 
 use self::statements::Statements;
 use super::pairs::{Pair, Pairs};
-use super::{DIVERGED, Delivered, Destination, Identity, QUOTA_OPTION, Step, check_positive, diffs, unique_key};
+use super::{DIVERGED, Columns, Delivered, Destination, Identity, QUOTA_OPTION, Step, check_positive, diffs};
 use crate::kinds::{Checked, New};
 use crate::options::Options;
 use crate::postgres::{connect, describe};
@@ -39,22 +39,22 @@ pub(crate) struct Table {
 
 /// Tries every statement, on no rows, so that a missing column or right is found now.
 pub async fn check(new: &New) -> Result<Checked> {
-    let relation = new.from.as_ref().ok_or_else(|| Error::internal("a sink has a relation"))?;
-    let notes = [super::quota_note(&new.options)?].into();
-    let table = Table::connect(&new.options, relation).await?;
+    let (columns, columns_note) = Columns::of_new(new)?;
+    let notes = [super::quota_note(&new.options)?, columns_note].into();
+    let table = Table::connect(&new.options, &columns).await?;
     let trial = format!("BEGIN; {}; {}; ROLLBACK", table.statements.apply(false), table.statements.try_progress());
     table.run(&trial).await?;
     Ok(Checked { tasks: 1, notes, ..Checked::default() })
 }
 
 impl Table {
-    async fn connect(options: &Options, relation: &Relation) -> Result<Self> {
+    async fn connect(options: &Options, columns: &Columns) -> Result<Self> {
         options.allow(&["connection", "table", "key", QUOTA_OPTION])?;
-        let key = unique_key(options, relation)?;
+        let key = columns.unique_key(options)?;
         let name = options.require("table")?;
         let client = connect(options).await?;
-        let statements = Statements::prepare(&client, name, relation, &key).await?;
-        let width = relation.schema.fields().len();
+        let statements = Statements::prepare(&client, name, columns, &key).await?;
+        let width = columns.schema.fields().len();
         Ok(Self { client, statements, key, width, in_transaction: false, pairs: None, snapshot: None })
     }
 
@@ -131,8 +131,8 @@ impl Table {
 impl Destination for Table {
     const CAN_START_OVER: bool = true;
 
-    async fn open(task: &Task, relation: &Relation, sink: Identity) -> Result<(Self, Option<Delivered>)> {
-        let table = Self::connect(&task.options, relation).await?;
+    async fn open(task: &Task, columns: &Columns, sink: Identity) -> Result<(Self, Option<Delivered>)> {
+        let table = Self::connect(&task.options, columns).await?;
         let delivered = table.statements.take_over(&table.client, &task.connector.name, sink).await?;
         Ok((table, delivered))
     }

@@ -13,7 +13,7 @@ use exchange::Call;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use repr::{ArrangementId, Time};
-use sql::Role;
+use sql::{Catalog, Connector, Role};
 
 use super::Serving;
 use super::holds::hold_back;
@@ -49,8 +49,8 @@ impl Positions {
             let key = durable_key(sink.id);
             let position = positions.get(&key).map_or(created, |known| created.max(*known));
             current.insert(key, position);
-            let layout = progress.catalog.current(from).and_then(|relation| relation.layout.as_ref());
-            if let Some(layout) = layout.filter(|_| position != RELEASED) {
+            let versions = progress.catalog.versions_since(from, position).filter(|_| position != RELEASED);
+            for layout in versions.filter_map(|version| version.layout.as_ref()) {
                 hold_back(vote, layout.arrangement.0, position);
             }
         }
@@ -71,6 +71,15 @@ impl Serving {
     /// The latest position of `sink` that this node knows of. There is none before its first vote with that sink.
     pub fn sink_position(&self, sink: u64) -> Option<Time> {
         self.positions.0.lock().get(&durable_key(sink)).copied()
+    }
+
+    /// The time at which the oldest version of a relation was retired that some sink has yet to read.
+    pub fn first_retirement_ahead_of_sinks(&self, catalog: &Catalog) -> Option<Time> {
+        let oldest_version = |sink: &Arc<Connector>| {
+            let Role::Sink { from } = sink.role else { return None };
+            catalog.versions_since(from, self.sink_position(sink.id).unwrap_or(Time::MIN)).last()
+        };
+        catalog.connectors().filter_map(oldest_version).filter_map(|it| catalog.retirement(it.id)?.time).min()
     }
 
     pub fn advance_sink(&self, sink: u64, position: Time) {

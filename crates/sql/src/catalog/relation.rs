@@ -160,11 +160,11 @@ impl Relation {
         (self.form == Form::View).then(|| Ok(crate::statement::parse_view(&self.sql)?.query)).transpose()
     }
 
-    pub(crate) fn columns(&self) -> Vec<(ColumnId, String)> {
+    pub fn columns(&self) -> Vec<(ColumnId, String)> {
         self.column_ids.iter().copied().zip(self.schema.fields().iter().map(|field| field.name().clone())).collect()
     }
 
-    pub(crate) fn position_of(&self, column: ColumnId) -> Option<usize> {
+    pub fn position_of(&self, column: ColumnId) -> Option<usize> {
         self.column_ids.binary_search(&column).ok()
     }
 

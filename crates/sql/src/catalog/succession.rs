@@ -125,6 +125,12 @@ impl Catalog {
         self.by_id(self.definitions.values().find(|it| it.retirement.is_some_and(|it| it.successor == id))?.id)
     }
 
+    /// The versions of a relation that give its rows at `time` and later, newest first, as far as they are kept.
+    pub fn versions_since(&self, lineage: RelationId, time: Time) -> impl Iterator<Item = &Arc<Relation>> {
+        let lasted = move |old: &&Arc<Relation>| self.retirement(old.id).and_then(|it| it.time).is_none_or(|end| time < end);
+        std::iter::successors(self.current(lineage), move |version| self.predecessor(version.id).filter(lasted))
+    }
+
     /// Drops the versions that were retired before `time`.
     pub fn forget_retired(&self, time: Time) -> Result<Altered> {
         let is_over =

@@ -5,11 +5,11 @@
 
 use node::Time;
 use postgres_protocol::escape::{escape_identifier, escape_literal};
-use sql::{Relation, Result};
+use sql::{Result};
 use tokio_postgres::Client;
 
 use crate::postgres::describe;
-use crate::sink::{Delivered, Identity};
+use crate::sink::{Columns, Delivered, Identity};
 
 /// The kind of a change that deletes, updates or inserts.
 pub const KINDS: [u8; 3] = *b"dui";
@@ -28,7 +28,7 @@ impl Statements {
     pub const COPY_CHANGES: &str = "COPY pg_temp.deltrie_changes FROM STDIN";
 
     /// Finds the table called `name`, and creates what else is needed.
-    pub async fn prepare(client: &Client, name: &str, relation: &Relation, key: &[usize]) -> Result<Self> {
+    pub async fn prepare(client: &Client, name: &str, columns: &Columns, key: &[usize]) -> Result<Self> {
         let find = "SELECT format('%I.%I', nspname, relname), format('%I.deltrie_sinks', nspname),
                         to_regclass(format('%I.deltrie_sinks', nspname)) IS NULL
                     FROM pg_class JOIN pg_namespace n ON n.oid = relnamespace WHERE pg_class.oid = to_regclass($1)";
@@ -37,7 +37,7 @@ impl Statements {
         let this = Self {
             table: found.get(0),
             progress: found.get(1),
-            columns: relation.schema.fields().iter().map(|field| escape_identifier(field.name())).collect(),
+            columns: columns.schema.fields().iter().map(|field| escape_identifier(field.name())).collect(),
             key: key.to_vec(),
             writer: format!("deltrie sink {:016x}", rand::random::<u64>()),
         };
