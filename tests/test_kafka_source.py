@@ -3,6 +3,7 @@
 import contextlib
 import datetime
 import json
+import random
 import threading
 import time
 import uuid
@@ -11,7 +12,7 @@ from pathlib import Path
 
 import psycopg
 import pytest
-from harness import eventually
+from harness import Ports, eventually
 from harness.kafka import Broker, Registry
 from harness.kafka_gate import Gate
 from harness.network import Network, in_namespace
@@ -155,6 +156,73 @@ def test_avro_is_read_by_each_writers_schema_and_waits_for_a_registry_that_is_do
     assert node.sql("SELECT bytes FROM system.rejected_records ORDER BY position") == [(value,) for value in bad]
 
 
+@pytest.mark.parametrize("format", ["json", "csv", "avro", "debezium"])
+def test_every_damaged_message_gives_a_row_or_is_rejected(node, broker, format):
+    with contextlib.closing(Registry()) as registry:
+        fields = {
+            "id": "long",
+            "note": "string",
+            "tags": {"type": "array", "items": "string"},
+            "extra": {"type": "map", "values": ["null", "double", "bytes"]},
+        }
+        fields |= {
+            "day": {"type": "int", "logicalType": "date"},
+            "placed": {"type": "long", "logicalType": "timestamp-millis"},
+        }
+        fields |= {"price": {"type": "bytes", "logicalType": "decimal", "precision": 10, "scale": 2}}
+        schema = {"type": "record", "name": "r", "fields": [{"name": name, "type": it} for name, it in fields.items()]}
+        row = {
+            "id": 1,
+            "note": "é",
+            "tags": ["a", "b"],
+            "extra": {"a": 1.5, "b": None},
+            "day": 19782,
+            "placed": 1709202600123,
+        }
+        event = json.loads(json.loads((DEBEZIUM / "messages.jsonl").read_text().splitlines()[0])[1])["payload"]
+        whole, options = {
+            "json": (
+                json.dumps(row | {"day": "2024-02-29", "placed": "2024-02-29T10:30:00", "price": 1.5}).encode(),
+                "",
+            ),
+            "csv": (
+                b'1,"a""b",t,1.5,2,3,2024-02-29,2024-02-29 10:30,,,08:15,\\x00,,{},"{a,b}",{1}',
+                ", format = 'csv'",
+            ),
+            "avro": (
+                registry.encode(schema, row | {"price": Decimal("1.50")}),
+                f", format = 'avro', registry = '{registry.url}'",
+            ),
+            "debezium": (
+                json.dumps({"op": "c", "after": event["after"]}).encode(),
+                ", envelope = 'debezium', on_error = 'skip'",
+            ),
+        }[format]
+        draw, messages = random.Random(format), [whole]
+        for _ in range(900):
+            at, noise = (
+                draw.randrange(len(whole)),
+                draw.choice([draw.randbytes(1), b"", b"9" * 15, b"\xfe" * 8 + b"\x7f"]),
+            )
+            messages.append(whole[:at] + noise + whole[at + draw.randrange(3) :])
+        topic = broker.topic()
+        topic.send(*messages)
+        columns = (
+            (DEBEZIUM / "table.sql")
+            .read_text()
+            .strip("; \n)")
+            .removeprefix("CREATE TABLE orders")
+            .replace(" PRIMARY KEY", "")
+        )
+        node.sql(
+            f"CREATE SOURCE s {columns}, o BIGINT PRIMARY KEY) FROM KAFKA ({topic.options}, offset_column = 'o' {options})"
+        )
+        expect_rows(node, "SELECT position FROM system.sources", [("0:901",)])
+    kept = [offset for (offset,) in node.sql("SELECT o FROM s")]
+    rejected = [int(position[2:]) for (position,) in node.sql("SELECT position FROM system.rejected_records")]
+    assert 0 in kept and sorted(kept + rejected) == list(range(901))
+
+
 def test_new_partitions_are_noticed_and_messages_that_were_deleted_unread_are_an_error(node, broker):
     topic = broker.topic()
     topic.send({"n": 0}, {"n": 1})
@@ -178,10 +246,12 @@ def test_new_partitions_are_noticed_and_messages_that_were_deleted_unread_are_an
     assert node.sql("SELECT position FROM system.rejected_records") == [("0:2",)]
 
 
-def test_mistakes_fail_at_create_and_say_what_to_do(node, broker):
-    topic = broker.topic()
+def test_mistakes_fail_at_create_and_say_what_to_do(node, broker, request):
+    topic, unused = broker.topic(), Ports(1)
+    request.addfinalizer(unused.close)
     for columns, options, words in [
         ("n INT", f"brokers = '{broker.address}', topic = 'absent', format = 'json'", "does not exist"),
+        ("n INT", f"brokers = '127.0.0.1:{unused.first}', topic = 'a', format = 'json'", "refused"),
         ("n INT", f"{topic.options}, format = 'xml'", "json"),
         ("n INT", f"{topic.options}, format = 'avro'", "registry"),
         ("n INT", f"{topic.options}, format = 'json', envelope = 'upsert'", "primary key"),

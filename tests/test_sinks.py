@@ -11,7 +11,7 @@ import time
 import psycopg
 import pytest
 from harness import Subscriber, eventually
-from harness.kafka import Broker
+from harness.kafka import Broker, MockCluster
 from harness.network import Network, in_namespace
 from harness.upstream import Upstream
 
@@ -115,6 +115,22 @@ def test_an_envelope_has_one_message_for_each_key_that_changed_and_a_source_read
     assert events[2:] == [("u", a, c), ("d", b, None), ("c", None, d)]
     for source in topics:
         eventually(lambda source=source: node.sql(f"SELECT * FROM {source} ORDER BY k") == [(1, "c"), (3, None)])
+
+
+def test_a_source_and_a_sink_work_with_another_kind_of_broker_too(start_cluster):
+    cluster, brokers = start_cluster(), MockCluster()
+    events, out, _ = (brokers.topic(name) for name in ("events", "out", "out-progress"))
+    cluster[0].sql(f"CREATE SOURCE events (n INT) FROM KAFKA ({events.options}, format = 'json')")
+    cluster[0].sql(f"CREATE SINK s FROM events INTO KAFKA ({out.options}, format = 'json')")
+    for start in (0, 100):
+        for partition in range(events.partitions):
+            events.send(
+                *({"n": n} for n in range(start + partition, start + 100, events.partitions)), partition=partition
+            )
+        eventually(lambda start=start: cluster[0].sql("SELECT count(*) FROM events") == [(start + 100,)])
+        wait_delivered(cluster[0])
+        cluster.restart_all()
+    assert sorted(change["row"]["n"] for change in out.values()) == list(range(200))
 
 
 def test_a_table_follows_its_view_with_null_keys_and_odd_text_and_is_mended_if_another_changes_it(

@@ -82,6 +82,18 @@ class Broker:
         return Topic(self, name, partitions)
 
 
+class MockCluster:
+    """The three brokers that librdkafka has for its own tests. They create topics on demand, and keep few messages."""
+
+    def __init__(self):
+        self.client = confluent_kafka.Producer({"test.mock.num.brokers": 3, "log_level": 0})
+        self.address = ",".join(f"{it.host}:{it.port}" for it in self.client.list_topics(timeout=30).brokers.values())
+        self.settings = {"bootstrap.servers": self.address, "log_level": 0}
+
+    def topic(self, name):
+        return Topic(self, name, len(self.client.list_topics(name, timeout=30).topics[name].partitions))
+
+
 class Topic:
     def __init__(self, broker, name, partitions=1):
         self.broker, self.name, self.partitions = broker, name, partitions

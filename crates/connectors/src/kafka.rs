@@ -9,7 +9,8 @@ pub mod source;
 mod thread;
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use rdkafka::client::Client;
@@ -25,6 +26,8 @@ use crate::options::{Options, invalid};
 
 /// For one request.
 const TIMEOUT: Duration = Duration::from_secs(10);
+/// After this, brokers that have refused us are not waited for.
+const FIRST_WAIT: Duration = Duration::from_secs(1);
 const UNREACHABLE: SqlState = SqlState::new(b"08006");
 const UNDEFINED_TOPIC: SqlState = SqlState::new(b"42704");
 const MAX_TOPIC_BYTES: usize = 249;
@@ -73,7 +76,11 @@ struct Topic {
 
 /// Keeps the library's last complaint. A call that fails mostly says only that it has timed out, and this says why.
 #[derive(Clone, Default)]
-struct Context(Arc<Mutex<Option<String>>>);
+struct Context {
+    complaint: Arc<Mutex<Option<String>>>,
+    /// Whether every broker has been tried in vain.
+    are_all_down: Arc<AtomicBool>,
+}
 
 impl Topic {
     fn of(options: &Options) -> Result<Self> {
@@ -146,10 +153,19 @@ impl Topic {
 
     /// How many partitions it has. `poll` lets the client hear the library's complaints.
     fn partitions(&self, client: &Client<Context>, poll: impl Fn()) -> Result<i32> {
-        let metadata = client.fetch_metadata(Some(&self.name), TIMEOUT).map_err(|error| {
+        let began = Instant::now();
+        let metadata = loop {
+            let wait = FIRST_WAIT.max(began.elapsed());
+            let error = match client.fetch_metadata(Some(&self.name), wait) {
+                Ok(metadata) => break metadata,
+                Err(error) => error,
+            };
             poll();
-            self.failure(error)
-        })?;
+            if self.context.are_all_down.swap(false, Relaxed) || began.elapsed() + wait >= TIMEOUT {
+                return Err(self.failure(error));
+            }
+            std::thread::sleep(FIRST_WAIT / 10);
+        };
         let topic = metadata.topics().first();
         match topic.and_then(|topic| topic.error()).map(RDKafkaErrorCode::from) {
             None if topic.is_some_and(|topic| !topic.partitions().is_empty()) => {
@@ -164,7 +180,7 @@ impl Topic {
     }
 
     fn failure(&self, error: KafkaError) -> Error {
-        let cause = self.context.0.lock().take().map_or_else(String::new, |cause| format!("; {cause}"));
+        let cause = self.context.complaint.lock().take().map_or_else(String::new, |cause| format!("; {cause}"));
         let hint = match error.rdkafka_error_code() {
             Some(RDKafkaErrorCode::MessageSizeTooLarge) => "Raise the topic's max.message.bytes.",
             _ => {
@@ -197,9 +213,10 @@ impl ClientContext for Context {
     fn log(&self, _: RDKafkaLogLevel, _: &str, _: &str) {}
 
     fn error(&self, error: KafkaError, reason: &str) {
-        use RDKafkaErrorCode::{AllBrokersDown, PartitionEOF};
-        if !matches!(error.rdkafka_error_code(), Some(AllBrokersDown | PartitionEOF)) {
-            *self.0.lock() = Some(reason.to_owned());
+        match error.rdkafka_error_code() {
+            Some(RDKafkaErrorCode::PartitionEOF) => {}
+            Some(RDKafkaErrorCode::AllBrokersDown) => self.are_all_down.store(true, Relaxed),
+            _ => *self.complaint.lock() = Some(reason.to_owned()),
         }
     }
 }
@@ -212,7 +229,7 @@ impl ProducerContext for Context {
     /// A message that is not delivered also makes its transaction fail.
     fn delivery(&self, outcome: &DeliveryResult, (): ()) {
         if let Err((error, _)) = outcome {
-            self.0.lock().get_or_insert_with(|| error.to_string());
+            self.complaint.lock().get_or_insert_with(|| error.to_string());
         }
     }
 }

@@ -34,8 +34,8 @@ mod zone;
 pub use bind::{Environment, OwnRules, parameter_for_arrow};
 pub use bind::{SEQUENCE_FUNCTIONS, Sequences};
 pub use catalog::{
-    Altered, Applied, Catalog, Change, ColumnId, Created, Deferred, Edition, Kind, Layout, Need, Privilege, Relation, Rights,
-    Staging, User,
+    Altered, Applied, Catalog, Change, ColumnId, Created, Deferred, Edition, Kind, Layout, Need, Privilege, Relation,
+    Rights, Staging, User,
 };
 pub use catalog::{
     Body, Constraint, ConstraintKind, Form, Notice, Object, PUBLIC, QualifiedName, SearchPath, WrittenName,

@@ -26,6 +26,7 @@ use crate::format::position_of;
 
 /// Keys that are made up for each message must not fill memory.
 const MAX_REMEMBERED_KEYS: usize = 4096;
+const MAX_BRIEF_MESSAGES: usize = 1024;
 
 /// Why a message is rejected.
 type Reason = String;
@@ -251,6 +252,11 @@ impl Metadata {
             Self::Time => message.time_ms.map(|ms| spelling::timestamp(ms.saturating_mul(1000)).into()),
         })
     }
+}
+
+/// Runs `work` on so many messages. If that may take long, the runtime's other tasks move to another thread meanwhile.
+pub fn computing<T>(messages: usize, work: impl FnOnce() -> T) -> T {
+    if messages <= MAX_BRIEF_MESSAGES { work() } else { tokio::task::block_in_place(work) }
 }
 
 fn utf8(bytes: &[u8]) -> Result<&str, Reason> {

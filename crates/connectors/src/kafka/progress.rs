@@ -60,12 +60,19 @@ pub fn create(topic: &Topic) -> Result<()> {
     let new = new.set("cleanup.policy", "compact").set("min.compaction.lag.ms", KEPT_MS);
     let options = AdminOptions::new().request_timeout(Some(TIMEOUT)).operation_timeout(Some(TIMEOUT));
     let outcomes = futures::executor::block_on(admin.create_topics([&new], &options));
-    match outcomes.map_err(|error| topic.failure(error))?.pop() {
-        Some(Err((_, code))) if code != RDKafkaErrorCode::TopicAlreadyExists => Err(topic
-            .failure(KafkaError::AdminOp(code))
-            .with_hint("Create that topic, with one partition and cleanup.policy=compact, or allow the user to.")),
-        _ => Ok(()),
+    if let Some(Err((_, code))) = outcomes.map_err(|error| topic.failure(error))?.pop()
+        && code != RDKafkaErrorCode::TopicAlreadyExists
+    {
+        let hint = "Create that topic, with one partition and cleanup.policy=compact, or allow the user to.";
+        return Err(topic.failure(KafkaError::AdminOp(code)).with_hint(hint));
     }
+    // It takes a moment to get a leader. The next request says so if it never does.
+    let began = Instant::now();
+    let is_led = || admin.inner().fetch_watermarks(&topic.name, PARTITION, TIMEOUT).is_ok();
+    while !is_led() && began.elapsed() < TIMEOUT {
+        std::thread::sleep(TIMEOUT / 100);
+    }
+    Ok(())
 }
 
 /// What its last committed message says. It blocks.

@@ -80,6 +80,11 @@ impl Destination for Sink {
         let merges = settings.merges;
         let writer = OnThread::new("kafka-sink", Writer::new(settings)?)?;
         let delivered = writer.call(Writer::take_over).await?;
+        // An older sink must learn at once that it is to stop, or it would fence this one in every long snapshot.
+        if delivered.as_ref().is_some_and(|it| it.sink.id != identity.id && it.sink.created < identity.created) {
+            writer.call(move |writer| writer.commit(identity, Time::MIN)).await?;
+        }
+        let delivered = delivered.filter(|it| it.sink != identity || it.time != Time::MIN);
         Ok((Self { writer, identity, merges }, delivered))
     }
 

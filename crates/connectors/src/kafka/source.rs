@@ -17,7 +17,7 @@ use sql::{Error, Relation, Result, SqlState};
 use self::reader::{Reader, Stretch};
 use self::settings::Settings;
 use super::Envelope;
-use super::decode::{Decoded, Decoder, Metadata};
+use super::decode::{Decoded, Decoder, Metadata, computing};
 use super::messages::Messages;
 use crate::kinds::{Checked, New};
 use crate::task::{Failure, Progress, Task};
@@ -193,10 +193,10 @@ impl Source<'_> {
 
     async fn decode(&mut self, messages: &Messages) -> Result<Decoded> {
         let Settings { registry, rules, .. } = &mut self.settings;
-        let Some(registry) = registry else { return self.decoder.decode(messages, BTreeMap::new()) };
+        let Some(registry) = registry else { return computing(messages.len(), || self.decoder.decode(messages, BTreeMap::new())) };
         let reads_keys = rules.envelope != Envelope::None || rules.metadata.iter().any(|(it, _)| *it == Metadata::Key);
         let (in_json, rejected) = registry.translate(messages, reads_keys).await?;
-        self.decoder.decode(&in_json, rejected)
+        computing(messages.len(), || self.decoder.decode(&in_json, rejected))
     }
 
     /// Nothing is known of the topic from `in_doubt_since` on.

@@ -16,7 +16,7 @@ use tokio_postgres::{Client, CopyInSink, SimpleQueryMessage};
 
 use self::statements::Statements;
 use super::pairs::{Pair, Pairs};
-use super::{DIVERGED, Columns, Delivered, Destination, Identity, QUOTA_OPTION, Step, check_positive, diffs};
+use super::{Columns, DIVERGED, Delivered, Destination, Identity, QUOTA_OPTION, Step, check_positive, diffs};
 use crate::kinds::{Checked, New};
 use crate::options::Options;
 use crate::postgres::{connect, describe};

@@ -127,7 +127,8 @@ impl Catalog {
 
     /// The versions of a relation that give its rows at `time` and later, newest first, as far as they are kept.
     pub fn versions_since(&self, lineage: RelationId, time: Time) -> impl Iterator<Item = &Arc<Relation>> {
-        let lasted = move |old: &&Arc<Relation>| self.retirement(old.id).and_then(|it| it.time).is_none_or(|end| time < end);
+        let lasted =
+            move |old: &&Arc<Relation>| self.retirement(old.id).and_then(|it| it.time).is_none_or(|end| time < end);
         std::iter::successors(self.current(lineage), move |version| self.predecessor(version.id).filter(lasted))
     }
 

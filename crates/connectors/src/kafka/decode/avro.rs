@@ -4,6 +4,7 @@
 //! registry that can't be reached is an error of the source. Only a schema that it does not know rejects a message.
 
 use std::collections::{BTreeMap, HashMap};
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,7 +17,7 @@ use arrow_avro::schema::{AvroSchema, Fingerprint, FingerprintAlgorithm, SchemaSt
 use reqwest::{StatusCode, Url};
 use sql::{Error, Result, SqlState, SqlType};
 
-use super::Reason;
+use super::{Reason, computing};
 use crate::kafka::messages::{Message, Messages};
 use crate::kafka::{TIMEOUT, UNREACHABLE};
 
@@ -129,15 +130,9 @@ impl Registry {
         let mut translated = vec![None; parts.len()];
         for (id, group) in by_schema {
             self.learn(id).await?;
-            let mut unfinished = vec![&group[..]];
-            while let Some(some) = unfinished.pop() {
-                let store = self.schemas[&id].as_ref().map_err(Clone::clone);
-                let invalid = |error| format!("it is not Avro of schema number {id}: {error}");
-                match store.and_then(|store| to_json(store, some, &mut translated).map_err(invalid)) {
-                    Ok(()) => {}
-                    Err(reason) if some.len() == 1 => _ = rejected.insert(some[0].0, reason),
-                    Err(_) => unfinished.extend(some.chunks(some.len().div_ceil(2))),
-                }
+            match &self.schemas[&id] {
+                Ok(store) => computing(group.len(), || translate_group(store, &group, &mut translated, rejected)),
+                Err(reason) => rejected.extend(group.iter().map(|(index, _)| (*index, reason.clone()))),
             }
         }
         Ok(translated)
@@ -161,6 +156,25 @@ fn store_of(id: u32, schema: &str) -> Result<SchemaStore, ArrowError> {
     let mut store = SchemaStore::new_with_type(FingerprintAlgorithm::Id);
     store.set(Fingerprint::Id(id), AvroSchema::new(wrapped))?;
     Ok(store)
+}
+
+/// Halving finds the few among many that are damaged.
+fn translate_group(
+    store: &SchemaStore,
+    group: &[(usize, &[u8])],
+    translated: &mut [Option<Vec<u8>>],
+    rejected: &mut BTreeMap<usize, Reason>,
+) {
+    let mut unfinished = vec![group];
+    while let Some(some) = unfinished.pop() {
+        // A message on which the library panics must not stop the source for ever.
+        let outcome = catch_unwind(AssertUnwindSafe(|| to_json(store, some, translated)));
+        match outcome.unwrap_or_else(|_| Err(ArrowError::ParseError("it is damaged".into()))) {
+            Ok(()) => {}
+            Err(error) if some.len() == 1 => _ = rejected.insert(some[0].0, format!("it does not fit its schema: {error}")),
+            Err(_) => unfinished.extend(some.chunks(some.len().div_ceil(2))),
+        }
+    }
 }
 
 /// Puts each of `parts` at its index in `translated`. If one is damaged, the decoder is too, so all fail.

@@ -5,7 +5,7 @@
 
 use node::Time;
 use postgres_protocol::escape::{escape_identifier, escape_literal};
-use sql::{Result};
+use sql::Result;
 use tokio_postgres::Client;
 
 use crate::postgres::describe;
