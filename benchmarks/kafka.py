@@ -14,6 +14,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 import pyarrow as pa
+import pyarrow.compute as pc
 from harness import eventually
 from harness.kafka import GIVEN, Broker, Topic
 from harness.upstream import Upstream
@@ -144,11 +145,54 @@ def sinks(rig: Rig, broker: Broker, count: int) -> None:
         )
 
 
+def outage(rig: Rig, broker: Broker, rounds: int) -> None:
+    """What a sink that delivers nothing costs the writes, and how long it then takes to catch up."""
+    first = rig.duck.sql(
+        f"SELECT * EXCLUDE (n, deletes) FROM ({MESSAGES.format(count=500_000, upsert=False)})"
+    ).to_arrow_table()
+    weights = first.schema.get_field_index("weight_g")
+    later = [
+        first.set_column(weights, "weight_g", pc.add(first["weight_g"], pa.scalar(n, pa.int32())))
+        for n in range(1, rounds + 1)
+    ]
+    rig.duck.execute("DROP TABLE IF EXISTS parcels")
+    rig.duck.register("parcels", later[-1])
+    for is_down in (False, True):
+        topic = broker.topic()
+        rig.sql(f"CREATE TABLE parcels ({COLUMNS}, PRIMARY KEY (parcel_id))")
+        for name, query in VIEWS.items():
+            rig.sql(f"CREATE MATERIALIZED VIEW {name} AS {query}")
+        rig.send([("parcels", first)])
+        if is_down:
+            rig.sql(f"CREATE SINK s FROM late_parcels INTO KAFKA ({topic.options}, format = 'json')")
+            rig.sql("ALTER SINK s PAUSE")
+        count = rounds * first.num_rows
+        measure(
+            rig,
+            f"Upserts, with {'a sink that is down' if is_down else 'no sink'}",
+            count,
+            lambda: rig.send([("parcels", pa.concat_tables(later))]),
+        )
+        print_row("Bytes stored", f"{rig.stored_bytes():,}", "", "")
+        if is_down:
+            ((latest,),), began = rig.sql("SELECT current_tick()"), time.monotonic()
+            rig.sql("ALTER SINK s RESUME")
+            eventually(
+                lambda latest=latest: int(rig.sql("SELECT max(position) FROM system.sinks")[0][0] or 0) >= latest, 280
+            )
+            messages = sum(entry["messages"] for entry in topic.progress().values())
+            print_row("Catching up", f"{messages:,}", f"{messages / (time.monotonic() - began):,.0f}", "")
+        for name, query in VIEWS.items():
+            rig.check(name, rig.answer(query))
+        rig.sql("DROP TABLE parcels CASCADE")
+
+
 def main() -> None:
     arguments = parser(__doc__)
     arguments.add_argument("--messages", type=int, default=4_000_000)
     arguments.add_argument("--partitions", type=int, default=4)
     arguments.add_argument("--rows", type=int, default=1_000_000, help="for the sinks")
+    arguments.add_argument("--rounds", type=int, default=40, help="of half a million upserts, while a sink is down")
     flags = arguments.parse_args()
     with (
         tempfile.TemporaryDirectory() as dir,
@@ -165,6 +209,8 @@ def main() -> None:
             read_topic(rig, broker, flags, envelope)
         if flags.rows:
             sinks(rig, broker, flags.rows)
+        if flags.rounds:
+            outage(rig, broker, flags.rounds)
 
 
 if __name__ == "__main__":

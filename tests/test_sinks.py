@@ -10,7 +10,7 @@ import time
 
 import psycopg
 import pytest
-from harness import Subscriber, eventually
+from harness import Subscriber, deltrie, eventually
 from harness.kafka import Broker, MockCluster
 from harness.network import Network, in_namespace
 from harness.upstream import Upstream
@@ -268,6 +268,34 @@ def test_a_newer_sink_takes_over_a_destination_and_the_older_stops(start_cluster
     wait_delivered(node, sinks=2)
     assert postgres.sql("SELECT * FROM t ORDER BY n") == [(2,), (4,)]
     assert [change["row"]["n"] for change in topic.values()] == [1, 2, 4]
+
+
+def test_out_of_a_backup_they_wait_and_then_repeat_nothing(start_cluster, broker, postgres, tmp_path):
+    original, events, out = start_cluster(), broker.topic(), broker.topic()
+    node = original[0]
+    events.send({"n": 1})
+    postgres.sql("CREATE TABLE t (n INT)")
+    node.sql(f"CREATE SOURCE t (n INT) FROM KAFKA ({events.options}, format = 'json')")
+    node.sql(f"CREATE SINK s FROM t INTO KAFKA ({out.options}, format = 'json')")
+    node.sql(f"CREATE SINK p FROM t INTO POSTGRES (connection = '{postgres.url}', table = 't', key = 'n')")
+    eventually(lambda: node.sql("SELECT * FROM t"))
+    backup = deltrie("backup", tmp_path / "backup", "--at", node.address)
+    assert backup.returncode == 0, backup.stderr
+    events.send({"n": 2})
+    eventually(lambda: len(out.values()) == 2)
+    for lost in original.nodes:
+        lost.kill()
+    events.send({"n": 3})
+    node = start_cluster("restored")[0]
+    restore = deltrie("restore", tmp_path / "backup", "--at", node.address)
+    assert restore.returncode == 0, restore.stderr
+    eventually(lambda: node.sql("SELECT state FROM system.sinks") == [("paused",)] * 2)
+    assert node.sql("SELECT * FROM t") == [(1,)]
+    for what in ("SOURCE t", "SINK s", "SINK p"):
+        node.sql(f"ALTER {what} RESUME")
+    eventually(lambda: postgres.sql("SELECT * FROM t ORDER BY n") == [(1,), (2,), (3,)])
+    assert node.sql("SELECT count(*) FROM t") == [(3,)]
+    assert "backup" in failure(node) and len(out.values()) == 2
 
 
 def test_past_its_quota_a_kafka_sink_stops_and_a_postgres_sink_starts_over(start_cluster, broker, postgres):

@@ -33,8 +33,9 @@ const UNDEFINED_TOPIC: SqlState = SqlState::new(b"42704");
 const MAX_TOPIC_BYTES: usize = 249;
 
 /// The options of sources and sinks alike.
-const OPTIONS: [&str; 12] = [
+const OPTIONS: [&str; 13] = [
     "brokers",
+    "check_crcs",
     "topic",
     "format",
     "envelope",
@@ -93,6 +94,9 @@ impl Topic {
         config.set_log_level(RDKafkaLogLevel::Emerg);
         config.set("bootstrap.servers", options.require("brokers")?).set("client.id", "deltrie");
         config.set("socket.keepalive.enable", "true").set("enable.metrics.push", "false");
+        // On, this catches damage on a broker's disk. It is off by default, as in the library, since not every broker
+        // gives its own marks a checksum. Turn it on with Apache Kafka; see journal 491.
+        config.set("check.crcs", options.flag("check_crcs")?.to_string());
         let mut uses_tls = false;
         for (option, setting) in [
             ("tls_ca", "ssl.ca.pem"),
@@ -142,7 +146,6 @@ impl Topic {
             ("enable.auto.offset.store", "false"),
             ("isolation.level", "read_committed"),
             ("auto.offset.reset", "error"),
-            ("check.crcs", "true"),
             // Not every broker keeps to the size that is asked for.
             ("receive.message.max.bytes", "1000000000"),
             // Other requests wait behind a fetch.
