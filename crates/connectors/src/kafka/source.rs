@@ -193,7 +193,9 @@ impl Source<'_> {
 
     async fn decode(&mut self, messages: &Messages) -> Result<Decoded> {
         let Settings { registry, rules, .. } = &mut self.settings;
-        let Some(registry) = registry else { return computing(messages.len(), || self.decoder.decode(messages, BTreeMap::new())) };
+        let Some(registry) = registry else {
+            return computing(messages.len(), || self.decoder.decode(messages, BTreeMap::new()));
+        };
         let reads_keys = rules.envelope != Envelope::None || rules.metadata.iter().any(|(it, _)| *it == Metadata::Key);
         let (in_json, rejected) = registry.translate(messages, reads_keys).await?;
         computing(messages.len(), || self.decoder.decode(&in_json, rejected))

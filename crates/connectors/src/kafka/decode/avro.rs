@@ -171,7 +171,9 @@ fn translate_group(
         let outcome = catch_unwind(AssertUnwindSafe(|| to_json(store, some, translated)));
         match outcome.unwrap_or_else(|_| Err(ArrowError::ParseError("it is damaged".into()))) {
             Ok(()) => {}
-            Err(error) if some.len() == 1 => _ = rejected.insert(some[0].0, format!("it does not fit its schema: {error}")),
+            Err(error) if some.len() == 1 => {
+                _ = rejected.insert(some[0].0, format!("it does not fit its schema: {error}"))
+            }
             Err(_) => unfinished.extend(some.chunks(some.len().div_ceil(2))),
         }
     }
