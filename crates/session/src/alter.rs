@@ -11,7 +11,8 @@ use node::{Lock, StagedWrite};
 use parking_lot::Mutex;
 use repr::RelationId;
 use sql::{
-    Altered, Applied, Catalog, Change, Created, Deferred, Error, Kind, Need, Relation, Result, Rights, SqlState, Staging,
+    Altered, Applied, Catalog, Change, Created, Deferred, Error, Kind, Need, Relation, Result, Rights, SqlState,
+    Staging,
 };
 
 use crate::Frontend;
@@ -81,13 +82,8 @@ impl Frontend {
         if !statement.may_rewrite() {
             return Ok(None);
         }
-        self.prepare_rewrite(
-            statement,
-            |catalog| catalog.alter(statement),
-            session,
-            caller.permission(Need::AnyCreate),
-        )
-        .await
+        self.prepare_rewrite(statement, |catalog| catalog.alter(statement), session, caller.permission(Need::AnyCreate))
+            .await
     }
 
     /// The rest of it.
@@ -131,7 +127,8 @@ impl Frontend {
         let all_created = Mutex::new(Created::new());
         // A new table's rows come with its creation, which is checked as it is made.
         let is_new = |table: &Relation| staged.values().any(|new| new.id == table.id);
-        let written = Vec::from_iter(writes.batches.iter().filter(|(it, _)| !is_new(it)).map(|(table, _)| table.lineage));
+        let written =
+            Vec::from_iter(writes.batches.iter().filter(|(it, _)| !is_new(it)).map(|(table, _)| table.lineage));
         let change = |catalog: &Catalog| {
             self.access.require(caller, Need::AnyWriteTo(written.clone()))?;
             let Applied { catalog, created: relations, made } =

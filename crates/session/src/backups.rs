@@ -68,7 +68,9 @@ impl Frontend {
         let add = |catalog: &Catalog| {
             self.access.require(caller, Rights::Administer)?;
             let new_id = |old: &RelationId| match objects.get(old) {
-                Some((noun, name)) => catalog.objects().find(|it| it.body.noun() == noun && it.name.to_string() == *name).map(|it| it.id),
+                Some((noun, name)) => {
+                    catalog.objects().find(|it| it.body.noun() == noun && it.name.to_string() == *name).map(|it| it.id)
+                }
                 None if catalog.schema_id(sql::PUBLIC).is_ok_and(|public| public == *old) => Some(*old),
                 None => Some(catalog.relation(relations.get(old)?).ok()?.lineage),
             };

@@ -120,7 +120,9 @@ impl SessionSequences {
     /// Runs `change` on the transaction's own copy, if it has created or restarted the sequence.
     fn change_own<T>(&self, object: &Object, change: impl FnOnce(&mut Sequence) -> Result<T>) -> Result<Option<T>> {
         let seen = body(object)?;
-        if !object.id.is_provisional() && seen.restarts <= committed(&self.frontend.node.known_catalog(), object)?.restarts {
+        if !object.id.is_provisional()
+            && seen.restarts <= committed(&self.frontend.node.known_catalog(), object)?.restarts
+        {
             return Ok(None);
         }
         let own = &mut self.state.lock().own;
@@ -199,7 +201,8 @@ impl sql::Sequences for SessionSequences {
 
     fn set(&self, object: &Object, value: i64, is_called: bool) -> Result<()> {
         let catalog = self.frontend.node.known_catalog();
-        let is_own = object.id.is_provisional() || catalog.user(&self.caller.lock().name).is_some_and(|it| it.owns(object.id));
+        let is_own =
+            object.id.is_provisional() || catalog.user(&self.caller.lock().name).is_some_and(|it| it.owns(object.id));
         self.require(if is_own { Rights::None } else { Rights::Write })?;
         let name = object.name.clone();
         let set = move |sequence: &mut Sequence| sequence.set(value, is_called, &name);

@@ -236,7 +236,9 @@ impl Catalog {
     pub fn alter(&self, statement: &Alter) -> Result<Altered> {
         match statement.user.as_ref().map(|name| self.user(name).ok_or(name)) {
             Some(Ok(user)) if user.rights < Rights::Administer => self.alter_as(user, statement),
-            Some(Err(name)) => Err(Error::new(SqlState::INSUFFICIENT_PRIVILEGE, format!("user \"{name}\" was dropped"))),
+            Some(Err(name)) => {
+                Err(Error::new(SqlState::INSUFFICIENT_PRIVILEGE, format!("user \"{name}\" was dropped")))
+            }
             _ => self.run(statement),
         }
     }

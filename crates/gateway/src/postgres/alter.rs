@@ -8,9 +8,7 @@ use std::time::Duration;
 
 use datafusion::common::ScalarValue;
 use node::{IfLocked, Node};
-use sql::{
-    Alter, Altered, Change, Command, Error, Need, Notice, Privilege, Relation, Result, SqlState, WrittenName,
-};
+use sql::{Alter, Altered, Change, Command, Error, Need, Notice, Privilege, Relation, Result, SqlState, WrittenName};
 
 use super::connection::Connection;
 use super::statement::Parsed;

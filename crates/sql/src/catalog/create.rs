@@ -88,7 +88,7 @@ impl Catalog {
             refuses_duplicates: false,
             expiry: None,
             checks: Vec::new(),
- warnings: Vec::new(),
+            warnings: Vec::new(),
             sql: definition.sql.clone(),
             zone: Zone::default(),
             depends_on: Vec::new(),
@@ -124,7 +124,9 @@ impl Catalog {
                     .with_hint("'1 month' equals '30 days', but is another value. Use a number, such as of seconds."));
             }
             fields.push(if in_primary { field.with_nullable(false) } else { field });
-            table.warnings.extend(rule.default_error.iter().map(|why| format!("{why}, so each write must give a value")));
+            table
+                .warnings
+                .extend(rule.default_error.iter().map(|why| format!("{why}, so each write must give a value")));
             table.rules.push(rule);
         }
         (table.schema, table.retain) = (schema(fields)?, options.retain);

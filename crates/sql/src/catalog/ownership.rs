@@ -26,7 +26,8 @@ impl Catalog {
         self.check_targets(user, statement)?;
         let mut altered = self.run(statement)?;
         let Some(after) = &altered.catalog else { return Ok(altered) };
-        let relations = after.relations().filter(|it| self.by_id(it.id).is_none() && self.current(it.lineage).is_none());
+        let relations =
+            after.relations().filter(|it| self.by_id(it.id).is_none() && self.current(it.lineage).is_none());
         let objects = after.objects().filter(|object| self.object(object.id).is_none());
         let mut owner = user.clone();
         for (id, name) in relations.map(|it| (it.lineage, &it.qualified)).chain(objects.map(|it| (it.id, &it.name))) {
@@ -73,7 +74,9 @@ impl Catalog {
                 actions.iter().try_for_each(|action| match action {
                     Action::SetSchema(schema) => self.check_may_create(user, schema),
                     Action::Add { what, .. } => self.check_generators(user, &what.columns, statement),
-                    Action::Sequence(options) => options.owner.iter().flatten().try_for_each(|(it, _)| owns("table", it)),
+                    Action::Sequence(options) => {
+                        options.owner.iter().flatten().try_for_each(|(it, _)| owns("table", it))
+                    }
                     _ => Ok(()),
                 })
             }
@@ -82,7 +85,10 @@ impl Catalog {
                     let lineage = |id| self.definitions.get(&id).map_or(id, |it| it.lineage());
                     self.id_to_drop(noun, name, path).is_ok_and(|id| !user.owns(lineage(id)))
                 };
-                names.iter().find(is_foreign).map_or(Ok(()), |name| Err(denied(user, &format!("does not own \"{name}\""))))
+                names
+                    .iter()
+                    .find(is_foreign)
+                    .map_or(Ok(()), |name| Err(denied(user, &format!("does not own \"{name}\""))))
             }
             Command::Type { name, change: super::TypeChange::AddLabel { .. } } => owns("type", name),
             Command::CreateSchema { name, if_not_exists: true } if self.has_schema(name) => Ok(()),

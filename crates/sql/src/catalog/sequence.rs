@@ -62,7 +62,8 @@ impl Sequence {
             start: 1,
             cycles: false,
             next: 1,
-            epoch: 0, restarts: 0,
+            epoch: 0,
+            restarts: 0,
             column: None,
         };
         let (min, max) = (options.min.or(Some(None)), options.max.or(Some(None)));

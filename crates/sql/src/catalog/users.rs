@@ -159,7 +159,8 @@ impl User {
     pub(super) fn check_each<'a>(&self, needs: impl IntoIterator<Item = &'a (Privilege, Arc<Relation>)>) -> Result<()> {
         let lacked = needs.into_iter().find(|(privilege, on)| !self.has(*privilege, on.lineage));
         let spelled = |(privilege, on): &(Privilege, Arc<Relation>)| {
-            let name = if on.qualified.schema == super::PUBLIC { quote_identifier(&on.name) } else { on.qualified.sql() };
+            let name =
+                if on.qualified.schema == super::PUBLIC { quote_identifier(&on.name) } else { on.qualified.sql() };
             format!("{} ON {name}", format!("{privilege:?}").to_uppercase())
         };
         self.refuse(lacked.map(spelled))
@@ -179,7 +180,7 @@ impl User {
     pub fn has(&self, privilege: Privilege, relation: RelationId) -> bool {
         self.rights >= if privilege == Privilege::Select { Rights::Read } else { Rights::Write }
             || self.privileges.get(&relation).is_some_and(|held| held.contains(&privilege))
- || self.owns(relation)
+            || self.owns(relation)
     }
 
     /// Changes which rights have been granted by name.
@@ -240,9 +241,11 @@ impl Catalog {
                 for id in self.granted_on(objects, &change.path)? {
                     user.privileges.entry(id).or_default().retain(|held| !privileges.contains(held));
                     if user.owns(id) && self.object(id).is_none() {
- return Err(error(b"0LP01", "owns the relation, and would keep all rights on it"));
-}
- if !matches!(objects, Objects::Schema(_)) && privileges.iter().any(|privilege| user.has(*privilege, id)) {
+                        return Err(error(b"0LP01", "owns the relation, and would keep all rights on it"));
+                    }
+                    if !matches!(objects, Objects::Schema(_))
+                        && privileges.iter().any(|privilege| user.has(*privilege, id))
+                    {
                         return Err(error(b"0LP01", "has rights on all tables, and would keep them")
                             .with_hint("First REVOKE READ or WRITE, and grant what it should keep."));
                     }

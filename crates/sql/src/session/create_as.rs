@@ -16,8 +16,10 @@ impl Session {
             found.is_some() && candidates.take_while(|it| Some(it) != found).any(|it| it == *new)
         };
         match binder.names.found().into_iter().find(is_hidden) {
-            Some(input) => Err(Error::unsupported(format!("a new table that would hide \"{}\" from its own query", input.written))
-                .with_hint("Name that with its schema.")),
+            Some(input) => {
+                Err(Error::unsupported(format!("a new table that would hide \"{}\" from its own query", input.written))
+                    .with_hint("Name that with its schema."))
+            }
             None => Ok(()),
         }
     }

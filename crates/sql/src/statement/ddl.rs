@@ -116,7 +116,17 @@ pub enum IfExists {
 impl Alter {
     pub(super) fn new(tag: &'static str, command: Command, text: String) -> Self {
         let (zone, path) = Default::default();
-        Self { tag, command: Arc::new(command), text, warnings: Vec::new(), zone, path, home: None, user: None, edition: Edition::CURRENT }
+        Self {
+            tag,
+            command: Arc::new(command),
+            text,
+            warnings: Vec::new(),
+            zone,
+            path,
+            home: None,
+            user: None,
+            edition: Edition::CURRENT,
+        }
     }
 
     /// Sets a sequence to give `next`.
@@ -137,7 +147,11 @@ impl Alter {
 
     /// As a session in `zone` and with `path` runs it.
     pub fn within(&self, zone: &Zone, path: &SearchPath) -> Self {
-        Self { zone: zone.clone(), path: self.home.as_ref().map_or_else(|| path.clone(), |home| path.after(home)), ..self.clone() }
+        Self {
+            zone: zone.clone(),
+            path: self.home.as_ref().map_or_else(|| path.clone(), |home| path.after(home)),
+            ..self.clone()
+        }
     }
 
     /// What it is about, for the log. A definition may hold a secret, so this has only names.

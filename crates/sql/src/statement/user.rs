@@ -64,7 +64,9 @@ impl fmt::Debug for Password {
 
 pub(super) fn is_user_change(tokens: &[TokenWithSpan]) -> bool {
     let one_of = |index: usize, words: &[&str]| tokens.get(index).is_some_and(|t| words.iter().any(|w| is_word(t, w)));
-    one_of(0, &["grant", "revoke"]) || one_of(0, &["create", "alter", "drop"]) && one_of(1, &["user", "role"]) || tokens.get(..3).is_some_and(|start| spells(start, "alter default privileges"))
+    one_of(0, &["grant", "revoke"])
+        || one_of(0, &["create", "alter", "drop"]) && one_of(1, &["user", "role"])
+        || tokens.get(..3).is_some_and(|start| spells(start, "alter default privileges"))
 }
 
 /// If this is a `GRANT` or a `REVOKE` of dumps that has nothing to do here: the warning to give, if any.
@@ -86,7 +88,8 @@ pub(super) fn why_needless(tokens: &[TokenWithSpan]) -> Option<Option<&'static s
 fn default_privileges(tokens: &[TokenWithSpan]) -> Result<UserChange> {
     let parsed = || {
         let (start, [schema, rest @ ..]) = tokens.split_at_checked(5)? else { return None };
-        let (tables, schema) = (rest.get(rest.len().checked_sub(3)?)?, identifier(&only_name(std::slice::from_ref(schema))?));
+        let (tables, schema) =
+            (rest.get(rest.len().checked_sub(3)?)?, identifier(&only_name(std::slice::from_ref(schema))?));
         let is_right = spells(start, "alter default privileges in schema") && is_word(tables, "tables");
         let mut change = grant_on_relations(rest)?.ok().filter(|_| is_right)?;
         if let UserAction::GrantOn(_, objects) | UserAction::RevokeOn(_, objects) = &mut change.action {
@@ -102,8 +105,8 @@ fn default_privileges(tokens: &[TokenWithSpan]) -> Result<UserChange> {
 
 pub(super) fn parse(tokens: &[TokenWithSpan]) -> Result<UserChange> {
     if tokens.get(1).is_some_and(|second| is_word(second, "default")) {
- return default_privileges(tokens);
-}
+        return default_privileges(tokens);
+    }
     if let Some(change) = grant_on_relations(tokens) {
         return change;
     }

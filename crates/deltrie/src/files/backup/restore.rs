@@ -78,8 +78,15 @@ pub async fn require_administer(client: &mut Client) -> Result<()> {
 }
 
 /// Gives those whose passwords are lost.
-async fn restore_users(client: &mut Client, users: &[Value], relations: BTreeMap<u64, &str>, objects: BTreeMap<u64, (&str, &str)>) -> Result<Vec<String>> {
-    let mut answers = client.act_anywhere("restore users", json!({ "users": users, "relations": relations, "objects": objects })).await?;
+async fn restore_users(
+    client: &mut Client,
+    users: &[Value],
+    relations: BTreeMap<u64, &str>,
+    objects: BTreeMap<u64, (&str, &str)>,
+) -> Result<Vec<String>> {
+    let mut answers = client
+        .act_anywhere("restore users", json!({ "users": users, "relations": relations, "objects": objects }))
+        .await?;
     Ok(serde_json::from_value(answers.pop().unwrap_or_default())?)
 }
 
