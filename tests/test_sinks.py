@@ -291,6 +291,8 @@ def test_out_of_a_backup_they_wait_and_then_repeat_nothing(start_cluster, broker
     assert restore.returncode == 0, restore.stderr
     eventually(lambda: node.sql("SELECT state FROM system.sinks") == [("paused",)] * 2)
     assert node.sql("SELECT * FROM t") == [(1,)]
+    # A backup of a cluster without credentials has no passwords.
+    node.sql(f"ALTER SINK p SET (connection = '{postgres.url}')")
     for what in ("SOURCE t", "SINK s", "SINK p"):
         node.sql(f"ALTER {what} RESUME")
     eventually(lambda: postgres.sql("SELECT * FROM t ORDER BY n") == [(1,), (2,), (3,)])
