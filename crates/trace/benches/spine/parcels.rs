@@ -18,6 +18,8 @@ pub struct Parcels {
     pub routes: u64,
     /// Text for the parcel, depot and status, decimals for money, and some NULLs.
     pub text: bool,
+    /// So many more columns of text, which no correction changes.
+    pub notes: usize,
 }
 
 fn draw(seed: u64, column: u64, below: u64) -> u64 {
@@ -53,6 +55,10 @@ impl Parcels {
             columns[4] = Arc::new(StringArray::from_iter_values(corrected(4, 5).map(|n| STATUSES[n as usize])));
             columns[5] = Arc::new(Int32Array::from_iter(fixed(5, 30_000).map(|n| (n % 20 != 0).then_some(n as i32))));
             columns[6] = Arc::new(PrimitiveArray::<Decimal128Type>::from_iter_values(fixed(6, 20_000).map(i128::from)));
+        }
+        for note in 0..self.notes {
+            let text = |n: u64| format!("{n:015x}{n:015x}")[..5 + note * 7 % 24 + n as usize % 3].to_owned();
+            columns.push(Arc::new(StringArray::from_iter_values(fixed(8 + note as u64, 1 << 60).map(text))));
         }
         Updates::new(columns, time, Vec::from_iter(changes.iter().map(|change| change.2)))
     }
