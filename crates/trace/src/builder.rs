@@ -35,9 +35,7 @@ impl Builder {
         while !order.is_empty() {
             let (now, later) = order.split_at(self.room_for(schema, &window.rows, order));
             self.rows.gather(schema, &window.rows, &window.varying, now);
-            if self.rows.len() >= schema.chunk_rows() || self.rows.all_tail_bytes() >= CHUNK_BYTES {
-                self.flush(schema, chunks);
-            }
+            self.flush_if_full(schema, chunks);
             order = later;
         }
     }
@@ -45,13 +43,14 @@ impl Builder {
     /// Takes `rows` of `chunk`, which is passed on as it is if they are all of it.
     pub fn copy(&mut self, chunk: &Chunk, rows: Range<usize>, chunks: &mut Vec<Chunk>) {
         let is_whole = rows.len() == chunk.len();
-        if is_whole
-            || self.rows.len() + rows.len() > chunk.schema().chunk_rows()
-            || self.rows.all_tail_bytes() >= CHUNK_BYTES
-        {
+        if is_whole || self.rows.len() + rows.len() > chunk.schema().chunk_rows() {
             self.flush(chunk.schema(), chunks);
         }
-        if is_whole { chunks.push(chunk.clone()) } else { chunk.loaded().unpack(rows, &mut self.rows) }
+        if is_whole {
+            return chunks.push(chunk.clone());
+        }
+        chunk.loaded().unpack(rows, &mut self.rows);
+        self.flush_if_full(chunk.schema(), chunks);
     }
 
     /// Makes a chunk of the rows that are waiting, if any are.
@@ -59,6 +58,12 @@ impl Builder {
         if self.rows.len() > 0 {
             chunks.push(chunk::encode(schema, &mut self.rows, &mut self.changes));
             self.reset(schema);
+        }
+    }
+
+    fn flush_if_full(&mut self, schema: &Schema, chunks: &mut Vec<Chunk>) {
+        if self.rows.len() >= schema.chunk_rows() || self.rows.all_tail_bytes() >= CHUNK_BYTES {
+            self.flush(schema, chunks);
         }
     }
 
