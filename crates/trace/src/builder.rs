@@ -1,8 +1,7 @@
 //! Collects consolidated rows into full chunks: [`Schema::chunk_rows`] updates, or fewer if they hold long strings.
 
 use crate::chunk;
-use crate::joined::Field;
-use crate::rows::{Rows, gather};
+use crate::rows::Rows;
 use crate::schema::Lane;
 use crate::sort_buffer::SortBuffer;
 use crate::tails::tail_bytes;
@@ -15,8 +14,7 @@ pub(crate) const CHUNK_BYTES: usize = 256 << 10;
 #[derive(Default)]
 pub(crate) struct Builder {
     rows: Rows,
-    /// A buffer.
-    words: Vec<u64>,
+    changes: Vec<u64>,
 }
 
 impl Builder {
@@ -32,13 +30,11 @@ impl Builder {
         self.rows.tails.capacity_bytes()
     }
 
-    /// Takes the consolidated rows of `window`, and adds any chunks that they fill to `chunks`.
-    pub fn push(&mut self, schema: &Schema, window: &mut SortBuffer, chunks: &mut Vec<Chunk>) {
-        window.joined.extend(schema, &window.rows, schema.lanes().len());
-        let mut order = &window.order[..];
+    /// Takes the rows of `window` at `order`, and adds any chunks that they fill to `chunks`.
+    pub fn push(&mut self, schema: &Schema, window: &SortBuffer, mut order: &[u32], chunks: &mut Vec<Chunk>) {
         while !order.is_empty() {
             let (now, later) = order.split_at(self.room_for(schema, &window.rows, order));
-            self.gather(schema, window, now);
+            self.rows.gather(schema, &window.rows, &window.varying, now);
             self.flush_if_full(schema, chunks);
             order = later;
         }
@@ -60,25 +56,8 @@ impl Builder {
     /// Makes a chunk of the rows that are waiting, if any are.
     pub fn flush(&mut self, schema: &Schema, chunks: &mut Vec<Chunk>) {
         if self.rows.len() > 0 {
-            chunks.push(chunk::encode(schema, &mut self.rows, &mut self.words));
+            chunks.push(chunk::encode(schema, &mut self.rows, &mut self.changes));
             self.reset(schema);
-        }
-    }
-
-    /// Appends the rows of `window` at `order`.
-    fn gather(&mut self, schema: &Schema, SortBuffer { rows, joined, .. }: &SortBuffer, order: &[u32]) {
-        let start = self.rows.grow(order.len()).start;
-        for (lane, field) in joined.fields().iter().enumerate() {
-            match *field {
-                Field::Constant(word) => self.rows.fill(lane, start, word),
-                Field::Apart => self.rows.gather_lane(schema, lane, start, rows, order),
-                Field::Joined(_) => {}
-            }
-        }
-        self.words.resize(order.len(), 0);
-        for (column, words) in joined.columns().enumerate() {
-            gather(order, &mut self.words, |row| words[row]);
-            joined.lanes_in(column).for_each(|(lane, bits)| bits.split(&self.words, self.rows.writer(lane, start).0));
         }
     }
 

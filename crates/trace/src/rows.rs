@@ -126,17 +126,21 @@ impl Rows {
         self.constant(lane).is_none() && varies(self.lane(lane))
     }
 
-    /// Writes `lane` of the rows of `from` at `order`, from row `start` on.
-    pub fn gather_lane(&mut self, schema: &Schema, lane: usize, start: usize, from: &Rows, order: &[u32]) {
-        let source = from.lane(lane);
-        let is_tail = schema.lanes()[lane] == Lane::Tail;
-        if let Some(word) = from.constant(lane).filter(|&word| word == 0 || !is_tail) {
-            return self.fill(lane, start, word);
-        }
-        let (out, tails) = self.writer(lane, start);
-        gather(order, out, |row| source[row]);
-        if is_tail {
-            out[..order.len()].iter_mut().for_each(|word| *word = tails.push_from(&from.tails, *word));
+    /// Appends the rows of `from` at `order`. The lanes that `varying` doesn't mark must be constant in `from`.
+    pub fn gather(&mut self, schema: &Schema, from: &Rows, varying: &[bool], order: &[u32]) {
+        let start = self.grow(order.len()).start;
+        for (lane, kind) in schema.lanes()[..self.width].iter().enumerate() {
+            let source = from.lane(lane);
+            if *kind == Lane::Tail && (varying[lane] || source.first().is_some_and(|&word| word != 0)) {
+                let (out, tails) = self.writer(lane, start);
+                out.iter_mut()
+                    .zip(order)
+                    .for_each(|(word, &row)| *word = tails.push_from(&from.tails, source[row as usize]));
+            } else if varying[lane] {
+                gather(order, self.writer(lane, start).0, |row| source[row]);
+            } else if let Some(&constant) = source.first() {
+                self.fill(lane, start, constant);
+            }
         }
     }
 

@@ -9,16 +9,12 @@
 use repr::Time;
 
 use crate::hash::{self, Row};
-use crate::joined::{Field, Joined};
 use crate::order::{Fields, Order};
 use crate::rows::{Rows, count_nonzero, gather};
 use crate::schema::Lane;
 use crate::tails::tail_bytes;
 use crate::{Error, Read, Result, Schema, Updates, convert, value_order};
 use std::ops::Range;
-
-/// With fewer ties, comparing them lane by lane costs less than joining the lanes.
-const MAX_ROWS_PER_JOINED_TIE: usize = 8;
 
 #[derive(Default)]
 pub(crate) struct SortBuffer {
@@ -28,8 +24,6 @@ pub(crate) struct SortBuffer {
     pub order: Vec<u32>,
     /// For each lane, whether its words differ.
     pub varying: Vec<bool>,
-    /// Those of the lanes that have been worth joining.
-    pub joined: Joined,
     overflowed: bool,
     words: Order,
     /// Each row's key hash, once `is_placed`.
@@ -51,7 +45,7 @@ impl SortBuffer {
     }
 
     pub fn capacity_bytes(&self) -> usize {
-        self.rows.capacity_bytes() + self.joined.capacity_bytes() + 7 * self.key_hashes.capacity() * size_of::<u64>()
+        self.rows.capacity_bytes() + 7 * self.key_hashes.capacity() * size_of::<u64>()
     }
 
     /// Notes that the rows added since the last call are in order.
@@ -123,7 +117,6 @@ impl SortBuffer {
 
     /// Works out `varying`.
     fn survey(&mut self, schema: &Schema) {
-        self.joined.clear();
         self.varying.clear();
         self.varying.extend((0..schema.diff_lane()).map(|lane| self.rows.varies(lane)).chain([true]));
     }
@@ -201,17 +194,7 @@ impl SortBuffer {
     fn mark_false_ties(&mut self, schema: &Schema, lanes: Range<usize>) {
         self.changes.clear();
         self.changes.resize(self.ties.len(), 0);
-        if self.ties.len() * MAX_ROWS_PER_JOINED_TIE >= self.rows.len() {
-            self.joined.extend(schema, &self.rows, schema.time_lane());
-        }
-        for (column, words) in self.joined.columns().enumerate() {
-            let mask = self.joined.mask(column, lanes.clone());
-            for (change, &[a, b]) in self.changes.iter_mut().zip(&self.ties) {
-                *change |= (words[a as usize] ^ words[b as usize]) & mask;
-            }
-        }
-        let is_apart = |lane: usize| self.joined.fields().get(lane).is_none_or(|field| *field == Field::Apart);
-        for lane in lanes.filter(|&lane| self.varying[lane] && is_apart(lane)) {
+        for lane in lanes.filter(|&lane| self.varying[lane]) {
             let words = self.rows.lane(lane);
             let pairs = self.ties.iter().map(|&[a, b]| (words[a as usize], words[b as usize])).zip(&mut self.changes);
             match schema.lanes()[lane] {
