@@ -5,6 +5,7 @@
 
 mod alter;
 mod connection;
+mod connectors;
 pub mod copy;
 mod execute;
 mod inner_client;
