@@ -49,6 +49,7 @@ impl Builder {
         if is_whole {
             return chunks.push(chunk.clone());
         }
+        chunk.prefetch(rows.clone(), |_| true);
         chunk.loaded().unpack(rows, &mut self.rows);
         self.flush_if_full(chunk.schema(), chunks);
     }

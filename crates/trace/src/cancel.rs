@@ -4,12 +4,12 @@
 //! few columns, and to whoever reads none of those the two are nothing. Leaving them out changes no sum of counts.
 
 use crate::Schema;
+use crate::positions::{MASK_BITS, count_bits, list_set_bits};
 use crate::rows::Rows;
 use crate::schema::Lane;
 
 /// Picking out the rows that stay costs more than it saves unless one row in so many is the first of a pair.
 const MAX_ROWS_PER_PAIR: usize = 16;
-const MASK_BITS: usize = u64::BITS as usize;
 
 /// Sets `kept` to the rows that no neighbour cancels in `lanes`, which include the time. Says whether it did: it does not if
 /// few would go.
@@ -35,8 +35,23 @@ pub(crate) fn list_uncancelled(
     if are_few(&pairs) {
         return false;
     }
-    list_unpaired(&pairs, rows.len(), kept);
+    mark_unpaired(&mut pairs, rows.len());
+    list_set_bits(&pairs, kept);
     true
+}
+
+/// Turns the marks of pairs into those of the rows that stay. Of pairs that overlap only the first is left out, since a row
+/// can cancel just once.
+fn mark_unpaired(masks: &mut [u64], len: usize) {
+    let mut earlier_mask = 0u64;
+    let mut earlier_firsts = 0u64;
+    for (start, mask) in (0..).step_by(MASK_BITS).zip(masks) {
+        let firsts = *mask & !(*mask << 1 | earlier_mask >> (MASK_BITS - 1));
+        let seconds = firsts << 1 | earlier_firsts >> (MASK_BITS - 1);
+        let present = u64::MAX >> MASK_BITS.saturating_sub(len - start);
+        earlier_mask = std::mem::replace(mask, present & !(firsts | seconds));
+        earlier_firsts = firsts;
+    }
 }
 
 fn unmark_different_tails(rows: &Rows, lane: usize, pairs: &mut [u64]) {
@@ -52,14 +67,6 @@ fn unmark_different_tails(rows: &Rows, lane: usize, pairs: &mut [u64]) {
 }
 
 vectorised! {
-    fn count_bits(masks: &[u64]) -> usize {
-        let mut count = 0usize;
-        for mask in masks {
-            count = count.wrapping_add(mask.count_ones() as usize);
-        }
-        count
-    }
-
     fn mark_opposite(diffs: &[u64], pairs: &mut [u64]) {
         for (mask, (diffs, nexts)) in pairs.iter_mut().zip(diffs.chunks(MASK_BITS).zip(diffs[1..].chunks(MASK_BITS))) {
             let mut opposite = 0u64;
@@ -79,28 +86,5 @@ vectorised! {
             }
             *mask &= equal;
         }
-    }
-
-    /// Of pairs that overlap only the first is left out, since a row can cancel just once.
-    fn list_unpaired(pairs: &[u64], len: usize, kept: &mut Vec<u32>) {
-        kept.resize(len, 0);
-        let slots = &mut kept[..];
-        let mut count = 0;
-        let mut earlier_mask = 0u64;
-        let mut earlier_firsts = 0u64;
-        for (start, &mask) in (0..).step_by(MASK_BITS).zip(pairs) {
-            let firsts = mask & !(mask << 1 | earlier_mask >> (MASK_BITS - 1));
-            let seconds = firsts << 1 | earlier_firsts >> (MASK_BITS - 1);
-            let present = u64::MAX >> MASK_BITS.saturating_sub(len - start);
-            let mut unpaired = present & !(firsts | seconds);
-            while unpaired != 0 {
-                slots[count] = start as u32 + unpaired.trailing_zeros();
-                count += 1;
-                unpaired &= unpaired - 1;
-            }
-            earlier_mask = mask;
-            earlier_firsts = firsts;
-        }
-        kept.truncate(count);
     }
 }

@@ -4,6 +4,7 @@
 //! into signed 64-bit digits, so that small ones of either sign leave the upper lanes constant. A string is two words
 //! with its first sixteen bytes, their number, and a tail, so that short strings are handled as numbers are.
 
+use crate::positions::{MASK_BITS, mark_zeros};
 use crate::rows::{Rows, gather};
 use crate::tails::tail_bytes;
 use crate::{Column, Error, Result, Schema, Times, Updates, hash};
@@ -274,7 +275,10 @@ impl Reader<'_> {
     fn bits(&self, set_if_zero: bool) -> BooleanBuffer {
         let words = self.rows.lane(self.first);
         if self.order.is_none() {
-            return BooleanBuffer::new(zero_bits(words, set_if_zero).into(), 0, words.len());
+            let mut masks = Vec::with_capacity(words.len().div_ceil(MASK_BITS));
+            mark_zeros(words, set_if_zero, &mut masks);
+            masks.iter_mut().for_each(|mask| *mask = mask.to_le());
+            return BooleanBuffer::new(masks.into(), 0, words.len());
         }
         BooleanBuffer::collect_bool(self.len(), |at| (words[self.row(at)] == 0) == set_if_zero)
     }
@@ -403,16 +407,4 @@ vectorised! {
         values
     }
 
-    /// A bit for each word, in Arrow's order.
-    fn zero_bits(words: &[u64], set_if_zero: bool) -> Vec<u64> {
-        let mut all = Vec::with_capacity(words.len().div_ceil(64));
-        for words in words.chunks(64) {
-            let mut bits = 0u64;
-            for (bit, &word) in words.iter().enumerate() {
-                bits |= u64::from((word == 0) == set_if_zero) << bit;
-            }
-            all.push(bits.to_le());
-        }
-        all
-    }
 }

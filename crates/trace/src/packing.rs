@@ -103,20 +103,13 @@ impl Packing {
         if self.is_coded { 8 << self.bits } else { 0 }
     }
 
-    /// Asks for the start of the words from `index` on, so that several lanes' first misses overlap.
+    /// Asks for all the words in `range`, of a lane that starts at `packed`.
     #[inline]
-    pub fn prefetch(self, packed: &[u8], index: usize) {
-        let first = packed.as_ptr().wrapping_add(index / GROUP * usize::from(self.bits) / 64 * BLOCK_BYTES);
-        [0, 1].into_iter().for_each(|block| prefetch(first.wrapping_add(block * BLOCK_BYTES)));
-    }
-
-    /// Asks for all the words in `range`.
-    #[inline]
-    pub fn prefetch_all(self, packed: &[u8], range: Range<usize>) {
-        let block_of = |index: usize| index / GROUP * usize::from(self.bits) / 64;
-        for block in block_of(range.start)..block_of(range.end) + 2 {
-            prefetch(packed.as_ptr().wrapping_add(self.dictionary_bytes() + block * BLOCK_BYTES));
-        }
+    pub fn prefetch(self, packed: *const u8, range: Range<usize>) {
+        let bits = usize::from(self.bits);
+        let blocks = range.start / GROUP * bits / 64..(range.end.div_ceil(GROUP) * bits).div_ceil(64);
+        let first = packed.wrapping_add(self.dictionary_bytes() + blocks.start * BLOCK_BYTES);
+        prefetch_bytes(first, blocks.len() * BLOCK_BYTES);
     }
 
     /// Asks for word `index` alone.
@@ -225,18 +218,23 @@ vectorised! {
 
     fn unpack(packing: Packing, blocks: &[Block], range: Range<usize>, out: &mut [u64]) {
         let (first, unwanted) = (range.start / GROUP, range.start % GROUP);
-        // Readers go on to the next range of the same length, and its blocks are in too many places to be guessed.
-        let ahead_bytes = (range.len() * usize::from(packing.bits) / 8).clamp(4 * BLOCK_BYTES, 16 * BLOCK_BYTES);
         let mut first_bit = first * usize::from(packing.bits);
         let mut head = [0; 2 * GROUP];
         head[..GROUP].copy_from_slice(&group_at(packing, blocks, first_bit));
         out[..GROUP].copy_from_slice(&head[unwanted..][..GROUP]);
         for words in &mut out[GROUP - unwanted..].as_chunks_mut().0[..range.end.div_ceil(GROUP) - first - 1] {
             first_bit += usize::from(packing.bits);
-            prefetch(blocks.as_ptr().wrapping_add(first_bit / 64).cast::<u8>().wrapping_add(ahead_bytes));
             *words = group_at(packing, blocks, first_bit);
         }
     }
+}
+
+/// Asks for every cache line that has some of the `len` bytes from `first` on. Many misses then overlap.
+#[inline(always)]
+pub(crate) fn prefetch_bytes(first: *const u8, len: usize) {
+    const LINE_BYTES: usize = 64;
+    let lines = (first.addr() % LINE_BYTES + len).div_ceil(LINE_BYTES);
+    (0..lines).for_each(|line| prefetch(first.wrapping_add(line * LINE_BYTES)));
 }
 
 #[inline(always)]

@@ -10,6 +10,7 @@ use repr::Time;
 
 use crate::hash::{self, Row};
 use crate::order::{Fields, Order};
+use crate::positions::{MASK_BITS, list_set_bits, mark_zeros};
 use crate::rows::{Rows, count_nonzero, gather};
 use crate::schema::Lane;
 use crate::tails::tail_bytes;
@@ -35,6 +36,9 @@ pub(crate) struct SortBuffer {
     changes: Vec<u64>,
     /// Neighbours in `order` that differ at most in time and count.
     ties: Vec<[u32; 2]>,
+    /// Buffers for listing them.
+    masks: Vec<u64>,
+    positions: Vec<u32>,
 }
 
 impl SortBuffer {
@@ -169,9 +173,16 @@ impl SortBuffer {
     }
 
     fn list_hash_ties(&mut self) {
-        self.changes.resize(self.rows.len().saturating_sub(1), 0);
-        mark_untied(self.words.fields, &self.words.words, &mut self.changes);
-        list_unchanged(&self.changes, &self.order, &mut self.ties);
+        mark_tied(self.words.fields, &self.words.words, &mut self.masks);
+        self.list_marked_ties();
+    }
+
+    /// Sets `ties` to the neighbours in `order` whose bit in `masks` is set.
+    fn list_marked_ties(&mut self) {
+        list_set_bits(&self.masks, &mut self.positions);
+        let order = &self.order[..];
+        self.ties.clear();
+        self.ties.extend(self.positions.iter().map(|&at| [order[at as usize], order[at as usize + 1]]));
     }
 
     /// Whether the words show the same key hash for neighbours whose keys differ.
@@ -251,7 +262,8 @@ impl SortBuffer {
         }
         self.order.clear();
         self.order.extend(0..self.rows.len() as u32);
-        list_unchanged(&self.changes, &self.order, &mut self.ties);
+        mark_zeros(&self.changes, true, &mut self.masks);
+        self.list_marked_ties();
     }
 
     /// Passes each count on to the next row if that is equal and at the same time, and drops the zeros.
@@ -270,13 +282,12 @@ impl SortBuffer {
         if count_nonzero(bytemuck::cast_slice(diffs)) == diffs.len() {
             return;
         }
-        let (order, mut kept) = (&mut self.order[..], 0);
-        for at in 0..order.len() {
-            let row = order[at];
-            order[kept] = row;
-            kept += usize::from(diffs[row as usize] != 0);
-        }
-        self.order.truncate(kept);
+        self.changes.resize(self.order.len(), 0);
+        gather(&self.order, &mut self.changes, |row| diffs[row] as u64);
+        mark_zeros(&self.changes, false, &mut self.masks);
+        list_set_bits(&self.masks, &mut self.positions);
+        self.positions.iter_mut().for_each(|at| *at = self.order[*at as usize]);
+        std::mem::swap(&mut self.order, &mut self.positions);
     }
 }
 
@@ -304,9 +315,15 @@ vectorised! {
         }
     }
 
-    fn mark_untied(fields: Fields, words: &[u64], changes: &mut [u64]) {
-        for (change, (&a, &b)) in changes.iter_mut().zip(words.iter().zip(words.get(1..).unwrap_or_default())) {
-            *change = u64::from(!fields.tie(a, b));
+    /// Sets `masks` to a bit for each of `words` that ties with the next.
+    fn mark_tied(fields: Fields, words: &[u64], masks: &mut Vec<u64>) {
+        masks.clear();
+        for (words, nexts) in words.chunks(MASK_BITS).zip(words.get(1..).unwrap_or_default().chunks(MASK_BITS)) {
+            let mut tied = 0u64;
+            for (bit, (&word, &next)) in words.iter().zip(nexts).enumerate() {
+                tied |= u64::from(fields.tie(word, next)) << bit;
+            }
+            masks.push(tied);
         }
     }
 
@@ -317,22 +334,6 @@ vectorised! {
             differing |= (keys[at - 1] ^ keys[at]) & u64::from(fields.share_key_hash(words[at - 1], words[at])).wrapping_neg();
         }
         differing != 0
-    }
-
-    /// Sets `pairs` to the neighbours in `order` whose entry in `changes` is 0.
-    fn list_unchanged(changes: &[u64], order: &[u32], pairs: &mut Vec<[u32; 2]>) {
-        pairs.clear();
-        for (start, changes) in (0..).step_by(64).zip(changes.chunks(64)) {
-            let mut unchanged = 0u64;
-            for (bit, &change) in changes.iter().enumerate() {
-                unchanged |= u64::from(change == 0) << bit;
-            }
-            while unchanged != 0 {
-                let at = start + unchanged.trailing_zeros() as usize;
-                pairs.push([order[at], order[at + 1]]);
-                unchanged &= unchanged - 1;
-            }
-        }
     }
 
     fn drop_other_times(times: &[u64], diffs: &mut [u64], read: &Read) {
