@@ -129,17 +129,54 @@ impl Packing {
     }
 }
 
-/// The eight words that start at bit `first_bit` of the streams. It has no branch, since which groups span two blocks
-/// differs from lane to lane.
-#[inline(always)]
-fn group_at(packing: Packing, blocks: &[Block], first_bit: usize) -> [u64; GROUP] {
-    let low = &blocks[first_bit / 64];
-    let high = &blocks[(first_bit + usize::from(packing.bits) - 1) / 64];
-    let mut words = [0; GROUP];
-    for (i, word) in words.iter_mut().enumerate() {
-        *word = packing.word(stream(low, i) >> (first_bit % 64) | stream(high, i) << (first_bit.wrapping_neg() % 64));
+/// Reads a lane's groups one after another.
+struct Groups<'a> {
+    packing: Packing,
+    blocks: std::slice::Iter<'a, Block>,
+    /// What is left of each stream in the last block, and how many bits that is: fewer than 64.
+    left: [u64; GROUP],
+    left_bits: u32,
+    /// How far ahead to prefetch.
+    ahead_bytes: usize,
+}
+
+impl<'a> Groups<'a> {
+    #[inline(always)]
+    fn from(packing: Packing, blocks: &'a [Block], group: usize, ahead_bytes: usize) -> Self {
+        let first_bit = group * usize::from(packing.bits);
+        let (mut left, skipped) = ([0; GROUP], first_bit as u32 % 64);
+        if skipped > 0 {
+            for (i, left) in left.iter_mut().enumerate() {
+                *left = stream(&blocks[first_bit / 64], i) >> skipped;
+            }
+        }
+        Self {
+            packing,
+            blocks: blocks[first_bit.div_ceil(64)..].iter(),
+            left,
+            left_bits: (64 - skipped) % 64,
+            ahead_bytes,
+        }
     }
-    words
+
+    #[inline(always)]
+    fn next(&mut self) -> [u64; GROUP] {
+        let (bits, mut words) = (u32::from(self.packing.bits), self.left);
+        if self.left_bits >= bits {
+            self.left.iter_mut().for_each(|left| *left >>= bits);
+            self.left_bits -= bits;
+        } else {
+            let block = self.blocks.next().expect("the lane has all its blocks");
+            if self.ahead_bytes > 0 { prefetch(block.as_ptr().wrapping_add(self.ahead_bytes)); }
+            for (i, (word, left)) in words.iter_mut().zip(&mut self.left).enumerate() {
+                *word |= stream(block, i) << self.left_bits;
+                *left = stream(block, i) >> 1 >> (bits - self.left_bits - 1);
+            }
+            self.left_bits += 64 - bits;
+        }
+        words.iter_mut().for_each(|word| *word = self.packing.word(*word));
+        words
+    }
 }
 
 #[inline(always)]
@@ -218,13 +255,14 @@ vectorised! {
 
     fn unpack(packing: Packing, blocks: &[Block], range: Range<usize>, out: &mut [u64]) {
         let (first, unwanted) = (range.start / GROUP, range.start % GROUP);
-        let mut first_bit = first * usize::from(packing.bits);
+        // Readers go on to the next range of the same length, and its blocks are in too many places to be guessed.
+        let ahead_bytes = (range.len() * usize::from(packing.bits) / 8).clamp(4 * BLOCK_BYTES, 16 * BLOCK_BYTES) * (crate::knob() & 1);
+        let mut groups = Groups::from(packing, blocks, first, ahead_bytes);
         let mut head = [0; 2 * GROUP];
-        head[..GROUP].copy_from_slice(&group_at(packing, blocks, first_bit));
+        head[..GROUP].copy_from_slice(&groups.next());
         out[..GROUP].copy_from_slice(&head[unwanted..][..GROUP]);
         for words in &mut out[GROUP - unwanted..].as_chunks_mut().0[..range.end.div_ceil(GROUP) - first - 1] {
-            first_bit += usize::from(packing.bits);
-            *words = group_at(packing, blocks, first_bit);
+            *words = groups.next();
         }
     }
 }

@@ -336,7 +336,7 @@ vectorised! {
         differing != 0
     }
 
-    pub(crate) fn drop_other_times(times: &[u64], diffs: &mut [u64], read: &Read) {
+    fn drop_other_times(times: &[u64], diffs: &mut [u64], read: &Read) {
         let (is_bounded, after, through) = (read.after.is_some(), read.after.unwrap_or_default().0, read.through.0);
         if is_bounded || through < u64::MAX {
             for (&time, diff) in times.iter().zip(diffs) {
@@ -345,7 +345,7 @@ vectorised! {
         }
     }
 
-    pub(crate) fn advance_times(times: &mut [u64], floor: u64) {
+    fn advance_times(times: &mut [u64], floor: u64) {
         for time in times {
             *time = floor.max(*time);
         }
