@@ -8,11 +8,13 @@ mod execute;
 mod lookup;
 mod negative;
 mod pace;
+mod partitioned_join;
 mod reach;
 mod removal;
 mod rules;
 mod self_sorting;
 mod source;
+mod spill;
 mod stage;
 
 use std::collections::BTreeMap;
@@ -23,8 +25,7 @@ use arrow::buffer::BooleanBuffer;
 use arrow::compute::kernels::cmp::not_distinct;
 use arrow::datatypes::{DataType, Field, Int64Type, Schema, SchemaRef};
 use datafusion::common::ScalarValue;
-use datafusion::execution::disk_manager::{DiskManagerBuilder, DiskManagerMode};
-use datafusion::execution::runtime_env::RuntimeEnvBuilder;
+use datafusion::execution::runtime_env::RuntimeEnv;
 use datafusion::execution::{SessionState, SessionStateBuilder};
 use datafusion::logical_expr::LogicalPlan;
 use datafusion::prelude::SessionConfig;
@@ -39,14 +40,15 @@ use crate::logical_plan::{Counts, Origin, Tree};
 use crate::scalar::{Scalar, build};
 use crate::statement::write_in;
 use crate::{
-    Catalog, Error, Kind, Moment, Need, Privilege, Relation, Result, Scan, Source, SqlState, SqlType, Statement, Verb,
-    Write, Zone, ast, types,
+    Catalog, Error, Kind, Moment, Need, Privilege, Relation, Result, Scan, SearchPath, Source, SqlState, SqlType,
+    Statement, Verb, Write, Zone, ast, types,
 };
 use execute::Executor;
 pub use lookup::{Lookup, LookupTarget};
 use pace::run_plan;
 pub use reach::Reach;
 pub(crate) use removal::whole_rows_where;
+pub use spill::{SpillSpace, SpilledBlock};
 
 /// An `INSERT` of more rows of literals than this is run like any other, in steps.
 const MAX_LITERAL_ROWS: usize = 1_000;
@@ -57,6 +59,7 @@ pub type RowStream = BoxStream<'static, Result<RecordBatch>>;
 #[derive(Clone)]
 pub struct Session {
     zone: Zone,
+    path: SearchPath,
     state: Arc<SessionState>,
 }
 
@@ -65,6 +68,7 @@ pub struct Prepared {
     catalog: Arc<Catalog>,
     state: Arc<SessionState>,
     zone: Zone,
+    path: SearchPath,
     statement: Statement,
     /// With its parameters and the time unknown.
     bound: Bound,
@@ -118,10 +122,19 @@ impl Changes {
 }
 
 impl Default for Session {
-    /// Queries never spill to disk. DataFusion is given no limit on memory, since the [`budget`] counts what it really takes.
+    /// Its queries never spill.
     fn default() -> Self {
-        let no_disk = DiskManagerBuilder::default().with_mode(DiskManagerMode::Disabled);
-        let runtime = RuntimeEnvBuilder::new().with_disk_manager_builder(no_disk).build_arc();
+        Self::within(spill::runtime_in_memory())
+    }
+}
+
+impl Session {
+    /// One whose sorts, groupings and joins go to `space` once together they hold about `allowance_bytes`.
+    pub fn spilling(space: Arc<dyn SpillSpace>, allowance_bytes: usize) -> Self {
+        Self::within(spill::runtime(space, allowance_bytes))
+    }
+
+    fn within(runtime: Arc<RuntimeEnv>) -> Self {
         // Scans are spread over the cluster. What is left of a query takes one thread, and leaves the rest to others.
         let mut config = SessionConfig::new().with_target_partitions(1);
         let options = config.options_mut();
@@ -132,18 +145,25 @@ impl Default for Session {
         let state = state.with_physical_optimizer_rules(rules::all());
         Self {
             zone: Zone::default(),
-            state: Arc::new(state.with_runtime_env(runtime.expect("with no disk, nothing can fail")).build()),
+            path: SearchPath::DEFAULT,
+            state: Arc::new(state.with_runtime_env(runtime).build()),
         }
     }
-}
 
-impl Session {
     pub fn set_zone(&mut self, zone: Zone) {
         self.zone = zone;
     }
 
     pub fn zone(&self) -> &Zone {
         &self.zone
+    }
+
+    pub fn set_path(&mut self, path: SearchPath) {
+        self.path = path;
+    }
+
+    pub fn path(&self) -> &SearchPath {
+        &self.path
     }
 
     /// A session whose queries can use `environment` too.
@@ -167,7 +187,7 @@ impl Session {
     }
 
     fn bind(&self, catalog: &Arc<Catalog>, statement: &Statement, declared: &[Option<SqlType>]) -> Result<Prepared> {
-        let mut binder = Binder::new(catalog, Some(&self.state)).in_zone(&self.zone);
+        let mut binder = Binder::new(catalog, Some(&self.state)).in_zone(&self.zone).on_path(&self.path);
         binder.declared_types = declared;
         // A `REAL` stays one only where it meets one. Elsewhere the binder takes it as a `DOUBLE PRECISION`.
         let settled =
@@ -201,6 +221,7 @@ impl Session {
             statement: statement.clone(),
             state: self.state.clone(),
             zone: self.zone.clone(),
+            path: self.path.clone(),
             columns: bound.schema(),
             bound,
             target,
@@ -261,9 +282,9 @@ impl Prepared {
         Arc::new(Schema::new(&self.columns.fields()[self.written_columns()..]))
     }
 
-    /// The zone that it was prepared in.
-    pub fn zone(&self) -> &Zone {
-        &self.zone
+    /// Whether it was prepared with the zone and the search path that `session` has now.
+    pub fn suits(&self, session: &Session) -> bool {
+        self.zone == session.zone && self.path == session.path
     }
 
     /// The same statement, with its answer in the types that Arrow's clients get. `parameters` may be empty.
@@ -373,7 +394,7 @@ impl Prepared {
     }
 
     fn binder<'a>(&'a self, parameters: &'a [ScalarValue]) -> Binder<'a> {
-        let mut binder = Binder::new(&self.catalog, Some(&self.state)).in_zone(&self.zone);
+        let mut binder = Binder::new(&self.catalog, Some(&self.state)).in_zone(&self.zone).on_path(&self.path);
         binder.parameter_types = self.parameter_types.iter().cloned().map(Some).collect();
         binder.declared_types = &self.declared_types;
         binder.parameters = Some(parameters);

@@ -32,6 +32,7 @@ use crate::message::{Drain, Message, Notice, Request, ToCoordinator, ToMember};
 use crate::{Member, NodeId, Remedy, Topology, Trouble, tree};
 use clocks::Clocks;
 use draft::Moves;
+pub use pace::STREAMING_TICK;
 use review::Concerns;
 use roster::{Offence, Roster};
 use run::Run;
@@ -343,7 +344,7 @@ impl Coordinator {
         if topology.generation == last.generation() {
             if let Phase::Running(run) = &mut self.phase {
                 if let Some(latency) = run.decided(awake, &self.ledger) {
-                    self.stragglers.committed(now.uptime, latency);
+                    self.stragglers.committed(now.uptime, latency, run.rest());
                     self.concerns.committed(&topology);
                     self.cut_off = None;
                 }

@@ -42,7 +42,8 @@ pub struct Spill {
     /// Set once a chunk in the workers' spines can't be read from its file. They must then be cleared.
     pub have_lost_chunks: AtomicBool,
     memory: Arc<Memory>,
-    store: Store,
+    pub(super) store: Store,
+    readers: Arc<IoPool>,
     movers: Arc<IoPool>,
     /// One for each worker.
     weights: Box<[Weight]>,
@@ -65,9 +66,15 @@ impl Spill {
             have_lost_chunks: AtomicBool::new(false),
             memory,
             store,
+            readers,
             movers,
             weights: (0..workers).map(|_| Weight::default()).collect(),
         })
+    }
+
+    /// When the read of a cold chunk began that has been under way for longest.
+    pub fn oldest_read(&self) -> Option<Instant> {
+        self.readers.oldest_job()
     }
 
     /// The memory that the arrangements would take if all were on disk that can be, a moment ago.
