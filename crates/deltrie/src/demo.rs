@@ -107,6 +107,7 @@ fn settings(parcels: u64) -> Settings {
         format: Format::Integers,
         hot: false,
         keyed_by_depot: false,
+        upserts: false,
         subscribers: 9,
         workers: NODES,
         cores: NODES,

@@ -89,17 +89,25 @@ impl Tails {
         }
     }
 
-    /// Appends the tails of `words` to `out`. They are usually next to each other.
+    /// Appends the tails of `words` to `out`, without taking more room than they need.
     pub fn write(&self, words: &[u64], out: &mut Vec<u8>) {
-        let (mut start, mut end) = (0, 0);
-        for &word in words {
-            if select_unpredictable(word == 0, end, start_of(word)) != end {
-                out.extend_from_slice(&self.bytes[start..end]);
-                (start, end) = (start_of(word), start_of(word));
-            }
-            end += tail_bytes(word);
+        let first = words.iter().find(|&&word| word != 0).map_or(0, |&word| start_of(word));
+        let (end, has_gaps) = words.iter().fold((first, false), |(end, has_gaps), &word| {
+            (end + tail_bytes(word), has_gaps | (word != 0) & (start_of(word) != end))
+        });
+        if !has_gaps {
+            return out.extend_from_slice(&self.bytes[first..end]);
         }
-        out.extend_from_slice(&self.bytes[start..end]);
+        let mut at = out.len();
+        out.resize(at + end - first, 0);
+        for &word in words {
+            let len = tail_bytes(word);
+            match (out[at..].first_chunk_mut::<SHORT_BYTES>(), self.bytes[start_of(word)..].first_chunk()) {
+                (Some(to), Some(from)) if len <= SHORT_BYTES => *to = *from,
+                _ => out[at..at + len].copy_from_slice(self.get(word)),
+            }
+            at += len;
+        }
     }
 
     /// Whether the tail of `word` differs from that of `other_word` in `other`.

@@ -85,7 +85,7 @@ fn last(writes: &Groups, aliases: &Aliases) -> Vec<u32> {
 /// Drops the writes that others in the batch replace, if they are many. A hot key then costs its owner one write for
 /// each sender.
 pub(crate) fn last_writes(writes: Batch, aliases: &Aliases) -> Result<Batch> {
-    if writes.len() - writes.keys() <= writes.len() / REPEATED_SHARE {
+    if writes.crowded_updates() <= writes.len() / REPEATED_SHARE {
         return Ok(writes);
     }
     let mut kept = Vec::new();

@@ -59,6 +59,9 @@ pub struct Flags {
     /// Make the depot the key of the parcels table, and look no parcels up
     #[arg(long, help_heading = "Load")]
     keyed_by_depot: bool,
+    /// Give the parcels table a primary key, and send each correction as one row, which still counts as two updates
+    #[arg(long, help_heading = "Load", conflicts_with = "keyed_by_depot")]
+    upserts: bool,
     /// The types of the columns
     #[arg(long, help_heading = "Load", value_enum, default_value_t = Format::Integers)]
     format: Format,
@@ -175,6 +178,7 @@ impl Flags {
             format: self.format,
             hot: phases.iter().any(|phase| phase.mix.is_hot()),
             keyed_by_depot: self.keyed_by_depot,
+            upserts: self.upserts,
             subscribers: self.subscribers.unwrap_or(subscribers),
             workers,
             cores: pinned.or(self.cluster_cores).unwrap_or(workers),

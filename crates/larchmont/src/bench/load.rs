@@ -11,11 +11,12 @@ use client::Cluster;
 
 use super::ledger::{Ledger, until};
 use super::outlet::{Drawer, Launcher, Outlet};
-use super::{Background, Phase, Rate};
-use crate::workload::{Batch, Digest, Generator, Order, Relation, Route, depots};
+use super::{Background, Phase, Rate, Settings};
+use crate::workload::{Batch, Digest, Format, Generator, Order, Relation, Route, depots};
 
 /// The size of a batch when nothing sets its pace, and the most that any has.
 const FULL_BATCH_UPDATES: u64 = 50_000;
+const FULL_WIDE_BATCH_UPDATES: u64 = 5_000;
 /// Producers' batches are due at this many different moments of a period.
 const STAGGERS: u64 = 5;
 
@@ -37,8 +38,12 @@ struct Share {
 }
 
 impl Share {
+    fn full_batch_updates(&self) -> u64 {
+        if self.ledger.settings.format == Format::Wide { FULL_WIDE_BATCH_UPDATES } else { FULL_BATCH_UPDATES }
+    }
+
     async fn preload(self) -> (Self, bool) {
-        for batch in self.generator.preload(FULL_BATCH_UPDATES as usize) {
+        for batch in self.generator.preload(self.full_batch_updates() as usize) {
             self.send(batch, None, None).await;
         }
         (self, true)
@@ -53,11 +58,11 @@ impl Share {
             while let due_ms = self.ledger.now_ms()
                 && due_ms < end_ms
             {
-                self.order(phase, FULL_BATCH_UPDATES, due_ms, origin_ms).await;
+                self.order(phase, self.full_batch_updates(), due_ms, origin_ms).await;
             }
             return (self, true);
         };
-        let period_ms = (FULL_BATCH_UPDATES * shares * 1_000 / rate.max(1)).clamp(1, settings.batch_ms);
+        let period_ms = (self.full_batch_updates() * shares * 1_000 / rate.max(1)).clamp(1, settings.batch_ms);
         let first_ms = start_ms + u64::from(self.number) % STAGGERS * period_ms / STAGGERS;
         let mut sent = 0;
         for (periods, due_ms) in (1..).zip((first_ms..end_ms).step_by(period_ms as usize)) {
@@ -88,7 +93,12 @@ impl Share {
             changes.due_ms = changes.due_ms.into_iter().chain(due_ms).min();
         }
         if order.is_some() || !batch.parcels.is_empty() {
-            self.outlet.send(self.ledger.settings.format.parcels(&batch.parcels), order, due_ms).await;
+            let Settings { format, upserts, .. } = self.ledger.settings;
+            let updates = batch.parcels.len();
+            if upserts {
+                batch.drop_replaced_parcels();
+            }
+            self.outlet.send_for(updates, format.parcels(&batch.parcels), order, due_ms).await;
         }
         tokio::task::yield_now().await;
     }

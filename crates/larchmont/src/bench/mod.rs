@@ -120,8 +120,13 @@ async fn create(cluster: &Cluster, settings: &Settings) -> Result<()> {
     let client = cluster.client(0);
     let meetings = (settings.machines > 1).then(|| meeting::TABLE.to_owned());
     for statement in statements(settings.format, settings.hot).into_iter().chain(meetings) {
-        let key = if settings.keyed_by_depot { "key = 'depot_id'" } else { "key = 'parcel_id'" };
-        let statement = statement.replace("key = 'parcel_id'", key);
+        let signed = ") WITH (key = 'parcel_id')";
+        let key = match settings {
+            Settings { upserts: true, .. } => ", PRIMARY KEY (parcel_id))",
+            Settings { keyed_by_depot: true, .. } => ") WITH (key = 'depot_id')",
+            _ => signed,
+        };
+        let statement = statement.replace(signed, key);
         let hint = "tables left by an earlier run must be dropped first, with DROP TABLE ... CASCADE";
         client.execute(&statement).await.with_context(|| format!("cannot run `{statement}` ({hint})"))?;
     }

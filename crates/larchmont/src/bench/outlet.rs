@@ -98,7 +98,12 @@ impl Launcher<'_> {
 
 impl<T> Outlet<T> {
     pub async fn send(&self, batch: RecordBatch, content: Option<T>, due_ms: Option<u64>) {
-        let receipt = Receipt { content, due_ms, updates: batch.num_rows() as u64 };
+        self.send_for(batch.num_rows(), batch, content, due_ms).await;
+    }
+
+    /// Sends a batch that stands for so many `updates`.
+    pub async fn send_for(&self, updates: usize, batch: RecordBatch, content: Option<T>, due_ms: Option<u64>) {
+        let receipt = Receipt { content, due_ms, updates: updates as u64 };
         self.receipts.open().unanswered += 1;
         if self.batches.send((batch, receipt)).await.is_err() {
             // The producer has failed, and its own error ends the run.

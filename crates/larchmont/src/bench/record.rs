@@ -20,6 +20,9 @@ pub struct Settings {
     pub hot: bool,
     /// Whether the key of `parcels` is the depot, so that the table itself has a hot key.
     pub keyed_by_depot: bool,
+    /// Whether `parcels` has a primary key, so that a correction is sent as one row. It still counts as two updates.
+    #[serde(default)]
+    pub upserts: bool,
     pub subscribers: u32,
     /// The cluster's workers.
     pub workers: u32,

@@ -1,10 +1,10 @@
 //! Rows as Arrow, and back as numbers.
 //!
-//! Each value of either format stands for exactly one `i64`, so the oracle needs only integers.
+//! Each value that a view reads stands for exactly one `i64`, so the oracle needs only integers.
 
 use std::sync::Arc;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use arrow::array::{
     Array, ArrayRef, AsArray, Decimal128Array, Int16Array, Int32Array, Int64Array, RecordBatch, StringArray,
     StringBuilder,
@@ -12,7 +12,7 @@ use arrow::array::{
 use arrow::datatypes::{DataType, Decimal128Type, Int16Type, Int32Type, Int64Type};
 use serde::{Deserialize, Serialize};
 
-use super::{Parcel, Route};
+use super::{Parcel, Route, wide};
 
 /// The number that stands for NULL.
 pub const NULL: i64 = i64::MIN;
@@ -30,6 +30,8 @@ pub enum Format {
     Integers,
     /// Text for the parcel, depot and status, decimal money, and some NULL customers, routes and weights.
     Text,
+    /// As change capture gives them: UUIDs for the parcel and customer, and 22 more columns, most of them text.
+    Wide,
 }
 
 impl Format {
@@ -58,8 +60,8 @@ impl Format {
             Arc::new(Int32Array::new(parcels().map(field).collect(), nulls))
         };
         let [id, status, charge]: [ArrayRef; 3] = match self {
-            Self::Integers => [
-                bigints(parcels().map(|parcel| parcel.parcel_id)),
+            Self::Integers | Self::Wide => [
+                self.ids(parcels().map(|parcel| parcel.parcel_id)),
                 Arc::new(Int16Array::from_iter_values(parcels().map(|parcel| parcel.status))),
                 bigints(parcels().map(|parcel| parcel.charge_cents)),
             ],
@@ -72,24 +74,45 @@ impl Format {
                 ),
             ],
         };
-        record_batch([
+        let (customer, ids) = match self {
+            Self::Integers | Self::Text => (integer(1, |parcel| parcel.customer_id), None),
+            Self::Wide => (
+                self.ids(parcels().map(|parcel| parcel.customer_id.into())),
+                Some(Vec::from_iter(parcels().map(|parcel| parcel.parcel_id))),
+            ),
+        };
+        let columns = [
             ("parcel_id", id, false),
-            ("customer_id", integer(1, |parcel| parcel.customer_id), text),
+            ("customer_id", customer, text),
             ("depot_id", self.depot_ids(parcels().map(|parcel| parcel.depot_id)), false),
             ("route_id", integer(3, |parcel| parcel.route_id), text),
             ("status", status, false),
             ("weight_g", integer(5, |parcel| parcel.weight_g), text),
             (self.charge(), charge, false),
             ("promised_at", bigints(parcels().map(|parcel| parcel.promised_at)), false),
-            ("_diff", bigints(updates.iter().map(|&(_, diff)| diff.into())), false),
-        ])
+        ];
+        let others = ids.iter().flat_map(|ids| wide::columns(ids)).map(|(name, values)| (name, values, false));
+        let diffs = ("_diff", bigints(updates.iter().map(|&(_, diff)| diff.into())), false);
+        record_batch(columns.into_iter().chain(others).chain([diffs]))
+    }
+
+    /// The columns of an answer that stand for numbers. Any that only wide parcels have are checked, and left out.
+    pub fn numeric_columns(answer: &RecordBatch) -> Result<&[ArrayRef]> {
+        let Some(first_wide) = answer.num_columns().checked_sub(wide::COLUMN_COUNT) else {
+            return Ok(answer.columns());
+        };
+        let (numeric, found) = answer.columns().split_at(first_wide);
+        for ((name, expected), found) in wide::columns(&Self::numbers(answer.column(0))?).zip(found) {
+            ensure!(*arrow::compute::cast(found, expected.data_type())? == *expected, "a parcel has another {name}");
+        }
+        Ok(numeric)
     }
 
     /// The columns of `routes`, then `_diff`.
     pub fn routes(self, updates: &[(Route, i8)]) -> RecordBatch {
         let routes = || updates.iter().map(|(route, _)| route);
         record_batch([
-            ("route_id", Arc::new(Int32Array::from_iter_values(routes().map(|route| route.route_id))), false),
+            ("route_id", Arc::new(Int32Array::from_iter_values(routes().map(|route| route.route_id))) as ArrayRef, false),
             ("dest_depot", self.depot_ids(routes().map(|route| route.dest_depot)), false),
             ("eta", bigints(routes().map(|route| route.eta)), false),
             ("_diff", bigints(updates.iter().map(|&(_, diff)| diff.into())), false),
@@ -130,11 +153,21 @@ impl Format {
         match self {
             Self::Integers => "parcel_id".to_owned(),
             Self::Text => format!("CAST(substr(parcel_id, {}) AS BIGINT)", PARCEL.prefix.len() + 1),
+            Self::Wide => format!("CAST(substr(parcel_id, {}) AS BIGINT)", wide::UUID_NUMBER_START),
         }
     }
 
     pub fn parcel_literal(self, parcel_id: i64) -> String {
-        self.literal(parcel_id, &PARCEL.text(parcel_id))
+        if self == Self::Text { self.literal(parcel_id, &PARCEL.text(parcel_id)) } else { self.id_literal(parcel_id) }
+    }
+
+    /// That of a customer.
+    pub fn id_literal(self, id: i64) -> String {
+        if self == Self::Wide { format!("'{}'", wide::uuid(id)) } else { id.to_string() }
+    }
+
+    fn ids(self, ids: impl ExactSizeIterator<Item = i64>) -> ArrayRef {
+        if self == Self::Wide { wide::uuids(ids) } else { bigints(ids) }
     }
 
     pub fn depot_literal(self, depot_id: i64) -> String {
@@ -151,7 +184,7 @@ impl Format {
 
     fn depot_ids(self, depots: impl ExactSizeIterator<Item = i32>) -> ArrayRef {
         match self {
-            Self::Integers => Arc::new(Int32Array::from_iter_values(depots)),
+            Self::Integers | Self::Wide => Arc::new(Int32Array::from_iter_values(depots)),
             Self::Text => DEPOT.array(depots.map(i64::from)),
         }
     }
@@ -189,13 +222,13 @@ impl Label {
 fn number_of_text(text: &str) -> Result<i64> {
     let status = || STATUSES.iter().position(|&status| status == text).map(|status| status as i64);
     let label = [PARCEL, DEPOT, REGION].iter().find_map(|label| label.number(text));
-    label.or_else(status).with_context(|| format!("Larchmont never wrote the text {text:?}"))
+    label.or_else(|| wide::number_of_uuid(text)).or_else(status).with_context(|| format!("Larchmont never wrote the text {text:?}"))
 }
 
 fn bigints(values: impl Iterator<Item = i64>) -> ArrayRef {
     Arc::new(Int64Array::from_iter_values(values))
 }
 
-fn record_batch<const N: usize>(columns: [(&str, ArrayRef, bool); N]) -> RecordBatch {
+fn record_batch<'a>(columns: impl IntoIterator<Item = (&'a str, ArrayRef, bool)>) -> RecordBatch {
     RecordBatch::try_from_iter_with_nullable(columns).expect("all columns are made from the same rows")
 }

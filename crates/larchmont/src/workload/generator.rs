@@ -46,6 +46,17 @@ impl Batch {
     pub fn updates(&self) -> usize {
         self.parcels.len() + self.routes.len()
     }
+
+    /// Leaves out the retraction of each correction, which a table with a primary key makes by itself.
+    pub fn drop_replaced_parcels(&mut self) {
+        self.parcels.dedup_by(|next, earlier| {
+            let replaces = earlier.1 < 0 && next.0.parcel_id == earlier.0.parcel_id;
+            if replaces {
+                *earlier = *next;
+            }
+            replaces
+        });
+    }
 }
 
 /// A parcel that was sent to the hot depot and will be taken back. Until then its slot reads as

@@ -11,6 +11,7 @@ mod oracle;
 mod relation;
 mod rows;
 mod versions;
+mod wide;
 
 pub use digest::{Digest, GroupCounts};
 pub use format::{Format, NULL};

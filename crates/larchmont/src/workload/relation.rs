@@ -1,6 +1,6 @@
 //! Larchmont's tables and views, and the SQL that creates them.
 
-use super::{DELIVERED, DEPOTS, Format, WAITING};
+use super::{DELIVERED, DEPOTS, Format, WAITING, wide};
 
 const REGIONS: i64 = 12;
 
@@ -50,14 +50,16 @@ pub fn statements(format: Format, hot: bool) -> Vec<String> {
     let (parcel, depot, status, money, known) = match format {
         Format::Integers => ("BIGINT", "INTEGER", "SMALLINT", "BIGINT", " NOT NULL"),
         Format::Text => ("TEXT", "TEXT", "TEXT", "DECIMAL(12, 2)", ""),
+        Format::Wide => ("TEXT", "INTEGER", "SMALLINT", "BIGINT", " NOT NULL"),
     };
+    let (customer, others) = if format == Format::Wide { ("TEXT", wide::definitions()) } else { ("INTEGER", String::new()) };
     let charge = format.charge();
     let (waiting, delivered) = (format.status_literal(WAITING), format.status_literal(DELIVERED));
     let mut statements = vec![
         format!(
-            "CREATE TABLE parcels (parcel_id {parcel} NOT NULL, customer_id INTEGER{known}, \
+            "CREATE TABLE parcels (parcel_id {parcel} NOT NULL, customer_id {customer}{known}, \
              depot_id {depot} NOT NULL, route_id INTEGER{known}, status {status} NOT NULL, weight_g INTEGER{known}, \
-             {charge} {money} NOT NULL, promised_at BIGINT NOT NULL) WITH (key = 'parcel_id')"
+             {charge} {money} NOT NULL, promised_at BIGINT NOT NULL{others}) WITH (key = 'parcel_id')"
         ),
         format!(
             "CREATE TABLE routes (route_id INTEGER NOT NULL, dest_depot {depot} NOT NULL, eta BIGINT NOT NULL) \

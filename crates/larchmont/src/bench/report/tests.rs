@@ -11,6 +11,7 @@ fn record(machine: u32, machines: u32, lag_ms: impl Fn(u64) -> u64) -> Record {
         format: Format::Integers,
         hot: false,
         keyed_by_depot: false,
+        upserts: false,
         subscribers: 2,
         workers: 1,
         cores: 1,
