@@ -42,7 +42,7 @@ impl Binder<'_> {
                     ast::DataType::Char(None) | ast::DataType::Character(None) => {
                         self.cast(text, &Declared::Char(u64::MAX))
                     }
-                    _ => self.cast(text, &Declared::of(&typed.data_type, self.edition)?),
+                    _ => self.declared(&typed.data_type).and_then(|declared| self.cast(text, &declared)),
                 }
             }
             Expr::Array(array) => self.array_of(&array.elem, None),
@@ -54,7 +54,7 @@ impl Binder<'_> {
                 format: None,
                 array: false,
             } => {
-                let declared = Declared::of(data_type, self.edition)?;
+                let declared = self.declared(data_type)?;
                 let value = match (&**expr, declared.data_type().item()) {
                     (Expr::Array(array), Some(item)) => self.array_of(&array.elem, Some(item))?,
                     _ => self.expr(expr)?,
