@@ -55,6 +55,15 @@ fn the_hot_mix_is_right_with_text_decimals_and_nulls() {
 }
 
 #[test]
+fn wide_rows_are_right_both_signed_and_as_upserts() {
+    for form in ["--mix standard", "--mix hot --upserts"] {
+        let dir = tempfile::tempdir().unwrap();
+        let output = finish(start(dir.path(), &format!("{SMALL} --nodes 2 --format wide --seconds 3 {form}")));
+        assert!(output.ends_with("right=true\n"), "{output}");
+    }
+}
+
+#[test]
 fn a_benchmark_stays_right_when_a_node_is_killed_under_its_load() {
     let dir = tempfile::tempdir().unwrap();
     let mut bench = start(dir.path(), &format!("{SMALL} --nodes 3 --seconds 12 --json report.json"));

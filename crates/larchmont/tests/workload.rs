@@ -142,9 +142,9 @@ fn a_group_on_two_rows_or_with_no_parcels_is_noticed() {
 }
 
 #[test]
-fn both_formats_read_back_as_the_numbers_that_the_oracle_uses() {
+fn all_formats_read_back_as_the_numbers_that_the_oracle_uses() {
     let updates = Generator::new(WORKLOAD, 0).batch(Order { mix: Mix::Standard, updates: 1_000, due_ms: 0 }).parcels;
-    for format in [Format::Integers, Format::Text] {
+    for format in [Format::Integers, Format::Text, Format::Wide] {
         let batch = format.parcels(&updates);
         assert_eq!(batch.columns().iter().any(|column| column.null_count() > 0), format == Format::Text);
         for (index, column) in batch.columns()[..8].iter().enumerate() {
@@ -152,4 +152,14 @@ fn both_formats_read_back_as_the_numbers_that_the_oracle_uses() {
             assert_eq!(Format::numbers(column).unwrap(), expected);
         }
     }
+}
+
+#[test]
+fn a_wide_parcel_with_the_columns_of_another_is_noticed() {
+    let updates = Generator::new(WORKLOAD, 0).batch(Order { mix: Mix::Standard, updates: 100, due_ms: 0 }).parcels;
+    let answer = Format::Wide.parcels(&updates).project(&Vec::from_iter(0..30)).unwrap();
+    assert_eq!(Format::numeric_columns(&answer).unwrap().len(), 8);
+    let mut columns = answer.slice(0, 50).columns().to_vec();
+    columns[12] = answer.column(12).slice(50, 50);
+    assert!(Format::numeric_columns(&arrow::array::RecordBatch::try_new(answer.schema(), columns).unwrap()).is_err());
 }

@@ -75,7 +75,7 @@ impl Packing {
         if self.is_coded { u64::from_le_bytes(dictionary.as_chunks().0[word as usize]) } else { word }
     }
 
-    /// Writes the words in `range` to the start of `out`, which needs room for [`GROUP`] more.
+    /// Writes the words in `range` to the start of `out`, which needs room for [`GROUP`] more. It prefetches nothing.
     pub fn unpack(self, packed: &[u8], range: Range<usize>, out: &mut [u64]) {
         if self.bits == 0 || range.is_empty() {
             return out[..range.len()].fill(self.base);
@@ -136,13 +136,11 @@ struct Groups<'a> {
     /// What is left of each stream in the last block, and how many bits that is: fewer than 64.
     left: [u64; GROUP],
     left_bits: u32,
-    /// How far ahead to prefetch.
-    ahead_bytes: usize,
 }
 
 impl<'a> Groups<'a> {
     #[inline(always)]
-    fn from(packing: Packing, blocks: &'a [Block], group: usize, ahead_bytes: usize) -> Self {
+    fn from(packing: Packing, blocks: &'a [Block], group: usize) -> Self {
         let first_bit = group * usize::from(packing.bits);
         let (mut left, skipped) = ([0; GROUP], first_bit as u32 % 64);
         if skipped > 0 {
@@ -155,7 +153,6 @@ impl<'a> Groups<'a> {
             blocks: blocks[first_bit.div_ceil(64)..].iter(),
             left,
             left_bits: (64 - skipped) % 64,
-            ahead_bytes,
         }
     }
 
@@ -167,7 +164,6 @@ impl<'a> Groups<'a> {
             self.left_bits -= bits;
         } else {
             let block = self.blocks.next().expect("the lane has all its blocks");
-            if self.ahead_bytes > 0 { prefetch(block.as_ptr().wrapping_add(self.ahead_bytes)); }
             for (i, (word, left)) in words.iter_mut().zip(&mut self.left).enumerate() {
                 *word |= stream(block, i) << self.left_bits;
                 *left = stream(block, i) >> 1 >> (bits - self.left_bits - 1);
@@ -255,9 +251,7 @@ vectorised! {
 
     fn unpack(packing: Packing, blocks: &[Block], range: Range<usize>, out: &mut [u64]) {
         let (first, unwanted) = (range.start / GROUP, range.start % GROUP);
-        // Readers go on to the next range of the same length, and its blocks are in too many places to be guessed.
-        let ahead_bytes = (range.len() * usize::from(packing.bits) / 8).clamp(4 * BLOCK_BYTES, 16 * BLOCK_BYTES) * (crate::knob() & 1);
-        let mut groups = Groups::from(packing, blocks, first, ahead_bytes);
+        let mut groups = Groups::from(packing, blocks, first);
         let mut head = [0; 2 * GROUP];
         head[..GROUP].copy_from_slice(&groups.next());
         out[..GROUP].copy_from_slice(&head[unwanted..][..GROUP]);

@@ -1,7 +1,7 @@
 //! Runs a scan over the pieces of a large arrangement, each in the cheapest way that gives the same answer.
 //!
-//! Runs are merged only where that can matter. Unmerged, they hold rows that have been retracted, so only expressions that
-//! can't fail may see them.
+//! Runs are merged only where that can matter. Unmerged, they hold rows that have been retracted, so no error in an
+//! expression that sees them may reach the reader.
 
 use std::sync::Arc;
 
@@ -23,7 +23,7 @@ const SIFTED_SHARE: usize = 8;
 
 type Cursor = Box<dyn Iterator<Item = trace::Result<Updates>> + Send>;
 
-/// The conditions of a scan that can be tested on any update.
+/// The conditions of a scan that can be tested on any update. If one fails, the runs are merged after all.
 #[derive(Debug)]
 pub(super) struct Sieve {
     /// Of the arrangement.
@@ -34,7 +34,10 @@ pub(super) struct Sieve {
 
 impl Sieve {
     pub fn of(scan: &Scan) -> Result<Option<Self>> {
-        let conditions = scan.safe_conditions();
+        // One on text may be slow, and there are more updates than rows.
+        let is_quick = |it: &Scalar| it.columns().iter().all(|column| column.data_type.arrow().is_primitive());
+        let mut conditions = scan.request.filter.conjuncts();
+        conditions.retain(|it| !scan.uses_count(it) && !it.is_volatile() && (!it.can_fail() || is_quick(it)));
         if conditions.is_empty() {
             return Ok(None);
         }

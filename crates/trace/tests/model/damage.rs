@@ -37,6 +37,20 @@ fn chunks_of_another_schema_or_out_of_order_are_refused() {
 }
 
 #[test]
+fn no_lane_of_a_wide_chunk_can_be_moved_to_where_reading_it_panics() {
+    let mut source = Source::corrected(1);
+    let batch = Batch::sort(&source.schema.clone(), &[source.updates(300, 0, 3)]).unwrap();
+    let bytes = batch.chunks()[0].as_bytes();
+    for at in 0..bytes.len().min(1000) {
+        for bit in [1, 128] {
+            let mut damaged = bytes.to_vec();
+            damaged[at] ^= bit;
+            exercise::exercise(&source.schema, damaged);
+        }
+    }
+}
+
+#[test]
 fn damage_under_a_right_checksum_never_panics() {
     let (mut rng, mut decoded) = (StdRng::seed_from_u64(1), 0);
     for schema in exercise::schemas() {

@@ -62,6 +62,26 @@ impl Source {
         Self { schema, rng, rows, distinct }
     }
 
+    /// Wide rows in a few versions for each key. Most columns are the same in all of them, and some in nearly all.
+    pub fn corrected(seed: u64) -> Self {
+        let mut rng = StdRng::seed_from_u64(seed);
+        let key = Column::new([DataType::Int64, DataType::Utf8][seed as usize % 2].clone(), false);
+        let value = Vec::from_iter((0..20).map(|_| Column::new(TYPES.choose(&mut rng).unwrap().clone(), rng.random())));
+        let schema = Schema::new(vec![key], value).unwrap();
+        let keys = *[20, 2000].choose(&mut rng).unwrap();
+        let of_keys = Self::of(schema.clone(), StdRng::seed_from_u64(seed), keys).rows;
+        let ids = arrow::compute::cast(&Int64Array::from_iter_values(0..keys.into()), &schema.key()[0].data_type);
+        let distinct = 3 * keys;
+        let mut with_versions = |column: &ArrayRef, corrected_share: f64| {
+            let pick = |row| if rng.random_bool(corrected_share) { rng.random_range(0..keys) } else { row / 3 };
+            take(column, &UInt32Array::from_iter_values((0..distinct).map(pick)), None).unwrap()
+        };
+        let mut rows = vec![with_versions(&ids.unwrap(), 0.0)];
+        let shares = [0.0, 0.0, 0.5, 0.0, 0.0, 0.0003, 0.0, 0.0, 0.0, 0.0].into_iter().cycle();
+        rows.extend(of_keys[1..].iter().zip(shares).map(|(column, share)| with_versions(column, share)));
+        Self { schema, rng, rows, distinct }
+    }
+
     /// `len` updates at times from `first` to `last`.
     pub fn updates(&mut self, len: usize, first: u64, last: u64) -> Updates {
         let picks = UInt32Array::from_iter_values((0..len).map(|_| self.rng.random_range(0..self.distinct)));

@@ -107,6 +107,12 @@ impl Pair {
                 == answer
         );
 
+        // Chunks are saved with the times that they are stored with.
+        let has_staged = !self.spine.staged().is_empty();
+        let saved = read.key_hashes.ranges().iter().flat_map(|&range| snapshot.compact_lightly(range, read.clone()));
+        let saved = saved.map(|chunks| Batch::from_chunks(&schema, chunks.flatten().collect()).unwrap());
+        assert!(observed(&schema, Snapshot::of(&schema, saved).read(Read::all())) == answer || has_staged);
+
         self.check_probe(&snapshot, read, &answer);
     }
 
@@ -138,12 +144,52 @@ proptest! {
 
     #[test]
     fn a_spine_reads_like_a_map_after_any_pushes_merges_pops_and_cuts(seed: u64) {
-        act_and_check(seed, None);
+        act_and_check(Source::new(seed), None);
     }
 
     #[test]
     fn so_it_does_while_its_chunks_move_to_disk_and_back(seed: u64) {
-        act_and_check(seed, Some(Disk::new(seed % 3 * 200_000, seed.is_multiple_of(2))));
+        act_and_check(Source::new(seed), Some(Disk::new(seed % 3 * 200_000, seed.is_multiple_of(2))));
+    }
+}
+
+#[test]
+fn so_it_does_with_wide_rows_that_differ_in_few_columns() {
+    for seed in 0..8 {
+        act_and_check(Source::corrected(seed), (seed % 4 == 3).then(|| Disk::new(200_000, true)));
+    }
+}
+
+#[test]
+fn a_correction_of_a_wide_row_takes_little_more_than_its_insertion() {
+    let column = Column::new(DataType::Int64, false);
+    let schema = Schema::new(vec![column.clone()], vec![column; 30]).unwrap();
+    let rows = |version: i64, diff: i64| {
+        let value = |id: i64, column: i64| (id + version * i64::from(column == 7)).wrapping_mul(0x1234_5678_9abc_def1 + 2 * column);
+        let column = |column| Arc::new(Int64Array::from_iter_values((0..9000).map(|id| value(id, column)))) as ArrayRef;
+        Updates::new((0..31).map(column).collect(), Time(1), vec![diff; 9000])
+    };
+    let insertions = Batch::sort(&schema, &[rows(1, 1)]).unwrap();
+    let corrections = Batch::sort(&schema, &[rows(0, -1), rows(1, 1)]).unwrap();
+    assert_eq!(corrections.len(), 2 * insertions.len());
+    assert!(corrections.size_bytes() < insertions.size_bytes() * 11 / 10);
+}
+
+#[test]
+fn large_runs_of_history_are_saved_without_being_packed_anew() {
+    let mut spine = Spine::new(&numbers_schema());
+    for time in 1..=40 {
+        spine.push(numbers(0..if time % 10 == 0 { 100_000 } else { 500 }, |id| id / 30, time, 1));
+    }
+    let snapshot = spine.snapshot();
+    let addresses = |chunks: &[Chunk]| Vec::from_iter(chunks.iter().map(|chunk| chunk.as_bytes().as_ptr()));
+    let stored = snapshot.batches(HashRange::ALL, Time::MAX);
+    let stored = Vec::from_iter(stored.iter().flat_map(|batch| addresses(batch.chunks())));
+    let batches = snapshot.compact_lightly(HashRange::new(1 << 62, 3 << 62), Read::changes(Time(0), Time(40)));
+    let batches = Vec::from_iter(batches.into_iter().map(|chunks| addresses(&Vec::from_iter(chunks.flatten()))));
+    assert_eq!(batches.len(), 5);
+    for batch in &batches[..4] {
+        assert!(batch.len() > 10 && batch[1..batch.len() - 1].iter().all(|chunk| stored.contains(chunk)));
     }
 }
 
@@ -182,8 +228,7 @@ fn what_is_staged_reads_as_if_it_had_been_written_when_its_span_was_closed() {
     }
 }
 
-fn act_and_check(seed: u64, disk: Option<Disk>) {
-    let source = Source::new(seed);
+fn act_and_check(source: Source, disk: Option<Disk>) {
     let spine = Spine::new(&source.schema);
     let mut pair = Pair { spine, source, map: Map::new(), since: 0, committed: 0, now: 0, disk, moved: None };
     for step in 0..80 {
