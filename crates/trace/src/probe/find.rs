@@ -10,6 +10,7 @@ use repr::HashRange;
 
 use super::count_below;
 use crate::chunk::gallop;
+use crate::positions::{MASK_BITS, list_set_bits};
 use crate::rows::Rows;
 use crate::run::Run;
 use crate::{Chunk, hash};
@@ -27,6 +28,13 @@ const NEEDLES_A_SPAN: usize = 64;
 /// So many bisections fit the registers.
 const NEEDLES_AT_ONCE: usize = 8;
 
+/// Testing this many keys in the filter costs about as much as locating one.
+const TESTS_PER_NEEDLE: usize = 6;
+/// With fewer wanted key hashes, no filter is made.
+const MIN_FILTERED: usize = 256;
+/// So about one in this many of the keys that are not wanted passes the filter.
+const FILTER_BITS_PER_WANTED: usize = 32;
+
 /// A chunk, by its index in its run, and which of the wanted key hashes lie within its bounds.
 pub(super) type Asked = (usize, Range<usize>);
 
@@ -41,6 +49,12 @@ pub(super) struct Finder {
     /// Those of the chunks that are searched, in order. The first `taken` have been given out.
     searches: Vec<Interpolation>,
     taken: usize,
+    /// A bit for each ending of a key hash, which is set if some wanted one has it. Most runs have few of those that are wanted.
+    filter: Vec<u64>,
+    /// The keys that pass it: as masks, as a list, and their key hashes.
+    masks: Vec<u64>,
+    candidates: Vec<u32>,
+    needles: Vec<u64>,
 }
 
 /// The search for one key hash in one chunk. Either `low` and `high` are one key, which has the key hash, or the key hash is strictly
@@ -103,6 +117,16 @@ impl Interpolation {
 }
 
 impl Finder {
+    /// Says that until the next call no other key hashes than these will be wanted.
+    pub fn expect(&mut self, wanted: &[u64]) {
+        self.filter.clear();
+        if wanted.len() >= MIN_FILTERED {
+            let words = (wanted.len() * FILTER_BITS_PER_WANTED / MASK_BITS).next_power_of_two();
+            self.filter.resize(words, 0);
+            wanted.iter().for_each(|&key_hash| self.filter[(key_hash >> 6) as usize & (words - 1)] |= 1 << (key_hash % 64));
+        }
+    }
+
     /// Does the searches in those of `chunks` that are not worth hashing. [`Finder::find`] must then be called for each of
     /// `chunks`, in order.
     pub fn search(&mut self, run: &Run, chunks: &[Asked], wanted: &[u64]) {
@@ -171,9 +195,17 @@ impl Finder {
 
     /// Works out `matches`, by looking for the fewer key hashes among the more.
     fn match_key_hashes(&mut self, wanted: &[u64]) {
-        let Self { key_hashes, positions, matches, .. } = self;
-        let seeks_wanted = wanted.len() <= key_hashes.len();
-        let (needles, haystack) = if seeks_wanted { (wanted, &key_hashes[..]) } else { (&key_hashes[..], wanted) };
+        let Self { key_hashes, positions, matches, filter, masks, candidates, needles, .. } = self;
+        let is_filtered = !filter.is_empty() && key_hashes.len() <= TESTS_PER_NEEDLE * wanted.len();
+        if is_filtered {
+            mark_candidates(filter, key_hashes, masks);
+            list_set_bits(masks, candidates);
+            needles.clear();
+            needles.extend(candidates.iter().map(|&key| key_hashes[key as usize]));
+        }
+        let keys = if is_filtered { &needles[..] } else { &key_hashes[..] };
+        let seeks_wanted = wanted.len() <= keys.len();
+        let (needles, haystack) = if seeks_wanted { (wanted, keys) } else { (keys, wanted) };
         locate(needles, haystack, positions);
         matches.resize(needles.len(), (0, 0));
         let mut count = 0;
@@ -184,6 +216,24 @@ impl Finder {
             previous = Some(needle);
         }
         matches.truncate(count);
+        if is_filtered {
+            matches.iter_mut().for_each(|(_, key)| *key = candidates[*key as usize]);
+        }
+    }
+}
+
+vectorised! {
+    /// Sets `masks` to a bit for each of `key_hashes` that passes `filter`.
+    fn mark_candidates(filter: &[u64], key_hashes: &[u64], masks: &mut Vec<u64>) {
+        assert!(filter.len().is_power_of_two());
+        masks.clear();
+        for key_hashes in key_hashes.chunks(MASK_BITS) {
+            let mut mask = 0u64;
+            for (bit, &key_hash) in key_hashes.iter().enumerate() {
+                mask |= (filter[(key_hash >> 6) as usize & (filter.len() - 1)] >> (key_hash % 64) & 1) << bit;
+            }
+            masks.push(mask);
+        }
     }
 }
 
