@@ -7,7 +7,7 @@
 use super::Layer;
 use crate::Schema;
 use crate::positions::{list_set_bits, mark_zeros};
-use crate::rows::{Rows, count_nonzero};
+use crate::rows::{Rows, count_nonzero, gather};
 use crate::schema::Lane;
 
 /// Saving fewer entries would not pay for the offsets, and for spreading the entries out again.
@@ -46,14 +46,17 @@ impl Layering {
         Self { layers, offsets: [key_offsets, value_offsets], repeats }
     }
 
-    /// Leaves only the words of its layer's entries at the start of each lane.
-    pub fn drop_repeats(&self, rows: &mut Rows) {
-        for (lane, &layer) in self.layers.iter().enumerate() {
-            if let Some(offsets) = self.offsets.get(layer as usize).filter(|offsets| !offsets.is_empty())
-                && rows.constant(lane).is_none()
-            {
-                let words = rows.lane_mut(lane);
-                offsets.iter().enumerate().for_each(|(entry, &row)| words[entry] = words[row as usize]);
+    /// Leaves only the words of its layer's entries at the start of each lane. `words` is a buffer.
+    pub fn drop_repeats(&self, rows: &mut Rows, words: &mut Vec<u64>) {
+        for (layer, offsets) in Layer::ALL.into_iter().zip(&self.offsets).filter(|(_, offsets)| !offsets.is_empty()) {
+            let firsts = Vec::from_iter(offsets.iter().map(|&row| row as u32));
+            words.resize(firsts.len(), 0);
+            for lane in 0..self.layers.len() {
+                if self.layers[lane] == layer && rows.constant(lane).is_none() {
+                    let all = rows.lane_mut(lane);
+                    gather(&firsts, words, |row| all[row]);
+                    all[..firsts.len()].copy_from_slice(words);
+                }
             }
         }
     }
@@ -74,10 +77,10 @@ fn lanes_worth_moving(schema: &Schema, rows: &Rows, changes: &[u64]) -> Vec<usiz
     }
     let follows_the_key = |&lane: &usize| {
         let words = rows.lane(lane);
-        let mut pairs = before_repeats.iter().map(|&row| (words[row as usize], words[row as usize + 1]));
+        let tails_differ = |&row: &u32| rows.tails_differ(words[row as usize], words[row as usize + 1]);
         match schema.lanes()[lane] {
-            Lane::Tail => !pairs.any(|(word, next)| rows.tails_differ(word, next)),
-            Lane::Null | Lane::Word => pairs.all(|(word, next)| word == next),
+            Lane::Tail => !before_repeats.iter().any(tails_differ),
+            Lane::Null | Lane::Word => changes_only_with(words, changes),
         }
     };
     Some(Vec::from_iter(varying().filter(follows_the_key))).filter(|moved| is_worth_it(moved.len())).unwrap_or_default()
@@ -97,4 +100,15 @@ fn positions(changes: &[u64], of_zeros: bool) -> Vec<u32> {
     mark_zeros(changes, of_zeros, &mut masks);
     list_set_bits(&masks, &mut positions);
     positions
+}
+
+vectorised! {
+    /// Whether each of `words` equals the next wherever `changes` has a 0.
+    fn changes_only_with(words: &[u64], changes: &[u64]) -> bool {
+        let mut differing = 0;
+        for (&change, (word, next)) in changes.iter().zip(words.iter().zip(&words[1..])) {
+            differing |= (word ^ next) & u64::from(change == 0).wrapping_neg();
+        }
+        differing == 0
+    }
 }
