@@ -5,10 +5,13 @@
 //! position commits with its rows, and a sink's is at its destination. Two nodes may briefly run one task, so each kind
 //! fences the other.
 
+pub mod format;
+mod kafka;
 pub mod kinds;
 pub mod options;
 pub mod postgres;
 mod runner;
+mod sink;
 mod statements;
 pub mod task;
 pub mod writer;

@@ -50,6 +50,7 @@ impl Drop for Running {
 
 pub async fn run(frontend: Arc<Frontend>) -> Infallible {
     let node = &frontend.node;
+    tokio::spawn(crate::sink::watch_quotas(node.clone()));
     let mut running = BTreeMap::<(u64, u32), Running>::new();
     loop {
         tokio::time::sleep(REVIEW_PERIOD).await;
