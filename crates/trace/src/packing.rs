@@ -148,12 +148,7 @@ impl<'a> Groups<'a> {
                 *left = stream(&blocks[first_bit / 64], i) >> skipped;
             }
         }
-        Self {
-            packing,
-            blocks: blocks[first_bit.div_ceil(64)..].iter(),
-            left,
-            left_bits: (64 - skipped) % 64,
-        }
+        Self { packing, blocks: blocks[first_bit.div_ceil(64)..].iter(), left, left_bits: (64 - skipped) % 64 }
     }
 
     #[inline(always)]

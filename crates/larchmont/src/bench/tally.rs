@@ -34,7 +34,8 @@ impl Tally {
 
 /// Calls `each` with the numbers that each row stands for, and its `_diff` or else 1.
 pub fn for_each_row(batch: &RecordBatch, mut each: impl FnMut(&[i64], i64) -> Result<()>) -> Result<()> {
-    let mut columns = Format::numeric_columns(batch)?.iter().map(|column| Format::numbers(column)).collect::<Result<Vec<_>>>()?;
+    let mut columns =
+        Format::numeric_columns(batch)?.iter().map(|column| Format::numbers(column)).collect::<Result<Vec<_>>>()?;
     let diffs = batch.schema_ref().index_of("_diff").ok().map(|index| columns.remove(index));
     let mut row = vec![0; columns.len()];
     for index in 0..batch.num_rows() {

@@ -45,7 +45,9 @@ impl Interest {
     pub fn query(self, settings: &Settings) -> String {
         let filter = match self {
             Self::Inventory => String::new(),
-            Self::CustomerTotals(customer) => format!(" WHERE customer_id = {}", settings.format.id_literal(customer.into())),
+            Self::CustomerTotals(customer) => {
+                format!(" WHERE customer_id = {}", settings.format.id_literal(customer.into()))
+            }
             Self::LateAtDepot(depot) => format!(" WHERE depot_id = {}", settings.format.depot_literal(depot.into())),
         };
         format!("SELECT * FROM {}{filter}", self.relation().name())

@@ -112,7 +112,11 @@ impl Format {
     pub fn routes(self, updates: &[(Route, i8)]) -> RecordBatch {
         let routes = || updates.iter().map(|(route, _)| route);
         record_batch([
-            ("route_id", Arc::new(Int32Array::from_iter_values(routes().map(|route| route.route_id))) as ArrayRef, false),
+            (
+                "route_id",
+                Arc::new(Int32Array::from_iter_values(routes().map(|route| route.route_id))) as ArrayRef,
+                false,
+            ),
             ("dest_depot", self.depot_ids(routes().map(|route| route.dest_depot)), false),
             ("eta", bigints(routes().map(|route| route.eta)), false),
             ("_diff", bigints(updates.iter().map(|&(_, diff)| diff.into())), false),
@@ -222,7 +226,10 @@ impl Label {
 fn number_of_text(text: &str) -> Result<i64> {
     let status = || STATUSES.iter().position(|&status| status == text).map(|status| status as i64);
     let label = [PARCEL, DEPOT, REGION].iter().find_map(|label| label.number(text));
-    label.or_else(|| wide::number_of_uuid(text)).or_else(status).with_context(|| format!("Larchmont never wrote the text {text:?}"))
+    label
+        .or_else(|| wide::number_of_uuid(text))
+        .or_else(status)
+        .with_context(|| format!("Larchmont never wrote the text {text:?}"))
 }
 
 fn bigints(values: impl Iterator<Item = i64>) -> ArrayRef {

@@ -52,7 +52,8 @@ pub fn statements(format: Format, hot: bool) -> Vec<String> {
         Format::Text => ("TEXT", "TEXT", "TEXT", "DECIMAL(12, 2)", ""),
         Format::Wide => ("TEXT", "INTEGER", "SMALLINT", "BIGINT", " NOT NULL"),
     };
-    let (customer, others) = if format == Format::Wide { ("TEXT", wide::definitions()) } else { ("INTEGER", String::new()) };
+    let (customer, others) =
+        if format == Format::Wide { ("TEXT", wide::definitions()) } else { ("INTEGER", String::new()) };
     let charge = format.charge();
     let (waiting, delivered) = (format.status_literal(WAITING), format.status_literal(DELIVERED));
     let mut statements = vec![

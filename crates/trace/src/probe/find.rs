@@ -123,7 +123,9 @@ impl Finder {
         if wanted.len() >= MIN_FILTERED {
             let words = (wanted.len() * FILTER_BITS_PER_WANTED / MASK_BITS).next_power_of_two();
             self.filter.resize(words, 0);
-            wanted.iter().for_each(|&key_hash| self.filter[(key_hash >> 6) as usize & (words - 1)] |= 1 << (key_hash % 64));
+            wanted
+                .iter()
+                .for_each(|&key_hash| self.filter[(key_hash >> 6) as usize & (words - 1)] |= 1 << (key_hash % 64));
         }
     }
 

@@ -165,7 +165,9 @@ fn a_correction_of_a_wide_row_takes_little_more_than_its_insertion() {
     let column = Column::new(DataType::Int64, false);
     let schema = Schema::new(vec![column.clone()], vec![column; 30]).unwrap();
     let rows = |version: i64, diff: i64| {
-        let value = |id: i64, column: i64| (id + version * i64::from(column == 7)).wrapping_mul(0x1234_5678_9abc_def1 + 2 * column);
+        let value = |id: i64, column: i64| {
+            (id + version * i64::from(column == 7)).wrapping_mul(0x1234_5678_9abc_def1 + 2 * column)
+        };
         let column = |column| Arc::new(Int64Array::from_iter_values((0..9000).map(|id| value(id, column)))) as ArrayRef;
         Updates::new((0..31).map(column).collect(), Time(1), vec![diff; 9000])
     };
