@@ -10,6 +10,7 @@ import urllib.error
 import pytest
 from harness import deltrie, eventually, require
 from harness.cluster import ROOT
+from harness.upstream import Upstream
 from playwright.sync_api import expect, sync_playwright
 
 expect.set_options(timeout=60_000)
@@ -45,6 +46,20 @@ def visit():
 def submit(page, button, sql):
     page.fill("#statement", sql)
     page.click(button)
+
+
+def test_the_console_never_says_up_to_date_beside_a_stuck_source(start_cluster, visit):
+    node = start_cluster()[0]
+    with Upstream() as upstream:
+        upstream.sql("CREATE TABLE t (n int); INSERT INTO t VALUES (1), (2); CREATE PUBLICATION p FOR TABLE t")
+        node.sql(f"CREATE SOURCE \"<b>shop\" FROM POSTGRES (connection = '{upstream.url}', publication = 'p')")
+        page = visit(node)
+        expect(page.locator("#connectors tbody")).to_contain_text(re.compile("<b>shop.*running"))
+        expect(page.locator("#verdict h1")).to_have_text("Idle and up to date")
+        assert 'deltrie_connector_stopped{kind="source",name="<b>shop"} 0' in node.http("/metrics")
+        upstream.crash()
+        expect(page.locator("#verdict h1")).to_have_text("Source <b>shop is failing, and tries again")
+        expect(page.locator("#connectors tbody")).to_contain_text(re.compile("retrying.*cannot connect to PostgreSQL"))
 
 
 def test_the_console_shows_a_failure_and_its_repair(start_cluster, visit):

@@ -123,6 +123,12 @@ def test_keys_may_change_and_tables_may_lack_one(node, either):
     converge(node, either, "keyed", "bag")
 
 
+def test_a_row_of_the_snapshot_is_printed_as_its_retraction_is(node, upstream):
+    follow(node, upstream, "CREATE TABLE t (r regclass); ALTER TABLE t REPLICA IDENTITY FULL; INSERT INTO t VALUES ('t')")
+    upstream.sql("DELETE FROM t")
+    converge(node, upstream, "t")
+
+
 def test_large_values_outlast_updates_that_leave_them_alone(node, either):
     large = [LARGE.format(salt) for salt in "abc"]
     follow(
@@ -218,10 +224,12 @@ def test_an_enum_keeps_its_order_and_gets_new_labels(node, either):
     node.sql("DROP SOURCE shop")
 
 
-def test_a_rewrite_that_the_log_does_not_show_is_copied_again(node, upstream):
-    follow(node, upstream, "CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 1)")
-    upstream.sql("ALTER TABLE t ALTER n TYPE int USING n + 1")
-    converge(node, upstream, "t")
+def test_a_rewrite_that_the_log_does_not_show_is_copied_again_before_any_later_commit_shows(node, upstream):
+    follow(node, upstream, "CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 0); CREATE TABLE marks (m int)")
+    for count in range(1, 4):
+        upstream.sql("ALTER TABLE t ALTER n TYPE int USING n + 1; INSERT INTO marks VALUES (1)")
+        query = f"SELECT n FROM shop.t WHERE (SELECT count(*) FROM shop.marks) = {count}"
+        assert eventually(lambda query=query: node.sql(query)) == [(count,)]
 
 
 @pytest.mark.parametrize(

@@ -25,6 +25,8 @@ const CONNECT_TIME_LIMIT: Duration = Duration::from_secs(10);
 const KEEPALIVE_TIME: Duration = Duration::from_secs(15);
 const SETTINGS: &str = "-c DateStyle=ISO -c IntervalStyle=postgres -c TimeZone=UTC -c extra_float_digits=3 \
     -c bytea_output=hex -c standard_conforming_strings=on -c statement_timeout=0 -c idle_in_transaction_session_timeout=0";
+/// The path decides how the name of a table or a type is printed, which must be as in the snapshot.
+const REPLICATION_SETTINGS: &str = "-c search_path=pg_catalog -c lock_timeout=0 -c idle_session_timeout=0";
 
 pub struct Server {
     config: Config,
@@ -118,7 +120,7 @@ impl Server {
         ReplicationConfig::new(&self.host, user, password, database, slot, publication)
             .with_port(self.port)
             .with_tls(self.tls.clone())
-            .with_options(self.config.get_options().unwrap_or_default())
+            .with_options(format!("{} {REPLICATION_SETTINGS}", self.config.get_options().unwrap_or_default()))
             .with_application_name(self.config.get_application_name().unwrap_or_default())
     }
 }

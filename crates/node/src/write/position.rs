@@ -70,7 +70,7 @@ impl PositionWriter {
     pub async fn publish(
         &mut self,
         position: Position,
-        staged: StagedWrite,
+        staged: &StagedWrite,
         change: impl Fn(&Catalog) -> Result<Altered> + Send + Sync,
     ) -> Result<()> {
         assert!(self.unanswered.is_empty(), "a staged write began before the earlier ones had committed");

@@ -6,6 +6,7 @@
 mod changes;
 mod history;
 mod pgoutput;
+mod replication;
 mod resume;
 mod review;
 mod rows;
@@ -21,14 +22,14 @@ use std::time::{Duration, Instant};
 
 use arrow::array::RecordBatch;
 use node::{PositionWriter, StagedWrite};
-use pgwire_replication::{ReplicationClient, ReplicationConfig};
 use sql::{Catalog, Connector, Error, Relation, Result, SqlState, Unreadable, quote_identifier};
 
-use super::connect::{Server, describe_replication};
+use super::connect::Server;
 use crate::kinds::{Checked, New};
 use crate::options::{Options, invalid};
 use crate::statements::{erase_positions, position_name};
 use crate::task::{Failure, Task};
+use replication::Replication;
 use upstream::{NOT_READY, Upstream, slot_name};
 
 /// The note that names the upstream's history.
@@ -138,20 +139,5 @@ async fn stage_part(staged: &StagedWrite, part: Vec<(Arc<Relation>, RecordBatch)
             }
             outcome => return outcome,
         }
-    }
-}
-
-/// A connection for replication that has yet to start streaming. Dropping it closes it at once.
-struct Replication(ReplicationClient);
-
-impl Replication {
-    async fn connect(config: ReplicationConfig) -> Result<Self> {
-        ReplicationClient::connect_gated(config).await.map(Self).map_err(describe_replication)
-    }
-}
-
-impl Drop for Replication {
-    fn drop(&mut self) {
-        self.0.abort();
     }
 }

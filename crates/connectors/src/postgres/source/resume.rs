@@ -8,11 +8,15 @@ use super::history::{self, Commit};
 use super::pgoutput::{self, Layout, Message};
 use super::upstream::{NOT_READY, Upstream, in_time, slot_name};
 use super::{HISTORY, Replication};
-use crate::postgres::connect::{CONNECTION_FAILURE, Server, describe_replication};
+use crate::postgres::connect::{Server, describe_replication};
 use crate::task::{Failure, Task};
 
 /// How often the slot is confirmed, at most.
 const FEEDBACK_PERIOD: std::time::Duration = std::time::Duration::from_millis(500);
+
+/// The library's queue is bounded by a count, and any event may be a large row.
+const MEMORY_BYTES_AN_EVENT: u64 = 4 << 20;
+const MAX_QUEUED_EVENTS: u64 = 4096;
 
 /// The log from a position on.
 pub struct Log {
@@ -50,7 +54,8 @@ pub async fn open(task: &Task, server: &Server, upstream: &Upstream, position: P
     let last = Commit::before(position);
     let config = server.for_replication(&slot, &quote_identifier(&upstream.publication));
     let config = config.with_start_lsn(if last.is_some() { confirmed } else { at }).with_ack_lsn(confirmed);
-    let mut replication = Replication::connect(config.with_status_interval(FEEDBACK_PERIOD)).await?;
+    let events = (task.node.memory().limit_bytes() / MEMORY_BYTES_AN_EVENT).clamp(1, MAX_QUEUED_EVENTS) as usize;
+    let mut replication = Replication::connect(config.with_status_interval(FEEDBACK_PERIOD).with_buffer_size(events)).await?;
     let started = async {
         replication.0.start().await.map_err(describe_replication)?;
         replication.0.wait_started().await.map_err(describe_replication)
@@ -103,13 +108,6 @@ impl Log {
                 _ => {}
             }
         }
-    }
-}
-
-impl Replication {
-    pub async fn next(&mut self) -> Result<ReplicationEvent> {
-        let ended = || Error::new(CONNECTION_FAILURE, "PostgreSQL has ended the replication");
-        self.0.recv().await.map_err(describe_replication)?.ok_or_else(ended)
     }
 }
 

@@ -1,16 +1,14 @@
 //! What an upstream table is like, and what a change to that means for our copy.
 //!
 //! The log says nothing of DDL, though much of it changes rows. So each table's shape is kept, and compared with the
-//! upstream's catalog every second, and before any change that may come after an `ALTER`.
+//! upstream's catalog before our tables pass any place in the log that is newer than the last comparison.
 
 use serde::{Deserialize, Serialize};
 use session::pg_types;
-use sql::{Catalog, Error, QualifiedName, Result, SqlType, quote_identifier};
-use tokio_postgres::Client;
+use sql::{Catalog, QualifiedName, SqlType, quote_identifier};
 use tokio_postgres::types::Type;
 
 use super::pgoutput::Oid;
-use crate::postgres::describe;
 use crate::statements::apply;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -73,14 +71,6 @@ pub enum Drift {
 }
 
 impl Shape {
-    /// Those of `tables` that exist. Those in `public` come first.
-    pub async fn read(client: &Client, publication: &str, tables: &[Oid]) -> Result<Vec<Self>> {
-        let parameters: [(&(dyn tokio_postgres::types::ToSql + Sync), _); 2] =
-            [(&publication, Type::TEXT), (&tables, Type::OID_ARRAY)];
-        let rows = client.query_typed(include_str!("shapes.sql"), &parameters).await.map_err(|it| describe(&it))?;
-        rows.iter().map(|row| serde_json::from_str(row.get(0)).map_err(Error::internal)).collect()
-    }
-
     /// Its name in the upstream's SQL.
     pub fn sql_name(&self) -> String {
         format!("{}.{}", quote_identifier(&self.schema), quote_identifier(&self.name))

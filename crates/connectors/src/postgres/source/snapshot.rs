@@ -121,7 +121,7 @@ async fn copy_all(
         refusals.iter().for_each(|(table, why)| tables[*table].stop(&mut source, &why.message));
         catalog.with_connector(source).map(changed_to)
     };
-    Ok(writer.publish(history::position(start, None), staged, note).await?)
+    Ok(writer.publish(history::position(start, None), &staged, note).await?)
 }
 
 /// Makes sure that the source's slot keeps the log from now on.

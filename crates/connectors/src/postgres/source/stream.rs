@@ -3,6 +3,9 @@
 //! Rows collect until a commit, and go out with the position after it. A transaction that outgrows memory, or truncates a
 //! table, goes out in parts as a staged write, and is published at its commit. Only a position that has committed here is
 //! confirmed to the slot. While our tables are idle, the position alone is written, so the slot still advances.
+//!
+//! No position is written before a [review](super::review) of the upstream's catalog that began after it. So no reader sees a
+//! table as it was before some DDL, beside a commit that came after that.
 
 use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
@@ -14,6 +17,7 @@ use pgwire_replication::{Lsn, ReplicationEvent};
 use sql::{Error, Relation, Result, SqlState};
 use tokio::task::block_in_place;
 use tokio::time::{Instant, sleep_until};
+use tokio_util::task::AbortOnDropHandle;
 
 use super::changes::TableChanges;
 use super::history::{self, Commit};
@@ -30,9 +34,11 @@ const WRITE_SPACING: Duration = Duration::from_millis(10);
 /// The same for those that have no rows, and how often an idle stream looks up.
 const IDLE_WRITE_SPACING: Duration = Duration::from_secs(1);
 const IDLE_TURN_SPACING: Duration = Duration::from_millis(200);
-const MIN_REVIEW_SPACING: Duration = Duration::from_secs(1);
-/// Reviews are given one part in this many of the time.
-const REST_A_REVIEW_TIME: u32 = 20;
+/// A review is followed by a rest of so many times its length: before another for the sake of a write, and before an idle one.
+const REST_A_REVIEW_TIME: u32 = 4;
+const IDLE_REST_A_REVIEW_TIME: u32 = 20;
+/// However slow the last review was, the next for a write's sake waits no longer. An idle one waits at least so long.
+const REVIEW_SPACING: Duration = Duration::from_secs(1);
 /// A commit is in the log a moment before others can see it, or longer if it waits for a standby.
 const MAX_WAIT_FOR_CATALOG: Duration = Duration::from_secs(5);
 /// A write is full at this share of a staged write's part, and a transaction is staged once it passes a whole one.
@@ -66,7 +72,9 @@ struct Stream<'a> {
     last_commit: Option<Commit>,
     /// Where the commit is of the transaction that is being received.
     open_transaction: Option<Lsn>,
-    staged: Option<StagedWrite>,
+    staged: Option<Arc<StagedWrite>>,
+    /// Its last part, which is written while the next is received.
+    part_under_way: Option<AbortOnDropHandle<Result<()>>>,
     /// Of the rows that have been received, and are in no write yet.
     unwritten_bytes: usize,
     /// When the oldest transaction that has not been sent was committed.
@@ -76,8 +84,10 @@ struct Stream<'a> {
     /// For each write with rows that has yet to commit: its position, its `unsent_since`, and its number of rows.
     in_flight: VecDeque<(Lsn, SystemTime, u64)>,
     unsent_rows: u64,
+    last_turn: Instant,
     next_turn: Instant,
-    next_review: Instant,
+    /// When the last review ended, and how long it took.
+    last_review: (Instant, Duration),
     /// Where the log ended just before the last review.
     reviewed: Lsn,
     /// An end of the log that has not been received yet, and when it was seen.
@@ -103,13 +113,15 @@ pub async fn follow(task: &Task, server: &Server, writer: &mut PositionWriter) -
         last_commit: Commit::before(position),
         open_transaction: None,
         staged: None,
+        part_under_way: None,
         unwritten_bytes: 0,
         unsent_since: None,
         sent: (Lsn(position.offset), Instant::now()),
         in_flight: VecDeque::new(),
         unsent_rows: 0,
+        last_turn: Instant::now(),
         next_turn: Instant::now(),
-        next_review: Instant::now(),
+        last_review: (Instant::now(), Duration::ZERO),
         reviewed: Lsn::ZERO,
         unreached: None,
     };
@@ -151,15 +163,14 @@ impl Stream<'_> {
             ReplicationEvent::Commit { end_lsn, commit_time_micros, .. } => {
                 (self.open_transaction, self.received) = (None, end_lsn);
                 self.last_commit = Some(Commit::new(end_lsn, commit_time_micros));
-                self.next_turn = self.next_turn.min(self.sent.1 + WRITE_SPACING);
+                self.next_turn = self.next_turn.min(self.last_turn + WRITE_SPACING);
             }
             ReplicationEvent::KeepAlive { wal_end, .. } if self.open_transaction.is_none() => {
                 self.received = self.received.max(wal_end);
             }
             _ => {}
         }
-        let is_full = self.staged.is_some() || self.unwritten_bytes >= self.part_bytes / WRITES_A_PART;
-        if is_full || Instant::now() >= self.next_turn { Box::pin(self.turn()).await } else { Ok(()) }
+        if self.is_full() || Instant::now() >= self.next_turn { Box::pin(self.turn()).await } else { Ok(()) }
     }
 
     async fn take_message(&mut self, message: Message<'_>) -> Result<(), End> {
@@ -194,25 +205,36 @@ impl Stream<'_> {
 
     /// Does what is due. Within a transaction, nothing is sent.
     async fn turn(&mut self) -> Result<(), End> {
-        if Instant::now() >= self.next_review {
+        let is_due = self.unsent_since.is_some() || self.sent.1.elapsed() >= IDLE_WRITE_SPACING;
+        let has_write = self.open_transaction.is_none() && self.received > self.sent.0 && is_due;
+        let (rest, review_time) = (self.last_review.0.elapsed(), self.last_review.1);
+        let has_rested = rest >= REVIEW_SPACING.min(REST_A_REVIEW_TIME * review_time);
+        let write_needs_it = has_write && self.received > self.reviewed && (has_rested || self.is_full());
+        if write_needs_it || rest >= REVIEW_SPACING.max(IDLE_REST_A_REVIEW_TIME * review_time) {
             self.review().await?;
         }
-        let is_due = self.unsent_since.is_some() || self.sent.1.elapsed() >= IDLE_WRITE_SPACING;
-        if self.open_transaction.is_none() && self.received > self.sent.0 && is_due {
+        if has_write && self.received <= self.reviewed {
             self.send().await?;
         }
         self.confirm_and_report()?;
-        self.next_turn = Instant::now() + if self.in_flight.is_empty() { IDLE_TURN_SPACING } else { WRITE_SPACING };
+        let is_idle = self.in_flight.is_empty() && self.unsent_since.is_none();
+        self.last_turn = Instant::now();
+        self.next_turn = self.last_turn + if is_idle { IDLE_TURN_SPACING } else { WRITE_SPACING };
         Ok(())
+    }
+
+    fn is_full(&self) -> bool {
+        self.staged.is_some() || self.unwritten_bytes >= self.part_bytes / WRITES_A_PART
     }
 
     async fn send(&mut self) -> Result<(), End> {
         let position = history::position(self.received, self.last_commit);
         if self.staged.is_some() {
             self.stage_rows().await?;
+            self.finish_part().await?;
         }
         if let Some(staged) = self.staged.take() {
-            self.writer.publish(position, staged, |catalog| Ok(changed_to(catalog.clone()))).await?;
+            self.writer.publish(position, &staged, |catalog| Ok(changed_to(catalog.clone()))).await?;
         } else {
             let batches = self.take_batches().await?;
             self.writer.send(position, &batches).await?;
@@ -243,17 +265,25 @@ impl Stream<'_> {
         if self.staged.is_none() {
             self.writer.flush().await?;
             let tables = Vec::from_iter(self.tables.values().map(|table| table.table.relation.id));
-            self.staged = Some(self.task.node.stage(&tables, self.task.permission()).await?);
+            self.staged = Some(Arc::new(self.task.node.stage(&tables, self.task.permission()).await?));
         }
         let batches = self.take_batches().await?;
-        if let Some(staged) = self.staged.as_ref().filter(|_| !batches.is_empty()) {
-            stage_part(staged, batches).await?;
+        self.finish_part().await?;
+        if let Some(staged) = self.staged.clone().filter(|_| !batches.is_empty()) {
+            let write = tokio::spawn(async move { stage_part(&staged, batches).await });
+            self.part_under_way = Some(AbortOnDropHandle::new(write));
         }
         Ok(self.confirm_and_report()?)
     }
 
+    async fn finish_part(&mut self) -> Result<()> {
+        let Some(write) = self.part_under_way.take() else { return Ok(()) };
+        write.await.map_err(Error::internal)?
+    }
+
     async fn truncate(&mut self, oids: &[Oid]) -> Result<(), End> {
         self.stage_rows().await?;
+        self.finish_part().await?;
         let staged = self.staged.as_ref().ok_or_else(|| Error::internal("nothing is staged"))?;
         for table in oids.iter().filter_map(|oid| self.tables.get(oid)) {
             staged.truncate(&table.table.relation).await?;
@@ -287,6 +317,7 @@ impl Stream<'_> {
 
     async fn fill(&mut self, table: &Arc<Relation>, signed: &RecordBatch, gaps: &[rows::Gap]) -> Result<RecordBatch> {
         self.writer.flush().await?;
+        self.finish_part().await?;
         let before = match &self.staged {
             Some(staged) => Arc::new(staged.read().await?),
             None => self.task.node.read(None).await?,
@@ -324,13 +355,13 @@ impl Stream<'_> {
         let known = Vec::from_iter(self.tables.values().map(|table| &table.table));
         let verdicts = review::judge(&self.upstream, &known).await?;
         // A connection that is cut in silence would otherwise pass for an idle one.
-        if self.unreached.is_some()
+        if self.unreached.is_some_and(|(_, seen)| seen.elapsed().is_ok_and(|wait| wait >= REVIEW_SPACING))
             && !self.upstream.slot(&slot_name(self.task.connector.id)).await?.is_some_and(|slot| slot.is_active)
         {
             return Err(Error::new(CONNECTION_FAILURE, "PostgreSQL has ended the replication").into());
         }
         self.unreached.get_or_insert((self.reviewed, SystemTime::now()));
-        self.next_review = Instant::now() + MIN_REVIEW_SPACING.max(REST_A_REVIEW_TIME * began.elapsed());
+        self.last_review = (Instant::now(), began.elapsed());
         if verdicts.is_empty() {
             return Ok(());
         }

@@ -7,8 +7,9 @@ use std::time::Duration;
 
 use pgwire_replication::Lsn;
 use sql::{Error, Result, SqlState};
+use tokio::sync::OnceCell;
 use tokio_postgres::types::{ToSql, Type};
-use tokio_postgres::{Client, Row};
+use tokio_postgres::{Client, Row, Statement};
 
 use super::pgoutput::Oid;
 use super::shape::Shape;
@@ -25,6 +26,8 @@ const RELEASE_TIME_LIMIT_MS: u32 = 5_000;
 pub struct Upstream {
     pub client: Client,
     pub publication: String,
+    /// It takes much longer to plan than to run.
+    shapes: OnceCell<Statement>,
 }
 
 pub struct Slot {
@@ -42,9 +45,11 @@ pub fn slot_name(source: u64) -> String {
 impl Upstream {
     pub async fn connect(server: &Server, options: &Options) -> Result<Self> {
         let upstream =
-            Self { client: server.connect().await?, publication: options.require("publication")?.to_owned() };
+            Self { client: server.connect().await?, publication: options.require("publication")?.to_owned(), shapes: OnceCell::new() };
         // Row security then refuses a snapshot, instead of hiding rows that the log would show.
-        upstream.execute("SET search_path = pg_catalog; SET row_security = off; SET jit = off").await?;
+        upstream.execute("SET search_path = pg_catalog; SET row_security = off; SET jit = off; SET plan_cache_mode = force_generic_plan").await?;
+        let limits = "'lock_timeout', 'idle_session_timeout', 'transaction_timeout'";
+        upstream.execute(&format!("SELECT set_config(name, '0', false) FROM pg_settings WHERE name IN ({limits})")).await?;
         Ok(upstream)
     }
 
@@ -120,8 +125,14 @@ impl Upstream {
             .collect())
     }
 
+    /// Those of `tables` that exist. Those in `public` come first.
     pub async fn shapes(&self, tables: &[Oid]) -> Result<Vec<Shape>> {
-        in_time(Shape::read(&self.client, &self.publication, tables)).await
+        let rows = async {
+            let prepare = || self.client.prepare_typed(include_str!("shapes.sql"), &[Type::TEXT, Type::OID_ARRAY]);
+            self.client.query(self.shapes.get_or_try_init(prepare).await?, &[&self.publication, &tables]).await
+        };
+        let rows = in_time(async { rows.await.map_err(|error| describe(&error)) }).await?;
+        rows.iter().map(|row| serde_json::from_str(row.get(0)).map_err(Error::internal)).collect()
     }
 
     pub async fn slot(&self, name: &str) -> Result<Option<Slot>> {
