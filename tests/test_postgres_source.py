@@ -342,6 +342,9 @@ def test_a_source_goes_on_across_a_promotion(node, either):
         either.crash()
         (either.folder / "data/standby.signal").touch()
         either.start()
+        if either.sql("SELECT current_setting('server_version_num')::int >= 160000") == [(True,)]:
+            # It follows the standby, and so is not disconnected by the promotion.
+            eventually(lambda: either.sql("SELECT active FROM pg_replication_slots") == [(True,)])
         either.sql("SELECT pg_promote()")
         either.sql(f"INSERT INTO t VALUES ({value})")
         converge(node, either, "t")

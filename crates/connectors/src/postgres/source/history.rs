@@ -11,6 +11,8 @@ use sql::Result;
 use super::upstream::{in_time, lsn};
 use crate::postgres::connect::describe_replication;
 
+const ANY_TIMELINE: &str = "any";
+
 /// The end of a commit's record, and the low bits of its time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Commit {
@@ -43,6 +45,14 @@ pub async fn identify(replication: &mut ReplicationClient) -> Result<(String, Ls
     Ok((format!("{} {}", system.system_id, system.timeline), system.xlogpos))
 }
 
+/// What to remember of the history called `now`. A standby's timeline may change while we read from it.
+pub fn to_remember(now: &str, is_standby: bool) -> String {
+    match now.split_once(' ') {
+        Some((system, _)) if is_standby => format!("{system} {ANY_TIMELINE}"),
+        _ => now.to_owned(),
+    }
+}
+
 /// Whether the history called `now` has all of the one called `known`, up to `position`.
 pub async fn continues(replication: &mut ReplicationClient, known: &str, now: &str, position: Lsn) -> Result<bool> {
     let (Some((old_system, old_timeline)), Some((system, timeline))) = (known.split_once(' '), now.split_once(' '))
@@ -50,6 +60,7 @@ pub async fn continues(replication: &mut ReplicationClient, known: &str, now: &s
         return Ok(false);
     };
     let timeline = match timeline.parse() {
+        _ if old_timeline == ANY_TIMELINE => return Ok(system == old_system),
         Ok(timeline @ 2..) if known != now && system == old_system => timeline,
         _ => return Ok(known == now),
     };

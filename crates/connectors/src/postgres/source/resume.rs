@@ -29,10 +29,13 @@ pub struct Log {
 
 pub async fn open(task: &Task, server: &Server, upstream: &Upstream, position: Position) -> Result<Log, Failure> {
     let (slot, at) = (slot_name(task.connector.id), Lsn(position.offset));
+    let is_standby = upstream.is_standby().await?;
     let mut probe = Replication::connect(server.for_replication("", "")).await?;
     let (history, end) = history::identify(&mut probe.0).await?;
     let known = task.current(&task.node.known_catalog())?.notes.get(HISTORY).cloned().unwrap_or_default();
-    if end < at || !history::continues(&mut probe.0, &known, &history, at).await? {
+    if end < at && is_standby {
+        return Err(Error::new(NOT_READY, format!("the PostgreSQL standby has yet to reach the position {at}")).into());
+    } else if end < at || !history::continues(&mut probe.0, &known, &history, at).await? {
         return Err(restored(task));
     }
     drop(probe);
@@ -68,6 +71,7 @@ pub async fn open(task: &Task, server: &Server, upstream: &Upstream, position: P
             return Err(restored(task));
         }
     }
+    let history = history::to_remember(&history, is_standby);
     if history != known || task.connector.is_from_backup {
         let adopt = |_: &mut _, source: &mut sql::Connector| {
             source.notes.insert(HISTORY.to_owned(), history.clone());

@@ -137,6 +137,7 @@ async fn keep_log(upstream: &Upstream, slot: &str) -> Result<()> {
 
 /// Begins a transaction on each connection, all with one snapshot. Gives its place in the log, and the name of that log.
 async fn share_snapshot(server: &Server, connections: &[Upstream]) -> Result<(Lsn, String)> {
+    let is_standby = connections[0].is_standby().await?;
     let mut replication = Replication::connect(server.for_replication("", "")).await?;
     let (history, _) = history::identify(&mut replication.0).await?;
     let slot = format!("deltrie_snapshot_{:016x}", rand::random::<u64>());
@@ -151,7 +152,7 @@ async fn share_snapshot(server: &Server, connections: &[Upstream]) -> Result<(Ls
         quote_literal(text(2)?)
     );
     try_join_all(connections.iter().map(|connection| connection.execute(&begin))).await?;
-    Ok((lsn(text(1)?)?, history))
+    Ok((lsn(text(1)?)?, history::to_remember(&history, is_standby)))
 }
 
 /// Keeps DDL off the tables. One that was rewritten or truncated since the snapshot would look empty in it.

@@ -109,6 +109,10 @@ impl Upstream {
         })
     }
 
+    pub async fn is_standby(&self) -> Result<bool> {
+        Ok(self.ask_for_one("SELECT pg_is_in_recovery()", "").await?.get(0))
+    }
+
     /// The publication's tables, each with its filter of rows.
     pub async fn published(&self) -> Result<Vec<(Shape, Option<String>)>> {
         let query = "SELECT c.oid, rowfilter FROM pg_publication_tables \
