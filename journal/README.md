@@ -185,6 +185,8 @@ wrong. An entry describes the commit that it names, and is not kept up to date.
 - [460](460-how-is-a-definition-bound-by-id.md) How is a definition bound by id?
 - [470](470-how-are-json-and-arrays-held.md) How are JSON and arrays held?
 - [471](471-what-does-a-new-label-cost.md) What does a new label of an enum cost?
+- [480](480-where-does-a-source-keep-its-place.md) Where does a source keep its place, and who runs it?
+- [481](481-how-does-a-snapshot-meet-the-log.md) How does a snapshot meet the log, and what does the log not say?
 
 ## Bugs
 

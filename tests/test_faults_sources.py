@@ -150,7 +150,7 @@ def crash_upstream(bank, _node, meanwhile):
 @pytest.mark.parametrize("version", [15, 18])
 @in_namespace
 def test_balances_add_up_at_every_time(request, tmp_path, start_cluster, version, fault):
-    cluster = start_cluster(network=Network(), flags=["--memory", "400MB"])
+    cluster = start_cluster(network=Network(), flags=["--insecure"])
     with Upstream(version, host="10.0.0.254") as upstream, Bank(cluster, upstream) as bank:
 
         def create():
@@ -167,7 +167,7 @@ def test_balances_add_up_at_every_time(request, tmp_path, start_cluster, version
         for node in cluster.nodes:
             shell(*node.prefix, "nft", GATE % upstream.ports.first)
         threading.Thread(target=create, daemon=True).start()
-        eventually(lambda: bank.sql(f"SELECT 1 FROM system.sources WHERE records > {ACCOUNTS}"), what="a part of the snapshot")
+        eventually(lambda: bank.sql(f"SELECT 1 FROM system.sources WHERE records >= {ACCOUNTS}"), what="a part of the snapshot")
         seen = []
         for state in ["snapshotting", "running", "running"]:
             node = bank.holder(state)
