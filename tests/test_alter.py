@@ -86,6 +86,18 @@ def test_subscribers_and_producers_go_on_through_new_and_dropped_columns(cluster
     assert catch_up(of_view, db) == {(1, 11): 1, (3, 3): 1}
 
 
+def test_a_producer_may_leave_out_a_new_column_whose_default_varies(cluster, db):
+    db.execute("CREATE TABLE t (k BIGINT PRIMARY KEY)")
+    with Producer(cluster[1], "t") as producer:
+        producer.write(1, {"k": [1]})
+        db.execute("ALTER TABLE t ADD at TIMESTAMPTZ NOT NULL DEFAULT now(), ADD token UUID DEFAULT gen_random_uuid()")
+        producer.write(2, {"k": [2]})
+    for expected in [[True, True, False], [True, True, True]]:
+        with Producer(cluster[2], "t", producer.name) as again:
+            assert [again.write(k, {"k": [k]})["duplicate"] for k in (1, 2, 3)] == expected
+    assert rows(db, "SELECT count(DISTINCT token) FROM t WHERE at > now() - INTERVAL '1 hour'") == [(3,)]
+
+
 def test_a_replaced_view_gives_its_readers_the_difference_at_one_time(cluster, db):
     db.execute(SHOP)
     of_totals, of_best = Subscriber(cluster[1], "SELECT * FROM totals"), Subscriber(cluster[2], "SELECT * FROM best")

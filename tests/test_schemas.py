@@ -103,12 +103,12 @@ def test_a_dumps_preamble_and_functions_of_its_own_keep_no_table_out(db):
     heard = warnings_of(
         db,
         """CREATE EXTENSION IF NOT EXISTS pgcrypto WITH SCHEMA public;
-           CREATE SCHEMA s CREATE TABLE t (id TEXT DEFAULT s.new_id(), n INT CHECK (s.is_fine(n))) CREATE VIEW v AS SELECT n FROM t;
+           CREATE SCHEMA s CREATE TABLE t (id TEXT DEFAULT new_id(), n INT CHECK (s.is_fine(n))) CREATE VIEW v AS SELECT n FROM t;
            ALTER TABLE s.t OWNER TO app; COMMENT ON TABLE s.t IS 'x'; REVOKE ALL ON SCHEMA s FROM PUBLIC""",
     )
-    for word, warning in zip(["pgcrypto", "s.new_id", "s.is_fine", "OWNER", "COMMENT"], heard, strict=True):
+    for word, warning in zip(["pgcrypto", "new_id", "s.is_fine", "OWNER", "COMMENT"], heard, strict=True):
         assert word in warning
-    with pytest.raises(errors.UndefinedFunction, match="DEFAULT"):
+    with pytest.raises(psycopg.Error, match="DEFAULT"):
         db.execute("INSERT INTO s.t (n) VALUES (1)")
     db.execute("INSERT INTO s.t VALUES ('given', 1)")
     assert db.execute("SELECT * FROM s.v").fetchall() == [(1,)]

@@ -40,6 +40,19 @@ def test_a_generated_key_never_replaces_a_row(db):
     assert db.execute("SELECT DISTINCT name FROM t").fetchall() == [("given",)]
 
 
+def test_truncate_restarts_the_sequences_of_all_its_tables_if_it_commits(db):
+    db.execute("CREATE TABLE a (id SERIAL); CREATE TABLE b (id SERIAL)")
+    insert = "INSERT INTO a DEFAULT VALUES; INSERT INTO b DEFAULT VALUES"
+    db.execute(f"{insert}; {insert}")
+    db.execute(f"BEGIN; TRUNCATE a, b RESTART IDENTITY; {insert}; ROLLBACK")
+    db.execute("TRUNCATE a, b")
+    db.execute(insert)
+    assert db.execute("SELECT * FROM a, b").fetchall() == [(3, 3)]
+    db.execute("TRUNCATE a, b RESTART IDENTITY")
+    db.execute(insert)
+    assert db.execute("SELECT * FROM a, b").fetchall() == [(1, 1)]
+
+
 def test_options_and_ends(db):
     db.execute(
         "CREATE SEQUENCE down AS smallint INCREMENT -2 MINVALUE 1 MAXVALUE 5 CYCLE; CREATE SEQUENCE s MAXVALUE 2"

@@ -28,6 +28,7 @@ def job(options, postgres, seeds, results):
         with contextlib.closing(Rig(Path(folder), postgres, options.workers)) as rig:
             for seed in iter(seeds.get, None):
                 whole, rig.counts = scenario.make(seed, options.queries), collections.Counter()
+                whole = whole.with_alter(seed) if options.alter else whole
                 failures = rig.run(whole)
                 counts = rig.counts + collections.Counter(seeds=1, failures=len(failures))
                 for failure in failures:
@@ -50,6 +51,7 @@ def main():
     parser.add_argument("--out", type=Path, default=Path("target/random-sql"))
     parser.add_argument("--shrink", default="", metavar="PATTERN", help="only failures of such a kind")
     parser.add_argument("--workers", type=int, default=2, help="on each of a cluster's three nodes")
+    parser.add_argument("--alter", action="store_true", help="rename and rewrite every table, between two steps")
     options, began = parser.parse_args(), time.monotonic()
     options.out.mkdir(parents=True, exist_ok=True)
     seeds, results, counts = multiprocessing.Queue(), multiprocessing.Queue(), collections.Counter()

@@ -98,6 +98,12 @@ class Scenario:
     steps: tuple  # Each is a transaction: a tuple of writes.
     watches: tuple
     crash: int | None = None  # How many steps come before a node is killed and started again.
+    alter: int | None = None  # How many steps come before every table is rewritten.
+
+    def with_alter(self, seed):
+        """`AS OF` does not reach back past a rewrite."""
+        watches = tuple(watch for watch in self.watches if watch.way != "as of")
+        return replace(self, watches=watches, alter=1 + seed % (STEPS - 1))
 
 
 def make(seed, queries):

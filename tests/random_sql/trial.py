@@ -168,6 +168,8 @@ class _Trial:
             self.create([watch for watch in self.watches if watch.start == number])
             if number == self.scenario.crash:
                 self.crash()
+            if number == self.scenario.alter:
+                self.alter()
             self.times.append(int(self.must("SELECT current_tick()")[0][0]))
             for watch in self.watches:
                 if watch.start <= number and watch.way != "as of":
@@ -186,6 +188,22 @@ class _Trial:
         for noun in ("VIEW", "MATERIALIZED VIEW"):
             if names := [name for name in self.created if name.startswith("plain") == (noun == "VIEW")]:
                 self.must(f"DROP {noun} IF EXISTS {', '.join(names)} CASCADE")
+
+    def alter(self):
+        """Each table ends as it began. Its views are made again meanwhile, from other names and columns."""
+        for number, table in enumerate(self.scenario.tables):
+            name, column = table.name, table.columns[number % len(table.columns)].name
+            changes = [
+                f"ALTER TABLE {name} RENAME {column} TO renamed",
+                f"ALTER TABLE {name} RENAME TO moved",
+                f"ALTER TABLE moved ADD COLUMN {column} TEXT DEFAULT 'new'",
+                f"ALTER TABLE moved DROP COLUMN {column}",
+                f"ALTER TABLE moved RENAME TO {name}",
+                f"ALTER TABLE {name} RENAME renamed TO {column}",
+            ]
+            for statement in ["; ".join(changes)] if (number + self.scenario.alter) % 2 else changes:
+                self.must(statement)
+        self.counts["altered tables"] += len(self.scenario.tables)
 
     def crash(self):
         """The other nodes rebuild what it had of every view, and their subscriptions go on."""

@@ -258,7 +258,7 @@ impl Catalog {
                 other => Err(wrong_kind(&other.name, "materialized view")),
             },
             Command::Nothing => Ok(Altered::nothing()),
-            Command::CreateAs { .. } | Command::Lock { .. } => {
+            Command::CreateAs { .. } | Command::Lock { .. } | Command::Truncate { .. } => {
                 Err(Error::unsupported(format!("here, {}", statement.tag)))
             }
             Command::Type { name, change } => self.change_type(name, change, &statement.path),

@@ -396,11 +396,18 @@ impl Statement {
             }
             Ast::Query(ref query) if SetConfig::all_in(query).is_some() => return Ok(Self::Other(Box::new(statement))),
             Ast::Query(query) => return Ok(Self::Query(Query { query, as_of: None })),
-            Ast::Truncate(ast::Truncate { table_names, .. }) => {
-                let delete = Parser::new(&PostgreSqlDialect {})
-                    .try_with_sql(&format!("DELETE FROM {}", spelling::quote_name(&table_names[0].name)))?
-                    .parse_statement()?;
-                return Ok(Self::Write(Write { verb: Verb::Truncate, ast: Arc::new(delete) }));
+            Ast::Truncate(ast::Truncate { table_names, identity, .. }) => {
+                let mut deletions = Vec::new();
+                for table in table_names {
+                    let delete = format!("DELETE FROM {}", spelling::quote_name(&table.name));
+                    let delete = Parser::new(&PostgreSqlDialect {}).try_with_sql(&delete)?.parse_statement()?;
+                    let delete = Self::Write(Write { verb: Verb::Truncate, ast: Arc::new(delete) });
+                    deletions.push((WrittenName::of(&table.name)?, delete));
+                }
+                return Ok(match (identity == Some(ast::TruncateIdentityOption::Restart), deletions.len()) {
+                    (false, 1) => deletions.remove(0).1,
+                    (restarts, _) => Self::Alter(Alter::new("TRUNCATE TABLE", Command::Truncate { deletions, restarts }, text())),
+                });
             }
             Ast::Copy { source, to, target, options, legacy_options, values } => {
                 crate::bind::refuse(&[(!values.is_empty(), "data in the text of COPY")])?;

@@ -102,7 +102,10 @@ async fn read(
             let batch_bytes = data.data_body.len().max(batch.num_rows() * batch.num_columns());
             drop(data);
             let conversion_bytes = node::in_place(batch_bytes, || table.conversion_bytes(&batch));
-            let check = |table: &Relation| node::in_place(batch_bytes + conversion_bytes, || table.check(&batch));
+            let check = |table: &Relation| node::in_place(batch_bytes + conversion_bytes, || {
+ let (rows, filled) = table.with_added_columns(batch.clone(), frontend.node.known_time())?;
+ Ok((table.check(&rows)?, filled))
+});
             let mut checked = match conversion_bytes {
                 MAX_CONVERSION_BYTES.. => Err(too_large()),
                 _ => input.reserve_for_conversion(conversion_bytes).await.map(|()| check(&table))?,
@@ -115,8 +118,8 @@ async fn read(
                 checked = check(&table);
             }
             drop(batch);
-            let signed = match checked {
-                Ok(signed) => signed,
+            let (signed, filled) = match checked {
+                Ok(checked) => checked,
                 Err(error) => {
                     producer.check_number(seq).await?;
                     let hint =
@@ -125,7 +128,7 @@ async fn read(
                 }
             };
             let Ok(place) = receipts.reserve().await else { return Ok(()) };
-            place.send(input.wait_for(producer.send(seq, &table, signed)).await?);
+            place.send(input.wait_for(producer.send_filled(seq, &table, signed, &filled)).await?);
             node::next_request();
         }
         message = tokio::select! {

@@ -23,6 +23,9 @@ impl Connection {
         if let Command::Lock { names, excludes_writers, waits } = &*statement.command {
             return self.lock_tables(names, *excludes_writers, *waits).await.map(|()| statement.tag.into());
         }
+        if let Command::Truncate { deletions, restarts } = &*statement.command {
+            return self.truncate(deletions, *restarts).await.map(|()| statement.tag.into());
+        }
         self.begin_change(Need::AnyCreate).await?;
         let statement = self.caller.signed(statement.within(self.session.zone(), self.session.path()));
         if let Command::CreateAs { .. } = &*statement.command {
@@ -61,6 +64,21 @@ impl Connection {
         let locking =
             self.transaction.lock_tables(&catalog, if excludes_writers { &relations } else { &[] }, if_locked);
         self.interrupt.guard(&mut self.wire, locking).await
+    }
+
+    async fn truncate(&mut self, deletions: &[(WrittenName, sql::Statement)], restarts: bool) -> Result<()> {
+        self.begin_change(Need::AnyWrite).await?;
+        for (name, deletion) in deletions {
+            self.write(&Parsed::new(None, &[]), deletion, &[], false).await?;
+            let catalog = self.interrupt.guard(&mut self.wire, self.transaction.catalog()).await?;
+            let table = catalog.table_on(name, self.session.path())?.lineage;
+            for object in catalog.objects().filter(|object| restarts && object.owner == Some(table)) {
+                let Some(sequence) = object.sequence() else { continue };
+                let restart = self.caller.signed(Alter::restarting(&object.name, sequence.start.into()));
+                self.change_catalog(Change::Relation(restart), false).await?;
+            }
+        }
+        Ok(())
     }
 
     /// The table and its rows come at one time.

@@ -52,7 +52,11 @@ impl Scope {
             _ if (turn + relation as u32) % machines == machine => covered,
             _ => return None,
         };
-        let all = format!("SELECT * FROM {}", relation.name());
+        // A column may be added to the table during a run.
+        let charge = settings.format.charge();
+        let of_parcels = format!("parcel_id, customer_id, depot_id, route_id, status, weight_g, {charge}, promised_at");
+        let columns = if matches!(relation, Relation::Parcels) { &of_parcels } else { "*" };
+        let all = format!("SELECT {columns} FROM {}", relation.name());
         let id = settings.format.parcel_number();
         Some(if modulus == 1 { all } else { format!("{all} WHERE {id} % {modulus} = {residue}") })
     }

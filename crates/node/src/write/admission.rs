@@ -270,7 +270,7 @@ impl Admission {
         while sealed.updates < quota.updates
             && let Some(mut write) = self.waiting.pop_front()
         {
-            if let Err(why) = write.follow_versions(catalog) {
+            if let Err(why) = write.follow_versions(catalog, tick.time) {
                 write.fail(why);
                 continue;
             }

@@ -114,16 +114,23 @@ impl Producer {
 
     /// Queues signed batch number `seq`, waiting while the cluster is busy. Await the receipts in order.
     pub async fn send(&mut self, seq: u64, table: &Arc<Relation>, signed: RecordBatch) -> Result<Receipt> {
-        let hash = in_place(super::size_bytes(signed.columns()), || content::hash(table.lineage, &signed));
+        self.send_filled(seq, table, signed, &[]).await
+    }
+
+    /// The same, of a batch whose columns at the positions `filled` are not the producer's, and may differ if it is sent again.
+    pub async fn send_filled(&mut self, seq: u64, table: &Arc<Relation>, signed: RecordBatch, filled: &[usize]) -> Result<Receipt> {
+        let given = signed.project(&Vec::from_iter((0..signed.num_columns()).filter(|at| !filled.contains(at))))?;
+        let hash = in_place(super::size_bytes(given.columns()), || content::hash(table.lineage, &given));
         if !self.expects(seq) {
             return match self
                 .sent(seq)
-                .filter(|first| first.hash == hash || content::had_fewer_columns(table, &signed, first.hash))
+                .filter(|first| first.hash == hash || content::had_fewer_columns(table, &given, first.hash))
             {
                 Some(first) => Ok(self.duplicate(seq, first, table.clone())),
                 None => Err(self.refusal(seq).await?),
             };
         }
+        drop(given);
         self.claim.check()?;
         let forgets = match self.recent.front().filter(|_| self.recent.len() >= REMEMBERED) {
             Some(oldest) => Some(Saved { seq: self.oldest(), time: oldest.time.clone().await?, hash: oldest.hash }),
@@ -131,9 +138,12 @@ impl Producer {
         };
         let author =
             Author::Producer { claim: self.claim.clone(), batch: Some((seq, hash)), forgets: Vec::from_iter(forgets) };
-        let catalog = self.ingest.core.progress.borrow().catalog.clone();
+        let (catalog, now) = {
+ let progress = self.ingest.core.progress.borrow();
+ (progress.catalog.clone(), progress.committed)
+};
         let batches = [match catalog.current(table.lineage).filter(|current| current.id != table.id) {
-            Some(current) => (current.clone(), current.adopt(table, &signed)?),
+            Some(current) => (current.clone(), current.adopt(table, &signed, now)?),
             None => (table.clone(), signed),
         }];
         let unacknowledged = self.recent.iter().rev().take_while(|sent| sent.time.peek().is_none()).count();

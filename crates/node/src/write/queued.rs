@@ -134,14 +134,14 @@ impl Write {
     }
 
     /// Has a producer's batch go to the successor of a table that was altered while it waited.
-    pub fn follow_versions(&mut self, catalog: &sql::Catalog) -> Result<()> {
+    pub fn follow_versions(&mut self, catalog: &sql::Catalog, now: Time) -> Result<()> {
         let is_producers = self.producer().is_some();
         for part in self.parts.iter_mut().filter(|part| is_producers && catalog.retirement(part.table.id).is_some()) {
             let Some(current) = catalog.current(part.table.lineage) else { continue };
             if part.presorted.is_some() {
                 return Err(crate::errors::unavailable("the table was altered while a very large batch waited"));
             }
-            let signed = current.adopt(&part.table, &part.table.signed_of(&part.updates)?)?;
+            let signed = current.adopt(&part.table, &part.table.signed_of(&part.updates)?, now)?;
             *part = Part::new(current.clone(), current.updates(&signed, Time::MIN));
         }
         Ok(())

@@ -264,7 +264,7 @@ impl Draft<'_> {
             if self.column(&column.name).is_ok() {
                 return self.skip(if_not_exists, self.taken(&column.name));
             }
-            let mut column = column.clone();
+            let mut column = super::TableColumn { is_added: true, ..column.clone() };
             // A producer may leave out a column that has a constant default.
             if column.generated.is_none() && !self.has_default_of_its_type(&column) {
                 column.default.get_or_insert_with(|| "NULL".to_owned());

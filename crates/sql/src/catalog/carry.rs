@@ -103,8 +103,8 @@ impl Relation {
     }
 
     /// A signed batch of the version `old`, as if its writer had sent it to this one.
-    pub fn adopt(&self, old: &Self, signed: &RecordBatch) -> Result<RecordBatch> {
-        self.check(&RecordBatch::try_from_iter(self.kept_columns(old, signed))?)
+    pub fn adopt(&self, old: &Self, signed: &RecordBatch, now: Time) -> Result<RecordBatch> {
+        self.check(&self.with_added_columns(RecordBatch::try_from_iter(self.kept_columns(old, signed))?, now)?.0)
     }
 
     /// The opposite of [`Self::updates`].

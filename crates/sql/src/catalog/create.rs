@@ -348,8 +348,8 @@ fn shown_default(written: &ast::Expr, bound: &Scalar) -> Option<String> {
 
 /// Real schemas call functions of their own, and of extensions. That must not keep a table out.
 fn lacks_function(error: &Error) -> bool {
-    error.message.starts_with("the function ") && error.sqlstate == SqlState::FEATURE_NOT_SUPPORTED
-        || error.message.starts_with("function ") && error.sqlstate == SqlState::UNDEFINED_FUNCTION
+    [SqlState::FEATURE_NOT_SUPPORTED, SqlState::UNDEFINED_FUNCTION].contains(&error.sqlstate)
+ && error.message.trim_start_matches("the ").starts_with("function ")
 }
 
 fn check_constraints(table: &Table) -> Result<()> {

@@ -26,27 +26,53 @@ impl Relation {
     /// `rows`, with those of the absent columns whose defaults differ from row to row.
     pub fn with_defaults(
         &self,
-        rows: RecordBatch,
+        mut rows: RecordBatch,
         catalog: &Catalog,
         session: &Session,
         now: Option<Time>,
     ) -> Result<RecordBatch> {
-        let options = RecordBatchOptions::new().with_row_count(Some(rows.num_rows()));
-        let no_columns = RecordBatch::try_new_with_options(Arc::new(Schema::empty()), Vec::new(), &options)?;
-        let mut fields = rows.schema().fields().to_vec();
-        let mut columns = rows.columns().to_vec();
         for (position, (field, rule)) in self.schema.fields().iter().zip(&self.rules).enumerate() {
             if rule.default.as_ref().is_some_and(Scalar::is_volatile) && rows.column_by_name(field.name()).is_none() {
-                let default = Planning::Statement.run(|| {
+                rows = self.with_column(rows, position, || {
                     let default = session.binder(catalog).default(self, position)?.without_marks();
-                    let default = now.map_or_else(|| default.clone(), |now| default.at_time(&build::instant(now)));
-                    Evaluator::new(&default, no_columns.schema_ref())
+                    Ok(now.map_or_else(|| default.clone(), |now| default.at_time(&build::instant(now))))
                 })?;
-                fields.push(field.as_ref().clone().with_nullable(true).into());
-                columns.push(default.evaluate(&no_columns)?);
             }
         }
-        Ok(RecordBatch::try_new_with_options(Arc::new(Schema::new(fields)), columns, &options)?)
+        Ok(rows)
+    }
+
+    /// A producer's `rows`, with the added columns that they lack and whose defaults are not constant. Also gives the
+    /// positions of those. They say nothing of whether two batches are the same.
+    pub fn with_added_columns(&self, rows: RecordBatch, now: Time) -> Result<(RecordBatch, Vec<usize>)> {
+        let super::Form::Table(table) = &self.form else { return Ok((rows, Vec::new())) };
+        let varies = |default: &&Scalar| (default.uses_now() || default.is_volatile()) && !default.has_effects();
+        let lacking = table.columns.iter().enumerate().filter(|(_, it)| it.is_added && rows.column_by_name(&it.name).is_none());
+        let lacking = Vec::from_iter(lacking.filter_map(|(at, _)| Some((at, self.rules[at].default.as_ref().filter(varies)?))));
+        let Some(&(first, _)) = lacking.first() else { return Ok((rows, Vec::new())) };
+        if let Some(counts) = rows.column_by_name(crate::DIFF).filter(|_| self.kind == Kind::Table) {
+            let counts = arrow::compute::cast(counts, &arrow::datatypes::DataType::Int64)?;
+            if counts.as_primitive::<Int64Type>().values().iter().any(|count| *count < 0) {
+                let (column, table) = (self.schema.field(first).name(), &self.name);
+                let message = format!("a retraction needs the new column \"{column}\" of table \"{table}\", whose default varies");
+                return Err(crate::Error::new(crate::SqlState::UNDEFINED_COLUMN, message));
+            }
+        }
+        let mut filled = rows;
+        for &(position, default) in &lacking {
+            filled = self.with_column(filled, position, || Ok(default.at_time(&build::instant(now))))?;
+        }
+        Ok((filled, lacking.into_iter().map(|(position, _)| position).collect()))
+    }
+
+    /// `rows`, with a `value` of its own for each in the column at `position`.
+    fn with_column(&self, rows: RecordBatch, position: usize, value: impl FnOnce() -> Result<Scalar>) -> Result<RecordBatch> {
+        let options = RecordBatchOptions::new().with_row_count(Some(rows.num_rows()));
+        let no_columns = RecordBatch::try_new_with_options(Arc::new(Schema::empty()), Vec::new(), &options)?;
+        let values = Planning::Statement.run(|| Evaluator::new(&value()?, no_columns.schema_ref()))?.evaluate(&no_columns)?;
+        let field = self.schema.field(position).clone().with_nullable(true);
+        let fields = [&rows.schema_ref().fields()[..], &[field.into()]].concat();
+        Ok(RecordBatch::try_new(Arc::new(Schema::new(fields)), [rows.columns(), &[values]].concat())?)
     }
 
     /// Computes the generated ones among the `columns` of a signed batch. A deletion by key needs none but its key's.

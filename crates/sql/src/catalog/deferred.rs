@@ -206,7 +206,7 @@ impl Deferred {
                 (_, change) => change.apply(&catalog),
             };
             let altered = altered.map_err(|error| match error.sqlstate {
-                SqlState::QUERY_CANCELED | SqlState::OUT_OF_MEMORY => error,
+                SqlState::QUERY_CANCELED | SqlState::OUT_OF_MEMORY | SqlState::INSUFFICIENT_PRIVILEGE => error,
                 _ => conflict(error.message),
             })?;
             if altered.created.is_none() && step.created.is_some() {

@@ -30,6 +30,9 @@ pub struct TableColumn {
     /// What it is always computed by.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub generated: Option<String>,
+    /// Whether `ALTER TABLE` has added it, so that older producers don't know it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_added: bool,
     /// Only in a statement. The catalog has the sequence say which column it goes with.
     #[serde(skip)]
     pub generator: Option<Generator>,

@@ -11,9 +11,9 @@ pub fn check(statement: &ast::Statement) -> Result<()> {
     use ast::Statement as Ast;
     match statement {
         Ast::CreateView(view) => create_view(view),
-        // There are no sequences to restart, no foreign keys to cascade along, and no tables that inherit.
+        // There are no tables that inherit, and nothing cascades along foreign keys.
         Ast::Truncate(ast::Truncate {
-            table_names,
+            table_names: _,
             partitions,
             table: _,
             if_exists,
@@ -21,7 +21,6 @@ pub fn check(statement: &ast::Statement) -> Result<()> {
             cascade: _,
             on_cluster,
         }) => {
-            refuse(&[(table_names.len() > 1, "TRUNCATE of several tables")])?;
             refuse_foreign(&[partitions.is_some(), *if_exists, on_cluster.is_some()])
         }
         Ast::StartTransaction {

@@ -81,6 +81,8 @@ pub enum Command {
         excludes_writers: bool,
         waits: bool,
     },
+    /// For a session too: that of several tables, or with `RESTART IDENTITY`. Any other is a plain write.
+    Truncate { deletions: Vec<(WrittenName, crate::Statement)>, restarts: bool },
     /// It only gives its warnings.
     Nothing,
     /// Of a relation. Only an index may have no name.
@@ -163,7 +165,7 @@ impl Alter {
             | Command::CreateSequence { name, .. }
             | Command::Alter { name, .. }
             | Command::Type { name, .. } => name.to_string(),
-            Command::Drop { .. } | Command::Refresh(_) | Command::Lock { .. } | Command::Nothing => self.text.clone(),
+            Command::Drop { .. } | Command::Refresh(_) | Command::Lock { .. } | Command::Truncate { .. } | Command::Nothing => self.text.clone(),
         }
     }
 }
