@@ -1,10 +1,31 @@
 """Queries about the catalog take values for values, and show relations and types by name, as PostgreSQL does."""
 
+from contextlib import closing
+
 import psycopg
 import pytest
+from harness import require
+from random_sql import engines
+from random_sql.trial import difference
 
-# A cast to regtype sends a query to the planner for tools.
-FOR_TOOLS = "'int4'::regtype IS NOT NULL"
+
+@pytest.fixture
+def alike(cluster):
+    """Runs statements here and in PostgreSQL, and gives those whose values differ."""
+    require("PostgreSQL's server", bool(engines.postgres_programs()))
+
+    def differences(statements):
+        found = {}
+        for statement in statements:
+            got, wanted = ours.run(statement), theirs.run(statement)
+            got.types = wanted.types
+            found[statement] = difference(got, wanted, ordered="ORDER BY" in statement)
+        return {statement: how for statement, how in found.items() if how}
+
+    with engines.postgres() as address:
+        with closing(engines.connect(cluster[0])) as ours, closing(engines.Connection(address)) as theirs:
+            theirs.must("SET statement_timeout = 0")
+            yield differences
 
 
 @pytest.mark.parametrize(
@@ -14,25 +35,13 @@ FOR_TOOLS = "'int4'::regtype IS NOT NULL"
 def test_a_parameter_never_becomes_sql(db, text):
     db.execute("CREATE TABLE t (a INT)")
     tables = "FROM information_schema.tables WHERE"
-    for query, value, expected in [
-        (
-            f"SELECT EXISTS (SELECT 1 {tables} table_name = %s), {FOR_TOOLS}",
-            text,
-            False,
-        ),
-        (
-            f"SELECT count(*), {FOR_TOOLS} {tables} table_name = ANY (ARRAY[%s, 't'])",
-            text,
-            1,
-        ),
-        (f"SELECT %s::name, {FOR_TOOLS} {tables} table_name = 't'", text, text),
-        (
-            f"SELECT (SELECT %s::text), {FOR_TOOLS} {tables} table_name = 't'",
-            text,
-            text,
-        ),
+    for query, expected in [
+        (f"SELECT EXISTS (SELECT 1 {tables} table_name = %s)", False),
+        (f"SELECT count(*) {tables} table_name = ANY (ARRAY[%s, 't'])", 1),
+        (f"SELECT %s::name {tables} table_name = 't'", text),
+        (f"SELECT (SELECT %s::text) {tables} table_name = 't'", text),
     ]:
-        assert db.execute(query, [value]).fetchall() == [(expected, True)], query
+        assert db.execute(query, [text]).fetchall() == [(expected,)], query
 
 
 def test_an_array_of_a_subquery_that_has_rows_is_not_taken_for_empty(db):
@@ -46,7 +55,7 @@ def test_a_subquery_that_stands_for_one_value_may_not_have_two_rows(db):
     for query in ["(SELECT relname FROM pg_class)", f"({column})"]:
         with pytest.raises(psycopg.errors.CardinalityViolation):
             db.execute(
-                f"SELECT {query}, {FOR_TOOLS} FROM pg_class c WHERE relname = 'two'"
+                f"SELECT {query} FROM pg_class c WHERE relname = 'two'"
             )
     for query, expected in {
         f"CASE WHEN relname = 'one' THEN ({column}) END": ["a", None],
@@ -54,8 +63,8 @@ def test_a_subquery_that_stands_for_one_value_may_not_have_two_rows(db):
         "(SELECT DISTINCT atttypid FROM pg_attribute WHERE attrelid = c.oid)": [23, 23],
     }.items():
         tables = "pg_class c WHERE relname IN ('one', 'two') ORDER BY relname"
-        rows = db.execute(f"SELECT {query}, {FOR_TOOLS} FROM {tables}")
-        assert [value for value, _ in rows] == expected, query
+        rows = db.execute(f"SELECT {query} FROM {tables}")
+        assert [value for (value,) in rows] == expected, query
 
 
 def test_a_relation_or_a_type_is_shown_by_name_and_compared_by_number(db):
@@ -127,15 +136,12 @@ def test_a_relation_in_an_array_is_shown_by_name(db):
         "SELECT relname FROM pg_class WHERE oid = ANY (ARRAY['orders'::regclass])": "orders",
         f"SELECT (SELECT r::text FROM pg_namespace WHERE nspname = 'public') FROM {orders}": "orders",
         f"SELECT (SELECT relname FROM pg_class WHERE oid = r) FROM {orders}": "orders",
+        "SELECT a FROM (SELECT ARRAY['orders'::regclass] AS a) s": ["orders"],
+        "SELECT ARRAY['orders'::regclass]::text": "{orders}",
+        "SELECT array_append(ARRAY['orders'::regclass], 'public.orders')": ["orders", "orders"],
+        "SELECT relname FROM pg_class, (SELECT '{orders}'::regclass[] AS a) s WHERE oid = ANY (a)": "orders",
     }.items():
         assert db.execute(query).fetchall() == [(expected,)], query
-    with pytest.raises(psycopg.errors.FeatureNotSupported):
-        db.execute("SELECT a FROM (SELECT ARRAY['orders'::regclass] AS a) s")
-    with pytest.raises(psycopg.errors.FeatureNotSupported):
-        db.execute("SELECT ARRAY['orders'::regclass]::text")
-    for array in ["array_append(ARRAY['orders'::regclass], 'orders'::regclass)", "ARRAY[ARRAY['orders'::regclass]]"]:
-        with pytest.raises(psycopg.errors.FeatureNotSupported):
-            db.execute(f"SELECT {array}")
 
 
 def test_no_array_is_printed_with_brackets(db):
@@ -155,12 +161,12 @@ def test_no_array_is_printed_with_brackets(db):
 
 def test_an_always_empty_table_does_not_empty_a_right_join_or_a_having(db):
     joined = "pg_trigger RIGHT JOIN pg_namespace n ON n.oid = tgrelid WHERE nspname = 'public'"
-    assert db.execute(f"SELECT nspname, {FOR_TOOLS} FROM {joined}").fetchall() == [
-        ("public", True)
+    assert db.execute(f"SELECT nspname FROM {joined}").fetchall() == [
+        ("public",)
     ]
     assert db.execute(
-        f"SELECT 1, {FOR_TOOLS} FROM pg_trigger HAVING count(*) = 0"
-    ).fetchall() == [(1, True)]
+        "SELECT 1 FROM pg_trigger HAVING count(*) = 0"
+    ).fetchall() == [(1,)]
 
 
 def test_groups_above_an_outer_join_are_whole(db):
@@ -170,11 +176,11 @@ def test_groups_above_an_outer_join_are_whole(db):
     tagged = "(SELECT oid, 'gold' AS tier FROM pg_type WHERE oid < 20) t"
     joined = f"{tagged} RIGHT JOIN ({pairs}) ON oid = x"
     query = (
-        f"SELECT tier, count(*), {FOR_TOOLS} FROM {joined} GROUP BY 1 ORDER BY 1 DESC"
+        f"SELECT tier, count(*) FROM {joined} GROUP BY 1 ORDER BY 1 DESC"
     )
     assert db.execute(query).fetchall() == [
-        (None, 36 * 40, True),
-        ("gold", 4 * 40, True),
+        (None, 36 * 40),
+        ("gold", 4 * 40),
     ]
 
 
@@ -238,28 +244,43 @@ def test_beside_an_array_an_expression_means_what_it_does_in_postgresql(db):
     assert {each: beside_an_array(db, each) for each in expected} == expected
 
 
-def test_beside_an_array_what_would_differ_is_refused(db):
-    db.execute("CREATE TABLE t (n INT, k INT PRIMARY KEY)")
-    for expression in [
-        "ARRAY[ARRAY[1]]",
-        "(1, NULL) = (1, NULL)",
-        "a || NULL",
-        "a < ARRAY[1, 5]",
-        "0 > ANY (a)",
-        "array_dims(a)",
-        "a[1:2][1]",
-        "CASE WHEN true THEN 10 ELSE '9' END < '9'",
-        "TIMESTAMP '2020-01-01' AT TIME ZONE 'UTC'",
-        "(SELECT x FROM (VALUES (ARRAY[1, NULL]), (ARRAY[1, 2])) v (x) ORDER BY x NULLS FIRST LIMIT 1)",
-        "'abc'::char(2)",
-        "1::regproc",
-        "(coalesce(indkey, indkey))[0]",
-        "extract(second FROM TIMESTAMP '2020-01-01 10:00:01.5')",
-        "(SELECT count(*) FROM (VALUES (1), (1) EXCEPT ALL VALUES (1)) v)",
-        "(SELECT count(*) FROM (VALUES (1)) v (x) WHERE x = 2 OR x NOT IN (SELECT NULL::int))",
-    ]:
-        with pytest.raises(psycopg.errors.FeatureNotSupported):
-            beside_an_array(db, expression)
+def test_arrays_vectors_and_references_agree_with_postgresql(alike):
+    rows = "pg_index, (SELECT ARRAY[1, NULL, 1, 2] AS a) s WHERE indrelid = 't'::regclass"
+    expressions = """(1, NULL) = (1, NULL); a || NULL; a < ARRAY[1, 5]; 0 > ANY (a); array_dims(a)
+        CASE WHEN true THEN 10 ELSE '9' END < '9'; TIMESTAMP '2020-01-01' AT TIME ZONE 'UTC'; 1::regproc; 0::regclass
+        (SELECT x FROM (VALUES (ARRAY[1, NULL]), (ARRAY[1, 2])) v (x) ORDER BY x NULLS FIRST LIMIT 1)
+        (coalesce(indkey, indkey))[0]; indkey[0:0]; indkey[1:]; (indkey::int2[])[0]; array_dims(indkey); indkey[2]
+        array_position(indkey, 1::int2); array_position(indkey::int2[], 1::int2); array_lower(indkey, 1); unnest(indkey)
+        cardinality(indkey); (information_schema._pg_expandarray(indkey)).n; information_schema._pg_expandarray(indkey)
+        generate_series(0, indnatts); extract(second FROM TIMESTAMP '2020-01-01 10:00:01.5')
+        (SELECT count(*) FROM (VALUES (1), (1) EXCEPT ALL VALUES (1)) v); 1.5 * sum(indnatts)
+        (SELECT count(*) FROM (VALUES (1)) v (x) WHERE x = 2 OR x NOT IN (SELECT NULL::int))
+        to_jsonb(indrelid::regclass); indexrelid::regclass > indrelid::regclass; 'array_in'::regproc::oid; 'no'::regproc
+        '{int4,"timestamptz[]"}'::regtype[]; '{int4}'::regtype[]::oid[]; 'a' OPERATOR(pg_catalog.~) 'a' COLLATE "default"
+        to_regnamespace('public'); to_regnamespace('no'); 'no'::regtype; 1042::regtype::oid; format_type(1042, -1)"""
+    queries = [f"SELECT {each} FROM {rows}" for line in expressions.splitlines() for each in line.split("; ")]
+    queries += ["SELECT oid::regtype FROM pg_type WHERE oid < 30 ORDER BY 1"]
+    queries += ["SELECT proargtypes[0], proargnames, proallargtypes FROM pg_proc WHERE proname = 'pg_options_to_table'"]
+    assert not alike(["CREATE TABLE t (n INT, k INT, PRIMARY KEY (k, n))", *queries])
+
+
+def test_enums_and_domains_are_listed_as_in_postgresql(alike):
+    columns = "typname, typtype, typcategory, typnotnull, typbasetype::regtype, typtypmod, typelem::regtype, typinput"
+    assert not alike(
+        [
+            "CREATE SCHEMA s",
+            "CREATE TYPE mood AS ENUM ('sad', 'ok')",
+            'CREATE TYPE s."Size" AS ENUM ()',
+            "CREATE DOMAIN code AS VARCHAR(3) NOT NULL",
+            "ALTER TYPE mood ADD VALUE 'low' BEFORE 'ok'",
+            'CREATE TABLE t (m mood, ms mood[], s s."Size", v tsvector, n int[])',
+            "SELECT enumlabel FROM pg_enum WHERE enumtypid = 'mood'::regtype ORDER BY enumsortorder",
+            f"SELECT {columns},"
+            " oid::regtype, pg_type_is_visible(oid) FROM pg_type WHERE typname ~ 'mood|Size|^_?code'",
+            "SELECT attname, format_type(atttypid, atttypmod) FROM pg_attribute WHERE attrelid = 't'::regclass AND attnum > 0",
+            "SELECT column_name, data_type, udt_schema, udt_name FROM information_schema.columns WHERE table_name = 't'",
+        ]
+    )
 
 
 def test_the_columns_of_an_index_are_shown_as_a_vector(db):
@@ -280,36 +301,28 @@ def test_the_size_of_a_relation_is_an_unknown_number(db):
     assert db.execute("SELECT pg_relation_size(oid) / 1024 FROM pg_class WHERE relname = 't'").fetchall() == [(None,)]
 
 
-def beside_two_lists(db, query):
+def test_subqueries_and_joins_in_a_query_about_the_catalog_agree_with_postgresql(alike):
     lists = """unused AS (SELECT ARRAY[oid::regclass] FROM pg_namespace),
         a (i, j) AS (VALUES (1, 1), (1, NULL), (2, 2), (NULL, 3), (3, 1), (3, 1)),
         b (i, j) AS (VALUES (1, 2), (2, NULL), (2, 1), (4, 4), (NULL, 1))"""
-    return db.execute(f"WITH {lists} {query}").fetchall()
-
-
-def test_beside_an_array_subqueries_and_joins_mean_what_they_do_in_postgresql(db):
-    expected = {
-        "SELECT (SELECT count(*) FROM b WHERE j = 1), (SELECT count(*) FROM b WHERE j = 7)": [(2, 0)],
-        "SELECT i FROM b WHERE NOT EXISTS (SELECT DISTINCT 1 FROM a WHERE a.i = b.i) ORDER BY 1": [(4,), (None,)],
-        "SELECT i FROM a WHERE j NOT IN (1, NULL, 5, 6) OR j NOT IN (1, 2, 3, 4)": [],
-        "SELECT count(*) FROM b x JOIN b y ON y.i = x.i AND x.j > 0 LEFT JOIN b z ON z.i = y.i AND 2 = y.i": [(6,)],
-        "SELECT split_part(version(), ' ', 1)": [("PostgreSQL",)],
-    }
-    assert {query: beside_two_lists(db, query) for query in expected} == expected
-
-
-def test_beside_an_array_a_subquery_that_would_become_the_wrong_join_is_refused(db):
-    for test in [
+    tests = [
         "j NOT IN (SELECT j FROM a WHERE a.i > b.j)",
         "NOT (j IN (SELECT j FROM a WHERE a.i > b.j))",
         "EXISTS (SELECT 1 FROM a WHERE a.i = b.i OFFSET 1)",
         "EXISTS (SELECT * FROM a WHERE a.j = b.j AND b.i = b.i)",
         "EXISTS (SELECT max(j) FROM a WHERE a.i = b.i)",
+        "NOT EXISTS (SELECT DISTINCT 1 FROM a WHERE a.i = b.i)",
         "(SELECT count(*) FROM a WHERE a.i = b.i GROUP BY a.i) IS NULL",
         "(SELECT count(*) FROM a WHERE a.i = b.i HAVING count(*) > 0) IS NULL",
-    ]:
-        with pytest.raises(psycopg.errors.FeatureNotSupported):
-            beside_two_lists(db, f"SELECT i FROM b WHERE {test}")
+        "j NOT IN (1, NULL, 5, 6) OR j NOT IN (1, 2, 3, 4)",
+    ]
+    queries = [
+        *(f"SELECT i FROM b WHERE {test}" for test in tests),
+        "SELECT (SELECT count(*) FROM b WHERE j = 1), (SELECT count(*) FROM b WHERE j = 7)",
+        "SELECT count(*) FROM b x JOIN b y ON y.i = x.i AND x.j > 0 LEFT JOIN b z ON z.i = y.i AND 2 = y.i",
+        "SELECT split_part(version(), ' ', 1)",
+    ]
+    assert not alike(f"WITH {lists} {query}" for query in queries)
 
 
 def test_the_catalog_shows_the_types_that_a_table_was_given(db):
@@ -360,7 +373,6 @@ def test_information_schema_has_no_materialized_views_and_a_check_for_each_not_n
     ]:
         query = f"SELECT table_name, {columns} FROM information_schema.{view} WHERE table_schema = 'public'"
         assert sorted(db.execute(query)) == expected
-        assert sorted(db.execute(f"{query} AND {FOR_TOOLS}")) == expected
 
 
 def test_the_catalog_describes_this_cluster_and_no_other(db):

@@ -82,6 +82,14 @@ def test_psql_gives_details(node, command, words):
     assert words in node.psql("-c", command)
 
 
+def test_psql_has_all_that_its_other_commands_ask_for(node):
+    node.sql("CREATE TYPE mood AS ENUM ('sad', 'ok'); CREATE DOMAIN code AS VARCHAR(3)")
+    commands = "a A Ac Af Ao Ap b c C d dp D E es et eu ew f F Fd Fp Ft g l L n o O p P rds Rp Rs s T u x X y".split()
+    for command in [rf"\d{letters}{more}" for letters in commands for more in ("", "+")]:
+        node.psql("-c", command)
+    assert "sad" in node.psql("-c", r"\dT+") and "character varying(3)" in node.psql("-c", r"\dD")
+
+
 def test_pg_dump_is_told_what_to_use_instead(node):
     with pytest.raises(psycopg.OperationalError, match="deltrie dump"):
         psycopg.connect(host=node.host, port=node.port, user="deltrie", application_name="pg_dump")
@@ -122,6 +130,21 @@ def test_sqlalchemy_reflects_tables_and_views(node):
     with engine.begin() as connection:
         connection.execute(parcels.insert(), [{"id": 1, "depot": "north"}, {"id": 2, "depot": "south"}])
         assert connection.execute(sqlalchemy.select(parcels.c.id).where(parcels.c.depot == "south")).all() == [(2,)]
+    engine.dispose()
+
+
+def test_sqlalchemy_creates_and_reflects_enums_arrays_and_json(node):
+    engine = sqlalchemy.create_engine(f"postgresql+psycopg://deltrie@{node.address}/deltrie")
+    types = {"m": sqlalchemy.Enum("sad", "ok", name="mood"), "a": sqlalchemy.ARRAY(sqlalchemy.Integer), "j": sqlalchemy.JSON}
+    made = sqlalchemy.Table("made", sqlalchemy.MetaData(), *(sqlalchemy.Column(*column) for column in types.items()))
+    for _ in range(2):
+        made.metadata.create_all(engine)
+    seen = sqlalchemy.Table("made", sqlalchemy.MetaData(), autoload_with=engine)
+    assert seen.c.m.type.enums == ["sad", "ok"]
+    with engine.begin() as connection:
+        connection.execute(seen.insert(), [{"m": "ok", "a": [1, None], "j": {"k": 1}}])
+        assert connection.execute(seen.select().where(seen.c.m > "sad")).all() == [("ok", [1, None], {"k": 1})]
+    made.metadata.drop_all(engine)
     engine.dispose()
 
 

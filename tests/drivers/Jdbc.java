@@ -41,6 +41,10 @@ public class Jdbc {
             expect(catalog.getTables(null, "public", "%", new String[] {"TABLE"}), "TABLE_NAME", "parcels");
             expect(catalog.getColumns(null, "public", "parcels", "%"), "TYPE_NAME", "int8", "text", "numeric", "timestamptz");
             expect(catalog.getPrimaryKeys(null, "public", "parcels"), "COLUMN_NAME", "id");
+            expect(catalog.getIndexInfo(null, "public", "parcels", false, false), "COLUMN_NAME", "id", "depot");
+            expect(catalog.getImportedKeys(null, "public", "parcels"), "FK_NAME");
+            assert catalog.getSQLKeywords().contains("vacuum");
+            assert column(catalog.getTypeInfo(), "TYPE_NAME").contains("jsonb");
             expect(catalog.getSchemas(), "TABLE_SCHEM", "information_schema", "pg_catalog", "public", "system");
         }
     }

@@ -16,7 +16,7 @@ use crate::EnumType;
 /// The key in a field's metadata that names its type, if its Arrow type alone would stand for another.
 const TYPE_KEY: &str = "sql_type";
 /// The types without parameters, by whose names that key goes.
-const PLAIN: [SqlType; 22] = {
+const PLAIN: [SqlType; 23] = {
     use SqlType::*;
     let [local, instant] = [TimeZone::Without, TimeZone::With];
     [
@@ -42,6 +42,7 @@ const PLAIN: [SqlType; 22] = {
         Inet,
         Cidr,
         Citext,
+        Vector,
     ]
 };
 
@@ -98,6 +99,34 @@ pub enum SqlType {
     Citext,
     /// A type of PostgreSQL's, by its name, of which nothing is known here. Its values are the texts that they were given as.
     Opaque(Arc<str>),
+    /// The number of something in the catalog, held as its name. Only a query about the catalog has such values.
+    Reference(Referent),
+    /// The catalog's array of numbers that starts at position 0, and is shown as `1 2`.
+    Vector,
+}
+
+/// What a [`SqlType::Reference`] refers to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Referent {
+    Relation,
+    Type,
+    Schema,
+    Function,
+    Role,
+}
+
+impl Referent {
+    pub const ALL: [Self; 5] = [Self::Relation, Self::Type, Self::Schema, Self::Function, Self::Role];
+
+    pub fn type_name(self) -> &'static str {
+        match self {
+            Self::Relation => "regclass",
+            Self::Type => "regtype",
+            Self::Schema => "regnamespace",
+            Self::Function => "regproc",
+            Self::Role => "regrole",
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -129,6 +158,7 @@ impl SqlType {
             Self::Interval => DataType::Interval(IntervalUnit::MonthDayNano),
             Self::Json | Self::Jsonb | Self::Array(_) | Self::Enum(_) => DataType::Utf8,
             Self::Inet | Self::Cidr | Self::Citext | Self::Opaque(_) => DataType::Utf8,
+            Self::Reference(_) | Self::Vector => DataType::Utf8,
             Self::Foreign(arrow) => arrow.clone(),
         }
     }
@@ -208,7 +238,8 @@ impl SqlType {
             let is_narrow = precision <= DECIMAL128_MAX_PRECISION;
             return Some(if is_narrow { Self::Decimal(precision, scale) } else { Self::WideDecimal(precision, scale) });
         }
-        PLAIN.into_iter().find(|plain| plain.plain_name() == name).or_else(|| Self::opaque(name))
+        let mut plain = PLAIN.into_iter().chain(Referent::ALL.map(Self::Reference));
+        plain.find(|plain| plain.plain_name() == name).or_else(|| Self::opaque(name))
     }
 
     pub fn opaque(name: &str) -> Option<Self> {
@@ -321,6 +352,8 @@ impl SqlType {
             Self::Cidr => "CIDR",
             Self::Citext => "CITEXT",
             Self::Opaque(name) => name,
+            Self::Reference(referent) => referent.type_name(),
+            Self::Vector => "int2vector",
         }
     }
 }

@@ -3,51 +3,26 @@
 //! Such queries run over a copy of the catalog, and can't reach data or files. `views.sql` defines the tables that
 //! describe the cluster; those that are the same in every database, such as `pg_type`, come from a library.
 //!
-//! A query means here what it means anywhere, since the engine binds it. But tools use corners of PostgreSQL that no
-//! view needs, such as arrays and `regclass`. What the engine refuses for those is planned by DataFusion instead, with
-//! the engine's operations in the place of its own ([`sql::OwnRules`]).
+//! A query means here what it means anywhere, since the engine binds and runs it, in an [`sql::Environment`].
 
-mod arrays;
 mod functions;
-mod limits;
-mod names;
+mod library;
 mod plan;
-mod rewrite;
-mod rules;
+mod references;
 mod system;
 mod tables;
 
 use std::ops::ControlFlow;
-use std::sync::{Arc, LazyLock};
+use std::sync::Arc;
 
-use datafusion::catalog::{CatalogProvider, CatalogProviderList, MemoryCatalogProvider, MemoryCatalogProviderList};
-use datafusion::execution::disk_manager::{DiskManagerBuilder, DiskManagerMode};
-use datafusion::execution::runtime_env::RuntimeEnvBuilder;
-use datafusion::execution::{FunctionRegistry, SessionState, SessionStateBuilder};
-use datafusion::prelude::{SessionConfig, SessionContext};
-use datafusion_pg_catalog::pg_catalog::context::EmptyContextProvider;
 use sql::ast;
-use sql::budget::{Kept, measured, refusable};
 use sql::visit::{visit_expressions, visit_relations};
-use sql::{Catalog, Error, Result, identifier};
+use sql::{Catalog, identifier};
 
 use crate::monitor::Facts;
 pub use tables::{oid, oid_of};
 
 const DATABASE: &str = "deltrie";
-
-/// Built on first use, so that a node that no tool has asked keeps none of it.
-static LIBRARY: LazyLock<Result<SessionState>> = LazyLock::new(|| {
-    let config = SessionConfig::new().with_default_catalog_and_schema(DATABASE, "public").with_target_partitions(1);
-    let config =
-        config.with_batch_size(limits::BATCH_ROWS).set_bool("datafusion.execution.enable_recursive_ctes", false);
-    let config = config.set_str("datafusion.execution.time_zone", "UTC");
-    let config = config.set_bool("datafusion.optimizer.enable_dynamic_filter_pushdown", false);
-    let mut context = SessionContext::new_with_config(config);
-    context.register_function_rewrite(Arc::new(sql::OwnRules))?;
-    datafusion_pg_catalog::setup_pg_catalog(&context, DATABASE, EmptyContextProvider).map_err(|error| *error)?;
-    Ok(rules::restrict(context.state()))
-});
 
 /// What a query is about.
 pub enum Subject {
@@ -65,6 +40,8 @@ pub struct Context {
     /// For the `system` schema.
     pub facts: Option<Facts>,
     pub user: Arc<str>,
+    /// The number that the client has been told for its connection.
+    pub process_id: i32,
     pub settings: Vec<(&'static str, String)>,
     pub session: sql::Session,
 }
@@ -94,41 +71,33 @@ pub fn subject(query: &ast::Query, catalog: &Catalog) -> Subject {
         return Subject::Data;
     }
     let mut otherwise = Subject::Data;
-    let catalog_function = visit_expressions(query, |expression| match rewrite::function_name(expression) {
+    let catalog_function = visit_expressions(query, |expression| match function_name(expression) {
         Some(name) if functions::ABOUT_CONNECTION.contains(&&*name) => {
             otherwise = Subject::Connection;
             ControlFlow::Continue(())
         }
         Some(name) if name.starts_with("pg_") || name.starts_with("to_reg") => ControlFlow::Break(Subject::Catalog),
         Some(name) if name.starts_with("has_") && name.ends_with("_privilege") => ControlFlow::Break(Subject::Catalog),
-        _ if names::is_cast_to_reference(expression) => ControlFlow::Break(Subject::Catalog),
+        _ if is_cast_to_reference(expression) => ControlFlow::Break(Subject::Catalog),
         _ => ControlFlow::Continue(()),
     });
     catalog_function.break_value().unwrap_or(otherwise)
 }
 
-impl Context {
-    /// Also gives the charge for its copy of the catalog.
-    fn state(self: &Arc<Self>) -> Result<(SessionState, Kept)> {
-        let library = LIBRARY.clone()?;
-        let shared = library.catalog_list().catalog(DATABASE).and_then(|database| database.schema("pg_catalog"));
-        let database = MemoryCatalogProvider::new();
-        database.register_schema("pg_catalog", shared.ok_or_else(|| Error::internal("pg_catalog is missing"))?)?;
-        let (own, own_bytes) = measured(|| refusable(|| tables::of(self)));
-        database.register_schema("own", own?)?;
-        if let Some(facts) = &self.facts {
-            database.register_schema(system::SCHEMA, system::of(facts)?)?;
-        }
-        let databases = MemoryCatalogProviderList::new();
-        databases.register_catalog(DATABASE.into(), Arc::new(database));
-
-        let no_disk = DiskManagerBuilder::default().with_mode(DiskManagerMode::Disabled);
-        let runtime = RuntimeEnvBuilder::new().with_disk_manager_builder(no_disk).build_arc()?;
-        let builder = SessionStateBuilder::new_from_existing(library).with_catalog_list(Arc::new(databases));
-        let mut builder = builder.with_runtime_env(runtime);
-        builder.scalar_functions().get_or_insert_default().extend(functions::of(self.clone()));
-        Ok((builder.build(), Kept::of(own_bytes)?))
+/// Without its schema. `current_schema` is a function though it looks like a column.
+fn function_name(expression: &ast::Expr) -> Option<String> {
+    match expression {
+        ast::Expr::Function(function) => parts(&function.name).pop(),
+        ast::Expr::Identifier(word) => Some(identifier(word)).filter(|name| name == "current_schema"),
+        _ => None,
     }
+}
+
+fn is_cast_to_reference(expression: &ast::Expr) -> bool {
+    let ast::Expr::Cast { data_type, .. } = expression else { return false };
+    let name = data_type.to_string().to_lowercase();
+    let name = name.trim_start_matches("pg_catalog.").trim_end_matches("[]");
+    repr::Referent::ALL.iter().any(|referent| referent.type_name() == name)
 }
 
 fn parts(name: &ast::ObjectName) -> Vec<String> {

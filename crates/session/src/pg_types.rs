@@ -37,6 +37,7 @@ pub fn postgres_type(data_type: &SqlType) -> Type {
         SqlType::Float64 => Type::FLOAT8,
         SqlType::Decimal(..) | SqlType::WideDecimal(..) | SqlType::Numeric => Type::NUMERIC,
         SqlType::Unknown | SqlType::Text | SqlType::Enum(_) | SqlType::Citext | SqlType::Opaque(_) => Type::TEXT,
+        SqlType::Reference(_) | SqlType::Vector => Type::TEXT,
         SqlType::Inet => Type::INET,
         SqlType::Cidr => Type::CIDR,
         SqlType::Varchar => Type::VARCHAR,

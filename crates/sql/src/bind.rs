@@ -28,6 +28,7 @@ mod numeric;
 mod operator;
 mod pattern;
 mod query;
+mod reference;
 mod resolve;
 mod scope;
 mod select;
@@ -52,7 +53,7 @@ use repr::SqlType;
 use repr::{RelationId, Time};
 
 pub use effects::{Effects, RowChange};
-pub use environment::{Environment, OwnRules};
+pub use environment::Environment;
 pub use for_arrow::parameter_for_arrow;
 pub use operator::comparison;
 pub use query::QueryClauses;

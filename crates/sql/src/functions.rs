@@ -5,6 +5,7 @@
 
 mod array;
 mod call;
+mod for_tools;
 mod internal;
 mod json;
 mod json_change;
@@ -30,6 +31,11 @@ const SECTIONS: [(&str, &[Builtin]); 4] = [
     ("Arrays", array::FUNCTIONS),
     ("Network addresses", network::FUNCTIONS),
 ];
+
+/// Those that a statement may call.
+fn callable() -> impl Iterator<Item = &'static Builtin> {
+    SECTIONS.iter().flat_map(|(_, functions)| *functions).chain(for_tools::FUNCTIONS)
+}
 
 #[derive(Clone, Copy)]
 pub struct Builtin {
@@ -150,7 +156,7 @@ impl Builtin {
     pub fn named(name: &str) -> &'static [&'static Self] {
         static BY_NAME: LazyLock<HashMap<&str, Vec<&Builtin>>> = LazyLock::new(|| {
             let mut by_name = HashMap::<_, Vec<_>>::new();
-            for function in SECTIONS.iter().flat_map(|(_, functions)| *functions) {
+            for function in callable() {
                 by_name.entry(function.name).or_default().push(function);
             }
             by_name

@@ -31,7 +31,7 @@ pub mod under_way;
 pub mod visit;
 mod zone;
 
-pub use bind::{Environment, OwnRules, parameter_for_arrow};
+pub use bind::{Environment, parameter_for_arrow};
 pub use catalog::{
     Altered, Applied, Catalog, Change, Created, Deferred, Edition, Kind, Layout, Need, Privilege, Relation, Rights,
     Staging, User,
@@ -44,14 +44,12 @@ pub use check::spelled_out_bytes;
 pub use check::{IS_AMBIGUOUS, MAX_ROW_BYTES, Rounding, WOULD_ROUND, can_be_stored, require_whole_microseconds};
 pub use evaluator::evaluator_id;
 pub use identity::Identity;
-pub use kernel::array::{for_arrow_clients, items as array_items, schema_for_arrow_clients, to_lists};
-pub use kernel::{Network, Syntax, convert, text_bytes};
+pub use kernel::array::{for_arrow_clients, items as array_items, of as array_of, schema_for_arrow_clients, to_lists};
+pub use kernel::{Network, convert, text_bytes};
 pub use keyed::KeyedWrite;
 pub use repr::{EnumType, Error, JSON_EXTENSION, Result, SqlState, SqlType, TimeZone, UUID_EXTENSION};
 pub use scan::{Scan, SignedStream, Source};
-pub use session::{
-    Changes, Lookup, LookupTarget, Prepared, Reach, RowStream, Session, SpillSpace, SpilledBlock, answer,
-};
+pub use session::{Changes, Lookup, LookupTarget, Prepared, Reach, RowStream, Session, SpillSpace, SpilledBlock};
 pub use statement::{
     Alter, CopyFrom, CopyOptions, CopyTo, Declare, Moment, Query, Statement, Subscribe, Verb, Write, parse,
 };

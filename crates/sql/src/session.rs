@@ -27,7 +27,6 @@ use arrow::datatypes::{DataType, Field, Int64Type, Schema, SchemaRef};
 use datafusion::common::ScalarValue;
 use datafusion::execution::runtime_env::RuntimeEnv;
 use datafusion::execution::{SessionState, SessionStateBuilder};
-use datafusion::logical_expr::LogicalPlan;
 use datafusion::prelude::SessionConfig;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryFutureExt, TryStreamExt};
@@ -230,13 +229,6 @@ impl Session {
             _memory: Kept::default(),
         })
     }
-}
-
-/// The rows of a plan that DataFusion has made and optimised, for a client.
-pub async fn answer(plan: LogicalPlan, state: SessionState) -> Result<RowStream> {
-    let state = Arc::new(state);
-    let plan = Planning::Statement.run(|| stage::with_stages(plan, &state))?;
-    budget::metered_rows(async { Ok(with_room_to_send(run_plan(&plan, &state).await?.err_into().boxed())) }).await
 }
 
 /// `values` in the type that the statement has promised for them.

@@ -245,6 +245,13 @@ pub fn common(left: &SqlType, right: &SqlType) -> Option<SqlType> {
         (Unknown, other) | (other, Unknown) => Some(other.clone()),
         _ if left.is_text() && right.is_text() => Some(SqlType::Text),
         (SqlType::Citext, other) | (other, SqlType::Citext) => other.is_text().then_some(SqlType::Text),
+        (SqlType::Reference(_), SqlType::Reference(_)) => Some(SqlType::Int32),
+        (SqlType::Reference(_), other) | (other, SqlType::Reference(_)) => {
+            common(&SqlType::Int32, other).filter(SqlType::is_integer)
+        }
+        (SqlType::Vector, array @ SqlType::Array(_)) | (array @ SqlType::Array(_), SqlType::Vector) => {
+            common(&SqlType::Int32.array(), array)
+        }
         (SqlType::Inet, SqlType::Cidr) | (SqlType::Cidr, SqlType::Inet) => Some(SqlType::Inet),
         (SqlType::Array(left), SqlType::Array(right)) => common_item(left, right).map(SqlType::array),
         (Float64, other) | (other, Float64) => other.is_numeric().then_some(Float64),
@@ -315,6 +322,7 @@ pub fn castable(from: &SqlType, to: &SqlType) -> bool {
         || from.is_text()
         || matches!((from, to), (Boolean, Int32) | (Int32 | Jsonb, Boolean))
         || *from == Jsonb && to.is_numeric()
+        || *from == SqlType::Vector && castable(&Int32.array(), to)
         || matches!((from, to), (Array(from), Array(to)) if castable(from, to))
 }
 

@@ -84,7 +84,7 @@ impl Connection {
     ) -> Result<(Vec<sql::SqlType>, Option<Arc<Schema>>)> {
         self.begin_statement(false)?;
         if let Some((context, query)) = self.introspection(subject).await? {
-            let plan = context.plan(query, &parsed.declared, &[]).await?;
+            let plan = context.plan(query, &parsed.declared).await?;
             return Ok((plan.parameter_types(), Some(plan.schema())));
         }
         let mut plan = self.plan(parsed, subject).await?;
@@ -192,8 +192,14 @@ impl Connection {
         }
         let settings = self.settings.all().chain(self.transaction_settings());
         let settings = settings.map(|(name, value)| (name, value.to_owned())).collect();
-        let context =
-            Context { catalog, facts, user: self.caller.name.clone(), settings, session: self.session.clone() };
+        let context = Context {
+            catalog,
+            facts,
+            user: self.caller.name.clone(),
+            process_id: self.interrupt.id,
+            settings,
+            session: self.session.clone(),
+        };
         Ok(Some((context, query)))
     }
 
@@ -232,7 +238,7 @@ impl Connection {
     /// The answer, none of whose rows is computed until it is asked for.
     pub async fn open(&mut self, parsed: &Parsed, subject: &Statement, parameters: &[ScalarValue]) -> Result<Rows> {
         if let Some((context, query)) = self.introspection(subject).await? {
-            let plan = context.plan(query, &parsed.declared, parameters).await?;
+            let plan = context.plan(query, &parsed.declared).await?;
             let time = if plan.needs_tick() {
                 Some(self.interrupt.guard(&mut self.wire, self.transaction.reading()).await?.time())
             } else {

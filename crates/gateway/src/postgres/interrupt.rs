@@ -30,6 +30,8 @@ pub struct Key<'a> {
 }
 
 pub struct Interrupt {
+    /// That of its [`Key`].
+    pub id: i32,
     cancelled: watch::Receiver<()>,
     limit: Option<(Instant, Duration)>,
     /// A copy of the two, for work that can't wait for them, and asks now and then.
@@ -49,7 +51,7 @@ impl Cancellers {
         let (sender, cancelled) = watch::channel(());
         self.by_key.lock().insert((id, secret), sender);
         let shared = Arc::new(Mutex::new(Terms { cancelled: cancelled.clone(), limit: None }));
-        (Key { id, secret, cancellers: self }, Interrupt { cancelled, limit: None, shared, committed: false })
+        (Key { id, secret, cancellers: self }, Interrupt { id, cancelled, limit: None, shared, committed: false })
     }
 
     pub fn cancel(&self, id: i32, secret: i32) {

@@ -1,5 +1,6 @@
 //! PostgreSQL's functions that describe the catalog and the connection. They run a row at a time, on few rows.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::hash::{Hash, Hasher};
 use std::sync::Arc;
@@ -9,25 +10,24 @@ use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::{
     ColumnarValue, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, TypeSignature, Volatility,
 };
-use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
-use datafusion::sql::sqlparser::parser::Parser;
-use pgwire::api::Type;
-use sql::{Error, Privilege, Rights, SqlState};
-
-use sql::spelled;
+use repr::{Referent, SqlType};
+use sql::{Privilege, Rights, spelled};
 
 use super::Context;
-use super::tables::{BUILT_IN, Class, SYSTEM_OIDS, classes, users};
+use super::references::{self, relation};
+use super::tables::{Class, SYSTEM_OIDS, classes, users};
 use crate::SERVER_VERSION;
 
 /// Those that need nothing of the cluster.
-pub const ABOUT_CONNECTION: [&str; 8] = [
+pub const ABOUT_CONNECTION: [&str; 10] = [
     "current_catalog",
     "current_database",
     "current_schema",
     "current_schemas",
     "current_setting",
     "current_user",
+    "parse_ident",
+    "pg_backend_pid",
     "session_user",
     "version",
 ];
@@ -59,8 +59,20 @@ const FUNCTIONS: &[(&[&str], DataType, Body)] = &[
             .to_string(),
         )
     }),
-    (&["pg_type_is_visible", "pg_function_is_visible"], Boolean, |_, _| Some("true".into())),
-    (&["pg_collation_is_visible"], Boolean, |_, _| Some("true".into())),
+    (&["pg_type_is_visible"], Boolean, |context, arguments| {
+        let created = references::created_type(context, text(arguments, 0)?.parse().ok()?);
+        Some(created.is_none_or(|object| references::is_type_visible(context, object)).to_string())
+    }),
+    (&["pg_function_is_visible", "pg_collation_is_visible", "pg_operator_is_visible"], Boolean, |_, _| {
+        Some("true".into())
+    }),
+    (&["pg_opclass_is_visible", "pg_opfamily_is_visible", "pg_conversion_is_visible"], Boolean, |_, _| {
+        Some("true".into())
+    }),
+    (&["pg_ts_config_is_visible", "pg_ts_dict_is_visible", "pg_ts_parser_is_visible"], Boolean, |_, _| {
+        Some("true".into())
+    }),
+    (&["pg_ts_template_is_visible", "pg_statistics_obj_is_visible"], Boolean, |_, _| Some("true".into())),
     (&["pg_is_in_recovery"], Boolean, |_, _| Some("false".into())),
     (&["obj_description", "col_description", "shobj_description"], Utf8, |_, _| None),
     // A default is kept as SQL. The library's tables have PostgreSQL's own trees, which can't be printed here.
@@ -73,36 +85,23 @@ const FUNCTIONS: &[(&[&str], DataType, Body)] = &[
     (&["pg_size_pretty"], Utf8, |_, arguments| pretty_size(text(arguments, 0)?)),
     (&["pg_get_function_result", "pg_get_function_arguments"], Utf8, |_, _| None),
     (&["pg_advisory_unlock_all"], Utf8, |_, _| None),
-    (&["format_type"], Utf8, format_type),
-    (&["to_regtype"], Int32, |_, arguments| Some(type_named(text(arguments, 0)?)?.oid().to_string())),
-    (&["to_regclass"], Int32, |context, arguments| Some(relation(context, text(arguments, 0)?)?.0.to_string())),
-    // These five are not PostgreSQL's. They take a name or a number, and stand for its casts.
-    (&["regtype_oid"], Int32, |_, arguments| {
-        let wanted = text(arguments, 0)?;
-        Some(wanted.parse().ok().or_else(|| Some(type_named(wanted)?.oid()))?.to_string())
+    (
+        &["pg_get_function_identity_arguments", "pg_get_functiondef", "pg_get_triggerdef", "pg_get_ruledef"],
+        Utf8,
+        |_, _| None,
+    ),
+    (
+        &["pg_get_statisticsobjdef", "pg_get_statisticsobjdef_columns", "pg_get_partition_constraintdef"],
+        Utf8,
+        |_, _| None,
+    ),
+    (&["pg_indexes_size", "pg_tablespace_size", "pg_stat_get_numscans"], Int64, |_, _| None),
+    (&["pg_relation_is_publishable"], Boolean, |_, _| Some("false".into())),
+    (&["pg_backend_pid"], Int32, |context, _| Some(context.process_id.to_string())),
+    (&["format_type"], Utf8, |context, arguments| {
+        let modifier = text(arguments, 1).and_then(|modifier| modifier.parse().ok());
+        references::format_type(context, text(arguments, 0)?.parse().ok()?, modifier)
     }),
-    (&["regclass_oid"], Int32, |context, arguments| {
-        let wanted = text(arguments, 0)?;
-        Some(wanted.parse().ok().or_else(|| Some(relation(context, wanted)?.0))?.to_string())
-    }),
-    (&["regclass_name"], Utf8, |context, arguments| {
-        let wanted = text(arguments, 0)?;
-        relation(context, wanted).map(|(_, name)| name).or_else(|| Some(wanted.parse::<i32>().ok()?.to_string()))
-    }),
-    (&["regnamespace_oid"], Int32, |context, arguments| {
-        let wanted = text(arguments, 0)?;
-        Some(wanted.parse().ok().or_else(|| Some(schema(context, wanted)?.0))?.to_string())
-    }),
-    (&["regnamespace_name"], Utf8, |context, arguments| {
-        let wanted = text(arguments, 0)?;
-        schema(context, wanted)
-            .map(|(_, name)| name.to_owned())
-            .or_else(|| Some(wanted.parse::<i32>().ok()?.to_string()))
-    }),
-    // Nor is this. It takes an array of numbers, which arrives as `[1, 2]`, and shows it as an `int2vector`.
-    (&["vector_text"], Utf8, |_, arguments| Some(text(arguments, 0)?.replace(['[', ',', ']'], ""))),
-    // Nor is this. It takes the count of a subquery's rows.
-    (&["at_most_one_row"], Boolean, |_, arguments| matches!(text(arguments, 0)?, "0" | "1").then(|| "true".into())),
     (&["pg_get_viewdef"], Utf8, |context, arguments| {
         with_class(context, arguments, |class| view_definition(context, class))
     }),
@@ -112,26 +111,50 @@ const FUNCTIONS: &[(&[&str], DataType, Body)] = &[
     }),
 ];
 
+/// Those that give an array of texts.
+const LISTS: [(&str, Body); 2] = [
+    ("current_schemas", |context, arguments| {
+        let is_implicit = text(arguments, 0)? == "true" && !searched(context).any(|schema| schema == "pg_catalog");
+        Some(sql::array_of(is_implicit.then_some("pg_catalog").into_iter().chain(searched(context)).map(Some)))
+    }),
+    ("parse_ident", |_, arguments| Some(sql::array_of(references::words(text(arguments, 0)?)?.into_iter().map(Some)))),
+];
+
+/// As a [`Body`], but it may fail.
+pub type Fallible = Box<dyn Fn(&Context, &[Option<String>]) -> sql::Result<Option<String>> + Send + Sync>;
+
 struct Function {
-    name: &'static str,
-    returns: &'static DataType,
-    body: Body,
+    name: String,
+    returns: DataType,
+    body: Fallible,
     signature: Signature,
     context: Arc<Context>,
 }
 
-pub fn of(context: Arc<Context>) -> impl Iterator<Item = Arc<ScalarUDF>> {
-    let named =
-        FUNCTIONS.iter().flat_map(|(names, returns, body)| names.iter().map(move |name| (*name, returns, *body)));
-    named.map(move |(name, returns, body)| {
-        let signature = Signature::one_of(vec![TypeSignature::Nullary, TypeSignature::VariadicAny], Volatility::Stable);
-        Arc::new(Function { name, returns, body, signature, context: context.clone() }.into())
-    })
+pub fn of(context: &Arc<Context>) -> BTreeMap<String, (Arc<ScalarUDF>, SqlType)> {
+    let plain = FUNCTIONS
+        .iter()
+        .flat_map(|(names, returns, body)| names.iter().map(|name| (*name, SqlType::of(returns), *body)));
+    let all =
+        plain.chain(LISTS.map(|(name, body)| (name, SqlType::Text.array(), body))).map(|(name, returns, body)| {
+            (
+                name.to_owned(),
+                returns,
+                Box::new(move |context: &Context, arguments: &[_]| Ok(body(context, arguments))) as Fallible,
+            )
+        });
+    let signature = Signature::one_of(vec![TypeSignature::Nullary, TypeSignature::VariadicAny], Volatility::Stable);
+    let entry = |(name, returns, body): (String, SqlType, Fallible)| {
+        let (signature, context) = (signature.clone(), context.clone());
+        let function = Function { name: name.clone(), returns: returns.arrow(), body, signature, context };
+        (name, (Arc::new(function.into()), returns))
+    };
+    all.chain(Referent::ALL.into_iter().flat_map(references::conversions)).map(entry).collect()
 }
 
 impl ScalarUDFImpl for Function {
     fn name(&self) -> &str {
-        self.name
+        &self.name
     }
 
     fn signature(&self) -> &Signature {
@@ -150,29 +173,11 @@ impl ScalarUDFImpl for Function {
             let text = |column: &arrow::array::ArrayRef| {
                 ScalarValue::try_from_array(column, row).map(|v| (!v.is_null()).then(|| v.to_string()))
             };
-            let arguments = columns.iter().map(text).collect::<Result<Vec<_>>>()?;
-            match ((self.body)(&self.context, &arguments), &arguments[..]) {
-                (None, [Some(only)]) if let Some(error) = failure(self.name, only) => Err(error.into()),
-                (answer, _) => Ok(answer),
-            }
+            Ok((self.body)(&self.context, &columns.iter().map(text).collect::<Result<Vec<_>>>()?)?)
         };
         let answers = (0..call.number_rows).map(answer).collect::<Result<arrow::array::StringArray>>()?;
-        Ok(ColumnarValue::Array(arrow::compute::cast(&answers, self.returns)?))
+        Ok(ColumnarValue::Array(arrow::compute::cast(&answers, &self.returns)?))
     }
-}
-
-/// What it means that `function` has no answer for an `argument`, if that is not simply NULL.
-fn failure(function: &str, argument: &str) -> Option<Error> {
-    let missing = |sqlstate, noun| Error::new(sqlstate, format!("{noun} \"{argument:.100}\" does not exist"));
-    Some(match function {
-        "regclass_oid" | "regclass_name" => missing(SqlState::UNDEFINED_TABLE, "relation"),
-        "regnamespace_oid" | "regnamespace_name" => missing(SqlState::new(b"3F000"), "schema"),
-        "regtype_oid" => missing(SqlState::new(b"42704"), "type"),
-        "at_most_one_row" => {
-            Error::new(SqlState::new(b"21000"), "more than one row returned by a subquery used as an expression")
-        }
-        _ => return None,
-    })
 }
 
 /// Within one query a name stands for one function.
@@ -192,7 +197,7 @@ impl Hash for Function {
 
 impl fmt::Debug for Function {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        formatter.write_str(self.name)
+        formatter.write_str(&self.name)
     }
 }
 
@@ -238,61 +243,6 @@ fn has_privilege(context: &Context, arguments: &[Option<String>]) -> Option<Stri
     Some(wanted.split(',').any(is_held).to_string())
 }
 
-/// The types whose name in SQL is not their name in `pg_type`.
-const SQL_NAMES: [(Type, &str); 11] = [
-    (Type::BOOL, "boolean"),
-    (Type::CHAR, "\"char\""),
-    (Type::INT2, "smallint"),
-    (Type::INT4, "integer"),
-    (Type::INT8, "bigint"),
-    (Type::FLOAT4, "real"),
-    (Type::FLOAT8, "double precision"),
-    (Type::VARCHAR, "character varying"),
-    (Type::TIME, "time without time zone"),
-    (Type::TIMESTAMP, "timestamp without time zone"),
-    (Type::TIMESTAMPTZ, "timestamp with time zone"),
-];
-
-fn sql_name(postgres: &Type) -> &str {
-    SQL_NAMES.iter().find(|(named, _)| named == postgres).map_or(postgres.name(), |(_, name)| name)
-}
-
-fn type_named(name: &str) -> Option<Type> {
-    let name = name.to_lowercase();
-    if let Some(item) = name.strip_suffix("[]") {
-        return type_named(&format!("_{}", type_named(item.trim_end_matches("[]"))?.name()));
-    }
-    let name = match name.trim_start_matches("pg_catalog.") {
-        "int" => "int4",
-        "decimal" => "numeric",
-        "char" | "character" => "bpchar",
-        other => other,
-    };
-    (0..10_000).filter_map(Type::from_oid).find(|postgres| postgres.name() == name || sql_name(postgres) == name)
-}
-
-fn format_type(_: &Context, arguments: &[Option<String>]) -> Option<String> {
-    let postgres = Type::from_oid(text(arguments, 0)?.parse().ok()?)?;
-    let (postgres, brackets) = match postgres.kind() {
-        postgres_types::Kind::Array(item) if postgres.name().starts_with('_') => (item, "[]"),
-        _ => (&postgres, ""),
-    };
-    let name = sql_name(postgres);
-    let modifier = text(arguments, 1).and_then(|modifier| modifier.parse::<u32>().ok());
-    if let Some(places) = modifier.filter(|_| name.ends_with("time zone")) {
-        return Some(name.replacen(' ', &format!("({places}) "), 1) + brackets);
-    }
-    // A scale is a signed number of 11 bits.
-    let scale = |packed: u32| packed.cast_signed() << 21 >> 21;
-    Some(match modifier.and_then(|modifier| modifier.checked_sub(4)) {
-        Some(packed) if *postgres == Type::NUMERIC => format!("{name}({},{}){brackets}", packed >> 16, scale(packed)),
-        Some(length) if *postgres == Type::VARCHAR => format!("{name}({length}){brackets}"),
-        Some(length) if *postgres == Type::BPCHAR => format!("character({length}){brackets}"),
-        None if *postgres == Type::BPCHAR && text(arguments, 1).is_none() => format!("character{brackets}"),
-        _ => format!("{name}{brackets}"),
-    })
-}
-
 /// Finds what the first argument names, by its number or as it would be written in SQL.
 fn with_class(
     context: &Context,
@@ -303,42 +253,15 @@ fn with_class(
     classes(&context.catalog).iter().find(|class| class.oid == oid).and_then(then)
 }
 
-/// The number and the shortest name of the relation that has `wanted` as its number, or as its name in SQL.
-fn relation(context: &Context, wanted: &str) -> Option<(i32, String)> {
-    let words =
-        Parser::new(&PostgreSqlDialect {}).try_with_sql(wanted).and_then(|mut it| it.parse_multipart_identifier());
-    let words = Vec::from_iter(words.unwrap_or_default().iter().map(sql::identifier));
-    let classes = classes(&context.catalog);
-    let own =
-        classes.iter().map(|it| (it.oid, &*it.relation.qualified.schema, it.name.as_str(), is_visible(context, it)));
-    let built_in = BUILT_IN.iter().map(|&(oid, schema, name)| (oid, schema, name, schema == "pg_catalog"));
-    let (oid, schema, name, is_visible) =
-        own.chain(built_in).find(|&(oid, schema, name, is_visible)| match &words[..] {
-            [only] => only == name && is_visible,
-            [first, second] => first == schema && second == name,
-            [database, first, second] => database == super::DATABASE && first == schema && second == name,
-            _ => wanted.parse() == Ok(oid),
-        })?;
-    Some((oid, if is_visible { spelled(name) } else { format!("{}.{}", spelled(schema), spelled(name)) }))
-}
-
 /// The schemas of the search path that exist.
 pub fn searched(context: &Context) -> impl Iterator<Item = &str> {
     context.session.path().schemas().filter(|schema| context.catalog.has_schema(schema))
 }
 
 /// Whether its name alone leads to it.
-fn is_visible(context: &Context, class: &Class) -> bool {
+pub fn is_visible(context: &Context, class: &Class) -> bool {
     let name = sql::WrittenName::bare(&class.relation.qualified.name);
     context.catalog.relation_on(&name, context.session.path()).is_ok_and(|found| found.id == class.relation.id)
-}
-
-/// The row of `pg_namespace` that has this number or name.
-fn schema<'a>(context: &'a Context, wanted: &str) -> Option<(i32, &'a str)> {
-    let unquoted = wanted.strip_prefix('"').and_then(|rest| rest.strip_suffix('"'));
-    let is_named = |name: &str| unquoted.map_or_else(|| wanted.eq_ignore_ascii_case(name), |exact| exact == name);
-    let all = super::tables::schemas(&context.catalog);
-    all.into_iter().find(|(oid, name)| wanted.parse() == Ok(*oid) || is_named(name))
 }
 
 fn view_definition(context: &Context, class: &Class) -> Option<String> {

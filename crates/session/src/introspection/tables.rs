@@ -10,9 +10,10 @@ use datafusion::catalog::{MemorySchemaProvider, SchemaProvider};
 use datafusion::datasource::MemTable;
 use datafusion_pg_catalog::pg_catalog::PG_CATALOG_TABLES;
 use pgwire::api::Type;
-use sql::{Catalog, Edition, Kind, Relation, Result, Rights, SqlType};
+use sql::{Body, Catalog, Edition, Kind, Object, Relation, Result, Rights, SqlType};
 
-use super::{Context, rewrite, system};
+use super::references::built_in_type;
+use super::{Context, library, system};
 use crate::access::ADMINISTRATOR;
 use crate::pg_types::{modifier, postgres_type, size_bytes};
 
@@ -35,11 +36,12 @@ const FIXED_OIDS: [(&str, i32); 8] = [
 const FIRST_CATALOG_OID: i32 = 14_000;
 /// Above those of relations.
 const FIRST_DEFAULT_OID: i32 = 3 << 29;
+const FIRST_LABEL_OID: i32 = 7 << 28;
 
 /// The number, the schema and the name of each table that every cluster has.
 pub static BUILT_IN: LazyLock<Vec<(i32, &str, &str)>> = LazyLock::new(|| {
     let names: BTreeSet<_> =
-        PG_CATALOG_TABLES.iter().copied().chain(rewrite::VIEWS.keys().map(String::as_str)).collect();
+        PG_CATALOG_TABLES.iter().copied().chain(library::VIEWS.keys().map(String::as_str)).collect();
     let of_catalog = (FIRST_CATALOG_OID..).zip(names).map(|(oid, name)| {
         let oid = FIXED_OIDS.iter().find(|(fixed, _)| *fixed == name).map_or(oid, |(_, fixed)| *fixed);
         let (schema, name) = name.split_once('.').unwrap_or(("pg_catalog", name));
@@ -130,7 +132,9 @@ pub fn of(context: &Context) -> Result<Arc<dyn SchemaProvider>> {
         ("definitions", definitions(&context.catalog)),
         ("schemas", schema_list(&context.catalog)),
         ("system_relations", system_relations()),
-        ("columns", columns(&classes)),
+        ("columns", columns(&classes, &context.catalog)),
+        ("types", types(&context.catalog)),
+        ("labels", labels(&context.catalog)),
         ("indexes", indexes(&classes)),
         ("dependencies", dependencies(&classes, &context.catalog)),
         ("users", roles(&context.catalog)),
@@ -215,13 +219,13 @@ fn system_relations() -> Vec<Column> {
     ]
 }
 
-fn columns(classes: &[Class]) -> Vec<Column> {
+fn columns(classes: &[Class], catalog: &Catalog) -> Vec<Column> {
     let of_system = SYSTEM_OIDS.zip(system::TABLES.iter().map(|(_, schema)| Vec::from_iter(schema.fields())));
     let all = classes.iter().map(|class| (class.oid, class.fields())).chain(of_system);
     let rows = all.flat_map(|(oid, fields)| (1..).zip(fields).map(move |(number, field)| (oid, number, field)));
     let rows: Vec<(i32, i16, &FieldRef)> = rows.collect();
     let owners = BTreeMap::from_iter(classes.iter().map(|class| (class.oid, class.on.unwrap_or(class.relation))));
-    let declared = |row: &(i32, i16, &FieldRef)| declared_type(owners.get(&row.0).copied(), row.2);
+    let declared = |row: &(i32, i16, &FieldRef)| declared_type(owners.get(&row.0).copied(), row.2, catalog);
     // As in PostgreSQL, NOT NULL is a table's constraint, and not what is known of a view's or an index's values.
     let derived = BTreeSet::from_iter(classes.iter().filter(|class| class.kind() != "r").map(|class| class.oid));
     let tables = classes.iter().filter(|class| class.on.is_none());
@@ -238,16 +242,68 @@ fn columns(classes: &[Class]) -> Vec<Column> {
         column::<BooleanArray, _, _>("nullable", &rows, |row| row.2.is_nullable() || derived.contains(&row.0)),
         column::<Int32Array, _, _>("type_oid", &rows, |row| declared(row).0.oid() as i32),
         column::<StringArray, _, _>("type_name", &rows, |row| declared(row).0.name().to_owned()),
+        column::<StringArray, _, _>("type_schema", &rows, |row| declared(row).0.schema().to_owned()),
         column::<Int16Array, _, _>("type_size", &rows, |row| size_bytes(&declared(row).0)),
         column::<Int32Array, _, _>("type_modifier", &rows, |row| declared(row).1),
     ]
 }
 
 /// The type of a column of `owner`, and its modifier.
-fn declared_type(owner: Option<&Relation>, field: &FieldRef) -> (Type, i32) {
+fn declared_type(owner: Option<&Relation>, field: &FieldRef, catalog: &Catalog) -> (Type, i32) {
     let data_type = SqlType::of_field(field);
     let declared = owner.and_then(|owner| owner.type_modifier(field.name()));
-    (postgres_type(&data_type), declared.unwrap_or_else(|| modifier(&data_type)))
+    let prefix = if data_type.item().is_some() { "_" } else { "" };
+    // In answers these are told as text.
+    let own = match data_type.item().unwrap_or(&data_type) {
+        SqlType::Opaque(name) => built_in_type(&format!("{prefix}{name}")),
+        SqlType::Enum(own) => created_types(catalog).find(|object| object.name.sql() == own.name).map(|object| {
+            let (name, oid) = (format!("{prefix}{}", object.name.name), oid_of(object.id) + prefix.len() as i32);
+            Type::new(name, oid as u32, postgres_types::Kind::Simple, object.name.schema.clone())
+        }),
+        _ => None,
+    };
+    (own.unwrap_or_else(|| postgres_type(&data_type)), declared.unwrap_or_else(|| modifier(&data_type)))
+}
+
+/// The enums and domains. The type of an array of one is numbered after it.
+pub fn created_types(catalog: &Catalog) -> impl Iterator<Item = &Object> {
+    catalog.objects().map(Arc::as_ref).filter(|object| matches!(object.body, Body::Enum(_) | Body::Domain(_)))
+}
+
+fn types(catalog: &Catalog) -> Vec<Column> {
+    let schemas = schemas(catalog);
+    let schema_oid = |wanted: &str| schemas.iter().find(|(_, name)| *name == wanted).map(|(oid, _)| *oid);
+    let rows = Vec::from_iter(created_types(catalog).map(|object| match &object.body {
+        Body::Domain(domain) => (object, Some(domain), catalog.base_of(domain).ok()),
+        _ => (object, None, None),
+    }));
+    let base = |data_type: &SqlType| declared_type(None, &Arc::new(data_type.field("")), catalog).0.oid() as i32;
+    vec![
+        column::<Int32Array, _, _>("oid", &rows, |row| oid_of(row.0.id)),
+        column::<StringArray, _, _>("name", &rows, |row| row.0.name.name.clone()),
+        column::<Int32Array, _, _>("schema_oid", &rows, |row| schema_oid(&row.0.name.schema)),
+        column::<Int32Array, _, _>("base_oid", &rows, |row| row.2.as_ref().map(|(data_type, _)| base(data_type))),
+        column::<Int32Array, _, _>("modifier", &rows, |row| {
+            row.2.as_ref().map_or(-1, |(data_type, own)| own.unwrap_or_else(|| modifier(data_type)))
+        }),
+        column::<BooleanArray, _, _>("not_null", &rows, |row| row.1.is_some_and(|domain| domain.not_null)),
+        column::<StringArray, _, _>("default_value", &rows, |row| row.1.and_then(|domain| domain.default.clone())),
+    ]
+}
+
+fn labels(catalog: &Catalog) -> Vec<Column> {
+    let mut rows = Vec::new();
+    for object in catalog.objects() {
+        let Body::Enum(labels) = &object.body else { continue };
+        rows.extend((1..).zip(labels).map(|(position, label)| (oid_of(object.id), position, label.as_str())));
+    }
+    let rows = Vec::from_iter((FIRST_LABEL_OID..).zip(rows));
+    vec![
+        column::<Int32Array, _, _>("oid", &rows, |(oid, _)| *oid),
+        column::<Int32Array, _, _>("type_oid", &rows, |(_, row)| row.0),
+        column::<Int32Array, _, _>("position", &rows, |(_, row)| row.1),
+        column::<StringArray, _, _>("label", &rows, |(_, row)| row.2),
+    ]
 }
 
 fn indexes(classes: &[Class]) -> Vec<Column> {

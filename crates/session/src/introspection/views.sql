@@ -59,10 +59,9 @@ CREATE VIEW pg_index AS
 SELECT oid AS indexrelid, relation AS indrelid, key_count AS indnatts, key_count AS indnkeyatts,
     is_primary AS indisunique, false AS indnullsnotdistinct, is_primary AS indisprimary, false AS indisexclusion,
     true AS indimmediate, false AS indisclustered, true AS indisvalid, true AS indisready, true AS indislive,
-    false AS indisreplident, string_to_array(key, ' ')::SMALLINT[] AS indkey,
-    array_repeat(0::INT, key_count::BIGINT) AS indclass, array_repeat(0::SMALLINT, key_count::BIGINT) AS indoption,
-    array_repeat(0::INT, key_count::BIGINT) AS indcollation, NULL::TEXT AS indexprs, NULL::TEXT AS indpred
-FROM own.indexes;
+    false AS indisreplident, key::INT2VECTOR AS indkey,
+    zeros AS indclass, zeros AS indoption, zeros AS indcollation, NULL::TEXT AS indexprs, NULL::TEXT AS indpred
+FROM (SELECT *, rtrim(repeat('0 ', key_count))::INT2VECTOR AS zeros FROM own.indexes);
 
 CREATE VIEW pg_constraint AS
 SELECT i.oid, i.name AS conname, r.schema_oid AS connamespace, 'p' AS contype, false AS condeferrable, false AS condeferred,
@@ -71,6 +70,23 @@ SELECT i.oid, i.name AS conname, r.schema_oid AS connamespace, 'p' AS contype, f
     false AS conperiod, string_to_array(key, ' ')::SMALLINT[] AS conkey, NULL::SMALLINT[] AS confkey,
     NULL::TEXT AS conbin
 FROM own.indexes i JOIN own.relations r ON r.oid = i.relation WHERE is_primary;
+
+-- PostgreSQL's types, then the enums and domains, then the arrays of those.
+CREATE VIEW pg_type AS
+SELECT * FROM library.pg_type
+UNION ALL SELECT t.oid + is_array, repeat('_', is_array) || name, schema_oid, 10, coalesce(typlen, -1::SMALLINT), false,
+    CASE WHEN is_array = 1 THEN 'b' WHEN base_oid IS NULL THEN 'e' ELSE 'd' END,
+    CASE is_array WHEN 1 THEN 'A' ELSE coalesce(typcategory, 'E') END, false, true, ',', 0, '-',
+    t.oid * is_array, (t.oid + 1) * (1 - is_array), (kind || '_in')::REGPROC, '-', (kind || '_recv')::REGPROC, '-', '-', '-', '-',
+    'i', 'x', not_null AND is_array = 0, coalesce(base_oid, 0) * (1 - is_array), CASE is_array WHEN 1 THEN -1 ELSE modifier END,
+    0, 0, NULL, CASE is_array WHEN 0 THEN default_value END, NULL
+FROM (
+    SELECT *, CASE WHEN is_array = 1 THEN 'array' WHEN base_oid IS NULL THEN 'enum' ELSE 'domain' END AS kind
+    FROM own.types, (VALUES (0), (1)) AS forms (is_array)
+) t LEFT JOIN library.pg_type base ON base.oid = base_oid AND is_array = 0;
+
+CREATE VIEW pg_enum AS
+SELECT oid, type_oid AS enumtypid, "position"::REAL AS enumsortorder, label AS enumlabel FROM own.labels;
 
 CREATE VIEW pg_rewrite AS
 SELECT (oid + 1)::INT AS oid, '_RETURN' AS rulename, oid AS ev_class, '1' AS ev_type, 'O' AS ev_enabled, true AS is_instead
@@ -134,13 +150,15 @@ FROM own.relations WHERE kind = 'v';
 CREATE VIEW information_schema.columns AS
 SELECT 'deltrie' AS table_catalog, schema_name AS table_schema, r.name AS table_name, c.name AS column_name,
     c.number::INT AS ordinal_position, c.default_value AS column_default,
-    CASE WHEN c.nullable THEN 'YES' ELSE 'NO' END AS is_nullable, format_type(c.type_oid, NULL) AS data_type,
+    CASE WHEN c.nullable THEN 'YES' ELSE 'NO' END AS is_nullable,
+    CASE WHEN starts_with(c.type_name, '_') THEN 'ARRAY' WHEN c.type_oid >= 16384 THEN 'USER-DEFINED'
+        ELSE format_type(c.type_oid, NULL) END AS data_type,
     (CASE WHEN c.type_name <> 'numeric' AND c.type_modifier > 0 THEN c.type_modifier - 4 END)::INT AS character_maximum_length,
     (CASE c.type_name WHEN 'int2' THEN 16 WHEN 'int4' THEN 32 WHEN 'int8' THEN 64 WHEN 'float4' THEN 24 WHEN 'float8' THEN 53
         WHEN 'numeric' THEN (nullif(c.type_modifier, -1) - 4) / 65536 END)::INT AS numeric_precision,
     (CASE c.type_name WHEN 'int2' THEN 0 WHEN 'int4' THEN 0 WHEN 'int8' THEN 0
         WHEN 'numeric' THEN (nullif(c.type_modifier, -1) - 4) % 65536 END)::INT AS numeric_scale,
-    'pg_catalog' AS udt_schema, c.type_name AS udt_name
+    c.type_schema AS udt_schema, c.type_name AS udt_name
 FROM own.columns c JOIN own.relations r ON r.oid = c.relation WHERE r.kind IN ('r', 'v');
 
 CREATE VIEW information_schema.table_constraints AS

@@ -8,8 +8,10 @@ use datafusion::logical_expr::Operator;
 use repr::SqlType;
 
 use super::expr::quoted;
+use super::reference::{as_array, vector_in};
 use super::{Binder, comparison};
 use crate::functions::Internal;
+use crate::kernel::Arithmetic::Add;
 use crate::kernel::array;
 use crate::scalar::{Op, Scalar, build};
 use crate::types::{self, Declared};
@@ -101,9 +103,16 @@ impl Binder<'_> {
         }
         let mut value = if name.is_empty() { self.expr(root)? } else { self.column(&name)? };
         for access in chain {
+            if let Some(field) = self.field(&value, access)? {
+                value = field;
+                continue;
+            }
+            let starts_at_zero = vector_in(&value).is_some();
+            value = as_array(value);
             let mut bound = |bound: Option<&Expr>, otherwise: i64| {
                 let Some(bound) = bound else { return Ok(build::literal(otherwise)) };
                 let bound = self.expr(bound).and_then(|bound| self.decide(bound, &SqlType::Int32))?;
+                let bound = if starts_at_zero { self.arithmetic(bound, Add, build::literal(1))? } else { bound };
                 let is_number = bound.data_type().is_numeric();
                 if is_number { Ok(build::cast(bound, &SqlType::Int64)) } else { self.implicit(bound, &SqlType::Int64) }
             };
@@ -149,7 +158,7 @@ impl Binder<'_> {
             Operator::GtEq => [false, true, true],
             _ => [true, false, true],
         };
-        let array = self.expr(array)?;
+        let array = as_array(self.expr(array)?);
         let like = Some(value.data_type()).filter(|like| *like != SqlType::Unknown).unwrap_or(SqlType::Text);
         let array = self.decide(array, &like.array())?;
         let Some(item_type) = array.data_type().item().cloned() else {
@@ -158,7 +167,11 @@ impl Binder<'_> {
         let value = self.decide(value, &item_type)?;
         let common = types::of_operands(&value.data_type(), &item_type).filter(types::has_equality);
         let common = common.ok_or_else(|| build::no_operator(&value, &op.to_string(), &build::null(&item_type)))?;
-        let common = if common.is_decimal() { SqlType::Numeric } else { common.or_plain_text() };
+        let common = match common {
+            SqlType::Reference(_) => SqlType::Int32,
+            _ if common.is_decimal() => SqlType::Numeric,
+            _ => common.or_plain_text(),
+        };
         let mut args = vec![self.convert(value, &common), self.convert(array, &common.clone().array())];
         // `ALL` holds if the opposite holds of none.
         args.extend(holds.map(|holds| build::boolean(holds != all)));

@@ -5,6 +5,7 @@ use repr::SqlType;
 
 use super::Binder;
 use super::function::arguments;
+use super::reference::{as_array, vector_in};
 use crate::functions::{Builtin, Invocation, Type};
 use crate::scalar::{Op, Scalar, build};
 use crate::{Result, ast, types};
@@ -30,7 +31,12 @@ impl Binder<'_> {
         args: &[Scalar],
         column: usize,
     ) -> Result<Option<(Scalar, SqlType)>> {
-        let fitting = Builtin::named(name).iter().find_map(|&function| Some((function, item_type(function, args)?)));
+        let functions = Builtin::named(name);
+        let takes_vector = functions.iter().any(|function| function.takes.contains(&Type::Is(&SqlType::Vector)));
+        let prepared =
+            |arg: &Scalar| vector_in(arg).filter(|_| takes_vector).cloned().unwrap_or_else(|| as_array(arg.clone()));
+        let args = &Vec::from_iter(args.iter().filter(|_| !functions.is_empty()).map(prepared));
+        let fitting = functions.iter().find_map(|&function| Some((function, item_type(function, args)?)));
         let Some((function, item)) = fitting else { return Ok(None) };
         let resolved = |declared: Type| match declared {
             Type::Is(data_type) => Some(data_type.clone()),

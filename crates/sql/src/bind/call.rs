@@ -70,6 +70,7 @@ pub fn function_name(name: &ast::ObjectName) -> Result<String> {
         [schema, _] if schema.as_ident().is_some_and(|schema| identifier(schema) == "pg_catalog") => {
             Ok(last_name(name))
         }
+        [_, _] if name.to_string().eq_ignore_ascii_case("information_schema._pg_expandarray") => Ok(last_name(name)),
         _ => Err(Error::new(SqlState::UNDEFINED_FUNCTION, format!("function {name} does not exist"))),
     }
 }

@@ -61,7 +61,9 @@ impl Binder<'_> {
                 };
                 self.cast(value, &declared)
             }
-            Expr::Collate { expr, collation } if matches!(&*last_name(collation), "C" | "POSIX") => self.expr(expr),
+            Expr::Collate { expr, collation } if matches!(&*last_name(collation), "C" | "POSIX" | "default") => {
+                self.expr(expr)
+            }
             Expr::Case { case_token: _, end_token: _, operand, conditions, else_result } => self
                 .without_series("CASE", |binder| binder.case(operand.as_deref(), conditions, else_result.as_deref())),
             Expr::CompoundFieldAccess { root, access_chain } => self.subscript(root, access_chain),
@@ -136,6 +138,10 @@ impl Binder<'_> {
         let data_type = &data_type.or_plain_text();
         let is_decimal = matches!(data_type, SqlType::Decimal(..));
         match scalar.as_call() {
+            Some((Op::Quoted(text), _)) if let SqlType::Reference(_) = data_type.item().unwrap_or(data_type) => {
+                let written = if data_type.item().is_some() { SqlType::Text.array() } else { SqlType::Text };
+                self.decide(quoted(text.clone()), &written).map(|names| self.convert(names, data_type))
+            }
             Some((Op::Quoted(text), _)) if is_decimal => self.decide(numeric(text, self.edition)?, data_type),
             Some((Op::Quoted(text), _)) if let SqlType::Array(item) = data_type => self.spelled_array(text, item),
             Some((Op::Quoted(text), _)) if *data_type == types::timestamptz() => self.instant_literal(text),

@@ -151,7 +151,8 @@ impl Binder<'_> {
         let (bound, table, alias) = match factor {
             _ if let Some(Mention { name, alias, args }) = Mention::of(factor)? => match args {
                 None => (self.named(name)?, Some(last_name(name)), alias),
-                Some(args) if Builtin::named(&function_name(name)?).first().is_some_and(|it| it.returns_rows()) => {
+                Some([]) if let Some(rows) = self.rows_of_environment(name)? => (rows, Some(last_name(name)), alias),
+                Some(args) if is_called_for_each_row(&function_name(name)?, args) => {
                     let is_numbered = matches!(factor, ast::TableFactor::Table { with_ordinality: true, .. });
                     return self.rows_in_from(&function_name(name)?, &arguments(args)?, is_numbered, alias, before);
                 }
@@ -203,7 +204,7 @@ impl Binder<'_> {
         {
             return Ok(rows);
         }
-        if let Some(rows) = self.table_of_environment(name) {
+        if let Some(rows) = self.rows_of_environment(name)? {
             return Ok(rows);
         }
         self.relation_named(name)
@@ -311,6 +312,12 @@ impl<'a> Mention<'a> {
         ])?;
         Ok(Some(Self { name, alias, args: args.as_ref().map(|list| &list.args[..]) }))
     }
+}
+
+/// A series of constants is a table, which may be far longer than what a call can give.
+fn is_called_for_each_row(function: &str, args: &[ast::FunctionArg]) -> bool {
+    Builtin::named(function).first().is_some_and(|it| it.returns_rows())
+        && (function != "generate_series" || super::table_function::reads_rows(args))
 }
 
 /// A function's only column takes the name of its table.

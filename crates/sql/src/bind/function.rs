@@ -10,6 +10,7 @@ use repr::SqlType;
 
 use super::call::CallClauses;
 use super::literal::refuse_numerals;
+use super::table_function::reads_rows;
 use super::{Binder, refuse};
 use crate::functions::Builtin;
 use crate::kernel::decimal::Decimal;
@@ -47,7 +48,10 @@ impl Binder<'_> {
         match (call.over, call.name.as_str()) {
             (Some(over), _) => self.window(&call, over),
             (None, name) if super::aggregate::is_aggregate(name) => self.aggregate(&call),
-            (None, "generate_series") => self.listed_series(call.plain_args()?),
+            (None, "generate_series") if !reads_rows(call.args) => self.listed_series(call.plain_args()?),
+            (None, "_pg_expandarray") if let [array] = arguments(call.plain_args()?)?[..] => {
+                self.expr(array).and_then(|array| self.numbered_items(array))
+            }
             (None, "grouping") => self.grouping_bits(call.plain_args()?),
             (None, name @ "coalesce") => {
                 self.without_series("COALESCE", |binder| binder.call_with(name, arguments(call.plain_args()?)?))
@@ -252,6 +256,10 @@ impl Binder<'_> {
             ("greatest" | "least", [_, ..]) => {
                 let values = self.unify(&name.to_uppercase(), args.to_vec())?;
                 let extreme = match values[0].data_type() {
+                    reference @ SqlType::Reference(_) => {
+                        let numbers = values.into_iter().map(|value| self.as_number(value)).collect();
+                        self.convert(borrowed(name, numbers)?, &reference)
+                    }
                     data_type if build::needs_sort_key(&data_type) => {
                         build::unpacked(borrowed(name, values.into_iter().map(build::packed).collect())?, &data_type)
                     }

@@ -8,6 +8,7 @@ use super::call::args_of;
 use super::function::arguments;
 use super::literal::{number, refuse_numerals, tiny_result};
 use super::numeric::lossless_arithmetic;
+use super::reference::as_array;
 use super::select::without_parentheses;
 use super::{Binder, syntax};
 use crate::functions::Builtin;
@@ -117,6 +118,9 @@ impl Binder<'_> {
 
     pub(super) fn binary(&mut self, left: Scalar, op: &ast::BinaryOperator, right: Scalar) -> Result<Scalar> {
         use ast::BinaryOperator as Sql;
+        if let Sql::PGCustomBinaryOperator(name) = op {
+            return self.binary(left, &named_operator(name).ok_or_else(|| Error::unsupported(op))?, right);
+        }
         let uses_table = |side: &Scalar| {
             matches!(side.data_type(), SqlType::Jsonb | SqlType::Array(_) | SqlType::Inet | SqlType::Cidr)
         };
@@ -217,7 +221,9 @@ impl Binder<'_> {
             let is_given = is_of_texts && side.data_type() == SqlType::Uuid && side.columns().is_empty();
             if is_given { build::cast(side, &SqlType::Text) } else { side }
         });
-        let [left, right] = self.as_instants(operands);
+        let operands = operands.map(|side| self.as_number(side));
+        let has_array = operands.iter().any(|side| side.data_type().item().is_some());
+        let [left, right] = self.as_instants(if has_array { operands.map(as_array) } else { operands });
         if text_type != SqlType::Char {
             return build::compare(left.unmarked().clone(), operator, right.unmarked().clone());
         }
@@ -335,6 +341,17 @@ impl Binder<'_> {
             _ => others.push(build::call(Op::In, [compared, literals].concat(), SqlType::Boolean)),
         }
         Ok(build::or(others))
+    }
+}
+
+/// What `OPERATOR(pg_catalog.~)` or `OPERATOR(~)` stands for.
+fn named_operator(name: &[String]) -> Option<ast::BinaryOperator> {
+    let (symbol, schema) = name.split_last()?;
+    let is_symbol = symbol.chars().all(|each| "+-*/<>=~!@#%^&|?".contains(each));
+    let is_known = is_symbol && (schema.is_empty() || schema == ["pg_catalog"]);
+    match crate::parse_expression(&format!("a {symbol} b")).ok().filter(|_| is_known)? {
+        ast::Expr::BinaryOp { op, .. } => Some(op),
+        _ => None,
     }
 }
 

@@ -134,6 +134,7 @@ impl Binder<'_> {
     pub(super) fn table_name<'p>(&self, parts: &'p [String]) -> Result<&'p str> {
         let is_schema = |schema: &str| {
             self.catalog.has_schema(schema)
+                || self.environment().is_some()
                 || self.names.inputs.iter().any(|it| it.written.schema.as_deref() == Some(schema))
         };
         match Vec::from_iter(parts.iter().map(String::as_str))[..] {

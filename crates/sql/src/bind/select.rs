@@ -328,8 +328,10 @@ impl Binder<'_> {
     /// Computes what the rows are ordered by, and applies `DISTINCT ON`.
     fn arrange(&mut self, tree: Tree, Clauses { mut outputs, distinct_on, order, having: _ }: Clauses) -> Selection {
         let (available, mut computed) = (tree.columns(), Vec::new());
-        let mut column =
-            |key: Scalar| self.column_for(build::sortable(key.clone()), &key.to_string(), &available, &mut computed);
+        let mut column = |key: Scalar| {
+            let key = self.as_number(key);
+            self.column_for(build::sortable(key.clone()), &key.to_string(), &available, &mut computed)
+        };
         let order: Order = order.into_iter().map(|(key, direction)| (column(key), direction)).collect();
         let partition: Vec<_> = distinct_on.into_iter().map(column).collect();
         for (_, output) in &mut outputs {

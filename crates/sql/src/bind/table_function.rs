@@ -1,5 +1,7 @@
 //! Functions in `FROM`: series, windows of time, and rows with their counts.
 
+use std::ops::ControlFlow;
+
 use datafusion::catalog::TableFunctionArgs;
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::{Expr, Operator};
@@ -12,6 +14,7 @@ use crate::kernel::Arithmetic::{Add, Multiply, Subtract};
 use crate::logical_plan::{Branch, Direction, JoinKind, Origin, Tree};
 use crate::scalar::{Scalar, build};
 use crate::types::{self, INTERVAL};
+use crate::visit::visit_expressions;
 use crate::{Error, Kind, Result, SqlState, ast};
 
 /// The longest series that is written out in a plan. Only a one-off query's integers need not be.
@@ -185,4 +188,14 @@ impl Binder<'_> {
         let count = bound.columns().pop().ok_or_else(|| Error::internal("signed rows have no count"))?.scalar();
         Ok(Bound { tree: bound.tree.filter(vec![build::test(count, Operator::Lt, build::literal(0_i64))]), ..bound })
     }
+}
+
+/// Whether any of `args` names a column or has a subquery.
+pub fn reads_rows(args: &[ast::FunctionArg]) -> bool {
+    use ast::Expr::{CompoundIdentifier, Identifier, Subquery};
+    let stop_at_one = |part: &ast::Expr| match part {
+        Identifier(_) | CompoundIdentifier(_) | Subquery(_) => ControlFlow::Break(()),
+        _ => ControlFlow::Continue(()),
+    };
+    arguments(args).into_iter().flatten().any(|arg| visit_expressions(arg, stop_at_one).is_break())
 }

@@ -9,6 +9,9 @@ use crate::{Error, Result, WrittenName, ast};
 impl<'a> Binder<'a> {
     /// The type of a cast, which could not enforce a domain's constraints.
     pub(super) fn declared(&mut self, spelled: &ast::DataType) -> Result<Declared> {
+        if let Some(own) = self.type_of_catalog(spelled) {
+            return Ok(Declared::Exactly(own));
+        }
         match self.declared_for_column(spelled)? {
             (_, Some(domain)) if domain.has_constraints() => {
                 Err(Error::unsupported(format!("a cast to the domain {spelled}")))

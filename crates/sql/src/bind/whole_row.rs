@@ -53,6 +53,11 @@ impl Binder<'_> {
                 Ok(names[0].column.scalar())
             }
             Some(_) => Err(no_column(table).with_hint("A whole row can only be made into JSON, as by to_jsonb().")),
+            None if table == "current_schema"
+                && let Some(call) = self.call_environment(table, Vec::new()) =>
+            {
+                Ok(call)
+            }
             None => Err(no_column(table)),
         }
     }

@@ -74,6 +74,9 @@ impl Binder<'_> {
     pub(super) fn convert(&mut self, value: Scalar, to: &SqlType) -> Scalar {
         use SqlType::{Date, Text, Timestamp};
         let to = &to.or_plain_text();
+        if let Some(converted) = self.convert_for_catalog(&value, to) {
+            return converted;
+        }
         match (&value.data_type().or_plain_text(), to) {
             _ if self.zones.of_operations.is_utc() => build::cast(value, to),
             (from, _) if from != to && [from, to].contains(&&timestamptz().array()) => {

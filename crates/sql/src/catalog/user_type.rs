@@ -82,6 +82,13 @@ impl Object {
 }
 
 impl Catalog {
+    /// The type of a domain's values, and PostgreSQL's modifier for it.
+    pub fn base_of(&self, domain: &Domain) -> Result<(SqlType, Option<i32>)> {
+        let (declared, _) = Binder::new(self, None).declared_for_column(&parse_type(&domain.base)?)?;
+        let of_length = || i32::try_from(declared.max_characters()?).ok()?.checked_add(4);
+        Ok((declared.data_type(), declared.precision().map(|it| it.type_modifier()).or_else(of_length)))
+    }
+
     pub(super) fn change_type(&self, name: &WrittenName, change: &TypeChange, path: &SearchPath) -> Result<Altered> {
         let (depends_on, body) = match change {
             TypeChange::CreateEnum(labels) => (Vec::new(), Body::Enum(checked(labels.clone())?)),

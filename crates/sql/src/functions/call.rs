@@ -7,11 +7,11 @@ use std::sync::{Arc, LazyLock};
 
 use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, Int64Array, ListArray, StringBuilder, UInt32Array};
 use arrow::buffer::OffsetBuffer;
-use arrow::datatypes::{DataType, Int64Type};
+use arrow::datatypes::{DataType, Int32Type, Int64Type};
 use repr::SqlType;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
-use super::{Body, Builtin, Nulls, SECTIONS, Type, internal};
+use super::{Body, Builtin, Nulls, Type, callable, internal};
 use crate::kernel::array::{self, Item};
 use crate::kernel::{Room, convert, json, printed};
 use crate::{Error, Result, Zone};
@@ -178,7 +178,10 @@ impl<'a> Row<'a> {
 
     pub fn bigint(self, argument: usize) -> i64 {
         let (column, index) = self.place(argument);
-        column.as_primitive::<Int64Type>().value(index)
+        match column.as_primitive_opt::<Int32Type>() {
+            Some(narrow) => narrow.value(index).into(),
+            None => column.as_primitive::<Int64Type>().value(index),
+        }
     }
 
     pub fn boolean_or(self, argument: usize, default: bool) -> bool {
@@ -225,7 +228,7 @@ impl Serialize for Builtin {
 impl<'de> Deserialize<'de> for &'static Builtin {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         static ALL: LazyLock<HashMap<(String, u8), &Builtin>> = LazyLock::new(|| {
-            let all = SECTIONS.iter().flat_map(|(_, functions)| *functions).chain(internal::all());
+            let all = callable().chain(internal::all());
             all.map(|function| ((function.to_string(), function.version), function)).collect()
         });
         let name = <(String, u8)>::deserialize(deserializer)?;

@@ -12,12 +12,10 @@ use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, Int32Array, Scalar, StringArray};
 use arrow::compute::kernels::comparison::{ilike, like};
-use arrow::datatypes::DataType;
-use datafusion::logical_expr::{Expr, cast};
 use regex_automata::util::captures::Captures;
 use serde::{Deserialize, Serialize};
 
-use super::{Function, Kernel, Room};
+use super::Room;
 use crate::Result;
 use regex::Regex;
 pub(super) use regex::too_slow;
@@ -38,12 +36,6 @@ pub struct Syntax {
 
 impl Syntax {
     const REGEX: Self = Self { is_like: false, ignores_case: false };
-
-    /// Whether `text` matches `pattern`, for a plan that DataFusion makes by itself.
-    pub fn test(self, text: Expr, pattern: Expr) -> Expr {
-        let args = [pattern, text].map(|arg| cast(arg, DataType::Utf8));
-        Function::kernel(Kernel::Matches(self), &repr::SqlType::Boolean, Room::ONE_OFF).call(args.into())
-    }
 
     fn compile(self, pattern: &str) -> Result<Regex> {
         let flags = if self.ignores_case { "(?i)" } else { "" };

@@ -113,6 +113,8 @@ pub fn put_sort_key(text: &str, data_type: &SqlType, key: &mut Vec<u8>) -> Resul
         | SqlType::Time
         | SqlType::Json
         | SqlType::Opaque(_)
+        | SqlType::Reference(_)
+        | SqlType::Vector
         | SqlType::Foreign(_) => key.extend(text.bytes().chain([0])),
     }
     Ok(())

@@ -68,6 +68,7 @@ pub fn parse(texts: &StringArray, to: &SqlType) -> Result<ArrayRef> {
         SqlType::Text | SqlType::Varchar | SqlType::Char | SqlType::Citext | SqlType::Opaque(_) => {
             Ok(Arc::new(texts.clone()))
         }
+        SqlType::Reference(_) | SqlType::Vector => Ok(Arc::new(texts.clone())),
         SqlType::Enum(own) => {
             let labels = HashSet::<&str>::from_iter(own.labels.iter().map(String::as_str));
             let Some(other) = texts.iter().flatten().find(|text| !labels.contains(text)) else {
@@ -141,6 +142,7 @@ pub fn print(array: &ArrayRef) -> Result<ArrayRef> {
         SqlType::Timestamp(TimeZone::Without) => print_each::<TimestampMicrosecondType>(array, print::timestamp),
         SqlType::Json | SqlType::Jsonb | SqlType::Array(_) | SqlType::Enum(_) => Ok(array.clone()),
         SqlType::Inet | SqlType::Cidr | SqlType::Citext | SqlType::Opaque(_) => Ok(array.clone()),
+        SqlType::Reference(_) | SqlType::Vector => Ok(array.clone()),
         SqlType::Bytea => print_all(array.as_binary::<i32>(), print::bytes),
         SqlType::Numeric | SqlType::Text | SqlType::Varchar | SqlType::Char => Ok(array.clone()),
         SqlType::Unknown

@@ -9,13 +9,9 @@
 use std::fmt;
 use std::sync::Arc;
 
-use arrow::datatypes::{Schema, SchemaRef};
-use datafusion::catalog::streaming::StreamingTable;
-use datafusion::common::tree_node::{Transformed, TreeNode};
-use datafusion::datasource::empty::EmptyTable;
-use datafusion::datasource::provider_as_source;
+use arrow::datatypes::SchemaRef;
 use datafusion::execution::{SendableRecordBatchStream, SessionState, TaskContext};
-use datafusion::logical_expr::{LogicalPlan, TableScan, TableScanBuilder};
+use datafusion::logical_expr::LogicalPlan;
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::streaming::PartitionStream;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
@@ -23,37 +19,12 @@ use tokio::task::unconstrained;
 
 use super::run_plan;
 use super::source::repeating;
-use crate::Result;
 
 pub struct Stage {
     pub plan: LogicalPlan,
     pub state: Arc<SessionState>,
     /// Whether the last column is a count, and each row is given that often.
     pub repeats: bool,
-}
-
-/// A `plan` that DataFusion has made by itself, with a stage below each operator that would act on its beliefs.
-pub fn with_stages(plan: LogicalPlan, state: &Arc<SessionState>) -> Result<LogicalPlan> {
-    // DataFusion compares scans by name, and evaluates only one of two subqueries that it takes for equal.
-    let mut stages = 0;
-    let mut staged = |plan: LogicalPlan| {
-        stages += 1;
-        let columns = plan.schema().clone();
-        let stage = Arc::new(Stage { plan, state: state.clone(), repeats: false });
-        let source = provider_as_source(Arc::new(StreamingTable::try_new(columns.inner().clone(), vec![stage])?));
-        // Its columns keep the names of their tables.
-        let blank = provider_as_source(Arc::new(EmptyTable::new(Arc::new(Schema::empty()))));
-        let named = TableScanBuilder::new(format!("stage{stages}"), blank).build()?;
-        let scan = TableScan { source, projected_schema: columns, ..named };
-        Ok(Transformed::yes(LogicalPlan::TableScan(scan)))
-    };
-    let plan = plan.transform_up_with_subqueries(|operator| match operator {
-        LogicalPlan::Aggregate(_) | LogicalPlan::Sort(_) | LogicalPlan::Window(_) | LogicalPlan::Limit(_) => {
-            operator.map_children(&mut staged)
-        }
-        _ => Ok(Transformed::no(operator)),
-    });
-    Ok(plan?.data)
 }
 
 impl fmt::Debug for Stage {

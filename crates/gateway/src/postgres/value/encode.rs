@@ -73,7 +73,9 @@ impl Column {
                 let networks = texts.iter().map(|text| text.map(|text| Network::parse(text, &sent)).transpose());
                 Values::Network { networks: networks.collect::<Result<_>>()?, texts, is_cidr: sent == SqlType::Cidr }
             }
-            SqlType::Enum(_) | SqlType::Citext | SqlType::Opaque(_) => Values::Text(as_text(array)?),
+            SqlType::Enum(_) | SqlType::Citext | SqlType::Opaque(_) | SqlType::Reference(_) | SqlType::Vector => {
+                Values::Text(as_text(array)?)
+            }
             SqlType::Jsonb => Values::Jsonb(as_text(array)?),
             SqlType::Array(_) if let (Some(texts), Some(item)) = (array.as_string_opt(), data_type.item()) => {
                 return Self::of_type(&sql::to_lists(texts, item)?, data_type, zone);

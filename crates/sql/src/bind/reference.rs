@@ -1,0 +1,104 @@
+//! The types that only queries about the catalog have: `regclass` and its kin, and vectors such as `indkey`.
+//!
+//! A reference is held as the name that it is shown by, so printing it, in an array or in JSON too, takes nothing. It
+//! becomes its number where it is compared or sorted, or meets a number.
+
+use repr::{Referent, SqlType};
+
+use super::Binder;
+use super::function::no_function;
+use crate::functions::{Builtin, Invocation};
+use crate::scalar::{Op, Scalar, build};
+use crate::{Result, ast, types};
+
+const ITEMS_OF_VECTOR: &str = "items_of_vector";
+/// The name of the type of `_pg_expandarray`'s rows.
+const NUMBERED_ITEM: &str = "record";
+
+impl Binder<'_> {
+    pub(super) fn type_of_catalog(&self, spelled: &ast::DataType) -> Option<SqlType> {
+        self.environment()?;
+        let name = types::short_name(spelled);
+        let reference = Referent::ALL.into_iter().find(|referent| referent.type_name() == name).map(SqlType::Reference);
+        let own = reference.or_else(|| ["int2vector", "oidvector"].contains(&&*name).then_some(SqlType::Vector))?;
+        Some(if let ast::DataType::Array(_) = spelled { own.array() } else { own })
+    }
+
+    /// `None` unless the conversion is to or from one of these types, and is more than a change of type.
+    pub(super) fn convert_for_catalog(&mut self, value: &Scalar, to: &SqlType) -> Option<Scalar> {
+        let from = value.data_type();
+        if from == SqlType::Vector && to.item().is_some() {
+            return Some(self.convert(as_array(value.clone()), to));
+        }
+        let plural = if to.item().is_some() { "s" } else { "" };
+        let function = match (from.item().unwrap_or(&from), to.item().unwrap_or(to)) {
+            _ if from == *to => return None,
+            (SqlType::Reference(_), item) if item.is_text() => return None,
+            (SqlType::Reference(referent), _) => format!("{}_oid{plural}", referent.type_name()),
+            (_, SqlType::Reference(referent)) => format!("{}_name{plural}", referent.type_name()),
+            _ => return None,
+        };
+        let converted = self.call_environment(&function, vec![value.clone()])?;
+        Some(self.convert(converted, to))
+    }
+
+    /// `value`, or its number if it is a reference.
+    pub(super) fn as_number(&mut self, value: Scalar) -> Scalar {
+        match value.data_type() {
+            SqlType::Reference(_) => self.convert(value, &SqlType::Int32),
+            SqlType::Array(item) if matches!(*item, SqlType::Reference(_)) => {
+                self.convert(value, &SqlType::Int32.array())
+            }
+            _ => value,
+        }
+    }
+
+    /// `information_schema._pg_expandarray` in a select list: each number of an array, with its position from 1.
+    pub(super) fn numbered_items(&mut self, array: Scalar) -> Result<Scalar> {
+        // Not as a vector, whose positions start at 0.
+        let array = self.call("trim_array", vec![array, build::literal(0)])?;
+        if !array.data_type().item().is_some_and(SqlType::is_integer) {
+            return Err(no_function("_pg_expandarray", &[array]));
+        }
+        let item = self.listed_rows("unnest", std::slice::from_ref(&array))?;
+        let position = self.listed_rows("generate_subscripts", &[array, build::literal(1)])?;
+        let [open, comma, close] = ["(", ",", ")"].map(build::literal);
+        let text = self.call("concat", vec![open, item, comma, position, close])?;
+        Ok(build::cast(text, &SqlType::Opaque(NUMBERED_ITEM.into())))
+    }
+
+    /// The field `x` or `n` of one of the [`Self::numbered_items`], if that is what is asked for.
+    pub(super) fn field(&mut self, row: &Scalar, access: &ast::AccessExpr) -> Result<Option<Scalar>> {
+        let ast::AccessExpr::Dot(ast::Expr::Identifier(name)) = access else { return Ok(None) };
+        let number = (1..).zip(["x", "n"]).find(|(_, field)| *field == crate::identifier(name));
+        let (Some((number, _)), true) = (number, row.data_type() == SqlType::Opaque(NUMBERED_ITEM.into())) else {
+            return Ok(None);
+        };
+        let fields = self.call("btrim", vec![build::cast(row.clone(), &SqlType::Text), build::literal("()")])?;
+        let text = self.call("split_part", vec![fields, build::literal(","), build::literal(number)])?;
+        let text = self.call("nullif", vec![text, build::literal("")])?;
+        Ok(Some(build::cast(text, &SqlType::Int32)))
+    }
+}
+
+/// `value`, or its items if it is a vector.
+pub fn as_array(value: Scalar) -> Scalar {
+    if value.data_type() != SqlType::Vector {
+        return value;
+    }
+    let function = Builtin::named(ITEMS_OF_VECTOR)[0];
+    let call = Invocation { function, types: vec![SqlType::Vector], zone: None, column: 0 };
+    build::call(Op::Builtin(call.into()), vec![value], SqlType::Int32.array())
+}
+
+/// The vector that `value` is or has been cast from, as a cast keeps an array's positions.
+pub fn vector_in(value: &Scalar) -> Option<&Scalar> {
+    let is_cast = |call: &Invocation| {
+        call.function.name == ITEMS_OF_VECTOR || call.function == crate::functions::Internal::CastToArray.function()
+    };
+    match value.as_call() {
+        _ if value.data_type() == SqlType::Vector => Some(value),
+        Some((Op::Builtin(call), [array])) if is_cast(call) => vector_in(array),
+        _ => None,
+    }
+}
