@@ -279,6 +279,7 @@ def test_enums_and_domains_are_listed_as_in_postgresql(alike):
             " oid::regtype, pg_type_is_visible(oid) FROM pg_type WHERE typname ~ 'mood|Size|^_?code'",
             "SELECT attname, format_type(atttypid, atttypmod) FROM pg_attribute WHERE attrelid = 't'::regclass AND attnum > 0",
             "SELECT column_name, data_type, udt_schema, udt_name FROM information_schema.columns WHERE table_name = 't'",
+            "DROP TABLE t",
         ]
     )
 

@@ -237,6 +237,11 @@ impl Control {
         self.shell.read_time_at_once()
     }
 
+    /// The same in one round trip, if the cluster is small and all is well with `topology`'s coordinator and the voters.
+    pub async fn read_time_directly(&self, topology: &Topology) -> Option<Time> {
+        self.shell.read_time_directly(topology).await
+    }
+
     /// Says that this node's disk has all of the shards within `range`, and logs on without a gap. Say so again
     /// after an `Enter` that still shows the copy as filling.
     pub fn replica_in_sync(&self, generation: Generation, range: HashRange) {
@@ -263,6 +268,11 @@ impl Control {
     pub fn set_space(&self, memory: Space, disk: Space, stored_bytes: u64) {
         *self.shell.meter.space.lock() = (memory, disk, stored_bytes);
         self.shell.set_disk(disk);
+    }
+
+    /// The share of this node's cores that nobody has lately used, or 0 if that is not known.
+    pub fn idle_percent(&self) -> u32 {
+        self.shell.meter.idle_percent.load(std::sync::atomic::Ordering::Relaxed)
     }
 
     /// Says which key hashes this node's disk has snapshots of. If it returns to the cluster, it is given those again.

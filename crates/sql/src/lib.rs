@@ -39,7 +39,7 @@ pub use catalog::{
 pub use catalog::{
     Body, Constraint, ConstraintKind, Form, Notice, Object, PUBLIC, QualifiedName, SearchPath, WrittenName,
 };
-pub use catalog::{Connector, OptionValue, Role, System, Unreadable};
+pub use catalog::{Connector, OptionValue, Role, System, Unreadable, is_sensitive_option};
 pub use check::spelled_out_bytes;
 pub use check::{IS_AMBIGUOUS, MAX_ROW_BYTES, Rounding, WOULD_ROUND, can_be_stored, require_whole_microseconds};
 pub use evaluator::evaluator_id;
@@ -48,7 +48,7 @@ pub use kernel::array::{for_arrow_clients, items as array_items, of as array_of,
 pub use kernel::{Network, convert, text_bytes};
 pub use keyed::KeyedWrite;
 pub use repr::{EnumType, Error, JSON_EXTENSION, Result, SqlState, SqlType, TimeZone, UUID_EXTENSION};
-pub use scan::{Scan, SignedStream, Source};
+pub use scan::{Lane, Scan, SignedStream, Source};
 pub use session::{Changes, Lookup, LookupTarget, Prepared, Reach, RowStream, Session, SpillSpace, SpilledBlock};
 pub use statement::{
     Alter, CopyFrom, CopyOptions, CopyTo, Declare, Moment, Query, Statement, Subscribe, Verb, Write, parse,

@@ -94,17 +94,21 @@ impl Chunk {
         self.shared.trie.get().is_some()
     }
 
+    /// Whether it is unread, and somebody still has a [`ChunkLoader`] for it.
+    pub(crate) fn awaits_loader(&self) -> bool {
+        !self.is_loaded() && self.shared.cold.is_none() && Arc::weak_count(&self.shared) > 0
+    }
+
     pub(crate) fn was_stored(&self) -> bool {
         self.shared.was_stored
     }
 }
 
 impl ChunkLoader {
-    /// Does nothing if the chunk is loaded or gone. A failure is reported to the source.
-    pub fn load(&self) {
-        if let Some(chunk) = self.0.upgrade() {
-            chunk.load();
-        }
+    /// Does nothing if the chunk is loaded or gone. A failure is reported to the source. Gives the bytes that it read.
+    pub fn load(&self) -> usize {
+        let Some(chunk) = self.0.upgrade().filter(|chunk| chunk.trie.get().is_none()) else { return 0 };
+        chunk.load().map_or(0, |_| chunk.summary.encoded_bytes as usize)
     }
 
     pub fn prefetch(&self) {
