@@ -8,6 +8,7 @@ mod absence;
 mod bundle;
 mod changes;
 mod consolidate;
+mod durable;
 mod feed;
 mod gather;
 mod holds;
@@ -26,6 +27,7 @@ mod starts;
 mod subscribe;
 pub(crate) mod ticks;
 mod timeline;
+mod versions;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -37,6 +39,7 @@ use repr::{RelationId, Time};
 use sql::{Catalog, Error, Result, Scan, SignedStream, Source};
 use tokio::sync::Semaphore;
 
+pub use durable::RELEASED;
 pub(crate) use feed::is_shown;
 pub use holds::Contact;
 pub(crate) use holds::{EVERYTHING, holds_in_force, inherited_holds};
@@ -63,6 +66,7 @@ pub(crate) struct Serving {
     cores: usize,
     starts: starts::Starts,
     holds: holds::Holds,
+    positions: durable::Positions,
     lookups: lookup::Lookups,
     recent_ticks: ticks::RecentTicks,
     feeds: feed::Feeds,
@@ -83,6 +87,7 @@ impl Serving {
                 .map_or(2, usize::from),
             starts: starts::Starts::new(memory.limit_bytes()),
             holds: Default::default(),
+            positions: Default::default(),
             lookups: Default::default(),
             recent_ticks: Default::default(),
             feeds: Default::default(),
@@ -98,6 +103,7 @@ impl Serving {
         lookup::serve(&serving);
         owner::serve(&serving);
         absence::serve(&serving);
+        durable::serve(&serving);
         tokio::spawn(serving.clone().weigh_histories());
         serving
     }

@@ -2,20 +2,19 @@
 
 use std::borrow::Cow;
 use std::collections::HashMap;
-use std::fmt;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
-use serde::de::{MapAccess, Visitor};
-use serde::{Deserialize, Deserializer};
+use connectors::format::json::{Key, Object, text_of};
+use connectors::format::position_of;
 use serde_json::value::RawValue;
 use sql::{DIFF, Relation, SqlType};
 
 use super::{Text, TextBatch};
 use crate::files::exact;
-use crate::files::fit::{position_of, unknown_column};
+use crate::files::fit::unknown_column;
 use crate::files::folders::Partition;
 use crate::files::options::Options;
 use crate::output::remark;
@@ -111,14 +110,7 @@ impl Reader {
                     Some(Cow::Owned(array_text(json, item).with_context(|| format!("column \"{key}\""))?))
                 }
                 b'[' | b'{' => bail!("column \"{key}\" holds an array or an object, which its type can't"),
-                b'"' if json.contains('\\') => {
-                    let text = serde_json::from_str(json).ok();
-                    Some(Cow::Owned(
-                        text.with_context(|| format!("column \"{key}\" has an escape that is no character"))?,
-                    ))
-                }
-                b'"' => Some(Cow::Borrowed(&json[1..json.len() - 1])),
-                _ => Some(Cow::Borrowed(json)),
+                _ => text_of(value).map_err(|why| anyhow!("column \"{key}\" has {why}"))?,
             };
             self.batch.push(position, value.as_deref());
         }
@@ -165,32 +157,4 @@ fn array_text(json: &str, item_type: &SqlType) -> Result<String> {
 /// A number that the window cuts short, as `1.` or `-`, is reported as invalid, and not as unfinished.
 fn is_in_last_line(error: &serde_json::Error, window: &[u8]) -> bool {
     error.is_syntax() && error.line() > memchr::memchr_iter(b'\n', window).count()
-}
-
-/// Every entry in order, so that a key which comes twice is seen.
-#[derive(Default)]
-struct Object<'a>(Vec<(Key<'a>, &'a RawValue)>);
-
-#[derive(Deserialize)]
-struct Key<'a>(#[serde(borrow)] Cow<'a, str>);
-
-impl<'a> Deserialize<'a> for Object<'a> {
-    fn deserialize<D: Deserializer<'a>>(deserializer: D) -> Result<Self, D::Error> {
-        deserializer.deserialize_map(Self::default())
-    }
-}
-
-impl<'a> Visitor<'a> for Object<'a> {
-    type Value = Self;
-
-    fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        formatter.write_str("an object")
-    }
-
-    fn visit_map<A: MapAccess<'a>>(mut self, mut entries: A) -> Result<Self, A::Error> {
-        while let Some(entry) = entries.next_entry()? {
-            self.0.push(entry);
-        }
-        Ok(self)
-    }
 }
