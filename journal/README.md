@@ -184,6 +184,7 @@ wrong. An entry describes the commit that it names, and is not kept up to date.
 - [290](290-why-was-the-build-slow.md) Why was the build slow, and which words do we use?
 - [470](470-how-are-json-and-arrays-held.md) How are JSON and arrays held?
 - [471](471-what-does-a-new-label-cost.md) What does a new label of an enum cost?
+- [472](472-can-one-planner-answer-tools-too.md) Can one planner answer tools too?
 
 ## Bugs
 

@@ -107,7 +107,7 @@ def test_queries_that_are_built_to_grow_are_refused(node):
         f"SELECT lag(s, 99999, '{'x' * 200_000}') OVER (ORDER BY a) FROM notes",
         "SELECT count(*) OVER (), g FROM generate_series(1, 1000000000) g",
         f"SELECT string_agg(s, '{'x' * 100_000}' ORDER BY a) FROM notes",
-        "SELECT a, (SELECT array_agg(s) FROM long) FROM notes",
+        "SELECT array_agg(long.s) FROM long, notes",
         f"SELECT {statements.listed(1600, 'CASE WHEN a > 1 OR a = # THEN s END')} FROM long",
         r"SELECT 'x' ~* repeat('\p{L}', 30000)",
         f"SELECT length(s) FROM {doubled} t",
@@ -116,3 +116,6 @@ def test_queries_that_are_built_to_grow_are_refused(node):
         with pytest.raises(psycopg.Error) as refusal:
             node.sql(query)
         assert refusal.value.sqlstate in ("53200", "54000", "2201B"), query[:80]
+    # Each row has a copy of the array, and they are sent a few at a time.
+    with pytest.raises(psycopg.errors.QueryCanceled):
+        node.sql("SET statement_timeout = 1000; SELECT a, (SELECT array_agg(s) FROM long) FROM notes")

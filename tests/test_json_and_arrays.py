@@ -46,7 +46,8 @@ ITEMS = {
     "date": ["2024-01-01", "-infinity"],
     "timestamp": ["2024-01-01 10:00", "10000-01-01"],
 }
-CALLS = re.findall(r"^\| `(.*?)` \| (rows of )?`", (Path(__file__).parents[1] / "docs/functions.md").read_text(), re.MULTILINE)
+PAGE = (Path(__file__).parents[1] / "docs/functions.md").read_text()
+CALLS = re.findall(r"^\| `(.*?)` \| (rows of )?`", PAGE[PAGE.index("## Reading JSON") :], re.MULTILINE)
 
 
 @pytest.fixture(scope="module")

@@ -441,7 +441,7 @@ def test_malformed_messages_get_errors_and_an_oversized_one_ends_the_connection(
 
 def test_a_binary_parameter_of_an_unknown_type_is_refused_and_its_text_is_stored(db):
     db.execute("CREATE TABLE t (words TEXT, number BIGINT)")
-    time = datetime.time(10, tzinfo=datetime.UTC)
+    time = dt.time(10, tzinfo=dt.UTC)
     for column in ["words", "number"]:
         with pytest.raises(errors.FeatureNotSupported, match="timetz"):
             db.execute(f"INSERT INTO t ({column}) VALUES (%b)", [time])

@@ -47,7 +47,7 @@ pub struct Context {
 }
 
 pub fn subject(query: &ast::Query, catalog: &Catalog) -> Subject {
-    let of_sequence = |expression: &ast::Expr| match rewrite::function_name(expression) {
+    let of_sequence = |expression: &ast::Expr| match function_name(expression) {
         Some(name) if sql::SEQUENCE_FUNCTIONS.contains(&&*name) => ControlFlow::Break(()),
         _ => ControlFlow::Continue(()),
     };

@@ -5,11 +5,15 @@
 
 mod array;
 mod call;
+mod choice;
 mod for_tools;
 mod internal;
 mod json;
 mod json_change;
 mod network;
+mod number;
+mod text;
+mod time;
 
 use std::borrow::Cow;
 use std::collections::HashMap;
@@ -22,10 +26,18 @@ pub use internal::Internal;
 use repr::SqlType;
 
 use crate::Result;
+use crate::bind::Binder;
 use crate::kernel::array::Item;
+use crate::scalar::Scalar;
 
 /// Each section of the documents, and its functions. Of those with one name, the first that fits a call is taken.
-const SECTIONS: [(&str, &[Builtin]); 4] = [
+const SECTIONS: [(&str, &[Builtin]); 10] = [
+    ("Choice", choice::FUNCTIONS),
+    ("Numbers", number::FUNCTIONS),
+    ("Patterns", text::PATTERNS),
+    ("Text", text::FUNCTIONS),
+    ("Bytes", text::BYTES),
+    ("Time", time::FUNCTIONS),
     ("Reading JSON", json::FUNCTIONS),
     ("Making and changing JSON", json_change::FUNCTIONS),
     ("Arrays", array::FUNCTIONS),
@@ -71,11 +83,15 @@ pub enum Type {
     ShownArray,
     /// A value of any type, or a whole row, as JSON.
     AsJson,
+    /// A value of any type.
+    Any,
 }
 
 const BOOLEAN: Type = Type::Is(&SqlType::Boolean);
 const INTEGER: Type = Type::Is(&SqlType::Int32);
 const BIGINT: Type = Type::Is(&SqlType::Int64);
+const FLOAT: Type = Type::Is(&SqlType::Float64);
+const NUMERIC: Type = Type::Is(&SqlType::Numeric);
 const TEXT: Type = Type::Is(&SqlType::Text);
 const JSON: Type = Type::Is(&SqlType::Json);
 const JSONB: Type = Type::Is(&SqlType::Jsonb);
@@ -91,7 +107,10 @@ pub enum Nulls {
     Lenient,
 }
 
-/// All but the last are called for each row.
+/// It gives `None` for arguments that it leaves to a later entry of the same name.
+pub type Binding = fn(&mut Binder, &str, &[Scalar]) -> Result<Option<Scalar>>;
+
+/// The first four are called for each row.
 #[derive(Clone, Copy)]
 enum Body {
     Text(for<'a> fn(Row<'a>) -> Result<Option<Cow<'a, str>>>),
@@ -100,6 +119,10 @@ enum Body {
     /// The values of one column of the rows that it returns.
     Rows(for<'a> fn(Row<'a>) -> Result<Vec<Item<'a>>>),
     Columns(fn(&Arguments) -> Result<ArrayRef>),
+    /// It builds the call from other operations, which then say what it does with NULL and name its arrangements.
+    Bound(Binding),
+    /// DataFusion's function of that name, or our kernel for floats. It is tried after all others of its name.
+    Library,
 }
 
 const fn function(name: &'static str, takes: &'static [Type], gives: Type, body: Body) -> Builtin {
@@ -164,6 +187,18 @@ impl Builtin {
         BY_NAME.get(name).map_or(&[], Vec::as_slice)
     }
 
+    pub fn binding(&self) -> Option<Binding> {
+        if let Body::Bound(bind) = self.body { Some(bind) } else { None }
+    }
+
+    pub fn is_from_library(&self) -> bool {
+        matches!(self.body, Body::Library)
+    }
+
+    pub fn has_kernel(&self) -> bool {
+        self.binding().is_none() && !self.is_from_library()
+    }
+
     pub fn returns_rows(&self) -> bool {
         matches!(self.body, Body::Rows(_))
     }
@@ -188,7 +223,7 @@ impl fmt::Display for Type {
             Self::ArrayOf(item) => write!(f, "{}[]", Self::Is(item)),
             Self::Item => f.write_str("item"),
             Self::Array | Self::ShownArray => f.write_str("array"),
-            Self::AsJson => f.write_str("any"),
+            Self::AsJson | Self::Any => f.write_str("any"),
         }
     }
 }

@@ -77,7 +77,6 @@ const FUNCTIONS: &[(&[&str], DataType, Body)] = &[
     (&["obj_description", "col_description", "shobj_description"], Utf8, |_, _| None),
     // A default is kept as SQL. The library's tables have PostgreSQL's own trees, which can't be printed here.
     (&["pg_get_expr"], Utf8, |_, arguments| text(arguments, 0).filter(|it| !it.starts_with("({")).map(String::from)),
-    (&["quote_ident"], Utf8, |_, arguments| text(arguments, 0).map(spelled)),
     (&["has_table_privilege", "has_any_column_privilege"], Boolean, has_privilege),
     (&["has_schema_privilege", "has_database_privilege"], Boolean, has_privilege),
     (&["pg_relation_size", "pg_total_relation_size", "pg_table_size", "pg_database_size"], Int64, |_, _| None),

@@ -36,14 +36,15 @@ impl Binder<'_> {
         let prepared =
             |arg: &Scalar| vector_in(arg).filter(|_| takes_vector).cloned().unwrap_or_else(|| as_array(arg.clone()));
         let args = &Vec::from_iter(args.iter().filter(|_| !functions.is_empty()).map(prepared));
-        let fitting = functions.iter().find_map(|&function| Some((function, item_type(function, args)?)));
+        let mut with_kernels = functions.iter().filter(|function| function.has_kernel());
+        let fitting = with_kernels.find_map(|&function| Some((function, item_type(function, args)?)));
         let Some((function, item)) = fitting else { return Ok(None) };
         let resolved = |declared: Type| match declared {
             Type::Is(data_type) => Some(data_type.clone()),
             Type::ArrayOf(item) => Some(item.clone().array()),
             Type::Item => Some(item.clone()),
             Type::Array | Type::ShownArray => Some(item.clone().array()),
-            Type::AsJson => None,
+            Type::AsJson | Type::Any => None,
         };
         let convert = |(index, arg): (usize, &Scalar)| match resolved(function.parameter(index)) {
             Some(to) => self.decide(arg.clone(), &to).map(|arg| self.convert(arg.unmarked().clone(), &to)),
@@ -77,7 +78,7 @@ fn item_type(function: &Builtin, args: &[Scalar]) -> Option<SqlType> {
             Type::ArrayOf(to) => widens_to(&to.clone().array())?,
             Type::Item => item = types::common_item(&item, own.item().is_none().then_some(&own)?)?,
             Type::Array | Type::ShownArray => item = types::common_item(&item, own.item()?)?,
-            Type::AsJson => {}
+            Type::AsJson | Type::Any => {}
         }
     }
     Some(match item {

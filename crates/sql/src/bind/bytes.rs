@@ -10,7 +10,7 @@ use crate::{Error, Result};
 
 impl Binder<'_> {
     /// Binds the call if `name` is such a function, for these arguments.
-    pub(super) fn bytes_function(&mut self, name: &str, args: &[Scalar]) -> Result<Option<Scalar>> {
+    pub(crate) fn bytes_function(&mut self, name: &str, args: &[Scalar]) -> Result<Option<Scalar>> {
         let is_of_bytes = args.first().is_some_and(|first| first.data_type() == SqlType::Bytea);
         let on_bytes = |function, value, result| build::kernel(Kernel::OnBytes(function), vec![value], result);
         Ok(Some(match (name, args) {

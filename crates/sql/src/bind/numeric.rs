@@ -12,7 +12,7 @@ use crate::{Edition, Result};
 
 impl Binder<'_> {
     /// Binds the call if `name` is a function of numbers whose result, for these arguments, is a `NUMERIC`.
-    pub(super) fn numeric_function(&mut self, name: &str, args: &[Scalar]) -> Result<Option<Scalar>> {
+    pub(crate) fn numeric_function(&mut self, name: &str, args: &[Scalar]) -> Result<Option<Scalar>> {
         let types = Vec::from_iter(args.iter().map(Scalar::data_type));
         let are_exact = types.iter().all(|each| each.is_exact() || *each == SqlType::Unknown);
         if self.edition == Edition::First && !types.contains(&SqlType::Numeric) || !are_exact {

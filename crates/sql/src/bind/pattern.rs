@@ -65,7 +65,7 @@ impl Binder<'_> {
     }
 
     /// Binds the call if `name` is a function of a regular expression.
-    pub(super) fn pattern_function(&mut self, name: &str, args: &[Scalar]) -> Result<Option<Scalar>> {
+    pub(crate) fn pattern_function(&mut self, name: &str, args: &[Scalar]) -> Result<Option<Scalar>> {
         let is_text = |arg: &Scalar| {
             matches!((arg.data_type(), arg.as_call()), (SqlType::Text, _) | (_, Some((Op::Quoted(_), _))))
         };

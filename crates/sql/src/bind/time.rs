@@ -21,7 +21,7 @@ const SECONDS_TO_2000: i64 = 946_684_800;
 
 impl Binder<'_> {
     /// Binds the call if `name` is a function of time.
-    pub(super) fn time_function(&mut self, name: &str, args: &[Scalar]) -> Result<Option<Scalar>> {
+    pub(crate) fn time_function(&mut self, name: &str, args: &[Scalar]) -> Result<Option<Scalar>> {
         Ok(Some(match (name, args) {
             ("now" | "current_timestamp" | "transaction_timestamp", []) => self.now(),
             ("statement_timestamp", []) => self.read_time(),

@@ -135,7 +135,7 @@ fn replace(row: Row<'_>) -> Made<'_> {
 }
 
 /// A text that is repeated for each item could make a huge value of two small ones.
-fn require_modest_growth(copies: usize, text: Option<&str>) -> Result<()> {
+pub(super) fn require_modest_growth(copies: usize, text: Option<&str>) -> Result<()> {
     let bytes = text.map_or(0, str::len);
     crate::kernel::Room::ONE_OFF.clone().grow(bytes, 0, copies.saturating_mul(bytes))
 }

@@ -57,7 +57,7 @@ impl Invocation {
                 Type::Item => *column = Arc::new(printed::texts(column, data_type)?),
                 Type::ShownArray => *column = Arc::new(printed::shown(column, data_type, &arguments.zone)?),
                 Type::AsJson => *column = Arc::new(json::of_values(column, data_type, &arguments.zone)?),
-                Type::Is(_) | Type::ArrayOf(_) | Type::Array => {}
+                Type::Is(_) | Type::ArrayOf(_) | Type::Array | Type::Any => {}
             }
         }
         let is_lenient = self.function.nulls == Nulls::Lenient;
@@ -95,6 +95,7 @@ impl Invocation {
                 Ok(Arc::new(ListArray::new(field, OffsetBuffer::from_lengths(lengths), items, None)))
             }
             Body::Columns(body) => body(&arguments),
+            Body::Bound(_) | Body::Library => Err(Error::internal(format!("{} has no kernel", self.function))),
         }
     }
 

@@ -56,6 +56,7 @@ internal! {
     CastJson: function("cast json", &[JSONB], Item, Text(cast_json)).strict(),
     CastNetworkToText: function("cast network", &[Item], TEXT, Text(network::with_prefix)).strict(),
     CastToCidr: function("cast to cidr", &[Item], Item, Text(network::masked)).strict(),
+    Format: function("format texts", &[TEXT], TEXT, Text(super::text::format)).variadic().lenient(),
     /// A whole row as JSON, of each column's name and value in turn.
     RowAsJson: function("row", &[AsJson], JSON, Text(row_as_json)).variadic().lenient(),
     /// A value as it is written among the items of an array.
