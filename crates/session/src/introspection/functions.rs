@@ -46,7 +46,7 @@ const FUNCTIONS: &[(&[&str], DataType, Body)] = &[
         let user = users(&context.catalog).find(|(oid, ..)| wanted.parse() == Ok(*oid));
         Some(user.map_or_else(|| format!("unknown (OID={wanted})"), |(_, name, _)| name.to_owned()))
     }),
-    (&["pg_encoding_to_char"], Utf8, |_, _| Some("UTF8".into())),
+    (&["pg_encoding_to_char", "getdatabaseencoding"], Utf8, |_, _| Some("UTF8".into())),
     (&["pg_table_is_visible"], Boolean, |context, arguments| {
         let wanted = text(arguments, 0)?;
         let oid = wanted.parse().ok().or_else(|| Some(relation(context, wanted)?.0))?;
@@ -82,7 +82,7 @@ const FUNCTIONS: &[(&[&str], DataType, Body)] = &[
     (&["pg_relation_size", "pg_total_relation_size", "pg_table_size", "pg_database_size"], Int64, |_, _| None),
     (&["pg_get_serial_sequence", "pg_tablespace_location", "pg_get_partkeydef"], Utf8, |_, _| None),
     (&["pg_size_pretty"], Utf8, |_, arguments| pretty_size(text(arguments, 0)?)),
-    (&["pg_get_function_result", "pg_get_function_arguments"], Utf8, |_, _| None),
+    (&["pg_get_function_result", "pg_get_function_sqlbody", "pg_get_function_arguments"], Utf8, |_, _| None),
     (&["pg_advisory_unlock_all"], Utf8, |_, _| None),
     (
         &["pg_get_function_identity_arguments", "pg_get_functiondef", "pg_get_triggerdef", "pg_get_ruledef"],

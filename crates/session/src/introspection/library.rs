@@ -23,7 +23,7 @@ const ALWAYS_EMPTY: &str =
 const VECTORS: &str = "proargtypes stxkeys prattrs tgattr partattrs partclass partcollation";
 const NUMBER_ARRAYS: &str = "polroles proallargtypes protrftypes extconfig";
 const TEXT_ARRAYS: &str = "stxkind proargmodes proargnames proconfig setconfig evttags subpublications extcondition";
-const FUNCTIONS: &str = "typinput typoutput typreceive typsend typmodin typmodout typanalyze typsubscript aggfnoid amhandler oprcode \
+const FUNCTIONS: &str = "typinput typoutput typreceive typsend typmodin typmodout typanalyze typsubscript aggfnoid amhandler \
     rngcanonical rngsubdiff prosupport conproc";
 
 pub static VIEWS: LazyLock<HashMap<String, Arc<ast::Query>>> = LazyLock::new(|| {

@@ -26,7 +26,12 @@ CREATE VIEW pg_user AS
 SELECT name AS usename, oid AS usesysid, false AS usecreatedb, administers AS usesuper, rights FROM own.users;
 
 CREATE VIEW pg_settings AS
-SELECT name, setting, NULL::TEXT AS unit, 'user' AS context, 'string' AS vartype FROM own.settings;
+SELECT name, setting, NULL::TEXT AS unit, 'user' AS context, 'string' AS vartype, 'session' AS source,
+    NULL::TEXT AS boot_val
+FROM own.settings;
+
+CREATE VIEW pg_user_mappings AS
+SELECT oid AS umid, umserver AS srvid, '' AS srvname, umuser, '' AS usename, umoptions FROM pg_user_mapping;
 
 CREATE VIEW pg_class AS
 SELECT oid, name AS relname, schema_oid::INT AS relnamespace, 0::INT AS reltype, 0::INT AS reloftype, 10::INT AS relowner,

@@ -148,19 +148,16 @@ impl Binder<'_> {
 
     fn factor(&mut self, factor: &ast::TableFactor, before: &[Name]) -> Result<Source> {
         use ast::TableFactor::{Derived, Function, NestedJoin, UNNEST};
+        let is_numbered = matches!(factor, ast::TableFactor::Table { with_ordinality: true, .. });
         let (bound, table, alias) = match factor {
             _ if let Some(Mention { name, alias, args }) = Mention::of(factor)? => match args {
                 None => (self.named(name)?, Some(last_name(name)), alias),
                 Some([]) if let Some(rows) = self.rows_of_environment(name)? => (rows, Some(last_name(name)), alias),
-                Some(args) if is_called_for_each_row(&function_name(name)?, args) => {
-                    let is_numbered = matches!(factor, ast::TableFactor::Table { with_ordinality: true, .. });
+                Some(args) if is_called_for_each_row(&function_name(name)?, args, is_numbered) => {
                     return self.rows_in_from(&function_name(name)?, &arguments(args)?, is_numbered, alias, before);
                 }
                 Some(args) => {
-                    refuse(&[(
-                        matches!(factor, ast::TableFactor::Table { with_ordinality: true, .. }),
-                        "WITH ORDINALITY here",
-                    )])?;
+                    refuse(&[(is_numbered, "WITH ORDINALITY here")])?;
                     let name = function_name(name)?;
                     let mut bound =
                         self.within(Scope::of(before.to_vec()), |binder| binder.table_function(&name, args))?;
@@ -315,9 +312,9 @@ impl<'a> Mention<'a> {
 }
 
 /// A series of constants is a table, which may be far longer than what a call can give.
-fn is_called_for_each_row(function: &str, args: &[ast::FunctionArg]) -> bool {
+fn is_called_for_each_row(function: &str, args: &[ast::FunctionArg], is_numbered: bool) -> bool {
     Builtin::named(function).first().is_some_and(|it| it.returns_rows())
-        && (function != "generate_series" || super::table_function::reads_rows(args))
+        && (function != "generate_series" || is_numbered || super::table_function::reads_rows(args))
 }
 
 /// A function's only column takes the name of its table.

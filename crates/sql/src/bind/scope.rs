@@ -1,10 +1,12 @@
 //! The names that an expression can see, and what binding it leaves for its `SELECT` to compute.
 
+use repr::SqlType;
+
 use super::subquery::Subquery;
 use super::window::Windowed;
 use super::{Binder, Bound, alias_name, refuse_foreign, syntax};
 use crate::logical_plan::{Aggregate, Order};
-use crate::scalar::{Column, Columns, Scalar};
+use crate::scalar::{Column, Columns, Scalar, build};
 use crate::statement::identifier;
 use crate::{Error, Result, SqlState, ast};
 
@@ -121,7 +123,9 @@ impl Binder<'_> {
                 return Ok(column);
             }
             if table.is_some() && scope.names.iter().any(|each| each.table.as_deref() == table) {
-                return Err(no_column(&parts.join(".")));
+                // Tools look up comments by this hidden column of the catalog's tables.
+                let is_hidden = name == "tableoid" && self.environment().is_some();
+                return if is_hidden { Ok(build::null(&SqlType::Int32)) } else { Err(no_column(&parts.join("."))) };
             }
         }
         match table {
