@@ -84,7 +84,7 @@ def test_psql_gives_details(node, command, words):
 
 def test_psql_has_what_its_rarer_commands_ask_for(node):
     node.sql("CREATE TYPE mood AS ENUM ('sad', 'ok'); CREATE DOMAIN code AS VARCHAR(3)")
-    commands = "a A Ac Af b c C d dp D E es et eu ew f Fd Ft g l n o p P rds Rs s T u X y".split()
+    commands = "a A Ac Af b c C d dp D E es et eu ew f Fd Ft g l n o p rds Rs s T u X y".split()
     for command in [rf"\d{letters}{more}" for letters in commands for more in ("", "+")]:
         node.psql("-c", command)
     assert "sad" in node.psql("-c", r"\dT+") and "character varying(3)" in node.psql("-c", r"\dD")

@@ -25,7 +25,6 @@ pub(super) const FUNCTIONS: &[Builtin] = &[
     function("generate_subscripts", &[VECTOR, BIGINT], INTEGER, Rows(|row| Ok(positions(row).map(|at| Some(at.to_string().into())).collect()))).infallible(),
     function("pg_options_to_table", &[TEXTS], TEXT, Rows(options)).columns(&["option_name", "option_value"]).infallible(),
     function("pg_partition_ancestors", &[Type::Item], RELATION, Rows(|_| Ok(Vec::new()))).columns(&["relid"]).infallible(),
-    function("pg_partition_tree", &[Type::Item], INTEGER, Rows(|_| Ok(Vec::new()))).columns(&["relid", "parentrelid", "level"]).infallible(),
 ];
 
 fn items(row: Row<'_>) -> impl Iterator<Item = &str> {
