@@ -22,10 +22,13 @@ def alike(cluster):
             found[statement] = difference(got, wanted, ordered="ORDER BY" in statement)
         return {statement: how for statement, how in found.items() if how}
 
-    with engines.postgres() as address:
-        with closing(engines.connect(cluster[0])) as ours, closing(engines.Connection(address)) as theirs:
-            theirs.must("SET statement_timeout = 0")
-            yield differences
+    with (
+        engines.postgres() as address,
+        closing(engines.connect(cluster[0])) as ours,
+        closing(engines.Connection(address)) as theirs,
+    ):
+        theirs.must("SET statement_timeout = 0")
+        yield differences
 
 
 @pytest.mark.parametrize(

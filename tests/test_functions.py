@@ -58,14 +58,17 @@ def test_each_listed_function_agrees_with_postgresql(cluster):
     for template in TEMPLATES:
         for values in ["'a b', 'It''s', true", "NULL, 'x', NULL", "1, NULL, 2"]:
             calls[f"format({quoted(template)}, {values})"] = None
-    with engines.postgres() as address:
-        with closing(engines.connect(cluster[0])) as ours, closing(engines.Connection(address)) as theirs:
-            for call, row in calls.items():
-                got, wanted = ours.run(f"SELECT {call}"), theirs.run(f"SELECT {call}")
-                # We refuse some odd arguments that PostgreSQL takes, and it has no log() of two floats.
-                if not got.code:
-                    answered.add(row)
-                if not got.code and not (call.startswith("log(") and wanted.code == "42883"):
-                    differences[call] = difference(rounded(got), rounded(wanted))
+    with (
+        engines.postgres() as address,
+        closing(engines.connect(cluster[0])) as ours,
+        closing(engines.Connection(address)) as theirs,
+    ):
+        for call, row in calls.items():
+            got, wanted = ours.run(f"SELECT {call}"), theirs.run(f"SELECT {call}")
+            # We refuse some odd arguments that PostgreSQL takes, and it has no log() of two floats.
+            if not got.code:
+                answered.add(row)
+            if not got.code and not (call.startswith("log(") and wanted.code == "42883"):
+                differences[call] = difference(rounded(got), rounded(wanted))
     assert {call: how for call, how in differences.items() if how} == {}
     assert len(rows) > 100 and set(rows) - answered == set()
