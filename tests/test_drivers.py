@@ -148,6 +148,23 @@ def test_sqlalchemy_creates_and_reflects_enums_arrays_and_json(node):
     engine.dispose()
 
 
+def test_psql_and_sqlalchemy_see_constraints_and_sequences(node):
+    node.sql("""CREATE TABLE scans (id SERIAL PRIMARY KEY, n INT GENERATED ALWAYS AS IDENTITY (START 5),
+        grams INT CHECK (grams > 0), twice INT GENERATED ALWAYS AS (grams * 2) STORED,
+        parcel BIGINT REFERENCES parcels ON DELETE CASCADE)""")
+    described = node.psql("-c", r"\d scans")
+    for words in ["CHECK (grams > 0)", "REFERENCES parcels(id) ON DELETE CASCADE", "generated always as identity"]:
+        assert words in described
+    assert "Owned by: public.scans.id" in node.psql("-c", r"\d scans_id_seq")
+    assert "scans_parcel_fkey" in node.psql("-c", r"\d parcels")
+    engine = sqlalchemy.create_engine(f"postgresql+psycopg://deltrie@{node.address}/deltrie")
+    scans = sqlalchemy.Table("scans", sqlalchemy.MetaData(), autoload_with=engine)
+    assert [(key.target_fullname, key.ondelete) for key in scans.foreign_keys] == [("parcels.id", "CASCADE")]
+    assert (scans.c.id.autoincrement, scans.c.n.identity.start, str(scans.c.twice.computed.sqltext)) == (True, 5, "grams * 2")
+    assert [check["sqltext"] for check in sqlalchemy.inspect(engine).get_check_constraints("scans")] == ["grams > 0"]
+    engine.dispose()
+
+
 def run(*command, **options):
     done = subprocess.run(command, capture_output=True, text=True, check=False, **options)
     assert done.returncode == 0, done.stdout + done.stderr

@@ -5,6 +5,7 @@
 //!
 //! A query means here what it means anywhere, since the engine binds and runs it, in an [`sql::Environment`].
 
+mod constraints;
 mod functions;
 mod library;
 mod plan;

@@ -13,9 +13,9 @@ use datafusion::logical_expr::{
 use repr::{Referent, SqlType};
 use sql::{Privilege, Rights, spelled};
 
-use super::Context;
 use super::references::{self, relation};
-use super::tables::{Class, SYSTEM_OIDS, classes, users};
+use super::tables::{Class, classes, users};
+use super::{Context, constraints};
 use crate::SERVER_VERSION;
 
 /// Those that need nothing of the cluster.
@@ -48,20 +48,12 @@ const FUNCTIONS: &[(&[&str], DataType, Body)] = &[
     }),
     (&["pg_encoding_to_char", "getdatabaseencoding"], Utf8, |_, _| Some("UTF8".into())),
     (&["pg_table_is_visible"], Boolean, |context, arguments| {
-        let wanted = text(arguments, 0)?;
-        let oid = wanted.parse().ok().or_else(|| Some(relation(context, wanted)?.0))?;
-        Some(
-            (!SYSTEM_OIDS.contains(&oid)
-                && with_class(context, &[Some(oid.to_string())], |class| {
-                    (!is_visible(context, class)).then(String::new)
-                })
-                .is_none())
-            .to_string(),
-        )
+        let (_, shortest) = relation(context, text(arguments, 0)?)?;
+        Some((references::words(&shortest)?.len() == 1).to_string())
     }),
     (&["pg_type_is_visible"], Boolean, |context, arguments| {
         let created = references::created_type(context, text(arguments, 0)?.parse().ok()?);
-        Some(created.is_none_or(|object| references::is_type_visible(context, object)).to_string())
+        Some(created.is_none_or(|object| references::is_object_visible(context, object)).to_string())
     }),
     (&["pg_function_is_visible", "pg_collation_is_visible", "pg_operator_is_visible"], Boolean, |_, _| {
         Some("true".into())
@@ -73,6 +65,9 @@ const FUNCTIONS: &[(&[&str], DataType, Body)] = &[
         Some("true".into())
     }),
     (&["pg_ts_template_is_visible", "pg_statistics_obj_is_visible"], Boolean, |_, _| Some("true".into())),
+    (&["pg_char_to_encoding"], Int32, |_, arguments| {
+        Some(if text(arguments, 0)? == "UTF8" { "6" } else { "-1" }.into())
+    }),
     (&["pg_is_in_recovery"], Boolean, |_, _| Some("false".into())),
     (&["obj_description", "col_description", "shobj_description"], Utf8, |_, _| None),
     // A default is kept as SQL. The library's tables have PostgreSQL's own trees, which can't be printed here.
@@ -80,7 +75,7 @@ const FUNCTIONS: &[(&[&str], DataType, Body)] = &[
     (&["has_table_privilege", "has_any_column_privilege"], Boolean, has_privilege),
     (&["has_schema_privilege", "has_database_privilege"], Boolean, has_privilege),
     (&["pg_relation_size", "pg_total_relation_size", "pg_table_size", "pg_database_size"], Int64, |_, _| None),
-    (&["pg_get_serial_sequence", "pg_tablespace_location", "pg_get_partkeydef"], Utf8, |_, _| None),
+    (&["pg_tablespace_location", "pg_get_partkeydef"], Utf8, |_, _| None),
     (&["pg_size_pretty"], Utf8, |_, arguments| pretty_size(text(arguments, 0)?)),
     (&["pg_get_function_result", "pg_get_function_sqlbody", "pg_get_function_arguments"], Utf8, |_, _| None),
     (&["pg_advisory_unlock_all"], Utf8, |_, _| None),
@@ -106,7 +101,14 @@ const FUNCTIONS: &[(&[&str], DataType, Body)] = &[
     }),
     (&["pg_get_indexdef"], Utf8, |context, arguments| with_class(context, arguments, |class| index(class, arguments))),
     (&["pg_get_constraintdef"], Utf8, |context, arguments| {
-        with_class(context, arguments, |class| Some(format!("PRIMARY KEY ({})", key_names(class).join(", "))))
+        let wanted: i32 = text(arguments, 0)?.parse().ok()?;
+        constraints::all(&context.catalog).into_iter().find(|it| it.oid == wanted).map(|it| it.definition)
+    }),
+    (&["pg_get_serial_sequence"], Utf8, |context, arguments| {
+        with_class(context, arguments, |class| {
+            let name = &context.catalog.sequence_of(class.relation, text(arguments, 1)?).ok()??.name;
+            Some(format!("{}.{}", spelled(&name.schema), spelled(&name.name)))
+        })
     }),
 ];
 

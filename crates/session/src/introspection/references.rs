@@ -9,7 +9,7 @@ use sql::{Error, Object, Result, SqlState, WrittenName, spelled};
 use super::Context;
 use super::functions::{Fallible, is_visible};
 use super::library::PROCEDURES;
-use super::tables::{BUILT_IN, classes, created_types, oid_of, schemas, users};
+use super::tables::{BUILT_IN, classes, created_types, oid_of, schemas, sequences, users};
 
 /// The types whose name in SQL is not their name in `pg_type`.
 const SQL_NAMES: [(Type, &str); 14] = [
@@ -117,6 +117,10 @@ pub fn relation(context: &Context, wanted: &str) -> Option<(i32, String)> {
     let classes = classes(&context.catalog);
     let own =
         classes.iter().map(|it| (it.oid, &*it.relation.qualified.schema, it.name.as_str(), is_visible(context, it)));
+    let own = own.chain(
+        sequences(&context.catalog)
+            .map(|it| (oid_of(it.id), &*it.name.schema, &*it.name.name, is_object_visible(context, it))),
+    );
     let built_in = BUILT_IN.iter().map(|&(oid, schema, name)| (oid, schema, name, schema == "pg_catalog"));
     let (oid, schema, name, is_visible) =
         own.chain(built_in).find(|&(oid, schema, name, is_visible)| match &words[..] {
@@ -134,7 +138,7 @@ pub fn created_type(context: &Context, oid: i32) -> Option<&Object> {
 }
 
 /// Whether its name alone leads to it.
-pub fn is_type_visible(context: &Context, object: &Object) -> bool {
+pub fn is_object_visible(context: &Context, object: &Object) -> bool {
     let name = WrittenName::bare(&object.name.name);
     let found = context.catalog.object_named(object.body.noun(), &name, context.session.path());
     found.is_ok_and(|found| found.id == object.id)
@@ -163,7 +167,7 @@ fn type_named(context: &Context, name: &str) -> Option<i32> {
     }
     let words = words(item)?;
     let is_named = |object: &&Object| match &words[..] {
-        [only] => *only == object.name.name && is_type_visible(context, object),
+        [only] => *only == object.name.name && is_object_visible(context, object),
         [schema, own] => *schema == object.name.schema && *own == object.name.name,
         _ => false,
     };
@@ -173,7 +177,8 @@ fn type_named(context: &Context, name: &str) -> Option<i32> {
 pub fn format_type(context: &Context, oid: i32, modifier: Option<i32>) -> Option<String> {
     let Some(postgres) = Type::from_oid(oid as u32) else {
         let object = created_type(context, oid)?;
-        let schema = if is_type_visible(context, object) { String::new() } else { spelled(&object.name.schema) + "." };
+        let schema =
+            if is_object_visible(context, object) { String::new() } else { spelled(&object.name.schema) + "." };
         return Some(schema + &spelled(&object.name.name) + if oid == oid_of(object.id) { "" } else { "[]" });
     };
     let (postgres, brackets) = match postgres.kind() {

@@ -4,16 +4,16 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::{Arc, LazyLock};
 
-use arrow::array::{ArrayRef, BooleanArray, Int16Array, Int32Array, RecordBatch, StringArray};
+use arrow::array::{ArrayRef, BooleanArray, Int16Array, Int32Array, Int64Array, RecordBatch, StringArray};
 use arrow::datatypes::FieldRef;
 use datafusion::catalog::{MemorySchemaProvider, SchemaProvider};
 use datafusion::datasource::MemTable;
 use datafusion_pg_catalog::pg_catalog::PG_CATALOG_TABLES;
 use pgwire::api::Type;
-use sql::{Body, Catalog, Edition, Kind, Object, Relation, Result, Rights, SqlType};
+use sql::{Body, Catalog, Edition, Form, Kind, Object, Relation, Result, Rights, SqlType};
 
 use super::references::built_in_type;
-use super::{Context, library, system};
+use super::{Context, constraints, library, system};
 use crate::access::ADMINISTRATOR;
 use crate::pg_types::{modifier, postgres_type, size_bytes};
 
@@ -117,6 +117,11 @@ pub fn schemas(catalog: &Catalog) -> Vec<(i32, &str)> {
     built_in.into_iter().chain(catalog.schemas().map(|(id, name)| (oid_of(id), name))).collect()
 }
 
+fn schema_numbers(catalog: &Catalog) -> impl Fn(&str) -> Option<i32> {
+    let numbers = BTreeMap::from_iter(schemas(catalog).into_iter().map(|(oid, name)| (name, oid)));
+    move |name| numbers.get(name).copied()
+}
+
 fn key(relation: &Relation) -> &[usize] {
     relation.layout.as_ref().map_or(&[], |layout| &layout.key)
 }
@@ -135,6 +140,8 @@ pub fn of(context: &Context) -> Result<Arc<dyn SchemaProvider>> {
         ("columns", columns(&classes, &context.catalog)),
         ("types", types(&context.catalog)),
         ("labels", labels(&context.catalog)),
+        ("constraints", constraint_list(&context.catalog)),
+        ("sequences", sequence_list(&context.catalog)),
         ("indexes", indexes(&classes)),
         ("dependencies", dependencies(&classes, &context.catalog)),
         ("users", roles(&context.catalog)),
@@ -158,8 +165,7 @@ where
 }
 
 fn relations(classes: &[Class], catalog: &Catalog) -> Vec<Column> {
-    let schemas = schemas(catalog);
-    let schema_oid = |wanted: &str| schemas.iter().find(|(_, name)| *name == wanted).map(|(oid, _)| *oid);
+    let schema_oid = schema_numbers(catalog);
     let has_index = |class: &Class| classes.iter().any(|index| index.on.map(oid) == Some(class.oid));
     vec![
         column::<Int32Array, _, _>("oid", classes, |class| class.oid),
@@ -229,11 +235,29 @@ fn columns(classes: &[Class], catalog: &Catalog) -> Vec<Column> {
     // As in PostgreSQL, NOT NULL is a table's constraint, and not what is known of a view's or an index's values.
     let derived = BTreeSet::from_iter(classes.iter().filter(|class| class.kind() != "r").map(|class| class.oid));
     let tables = classes.iter().filter(|class| class.on.is_none());
-    let defaults =
-        tables.flat_map(|table| table.relation.defaults().map(|(at, sql)| ((table.oid, at as i16 + 1), sql)));
+    let declarations = tables.filter_map(|class| match &class.relation.form {
+        Form::Table(table) => Some((1..).zip(&table.columns).map(|(number, column)| ((class.oid, number), column))),
+        _ => None,
+    });
+    let declarations = BTreeMap::<(i32, i16), _>::from_iter(declarations.flatten());
+    let declaration = |row: &(i32, i16, &FieldRef)| declarations.get(&(row.0, row.1));
+    let of_tables = classes.iter().filter(|class| class.on.is_none());
+    let defaults = of_tables.flat_map(|it| it.relation.defaults().map(|(at, sql)| ((it.oid, at as i16 + 1), sql)));
+    let mut defaults = BTreeMap::from_iter(defaults);
+    // As in PostgreSQL, an identity column has no default, and a generated one has its expression there.
+    for (at, column) in &declarations {
+        defaults.extend(column.generated.as_deref().map(|sql| (*at, sql)));
+        if column.identity.is_some() {
+            defaults.remove(at);
+        }
+    }
     let defaults = BTreeMap::from_iter((FIRST_DEFAULT_OID..).zip(defaults).map(|(oid, (at, sql))| (at, (oid, sql))));
     let default = |row: &(i32, i16, &FieldRef)| defaults.get(&(row.0, row.1));
     vec![
+        column::<BooleanArray, _, _>("is_always", &rows, |row| declaration(row).and_then(|column| column.identity)),
+        column::<BooleanArray, _, _>("is_generated", &rows, |row| {
+            declaration(row).is_some_and(|it| it.generated.is_some())
+        }),
         column::<Int32Array, _, _>("default_oid", &rows, |row| default(row).map(|(oid, _)| *oid)),
         column::<StringArray, _, _>("default_value", &rows, |row| default(row).map(|(_, sql)| *sql)),
         column::<Int32Array, _, _>("relation", &rows, |row| row.0),
@@ -271,8 +295,7 @@ pub fn created_types(catalog: &Catalog) -> impl Iterator<Item = &Object> {
 }
 
 fn types(catalog: &Catalog) -> Vec<Column> {
-    let schemas = schemas(catalog);
-    let schema_oid = |wanted: &str| schemas.iter().find(|(_, name)| *name == wanted).map(|(oid, _)| *oid);
+    let schema_oid = schema_numbers(catalog);
     let rows = Vec::from_iter(created_types(catalog).map(|object| match &object.body {
         Body::Domain(domain) => (object, Some(domain), catalog.base_of(domain).ok()),
         _ => (object, None, None),
@@ -303,6 +326,57 @@ fn labels(catalog: &Catalog) -> Vec<Column> {
         column::<Int32Array, _, _>("type_oid", &rows, |(_, row)| row.0),
         column::<Int32Array, _, _>("position", &rows, |(_, row)| row.1),
         column::<StringArray, _, _>("label", &rows, |(_, row)| row.2),
+    ]
+}
+
+fn constraint_list(catalog: &Catalog) -> Vec<Column> {
+    let (rows, schema_oid) = (constraints::all(catalog), schema_numbers(catalog));
+    let array = |numbers: &[usize]| sql::array_of(numbers.iter().map(|number| Some(number.to_string())));
+    vec![
+        column::<Int32Array, _, _>("oid", &rows, |row| row.oid),
+        column::<StringArray, _, _>("name", &rows, |row| row.name),
+        column::<StringArray, _, _>("schema_name", &rows, |row| row.schema),
+        column::<Int32Array, _, _>("schema_oid", &rows, |row| schema_oid(row.schema)),
+        column::<StringArray, _, _>("kind", &rows, |row| row.kind),
+        column::<Int32Array, _, _>("relation", &rows, |row| row.table),
+        column::<Int32Array, _, _>("type_oid", &rows, |row| row.domain),
+        column::<StringArray, _, _>("key", &rows, |row| (!row.columns.is_empty()).then(|| array(&row.columns))),
+        column::<BooleanArray, _, _>("is_enforced", &rows, |row| row.is_enforced),
+        column::<Int32Array, _, _>("target", &rows, |row| row.target.as_ref().map_or(0, |target| target.table)),
+        column::<StringArray, _, _>("target_key", &rows, |row| {
+            row.target.as_ref().map(|target| array(&target.columns))
+        }),
+        column::<StringArray, _, _>("on_update", &rows, |row| {
+            row.target.as_ref().map_or(" ", |target| target.on_update)
+        }),
+        column::<StringArray, _, _>("on_delete", &rows, |row| {
+            row.target.as_ref().map_or(" ", |target| target.on_delete)
+        }),
+    ]
+}
+
+pub fn sequences(catalog: &Catalog) -> impl Iterator<Item = &Object> {
+    catalog.objects().map(Arc::as_ref).filter(|object| object.sequence().is_some())
+}
+
+fn sequence_list(catalog: &Catalog) -> Vec<Column> {
+    let rows = Vec::from_iter(catalog.objects().filter_map(|object| Some((object, object.sequence()?))));
+    let schema_oid = schema_numbers(catalog);
+    let number =
+        |object: &Object| Some(catalog.current(object.owner?)?.position_of(object.sequence()?.column?)? as i32 + 1);
+    vec![
+        column::<Int32Array, _, _>("oid", &rows, |row| oid_of(row.0.id)),
+        column::<StringArray, _, _>("name", &rows, |row| row.0.name.name.clone()),
+        column::<StringArray, _, _>("schema_name", &rows, |row| row.0.name.schema.clone()),
+        column::<Int32Array, _, _>("schema_oid", &rows, |row| schema_oid(&row.0.name.schema)),
+        column::<Int32Array, _, _>("owner", &rows, |row| row.0.owner.map(oid_of)),
+        column::<Int32Array, _, _>("column_number", &rows, |row| number(row.0)),
+        column::<StringArray, _, _>("type_name", &rows, |row| row.1.type_name()),
+        column::<Int64Array, _, _>("start", &rows, |row| row.1.start),
+        column::<Int64Array, _, _>("step", &rows, |row| row.1.increment),
+        column::<Int64Array, _, _>("lowest", &rows, |row| row.1.min),
+        column::<Int64Array, _, _>("highest", &rows, |row| row.1.max),
+        column::<BooleanArray, _, _>("cycles", &rows, |row| row.1.cycles),
     ]
 }
 

@@ -37,20 +37,26 @@ CREATE VIEW pg_class AS
 SELECT oid, name AS relname, schema_oid::INT AS relnamespace, 0::INT AS reltype, 0::INT AS reloftype, 10::INT AS relowner,
     (CASE kind WHEN 'i' THEN 403 ELSE 0 END)::INT AS relam, 0::INT AS reltablespace, 0::INT AS relpages,
     -1::REAL AS reltuples, 0::INT AS reltoastrelid, has_index AS relhasindex, false AS relisshared,
-    'p' AS relpersistence, kind AS relkind, column_count AS relnatts, 0::SMALLINT AS relchecks, false AS relhasrules,
-    false AS relhastriggers, false AS relhassubclass, false AS relrowsecurity, false AS relforcerowsecurity,
+    'p' AS relpersistence, kind AS relkind, column_count AS relnatts, coalesce(checks, 0)::SMALLINT AS relchecks, false AS relhasrules,
+    -- psql looks for foreign keys only where there are triggers, which is how PostgreSQL has them.
+    linked IS NOT NULL AS relhastriggers, false AS relhassubclass, false AS relrowsecurity, false AS relforcerowsecurity,
     true AS relispopulated, CASE WHEN kind IN ('r', 'm') THEN 'd' ELSE 'n' END AS relreplident, false AS relispartition, NULL::TEXT[] AS relacl,
     string_to_array(options, ';') AS reloptions, NULL::TEXT AS relpartbound
 FROM (
     SELECT oid, name, schema_oid, kind, column_count, has_index, options FROM own.relations
     UNION ALL SELECT oid, name, 15000::INT AS schema_oid, 'r' AS kind, column_count, false AS has_index, NULL AS options
     FROM own.system_relations
-);
+    UNION ALL SELECT oid, name, schema_oid, 'S', 0::SMALLINT, false, NULL FROM own.sequences
+)
+LEFT JOIN (SELECT relation, count(*) AS checks FROM own.constraints WHERE kind = 'c' GROUP BY 1) ON relation = oid
+LEFT JOIN (SELECT DISTINCT unnest(ARRAY[relation, target]) AS linked FROM own.constraints WHERE kind = 'f') ON linked = oid;
 
 CREATE VIEW pg_attribute AS
 SELECT relation AS attrelid, name AS attname, type_oid AS atttypid, -1::INT AS attstattarget, type_size AS attlen,
     number AS attnum, 0::INT AS attndims, type_modifier AS atttypmod, 'p' AS attstorage, '' AS attcompression,
-    NOT nullable AS attnotnull, default_value IS NOT NULL AS atthasdef, '' AS attidentity, '' AS attgenerated, false AS attisdropped,
+    NOT nullable AS attnotnull, default_value IS NOT NULL AS atthasdef,
+    CASE is_always WHEN true THEN 'a' WHEN false THEN 'd' ELSE '' END AS attidentity,
+    CASE WHEN is_generated THEN 's' ELSE '' END AS attgenerated, false AS attisdropped,
     true AS attislocal, 0::INT AS attinhcount, 0::INT AS attcollation, NULL::TEXT[] AS attacl,
     NULL::TEXT[] AS attoptions, NULL::TEXT[] AS attfdwoptions
 FROM own.columns;
@@ -68,13 +74,26 @@ SELECT oid AS indexrelid, relation AS indrelid, key_count AS indnatts, key_count
     zeros AS indclass, zeros AS indoption, zeros AS indcollation, NULL::TEXT AS indexprs, NULL::TEXT AS indpred
 FROM (SELECT *, rtrim(repeat('0 ', key_count))::INT2VECTOR AS zeros FROM own.indexes);
 
+-- Those that are not enforced are not validated.
 CREATE VIEW pg_constraint AS
-SELECT i.oid, i.name AS conname, r.schema_oid AS connamespace, 'p' AS contype, false AS condeferrable, false AS condeferred,
-    true AS convalidated, relation AS conrelid, 0::INT AS contypid, i.oid AS conindid, 0::INT AS conparentid,
-    0::INT AS confrelid, ' ' AS confupdtype, ' ' AS confdeltype, ' ' AS confmatchtype, true AS conislocal,
-    false AS conperiod, string_to_array(key, ' ')::SMALLINT[] AS conkey, NULL::SMALLINT[] AS confkey,
-    NULL::TEXT AS conbin
-FROM own.indexes i JOIN own.relations r ON r.oid = i.relation WHERE is_primary;
+SELECT oid, name AS conname, schema_oid AS connamespace, kind AS contype, false AS condeferrable, false AS condeferred,
+    is_enforced AS convalidated, relation AS conrelid, type_oid AS contypid, CASE kind WHEN 'p' THEN oid ELSE 0 END AS conindid,
+    0::INT AS conparentid, target AS confrelid, on_update AS confupdtype, on_delete AS confdeltype,
+    CASE kind WHEN 'f' THEN 's' ELSE ' ' END AS confmatchtype, true AS conislocal, kind <> 'c' AS connoinherit,
+    false AS conperiod, key::SMALLINT[] AS conkey, target_key::SMALLINT[] AS confkey, NULL::TEXT AS conbin
+FROM own.constraints;
+
+CREATE VIEW pg_sequence AS
+SELECT oid AS seqrelid, type_name::REGTYPE::INT AS seqtypid, start AS seqstart, step AS seqincrement, highest AS seqmax,
+    lowest AS seqmin, 1::BIGINT AS seqcache, cycles AS seqcycle
+FROM own.sequences;
+
+-- Each node takes values ahead, so none is the last.
+CREATE VIEW pg_sequences AS
+SELECT schema_name AS schemaname, name AS sequencename, 'deltrie' AS sequenceowner, type_name::REGTYPE AS data_type,
+    start AS start_value, lowest AS min_value, highest AS max_value, step AS increment_by, cycles AS cycle,
+    1::BIGINT AS cache_size, NULL::BIGINT AS last_value
+FROM own.sequences;
 
 -- PostgreSQL's types, then the enums and domains, then the arrays of those.
 CREATE VIEW pg_type AS
@@ -100,7 +119,9 @@ FROM own.relations WHERE kind IN ('v', 'm');
 CREATE VIEW pg_depend AS
 SELECT listed_in AS classid, oid AS objid, 0::INT AS objsubid, 1259::INT AS refclassid, relation AS refobjid,
     column_number AS refobjsubid, kind AS deptype
-FROM own.dependencies;
+FROM own.dependencies
+UNION ALL SELECT 1259, oid, 0, 1259, owner, column_number, CASE WHEN is_always IS NULL THEN 'a' ELSE 'i' END
+FROM own.sequences JOIN own.columns ON relation = owner AND number = column_number;
 
 CREATE VIEW pg_tables AS
 SELECT schema_name AS schemaname, name AS tablename, 'deltrie' AS tableowner, NULL::TEXT AS tablespace,
@@ -154,7 +175,7 @@ FROM own.relations WHERE kind = 'v';
 
 CREATE VIEW information_schema.columns AS
 SELECT 'deltrie' AS table_catalog, schema_name AS table_schema, r.name AS table_name, c.name AS column_name,
-    c.number::INT AS ordinal_position, c.default_value AS column_default,
+    c.number::INT AS ordinal_position, CASE WHEN NOT is_generated THEN c.default_value END AS column_default,
     CASE WHEN c.nullable THEN 'YES' ELSE 'NO' END AS is_nullable,
     CASE WHEN starts_with(c.type_name, '_') THEN 'ARRAY' WHEN c.type_oid >= 16384 THEN 'USER-DEFINED'
         ELSE format_type(c.type_oid, NULL) END AS data_type,
@@ -163,19 +184,36 @@ SELECT 'deltrie' AS table_catalog, schema_name AS table_schema, r.name AS table_
         WHEN 'numeric' THEN (nullif(c.type_modifier, -1) - 4) / 65536 END)::INT AS numeric_precision,
     (CASE c.type_name WHEN 'int2' THEN 0 WHEN 'int4' THEN 0 WHEN 'int8' THEN 0
         WHEN 'numeric' THEN (nullif(c.type_modifier, -1) - 4) % 65536 END)::INT AS numeric_scale,
-    c.type_schema AS udt_schema, c.type_name AS udt_name
+    c.type_schema AS udt_schema, c.type_name AS udt_name, CASE WHEN is_always IS NULL THEN 'NO' ELSE 'YES' END AS is_identity,
+    CASE is_always WHEN true THEN 'ALWAYS' WHEN false THEN 'BY DEFAULT' END AS identity_generation,
+    CASE WHEN c.is_generated THEN 'ALWAYS' ELSE 'NEVER' END AS is_generated,
+    CASE WHEN c.is_generated THEN c.default_value END AS generation_expression
 FROM own.columns c JOIN own.relations r ON r.oid = c.relation WHERE r.kind IN ('r', 'v');
 
+CREATE VIEW information_schema.sequences AS
+SELECT 'deltrie' AS sequence_catalog, schema_name AS sequence_schema, name AS sequence_name, type_name::REGTYPE::TEXT AS data_type,
+    start::TEXT AS start_value, lowest::TEXT AS minimum_value, highest::TEXT AS maximum_value, step::TEXT AS increment,
+    CASE WHEN cycles THEN 'YES' ELSE 'NO' END AS cycle_option
+FROM own.sequences WHERE NOT EXISTS (SELECT 1 FROM own.columns WHERE relation = owner AND number = column_number AND is_always IS NOT NULL);
+
 CREATE VIEW information_schema.table_constraints AS
-SELECT 'deltrie' AS constraint_catalog, schema_name AS constraint_schema, i.name AS constraint_name,
-    'deltrie' AS table_catalog, schema_name AS table_schema, r.name AS table_name, 'PRIMARY KEY' AS constraint_type
-FROM own.indexes i JOIN own.relations r ON r.oid = i.relation WHERE i.is_primary
+SELECT 'deltrie' AS constraint_catalog, r.schema_name AS constraint_schema, c.name AS constraint_name,
+    'deltrie' AS table_catalog, r.schema_name AS table_schema, r.name AS table_name,
+    CASE c.kind WHEN 'p' THEN 'PRIMARY KEY' WHEN 'u' THEN 'UNIQUE' WHEN 'f' THEN 'FOREIGN KEY' ELSE 'CHECK' END AS constraint_type
+FROM own.constraints c JOIN own.relations r ON r.oid = c.relation WHERE c.kind <> 'x'
 UNION ALL SELECT 'deltrie', schema_name AS constraint_schema, concat(r.schema_oid, '_', r.oid, '_', c.number, '_not_null'), 'deltrie', schema_name, r.name, 'CHECK'
 FROM own.columns c JOIN own.relations r ON r.oid = c.relation WHERE r.kind = 'r' AND NOT c.nullable;
 
 CREATE VIEW information_schema.key_column_usage AS
-SELECT 'deltrie' AS constraint_catalog, schema_name AS constraint_schema, i.name AS constraint_name,
-    'deltrie' AS table_catalog, schema_name AS table_schema, r.name AS table_name, c.name AS column_name,
-    c.number::INT AS ordinal_position
-FROM own.indexes i JOIN own.relations r ON r.oid = i.relation JOIN own.columns c ON c.relation = i.oid
-WHERE i.is_primary;
+SELECT 'deltrie' AS constraint_catalog, r.schema_name AS constraint_schema, k.name AS constraint_name,
+    'deltrie' AS table_catalog, r.schema_name AS table_schema, r.name AS table_name, c.name AS column_name,
+    array_position(k.key::SMALLINT[], c.number) AS ordinal_position
+FROM own.constraints k JOIN own.relations r ON r.oid = k.relation JOIN own.columns c ON c.relation = r.oid
+WHERE k.kind IN ('p', 'u', 'f') AND c.number = ANY (k.key::SMALLINT[]);
+
+CREATE VIEW information_schema.constraint_column_usage AS
+SELECT 'deltrie' AS table_catalog, r.schema_name AS table_schema, r.name AS table_name, c.name AS column_name,
+    'deltrie' AS constraint_catalog, k.schema_name AS constraint_schema, k.name AS constraint_name
+FROM own.constraints k JOIN own.relations r ON r.oid = CASE k.kind WHEN 'f' THEN k.target ELSE k.relation END
+JOIN own.columns c ON c.relation = r.oid
+WHERE k.kind <> 'x' AND c.number = ANY (coalesce(k.target_key, k.key)::SMALLINT[]);
