@@ -406,7 +406,9 @@ impl Statement {
                 }
                 return Ok(match (identity == Some(ast::TruncateIdentityOption::Restart), deletions.len()) {
                     (false, 1) => deletions.remove(0).1,
-                    (restarts, _) => Self::Alter(Alter::new("TRUNCATE TABLE", Command::Truncate { deletions, restarts }, text())),
+                    (restarts, _) => {
+                        Self::Alter(Alter::new("TRUNCATE TABLE", Command::Truncate { deletions, restarts }, text()))
+                    }
                 });
             }
             Ast::Copy { source, to, target, options, legacy_options, values } => {

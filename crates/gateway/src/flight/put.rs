@@ -102,10 +102,12 @@ async fn read(
             let batch_bytes = data.data_body.len().max(batch.num_rows() * batch.num_columns());
             drop(data);
             let conversion_bytes = node::in_place(batch_bytes, || table.conversion_bytes(&batch));
-            let check = |table: &Relation| node::in_place(batch_bytes + conversion_bytes, || {
- let (rows, filled) = table.with_added_columns(batch.clone(), frontend.node.known_time())?;
- Ok((table.check(&rows)?, filled))
-});
+            let check = |table: &Relation| {
+                node::in_place(batch_bytes + conversion_bytes, || {
+                    let (rows, filled) = table.with_added_columns(batch.clone(), frontend.node.known_time())?;
+                    Ok((table.check(&rows)?, filled))
+                })
+            };
             let mut checked = match conversion_bytes {
                 MAX_CONVERSION_BYTES.. => Err(too_large()),
                 _ => input.reserve_for_conversion(conversion_bytes).await.map(|()| check(&table))?,

@@ -118,7 +118,13 @@ impl Producer {
     }
 
     /// The same, of a batch whose columns at the positions `filled` are not the producer's, and may differ if it is sent again.
-    pub async fn send_filled(&mut self, seq: u64, table: &Arc<Relation>, signed: RecordBatch, filled: &[usize]) -> Result<Receipt> {
+    pub async fn send_filled(
+        &mut self,
+        seq: u64,
+        table: &Arc<Relation>,
+        signed: RecordBatch,
+        filled: &[usize],
+    ) -> Result<Receipt> {
         let given = signed.project(&Vec::from_iter((0..signed.num_columns()).filter(|at| !filled.contains(at))))?;
         let hash = in_place(super::size_bytes(given.columns()), || content::hash(table.lineage, &given));
         if !self.expects(seq) {
@@ -139,9 +145,9 @@ impl Producer {
         let author =
             Author::Producer { claim: self.claim.clone(), batch: Some((seq, hash)), forgets: Vec::from_iter(forgets) };
         let (catalog, now) = {
- let progress = self.ingest.core.progress.borrow();
- (progress.catalog.clone(), progress.committed)
-};
+            let progress = self.ingest.core.progress.borrow();
+            (progress.catalog.clone(), progress.committed)
+        };
         let batches = [match catalog.current(table.lineage).filter(|current| current.id != table.id) {
             Some(current) => (current.clone(), current.adopt(table, &signed, now)?),
             None => (table.clone(), signed),

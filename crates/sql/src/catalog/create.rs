@@ -349,7 +349,7 @@ fn shown_default(written: &ast::Expr, bound: &Scalar) -> Option<String> {
 /// Real schemas call functions of their own, and of extensions. That must not keep a table out.
 fn lacks_function(error: &Error) -> bool {
     [SqlState::FEATURE_NOT_SUPPORTED, SqlState::UNDEFINED_FUNCTION].contains(&error.sqlstate)
- && error.message.trim_start_matches("the ").starts_with("function ")
+        && error.message.trim_start_matches("the ").starts_with("function ")
 }
 
 fn check_constraints(table: &Table) -> Result<()> {

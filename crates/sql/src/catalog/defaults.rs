@@ -47,14 +47,18 @@ impl Relation {
     pub fn with_added_columns(&self, rows: RecordBatch, now: Time) -> Result<(RecordBatch, Vec<usize>)> {
         let super::Form::Table(table) = &self.form else { return Ok((rows, Vec::new())) };
         let varies = |default: &&Scalar| (default.uses_now() || default.is_volatile()) && !default.has_effects();
-        let lacking = table.columns.iter().enumerate().filter(|(_, it)| it.is_added && rows.column_by_name(&it.name).is_none());
-        let lacking = Vec::from_iter(lacking.filter_map(|(at, _)| Some((at, self.rules[at].default.as_ref().filter(varies)?))));
+        let lacking =
+            table.columns.iter().enumerate().filter(|(_, it)| it.is_added && rows.column_by_name(&it.name).is_none());
+        let lacking =
+            Vec::from_iter(lacking.filter_map(|(at, _)| Some((at, self.rules[at].default.as_ref().filter(varies)?))));
         let Some(&(first, _)) = lacking.first() else { return Ok((rows, Vec::new())) };
         if let Some(counts) = rows.column_by_name(crate::DIFF).filter(|_| self.kind == Kind::Table) {
             let counts = arrow::compute::cast(counts, &arrow::datatypes::DataType::Int64)?;
             if counts.as_primitive::<Int64Type>().values().iter().any(|count| *count < 0) {
                 let (column, table) = (self.schema.field(first).name(), &self.name);
-                let message = format!("a retraction needs the new column \"{column}\" of table \"{table}\", whose default varies");
+                let message = format!(
+                    "a retraction needs the new column \"{column}\" of table \"{table}\", whose default varies"
+                );
                 return Err(crate::Error::new(crate::SqlState::UNDEFINED_COLUMN, message));
             }
         }
@@ -66,10 +70,16 @@ impl Relation {
     }
 
     /// `rows`, with a `value` of its own for each in the column at `position`.
-    fn with_column(&self, rows: RecordBatch, position: usize, value: impl FnOnce() -> Result<Scalar>) -> Result<RecordBatch> {
+    fn with_column(
+        &self,
+        rows: RecordBatch,
+        position: usize,
+        value: impl FnOnce() -> Result<Scalar>,
+    ) -> Result<RecordBatch> {
         let options = RecordBatchOptions::new().with_row_count(Some(rows.num_rows()));
         let no_columns = RecordBatch::try_new_with_options(Arc::new(Schema::empty()), Vec::new(), &options)?;
-        let values = Planning::Statement.run(|| Evaluator::new(&value()?, no_columns.schema_ref()))?.evaluate(&no_columns)?;
+        let values =
+            Planning::Statement.run(|| Evaluator::new(&value()?, no_columns.schema_ref()))?.evaluate(&no_columns)?;
         let field = self.schema.field(position).clone().with_nullable(true);
         let fields = [&rows.schema_ref().fields()[..], &[field.into()]].concat();
         Ok(RecordBatch::try_new(Arc::new(Schema::new(fields)), [rows.columns(), &[values]].concat())?)

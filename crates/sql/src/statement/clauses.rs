@@ -20,9 +20,7 @@ pub fn check(statement: &ast::Statement) -> Result<()> {
             identity: _,
             cascade: _,
             on_cluster,
-        }) => {
-            refuse_foreign(&[partitions.is_some(), *if_exists, on_cluster.is_some()])
-        }
+        }) => refuse_foreign(&[partitions.is_some(), *if_exists, on_cluster.is_some()]),
         Ast::StartTransaction {
             modes: _,
             begin: _,

@@ -82,7 +82,10 @@ pub enum Command {
         waits: bool,
     },
     /// For a session too: that of several tables, or with `RESTART IDENTITY`. Any other is a plain write.
-    Truncate { deletions: Vec<(WrittenName, crate::Statement)>, restarts: bool },
+    Truncate {
+        deletions: Vec<(WrittenName, crate::Statement)>,
+        restarts: bool,
+    },
     /// It only gives its warnings.
     Nothing,
     /// Of a relation. Only an index may have no name.
@@ -165,7 +168,11 @@ impl Alter {
             | Command::CreateSequence { name, .. }
             | Command::Alter { name, .. }
             | Command::Type { name, .. } => name.to_string(),
-            Command::Drop { .. } | Command::Refresh(_) | Command::Lock { .. } | Command::Truncate { .. } | Command::Nothing => self.text.clone(),
+            Command::Drop { .. }
+            | Command::Refresh(_)
+            | Command::Lock { .. }
+            | Command::Truncate { .. }
+            | Command::Nothing => self.text.clone(),
         }
     }
 }

@@ -130,8 +130,9 @@ fn action(cursor: &mut Cursor) -> Result<Option<Action>> {
     } else if owner(cursor) {
         return Ok(None);
     } else if cursor.is_at("attach partition") || cursor.is_at("detach partition") {
-        return Err(Error::unsupported("ATTACH or DETACH PARTITION")
-            .with_hint("A partition's rows are not seen in its parent. pg_dump --load-via-partition-root puts them there."));
+        return Err(Error::unsupported("ATTACH or DETACH PARTITION").with_hint(
+            "A partition's rows are not seen in its parent. pg_dump --load-via-partition-root puts them there.",
+        ));
     } else if cursor.is_at_end() {
         return Err(cursor.expected("an action"));
     } else {
