@@ -41,11 +41,13 @@ These runs were of one node of 320 MiB, in a development build on a busy machine
 
 ## At the target's size
 
-One worker's share of 30 billion parcels is 234 million. In 1 GiB it was [fresh and right for three minutes](../docs/memory.md#five-times-its-memory), at c48fa81. That is too
+One worker's share of 30 billion parcels is 234 million. In 1 GiB it was [fresh and right for three minutes](534-what-did-nodes-weigh.md#five-times-its-memory), at c48fa81. That is too
 short to meet a merge of the largest runs, or the first rewritten bases, so neither freshness nor the 3x on disk is shown for a long run. With one copy the disk is already
 at over twice the live size, so it will probably pass three times. Lookups missed their aim of 10 ms at p99.
 
-## What is not done
+## What was not done
+
+Journals [531](531-what-does-a-worker-do-while-it-waits-for-the-disk.md) and [532](532-how-does-a-query-spill.md) went on from here.
 
 A worker does wait for reads. A probe asks for up to 4 MiB at once and a merge reads 2 MiB ahead, both on other threads, but neither gives
 way to other work meanwhile. The wait is added to the worker's clock, so ticks shrink and a view that waits much leaves the tick, as if it were computing.

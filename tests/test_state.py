@@ -1,4 +1,4 @@
-"""What nodes weigh under churn, after deletions and in a storm. `--size` runs the same at the sizes in docs/memory.md."""
+"""What nodes weigh under churn, after deletions and in a storm. `--size` runs the same at the sizes in journal 534."""
 
 import contextlib
 import itertools
