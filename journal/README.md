@@ -162,6 +162,10 @@ wrong. An entry describes the commit that it names, and is not kept up to date.
 - [380](380-where-do-rows-go-that-do-not-fit.md) Where do rows go that don't fit in memory?
 - [430](430-what-stops-first-on-a-filling-disk.md) What stops first on a filling disk?
 - [530](530-how-does-a-write-larger-than-memory-take-effect-at-one-time.md) How does a write larger than memory take effect at one time?
+- [531](531-what-does-a-worker-do-while-it-waits-for-the-disk.md) What does a worker do while it waits for the disk?
+- [532](532-how-does-a-query-spill.md) How does a query spill?
+- [533](533-what-does-it-cost-to-be-beyond-memory.md) What does it cost to be beyond memory?
+- [534](534-what-did-nodes-weigh.md) What did nodes weigh?
 - [390](390-what-is-a-backup-made-of.md) What is a backup made of?
 - [391](391-how-do-rows-expire.md) How do rows expire?
 
