@@ -26,7 +26,7 @@ pub struct Growth {
 impl Growth {
     /// Gives the growth so far. To be called before each of the worker's steps.
     pub fn follow(&mut self, worker: &Worker, memory: &Memory) -> usize {
-        if !memory.is_past(Mark::Tight) {
+        if !memory.is_past(Mark::GreedyStatements) {
             *self = Self::default();
         } else if self.weighed.is_none_or(|weighed| weighed.elapsed() >= WEIGHING_SPACING) {
             let sizes = worker.stats().into_iter().map(|it| (it.id, it.spines.stored_bytes, it.built_share >= 1.0));

@@ -43,9 +43,10 @@ pub(crate) const WAIT_STEP: Duration = Duration::from_millis(20);
 pub enum Mark {
     /// Rows go to disk. Spines that can't merge for small gains too.
     Spill = 55,
-    /// What is only useful goes: freed memory that the allocator keeps, and caches. Statements get no more once they have
-    /// much, so that they never make writes wait.
-    Tight = 70,
+    /// Freed memory goes back to the system at once, and caches go. It is below where inserts go on again once they have stopped.
+    GiveBack = 66,
+    /// Statements get no more once they have much, so that they never make writes wait.
+    GreedyStatements = 70,
     /// Writes that insert stop, a view that has outgrown the node fails, and merges wait for readers of their inputs.
     Inserts = 75,
     /// Writes that only delete stop, and so do statements, large batches and the loading of shards.
@@ -121,7 +122,7 @@ impl Memory {
         let (mut weight, now) = (self.weight.lock(), Instant::now());
         if now >= weight.taken + WEIGHT_LIFE {
             (weight.used_bytes, weight.taken) = (resident_bytes(), now);
-            let excess_bytes = weight.used_bytes.saturating_sub(self.bytes_at(Mark::Tight));
+            let excess_bytes = weight.used_bytes.saturating_sub(self.bytes_at(Mark::GiveBack));
             if excess_bytes > 0 && now >= weight.given_back + GIVE_BACK_SPACING {
                 heap::forbid_huge_pages();
                 heap::give_back(excess_bytes as usize);
@@ -167,7 +168,7 @@ impl Memory {
     /// Runs for as long as the node.
     pub(crate) async fn give_back_idle(self: Arc<Self>) {
         loop {
-            let is_short = self.limit_bytes < MIN_LIMIT_FOR_HUGE_PAGES || self.is_past(Mark::Tight);
+            let is_short = self.limit_bytes < MIN_LIMIT_FOR_HUGE_PAGES || self.is_past(Mark::GiveBack);
             blocking(move || heap::give_back_idle(is_short)).await;
             tokio::time::sleep(IDLE).await;
         }

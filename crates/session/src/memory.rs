@@ -64,12 +64,12 @@ impl Pool {
             total if total <= self.limit_bytes / ASSURED_SHARE => return true,
             _ if size_bytes <= TINY_BYTES => Mark::Full,
             total if total > max_bytes && !is_modest => return false,
-            total if total > self.limit_bytes / MODEST_SHARE => Mark::Tight,
+            total if total > self.limit_bytes / MODEST_SHARE => Mark::GreedyStatements,
             _ if is_modest => Mark::Full,
             _ => Mark::Deletes,
         };
         // What has been granted may not be resident yet, and a block that grows is copied before it is freed.
-        let next_bytes = if mark == Mark::Tight { total_bytes } else { size_bytes };
+        let next_bytes = if mark == Mark::GreedyStatements { total_bytes } else { size_bytes };
         let memory = self.node.memory();
         memory.has_room(next_bytes, Mark::Full) && memory.claim(bytes, mark)
     }

@@ -285,7 +285,7 @@ impl Saving {
 
     fn write_page(&mut self, core: &Replication, page: Page) -> Result<()> {
         let Some(section) = self.writer.write(page)? else { return Ok(()) };
-        let is_plentiful = core.memory.has_room(section.bytes.len(), Mark::Tight);
+        let is_plentiful = core.memory.has_room(section.bytes.len(), Mark::GiveBack);
         let share_bytes = core.memory.limit_bytes() as usize / MEMORY_BYTES_AN_UNSENT_BYTE;
         let max_bytes = share_bytes.min(MAX_UNSENT_BYTES * core.workers.count());
         let unsent = &mut core.keeping.lock().unsent;

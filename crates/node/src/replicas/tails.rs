@@ -136,7 +136,7 @@ fn saved_views(core: &Replication, range: HashRange) -> SavedViews {
 /// A node that has no room for more gives none, and is then sent nothing.
 fn ends(core: &Replication, ranges: Vec<HashRange>) -> Vec<TailEnds> {
     let max_bytes = core.memory.limit_bytes() / 100 * MAX_MEMORY_PERCENT;
-    if core.memory.is_past(Mark::Tight) || core.tail_bytes() > max_bytes {
+    if core.memory.is_past(Mark::GiveBack) || core.tail_bytes() > max_bytes {
         return Vec::new();
     }
     core.tails.change(|tails| {
@@ -156,7 +156,7 @@ fn extend(core: &Replication, TailDelivery { build, shards }: TailDelivery) {
 async fn keep_trimmed(core: Arc<Replication>) {
     for period in 0_u64.. {
         host::next_beat(Duration::from_millis(PERIOD_MS)).await;
-        let is_short = core.memory.is_past(Mark::Tight);
+        let is_short = core.memory.is_past(Mark::GiveBack);
         if !is_short && !period.is_multiple_of(PERIODS_PER_TRIM) {
             continue;
         }
@@ -197,7 +197,7 @@ async fn send_owned(
     saved: Time,
     through: Time,
 ) -> Duration {
-    if core.memory.is_past(Mark::Tight) {
+    if core.memory.is_past(Mark::GiveBack) {
         return Duration::ZERO;
     }
     let owner = Owner { node: *me, worker: worker as u32 };

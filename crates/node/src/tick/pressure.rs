@@ -127,7 +127,7 @@ impl Gauge {
             let room_bytes = memory.bytes_at(mark).saturating_sub(used_bytes);
             // Freed memory is used again before any more is taken.
             let room_bytes =
-                if used_bytes < memory.bytes_at(Mark::Tight) { room_bytes + warm_bytes } else { room_bytes };
+                if used_bytes < memory.bytes_at(Mark::GreedyStatements) { room_bytes + warm_bytes } else { room_bytes };
             Level {
                 spares_small_writes,
                 ..level(Resource::Memory, room_bytes, memory.limit_bytes() / 100 * enough_percent)
