@@ -20,7 +20,7 @@ worker. The worker is now idle, so the reading threads' oldest job counts as its
 
 ## What still blocks
 
-We logged a backtrace for each read that a worker did itself, in the tests of spilling, which load 1.5 GB and build views on it. There were 23, all in one place: cutting
+We logged a backtrace for each read that a worker did itself, in the tests of spilling. There were 23, all in one place: cutting
 a run at a range's bound needs the chunk that has the bound. So a pass of a build blocks for two reads in each cold run.
 
 ## A wrong guess: that a merge which waits should give its turn to the next
