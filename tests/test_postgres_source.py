@@ -1,11 +1,13 @@
 """A PostgreSQL source against a real server: what arrives, and what happens when the upstream changes or is lost."""
 
 import contextlib
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pytest
-from harness import deltrie, eventually
-from harness.upstream import PASSWORD, Upstream
+from harness import deltrie, eventually, require
+from harness.upstream import PASSWORD, Upstream, unprivileged
 
 ALONE = ["--copies", 1]
 # It is stored apart from its row, and so is not sent again by an update that leaves it alone.
@@ -38,7 +40,7 @@ def follow(node, upstream, setup, published="FOR ALL TABLES"):
 
 def texts(connection, query):
     """The rows as they are printed, in order."""
-    result = connection.execute(query).pgresult
+    result = connection.execute(query, prepare=False).pgresult
     return sorted((tuple(result.get_value(r, c) for c in range(result.nfields)) for r in range(result.ntuples)), key=repr)
 
 
@@ -161,23 +163,59 @@ def test_a_publication_may_choose_rows_columns_and_partitions(node, either):
 
 
 def test_a_transaction_larger_than_memory_takes_effect_at_one_time(start_cluster, upstream):
-    node = start_cluster(nodes=1, flags=[*ALONE, "--memory", "300MB"])[0]
+    node = start_cluster(nodes=1, flags=[*ALONE, "--memory", "512MiB"])[0]
     large = LARGE.format("")
     follow(node, upstream, "CREATE TABLE a (id int PRIMARY KEY, n int, x text); CREATE TABLE b (n int)")
     upstream.sql(
         f"""INSERT INTO a VALUES (0, 0, {large});
-        INSERT INTO a SELECT i, 0, repeat(md5(i::text), 40) FROM generate_series(1, 250000) i;
+        INSERT INTO a SELECT i, 0, repeat(md5(i::text), 200) FROM generate_series(1, 100000) i;
         UPDATE a SET n = 1 WHERE id = 0; INSERT INTO b VALUES (1)"""
     )
     seen = set()
 
     def has_arrived():
         seen.update(node.sql("SELECT (SELECT count(*) FROM shop.a), (SELECT count(*) FROM shop.b)"))
-        return (250001, 1) in seen
+        return (100001, 1) in seen
 
     eventually(has_arrived, 240)
-    assert seen <= {(0, 0), (250001, 1)}
+    assert seen <= {(0, 0), (100001, 1)}
     assert node.sql("SELECT n, length(x) FROM shop.a WHERE id = 0") == [(1, 9600)]
+
+
+def test_added_columns_arrive_with_their_values_in_older_rows(node, either):
+    follow(
+        node,
+        either,
+        """CREATE TABLE t (id int PRIMARY KEY); CREATE TABLE bag (n int); ALTER TABLE bag REPLICA IDENTITY FULL;
+        INSERT INTO t VALUES (1), (2); INSERT INTO bag VALUES (1), (2)""",
+    )
+    node.sql("CREATE MATERIALIZED VIEW total AS SELECT sum(id) AS sum FROM shop.t")
+    either.sql("INSERT INTO t VALUES (3); ALTER TABLE t ADD a text, ADD b int DEFAULT 7; INSERT INTO t VALUES (4, 'x', 8)")
+    either.sql("ALTER TABLE bag ADD c text NOT NULL DEFAULT 'it''s'; DELETE FROM bag WHERE n = 1")
+    converge(node, either, "t", "bag")
+    either.sql("ALTER TABLE t ADD r float8 DEFAULT random()")
+    converge(node, either, "t")
+    either.sql("INSERT INTO t VALUES (5)")
+    eventually(lambda: node.sql("SELECT * FROM total") == [(15,)])
+
+
+def test_an_enum_keeps_its_order_and_gets_new_labels(node, either):
+    follow(
+        node,
+        either,
+        """CREATE TYPE size AS ENUM ('small', 'large'); CREATE TABLE t (s size PRIMARY KEY, more size[]);
+        INSERT INTO t VALUES ('large', '{small}'), ('small', NULL)""",
+    )
+    node.sql("CREATE MATERIALIZED VIEW v AS SELECT s, count(*) FROM shop.t GROUP BY s")
+    assert node.sql("SELECT min(s), max(s) FROM v") == [("small", "large")]
+    either.sql("ALTER TYPE size ADD VALUE 'tiny' BEFORE 'small'; ALTER TYPE size ADD VALUE 'huge'")
+    either.sql("INSERT INTO t VALUES ('tiny', '{huge}'), ('huge', '{}')")
+    converge(node, either, "t")
+    assert node.sql("SELECT min(s), max(s) FROM v") == [("tiny", "huge")]
+    either.sql("ALTER TYPE size RENAME VALUE 'huge' TO 'vast'")
+    converge(node, either, "t")
+    node.sql("DROP MATERIALIZED VIEW v")
+    node.sql("DROP SOURCE shop")
 
 
 def test_a_rewrite_that_the_log_does_not_show_is_copied_again(node, upstream):
@@ -288,6 +326,49 @@ def test_a_lost_slot_or_a_restored_upstream_stops_the_source_until_it_is_reloade
     assert node.sql("SELECT * FROM v") == upstream.sql("SELECT count(*) FROM t")
     upstream.sql("INSERT INTO t VALUES (0)")
     converge(node, upstream, "t")
+
+
+def test_a_source_goes_on_across_a_promotion(node, either):
+    follow(node, either, "CREATE TABLE t (n int); INSERT INTO t VALUES (1)")
+    for value in [2, 3]:
+        either.crash()
+        (either.folder / "data/standby.signal").touch()
+        either.start()
+        either.sql("SELECT pg_promote()")
+        either.sql(f"INSERT INTO t VALUES ({value})")
+        converge(node, either, "t")
+
+
+def test_a_source_that_waits_for_its_snapshot_can_be_dropped(node, upstream):
+    upstream.sql("CREATE TABLE t (n int); CREATE PUBLICATION p FOR TABLE t")
+    create = f"CREATE SOURCE shop FROM POSTGRES (connection = '{upstream.url}', publication = 'p')"
+    with upstream.connect(autocommit=False) as writer, ThreadPoolExecutor() as pool:
+        writer.execute("INSERT INTO t VALUES (1)")
+        creating = pool.submit(refusal, node, create)
+        error_in_state(node, "snapshotting")
+        node.sql("DROP SOURCE shop")
+        assert "before it had its snapshot" in creating.result()
+    assert slots(upstream) == []
+
+
+def test_tls_is_used_and_checked_as_the_connection_string_says(node, upstream):
+    require("openssl")
+    for name in ["server", "stranger"]:
+        make = ["openssl", "req", "-x509", "-newkey", "rsa:2048", "-nodes", "-subj", "/CN=db", "-keyout", f"{name}.key"]
+        make += ["-addext", "subjectAltName=IP:127.0.0.1", "-addext", "basicConstraints=CA:FALSE", "-out", f"{name}.crt"]
+        subprocess.run([*unprivileged(), *make], cwd=upstream.folder, check=True, capture_output=True)
+    upstream.crash()
+    upstream.settings |= {"ssl": "on", "ssl_cert_file": "../server.crt", "ssl_key_file": "../server.key"}
+    upstream.start()
+    upstream.sql("CREATE TABLE t (n int); CREATE PUBLICATION p FOR TABLE t")
+    url = f"{upstream.url}?sslmode=verify-full&application_name=ours&sslrootcert={upstream.folder}/%s.crt"
+    create = f"CREATE SOURCE shop FROM POSTGRES (connection = '{url}', publication = 'p')"
+    assert "certificate" in refusal(node, create % "stranger")
+    node.sql(create % "server")
+    upstream.sql("INSERT INTO t VALUES (1)")
+    converge(node, upstream, "t")
+    query = "SELECT DISTINCT backend_type, ssl FROM pg_stat_ssl JOIN pg_stat_activity USING (pid) WHERE application_name = 'ours'"
+    assert sorted(upstream.sql(query)) == [("client backend", True), ("walsender", True)]
 
 
 def test_a_mistake_fails_at_create_says_what_to_do_and_leaves_nothing(node, upstream):

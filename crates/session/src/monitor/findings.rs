@@ -35,7 +35,12 @@ pub struct Finding {
 }
 
 /// The worst first. If nothing is wrong, the first says so.
-pub fn of(cluster: &Status, survey: &Survey, samples: &[Sample]) -> Vec<Finding> {
+pub fn of(
+    cluster: &Status,
+    survey: &Survey,
+    samples: &[Sample],
+    [sources, sinks]: [&[ConnectorRow]; 2],
+) -> Vec<Finding> {
     let mut findings = Vec::from_iter(availability(cluster).into_iter().chain(foreign_nodes(cluster)));
     findings.extend(stragglers(cluster, survey));
     findings.extend(lateness(survey, samples).filter(|_| cluster.ready));
@@ -43,7 +48,7 @@ pub fn of(cluster: &Status, survey: &Survey, samples: &[Sample]) -> Vec<Finding>
         [members(cluster, survey), late_workers(survey), memory(survey), merging(survey)].into_iter().flatten(),
     );
     findings.extend(arrangements(survey, is_idle(samples)));
-    findings.extend(connectors("Source", &survey.sources).chain(connectors("Sink", &survey.sinks)));
+    findings.extend(connectors("Source", sources).chain(connectors("Sink", sinks)));
     findings.sort_by_key(|finding| std::cmp::Reverse(finding.severity));
     if findings.iter().all(|finding| finding.severity < Severity::Warning) {
         findings.insert(0, all_is_well(survey, samples));
@@ -320,14 +325,17 @@ mod tests {
             });
         }
         let samples = [Sample { freshness_ms, updates_per_s: 1e6, ticks: 2, ..Sample::default() }; 20];
-        let first = of(&Status { ready: true, ..Status::default() }, &survey, &samples).remove(0);
+        let first = of(&Status { ready: true, ..Status::default() }, &survey, &samples, [&[], &[]]).remove(0);
         format!("{}. {}", first.what, first.detail)
     }
 
     #[test]
     fn the_old_figures_of_a_late_worker_do_not_say_that_all_is_well() {
         let survey = Survey { workers: vec![Worker { late: true, ..Worker::default() }], ..Survey::default() };
-        assert_eq!(of(&Status { ready: true, ..Status::default() }, &survey, &[])[0].what, "No answer from 1 worker");
+        assert_eq!(
+            of(&Status { ready: true, ..Status::default() }, &survey, &[], [&[], &[]])[0].what,
+            "No answer from 1 worker"
+        );
     }
 
     #[test]

@@ -83,6 +83,12 @@ impl Catalog {
             }
             catalog.remove(*old);
         }
+        // No subscriber follows a plain view to another query, so only what is made from it can need it.
+        for &old in other_queries.iter().rev() {
+            if !catalog.definitions.values().any(|reader| reader.depends_on.contains(&old)) {
+                catalog.remove(old);
+            }
+        }
         catalog.prune_plan();
         Ok((catalog, successors[&first]))
     }
@@ -123,6 +129,13 @@ impl Catalog {
     pub fn predecessor(&self, id: RelationId) -> Option<&Arc<Relation>> {
         self.definitions.get(&id)?.first_version?;
         self.by_id(self.definitions.values().find(|it| it.retirement.is_some_and(|it| it.successor == id))?.id)
+    }
+
+    /// The versions of a relation that give its rows at `time` and later, newest first, as far as they are kept.
+    pub fn versions_since(&self, lineage: RelationId, time: Time) -> impl Iterator<Item = &Arc<Relation>> {
+        let lasted =
+            move |old: &&Arc<Relation>| self.retirement(old.id).and_then(|it| it.time).is_none_or(|end| time < end);
+        std::iter::successors(self.current(lineage), move |version| self.predecessor(version.id).filter(lasted))
     }
 
     /// Drops the versions that were retired before `time`.
