@@ -35,8 +35,7 @@ met that at once. It is twice `--memory` now.
 
 ## The thresholds that were left
 
-There are ten marks in memory. Several are within a few percent of each other, and their order mattered only while tables filled memory. We tried seven (55, 66, 70, 75, 88, 92 and 98%),
-and three tests of memory failed on a busy machine before we could find out why, so the ten stay. Those at 66% and 70% can't be joined: inserts that have stopped go on only below 69%, so
-the allocator must give freed memory back before that.
+There were ten marks in memory. Several were within a few percent of each other, and their order had mattered only while tables filled memory. There are seven now. We also joined the marks at 66% and 70%, and took
+that back: inserts that have stopped go on only below 69%, so the allocator must give freed memory back before that.
 
 We did not take out the sparing of views' ordinary steps, or the handling of shards that don't fit. A node whose disk is full can't spill, and rows of over 2 MiB never do, so both still have cases.

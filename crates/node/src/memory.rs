@@ -41,24 +41,18 @@ pub(crate) const WAIT_STEP: Duration = Duration::from_millis(20);
 /// A percentage of the limit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Mark {
-    /// Spines that can't go to disk merge for small gains too.
-    Tidy = 55,
-    /// Freed memory goes back to the system at once. Below this the allocator keeps it for a while, to use again.
+    /// Rows go to disk. Spines that can't merge for small gains too.
+    Spill = 55,
+    /// Freed memory goes back to the system at once, and caches go. It is below where inserts go on again once they have stopped.
     GiveBack = 66,
     /// Statements get no more once they have much, so that they never make writes wait.
     GreedyStatements = 70,
     /// Writes that insert stop, a view that has outgrown the node fails, and merges wait for readers of their inputs.
     Inserts = 75,
-    /// Queries, transactions and large batches get no more.
-    Statements = 86,
-    /// Writes that only delete stop, and so does loading shards.
+    /// Writes that only delete stop, and so do statements, large batches and the loading of shards.
     Deletes = 88,
-    /// Any view that has much under way fails, as does one whose large step would take the node past this.
-    Views = 90,
-    /// Streamed reads wait.
-    Reads = 92,
-    /// Even a small step of a view gets no more, if it is views that fill the node.
-    SmallSteps = 94,
+    /// Streamed reads wait. Any view that has much under way fails, as does one whose step is not an ordinary one.
+    Full = 92,
     /// No step of a view gets more.
     Steps = 98,
 }
@@ -183,7 +177,7 @@ impl Memory {
     pub(crate) fn is_past(&self, mark: Mark) -> bool {
         // Freed memory is no reason to merge harder. Past the higher marks there is none.
         let (used_bytes, mark_bytes) = (self.used_bytes(), self.bytes_at(mark));
-        used_bytes >= mark_bytes && (mark != Mark::Tidy || used_bytes >= mark_bytes + heap::warm_bytes() as u64)
+        used_bytes >= mark_bytes && (mark != Mark::Spill || used_bytes >= mark_bytes + heap::warm_bytes() as u64)
     }
 
     /// The same, leaving out what is only reserved.
@@ -249,11 +243,7 @@ impl dataflow::StepMemory for Memory {
         }
         let all_bytes = self.step_bytes.fetch_add(more_bytes, Relaxed) + more_bytes;
         let own_bytes = granted_bytes + more_bytes;
-        let has_room = match own_bytes as u64 <= self.limit_bytes / SMALL_STEP_SHARE {
-            true => self.has_room(own_bytes, Mark::SmallSteps),
-            false => self.has_room(all_bytes, Mark::Views),
-        };
-        let is_granted = has_room || self.spares_ordinary_step(more_bytes, own_bytes, all_bytes);
+        let is_granted = self.has_room(all_bytes, Mark::Full) || self.spares_ordinary_step(more_bytes, own_bytes, all_bytes);
         if !is_granted {
             self.release(more_bytes);
         }
@@ -275,7 +265,7 @@ mod tests {
     fn a_node_that_is_full_of_shards_grants_ordinary_steps_unless_it_is_shedding_views() {
         // So large that the tests' own memory does not count.
         let memory = Memory::new(1 << 40);
-        let _shards = memory.reserve(memory.bytes_at(Mark::SmallSteps));
+        let _shards = memory.reserve(memory.bytes_at(Mark::Full));
         assert!(memory.grant(0, 8 << 20));
         assert!(!memory.grant(8 << 20, 16 << 20));
         memory.set_shedding(true);

@@ -245,7 +245,7 @@ impl WorkerState {
             self.overflow = Overflow::default();
         }
         if !is_full {
-            self.worker.set_compaction_mode(if self.cannot_spill && memory.is_past(Mark::Tidy) {
+            self.worker.set_compaction_mode(if self.cannot_spill && memory.is_past(Mark::Spill) {
                 CompactionMode::Memory
             } else {
                 CompactionMode::Time
@@ -253,7 +253,7 @@ impl WorkerState {
         } else {
             self.worker.set_compaction_mode(CompactionMode::LastBytes);
             let (limit_bytes, workers) = (memory.limit_bytes() as usize, overflow_bytes.len());
-            let is_acute = memory.is_past(Mark::Views);
+            let is_acute = memory.is_past(Mark::Full);
             let shortage = Shortage { share_bytes: limit_bytes / workers, is_acute };
             // A worker may have what the others leave, and never less than its share.
             let others = overflow_bytes.iter().enumerate().filter(|(other, _)| *other != index);

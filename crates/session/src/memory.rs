@@ -62,16 +62,16 @@ impl Pool {
         let total_bytes = self.reserved().saturating_add(bytes).saturating_sub(others_bytes);
         let mark = match total_bytes {
             total if total <= self.limit_bytes / ASSURED_SHARE => return true,
-            _ if size_bytes <= TINY_BYTES => Mark::Reads,
+            _ if size_bytes <= TINY_BYTES => Mark::Full,
             total if total > max_bytes && !is_modest => return false,
             total if total > self.limit_bytes / MODEST_SHARE => Mark::GreedyStatements,
-            _ if is_modest => Mark::Reads,
-            _ => Mark::Statements,
+            _ if is_modest => Mark::Full,
+            _ => Mark::Deletes,
         };
         // What has been granted may not be resident yet, and a block that grows is copied before it is freed.
         let next_bytes = if mark == Mark::GreedyStatements { total_bytes } else { size_bytes };
         let memory = self.node.memory();
-        memory.has_room(next_bytes, Mark::Reads) && memory.claim(bytes, mark)
+        memory.has_room(next_bytes, Mark::Full) && memory.claim(bytes, mark)
     }
 }
 

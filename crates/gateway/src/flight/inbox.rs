@@ -91,7 +91,7 @@ impl Room {
         let turn = lanes.turn_for_table(bytes, &*self.is_locked).await;
         (self.check_rights)()?;
         if bytes > lanes.lane_bytes {
-            self.memory.wait_for(bytes, Mark::Statements, "so large a batch").await?;
+            self.memory.wait_for(bytes, Mark::Deletes, "so large a batch").await?;
         }
         Ok(Some(turn))
     }

@@ -93,7 +93,7 @@ impl Spill {
     /// What the arrangements may have in memory: all that the rest of the node leaves below the mark.
     fn budget_bytes(&self) -> u64 {
         let other_bytes = self.memory.used_bytes().saturating_sub(heap::warm_bytes() as u64 + self.resident_bytes());
-        let left_bytes = self.memory.bytes_at(Mark::Tidy).saturating_sub(other_bytes);
+        let left_bytes = self.memory.bytes_at(Mark::Spill).saturating_sub(other_bytes);
         simulated_budget_bytes().unwrap_or(left_bytes.max(self.min_budget_bytes()))
     }
 
@@ -108,7 +108,7 @@ impl Spill {
 
     /// Whether chunks that are in no spine yet should go to disk at once.
     pub fn is_short(&self) -> bool {
-        self.memory.is_past(Mark::Tidy)
+        self.memory.is_past(Mark::Spill)
     }
 
     /// Puts cold chunks in the place of some that are in no spine yet. It blocks.

@@ -116,7 +116,7 @@ impl Tally {
     }
 
     fn is_full(&self, memory: &Memory) -> bool {
-        let allowed_bytes = memory.limit_bytes() / if memory.is_past(Mark::Statements) { 256 } else { 8 };
+        let allowed_bytes = memory.limit_bytes() / if memory.is_past(Mark::Deletes) { 256 } else { 8 };
         self.spine.stats().stored_bytes as u64 > allowed_bytes
     }
 

@@ -270,9 +270,9 @@ impl Serving {
             let members = serving.core.progress.borrow().local_topology.as_ref().map_or(1, |local_topology| local_topology.topology.members.len());
             if scan.keys().is_none() {
                 let memory = &serving.memory;
-                let room_bytes = || memory.bytes_at(Mark::Statements).saturating_sub(memory.used_bytes());
+                let room_bytes = || memory.bytes_at(Mark::Deletes).saturating_sub(memory.used_bytes());
                 starting = Some(serving.starts.admit(room_bytes).await);
-                memory.wait_for(STEP_BYTES, Mark::Reads, "this read").await?;
+                memory.wait_for(STEP_BYTES, Mark::Full, "this read").await?;
             }
             'ask: loop {
                 let has_few_keys = scan.keys().and_then(<[_]>::first).is_none_or(|key| key.len() <= MAX_ROUTED_KEYS);
@@ -294,7 +294,7 @@ impl Serving {
                         }
                         (Rows::Scanned(rows), None) => {
                             if scan.keys().is_none() {
-                                serving.memory.wait_for(STEP_BYTES, Mark::Reads, "this read").await?;
+                                serving.memory.wait_for(STEP_BYTES, Mark::Full, "this read").await?;
                             }
                             let owners = scan.keys().and_then(<[_]>::first).map_or(members, |key| key.len().min(members));
                             in_flight.charge(owners, rows.size_bytes()).await?;

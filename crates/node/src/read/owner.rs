@@ -296,7 +296,7 @@ impl Serving {
         while let Some(mut cursor) = remaining {
             let place = self.wait_for_asker(sender, scan.arrangement(), span.through).await?;
             if scan.keys().is_none() {
-                self.memory.wait_for(STEP_BYTES, Mark::Reads, "this read").await?;
+                self.memory.wait_for(STEP_BYTES, Mark::Full, "this read").await?;
             }
             let budget = budget.clone();
             let step = move || budget.run(|| step(&mut cursor)).map(|(rows, more)| (rows, more.then_some(cursor)));

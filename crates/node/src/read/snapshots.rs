@@ -87,7 +87,7 @@ impl Serving {
                 }
                 sharers
             };
-            let spare_bytes = self.memory.bytes_at(Mark::Statements).saturating_sub(self.memory.used_bytes());
+            let spare_bytes = self.memory.bytes_at(Mark::Deletes).saturating_sub(self.memory.used_bytes());
             let room_bytes = spare_bytes.min(self.memory.limit_bytes() / PASS_SHARE) as usize;
             // In a task of its own, so that even a panic leaves nobody waiting.
             _ = tokio::spawn(read_chunks(move || pass(sharers, room_bytes))).await;

@@ -53,7 +53,7 @@ pub fn pieces(rows: RecordBatch) -> impl Iterator<Item = Result<RecordBatch>> {
 /// Whether a subscriber must lose the rest of a time. Small writes go on while subscribers fill a node, so the `lease`
 /// stays long, and a crowd that stalls within it would have the node refuse connections and queries.
 pub fn must_give_way(stall: Duration, lease: Duration, is_past: impl Fn(Mark) -> bool) -> bool {
-    stall >= lease && is_past(Mark::Tidy) || stall >= SHORT_LEASE && is_past(Mark::Inserts)
+    stall >= lease && is_past(Mark::Spill) || stall >= SHORT_LEASE && is_past(Mark::Inserts)
 }
 
 /// `changes`, which are dropped and end in an error if their subscriber's stall, while rows wait for it, `is_too_long`.

@@ -237,7 +237,7 @@ async fn warm_up(core: Arc<Replication>, mut loaders: VecDeque<ChunkLoader>) {
 /// begun to serve may have used it.
 fn load_some(memory: &Memory, loaders: &mut VecDeque<ChunkLoader>) -> Option<usize> {
     loaders.iter().take(2 * CHUNKS_A_STEP).for_each(ChunkLoader::prefetch);
-    let load = |_| (!memory.is_resident_past(Mark::Reads)).then(|| loaders.pop_front().map_or(0, |next| next.load()));
+    let load = |_| (!memory.is_resident_past(Mark::Full)).then(|| loaders.pop_front().map_or(0, |next| next.load()));
     (0..CHUNKS_A_STEP).map(load).sum()
 }
 

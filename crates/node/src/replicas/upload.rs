@@ -193,7 +193,7 @@ async fn try_difference(
 /// Before a piece of this size is read.
 pub(super) async fn wait_for_room(core: &Replication, size_bytes: u64) -> Result<()> {
     core.give_way_to_ticks().await;
-    core.memory.wait_for(2 * size_bytes as usize, Mark::Reads, "a backup").await
+    core.memory.wait_for(2 * size_bytes as usize, Mark::Full, "a backup").await
 }
 
 async fn send(core: Arc<Replication>, location: Location, piece: UnreadPiece, verify: bool) -> Result<Uploaded> {

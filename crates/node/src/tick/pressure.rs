@@ -122,7 +122,7 @@ impl Gauge {
         let used_bytes = memory.used_bytes();
         let warm_bytes = heap::warm_bytes() as u64;
         let has_grown = parts.workers.grown_bytes() > memory.limit_bytes() / 100 * MAX_GROWTH_PERCENT;
-        let spares_small_writes = !has_grown && used_bytes < memory.bytes_at(Mark::Reads);
+        let spares_small_writes = !has_grown && used_bytes < memory.bytes_at(Mark::Full);
         let in_memory = |mark, enough_percent: u64| {
             let room_bytes = memory.bytes_at(mark).saturating_sub(used_bytes);
             // Freed memory is used again before any more is taken.

@@ -48,13 +48,13 @@ impl Ingest {
         }
         let Some(bytes) = self.bytes_to_claim(size_bytes) else { return Ok(()) };
         self.memory
-            .wait_until(bytes, Mark::Statements, "so large a write", || self.memory.has_room(bytes, Mark::Statements))
+            .wait_until(bytes, Mark::Deletes, "so large a write", || self.memory.has_room(bytes, Mark::Deletes))
             .await
     }
 
     /// Claims this node's memory for a write that is about to be queued, if it has enough.
     pub(super) fn claim_room(&self, size_bytes: usize) -> bool {
-        self.bytes_to_claim(size_bytes).is_none_or(|bytes| self.memory.claim(bytes, Mark::Statements))
+        self.bytes_to_claim(size_bytes).is_none_or(|bytes| self.memory.claim(bytes, Mark::Deletes))
     }
 
     /// `None` for a write within the budget, which the marks allow for.
