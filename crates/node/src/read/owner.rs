@@ -255,10 +255,12 @@ impl Serving {
         shared: Option<SharedRows>,
         budget: Budget,
     ) -> impl Stream<Item = Result<Option<Packed>>> {
-        let lanes = if span.after.is_none() && scan.condenses() { self.workers.count() } else { 1 };
+        // Lanes read only what has taken effect.
+        let suits_lanes = span.after.is_none() && !span.sees_staged && scan.condenses();
+        let lanes = if suits_lanes { self.workers.count() } else { 1 };
         let (sender, mut steps) = mpsc::channel(lanes);
         let produce = tokio::spawn(async move {
-            let is_shared_out = shared.is_none() && span.after.is_none() && scan.condenses();
+            let is_shared_out = shared.is_none() && suits_lanes;
             let lanes: Vec<Selected> = match shared {
                 Some(SharedRows { rows, memory }) => {
                     vec![Box::new(rows.into_iter().flat_map(pieces).inspect(move |_| _ = &memory))]
