@@ -1,6 +1,6 @@
 # What does it cost to be beyond memory?
 
-Each figure is one run of a release build, on a 32-core machine whose load was over 100.
+Each figure is one run of a release build whose allocator gave memory back at 70% and not 66%, on a 32-core machine whose load was over 100.
 
 ## Lookups and upserts
 
@@ -18,6 +18,14 @@ machine's page cache, so this measures our code and not a disk.
 
 It loaded in 135 s, built a view in 2.2 s, and had 2,065 MiB on disk. The 29 ms of [journal 534](534-what-did-nodes-weigh.md) was under another load, so the two
 don't compare.
+
+## 234 million parcels in 1 GiB: five and a half minutes of 15
+
+    deltrie bench larchmont --nodes 1 --copies 1 --memory 1GiB --parcels-per-worker 234M --mix steady --seconds 360 --check-every-s 0
+
+At ordinary priority it loaded in about five minutes, and then kept up with 47,000 updates a second. Its samples of freshness were mostly 150 to 350 ms. After 310 s its disk grew from 11.5 to
+14.5 GB in 20 s, outside the 5.5 GB of scratch files, and the last sample was 1.7 s. That looks like the rewriting of bases. We had only 15 GB and stopped it there, so **its answers were
+not checked**. The disk was at about 2.7 times the live size and still growing, so the bound of three is not shown, and probably does not hold with one copy.
 
 ## Several nodes with four times their memory: not shown
 
