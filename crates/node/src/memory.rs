@@ -243,7 +243,8 @@ impl dataflow::StepMemory for Memory {
         }
         let all_bytes = self.step_bytes.fetch_add(more_bytes, Relaxed) + more_bytes;
         let own_bytes = granted_bytes + more_bytes;
-        let is_granted = self.has_room(all_bytes, Mark::Full) || self.spares_ordinary_step(more_bytes, own_bytes, all_bytes);
+        let is_granted =
+            self.has_room(all_bytes, Mark::Full) || self.spares_ordinary_step(more_bytes, own_bytes, all_bytes);
         if !is_granted {
             self.release(more_bytes);
         }

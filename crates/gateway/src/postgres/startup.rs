@@ -40,8 +40,7 @@ pub async fn serve(port: Arc<Port>, socket: Socket) {
         return refuse(wire, Error::new(TOO_MANY_CONNECTIONS, message)).await;
     };
     let open_connections = port.max_connections - port.places.available_permits();
-    if open_connections > ASSURED_CONNECTIONS && !port.frontend.node.memory().claim(CONNECTION_BYTES, Mark::Deletes)
-    {
+    if open_connections > ASSURED_CONNECTIONS && !port.frontend.node.memory().claim(CONNECTION_BYTES, Mark::Deletes) {
         let message = "too many connections: this node has no memory for another";
         return refuse(wire, Error::new(TOO_MANY_CONNECTIONS, message)).await;
     }
