@@ -11,7 +11,6 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
-
 from harness import Cluster, Node, Producer
 from harness.scales import MIB, disk_bytes
 
