@@ -38,7 +38,8 @@ def load(node: Node, ids: range) -> None:
 def upsert(node: Node, rows: int, seconds: float, seed: int) -> tuple[list[float], np.ndarray]:
     """As fast as they are taken. Gives each batch's wait, and the keys."""
     random = np.random.default_rng(seed)
-    waits, keys, sent = [], [], collections.deque()
+    waits, keys = [], []
+    sent = collections.deque[float]()
     with Producer(node, "t") as producer:
         end = time.monotonic() + seconds
         for seq in itertools.count(1):
@@ -47,10 +48,11 @@ def upsert(node: Node, rows: int, seconds: float, seed: int) -> tuple[list[float
                 sent.append(time.monotonic())
                 producer.send(seq, rows_of(keys[-1], 1))
             elif not sent:
-                return waits, np.concatenate(keys)
+                break
             if seq >= BATCHES_IN_FLIGHT:
                 producer.ack()
                 waits.append(time.monotonic() - sent.popleft())
+    return waits, np.concatenate(keys)
 
 
 def look_up(node: Node, rows: int, seconds: float) -> str:
