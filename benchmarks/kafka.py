@@ -150,11 +150,8 @@ def outage(rig: Rig, broker: Broker, rounds: int) -> None:
     first = rig.duck.sql(
         f"SELECT * EXCLUDE (n, deletes) FROM ({MESSAGES.format(count=500_000, upsert=False)})"
     ).to_arrow_table()
-    weights = first.schema.get_field_index("weight_g")
-    later = [
-        first.set_column(weights, "weight_g", pc.add(first["weight_g"], pa.scalar(n, pa.int32())))
-        for n in range(1, rounds + 1)
-    ]
+    promises = first.schema.get_field_index("promised_at")
+    later = [first.set_column(promises, "promised_at", pc.add(first["promised_at"], n)) for n in range(1, rounds + 1)]
     rig.duck.execute("DROP TABLE IF EXISTS parcels")
     rig.duck.register("parcels", later[-1])
     for is_down in (False, True):

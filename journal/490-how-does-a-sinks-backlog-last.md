@@ -29,6 +29,17 @@ restored from an old copy would have been taken for an idle one, and changes ski
 A hold keeps the history of all that the view is made from, since a view that is lost is computed again from its tables. A small view of a busy table has a large backlog. The quota counts that: for each spine the lesser of its garbage and
 its batches since the position. A table that only grows has no garbage, and no limit. An outbox that takes over in long outages would make the backlog as small as the view's changes, and is the next step if quotas prove tight.
 
+`python -m benchmarks.kafka --nodes 2 --workers 1 --messages 0 --rows 0` sends 20 million upserts to Larchmont's views, on four cores of a busy machine. The backlog was 750 MB, for 1.7 million changes of the sink's view.
+
+| `--memory` | Upserts a second, with no sink | With a sink that is down | Messages a second, catching up |
+| --- | --- | --- | --- |
+| 8 GiB | 1,580,000 | 1,720,000 | 507,000 |
+| 384 MiB | 1,400,000 | 595,000 | 314,000 |
+| 384 MiB, under `perf` | 1,250,000 | 455,000 | 395,000 |
+
+**So the aim, that an outage slows nothing else, is met only while the backlog fits in memory.** Beyond that, a fifth of the CPU reads and writes cold runs, and workers search history that they have no use for. The outbox would mend that too. No outage of a
+real hour was run; the longest is a minute. A backlog that was larger than memory came through the loss of a disk and a restart of all nodes with every one of its 7,900 changes, in one run by hand.
+
 ## What we guessed wrong
 
 - The quota was first checked by the sink's own task. A paused sink has none, and neither has one out of a backup, so they would have filled the disks. One node now weighs all sinks.

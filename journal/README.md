@@ -177,6 +177,8 @@ wrong. An entry describes the commit that it names, and is not kept up to date.
 **Sources and sinks**
 
 - [490](490-how-does-a-sinks-backlog-last.md) How does a sink's backlog last?
+- [491](491-how-are-kafkas-messages-read.md) How are Kafka's messages read?
+- [492](492-how-does-a-sink-fence-its-last-writer.md) How does a sink fence its last writer?
 
 **The project**
 

@@ -104,6 +104,7 @@ pub fn durable_key(sink: u64) -> u64 {
     FIRST_DURABLE_KEY + sink % FIRST_DURABLE_KEY
 }
 
+/// Whether it is a [`durable_key`].
 pub fn is_durable(key: u64) -> bool {
     (FIRST_DURABLE_KEY..2 * FIRST_DURABLE_KEY).contains(&key)
 }

@@ -115,7 +115,7 @@ impl Client {
         let mut count = 0;
         let mut size_bytes = 0;
         while count < MAX_READ_MESSAGES && size_bytes < MAX_READ_BYTES {
-            // Most messages have arrived already, and need no look at the clock.
+            // Messages that have arrived already are taken even after the deadline, so a backlog fills each read.
             let wait = || self.consumer.poll(deadline.checked_duration_since(Instant::now())?);
             let message = match self.consumer.poll(Duration::ZERO).or_else(wait) {
                 None => break,
