@@ -208,6 +208,11 @@ impl Flow {
         BTreeSet::from_iter(inputs).into_iter().collect()
     }
 
+    pub(crate) fn subtracts(&self) -> bool {
+        matches!(self.operator(), Operator::Negate(_) | Operator::Due(_))
+            || self.operator().inputs().iter().any(Flow::subtracts)
+    }
+
     /// The pairs of arrangements that it joins.
     pub(crate) fn joins(&self) -> BTreeSet<(ArrangementId, ArrangementId)> {
         let join =

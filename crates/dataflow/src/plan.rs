@@ -71,6 +71,8 @@ pub struct Arrangement {
     pub retain_ms: u64,
     /// Whether the rows of a hot key may be away from its key hash. See [`HotKeys`](crate::HotKeys).
     pub may_spread: bool,
+    /// Whether some row's count may be below zero.
+    may_be_negative: bool,
 }
 
 /// Where an arrangement's rows come from.
@@ -86,7 +88,7 @@ pub enum Origin {
 
 /// Turns each key's rows into other rows under the same key. Positions count value columns from zero.
 ///
-/// All but `Accumulate` pass over rows whose count is negative, and read all of a changed key's rows.
+/// All but `Accumulate` and `Tally` pass over rows whose count is negative, and read all of a changed key's rows.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Reducer {
     /// Counts a key's rows and sums each value column, exactly, into the type given for it: integers
@@ -97,6 +99,8 @@ pub enum Reducer {
     /// nullable column's sum is NULL unless its number of non-NULL inputs is positive, and is followed
     /// by that number (`Int64`).
     Accumulate(Vec<DataType>),
+    /// As `Accumulate` into `Int64`s, of integers that are never NULL. A key has a row unless its count and sums are all zero.
+    Tally,
     /// Each row whose count is positive, once.
     Distinct,
     /// Each row whose count is positive, with that count.
@@ -154,7 +158,9 @@ impl Plan {
             return Err(PlanError::new(format!("{id} is not a free id for a table")));
         }
         let may_spread = matches!(origin, Origin::Table) && !schema.value().is_empty();
-        self.arrangements.insert(id, Arc::new(Arrangement { schema, origin, stage: 0, retain_ms: 0, may_spread }));
+        let may_be_negative = matches!(origin, Origin::Table);
+        self.arrangements
+            .insert(id, Arc::new(Arrangement { schema, origin, stage: 0, retain_ms: 0, may_spread, may_be_negative }));
         Ok(())
     }
 
@@ -220,8 +226,9 @@ impl Plan {
         }
         let id = fingerprint::of(&flow, key_columns, reducer.as_ref(), order)?;
         let may_spread = reducer.is_none() && !schema.value().is_empty();
-        let arrangement =
-            Arrangement { schema, origin: Origin::Derived { flow, reducer }, stage, retain_ms: 0, may_spread };
+        let may_be_negative = reducer.is_none() && self.may_be_negative(&flow);
+        let origin = Origin::Derived { flow, reducer };
+        let arrangement = Arrangement { schema, origin, stage, retain_ms: 0, may_spread, may_be_negative };
         self.arrangements.entry(id).or_insert_with(|| Arc::new(arrangement));
         Ok(id)
     }
@@ -336,6 +343,11 @@ impl Plan {
         found
     }
 
+    /// Whether some row of `flow` may have a count below zero.
+    pub fn may_be_negative(&self, flow: &Flow) -> bool {
+        flow.subtracts() || flow.inputs().iter().any(|id| self.arrangement(*id).is_none_or(|it| it.may_be_negative))
+    }
+
     /// Whether an arrangement can change with no input, by a filter on the tick's time.
     pub fn follows_the_clock(&self, id: ArrangementId) -> bool {
         self.upstream(id).iter().any(|id| self.schedules.contains(id))
@@ -353,7 +365,7 @@ impl Arrangement {
             Origin::Table | Origin::Upsert => "table",
             Origin::Derived { reducer: None, .. } if self.schema.order().is_some() => "ordered rows",
             Origin::Derived { reducer: None, .. } => "rows",
-            Origin::Derived { reducer: Some(Reducer::Accumulate(_)), .. } => "counts and sums",
+            Origin::Derived { reducer: Some(Reducer::Accumulate(_) | Reducer::Tally), .. } => "counts and sums",
             Origin::Derived { reducer: Some(Reducer::Distinct), .. } => "distinct rows",
             Origin::Derived { reducer: Some(Reducer::Positive), .. } => "positive rows",
             Origin::Derived { reducer: Some(Reducer::Top(_)), .. } => "top rows",
@@ -391,6 +403,8 @@ impl Reducer {
                 Ok(columns)
             }
             Reducer::Accumulate(_) => Err(PlanError::new("every value column needs the type of its sum")),
+            Reducer::Tally if values.iter().any(|value| value.nullable) => Err(PlanError::new("NULL can't be tallied")),
+            Reducer::Tally => Reducer::Accumulate(vec![DataType::Int64; values.len()]).output(values),
             Reducer::Distinct | Reducer::Positive => Ok(values.to_vec()),
             Reducer::Concatenate(order) => {
                 check_order(order, values)?;

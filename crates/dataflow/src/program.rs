@@ -86,8 +86,10 @@ impl Program {
                 match reducer {
                     None if arrangement.may_spread => program.parts.push(salted(rows)?),
                     None => {}
-                    Some(Reducer::Accumulate(_)) => {
-                        let sums = Arc::new(Sums::new(&values, rows)?);
+                    Some(reducer @ (Reducer::Accumulate(_) | Reducer::Tally)) => {
+                        let mut sums = Sums::new(&values, rows)?;
+                        sums.is_tally = *reducer == Reducer::Tally;
+                        let sums = Arc::new(sums);
                         program.incoming = sums.partials.clone();
                         program.parts.push(sums.state.clone());
                         program.method = Some(Method::Accumulate(sums));

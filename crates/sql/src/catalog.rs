@@ -290,7 +290,7 @@ impl Catalog {
         let makers = indexes.chain(self.relations().filter(|relation| !is_index(relation)));
         let mut seen = HashSet::new();
         let offers = makers.flat_map(|relation| &relation.offers).filter(|offer| seen.insert(*offer));
-        Offer::with_fallbacks(&Vec::from_iter(offers.cloned()))
+        offers.cloned().collect()
     }
 
     fn insert(&mut self, definition: Definition) {

@@ -10,9 +10,13 @@ mod range;
 mod reduce;
 mod rows;
 mod sharing;
+mod summands;
 mod temporal;
 mod threshold;
+mod widening;
 mod window;
+
+use std::collections::BTreeSet;
 
 use dataflow::{Flow, Origin as Stored, Plan, Reducer};
 use datafusion::common::ScalarValue;
@@ -30,7 +34,9 @@ pub struct Maintainer<'a> {
     /// Arrangements that a join may use in place of a new one, the preferred first.
     offers: &'a [Offer],
     /// The positions of the offers that were used.
-    pub accepted: Vec<usize>,
+    accepted: BTreeSet<usize>,
+    /// The whole copies that were made in place of narrow ones.
+    widened: Vec<Offer>,
     /// What the view has arranged for its joins, and later views may use.
     pub made: Vec<Offer>,
     ids: Ids,
@@ -38,7 +44,12 @@ pub struct Maintainer<'a> {
 
 impl<'a> Maintainer<'a> {
     pub fn new(plan: &'a mut Plan, offers: &'a [Offer]) -> Self {
-        Self { plan, offers, accepted: Vec::new(), made: Vec::new(), ids: Ids::apart() }
+        Self { plan, offers, accepted: BTreeSet::new(), widened: Vec::new(), made: Vec::new(), ids: Ids::apart() }
+    }
+
+    /// The offers with which the view is planned again, whatever else exists by then.
+    pub fn accepted(&self) -> Vec<Offer> {
+        self.accepted.iter().map(|&index| &self.offers[index]).chain(&self.widened).cloned().collect()
     }
 
     /// Arranges a view's rows, by the outputs `key` if it is given.

@@ -48,6 +48,8 @@ pub(crate) struct Sums {
     pub partials: Schema,
     /// The key, then each total's exact bytes, then whether the key's row is withheld for overflow.
     pub state: Schema,
+    /// Whether a key has a row while any total is not zero, and not only while its count is positive.
+    pub is_tally: bool,
 }
 
 /// The spines that hold the totals from before a span.
@@ -88,7 +90,7 @@ impl Sums {
         };
         let partials = schema(totals.iter().map(|total| total.partial.clone()).collect())?;
         let state = schema(totals.iter().map(|_| DataType::Binary).chain([DataType::Boolean]).collect())?;
-        Ok(Sums { totals, partials, state })
+        Ok(Sums { totals, partials, state, is_tally: false })
     }
 
     /// Adds partial sums to their keys' totals: retracts what each key had, and inserts what it has.
@@ -188,8 +190,9 @@ impl Sums {
                 readable.fill(false);
             }
         }
-        let positive = |at: usize| totals[0][at].is_positive();
-        let shown = |at: usize| positive(at) && fits[at];
+        let has_row =
+            |at: usize| totals[0][at].is_positive() || self.is_tally && totals.iter().any(|sums| !sums[at].is_zero());
+        let shown = |at: usize| has_row(at) && fits[at];
         let rows = Updates::new(columns, moments.times_of(&Vec::from_iter(0..count as u32), span), vec![1; count]);
         moments.keep(
             &rows,
@@ -206,7 +209,7 @@ impl Sums {
                 let bytes = (0..count).map(|at| if kept.value(at) { sums[at].encode() } else { Vec::new() });
                 columns.push(Arc::new(BinaryArray::from_iter_values(bytes)));
             }
-            let overflowed = BooleanBuffer::collect_bool(count, |at| positive(at) && !fits[at]);
+            let overflowed = BooleanBuffer::collect_bool(count, |at| has_row(at) && !fits[at]);
             columns.push(Arc::new(BooleanArray::new(overflowed, None)));
             moments.keep(&Updates { columns, ..rows }, &kept, span, &mut out.state)?;
         }

@@ -66,6 +66,8 @@ pub(super) async fn reduce(
     match reducer {
         Reducer::Top(top) => top::reduce(top, histories, span, out).await,
         Reducer::Concatenate(_) => concatenate::reduce(histories, span, out).await,
-        Reducer::Accumulate(_) | Reducer::Distinct | Reducer::Positive => unreachable!("{reducer:?} replays no key"),
+        Reducer::Accumulate(_) | Reducer::Tally | Reducer::Distinct | Reducer::Positive => {
+            unreachable!("{reducer:?} replays no key")
+        }
     }
 }

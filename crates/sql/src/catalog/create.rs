@@ -245,7 +245,7 @@ impl Catalog {
         let key = options.key.map(|key| positions(view, &key)).transpose()?;
         let mut maintainer = Maintainer::new(Arc::make_mut(&mut self.plan), offers);
         let layout = maintainer.view(&bound, key)?;
-        let accepted = BTreeSet::from_iter(maintainer.accepted);
+        let accepted = maintainer.accepted();
         view.offers = maintainer.made;
         let stored = self.plan.get(layout.arrangement)?;
         let tightened = view.schema.fields().iter().zip(&layout.columns).map(|(field, &position)| {
@@ -255,7 +255,7 @@ impl Catalog {
         view.for_arrow =
             Some(Binder::of_definition(self, view, &view.inputs).schema_for_arrow(&statement.query, &view.schema)?);
         (view.kind, view.layout, view.retain) = (Kind::MaterializedView, Some(layout), options.retain);
-        Ok(accepted.into_iter().map(|index| offers[index].clone()).collect())
+        Ok(accepted)
     }
 
     /// The positions of the key of `index`, if it stores anything.

@@ -10,6 +10,7 @@ use trace::ColumnOrder;
 
 use super::join::scalars;
 use super::rows::Rows;
+use super::summands::{MAX_SUMMANDS, is_summable, position_in};
 use super::{Maintainer, constant};
 use crate::Result;
 use crate::kernel::{Kernel, Limit};
@@ -45,31 +46,46 @@ impl Maintainer<'_> {
         Ok(groups)
     }
 
-    /// Each kind of aggregate is reduced apart, and the results are joined on the keys, which come first.
+    /// Each kind of aggregate is reduced apart, and the results are added up or joined on the keys, which come first.
     pub(super) fn aggregate(&mut self, rows: &Rows, keys: &[Scalar], aggregates: &[Wanted]) -> Result<Rows> {
         let is_extreme = |(_, each): &Wanted| matches!(each.function, Aggregator::Min | Aggregator::Max);
         let (extremes, mut rest): (Vec<Wanted>, Vec<Wanted>) = aggregates.iter().partition(|each| is_extreme(each));
         let texts = Vec::from_iter(rest.extract_if(.., |(_, each)| matches!(each.function, Aggregator::Other(..))));
-        let (mut distinct, plain): (Vec<Wanted>, Vec<Wanted>) = rest.into_iter().partition(|(_, each)| each.distinct);
+        let (distinct, plain): (Vec<Wanted>, Vec<Wanted>) = rest.into_iter().partition(|(_, each)| each.distinct);
         // This part is always there, since its count decides whether a group has a row.
-        let mut parts = vec![self.accumulate(rows, keys, &plain)?];
-        if !extremes.is_empty() {
-            parts.push(self.extremes(rows, keys, &extremes)?);
+        let counts = self.accumulate(rows, keys, &plain)?;
+        let mut summands = self.distinct_summands(rows, keys, &distinct)?;
+        let may_sum = summands.len() + extremes.iter().filter(|(column, _)| is_summable(column)).count() > 1;
+        let mut parts = Vec::new();
+        for ((column, _), first) in extremes.iter().zip(self.extremes(rows, keys, &extremes)?) {
+            match may_sum && is_summable(column) {
+                true => summands.push(self.extreme_as_sum(first, keys, column)),
+                false => parts.push(first),
+            }
         }
         for wanted in texts {
             parts.push(self.concatenate(rows, keys, wanted)?);
         }
-        while let Some(args) = distinct.first().map(|(_, each)| each.args.clone()) {
-            let (values, columns) = self.distinct(rows, &[keys, &args].concat())?;
-            let (own_keys, own_args) = columns.split_at(keys.len());
-            let alike = distinct.extract_if(.., |(_, each)| each.args == args);
-            let alike = Vec::from_iter(
-                alike.map(|(column, each)| (column.clone(), Aggregate::of(each.function.clone(), scalars(own_args)))),
-            );
-            parts.push(self.accumulate(&values, &scalars(own_keys), &Vec::from_iter(&alike))?);
+        for sources in summands.chunks(MAX_SUMMANDS) {
+            parts.push(self.add_up(sources)?);
         }
-        let counts = parts.remove(0);
-        parts.into_iter().try_fold(counts, |groups, part| self.join_groups(groups, part, keys, aggregates))
+        if parts.is_empty() {
+            return Ok(counts);
+        }
+        // The counts change most often, so they are joined last.
+        let others = self.join_by_halves(parts, keys, aggregates)?;
+        self.join_groups(counts, others, keys, aggregates)
+    }
+
+    /// So few joins carry each of `parts`, of which there is at least one.
+    fn join_by_halves(&mut self, mut parts: Vec<Rows>, keys: &[Scalar], aggregates: &[Wanted]) -> Result<Rows> {
+        if parts.len() == 1 {
+            return Ok(parts.remove(0));
+        }
+        let second = parts.split_off(parts.len() / 2);
+        let first = self.join_by_halves(parts, keys, aggregates)?;
+        let second = self.join_by_halves(second, keys, aggregates)?;
+        self.join_groups(first, second, keys, aggregates)
     }
 
     /// Joins two sets of `aggregates` on their `keys`, which come first.
@@ -84,11 +100,10 @@ impl Maintainer<'_> {
         Ok(Rows { unique: true, aggregated: true, ..self.equijoin(first, second, &Vec::from_iter(on), &results)? })
     }
 
-    fn accumulate(&mut self, rows: &Rows, keys: &[Scalar], aggregates: &[Wanted]) -> Result<Rows> {
+    pub(super) fn accumulate(&mut self, rows: &Rows, keys: &[Scalar], aggregates: &[Wanted]) -> Result<Rows> {
         let sums = aggregates.iter().filter(|(_, each)| each.function == Aggregator::Sum);
         let mut summed = Vec::from_iter(sums.map(|(column, each)| (each.args[0].clone(), column.data_type.clone())));
         let find = |summed: &[(Scalar, SqlType)], value: &Scalar| summed.iter().position(|(each, _)| each == value);
-        let presence = |value: &Scalar| build::cast(build::not(build::is_null(value.clone())), &SqlType::Int32);
         for value in aggregates.iter().flat_map(|(_, each)| &each.args) {
             let resolved = rows.resolve(value);
             if (rows.is_nullable(&resolved) || resolved.can_fail()) && find(&summed, value).is_none() {
@@ -114,27 +129,22 @@ impl Maintainer<'_> {
         Ok(Rows::stored(self.plan, id)?.naming(aggregates.iter().map(|(column, each)| (column, position(each)))))
     }
 
-    fn extremes(&mut self, rows: &Rows, keys: &[Scalar], aggregates: &[Wanted]) -> Result<Rows> {
+    /// For each of `aggregates`, a row for each group, with the keys first.
+    fn extremes(&mut self, rows: &Rows, keys: &[Scalar], aggregates: &[Wanted]) -> Result<Vec<Rows>> {
         let mut values = Vec::new();
-        let positions = Vec::from_iter(aggregates.iter().map(|(_, each)| {
-            values.iter().position(|value| *value == each.args[0]).unwrap_or_else(|| {
-                values.push(each.args[0].clone());
-                values.len() - 1
-            })
-        }));
-        if let [value] = &values[..] {
-            return self.extremes_of(rows, keys, aggregates, &vec![value.clone(); aggregates.len()]);
+        let positions =
+            Vec::from_iter(aggregates.iter().map(|(_, each)| position_in(&mut values, each.args[0].clone())));
+        let mut keys = keys.to_vec();
+        let mut rows = rows.clone();
+        let is_cheap_to_reread = rows.stored.is_some() && !keys.iter().any(|key| rows.resolve(key).can_fail());
+        if values.len() > 1 && (self.plan.may_be_negative(&rows.base) || !is_cheap_to_reread) {
+            // A negative count cancels only the rows that are equal in all the values, so it goes before they are parted.
+            let columns;
+            (rows, columns) = self.distinct(&rows, &[&keys[..], &values].concat())?;
+            values = scalars(&columns[keys.len()..]);
+            keys = scalars(&columns[..keys.len()]);
         }
-        // A negative count cancels only the rows that are equal in all the values, so it goes before they are parted.
-        let (present, columns) = self.distinct(rows, &[keys, &values].concat())?;
-        let (keys, values) = columns.split_at(keys.len());
-        let values = Vec::from_iter(positions.into_iter().map(|position| values[position].scalar()));
-        self.extremes_of(&present, &scalars(keys), aggregates, &values)
-    }
-
-    /// Takes each of `aggregates` of one of `values`. They are joined by halves, so that few joins carry each.
-    fn extremes_of(&mut self, rows: &Rows, keys: &[Scalar], aggregates: &[Wanted], values: &[Scalar]) -> Result<Rows> {
-        if let [(column, aggregate)] = aggregates {
+        let first_of = |((column, aggregate), position): (Wanted, usize)| {
             let order =
                 ColumnOrder { column: 0, descending: aggregate.function == Aggregator::Max, nulls_first: false };
             let first = dataflow::Top {
@@ -144,13 +154,11 @@ impl Maintainer<'_> {
                 limit: Some(1),
                 with_rank: false,
             };
-            let first = self.first_rows(rows.flow(&[keys, values].concat())?, keys.len(), first)?;
-            return Ok(Rows { unique: true, aggregated: true, ..first }.naming([(column, keys.len())]));
-        }
-        let half = aggregates.len() / 2;
-        let first = self.extremes_of(rows, keys, &aggregates[..half], &values[..half])?;
-        let second = self.extremes_of(rows, keys, &aggregates[half..], &values[half..])?;
-        self.join_groups(first, second, keys, aggregates)
+            let flow = rows.flow(&[&keys[..], &values[position..=position]].concat())?;
+            let first = self.first_rows(flow, keys.len(), first)?;
+            Ok(Rows { unique: true, aggregated: true, ..first }.naming([(column, keys.len())]))
+        };
+        aggregates.iter().copied().zip(positions).map(first_of).collect()
     }
 
     /// `string_agg`. A change reads all of its group, and so does whoever reads the new text.
@@ -201,6 +209,11 @@ impl Maintainer<'_> {
         let single = keys == 0 && limit == Some(1) && ranking == Ranking::RowNumber;
         Ok(self.first_rows(flow, keys, kept)?.naming(columns.iter().chain(rank).zip(0..)).single_if(single))
     }
+}
+
+/// One where `value` is not NULL, and else zero.
+pub fn presence(value: &Scalar) -> Scalar {
+    build::cast(build::not(build::is_null(value.clone())), &SqlType::Int32)
 }
 
 /// Without `GROUP BY` there is a row even for no input. It is always added, and taken away while there is a group.

@@ -56,7 +56,10 @@ impl Rows {
         let Some(arrangement) = plan.arrangement(id) else { return Ok(rows) };
         let unique = match &arrangement.origin {
             Origin::Upsert
-            | Origin::Derived { reducer: Some(Reducer::Accumulate(_) | Reducer::Concatenate(_)), .. } => true,
+            | Origin::Derived {
+                reducer: Some(Reducer::Accumulate(_) | Reducer::Tally | Reducer::Concatenate(_)),
+                ..
+            } => true,
             Origin::Derived { reducer: Some(Reducer::Distinct), .. } => arrangement.schema.value().is_empty(),
             _ => false,
         };

@@ -1,8 +1,8 @@
 //! Arranges the inputs of joins, using what is there before making more.
 //!
 //! A new arrangement has only the rows and columns that its join needs. Later views are offered it, and use it if it
-//! has all that they need. If it does not, they make one with every row and column, which serves all that come after.
-//! So one view pays for no more than it uses, and any number of views on one key keep at most two copies.
+//! has all that they need. If it does not, they make their own, until one with every row and column is cheaper
+//! ([`super::widening`]). That serves all that come after.
 //! The filters that an arrangement lacks go above the join, which applies them to its rows before it pairs them.
 
 use std::collections::BTreeMap;
@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Maintainer;
 use super::rows::Rows;
+use super::widening::should_widen;
 use crate::Result;
 use crate::scalar::{Columns, Scalar};
 
@@ -24,7 +25,7 @@ pub struct Offer {
     /// `None` for all the other columns.
     values: Option<Vec<usize>>,
     /// As text. A view that has the same filters has their expressions too.
-    filters: Vec<String>,
+    pub(super) filters: Vec<String>,
 }
 
 impl Offer {
@@ -32,16 +33,15 @@ impl Offer {
         Self { source, key, values: None, filters: Vec::new() }
     }
 
-    /// `offers`, and after them what to make if none of them will do.
-    pub fn with_fallbacks(offers: &[Self]) -> Vec<Self> {
-        offers.iter().cloned().chain(offers.iter().map(|offer| Self::whole(offer.source, offer.key.clone()))).collect()
+    /// Those of a source of this `width`, the key first.
+    pub(super) fn columns(&self, width: usize) -> Vec<usize> {
+        let values = self.values.clone().unwrap_or_else(|| (0..width).filter(|c| !self.key.contains(c)).collect());
+        [&self.key[..], &values].concat()
     }
 
     /// Derives the offered arrangement of `rows`, which have all of its filters. Gives the source's columns in it too.
     fn derive(&self, plan: &mut Plan, rows: &Rows) -> Result<(ArrangementId, Vec<usize>)> {
-        let values =
-            self.values.clone().unwrap_or_else(|| (0..rows.width()).filter(|c| !self.key.contains(c)).collect());
-        let columns = [&self.key[..], &values].concat();
+        let columns = self.columns(rows.width());
         let filters = rows.filters.iter().filter(|filter| self.has(filter)).cloned().collect();
         let outputs: Vec<_> = columns.iter().map(|&position| rows.at(position)).collect();
         let flow = Rows { filters, ..rows.clone() }.flow_resolved(&outputs)?;
@@ -71,7 +71,7 @@ impl Offer {
     }
 }
 
-fn describe(filter: &Scalar) -> String {
+pub(super) fn describe(filter: &Scalar) -> String {
     serde_json::to_string(filter).unwrap_or_else(|_| filter.to_string())
 }
 
@@ -115,8 +115,13 @@ impl Maintainer<'_> {
         let accepted = self.offers.iter().position(fits);
         self.accepted.extend(accepted);
         let offer = accepted.map(|index| self.offers[index].clone()).unwrap_or_else(|| {
-            let values = used.iter().copied().filter(|position| !key.contains(position)).collect();
-            Offer { source, key, values: Some(values), filters: rows.filters.iter().map(describe).collect() }
+            let values = Some(used.iter().copied().filter(|position| !key.contains(position)).collect());
+            let narrow =
+                Offer { source, key: key.clone(), values, filters: rows.filters.iter().map(describe).collect() };
+            let whole = Offer::whole(source, key.clone());
+            let is_wider = fits(&whole) && should_widen(rows, &narrow, self.offers);
+            self.widened.extend(is_wider.then(|| whole.clone()));
+            if is_wider { whole } else { narrow }
         });
         let (id, columns) = offer.derive(self.plan, rows)?;
         let deferred = rows.filters.iter().filter(|filter| !offer.has(filter)).cloned().collect();

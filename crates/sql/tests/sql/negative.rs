@@ -7,7 +7,10 @@ const TABLES: &str = "
     CREATE MATERIALIZED VIEW copy AS SELECT k, v FROM t WHERE v > 0;
     INSERT INTO p VALUES (1, 'one'), (2, 'two')";
 
-const ANSWERED: [&str; 33] = [
+const ANSWERED: [&str; 36] = [
+    "SELECT k, count(DISTINCT s) FILTER (WHERE v > 1) AS a, count(DISTINCT s) FILTER (WHERE v < 2) AS b FROM t GROUP BY k",
+    "SELECT count(DISTINCT k), count(DISTINCT k) FILTER (WHERE v = 1) AS a, sum(DISTINCT k) FILTER (WHERE v > 1) FROM t",
+    "SELECT s, min(v), max(v), min(k) AS least, count(DISTINCT v), sum(DISTINCT k) FROM t GROUP BY s",
     "SELECT k FROM t ORDER BY v, k LIMIT 3",
     "SELECT k FROM t GROUP BY k ORDER BY max(v)",
     "SELECT s, (SELECT count(*) FROM p o WHERE o.k < t.v + p.k) FROM t LEFT JOIN p USING (k)",
