@@ -90,11 +90,12 @@ CLICKS = Workload(
 )  # fmt: skip
 
 
-def selective_joins(condition: str) -> Workload:
+def selective_joins(condition: str, index: str = "") -> Workload:
     """Each of 31 views joins a few of a large table's rows, and a small insert meets thousands of them."""
     return Workload(
         """CREATE TABLE offers (id BIGINT NOT NULL, store BIGINT NOT NULL);
-        CREATE TABLE sales (id BIGINT PRIMARY KEY, store BIGINT NOT NULL, product BIGINT NOT NULL, note TEXT NOT NULL)""",
+        CREATE TABLE sales (id BIGINT PRIMARY KEY, store BIGINT NOT NULL, product BIGINT NOT NULL, note TEXT NOT NULL);"""
+        + index,
         {
             "offers": (f"n AS id, {pick(1, 500)} AS store", 500),
             "sales": (f"n AS id, {pick(2, 500)} AS store, {pick(3, 1_000)} AS product, md5(n::TEXT) AS note", 1_000_000),
@@ -109,6 +110,7 @@ WORKLOADS = {
     "clicks": CLICKS,
     "joins-by-value": selective_joins("s.product = {}"),
     "joins-by-range": selective_joins("s.product >= {0} AND s.product < {0} + 1"),
+    "joins-on-index": selective_joins("s.product = {}", "CREATE INDEX by_store ON sales (store)"),
 }
 
 

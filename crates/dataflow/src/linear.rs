@@ -8,6 +8,7 @@ mod join;
 mod pace;
 mod portion;
 mod replay;
+mod shared_probes;
 mod side_filter;
 mod source;
 mod unnest;
@@ -17,6 +18,7 @@ pub use expression::panic_is_contained;
 pub use pace::{Clock, count_work, is_overdue};
 
 pub(crate) use portion::{Portion, hash_rows, in_key_hashes};
+pub(crate) use shared_probes::SharedProbes;
 pub(crate) use source::{Context, Source};
 
 use std::sync::Arc;

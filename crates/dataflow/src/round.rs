@@ -36,7 +36,7 @@ use trace::Batch;
 
 use crate::conditional::{Editor, Outcomes};
 use crate::fault::Result;
-use crate::linear::Context;
+use crate::linear::{Context, SharedProbes};
 use crate::saved::SpineId;
 use crate::shards::{Arrangements, ViewState};
 use crate::worker::Tuning;
@@ -161,6 +161,7 @@ impl Round {
             clock: self.tuning.clock,
             only_salts: false,
             admitted: None,
+            shared_probes: None,
         })
     }
 
@@ -359,6 +360,7 @@ impl Round {
             self.members.passes.as_ref().and_then(|passes| passes.share.clone()).unwrap_or_default();
         // The stage's wait is charged to the first account that needs it.
         let mut account = Account::Lagging;
+        let shared_probes = SharedProbes::default();
         let is_given_up = |id: &ArrangementId| self.unsent.as_ref().is_some_and(|unsent| unsent.left.contains(id));
         for (&id, member) in &self.members.all {
             if self.members.shards(id, arrangements).is_none()
@@ -370,6 +372,7 @@ impl Round {
             let stage_tasks = StageTask::all_of(id, member, &self.members);
             for (_, stage_task) in stage_tasks.filter(|(stage, _)| *stage == self.stage) {
                 let Some(context) = self.context(id, arrangements, links) else { continue };
+                let context = Context { shared_probes: Some(&shared_probes), ..context };
                 let (span, wanted) = (context.span, context.wanted.cloned());
                 account = account.min(member.account);
                 let fits = |allowance| span.lower.is_some() || input_updates(member, arrangements) <= allowance;

@@ -12,11 +12,13 @@ use std::sync::Arc;
 use arrow::array::{AsArray, UInt32Array};
 use arrow::buffer::ScalarBuffer;
 use arrow::compute::filter;
+use repr::ArrangementId;
 use trace::{Cursor, Matches, Read, Snapshot, Times, Updates};
 
 use super::pace::Clock;
 use super::portion::{Deferred, Portion};
 use super::replay::{PAIRS_AT_ONCE, Pairs, Replay, block_of_changes, block_of_matches, has_long_history};
+use super::shared_probes::{self, SharedProbes};
 use super::side_filter::{SideFilter, SideFilters};
 use super::source::{Portions, or_fault};
 use crate::fault::Result;
@@ -37,6 +39,8 @@ pub(super) struct Join<'a> {
     pub needed: &'a [bool],
     pub filters: &'a SideFilters,
     pub clock: Clock,
+    /// With the left and the right side, if other joins may probe the same spines.
+    pub sharing: Option<(&'a SharedProbes, [ArrangementId; 2])>,
 }
 
 impl Join<'_> {
@@ -89,6 +93,7 @@ impl Join<'_> {
             layout,
             changed_filters: [key, changed_filter].into_iter().filter(|filter| !filter.is_empty()).collect(),
             probed_filter,
+            sharing: self.sharing.map(|(probes, sides)| (probes.clone(), sides[usize::from(changed_is_left)])),
             clock: self.clock,
         });
         let mut changes = changed.read(changes.project_net(changed_columns));
@@ -105,6 +110,7 @@ struct Term {
     layout: Vec<Option<Found>>,
     changed_filters: Vec<SideFilter>,
     probed_filter: SideFilter,
+    sharing: Option<(SharedProbes, ArrangementId)>,
     clock: Clock,
 }
 
@@ -156,7 +162,11 @@ impl Term {
         let keys = runs(&changes.columns[..self.key_columns], changes.len())?;
         let firsts = Updates { columns: changes.columns[..self.key_columns].to_vec(), ..changes.clone() };
         let firsts = firsts.take(&keys.iter().map(|key| key.start as u32).collect())?;
-        let mut matches = self.probed.probe(&firsts.columns, keys.len(), self.others.clone())?;
+        let others = self.others.clone();
+        let mut matches: shared_probes::Found = match &self.sharing {
+            Some((probes, id)) => probes.probe(*id, &self.probed, &firsts.columns, keys.len(), others)?,
+            None => Box::new(self.probed.probe(&firsts.columns, keys.len(), others)?),
+        };
         let grouped = Arc::new(Grouped { changes, keys, is_replayed });
         let blocks = iter::from_fn(move || {
             let first = matches.next()?.map_err(Into::into);

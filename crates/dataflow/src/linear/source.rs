@@ -13,6 +13,7 @@ use trace::{Batch, Read, Snapshot, Times, Updates};
 use super::join::Join;
 use super::pace::Clock;
 use super::portion::{Portion, in_key_hashes};
+use super::shared_probes::SharedProbes;
 use super::side_filter::SideFilters;
 use crate::fault::{Fault, Result};
 use crate::hot::{HotKeys, Rows};
@@ -60,6 +61,8 @@ pub(crate) struct Context<'a> {
     pub only_salts: bool,
     /// The input that this worker has sorted for each table, if that is to be read in place of its own shards' changes.
     pub admitted: Option<&'a BTreeMap<ArrangementId, Vec<Batch>>>,
+    /// Those of the stage.
+    pub shared_probes: Option<&'a SharedProbes>,
 }
 
 impl Context<'_> {
@@ -117,9 +120,13 @@ impl Context<'_> {
         let left_salts = salts(left).and_then(|salts| Some((salts, broadcast_rows((left, right, true))?)));
         let right_salts = salts(right).and_then(|salts| Some((broadcast_rows((right, left, false))?, salts)));
         let homes = (!self.only_salts).then_some((home(left)?, home(right)?));
-        let pairs = homes.into_iter().chain(left_salts).chain(right_salts);
-        let join = Join { needed, filters, clock: self.clock };
-        let terms = |(left, right)| join.changes(&left, &right, self.span, self.changes(), |side| self.parts(side));
+        let sharing = self.shared_probes.map(|probes| (probes, [left, right]));
+        let salts = left_salts.into_iter().chain(right_salts).map(|sides| (sides, None));
+        let pairs = homes.map(|sides| (sides, sharing)).into_iter().chain(salts);
+        let terms = |((left, right), sharing)| {
+            let join = Join { needed, filters, clock: self.clock, sharing };
+            join.changes(&left, &right, self.span, self.changes(), |side| self.parts(side))
+        };
         let terms = Vec::from_iter(pairs.flat_map(terms));
         Ok(Box::new(terms.into_iter().flatten()))
     }

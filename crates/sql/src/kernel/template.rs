@@ -5,7 +5,7 @@
 use std::fmt::Write;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray, StringArray, TimestampMicrosecondArray};
+use arrow::array::{ArrayRef, AsArray, StringBuilder, TimestampMicrosecondArray};
 use chrono::format::{Parsed, StrftimeItems};
 use chrono::{Datelike, NaiveDateTime, Timelike};
 use repr::SqlType;
@@ -90,8 +90,8 @@ fn number(at: NaiveDateTime, format: &str) -> Option<(i64, usize)> {
 
 pub(super) fn print(templates: &ArrayRef, stamps: &ArrayRef) -> Result<ArrayRef> {
     let pieces = first(templates)?;
-    let print = |micros| {
-        let (at, mut text) = (civil(micros)?, String::with_capacity(32));
+    let print = |micros, text: &mut String| -> Result<()> {
+        let at = civil(micros)?;
         for piece in &pieces {
             let (written, format, padded) = match *piece {
                 Piece::Field { written, format, padded } => (written, format, padded),
@@ -101,7 +101,7 @@ pub(super) fn print(templates: &ArrayRef, stamps: &ArrayRef) -> Result<ArrayRef>
                 }
             };
             if let Some((number, digits)) = number(at, format) {
-                let _ = write!(text, "{number:0digits$}", digits = if padded { digits } else { 0 });
+                push_digits(text, number.unsigned_abs(), if padded { digits } else { 0 });
                 continue;
             }
             let value = at.format(format).to_string();
@@ -113,9 +113,23 @@ pub(super) fn print(templates: &ArrayRef, stamps: &ArrayRef) -> Result<ArrayRef>
             let width = if padded && ["%B", "%A"].contains(&format) { 9 } else { 0 };
             let _ = write!(text, "{value:width$}");
         }
-        Ok(text)
+        Ok(())
     };
-    Ok(Arc::new(micros(stamps).iter().map(|micros| micros.map(print).transpose()).collect::<Result<StringArray>>()?))
+    let mut texts = StringBuilder::with_capacity(stamps.len(), 0);
+    let mut text = String::new();
+    for micros in micros(stamps).iter() {
+        text.clear();
+        texts.append_option(micros.map(|micros| print(micros, &mut text)).transpose()?.map(|()| &text));
+    }
+    Ok(Arc::new(texts.finish()))
+}
+
+/// With zeros in front, up to `min_digits`. This is several times as quick as `write!`.
+fn push_digits(text: &mut String, number: u64, min_digits: usize) {
+    if number >= 10 || min_digits > 1 {
+        push_digits(text, number / 10, min_digits.saturating_sub(1));
+    }
+    text.push(char::from(b'0' + (number % 10) as u8));
 }
 
 /// The text must follow the template to the letter, and hold the year.

@@ -65,3 +65,23 @@ fn extremes_of_every_summable_type_come_back_unchanged() {
         assert_eq!(engine.rows("SELECT * FROM v"), engine.rows(query));
     }
 }
+
+#[test]
+fn views_that_share_an_index_each_get_their_own_rows_of_one_probe() {
+    let query = |kind| format!("SELECT t.id, u.n FROM t JOIN u USING (k) WHERE t.kind = {kind} AND u.n <> {kind}");
+    let views = (0..8).map(|kind| format!("CREATE MATERIALIZED VIEW v{kind} AS {};", query(kind)));
+    let mut engine = Engine::new(&format!(
+        "CREATE TABLE t (id INT PRIMARY KEY, k INT, kind INT); CREATE TABLE u (k INT, n INT) WITH (key = 'k');
+         CREATE INDEX by_k ON t (k); {} INSERT INTO t SELECT g, g % 3, g % 8 FROM generate_series(1, 200) g",
+        String::from_iter(views)
+    ));
+    for change in
+        ["INSERT INTO u VALUES (0, 2), (1, 9), (2, 5)", "UPDATE t SET kind = 7 - kind", "DELETE FROM u WHERE k = 1"]
+    {
+        engine.run(change).unwrap();
+        for kind in 0..8 {
+            let ordered = |query: String| format!("SELECT * FROM ({query}) q ORDER BY id, n");
+            assert_eq!(engine.rows(&ordered(format!("SELECT * FROM v{kind}"))), engine.rows(&ordered(query(kind))));
+        }
+    }
+}
