@@ -160,6 +160,11 @@ impl Workers {
         self.handles.len()
     }
 
+    /// How many have work at hand.
+    pub fn busy(&self) -> usize {
+        self.handles.iter().filter(|handle| handle.step.lock().is_some()).count()
+    }
+
     /// Has the worker with a given number look for work again.
     pub fn waker(&self) -> impl Fn(usize) + Send + Sync + 'static + use<> {
         let wakes = Vec::from_iter(self.handles.iter().map(|handle| handle.wake.clone()));
@@ -343,7 +348,12 @@ async fn run(
     let _guard = AbortOnPanic;
     let memory = mover.memory();
     let _reuse = heap::BlockReuse::begin();
-    let mut tuning = Tuning { clock: thread_work_time, program: crate::replicas::build_id(), ..Tuning::default() };
+    let mut tuning = Tuning {
+        clock: thread_work_time,
+        wall_clock: crate::system::steady_time,
+        program: crate::replicas::build_id(),
+        ..Tuning::default()
+    };
     for updates in [&mut tuning.allowance_updates, &mut tuning.hot_updates, &mut tuning.pass_updates] {
         *updates = host::scaled(*updates as u64) as usize;
     }

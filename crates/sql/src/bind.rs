@@ -35,6 +35,7 @@ mod set_function;
 mod subquery;
 mod table_function;
 mod time;
+mod user_type;
 mod whole_row;
 mod window;
 mod with;

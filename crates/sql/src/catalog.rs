@@ -22,6 +22,7 @@ mod relation;
 mod set_aside;
 mod staged_writes;
 mod table;
+mod user_type;
 mod users;
 mod zone;
 
@@ -31,7 +32,7 @@ use std::sync::Arc;
 use dataflow::Plan;
 use repr::RelationId;
 
-pub use connectors::{Connector, OptionValue, Role, System, Unreadable};
+pub use connectors::{Connector, OptionValue, Role, System, Unreadable, is_sensitive_option};
 pub use deferred::{Applied, Change, Created, Deferred, Staging};
 use definition::Definition;
 pub use definition::{ColumnId, Edition, Form, Input};
@@ -41,6 +42,7 @@ pub(crate) use options::{invalid_option, is_storage_parameter};
 pub(crate) use relation::Rule;
 pub use relation::{Kind, Layout, Relation};
 pub use table::{Constraint, ConstraintKind, Index, Table, TableColumn};
+pub use user_type::{Domain, Place, TypeChange};
 pub use users::{Need, Privilege, Rights, User};
 
 use crate::budget::{self, Planning};
@@ -220,6 +222,7 @@ impl Catalog {
         let altered = match &*statement.command {
             Command::Create { name, form, if_exists } => self.create(name.as_ref(), form, *if_exists, statement),
             Command::CreateSchema { name, if_not_exists } => self.create_schema(name, *if_not_exists),
+            Command::Type { name, change } => self.change_type(name, change, &statement.path),
             Command::Drop { noun, names, if_exists, cascade } => {
                 self.drop(noun, names, &statement.path, *if_exists, *cascade)
             }
@@ -237,7 +240,10 @@ impl Catalog {
         let definition = self.draft(name, form, statement)?;
         let Some(taken) = self.holder_of(&definition.name) else {
             let warnings = match &definition.form {
-                Some(Form::Table(table)) => table.constraints.iter().filter_map(Constraint::warning).collect(),
+                Some(Form::Table(table)) => {
+                    let of_columns = table.columns.iter().filter_map(TableColumn::warning);
+                    of_columns.chain(table.constraints.iter().filter_map(Constraint::warning)).collect()
+                }
                 Some(Form::Index(index)) => index.warnings(&definition.name.name),
                 _ => Vec::new(),
             };
@@ -301,7 +307,6 @@ impl Catalog {
     }
 
     /// Gives a relation a definition that leads to the same arrangements.
-    #[allow(dead_code)]
     fn redefine(&mut self, mut definition: Definition, path: &SearchPath) -> Result<()> {
         let (relation, _) = Planning::Replay.run(|| self.plan_relation(&definition, path, &definition.accepted))?;
         definition.adopt(&relation);
