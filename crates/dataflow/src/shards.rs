@@ -33,6 +33,9 @@ const STORED_PER_OWED: usize = 4;
 const PRESSED_FUEL_FACTOR: usize = 4;
 const STEP_FUEL: Fuel = Fuel(50_000);
 
+/// Two ticks can be open, so a change is committed within so many commits.
+const COMMITS_AFTER_A_CHANGE: u8 = 2;
+
 /// One of an arrangement's spines.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Part(pub u8);
@@ -112,6 +115,10 @@ pub(crate) struct Shards {
     owed: Fuel,
     /// The merging that a build owes. It is done in the build's time, and holds up no tick.
     owed_by_build: Fuel,
+    /// How many more commits may concern its last change.
+    commits_due: u8,
+    /// Whether it had nothing to merge when it was last asked, and has been neither changed nor committed since.
+    is_merged: bool,
 }
 
 impl Shards {
@@ -129,6 +136,8 @@ impl Shards {
     }
 
     fn note_change(&mut self, part: Part) {
+        self.commits_due = COMMITS_AFTER_A_CHANGE;
+        self.is_merged = false;
         if part == Part::ERRORS {
             self.latest_error = LatestError::default();
         }
@@ -269,6 +278,8 @@ impl Shards {
 
     /// Promises that times up to `time`, which is within its frontier, will stay. History is kept from `held` on.
     fn commit(&mut self, time: Time, held: Time) {
+        self.commits_due = self.commits_due.saturating_sub(1);
+        self.is_merged = false;
         if matches!(self.program.method, Some(Method::Select(_))) {
             // Only its reducer and checkpoints read this.
             let held = self.needs_history_from().map_or(held, |needed| needed.min(held));
@@ -292,18 +303,23 @@ impl Shards {
     }
 
     fn is_behind(&self) -> bool {
-        self.spines_and_caches().any(Spine::is_behind)
+        !self.is_merged && self.spines_and_caches().any(Spine::is_behind)
     }
 
     /// Does one step of merging, unless there is none to do.
     fn merge(&mut self, compaction_mode: CompactionMode) -> Option<MergeStep> {
+        if self.is_merged && compaction_mode == CompactionMode::Time {
+            return None;
+        }
         if compaction_mode == CompactionMode::LastBytes {
             self.caches.iter_mut().for_each(ProbeCache::clear);
         }
-        self.spines_and_caches_mut().find_map(|spine| match spine.merge(STEP_FUEL, compaction_mode) {
+        let step = self.spines_and_caches_mut().find_map(|spine| match spine.merge(STEP_FUEL, compaction_mode) {
             true => Some(MergeStep::Moved),
             false => spine.awaits_reads().then_some(MergeStep::Blocked),
-        })
+        });
+        self.is_merged = step.is_none() && compaction_mode == CompactionMode::Time;
+        step
     }
 }
 
@@ -396,6 +412,8 @@ impl Arrangements {
             pending: Vec::new(),
             owed: Fuel(0),
             owed_by_build: Fuel(0),
+            commits_due: 0,
+            is_merged: false,
         }
     }
 
@@ -497,6 +515,15 @@ impl Arrangements {
             shards.set_since(since.min(upstream.as_ref().map_or(held, |upstream| upstream[&id])));
             if let Some(frontier) = shards.frontier {
                 shards.commit(time.min(frontier), held_longer.get(&id).map_or(held, |&own| own.min(held)));
+            }
+        }
+    }
+
+    /// Commits only those that have just changed, and lets no history go.
+    pub fn commit_changed(&mut self, time: Time) {
+        for shards in self.shards.values_mut().filter(|shards| shards.commits_due > 0) {
+            if let Some(frontier) = shards.frontier {
+                shards.commit(time.min(frontier), Time::MIN);
             }
         }
     }

@@ -113,6 +113,8 @@ pub struct Tuning {
     pub hot_updates: usize,
     /// How often workers look for hot keys, in the ticks' time.
     pub review_ms: u64,
+    /// How often `since` moves, and arrangements that have not changed are looked at, in the ticks' time.
+    pub tidy_ms: u64,
     /// The history since the last checkpoint may take this share of a worker's live bytes. With the insertions that it
     /// keeps from cancelling, and the usual garbage, a half keeps the worker within three times its live size.
     pub held_history_percent: usize,
@@ -132,6 +134,7 @@ impl Default for Tuning {
             allowance_updates: 500_000,
             hot_updates: 16_384,
             review_ms: 100,
+            tidy_ms: 0,
             held_history_percent: 50,
             pass_updates: 1_000_000,
             clock: || Duration::ZERO,
@@ -165,6 +168,8 @@ pub struct Worker {
     recomputations: Vec<Recomputation>,
     /// The last tick that it finished, or else the generation's start.
     time: Time,
+    /// The last commit at which it looked at every arrangement.
+    tidied: Time,
     /// `None` before the first generation, and after a failure.
     rounds: Option<Rounds>,
     events: VecDeque<Event>,
@@ -221,6 +226,7 @@ impl Worker {
         }
         self.events.clear();
         self.time = start;
+        self.tidied = Time::MIN;
         self.arrangements.owned = Arc::new(routes.owned(me));
         self.restored = HashRanges::empty();
         self.loaded = self.loaded.intersection(&self.arrangements.owned);
@@ -328,6 +334,10 @@ impl Worker {
         let held = self.hold.time(&self.arrangements, self.compaction_mode, self.tuning);
         self.lagging.follow(held, self.hold.target, &self.arrangements);
         self.arrangements.note_tick(time);
+        if time.0 < self.tidied.0.saturating_add(self.tuning.tidy_ms) && self.compaction_mode == CompactionMode::Time {
+            return self.arrangements.commit_changed(time);
+        }
+        self.tidied = time;
         self.arrangements.commit(time, since, holds, held, &self.lagging.times(Time::MIN));
     }
 

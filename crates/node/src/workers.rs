@@ -61,6 +61,9 @@ struct WaitingReader {
 /// keep only this share of the limit, which leaves most of the room for deletes.
 const MAX_OVERFLOW_PERCENT: usize = 4;
 
+/// Ticks may come every few milliseconds, and must not each cost something for every view that they leave alone.
+const TIDY_MS: u64 = 100;
+
 type Job = Box<dyn FnOnce(&mut WorkerState) + Send>;
 
 /// The node's workers. Their queues are bounded by their senders, each of which waits for an answer or for a tick.
@@ -349,6 +352,7 @@ async fn run(
     let memory = mover.memory();
     let _reuse = heap::BlockReuse::begin();
     let mut tuning = Tuning {
+        tidy_ms: TIDY_MS,
         clock: thread_work_time,
         wall_clock: crate::system::steady_time,
         program: crate::replicas::build_id(),
