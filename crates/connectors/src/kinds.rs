@@ -5,11 +5,11 @@ use std::convert::Infallible;
 use std::sync::Arc;
 
 use node::Node;
-use sql::{Connector, ConnectorObject, Error, Relation, Result, System};
+use sql::{Connector, ConnectorObject, Relation, Result, System};
 
 use crate::options::Options;
-use crate::postgres;
 use crate::task::{Failure, Task};
+use crate::{kafka, postgres, sink};
 
 /// A source or a sink that is being created, or given other options.
 pub struct New {
@@ -40,14 +40,18 @@ pub struct Checked {
 pub async fn check(new: &New) -> Result<Checked> {
     match (new.object, new.system) {
         (ConnectorObject::Source, System::Postgres) => postgres::source::check(new).await,
-        _ => Err(Error::unsupported("this kind of source or sink")),
+        (ConnectorObject::Source, System::Kafka) => kafka::source::check(new).await,
+        (_, System::Postgres) => sink::postgres::check(new).await,
+        (_, System::Kafka) => kafka::sink::check(new).await,
     }
 }
 
 pub async fn run(task: &Task) -> Result<Infallible, Failure> {
     match (task.connector.object(), task.connector.system) {
         (ConnectorObject::Source, System::Postgres) => postgres::source::run(task).await,
-        _ => Err(Failure::Stop(Error::unsupported("this kind of source or sink"))),
+        (ConnectorObject::Source, System::Kafka) => kafka::source::run(task).await,
+        (_, System::Postgres) => sink::run::<sink::postgres::Table>(task).await,
+        (_, System::Kafka) => sink::run::<kafka::sink::Sink>(task).await,
     }
 }
 

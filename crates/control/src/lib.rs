@@ -51,4 +51,6 @@ pub use tick::{
     Attachment, BroadcastCommand, Commit, Demand, Directive, Headroom, Lease, Open, Preparation, Pressure, Resource,
     RoundCost, Trouble, Urgency, Vote,
 };
-pub use topology::{Ends, Goal, Holds, Incarnation, Member, NodeId, Owner, Replica, Shard, Shed, Topology};
+pub use topology::{
+    Ends, Goal, Holds, Incarnation, Member, NodeId, Owner, Replica, Shard, Shed, Topology, durable_key, is_durable,
+};

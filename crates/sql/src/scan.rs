@@ -272,6 +272,13 @@ impl Scan {
         Self::matching_keys(relation, None)
     }
 
+    /// Every row of `relation`, with the columns at some positions under the names that come with them.
+    pub fn of_columns(relation: &Arc<Relation>, columns: &[(usize, String)]) -> Result<Self> {
+        let all = Self::everything(relation)?.request;
+        let outputs = columns.iter().map(|(position, name)| (name.clone(), all.outputs[*position].1.clone())).collect();
+        Self::compile(Request { outputs, ..all }, relation.clone(), relation.clone())
+    }
+
     /// The whole rows under `keys`, which are distinct, and are the columns of the relation's key.
     pub fn of_keys(relation: &Arc<Relation>, keys: &[ArrayRef]) -> Result<Self> {
         let request = Request {
@@ -323,6 +330,30 @@ impl Scan {
             summary: None,
         };
         Self::compile(request, relation.clone(), relation.clone())
+    }
+
+    /// The same scan of another `version` of its relation. Fails unless that has all the columns that it uses.
+    pub fn of_version(&self, catalog: &Catalog, version: &Arc<Relation>) -> Result<Self> {
+        let mut columns = self.relation.scalar_columns();
+        for &(position, _) in &self.inputs {
+            let lost = || {
+                let (column, name) = (self.relation.schema.field(position).name(), &version.name);
+                Error::new(
+                    SqlState::UNDEFINED_COLUMN,
+                    format!("column \"{column}\" of \"{name}\" has been added, dropped or changed"),
+                )
+            };
+            columns[position].id = version.counterpart(&self.relation, position).ok_or_else(lost)?;
+        }
+        let new = version.scalar_columns();
+        let moved = |scalar: &Scalar| {
+            scalar.rewrite(&|part| match columns.get(part.as_column()?.id) {
+                Some(column) => Some(new[column.id].scalar()),
+                None => Some(Column::at(new.len(), &SqlType::Int64).scalar()),
+            })
+        };
+        let outputs = self.request.outputs.iter().map(|(name, output)| (name.clone(), moved(output))).collect();
+        Planning::Statement.run(|| Self::of(catalog, version, &new, &[moved(&self.request.filter)], outputs))
     }
 
     /// Whether it only gives columns of a table as they are stored, so that every build gives the same.

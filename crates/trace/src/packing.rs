@@ -75,7 +75,7 @@ impl Packing {
         if self.is_coded { u64::from_le_bytes(dictionary.as_chunks().0[word as usize]) } else { word }
     }
 
-    /// Writes the words in `range` to the start of `out`, which needs room for [`GROUP`] more.
+    /// Writes the words in `range` to the start of `out`, which needs room for [`GROUP`] more. It prefetches nothing.
     pub fn unpack(self, packed: &[u8], range: Range<usize>, out: &mut [u64]) {
         if self.bits == 0 || range.is_empty() {
             return out[..range.len()].fill(self.base);
@@ -103,20 +103,13 @@ impl Packing {
         if self.is_coded { 8 << self.bits } else { 0 }
     }
 
-    /// Asks for the start of the words from `index` on, so that several lanes' first misses overlap.
+    /// Asks for all the words in `range`, of a lane that starts at `packed`.
     #[inline]
-    pub fn prefetch(self, packed: &[u8], index: usize) {
-        let first = packed.as_ptr().wrapping_add(index / GROUP * usize::from(self.bits) / 64 * BLOCK_BYTES);
-        [0, 1].into_iter().for_each(|block| prefetch(first.wrapping_add(block * BLOCK_BYTES)));
-    }
-
-    /// Asks for all the words in `range`.
-    #[inline]
-    pub fn prefetch_all(self, packed: &[u8], range: Range<usize>) {
-        let block_of = |index: usize| index / GROUP * usize::from(self.bits) / 64;
-        for block in block_of(range.start)..block_of(range.end) + 2 {
-            prefetch(packed.as_ptr().wrapping_add(self.dictionary_bytes() + block * BLOCK_BYTES));
-        }
+    pub fn prefetch(self, packed: *const u8, range: Range<usize>) {
+        let bits = usize::from(self.bits);
+        let blocks = range.start / GROUP * bits / 64..(range.end.div_ceil(GROUP) * bits).div_ceil(64);
+        let first = packed.wrapping_add(self.dictionary_bytes() + blocks.start * BLOCK_BYTES);
+        prefetch_bytes(first, blocks.len() * BLOCK_BYTES);
     }
 
     /// Asks for word `index` alone.
@@ -143,13 +136,11 @@ struct Groups<'a> {
     /// What is left of each stream in the last block, and how many bits that is: fewer than 64.
     left: [u64; GROUP],
     left_bits: u32,
-    /// How far ahead to prefetch.
-    ahead_bytes: usize,
 }
 
 impl<'a> Groups<'a> {
     #[inline(always)]
-    fn from(packing: Packing, blocks: &'a [Block], group: usize, ahead_bytes: usize) -> Self {
+    fn from(packing: Packing, blocks: &'a [Block], group: usize) -> Self {
         let first_bit = group * usize::from(packing.bits);
         let (mut left, skipped) = ([0; GROUP], first_bit as u32 % 64);
         if skipped > 0 {
@@ -157,13 +148,7 @@ impl<'a> Groups<'a> {
                 *left = stream(&blocks[first_bit / 64], i) >> skipped;
             }
         }
-        Self {
-            packing,
-            blocks: blocks[first_bit.div_ceil(64)..].iter(),
-            left,
-            left_bits: (64 - skipped) % 64,
-            ahead_bytes,
-        }
+        Self { packing, blocks: blocks[first_bit.div_ceil(64)..].iter(), left, left_bits: (64 - skipped) % 64 }
     }
 
     #[inline(always)]
@@ -174,7 +159,6 @@ impl<'a> Groups<'a> {
             self.left_bits -= bits;
         } else {
             let block = self.blocks.next().expect("the lane has all its blocks");
-            prefetch(block.as_ptr().wrapping_add(self.ahead_bytes));
             for (i, (word, left)) in words.iter_mut().zip(&mut self.left).enumerate() {
                 *word |= stream(block, i) << self.left_bits;
                 *left = stream(block, i) >> 1 >> (bits - self.left_bits - 1);
@@ -262,9 +246,7 @@ vectorised! {
 
     fn unpack(packing: Packing, blocks: &[Block], range: Range<usize>, out: &mut [u64]) {
         let (first, unwanted) = (range.start / GROUP, range.start % GROUP);
-        // Readers go on to the next range of the same length, and its blocks are in too many key hashes to be guessed.
-        let ahead_bytes = (range.len() * usize::from(packing.bits) / 8).clamp(4 * BLOCK_BYTES, 16 * BLOCK_BYTES);
-        let mut groups = Groups::from(packing, blocks, first, ahead_bytes);
+        let mut groups = Groups::from(packing, blocks, first);
         let mut head = [0; 2 * GROUP];
         head[..GROUP].copy_from_slice(&groups.next());
         out[..GROUP].copy_from_slice(&head[unwanted..][..GROUP]);
@@ -272,6 +254,14 @@ vectorised! {
             *words = groups.next();
         }
     }
+}
+
+/// Asks for every cache line that has some of the `len` bytes from `first` on. Many misses then overlap.
+#[inline(always)]
+pub(crate) fn prefetch_bytes(first: *const u8, len: usize) {
+    const LINE_BYTES: usize = 64;
+    let lines = (first.addr() % LINE_BYTES + len).div_ceil(LINE_BYTES);
+    (0..lines).for_each(|line| prefetch(first.wrapping_add(line * LINE_BYTES)));
 }
 
 #[inline(always)]

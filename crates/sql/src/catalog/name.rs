@@ -68,6 +68,10 @@ impl WrittenName {
         Ok(Self { schema: schema.cloned(), name: own.clone() })
     }
 
+    pub fn sql(&self) -> String {
+        Vec::from_iter(self.schema.iter().chain([&self.name]).map(|part| spelled(part))).join(".")
+    }
+
     pub fn bare(name: &str) -> Self {
         Self { schema: None, name: name.to_owned() }
     }
@@ -112,6 +116,11 @@ impl SearchPath {
     pub fn schemas(&self) -> impl Iterator<Item = &str> {
         let chosen = self.0.iter().flat_map(|schemas| schemas.iter().map(String::as_str));
         chosen.chain(self.0.is_none().then_some(PUBLIC))
+    }
+
+    /// This path, with `first` before it.
+    pub(crate) fn after(&self, first: &str) -> Self {
+        Self(Some([first].into_iter().chain(self.schemas()).map(str::to_owned).collect()))
     }
 
     /// What `name` may stand for, in order.

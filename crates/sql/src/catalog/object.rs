@@ -30,6 +30,7 @@ pub struct Object {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Body {
     Schema,
+    Sequence(super::Sequence),
     /// Its labels, in order.
     Enum(Vec<String>),
     Domain(super::Domain),
@@ -37,12 +38,13 @@ pub enum Body {
 
 impl Body {
     /// Those that `DROP` knows.
-    pub(crate) const NOUNS: &[&str] = &["schema", "type", "domain"];
+    pub(crate) const NOUNS: &[&str] = &["schema", super::SEQUENCE, "type", "domain"];
 
     /// What it is called in SQL.
     pub fn noun(&self) -> &'static str {
         match self {
             Self::Schema => "schema",
+            Self::Sequence(_) => super::SEQUENCE,
             Self::Enum(_) => "type",
             Self::Domain(_) => "domain",
         }
@@ -51,6 +53,7 @@ impl Body {
     /// What creates it again in a dump or a backup. `None` if those leave it out.
     pub fn statement(&self, name: &QualifiedName) -> Option<String> {
         match self {
+            Self::Sequence(sequence) => Some(sequence.statement(name)),
             Self::Schema => Some(format!("CREATE SCHEMA {}", name.sql())),
             Self::Enum(labels) => Some(super::user_type::enum_statement(labels, name)),
             Self::Domain(domain) => Some(domain.statement(name)),

@@ -10,7 +10,7 @@ use futures::stream::BoxStream;
 use futures::{Stream, TryStreamExt};
 
 use session::transaction::Transaction;
-use sql::{Altered, Change, Error, Need, Result, Rights, Rounding, SqlState, SqlType, Statement};
+use sql::{Altered, Change, Error, Need, Result, Rounding, SqlState, SqlType, Statement};
 
 use super::{Call, listing, only_statement, types};
 
@@ -24,9 +24,10 @@ impl Call {
         let Statement::Write(_) = statement else { return self.to_its_end(self.alter(statement)).await.map(|()| 0) };
         self.frontend.access.require(&self.caller, Need::AnyWrite)?;
         let (mut transaction, mut rows) = (Transaction::new(&self.frontend, self.caller.clone()), 0);
+        let session = transaction.session();
         while let Some(values) = parameters.try_next().await? {
             let plan_for = |catalog: &_| {
-                let plan = self.frontend.session.prepare(catalog, statement, &types(&values))?;
+                let plan = session.prepare(catalog, statement, &types(&values))?;
                 self.frontend.access.require(&self.caller, plan.need()).map(|()| Arc::new(plan))
             };
             let plan = plan_for(&transaction.catalog().await?)?;
@@ -44,7 +45,11 @@ impl Call {
             let hint = "It runs SELECT, INSERT, UPDATE, DELETE, CREATE and DROP. The rest go to the Postgres port.";
             return Err(Error::unsupported("this statement, in Flight SQL,").with_hint(hint));
         };
-        self.frontend.access.require(&self.caller, Rights::Administer)?;
+        self.frontend.access.require(&self.caller, Need::AnyCreate)?;
+        let alter = &self.caller.signed(alter.clone());
+        if let Some(rewrite) = self.frontend.prepare(&self.caller, alter, &self.frontend.session).await? {
+            return self.frontend.finish(&self.caller, alter, rewrite).await.map(drop);
+        }
         let Altered { catalog, created, .. } =
             self.frontend.alter(&self.caller, &Change::Relation(alter.clone())).await?;
         match created.and_then(|id| catalog?.by_id(id).cloned()) {
@@ -76,7 +81,7 @@ impl Call {
             }
             (true, _) if !may_append => return Err(already_exists(name)),
             (false, Some(first)) if options.if_not_exist() == TableNotExistOption::Create => {
-                self.frontend.access.require(&self.caller, Rights::Administer)?;
+                self.frontend.access.require(&self.caller, Need::AnyCreate)?;
                 Some(only_statement(&create_table(&qualified, &first.schema())?)?)
             }
             _ => None,
@@ -85,7 +90,7 @@ impl Call {
         // others had written to it.
         let (mut transaction, mut rows) = (Transaction::new(&self.frontend, self.caller.clone()), 0);
         if let Some(Statement::Alter(create)) = &creation {
-            transaction.defer(&catalog, &Change::Relation(create.clone()))?;
+            transaction.defer(&catalog, &Change::Relation(self.caller.signed(create.clone())))?;
         }
         let table = transaction.preview(&catalog)?.table(name)?.clone();
         let now = transaction.time_for(&table).await?;
