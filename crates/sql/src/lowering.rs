@@ -35,8 +35,8 @@ pub struct Maintainer<'a> {
     offers: &'a [Offer],
     /// The positions of the offers that were used.
     accepted: BTreeSet<usize>,
-    /// The whole copies that were made in place of narrow ones.
-    widened: Vec<Offer>,
+    /// The whole copies that would be cheaper than the narrow ones that were made.
+    cheaper: Vec<Offer>,
     /// What the view has arranged for its joins, and later views may use.
     pub made: Vec<Offer>,
     ids: Ids,
@@ -44,12 +44,17 @@ pub struct Maintainer<'a> {
 
 impl<'a> Maintainer<'a> {
     pub fn new(plan: &'a mut Plan, offers: &'a [Offer]) -> Self {
-        Self { plan, offers, accepted: BTreeSet::new(), widened: Vec::new(), made: Vec::new(), ids: Ids::apart() }
+        Self { plan, offers, accepted: BTreeSet::new(), cheaper: Vec::new(), made: Vec::new(), ids: Ids::apart() }
     }
 
     /// The offers with which the view is planned again, whatever else exists by then.
     pub fn accepted(&self) -> Vec<Offer> {
-        self.accepted.iter().map(|&index| &self.offers[index]).chain(&self.widened).cloned().collect()
+        self.accepted.iter().map(|&index| &self.offers[index]).cloned().collect()
+    }
+
+    /// The offers with which to start again, if whole copies would be cheaper than some that the view has made.
+    pub fn wider_offers(&self) -> Option<Vec<Offer>> {
+        (!self.cheaper.is_empty()).then(|| [self.accepted(), self.cheaper.clone()].concat())
     }
 
     /// Arranges a view's rows, by the outputs `key` if it is given.

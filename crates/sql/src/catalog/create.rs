@@ -16,7 +16,7 @@ use super::{
     Catalog, ColumnId, ConstraintKind, Definition, Edition, Form, Index, Input, Kind, Layout, QualifiedName, Relation,
     Rule, SearchPath, Table, TableColumn, WrittenName,
 };
-use crate::bind::{Binder, refuse};
+use crate::bind::{Binder, Bound, refuse};
 use crate::kernel::Kernel;
 use crate::lowering::{Maintainer, Offer};
 use crate::scalar::{Scalar, build};
@@ -274,10 +274,7 @@ impl Catalog {
         }
         refuse(&[(bound.outputs.is_empty(), "a view with no columns")])?;
         let key = options.key.map(|key| positions(view, &key)).transpose()?;
-        let mut maintainer = Maintainer::new(Arc::make_mut(&mut self.plan), offers);
-        let layout = maintainer.view(&bound, key)?;
-        let accepted = maintainer.accepted();
-        view.offers = maintainer.made;
+        let (layout, accepted) = self.lower_view(view, &bound, key, offers)?;
         let stored = self.plan.get(layout.arrangement)?;
         let tightened = view.schema.fields().iter().zip(&layout.columns).map(|(field, &position)| {
             field.as_ref().clone().with_nullable(stored.columns().field(position).is_nullable())
@@ -287,6 +284,28 @@ impl Catalog {
             Some(Binder::of_definition(self, view, &view.inputs).schema_for_arrow(&statement.query, &view.schema)?);
         (view.kind, view.layout, view.retain) = (Kind::MaterializedView, Some(layout), options.retain);
         Ok(accepted)
+    }
+
+    /// Gives the offers that were used too. Planning again with just those leads to the same arrangements.
+    fn lower_view(
+        &mut self,
+        view: &mut Relation,
+        bound: &Bound,
+        key: Option<Vec<usize>>,
+        offers: &[Offer],
+    ) -> Result<(Layout, Vec<Offer>)> {
+        let before = (!budget::is_replaying()).then(|| self.plan.clone());
+        let mut lower = |plan: &mut Arc<_>, offers: &[Offer]| -> Result<_> {
+            let mut maintainer = Maintainer::new(Arc::make_mut(plan), offers);
+            let layout = maintainer.view(bound, key.clone())?;
+            let (accepted, wider) = (maintainer.accepted(), maintainer.wider_offers());
+            view.offers = maintainer.made;
+            Ok(((layout, accepted), wider))
+        };
+        let (lowered, wider) = lower(&mut self.plan, offers)?;
+        let Some((before, wider)) = before.zip(wider) else { return Ok(lowered) };
+        self.plan = before;
+        Ok(lower(&mut self.plan, &wider)?.0)
     }
 
     /// The positions of the key of `index`, if it stores anything.

@@ -119,9 +119,10 @@ impl Maintainer<'_> {
             let narrow =
                 Offer { source, key: key.clone(), values, filters: rows.filters.iter().map(describe).collect() };
             let whole = Offer::whole(source, key.clone());
-            let is_wider = fits(&whole) && should_widen(rows, &narrow, self.offers);
-            self.widened.extend(is_wider.then(|| whole.clone()));
-            if is_wider { whole } else { narrow }
+            if fits(&whole) && should_widen(rows, &narrow, self.offers) {
+                self.cheaper.push(whole);
+            }
+            narrow
         });
         let (id, columns) = offer.derive(self.plan, rows)?;
         let deferred = rows.filters.iter().filter(|filter| !offer.has(filter)).cloned().collect();

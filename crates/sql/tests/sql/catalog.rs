@@ -302,3 +302,15 @@ fn a_commit_creates_no_more_than_writers_can_wait_for() {
     push("DROP MATERIALIZED VIEW v1, v2").unwrap();
     push(&view(accepted)).unwrap();
 }
+
+#[test]
+fn a_view_with_one_join_that_needs_a_whole_copy_is_planned_alike_by_a_fresh_node() {
+    let engine = Engine::new(
+        "CREATE TABLE t (id INT PRIMARY KEY, k INT, a INT, b INT); CREATE TABLE u (k INT PRIMARY KEY);
+         CREATE MATERIALIZED VIEW one AS SELECT a FROM t JOIN u USING (k) WHERE b = 1;
+         CREATE MATERIALIZED VIEW two AS SELECT a FROM t JOIN u USING (k) WHERE b = 2
+             UNION ALL SELECT id FROM t JOIN u USING (k)",
+    );
+    let fresh = follow(&Catalog::default(), &engine.catalog.entries_since(&Catalog::default()), &[]).unwrap();
+    assert_eq!(arrangements(&fresh), arrangements(&engine.catalog));
+}
