@@ -22,3 +22,5 @@ No rule meets both aims for every workload. We kept the second, because it is th
 
 Widening would free the narrow copy. It needs a live view to change its input without being rebuilt, and an arrangement's id
 is now a hash of its inputs' ids.
+
+[514](514-when-is-a-whole-copy-cheaper.md) later put off the whole copy until it is cheaper.

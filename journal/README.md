@@ -181,6 +181,8 @@ wrong. An entry describes the commit that it names, and is not kept up to date.
 - [510](510-who-waits-for-a-tick.md) Who waits for a tick?
 - [511](511-what-does-an-idle-node-do.md) What does an idle node do?
 - [512](512-where-is-a-subscribers-batch-made.md) Where is a subscriber's batch made?
+- [513](513-how-do-a-groups-aggregates-come-together.md) How do a group's aggregates come together?
+- [514](514-when-is-a-whole-copy-cheaper.md) When is a whole copy cheaper?
 - [290](290-why-was-the-build-slow.md) Why was the build slow, and which words do we use?
 - [460](460-how-is-a-definition-bound-by-id.md) How is a definition bound by id?
 - [470](470-how-are-json-and-arrays-held.md) How are JSON and arrays held?
