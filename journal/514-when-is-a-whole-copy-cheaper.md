@@ -22,7 +22,10 @@ all the rows of each changed key, and dropped nearly all. A second join that nee
 | Filtered by range | 270 | 76 | 37 | 1 |
 | On an index | 257 | 142 | 37 | 38 |
 
-To load the large table costs about 15% more, since each copy has its own filter to run.
+To load the large table cost about 15% more in that run, and no more in a later one. Each copy has its own filter to run.
+
+With 300 views, a row for a table that has none costs 21 ms of CPU, where it cost 39, and 10 with no views. A row for their table costs 66 ms, where it
+cost 100. So views that don't change are not yet free: every tick still enters each, and runs the filter of each that reads a changed table.
 
 ## What the tests showed
 
