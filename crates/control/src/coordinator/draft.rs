@@ -23,6 +23,8 @@ const REPORTS_WAIT: Duration = Duration::from_millis(300);
 /// A switch pauses the ticks, and with them any repair. So while there is one, or most shards are still filling, a
 /// generation lasts this long before the rest switch.
 const MINORITY_WAIT: Duration = Duration::from_secs(10);
+/// New owners are given this long to load their shards before they get more.
+const LOADING_TIME: Duration = Duration::from_secs(10);
 const MAX_ABSENT: usize = 256;
 
 /// Decides when moving shards switch owners. They do so just after a checkpoint, so that their new owners have next to
@@ -33,12 +35,19 @@ pub(super) struct Moves {
     no_minority_before: Duration,
     fresh_until: Duration,
     reports_due: Duration,
+    /// Whether this generation began with filled shards that had to wait for the next.
+    is_in_steps: bool,
 }
 
 impl Moves {
+    pub fn begin(&mut self, topology: &Topology) {
+        self.is_in_steps = placement::filled_and_filling(topology).0 > 0;
+    }
+
     /// Input piles up during a pause, and should be worked off before the next.
     pub fn recovered(&mut self, now: Duration, took: Duration) {
-        self.not_before = now + (2 * took).min(LONGEST_REST);
+        let rest = if self.is_in_steps { LOADING_TIME } else { Duration::ZERO };
+        self.not_before = now + (2 * took).clamp(rest, LONGEST_REST);
         self.no_minority_before = now + MINORITY_WAIT;
     }
 
@@ -104,7 +113,7 @@ impl Coordinator {
             let site = Site { returning: self.returning(old, &draft.members), ..self.site(&draft) };
             placement::repair(old, &site, &self.concerns.stall.unloadable())
         } else if !failed && (placement::can_switch(old) || self.moves.is_due(now, old)) {
-            placement::switch(old)
+            placement::switch(old, self.max_switched_width(now, old))
         } else {
             old.shards.clone()
         };

@@ -358,6 +358,7 @@ impl Coordinator {
         self.roster.begin(awake, &topology);
         self.concerns.begin(awake);
         self.stragglers.begin(awake, &topology);
+        self.moves.begin(&topology);
         self.phase = Phase::Running(Box::new(Run::new(topology.clone(), awake)));
         let is_gone = |member: &&Member| topology.node_at(&member.address).is_none();
         let last = last.topology.as_deref();

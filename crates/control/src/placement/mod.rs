@@ -148,11 +148,18 @@ pub(crate) fn filled_and_filling(topology: &Topology) -> (usize, usize) {
     (filled, moving.count() - filled)
 }
 
-/// Switches filled shards to their goals.
-pub(crate) fn switch(topology: &Topology) -> Vec<Shard> {
+/// Switches filled shards to their goals. A worker gains one shard, or as many as have `max_width` key hashes between them.
+pub(crate) fn switch(topology: &Topology, max_width: u128) -> Vec<Shard> {
     let mut shards = topology.shards.clone();
+    let mut gains = BTreeMap::<Owner, u128>::new();
     for shard in shards.iter_mut().filter(|shard| is_filled(topology, shard)) {
-        if let Some(goal) = shard.goal.take() {
+        let (owner, width) = (shard.owner, shard.range.width());
+        let fits = |goal: &mut Goal| {
+            let gain = gains.entry(goal.owner).or_default();
+            *gain += if goal.owner == owner { 0 } else { width };
+            goal.owner == owner || *gain <= max_width.max(width)
+        };
+        if let Some(goal) = shard.goal.take_if(fits) {
             shard.owner = goal.owner;
             let dropped = shard.copies.extract_if(.., |copy| !goal.copies.contains(&copy.node));
             shard.former.extend(dropped.map(|copy| topology.member(copy.node).address.clone()));
