@@ -84,9 +84,13 @@ fn prepend(row: Row<'_>) -> Made<'_> {
 
 /// For each item of the argument `part`, whether `whole` has it. Nothing has a NULL.
 fn found(row: Row, whole: usize, part: usize) -> Result<Vec<bool>> {
+    /// If one array is no longer, comparing all pairs is quicker than hashing.
+    const MAX_SEARCHED: usize = 8;
     let (whole, part) = (row.items(whole)?, row.items(part)?);
-    let present = HashSet::<_>::from_iter(identities(row, &whole)?.into_iter().flatten());
-    Ok(identities(row, &part)?.iter().map(|item| item.as_ref().is_some_and(|item| present.contains(item))).collect())
+    let (whole, part) = (identities(row, &whole)?, identities(row, &part)?);
+    let hashed = (whole.len().min(part.len()) > MAX_SEARCHED).then(|| HashSet::<_>::from_iter(&whole));
+    let is_present = |item| hashed.as_ref().map_or_else(|| whole.contains(item), |hashed| hashed.contains(item));
+    Ok(part.iter().map(|item| item.is_some() && is_present(item)).collect())
 }
 
 fn contains(row: Row, whole: usize, part: usize) -> Result<Option<bool>> {

@@ -195,7 +195,7 @@ impl<'a> Row<'a> {
 
     /// Those of an array. A NULL has none.
     pub fn items(self, argument: usize) -> Result<Vec<Item<'a>>> {
-        self.text_or_null(argument).map_or(Ok(Vec::new()), array::items)
+        self.text_or_null(argument).map_or(Ok(Vec::new()), array::held_items)
     }
 }
 

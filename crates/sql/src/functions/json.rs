@@ -107,10 +107,33 @@ fn at_path(row: Row<'_>) -> Result<Option<Cow<'_, str>>> {
 
 /// Only at the top does an array contain a scalar.
 fn contains(whole: &str, part: &str) -> Result<Option<bool>> {
+    if Kind::of(part) == Kind::Object {
+        return has_within(whole, part).map(Some);
+    }
     Ok(Some(match (Json::read(whole)?, Json::read(part)?) {
         (whole @ Json::Array(_), scalar) if scalar.is_scalar() => has_all_of(&whole, &Json::Array(vec![scalar])),
         (whole, part) => has_all_of(&whole, &part),
     }))
+}
+
+/// As [`has_all_of`], but only arrays and numbers are read. Any other value has one text, with its keys in one order.
+fn has_within(whole: &str, part: &str) -> Result<bool> {
+    match Kind::of(part) {
+        kind if kind != Kind::of(whole) => Ok(false),
+        _ if whole == part => Ok(true),
+        Kind::Array | Kind::Number => Ok(has_all_of(&Json::read(whole)?, &Json::read(part)?)),
+        Kind::Object => {
+            let mut members = scan::members(whole);
+            for (key, wanted) in scan::members(part) {
+                let Some((_, value)) = members.find(|(own, _)| *own == key) else { return Ok(false) };
+                if !has_within(value, wanted)? {
+                    return Ok(false);
+                }
+            }
+            Ok(true)
+        }
+        Kind::Null | Kind::Boolean | Kind::String => Ok(false),
+    }
 }
 
 fn has_all_of(whole: &Json, part: &Json) -> bool {

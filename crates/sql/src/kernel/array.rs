@@ -48,6 +48,21 @@ pub fn items(array: &str) -> Result<Vec<Item<'_>>> {
     }
 }
 
+/// As [`items`], for an array as it is held. Most have no quotes, and then every comma parts two items.
+pub fn held_items(array: &str) -> Result<Vec<Item<'_>>> {
+    let inner = array.get(1..array.len().saturating_sub(1)).unwrap_or_default();
+    if inner.is_empty() || inner.as_bytes().contains(&b'"') {
+        return items(array);
+    }
+    let mut items = Vec::with_capacity(inner.bytes().filter(|&byte| byte == b',').count() + 1);
+    let mut start = 0;
+    for end in inner.bytes().enumerate().filter_map(|(at, byte)| (byte == b',').then_some(at)).chain([inner.len()]) {
+        items.push(Some(&inner[start..end]).filter(|item| *item != "NULL").map(Into::into));
+        start = end + 1;
+    }
+    Ok(items)
+}
+
 /// The item at the start of `text`, and what follows it.
 fn take_item(text: &str) -> Option<(Item<'_>, &str)> {
     let (is_quoted, mut rest) = text.strip_prefix('"').map_or((false, text), |rest| (true, rest));
