@@ -103,7 +103,9 @@ def test_a_relation_or_a_type_is_shown_by_name_and_compared_by_number(db):
         == "to_regclass"
     )
     with pytest.raises(psycopg.errors.UndefinedTable):
-        db.execute("SELECT 'nothing'::regclass")
+        db.execute("SELECT 'nothing'::regclass FROM pg_trigger")
+    with pytest.raises(psycopg.errors.UndefinedTable, match="can't read data"):
+        db.execute("SELECT * FROM pg_class, orders")
 
 
 def test_an_aggregate_of_a_table_that_is_always_empty_has_a_row(db):

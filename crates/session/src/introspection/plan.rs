@@ -11,7 +11,7 @@ use node::Time;
 use repr::SqlType;
 use sql::budget::{Kept, measured, refusable};
 use sql::visit::{visit_expressions, visit_relations};
-use sql::{Environment, Error, Prepared, Result, RowStream, Scan, SignedStream, Source, ast};
+use sql::{Environment, Error, Prepared, Result, RowStream, Scan, SignedStream, Source, SqlState, ast};
 
 use super::{Context, DATABASE, functions, library, parts, system, tables};
 
@@ -29,7 +29,15 @@ impl Context {
         let context = Arc::new(self);
         let (environment, memory) = context.environment(query).await?;
         let statement = sql::Statement::Query(sql::Query { query: Box::new(query.clone()), as_of: None });
-        let prepared = context.session.with_environment(environment).prepare(&Arc::default(), &statement, declared)?;
+        let prepared = context.session.with_environment(environment).prepare(&Arc::default(), &statement, declared);
+        let names_data = || {
+            let mut names = relations_in(query).into_iter().filter_map(|mut name| name.pop());
+            names.any(|name| context.catalog.relations().any(|relation| relation.qualified.name == name))
+        };
+        let prepared = prepared.map_err(|error| match error.sqlstate {
+            SqlState::UNDEFINED_TABLE if names_data() => error.with_hint("A query about the catalog can't read data."),
+            _ => error,
+        })?;
         Ok(Plan { prepared, follows_ticks: context.facts.is_none(), memory: Arc::new(memory) })
     }
 

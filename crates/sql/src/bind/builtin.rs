@@ -32,10 +32,13 @@ impl Binder<'_> {
         column: usize,
     ) -> Result<Option<(Scalar, SqlType)>> {
         let functions = Builtin::named(name);
+        if !functions.iter().any(|function| function.has_kernel()) {
+            return Ok(None);
+        }
         let takes_vector = functions.iter().any(|function| function.takes.contains(&Type::Is(&SqlType::Vector)));
         let prepared =
             |arg: &Scalar| vector_in(arg).filter(|_| takes_vector).cloned().unwrap_or_else(|| as_array(arg.clone()));
-        let args = &Vec::from_iter(args.iter().filter(|_| !functions.is_empty()).map(prepared));
+        let args = &Vec::from_iter(args.iter().map(prepared));
         let mut with_kernels = functions.iter().filter(|function| function.has_kernel());
         let fitting = with_kernels.find_map(|&function| Some((function, item_type(function, args)?)));
         let Some((function, item)) = fitting else { return Ok(None) };

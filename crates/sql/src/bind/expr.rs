@@ -140,7 +140,9 @@ impl Binder<'_> {
         match scalar.as_call() {
             Some((Op::Quoted(text), _)) if let SqlType::Reference(_) = data_type.item().unwrap_or(data_type) => {
                 let written = if data_type.item().is_some() { SqlType::Text.array() } else { SqlType::Text };
-                self.decide(quoted(text.clone()), &written).map(|names| self.convert(names, data_type))
+                let names = self.decide(quoted(text.clone()), &written)?;
+                // A name that is unknown is an error even if there are no rows.
+                Ok(Scalar::Literal(Evaluator::constant(&self.convert(names, data_type))?, data_type.clone()))
             }
             Some((Op::Quoted(text), _)) if is_decimal => self.decide(numeric(text, self.edition)?, data_type),
             Some((Op::Quoted(text), _)) if let SqlType::Array(item) = data_type => self.spelled_array(text, item),

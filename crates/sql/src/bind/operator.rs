@@ -8,7 +8,6 @@ use super::call::args_of;
 use super::function::arguments;
 use super::literal::{number, refuse_numerals, tiny_result};
 use super::numeric::lossless_arithmetic;
-use super::reference::as_array;
 use super::select::without_parentheses;
 use super::{Binder, syntax};
 use crate::functions::Builtin;
@@ -221,9 +220,8 @@ impl Binder<'_> {
             let is_given = is_of_texts && side.data_type() == SqlType::Uuid && side.columns().is_empty();
             if is_given { build::cast(side, &SqlType::Text) } else { side }
         });
-        let operands = operands.map(|side| self.as_number(side));
-        let has_array = operands.iter().any(|side| side.data_type().item().is_some());
-        let [left, right] = self.as_instants(if has_array { operands.map(as_array) } else { operands });
+        let operands = self.as_plain(operands);
+        let [left, right] = self.as_instants(operands);
         if text_type != SqlType::Char {
             return build::compare(left.unmarked().clone(), operator, right.unmarked().clone());
         }

@@ -26,6 +26,7 @@ impl Binder<'_> {
 
     /// `None` unless the conversion is to or from one of these types, and is more than a change of type.
     pub(super) fn convert_for_catalog(&mut self, value: &Scalar, to: &SqlType) -> Option<Scalar> {
+        self.environment()?;
         let from = value.data_type();
         if from == SqlType::Vector && to.item().is_some() {
             return Some(self.convert(as_array(value.clone()), to));
@@ -51,6 +52,15 @@ impl Binder<'_> {
             }
             _ => value,
         }
+    }
+
+    /// The operands of a comparison, with numbers for references, and a vector's items if it is beside an array.
+    pub(super) fn as_plain(&mut self, operands: [Scalar; 2]) -> [Scalar; 2] {
+        if self.environment().is_none() {
+            return operands;
+        }
+        let operands = operands.map(|side| self.as_number(side));
+        if operands.iter().any(|side| side.data_type().item().is_some()) { operands.map(as_array) } else { operands }
     }
 
     /// `information_schema._pg_expandarray` in a select list: each number of an array, with its position from 1.
