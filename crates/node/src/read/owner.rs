@@ -255,10 +255,12 @@ impl Serving {
         shared: Option<SharedRows>,
         budget: Budget,
     ) -> impl Stream<Item = Result<Option<Packed>>> {
-        let lanes = if span.after.is_none() && scan.condenses() { self.workers.count() } else { 1 };
+        // Lanes read only what has taken effect.
+        let suits_lanes = span.after.is_none() && !span.sees_staged && scan.condenses();
+        let lanes = if suits_lanes { self.workers.count() } else { 1 };
         let (sender, mut steps) = mpsc::channel(lanes);
         let produce = tokio::spawn(async move {
-            let is_shared_out = shared.is_none() && span.after.is_none() && scan.condenses();
+            let is_shared_out = shared.is_none() && suits_lanes;
             let lanes: Vec<Selected> = match shared {
                 Some(SharedRows { rows, memory }) => {
                     vec![Box::new(rows.into_iter().flat_map(pieces).inspect(move |_| _ = &memory))]
@@ -296,7 +298,7 @@ impl Serving {
         while let Some(mut cursor) = remaining {
             let place = self.wait_for_asker(sender, scan.arrangement(), span.through).await?;
             if scan.keys().is_none() {
-                self.memory.wait_for(STEP_BYTES, Mark::Reads, "this read").await?;
+                self.memory.wait_for(STEP_BYTES, Mark::Full, "this read").await?;
             }
             let budget = budget.clone();
             let step = move || budget.run(|| step(&mut cursor)).map(|(rows, more)| (rows, more.then_some(cursor)));
