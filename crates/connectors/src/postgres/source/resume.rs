@@ -58,7 +58,8 @@ pub async fn open(task: &Task, server: &Server, upstream: &Upstream, position: P
     let config = server.for_replication(&slot, &quote_identifier(&upstream.publication));
     let config = config.with_start_lsn(if last.is_some() { confirmed } else { at }).with_ack_lsn(confirmed);
     let events = (task.node.memory().limit_bytes() / MEMORY_BYTES_AN_EVENT).clamp(1, MAX_QUEUED_EVENTS) as usize;
-    let mut replication = Replication::connect(config.with_status_interval(FEEDBACK_PERIOD).with_buffer_size(events)).await?;
+    let mut replication =
+        Replication::connect(config.with_status_interval(FEEDBACK_PERIOD).with_buffer_size(events)).await?;
     let started = async {
         replication.0.start().await.map_err(describe_replication)?;
         replication.0.wait_started().await.map_err(describe_replication)

@@ -44,12 +44,17 @@ pub fn slot_name(source: u64) -> String {
 
 impl Upstream {
     pub async fn connect(server: &Server, options: &Options) -> Result<Self> {
-        let upstream =
-            Self { client: server.connect().await?, publication: options.require("publication")?.to_owned(), shapes: OnceCell::new() };
+        let upstream = Self {
+            client: server.connect().await?,
+            publication: options.require("publication")?.to_owned(),
+            shapes: OnceCell::new(),
+        };
         // Row security then refuses a snapshot, instead of hiding rows that the log would show.
         upstream.execute("SET search_path = pg_catalog; SET row_security = off; SET jit = off; SET plan_cache_mode = force_generic_plan").await?;
         let limits = "'lock_timeout', 'idle_session_timeout', 'transaction_timeout'";
-        upstream.execute(&format!("SELECT set_config(name, '0', false) FROM pg_settings WHERE name IN ({limits})")).await?;
+        upstream
+            .execute(&format!("SELECT set_config(name, '0', false) FROM pg_settings WHERE name IN ({limits})"))
+            .await?;
         Ok(upstream)
     }
 
