@@ -1,5 +1,7 @@
 """A batch of any shape takes effect whole, and neither it nor a greedy statement costs other writers their turn."""
 
+from concurrent.futures import ThreadPoolExecutor
+
 import numpy as np
 import pyarrow as pa
 import pytest
@@ -48,6 +50,32 @@ def test_millions_of_rows_appear_at_one_time_in_their_table_and_its_view(node, i
     for query in ["SELECT count(*), coalesce(sum(n), 0) FROM t", "SELECT count, coalesce(sum, 0) FROM v"]:
         assert node.sql(f"{query} AS OF {time - 1}") == [(count, total)]
         assert node.sql(f"{query} AS OF {time}") == [(count + len(numbers), total + numbers.sum(dtype="i8"))]
+
+
+def test_millions_of_upserts_take_effect_once_in_order_and_at_one_time_while_other_tables_are_written(start_cluster):
+    (node,) = start_cluster(nodes=1, workers=1, flags=["--copies", 1, "--memory", "4GiB"]).nodes
+    node.sql("""CREATE TABLE t (k INT PRIMARY KEY, n INT) WITH (retain = '5 minutes'); CREATE TABLE other (x INT);
+                CREATE MATERIALIZED VIEW v WITH (retain = '5 minutes') AS SELECT count(*), sum(n) FROM t""")
+    numbers = np.arange(3_000_000, dtype="i4")
+    large = {"k": numbers % 2_000_000, "n": numbers}
+    with Producer(node, "t", "p") as producer, ThreadPoolExecutor() as pool:
+        producer.send(1, {"k": [0, -1], "n": [7, 7]})
+        producer.send(2, large)
+        producer.send(3, {"k": [1], "n": [0]})
+        acks = pool.submit(lambda: [producer.ack()["time"] for _ in range(3)])
+        small_times = []
+        while not acks.done():
+            with Producer(node, "other") as small:
+                small_times.append(small.write(1, {"x": [1]})["time"])
+        before, time, after = acks.result()
+    assert any(before < small < time for small in small_times)
+    total = 7 + numbers[1_000_000:].sum(dtype="i8")
+    for query in ["SELECT count(*), sum(n) FROM t", "SELECT * FROM v"]:
+        assert node.sql(f"{query} AS OF {time - 1}") == [(2, 14)]
+        assert node.sql(f"{query} AS OF {time}") == [(2_000_001, total)]
+        assert node.sql(f"{query} AS OF {after}") == [(2_000_001, total - 2_000_001)]
+    with Producer(node, "t", "p") as producer:
+        assert producer.write(2, large) == {"seq": 2, "time": time, "duplicate": True}
 
 
 def test_a_long_name_is_not_paid_for_with_each_upsert(node):

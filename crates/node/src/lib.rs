@@ -310,7 +310,7 @@ impl Node {
 
     /// Takes over the producer called `name`, ending its older streams on every node.
     pub async fn producer(&self, name: &str, permission: Permission) -> Result<Producer> {
-        Producer::claim(self.0.ingest.clone(), name, permission).await
+        Producer::claim(self, name, permission).await
     }
 
     /// Takes over the position of a source's partition called `name`, fencing its older writers on every node.

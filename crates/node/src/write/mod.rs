@@ -10,6 +10,7 @@ mod idle;
 mod lock;
 mod lock_set;
 mod locks;
+mod long_upserts;
 mod position;
 mod presort;
 mod producer;

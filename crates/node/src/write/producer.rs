@@ -20,9 +20,11 @@ use sql::{Catalog, Error, Relation, Result, SqlState};
 use super::Ingest;
 use super::broadcasts::{Asked, BroadcastCommand, Claim, Number, Purpose};
 use super::cadence::Cadence;
+use super::long_upserts::LongUpserts;
 use super::queued::Author;
 use super::saved::{REMEMBERED, RESTORING_HASH, Saved, UNKNOWN_HASH};
 use super::{Permission, content};
+use crate::Node;
 use crate::core::in_place;
 use crate::errors::{OUT_OF_SEQUENCE, SUPERSEDED, dropped, outcome_unknown, restore_unfinished, unavailable};
 
@@ -49,6 +51,8 @@ struct Sent {
 
 /// One stream of a producer's batches. After any error the stream is over.
 pub struct Producer {
+    /// `None` if it sends no batches.
+    node: Option<Node>,
     ingest: Arc<Ingest>,
     claim: Arc<Claim>,
     permission: Permission,
@@ -79,8 +83,9 @@ impl Ingest {
 }
 
 impl Producer {
-    pub(crate) async fn claim(ingest: Arc<Ingest>, name: &str, permission: Permission) -> Result<Self> {
-        Self::claim_for(Purpose::TakeOver, ingest, name, permission).await
+    pub(crate) async fn claim(node: &Node, name: &str, permission: Permission) -> Result<Self> {
+        let producer = Self::claim_for(Purpose::TakeOver, node.0.ingest.clone(), name, permission).await?;
+        Ok(Self { node: Some(node.clone()), ..producer })
     }
 
     /// Forgets all but the last batch of a producer, unless it has saved any after `idle_since`.
@@ -109,7 +114,7 @@ impl Producer {
             Sent { hash: saved.hash, time }
         };
         let cadence = Cadence::default();
-        Ok(Self { ingest, claim, permission, recent: saved.into_iter().map(sent).collect(), next, mark, cadence })
+        Ok(Self { node: None, ingest, claim, permission, recent: saved.into_iter().map(sent).collect(), next, mark, cadence })
     }
 
     /// Queues signed batch number `seq`, waiting while the cluster is busy. Await the receipts in order.
@@ -138,18 +143,40 @@ impl Producer {
         }];
         let unacknowledged = self.recent.iter().rev().take_while(|sent| sent.time.peek().is_none()).count();
         let urgency = self.cadence.observe(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default(), unacknowledged + 1);
-        let outcome = tokio::select! {
-            outcome = self.ingest.submit_with(urgency, super::parts_of(&batches), author, self.permission.clone()) => outcome?,
-            why = self.ended() => return Err(why),
+        let time = if let Some(time) = self.stage_if_long(&batches[0], (seq, hash), forgets).await? {
+            std::future::ready(Ok(time)).boxed().shared()
+        } else {
+            let outcome = tokio::select! {
+                outcome = self.ingest.submit_with(urgency, super::parts_of(&batches), author, self.permission.clone()) => outcome?,
+                why = self.ended() => return Err(why),
+            };
+            outcome.unwrap_or_else(|_| Err(unavailable("the node is stopping"))).boxed().shared()
         };
-
-        let time = outcome.unwrap_or_else(|_| Err(unavailable("the node is stopping"))).boxed().shared();
         if forgets.is_some() {
             self.recent.pop_front();
         }
         self.recent.push_back(Sent { hash, time: time.clone() });
         self.next += 1;
         Ok(time.map_ok(move |time| Ack { seq, time, duplicate: false }).boxed())
+    }
+
+    /// Writes a batch of very many upserts in parts, and gives its time. After `None` nothing has been done.
+    async fn stage_if_long(
+        &self,
+        (table, signed): &(Arc<Relation>, RecordBatch),
+        batch: (u64, u64),
+        forgets: Option<Saved>,
+    ) -> Result<Option<Time>> {
+        let Some(upserts) = self.node.as_ref().and_then(|node| LongUpserts::of(node, table, signed)) else {
+            return Ok(None);
+        };
+        // The table's claim would hold back an earlier batch that is still queued.
+        if let Some(last) = self.recent.back() {
+            last.time.clone().await?;
+        }
+        self.claim.check()?;
+        let author = Author::Producer { claim: self.claim.clone(), batch: Some(batch), forgets: Vec::from_iter(forgets) };
+        upserts.write(author, self.permission.clone()).await
     }
 
     /// Holds this producer back until a restore has brought its rows. If it has saved nothing, it gets the number `seq`.
