@@ -7,10 +7,11 @@ use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use repr::Time;
-use sql::{Altered, Catalog, Kind, Relation, Result};
+use sql::{Altered, Catalog, Kind, Relation, Result, SqlState};
 
 use super::queued::Author;
 use super::{Permission, StagedWrite, size_bytes};
+use crate::errors::unavailable;
 use crate::{Node, deadline};
 
 /// A worker resolves about so many values in half a second.
@@ -41,13 +42,21 @@ impl<'a> LongUpserts<'a> {
         let claimed = self.node.stage(&[self.table.id], permission).await;
         deadline::next_request();
         let Ok(staged) = claimed else { return Ok(None) };
+        match self.write_claimed(staged, author).await {
+            // After a failure another node may have rolled it back. To a producer that is an outage like any other.
+            Err(error) if error.sqlstate == SqlState::SERIALIZATION_FAILURE => Err(unavailable(error.message)),
+            outcome => outcome.map(Some),
+        }
+    }
+
+    async fn write_claimed(&self, staged: StagedWrite, author: Author) -> Result<Time> {
         let rows = self.signed.num_rows();
         let part_rows = self.part_rows(&staged);
         for first in (0..rows).step_by(part_rows) {
             staged.write(vec![(self.table.clone(), self.signed.slice(first, part_rows.min(rows - first)))]).await?;
         }
         let unchanged = |_: &Catalog| Ok(Altered { catalog: None, created: None, notices: Vec::new() });
-        Ok(Some(staged.publish_as(author, &[], None, unchanged).await?.1))
+        Ok(staged.publish_as(author, &[], None, unchanged).await?.1)
     }
 
     fn part_rows(&self, staged: &StagedWrite) -> usize {
