@@ -178,6 +178,8 @@ wrong. An entry describes the commit that it names, and is not kept up to date.
 
 - [420](420-did-the-new-work-keep-the-promises.md) Did the new work keep the promises?
 - [450](450-what-did-the-safer-engine-cost.md) What did the safer engine cost, on a quiet machine?
+- [500](500-what-is-left-in-the-cost-of-an-update.md) What is left in the cost of an update?
+- [501](501-what-does-a-wide-row-cost.md) What does a wide row cost, and what does an upsert?
 - [510](510-who-waits-for-a-tick.md) Who waits for a tick?
 - [511](511-what-does-an-idle-node-do.md) What does an idle node do?
 - [512](512-where-is-a-subscribers-batch-made.md) Where is a subscriber's batch made?

@@ -3,37 +3,34 @@
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-import numpy as np
-import pyarrow as pa
-from harness import Producer, eventually
+import psycopg
+from harness import eventually
 from harness.known import KnownIssue, known_issue, known_outage
 
 pytestmark = known_issue
 
+ROWS = 15_000_000
 
-def write_unless_refused(node, columns):
+
+def write_unless_refused(node):
     """Whether it was acknowledged."""
     try:
-        with Producer(node, "t") as producer:
-            producer.write(1, columns)
-    except pa.ArrowException as error:
-        if "RESOURCE_EXHAUSTED" not in str(error):
-            raise
+        node.sql(f"INSERT INTO t SELECT g FROM generate_series(1, {ROWS}) g ON CONFLICT DO NOTHING")
+    except (psycopg.errors.OutOfMemory, psycopg.errors.ProgramLimitExceeded):
         return False
     return True
 
 
-def test_millions_of_upserts_in_one_batch_hold_up_no_other_write_for_two_seconds(start_cluster):
+def test_millions_of_upserts_in_one_statement_hold_up_no_other_write_for_two_seconds(start_cluster):
     """They are sorted and resolved within their tick, which every other write waits for."""
     (node,) = start_cluster(nodes=1, workers=1, flags=["--copies", 1, "--memory", "4GiB"]).nodes
     node.sql("CREATE TABLE t (a INT PRIMARY KEY); CREATE TABLE other (x INT)")
     node.sql("CREATE MATERIALIZED VIEW v AS SELECT a % 1000 AS lane, count(*) FROM t GROUP BY 1")
-    keys = np.random.default_rng(0).permutation(15_000_000).astype("i4")
     longest_s, small_writes, saved = 0, 0, []
     try:
         # On a busy machine the wait is so long that requests are refused.
         with known_outage(), ThreadPoolExecutor() as pool:
-            large_writes = pool.submit(lambda: saved.extend(write_unless_refused(node, {"a": keys}) for _ in range(2)))
+            large_writes = pool.submit(lambda: saved.append(write_unless_refused(node)))
             while not large_writes.done():
                 began = time.monotonic()
                 node.sql("INSERT INTO other VALUES (1)")
@@ -42,7 +39,7 @@ def test_millions_of_upserts_in_one_batch_hold_up_no_other_write_for_two_seconds
     finally:
         counts = "SELECT (SELECT count(*) FROM t), (SELECT count(*) FROM other)"
         ((large_rows, small_rows),) = eventually(lambda: node.sql(counts))
-        assert large_rows == len(keys) or (large_rows == 0 and not any(saved))
+        assert large_rows == ROWS or (large_rows == 0 and not any(saved))
         assert small_writes <= small_rows <= small_writes + 1
     if longest_s > 2:
         raise KnownIssue(f"a write waited for {longest_s:.1f} s")

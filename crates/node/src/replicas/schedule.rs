@@ -33,7 +33,7 @@ const MAX_THRIFTY_CHAIN_RATIO: f64 = 1.05;
 const CHAIN_BYTES_A_REWRITTEN_BYTE: f64 = 5.0;
 /// Chains that are so many times over that limit, because the live data has shrunk, call for a checkpoint themselves.
 const WASTEFUL_FACTOR: f64 = 1.15;
-/// Each snapshot is a run or two more in every spine of a new owner. A shard's own limit is between these two.
+/// Each snapshot is a few more runs in every spine of a new owner. A shard's own limit is between these two.
 const CHAIN_LENGTHS: (f64, f64) = (28.0, 44.0);
 /// A base of less than this costs no more than an increment.
 const SMALL_BASE_BYTES: u64 = 256 << 10;
