@@ -79,4 +79,12 @@ partitioned, the owner would sort once, which we put at 6%.
 
 ## The result
 
-RESULT
+Pairs of 72e08a1 and the build with all of this, and with the other changes of those days. Every answer was right.
+
+| Nanoseconds an update | 72e08a1 | New | Ratio |
+| --- | --- | --- | --- |
+| The table above | 498 | 445 | 0.89 |
+| Later, at a load of 290 | 479 | 355 | 0.74 |
+| Again | 448 | 433 | 0.97 |
+
+Peak memory was 4 to 7% higher, and the disks held 8 to 18% less. If 72e08a1 costs 1.09 of c356bd0, the median is about 0.97 of that release. The fresh rate, and a takeover at full speed, were not measured.

@@ -23,8 +23,6 @@ It is done only if 16 lanes move, so narrow rows are stored as before.
 The stored sizes depend on whether a merge has just ended. **The kernels got slower:** with 17 more columns of text, a sort by 7% and a merge by 10%, since they still work on whole rows. Finding
 the lanes with vectors won back one or two points. And one correction of a column keeps that lane in place for its whole chunk, so a table whose columns all change gains nothing.
 
-WIDE
-
 | Also tried | |
 | --- | --- |
 | Chunks and windows of 1,600, 800 and 400 wide rows, to fit the cache | A sort took 475, 532 and 724 ns against 445, and a merge 377, 388 and 429 against 375. Starting on 100 lanes costs more than the misses. |
@@ -40,14 +38,20 @@ that was asked for, though most runs have few of them.
 - Keys that have been found are taken off the list only when they are an eighth of it, or the next run has a history or is on disk.
 - Chunks with many hits are prefetched whole.
 
-The first and the last took 6% off a probe in `spine churn --probes 50000`, where matches cost most. UPSERT
+The first and the last took 6% off a probe in `spine churn --probes 50000`, where matches cost most. Three pairs of clusters, before and after all three, took 594 and 633 ns, 638 and 521, and 533 and 453. The later
+build has other changes too. In the first of those runs the signed form took 441 ns, so upserts were at 0.70 of it.
 
 ## Millions of upserts in one batch
 
 They held up all other writers, since they were resolved in one tick. A producer's batch of over eight million values a worker is now [staged](530-how-does-a-write-larger-than-memory-take-effect-at-one-time.md)
 in parts, and its number is saved in the tick that publishes them (`node::write::long_upserts`). Writers of *that* table wait for all of it. A statement's rows still go in one tick.
 
-STAGED
+| Four million rows on one worker; one run each | In one tick | Staged |
+| --- | --- | --- |
+| New keys: the longest wait of a small insert | 340 ms | 67 ms |
+| The batch itself | 0.54 s | 0.61 s |
+| Replacing them: the longest wait | 497 ms | 112 ms |
+| The batch itself | 0.58 s | **1.05 s** |
 
 To test it the threshold was lowered to 30 values, so that most of the simulation's upserts were staged. Two seeds of 400 failed: a batch that was rolled back after a failure got SQLSTATE 40001, on which
-producers don't send again. It now gets `UNAVAILABLE`. SEEDS
+producers don't send again. It now gets `UNAVAILABLE`. Then 1,500 seeds passed.

@@ -59,9 +59,9 @@ def test_millions_of_upserts_take_effect_once_in_order_and_at_one_time_while_oth
     numbers = np.arange(3_000_000, dtype="i4")
     large = {"k": numbers % 2_000_000, "n": numbers}
     with Producer(node, "t", "p") as producer, ThreadPoolExecutor() as pool:
-        producer.send(1, {"k": [0, -1], "n": [7, 7]})
+        producer.send(1, {"k": np.int32([0, -1]), "n": np.int32([7, 7])})
         producer.send(2, large)
-        producer.send(3, {"k": [1], "n": [0]})
+        producer.send(3, {"k": np.int32([1]), "n": np.int32([0])})
         acks = pool.submit(lambda: [producer.ack()["time"] for _ in range(3)])
         small_times = []
         while not acks.done():

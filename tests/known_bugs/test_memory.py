@@ -15,7 +15,7 @@ ROWS = 15_000_000
 def write_unless_refused(node):
     """Whether it was acknowledged."""
     try:
-        node.sql(f"INSERT INTO t SELECT g FROM generate_series(1, {ROWS}) g ON CONFLICT DO NOTHING")
+        node.sql(f"INSERT INTO t SELECT g FROM generate_series(1, {ROWS}) g")
     except (psycopg.errors.OutOfMemory, psycopg.errors.ProgramLimitExceeded):
         return False
     return True
