@@ -317,3 +317,66 @@ def test_no_write_by_key_is_lost_or_applied_twice_while_nodes_fail(start_cluster
         sums = [outcome for outcome in outcomes if isinstance(outcome, int)]
         assert len(set(sums)) == len(sums), subject
         assert max(sums, default=0) <= stored.get(subject, 0) <= len(sums) + outcomes.count("40003"), subject
+
+
+def test_a_transaction_that_takes_many_keys_holds_up_only_those_who_want_them(cluster, db):
+    db.execute("CREATE TABLE t (k INTEGER PRIMARY KEY, n INTEGER)")
+    db.execute("INSERT INTO t SELECT k, 0 FROM generate_series(0, 999) AS k")
+    with cluster[1].connect() as holder:
+        holder.execute("BEGIN")
+        probes = ["UPDATE t SET n = n + 1 WHERE k = 999", "SELECT n FROM t WHERE k = 998 FOR UPDATE NOWAIT"]
+        for part, probe in enumerate(probes):
+            for k in range(100 * part, 100 * part + 100):
+                holder.execute("UPDATE t SET n = n + 1 WHERE k = %s", [k])
+            assert db.execute(probe).rowcount == 1
+            with pytest.raises(errors.LockNotAvailable):
+                db.execute("SELECT n FROM t WHERE k = %s FOR UPDATE NOWAIT", [k])
+        holder.execute("COMMIT")
+    assert db.execute("SELECT sum(n) FROM t").fetchone() == (201,)
+
+
+def test_long_transactions_and_lone_writes_on_the_same_keys_lose_no_increment(cluster, db):
+    db.execute("CREATE TABLE t (k INTEGER PRIMARY KEY, n INTEGER)")
+    db.execute("INSERT INTO t SELECT k, 0 FROM generate_series(0, 29) AS k")
+
+    def increment(node, in_transactions):
+        with node.connect() as connection:
+            for _ in range(8):
+                connection.execute("BEGIN" if in_transactions else "SELECT 1")
+                for k in range(0, 30, 1 if in_transactions else 6):
+                    connection.execute("UPDATE t SET n = n + %s WHERE k = %s", [1, k], prepare=True)
+                    time.sleep(0 if in_transactions else 0.02)
+                connection.execute("COMMIT" if in_transactions else "SELECT 1")
+
+    with ThreadPoolExecutor() as pool:
+        list(pool.map(increment, cluster.nodes, [True, True, False]))
+    assert db.execute("SELECT n FROM t ORDER BY k").fetchall() == [(16 if k % 6 else 24,) for k in range(30)]
+
+
+def test_a_prepared_write_does_what_one_with_its_values_written_out_does(db):
+    columns = "k INTEGER PRIMARY KEY, s SMALLINT, d DECIMAL(6, 2), v VARCHAR(3), c CHAR(3), x DOUBLE PRECISION, at TIMESTAMP(0)"
+    db.execute(f"CREATE TABLE bound ({columns}); CREATE TABLE written ({columns})")
+    insert = "INSERT INTO {} VALUES (%s, %s, %s, %s, %s, %s, %s)"
+    writes = [
+        (insert, [(1, 1, 1, "a", "b", -0.0, "2027-01-01 00:00:00.7"), (2, None, 2, "abc  ", "b ", 1, None)]),
+        (insert, [(3, 40000, 1, "", "", 1, None), (3, 1, 10000, "", "", 1, None), (3, 1, 1, "long", "", 1, None)]),
+        (insert, [(None, 1, 1, "", "", 1, None), (1, 1, 1, "", "", 1, None), ("x", 1, 1, "", "", 1, None)]),
+        (insert + " ON CONFLICT (k) DO UPDATE SET s = excluded.s + %s", [(k, 5, 1, "", "", 1, None, 2) for k in (1, 4)]),
+        ("UPDATE {} SET s = s + %s, d = d - %s WHERE k = %s", [(1, 1, 1), (32767, 0, 1), (None, 3, 4), (1, 1, 2**40)]),
+        ("UPDATE {} SET v = %s, c = %s WHERE k = %s AND c = %s", [("x", "y", 2, "b"), ("long", "", 2, "y"), ("z", "", 2, "y ")]),
+        ("UPDATE {} SET k = %s WHERE k = %s", [(4, 4), (5, 4), (1, 2)]),
+        ("DELETE FROM {} WHERE k = %s AND x < %s", [(5, 0), (None, 9), (5, 9)]),
+    ]
+
+    def outcome(cursor, table, statement, values):
+        try:
+            return cursor.execute(statement.format(table) + " RETURNING *", values).fetchall()
+        except psycopg.Error as error:
+            return error.sqlstate
+
+    db.prepare_threshold = 0
+    for statement, cases in writes:
+        for values in cases:
+            expected = outcome(psycopg.ClientCursor(db), "written", statement, values)
+            assert outcome(db.cursor(), "bound", statement, values) == expected, (statement, values)
+    assert db.execute("SELECT * FROM bound ORDER BY k").fetchall() == db.execute("SELECT * FROM written ORDER BY k").fetchall()

@@ -4,6 +4,7 @@
 //! [`execute`] runs each within a [`transaction`](session::transaction), and [`rows`] streams what they answer.
 
 mod alter;
+mod analyze;
 mod connection;
 mod connectors;
 pub mod copy;

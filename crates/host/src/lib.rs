@@ -42,8 +42,6 @@ pub enum Bug {
     UncheckedVote,
     /// A read goes on once the coordinator is confirmed, though its own node has not heard of the last commit.
     UnawaitedCommit,
-    /// A read does not wait for a tick that is overdue, though a client may have been told to read for its outcome.
-    UnawaitedOverdueTick,
 }
 
 /// The world around simulated nodes. Each call is on behalf of the node that is running.

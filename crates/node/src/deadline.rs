@@ -3,6 +3,9 @@
 //! A request takes several steps, and a cluster in trouble may commit a tick now and then. So all its waits count
 //! together. Once they are long enough, it gives up as soon as ticks stand still. A cluster that is only busy,
 //! with ticks of under 3 s, refuses nothing.
+//!
+//! All who waited through a failure queue for their locks at once when ticks resume. So a request that has met a failure and has
+//! queued is held to the same limit in that step and in all later ones, even while ticks go on.
 
 use std::cell::Cell;
 use std::pin::pin;
@@ -27,11 +30,13 @@ const RETRY_PAUSE: Duration = Duration::from_millis(25);
 
 tokio::task_local! {
     static WAITED: Cell<Duration>;
+    /// Whether the request has queued for a lock.
+    static HAS_QUEUED: Cell<bool>;
 }
 
 /// Runs `work` as one request, whose steps share one bound on waiting.
 pub fn request<F: Future>(work: F) -> impl Future<Output = F::Output> {
-    WAITED.scope(Cell::default(), work)
+    HAS_QUEUED.scope(Cell::default(), WAITED.scope(Cell::default(), work))
 }
 
 /// The same for a request that is answered by a stream.
@@ -50,6 +55,7 @@ pub fn streamed_request<S: Stream>(answers: S) -> impl Stream<Item = S::Item> {
 /// Within [`request`], says that what follows is another one.
 pub fn next_request() {
     _ = WAITED.try_with(Cell::take);
+    _ = HAS_QUEUED.try_with(Cell::take);
 }
 
 /// For how long the caller's request has waited so far.
@@ -132,6 +138,11 @@ impl Pulse {
         self.generation_ended.max(self.stall_ended) > began || self.stall(now).is_some()
     }
 
+    /// For a request that waits behind locks, or has done so.
+    pub fn is_overdue_in_queue(&self, began: Instant, now: Instant) -> bool {
+        now >= began + TIME_LIMIT && self.has_faltered(began, now)
+    }
+
     pub fn is_overdue(&self, began: Instant, now: Instant) -> bool {
         let met_a_failure = self.generation_ended > began;
         let stall = if met_a_failure { STALL_IN_A_FAILURE } else { STALL };
@@ -173,15 +184,18 @@ impl Core {
     /// Waits for `event` for as long as the cluster commits ticks, and through a failure for a bounded time.
     pub async fn patiently<T>(&self, event: impl Future<Output = T>) -> Result<T> {
         let wait = Wait::begin();
-        self.unless_overdue(event, wait.began, |pulse, now| pulse.is_overdue(wait.began, now)).await
+        let has_queued = HAS_QUEUED.try_with(Cell::get).unwrap_or_default();
+        let is_overdue = |pulse: &Pulse, now| {
+            pulse.is_overdue(wait.began, now) || has_queued && pulse.is_overdue_in_queue(wait.began, now)
+        };
+        self.unless_overdue(event, wait.began, is_overdue).await
     }
 
-    /// The same for a place in a queue. All who waited through a failure join it at once when ticks resume, so a request
-    /// that has met one gives up in time even then.
+    /// The same for a place in the queue for locks.
     pub async fn patiently_in_queue<T>(&self, turn: impl Future<Output = T>) -> Result<T> {
+        _ = HAS_QUEUED.try_with(|has_queued| has_queued.set(true));
         let wait = Wait::begin();
-        let is_overdue = |pulse: &Pulse, now| now >= wait.began + TIME_LIMIT && pulse.has_faltered(wait.began, now);
-        self.unless_overdue(turn, wait.began, is_overdue).await
+        self.unless_overdue(turn, wait.began, |pulse, now| pulse.is_overdue_in_queue(wait.began, now)).await
     }
 
     /// The same for [`Work`], of which only the stalls count against the request's later steps.
@@ -265,6 +279,16 @@ mod tests {
         };
         assert!(!is_overdue(19, 22) && is_overdue(19, 23));
         assert!(!is_overdue(0, 60));
+    }
+
+    #[test]
+    fn a_wait_behind_locks_ends_in_time_after_a_failure_though_ticks_go_on_and_never_without_one() {
+        let origin = Instant::now();
+        let at = |second| origin + Duration::from_secs(second);
+        let is_overdue =
+            |ended, now| Pulse { committed: at(now), generation_ended: at(ended), ..Pulse::new(origin) }.is_overdue_in_queue(at(10), at(now));
+        assert!(!is_overdue(12, 22) && is_overdue(12, 23));
+        assert!(!is_overdue(9, 60));
     }
 
     /// When endless work gives up, if ticks stand still from the first to the second of each pair of seconds.

@@ -374,6 +374,19 @@ impl Node {
         self.0.is_ready()
     }
 
+    /// For the parts above this one that speak to their like on other nodes.
+    pub fn network(&self) -> &exchange::Network {
+        &self.0.network
+    }
+
+    /// This node, and the others of its generation.
+    pub fn peers(&self) -> Vec<Address> {
+        let progress = self.0.core.progress.borrow();
+        let members = progress.local_topology.iter().flat_map(|local| &local.topology.members);
+        let others = members.map(|member| &member.address).filter(|address| *address != self.0.network.address());
+        others.chain([self.0.network.address()]).cloned().collect()
+    }
+
     /// Names this run of the node's process.
     pub fn incarnation(&self) -> u64 {
         self.0.core.control.outlook().incarnation.0

@@ -8,6 +8,7 @@
 //! the engine's operations in the place of its own ([`sql::OwnRules`]).
 
 mod arrays;
+mod backends;
 mod functions;
 mod limits;
 mod names;
@@ -32,6 +33,7 @@ use sql::visit::{visit_expressions, visit_relations};
 use sql::{Catalog, Error, Result, identifier};
 
 use crate::monitor::Facts;
+pub use backends::Backends;
 pub use tables::{oid, oid_of};
 
 const DATABASE: &str = "deltrie";
@@ -64,6 +66,9 @@ pub struct Context {
     pub catalog: Arc<Catalog>,
     /// For the `system` schema.
     pub facts: Option<Facts>,
+    pub backends: Backends,
+    /// The connection's own.
+    pub pid: i32,
     pub user: Arc<str>,
     pub settings: Vec<(&'static str, String)>,
     pub session: sql::Session,

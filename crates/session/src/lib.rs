@@ -3,6 +3,7 @@
 //! Nothing here knows a protocol or a socket, so a statement means the same, and needs the same rights, on every port.
 
 pub mod access;
+pub mod activity;
 mod alter;
 pub mod backups;
 pub mod expiry;
@@ -30,6 +31,7 @@ pub const SERVER_VERSION: &str = "15.0";
 pub struct Frontend {
     pub node: Node,
     pub access: access::Access,
+    pub activity: activity::Activity,
     pub monitor: monitor::Monitor,
     stagings: staged::Stagings,
     pub session: sql::Session,
@@ -47,6 +49,7 @@ impl Frontend {
         sql::budget::share(memory.clone(), sql_runtime.metrics().num_workers());
         Self {
             access: access::Access::new(node.clone(), administrator),
+            activity: activity::Activity::new(node.clone()),
             monitor: monitor::Monitor::new(node.clone()),
             stagings: staged::Stagings::default(),
             session: sql::Session::spilling(node.query_space(), memory::spilling_bytes(&node)),

@@ -15,14 +15,13 @@ use tracing_subscriber::fmt::format::Writer;
 
 use crate::{clients, context, libc_hooks, scenario};
 
-const BUGS: [Bug; 8] = [
+const BUGS: [Bug; 7] = [
     Bug::EarlyDeletion,
     Bug::StaleViews,
     Bug::OverlappingTail,
     Bug::UnsyncedPublication,
     Bug::UncheckedVote,
     Bug::UnawaitedCommit,
-    Bug::UnawaitedOverdueTick,
     Bug::UnconfirmedLookup,
 ];
 /// A seed takes well under a second of CPU time, so one that takes this much is in an endless loop.

@@ -274,8 +274,13 @@ impl Scenario {
         let until_replaced = ms(1000) + up_to(ms(2000));
         let until_in_doubt = ms(13_000) + up_to(ms(3000));
         match draw(0..8) {
-            0..3 => self.world.pause(coordinator, until_replaced),
-            3..6 => self.cut(until_replaced, |from, to| from == coordinator || to == coordinator),
+            // It wakes up deposed, and can reach only one node, which may not be the one that would tell it.
+            0..4 => {
+                self.world.pause(coordinator, until_replaced);
+                let other = self.any_member();
+                self.cut(2 * until_replaced, |from, to| [from, to].contains(&coordinator) && ![from, to].contains(&other));
+            }
+            4..6 => self.cut(until_replaced, |from, to| from == coordinator || to == coordinator),
             6 => {
                 self.cut(until_in_doubt, |from, to| from == node || to == node);
                 self.world.run_for(until_in_doubt);

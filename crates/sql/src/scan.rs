@@ -165,6 +165,21 @@ impl Scan {
         self.request.summary.as_ref().map(|summary| summary.start(&self.selected_schema, &self.schema)).transpose()
     }
 
+    /// For `EXPLAIN ANALYZE`.
+    pub(crate) fn describe(&self) -> String {
+        let how = match &self.keys {
+            Some(keys) => format!("Lookup of {} key(s) in", keys.first().map_or(1, |key| key.len())),
+            None => "Scan of".to_owned(),
+        };
+        let done = match self.request.summary {
+            Some(Summary::Groups { .. }) => ", aggregated by its owners",
+            Some(Summary::Top { .. }) => ", ranked by its owners",
+            None if self.filter.is_some() && self.keys.is_none() => ", filtered by its owners",
+            None => "",
+        };
+        format!("{how} {}{done}", self.through.name)
+    }
+
     /// Whether it goes through all rows, and may give far fewer.
     pub fn condenses(&self) -> bool {
         self.keys.is_none() && !self.has_times() && (self.filter.is_some() || self.request.summary.is_some())

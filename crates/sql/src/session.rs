@@ -3,6 +3,7 @@
 //! Preparing binds a statement with its parameters and the time unknown, which settles its types. Running binds it
 //! again with their values, so that they are literals like any others: a key among them is a lookup.
 
+mod analyze;
 mod exact_sum;
 mod execute;
 mod lookup;
@@ -17,6 +18,7 @@ mod source;
 mod spill;
 mod stage;
 mod summarize;
+mod template;
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
@@ -86,6 +88,7 @@ pub struct Prepared {
     named: Vec<Arc<Relation>>,
     target: Option<Arc<Relation>>,
     verdict: OnceLock<lookup::Verdict>,
+    template: OnceLock<Option<template::Template>>,
     size_bytes: usize,
     _memory: Kept,
 }
@@ -227,6 +230,7 @@ impl Session {
             bound,
             target,
             verdict: OnceLock::new(),
+            template: OnceLock::new(),
             size_bytes: 0,
             _memory: Kept::default(),
         })
@@ -412,6 +416,9 @@ impl Prepared {
         if let Some(source) = &source {
             self.catalog.check_existed(&self.named, source.time())?;
         }
+        if let Some(row) = self.target.as_ref().and_then(|_| self.row_from_template(parameters)) {
+            return self.literal_batch(&row);
+        }
         let used = source.clone();
         let _in_use = used.as_ref().map(|source| source.in_use());
         let schema = self.columns.clone();
@@ -423,12 +430,7 @@ impl Prepared {
         if let Some(rows) =
             self.target.as_ref().and_then(|_| bound.literal_rows(MAX_LITERAL_ROWS)).filter(|rows| !rows.is_empty())
         {
-            let column = |index: usize| {
-                ScalarValue::iter_to_array(rows.iter().filter_map(|row| row[index].as_literal()).cloned())
-            };
-            let columns = schema.fields().iter().enumerate().map(|(index, field)| as_promised(&column(index)?, field));
-            let batch = RecordBatch::try_new(schema.clone(), columns.collect::<Result<_>>()?)?;
-            return Ok(futures::stream::iter([Ok(batch)]).boxed());
+            return self.literal_batch(&rows);
         }
         let counts = match &source {
             Some(source) => negative::counts(&**source, probes).await?,
@@ -446,6 +448,14 @@ impl Prepared {
             Some((batches.next().await?, (batches, used)))
         });
         Ok(batches.fuse().map(move |batch| promised(batch?)).boxed())
+    }
+
+    fn literal_batch(&self, rows: &[Vec<Scalar>]) -> Result<RowStream> {
+        let column =
+            |index: usize| ScalarValue::iter_to_array(rows.iter().filter_map(|row| row[index].as_literal()).cloned());
+        let columns = self.columns.fields().iter().enumerate().map(|(index, field)| as_promised(&column(index)?, field));
+        let batch = RecordBatch::try_new(self.columns.clone(), columns.collect::<Result<_>>()?)?;
+        Ok(futures::stream::iter([Ok(batch)]).boxed())
     }
 
     /// Works out a write's changes, or fails once they pass `limit_bytes`. Applying them is up to the caller.

@@ -47,6 +47,8 @@ pub enum Statement {
     Alter(Alter),
     /// For [`Catalog::explain`](crate::Catalog::explain).
     Explain(Box<Statement>),
+    /// Of a query, for [`Prepared::analyze`](crate::Prepared::analyze).
+    ExplainAnalyze(Box<Statement>),
     CopyFrom(CopyFrom),
     CopyTo(CopyTo),
     Declare(Declare),
@@ -307,8 +309,15 @@ fn select_all(text: &str, name: &[TokenWithSpan]) -> Result<Box<ast::Query>> {
 /// `EXPLAIN [MATERIALIZED] VIEW v` asks what `EXPLAIN SUBSCRIBE v` does: how `v` is kept up to date.
 fn parse_explain(text: &str, tokens: &[TokenWithSpan]) -> Result<Statement> {
     let starts_with = |words: &[&str]| tokens.first().is_some_and(|first| words.iter().any(|w| is_word(first, w)));
-    if starts_with(&["analyze", "analyse", "explain"]) {
-        return Err(Error::unsupported(format!("EXPLAIN {}", tokens[0].token.to_string().to_uppercase())));
+    if starts_with(&["explain"]) {
+        return Err(Error::unsupported("EXPLAIN EXPLAIN"));
+    }
+    if let Some(rest) = after_analyze(tokens) {
+        let rest = &rest[rest.iter().take_while(|token| is_word(token, "verbose")).count()..];
+        return match rest.first().filter(|first| !is_word(first, "explain")).map(|_| parse_one(text, rest)).transpose()? {
+            Some(query @ Statement::Query(_)) => Ok(Statement::ExplainAnalyze(Box::new(query))),
+            _ => Err(Error::unsupported("EXPLAIN ANALYZE of anything but a query")),
+        };
     }
     let noise = ["verbose", "materialized", "view", "index"];
     let tokens = &tokens[tokens.iter().take_while(|token| noise.iter().any(|word| is_word(token, word))).count()..];
@@ -318,6 +327,16 @@ fn parse_explain(text: &str, tokens: &[TokenWithSpan]) -> Result<Statement> {
         _ => parse_one(text, tokens),
     };
     Ok(Statement::Explain(Box::new(subject?)))
+}
+
+/// What follows `ANALYZE` or `(ANALYZE)`, if `tokens` start so.
+fn after_analyze(tokens: &[TokenWithSpan]) -> Option<&[TokenWithSpan]> {
+    let is_analyze = |token| is_word(token, "analyze") || is_word(token, "analyse");
+    match tokens {
+        [first, rest @ ..] if is_analyze(first) => Some(rest),
+        [open, only, close, rest @ ..] if open.token == Token::LParen && is_analyze(only) && close.token == Token::RParen => Some(rest),
+        _ => None,
+    }
 }
 
 /// Parses what follows `COPY (`. The standard parser is given a stand-in for the query, whose syntax may be ours.

@@ -188,7 +188,6 @@ impl Run {
     /// catalog, since whoever asked for that may have given up, and be reading to find out.
     pub fn read_time(&self, uptime: Duration) -> Time {
         let overdue = self.latest_ticks.iter().rfind(|(_, opened)| uptime >= *opened + OVERDUE_TICK);
-        let overdue = overdue.filter(|_| !host::is_planted(host::Bug::UnawaitedOverdueTick));
         let changing = self.feed.ticks.iter().find(|tick| tick.change.is_some());
         let awaited = overdue.map(|(time, _)| *time).max(changing.map(|tick| tick.open.time));
         self.feed.known().committed.max(awaited.unwrap_or(Time::MIN))

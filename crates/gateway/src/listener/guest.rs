@@ -7,6 +7,7 @@ use std::net::SocketAddr;
 use std::os::fd::RawFd;
 use std::pin::Pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::task::{Context, Poll, ready};
 
 use futures::task::AtomicWaker;
@@ -30,6 +31,7 @@ pub struct Guest {
     /// Its socket, which is only ever looked at.
     socket: RawFd,
     standing: Mutex<Standing>,
+    is_terminated: AtomicBool,
     waker: AtomicWaker,
 }
 
@@ -66,6 +68,7 @@ impl Guest {
             arrived: Instant::now(),
             socket,
             standing,
+            is_terminated: AtomicBool::new(false),
             waker: AtomicWaker::new(),
         })
     }
@@ -79,6 +82,20 @@ impl Guest {
         let mut asked = libc::pollfd { fd: self.socket, events: CLOSED, revents: 0 };
         // SAFETY: it reads and writes only `asked`, and does not wait.
         unsafe { libc::poll(&raw mut asked, 1, 0) > 0 }
+    }
+
+    /// Nothing more is read from it, and only what needs no wait is written.
+    pub fn terminate(&self) {
+        self.is_terminated.store(true, Relaxed);
+        self.waker.wake();
+    }
+
+    pub fn is_terminated(&self) -> bool {
+        self.is_terminated.load(Relaxed)
+    }
+
+    pub fn check_not_terminated(&self) -> io::Result<()> {
+        if self.is_terminated() { Err(io::Error::new(io::ErrorKind::ConnectionAborted, "it was terminated")) } else { Ok(()) }
     }
 
     /// For a protocol in which a few bytes start a call, and many calls run at once.
@@ -181,6 +198,7 @@ impl TimeLimit {
 impl AsyncRead for Watched {
     fn poll_read(mut self: Pin<&mut Self>, context: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
         self.check(context)?;
+        self.guest.check_not_terminated()?;
         if self.allowance_bytes == 0 && self.guest.is_stranger() {
             return self.time_limit.poll_end(context);
         }
@@ -202,11 +220,15 @@ impl AsyncWrite for Watched {
         slices: &[io::IoSlice],
     ) -> Poll<io::Result<usize>> {
         self.check(context)?;
-        match slices {
+        let written = match slices {
             // It is the cheaper system call.
             [only] => Pin::new(&mut self.stream).poll_write(context, only),
             _ => Pin::new(&mut self.stream).poll_write_vectored(context, slices),
+        };
+        if written.is_pending() {
+            self.guest.check_not_terminated()?;
         }
+        written
     }
 
     fn is_write_vectored(&self) -> bool {

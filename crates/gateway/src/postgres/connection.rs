@@ -15,11 +15,12 @@ use pgwire::messages::response::{CommandComplete, EmptyQueryResponse, ReadyForQu
 use pgwire::messages::startup::ParameterStatus;
 use session::Frontend;
 use session::access::Caller;
+use session::activity::{self, Signal, State};
 use session::transaction::{Transaction, must_be_alone};
 use sql::{Error, Result, SqlState};
 
 use super::execute::Outcome;
-use super::interrupt::Interrupt;
+use super::interrupt::{Interrupt, Key};
 use super::long_insert;
 use super::lookup::{RecentLookups, Signature, Template};
 use super::rows::{Layout, Rows, describe};
@@ -27,6 +28,8 @@ use super::settings::{Settings, TIME_ZONE};
 use super::statement::Parsed;
 use super::value::decoding_bytes;
 use super::wire::{Bind, CONNECTION_FAILURE, Formats, Frame, Request, Subject, Wire, utf8, violation};
+
+const APPLICATION: &str = "application_name";
 
 const MAX_STATEMENTS: usize = 10_000;
 const MAX_PORTALS: usize = 256;
@@ -53,6 +56,8 @@ pub struct Connection {
     /// In the zone that the settings had when the statement began.
     pub session: sql::Session,
     pub interrupt: Interrupt,
+    /// In `pg_stat_activity`.
+    pub entry: activity::Entry,
     pub transaction: Transaction,
     pub statements: HashMap<String, Arc<Parsed>>,
     /// Cursors are portals too.
@@ -78,12 +83,20 @@ pub enum Progress {
 }
 
 impl Connection {
-    pub fn new(frontend: Arc<Frontend>, caller: Caller, wire: Wire, settings: Settings, interrupt: Interrupt) -> Self {
+    pub fn new(frontend: Arc<Frontend>, caller: Caller, wire: Wire, settings: Settings, key: &Key, interrupt: Interrupt) -> Self {
+        let (guest, cancel) = (wire.guest(), key.canceller());
+        let entry = frontend.activity.register(key.id, &caller.name, guest.client, move |signal| {
+            if signal == Signal::Terminate {
+                guest.terminate();
+            }
+            cancel();
+        });
+        entry.set_application(settings.chosen(APPLICATION).unwrap_or_default());
         let transaction = Transaction::new(&frontend, caller.clone()).while_wanted(interrupt.is_wanted());
         let (statements, portals) = (HashMap::new(), HashMap::new());
         let session = frontend.session.clone();
         let recent_lookups = RecentLookups::default();
-        Self { frontend, caller, wire, settings, session, interrupt, transaction, statements, portals, recent_lookups }
+        Self { frontend, caller, wire, settings, session, interrupt, entry, transaction, statements, portals, recent_lookups }
     }
 
     /// Returns when the client says goodbye, or with what ended the connection.
@@ -169,13 +182,18 @@ impl Connection {
             self.portals.clear();
         }
         for (name, value) in self.settings.take_news() {
+            if name == APPLICATION {
+                self.entry.set_application(value);
+            }
             self.wire.put(ParameterStatus::new(name.into(), value.into()));
         }
-        self.wire.put(ReadyForQuery::new(match &self.transaction {
-            failed if failed.has_failed() => TransactionStatus::Error,
-            open if open.is_explicit() => TransactionStatus::Transaction,
-            _ => TransactionStatus::Idle,
-        }));
+        let (status, state) = match &self.transaction {
+            failed if failed.has_failed() => (TransactionStatus::Error, State::IdleInFailedTransaction),
+            open if open.is_explicit() => (TransactionStatus::Transaction, State::IdleInTransaction),
+            _ => (TransactionStatus::Idle, State::Idle),
+        };
+        self.entry.end(state);
+        self.wire.put(ReadyForQuery::new(status));
     }
 
     async fn answer(&mut self, request: Request) -> Result<()> {
@@ -202,6 +220,7 @@ impl Connection {
     }
 
     async fn simple_query(&mut self, text: &str) -> Result<()> {
+        self.entry.begin(text);
         if let Some(pieces) = long_insert::pieces(text) {
             let rows = Box::pin(self.insert_in_pieces(pieces)).await?;
             return self.complete(format!("INSERT 0 {rows}"), true).await;
@@ -286,6 +305,7 @@ impl Connection {
 
     async fn parse(&mut self, name: String, signature: Signature) -> Result<()> {
         let (text, parameter_oids) = &signature;
+        self.entry.begin(text);
         if name.is_empty() {
             self.statements.remove(&name);
             if let Some(parsed) = self.parsed_before(&signature).await? {
@@ -310,6 +330,7 @@ impl Connection {
         }
         let mut parsed = Parsed::new(statements.pop(), parameter_oids);
         parsed.count_uses(text);
+        parsed.listed_text = activity::listed_part(text).into();
         Box::pin(self.find_types(&mut parsed)).await?;
         parsed.size_bytes = syntax_bytes + parsed.plan_bytes();
         drop(memory);
@@ -399,11 +420,13 @@ impl Connection {
         let Some(cursor) = self.portals.get(&sql::identifier(name)) else { return };
         let mut parsed = Parsed::new(Some(fetch.clone()), &[]);
         parsed.schema = cursor.parsed.schema.clone();
+        parsed.listed_text = self.portals[portal].parsed.listed_text.clone();
         self.portals.entry(portal.to_owned()).and_modify(|portal| portal.parsed = Arc::new(parsed));
     }
 
     async fn execute_portal(&mut self, name: String, row_limit: Option<u64>) -> Result<()> {
         let mut portal = self.portals.remove(&name).ok_or_else(|| no_such_portal(&name))?;
+        self.entry.begin(&portal.parsed.listed_text);
         let is_last = self.wire.next_tag() == Some(b'S');
         let outcome = match std::mem::replace(&mut portal.progress, Progress::Finished) {
             _ if portal.parsed.statement.is_none() => {

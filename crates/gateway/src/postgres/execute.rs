@@ -67,6 +67,10 @@ impl Connection {
             | Some(Statement::Alter(_) | Statement::CopyFrom(_) | Statement::User(_) | Statement::DropProducer(_)) => {}
             Some(Statement::Connector(_)) => {}
             Some(Statement::Explain(_)) => schema = Some(text_schema([PLAN_COLUMN.to_owned()])),
+            Some(Statement::ExplainAnalyze(query)) => {
+                parameters = self.types_of(parsed, query).await?.0;
+                schema = Some(text_schema([PLAN_COLUMN.to_owned()]));
+            }
             Some(Statement::Other(command)) => (parameters, schema) = self.command_types(command)?,
             Some(Statement::Declare(cursor)) => parameters = self.types_of(parsed, &cursor.rows).await?.0,
             Some(Statement::CopyTo(copy)) => parameters = self.types_of(parsed, &copy.rows).await?.0,
@@ -135,14 +139,17 @@ impl Connection {
             Statement::DropProducer(producer) => {
                 self.drop_producer(producer).await.map(|()| Outcome::Done("DROP PRODUCER".into()))
             }
-            Statement::Explain(subject) => {
+            Statement::Explain(subject) | Statement::ExplainAnalyze(subject) => {
                 self.begin_statement(false)?;
-                let lines = if self.transaction.has_deferred() {
+                let mut lines = if self.transaction.has_deferred() {
                     self.transaction.catalog().await?.explain(subject, &self.session, &Default::default())?
                 } else {
                     self.frontend.node.explain(subject, &self.session).await?
                 };
                 self.require(Rights::Read)?;
+                if let Statement::ExplainAnalyze(_) = statement {
+                    lines.extend(Box::pin(self.analyze(parsed, subject, parameters)).await?);
+                }
                 Rows::text("EXPLAIN", vec![(PLAN_COLUMN.to_owned(), lines)]).map(Outcome::Rows)
             }
             Statement::Write(write) => {
@@ -192,13 +199,14 @@ impl Connection {
         }
         let settings = self.settings.all().chain(self.transaction_settings());
         let settings = settings.map(|(name, value)| (name, value.to_owned())).collect();
+        let backends = introspection::Backends::for_query(query, &frontend.activity).await;
         let context =
-            Context { catalog, facts, user: self.caller.name.clone(), settings, session: self.session.clone() };
+            Context { catalog, facts, backends, pid: self.entry.pid, user: self.caller.name.clone(), settings, session: self.session.clone() };
         Ok(Some((context, query)))
     }
 
     /// The time to read, and a plan for the catalog of that time.
-    async fn read(&mut self, parsed: &Parsed, subject: &Statement) -> Result<(Arc<Prepared>, Arc<dyn Source>)> {
+    pub async fn read(&mut self, parsed: &Parsed, subject: &Statement) -> Result<(Arc<Prepared>, Arc<dyn Source>)> {
         let reading = self.interrupt.guard(&mut self.wire, self.transaction.reading()).await?;
         let plan = self.transaction.plan_at(&reading, |catalog| parsed.plan(&self.session, catalog, subject))?;
         let source = self.transaction.source(reading, &plan)?;

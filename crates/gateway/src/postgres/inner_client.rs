@@ -52,8 +52,8 @@ pub fn ask(
     // The conversation ends when its client does, and is never cut off inside a commit.
     frontend.sql_runtime.clone().spawn(async move {
         let cancellers = Cancellers::default();
-        let (_key, interrupt) = cancellers.register();
-        Connection::new(frontend, caller, server, Settings::default(), interrupt).run().await.ok();
+        let (key, interrupt) = cancellers.register();
+        Connection::new(frontend, caller, server, Settings::default(), &key, interrupt).run().await.ok();
     });
     async_stream::try_stream! {
         if text.contains('\0') {

@@ -59,6 +59,14 @@ impl Cancellers {
     }
 }
 
+impl Key<'_> {
+    /// Does what a request to cancel would.
+    pub fn canceller(&self) -> impl Fn() + Send + Sync + use<> {
+        let sender = self.cancellers.by_key.lock()[&(self.id, self.secret)].clone();
+        move || sender.send_replace(())
+    }
+}
+
 impl Drop for Key<'_> {
     fn drop(&mut self) {
         self.cancellers.by_key.lock().remove(&(self.id, self.secret));

@@ -24,6 +24,7 @@ const CONNECTION_BYTES: usize = 128 << 10;
 /// So many are let in however full the node is, so that somebody can delete or drop.
 const ASSURED_CONNECTIONS: usize = 32;
 const MECHANISM: &str = "SCRAM-SHA-256";
+const ADMIN_SHUTDOWN: SqlState = SqlState::new(b"57P01");
 const INVALID_AUTHORIZATION: SqlState = SqlState::new(b"28000");
 const TOO_MANY_CONNECTIONS: SqlState = SqlState::new(b"53300");
 
@@ -61,8 +62,11 @@ pub async fn serve(port: Arc<Port>, socket: Socket) {
         wire.put(ParameterStatus::new(name.into(), value.into()));
     }
     wire.put(BackendKeyData::new(key.id, SecretKey::I32(key.secret)));
-    let mut connection = Connection::new(port.frontend.clone(), caller, wire, settings, interrupt);
-    if let Err(error) = connection.run().await {
+    let mut connection = Connection::new(port.frontend.clone(), caller, wire, settings, &key, interrupt);
+    if let Err(mut error) = connection.run().await {
+        if connection.wire.guest().is_terminated() {
+            error = Error::new(ADMIN_SHUTDOWN, "terminating connection due to administrator command");
+        }
         tokio::time::timeout(GREETING_TIME, refuse(connection.wire, error)).await.ok();
     }
 }

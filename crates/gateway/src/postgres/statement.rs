@@ -25,6 +25,8 @@ pub struct Parsed {
     /// What a long statement takes, for as long as it is kept.
     pub memory: Option<MemoryReservation>,
     pub size_bytes: usize,
+    /// What `pg_stat_activity` shows.
+    pub listed_text: Box<str>,
     /// The `RowDescription` of `schema`, in the first formats that a lookup was asked for in.
     pub description: OnceLock<(Formats, Box<[u8]>)>,
     /// What the client declared, which may be types that are not known here.
@@ -50,6 +52,7 @@ impl Parsed {
             described: Vec::new(),
             memory: None,
             size_bytes: 0,
+            listed_text: Box::default(),
             description: OnceLock::new(),
             uses: BTreeMap::new(),
             plan: Mutex::default(),

@@ -162,6 +162,7 @@ impl Wire {
 
     /// An error here ends the connection.
     pub async fn frame(&mut self) -> Result<Frame> {
+        self.socket.guest.check_not_terminated().map_err(broken)?;
         let mut frame = self.frame_after(1).await?;
         Ok(Frame { tag: frame[0], body: Fields(frame.split_off(5)) })
     }

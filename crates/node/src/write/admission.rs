@@ -26,6 +26,8 @@ use trace::Batch;
 use super::backpressure::Backpressure;
 use super::broadcasts::{Asked, BroadcastCommand, Claim, Number, Purpose};
 use super::budget::Reservation;
+use super::escalation::Escalations;
+use super::lock_set::LockSet;
 use super::locks::{Aim, Denial, IfLocked, Locks, Request, Ticket};
 use super::queued::{Author, Condition, Part, Write};
 use super::saved::{self, Saved};
@@ -120,9 +122,10 @@ pub struct Admission {
     attached: HashMap<Attachment, Write>,
     claims: HashMap<Arc<str>, Weak<Claim>>,
     locks: Locks,
+    escalations: Escalations,
     /// The producers whose next batch was held back from the last tick. Their later ones must not pass it.
     held_producers: BTreeSet<Arc<str>>,
-    /// Requests for turns among the locks, which have yet to be broadcast.
+    /// Requests for turns among the locks, and ends of escalations, which have yet to be broadcast.
     pub unsent_turns: Vec<(Number, BroadcastCommand)>,
     asked: HashMap<u64, (Asked, oneshot::Sender<Result<()>>)>,
     next_number: u64,
@@ -140,6 +143,7 @@ impl Admission {
             attached: HashMap::new(),
             claims: HashMap::new(),
             locks: Locks::default(),
+            escalations: Escalations::default(),
             held_producers: BTreeSet::new(),
             unsent_turns: Vec::new(),
             asked: HashMap::new(),
@@ -241,7 +245,7 @@ impl Admission {
         catalog: &Catalog,
         writable: bool,
     ) -> Sealed {
-        let Some((_, me)) = self.local_topology else { return Sealed::default() };
+        let Some((generation, me)) = self.local_topology else { return Sealed::default() };
         self.locks.expire(tick.time);
         self.locks.claims = catalog.claims().collect();
         let mut granted = self.follow(&tick.broadcasts, me);
@@ -309,13 +313,15 @@ impl Admission {
                 Err(denial) => self.deny(ticket.number, denial),
             }
         }
+        let ends = self.escalations.ends(&self.locks, me).into_iter();
+        self.unsent_turns.extend(ends.map(|(number, end)| (Number { generation, number }, end)));
         let outcomes = Outcomes::default();
         self.open.push_back(OpenTick { time: tick.time, opened: Instant::now(), writes, outcomes, granted });
         sealed
     }
 
     fn ask_for_turn(&mut self, write: &mut Write) {
-        if write.needs_turn()
+        if (write.needs_turn() || write.parts.iter().any(|part| self.locks.is_escalated(part.table.id, None)))
             && write.turn.is_none_or(|number| !self.asked.contains_key(&number))
             && let Some((request @ Number { number, .. }, _)) = self.ask(Asked::Lock)
         {
@@ -324,6 +330,17 @@ impl Admission {
                 BroadcastCommand::Lock { number, aim: Aim::Turn, wanted: write.lock_set(), if_locked: IfLocked::Wait };
             self.unsent_turns.push((request, turn));
         }
+    }
+
+    pub fn is_escalated_by(&self, request: Number) -> bool {
+        let me = self.local_topology.filter(|(generation, _)| *generation == request.generation).map(|(_, me)| me);
+        self.locks.escalations().any(|(_, ticket)| Some(ticket.node) == me && ticket.number == request.number)
+    }
+
+    /// Says whether `wanted` is now held, under the escalation that `request` was granted.
+    pub fn lock_at_once(&mut self, request: Number, wanted: &LockSet) -> bool {
+        let local_topology = self.local_topology.filter(|(generation, _)| *generation == request.generation);
+        local_topology.is_some_and(|(_, node)| self.escalations.take(&self.locks, Ticket { node, number: request.number }, wanted))
     }
 
     fn deny(&mut self, request: u64, denial: Denial) {
@@ -384,6 +401,17 @@ impl Admission {
         overdue.into_iter().for_each(|write| write.fail(unavailable(&why)));
     }
 
+    /// The same for statements that others' locks have kept out of the ticks since a failure.
+    pub fn give_up_behind_locks(&mut self, is_overdue: impl Fn(Instant) -> bool) {
+        let is_late = |write: &Write| {
+            let is_locked_out = || write.parts.iter().any(|part| part.is_locked(&self.locks, None, None));
+            write.stage.is_none() && write.producer().is_none() && !write.has_lock() && is_overdue(write.began) && is_locked_out()
+        };
+        while let Some(write) = self.waiting.iter().position(is_late).and_then(|index| self.waiting.remove(index)) {
+            write.fail(unavailable("a failure, and then other transactions' locks, have held this write up for too long"));
+        }
+    }
+
     /// Returns the grants of this node's claims.
     fn follow(&mut self, broadcasts: &[control::BroadcastCommand], me: NodeId) -> Vec<oneshot::Sender<Result<()>>> {
         let mut granted = Vec::new();
@@ -418,6 +446,10 @@ impl Admission {
                     if *from == me {
                         self.asked.remove(&number);
                     }
+                }
+                Ok(BroadcastCommand::Deescalate { number, table, keys }) => {
+                    let refused = self.locks.deescalate(Ticket { node: *from, number }, table, keys);
+                    refused.into_iter().filter(|it| it.node == me).for_each(|it| self.deny(it.number, Denial::Deadlock));
                 }
                 Err(error) => tracing::error!(%error, "an order can't be read, by any member"),
             }

@@ -68,6 +68,12 @@ pub enum BroadcastCommand {
     Unlock {
         number: u64,
     },
+    /// Ends the escalation that this request was granted. Its lock keeps `keys`.
+    Deescalate {
+        number: u64,
+        table: repr::RelationId,
+        keys: std::collections::BTreeSet<u64>,
+    },
 }
 
 impl BroadcastCommand {

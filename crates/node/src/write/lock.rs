@@ -16,6 +16,12 @@ use crate::errors::lock_lost;
 const LEASE: Duration = Duration::from_millis(LEASE_MS);
 /// A lock on keys that is used so long after its last grant is asked for again, which renews its lease.
 const RENEWAL_AFTER: Duration = Duration::from_secs(1);
+/// A lock asks to be escalated at this request, and again whenever their number has doubled.
+const FIRST_ESCALATING_REQUEST: u32 = 4;
+/// An escalation that has served so many has paid for itself, and the next is asked for as soon as the first was.
+const WORTHWHILE_ESCALATION: u32 = 64;
+/// An escalation may cost others two ticks, so none is asked for while a request takes longer than this.
+const MAX_TICK_FOR_ESCALATION: Duration = Duration::from_millis(50);
 
 /// Keeps other writers out of some tables and keys, until it is dropped or its lease ends.
 pub struct Lock {
@@ -26,6 +32,10 @@ pub struct Lock {
     expiry: JoinSet<()>,
     /// Set by whichever comes first: `expiry`, or a change to the catalog, which goes by the ticks' times alone.
     is_pinned: Arc<OnceLock<bool>>,
+    requests: u32,
+    last_wait: Duration,
+    /// The last request that was granted an escalation, and how many that has served since.
+    escalation: Option<(Number, u32)>,
 }
 
 /// A request, which is released when this is dropped. So a caller who gives up also withdraws it.
@@ -65,6 +75,26 @@ impl Lock {
         self.first_request.ingest.admission.lock().lease(self.number())
     }
 
+    fn take_at_once(&mut self, wanted: &LockSet) -> bool {
+        let Some((request, served)) = &mut self.escalation else { return false };
+        if !self.first_request.ingest.admission.lock().lock_at_once(*request, wanted) {
+            return false;
+        }
+        *served += 1;
+        if *served == WORTHWHILE_ESCALATION {
+            self.requests = 0;
+        }
+        self.held.extend(wanted);
+        true
+    }
+
+    fn next_aim(&mut self) -> Aim {
+        self.requests += 1;
+        let is_due = self.requests >= FIRST_ESCALATING_REQUEST && self.requests.is_power_of_two();
+        let aim = if is_due && self.last_wait <= MAX_TICK_FOR_ESCALATION { Aim::Escalate } else { Aim::Extend };
+        aim(self.number().number)
+    }
+
     fn note_grant(&mut self, more: &LockSet) {
         if !self.held.has_whole_table() {
             let (ingest, number) = (self.first_request.ingest.clone(), self.number());
@@ -102,28 +132,40 @@ impl Ingest {
         if wanted.is_empty() && !needs_renewal {
             return Ok(());
         }
-        let extended = lock.as_ref().map(Lock::number);
-        let mut request = self.core.patiently_in_queue(self.request_lock(extended, &wanted, if_locked)).await??;
-        request.needs_release = extended.is_none();
+        if !needs_renewal && lock.as_mut().is_some_and(|lock| lock.take_at_once(&wanted)) {
+            return Ok(());
+        }
+        let aim = lock.as_mut().map_or(Aim::NewLock, Lock::next_aim);
+        let asked = Instant::now();
+        let mut request = self.core.patiently_in_queue(self.request_lock(aim, &wanted, if_locked)).await??;
+        request.needs_release = aim == Aim::NewLock;
+        let number = request.number;
         let new = || Lock {
             first_request: request,
             held: LockSet::default(),
             granted: Instant::now(),
             expiry: JoinSet::new(),
             is_pinned: Arc::default(),
+            requests: 1,
+            last_wait: Duration::ZERO,
+            escalation: None,
         };
-        lock.get_or_insert_with(new).note_grant(&wanted);
+        let lock = lock.get_or_insert_with(new);
+        lock.note_grant(&wanted);
+        lock.last_wait = asked.elapsed();
+        if matches!(aim, Aim::Escalate(_)) && self.admission.lock().is_escalated_by(number) {
+            lock.escalation = Some((number, 0));
+        }
         Ok(())
     }
 
-    /// Asks in each generation, until one grants it. A lock that is to be `extended` does not outlast its own.
+    /// Asks in each generation, until one grants it. A lock that is to be extended does not outlast its own.
     async fn request_lock(
         self: &Arc<Self>,
-        extended: Option<Number>,
+        aim: Aim,
         wanted: &LockSet,
         if_locked: IfLocked,
     ) -> Result<Sent> {
-        let aim = extended.map_or(Aim::NewLock, |lock| Aim::Extend(lock.number));
         loop {
             let mut sent = None;
             let broadcast = |number: Number| {

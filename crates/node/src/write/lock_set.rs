@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use sql::{Kind, Relation};
 
 /// Every node gets each request. One that names more keys of a table than this asks for the whole table instead.
-const MAX_LOCKED_KEYS_A_REQUEST: usize = 4_096;
+pub(super) const MAX_LOCKED_KEYS_A_REQUEST: usize = 4_096;
 /// Every node keeps each lock. A transaction that has this many keys of a table asks for the whole table next.
 const MAX_HELD_KEYS: usize = 100_000;
 

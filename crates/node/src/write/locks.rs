@@ -34,6 +34,8 @@ pub enum Aim {
     Extend(u64),
     /// Only to keep later requests back until nobody holds any of it, so that a write of many keys gets a tick.
     Turn,
+    /// As `Extend`. If nobody else has or awaits any of a table, the lock is then [escalated](super::escalation) there.
+    Escalate(u64),
 }
 
 /// What a request does if another transaction holds some of what it wants.
@@ -53,7 +55,11 @@ pub struct Request {
 impl Request {
     /// The lock that it would make or extend.
     fn lock(&self) -> Ticket {
-        if let Aim::Extend(number) = self.aim { Ticket { number, ..self.ticket } } else { self.ticket }
+        if let Aim::Extend(number) | Aim::Escalate(number) = self.aim { Ticket { number, ..self.ticket } } else { self.ticket }
+    }
+
+    fn extends(&self) -> bool {
+        self.lock() != self.ticket
     }
 }
 
@@ -79,6 +85,8 @@ struct Holders {
     all: BTreeSet<Ticket>,
     of_table: Option<Ticket>,
     of_keys: BTreeMap<u64, Ticket>,
+    /// The request that escalated the lock, if one did. `all` then has only that lock.
+    escalated_by: Option<Ticket>,
 }
 
 /// One generation's locks.
@@ -103,7 +111,7 @@ impl Locks {
 
     fn waits_for_itself(&self, request: &Request) -> bool {
         let mut awaited = BTreeSet::new();
-        let mut waiters = Vec::from_iter(matches!(request.aim, Aim::Extend(_)).then_some(request));
+        let mut waiters = Vec::from_iter(request.extends().then_some(request));
         while let Some(waiter) = waiters.pop() {
             for lock in self.in_the_way(waiter).filter(|lock| awaited.insert(*lock)) {
                 waiters.extend(self.waiting.iter().filter(|next| next.lock() == lock));
@@ -129,6 +137,7 @@ impl Locks {
     /// Withdraws the request `ticket` if it still waits, and ends the lock that it has made.
     pub fn release(&mut self, ticket: Ticket) {
         self.waiting.retain(|request| request.ticket != ticket);
+        self.by_table.values_mut().for_each(|holders| _ = holders.escalated_by.take_if(|request| *request == ticket));
         for (table, extent) in self.held.remove(&ticket).unwrap_or_default().set.0 {
             let holders = self.by_table.get_mut(&table).expect("each lock is listed under its tables");
             holders.all.remove(&ticket);
@@ -151,8 +160,9 @@ impl Locks {
     pub fn grant(&mut self, now: Time) -> Vec<(Ticket, Result<(), Denial>)> {
         let mut settled = Vec::new();
         let mut awaited = LockSet::default();
+        let mut escalating = Vec::new();
         for request in std::mem::take(&mut self.waiting) {
-            let extends = matches!(request.aim, Aim::Extend(_));
+            let extends = request.extends();
             if extends && !self.is_held(request.lock()) {
                 settled.push((request.ticket, Err(Denial::Lost)));
             } else if request.wanted.tables().any(|table| self.claims.contains_key(&table)) {
@@ -161,9 +171,15 @@ impl Locks {
                     IfLocked::Wait => self.waiting.push(request),
                     IfLocked::Fail => settled.push((request.ticket, Err(Denial::Locked))),
                 }
+            } else if request.wanted.tables().any(|table| self.is_escalated(table, Some(request.lock()))) {
+                awaited.extend(&request.wanted);
+                self.waiting.push(request);
             } else if self.in_the_way(&request).next().is_none() && (extends || !request.wanted.overlaps(&awaited)) {
                 if request.aim != Aim::Turn {
                     self.hold(request.lock(), &request.wanted, now);
+                }
+                if let Aim::Escalate(_) = request.aim {
+                    escalating.extend(request.wanted.tables().map(|table| (table, request.ticket)));
                 }
                 settled.push((request.ticket, Ok(())));
             } else if request.if_locked == IfLocked::Fail {
@@ -173,7 +189,45 @@ impl Locks {
                 self.waiting.push(request);
             }
         }
+        for (table, request) in escalating.into_iter().filter(|(table, _)| !awaited.0.contains_key(table)) {
+            let holders = self.by_table.get_mut(&table).expect("it has just been locked");
+            if holders.all.len() == 1 && holders.of_table.is_none() {
+                holders.escalated_by.get_or_insert(request);
+            }
+        }
         settled
+    }
+
+    pub fn escalations(&self) -> impl Iterator<Item = (RelationId, Ticket)> {
+        self.by_table.iter().filter_map(|(table, holders)| Some((*table, holders.escalated_by?)))
+    }
+
+    pub fn escalated_by(&self, table: RelationId) -> Option<Ticket> {
+        self.by_table.get(&table)?.escalated_by
+    }
+
+    /// Whether a lock other than `own` is escalated on `table`.
+    pub fn is_escalated(&self, table: RelationId, own: Option<Ticket>) -> bool {
+        self.escalated_by(table).is_some() && self.touches(table, own)
+    }
+
+    pub fn escalation_is_in_the_way(&self, table: RelationId) -> bool {
+        self.waiting.iter().any(|it| it.wanted.0.contains_key(&table) && self.is_escalated(table, Some(it.lock())))
+    }
+
+    /// Ends the escalation of `request`, if it lasts, and has its lock keep `keys`. Withdraws that lock's waiting requests if
+    /// they turn out to be in a circle, and returns them.
+    pub fn deescalate(&mut self, request: Ticket, table: RelationId, keys: BTreeSet<u64>) -> Vec<Ticket> {
+        let holders = self.by_table.get_mut(&table).filter(|holders| holders.escalated_by == Some(request));
+        let Some(holders) = holders else { return Vec::new() };
+        let lock = *holders.all.first().expect("an escalated lock has a key");
+        holders.escalated_by = None;
+        holders.of_keys.extend(keys.iter().map(|&key| (key, lock)));
+        self.held.entry(lock).or_default().set.extend(&LockSet([(table, Extent::Keys(keys))].into()));
+        let in_circles = self.waiting.iter().filter(|waiting| waiting.lock() == lock && self.waits_for_itself(waiting));
+        let refused = Vec::from_iter(in_circles.map(|waiting| waiting.ticket));
+        self.waiting.retain(|waiting| !refused.contains(&waiting.ticket));
+        refused
     }
 
     fn hold(&mut self, lock: Ticket, more: &LockSet, now: Time) {
@@ -209,6 +263,7 @@ impl Locks {
     /// Whether one has all of it.
     pub fn closes_table(&self, table: RelationId, own: Option<Ticket>) -> bool {
         self.by_table.get(&table).is_some_and(|holders| holders.of_table.is_some() && holders.of_table != own)
+            || self.is_escalated(table, own)
     }
 
     /// Whether one has this key of it.

@@ -21,13 +21,14 @@ use super::tables::{BUILT_IN, Class, SYSTEM_OIDS, classes, users};
 use crate::SERVER_VERSION;
 
 /// Those that need nothing of the cluster.
-pub const ABOUT_CONNECTION: [&str; 8] = [
+pub const ABOUT_CONNECTION: [&str; 9] = [
     "current_catalog",
     "current_database",
     "current_schema",
     "current_schemas",
     "current_setting",
     "current_user",
+    "pg_backend_pid",
     "session_user",
     "version",
 ];
@@ -40,6 +41,7 @@ const FUNCTIONS: &[(&[&str], DataType, Body)] = &[
     (&["current_user", "session_user"], Utf8, |context, _| Some(context.user.to_string())),
     (&["current_catalog", "current_database"], Utf8, |_, _| Some(super::DATABASE.into())),
     (&["current_schema"], Utf8, |context, _| searched(context).next().map(Into::into)),
+    (&["pg_backend_pid"], Int32, |context, _| Some(context.pid.to_string())),
     (&["current_setting"], Utf8, setting),
     (&["pg_get_userbyid"], Utf8, |context, arguments| {
         let wanted = text(arguments, 0)?;
@@ -123,10 +125,10 @@ struct Function {
 pub fn of(context: Arc<Context>) -> impl Iterator<Item = Arc<ScalarUDF>> {
     let named =
         FUNCTIONS.iter().flat_map(|(names, returns, body)| names.iter().map(move |name| (*name, returns, *body)));
-    named.map(move |(name, returns, body)| {
+    super::backends::functions(context.clone()).chain(named.map(move |(name, returns, body)| {
         let signature = Signature::one_of(vec![TypeSignature::Nullary, TypeSignature::VariadicAny], Volatility::Stable);
         Arc::new(Function { name, returns, body, signature, context: context.clone() }.into())
-    })
+    }))
 }
 
 impl ScalarUDFImpl for Function {

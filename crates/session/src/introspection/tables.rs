@@ -135,6 +135,7 @@ pub fn of(context: &Context) -> Result<Arc<dyn SchemaProvider>> {
         ("dependencies", dependencies(&classes, &context.catalog)),
         ("users", roles(&context.catalog)),
         ("settings", settings),
+        ("backends", super::backends::table(context)),
     ];
     let schema = MemorySchemaProvider::new();
     for (name, columns) in tables {
@@ -144,9 +145,9 @@ pub fn of(context: &Context) -> Result<Arc<dyn SchemaProvider>> {
     Ok(Arc::new(schema))
 }
 
-type Column = (&'static str, ArrayRef, bool);
+pub type Column = (&'static str, ArrayRef, bool);
 
-fn column<A, R, V>(name: &'static str, rows: &[R], value: impl Fn(&R) -> V) -> Column
+pub fn column<A, R, V>(name: &'static str, rows: &[R], value: impl Fn(&R) -> V) -> Column
 where
     A: From<Vec<V>> + arrow::array::Array + 'static,
 {

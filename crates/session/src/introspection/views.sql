@@ -25,6 +25,13 @@ FROM own.users;
 CREATE VIEW pg_user AS
 SELECT name AS usename, oid AS usesysid, false AS usecreatedb, administers AS usesuper, rights FROM own.users;
 
+CREATE VIEW pg_stat_activity AS
+SELECT 5::INT AS datid, 'deltrie' AS datname, pid, NULL::INT AS leader_pid, usesysid, usename, application_name,
+    client_addr, NULL::TEXT AS client_hostname, client_port, backend_start, xact_start, query_start, state_change,
+    NULL::TEXT AS wait_event_type, NULL::TEXT AS wait_event, state, NULL::BIGINT AS backend_xid,
+    NULL::BIGINT AS backend_xmin, NULL::BIGINT AS query_id, query, 'client backend' AS backend_type, node
+FROM own.backends;
+
 CREATE VIEW pg_settings AS
 SELECT name, setting, NULL::TEXT AS unit, 'user' AS context, 'string' AS vartype FROM own.settings;
 

@@ -22,7 +22,8 @@ pub fn call(op: Op, args: Vec<Scalar>, data_type: SqlType) -> Scalar {
     let is_open = matches!(op, Op::Now | Op::Random(_) | Op::Parameter(_) | Op::Quoted(_) | Op::Numeral(_));
     // A plan can't tell apart all lists as literals.
     let is_list = matches!(&op, Op::Builtin(call) if call.function.returns_rows());
-    let constant = !is_open && !is_list && args.iter().all(|arg| arg.as_literal().is_some());
+    let has_effects = matches!(&op, Op::Function(udf) if udf.signature().volatility == datafusion::logical_expr::Volatility::Volatile);
+    let constant = !is_open && !has_effects && !is_list && args.iter().all(|arg| arg.as_literal().is_some());
     let given_bytes: usize = args.iter().filter_map(Scalar::as_literal).map(value_bytes).sum();
     let call = Scalar::call(op, args, data_type);
     if !constant {

@@ -5,74 +5,89 @@
 
 use std::sync::Arc;
 
-use arrow::array::{AsArray, RecordBatch, RecordBatchOptions};
+use arrow::array::{Array, AsArray, BooleanArray, RecordBatch, RecordBatchOptions};
 use arrow::buffer::BooleanBuffer;
 use arrow::datatypes::SchemaRef;
 use dataflow::PieceRows;
+use datafusion::logical_expr::Operator;
 use repr::Time;
-use trace::{Read, Updates};
+use trace::{Read, Snapshot, Updates};
 
 use super::Scan;
 use super::summary::Summarizer;
 use crate::Result;
 use crate::budget::refusable;
-use crate::scalar::{Evaluator, Scalar, build, schema_of};
+use crate::scalar::{Evaluator, Op, Scalar, build, schema_of};
 
 /// Sifting pays if it keeps at most one update in so many.
 const SIFTED_SHARE: usize = 8;
 
 type Cursor = Box<dyn Iterator<Item = trace::Result<Updates>> + Send>;
 
-/// The conditions of a scan that can be tested on any update.
-#[derive(Debug)]
-pub(super) struct Sieve {
+/// Some conditions of a scan that can be tested on any update.
+struct Sieve {
     /// Of the arrangement.
     columns: Vec<usize>,
     schema: SchemaRef,
     condition: Evaluator,
+    /// It is given up if it keeps more than one update in so many.
+    share: usize,
 }
 
 impl Sieve {
-    pub fn of(scan: &Scan) -> Result<Option<Self>> {
+    /// The last is to be tried first. One equality often keeps so few rows that to test the others would only cost more.
+    fn all_of(scan: &Scan) -> Result<Vec<Self>> {
         let conditions = scan.safe_conditions();
-        if conditions.is_empty() {
-            return Ok(None);
-        }
-        let condition = build::and(conditions);
+        let is_equality = |condition: &&Scalar| matches!(condition.as_call(), Some((Op::In | Op::Infix(Operator::Eq), _)));
+        let equality = conditions.iter().find(is_equality).filter(|_| conditions.len() > 1).cloned();
+        let all = (!conditions.is_empty()).then(|| (build::and(conditions), SIFTED_SHARE));
+        let sieves = all.into_iter().chain(equality.map(|equality| (equality, SIFTED_SHARE * SIFTED_SHARE)));
+        sieves.map(|(condition, share)| Self::new(scan, &condition, share)).collect()
+    }
+
+    fn new(scan: &Scan, condition: &Scalar, share: usize) -> Result<Self> {
         let used = condition.columns();
         let columns = used.iter().map(|column| scan.layout.columns[column.id]).collect();
         let schema = schema_of(&used);
-        Ok(Some(Self { columns, condition: Evaluator::new(&condition, &schema)?, schema }))
+        Ok(Self { columns, condition: Evaluator::new(condition, &schema)?, schema, share })
     }
 
     fn keeps(&self, updates: &Updates) -> Result<BooleanBuffer> {
         let options = RecordBatchOptions::new().with_row_count(Some(updates.len()));
         let rows = RecordBatch::try_new_with_options(self.schema.clone(), updates.columns.clone(), &options)?;
-        let (kept, valid) = refusable(|| self.condition.evaluate(&rows))?.as_boolean().clone().into_parts();
-        Ok(valid.map_or_else(|| kept.clone(), |valid| &kept & valid.inner()))
+        Ok(where_true(refusable(|| self.condition.evaluate(&rows))?.as_boolean()))
     }
+}
+
+fn where_true(tests: &BooleanArray) -> BooleanBuffer {
+    tests.nulls().map_or_else(|| tests.values().clone(), |valid| tests.values() & valid.inner())
 }
 
 /// One thread's share of a scan of the contents at one time.
 pub struct Lane {
     scan: Arc<Scan>,
     time: Time,
-    sieve: Option<Sieve>,
+    sieves: Vec<Sieve>,
+    /// The arrangement's column by which a summary ranks rows first, if it is one.
+    ranked_column: Option<usize>,
     summarizer: Option<Box<dyn Summarizer>>,
     /// Whether it gives the same for any updates that add up to the rows.
     is_linear: bool,
+    cannot_fail: bool,
     wants_only_negative: bool,
 }
 
 impl Lane {
     pub fn new(scan: Arc<Scan>, time: Time) -> Result<Self> {
         let request = &scan.request;
-        let is_safe = |scalar: &Scalar| !scalar.can_fail() && !scan.uses_count(scalar);
-        let are_safe = is_safe(&request.filter) && request.outputs.iter().all(|(_, output)| is_safe(output));
+        let ranked = request.summary.as_ref().and_then(|summary| request.outputs[summary.first_key()?].1.as_column());
+        let cannot_fail = !request.filter.can_fail() && !request.outputs.iter().any(|(_, output)| output.can_fail());
         Ok(Self {
-            is_linear: request.summary.as_ref().is_some_and(|summary| summary.is_linear()) && are_safe,
+            is_linear: request.summary.as_ref().is_some_and(|summary| summary.is_linear()) && cannot_fail,
+            cannot_fail,
             wants_only_negative: request.filter.conjuncts().first() == Some(&scan.count_is_negative()),
-            sieve: Sieve::of(&scan)?,
+            sieves: Sieve::all_of(&scan)?,
+            ranked_column: ranked.and_then(|column| scan.layout.columns.get(column.id).copied()),
             summarizer: scan.summarizer()?,
             scan,
             time,
@@ -94,13 +109,29 @@ impl Lane {
         if self.is_linear || self.summarizer.is_some() && !rows.has_retractions() {
             return Box::new(rows.terms(self.time, columns));
         }
-        let sift = |sieve: &Sieve| rows.sifted(&sieve.columns, SIFTED_SHARE, |updates| sieve.keeps(updates).ok());
-        let sifted = self.sieve.as_ref().filter(|_| may_sift).map(sift);
-        // Pieces are alike, since they are cut by hash.
-        if let Some(None) = sifted {
-            self.sieve = None;
+        let columns = columns.to_vec();
+        let sifted = may_sift.then(|| self.sift(&rows)).flatten();
+        Box::new(sifted.unwrap_or(rows).read(Read::contents(self.time).project(columns)))
+    }
+
+    fn sift(&mut self, rows: &Snapshot) -> Option<Snapshot> {
+        // A row that the ranking has no use for must still be able to fail the query.
+        let ranking = self.ranked_column.zip(self.summarizer.as_ref()).filter(|_| self.cannot_fail);
+        let ranked = ranking.and_then(|(column, top)| {
+            let may_be_first = |updates: &Updates| Some(where_true(&top.may_need(&updates.columns[0]).ok()??));
+            rows.sifted(&[column], SIFTED_SHARE, may_be_first)
+        });
+        if ranked.is_some() {
+            return ranked;
         }
-        Box::new(sifted.flatten().unwrap_or(rows).read(Read::contents(self.time).project(columns)))
+        loop {
+            let sieve = self.sieves.last()?;
+            match rows.sifted(&sieve.columns, sieve.share, |updates| sieve.keeps(updates).ok()) {
+                // Pieces are alike, since they are cut by hash.
+                None => self.sieves.pop(),
+                sifted => return sifted,
+            };
+        }
     }
 
     /// Rows to send, if there are any yet.

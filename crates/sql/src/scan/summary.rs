@@ -4,9 +4,10 @@
 //! often one is cut short, and each takes bounded memory.
 
 mod groups;
+mod packed;
 mod top;
 
-use arrow::array::RecordBatch;
+use arrow::array::{ArrayRef, BooleanArray, RecordBatch};
 use arrow::datatypes::SchemaRef;
 use repr::SqlType;
 use serde::{Deserialize, Serialize};
@@ -40,6 +41,10 @@ pub enum Partial {
 /// Makes summaries of signed batches.
 pub trait Summarizer: Send {
     fn add(&mut self, rows: &RecordBatch) -> Result<()>;
+    /// Which rows could still matter, by these values of [`Summary::first_key`]. `None` if any could.
+    fn may_need(&self, _first_key: &ArrayRef) -> Result<Option<BooleanArray>> {
+        Ok(None)
+    }
     /// Whether it is time to [`Self::take`].
     fn is_full(&self) -> bool;
     /// The summary of what has been added since the last call.
@@ -51,6 +56,11 @@ impl Summary {
     pub fn is_linear(&self) -> bool {
         let is_linear = |partial: &Partial| matches!(partial, Partial::Count(_) | Partial::Sum(_));
         matches!(self, Self::Groups { partials, .. } if partials.iter().all(is_linear))
+    }
+
+    /// The output that rows are ranked by first.
+    pub fn first_key(&self) -> Option<usize> {
+        if let Self::Top { order, .. } = self { order.first().map(|(key, ..)| *key) } else { None }
     }
 
     /// The types of its columns, given those of the scan's outputs. `None` if it can't be made of those.

@@ -25,6 +25,7 @@ use crate::kernel::text_bytes;
 use crate::scalar::{Evaluator, Op, Scalar};
 use crate::scan::keys::product;
 use crate::visit::visit_expressions;
+use crate::ast::Expr;
 use crate::{Catalog, Query, Relation, Result, Statement, ast};
 use step::{Rows, Step};
 
@@ -145,28 +146,33 @@ impl Query {
     /// Whether each use of a parameter is an operand of a comparison, perhaps with a cast. Its value then decides no type,
     /// and binding has put nothing else in its place.
     pub fn only_compares_parameters(&self) -> bool {
-        use ast::Expr;
-        fn is_parameter(expr: &Expr) -> bool {
-            match expr {
-                Expr::Nested(inner) | Expr::Cast { expr: inner, .. } => is_parameter(inner),
-                Expr::Value(value) => matches!(value.value, ast::Value::Placeholder(_)),
-                _ => false,
-            }
-        }
         let mut uses = 0;
         let mut compared = 0;
         _ = visit_expressions(&*self.query, |expr| {
-            let operands: Vec<&Expr> = match expr {
-                Expr::BinaryOp { left, op, right } if comparison(op).is_some() => vec![left, right],
-                Expr::Between { expr, low, high, .. } => vec![expr, low, high],
-                Expr::InList { list, .. } => list.iter().collect(),
-                _ => Vec::new(),
-            };
-            compared += operands.into_iter().filter(|operand| is_parameter(operand)).count();
+            compared += compared_operands(expr).into_iter().filter(|operand| is_parameter(operand)).count();
             uses += usize::from(matches!(expr, Expr::Value(_)) && is_parameter(expr));
             ControlFlow::<()>::Continue(())
         });
         uses == compared
+    }
+}
+
+/// Perhaps with a cast.
+pub(super) fn is_parameter(expr: &Expr) -> bool {
+    match expr {
+        Expr::Nested(inner) | Expr::Cast { expr: inner, .. } => is_parameter(inner),
+        Expr::Value(value) => matches!(value.value, ast::Value::Placeholder(_)),
+        _ => false,
+    }
+}
+
+/// None, unless `expr` is a comparison.
+pub(super) fn compared_operands(expr: &Expr) -> Vec<&Expr> {
+    match expr {
+        Expr::BinaryOp { left, op, right } if comparison(op).is_some() => vec![left, right],
+        Expr::Between { expr, low, high, .. } => vec![expr, low, high],
+        Expr::InList { list, .. } => list.iter().collect(),
+        _ => Vec::new(),
     }
 }
 

@@ -19,6 +19,9 @@ impl Prepared {
     /// `now` is the transaction's. It is needed only if [`Self::uses_now`].
     pub fn reach(&self, now: Option<Time>, parameters: &[ScalarValue]) -> Result<Reach> {
         Planning::Statement.run(|| {
+            if let Some(write) = self.keyed_from_template(parameters) {
+                return Ok(Reach::OneKey(write));
+            }
             let mut binder = self.binder(parameters);
             binder.transaction_time = now;
             let (bound, target) = bind_unoptimized(&mut binder, &self.statement)?;

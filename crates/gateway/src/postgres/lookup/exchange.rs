@@ -5,6 +5,7 @@
 
 use std::pin::pin;
 
+use session::activity::State;
 use sql::Result;
 
 use crate::postgres::connection::Connection;
@@ -71,6 +72,7 @@ impl Connection {
         if bind.parameters.len() != parsed.parameter_types.len() {
             return None;
         }
+        self.entry.begin(&parsed.listed_text);
         let parameters = parsed.decode_parameters(bind).ok()?;
         let (answer, _) =
             super::find(&self.frontend, &self.caller, &self.session, parsed, subject, &parameters, None).await?;
@@ -93,6 +95,7 @@ impl Connection {
             }
         });
         wire.put_with(b'Z', |output| output.extend_from_slice(b"I"));
+        self.entry.end(State::Idle);
         Some(())
     }
 }

@@ -18,7 +18,7 @@ use datafusion::physical_plan::aggregates::group_values::{GroupValues, new_group
 use datafusion::physical_plan::aggregates::order::GroupOrdering;
 use repr::SqlType;
 
-use super::{MAX_BYTES, Partial, Summarizer};
+use super::{MAX_BYTES, Partial, Summarizer, packed};
 use crate::Result;
 
 pub struct Groups {
@@ -76,12 +76,16 @@ impl Groups {
             })
         };
         let key_schema = Arc::new(Schema::new(&rows.fields()[..keys]));
+        let values = || match packed::group_values(&key_schema) {
+            Some(packed) => Ok(packed),
+            None => new_group_values(key_schema, &GroupOrdering::None),
+        };
         Ok(Self {
             keys,
             partials: partials.to_vec(),
             rows: rows.clone(),
             schema: schema.clone(),
-            values: (keys > 0).then(|| new_group_values(key_schema, &GroupOrdering::None)).transpose()?,
+            values: (keys > 0).then(values).transpose()?,
             count: 0,
             states: [Ok(State::Count(Vec::new()))]
                 .into_iter()

@@ -33,23 +33,22 @@ impl Top {
         self.kept_bytes += rows.get_array_memory_size();
         self.kept.push(rows);
     }
-
-    fn within_bound(&self, rows: &RecordBatch) -> Result<RecordBatch> {
-        let Some(bound) = self.bound.as_ref().map(Scalar::new) else { return Ok(rows.clone()) };
-        let (key, options) = self.order[0];
-        let within =
-            if options.descending { gt_eq(rows.column(key), &bound) } else { lt_eq(rows.column(key), &bound) }?;
-        let within = match within.nulls() {
-            Some(valid) if options.nulls_first => BooleanArray::new(within.values() | &!valid.inner(), None),
-            _ => within,
-        };
-        Ok(filter_record_batch(rows, &within)?)
-    }
 }
 
 impl Summarizer for Top {
+    fn may_need(&self, key: &ArrayRef) -> Result<Option<BooleanArray>> {
+        let Some(bound) = self.bound.as_ref().map(Scalar::new) else { return Ok(None) };
+        let (_, options) = self.order[0];
+        let within = if options.descending { gt_eq(key, &bound) } else { lt_eq(key, &bound) }?;
+        Ok(Some(match within.nulls() {
+            Some(valid) if options.nulls_first => BooleanArray::new(within.values() | &!valid.inner(), None),
+            _ => within,
+        }))
+    }
+
     fn add(&mut self, rows: &RecordBatch) -> Result<()> {
-        let rows = self.within_bound(rows)?;
+        let needed = self.may_need(rows.column(self.order[0].0))?;
+        let rows = needed.map_or_else(|| Ok(rows.clone()), |needed| filter_record_batch(rows, &needed))?;
         if rows.num_rows() > 0 {
             self.keep(rows);
         }
