@@ -36,3 +36,19 @@ def test_the_checker_objects_if_the_same_transactions_are_not_isolated(audited, 
         with audited(workers=1) as run:
             run.recorder.add_clients_for_long_runs(ROWS_PER_S)
             until_commits(run)
+
+
+def test_the_checker_objects_if_transfers_lose_updates(audited, monkeypatch):
+    execute = isolation.Transferrer.execute
+
+    def late_with_updates(self, connection, statement):
+        self.stopping.wait(0.3 if statement.startswith("UPDATE") else 0)
+        return execute(self, connection, statement)
+
+    monkeypatch.setattr(isolation.Transferrer, "levels", ["READ COMMITTED"])
+    monkeypatch.setattr(isolation.Transferrer, "pause_s", 0)
+    monkeypatch.setattr(isolation.Transferrer, "execute", late_with_updates)
+    with pytest.raises(AssertionError, match=audit.safety.answers_equal_recomputation.__name__):
+        with audited(workers=1) as run:
+            run.recorder.add_clients_for_long_runs(ROWS_PER_S)
+            until_commits(run)

@@ -363,7 +363,7 @@ def test_a_prepared_write_does_what_one_with_its_values_written_out_does(db):
         (insert, [(None, 1, 1, "", "", 1, None), (1, 1, 1, "", "", 1, None), ("x", 1, 1, "", "", 1, None)]),
         (insert + " ON CONFLICT (k) DO UPDATE SET s = excluded.s + %s", [(k, 5, 1, "", "", 1, None, 2) for k in (1, 4)]),
         ("UPDATE {} SET s = s + %s, d = d - %s WHERE k = %s", [(1, 1, 1), (32767, 0, 1), (None, 3, 4), (1, 1, 2**40)]),
-        ("UPDATE {} SET v = %s, c = %s WHERE k = %s AND c = %s", [("x", "y", 2, "b"), ("long", "", 2, "y"), ("z", "", 2, "y ")]),
+        ("UPDATE {} SET v = %s, c = %s WHERE k = %s AND c = %s", [("x", "y", 2, "b"), ("long", "", 2, "y"), ("z ", "", 2, "y")]),
         ("UPDATE {} SET k = %s WHERE k = %s", [(4, 4), (5, 4), (1, 2)]),
         ("DELETE FROM {} WHERE k = %s AND x < %s", [(5, 0), (None, 9), (5, 9)]),
     ]

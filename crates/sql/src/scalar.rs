@@ -268,6 +268,10 @@ impl Scalar {
         self.has_op(|op| matches!(op, Op::Case | Op::Coalesce | Op::And | Op::Or))
     }
 
+    pub fn has_parameter(&self) -> bool {
+        self.has_op(|op| matches!(op, Op::Parameter(_)))
+    }
+
     pub fn uses_now(&self) -> bool {
         self.has_op(|op| *op == Op::Now)
     }

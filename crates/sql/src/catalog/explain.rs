@@ -52,7 +52,8 @@ impl Catalog {
         for operator in bound.tree.operators() {
             if let Tree::Filter { input, predicates } = operator
                 && let Tree::Get { origin: logical_plan::Origin::Relation(relation), columns } = &**input
-                && let predicates = Vec::from_iter(predicates.iter().map(|predicate| predicate.at_time(&any_time)))
+                && let known = predicates.iter().filter(|predicate| !predicate.has_parameter())
+                && let predicates = Vec::from_iter(known.map(|predicate| predicate.at_time(&any_time)))
                 && let scan = Scan::of(self, relation, columns, &predicates, Vec::new())?
                 && let Some(keys) = scan.keys()
             {

@@ -125,10 +125,9 @@ fn filled(rows: &Bound, values: &[Scalar]) -> Bound {
 
 /// `scalar` with `values` for its parameters, and with the constants that this makes folded.
 fn fill(scalar: &Scalar, values: &[Scalar]) -> Scalar {
-    let has_parameter = || scalar.any(&mut |part| matches!(part.as_call(), Some((Op::Parameter(_), _))));
     match scalar.unmarked().as_call() {
         Some((&Op::Parameter(index), _)) => values[index].clone(),
-        Some((op, args)) if has_parameter() => {
+        Some((op, args)) if scalar.has_parameter() => {
             build::call(op.clone(), args.iter().map(|arg| fill(arg, values)).collect(), scalar.unmarked().data_type())
         }
         _ => scalar.clone(),

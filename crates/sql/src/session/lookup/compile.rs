@@ -13,7 +13,7 @@ use super::step::Step;
 use super::{LookupTarget, Program};
 use crate::bind::Bound;
 use crate::logical_plan::{Order, Origin, Top, Tree, with_used};
-use crate::scalar::{Column, Columns, Evaluator, Op, Scalar, build, schema_of};
+use crate::scalar::{Column, Columns, Evaluator, Scalar, build, schema_of};
 use crate::scan::keys::{access_paths, by_position, candidates, key_positions};
 use crate::{Catalog, Layout, Relation};
 
@@ -107,8 +107,7 @@ pub fn program(catalog: &Catalog, mut bound: Bound, schema: &SchemaRef) -> Optio
 fn take_constants(tree: &mut Tree) -> Vec<Scalar> {
     let constants = RefCell::new(Vec::new());
     let replace = |part: &Scalar| {
-        let has_parameter = || part.any(&mut |inner| matches!(inner.as_call(), Some((Op::Parameter(_), _))));
-        (part.uses_only(&Columns::new()) && has_parameter()).then(|| {
+        (part.uses_only(&Columns::new()) && part.has_parameter()).then(|| {
             let mut constants = constants.borrow_mut();
             constants.push(part.clone());
             Column::at(FIRST_CONSTANT_ID + constants.len() - 1, &part.data_type()).scalar()
