@@ -75,6 +75,10 @@ pub struct Context {
 }
 
 pub fn subject(query: &ast::Query, catalog: &Catalog) -> Subject {
+    let of_sequence = |expression: &ast::Expr| match rewrite::function_name(expression) {
+        Some(name) if sql::SEQUENCE_FUNCTIONS.contains(&&*name) => ControlFlow::Break(()),
+        _ => ControlFlow::Continue(()),
+    };
     let in_system = |name: &ast::ObjectName| match &parts(name)[..] {
         [.., schema, _] if schema == system::SCHEMA => ControlFlow::Break(()),
         _ => ControlFlow::Continue(()),
@@ -95,7 +99,7 @@ pub fn subject(query: &ast::Query, catalog: &Catalog) -> Subject {
     if system_table.is_break() {
         return Subject::Catalog;
     }
-    if names_a_relation {
+    if names_a_relation || visit_expressions(query, of_sequence).is_break() {
         return Subject::Data;
     }
     let mut otherwise = Subject::Data;
@@ -110,6 +114,15 @@ pub fn subject(query: &ast::Query, catalog: &Catalog) -> Subject {
         _ => ControlFlow::Continue(()),
     });
     catalog_function.break_value().unwrap_or(otherwise)
+}
+
+/// Whether `query` names `system.rejected_records`, whose rows must be read from the cluster.
+pub fn reads_rejected_records(query: &ast::Query) -> bool {
+    let names_it = |name: &ast::ObjectName| match &parts(name)[..] {
+        [.., schema, table] if schema == system::SCHEMA && table == system::REJECTED_RECORDS => ControlFlow::Break(()),
+        _ => ControlFlow::Continue(()),
+    };
+    visit_relations(query, names_it).is_break()
 }
 
 impl Context {

@@ -12,6 +12,8 @@ mod memory;
 pub mod monitor;
 pub mod pg_types;
 pub mod replaced;
+pub mod rewrite;
+mod sequences;
 pub mod staged;
 mod sweep;
 pub mod transaction;
@@ -34,6 +36,7 @@ pub struct Frontend {
     pub activity: activity::Activity,
     pub monitor: monitor::Monitor,
     stagings: staged::Stagings,
+    sequence_blocks: sequences::Blocks,
     pub session: sql::Session,
     pub memory: Arc<dyn MemoryPool>,
     /// The limit for one query or write. Subscriptions and the building of views have none.
@@ -52,6 +55,7 @@ impl Frontend {
             activity: activity::Activity::new(node.clone()),
             monitor: monitor::Monitor::new(node.clone()),
             stagings: staged::Stagings::default(),
+            sequence_blocks: sequences::Blocks::default(),
             session: sql::Session::spilling(node.query_space(), memory::spilling_bytes(&node)),
             node,
             memory,

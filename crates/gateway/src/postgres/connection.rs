@@ -94,7 +94,7 @@ impl Connection {
         entry.set_application(settings.chosen(APPLICATION).unwrap_or_default());
         let transaction = Transaction::new(&frontend, caller.clone()).while_wanted(interrupt.is_wanted());
         let (statements, portals) = (HashMap::new(), HashMap::new());
-        let session = frontend.session.clone();
+        let session = transaction.session();
         let recent_lookups = RecentLookups::default();
         Self { frontend, caller, wire, settings, session, interrupt, entry, transaction, statements, portals, recent_lookups }
     }

@@ -3,6 +3,7 @@
 //! A statement is planned with the catalog that the node already has, and again if the cluster turns out to have a
 //! newer one. Rights are checked again then too, since they may have just been taken away through another node.
 
+use std::pin::pin;
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
@@ -106,8 +107,14 @@ impl Connection {
     /// `is_last` says that an implicit transaction ends with this statement.
     pub async fn execute(&mut self, parsed: &Parsed, parameters: &[ScalarValue], is_last: bool) -> Result<Outcome> {
         // The other futures are so large that to move them would cost a good part of a lookup.
-        let Some(query @ Statement::Query(_)) = &parsed.statement else {
-            return Box::pin(self.execute_any(parsed, parameters, is_last)).await;
+        let query = match &parsed.statement {
+            Some(query @ Statement::Query(_)) => query,
+            Some(statement @ Statement::Write(write)) => {
+                let (rows, answer) = Box::pin(self.write_with_retries(parsed, statement, parameters, is_last)).await?;
+                let done = || Outcome::Done(write.verb.tag(rows));
+                return Ok(answer.map_or_else(done, |answer| Outcome::Rows(answer.of(write.verb))));
+            }
+            _ => return Box::pin(self.execute_any(parsed, parameters, is_last)).await,
         };
         self.begin_statement(false)?;
         Ok(Outcome::Rows(match self.look_up(parsed, query, parameters).await? {
@@ -131,7 +138,7 @@ impl Connection {
                 let tag = self.copy_from(copy).await?;
                 self.check_inserts(is_last).await.map(|()| Outcome::Done(tag))
             }
-            Statement::Alter(alter) => self.alter(alter, is_last).await.map(|()| Outcome::Done(alter.tag.into())),
+            Statement::Alter(alter) => Box::pin(self.alter(alter, parameters, is_last)).await.map(Outcome::Done),
             Statement::User(change) => {
                 self.change_user(change, is_last).await.map(|()| Outcome::Done(change.tag.into()))
             }
@@ -152,11 +159,7 @@ impl Connection {
                 }
                 Rows::text("EXPLAIN", vec![(PLAN_COLUMN.to_owned(), lines)]).map(Outcome::Rows)
             }
-            Statement::Write(write) => {
-                let (rows, answer) = self.write_with_retries(parsed, statement, parameters, is_last).await?;
-                Ok(answer
-                    .map_or_else(|| Outcome::Done(write.verb.tag(rows)), |answer| Outcome::Rows(answer.of(write.verb))))
-            }
+            Statement::Write(_) => unreachable!("`execute` runs writes itself"),
         }
     }
 
@@ -166,12 +169,12 @@ impl Connection {
         if let Ok(plan) = parsed.plan(session, &self.transaction.preview(&node.known_catalog())?, subject) {
             return Ok(plan);
         }
-        let latest = self.interrupt.guard(&mut self.wire, node.catalog()).await?;
+        let latest = self.interrupt.guard(&mut self.wire, Box::pin(node.catalog())).await?;
         parsed.plan(session, &self.transaction.preview(&latest)?, subject)
     }
 
     async fn plan_confirmed(&mut self, parsed: &Parsed, subject: &Statement) -> Result<Arc<Prepared>> {
-        self.interrupt.guard_briefly(&mut self.wire, self.transaction.catalog()).await?;
+        self.interrupt.guard_briefly(&mut self.wire, pin!(self.transaction.catalog())).await?;
         self.plan(parsed, subject).await
     }
 
@@ -187,7 +190,12 @@ impl Connection {
             introspection::Subject::Connection => frontend.node.known_catalog(),
             introspection::Subject::Catalog => self.interrupt.guard(&mut self.wire, frontend.node.catalog()).await?,
             introspection::Subject::System => {
-                facts = Some(frontend.monitor.facts().await);
+                let facts = facts.insert(frontend.monitor.facts().await);
+                if introspection::reads_rejected_records(query) {
+                    self.require(Rights::Read)?;
+                    facts.rejected_records =
+                        self.interrupt.guard(&mut self.wire, frontend.monitor.rejected_records()).await?;
+                }
                 frontend.node.known_catalog()
             }
         };
@@ -339,7 +347,7 @@ impl Connection {
         self.begin_statement(matches!(need, Need::Rights(Rights::Administer)))?;
         if self.require(need.clone()).is_err() {
             // They may have just been granted through another node.
-            self.interrupt.guard(&mut self.wire, self.frontend.node.catalog()).await?;
+            self.interrupt.guard(&mut self.wire, Box::pin(self.frontend.node.catalog())).await?;
             self.require(need)?;
         }
         self.transaction.check_writable()?;
@@ -354,7 +362,7 @@ impl Connection {
         for name in Vec::from_iter(self.portals.iter().filter_map(waiting)) {
             let Some(mut portal) = self.portals.remove(&name) else { continue };
             if let Some(query @ Statement::Query(_)) = &portal.parsed.statement {
-                portal.progress = Progress::Suspended(self.open(&portal.parsed, query, &portal.parameters).await?);
+                portal.progress = Progress::Suspended(Box::pin(self.open(&portal.parsed, query, &portal.parameters)).await?);
             }
             self.portals.insert(name, portal);
         }
@@ -403,7 +411,7 @@ impl Connection {
             let (rows, answer) = self.write(parsed, subject, parameters, false).await?;
             // The rows of a driver's batch share one lookup, and fail together.
             if answer.is_some() || !self.is_insert_next() {
-                self.check_inserts(is_last && answer.is_none()).await?;
+                Box::pin(self.check_inserts(is_last && answer.is_none())).await?;
             }
             return Ok((rows, answer));
         }
@@ -412,7 +420,7 @@ impl Connection {
         loop {
             let committed = async {
                 let rows = self.write(parsed, subject, parameters, true).await?;
-                self.transaction.commit().await.map(|()| rows)
+                Box::pin(self.transaction.commit()).await.map(|()| rows)
             };
             match committed.await {
                 Err(error) if error.sqlstate == SqlState::SERIALIZATION_FAILURE && attempt < ATTEMPTS => {
@@ -429,7 +437,7 @@ impl Connection {
     }
 
     /// The number of rows, and the answer if there is a `RETURNING`. A statement that `is_alone` in its transaction may commit.
-    async fn write(
+    pub async fn write(
         &mut self,
         parsed: &Parsed,
         subject: &Statement,
@@ -442,10 +450,10 @@ impl Connection {
         if parsed.schema.is_some() {
             parsed.check_unchanged(&plan.schema())?;
         }
-        let reach = self.interrupt.guard(&mut self.wire, self.transaction.reach(&plan, parameters)).await?;
+        let reach = self.interrupt.guard(&mut self.wire, pin!(self.transaction.reach(&plan, parameters))).await?;
         if let Some(Reach::OneKey(write)) = &reach {
             if !is_alone {
-                self.fetch_ahead(&plan, write).await?;
+                Box::pin(self.fetch_ahead(&plan, write)).await?;
             } else if let Some((rows, returned)) = self.transaction.commit_by_key(&plan, write).await? {
                 return Ok((rows, answer_of(&plan, returned, None)));
             }
@@ -455,7 +463,7 @@ impl Connection {
             let plan = parsed.plan(&self.session, catalog, subject)?;
             frontend.access.require(caller, plan.need()).map(|()| plan)
         };
-        let change = self.transaction.change(plan.clone(), reach, plan_again, parameters);
+        let change = Box::pin(self.transaction.change(plan.clone(), reach, plan_again, parameters));
         let (rows, returned) = self.interrupt.guard(&mut self.wire, change).await?;
         // The answer waits here for as long as its client takes to read it.
         let bytes: usize = returned.iter().map(kept_bytes).sum();
@@ -506,7 +514,7 @@ impl Connection {
             while let Some(batch) = reader.next_batch(ended)? {
                 self.require(need.clone())?;
                 let batch = table.settle_zone(batch, self.session.zone(), now)?;
-                self.transaction.insert(&table, &batch, now).map_err(|error| {
+                self.transaction.insert(&table, &batch, &self.session, now).map_err(|error| {
                     match reader.rows() - batch.num_rows() {
                         0 => error,
                         before => {
@@ -536,7 +544,14 @@ pub fn text_schema(names: impl IntoIterator<Item = String>) -> Arc<Schema> {
 
 fn copied_fields(table: &Relation, names: &[String]) -> Result<Vec<Field>> {
     if names.is_empty() {
-        return Ok(table.schema.fields().iter().map(|field| field.as_ref().clone()).collect());
+        return Ok(table
+            .schema
+            .fields()
+            .iter()
+            .enumerate()
+            .filter(|(at, _)| !table.is_generated(*at))
+            .map(|(_, field)| field.as_ref().clone())
+            .collect());
     }
     let field = |name: &String| match table.schema.field_with_name(name) {
         Ok(field) => Ok(field.clone()),

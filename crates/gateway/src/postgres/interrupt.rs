@@ -149,13 +149,17 @@ impl Interrupt {
             return work.await;
         }
         let (started, limit) = self.limit.unwrap_or_else(|| (Instant::now(), Duration::ZERO));
+        if self.limit.is_some() && started.elapsed() >= limit && !self.cancelled.has_changed().unwrap_or(true) {
+            return Err(timed_out(limit));
+        }
+        // Work that need not wait sets no timer.
         tokio::select! {
             biased;
             _ = self.cancelled.changed() => Err(cancelled()),
+            outcome = work => outcome,
             () = tokio::time::sleep(limit.saturating_sub(started.elapsed())), if self.limit.is_some() => {
                 Err(timed_out(limit))
             }
-            outcome = work => outcome,
         }
     }
 

@@ -157,7 +157,7 @@ impl Ingest {
                 let locked = parts.iter().filter(|part| self.admission.lock().is_locked(part.table.id));
                 locked.for_each(|part| _ = in_place(size_bytes, || part.key_hashes()));
                 let is_blocked = || self.admission.lock().would_hold_back(&claim.producer, parts);
-                self.core.patiently(self.budget.reserve(size_bytes, is_blocked)).await.map(Some)
+                Box::pin(self.core.patiently(self.budget.reserve(size_bytes, is_blocked))).await.map(Some)
             }
         };
         let updates = parts.iter().map(|part| part.updates.len()).sum();

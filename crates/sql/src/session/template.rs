@@ -67,6 +67,7 @@ impl Prepared {
         if self.parameter_types.is_empty()
             || self.uses_now
             || self.draws_constants
+            || self.effects.uses_sequences
             || self.size_bytes > MAX_PLAN_BYTES
             || !self.parameter_types.iter().all(is_plain)
             || self.declared_types.contains(&Some(Float32))
