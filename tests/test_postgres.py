@@ -2,7 +2,6 @@
 
 import contextlib
 import datetime as dt
-import ipaddress
 import math
 import socket
 import struct
@@ -442,12 +441,12 @@ def test_malformed_messages_get_errors_and_an_oversized_one_ends_the_connection(
 
 def test_a_binary_parameter_of_an_unknown_type_is_refused_and_its_text_is_stored(db):
     db.execute("CREATE TABLE t (words TEXT, number BIGINT)")
-    address = ipaddress.ip_address("10.0.0.1")
+    time = dt.time(10, tzinfo=dt.UTC)
     for column in ["words", "number"]:
-        with pytest.raises(errors.FeatureNotSupported, match="inet"):
-            db.execute(f"INSERT INTO t ({column}) VALUES (%b)", [address])
-    db.execute("INSERT INTO t (words) VALUES (%t), (%b)", [address, Json([1])])
-    assert sorted(db.execute("SELECT words FROM t")) == [("10.0.0.1",), ("[1]",)]
+        with pytest.raises(errors.FeatureNotSupported, match="timetz"):
+            db.execute(f"INSERT INTO t ({column}) VALUES (%b)", [time])
+    db.execute("INSERT INTO t (words) VALUES (%t), (%b)", [time, Json([1])])
+    assert sorted(db.execute("SELECT words FROM t")) == [("10:00:00+00:00",), ("[1]",)]
 
 
 def test_a_binary_real_gains_no_digits(db):

@@ -10,8 +10,8 @@ import time
 
 import psycopg
 import pytest
-from harness import Subscriber, eventually
-from harness.kafka import Broker
+from harness import Subscriber, deltrie, eventually
+from harness.kafka import Broker, MockCluster
 from harness.network import Network, in_namespace
 from harness.upstream import Upstream
 
@@ -117,6 +117,22 @@ def test_an_envelope_has_one_message_for_each_key_that_changed_and_a_source_read
         eventually(lambda source=source: node.sql(f"SELECT * FROM {source} ORDER BY k") == [(1, "c"), (3, None)])
 
 
+def test_a_source_and_a_sink_work_with_another_kind_of_broker_too(start_cluster):
+    cluster, brokers = start_cluster(), MockCluster()
+    events, out, _ = (brokers.topic(name) for name in ("events", "out", "out-progress"))
+    cluster[0].sql(f"CREATE SOURCE events (n INT) FROM KAFKA ({events.options}, format = 'json')")
+    cluster[0].sql(f"CREATE SINK s FROM events INTO KAFKA ({out.options}, format = 'json')")
+    for start in (0, 100):
+        for partition in range(events.partitions):
+            events.send(
+                *({"n": n} for n in range(start + partition, start + 100, events.partitions)), partition=partition
+            )
+        eventually(lambda start=start: cluster[0].sql("SELECT count(*) FROM events") == [(start + 100,)])
+        wait_delivered(cluster[0])
+        cluster.restart_all()
+    assert sorted(change["row"]["n"] for change in out.values()) == list(range(200))
+
+
 def test_a_table_follows_its_view_with_null_keys_and_odd_text_and_is_mended_if_another_changes_it(
     start_cluster, postgres
 ):
@@ -213,6 +229,75 @@ def test_a_backlog_outlasts_a_machines_loss_and_a_restart_of_all_and_then_is_let
         return True
 
     eventually(is_gone)
+
+
+def test_a_sink_that_is_behind_follows_a_view_that_was_replaced_and_a_table_that_was_altered(start_cluster, broker):
+    node, of_table, of_view = start_cluster()[0], broker.topic(), broker.topic()
+    node.sql("CREATE TABLE t (n INT); INSERT INTO t VALUES (1)")
+    node.sql("CREATE MATERIALIZED VIEW v AS SELECT n * 10 AS m FROM t")
+    for relation, topic in (("t", of_table), ("v", of_view)):
+        node.sql(f"CREATE SINK from_{relation} FROM {relation} INTO KAFKA ({topic.options}, format = 'json')")
+        node.sql(f"ALTER SINK from_{relation} PAUSE")
+    node.sql("INSERT INTO t VALUES (2)")
+    node.sql("ALTER TABLE t RENAME COLUMN n TO k")
+    node.sql("ALTER TABLE t ADD COLUMN n TEXT DEFAULT 'new'")
+    node.sql("CREATE OR REPLACE MATERIALIZED VIEW v AS SELECT k * 20 AS m FROM t")
+    node.sql("DELETE FROM t WHERE k = 1")
+    # Old versions are otherwise dropped after 20 s.
+    time.sleep(25)
+    for relation in "tv":
+        node.sql(f"ALTER SINK from_{relation} RESUME")
+    wait_delivered(node, sinks=2)
+    assert list(times_in(of_table).values()) == [[(1, 1)], [(2, 1)], [(1, -1)]]
+    assert of_table.values()[-1]["row"] == {"n": 1}
+    assert list(times_in(of_view).values()) == [[(10, 1)], [(20, 1)], [(10, -1), (40, 1)], [(20, -1)]]
+
+
+def test_a_newer_sink_takes_over_a_destination_and_the_older_stops(start_cluster, broker, postgres):
+    node, topic = start_cluster()[0], broker.topic()
+    node.sql("CREATE TABLE old (n INT PRIMARY KEY); CREATE TABLE new (n INT PRIMARY KEY)")
+    node.sql("INSERT INTO old VALUES (1); INSERT INTO new VALUES (2)")
+    postgres.sql("CREATE TABLE t (n INT)")
+    for table in ("old", "new"):
+        node.sql(f"CREATE SINK {table}_k FROM {table} INTO KAFKA ({topic.options}, format = 'json')")
+        node.sql(f"CREATE SINK {table}_p FROM {table} INTO POSTGRES (connection = '{postgres.url}', table = 't')")
+        wait_delivered(node, sinks=2)
+    stopped = "SELECT name FROM system.sinks WHERE state = 'stopped' AND error LIKE '%newer sink%' ORDER BY name"
+    eventually(lambda: node.sql(stopped) == [("old_k",), ("old_p",)])
+    node.sql("INSERT INTO old VALUES (3); INSERT INTO new VALUES (4)")
+    wait_delivered(node, sinks=2)
+    assert postgres.sql("SELECT * FROM t ORDER BY n") == [(2,), (4,)]
+    assert [change["row"]["n"] for change in topic.values()] == [1, 2, 4]
+
+
+def test_out_of_a_backup_they_wait_and_then_repeat_nothing(start_cluster, broker, postgres, tmp_path):
+    original, events, out = start_cluster(), broker.topic(), broker.topic()
+    node = original[0]
+    events.send({"n": 1})
+    postgres.sql("CREATE TABLE t (n INT)")
+    node.sql(f"CREATE SOURCE t (n INT) FROM KAFKA ({events.options}, format = 'json')")
+    node.sql(f"CREATE SINK s FROM t INTO KAFKA ({out.options}, format = 'json')")
+    node.sql(f"CREATE SINK p FROM t INTO POSTGRES (connection = '{postgres.url}', table = 't', key = 'n')")
+    eventually(lambda: node.sql("SELECT * FROM t"))
+    backup = deltrie("backup", tmp_path / "backup", "--at", node.address)
+    assert backup.returncode == 0, backup.stderr
+    events.send({"n": 2})
+    eventually(lambda: len(out.values()) == 2)
+    for lost in original.nodes:
+        lost.kill()
+    events.send({"n": 3})
+    node = start_cluster("restored")[0]
+    restore = deltrie("restore", tmp_path / "backup", "--at", node.address)
+    assert restore.returncode == 0, restore.stderr
+    eventually(lambda: node.sql("SELECT state FROM system.sinks") == [("paused",)] * 2)
+    assert node.sql("SELECT * FROM t") == [(1,)]
+    # A backup of a cluster without credentials has no passwords.
+    node.sql(f"ALTER SINK p SET (connection = '{postgres.url}')")
+    for what in ("SOURCE t", "SINK s", "SINK p"):
+        node.sql(f"ALTER {what} RESUME")
+    eventually(lambda: postgres.sql("SELECT * FROM t ORDER BY n") == [(1,), (2,), (3,)])
+    assert node.sql("SELECT count(*) FROM t") == [(3,)]
+    assert "backup" in failure(node) and len(out.values()) == 2
 
 
 def test_past_its_quota_a_kafka_sink_stops_and_a_postgres_sink_starts_over(start_cluster, broker, postgres):

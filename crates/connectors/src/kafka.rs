@@ -9,7 +9,8 @@ pub mod source;
 mod thread;
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use rdkafka::client::Client;
@@ -25,13 +26,16 @@ use crate::options::{Options, invalid};
 
 /// For one request.
 const TIMEOUT: Duration = Duration::from_secs(10);
+/// After this, brokers that have refused us are not waited for.
+const FIRST_WAIT: Duration = Duration::from_secs(1);
 const UNREACHABLE: SqlState = SqlState::new(b"08006");
 const UNDEFINED_TOPIC: SqlState = SqlState::new(b"42704");
 const MAX_TOPIC_BYTES: usize = 249;
 
 /// The options of sources and sinks alike.
-const OPTIONS: [&str; 12] = [
+const OPTIONS: [&str; 13] = [
     "brokers",
+    "check_crcs",
     "topic",
     "format",
     "envelope",
@@ -73,7 +77,11 @@ struct Topic {
 
 /// Keeps the library's last complaint. A call that fails mostly says only that it has timed out, and this says why.
 #[derive(Clone, Default)]
-struct Context(Arc<Mutex<Option<String>>>);
+struct Context {
+    complaint: Arc<Mutex<Option<String>>>,
+    /// Whether every broker has been tried in vain.
+    are_all_down: Arc<AtomicBool>,
+}
 
 impl Topic {
     fn of(options: &Options) -> Result<Self> {
@@ -86,6 +94,9 @@ impl Topic {
         config.set_log_level(RDKafkaLogLevel::Emerg);
         config.set("bootstrap.servers", options.require("brokers")?).set("client.id", "deltrie");
         config.set("socket.keepalive.enable", "true").set("enable.metrics.push", "false");
+        // On, this catches damage on a broker's disk. It is off by default, as in the library, since not every broker
+        // gives its own marks a checksum. Turn it on with Apache Kafka; see journal 491.
+        config.set("check.crcs", options.flag("check_crcs")?.to_string());
         let mut uses_tls = false;
         for (option, setting) in [
             ("tls_ca", "ssl.ca.pem"),
@@ -135,7 +146,6 @@ impl Topic {
             ("enable.auto.offset.store", "false"),
             ("isolation.level", "read_committed"),
             ("auto.offset.reset", "error"),
-            ("check.crcs", "true"),
             // Not every broker keeps to the size that is asked for.
             ("receive.message.max.bytes", "1000000000"),
             // Other requests wait behind a fetch.
@@ -146,10 +156,19 @@ impl Topic {
 
     /// How many partitions it has. `poll` lets the client hear the library's complaints.
     fn partitions(&self, client: &Client<Context>, poll: impl Fn()) -> Result<i32> {
-        let metadata = client.fetch_metadata(Some(&self.name), TIMEOUT).map_err(|error| {
+        let began = Instant::now();
+        let metadata = loop {
+            let wait = FIRST_WAIT.max(began.elapsed());
+            let error = match client.fetch_metadata(Some(&self.name), wait) {
+                Ok(metadata) => break metadata,
+                Err(error) => error,
+            };
             poll();
-            self.failure(error)
-        })?;
+            if self.context.are_all_down.swap(false, Relaxed) || began.elapsed() + wait >= TIMEOUT {
+                return Err(self.failure(error));
+            }
+            std::thread::sleep(FIRST_WAIT / 10);
+        };
         let topic = metadata.topics().first();
         match topic.and_then(|topic| topic.error()).map(RDKafkaErrorCode::from) {
             None if topic.is_some_and(|topic| !topic.partitions().is_empty()) => {
@@ -164,7 +183,7 @@ impl Topic {
     }
 
     fn failure(&self, error: KafkaError) -> Error {
-        let cause = self.context.0.lock().take().map_or_else(String::new, |cause| format!("; {cause}"));
+        let cause = self.context.complaint.lock().take().map_or_else(String::new, |cause| format!("; {cause}"));
         let hint = match error.rdkafka_error_code() {
             Some(RDKafkaErrorCode::MessageSizeTooLarge) => "Raise the topic's max.message.bytes.",
             _ => {
@@ -197,9 +216,10 @@ impl ClientContext for Context {
     fn log(&self, _: RDKafkaLogLevel, _: &str, _: &str) {}
 
     fn error(&self, error: KafkaError, reason: &str) {
-        use RDKafkaErrorCode::{AllBrokersDown, PartitionEOF};
-        if !matches!(error.rdkafka_error_code(), Some(AllBrokersDown | PartitionEOF)) {
-            *self.0.lock() = Some(reason.to_owned());
+        match error.rdkafka_error_code() {
+            Some(RDKafkaErrorCode::PartitionEOF) => {}
+            Some(RDKafkaErrorCode::AllBrokersDown) => self.are_all_down.store(true, Relaxed),
+            _ => *self.complaint.lock() = Some(reason.to_owned()),
         }
     }
 }
@@ -212,7 +232,7 @@ impl ProducerContext for Context {
     /// A message that is not delivered also makes its transaction fail.
     fn delivery(&self, outcome: &DeliveryResult, (): ()) {
         if let Err((error, _)) = outcome {
-            self.0.lock().get_or_insert_with(|| error.to_string());
+            self.complaint.lock().get_or_insert_with(|| error.to_string());
         }
     }
 }

@@ -75,7 +75,7 @@ pub struct Activity {
 
 /// A connection's entry, for as long as this lives.
 pub struct Entry {
-    pub pid: i32,
+    pid: i32,
     listed: Arc<Listed>,
     local: Local,
 }

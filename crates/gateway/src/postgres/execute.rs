@@ -89,7 +89,7 @@ impl Connection {
     ) -> Result<(Vec<sql::SqlType>, Option<Arc<Schema>>)> {
         self.begin_statement(false)?;
         if let Some((context, query)) = self.introspection(subject).await? {
-            let plan = context.plan(query, &parsed.declared, &[]).await?;
+            let plan = context.plan(query, &parsed.declared).await?;
             return Ok((plan.parameter_types(), Some(plan.schema())));
         }
         let mut plan = self.plan(parsed, subject).await?;
@@ -208,8 +208,15 @@ impl Connection {
         let settings = self.settings.all().chain(self.transaction_settings());
         let settings = settings.map(|(name, value)| (name, value.to_owned())).collect();
         let backends = introspection::Backends::for_query(query, &frontend.activity).await;
-        let context =
-            Context { catalog, facts, backends, pid: self.entry.pid, user: self.caller.name.clone(), settings, session: self.session.clone() };
+        let context = Context {
+            catalog,
+            facts,
+            backends,
+            user: self.caller.name.clone(),
+            process_id: self.interrupt.id,
+            settings,
+            session: self.session.clone(),
+        };
         Ok(Some((context, query)))
     }
 
@@ -248,7 +255,7 @@ impl Connection {
     /// The answer, none of whose rows is computed until it is asked for.
     pub async fn open(&mut self, parsed: &Parsed, subject: &Statement, parameters: &[ScalarValue]) -> Result<Rows> {
         if let Some((context, query)) = self.introspection(subject).await? {
-            let plan = context.plan(query, &parsed.declared, parameters).await?;
+            let plan = context.plan(query, &parsed.declared).await?;
             let time = if plan.needs_tick() {
                 Some(self.interrupt.guard(&mut self.wire, self.transaction.reading()).await?.time())
             } else {
@@ -344,7 +351,7 @@ impl Connection {
 
     pub async fn begin_change(&mut self, need: impl Into<Need>) -> Result<()> {
         let need = need.into();
-        self.begin_statement(matches!(need, Need::Rights(Rights::Administer)))?;
+        self.begin_statement(matches!(need, Need::Rights(Rights::Administer) | Need::AnyCreate))?;
         if self.require(need.clone()).is_err() {
             // They may have just been granted through another node.
             self.interrupt.guard(&mut self.wire, Box::pin(self.frontend.node.catalog())).await?;

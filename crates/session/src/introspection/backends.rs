@@ -6,13 +6,13 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, AsArray, BooleanArray, Int32Array, StringArray, TimestampMicrosecondArray};
 use arrow::datatypes::{DataType, Int64Type};
 use datafusion::logical_expr::{
-    ColumnarValue, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility,
+    ColumnarValue, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, TypeSignature, Volatility,
 };
 use sql::visit::{visit_expressions, visit_relations};
 use sql::{Error, Result, Rights, SqlState, ast};
 
 use super::tables::{Column, column, users};
-use super::{Context, parts, rewrite};
+use super::{Context, function_name, parts};
 use crate::activity::{Activity, Backend, Signal, State};
 
 const SIGNALS: [(&str, Signal); 2] = [("pg_cancel_backend", Signal::Cancel), ("pg_terminate_backend", Signal::Terminate)];
@@ -29,7 +29,7 @@ impl Backends {
         let stop_if = |found| if found { ControlFlow::Break(()) } else { ControlFlow::Continue(()) };
         let lists = visit_relations(query, |name| stop_if(parts(name).last().is_some_and(|it| it == "pg_stat_activity")));
         let signals = visit_expressions(query, |part| {
-            stop_if(rewrite::function_name(part).is_some_and(|name| SIGNALS.iter().any(|(known, _)| *known == name)))
+            stop_if(function_name(part).is_some_and(|name| SIGNALS.iter().any(|(known, _)| *known == name)))
         });
         let all = if lists.is_break() || signals.is_break() { activity.list().await } else { Vec::new() };
         Self { activity: activity.clone(), all }
@@ -86,11 +86,12 @@ pub fn table(context: &Context) -> Vec<Column> {
     ]
 }
 
-pub fn functions(context: Arc<Context>) -> impl Iterator<Item = Arc<ScalarUDF>> {
+pub fn functions(context: Arc<Context>) -> impl Iterator<Item = (String, (Arc<ScalarUDF>, sql::SqlType))> {
     SIGNALS.into_iter().map(move |(name, signal)| {
         // Being volatile, it is called only when the query runs, and only for the rows that reach it.
-        let signature = Signature::any(1, Volatility::Volatile);
-        Arc::new(Signalling { name, signal, signature, context: context.clone() }.into())
+        let signature = Signature::one_of(vec![TypeSignature::Nullary, TypeSignature::VariadicAny], Volatility::Volatile);
+        let function = Signalling { name, signal, signature, context: context.clone() };
+        (name.to_owned(), (Arc::new(function.into()), sql::SqlType::Boolean))
     })
 }
 
@@ -110,15 +111,15 @@ impl ScalarUDFImpl for Signalling {
         &self.signature
     }
 
-    fn return_type(&self, arguments: &[DataType]) -> datafusion::common::Result<DataType> {
-        match arguments {
-            [pid] if pid.is_integer() || pid.is_string() || pid.is_null() => Ok(DataType::Boolean),
-            _ => Err(Error::new(SqlState::UNDEFINED_FUNCTION, format!("{}() takes one integer", self.name)).raise()),
-        }
+    fn return_type(&self, _: &[DataType]) -> datafusion::common::Result<DataType> {
+        Ok(DataType::Boolean)
     }
 
     fn invoke_with_args(&self, arguments: ScalarFunctionArgs) -> datafusion::common::Result<ColumnarValue> {
-        let pids = arguments.args[0].to_array(arguments.number_rows)?;
+        let [pids] = &arguments.args[..] else {
+            return Err(Error::new(SqlState::UNDEFINED_FUNCTION, format!("{}() takes one integer", self.name)).raise());
+        };
+        let pids = pids.to_array(arguments.number_rows)?;
         let pids = sql::convert(&pids, &sql::SqlType::Int64).map_err(Error::raise)?;
         let signal = |pid: Option<i64>| pid.map(|pid| self.context.signal(pid, self.signal)).transpose();
         let found = pids.as_primitive::<Int64Type>().iter().map(signal).collect::<Result<BooleanArray>>();

@@ -4,15 +4,16 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::{Arc, LazyLock};
 
-use arrow::array::{ArrayRef, BooleanArray, Int16Array, Int32Array, RecordBatch, StringArray};
+use arrow::array::{ArrayRef, BooleanArray, Int16Array, Int32Array, Int64Array, RecordBatch, StringArray};
 use arrow::datatypes::FieldRef;
 use datafusion::catalog::{MemorySchemaProvider, SchemaProvider};
 use datafusion::datasource::MemTable;
 use datafusion_pg_catalog::pg_catalog::PG_CATALOG_TABLES;
 use pgwire::api::Type;
-use sql::{Catalog, Edition, Kind, Relation, Result, Rights, SqlType};
+use sql::{Body, Catalog, Edition, Form, Kind, Object, Relation, Result, Rights, SqlType};
 
-use super::{Context, rewrite, system};
+use super::references::built_in_type;
+use super::{Context, constraints, library, system};
 use crate::access::ADMINISTRATOR;
 use crate::pg_types::{modifier, postgres_type, size_bytes};
 
@@ -35,11 +36,12 @@ const FIXED_OIDS: [(&str, i32); 8] = [
 const FIRST_CATALOG_OID: i32 = 14_000;
 /// Above those of relations.
 const FIRST_DEFAULT_OID: i32 = 3 << 29;
+const FIRST_LABEL_OID: i32 = 7 << 28;
 
 /// The number, the schema and the name of each table that every cluster has.
 pub static BUILT_IN: LazyLock<Vec<(i32, &str, &str)>> = LazyLock::new(|| {
     let names: BTreeSet<_> =
-        PG_CATALOG_TABLES.iter().copied().chain(rewrite::VIEWS.keys().map(String::as_str)).collect();
+        PG_CATALOG_TABLES.iter().copied().chain(library::VIEWS.keys().map(String::as_str)).collect();
     let of_catalog = (FIRST_CATALOG_OID..).zip(names).map(|(oid, name)| {
         let oid = FIXED_OIDS.iter().find(|(fixed, _)| *fixed == name).map_or(oid, |(_, fixed)| *fixed);
         let (schema, name) = name.split_once('.').unwrap_or(("pg_catalog", name));
@@ -115,6 +117,11 @@ pub fn schemas(catalog: &Catalog) -> Vec<(i32, &str)> {
     built_in.into_iter().chain(catalog.schemas().map(|(id, name)| (oid_of(id), name))).collect()
 }
 
+fn schema_numbers(catalog: &Catalog) -> impl Fn(&str) -> Option<i32> {
+    let numbers = BTreeMap::from_iter(schemas(catalog).into_iter().map(|(oid, name)| (name, oid)));
+    move |name| numbers.get(name).copied()
+}
+
 fn key(relation: &Relation) -> &[usize] {
     relation.layout.as_ref().map_or(&[], |layout| &layout.key)
 }
@@ -130,7 +137,11 @@ pub fn of(context: &Context) -> Result<Arc<dyn SchemaProvider>> {
         ("definitions", definitions(&context.catalog)),
         ("schemas", schema_list(&context.catalog)),
         ("system_relations", system_relations()),
-        ("columns", columns(&classes)),
+        ("columns", columns(&classes, &context.catalog)),
+        ("types", types(&context.catalog)),
+        ("labels", labels(&context.catalog)),
+        ("constraints", constraint_list(&context.catalog)),
+        ("sequences", sequence_list(&context.catalog)),
         ("indexes", indexes(&classes)),
         ("dependencies", dependencies(&classes, &context.catalog)),
         ("users", roles(&context.catalog)),
@@ -155,8 +166,7 @@ where
 }
 
 fn relations(classes: &[Class], catalog: &Catalog) -> Vec<Column> {
-    let schemas = schemas(catalog);
-    let schema_oid = |wanted: &str| schemas.iter().find(|(_, name)| *name == wanted).map(|(oid, _)| *oid);
+    let schema_oid = schema_numbers(catalog);
     let has_index = |class: &Class| classes.iter().any(|index| index.on.map(oid) == Some(class.oid));
     vec![
         column::<Int32Array, _, _>("oid", classes, |class| class.oid),
@@ -216,21 +226,39 @@ fn system_relations() -> Vec<Column> {
     ]
 }
 
-fn columns(classes: &[Class]) -> Vec<Column> {
+fn columns(classes: &[Class], catalog: &Catalog) -> Vec<Column> {
     let of_system = SYSTEM_OIDS.zip(system::TABLES.iter().map(|(_, schema)| Vec::from_iter(schema.fields())));
     let all = classes.iter().map(|class| (class.oid, class.fields())).chain(of_system);
     let rows = all.flat_map(|(oid, fields)| (1..).zip(fields).map(move |(number, field)| (oid, number, field)));
     let rows: Vec<(i32, i16, &FieldRef)> = rows.collect();
     let owners = BTreeMap::from_iter(classes.iter().map(|class| (class.oid, class.on.unwrap_or(class.relation))));
-    let declared = |row: &(i32, i16, &FieldRef)| declared_type(owners.get(&row.0).copied(), row.2);
+    let declared = |row: &(i32, i16, &FieldRef)| declared_type(owners.get(&row.0).copied(), row.2, catalog);
     // As in PostgreSQL, NOT NULL is a table's constraint, and not what is known of a view's or an index's values.
     let derived = BTreeSet::from_iter(classes.iter().filter(|class| class.kind() != "r").map(|class| class.oid));
     let tables = classes.iter().filter(|class| class.on.is_none());
-    let defaults =
-        tables.flat_map(|table| table.relation.defaults().map(|(at, sql)| ((table.oid, at as i16 + 1), sql)));
+    let declarations = tables.filter_map(|class| match &class.relation.form {
+        Form::Table(table) => Some((1..).zip(&table.columns).map(|(number, column)| ((class.oid, number), column))),
+        _ => None,
+    });
+    let declarations = BTreeMap::<(i32, i16), _>::from_iter(declarations.flatten());
+    let declaration = |row: &(i32, i16, &FieldRef)| declarations.get(&(row.0, row.1));
+    let of_tables = classes.iter().filter(|class| class.on.is_none());
+    let defaults = of_tables.flat_map(|it| it.relation.defaults().map(|(at, sql)| ((it.oid, at as i16 + 1), sql)));
+    let mut defaults = BTreeMap::from_iter(defaults);
+    // As in PostgreSQL, an identity column has no default, and a generated one has its expression there.
+    for (at, column) in &declarations {
+        defaults.extend(column.generated.as_deref().map(|sql| (*at, sql)));
+        if column.identity.is_some() {
+            defaults.remove(at);
+        }
+    }
     let defaults = BTreeMap::from_iter((FIRST_DEFAULT_OID..).zip(defaults).map(|(oid, (at, sql))| (at, (oid, sql))));
     let default = |row: &(i32, i16, &FieldRef)| defaults.get(&(row.0, row.1));
     vec![
+        column::<BooleanArray, _, _>("is_always", &rows, |row| declaration(row).and_then(|column| column.identity)),
+        column::<BooleanArray, _, _>("is_generated", &rows, |row| {
+            declaration(row).is_some_and(|it| it.generated.is_some())
+        }),
         column::<Int32Array, _, _>("default_oid", &rows, |row| default(row).map(|(oid, _)| *oid)),
         column::<StringArray, _, _>("default_value", &rows, |row| default(row).map(|(_, sql)| *sql)),
         column::<Int32Array, _, _>("relation", &rows, |row| row.0),
@@ -239,16 +267,118 @@ fn columns(classes: &[Class]) -> Vec<Column> {
         column::<BooleanArray, _, _>("nullable", &rows, |row| row.2.is_nullable() || derived.contains(&row.0)),
         column::<Int32Array, _, _>("type_oid", &rows, |row| declared(row).0.oid() as i32),
         column::<StringArray, _, _>("type_name", &rows, |row| declared(row).0.name().to_owned()),
+        column::<StringArray, _, _>("type_schema", &rows, |row| declared(row).0.schema().to_owned()),
         column::<Int16Array, _, _>("type_size", &rows, |row| size_bytes(&declared(row).0)),
         column::<Int32Array, _, _>("type_modifier", &rows, |row| declared(row).1),
     ]
 }
 
 /// The type of a column of `owner`, and its modifier.
-fn declared_type(owner: Option<&Relation>, field: &FieldRef) -> (Type, i32) {
+fn declared_type(owner: Option<&Relation>, field: &FieldRef, catalog: &Catalog) -> (Type, i32) {
     let data_type = SqlType::of_field(field);
     let declared = owner.and_then(|owner| owner.type_modifier(field.name()));
-    (postgres_type(&data_type), declared.unwrap_or_else(|| modifier(&data_type)))
+    let prefix = if data_type.item().is_some() { "_" } else { "" };
+    // In answers these are told as text.
+    let own = match data_type.item().unwrap_or(&data_type) {
+        SqlType::Opaque(name) => built_in_type(&format!("{prefix}{name}")),
+        SqlType::Enum(own) => created_types(catalog).find(|object| object.name.sql() == own.name).map(|object| {
+            let (name, oid) = (format!("{prefix}{}", object.name.name), oid_of(object.id) + prefix.len() as i32);
+            Type::new(name, oid as u32, postgres_types::Kind::Simple, object.name.schema.clone())
+        }),
+        _ => None,
+    };
+    (own.unwrap_or_else(|| postgres_type(&data_type)), declared.unwrap_or_else(|| modifier(&data_type)))
+}
+
+/// The enums and domains. The type of an array of one is numbered after it.
+pub fn created_types(catalog: &Catalog) -> impl Iterator<Item = &Object> {
+    catalog.objects().map(Arc::as_ref).filter(|object| matches!(object.body, Body::Enum(_) | Body::Domain(_)))
+}
+
+fn types(catalog: &Catalog) -> Vec<Column> {
+    let schema_oid = schema_numbers(catalog);
+    let rows = Vec::from_iter(created_types(catalog).map(|object| match &object.body {
+        Body::Domain(domain) => (object, Some(domain), catalog.base_of(domain).ok()),
+        _ => (object, None, None),
+    }));
+    let base = |data_type: &SqlType| declared_type(None, &Arc::new(data_type.field("")), catalog).0.oid() as i32;
+    vec![
+        column::<Int32Array, _, _>("oid", &rows, |row| oid_of(row.0.id)),
+        column::<StringArray, _, _>("name", &rows, |row| row.0.name.name.clone()),
+        column::<Int32Array, _, _>("schema_oid", &rows, |row| schema_oid(&row.0.name.schema)),
+        column::<Int32Array, _, _>("base_oid", &rows, |row| row.2.as_ref().map(|(data_type, _)| base(data_type))),
+        column::<Int32Array, _, _>("modifier", &rows, |row| {
+            row.2.as_ref().map_or(-1, |(data_type, own)| own.unwrap_or_else(|| modifier(data_type)))
+        }),
+        column::<BooleanArray, _, _>("not_null", &rows, |row| row.1.is_some_and(|domain| domain.not_null)),
+        column::<StringArray, _, _>("default_value", &rows, |row| row.1.and_then(|domain| domain.default.clone())),
+    ]
+}
+
+fn labels(catalog: &Catalog) -> Vec<Column> {
+    let mut rows = Vec::new();
+    for object in catalog.objects() {
+        let Body::Enum(labels) = &object.body else { continue };
+        rows.extend((1..).zip(labels).map(|(position, label)| (oid_of(object.id), position, label.as_str())));
+    }
+    let rows = Vec::from_iter((FIRST_LABEL_OID..).zip(rows));
+    vec![
+        column::<Int32Array, _, _>("oid", &rows, |(oid, _)| *oid),
+        column::<Int32Array, _, _>("type_oid", &rows, |(_, row)| row.0),
+        column::<Int32Array, _, _>("position", &rows, |(_, row)| row.1),
+        column::<StringArray, _, _>("label", &rows, |(_, row)| row.2),
+    ]
+}
+
+fn constraint_list(catalog: &Catalog) -> Vec<Column> {
+    let (rows, schema_oid) = (constraints::all(catalog), schema_numbers(catalog));
+    let array = |numbers: &[usize]| sql::array_of(numbers.iter().map(|number| Some(number.to_string())));
+    vec![
+        column::<Int32Array, _, _>("oid", &rows, |row| row.oid),
+        column::<StringArray, _, _>("name", &rows, |row| row.name),
+        column::<StringArray, _, _>("schema_name", &rows, |row| row.schema),
+        column::<Int32Array, _, _>("schema_oid", &rows, |row| schema_oid(row.schema)),
+        column::<StringArray, _, _>("kind", &rows, |row| row.kind),
+        column::<Int32Array, _, _>("relation", &rows, |row| row.table),
+        column::<Int32Array, _, _>("type_oid", &rows, |row| row.domain),
+        column::<StringArray, _, _>("key", &rows, |row| (!row.columns.is_empty()).then(|| array(&row.columns))),
+        column::<BooleanArray, _, _>("is_enforced", &rows, |row| row.is_enforced),
+        column::<Int32Array, _, _>("target", &rows, |row| row.target.as_ref().map_or(0, |target| target.table)),
+        column::<StringArray, _, _>("target_key", &rows, |row| {
+            row.target.as_ref().map(|target| array(&target.columns))
+        }),
+        column::<StringArray, _, _>("on_update", &rows, |row| {
+            row.target.as_ref().map_or(" ", |target| target.on_update)
+        }),
+        column::<StringArray, _, _>("on_delete", &rows, |row| {
+            row.target.as_ref().map_or(" ", |target| target.on_delete)
+        }),
+    ]
+}
+
+pub fn sequences(catalog: &Catalog) -> impl Iterator<Item = &Object> {
+    catalog.objects().map(Arc::as_ref).filter(|object| object.sequence().is_some())
+}
+
+fn sequence_list(catalog: &Catalog) -> Vec<Column> {
+    let rows = Vec::from_iter(catalog.objects().filter_map(|object| Some((object, object.sequence()?))));
+    let schema_oid = schema_numbers(catalog);
+    let number =
+        |object: &Object| Some(catalog.current(object.owner?)?.position_of(object.sequence()?.column?)? as i32 + 1);
+    vec![
+        column::<Int32Array, _, _>("oid", &rows, |row| oid_of(row.0.id)),
+        column::<StringArray, _, _>("name", &rows, |row| row.0.name.name.clone()),
+        column::<StringArray, _, _>("schema_name", &rows, |row| row.0.name.schema.clone()),
+        column::<Int32Array, _, _>("schema_oid", &rows, |row| schema_oid(&row.0.name.schema)),
+        column::<Int32Array, _, _>("owner", &rows, |row| row.0.owner.map(oid_of)),
+        column::<Int32Array, _, _>("column_number", &rows, |row| number(row.0)),
+        column::<StringArray, _, _>("type_name", &rows, |row| row.1.type_name()),
+        column::<Int64Array, _, _>("start", &rows, |row| row.1.start),
+        column::<Int64Array, _, _>("step", &rows, |row| row.1.increment),
+        column::<Int64Array, _, _>("lowest", &rows, |row| row.1.min),
+        column::<Int64Array, _, _>("highest", &rows, |row| row.1.max),
+        column::<BooleanArray, _, _>("cycles", &rows, |row| row.1.cycles),
+    ]
 }
 
 fn indexes(classes: &[Class]) -> Vec<Column> {

@@ -7,11 +7,11 @@ use std::sync::{Arc, LazyLock};
 
 use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, Int64Array, ListArray, StringBuilder, UInt32Array};
 use arrow::buffer::OffsetBuffer;
-use arrow::datatypes::{DataType, Int64Type};
+use arrow::datatypes::{DataType, Int32Type, Int64Type};
 use repr::SqlType;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
-use super::{Body, Builtin, Nulls, SECTIONS, Type, internal};
+use super::{Body, Builtin, Nulls, Type, callable, internal};
 use crate::kernel::array::{self, Item};
 use crate::kernel::{Room, convert, json, printed};
 use crate::{Error, Result, Zone};
@@ -57,7 +57,7 @@ impl Invocation {
                 Type::Item => *column = Arc::new(printed::texts(column, data_type)?),
                 Type::ShownArray => *column = Arc::new(printed::shown(column, data_type, &arguments.zone)?),
                 Type::AsJson => *column = Arc::new(json::of_values(column, data_type, &arguments.zone)?),
-                Type::Is(_) | Type::ArrayOf(_) | Type::Array => {}
+                Type::Is(_) | Type::ArrayOf(_) | Type::Array | Type::Any => {}
             }
         }
         let is_lenient = self.function.nulls == Nulls::Lenient;
@@ -95,6 +95,7 @@ impl Invocation {
                 Ok(Arc::new(ListArray::new(field, OffsetBuffer::from_lengths(lengths), items, None)))
             }
             Body::Columns(body) => body(&arguments),
+            Body::Bound(_) | Body::Library => Err(Error::internal(format!("{} has no kernel", self.function))),
         }
     }
 
@@ -178,7 +179,10 @@ impl<'a> Row<'a> {
 
     pub fn bigint(self, argument: usize) -> i64 {
         let (column, index) = self.place(argument);
-        column.as_primitive::<Int64Type>().value(index)
+        match column.as_primitive_opt::<Int32Type>() {
+            Some(narrow) => narrow.value(index).into(),
+            None => column.as_primitive::<Int64Type>().value(index),
+        }
     }
 
     pub fn boolean_or(self, argument: usize, default: bool) -> bool {
@@ -225,7 +229,7 @@ impl Serialize for Builtin {
 impl<'de> Deserialize<'de> for &'static Builtin {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         static ALL: LazyLock<HashMap<(String, u8), &Builtin>> = LazyLock::new(|| {
-            let all = SECTIONS.iter().flat_map(|(_, functions)| *functions).chain(internal::all());
+            let all = callable().chain(internal::all());
             all.map(|function| ((function.to_string(), function.version), function)).collect()
         });
         let name = <(String, u8)>::deserialize(deserializer)?;

@@ -1,7 +1,7 @@
 //! Runs a scan over the pieces of a large arrangement, each in the cheapest way that gives the same answer.
 //!
-//! Runs are merged only where that can matter. Unmerged, they hold rows that have been retracted, so only expressions that
-//! can't fail may see them.
+//! Runs are merged only where that can matter. Unmerged, they hold rows that have been retracted, so no error in an
+//! expression that sees them may reach the reader.
 
 use std::sync::Arc;
 
@@ -24,7 +24,7 @@ const SIFTED_SHARE: usize = 8;
 
 type Cursor = Box<dyn Iterator<Item = trace::Result<Updates>> + Send>;
 
-/// Some conditions of a scan that can be tested on any update.
+/// Some conditions of a scan that can be tested on any update. If one fails, the runs are merged after all.
 struct Sieve {
     /// Of the arrangement.
     columns: Vec<usize>,
@@ -37,8 +37,11 @@ struct Sieve {
 impl Sieve {
     /// The last is to be tried first. One equality often keeps so few rows that to test the others would only cost more.
     fn all_of(scan: &Scan) -> Result<Vec<Self>> {
-        let conditions = scan.safe_conditions();
-        let is_equality = |condition: &&Scalar| matches!(condition.as_call(), Some((Op::In | Op::Infix(Operator::Eq), _)));
+        // One on text may be slow, and there are more updates than rows.
+        let is_quick = |it: &Scalar| it.columns().iter().all(|column| column.data_type.arrow().is_primitive());
+        let mut conditions = scan.request.filter.conjuncts();
+        conditions.retain(|it| !scan.uses_count(it) && !it.is_volatile() && (!it.can_fail() || is_quick(it)));
+        let is_equality = |condition: &&Scalar| !condition.can_fail() && matches!(condition.as_call(), Some((Op::In | Op::Infix(Operator::Eq), _)));
         let equality = conditions.iter().find(is_equality).filter(|_| conditions.len() > 1).cloned();
         let all = (!conditions.is_empty()).then(|| (build::and(conditions), SIFTED_SHARE));
         let sieves = all.into_iter().chain(equality.map(|equality| (equality, SIFTED_SHARE * SIFTED_SHARE)));

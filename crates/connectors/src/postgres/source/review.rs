@@ -1,6 +1,6 @@
 //! Acts on the changes to the upstream's tables that its log does not show.
 //!
-//! A table that no longer fits is stopped. One that has new columns gets them. If rows may have been rewritten, the source
+//! A table that no longer fits is stopped. One that has new columns or labels gets them. If rows may have been rewritten, the source
 //! takes a new snapshot, and until that is published its tables stay as they were.
 
 use std::collections::HashMap;
@@ -71,11 +71,7 @@ pub async fn carry_out(task: &Task, verdicts: &[(Followed, Verdict)]) -> Result<
 /// No write of the source may be under way.
 pub async fn widen(task: &Task, widenings: Vec<Widening>) -> Result<()> {
     for Widening { table, shape } in widenings {
-        let stop = |_: &mut Catalog, source: &mut Connector| {
-            table.stop(source, &format!("it has {} columns now", shape.columns.len()));
-            Ok(())
-        };
-        task.alter(stop).await?;
+        table.widen(task, &shape, |_| ()).await?;
     }
     Ok(())
 }
