@@ -181,6 +181,9 @@ wrong. An entry describes the commit that it names, and is not kept up to date.
 - [510](510-who-waits-for-a-tick.md) Who waits for a tick?
 - [511](511-what-does-an-idle-node-do.md) What does an idle node do?
 - [512](512-where-is-a-subscribers-batch-made.md) Where is a subscriber's batch made?
+- [520](520-how-does-a-read-learn-its-time.md) How does a read learn its time, and what is left of a lookup?
+- [521](521-how-do-the-owners-share-a-scan.md) How do the owners share a scan?
+- [522](522-what-does-a-small-write-cost.md) What does a small write cost, and must each key wait a tick?
 - [290](290-why-was-the-build-slow.md) Why was the build slow, and which words do we use?
 - [460](460-how-is-a-definition-bound-by-id.md) How is a definition bound by id?
 - [470](470-how-are-json-and-arrays-held.md) How are JSON and arrays held?
