@@ -61,6 +61,9 @@ struct WaitingReader {
 /// keep only this share of the limit, which leaves most of the room for deletes.
 const MAX_OVERFLOW_PERCENT: usize = 4;
 
+/// Ticks may come every few milliseconds, and must not each cost something for every view that they leave alone.
+const TIDY_MS: u64 = 100;
+
 type Job = Box<dyn FnOnce(&mut WorkerState) + Send>;
 
 /// The node's workers. Their queues are bounded by their senders, each of which waits for an answer or for a tick.
@@ -251,7 +254,7 @@ impl WorkerState {
             self.overflow = Overflow::default();
         }
         if !is_full {
-            self.worker.set_compaction_mode(if self.cannot_spill && memory.is_past(Mark::Tidy) {
+            self.worker.set_compaction_mode(if self.cannot_spill && memory.is_past(Mark::Spill) {
                 CompactionMode::Memory
             } else {
                 CompactionMode::Time
@@ -259,7 +262,7 @@ impl WorkerState {
         } else {
             self.worker.set_compaction_mode(CompactionMode::LastBytes);
             let (limit_bytes, workers) = (memory.limit_bytes() as usize, overflow_bytes.len());
-            let is_acute = memory.is_past(Mark::Views);
+            let is_acute = memory.is_past(Mark::Full);
             let shortage = Shortage { share_bytes: limit_bytes / workers, is_acute };
             // A worker may have what the others leave, and never less than its share.
             let others = overflow_bytes.iter().enumerate().filter(|(other, _)| *other != index);
@@ -355,6 +358,7 @@ async fn run(
     let memory = mover.memory();
     let _reuse = heap::BlockReuse::begin();
     let mut tuning = Tuning {
+        tidy_ms: TIDY_MS,
         clock: thread_work_time,
         wall_clock: crate::system::steady_time,
         program: crate::replicas::build_id(),
