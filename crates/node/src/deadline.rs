@@ -285,8 +285,10 @@ mod tests {
     fn a_wait_behind_locks_ends_in_time_after_a_failure_though_ticks_go_on_and_never_without_one() {
         let origin = Instant::now();
         let at = |second| origin + Duration::from_secs(second);
-        let is_overdue =
-            |ended, now| Pulse { committed: at(now), generation_ended: at(ended), ..Pulse::new(origin) }.is_overdue_in_queue(at(10), at(now));
+        let is_overdue = |ended, now| {
+            Pulse { committed: at(now), generation_ended: at(ended), ..Pulse::new(origin) }
+                .is_overdue_in_queue(at(10), at(now))
+        };
         assert!(!is_overdue(12, 22) && is_overdue(12, 23));
         assert!(!is_overdue(9, 60));
     }

@@ -278,7 +278,9 @@ impl Scenario {
             0..4 => {
                 self.world.pause(coordinator, until_replaced);
                 let other = self.any_member();
-                self.cut(2 * until_replaced, |from, to| [from, to].contains(&coordinator) && ![from, to].contains(&other));
+                self.cut(2 * until_replaced, |from, to| {
+                    [from, to].contains(&coordinator) && ![from, to].contains(&other)
+                });
             }
             4..6 => self.cut(until_replaced, |from, to| from == coordinator || to == coordinator),
             6 => {

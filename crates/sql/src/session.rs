@@ -465,7 +465,8 @@ impl Prepared {
     fn literal_batch(&self, rows: &[Vec<Scalar>]) -> Result<RowStream> {
         let column =
             |index: usize| ScalarValue::iter_to_array(rows.iter().filter_map(|row| row[index].as_literal()).cloned());
-        let columns = self.columns.fields().iter().enumerate().map(|(index, field)| as_promised(&column(index)?, field));
+        let columns =
+            self.columns.fields().iter().enumerate().map(|(index, field)| as_promised(&column(index)?, field));
         let batch = RecordBatch::try_new(self.columns.clone(), columns.collect::<Result<_>>()?)?;
         Ok(futures::stream::iter([Ok(batch)]).boxed())
     }

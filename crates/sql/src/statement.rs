@@ -356,7 +356,12 @@ fn parse_explain(text: &str, tokens: &[TokenWithSpan]) -> Result<Statement> {
     }
     if let Some(rest) = after_analyze(tokens) {
         let rest = &rest[rest.iter().take_while(|token| is_word(token, "verbose")).count()..];
-        return match rest.first().filter(|first| !is_word(first, "explain")).map(|_| parse_one(text, rest)).transpose()? {
+        return match rest
+            .first()
+            .filter(|first| !is_word(first, "explain"))
+            .map(|_| parse_one(text, rest))
+            .transpose()?
+        {
             Some(query @ Statement::Query(_)) => Ok(Statement::ExplainAnalyze(Box::new(query))),
             _ => Err(Error::unsupported("EXPLAIN ANALYZE of anything but a query")),
         };
@@ -376,7 +381,11 @@ fn after_analyze(tokens: &[TokenWithSpan]) -> Option<&[TokenWithSpan]> {
     let is_analyze = |token| is_word(token, "analyze") || is_word(token, "analyse");
     match tokens {
         [first, rest @ ..] if is_analyze(first) => Some(rest),
-        [open, only, close, rest @ ..] if open.token == Token::LParen && is_analyze(only) && close.token == Token::RParen => Some(rest),
+        [open, only, close, rest @ ..]
+            if open.token == Token::LParen && is_analyze(only) && close.token == Token::RParen =>
+        {
+            Some(rest)
+        }
         _ => None,
     }
 }

@@ -95,7 +95,11 @@ impl Guest {
     }
 
     pub fn check_not_terminated(&self) -> io::Result<()> {
-        if self.is_terminated() { Err(io::Error::new(io::ErrorKind::ConnectionAborted, "it was terminated")) } else { Ok(()) }
+        if self.is_terminated() {
+            Err(io::Error::new(io::ErrorKind::ConnectionAborted, "it was terminated"))
+        } else {
+            Ok(())
+        }
     }
 
     /// For a protocol in which a few bytes start a call, and many calls run at once.

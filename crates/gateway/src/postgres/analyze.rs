@@ -10,7 +10,12 @@ use super::statement::Parsed;
 
 impl Connection {
     /// The lines that follow the plan. A lookup is timed by the long path.
-    pub async fn analyze(&mut self, parsed: &Parsed, subject: &Statement, values: &[ScalarValue]) -> Result<Vec<String>> {
+    pub async fn analyze(
+        &mut self,
+        parsed: &Parsed,
+        subject: &Statement,
+        values: &[ScalarValue],
+    ) -> Result<Vec<String>> {
         let began = Instant::now();
         let (plan, source) = self.read(parsed, subject).await?;
         if plan.locks_rows() || !matches!(subject, Statement::Query(Query { as_of: None, .. })) {

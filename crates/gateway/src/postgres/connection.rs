@@ -83,7 +83,14 @@ pub enum Progress {
 }
 
 impl Connection {
-    pub fn new(frontend: Arc<Frontend>, caller: Caller, wire: Wire, settings: Settings, key: &Key, interrupt: Interrupt) -> Self {
+    pub fn new(
+        frontend: Arc<Frontend>,
+        caller: Caller,
+        wire: Wire,
+        settings: Settings,
+        key: &Key,
+        interrupt: Interrupt,
+    ) -> Self {
         let (guest, cancel) = (wire.guest(), key.canceller());
         let entry = frontend.activity.register(key.id, &caller.name, guest.client, move |signal| {
             if signal == Signal::Terminate {
@@ -96,7 +103,19 @@ impl Connection {
         let (statements, portals) = (HashMap::new(), HashMap::new());
         let session = transaction.session();
         let recent_lookups = RecentLookups::default();
-        Self { frontend, caller, wire, settings, session, interrupt, entry, transaction, statements, portals, recent_lookups }
+        Self {
+            frontend,
+            caller,
+            wire,
+            settings,
+            session,
+            interrupt,
+            entry,
+            transaction,
+            statements,
+            portals,
+            recent_lookups,
+        }
     }
 
     /// Returns when the client says goodbye, or with what ended the connection.

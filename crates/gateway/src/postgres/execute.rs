@@ -369,7 +369,8 @@ impl Connection {
         for name in Vec::from_iter(self.portals.iter().filter_map(waiting)) {
             let Some(mut portal) = self.portals.remove(&name) else { continue };
             if let Some(query @ Statement::Query(_)) = &portal.parsed.statement {
-                portal.progress = Progress::Suspended(Box::pin(self.open(&portal.parsed, query, &portal.parameters)).await?);
+                portal.progress =
+                    Progress::Suspended(Box::pin(self.open(&portal.parsed, query, &portal.parameters)).await?);
             }
             self.portals.insert(name, portal);
         }

@@ -344,7 +344,9 @@ impl Admission {
     /// Says whether `wanted` is now held, under the escalation that `request` was granted.
     pub fn lock_at_once(&mut self, request: Number, wanted: &LockSet) -> bool {
         let local_topology = self.local_topology.filter(|(generation, _)| *generation == request.generation);
-        local_topology.is_some_and(|(_, node)| self.escalations.take(&self.locks, Ticket { node, number: request.number }, wanted))
+        local_topology.is_some_and(|(_, node)| {
+            self.escalations.take(&self.locks, Ticket { node, number: request.number }, wanted)
+        })
     }
 
     fn deny(&mut self, request: u64, denial: Denial) {
@@ -409,10 +411,16 @@ impl Admission {
     pub fn give_up_behind_locks(&mut self, is_overdue: impl Fn(Instant) -> bool) {
         let is_late = |write: &Write| {
             let is_locked_out = || write.parts.iter().any(|part| part.is_locked(&self.locks, None, None));
-            write.stage.is_none() && write.producer().is_none() && !write.has_lock() && is_overdue(write.began) && is_locked_out()
+            write.stage.is_none()
+                && write.producer().is_none()
+                && !write.has_lock()
+                && is_overdue(write.began)
+                && is_locked_out()
         };
         while let Some(write) = self.waiting.iter().position(is_late).and_then(|index| self.waiting.remove(index)) {
-            write.fail(unavailable("a failure, and then other transactions' locks, have held this write up for too long"));
+            write.fail(unavailable(
+                "a failure, and then other transactions' locks, have held this write up for too long",
+            ));
         }
     }
 
@@ -453,7 +461,10 @@ impl Admission {
                 }
                 Ok(BroadcastCommand::Deescalate { number, table, keys }) => {
                     let refused = self.locks.deescalate(Ticket { node: *from, number }, table, keys);
-                    refused.into_iter().filter(|it| it.node == me).for_each(|it| self.deny(it.number, Denial::Deadlock));
+                    refused
+                        .into_iter()
+                        .filter(|it| it.node == me)
+                        .for_each(|it| self.deny(it.number, Denial::Deadlock));
                 }
                 Err(error) => tracing::error!(%error, "an order can't be read, by any member"),
             }

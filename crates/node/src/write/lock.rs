@@ -160,12 +160,7 @@ impl Ingest {
     }
 
     /// Asks in each generation, until one grants it. A lock that is to be extended does not outlast its own.
-    async fn request_lock(
-        self: &Arc<Self>,
-        aim: Aim,
-        wanted: &LockSet,
-        if_locked: IfLocked,
-    ) -> Result<Sent> {
+    async fn request_lock(self: &Arc<Self>, aim: Aim, wanted: &LockSet, if_locked: IfLocked) -> Result<Sent> {
         loop {
             let mut sent = None;
             let broadcast = |number: Number| {

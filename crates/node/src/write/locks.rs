@@ -55,7 +55,11 @@ pub struct Request {
 impl Request {
     /// The lock that it would make or extend.
     fn lock(&self) -> Ticket {
-        if let Aim::Extend(number) | Aim::Escalate(number) = self.aim { Ticket { number, ..self.ticket } } else { self.ticket }
+        if let Aim::Extend(number) | Aim::Escalate(number) = self.aim {
+            Ticket { number, ..self.ticket }
+        } else {
+            self.ticket
+        }
     }
 
     fn extends(&self) -> bool {

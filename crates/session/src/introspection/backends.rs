@@ -15,7 +15,8 @@ use super::tables::{Column, column, users};
 use super::{Context, function_name, parts};
 use crate::activity::{Activity, Backend, Signal, State};
 
-const SIGNALS: [(&str, Signal); 2] = [("pg_cancel_backend", Signal::Cancel), ("pg_terminate_backend", Signal::Terminate)];
+const SIGNALS: [(&str, Signal); 2] =
+    [("pg_cancel_backend", Signal::Cancel), ("pg_terminate_backend", Signal::Terminate)];
 
 /// The cluster's connections, as of the start of one query.
 pub struct Backends {
@@ -27,7 +28,8 @@ impl Backends {
     /// Other nodes are asked only if `query` needs them.
     pub async fn for_query(query: &ast::Query, activity: &Activity) -> Self {
         let stop_if = |found| if found { ControlFlow::Break(()) } else { ControlFlow::Continue(()) };
-        let lists = visit_relations(query, |name| stop_if(parts(name).last().is_some_and(|it| it == "pg_stat_activity")));
+        let lists =
+            visit_relations(query, |name| stop_if(parts(name).last().is_some_and(|it| it == "pg_stat_activity")));
         let signals = visit_expressions(query, |part| {
             stop_if(function_name(part).is_some_and(|name| SIGNALS.iter().any(|(known, _)| *known == name)))
         });
@@ -45,8 +47,11 @@ impl Context {
     fn signal(&self, pid: i64, signal: Signal) -> Result<bool> {
         let Some(backend) = self.backends.all.iter().find(|it| i64::from(it.pid) == pid) else { return Ok(false) };
         if backend.user != *self.user && !self.administers() {
-            return Err(Error::new(SqlState::INSUFFICIENT_PRIVILEGE, "permission denied to stop another user's connection")
-                .with_hint("That takes ADMINISTER."));
+            return Err(Error::new(
+                SqlState::INSUFFICIENT_PRIVILEGE,
+                "permission denied to stop another user's connection",
+            )
+            .with_hint("That takes ADMINISTER."));
         }
         self.backends.activity.signal(backend, signal);
         Ok(true)
@@ -89,7 +94,8 @@ pub fn table(context: &Context) -> Vec<Column> {
 pub fn functions(context: Arc<Context>) -> impl Iterator<Item = (String, (Arc<ScalarUDF>, sql::SqlType))> {
     SIGNALS.into_iter().map(move |(name, signal)| {
         // Being volatile, it is called only when the query runs, and only for the rows that reach it.
-        let signature = Signature::one_of(vec![TypeSignature::Nullary, TypeSignature::VariadicAny], Volatility::Volatile);
+        let signature =
+            Signature::one_of(vec![TypeSignature::Nullary, TypeSignature::VariadicAny], Volatility::Volatile);
         let function = Signalling { name, signal, signature, context: context.clone() };
         (name.to_owned(), (Arc::new(function.into()), sql::SqlType::Boolean))
     })

@@ -150,7 +150,10 @@ pub fn of(context: &Arc<Context>) -> BTreeMap<String, (Arc<ScalarUDF>, SqlType)>
         let function = Function { name: name.clone(), returns: returns.arrow(), body, signature, context };
         (name, (Arc::new(function.into()), returns))
     };
-    all.chain(Referent::ALL.into_iter().flat_map(references::conversions)).map(entry).chain(super::backends::functions(context.clone())).collect()
+    all.chain(Referent::ALL.into_iter().flat_map(references::conversions))
+        .map(entry)
+        .chain(super::backends::functions(context.clone()))
+        .collect()
 }
 
 impl ScalarUDFImpl for Function {

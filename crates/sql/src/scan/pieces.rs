@@ -41,7 +41,9 @@ impl Sieve {
         let is_quick = |it: &Scalar| it.columns().iter().all(|column| column.data_type.arrow().is_primitive());
         let mut conditions = scan.request.filter.conjuncts();
         conditions.retain(|it| !scan.uses_count(it) && !it.is_volatile() && (!it.can_fail() || is_quick(it)));
-        let is_equality = |condition: &&Scalar| !condition.can_fail() && matches!(condition.as_call(), Some((Op::In | Op::Infix(Operator::Eq), _)));
+        let is_equality = |condition: &&Scalar| {
+            !condition.can_fail() && matches!(condition.as_call(), Some((Op::In | Op::Infix(Operator::Eq), _)))
+        };
         let equality = conditions.iter().find(is_equality).filter(|_| conditions.len() > 1).cloned();
         let all = (!conditions.is_empty()).then(|| (build::and(conditions), SIFTED_SHARE));
         let sieves = all.into_iter().chain(equality.map(|equality| (equality, SIFTED_SHARE * SIFTED_SHARE)));

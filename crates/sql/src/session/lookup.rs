@@ -19,13 +19,13 @@ use repr::{ArrangementId, Time};
 use trace::Updates;
 
 use super::{Prepared, as_promised, bind};
+use crate::ast::Expr;
 use crate::bind::{Binder, comparison};
 use crate::budget::{Planning, refusable};
 use crate::kernel::text_bytes;
 use crate::scalar::{Evaluator, Op, Scalar};
 use crate::scan::keys::product;
 use crate::visit::visit_expressions;
-use crate::ast::Expr;
 use crate::{Catalog, Query, Relation, Result, Statement, ast};
 use step::{Rows, Step};
 

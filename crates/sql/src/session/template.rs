@@ -46,7 +46,9 @@ impl Prepared {
     /// The row of a plain `INSERT`.
     pub(super) fn row_from_template(&self, parameters: &[ScalarValue]) -> Option<Vec<Vec<Scalar>>> {
         let Template::Insert = self.template()? else { return None };
-        Planning::Statement.run(|| Ok(self.literals(parameters).and_then(|it| filled(&self.bound, &it).literal_rows(1)))).ok()?
+        Planning::Statement
+            .run(|| Ok(self.literals(parameters).and_then(|it| filled(&self.bound, &it).literal_rows(1))))
+            .ok()?
     }
 
     fn literals(&self, parameters: &[ScalarValue]) -> Option<Vec<Scalar>> {
@@ -77,7 +79,9 @@ impl Prepared {
             return None;
         }
         if !self.needs_lock() {
-            let has_one_row = |tree: &&Tree| matches!(tree, Tree::Map { .. }) || matches!(tree, Tree::Rows { rows, .. } if rows.len() == 1);
+            let has_one_row = |tree: &&Tree| {
+                matches!(tree, Tree::Map { .. }) || matches!(tree, Tree::Rows { rows, .. } if rows.len() == 1)
+            };
             return self.bound.tree.operators().iter().all(has_one_row).then_some(Template::Insert);
         }
         let mut binder = self.binder(&[]);

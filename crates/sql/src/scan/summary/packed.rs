@@ -68,7 +68,11 @@ impl<W: Word> Packed<W> {
         let values = &data.buffer::<T>(0)[..column.len()];
         let bits = 8 * size_of::<T>();
         match column.nulls() {
-            None => self.words.iter_mut().zip(values).for_each(|(word, &value)| *word = *word << (bits + 1) | value.into().into()),
+            None => self
+                .words
+                .iter_mut()
+                .zip(values)
+                .for_each(|(word, &value)| *word = *word << (bits + 1) | value.into().into()),
             Some(valid) => {
                 for ((word, &value), is_valid) in self.words.iter_mut().zip(values).zip(valid) {
                     *word = *word << (bits + 1) | if is_valid { value.into().into() } else { W::from(1) << bits };
