@@ -162,6 +162,10 @@ wrong. An entry describes the commit that it names, and is not kept up to date.
 - [380](380-where-do-rows-go-that-do-not-fit.md) Where do rows go that don't fit in memory?
 - [430](430-what-stops-first-on-a-filling-disk.md) What stops first on a filling disk?
 - [530](530-how-does-a-write-larger-than-memory-take-effect-at-one-time.md) How does a write larger than memory take effect at one time?
+- [531](531-what-does-a-worker-do-while-it-waits-for-the-disk.md) What does a worker do while it waits for the disk?
+- [532](532-how-does-a-query-spill.md) How does a query spill?
+- [533](533-what-does-it-cost-to-be-beyond-memory.md) What does it cost to be beyond memory?
+- [534](534-what-did-nodes-weigh.md) What did nodes weigh?
 - [390](390-what-is-a-backup-made-of.md) What is a backup made of?
 - [391](391-how-do-rows-expire.md) How do rows expire?
 
@@ -173,6 +177,8 @@ wrong. An entry describes the commit that it names, and is not kept up to date.
 **Sources and sinks**
 
 - [490](490-how-does-a-sinks-backlog-last.md) How does a sink's backlog last?
+- [491](491-how-are-kafkas-messages-read.md) How are Kafka's messages read?
+- [492](492-how-does-a-sink-fence-its-last-writer.md) How does a sink fence its last writer?
 
 **The project**
 
@@ -183,10 +189,16 @@ wrong. An entry describes the commit that it names, and is not kept up to date.
 - [510](510-who-waits-for-a-tick.md) Who waits for a tick?
 - [511](511-what-does-an-idle-node-do.md) What does an idle node do?
 - [512](512-where-is-a-subscribers-batch-made.md) Where is a subscriber's batch made?
+- [520](520-how-does-a-read-learn-its-time.md) How does a read learn its time, and what is left of a lookup?
+- [521](521-how-do-the-owners-share-a-scan.md) How do the owners share a scan?
+- [522](522-what-does-a-small-write-cost.md) What does a small write cost, and must each key wait a tick?
+- [513](513-how-do-a-groups-aggregates-come-together.md) How do a group's aggregates come together?
+- [514](514-when-is-a-whole-copy-cheaper.md) When is a whole copy cheaper?
 - [290](290-why-was-the-build-slow.md) Why was the build slow, and which words do we use?
 - [460](460-how-is-a-definition-bound-by-id.md) How is a definition bound by id?
 - [470](470-how-are-json-and-arrays-held.md) How are JSON and arrays held?
 - [471](471-what-does-a-new-label-cost.md) What does a new label of an enum cost?
+- [472](472-can-one-planner-answer-tools-too.md) Can one planner answer tools too?
 - [480](480-where-does-a-source-keep-its-place.md) Where does a source keep its place, and who runs it?
 - [481](481-how-does-a-snapshot-meet-the-log.md) How does a snapshot meet the log, and what does the log not say?
 

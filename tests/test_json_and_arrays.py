@@ -28,6 +28,7 @@ POOLS = {
     "text": ["a", "b", "", "0", "aa", "a,b,,é", ","],
     "text[]": PATHS,
     "bigint": ["0", "1", "2", "-1", "-2", "5"],
+    "integer": ["0", "1", "2", "-1", "-2", "5"],
     "boolean": ["true", "false"],
     "inet": ["10.1.2.3", "10.1.2.3/16", "10.1/16", "010.0.0.0/8", "0.0.0.0/0", "::1", "::FFFF:1.2.3.4/120", "1.2.3", "::/129"],
 }
@@ -45,7 +46,8 @@ ITEMS = {
     "date": ["2024-01-01", "-infinity"],
     "timestamp": ["2024-01-01 10:00", "10000-01-01"],
 }
-CALLS = re.findall(r"^\| `(.*?)` \| (rows of )?`", (Path(__file__).parents[1] / "docs/functions.md").read_text(), re.MULTILINE)
+PAGE = (Path(__file__).parents[1] / "docs/functions.md").read_text()
+CALLS = re.findall(r"^\| `(.*?)` \| (rows of )?`", PAGE[PAGE.index("## Reading JSON") :], re.MULTILINE)
 
 
 @pytest.fixture(scope="module")

@@ -61,6 +61,9 @@ struct WaitingReader {
 /// keep only this share of the limit, which leaves most of the room for deletes.
 const MAX_OVERFLOW_PERCENT: usize = 4;
 
+/// Ticks may come every few milliseconds, and must not each cost something for every view that they leave alone.
+const TIDY_MS: u64 = 100;
+
 type Job = Box<dyn FnOnce(&mut WorkerState) + Send>;
 
 /// The node's workers. Their queues are bounded by their senders, each of which waits for an answer or for a tick.
@@ -70,6 +73,8 @@ pub struct Workers {
     pub spill: Arc<Spill>,
     /// Set for good once a snapshot's chunk can't be read. Snapshots are then verified before they are taken over.
     pub have_met_damage: AtomicBool,
+    /// The last tick that they have been given.
+    pub last_opened: Mutex<Time>,
 }
 
 struct Handle {
@@ -153,6 +158,7 @@ impl Workers {
             causes,
             spill,
             have_met_damage: AtomicBool::new(false),
+            last_opened: Mutex::default(),
         })
     }
 
@@ -160,8 +166,11 @@ impl Workers {
         self.handles.len()
     }
 
-    /// How many have work at hand.
-    pub fn busy(&self) -> usize {
+    /// How many have work at hand, while a tick later than `committed` is open. Merges between ticks can wait for a core.
+    pub fn busy_after(&self, committed: Time) -> usize {
+        if *self.last_opened.lock() <= committed {
+            return 0;
+        }
         self.handles.iter().filter(|handle| handle.step.lock().is_some()).count()
     }
 
@@ -245,7 +254,7 @@ impl WorkerState {
             self.overflow = Overflow::default();
         }
         if !is_full {
-            self.worker.set_compaction_mode(if self.cannot_spill && memory.is_past(Mark::Tidy) {
+            self.worker.set_compaction_mode(if self.cannot_spill && memory.is_past(Mark::Spill) {
                 CompactionMode::Memory
             } else {
                 CompactionMode::Time
@@ -253,7 +262,7 @@ impl WorkerState {
         } else {
             self.worker.set_compaction_mode(CompactionMode::LastBytes);
             let (limit_bytes, workers) = (memory.limit_bytes() as usize, overflow_bytes.len());
-            let is_acute = memory.is_past(Mark::Views);
+            let is_acute = memory.is_past(Mark::Full);
             let shortage = Shortage { share_bytes: limit_bytes / workers, is_acute };
             // A worker may have what the others leave, and never less than its share.
             let others = overflow_bytes.iter().enumerate().filter(|(other, _)| *other != index);
@@ -349,6 +358,7 @@ async fn run(
     let memory = mover.memory();
     let _reuse = heap::BlockReuse::begin();
     let mut tuning = Tuning {
+        tidy_ms: TIDY_MS,
         clock: thread_work_time,
         wall_clock: crate::system::steady_time,
         program: crate::replicas::build_id(),

@@ -258,7 +258,7 @@ impl Catalog {
                 other => Err(wrong_kind(&other.name, "materialized view")),
             },
             Command::Nothing => Ok(Altered::nothing()),
-            Command::CreateAs { .. } | Command::Lock { .. } => {
+            Command::CreateAs { .. } | Command::Lock { .. } | Command::Truncate { .. } => {
                 Err(Error::unsupported(format!("here, {}", statement.tag)))
             }
             Command::Type { name, change } => self.change_type(name, change, &statement.path),
@@ -340,7 +340,7 @@ impl Catalog {
         let makers = indexes.chain(self.relations().filter(|relation| !is_index(relation)));
         let mut seen = HashSet::new();
         let offers = makers.flat_map(|relation| &relation.offers).filter(|offer| seen.insert(*offer));
-        Offer::with_fallbacks(&Vec::from_iter(offers.cloned()))
+        offers.cloned().collect()
     }
 
     fn insert(&mut self, definition: Definition) {

@@ -49,6 +49,8 @@ pub enum Statement {
     Alter(Alter),
     /// For [`Catalog::explain`](crate::Catalog::explain).
     Explain(Box<Statement>),
+    /// Of a query, for [`Prepared::analyze`](crate::Prepared::analyze).
+    ExplainAnalyze(Box<Statement>),
     CopyFrom(CopyFrom),
     CopyTo(CopyTo),
     Declare(Declare),
@@ -349,8 +351,20 @@ fn select_all(text: &str, name: &[TokenWithSpan]) -> Result<Box<ast::Query>> {
 /// `EXPLAIN [MATERIALIZED] VIEW v` asks what `EXPLAIN SUBSCRIBE v` does: how `v` is kept up to date.
 fn parse_explain(text: &str, tokens: &[TokenWithSpan]) -> Result<Statement> {
     let starts_with = |words: &[&str]| tokens.first().is_some_and(|first| words.iter().any(|w| is_word(first, w)));
-    if starts_with(&["analyze", "analyse", "explain"]) {
-        return Err(Error::unsupported(format!("EXPLAIN {}", tokens[0].token.to_string().to_uppercase())));
+    if starts_with(&["explain"]) {
+        return Err(Error::unsupported("EXPLAIN EXPLAIN"));
+    }
+    if let Some(rest) = after_analyze(tokens) {
+        let rest = &rest[rest.iter().take_while(|token| is_word(token, "verbose")).count()..];
+        return match rest
+            .first()
+            .filter(|first| !is_word(first, "explain"))
+            .map(|_| parse_one(text, rest))
+            .transpose()?
+        {
+            Some(query @ Statement::Query(_)) => Ok(Statement::ExplainAnalyze(Box::new(query))),
+            _ => Err(Error::unsupported("EXPLAIN ANALYZE of anything but a query")),
+        };
     }
     let noise = ["verbose", "materialized", "view", "index"];
     let tokens = &tokens[tokens.iter().take_while(|token| noise.iter().any(|word| is_word(token, word))).count()..];
@@ -360,6 +374,20 @@ fn parse_explain(text: &str, tokens: &[TokenWithSpan]) -> Result<Statement> {
         _ => parse_one(text, tokens),
     };
     Ok(Statement::Explain(Box::new(subject?)))
+}
+
+/// What follows `ANALYZE` or `(ANALYZE)`, if `tokens` start so.
+fn after_analyze(tokens: &[TokenWithSpan]) -> Option<&[TokenWithSpan]> {
+    let is_analyze = |token| is_word(token, "analyze") || is_word(token, "analyse");
+    match tokens {
+        [first, rest @ ..] if is_analyze(first) => Some(rest),
+        [open, only, close, rest @ ..]
+            if open.token == Token::LParen && is_analyze(only) && close.token == Token::RParen =>
+        {
+            Some(rest)
+        }
+        _ => None,
+    }
 }
 
 /// Parses what follows `COPY (`. The standard parser is given a stand-in for the query, whose syntax may be ours.
@@ -396,11 +424,20 @@ impl Statement {
             }
             Ast::Query(ref query) if SetConfig::all_in(query).is_some() => return Ok(Self::Other(Box::new(statement))),
             Ast::Query(query) => return Ok(Self::Query(Query { query, as_of: None })),
-            Ast::Truncate(ast::Truncate { table_names, .. }) => {
-                let delete = Parser::new(&PostgreSqlDialect {})
-                    .try_with_sql(&format!("DELETE FROM {}", spelling::quote_name(&table_names[0].name)))?
-                    .parse_statement()?;
-                return Ok(Self::Write(Write { verb: Verb::Truncate, ast: Arc::new(delete) }));
+            Ast::Truncate(ast::Truncate { table_names, identity, .. }) => {
+                let mut deletions = Vec::new();
+                for table in table_names {
+                    let delete = format!("DELETE FROM {}", spelling::quote_name(&table.name));
+                    let delete = Parser::new(&PostgreSqlDialect {}).try_with_sql(&delete)?.parse_statement()?;
+                    let delete = Self::Write(Write { verb: Verb::Truncate, ast: Arc::new(delete) });
+                    deletions.push((WrittenName::of(&table.name)?, delete));
+                }
+                return Ok(match (identity == Some(ast::TruncateIdentityOption::Restart), deletions.len()) {
+                    (false, 1) => deletions.remove(0).1,
+                    (restarts, _) => {
+                        Self::Alter(Alter::new("TRUNCATE TABLE", Command::Truncate { deletions, restarts }, text()))
+                    }
+                });
             }
             Ast::Copy { source, to, target, options, legacy_options, values } => {
                 crate::bind::refuse(&[(!values.is_empty(), "data in the text of COPY")])?;

@@ -30,6 +30,8 @@ pub struct Key<'a> {
 }
 
 pub struct Interrupt {
+    /// That of its [`Key`].
+    pub id: i32,
     cancelled: watch::Receiver<()>,
     limit: Option<(Instant, Duration)>,
     /// A copy of the two, for work that can't wait for them, and asks now and then.
@@ -49,13 +51,21 @@ impl Cancellers {
         let (sender, cancelled) = watch::channel(());
         self.by_key.lock().insert((id, secret), sender);
         let shared = Arc::new(Mutex::new(Terms { cancelled: cancelled.clone(), limit: None }));
-        (Key { id, secret, cancellers: self }, Interrupt { cancelled, limit: None, shared, committed: false })
+        (Key { id, secret, cancellers: self }, Interrupt { id, cancelled, limit: None, shared, committed: false })
     }
 
     pub fn cancel(&self, id: i32, secret: i32) {
         if let Some(sender) = self.by_key.lock().get(&(id, secret)) {
             sender.send_replace(());
         }
+    }
+}
+
+impl Key<'_> {
+    /// Does what a request to cancel would.
+    pub fn canceller(&self) -> impl Fn() + Send + Sync + use<> {
+        let sender = self.cancellers.by_key.lock()[&(self.id, self.secret)].clone();
+        move || sender.send_replace(())
     }
 }
 
@@ -141,13 +151,17 @@ impl Interrupt {
             return work.await;
         }
         let (started, limit) = self.limit.unwrap_or_else(|| (Instant::now(), Duration::ZERO));
+        if self.limit.is_some() && started.elapsed() >= limit && !self.cancelled.has_changed().unwrap_or(true) {
+            return Err(timed_out(limit));
+        }
+        // Work that need not wait sets no timer.
         tokio::select! {
             biased;
             _ = self.cancelled.changed() => Err(cancelled()),
+            outcome = work => outcome,
             () = tokio::time::sleep(limit.saturating_sub(started.elapsed())), if self.limit.is_some() => {
                 Err(timed_out(limit))
             }
-            outcome = work => outcome,
         }
     }
 

@@ -85,11 +85,12 @@ impl Serving {
         (0..count).map(start).collect()
     }
 
-    /// Waits a while if a lane's next step would take a core from a worker.
+    /// Waits a while if a lane's next step would take a core from a worker during a tick.
     pub(super) async fn give_way_to_ticks(&self) {
         for _ in 0..MAX_CORE_POLLS {
             let scanning = self.workers.count() + 1 - self.scanning.available_permits();
-            let busy = self.workers.busy();
+            let committed = self.core.progress.borrow().committed;
+            let busy = self.workers.busy_after(committed);
             if busy == 0 || busy + scanning < self.cores {
                 return;
             }

@@ -34,9 +34,8 @@ impl Ingest {
         let mut deadline = Instant::now() + LONGEST_WAIT;
         while inserts && !self.has_room_everywhere(needed_bytes) {
             if self.core.progress.borrow().pressure.inserts == Headroom::NONE_YET {
-                self.core
-                    .patiently(self.core.until(|progress| progress.pressure.inserts != Headroom::NONE_YET))
-                    .await?;
+                let has_room = self.core.until(|progress| progress.pressure.inserts != Headroom::NONE_YET);
+                Box::pin(self.core.patiently(has_room)).await?;
                 deadline = Instant::now() + LONGEST_WAIT;
             } else if Instant::now() >= deadline {
                 let message = format!("a node has no room for a write of {} MiB", size_bytes.div_ceil(1 << 20));
@@ -48,13 +47,13 @@ impl Ingest {
         }
         let Some(bytes) = self.bytes_to_claim(size_bytes) else { return Ok(()) };
         self.memory
-            .wait_until(bytes, Mark::Statements, "so large a write", || self.memory.has_room(bytes, Mark::Statements))
+            .wait_until(bytes, Mark::Deletes, "so large a write", || self.memory.has_room(bytes, Mark::Deletes))
             .await
     }
 
     /// Claims this node's memory for a write that is about to be queued, if it has enough.
     pub(super) fn claim_room(&self, size_bytes: usize) -> bool {
-        self.bytes_to_claim(size_bytes).is_none_or(|bytes| self.memory.claim(bytes, Mark::Statements))
+        self.bytes_to_claim(size_bytes).is_none_or(|bytes| self.memory.claim(bytes, Mark::Deletes))
     }
 
     /// `None` for a write within the budget, which the marks allow for.
