@@ -114,7 +114,16 @@ impl Producer {
             Sent { hash: saved.hash, time }
         };
         let cadence = Cadence::default();
-        Ok(Self { node: None, ingest, claim, permission, recent: saved.into_iter().map(sent).collect(), next, mark, cadence })
+        Ok(Self {
+            node: None,
+            ingest,
+            claim,
+            permission,
+            recent: saved.into_iter().map(sent).collect(),
+            next,
+            mark,
+            cadence,
+        })
     }
 
     /// Queues signed batch number `seq`, waiting while the cluster is busy. Await the receipts in order.
@@ -191,7 +200,8 @@ impl Producer {
             last.time.clone().await?;
         }
         self.claim.check()?;
-        let author = Author::Producer { claim: self.claim.clone(), batch: Some(batch), forgets: Vec::from_iter(forgets) };
+        let author =
+            Author::Producer { claim: self.claim.clone(), batch: Some(batch), forgets: Vec::from_iter(forgets) };
         upserts.write(author, self.permission.clone()).await
     }
 
