@@ -184,9 +184,14 @@ wrong. An entry describes the commit that it names, and is not kept up to date.
 
 - [420](420-did-the-new-work-keep-the-promises.md) Did the new work keep the promises?
 - [450](450-what-did-the-safer-engine-cost.md) What did the safer engine cost, on a quiet machine?
+- [500](500-what-is-left-in-the-cost-of-an-update.md) What is left in the cost of an update?
+- [501](501-what-does-a-wide-row-cost.md) What does a wide row cost, and what does an upsert?
 - [510](510-who-waits-for-a-tick.md) Who waits for a tick?
 - [511](511-what-does-an-idle-node-do.md) What does an idle node do?
 - [512](512-where-is-a-subscribers-batch-made.md) Where is a subscriber's batch made?
+- [520](520-how-does-a-read-learn-its-time.md) How does a read learn its time, and what is left of a lookup?
+- [521](521-how-do-the-owners-share-a-scan.md) How do the owners share a scan?
+- [522](522-what-does-a-small-write-cost.md) What does a small write cost, and must each key wait a tick?
 - [513](513-how-do-a-groups-aggregates-come-together.md) How do a group's aggregates come together?
 - [514](514-when-is-a-whole-copy-cheaper.md) When is a whole copy cheaper?
 - [290](290-why-was-the-build-slow.md) Why was the build slow, and which words do we use?

@@ -73,6 +73,8 @@ pub struct Workers {
     pub spill: Arc<Spill>,
     /// Set for good once a snapshot's chunk can't be read. Snapshots are then verified before they are taken over.
     pub have_met_damage: AtomicBool,
+    /// The last tick that they have been given.
+    pub last_opened: Mutex<Time>,
 }
 
 struct Handle {
@@ -156,6 +158,7 @@ impl Workers {
             causes,
             spill,
             have_met_damage: AtomicBool::new(false),
+            last_opened: Mutex::default(),
         })
     }
 
@@ -163,8 +166,11 @@ impl Workers {
         self.handles.len()
     }
 
-    /// How many have work at hand.
-    pub fn busy(&self) -> usize {
+    /// How many have work at hand, while a tick later than `committed` is open. Merges between ticks can wait for a core.
+    pub fn busy_after(&self, committed: Time) -> usize {
+        if *self.last_opened.lock() <= committed {
+            return 0;
+        }
         self.handles.iter().filter(|handle| handle.step.lock().is_some()).count()
     }
 

@@ -30,7 +30,7 @@ impl Transaction {
         let outcome = self.try_commit().await;
         self.waits.claimed.clear();
         match outcome {
-            Err(error) => Err(replaced::explain_by(&self.node, error, |latest| used.check_all(latest)).await),
+            Err(error) => Err(Box::pin(replaced::explain_by(&self.node, error, |latest| used.check_all(latest))).await),
             created => created,
         }
     }
@@ -52,7 +52,7 @@ impl Transaction {
             .await
         {
             Ok(changes) => Ok(changes.inspect(|_| self.roll_back()).map(|changes| (changes.rows, changes.returned))),
-            Err(error) => Err(replaced::explain(&self.node, plan, error).await),
+            Err(error) => Err(Box::pin(replaced::explain(&self.node, plan, error)).await),
         }
     }
 
@@ -76,7 +76,7 @@ impl Transaction {
             self.node.catalog().await?;
         }
         if let Some(staged) = &mut state.staged {
-            staged.settle().await?;
+            Box::pin(staged.settle()).await?;
         }
         let mut writes = state.writes.all();
         writes.retain(|(table, _)| !state.deferred.drops(table.id));
@@ -85,18 +85,18 @@ impl Transaction {
         if isolation.repeats_reads()
             && (!writes.is_empty() || state.staged.is_some() || state.deferred.drops_anything())
         {
-            self.validate(&mut state, isolation, &writes, &memory).await?;
+            Box::pin(self.validate(&mut state, isolation, &writes, &memory)).await?;
         }
         // Owners can refuse inserts within their tick, but can't take back anything that goes with them.
         let owners_check_keys = state.writes.has_only_inserts() && state.deferred.is_empty() && state.staged.is_none();
         if !owners_check_keys {
-            self.claim_keys(&mut state).await?;
+            Box::pin(self.claim_keys(&mut state)).await?;
         }
         state.writes = WriteSet::default();
         if state.deferred.is_empty() {
             return self.save(&mut state, writes, owners_check_keys).await.map(|()| Vec::new());
         }
-        self.save_and_alter(&mut state, writes).await.map(|created| created.into_values().collect())
+        Box::pin(self.save_and_alter(&mut state, writes)).await.map(|created| created.into_values().collect())
     }
 
     async fn save_and_alter(&self, state: &mut State, mut writes: Writes) -> Result<Created> {
@@ -113,7 +113,7 @@ impl Transaction {
         };
         match alter(state).await {
             Err(error) if error.sqlstate == node::NEEDS_LOCK => {
-                self.lock_written(state, &writes).await?;
+                Box::pin(self.lock_written(state, &writes)).await?;
                 alter(state).await
             }
             outcome => outcome,
@@ -181,7 +181,7 @@ impl Transaction {
         }
         match self.send(&writes, state, owners_check_keys).await {
             Err(error) if error.sqlstate == node::NEEDS_LOCK => {
-                self.lock_written(state, &writes).await?;
+                Box::pin(self.lock_written(state, &writes)).await?;
                 self.send(&writes, state, owners_check_keys).await
             }
             outcome => outcome,
@@ -195,7 +195,7 @@ impl Transaction {
         if let Some(staged) = &state.staged {
             let unchanged =
                 |latest: &_| is_allowed(latest).map(|()| Altered { catalog: None, created: None, notices: Vec::new() });
-            return staged.write.publish_with(writes, lock, unchanged).await.map(drop);
+            return Box::pin(staged.write.publish_with(writes, lock, unchanged)).await.map(drop);
         }
         let is_held_back = || lock.is_none() && writes.iter().any(|(table, _)| self.node.is_locked(table.id));
         let write = |permission| async move {
