@@ -189,6 +189,7 @@ wrong. An entry describes the commit that it names, and is not kept up to date.
 - [514](514-when-is-a-whole-copy-cheaper.md) When is a whole copy cheaper?
 - [290](290-why-was-the-build-slow.md) Why was the build slow, and which words do we use?
 - [460](460-how-is-a-definition-bound-by-id.md) How is a definition bound by id?
+- [461](461-how-does-a-table-change-under-load.md) How does a table change under load?
 - [470](470-how-are-json-and-arrays-held.md) How are JSON and arrays held?
 - [471](471-what-does-a-new-label-cost.md) What does a new label of an enum cost?
 - [472](472-can-one-planner-answer-tools-too.md) Can one planner answer tools too?
