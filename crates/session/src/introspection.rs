@@ -5,6 +5,7 @@
 //!
 //! A query means here what it means anywhere, since the engine binds and runs it, in an [`sql::Environment`].
 
+mod backends;
 mod constraints;
 mod functions;
 mod library;
@@ -21,6 +22,7 @@ use sql::visit::{visit_expressions, visit_relations};
 use sql::{Catalog, identifier};
 
 use crate::monitor::Facts;
+pub use backends::Backends;
 pub use tables::{oid, oid_of};
 
 const DATABASE: &str = "deltrie";
@@ -40,6 +42,7 @@ pub struct Context {
     pub catalog: Arc<Catalog>,
     /// For the `system` schema.
     pub facts: Option<Facts>,
+    pub backends: Backends,
     pub user: Arc<str>,
     /// The number that the client has been told for its connection.
     pub process_id: i32,

@@ -109,6 +109,16 @@ mod planted {
     }
 
     #[test]
+    fn a_voter_that_confirms_a_deposed_coordinator_is_caught() {
+        is_caught_with("UncheckedVote", &[("SIMULATION_LOOKUPS", "1")]);
+    }
+
+    #[test]
+    fn a_read_that_does_not_wait_for_the_coordinators_time_is_caught() {
+        is_caught_with("UnawaitedCommit", &[("SIMULATION_LOOKUPS", "1")]);
+    }
+
+    #[test]
     fn a_lookup_that_does_not_ask_the_other_voters_is_caught() {
         is_caught_with("UnconfirmedLookup", &[("SIMULATION_LOOKUPS", "1")]);
     }

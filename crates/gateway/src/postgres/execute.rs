@@ -3,6 +3,7 @@
 //! A statement is planned with the catalog that the node already has, and again if the cluster turns out to have a
 //! newer one. Rights are checked again then too, since they may have just been taken away through another node.
 
+use std::pin::pin;
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
@@ -67,6 +68,10 @@ impl Connection {
             | Some(Statement::Alter(_) | Statement::CopyFrom(_) | Statement::User(_) | Statement::DropProducer(_)) => {}
             Some(Statement::Connector(_)) => {}
             Some(Statement::Explain(_)) => schema = Some(text_schema([PLAN_COLUMN.to_owned()])),
+            Some(Statement::ExplainAnalyze(query)) => {
+                parameters = self.types_of(parsed, query).await?.0;
+                schema = Some(text_schema([PLAN_COLUMN.to_owned()]));
+            }
             Some(Statement::Other(command)) => (parameters, schema) = self.command_types(command)?,
             Some(Statement::Declare(cursor)) => parameters = self.types_of(parsed, &cursor.rows).await?.0,
             Some(Statement::CopyTo(copy)) => parameters = self.types_of(parsed, &copy.rows).await?.0,
@@ -102,8 +107,14 @@ impl Connection {
     /// `is_last` says that an implicit transaction ends with this statement.
     pub async fn execute(&mut self, parsed: &Parsed, parameters: &[ScalarValue], is_last: bool) -> Result<Outcome> {
         // The other futures are so large that to move them would cost a good part of a lookup.
-        let Some(query @ Statement::Query(_)) = &parsed.statement else {
-            return Box::pin(self.execute_any(parsed, parameters, is_last)).await;
+        let query = match &parsed.statement {
+            Some(query @ Statement::Query(_)) => query,
+            Some(statement @ Statement::Write(write)) => {
+                let (rows, answer) = Box::pin(self.write_with_retries(parsed, statement, parameters, is_last)).await?;
+                let done = || Outcome::Done(write.verb.tag(rows));
+                return Ok(answer.map_or_else(done, |answer| Outcome::Rows(answer.of(write.verb))));
+            }
+            _ => return Box::pin(self.execute_any(parsed, parameters, is_last)).await,
         };
         self.begin_statement(false)?;
         Ok(Outcome::Rows(match self.look_up(parsed, query, parameters).await? {
@@ -135,21 +146,20 @@ impl Connection {
             Statement::DropProducer(producer) => {
                 self.drop_producer(producer).await.map(|()| Outcome::Done("DROP PRODUCER".into()))
             }
-            Statement::Explain(subject) => {
+            Statement::Explain(subject) | Statement::ExplainAnalyze(subject) => {
                 self.begin_statement(false)?;
-                let lines = if self.transaction.has_deferred() {
+                let mut lines = if self.transaction.has_deferred() {
                     self.transaction.catalog().await?.explain(subject, &self.session, &Default::default())?
                 } else {
                     self.frontend.node.explain(subject, &self.session).await?
                 };
                 self.require(Rights::Read)?;
+                if let Statement::ExplainAnalyze(_) = statement {
+                    lines.extend(Box::pin(self.analyze(parsed, subject, parameters)).await?);
+                }
                 Rows::text("EXPLAIN", vec![(PLAN_COLUMN.to_owned(), lines)]).map(Outcome::Rows)
             }
-            Statement::Write(write) => {
-                let (rows, answer) = self.write_with_retries(parsed, statement, parameters, is_last).await?;
-                Ok(answer
-                    .map_or_else(|| Outcome::Done(write.verb.tag(rows)), |answer| Outcome::Rows(answer.of(write.verb))))
-            }
+            Statement::Write(_) => unreachable!("`execute` runs writes itself"),
         }
     }
 
@@ -159,12 +169,12 @@ impl Connection {
         if let Ok(plan) = parsed.plan(session, &self.transaction.preview(&node.known_catalog())?, subject) {
             return Ok(plan);
         }
-        let latest = self.interrupt.guard(&mut self.wire, node.catalog()).await?;
+        let latest = self.interrupt.guard(&mut self.wire, Box::pin(node.catalog())).await?;
         parsed.plan(session, &self.transaction.preview(&latest)?, subject)
     }
 
     async fn plan_confirmed(&mut self, parsed: &Parsed, subject: &Statement) -> Result<Arc<Prepared>> {
-        self.interrupt.guard_briefly(&mut self.wire, self.transaction.catalog()).await?;
+        self.interrupt.guard_briefly(&mut self.wire, pin!(self.transaction.catalog())).await?;
         self.plan(parsed, subject).await
     }
 
@@ -197,9 +207,11 @@ impl Connection {
         }
         let settings = self.settings.all().chain(self.transaction_settings());
         let settings = settings.map(|(name, value)| (name, value.to_owned())).collect();
+        let backends = introspection::Backends::for_query(query, &frontend.activity).await;
         let context = Context {
             catalog,
             facts,
+            backends,
             user: self.caller.name.clone(),
             process_id: self.interrupt.id,
             settings,
@@ -209,7 +221,7 @@ impl Connection {
     }
 
     /// The time to read, and a plan for the catalog of that time.
-    async fn read(&mut self, parsed: &Parsed, subject: &Statement) -> Result<(Arc<Prepared>, Arc<dyn Source>)> {
+    pub async fn read(&mut self, parsed: &Parsed, subject: &Statement) -> Result<(Arc<Prepared>, Arc<dyn Source>)> {
         let reading = self.interrupt.guard(&mut self.wire, self.transaction.reading()).await?;
         let plan = self.transaction.plan_at(&reading, |catalog| parsed.plan(&self.session, catalog, subject))?;
         let source = self.transaction.source(reading, &plan)?;
@@ -342,7 +354,7 @@ impl Connection {
         self.begin_statement(matches!(need, Need::Rights(Rights::Administer) | Need::AnyCreate))?;
         if self.require(need.clone()).is_err() {
             // They may have just been granted through another node.
-            self.interrupt.guard(&mut self.wire, self.frontend.node.catalog()).await?;
+            self.interrupt.guard(&mut self.wire, Box::pin(self.frontend.node.catalog())).await?;
             self.require(need)?;
         }
         self.transaction.check_writable()?;
@@ -357,7 +369,8 @@ impl Connection {
         for name in Vec::from_iter(self.portals.iter().filter_map(waiting)) {
             let Some(mut portal) = self.portals.remove(&name) else { continue };
             if let Some(query @ Statement::Query(_)) = &portal.parsed.statement {
-                portal.progress = Progress::Suspended(self.open(&portal.parsed, query, &portal.parameters).await?);
+                portal.progress =
+                    Progress::Suspended(Box::pin(self.open(&portal.parsed, query, &portal.parameters)).await?);
             }
             self.portals.insert(name, portal);
         }
@@ -406,7 +419,7 @@ impl Connection {
             let (rows, answer) = self.write(parsed, subject, parameters, false).await?;
             // The rows of a driver's batch share one lookup, and fail together.
             if answer.is_some() || !self.is_insert_next() {
-                self.check_inserts(is_last && answer.is_none()).await?;
+                Box::pin(self.check_inserts(is_last && answer.is_none())).await?;
             }
             return Ok((rows, answer));
         }
@@ -415,7 +428,7 @@ impl Connection {
         loop {
             let committed = async {
                 let rows = self.write(parsed, subject, parameters, true).await?;
-                self.transaction.commit().await.map(|()| rows)
+                Box::pin(self.transaction.commit()).await.map(|()| rows)
             };
             match committed.await {
                 Err(error) if error.sqlstate == SqlState::SERIALIZATION_FAILURE && attempt < ATTEMPTS => {
@@ -445,10 +458,10 @@ impl Connection {
         if parsed.schema.is_some() {
             parsed.check_unchanged(&plan.schema())?;
         }
-        let reach = self.interrupt.guard(&mut self.wire, self.transaction.reach(&plan, parameters)).await?;
+        let reach = self.interrupt.guard(&mut self.wire, pin!(self.transaction.reach(&plan, parameters))).await?;
         if let Some(Reach::OneKey(write)) = &reach {
             if !is_alone {
-                self.fetch_ahead(&plan, write).await?;
+                Box::pin(self.fetch_ahead(&plan, write)).await?;
             } else if let Some((rows, returned)) = self.transaction.commit_by_key(&plan, write).await? {
                 return Ok((rows, answer_of(&plan, returned, None)));
             }
@@ -458,7 +471,7 @@ impl Connection {
             let plan = parsed.plan(&self.session, catalog, subject)?;
             frontend.access.require(caller, plan.need()).map(|()| plan)
         };
-        let change = self.transaction.change(plan.clone(), reach, plan_again, parameters);
+        let change = Box::pin(self.transaction.change(plan.clone(), reach, plan_again, parameters));
         let (rows, returned) = self.interrupt.guard(&mut self.wire, change).await?;
         // The answer waits here for as long as its client takes to read it.
         let bytes: usize = returned.iter().map(kept_bytes).sum();

@@ -32,7 +32,7 @@ impl Transaction {
         }
         if plan.uses_now() && self.state.now.is_none() {
             // This takes no snapshot, which is best taken under the lock.
-            self.state.now = Some(self.node.read(None).await?.time());
+            self.state.now = Some(Box::pin(self.node.read(None)).await?.time());
         }
         plan.reach(self.state.now, parameters).map(Some)
     }
@@ -50,7 +50,7 @@ impl Transaction {
         self.note_use(table)?;
         let changes = match self.work_out(&mut plan, reach, plan_again, parameters).await {
             Ok(changes) => changes,
-            Err(error) => return Err(replaced::explain(&self.node, &plan, error).await),
+            Err(error) => return Err(Box::pin(replaced::explain(&self.node, &plan, error)).await),
         };
         if self.mode().isolation == Isolation::RepeatableRead && !self.state.touched_a_row {
             self.state.touched_a_row = changes.leaves_a_row_unchanged()?;
@@ -71,7 +71,7 @@ impl Transaction {
             return plan.write(None, parameters, self.room_bytes()).await;
         }
         if let Some(reach) = &reach {
-            self.lock(reach, plan).await?;
+            Box::pin(self.lock(reach, plan)).await?;
         }
         // The other levels must note what is read, which a plan's scans do.
         if let Some(Reach::OneKey(write)) = reach.filter(|_| !self.mode().isolation.repeats_reads())
@@ -80,14 +80,14 @@ impl Transaction {
             // Its rights may have ended meanwhile.
             return plan_again(&self.preview(&self.node.known_catalog())?).map(|_| changes);
         }
-        let reading = self.reading().await?;
+        let reading = Box::pin(self.reading()).await?;
         let latest = self.plan_at(&reading, &plan_again)?;
         if latest.target().map(|table| table.id) != plan.target().map(|table| table.id) {
             return Err(Error::new(SqlState::SERIALIZATION_FAILURE, "the table was replaced during the statement"));
         }
         let source = self.source(reading, &latest)?;
         *plan = latest;
-        self.write_or_stage(plan, source, plan_again, parameters).await
+        Box::pin(self.write_or_stage(plan, source, plan_again, parameters)).await
     }
 
     /// Before a query that has `FOR UPDATE` takes its time.
@@ -113,7 +113,7 @@ impl Transaction {
         } else if let (Some(snapshot), Reach::Scans(scans)) = (&self.state.reading, reach) {
             // The snapshot's rows would not be those that are locked.
             self.state.locked_after_snapshot = true;
-            let latest = self.node.read(None).await?;
+            let latest = Box::pin(self.node.read(None)).await?;
             for scan in scans.iter().filter(|scan| !scan.relation().id.is_provisional()) {
                 check_scan(snapshot, &latest, &Arc::new(scan.whole_rows()?)).await?;
             }
@@ -125,7 +125,7 @@ impl Transaction {
     async fn change_by_key(&mut self, write: &KeyedWrite) -> Result<Option<Changes>> {
         let mut row = self.known_row(write)?;
         if row.is_none() {
-            self.fetch(&[write]).await?;
+            Box::pin(self.fetch(&[write])).await?;
             row = self.known_row(write)?;
         }
         row.map_or(Ok(None), |row| write.apply(row.as_ref()))
