@@ -30,9 +30,8 @@ rollback was there already. Truncating first made the same code a *reload*, whic
 | `TRUNCATE` of one partition under a published root | Nothing | The partitions' files |
 | A renamed label | Nothing | `pg_enum` |
 
-An event trigger would show all this in order, but needs a superuser and leaves objects in the user's database. So the source keeps each table's shape, and compares it every second, and before the
-first change after any announcement of a layout. The query reads only the catalog's own tables. `pg_publication_tables` opens the user's, and so would hold the whole stream up behind one open `ALTER`.
-The cost is up to a second in which a rewritten table shows its old rows.
+An event trigger would show all this in order, but needs a superuser and leaves objects in the user's database. So the source keeps each table's shape, and compares it before it writes a newer position
+([482](482-how-fast-can-a-source-follow-postgresql.md)), and every second while idle. The query reads only the catalog's own tables. `pg_publication_tables` opens the user's, and so would hold the whole stream up behind one open `ALTER`.
 
 Enums were first text. `max` and `ORDER BY` then gave other answers than upstream, with no error, so they are enums now. The price: a new label is refused while a materialized view sorts by
 the enum ([471](471-what-does-a-new-label-cost.md)), and that stops the table.
@@ -53,4 +52,6 @@ There is no fingerprint before the first transaction after a snapshot or a resto
 
 - **A staged transaction of 320 MB never arrived** on a node of 300 MB. Memory was full for 0.2 s, one part was refused, all were rolled back, and it began again. A refused part now waits. That node then
   stayed full for good, being under the least that a node needs. With 512 MiB, a transaction of 640 MB arrives.
+- **A deleted row stayed,** in a table with no key and a `regclass` column. The snapshot printed `public.t` and the log `t`, as their connections had different search paths.
+- **A promotion looked like a restore.** From PostgreSQL 16 on, a standby's stream goes on through its promotion, so the position passed the end of the timeline that we had noted. A standby's timeline is no longer noted.
 - The first test of a snapshot under faults had no way to be sure that the snapshot was still running. A quota in the nodes' firewalls now stops it in its second table, until the fault has begun.

@@ -202,6 +202,7 @@ wrong. An entry describes the commit that it names, and is not kept up to date.
 - [472](472-can-one-planner-answer-tools-too.md) Can one planner answer tools too?
 - [480](480-where-does-a-source-keep-its-place.md) Where does a source keep its place, and who runs it?
 - [481](481-how-does-a-snapshot-meet-the-log.md) How does a snapshot meet the log, and what does the log not say?
+- [482](482-how-fast-can-a-source-follow-postgresql.md) How fast can a source follow PostgreSQL?
 
 ## Bugs
 
