@@ -28,6 +28,34 @@ The text. One value has one text, so most functions never know what type an arra
   In an inner `LATERAL` join it is put straight on the outer rows. A `LEFT JOIN` takes the general way for subqueries, which arranges the arrays.
 - **Flight's encoder** turns arrays into lists at the last moment, so subscriptions and scans only ever see text.
 
+## What it costs
+
+CPU time for each row in nanoseconds, of one node with one worker and of one PostgreSQL 15 backend, over 300,000 rows of 314 bytes: a document of seven
+keys with nested parts, and an array of up to 15 integers. The keys of groups were skewed. Each figure is the median of three runs, taken in turn on a
+machine with four times as many busy threads as cores, and single runs were up to 45% slower. All answers were equal.
+
+| | Here | PostgreSQL |
+| --- | --- | --- |
+| `COPY` | 4,400 | 5,570 |
+| `length(j::text)` | 67 | 2,000 |
+| Group by the second key's `->>` | 300 | 300 |
+| Group by the last key's | 630 | 430 |
+| `#>>` of three steps, as a number | 800 | 430 |
+| `j @> '{"kind": "k2", "ok": true}'` | 1,870 | 270 |
+| `jsonb_array_elements` | 2,000 | 1,470 |
+| `jsonb_set` | 2,370 | 3,030 |
+| `count(DISTINCT j)` | 2,430 | 3,800 |
+| `jsonb_build_object` | 1,430 | 2,670 |
+| `5 = ANY (a)` | 470 | 300 |
+| `a @> '{5}'` | 1,030 | 400 |
+| `a[3]` | 300 | 230 |
+| Group by `unnest(a)` | 630 | 2,030 |
+| `array_agg(id ORDER BY id)` | 1,830 | 670 |
+
+So the text costs what was expected: a part is up to twice as dear to reach, and printing is free. The worst gaps were not the text's. `@>` built both documents
+in full, and now walks their sorted keys side by side, and reads only arrays and numbers. `@>` of arrays hashed every item, and now compares all pairs if
+one array is short. An array without quotes is split at its commas. The table is from before those three changes, whose gain has not been measured.
+
 ## The table of functions
 
 An entry has a name, typed parameters, a result, what it does with NULL, whether it can fail, a version and a sentence. The binder, the planner's

@@ -31,11 +31,16 @@ all others get it as a plain array. The views of `views.sql` are expanded by the
 - Before, a `SELECT` from a table that is always empty, such as `pg_trigger`, was replaced unread. Now it is bound, so its functions must exist. We expected
   a long tail. `psql` needed `generate_series` of a column, `format` with `%I`, `pg_options_to_table`, `pg_partition_ancestors`, and a dozen functions that
   give NULL. The first two now work in any query and in views. A tool that we haven't tried may name a function that is still missing.
-- Enums and domains are rows of `pg_type` and `pg_enum`, so SQLAlchemy creates and reflects them.
+- Enums and domains are rows of `pg_type` and `pg_enum`, so SQLAlchemy creates and reflects them. Constraints and sequences followed as plain views.
+- Seven of `psql`'s commands still fail, about operator classes, text search, languages, collations, partitions and settings' rights. `\dO` and `\dP+` asked
+  only of empty tables, which is the price of binding everything.
+- The check for a reference in each comparison seemed free. But asking for a value's type is a counted step of planning, and four more for each of 5,000
+  conditions took a view that had been accepted past the limit. The binder now asks only where there is an environment.
 
 ## The older functions
 
 They went into the table of functions too, and a name that has no entry is no function. Most are built from other operations, by rules that depend on
 their arguments' digits, and a stored view must plan to the very same operations as before. Rewriting them as kernels would have rebuilt such views, and lost
 DataFusion's vectorised code. So an entry's body may be a rule of the binder. Its signature then decides nothing, and could drift from the truth: a test calls
-every listed signature with random arguments, and compares types and values with PostgreSQL's.
+every listed signature with random arguments, and compares types and values with PostgreSQL's. No signature was wrong. What differed was the last digit of some
+floats' functions, places that our `power` keeps, and odd arguments that we refuse, such as a bad unit beside a NULL.
