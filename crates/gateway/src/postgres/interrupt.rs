@@ -61,6 +61,14 @@ impl Cancellers {
     }
 }
 
+impl Key<'_> {
+    /// Does what a request to cancel would.
+    pub fn canceller(&self) -> impl Fn() + Send + Sync + use<> {
+        let sender = self.cancellers.by_key.lock()[&(self.id, self.secret)].clone();
+        move || sender.send_replace(())
+    }
+}
+
 impl Drop for Key<'_> {
     fn drop(&mut self) {
         self.cancellers.by_key.lock().remove(&(self.id, self.secret));
@@ -143,13 +151,17 @@ impl Interrupt {
             return work.await;
         }
         let (started, limit) = self.limit.unwrap_or_else(|| (Instant::now(), Duration::ZERO));
+        if self.limit.is_some() && started.elapsed() >= limit && !self.cancelled.has_changed().unwrap_or(true) {
+            return Err(timed_out(limit));
+        }
+        // Work that need not wait sets no timer.
         tokio::select! {
             biased;
             _ = self.cancelled.changed() => Err(cancelled()),
+            outcome = work => outcome,
             () = tokio::time::sleep(limit.saturating_sub(started.elapsed())), if self.limit.is_some() => {
                 Err(timed_out(limit))
             }
-            outcome = work => outcome,
         }
     }
 
