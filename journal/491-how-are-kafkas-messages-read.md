@@ -43,6 +43,6 @@ broker's: it sends a whole partition in one answer, which costs page faults, and
 
 - At three million messages the source never moved. The broker's answer was 118 MB, above the library's limit of 100 MB, whatever size had been asked for. The limit is now 1 GB.
 - That showed a fault of ours: each new attempt cleared the last one's error and lag, so a source that had been stuck for minutes showed a lag of 700 ms. An attempt now reports nothing until it has read something, or has found that there is nothing.
-- Checksums were verified at first. librdkafka's mock cluster gives the marks that end transactions a checksum of zero, so no sink could resume there. `check_crcs` is now an option, and off as in the library. That gives up
-  noticing damage on a broker's disk that still parses. Its cost in CPU was under 1% of the samples, so turn it on where the broker allows.
+- Checksums were verified at first. librdkafka's mock cluster gives the marks that end transactions a checksum of zero, so no sink could resume there. We made `check_crcs` an option, and turned it off by default. That was wrong:
+  to suit a test's broker, every user gave up noticing damage that still parses, for under 1% of the CPU's samples. It is on again, and only the test that uses the mock turns it off.
 - We meant to guess whether Debezium's `"1234"` is text or base64. It is both, for 1234 and for -2658824, so it is refused until an option says.

@@ -91,7 +91,10 @@ class MockCluster:
         self.settings = {"bootstrap.servers": self.address, "log_level": 0}
 
     def topic(self, name):
-        return Topic(self, name, len(self.client.list_topics(name, timeout=30).topics[name].partitions))
+        topic = Topic(self, name, len(self.client.list_topics(name, timeout=30).topics[name].partitions))
+        # They give the marks that end transactions no checksum.
+        topic.options += ", check_crcs = 'false'"
+        return topic
 
 
 class Topic:

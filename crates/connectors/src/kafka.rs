@@ -94,9 +94,8 @@ impl Topic {
         config.set_log_level(RDKafkaLogLevel::Emerg);
         config.set("bootstrap.servers", options.require("brokers")?).set("client.id", "deltrie");
         config.set("socket.keepalive.enable", "true").set("enable.metrics.push", "false");
-        // On, this catches damage on a broker's disk. It is off by default, as in the library, since not every broker
-        // gives its own marks a checksum. Turn it on with Apache Kafka; see journal 491.
-        config.set("check.crcs", options.flag("check_crcs")?.to_string());
+        // The library's own default would let damage on a broker's disk through.
+        config.set("check.crcs", options.one_of("check_crcs", &["true", "false"])?.unwrap_or("true"));
         let mut uses_tls = false;
         for (option, setting) in [
             ("tls_ca", "ssl.ca.pem"),
