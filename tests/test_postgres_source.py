@@ -168,6 +168,54 @@ def test_a_publication_may_choose_rows_columns_and_partitions(node, either):
     converge(node, either, "whole")
 
 
+PARTITIONED = """CREATE TABLE t (id int PRIMARY KEY) PARTITION BY RANGE (id);
+    CREATE TABLE part PARTITION OF t FOR VALUES FROM (0) TO (100); INSERT INTO t VALUES (1), (2)"""
+
+
+def test_a_column_added_to_a_partitioned_table_has_its_default_in_older_rows(node, either):
+    follow(node, either, PARTITIONED, "FOR TABLE t WITH (publish_via_partition_root)")
+    either.sql("INSERT INTO t VALUES (3); ALTER TABLE t ADD n int DEFAULT 7; INSERT INTO t VALUES (4, 8)")
+    converge(node, either, "t")
+
+
+def test_an_added_column_may_have_a_default_of_any_type(node, either):
+    follow(node, either, "CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)")
+    either.sql(
+        """INSERT INTO t VALUES (2); ALTER TABLE t ADD c char(4) DEFAULT 'x', ADD s text DEFAULT 'y ', ADD e text DEFAULT '',
+        ADD a int[] DEFAULT '{1,2}', ADD b box DEFAULT '(1,1),(0,0)'; INSERT INTO t VALUES (3)"""
+    )
+    eventually(lambda: node.sql("SELECT count(*) FROM shop.t") == [(3,)])
+    assert node.sql("SELECT DISTINCT c = 'x', s, e, a, b FROM shop.t") == [(True, "y ", "", [1, 2], "(1,1),(0,0)")]
+
+
+@pytest.mark.parametrize(("via_root", "table"), [(True, "t"), (False, "part")])
+def test_a_partition_may_change_while_it_is_briefly_detached(node, upstream, via_root, table):
+    follow(node, upstream, PARTITIONED, f"FOR TABLE t WITH (publish_via_partition_root = {via_root})")
+    upstream.sql(
+        """ALTER TABLE t DETACH PARTITION part; INSERT INTO part VALUES (3);
+        ALTER TABLE t ATTACH PARTITION part FOR VALUES FROM (0) TO (100)"""
+    )
+    converge(node, upstream, table)
+
+
+def test_rows_may_share_a_key_while_it_is_briefly_dropped(node, upstream):
+    setup = "CREATE TABLE t (id int PRIMARY KEY); ALTER TABLE t REPLICA IDENTITY FULL; INSERT INTO t VALUES (1), (2), (3)"
+    follow(node, upstream, setup)
+    upstream.sql("ALTER TABLE t DROP CONSTRAINT t_pkey; UPDATE t SET id = id + 1; ALTER TABLE t ADD PRIMARY KEY (id)")
+    converge(node, upstream, "t")
+
+
+UNNOTICED = pytest.mark.xfail(strict=True, reason="journal/bugs/bug-new-a-source-misses-rows-of-a-briefly-unlogged-table.md")
+
+
+@pytest.mark.parametrize("other", ["text", pytest.param("int", marks=UNNOTICED)])
+def test_a_table_may_change_while_it_is_briefly_unlogged(node, upstream, other):
+    follow(node, upstream, f"CREATE TABLE t (id int PRIMARY KEY, other {other}); CREATE TABLE done (id int)")
+    upstream.sql("ALTER TABLE t SET UNLOGGED; INSERT INTO t VALUES (1); ALTER TABLE t SET LOGGED; INSERT INTO done VALUES (1)")
+    converge(node, upstream, "done")
+    assert node.sql("SELECT id FROM shop.t") == [(1,)]
+
+
 def test_a_transaction_larger_than_memory_takes_effect_at_one_time(start_cluster, upstream):
     node = start_cluster(nodes=1, flags=[*ALONE, "--memory", "512MiB"])[0]
     large = LARGE.format("")

@@ -21,7 +21,12 @@ pub struct Shape {
     pub sends_whole_rows: bool,
     /// The table, or each of its partitions, with the file of its rows. A rewrite makes a new file.
     pub files: Vec<(Oid, Oid)>,
-    publication_version: String,
+    /// The table of its large values, which `SET UNLOGGED` replaces, and `TRUNCATE` and `VACUUM FULL` don't. It is left out if
+    /// the publication names this table, since that can't be made unlogged.
+    toast: Option<Oid>,
+    /// It differs once the publication has been altered, a partition attached, or the primary key made again. Just before, rows
+    /// may have changed unpublished, or have shared a key.
+    version: String,
     /// It differs once the table has left the publication, even if it has come back.
     membership: String,
     /// The numbers of the columns by which changes name their rows.
@@ -113,7 +118,8 @@ impl Shape {
             later.columns.len() > self.columns.len() || pairs().any(|(old, new)| old.version != new.version);
         // A TRUNCATE also makes a new file, and is in the log, unless it is of one partition.
         let rewritten = self.files != later.files && (is_altered || self.is_partitioned)
-            || self.publication_version != later.publication_version
+            || self.version != later.version
+            || self.toast.is_some() && self.toast != later.toast
             || pairs().any(|(old, new)| old.labels().any(|label| !new.labels().any(|it| it == label)));
         match rewritten {
             _ if later.columns.len() > self.columns.len()

@@ -7,7 +7,9 @@ SELECT json_build_object(
     'is_partitioned', c.relkind = 'p',
     'sends_whole_rows', leaves.are_full,
     'files', leaves.files,
-    'publication_version', p.xmin::text,
+    'toast', CASE WHEN own.oid IS NULL THEN nullif(c.reltoastrelid, 0)::int8 END,
+    'version', concat_ws(' ', p.xmin, family.links, leaves.links,
+        (SELECT oid FROM pg_constraint WHERE conrelid = c.oid AND contype = 'p')),
     'membership', concat_ws(' ', p.oid, p.pubviaroot, c.relpersistence, family.entries),
     'key', coalesce((
         SELECT json_agg(k.number ORDER BY k.position)
@@ -42,7 +44,11 @@ SELECT json_build_object(
                 WHERE e.oid IN (base.oid, t.typelem) AND e.typtype = 'e'
             ),
             'version', a.xmin::text,
-            'missing', (a.attmissingval::text::text[])[1]
+            -- A partitioned table leaves this to its partitions. A CHAR loses its padding, as it does in a row.
+            'missing', (
+                SELECT rtrim(array_to_string(attmissingval, ''), CASE base.oid WHEN 'bpchar'::regtype THEN ' ' ELSE '' END)
+                FROM pg_attribute WHERE attrelid = leaves.oldest AND attname = a.attname
+            )
         ) ORDER BY a.attnum)
         FROM pg_attribute a
         JOIN pg_type t ON t.oid = a.atttypid
@@ -60,24 +66,26 @@ JOIN pg_namespace n ON n.oid = c.relnamespace
 JOIN pg_publication p ON p.pubname = $1
 LEFT JOIN pg_publication_rel own ON own.prpubid = p.oid AND own.prrelid = c.oid
 CROSS JOIN LATERAL (
-    WITH RECURSIVE below (oid, kind) AS (
-        SELECT c.oid, c.relkind
+    WITH RECURSIVE below (oid, kind, links) AS (
+        SELECT c.oid, c.relkind, ''
         UNION ALL
-        SELECT child.oid, child.relkind
+        SELECT child.oid, child.relkind, links || '/' || pg_inherits.xmin::text
         FROM below JOIN pg_inherits ON inhparent = below.oid JOIN pg_class child ON child.oid = inhrelid
         WHERE below.kind = 'p'
     )
-    SELECT coalesce(bool_and(relreplident = 'f'), false) AS are_full,
+    SELECT coalesce(bool_and(relreplident = 'f'), false) AS are_full, min(oid) AS oldest,
+        string_agg(links, ',' ORDER BY oid) AS links,
         coalesce(json_agg(json_build_array(oid::int8, relfilenode::int8) ORDER BY oid), '[]') AS files
     FROM below JOIN pg_class USING (oid) WHERE kind = 'r'
 ) leaves
 CROSS JOIN LATERAL (
-    WITH RECURSIVE above (oid) AS (
-        SELECT c.oid
+    WITH RECURSIVE above (oid, link) AS (
+        SELECT c.oid, ''
         UNION ALL
-        SELECT inhparent FROM above JOIN pg_inherits ON inhrelid = above.oid WHERE c.relispartition
+        SELECT inhparent, pg_inherits.xmin::text FROM above JOIN pg_inherits ON inhrelid = above.oid WHERE c.relispartition
     )
-    SELECT string_agg(concat_ws('/', r.oid, s.oid), ',' ORDER BY above.oid) AS entries
+    SELECT string_agg(concat_ws('/', r.oid, s.oid), ',' ORDER BY above.oid) AS entries,
+        string_agg(link, ',' ORDER BY above.oid) AS links
     FROM above JOIN pg_class ancestor USING (oid)
     LEFT JOIN LATERAL (SELECT oid FROM pg_publication_rel WHERE prpubid = p.oid AND prrelid = above.oid) r ON true
     LEFT JOIN LATERAL (
