@@ -288,7 +288,8 @@ impl Scenario {
                 self.world.run_for(until_in_doubt);
             }
             _ => {
-                self.members.iter().for_each(|&node| context::of(node, |it| it.health.slowness = (0.5, ms(20_000))));
+                // Well under the 10 s after which a worker counts as stuck: twice that sets its view aside for good.
+                self.members.iter().for_each(|&node| context::of(node, |it| it.health.slowness = (0.5, ms(4000))));
                 self.world.run_for(until_in_doubt);
                 self.members.iter().for_each(|&node| context::of(node, |it| it.health = self.usual_health));
             }
