@@ -124,3 +124,16 @@ def test_each_row_is_written_and_heard_once_while_every_node_fails_in_turn(start
     assert heard == dict.fromkeys(range(-1, count), 1)
     assert times == sorted(set(times))
     assert sorted(client.query("SELECT * FROM t")["id"].to_pylist()) == list(range(-1, count))
+
+
+def test_a_subscriber_that_resumes_keeps_its_columns_after_one_is_added(start_cluster):
+    cluster = start_cluster()
+    cluster[1].sql("CREATE TABLE t (id BIGINT PRIMARY KEY, n INT); INSERT INTO t VALUES (1, 1), (2, 2)")
+    times = deltrie.connect(cluster[0].address, cluster[1].address).subscribe("SELECT * FROM t WHERE id IN (1, 3);")
+    assert next(times).rows.to_pylist() == [{"id": 1, "n": 1, "_diff": 1}]
+    cluster[1].sql("ALTER TABLE t ADD COLUMN more INT DEFAULT 7")
+    cluster[1].sql("INSERT INTO t VALUES (3, 3)")
+    assert next(times).rows.to_pylist() == [{"id": 3, "n": 3, "_diff": 1}]
+    cluster[0].kill()
+    cluster.wait_ready()[1].sql("DELETE FROM t WHERE id = 1")
+    assert next(times).rows.to_pylist() == [{"id": 1, "n": 1, "_diff": -1}]

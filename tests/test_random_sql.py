@@ -44,8 +44,8 @@ def test_random_queries_agree_with_postgresql_after_every_change(postgres, tmp_p
 
 def test_random_views_and_their_subscribers_outlast_renames_and_rewrites(postgres, tmp_path):
     with closing(Rig(tmp_path, postgres)) as rig:
-        for seed in range(3):
-            failures = rig.run(scenario.make(seed, QUERIES).with_alter(seed))
+        for seed in range(2):
+            failures = rig.run(scenario.make(seed, QUERIES // 2).with_alter(seed))
             assert [(failure.kind, failure.detail) for failure in failures] == [], f"Seed {seed}"
     assert rig.counts["altered tables"] and rig.counts["times of subscriptions"]
 

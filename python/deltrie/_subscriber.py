@@ -25,18 +25,29 @@ class Changes:
 
 
 def follow(nodes: Nodes, sql: str, held: int | None, merge: bool, every_time: bool) -> Generator[Changes, None, None]:
+    query = sql
     with contextlib.closing(nodes):
         while True:
-            ticket = flight.Ticket(encode({"subscribe": sql, "after": held, "merge": merge}))
+            ticket = flight.Ticket(encode({"subscribe": query, "after": held, "merge": merge}))
             try:
                 with contextlib.closing(_complete_times(nodes, ticket)) as times:
                     for changes in times:
                         nodes.note_progress()
+                        if query is sql:
+                            query = _with_columns(sql, changes.rows.column_names[:-1])
                         is_snapshot, held = held is None, changes.time
                         if is_snapshot or every_time or changes.rows.num_rows:
                             yield changes
             except Unavailable as failure:
                 nodes.move_on(failure)
+
+
+def _with_columns(sql: str, names: list[str]) -> str:
+    """A query for resuming, in which `*` takes in no column that has been added since."""
+    if "*" not in sql or not names or len(set(names)) < len(names):
+        return sql
+    columns = ", ".join('"' + name.replace('"', '""') + '"' for name in names)
+    return f"SELECT {columns} FROM ({sql.rstrip().rstrip(';')}\n) AS followed"
 
 
 def _complete_times(nodes: Nodes, ticket: flight.Ticket) -> Generator[Changes, None, None]:

@@ -40,13 +40,15 @@ struct Subscription<C> {
     /// The last complete time.
     held: u64,
     needs_snapshot: bool,
+    /// Those of the first batch, in SQL. A `*` would take in any that have been added since.
+    columns: Option<String>,
     progress: Instant,
 }
 
 /// Follows `query`, from a snapshot on. Returns only if that proves impossible, or the stream is wrong.
 pub async fn subscribe(client: Client, query: String, changes: impl Changes) -> Result<Infallible> {
     let mut subscription =
-        Subscription { client, query, changes, held: 0, needs_snapshot: true, progress: Instant::now() };
+        Subscription { client, query, changes, held: 0, needs_snapshot: true, columns: None, progress: Instant::now() };
     loop {
         let Err(failure) = subscription.stream().await;
         if matches!(failure, Failure::Fatal(_)) || subscription.progress.elapsed() > TIME_LIMIT {
@@ -60,7 +62,9 @@ pub async fn subscribe(client: Client, query: String, changes: impl Changes) -> 
 
 impl<C: Changes> Subscription<C> {
     async fn stream(&mut self) -> Result<Infallible, Failure> {
-        let mut ticket = json!({"subscribe": self.query});
+        let query = self.query.trim_end().trim_end_matches(';');
+        let same_columns = self.columns.as_ref().map(|columns| format!("SELECT {columns} FROM ({query}\n) AS followed"));
+        let mut ticket = json!({"subscribe": same_columns.as_ref().unwrap_or(&self.query)});
         if !self.needs_snapshot {
             ticket["after"] = self.held.into();
         }
@@ -74,6 +78,9 @@ impl<C: Changes> Subscription<C> {
             if time < self.held || (time == self.held && !self.needs_snapshot) {
                 return Err(anyhow!("time {time} came after time {} was complete", self.held).into());
             }
+            if self.columns.is_none() && self.query.contains('*') {
+                self.columns = column_list(rows);
+            }
             self.changes.add(rows)?;
             if complete {
                 self.changes.complete(time)?;
@@ -82,4 +89,11 @@ impl<C: Changes> Subscription<C> {
         }
         Err(Failure::Broken("a node ended a subscription".to_owned()))
     }
+}
+
+/// The columns of `rows` but for their counts, unless there are none or two have one name.
+fn column_list(rows: &RecordBatch) -> Option<String> {
+    let (_, fields) = rows.schema_ref().fields().split_last()?;
+    let names = Vec::from_iter(fields.iter().map(|field| format!("\"{}\"", field.name().replace('"', "\"\""))));
+    (!names.is_empty() && std::collections::BTreeSet::from_iter(&names).len() == names.len()).then(|| names.join(", "))
 }

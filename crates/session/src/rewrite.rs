@@ -57,12 +57,28 @@ impl Frontend {
         };
         let catalog = node.alter(stage).await.map_err(nothing_changed)?.catalog;
         let Some((catalog, staged)) = catalog.map(Arc::new).zip(outcome.into_inner()) else { return Ok(None) };
-        let new = staged[0].clone();
+        let built = self.fill_and_build(statement, catalog, &staged, staging, session, permission).await;
+        built.map(Some).map_err(|error| match error.sqlstate {
+            SqlState::UNDEFINED_TABLE => given_up(&staged[0], error),
+            _ => error,
+        })
+    }
+
+    async fn fill_and_build(
+        &self,
+        statement: &Alter,
+        catalog: Arc<Catalog>,
+        staged: &[Arc<Relation>],
+        staging: Arc<Staging>,
+        session: &Session,
+        permission: Permission,
+    ) -> Result<Rewrite> {
+        let (node, new) = (&self.node, staged[0].clone());
         let old = catalog.current(new.lineage).ok_or_else(|| Error::internal(&new.name))?.clone();
         let built = futures::future::try_join_all(staged.iter().map(|relation| node.built(relation)));
         let mut rewrite = Rewrite { staging, old: old.clone(), new: new.clone(), claim: None };
         if !new.is_table() {
-            return built.await.map(|_| Some(rewrite));
+            return built.await.map(|_| rewrite);
         }
         let carrier = Carrier::new([old.clone(), new], statement, catalog, session, node.read(None).await?.time())?;
         let copy = Copy { frontend: self, carrier: &carrier, scan: Arc::new(Scan::everything(&old)?), permission };
@@ -71,7 +87,7 @@ impl Frontend {
         if carrier.needs_new_keys() || carrier.is_volatile() {
             rewrite.claim = Some(claim().await?);
             copy.all().await?;
-            return Ok(Some(rewrite));
+            return Ok(rewrite);
         }
         let mut copied = copy.all().await?;
         let mut built = std::pin::pin!(built.fuse());
@@ -89,7 +105,7 @@ impl Frontend {
             }
         }
         rewrite.claim = Some(claim().await?);
-        copy.since(&copied).await.map(|_| Some(rewrite))
+        copy.since(&copied).await.map(|_| rewrite)
     }
 
     /// Makes the `change` that `rewrite` was prepared for.
@@ -103,10 +119,11 @@ impl Frontend {
         let switch =
             |catalog: &Catalog| Ok(Altered { created: None, ..catalog.switch(&change, &old, &new, *staging)? });
         let switch = |catalog: &Catalog| sql::budget::to_its_end(|| switch(catalog));
-        match claim {
-            Some(claim) => Ok(claim.publish_with(&[], None, switch).await?.0),
+        let switched = match claim {
+            Some(claim) => claim.publish_with(&[], None, switch).await.map(|(altered, _)| altered),
             None => self.node.alter(switch).await,
-        }
+        };
+        switched.map_err(|error| if error.sqlstate == SqlState::UNDEFINED_TABLE { given_up(&new, error) } else { error })
     }
 }
 
@@ -184,6 +201,13 @@ pub fn carry(carrier: &Carrier, signed: &RecordBatch) -> Result<RecordBatch> {
 fn with_sign(signed: &RecordBatch, sign: i64) -> Result<RecordBatch> {
     let counts = signed.column(signed.num_columns() - 1).as_primitive::<Int64Type>();
     Ok(filter_record_batch(signed, &BooleanArray::from_unary(counts, |count| count.signum() == sign))?)
+}
+
+/// A version is gone: another session has changed the relation, or this node was left out and its staging swept up.
+fn given_up(relation: &Relation, missing: Error) -> Error {
+    Error::new(SqlState::SERIALIZATION_FAILURE, format!("the change to \"{}\" was interrupted, and nothing was changed", relation.name))
+        .with_detail(missing.message)
+        .with_hint("Run the statement again.")
 }
 
 /// What is in doubt is only staged.
