@@ -54,5 +54,5 @@ thousands of statements takes ticks that visit up to 1,100 arrangements.
 - A transaction at first had its own copy of any sequence that it altered. Others went on from the same mark, and values repeated. Only `RESTART` gives it a copy now.
 - We thought that a producer could only leave out a column with a constant default, or a batch sent again would hash differently. But `DEFAULT now()` is
   among the commonest new columns. Columns that the node fills in are now left out of the hash.
-- The random tester's `--alter` gave a 40003 and a lost lock in its first six seeds, on an unoptimised build under that load. Both seeds passed on a release build.
+- The random tester's `--alter` gave a 40003 and a lost lock in seeds 2 and 5, on an unoptimised build under that load. Both seeds passed on a release build.
   A rewrite under fifty views builds them all again, so we put it down to time, but did not prove that.
