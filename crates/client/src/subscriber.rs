@@ -63,7 +63,8 @@ pub async fn subscribe(client: Client, query: String, changes: impl Changes) -> 
 impl<C: Changes> Subscription<C> {
     async fn stream(&mut self) -> Result<Infallible, Failure> {
         let query = self.query.trim_end().trim_end_matches(';');
-        let same_columns = self.columns.as_ref().map(|columns| format!("SELECT {columns} FROM ({query}\n) AS followed"));
+        let same_columns =
+            self.columns.as_ref().map(|columns| format!("SELECT {columns} FROM ({query}\n) AS followed"));
         let mut ticket = json!({"subscribe": same_columns.as_ref().unwrap_or(&self.query)});
         if !self.needs_snapshot {
             ticket["after"] = self.held.into();

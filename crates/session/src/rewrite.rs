@@ -123,7 +123,8 @@ impl Frontend {
             Some(claim) => claim.publish_with(&[], None, switch).await.map(|(altered, _)| altered),
             None => self.node.alter(switch).await,
         };
-        switched.map_err(|error| if error.sqlstate == SqlState::UNDEFINED_TABLE { given_up(&new, error) } else { error })
+        switched
+            .map_err(|error| if error.sqlstate == SqlState::UNDEFINED_TABLE { given_up(&new, error) } else { error })
     }
 }
 
@@ -205,9 +206,12 @@ fn with_sign(signed: &RecordBatch, sign: i64) -> Result<RecordBatch> {
 
 /// A version is gone: another session has changed the relation, or this node was left out and its staging swept up.
 fn given_up(relation: &Relation, missing: Error) -> Error {
-    Error::new(SqlState::SERIALIZATION_FAILURE, format!("the change to \"{}\" was interrupted, and nothing was changed", relation.name))
-        .with_detail(missing.message)
-        .with_hint("Run the statement again.")
+    Error::new(
+        SqlState::SERIALIZATION_FAILURE,
+        format!("the change to \"{}\" was interrupted, and nothing was changed", relation.name),
+    )
+    .with_detail(missing.message)
+    .with_hint("Run the statement again.")
 }
 
 /// What is in doubt is only staged.
