@@ -40,6 +40,19 @@ def test_a_generated_key_never_replaces_a_row(db):
     assert db.execute("SELECT DISTINCT name FROM t").fetchall() == [("given",)]
 
 
+def test_truncate_restarts_the_sequences_of_all_its_tables_if_it_commits(db):
+    db.execute("CREATE TABLE a (id SERIAL); CREATE TABLE b (id SERIAL)")
+    insert = "INSERT INTO a DEFAULT VALUES; INSERT INTO b DEFAULT VALUES"
+    db.execute(f"{insert}; {insert}")
+    db.execute(f"BEGIN; TRUNCATE a, b RESTART IDENTITY; {insert}; ROLLBACK")
+    db.execute("TRUNCATE a, b")
+    db.execute(insert)
+    assert db.execute("SELECT * FROM a, b").fetchall() == [(3, 3)]
+    db.execute("TRUNCATE a, b RESTART IDENTITY")
+    db.execute(insert)
+    assert db.execute("SELECT * FROM a, b").fetchall() == [(1, 1)]
+
+
 def test_options_and_ends(db):
     db.execute(
         "CREATE SEQUENCE down AS smallint INCREMENT -2 MINVALUE 1 MAXVALUE 5 CYCLE; CREATE SEQUENCE s MAXVALUE 2"
@@ -52,6 +65,14 @@ def test_options_and_ends(db):
     assert one(db, "SELECT nextval('s')") == 7
     db.execute("COMMIT")
     assert one(db, "SELECT nextval('s')") == 8
+
+
+def test_a_sequence_that_an_open_transaction_has_altered_is_still_shared(cluster, db):
+    db.execute("CREATE SEQUENCE s")
+    db.execute("BEGIN; ALTER SEQUENCE s MAXVALUE 100")
+    values = [one(db, "SELECT nextval('s')"), *(cluster[1].sql("SELECT nextval('s')")[0][0] for _ in range(3))]
+    db.execute("COMMIT")
+    assert len({*values, one(db, "SELECT nextval('s')")}) == 5
 
 
 def test_identity_and_generated_columns_take_no_values(cluster, db):

@@ -8,9 +8,7 @@ use std::time::Duration;
 
 use datafusion::common::ScalarValue;
 use node::{IfLocked, Node};
-use sql::{
-    Alter, Altered, Change, Command, Error, Need, Notice, Privilege, Relation, Result, Rights, SqlState, WrittenName,
-};
+use sql::{Alter, Altered, Change, Command, Error, Need, Notice, Privilege, Relation, Result, SqlState, WrittenName};
 
 use super::connection::Connection;
 use super::statement::Parsed;
@@ -25,8 +23,11 @@ impl Connection {
         if let Command::Lock { names, excludes_writers, waits } = &*statement.command {
             return self.lock_tables(names, *excludes_writers, *waits).await.map(|()| statement.tag.into());
         }
-        self.begin_change(Rights::Administer).await?;
-        let statement = statement.within(self.session.zone(), self.session.path());
+        if let Command::Truncate { deletions, restarts } = &*statement.command {
+            return self.truncate(deletions, *restarts).await.map(|()| statement.tag.into());
+        }
+        self.begin_change(Need::AnyCreate).await?;
+        let statement = self.caller.signed(statement.within(self.session.zone(), self.session.path()));
         if let Command::CreateAs { .. } = &*statement.command {
             return self.create_as(&statement, parameters).await;
         }
@@ -65,12 +66,27 @@ impl Connection {
         self.interrupt.guard(&mut self.wire, locking).await
     }
 
+    async fn truncate(&mut self, deletions: &[(WrittenName, sql::Statement)], restarts: bool) -> Result<()> {
+        self.begin_change(Need::AnyWrite).await?;
+        for (name, deletion) in deletions {
+            self.write(&Parsed::new(None, &[]), deletion, &[], false).await?;
+            let catalog = self.interrupt.guard(&mut self.wire, self.transaction.catalog()).await?;
+            let table = catalog.table_on(name, self.session.path())?.lineage;
+            for object in catalog.objects().filter(|object| restarts && object.owner == Some(table)) {
+                let Some(sequence) = object.sequence() else { continue };
+                let restart = self.caller.signed(Alter::restarting(&object.name, sequence.start.into()));
+                self.change_catalog(Change::Relation(restart), false).await?;
+            }
+        }
+        Ok(())
+    }
+
     /// The table and its rows come at one time.
     async fn create_as(&mut self, statement: &Alter, parameters: &[ScalarValue]) -> Result<String> {
         let catalog = self.interrupt.guard(&mut self.wire, self.transaction.catalog()).await?;
         let (create, insert) = self.session.table_of_query(&catalog, statement)?;
         let steps_before = self.transaction.deferred_count();
-        self.change_catalog(Change::Relation(create), false).await?;
+        self.change_catalog(Change::Relation(self.caller.signed(create)), false).await?;
         match insert.filter(|_| self.transaction.deferred_count() > steps_before) {
             Some(insert) => {
                 Ok(format!("SELECT {}", self.write(&Parsed::new(None, &[]), &insert, parameters, false).await?.0))

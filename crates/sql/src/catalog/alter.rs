@@ -149,6 +149,8 @@ impl Catalog {
             catalog.save_inputs_of_readers(old.id);
         }
         catalog.prune_plan();
+        let warnings = catalog.current(old.lineage).into_iter().flat_map(|new| &new.warnings);
+        notices.extend(warnings.filter(|it| !old.warnings.contains(it)).cloned().map(Notice::Warning));
         // A former version may still name them.
         for &orphan in &orphans {
             let is_used = |it: &&Arc<Definition>| it.is_visible() && it.depends_on.contains(&orphan);
@@ -262,7 +264,7 @@ impl Draft<'_> {
             if self.column(&column.name).is_ok() {
                 return self.skip(if_not_exists, self.taken(&column.name));
             }
-            let mut column = column.clone();
+            let mut column = super::TableColumn { is_added: true, ..column.clone() };
             // A producer may leave out a column that has a constant default.
             if column.generated.is_none() && !self.has_default_of_its_type(&column) {
                 column.default.get_or_insert_with(|| "NULL".to_owned());

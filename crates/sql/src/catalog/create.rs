@@ -16,7 +16,7 @@ use super::{
     Catalog, ColumnId, ConstraintKind, Definition, Edition, Form, Index, Input, Kind, Layout, QualifiedName, Relation,
     Rule, SearchPath, Table, TableColumn, WrittenName,
 };
-use crate::bind::{Binder, refuse};
+use crate::bind::{Binder, Bound, refuse};
 use crate::kernel::Kernel;
 use crate::lowering::{Maintainer, Offer};
 use crate::scalar::{Scalar, build};
@@ -88,6 +88,7 @@ impl Catalog {
             refuses_duplicates: false,
             expiry: None,
             checks: Vec::new(),
+            warnings: Vec::new(),
             sql: definition.sql.clone(),
             zone: Zone::default(),
             depends_on: Vec::new(),
@@ -123,6 +124,9 @@ impl Catalog {
                     .with_hint("'1 month' equals '30 days', but is another value. Use a number, such as of seconds."));
             }
             fields.push(if in_primary { field.with_nullable(false) } else { field });
+            table
+                .warnings
+                .extend(rule.default_error.iter().map(|why| format!("{why}, so each write must give a value")));
             table.rules.push(rule);
         }
         (table.schema, table.retain) = (schema(fields)?, options.retain);
@@ -140,8 +144,15 @@ impl Catalog {
         }
         for constraint in &mut form.constraints {
             positions(table, &constraint.columns)?;
-            if let ConstraintKind::Check { condition, is_valid: true } = &constraint.kind {
-                let check = Check::bind(&mut binder, table, &constraint.name, condition)?;
+            if let ConstraintKind::Check { condition, is_valid: is_valid @ true } = &mut constraint.kind {
+                let check = match Check::bind(&mut binder, table, &constraint.name, condition) {
+                    Err(why) if lacks_function(&why) || why.message.contains("such as now()") => {
+                        table.warnings.push(format!("CHECK constraint \"{}\" is not enforced: {why}", constraint.name));
+                        *is_valid = false;
+                        continue;
+                    }
+                    check => check?,
+                };
                 constraint.columns = check.columns().iter().map(|&at| table.schema.field(at).name().clone()).collect();
                 table.checks.push(check);
             }
@@ -199,8 +210,13 @@ impl Catalog {
             match Self::bind_default(binder, &value, name, &declared) {
                 Ok(bound) => (default_sql, default) = (shown_default(&value, &bound), Some(bound)),
                 // A table can't be set aside, so this would stop the node.
-                Err(error) if budget::is_replaying() => {
+                Err(error) if budget::is_replaying() && !lacks_function(&error) => {
                     let message = format!("the DEFAULT of column \"{name}\" is no longer accepted: {}", error.message);
+                    default_error = Some(Error::new(error.sqlstate, message).with_hint("Give the column a value."));
+                    default_sql = column.default.clone();
+                }
+                Err(error) if lacks_function(&error) => {
+                    let message = format!("the DEFAULT of column \"{name}\" can't be computed: {}", error.message);
                     default_error = Some(Error::new(error.sqlstate, message).with_hint("Give the column a value."));
                     default_sql = column.default.clone();
                 }
@@ -258,10 +274,7 @@ impl Catalog {
         }
         refuse(&[(bound.outputs.is_empty(), "a view with no columns")])?;
         let key = options.key.map(|key| positions(view, &key)).transpose()?;
-        let mut maintainer = Maintainer::new(Arc::make_mut(&mut self.plan), offers);
-        let layout = maintainer.view(&bound, key)?;
-        let accepted = BTreeSet::from_iter(maintainer.accepted);
-        view.offers = maintainer.made;
+        let (layout, accepted) = self.lower_view(view, &bound, key, offers)?;
         let stored = self.plan.get(layout.arrangement)?;
         let tightened = view.schema.fields().iter().zip(&layout.columns).map(|(field, &position)| {
             field.as_ref().clone().with_nullable(stored.columns().field(position).is_nullable())
@@ -270,7 +283,29 @@ impl Catalog {
         view.for_arrow =
             Some(Binder::of_definition(self, view, &view.inputs).schema_for_arrow(&statement.query, &view.schema)?);
         (view.kind, view.layout, view.retain) = (Kind::MaterializedView, Some(layout), options.retain);
-        Ok(accepted.into_iter().map(|index| offers[index].clone()).collect())
+        Ok(accepted)
+    }
+
+    /// Gives the offers that were used too. Planning again with just those leads to the same arrangements.
+    fn lower_view(
+        &mut self,
+        view: &mut Relation,
+        bound: &Bound,
+        key: Option<Vec<usize>>,
+        offers: &[Offer],
+    ) -> Result<(Layout, Vec<Offer>)> {
+        let before = (!budget::is_replaying()).then(|| self.plan.clone());
+        let mut lower = |plan: &mut Arc<_>, offers: &[Offer]| -> Result<_> {
+            let mut maintainer = Maintainer::new(Arc::make_mut(plan), offers);
+            let layout = maintainer.view(bound, key.clone())?;
+            let (accepted, wider) = (maintainer.accepted(), maintainer.wider_offers());
+            view.offers = maintainer.made;
+            Ok(((layout, accepted), wider))
+        };
+        let (lowered, wider) = lower(&mut self.plan, offers)?;
+        let Some((before, wider)) = before.zip(wider) else { return Ok(lowered) };
+        self.plan = before;
+        Ok(lower(&mut self.plan, &wider)?.0)
     }
 
     /// The positions of the key of `index`, if it stores anything.
@@ -328,6 +363,12 @@ fn shown_default(written: &ast::Expr, bound: &Scalar) -> Option<String> {
         other => other.or_plain_text().to_string().to_lowercase(),
     };
     Some(format!("{}::{type_name}", printable(written)))
+}
+
+/// Real schemas call functions of their own, and of extensions. That must not keep a table out.
+fn lacks_function(error: &Error) -> bool {
+    [SqlState::FEATURE_NOT_SUPPORTED, SqlState::UNDEFINED_FUNCTION].contains(&error.sqlstate)
+        && error.message.trim_start_matches("the ").starts_with("function ")
 }
 
 fn check_constraints(table: &Table) -> Result<()> {

@@ -89,9 +89,10 @@ impl Change {
         matches!(&*statement.command, Command::Create { if_exists: IfExists::Replace, .. } | Command::Alter { .. })
     }
 
-    /// What `user` needs to make it.
+    /// What `user` needs to make it, beyond what [`Self::apply`] checks.
     pub fn rights(&self, user: &str) -> Rights {
-        if self.new_verifier(user).is_some() { Rights::None } else { Rights::Administer }
+        let is_checked = matches!(self, Self::Relation(Alter { user: Some(_), .. }));
+        if is_checked || self.new_verifier(user).is_some() { Rights::None } else { Rights::Administer }
     }
 }
 
@@ -205,7 +206,7 @@ impl Deferred {
                 (_, change) => change.apply(&catalog),
             };
             let altered = altered.map_err(|error| match error.sqlstate {
-                SqlState::QUERY_CANCELED | SqlState::OUT_OF_MEMORY => error,
+                SqlState::QUERY_CANCELED | SqlState::OUT_OF_MEMORY | SqlState::INSUFFICIENT_PRIVILEGE => error,
                 _ => conflict(error.message),
             })?;
             if altered.created.is_none() && step.created.is_some() {
