@@ -141,6 +141,8 @@ wrong. An entry describes the commit that it names, and is not kept up to date.
 - [300](300-how-little-can-a-takeover-compute.md) How little can a takeover compute?
 - [301](301-why-did-catching-up-cascade.md) Why did catching up cascade?
 - [310](310-how-does-repair-outrun-trouble.md) How does repair outrun trouble?
+- [540](540-does-a-bad-day-pass-at-full-size.md) Does a bad day pass at full size?
+- [541](541-what-goes-into-the-wheel.md) What goes into the wheel?
 - [330](330-how-does-a-subscriber-hear-every-time.md) How does a subscriber hear every time?
 - [331](331-how-does-a-lagging-view-slow-its-producers.md) How does a lagging view slow its producers?
 - [332](332-what-should-a-subscriber-cost.md) What should a subscriber cost?
@@ -172,6 +174,7 @@ wrong. An entry describes the commit that it names, and is not kept up to date.
 **Serving**
 
 - [320](320-who-decides-a-write-by-key.md) Who decides a write by key?
+- [400](400-what-should-a-lookup-cost.md) What should a lookup cost?
 - [410](410-how-does-a-top-read-only-its-first-rows.md) How does a top read only its first rows?
 
 **Sources and sinks**
@@ -385,7 +388,6 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [125](bugs/bug-125-a-real-parameter-gained-digits.md) A REAL parameter gained digits
 - [126](bugs/bug-126-a-date-was-cut-at-a-blank.md) A date was cut at its first blank
 - [127](bugs/bug-127-to-regclass-gave-a-number.md) to_regclass gave a number in place of the name
-- [400](400-what-should-a-lookup-cost.md) What should a lookup cost?
 
 **Found later, or with no number**
 
