@@ -180,23 +180,32 @@ wrong. An entry describes the commit that it names, and is not kept up to date.
 **Sources and sinks**
 
 - [490](490-how-does-a-sinks-backlog-last.md) How does a sink's backlog last?
+- [491](491-how-are-kafkas-messages-read.md) How are Kafka's messages read?
+- [492](492-how-does-a-sink-fence-its-last-writer.md) How does a sink fence its last writer?
 
 **The project**
 
 - [420](420-did-the-new-work-keep-the-promises.md) Did the new work keep the promises?
 - [450](450-what-did-the-safer-engine-cost.md) What did the safer engine cost, on a quiet machine?
+- [500](500-what-is-left-in-the-cost-of-an-update.md) What is left in the cost of an update?
+- [501](501-what-does-a-wide-row-cost.md) What does a wide row cost, and what does an upsert?
 - [510](510-who-waits-for-a-tick.md) Who waits for a tick?
 - [511](511-what-does-an-idle-node-do.md) What does an idle node do?
 - [512](512-where-is-a-subscribers-batch-made.md) Where is a subscriber's batch made?
+- [520](520-how-does-a-read-learn-its-time.md) How does a read learn its time, and what is left of a lookup?
+- [521](521-how-do-the-owners-share-a-scan.md) How do the owners share a scan?
+- [522](522-what-does-a-small-write-cost.md) What does a small write cost, and must each key wait a tick?
 - [513](513-how-do-a-groups-aggregates-come-together.md) How do a group's aggregates come together?
 - [514](514-when-is-a-whole-copy-cheaper.md) When is a whole copy cheaper?
 - [290](290-why-was-the-build-slow.md) Why was the build slow, and which words do we use?
 - [460](460-how-is-a-definition-bound-by-id.md) How is a definition bound by id?
+- [461](461-how-does-a-table-change-under-load.md) How does a table change under load?
 - [470](470-how-are-json-and-arrays-held.md) How are JSON and arrays held?
 - [471](471-what-does-a-new-label-cost.md) What does a new label of an enum cost?
 - [472](472-can-one-planner-answer-tools-too.md) Can one planner answer tools too?
 - [480](480-where-does-a-source-keep-its-place.md) Where does a source keep its place, and who runs it?
 - [481](481-how-does-a-snapshot-meet-the-log.md) How does a snapshot meet the log, and what does the log not say?
+- [482](482-how-fast-can-a-source-follow-postgresql.md) How fast can a source follow PostgreSQL?
 
 ## Bugs
 

@@ -32,7 +32,7 @@ impl Core {
             };
             Ok(self.until(|progress| progress.ticking && progress.committed >= time).await)
         };
-        self.patiently(confirmed).await?
+        Box::pin(self.patiently(confirmed)).await?
     }
 
     /// Looks at the progress, if that is confirmed without asking anybody.

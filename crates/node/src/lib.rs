@@ -117,7 +117,10 @@ impl Node {
 
     /// A catalog with every change that was confirmed before this call.
     pub async fn catalog(&self) -> Result<Arc<Catalog>> {
-        Ok(self.0.core.latest().await?.catalog)
+        match self.0.core.if_confirmed_at_once(|progress| progress.catalog.clone()) {
+            Some(catalog) => Ok(catalog),
+            None => Ok(self.0.core.latest().await?.catalog),
+        }
     }
 
     /// Commits what `change` makes of the current catalog, calling it again if another change comes first.
@@ -310,7 +313,7 @@ impl Node {
 
     /// Takes over the producer called `name`, ending its older streams on every node.
     pub async fn producer(&self, name: &str, permission: Permission) -> Result<Producer> {
-        Producer::claim(self.0.ingest.clone(), name, permission).await
+        Producer::claim(self, name, permission).await
     }
 
     /// Takes over the position of a source's partition called `name`, fencing its older writers on every node.
@@ -398,6 +401,19 @@ impl Node {
     /// Whether this node is a member of a cluster that is committing ticks.
     pub fn is_ready(&self) -> bool {
         self.0.is_ready()
+    }
+
+    /// For the parts above this one that speak to their like on other nodes.
+    pub fn network(&self) -> &exchange::Network {
+        &self.0.network
+    }
+
+    /// This node, and the others of its generation.
+    pub fn peers(&self) -> Vec<Address> {
+        let progress = self.0.core.progress.borrow();
+        let members = progress.local_topology.iter().flat_map(|local| &local.topology.members);
+        let others = members.map(|member| &member.address).filter(|address| *address != self.0.network.address());
+        others.chain([self.0.network.address()]).cloned().collect()
     }
 
     /// Names this run of the node's process.

@@ -123,6 +123,7 @@ impl Shell {
             }
             Action::Strike(generation, time) => core.control.strike(generation, time),
             Action::Compute { time, shares, conditional, mut published, catalog } => {
+                *workers.last_opened.lock() = time;
                 for (worker, (inputs, conditional)) in shares.into_iter().zip(conditional).enumerate() {
                     let editor = catalog.clone();
                     let published = std::mem::take(&mut published);

@@ -6,10 +6,12 @@ mod broadcasts;
 mod budget;
 mod cadence;
 mod content;
+mod escalation;
 mod idle;
 mod lock;
 mod lock_set;
 mod locks;
+mod long_upserts;
 mod position;
 mod presort;
 mod producer;
@@ -93,6 +95,8 @@ impl Ingest {
         let core = &self.core;
         let is_overdue = |began| *core.drained.borrow() || core.pulse.lock().is_overdue(began, Instant::now());
         self.admission.lock().give_up_if_stalled(is_overdue, || core.why_waiting());
+        let pulse = *core.pulse.lock();
+        self.admission.lock().give_up_behind_locks(|began| pulse.is_overdue_in_queue(began, Instant::now()));
     }
 
     /// Broadcasts the requests of the writes that need a turn among the locks. Those that fail ask again.
@@ -154,7 +158,7 @@ impl Ingest {
                 let locked = parts.iter().filter(|part| self.admission.lock().is_locked(part.table.id));
                 locked.for_each(|part| _ = in_place(size_bytes, || part.key_hashes()));
                 let is_blocked = || self.admission.lock().would_hold_back(&claim.producer, parts);
-                self.core.patiently(self.budget.reserve(size_bytes, is_blocked)).await.map(Some)
+                Box::pin(self.core.patiently(self.budget.reserve(size_bytes, is_blocked))).await.map(Some)
             }
         };
         let updates = parts.iter().map(|part| part.updates.len()).sum();

@@ -8,11 +8,15 @@ use super::history::{self, Commit};
 use super::pgoutput::{self, Layout, Message};
 use super::upstream::{NOT_READY, Upstream, in_time, slot_name};
 use super::{HISTORY, Replication};
-use crate::postgres::connect::{CONNECTION_FAILURE, Server, describe_replication};
+use crate::postgres::connect::{Server, describe_replication};
 use crate::task::{Failure, Task};
 
 /// How often the slot is confirmed, at most.
 const FEEDBACK_PERIOD: std::time::Duration = std::time::Duration::from_millis(500);
+
+/// The library's queue is bounded by a count, and any event may be a large row.
+const MEMORY_BYTES_AN_EVENT: u64 = 4 << 20;
+const MAX_QUEUED_EVENTS: u64 = 4096;
 
 /// The log from a position on.
 pub struct Log {
@@ -25,10 +29,13 @@ pub struct Log {
 
 pub async fn open(task: &Task, server: &Server, upstream: &Upstream, position: Position) -> Result<Log, Failure> {
     let (slot, at) = (slot_name(task.connector.id), Lsn(position.offset));
+    let is_standby = upstream.is_standby().await?;
     let mut probe = Replication::connect(server.for_replication("", "")).await?;
     let (history, end) = history::identify(&mut probe.0).await?;
     let known = task.current(&task.node.known_catalog())?.notes.get(HISTORY).cloned().unwrap_or_default();
-    if end < at || !history::continues(&mut probe.0, &known, &history, at).await? {
+    if end < at && is_standby {
+        return Err(Error::new(NOT_READY, format!("the PostgreSQL standby has yet to reach the position {at}")).into());
+    } else if end < at || !history::continues(&mut probe.0, &known, &history, at).await? {
         return Err(restored(task));
     }
     drop(probe);
@@ -50,7 +57,9 @@ pub async fn open(task: &Task, server: &Server, upstream: &Upstream, position: P
     let last = Commit::before(position);
     let config = server.for_replication(&slot, &quote_identifier(&upstream.publication));
     let config = config.with_start_lsn(if last.is_some() { confirmed } else { at }).with_ack_lsn(confirmed);
-    let mut replication = Replication::connect(config.with_status_interval(FEEDBACK_PERIOD)).await?;
+    let events = (task.node.memory().limit_bytes() / MEMORY_BYTES_AN_EVENT).clamp(1, MAX_QUEUED_EVENTS) as usize;
+    let mut replication =
+        Replication::connect(config.with_status_interval(FEEDBACK_PERIOD).with_buffer_size(events)).await?;
     let started = async {
         replication.0.start().await.map_err(describe_replication)?;
         replication.0.wait_started().await.map_err(describe_replication)
@@ -63,6 +72,7 @@ pub async fn open(task: &Task, server: &Server, upstream: &Upstream, position: P
             return Err(restored(task));
         }
     }
+    let history = history::to_remember(&history, is_standby);
     if history != known || task.connector.is_from_backup {
         let adopt = |_: &mut _, source: &mut sql::Connector| {
             source.notes.insert(HISTORY.to_owned(), history.clone());
@@ -103,13 +113,6 @@ impl Log {
                 _ => {}
             }
         }
-    }
-}
-
-impl Replication {
-    pub async fn next(&mut self) -> Result<ReplicationEvent> {
-        let ended = || Error::new(CONNECTION_FAILURE, "PostgreSQL has ended the replication");
-        self.0.recv().await.map_err(describe_replication)?.ok_or_else(ended)
     }
 }
 
