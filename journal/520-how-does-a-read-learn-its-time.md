@@ -17,7 +17,7 @@ Among several voters each batch of reads took a read index: up the tree, a round
 Only the last was built. It gives an exact time by the coordinator's one rule, so none of the prototype's missing clauses is a new case, and transactions, Flight and writes use it too.
 It costs a second round trip for a key on another node. Clusters of more than 16 nodes keep the read index, as does any read that has had no answer for 20 ms.
 
-The simulation catches three planted bugs: `UnconfirmedLookup` (seed 301), `UnawaitedCommit` (seed 3) and `UncheckedVote` (seed 270). The last was not caught in 700 seeds, until a fault
+The simulation catches three planted bugs: `UnconfirmedLookup` (seed 29), `UnawaitedCommit` (seed 7) and `UncheckedVote` (seed 1168), at d67d28e2. The last was not caught in 700 seeds, until a fault
 paused the coordinator and let it wake with one link. Lookups there now also settle inserts that ended with 40003, and one that they don't find must never appear. **That check is weak.** Only 4 to 15 such
 inserts come up in 300 seeds, and a planted bug that ignored overdue ticks was not caught in 700. It needs a tick that stays open for 13 s under a working coordinator, and then commits.
 
