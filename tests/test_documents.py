@@ -198,6 +198,15 @@ def test_the_stateful_set_gives_its_pods_what_they_need_to_form_a_cluster(tmp_pa
 
 def test_the_page_on_clients_has_a_working_example_of_adbc(cluster, capsys):
     cluster[0].sql("CREATE TABLE totals (name TEXT); INSERT INTO totals VALUES ('ada'), ('bo')")
-    (program,) = [text for label, text in blocks("docs/clients.md") if label == "python"]
+    (program,) = [text for label, text in blocks("docs/clients.md") if label == "python" and "adbc" in text]
     exec(program.replace("7401", str(cluster[0].port + 1)))
     assert 'name: [["ada"]]' in capsys.readouterr().out
+
+
+def test_the_page_on_clients_has_a_working_example_of_the_python_client(cluster, capsys):
+    (sql,) = [text for label, text in blocks("README.md") if label == "sql"]
+    cluster[0].sql(re.sub("^COPY .SUBSCRIBE.*", "", sql, flags=re.M))
+    (program,) = [text for label, text in blocks("docs/clients.md") if label == "python" and "import deltrie" in text]
+    program = program.replace("7400", str(cluster[0].port)).replace("7404", str(cluster[1].port))
+    exec(program + "    break\n")
+    assert "{'customer': 'ada', 'count': 3, 'sum': Decimal('2300'), '_diff': 1}" in capsys.readouterr().out

@@ -34,7 +34,11 @@ pub async fn run(Arguments { node, force, remote }: Arguments) -> anyhow::Result
     if !force {
         check_room(&known, &leaving)?;
     }
-    let decided = remote::call(&remote.at, login, "/drain", Some(&request)).await?;
+    let decided = match remote::call(&remote.at, login, "/drain", Some(&request)).await {
+        // The others will say whether it took effect.
+        Err(error) if !error.is::<Refused>() && known.node(&leaving).is_some() => json!({}),
+        outcome => outcome?,
+    };
     // A node that is behind may be from before the leaving one joined, and so not list it either.
     let oldest_generation = known.generation.max(decided["generation"].as_u64().unwrap_or(0));
     say!("Draining {leaving}. Ctrl-C stops the waiting, and not the drain.");
