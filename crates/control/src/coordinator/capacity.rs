@@ -150,8 +150,8 @@ impl Coordinator {
 
     /// How many key hashes a worker may gain in one planned switch.
     pub(super) fn max_switched_width(&self, now: Duration, topology: &Topology) -> u128 {
-        let owned = shares(topology, &topology.shards, owner);
-        (ALL_PLACES * MAX_SWITCHED_BYTES / self.total_bytes(now, topology, &owned, |it| it.stored_bytes)) as u128
+        let held = shares(topology, &topology.shards, in_sync_replicas);
+        (ALL_PLACES * MAX_SWITCHED_BYTES / self.total_bytes(now, topology, &held, |it| it.disk.used_bytes)) as u128
     }
 
     /// What all places would take, going by the `bytes` that members use for their `shares`.
