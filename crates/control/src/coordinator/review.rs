@@ -222,8 +222,7 @@ impl Coordinator {
     fn has_plans(&self, now: Duration, topology: &Topology, members: &[Member]) -> bool {
         // An operator waits for the answer to a drain.
         let must_wait = self.stragglers.is_catching_up(now) && self.drains.is_empty();
-        let committing =
-            matches!(&self.phase, Phase::Running(run) if run.has_committed()) && !must_wait;
+        let committing = matches!(&self.phase, Phase::Running(run) if run.has_committed()) && !must_wait;
         if members != topology.members {
             let settled = now >= self.roster.last_arrival + ARRIVAL_WAIT;
             // A disk that hangs never says that it lacks data.
