@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use client::Cluster;
+use futures::FutureExt;
 use larchmont::bench::{Monitor, Process, Record, Report, Run};
 use serde::Serialize;
 use serde_json::Value;
@@ -56,7 +57,7 @@ pub async fn run(arguments: Arguments) -> Result<()> {
             // A run that is under way hears of it too, and first writes its record.
             biased;
             outcome = larchmont(&flags) => outcome,
-            () = process::told_to_stop()? => bail!("interrupted"),
+            () = process::told_to_stop()?.then(|()| tokio::task::yield_now()) => bail!("interrupted"),
         },
         Job::Report { records, json } => {
             let records = records.iter().map(|path| read_record(path)).collect::<Result<Vec<_>>>()?;
