@@ -187,6 +187,7 @@ wrong. An entry describes the commit that it names, and is not kept up to date.
 **The project**
 
 - [420](420-did-the-new-work-keep-the-promises.md) Did the new work keep the promises?
+- [550](550-did-changing-schemas-and-staged-writes-keep-the-promises.md) Did changing schemas and staged writes keep the promises?
 - [450](450-what-did-the-safer-engine-cost.md) What did the safer engine cost, on a quiet machine?
 - [500](500-what-is-left-in-the-cost-of-an-update.md) What is left in the cost of an update?
 - [501](501-what-does-a-wide-row-cost.md) What does a wide row cost, and what does an upsert?
@@ -502,6 +503,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A shared join paired rows before it filtered them](bugs/bug-new-a-shared-join-paired-rows-before-filtering.md)
 - [A slow coordinator resigns though no other can be elected](bugs/bug-new-a-slow-coordinator-resigns-though-no-other-can-be-elected.md)
 - [A small query is refused beside a greedy one](bugs/bug-new-a-small-query-is-refused-beside-a-greedy-one.md)
+- [A staged deletion lacks memory on a small node](bugs/bug-new-a-staged-deletion-lacks-memory-on-a-small-node.md)
 - [A stall that all disks shared evicted one node](bugs/bug-new-a-stall-that-all-disks-shared-evicted-one-node.md)
 - [A subquery of two rows gave the greatest](bugs/bug-new-a-subquery-of-two-rows-gave-the-greatest.md)
 - [A subscriber waited out two outages](bugs/bug-new-a-subscriber-waited-out-two-outages.md)
