@@ -192,13 +192,18 @@ def test_a_metric_counts_negative_rows_and_not_retractions_that_cancel(cluster):
     eventually(lambda: negative_rows() == 1)
 
 
-def test_the_example_alerts_are_valid_and_name_only_metrics_that_exist(cluster):
+def test_the_example_alerts_are_valid_and_name_only_metrics_that_exist(start_cluster):
     require("promtool")
     alerts = ROOT / "docs/alerts.yml"
     subprocess.run(["promtool", "check", "rules", alerts], check=True, capture_output=True)
+    cluster = start_cluster()
     cluster[0].sql(SCHEMA)
-    served = set(re.findall(r"^deltrie_\w+", cluster[0].http("/metrics"), re.M))
-    assert set(re.findall(r"deltrie_\w+", alerts.read_text())) <= served
+    named = set(re.findall(r"deltrie_\w+", alerts.read_text()))
+    with Upstream() as upstream:
+        upstream.sql("CREATE TABLE t (a int PRIMARY KEY); CREATE PUBLICATION p FOR TABLE t")
+        cluster[0].sql(f"CREATE SOURCE shop FROM POSTGRES (connection = '{upstream.url}', publication = 'p')")
+        served = {name for node in cluster.nodes for name in re.findall(r"^deltrie_\w+", node.http("/metrics"), re.M)}
+    assert named <= served
 
 
 def test_the_example_alerts_page_when_no_node_answers(tmp_path):
