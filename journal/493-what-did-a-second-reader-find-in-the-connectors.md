@@ -36,3 +36,22 @@ Not read: Avro, Debezium's events, quotas, and the runner.
 ## Wrong guesses
 
 We expected keys of `NUMERIC` with 43 digits to be rounded into one, and a retraction of `-0`, `NaN` or `'1.0'::jsonb` to miss its row. Both were right when tried, and so was a table with an heir.
+
+## Is the test of a large transaction still as strict?
+
+It failed with 320 MB on a node of 300 MB, and its author then gave it 640 MB on 512 MiB, in fewer and wider rows ([481](481-how-does-a-snapshot-meet-the-log.md)). So we tried others, on a busy machine.
+
+| `--memory` | Rows, and the text of each | Outcome |
+| --- | --- | --- |
+| 300 MB, which is under the 320 MiB that the manual asks for | 250,000 of 1,280 bytes | The node was full, and nothing had arrived after 100 s, in both runs. |
+| 320 MiB | 300,000 of 1,280 | It arrived, and the node was never full, in both runs. |
+| 384 MiB | 350,000 of 1,280 | The same |
+| 512 MiB | 100,000 of 6,400, as in the test | The same |
+| 512 MiB | 500,000 of 1,280, or 2 million of 128 | The same, in one run each |
+| 1 GiB | 1 million of 1,280 | The same, in one run |
+
+So the wider rows hide nothing, and the new test stands. But the margin below the least size is thin.
+
+## An unused library
+
+Nothing uses `tokio-postgres-rustls`. It stays for now, since removing it changes the features of `der`, `spki` and `const-oid`, which others use.
