@@ -11,7 +11,7 @@ The handling of the log held. All that we found was in the comparison of catalog
 | `ADD COLUMN n int DEFAULT 7` on a partitioned table, published by its root | Older rows had NULL, with 15 and 18. | Only tables with storage have `attmissingval`. | It is read from a partition. |
 | A partition is detached, changed and attached again between two looks | The changes were missing, whether the root or the partition was followed. | The files and the publication's entries were as before. | The `xmin` of each row of `pg_inherits` is compared, and the source reloads. |
 | The primary key is dropped, `id = id + 1`, and the key is added again | Of three rows, one was left. | Rows shared a key for a moment, and we apply changes by key. | The constraint's id is compared, and the source reloads. |
-| `SET UNLOGGED`, an insert, `SET LOGGED` | The row was missing. | The new file passed for a `VACUUM FULL`. | [Mended in part](bugs/bug-new-a-source-misses-rows-of-a-briefly-unlogged-table.md) |
+| `SET UNLOGGED`, an insert, `SET LOGGED` | The row was missing. | The new file passed for a `VACUUM FULL`. | [Reloads](bugs/bug-new-a-source-misses-rows-of-a-briefly-unlogged-table.md) |
 | `ADD COLUMN c char(4) DEFAULT 'x'` | The table stopped. | The default kept its padding, which rows lose. | It is trimmed. |
 
 The default was also parsed as an array with commas, though `box` has semicolons. It is now printed with `array_to_string`.

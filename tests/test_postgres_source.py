@@ -112,6 +112,7 @@ def test_keys_may_change_and_tables_may_lack_one(node, either):
         INSERT INTO keyed SELECT i, 'four', 'v' FROM generate_series(1, 5) i;
         INSERT INTO bag VALUES (1, NULL), (1, NULL), (2, 'NaN'), (3, 0.1);
         INSERT INTO swapped VALUES (1, 1), (2, 2); INSERT INTO indexed VALUES (1, 1), (2, 2)""",
+        "FOR TABLE keyed, bag, appended, swapped, indexed",
     )
     either.sql(
         """UPDATE keyed SET a = a + 10 WHERE a > 3; UPDATE keyed SET a = 4, v = 'back' WHERE a = 14; DELETE FROM keyed WHERE a = 1;
@@ -205,10 +206,7 @@ def test_rows_may_share_a_key_while_it_is_briefly_dropped(node, upstream):
     converge(node, upstream, "t")
 
 
-UNNOTICED = pytest.mark.xfail(strict=True, reason="journal/bugs/bug-new-a-source-misses-rows-of-a-briefly-unlogged-table.md")
-
-
-@pytest.mark.parametrize("other", ["text", pytest.param("int", marks=UNNOTICED)])
+@pytest.mark.parametrize("other", ["text", "int"])
 def test_a_table_may_change_while_it_is_briefly_unlogged(node, upstream, other):
     follow(node, upstream, f"CREATE TABLE t (id int PRIMARY KEY, other {other}); CREATE TABLE done (id int)")
     upstream.sql("ALTER TABLE t SET UNLOGGED; INSERT INTO t VALUES (1); ALTER TABLE t SET LOGGED; INSERT INTO done VALUES (1)")

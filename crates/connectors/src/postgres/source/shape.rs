@@ -21,9 +21,9 @@ pub struct Shape {
     pub sends_whole_rows: bool,
     /// The table, or each of its partitions, with the file of its rows. A rewrite makes a new file.
     pub files: Vec<(Oid, Oid)>,
-    /// The table of its large values, which `SET UNLOGGED` replaces, and `TRUNCATE` and `VACUUM FULL` don't. It is left out if
-    /// the publication names this table, since that can't be made unlogged.
-    toast: Option<Oid>,
+    /// Something that `SET UNLOGGED` replaces: the table of its large values, which `TRUNCATE` and `VACUUM FULL` keep, or else its
+    /// own file. It is left out if the publication names this table, since that can't be made unlogged.
+    storage: Option<Oid>,
     /// It differs once the publication has been altered, a partition attached, or the primary key made again. Just before, rows
     /// may have changed unpublished, or have shared a key.
     version: String,
@@ -119,7 +119,7 @@ impl Shape {
         // A TRUNCATE also makes a new file, and is in the log, unless it is of one partition.
         let rewritten = self.files != later.files && (is_altered || self.is_partitioned)
             || self.version != later.version
-            || self.toast.is_some() && self.toast != later.toast
+            || self.storage.is_some() && self.storage != later.storage
             || pairs().any(|(old, new)| old.labels().any(|label| !new.labels().any(|it| it == label)));
         match rewritten {
             _ if later.columns.len() > self.columns.len()

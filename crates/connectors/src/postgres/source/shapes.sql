@@ -7,7 +7,7 @@ SELECT json_build_object(
     'is_partitioned', c.relkind = 'p',
     'sends_whole_rows', leaves.are_full,
     'files', leaves.files,
-    'toast', CASE WHEN own.oid IS NULL THEN nullif(c.reltoastrelid, 0)::int8 END,
+    'storage', CASE WHEN own.oid IS NULL THEN coalesce(nullif(c.reltoastrelid, 0), c.relfilenode)::int8 END,
     'version', concat_ws(' ', p.xmin, family.links, leaves.links,
         (SELECT oid FROM pg_constraint WHERE conrelid = c.oid AND contype = 'p')),
     'membership', concat_ws(' ', p.oid, p.pubviaroot, c.relpersistence, family.entries),
