@@ -1,7 +1,7 @@
 # Did changing schemas and staged writes keep the promises?
 
 A new catalog, `ALTER`, sequences, staged writes, a new rule for the time of a read, aggregates on the owners and a new pace of ticks all landed within two hours. A model that wrote
-none of them ran these, on debug builds. The machine had six to nine times as much work as cores.
+none of them ran these, on debug builds. The machine had three to nine times as much work as cores.
 
 | Check | Engine | Size | Outcome |
 | --- | --- | --- | --- |
@@ -10,9 +10,15 @@ none of them ran these, on debug builds. The machine had six to nine times as mu
 | `tests/random_faults.py --network`, seed 5501 | 379d3c6 | 2.3 million updates | every promise kept |
 | Seed 5502, `--memory-mib 384` | 379d3c6 | 5.9 million updates, 158 s with memory full | every promise kept |
 | `tests/test_faults_changes.py`, which is new | 379d3c6 | two runs | findings 1 and 2 |
-| `tests/test_reads_beside_writes.py`, which is new | both | 16 queries, beside kept, staged and negative rows | right answers; finding 3 |
+| `tests/test_reads_beside_writes.py`, which is new | 379d3c6, d67d28e | 16 queries, beside kept, staged and negative rows | right answers; finding 3 |
+| Simulation, seeds from 6,000,000 | d67d28e | 1,600 seeds | no failure |
+| The outside record, seed 3 | d67d28e | 1.5 million updates, 543 transactions, 1,515 answers | every promise kept; full memory not reached |
+| `random_faults.py --network`, seed 5503, four nodes | d67d28e | 6.4 million updates | every promise kept |
+| `test_faults_changes.py`, and `test_faults_round_trip.py`, which is new too | d67d28e | ten runs, and three | right answers |
+| Simulation, seeds from 7,000,000 | 5b12e8b | 720 seeds | no failure |
+| `random_faults.py`, seed 5504, four nodes; the three new tests | 5b12e8b | 4.1 million updates | every promise kept |
 
-That is far fewer seeds than the 200,000 that a change to recovery calls for. Sources, sinks, JSON, arrays and the migration of old folders were not checked.
+That is far fewer seeds than the 200,000 that a change to recovery calls for. Kafka, JSON, arrays, enums and the migration of old folders were not checked.
 
 ## Findings
 
@@ -23,8 +29,8 @@ That is far fewer seeds than the 200,000 that a change to recovery calls for. So
 4. **A `DELETE` of 48 MB held its table's producer for 24 s.** At 512 MiB it is staged, in parts of 2 MiB that each take a tick, and ticks took up to a second. That wait is documented, but it is new for deletions of this size.
 5. In seed 5400293 with lookups, every worker stalled for up to 20 s at a time, and a healthy view was set aside. That is documented too. But a stall that all nodes share is no fault of a view, and it costs that view for good.
 
-**A false alarm.** The outside checker called 36 answers wrong. It takes all reads after a plain `BEGIN` to share one time, and that has been `READ COMMITTED` since before this work. The figures above leave out
-such reads, of which there were 249. Without them no answer differs.
+**A false alarm.** The outside checker called 36 answers of seed 1 wrong. It takes all reads after a plain `BEGIN` to share one time, and that has been `READ COMMITTED` since before this work. The figures above leave out
+such reads, of which there were 413. Without them no answer differs.
 
 One `INSERT` of 20,000 wide rows got 53200 at 1 GiB, with `generate_series` in its select list. With that in `FROM` it went through. This was not looked into.
 
