@@ -9,6 +9,7 @@ from harness import BINARY, eventually
 from harness.faults import damage, files
 
 ROWS = 600_000
+TICKS = "#2"
 VIEWS = {
     "totals": "SELECT customer, count(*), sum(cents), max(cents) FROM orders GROUP BY customer",
     "large": "SELECT o.id, c.region FROM orders o JOIN customers c ON o.customer = c.id WHERE o.cents > 990",
@@ -80,9 +81,11 @@ def test_a_takeover_does_not_go_through_the_changes_since_the_checkpoint_again(s
     changed_rows = 20_000
 
     def work_updates():
-        """Of each node that is up."""
+        """Of each node that is up. The record of ticks is left out, since it grows with the time that passes."""
         return {
-            node["address"]: sum(part["work_updates"] for worker in node["workers"] for part in worker["arrangements"])
+            node["address"]: sum(
+                part["work_updates"] for worker in node["workers"] for part in worker["arrangements"] if part["id"] != TICKS
+            )
             for node in shop.status()["nodes"]
             if node["up"]
         }
@@ -101,7 +104,7 @@ def test_a_takeover_does_not_go_through_the_changes_since_the_checkpoint_again(s
     shop.cluster.wait_settled()
     shop.check()
     # Without tails, each of the views goes through a retraction and an insertion for each row.
-    assert sum(work - before[node] for node, work in work_updates().items()) < changed_rows
+    assert sum(work - before[node] for node, work in work_updates().items()) < changed_rows // 2
     assert not shop.was_recomputed()
 
 

@@ -25,7 +25,11 @@ const MIN_LAG_MS: u64 = 500;
 const MIN_TARGET_LAG_MS: u64 = 2_000;
 /// So many updates may always go to a table at once, so that a person at a prompt does not wait behind a bulk load.
 const RESERVE_UPDATES: f64 = 256.0;
-const RESERVE_REFILL_MS: f64 = 8_000.0;
+/// A producer of small batches gets all of the reserve, on top of its rate. So it refills at this share of the view's speed,
+/// within these limits, and at the higher one while the speed is unknown.
+const RESERVE_SHARE: f64 = 0.125;
+const MIN_RESERVE_UPDATES_PER_MS: f64 = 0.002;
+const MAX_RESERVE_UPDATES_PER_MS: f64 = 0.032;
 /// A table takes one write at least this often, so that no client mistakes being slowed for a failure.
 const MAX_PAUSE_MS: u64 = 10_000;
 
@@ -74,6 +78,21 @@ struct Throttle {
     last_opened: Time,
 }
 
+/// At which a [`Throttle`] refills, in updates a millisecond.
+#[derive(Clone, Copy)]
+struct Rates {
+    credit: f64,
+    reserve: f64,
+}
+
+impl Rates {
+    const UNLIMITED: Self = Self { credit: f64::INFINITY, reserve: f64::INFINITY };
+
+    fn min(self, other: Self) -> Self {
+        Self { credit: self.credit.min(other.credit), reserve: self.reserve.min(other.reserve) }
+    }
+}
+
 impl Backpressure {
     /// Follows a commit. `lagging` has the arrangements that are outside the tick, with their frontiers if they are built.
     pub fn observe(&mut self, now: Time, plan: &Arc<Plan>, lagging: &BTreeMap<ArrangementId, Option<Time>>) {
@@ -89,19 +108,19 @@ impl Backpressure {
             view.follow(previous, now, frontier);
         }
 
-        // For each table of such a view, its lowest rate, and the time from which its admissions are needed.
-        let mut limits = BTreeMap::<ArrangementId, (f64, Time)>::new();
+        // For each table of such a view, its lowest rates, and the time from which its admissions are needed.
+        let mut limits = BTreeMap::<ArrangementId, (Rates, Time)>::new();
         for view in self.views.values() {
             let Some(catch_up) = &view.catch_up else { continue };
             for id in &view.tables {
-                let (rate, needed_from) = limits.entry(*id).or_insert((f64::INFINITY, now));
-                *rate = rate.min(catch_up.updates_per_ms(now, self.tables.entry(*id).or_default()));
+                let (rates, needed_from) = limits.entry(*id).or_insert((Rates::UNLIMITED, now));
+                *rates = rates.min(catch_up.rates(now, self.tables.entry(*id).or_default()));
                 *needed_from = catch_up.last_round.map_or(catch_up.reached, |(from, _)| from).min(*needed_from);
             }
         }
         self.tables.retain(|id, table| {
-            let (rate, needed_from) = limits.get(id).copied().unwrap_or((f64::INFINITY, now));
-            table.refill(rate, previous, now);
+            let (rates, needed_from) = limits.get(id).copied().unwrap_or((Rates::UNLIMITED, now));
+            table.refill(rates, previous, now);
             while table.admissions.pop_front_if(|(time, _)| *time <= needed_from).is_some() {}
             table.throttle.is_some() || !table.admissions.is_empty()
         });
@@ -175,20 +194,24 @@ impl LaggingView {
 }
 
 impl CatchUp {
-    /// The rate at which it lets this node write to `table`.
-    fn updates_per_ms(&self, now: Time, table: &Table) -> f64 {
+    /// Those at which it lets this node write to `table`.
+    fn rates(&self, now: Time, table: &Table) -> Rates {
         let lag_ms = elapsed_ms(self.reached, now);
         if self.is_gaining || lag_ms < MIN_LAG_MS {
-            return f64::INFINITY;
+            return Rates::UNLIMITED;
         }
         let backlog = table.admitted_after(self.reached);
         let last_round = self.last_round.map(|(from, round_ms)| (table.admitted_after(from) - backlog, round_ms));
+        let measured = last_round.filter(|(updates, _)| *updates > 0).map(|(updates, ms)| updates as f64 / ms as f64);
         // Failing that, it is known to be slower than its backlog came in.
-        let (updates, took_ms) = last_round.filter(|(updates, _)| *updates > 0).unwrap_or((backlog, lag_ms));
-        let speed = updates as f64 / took_ms as f64;
+        let speed = measured.unwrap_or(backlog as f64 / lag_ms as f64);
+        let reserve = measured.map_or(f64::INFINITY, |speed| speed * RESERVE_SHARE);
         // Lag peaks at two rounds, and a target that can't be met would starve the writes.
         let target_ms = MIN_TARGET_LAG_MS.max(2 * self.shortest_round_ms.unwrap_or(0));
-        speed * target_ms as f64 / lag_ms as f64
+        Rates {
+            credit: speed * target_ms as f64 / lag_ms as f64,
+            reserve: reserve.clamp(MIN_RESERVE_UPDATES_PER_MS, MAX_RESERVE_UPDATES_PER_MS),
+        }
     }
 }
 
@@ -198,8 +221,8 @@ impl Table {
         self.admissions.get(first).map_or(0, |(_, before)| self.admitted_updates - before)
     }
 
-    fn refill(&mut self, updates_per_ms: f64, previous: Time, now: Time) {
-        if updates_per_ms.is_infinite() {
+    fn refill(&mut self, rates: Rates, previous: Time, now: Time) {
+        if rates.credit.is_infinite() {
             self.throttle = None;
             return;
         }
@@ -207,9 +230,8 @@ impl Table {
         let throttle = self.throttle.get_or_insert(fresh);
         let tick_ms = elapsed_ms(previous, now) as f64;
         // Credit that a tick has left unused is not saved up.
-        throttle.credit_updates = throttle.credit_updates.min(0.0) + updates_per_ms * tick_ms;
-        throttle.reserve_updates += RESERVE_UPDATES * tick_ms / RESERVE_REFILL_MS;
-        throttle.reserve_updates = throttle.reserve_updates.min(RESERVE_UPDATES);
+        throttle.credit_updates = throttle.credit_updates.min(0.0) + rates.credit * tick_ms;
+        throttle.reserve_updates = (throttle.reserve_updates + rates.reserve * tick_ms).min(RESERVE_UPDATES);
     }
 }
 

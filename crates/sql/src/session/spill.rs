@@ -186,6 +186,9 @@ struct Writer {
 
 impl Writer {
     fn end_block(&mut self) -> crate::Result<()> {
+        // A merge of files into one has no other check. Without any it would stay charged for all that its readers' tasks
+        // have allocated, though it has freed that.
+        crate::budget::check()?;
         if !self.unwritten.is_empty() {
             let block = self.file.space.write(std::mem::take(&mut self.unwritten).into())?;
             self.file.blocks.lock().unwrap_or_else(PoisonError::into_inner).push(block);

@@ -7,7 +7,7 @@ const OTHER: ArrangementId = ArrangementId(17);
 const TICK_MS: u64 = 50;
 /// The producer offers ten batches in each tick, which is 20 updates a millisecond.
 const BATCHES_A_TICK: u64 = 10;
-const BATCH_UPDATES: u64 = 100;
+const BATCH_UPDATES: usize = 100;
 const RUN_MS: u64 = 600_000;
 
 #[derive(Clone, Copy, Default)]
@@ -36,8 +36,12 @@ fn plan() -> Arc<Plan> {
     Arc::new(plan)
 }
 
-/// The table stands for its view as well, since it is upstream of itself.
 fn run(view: View) -> Outcome {
+    run_with(view, BATCH_UPDATES)
+}
+
+/// The table stands for its view as well, since it is upstream of itself.
+fn run_with(view: View, batch_updates: usize) -> Outcome {
     let plan = plan();
     let mut backpressure = Backpressure::default();
     let mut outcome = Outcome::default();
@@ -48,8 +52,8 @@ fn run(view: View) -> Outcome {
     for now in (TICK_MS..RUN_MS).step_by(TICK_MS as usize).map(Time) {
         assert!(backpressure.allows(OTHER, usize::MAX, now));
         for _ in 0..BATCHES_A_TICK {
-            if backpressure.allows(TABLE, BATCH_UPDATES as usize, now) {
-                backpressure.admit(TABLE, BATCH_UPDATES as usize, now);
+            if backpressure.allows(TABLE, batch_updates, now) {
+                backpressure.admit(TABLE, batch_updates, now);
                 waiting_batches += 1;
                 outcome.admitted_share += TICK_MS as f64 / (RUN_MS * BATCHES_A_TICK) as f64;
             }
@@ -77,6 +81,13 @@ fn an_overloaded_view_settles_at_a_few_seconds_of_lag_and_is_kept_busy() {
         assert!(outcome.settled_lag_ms < 5_000, "{overload}: {outcome:?}");
         assert!(outcome.admitted_share * overload > 0.9, "{overload}: {outcome:?}");
     }
+}
+
+#[test]
+fn the_reserve_does_not_outrun_a_view_that_takes_a_few_updates_a_second() {
+    // It is offered 200 a second, and takes 20.
+    let outcome = run_with(View { overload: 10.0, ..View::default() }, 1);
+    assert!(outcome.settled_lag_ms < 5_000 && outcome.admitted_share > 0.09, "{outcome:?}");
 }
 
 #[test]
