@@ -141,6 +141,8 @@ wrong. An entry describes the commit that it names, and is not kept up to date.
 - [300](300-how-little-can-a-takeover-compute.md) How little can a takeover compute?
 - [301](301-why-did-catching-up-cascade.md) Why did catching up cascade?
 - [310](310-how-does-repair-outrun-trouble.md) How does repair outrun trouble?
+- [540](540-does-a-bad-day-pass-at-full-size.md) Does a bad day pass at full size?
+- [541](541-what-goes-into-the-wheel.md) What goes into the wheel?
 - [330](330-how-does-a-subscriber-hear-every-time.md) How does a subscriber hear every time?
 - [331](331-how-does-a-lagging-view-slow-its-producers.md) How does a lagging view slow its producers?
 - [332](332-what-should-a-subscriber-cost.md) What should a subscriber cost?
@@ -172,6 +174,7 @@ wrong. An entry describes the commit that it names, and is not kept up to date.
 **Serving**
 
 - [320](320-who-decides-a-write-by-key.md) Who decides a write by key?
+- [400](400-what-should-a-lookup-cost.md) What should a lookup cost?
 - [410](410-how-does-a-top-read-only-its-first-rows.md) How does a top read only its first rows?
 
 **Sources and sinks**
@@ -179,10 +182,12 @@ wrong. An entry describes the commit that it names, and is not kept up to date.
 - [490](490-how-does-a-sinks-backlog-last.md) How does a sink's backlog last?
 - [491](491-how-are-kafkas-messages-read.md) How are Kafka's messages read?
 - [492](492-how-does-a-sink-fence-its-last-writer.md) How does a sink fence its last writer?
+- [493](493-what-did-a-second-reader-find-in-the-connectors.md) What did a second reader find in the connectors?
 
 **The project**
 
 - [420](420-did-the-new-work-keep-the-promises.md) Did the new work keep the promises?
+- [550](550-did-changing-schemas-and-staged-writes-keep-the-promises.md) Did changing schemas and staged writes keep the promises?
 - [450](450-what-did-the-safer-engine-cost.md) What did the safer engine cost, on a quiet machine?
 - [500](500-what-is-left-in-the-cost-of-an-update.md) What is left in the cost of an update?
 - [501](501-what-does-a-wide-row-cost.md) What does a wide row cost, and what does an upsert?
@@ -394,7 +399,6 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [125](bugs/bug-125-a-real-parameter-gained-digits.md) A REAL parameter gained digits
 - [126](bugs/bug-126-a-date-was-cut-at-a-blank.md) A date was cut at its first blank
 - [127](bugs/bug-127-to-regclass-gave-a-number.md) to_regclass gave a number in place of the name
-- [400](400-what-should-a-lookup-cost.md) What should a lookup cost?
 
 **Found later, or with no number**
 
@@ -499,6 +503,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A shared join paired rows before it filtered them](bugs/bug-new-a-shared-join-paired-rows-before-filtering.md)
 - [A slow coordinator resigns though no other can be elected](bugs/bug-new-a-slow-coordinator-resigns-though-no-other-can-be-elected.md)
 - [A small query is refused beside a greedy one](bugs/bug-new-a-small-query-is-refused-beside-a-greedy-one.md)
+- [A staged deletion lacks memory on a small node](bugs/bug-new-a-staged-deletion-lacks-memory-on-a-small-node.md)
 - [A stall that all disks shared evicted one node](bugs/bug-new-a-stall-that-all-disks-shared-evicted-one-node.md)
 - [A subquery of two rows gave the greatest](bugs/bug-new-a-subquery-of-two-rows-gave-the-greatest.md)
 - [A subscriber waited out two outages](bugs/bug-new-a-subscriber-waited-out-two-outages.md)
@@ -517,6 +522,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A view that was set aside during its build vanished](bugs/bug-new-a-view-that-was-set-aside-in-its-build-vanished.md)
 - [A view's columns were shown as not null](bugs/bug-new-a-views-columns-were-shown-as-not-null.md)
 - [A voter that had saved no charter named the wrong wait](bugs/bug-new-a-voter-without-a-charter-named-the-wrong-wait.md)
+- [A source misses rows of a table that was briefly unlogged](bugs/bug-new-a-source-misses-rows-of-a-briefly-unlogged-table.md)
 - [A wait for a lock counted as an outage](bugs/bug-new-a-wait-for-a-lock-counted-as-an-outage.md)
 - [A worker that never woke stopped all writes](bugs/bug-new-a-worker-that-never-woke-stopped-all-writes.md)
 - [A write that was only on two lost disks of three was given up in silence](bugs/bug-new-a-write-on-two-lost-disks-of-three.md)
