@@ -188,6 +188,7 @@ wrong. An entry describes the commit that it names, and is not kept up to date.
 
 - [420](420-did-the-new-work-keep-the-promises.md) Did the new work keep the promises?
 - [550](550-did-changing-schemas-and-staged-writes-keep-the-promises.md) Did changing schemas and staged writes keep the promises?
+- [560](560-which-failures-were-only-a-busy-machine.md) Which failures were only a busy machine?
 - [450](450-what-did-the-safer-engine-cost.md) What did the safer engine cost, on a quiet machine?
 - [500](500-what-is-left-in-the-cost-of-an-update.md) What is left in the cost of an update?
 - [501](501-what-does-a-wide-row-cost.md) What does a wide row cost, and what does an upsert?
