@@ -11,7 +11,7 @@ The handling of the log held. All that we found was in the comparison of catalog
 | `ADD COLUMN n int DEFAULT 7` on a partitioned table, published by its root | Older rows had NULL, with 15 and 18. | Only tables with storage have `attmissingval`. | It is read from a partition. |
 | A partition is detached, changed and attached again between two looks | The changes were missing, whether the root or the partition was followed. | The files and the publication's entries were as before. | The `xmin` of each row of `pg_inherits` is compared, and the source reloads. |
 | The primary key is dropped, `id = id + 1`, and the key is added again | Of three rows, one was left. | Rows shared a key for a moment, and we apply changes by key. | The constraint's id is compared, and the source reloads. |
-| `SET UNLOGGED`, an insert, `SET LOGGED` | The row was missing. | The new file passed for a `VACUUM FULL`. | [Mended in part](bugs/bug-new-a-source-misses-rows-of-a-briefly-unlogged-table.md) |
+| `SET UNLOGGED`, an insert, `SET LOGGED` | The row was missing. | The new file passed for a `VACUUM FULL`. | [Reloads](bugs/bug-new-a-source-misses-rows-of-a-briefly-unlogged-table.md) |
 | `ADD COLUMN c char(4) DEFAULT 'x'` | The table stopped. | The default kept its padding, which rows lose. | It is trimmed. |
 
 The default was also parsed as an array with commas, though `box` has semicolons. It is now printed with `array_to_string`.
@@ -36,3 +36,22 @@ Not read: Avro, Debezium's events, quotas, and the runner.
 ## Wrong guesses
 
 We expected keys of `NUMERIC` with 43 digits to be rounded into one, and a retraction of `-0`, `NaN` or `'1.0'::jsonb` to miss its row. Both were right when tried, and so was a table with an heir.
+
+## Is the test of a large transaction still as strict?
+
+It failed with 320 MB on a node of 300 MB, and its author then gave it 640 MB on 512 MiB, in fewer and wider rows ([481](481-how-does-a-snapshot-meet-the-log.md)). So we tried others, on a busy machine.
+
+| `--memory` | Rows, and the text of each | Outcome |
+| --- | --- | --- |
+| 300 MB, which is under the 320 MiB that the manual asks for | 250,000 of 1,280 bytes | The node was full, and nothing had arrived after 100 s, in both runs. |
+| 320 MiB | 300,000 of 1,280 | It arrived, and the node was never full, in both runs. |
+| 384 MiB | 350,000 of 1,280 | The same |
+| 512 MiB | 100,000 of 6,400, as in the test | The same |
+| 512 MiB | 500,000 of 1,280, or 2 million of 128 | The same, in one run each |
+| 1 GiB | 1 million of 1,280 | The same, in one run |
+
+So the wider rows hide nothing, and the new test stands. But the margin below the least size is thin.
+
+## An unused library
+
+Nothing uses `tokio-postgres-rustls`. It stays for now, since removing it changes the features of `der`, `spki` and `const-oid`, which others use.
