@@ -37,7 +37,7 @@ Repairs also wait up to 3 s for a takeover's views, and a node counts as short o
 
 ## With those changes
 
-[One run at full size](../docs/scale.md#losing-a-machine) (6850d97) had nine failures. Acknowledgements stopped for 1.1 to 4.2 s, and no view was computed from
+[One run at full size](540-does-a-bad-day-pass-at-full-size.md#losing-a-machine) (6850d97) had nine failures. Acknowledgements stopped for 1.1 to 4.2 s, and no view was computed from
 its tables. Its first three minutes, with no failure, had a p99 of 1.0 to 1.2 s. But after four of the takeovers the worst freshness was 11 to 13.5 s.
 The first round of those took 4 to 5 s, against 0.7 to 2 s in the others. There is no profile of them.
 
