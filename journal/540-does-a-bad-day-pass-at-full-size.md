@@ -46,6 +46,10 @@ In the last run every answer was right at the end. None of the three before it r
 
 Not built: loading a shard before it is switched. That would make a planned move nearly free, but needs a second place for chunks that belong to no spine yet.
 
+## What it cost
+
+**The bad day on one machine got worse,** where restarts come 9 s apart and not 70: see [the bug](bugs/bug-new-shards-do-not-move-back-in-a-wave-of-restarts.md). We should have run that before each change, and not only after all of them.
+
 ## What sets the pace now
 
 - **Silence takes 1.1 s and the recent lateness to be believed,** and a coordinator's half a second more. With a takeover of half a second, and a producer that needs two ticks to claim its name again, that is 3 s.

@@ -523,6 +523,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A view that was set aside during its build vanished](bugs/bug-new-a-view-that-was-set-aside-in-its-build-vanished.md)
 - [A view's columns were shown as not null](bugs/bug-new-a-views-columns-were-shown-as-not-null.md)
 - [A voter that had saved no charter named the wrong wait](bugs/bug-new-a-voter-without-a-charter-named-the-wrong-wait.md)
+- [Shards do not move back in a wave of restarts](bugs/bug-new-shards-do-not-move-back-in-a-wave-of-restarts.md)
 - [A source misses rows of a table that was briefly unlogged](bugs/bug-new-a-source-misses-rows-of-a-briefly-unlogged-table.md)
 - [A wait for a lock counted as an outage](bugs/bug-new-a-wait-for-a-lock-counted-as-an-outage.md)
 - [A worker that never woke stopped all writes](bugs/bug-new-a-worker-that-never-woke-stopped-all-writes.md)

@@ -116,3 +116,21 @@ fn a_new_node_takes_shards_over_while_others_are_still_filling() {
     assert!(switches <= 10 && took <= ms(100_000), "{switches} switches paused the ticks in {took:?}");
     assert!(took / switches >= ms(5000), "{switches} switches paused the ticks in {took:?}");
 }
+
+/// See journal/bugs/bug-new-shards-do-not-move-back-in-a-wave-of-restarts.md.
+#[test]
+#[should_panic(expected = "no shard moved back")]
+fn shards_move_back_while_nodes_restart_in_turn() {
+    let mut world = cluster(0, 0);
+    world.wants_checkpoints = true;
+    // The first two overlap, so a generation begins with filled shards that have yet to switch.
+    world.plan_restart(0, 1);
+    (2..NODES).for_each(|host| world.plan_restart(9 * host as u64 - 12, host));
+    let mut switches = std::collections::BTreeSet::new();
+    for _ in 0..900 {
+        world.run_for(ms(100)).unwrap();
+        let topology = world.topology();
+        switches.extend((topology.cause == "shards are moving").then_some(topology.generation));
+    }
+    assert!(switches.len() >= 3, "no shard moved back after most restarts: {switches:?}");
+}
