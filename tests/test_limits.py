@@ -192,9 +192,10 @@ def test_queries_that_are_too_large_fail_alone(start_small):
     (node,) = start_small().nodes
     node.sql(TABLE)
     write(node, range(40))
+    # Sorts and groupings may spill, and so succeed. These keep all their rows in one value, or in the transaction.
     greedy = [
-        "SELECT count(*) FROM (SELECT a, b, repeat(a::text, 9) FROM t GROUP BY 1, 2, 3) AS groups",
-        "SELECT a, repeat(b::text, 9) AS long FROM t ORDER BY long",
+        "SELECT length(string_agg(repeat(a::text, 9), ',')) FROM t",
+        "SELECT cardinality(array_agg(repeat(b::text, 9) ORDER BY a)) FROM t",
         "UPDATE t SET b = b + 1",
     ]
 
