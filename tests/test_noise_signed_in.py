@@ -256,7 +256,8 @@ def to_peer(client, chance):
         (call, b"consensus.raft", soup()),
     ]
     purpose = chance.choice([0] * 10 + [(1, odd()), (2, odd())])
-    hello = peer_message((stranger, 0, purpose, evaluator))
+    every_version = (1, 2**32 - 1)
+    hello = peer_message((stranger, 0, purpose, every_version, evaluator))
     messages = [struct.pack("<II", len(version), crc32c(version)) + version, hello]
     for number, (kind, name, body) in enumerate(chance.choices(requests, k=8)):
         head = (kind, name) if kind == notice else (kind, number, name)

@@ -121,7 +121,7 @@ def test_a_node_that_returns_keeps_the_snapshots_that_are_still_good(shop):
     shop.check()
 
 
-def test_views_that_another_build_saved_are_computed_again(shop, tmp_path):
+def test_views_that_another_build_saved_are_taken_over(shop, tmp_path):
     other = shutil.copy(BINARY, tmp_path / "other-build")
     with open(other, "ab") as program:
         program.write(b"\0")
@@ -130,7 +130,7 @@ def test_views_that_another_build_saved_are_computed_again(shop, tmp_path):
         node.binary = other
     shop.cluster.restart_all()
     shop.check()
-    assert shop.was_recomputed()
+    assert not shop.was_recomputed()
 
 
 @pytest.mark.parametrize("share", [0.1, 0.9], ids=["views", "tables"])

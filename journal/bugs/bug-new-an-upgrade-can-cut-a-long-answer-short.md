@@ -9,8 +9,9 @@ Among nodes of one build the same read went on through a drain, since the nodes 
 **Cause:** In a new generation a read asks again for the places whose owners have given no row yet. A view that has been computed
 again may spread other keys, or cut them into other pieces. Those places then hold some rows that were given, and lack some that were not.
 
-**Fix:** Only in part. [A read now starts over](bug-new-a-read-was-refused-when-its-view-was-computed-again.md) if it has given no row, and holds its first rows back,
-which saves short and quick answers. Holding every answer whole would take unbounded memory. Not tried: asking all owners for the rows that
-the old hot keys put at the missing places, which changes the protocol.
+**Fix:** At first only in part: [a read starts over](bug-new-a-read-was-refused-when-its-view-was-computed-again.md) if it has given no row.
+Now [an upgrade computes no view in place](../620-how-do-two-builds-share-a-cluster.md). Most views are kept, with their hot keys. The others get a
+successor, and a read goes on with the former version. That was dropped 20 s after the switch, which would have cut long reads in a new way. It now stays
+for as long as a reader holds its time, which is at most ten minutes. The cost is its memory for that long, also after `ALTER`.
 
-**Test:** `tests/known_bugs/test_reads.py`, which is expected to fail.
+**Test:** `tests/test_upgrades.py`, for a drain and for a rebuilt view.

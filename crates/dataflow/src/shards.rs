@@ -334,8 +334,6 @@ pub(crate) struct Arrangements {
     compiled: BTreeMap<ArrangementId, Arc<Program>>,
     /// The worker's key hashes.
     pub owned: Arc<HashRanges>,
-    /// The program that all workers ran when they last compared their views, if they ran the same.
-    pub common_program: Option<u64>,
     pauses: Pauses,
     /// `None` if its node sets no limit.
     pub step_memory: Option<Arc<dyn StepMemory>>,

@@ -124,7 +124,7 @@ pub struct Tuning {
     pub clock: Clock,
     /// Also runs while the worker waits for a core. The default stands still too.
     pub wall_clock: Clock,
-    /// Names the program that the worker is part of. This alone may differ between workers, during an upgrade.
+    /// Names the release of the program that the worker is part of. This alone may differ between workers, during an upgrade.
     pub program: u64,
 }
 

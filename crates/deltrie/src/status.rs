@@ -43,6 +43,14 @@ impl Display for Status {
                 writeln!(f, "It last knew of time {time}, in generation {generation}")?;
             }
         }
+        let upgraded = self.nodes.iter().filter(|node| node.version > self.version).count();
+        if self.ready && upgraded > 0 {
+            let nodes = self.nodes.len();
+            writeln!(f, "Upgrading: the cluster has version {}, and {upgraded} of {nodes} nodes a newer one", self.version)?;
+        }
+        if !self.pinned.is_empty() {
+            writeln!(f, "Still at an earlier version: {}", self.pinned.join(", "))?;
+        }
         for Straggler { address, shed, cause, remedy } in &self.stragglers {
             writeln!(f, "{address} {} ticks up, because {cause}. {remedy}.", if *shed { "held" } else { "holds" })?;
         }

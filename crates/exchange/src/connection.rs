@@ -1,7 +1,7 @@
 //! Opens connections, and decides whom to talk to.
 //!
-//! No message passes until both ends have shown the same protocol version and evaluator, clusters
-//! that don't differ, and, with TLS, a certificate that the other trusts. A node that has not yet
+//! No message passes until both ends have shown the same protocol and evaluator, a version that both can act as,
+//! clusters that don't differ, and, with TLS, a certificate that the other trusts. A node that has not yet
 //! learned its cluster may talk to anyone, since that is how it learns it. The node that answers must
 //! be the one that was dialled: otherwise it could vote, or keep a copy, under two names.
 
@@ -10,7 +10,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use repr::Generation;
+use repr::{Generation, PROTOCOL, Version, Versions};
 use rustls::pki_types::ServerName;
 use serde::{Deserialize, Serialize};
 use socket2::{SockRef, TcpKeepalive};
@@ -25,7 +25,6 @@ use crate::outbox::Writer;
 use crate::wire::{Message, Reader};
 use crate::{Address, Error};
 
-const PROTOCOL_VERSION: u32 = 8;
 const MAX_HELLO_BYTES: usize = 4 << 10;
 const LISTEN_BACKLOG: u32 = 4096;
 const PIPE_BYTES: usize = 256 << 10;
@@ -75,6 +74,8 @@ pub(crate) struct Hello {
     pub address: Address,
     pub cluster: Option<ClusterId>,
     pub purpose: Purpose,
+    /// Those that it can act as, less any that its cluster has left behind.
+    pub versions: Versions,
     pub evaluator: u64,
 }
 
@@ -82,15 +83,33 @@ pub(crate) struct Hello {
 #[derive(Debug, thiserror::Error)]
 pub(crate) enum OtherBuild {
     #[error(
-        "it speaks protocol {0} and this node speaks {PROTOCOL_VERSION}; run the same release on both. To upgrade to \
+        "it speaks protocol {0} and this node speaks {PROTOCOL}; run the same release on both. To upgrade to \
          another protocol, restart all nodes together"
     )]
     Protocol(u32),
     #[error(
-        "its build may evaluate SQL differently from this node's; run the same build on both. To upgrade to such a \
-         build, restart all nodes together"
+        "its build has other time zone or Unicode data, and may evaluate SQL differently; run the same build on both. To \
+         upgrade to such a build, restart all nodes together"
     )]
     Evaluator,
+    #[error("its build is too old: it has version {has}, and this node needs {needed}; install a newer release there")]
+    Older { has: Version, needed: Version },
+    #[error("this node's build is too old: it has version {has}, and that node needs {needed}; install a newer release here")]
+    Newer { has: Version, needed: Version },
+}
+
+impl Hello {
+    fn check_build(&self, peer: &Self) -> Result<(), OtherBuild> {
+        if peer.versions.newest < self.versions.oldest {
+            Err(OtherBuild::Older { has: peer.versions.newest, needed: self.versions.oldest })
+        } else if self.versions.newest < peer.versions.oldest {
+            Err(OtherBuild::Newer { has: self.versions.newest, needed: peer.versions.oldest })
+        } else if peer.evaluator != self.evaluator {
+            Err(OtherBuild::Evaluator)
+        } else {
+            Ok(())
+        }
+    }
 }
 
 pub(crate) struct Connection {
@@ -244,20 +263,18 @@ fn rejected(reason: impl ToString) -> io::Error {
 
 /// Both ends speak first and apply the same checks, so each can say why it hung up.
 async fn greet((mut reader, mut writer): (Reader, Writer), hello: &Hello) -> io::Result<Connection> {
-    let greeting = [Message::new(&PROTOCOL_VERSION, Vec::new()).head, Message::new(hello, Vec::new()).head];
+    let greeting = [Message::new(&PROTOCOL, Vec::new()).head, Message::new(hello, Vec::new()).head];
     writer.write_all(&greeting.concat()).await?;
     writer.flush().await?;
     let (version, _) = reader.next_within::<u32>(MAX_HELLO_BYTES).await.map_err(|error| match error.kind() {
         io::ErrorKind::InvalidData => rejected(format!("{error}; are both Deltrie nodes, with the same credentials?")),
         _ => error,
     })?;
-    if version != PROTOCOL_VERSION {
+    if version != PROTOCOL {
         return Err(io::Error::new(io::ErrorKind::InvalidData, OtherBuild::Protocol(version)));
     }
     let (peer, _) = reader.next_within::<Hello>(MAX_HELLO_BYTES).await?;
-    if peer.evaluator != hello.evaluator {
-        return Err(io::Error::new(io::ErrorKind::InvalidData, OtherBuild::Evaluator));
-    }
+    hello.check_build(&peer).map_err(|other| io::Error::new(io::ErrorKind::InvalidData, other))?;
     Ok(Connection { peer, reader, writer })
 }
 
@@ -267,7 +284,7 @@ mod tests {
 
     #[test]
     fn the_encoding_is_that_of_the_samples() {
-        let framed = Message::new(&PROTOCOL_VERSION, vec![b"part"[..].into()]).head;
+        let framed = Message::new(&PROTOCOL, vec![b"part"[..].into()]).head;
         samples::Samples::default()
             .bytes("a frame with the version and one part", &framed)
             .of::<Hello>("hello")

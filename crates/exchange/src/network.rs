@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 
 use futures::{FutureExt, Stream, StreamExt};
 use parking_lot::{Mutex, RwLock};
+use repr::{Version, Versions};
 use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
 use tokio::sync::{oneshot, watch};
@@ -97,21 +98,23 @@ struct Shared {
     listener: Mutex<Option<JoinHandle<()>>>,
 }
 
-#[derive(Default)]
 struct Policy {
+    version: Version,
     cluster: Option<ClusterId>,
     cut: HashSet<Address>,
     closed: bool,
 }
 
 impl Policy {
-    fn objection(&self, peer: &Address, cluster: Option<ClusterId>) -> Option<&'static str> {
+    fn objection(&self, peer: &Address, hello: Option<&Hello>) -> Option<&'static str> {
         if self.closed {
             Some("this node is stopping")
         } else if self.cut.contains(peer) {
             Some("the link is cut")
+        } else if hello?.versions.newest < self.version {
+            Some("its build is too old")
         } else {
-            clusters_differ(self.cluster, cluster).then_some("it belongs to another cluster")
+            clusters_differ(self.cluster, hello?.cluster).then_some("it belongs to another cluster")
         }
     }
 }
@@ -125,7 +128,7 @@ impl Network {
             tls: config.tls,
             evaluator: config.evaluator,
             runtime: Handle::current(),
-            policy: watch::Sender::default(),
+            policy: watch::Sender::new(Policy { version: Version::OLDEST, cluster: None, cut: HashSet::new(), closed: false }),
             handlers: RwLock::default(),
             links: Mutex::default(),
             names: Names::default(),
@@ -152,11 +155,23 @@ impl Network {
         self.0.policy.send_modify(|policy| policy.cluster = Some(cluster));
     }
 
+    /// The cluster's version, as far as this node knows. Every peer understands its messages.
+    pub fn version(&self) -> Version {
+        self.0.policy.borrow().version
+    }
+
+    /// From now on, refuses nodes whose builds lack `version`.
+    pub fn set_version(&self, version: Version) {
+        if version > self.version() {
+            self.0.policy.send_modify(|policy| policy.version = version);
+        }
+    }
+
     pub fn evaluator(&self) -> u64 {
         self.0.evaluator
     }
 
-    /// How long ago a node was last turned away for its protocol or its evaluator.
+    /// How long ago a node was last turned away for its build.
     pub fn since_other_build_called(&self) -> Option<Duration> {
         self.0.other_build_called.lock().map(|at| at.elapsed())
     }
@@ -245,7 +260,7 @@ impl Network {
                     let opened = Instant::now();
                     // The peer is asked nothing, so this read ends only with the connection.
                     let closed = connection.reader.next_within::<()>(0).map(|_| Error::broken(peer, "it hung up"));
-                    self.while_welcome(peer, connection.peer.cluster, closed).await;
+                    self.while_welcome(connection.peer.clone(), closed).await;
                     if opened.elapsed() > pause {
                         pause = MIN_REDIAL_PAUSE;
                     }
@@ -319,17 +334,16 @@ impl Network {
         Ok(near)
     }
 
-    /// Runs `work` until it fails, or until `peer`, which claimed `cluster`, is no longer welcome.
+    /// Runs `work` until it fails, or until `peer` is no longer welcome.
     pub(crate) async fn while_welcome(
         &self,
-        peer: &Address,
-        cluster: Option<ClusterId>,
+        peer: Hello,
         work: impl Future<Output = Error>,
     ) -> Error {
         let mut policy = self.0.policy.subscribe();
         let objection = async {
             loop {
-                if let Some(reason) = policy.borrow_and_update().objection(peer, cluster) {
+                if let Some(reason) = policy.borrow_and_update().objection(&peer.address, Some(&peer)) {
                     return reason;
                 }
                 let _ = policy.changed().await;
@@ -337,7 +351,7 @@ impl Network {
         };
         tokio::select! {
             biased;
-            reason = objection => Error::broken(peer, reason),
+            reason = objection => Error::broken(&peer.address, reason),
             error = work => error,
         }
     }
@@ -348,7 +362,8 @@ impl Network {
     }
 
     fn hello(&self, purpose: Purpose) -> Hello {
-        Hello { address: self.address().clone(), cluster: self.cluster(), purpose, evaluator: self.evaluator() }
+        let versions = Versions { oldest: self.version(), ..Versions::of_this_build() };
+        Hello { address: self.address().clone(), cluster: self.cluster(), purpose, versions, evaluator: self.evaluator() }
     }
 
     fn link(&self, peer: &Address, lane: Lane) -> Arc<Link> {
@@ -366,7 +381,7 @@ impl Network {
         let peer = &key.0;
         let carry = async {
             match self.dial(peer, Purpose::Requests).await {
-                Ok(connection) => self.while_welcome(peer, connection.peer.cluster, link.run(connection)).await,
+                Ok(connection) => self.while_welcome(connection.peer.clone(), link.run(connection)).await,
                 Err(error) => error,
             }
         };
@@ -450,15 +465,15 @@ impl Network {
     }
 
     async fn receive(self, connection: Connection) {
-        let Hello { address, cluster, purpose, .. } = connection.peer.clone();
-        match purpose {
+        let peer = connection.peer.clone();
+        match peer.purpose {
             Purpose::Mesh(generation) | Purpose::Channel(generation) => {
                 self.0.pending_connections.arrive(generation, connection)
             }
             Purpose::Requests => {
                 let handler = |name: &str| self.0.handlers.read().get(name).cloned();
                 let answer = request::answer(connection, self.counters(), handler);
-                self.while_welcome(&address, cluster, answer.map(|error| Error::broken(&address, error))).await;
+                self.while_welcome(peer.clone(), answer.map(|error| Error::broken(&peer.address, error))).await;
             }
         }
     }

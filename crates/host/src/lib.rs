@@ -53,8 +53,8 @@ pub trait Simulator: Sync {
     fn resident_bytes(&self) -> u64;
     /// What a node's arrangements may keep in memory, if that is not to follow from its limit.
     fn spill_budget_bytes(&self) -> Option<u64>;
-    /// Names the program that the node runs.
-    fn build_id(&self) -> u64;
+    /// A node uses only the saved views that bear this number.
+    fn saved_views_id(&self) -> u64;
     /// See [`scaled`].
     fn scale_divisor(&self) -> u64;
     fn planted_bug(&self) -> Option<Bug>;

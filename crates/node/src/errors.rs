@@ -66,6 +66,11 @@ pub(crate) fn other_evaluator(time: Time) -> Error {
     .with_hint("Changes might not add up with the rows of that time. Subscribe again, with a snapshot.")
 }
 
+pub(crate) fn query_changed() -> Error {
+    Error::new(OUT_OF_RANGE, "an upgrade has changed the results of a function in this subscription")
+        .with_hint("Subscribe again, with a snapshot.")
+}
+
 pub(crate) fn never_committed(time: Time, last_before: Time) -> Error {
     Error::new(OUT_OF_RANGE, format!("time {time} was never committed here; the last before it is {last_before}"))
         .with_detail("If a subscriber was given that time, it came from another cluster, or from writes that are lost.")

@@ -365,9 +365,9 @@ impl Node {
         self.0.serving.sink_position(sink)
     }
 
-    /// Versions of relations that were retired at this time or later must stay, since a sink has yet to read one.
-    pub fn first_retirement_ahead_of_sinks(&self, catalog: &Catalog) -> Option<Time> {
-        self.0.serving.first_retirement_ahead_of_sinks(catalog)
+    /// Versions of relations that were retired at this time or later must stay, since one may still be read.
+    pub fn first_retirement_ahead_of_readers(&self, catalog: &Catalog) -> Option<Time> {
+        self.0.serving.first_retirement_ahead_of_readers(catalog)
     }
 
     /// Lets go of what `sink` holds before `position`. A position never goes back.

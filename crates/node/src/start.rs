@@ -39,7 +39,6 @@ pub struct Parts {
 }
 
 pub async fn start(config: Config) -> Result<Arc<Parts>> {
-    host::spawn_blocking(replicas::build_id);
     let dir = config.dir.clone();
     let (folder, store) = blocking(move || {
         let folder = Folder::open(dir)?;
@@ -50,7 +49,7 @@ pub async fn start(config: Config) -> Result<Arc<Parts>> {
     .map_err(fatal)?;
     blame::start(&config.dir).map_err(fatal)?;
     let Config { address, listen_everywhere, tls, .. } = config.clone();
-    let evaluator = if host::simulator().is_some() { 0 } else { blocking(sql::evaluator_id).await };
+    let evaluator = sql::evaluator_id();
     let network = Network::bind(NetworkConfig { address, listen_everywhere, tls, evaluator }).await.map_err(fatal)?;
     let memory = Arc::new(Memory::new(config.memory_bytes.unwrap_or_else(system::available_bytes)));
     let joining = control_config(&config, &memory, &folder, &store).map_err(fatal)?;

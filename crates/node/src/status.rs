@@ -38,6 +38,10 @@ pub struct Status {
     /// The last committed time that this node knows of.
     pub time: u64,
     pub generation: u64,
+    /// The cluster's version. It is raised once every node has a newer one.
+    pub version: u32,
+    /// The views that are yet to be rebuilt for that version, and the tables whose generated columns keep an earlier one.
+    pub pinned: Vec<String>,
     /// The last time at which tables and views were saved in snapshots, or 0.
     pub checkpoint: u64,
     pub shards_short_of_copies: usize,
@@ -90,6 +94,8 @@ pub struct NodeStatus {
     pub machine: String,
     pub up: bool,
     pub draining: bool,
+    /// The newest version that its build has.
+    pub version: u32,
     /// Whether it answers, but is left out because it held ticks up. It does not count as up then.
     pub shed: bool,
     pub resident_bytes: u64,
@@ -238,6 +244,7 @@ impl Parts {
             machine: self.config.machine.clone(),
             up: true,
             draining: false,
+            version: repr::Versions::of_this_build().newest.0,
             shed: false,
             measurements,
             resident_bytes: resident_bytes(),
@@ -292,6 +299,7 @@ impl Parts {
         let alone = Status {
             ready: outlook.ready && ticking,
             time: committed.0,
+            version: catalog.version().0,
             checkpoint: checkpoints.saved.0,
             waiting: outlook.waiting,
             voters: outlook.voters.iter().map(ToString::to_string).collect(),
@@ -362,6 +370,9 @@ impl Parts {
         nodes.extend(topology.absent.iter().filter(|member| topology.shed_at(&member.address).is_none()).map(down));
         // A worker that is stuck must not keep the operator from seeing that.
         let hot_keys = tokio::time::timeout(STATUS_TIMEOUT, self.hot_keys()).await.unwrap_or_default();
+        let catalog = self.core.progress.borrow().catalog.clone();
+        outline.version = catalog.version().0;
+        outline.pinned = catalog.pinned().map(|relation| relation.name.clone()).collect();
         Status { nodes, hot_keys: hot_keys.into_values().collect(), ..outline }
     }
 

@@ -361,7 +361,7 @@ async fn run(
         tidy_ms: TIDY_MS,
         clock: thread_work_time,
         wall_clock: crate::system::steady_time,
-        program: crate::replicas::build_id(),
+        program: xxhash_rust::xxh3::xxh3_64(env!("CARGO_PKG_VERSION").as_bytes()),
         ..Tuning::default()
     };
     for updates in [&mut tuning.allowance_updates, &mut tuning.hot_updates, &mut tuning.pass_updates] {

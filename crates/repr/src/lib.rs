@@ -13,6 +13,7 @@ mod numeric;
 mod sql_type;
 mod staged_spans;
 mod time;
+mod version;
 
 #[cfg(feature = "datafusion")]
 pub use enum_type::EnumType;
@@ -25,3 +26,4 @@ pub use numeric::{Numeric, NumericSum, Rounding};
 pub use sql_type::{JSON_EXTENSION, Referent, SqlType, TimeZone, UUID_EXTENSION};
 pub use staged_spans::{StagedSpan, StagedSpans};
 pub use time::{Generation, Lineage, Stamp, Time};
+pub use version::{PROTOCOL, Version, Versions};

@@ -15,6 +15,7 @@ use maker::Maker;
 
 /// Each attempt takes the next variant of each enum that it meets. This is far more than nested enums need.
 const ATTEMPTS: usize = 1000;
+const MAX_SHOWN_LINES: usize = 5;
 
 /// The text of one file of samples.
 #[derive(Default)]
@@ -41,6 +42,11 @@ impl Samples {
         self
     }
 
+    pub fn lines(mut self, lines: impl IntoIterator<Item = String>) -> Self {
+        self.0.extend(lines.into_iter().map(|line| line + "\n"));
+        self
+    }
+
     /// Panics unless `samples/NAME.txt` in the crate under test has just these samples.
     pub fn assert_unchanged(self, name: &str) {
         let path = Path::new("samples").join(name).with_extension("txt");
@@ -49,11 +55,13 @@ impl Samples {
             std::fs::write(&path, &self.0).expect("the crate's folder can be written");
         }
         let kept = std::fs::read_to_string(&path).unwrap_or_default();
+        let new = Vec::from_iter(self.0.lines().filter(|line| !kept.contains(line)).take(MAX_SHOWN_LINES));
         assert!(
             kept == self.0,
-            "an encoding differs from {}. If that is meant, raise the version of the protocol or of the folder, \
-             and run this again with DELTRIE_RENEW_SAMPLES=1",
-            path.display()
+            "this differs from {}:\n{}\nIf that is meant, see \"Changing a message, a plan or a function\" in \
+             CONTRIBUTING.md, and run this again with DELTRIE_RENEW_SAMPLES=1",
+            path.display(),
+            new.join("\n")
         );
     }
 }

@@ -17,6 +17,7 @@ mod sequences;
 pub mod staged;
 mod sweep;
 pub mod transaction;
+pub mod upgrade;
 
 use std::sync::Arc;
 use std::time::Duration;

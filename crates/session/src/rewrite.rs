@@ -45,23 +45,44 @@ impl Frontend {
         session: &Session,
         permission: Permission,
     ) -> Result<Option<Rewrite>> {
-        let node = &self.node;
-        let staging = self.stagings.begin(node);
-        let outcome = Mutex::new(None);
-        let stage = |catalog: &Catalog| {
-            permission(catalog)?;
-            let (catalog, staged) = catalog.stage_successors(&change, *staging)?.unzip();
-            let created = staged.as_ref().map(|staged| staged[0].id);
-            *outcome.lock() = staged;
-            Ok(Altered { catalog, created, notices: Vec::new() })
-        };
-        let catalog = node.alter(stage).await.map_err(nothing_changed)?.catalog;
-        let Some((catalog, staged)) = catalog.map(Arc::new).zip(outcome.into_inner()) else { return Ok(None) };
+        let staging = self.stagings.begin(&self.node);
+        let permitted = |catalog: &Catalog| permission(catalog).and_then(|()| change(catalog));
+        let Some((catalog, staged)) = self.stage_successors(permitted, *staging).await? else { return Ok(None) };
         let built = self.fill_and_build(statement, catalog, &staged, staging, session, permission).await;
         built.map(Some).map_err(|error| match error.sqlstate {
             SqlState::UNDEFINED_TABLE => given_up(&staged[0], error),
             _ => error,
         })
+    }
+
+    /// The same for a `change` that gives a view its successor, and that no statement asks for.
+    pub(crate) async fn prepare_rebuild(
+        &self,
+        change: impl Fn(&Catalog) -> Result<Altered> + Send + Sync,
+    ) -> Result<Option<Rewrite>> {
+        let staging = self.stagings.begin(&self.node);
+        let Some((catalog, staged)) = self.stage_successors(change, *staging).await? else { return Ok(None) };
+        futures::future::try_join_all(staged.iter().map(|relation| self.node.built(relation))).await?;
+        let new = staged[0].clone();
+        let old = catalog.current(new.lineage).ok_or_else(|| Error::internal(&new.name))?.clone();
+        Ok(Some(Rewrite { staging, old, new, claim: None }))
+    }
+
+    /// Commits [`Catalog::stage_successors`].
+    async fn stage_successors(
+        &self,
+        change: impl Fn(&Catalog) -> Result<Altered> + Send + Sync,
+        staging: Staging,
+    ) -> Result<Option<(Arc<Catalog>, Vec<Arc<Relation>>)>> {
+        let outcome = Mutex::new(None);
+        let stage = |catalog: &Catalog| {
+            let (catalog, staged) = catalog.stage_successors(&change, staging)?.unzip();
+            let created = staged.as_ref().map(|staged| staged[0].id);
+            *outcome.lock() = staged;
+            Ok(Altered { catalog, created, notices: Vec::new() })
+        };
+        let catalog = self.node.alter(stage).await.map_err(nothing_changed)?.catalog;
+        Ok(catalog.map(Arc::new).zip(outcome.into_inner()))
     }
 
     async fn fill_and_build(

@@ -56,7 +56,7 @@ pub async fn sweep(frontend: Arc<Frontend>) -> Infallible {
         let forget = |catalog: &sql::Catalog| {
             let long_ago = node::Time(node.known_time().0.saturating_sub(sql::RETIREMENT_MS));
             catalog
-                .forget_retired(node.first_retirement_ahead_of_sinks(catalog).map_or(long_ago, |it| it.min(long_ago)))
+                .forget_retired(node.first_retirement_ahead_of_readers(catalog).map_or(long_ago, |it| it.min(long_ago)))
         };
         if forget(&node.known_catalog()).is_ok_and(|altered| altered.catalog.is_some()) {
             _ = node.alter(forget).await;

@@ -28,7 +28,7 @@ pub struct Surroundings {
     pub trap: Option<Trap>,
     /// It has, though its code runs on to the end of its turn. Nothing that it does any longer has an effect.
     pub has_died: bool,
-    pub build_id: u64,
+    pub saved_views_id: u64,
     pub clock_error_ms: i64,
     pub health: Health,
     /// Whether its disk fails the renaming that ends each snapshot.
@@ -200,8 +200,8 @@ impl host::Simulator for Simulator {
         health().used_memory_bytes
     }
 
-    fn build_id(&self) -> u64 {
-        own(|it| it.build_id)
+    fn saved_views_id(&self) -> u64 {
+        own(|it| it.saved_views_id)
     }
 
     fn spill_budget_bytes(&self) -> Option<u64> {

@@ -255,8 +255,8 @@ impl Scenario {
                 context::of(self.bad_clock, |it| it.clock_error_ms = error_ms);
             }
             18 => {
-                tracing::info!("upgrade n{node}");
-                self.crash(node, vec![node], World::kill, lasts, move |_| context::of(node, |it| it.build_id += 1));
+                tracing::info!("make the saved views of n{node} useless");
+                self.crash(node, vec![node], World::kill, lasts, move |_| context::of(node, |it| it.saved_views_id += 1));
             }
             _ if !std::mem::replace(&mut self.has_grown, true) => {
                 count("nodes added", 1);

@@ -67,6 +67,7 @@ pub use write::BoundWrite;
 use crate::budget::{self};
 use crate::logical_plan::{Branch, Ids, Order, Tree};
 use crate::scalar::{Column, Scalar};
+use crate::version_gate::VersionGate;
 use crate::{Catalog, Edition, Error, Result, SqlState, ast};
 use scope::Scope;
 
@@ -96,6 +97,7 @@ pub struct Binder<'a> {
     catalog: &'a Catalog,
     /// That of the statement, or of the view that is being expanded within it.
     edition: Edition,
+    pub gate: VersionGate,
     /// Whether it binds only to find the types that Arrow's clients get.
     is_for_arrow: bool,
     /// Only a one-off statement has one, and only it may have parameters and table functions.
@@ -142,6 +144,7 @@ impl<'a> Binder<'a> {
         Self {
             catalog,
             edition: catalog.edition(),
+            gate: VersionGate::new(catalog.binding_version()),
             is_for_arrow: false,
             session,
             parameter_types: Vec::new(),

@@ -1,8 +1,8 @@
 //! The schemas, tables, views, indexes, users and other objects of a cluster, as an immutable value.
 //!
-//! Each relation is saved as its [`Definition`], with the shared arrangements that it chose to use. Planning those gives
-//! every node the same plan, in whatever steps it got there, and gives a view the same arrangements whatever is created,
-//! renamed or dropped after it. A change plans only the relations that it adds or rewrites.
+//! Each relation is saved as its [`Definition`], with the shared arrangements that it chose to use. Planning those by
+//! the cluster's version gives every node and every build the same plan, in whatever steps it got there. It gives a view the
+//! same arrangements whatever is created, renamed or dropped after it. A change plans only the relations that it adds or rewrites.
 
 mod alter;
 mod carry;
@@ -28,6 +28,7 @@ mod set_aside;
 mod staged_writes;
 mod succession;
 mod table;
+mod upgrade;
 mod user_type;
 mod users;
 mod zone;
@@ -36,7 +37,7 @@ use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::sync::Arc;
 
 use dataflow::Plan;
-use repr::RelationId;
+use repr::{RelationId, Version};
 
 pub use carry::Carrier;
 pub use connectors::{Connector, OptionValue, Role, System, Unreadable, is_sensitive_option};
@@ -94,6 +95,9 @@ pub struct Catalog {
     /// In one transaction's preview: the tables that it has written, and the relations that are made from them.
     outdated: BTreeSet<RelationId>,
     edition: Edition,
+    versions: upgrade::VersionHistory,
+    /// That of the definition which is being planned.
+    pin: Option<Version>,
     /// While a commit makes the change that creates it: the table that was staged for that.
     staged_table: Option<RelationId>,
 }
@@ -115,6 +119,8 @@ impl Default for Catalog {
             plan: Arc::default(),
             outdated: BTreeSet::new(),
             edition: Edition::CURRENT,
+            versions: upgrade::VersionHistory::starting_at(Version::OLDEST),
+            pin: None,
             staged_table: None,
         }
     }

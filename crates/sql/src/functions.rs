@@ -1,17 +1,20 @@
 //! The table of functions and operators. To add one, add its entry and its body to a file in `functions/`.
 //!
-//! An entry says all that the binder, the planner and `docs/functions.md` need. Its version is part of the name of
-//! every arrangement that calls it, so it must be raised whenever the function's results change.
+//! An entry says all that the binder, the planner and `docs/functions.md` need. Its results never change
+//! once it is released. Other results take another entry, which is [`Builtin::since`] a new version.
 
 mod array;
 mod call;
 mod choice;
 mod for_tools;
+#[cfg(test)]
+mod frozen;
 mod internal;
 mod json;
 mod json_change;
 mod network;
 mod number;
+mod rehearsal;
 mod text;
 mod time;
 
@@ -23,7 +26,7 @@ use std::sync::LazyLock;
 use arrow::array::ArrayRef;
 pub use call::{Arguments, Invocation, Row};
 pub use internal::Internal;
-use repr::SqlType;
+use repr::{SqlType, Version};
 
 use crate::Result;
 use crate::bind::Binder;
@@ -46,7 +49,8 @@ const SECTIONS: [(&str, &[Builtin]); 10] = [
 
 /// Those that a statement may call.
 fn callable() -> impl Iterator<Item = &'static Builtin> {
-    SECTIONS.iter().flat_map(|(_, functions)| *functions).chain(for_tools::FUNCTIONS)
+    let documented = SECTIONS.iter().flat_map(|(_, functions)| *functions);
+    rehearsal::FUNCTIONS.iter().chain(documented).chain(for_tools::FUNCTIONS)
 }
 
 #[derive(Clone, Copy)]
@@ -65,7 +69,8 @@ pub struct Builtin {
     pub can_fail: bool,
     /// Whether its results depend on which labels an enum has, or on their order.
     reads_labels: bool,
-    version: u8,
+    /// The cluster's version from which it is bound. It is part of the name of every arrangement that calls its kernel.
+    pub since: Version,
     body: Body,
     #[cfg_attr(not(test), expect(dead_code, reason = "a test writes the documents"))]
     meaning: &'static str,
@@ -136,7 +141,7 @@ const fn function(name: &'static str, takes: &'static [Type], gives: Type, body:
         nulls: Nulls::StrictAndMore,
         can_fail: true,
         reads_labels: false,
-        version: 1,
+        since: Version::FIRST,
         body,
         meaning: "",
     }
@@ -145,6 +150,11 @@ const fn function(name: &'static str, takes: &'static [Type], gives: Type, body:
 impl Builtin {
     const fn means(self, meaning: &'static str) -> Self {
         Self { meaning, ..self }
+    }
+
+    /// Put it before the entry that it replaces, which stays for as long as an earlier version does.
+    const fn since(self, since: Version) -> Self {
+        Self { since, ..self }
     }
 
     const fn optional(self, optional: usize) -> Self {

@@ -28,6 +28,7 @@ mod session;
 mod statement;
 mod types;
 pub mod under_way;
+mod version_gate;
 pub mod visit;
 mod zone;
 
@@ -44,7 +45,7 @@ pub use catalog::{Carrier, RETIREMENT_MS, Retirement, Sequence};
 pub use catalog::{Connector, OptionValue, Role, System, Unreadable, is_sensitive_option};
 pub use check::spelled_out_bytes;
 pub use check::{IS_AMBIGUOUS, MAX_ROW_BYTES, Rounding, WOULD_ROUND, can_be_stored, require_whole_microseconds};
-pub use evaluator::evaluator_id;
+pub use evaluator::{evaluator_id, saved_views_id};
 pub use identity::Identity;
 pub use kernel::array::{for_arrow_clients, items as array_items, of as array_of, schema_for_arrow_clients, to_lists};
 pub use kernel::{Network, convert, text_bytes};

@@ -82,6 +82,8 @@ pub struct Scan {
     /// Of the outputs, before any summary.
     selected_schema: SchemaRef,
     schema: SchemaRef,
+    /// For a subscription, the cluster's versions in which its query means the same.
+    pub alike_in: repr::Versions,
 }
 
 /// What is sent to other nodes. The ids of columns are their positions in SQL's order. The count follows, and then the time.
@@ -234,6 +236,7 @@ impl Scan {
             columns,
             inputs,
             input_schema,
+            alike_in: repr::Versions::ALL,
         })
     }
 

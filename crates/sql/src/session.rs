@@ -89,6 +89,7 @@ pub struct Prepared {
     /// The relations that it names, plain views among them. What those are made from is older, and outlives them.
     named: Vec<Arc<Relation>>,
     target: Option<Arc<Relation>>,
+    alike_in: repr::Versions,
     verdict: OnceLock<lookup::Verdict>,
     template: OnceLock<Option<template::Template>>,
     size_bytes: usize,
@@ -228,6 +229,7 @@ impl Session {
         Ok(Prepared {
             reads: BTreeMap::from_iter(reads).into_values().collect(),
             named: binder.named.iter().filter_map(|id| catalog.by_id(*id)).cloned().collect(),
+            alike_in: binder.gate.alike,
             uses_now: binder.asked_for_time,
             draws_constants: binder.drawn_constants > 0,
             moves_keys: binder.moves_keys,
@@ -552,7 +554,9 @@ impl Prepared {
     }
 
     pub fn subscription(&self, parameters: &[ScalarValue]) -> Result<Scan> {
-        Planning::Statement.run(|| self.scan(parameters))
+        let mut scan = Planning::Statement.run(|| self.scan(parameters))?;
+        scan.alike_in = self.alike_in;
+        Ok(scan)
     }
 
     fn scan(&self, parameters: &[ScalarValue]) -> Result<Scan> {

@@ -1,7 +1,7 @@
 //! Time zones, by the rules that are built into this program.
 //!
 //! The machine's own zone and its files are never read. The rules are part of the [evaluator's name](crate::evaluator_id),
-//! so nodes with different rules never work on one view.
+//! so nodes with different rules never work on one view. They are also part of the name of each arrangement that uses them.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, LazyLock, OnceLock};

@@ -3,10 +3,6 @@
 //! A view's rows follow from the committed tables, but where they lie and how far they reach do not. So each shard comes
 //! with its [`Layout`]. Shards fit together if one laid the view out as the other did, for as far as both go, and over
 //! inputs that are still laid out so. Whatever does not fit, or can't be brought up to date, is computed again.
-//!
-//! Programs whose SQL may differ never share a cluster. Views don't rely on that for longer than an upgrade lasts: flows run
-//! on every worker, so while programs differ, no shard is the work of one alone. Views go on meanwhile, and are computed
-//! again once all workers run the same.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -29,8 +25,6 @@ pub(crate) struct Layout {
     pub hot: HotKeys,
     /// Those of each input. They decide where its broadcast rows lie, and which rows a scan of some key hashes has met.
     inputs: Vec<HotKeys>,
-    /// The program that computed it, unless several had a part.
-    program: Option<u64>,
 }
 
 impl Layout {
@@ -44,7 +38,6 @@ impl Layout {
             backfills: view.backfills.cut(frontier),
             hot,
             inputs,
-            program: arrangements.common_program,
         })
     }
 
@@ -65,7 +58,6 @@ impl Layout {
             backfills: Backfills::default(),
             hot: self.hot.between(Time::MIN, time),
             inputs: self.inputs.iter().map(|keys| keys.between(Time::MIN, time)).collect(),
-            program: self.program,
         }
     }
 
@@ -74,7 +66,7 @@ impl Layout {
         let splits = |layout: &Layout| {
             Vec::from_iter(layout.inputs.iter().chain([&layout.hot]).map(|keys| keys.between(since, self.frontier)))
         };
-        since <= self.frontier && self.program == later.program && splits(self) == splits(later)
+        since <= self.frontier && splits(self) == splits(later)
     }
 
     /// Whether it laid the view out as `other` did, as far as both go. Both must have forgotten the same.
@@ -107,7 +99,6 @@ pub enum Fallback {
     HistoryMerged,
     HistoryTooLong,
     MemoryShort,
-    OtherProgram,
 }
 
 impl fmt::Display for Fallback {
@@ -119,7 +110,6 @@ impl fmt::Display for Fallback {
             Fallback::HistoryMerged => "some worker no longer has the history since it was saved",
             Fallback::HistoryTooLong => "the history since the last checkpoint had grown too large to keep",
             Fallback::MemoryShort => "the history since the last checkpoint was given up for lack of memory",
-            Fallback::OtherProgram => "another build of the program had a part in computing it",
         })
     }
 }
@@ -171,9 +161,7 @@ impl Holdings {
         let mut parts = Vec::new();
         for (mut layout, key_hashes) in self.kept.into_iter().rev().chain(self.offered.into_iter().rev()) {
             layout.hot.forget(own_since);
-            let misfit = if arrangements.common_program.is_some() && layout.program != arrangements.common_program {
-                Some(Fallback::OtherProgram)
-            } else if layout.frontier < earliest_usable {
+            let misfit = if layout.frontier < earliest_usable {
                 Some(Fallback::HistoryMerged)
             } else if !layout.fits_inputs(view, since, arrangements) {
                 Some(Fallback::InputRecomputed)

@@ -142,8 +142,6 @@ impl Recovery {
         arrangements: &mut Arrangements,
     ) -> Vec<Recomputation> {
         let mut recomputations = Vec::new();
-        arrangements.common_program =
-            stage_summary.programs.first().copied().filter(|_| stage_summary.programs.len() == 1);
         // For each arrangement, the time from which every worker can read it and all that it is made from.
         let mut readable = BTreeMap::new();
         for id in arrangements.order() {

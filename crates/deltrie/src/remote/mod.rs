@@ -54,6 +54,10 @@ pub struct Status {
     pub ready: bool,
     pub time: u64,
     pub generation: u64,
+    #[serde(default)]
+    pub version: u32,
+    #[serde(default)]
+    pub pinned: Vec<String>,
     pub shards: usize,
     pub shards_short_of_copies: usize,
     #[serde(default)]
@@ -83,6 +87,8 @@ pub struct NodeStatus {
     pub machine: String,
     pub up: bool,
     pub draining: bool,
+    #[serde(default)]
+    pub version: u32,
     #[serde(default)]
     pub shed: bool,
     pub memory_limit_bytes: Option<u64>,

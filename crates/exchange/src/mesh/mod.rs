@@ -279,7 +279,7 @@ impl Shared {
         let address = &self.nodes[node].0;
         let both =
             async { Error::broken(address, tokio::select! { error = reading => error, error = writing => error }) };
-        self.network.while_welcome(address, peer.cluster, both).await
+        self.network.while_welcome(peer.clone(), both).await
     }
 
     async fn read(&self, node: usize, mut reader: Reader) -> io::Error {

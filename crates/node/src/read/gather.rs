@@ -22,7 +22,7 @@ use sql::{Relation, Result, Scan, SignedStream, SqlState};
 use super::Serving;
 use super::consolidate::Tally;
 use super::owner::{STEP_BYTES, keep};
-use super::protocol::{FETCH, Fetch, Pass, Rows, Span, Subject, Want, homes};
+use super::protocol::{Fetch, Pass, Rows, Span, Subject, Want, homes};
 use super::ticks;
 use crate::deadline;
 use crate::errors::{OUT_OF_RANGE, UNAVAILABLE, dropped, unavailable};
@@ -444,7 +444,7 @@ impl Serving {
             let subject = Subject { generation, catalog_version, arrangement, name };
             let fetch = Fetch { subject, key_hashes: key_hashes.clone(), span, want };
             let (mut delivered, mut heard, mut last_heard) = (false, false, Instant::now());
-            let mut items = self.network.stream(&owner, FETCH, &fetch, OWNER_TIMEOUT);
+            let mut items = self.send_fetch(&owner, fetch);
             let began = failing_since.unwrap_or(last_heard);
             let link_failed = |error: &exchange::Error| {
                 if began.elapsed() >= MAX_UNREACHABLE && matches!(error, exchange::Error::Unreachable { .. }) {

@@ -235,13 +235,17 @@ impl Serving {
         self.holds.note_kept(since, holds);
     }
 
+    /// Whether a reader on any node holds `arrangement` at `time` or before.
+    pub(super) fn is_held(&self, arrangement: ArrangementId, time: Time) -> bool {
+        let kept = self.holds.kept.lock();
+        kept.holds(ArrangementId(EVERYTHING), time) || kept.holds(arrangement, time)
+    }
+
     /// Whether an owner should still wait for a scan of `time` that has not been read for `stall`. Its reader may be
     /// computing for as long as that time is held, unless writes need the room.
     pub(super) fn may_yet_be_read(&self, arrangement: ArrangementId, time: Time, stall: Duration) -> bool {
         let length = self.lease();
-        let kept = self.holds.kept.lock();
-        let is_held = kept.holds(ArrangementId(EVERYTHING), time) || kept.holds(arrangement, time);
-        stall < if is_held && length == LEASE { LONGEST } else { 2 * length }
+        stall < if self.is_held(arrangement, time) && length == LEASE { LONGEST } else { 2 * length }
     }
 
     /// Finds the subscribers' holds that are worth shortening, whenever writes have no room. This node's shards stand

@@ -17,6 +17,7 @@ mod lookup;
 mod owner;
 mod protocol;
 mod registry;
+mod rehearsal;
 mod relay;
 mod selection;
 mod sieve;

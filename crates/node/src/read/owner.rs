@@ -46,6 +46,7 @@ const MAX_PRODUCERS_A_MESSAGE: usize = 1_000;
 pub fn serve(serving: &Arc<Serving>) {
     let (fetching, polling) = (serving.clone(), serving.clone());
     serving.network.serve_stream(FETCH, move |_, fetch| fetching.clone().answer_fetch(fetch));
+    super::rehearsal::serve(serving);
     serving.network.serve(POLL, move |_, poll| {
         polling.clone().answer_poll(poll).map(|answers| answers?.map(Bundle::of).transpose())
     });
@@ -94,7 +95,7 @@ impl Serving {
         }
     }
 
-    fn answer_fetch(self: Arc<Self>, fetch: Fetch) -> impl Stream<Item = Result<Option<Rows>>> {
+    pub(super) fn answer_fetch(self: Arc<Self>, fetch: Fetch) -> impl Stream<Item = Result<Option<Rows>>> {
         let Fetch { subject, key_hashes, span, want } = fetch;
         let answer = async_stream::try_stream! {
             let mut readers = pin!(self.readers(&subject, &key_hashes, span.through));

@@ -10,6 +10,7 @@
 //!
 //! It ends when a relation that it names is dropped, before it gives that time or any later one. Indexes come and go
 //! unnoticed. It can't resume from a time that was never committed, or at which the cluster evaluated SQL differently.
+//! It also ends where an upgrade changes what its own query gives.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -18,7 +19,7 @@ use std::time::Duration;
 use arrow::array::RecordBatch;
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt, TryStreamExt};
-use repr::{HashRange, HashRanges, Time};
+use repr::{HashRange, HashRanges, Time, Versions};
 use sql::{Relation, Result, Scan, SqlState};
 
 use super::Serving;
@@ -33,7 +34,7 @@ use super::timeline::{TimeChanges, Timeline, without_times};
 use super::versions;
 use crate::core::Progress;
 use crate::deadline;
-use crate::errors::{never_committed, other_evaluator};
+use crate::errors::{never_committed, other_evaluator, query_changed};
 
 /// A subscriber is owed a time each second. An index that takes longer is being built, or has fallen behind.
 const MAX_INDEX_WAIT: Duration = Duration::from_secs(1);
@@ -83,6 +84,8 @@ struct Subscription {
     named: Vec<Arc<Relation>>,
     /// As the client asked for it. A route's scan may have times as well.
     scan: Arc<Scan>,
+    /// See [`Scan::alike_in`].
+    alike_in: Versions,
     /// Whether its relation can have changes between two ticks.
     follows_the_clock: bool,
     /// Reads the relation itself. Only its history is held.
@@ -119,6 +122,10 @@ impl Serving {
             Start::Snapshot | Start::Now => latest,
             Start::After(time) | Start::SnapshotAt(time) => super::complete(time, latest)?,
         };
+        let alike_in = scan.alike_in;
+        if matches!(start, Start::After(_)) && !alike_in.contains(catalog.version_at(position)) {
+            return Err(query_changed());
+        }
         let (scan, named) = versions::at_time(&catalog, &scan, &named, position)?;
         catalog.check_existed(&named, position)?;
         let evaluator_changed =
@@ -142,7 +149,7 @@ impl Serving {
         self.subscribers.fetch_add(1, Ordering::Relaxed);
         let follows_the_clock = catalog.plan().follows_the_clock(arrangement);
         let subscription =
-            Subscription { serving: self.clone(), named, scan, follows_the_clock, direct, indexed, hold, contact };
+            Subscription { serving: self.clone(), named, scan, alike_in, follows_the_clock, direct, indexed, hold, contact };
         let serving = self.clone();
         let is_too_long = move |stall| must_give_way(stall, serving.lease(), |mark| serving.memory.is_past(mark));
         Ok(unless_stalled(
@@ -208,6 +215,9 @@ impl Subscription {
                 let through = news.span.through;
                 // This node's catalog is at least as new as any time that it shows.
                 let catalog = self.serving.core.progress.borrow().catalog.clone();
+                if catalog.version_at(through) > self.alike_in.newest {
+                    Err(query_changed())?;
+                }
                 let switch = versions::retired_at(&catalog, self.scan.relation()).filter(|time| *time <= through);
                 catalog.check_existed(&self.named, switch.map_or(through, |time| Time(time.0 - 1)))?;
                 if news.rows.as_ref().is_none_or(|changed| !changed.rows.is_empty()) {

@@ -21,6 +21,16 @@ pub fn retired_at(catalog: &Catalog, relation: &Relation) -> Option<Time> {
     catalog.retirement(relation.id)?.time
 }
 
+impl Serving {
+    /// The time at which the oldest version was retired that a query, a subscriber or a sink may still read.
+    pub(crate) fn first_retirement_ahead_of_readers(&self, catalog: &Catalog) -> Option<Time> {
+        let held = catalog.retired().filter(|(version, end)| {
+            version.layout.as_ref().is_some_and(|layout| self.is_held(layout.arrangement, Time(end.0 - 1)))
+        });
+        held.map(|(_, end)| end).chain(self.first_retirement_ahead_of_sinks(catalog)).min()
+    }
+}
+
 /// `scan`, and the relations that its query `named`, in the versions that they had at `time`, as far as those are kept.
 pub fn at_time(
     catalog: &Catalog,

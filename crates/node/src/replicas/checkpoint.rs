@@ -4,8 +4,7 @@
 
 use std::collections::BTreeMap;
 use std::hash::{BuildHasher, RandomState};
-use std::io::Read;
-use std::sync::{Arc, LazyLock};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
@@ -34,40 +33,25 @@ const MAX_UNSENT_BYTES: usize = 64 << 20;
 /// On a small node they take only a few percent of the limit.
 const MEMORY_BYTES_AN_UNSENT_BYTE: usize = 32;
 
-/// Names this very program. Another may evaluate some function differently, and its retractions would then never cancel
-/// the rows that this one made. The first call reads the program's file.
-pub fn build_id() -> u64 {
-    static ID: LazyLock<u64> = LazyLock::new(|| hash_program().unwrap_or_else(|_| random()));
-    host::simulator().map_or_else(|| *ID, host::Simulator::build_id)
-}
-
-fn hash_program() -> std::io::Result<u64> {
-    // The first is the running program even if its file has been replaced.
-    let mut file = std::fs::File::open("/proc/self/exe").or_else(|_| std::fs::File::open(std::env::current_exe()?))?;
-    let mut hasher = xxhash_rust::xxh3::Xxh3::new();
-    let mut buffer = vec![0; 256 << 10];
-    loop {
-        match file.read(&mut buffer)? {
-            0 => return Ok(hasher.digest()),
-            bytes => hasher.update(&buffer[..bytes]),
-        }
-    }
+/// See [`sql::saved_views_id`].
+fn saved_views_id() -> u64 {
+    host::simulator().map_or_else(sql::saved_views_id, host::Simulator::saved_views_id)
 }
 
 fn random() -> u64 {
     RandomState::new().hash_one(())
 }
 
-/// The views of a snapshot, or none if another program computed them.
+/// The views of a snapshot, or none if a build that this can't be mixed with computed them.
 pub(super) fn views_of(snapshot: &Snapshot) -> SavedViews {
     match postcard::take_from_bytes::<u64>(&snapshot.description().views) {
-        Ok((build, views)) if build == build_id() => postcard::from_bytes(views).unwrap_or_default(),
+        Ok((build, views)) if build == saved_views_id() => postcard::from_bytes(views).unwrap_or_default(),
         _ => SavedViews::default(),
     }
 }
 
 pub(super) fn is_of_another_build(snapshot: &Snapshot) -> bool {
-    postcard::take_from_bytes::<u64>(&snapshot.description().views).is_ok_and(|(build, _)| build != build_id())
+    postcard::take_from_bytes::<u64>(&snapshot.description().views).is_ok_and(|(build, _)| build != saved_views_id())
 }
 
 /// Whether some worker's shards call for a checkpoint, `age` after the last.
@@ -213,7 +197,7 @@ pub(super) fn describe(
     since: BTreeMap<u64, Time>,
     views: &SavedViews,
 ) -> Result<Description> {
-    let views = postcard::to_stdvec(&(build_id(), views))?.into();
+    let views = postcard::to_stdvec(&(saved_views_id(), views))?.into();
     Ok(Description { id: SnapshotId(random()), range, parent, through, since, views })
 }
 

@@ -43,7 +43,6 @@ use repr::{HashRange, Time};
 use store::{Holding, cover};
 
 pub use back_up::Backup;
-pub use checkpoint::build_id;
 pub use keeper::keep;
 pub use load::load;
 pub use replication::Replication;

@@ -18,7 +18,7 @@ use repr::{HashRange, Time};
 use serde::{Deserialize, Serialize};
 
 use super::Replication;
-use super::checkpoint::{build_id, views_of};
+use super::checkpoint::views_of;
 use crate::core::{LocalTopology, blocking};
 use crate::memory::Mark;
 use crate::read::ticks;
@@ -57,8 +57,6 @@ pub(super) struct Tails {
 
 #[derive(Serialize, Deserialize)]
 struct TailDelivery {
-    /// The [`build_id`] of the owner's program.
-    build: u64,
     shards: Vec<(HashRange, TailExtension)>,
 }
 
@@ -144,9 +142,9 @@ fn ends(core: &Replication, ranges: Vec<HashRange>) -> Vec<TailEnds> {
     })
 }
 
-fn extend(core: &Replication, TailDelivery { build, shards }: TailDelivery) {
+fn extend(core: &Replication, TailDelivery { shards }: TailDelivery) {
     core.tails.change(|tails| {
-        for (range, extension) in shards.into_iter().filter(|_| build == build_id()) {
+        for (range, extension) in shards {
             tails.entry(range).or_default().extend(&saved_views(core, range), extension);
         }
     });
@@ -245,7 +243,7 @@ fn deliveries(
         let extension = image.extend_tail(range, &ends, spare_bytes);
         spare_bytes -= extension.size_bytes();
         for node in nodes.into_iter().filter(|_| !extension.is_empty()) {
-            let delivery = deliveries.entry(node).or_insert(TailDelivery { build: build_id(), shards: Vec::new() });
+            let delivery = deliveries.entry(node).or_insert(TailDelivery { shards: Vec::new() });
             delivery.shards.push((range, extension.clone()));
         }
     }

@@ -172,12 +172,15 @@ impl Shell {
                 worker_state.effort_by_arrangement.retain(|id, _| plan.arrangement(*id).is_some());
                 worker_state.plan = plan;
             }),
-            Action::Publish(progress) => core.progress.send_modify(|published| {
-                // Another task may have found that the node can't go on, which is final.
-                if published.failure.is_none() {
-                    *published = progress;
-                }
-            }),
+            Action::Publish(progress) => {
+                self.parts.network.set_version(progress.catalog.version());
+                core.progress.send_modify(|published| {
+                    // Another task may have found that the node can't go on, which is final.
+                    if published.failure.is_none() {
+                        *published = progress;
+                    }
+                });
+            }
             Action::Acknowledge { time, demand, timing, writes_stand_still } => {
                 core.pulse.lock().commit(Instant::now(), writes_stand_still);
                 if ingest.admission.lock().commit(time) {

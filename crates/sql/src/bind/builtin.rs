@@ -39,9 +39,9 @@ impl Binder<'_> {
         let prepared =
             |arg: &Scalar| vector_in(arg).filter(|_| takes_vector).cloned().unwrap_or_else(|| as_array(arg.clone()));
         let args = &Vec::from_iter(args.iter().map(prepared));
-        let mut with_kernels = functions.iter().filter(|function| function.has_kernel());
-        let fitting = with_kernels.find_map(|&function| Some((function, item_type(function, args)?)));
-        let Some((function, item)) = fitting else { return Ok(None) };
+        let with_kernels = functions.iter().filter(|function| function.has_kernel());
+        let mut fitting = with_kernels.filter_map(|&function| Some((function, item_type(function, args)?)));
+        let Some((function, item)) = fitting.find(|(function, _)| self.gate.has(function.since)) else { return Ok(None) };
         let resolved = |declared: Type| match declared {
             Type::Is(data_type) => Some(data_type.clone()),
             Type::ArrayOf(item) => Some(item.clone().array()),

@@ -110,6 +110,7 @@ impl Binder<'_> {
             // One that gives one of its arguments keeps that one's type of text.
             let given = if function.gives == Type::Item { &marked } else { &args };
             if let Some(bind) = function.binding()
+                && self.gate.has(function.since)
                 && let Some(result) = bind(self, name, given)?
             {
                 return Ok(result);
@@ -179,7 +180,7 @@ impl Binder<'_> {
     pub(super) fn library_function(&mut self, name: &str, args: Vec<Scalar>) -> Result<Scalar> {
         let mut entries = Builtin::named(name).iter().filter(|function| function.is_from_library());
         let function =
-            entries.find(|function| function.takes_so_many(args.len())).ok_or_else(|| no_function(name, &args))?;
+            entries.find(|function| function.takes_so_many(args.len()) && self.gate.has(function.since)).ok_or_else(|| no_function(name, &args))?;
         let convert = |(arg, parameter): (Scalar, &Type)| match parameter {
             Type::Is(data_type) => self.implicit(arg, data_type),
             _ => Ok(arg),

@@ -94,14 +94,17 @@ impl Catalog {
             depends_on: Vec::new(),
             rules: Vec::new(),
             offers: Vec::new(),
+            alike_in: repr::Versions::ALL,
         };
         self.edition = definition.edition;
+        self.pin = definition.pin;
         let accepted = match relation.form.clone() {
             Form::Table(table) => self.define_table(&mut relation, &table, path).map(|()| Vec::new()),
             Form::Index(index) => self.define_index(&mut relation, &index, path).map(|()| Vec::new()),
             Form::View => self.define_view(&mut relation, path, offers),
         };
         self.edition = Edition::CURRENT;
+        self.pin = None;
         relation.depends_on.extend(relation.inputs.iter().map(|input| input.id));
         relation.depends_on.sort();
         relation.depends_on.dedup();
@@ -166,6 +169,7 @@ impl Catalog {
             table.expiry = Some(Expiry::bind(&mut binder, expires_at, columns.collect())?);
         }
         table.inputs = binder.names.found().into();
+        table.alike_in = binder.gate.alike;
         if options.replaces.is_some() && primary.is_none() {
             return Err(invalid(ONLY_FOR_PRIMARY_KEYS));
         }
@@ -257,6 +261,7 @@ impl Catalog {
         let mut binder = Binder::of_definition(self, view, &view.inputs).on_path(path);
         let bound = binder.plan(&statement.query)?;
         view.inputs = binder.names.found().into();
+        view.alike_in = binder.gate.alike;
         view.depends_on = binder.named.into_iter().collect();
         if statement.columns.len() > bound.outputs.len() {
             return Err(invalid("the view names more columns than its query has"));

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use repr::{RelationId, Time};
+use repr::{RelationId, Time, Version};
 use serde::{Deserialize, Serialize};
 
 use super::{Index, Kind, QualifiedName, Staging, Table, WrittenName};
@@ -76,6 +76,9 @@ pub struct Definition {
     pub inputs: Arc<[Input]>,
     #[serde(default)]
     pub edition: Edition,
+    /// The version that it is planned by, if that is no longer the cluster's.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub pin: Option<Version>,
     /// The shared arrangements that it chose to use.
     pub accepted: Vec<Offer>,
     /// These two are saved so that a relation can be dropped without being planned.
@@ -114,6 +117,7 @@ impl Definition {
             form: Some(form),
             inputs: Arc::default(),
             edition,
+            pin: None,
             accepted: Vec::new(),
             kind: Kind::Table,
             depends_on: Vec::new(),

@@ -1,4 +1,5 @@
-//! The catalog as it is saved: an entry for each relation, user and other object, one for the next id, and one once a user is dropped.
+//! The catalog as it is saved: an entry for each relation, user and other object, one for the next id, one once a user is dropped,
+//! and one once the cluster's version is past the first.
 //!
 //! A change is saved and sent as only the entries that it writes or removes.
 
@@ -6,15 +7,17 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use repr::{RelationId, Time};
+use repr::{RelationId, Time, Version};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::staged_writes::StagedWrites;
+use super::upgrade::{VersionHistory, require_version};
 use super::{Catalog, Connector, Definition, Object, User};
 use crate::{Error, Result, SqlState};
 
 const NEXT_ID: &str = "next id";
+const VERSIONS: &str = "versions";
 const DROPPED_A_USER: &str = "dropped a user";
 const RELATION_PREFIX: &str = "relation/";
 const STAGED_WRITES_PREFIX: &str = "staged writes/";
@@ -39,6 +42,10 @@ impl Catalog {
         let staged = changed(&earlier.staged_writes, &self.staged_writes);
         let staged = staged.map(|(id, bytes)| (format!("{STAGED_WRITES_PREFIX}{}", id.0), bytes));
         let next_id = (self.next_id != earlier.next_id).then(|| (NEXT_ID.to_owned(), Some(encode(&self.next_id))));
+        // A cluster that begins at a later version says so with the first id that it uses.
+        let is_first_use = next_id.is_some() && earlier.next_id == RelationId::FIRST;
+        let versions = (self.versions != earlier.versions || is_first_use && self.version() > Version::FIRST)
+            .then(|| (VERSIONS.to_owned(), Some(encode(&self.versions))));
         let dropped_a_user = (self.has_dropped_a_user != earlier.has_dropped_a_user)
             .then(|| (DROPPED_A_USER.to_owned(), Some(encode(&self.has_dropped_a_user))));
         let connectors = changed(&earlier.connectors, &self.connectors)
@@ -52,6 +59,7 @@ impl Catalog {
             .chain(users)
             .chain(staged)
             .chain(next_id)
+            .chain(versions)
             .chain(dropped_a_user)
             .collect()
     }
@@ -75,6 +83,7 @@ impl Catalog {
     ) -> Result<Self> {
         let mut catalog = self.clone();
         let mut added = BTreeMap::new();
+        let mut versions = None;
         for (name, entry) in entries {
             match (name.strip_prefix(RELATION_PREFIX), name.strip_prefix(USER_PREFIX), entry) {
                 (Some(_), _, Some((time, bytes))) => {
@@ -92,6 +101,9 @@ impl Catalog {
                 }
                 (_, Some(user), None) => _ = catalog.users.remove(user),
                 (None, None, Some((_, bytes))) if name == NEXT_ID => catalog.next_id = decode(name, bytes)?,
+                (None, None, Some((time, bytes))) if name == VERSIONS => {
+                    versions = Some(decode::<VersionHistory>(name, bytes)?.written_at(time));
+                }
                 (None, None, Some((_, bytes))) if name == DROPPED_A_USER => {
                     catalog.has_dropped_a_user = decode(name, bytes)?;
                 }
@@ -113,9 +125,15 @@ impl Catalog {
                 (None, None, _) => return Err(unreadable(name, "this version knows no such entry")),
             }
         }
+        let is_first_use = self.next_id == RelationId::FIRST && catalog.next_id != self.next_id;
+        if let Some(versions) = versions.or(is_first_use.then(|| VersionHistory::starting_at(Version::FIRST))) {
+            catalog.versions = versions;
+        }
+        require_version("the cluster", catalog.version())?;
         catalog.set_aside_planned(&is_blamed);
         // A relation depends only on older ones.
         for mut definition in added.into_values() {
+            definition.pin.map_or(Ok(()), |pin| require_version(&definition.name, pin))?;
             catalog.plan_or_set_aside(&mut definition, &is_blamed)?;
             catalog.insert(definition);
         }

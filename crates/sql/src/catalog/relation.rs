@@ -66,6 +66,8 @@ pub struct Relation {
     pub(crate) rules: Vec<Rule>,
     /// What it has arranged that later views may use.
     pub(crate) offers: Vec<Offer>,
+    /// The cluster's versions in which it would be planned the same.
+    pub(crate) alike_in: repr::Versions,
 }
 
 /// What a table's column asks of its values, beyond their type.

@@ -57,6 +57,8 @@ impl Catalog {
             definition.first_version = Some(self.definitions[&old].lineage());
             definition.id = catalog.id_for(&definition.form()?);
             (definition.inputs, definition.created) = (inputs.into(), None);
+            // A table's successor is given its rows, but a view's computes them anew.
+            definition.pin = definition.pin.filter(|_| definition.is_table());
             let (id, name) = (definition.id, definition.name.clone());
             let added = catalog.add(definition, if is_first { path } else { &SearchPath::DEFAULT });
             let of_reader = |error: Error| Error {
@@ -123,6 +125,11 @@ impl Catalog {
     /// How the version `id` has ended, if it has.
     pub fn retirement(&self, id: RelationId) -> Option<Retirement> {
         self.definitions.get(&id)?.retirement
+    }
+
+    /// The retired versions that are kept, each with the time of its end.
+    pub fn retired(&self) -> impl Iterator<Item = (&Arc<Relation>, Time)> {
+        self.definitions.values().filter_map(|it| it.retirement?.time.and_then(|end| Some((self.by_id(it.id)?, end))))
     }
 
     /// The version before `id`, while that is kept.

@@ -8,7 +8,7 @@ use std::sync::{Arc, LazyLock};
 use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, Int64Array, ListArray, StringBuilder, UInt32Array};
 use arrow::buffer::OffsetBuffer;
 use arrow::datatypes::{DataType, Int32Type, Int64Type};
-use repr::SqlType;
+use repr::{SqlType, Version};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 use super::{Body, Builtin, Nulls, Type, callable, internal};
@@ -106,7 +106,7 @@ impl Invocation {
             Vec::from_iter(types.iter().chain([result]).flat_map(SqlType::labels).filter(|_| function.reads_labels));
         format!(
             "{function} version {} of {types:?} in {zone:?} column {column} as {result:?} {labels:?}",
-            function.version
+            function.since
         )
     }
 }
@@ -222,17 +222,17 @@ impl fmt::Debug for Builtin {
 /// Nodes name a function by its signature and its version.
 impl Serialize for Builtin {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        (self.to_string(), self.version).serialize(serializer)
+        (self.to_string(), self.since).serialize(serializer)
     }
 }
 
 impl<'de> Deserialize<'de> for &'static Builtin {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        static ALL: LazyLock<HashMap<(String, u8), &Builtin>> = LazyLock::new(|| {
+        static ALL: LazyLock<HashMap<(String, Version), &Builtin>> = LazyLock::new(|| {
             let all = callable().chain(internal::all());
-            all.map(|function| ((function.to_string(), function.version), function)).collect()
+            all.map(|function| ((function.to_string(), function.since), function)).collect()
         });
-        let name = <(String, u8)>::deserialize(deserializer)?;
+        let name = <(String, Version)>::deserialize(deserializer)?;
         ALL.get(&name).copied().ok_or_else(|| de::Error::custom(format!("there is no function {name:?}")))
     }
 }

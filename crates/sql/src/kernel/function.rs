@@ -37,6 +37,20 @@ enum Body {
     Borrowed(Arc<ScalarUDF>),
 }
 
+impl Body {
+    /// Whatever reads a time from a text may meet the name of a zone there.
+    fn may_read_zone_data(&self, result: &SqlType) -> bool {
+        use Kernel::{AtZone, Cast, Crossing, FitsClockTime, Read, Zoned, ZonedText};
+        let gives_time = result.item().unwrap_or(result).is_temporal();
+        match self {
+            Self::Kernel(AtZone | Zoned(_) | Crossing(..) | ZonedText | FitsClockTime) => true,
+            Self::Kernel(Cast | Read) => gives_time,
+            Self::Builtin(call) => call.zone.is_some() || gives_time,
+            Self::Kernel(_) | Self::Borrowed(_) => false,
+        }
+    }
+}
+
 impl Function {
     pub fn kernel(kernel: Kernel, result: &SqlType, room: Room) -> Self {
         let labels = if kernel == Kernel::Cast { result.labels() } else { &[] };
@@ -52,7 +66,10 @@ impl Function {
         Self::new(udf.name().to_owned(), Body::Borrowed(udf.clone()), result, room)
     }
 
-    fn new(name: String, body: Body, result: &SqlType, room: Room) -> Self {
+    fn new(mut name: String, body: Body, result: &SqlType, room: Room) -> Self {
+        if body.may_read_zone_data(result) {
+            name = format!("{name} by zones {}", crate::zone_data_version());
+        }
         let signature =
             Signature::one_of(vec![TypeSignature::Nullary, TypeSignature::VariadicAny], Volatility::Immutable);
         Self { body, result: result.clone(), room, name, signature }

@@ -5,6 +5,7 @@ mod binding;
 mod catalog;
 mod clauses;
 mod engine;
+mod frozen_plans;
 mod limits;
 mod negative;
 mod reads;

@@ -1,0 +1,86 @@
+//! Finishes an upgrade: raises the cluster's version once every node has a newer one, and rebuilds the views that this touches.
+//!
+//! The first member does it. All that it has done is in the catalog, so another can take over at any point, and two at once
+//! do no harm. A view is rebuilt as `ALTER` would: unseen, while its former version is still read and kept up to date.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use exchange::{Call, Survey};
+use node::Node;
+use repr::{Version, Versions};
+use sql::{Catalog, Relation, Result};
+
+use crate::Frontend;
+
+const REVIEW_PERIOD: Duration = Duration::from_secs(1);
+/// A view that can't be rebuilt, as for lack of memory, is given one part in this many of the time.
+const REST_A_TRY: u32 = 10;
+
+static NEWEST_VERSION: Survey<Version> = Survey {
+    direct: Call::new("upgrade.version"),
+    relayed: Call::new("upgrade.versions"),
+    timeout: Duration::from_secs(2),
+};
+
+pub async fn finish(frontend: Arc<Frontend>) -> Infallible {
+    let node = &frontend.node;
+    node.network().relay(&NEWEST_VERSION);
+    node.network().serve(NEWEST_VERSION.direct, |_, ()| async { Versions::of_this_build().newest });
+    let mut next_tries = BTreeMap::new();
+    loop {
+        tokio::time::sleep(REVIEW_PERIOD).await;
+        if node.member_incarnations().first() != Some(&node.incarnation()) {
+            continue;
+        }
+        if let Err(error) = raise_version(node).await {
+            tracing::warn!(%error, "the cluster's version is not raised yet");
+        }
+        for view in node.known_catalog().pinned().filter(|relation| !relation.is_table()) {
+            let began = Instant::now();
+            if next_tries.get(&view.id).is_some_and(|next| began < *next) {
+                continue;
+            }
+            if let Err(error) = rebuild(&frontend, view.clone()).await {
+                tracing::warn!(view = view.name, %error, "a view still follows an earlier version");
+                next_tries.insert(view.id, Instant::now() + REST_A_TRY * began.elapsed().max(REVIEW_PERIOD));
+            }
+        }
+    }
+}
+
+/// A node that is away may still have an old build, so it must first return or be drained.
+async fn raise_version(node: &Node) -> Result<()> {
+    if node.known_catalog().version() == Versions::of_this_build().newest {
+        return Ok(());
+    }
+    let members = node.peers();
+    if !node.evicted().is_empty() || !node.is_ready() {
+        return Ok(());
+    }
+    // A missing answer is the least.
+    let common = node.network().survey(&NEWEST_VERSION, &members).await.into_iter().min().flatten();
+    if let Some(version) = common.filter(|common| *common > node.known_catalog().version())
+        && node.peers() == members
+        && node.alter(|catalog| Ok(catalog.raise_version(version))).await?.catalog.is_some()
+    {
+        tracing::info!(%version, "raised the cluster's version");
+    }
+    Ok(())
+}
+
+async fn rebuild(frontend: &Arc<Frontend>, view: Arc<Relation>) -> Result<()> {
+    let runtime = frontend.sql_runtime.clone();
+    let frontend = frontend.clone();
+    let rebuilding = runtime.spawn(async move {
+        let unpin = |catalog: &Catalog| catalog.unpin(view.id);
+        if let Some(rewrite) = frontend.prepare_rebuild(&unpin).await? {
+            frontend.switch(rewrite, &unpin).await?;
+            tracing::info!(view = view.name, "rebuilt a view for the cluster's new version");
+        }
+        Ok(())
+    });
+    rebuilding.await.map_err(sql::Error::internal)?
+}

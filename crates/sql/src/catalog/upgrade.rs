@@ -1,0 +1,104 @@
+//! The cluster's [`Version`], and how its relations come to a new one.
+//!
+//! A relation's plan follows from its definition and a version. To raise the version changes no arrangement: in the same
+//! change, each view that would now be planned otherwise is *pinned* to the version before. It is later given a successor
+//! with no pin. So the rows of an arrangement are all made by one version's rules.
+
+use std::sync::Arc;
+
+use repr::{RelationId, Time, Version, Versions};
+use serde::{Deserialize, Serialize};
+
+use super::{Altered, Catalog, Kind, Relation, SearchPath};
+use crate::{Error, Result, SqlState};
+
+const WRONG_BUILD: SqlState = SqlState::new(b"55000");
+
+/// Each version that the cluster has had, the oldest first, with the tick that brought it once that has committed.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct VersionHistory(Vec<(Version, Option<Time>)>);
+
+impl VersionHistory {
+    pub fn starting_at(version: Version) -> Self {
+        Self(vec![(version, Some(Time::MIN))])
+    }
+
+    pub fn written_at(mut self, time: Time) -> Self {
+        self.0.iter_mut().for_each(|(_, since)| _ = since.get_or_insert(time));
+        self
+    }
+
+    fn at(&self, time: Time) -> Version {
+        let in_force = self.0.iter().rfind(|(_, since)| since.unwrap_or(Time::MAX) <= time);
+        in_force.map_or(Version::FIRST, |(version, _)| *version)
+    }
+}
+
+impl Catalog {
+    /// The cluster's version.
+    pub fn version(&self) -> Version {
+        self.version_at(Time::MAX)
+    }
+
+    pub fn version_at(&self, time: Time) -> Version {
+        self.versions.at(time)
+    }
+
+    /// The one that statements are bound by: the cluster's, but while a pinned definition is planned.
+    pub(crate) fn binding_version(&self) -> Version {
+        self.pin.unwrap_or_else(|| self.version())
+    }
+
+    /// Every node must have `version`.
+    pub fn raise_version(&self, version: Version) -> Altered {
+        let former = self.version();
+        if version <= former {
+            return Altered::nothing();
+        }
+        let mut catalog = self.clone();
+        catalog.versions.0.push((version, None));
+        for relation in self.relations.values().filter(|it| !it.alike_in.contains(version)) {
+            // Its entry is written again in any case, which has every node plan it again.
+            let mut definition = super::Definition::clone(&self.definitions[&relation.id]);
+            definition.is_bound_by_name = false;
+            if relation.stores_results() {
+                definition.pin.get_or_insert(former);
+            }
+            catalog.definitions.insert(relation.id, Arc::new(definition));
+        }
+        Altered::to(catalog)
+    }
+
+    /// The relations that still follow an earlier version, in the order of their creation.
+    pub fn pinned(&self) -> impl Iterator<Item = &Arc<Relation>> {
+        let pinned = self.definitions.values().filter(|it| it.pin.is_some() && it.is_visible());
+        pinned.filter_map(|definition| self.by_id(definition.id))
+    }
+
+    /// Gives a pinned view, and all that is made from it, a successor that follows the cluster's version.
+    pub fn unpin(&self, view: RelationId) -> Result<Altered> {
+        let Some(definition) = self.definitions.get(&view).filter(|it| it.is_visible()) else {
+            return Ok(Altered::nothing());
+        };
+        let (catalog, successor) = self.succeed(definition.reprinted(), &SearchPath::DEFAULT, false)?;
+        Ok(Altered::creating(catalog, successor))
+    }
+}
+
+impl Relation {
+    /// Whether it keeps what expressions have given. A retraction must then be given the same.
+    fn stores_results(&self) -> bool {
+        self.kind == Kind::MaterializedView || self.rules.iter().any(|rule| rule.generated.is_some())
+    }
+}
+
+/// Fails unless this build can act as the `version` that `subject` has.
+pub(super) fn require_version(subject: impl std::fmt::Display, version: Version) -> Result<()> {
+    let Versions { oldest, newest } = Versions::of_this_build();
+    let remedy = match version {
+        _ if version > newest => format!("only up to {newest}; install a newer release on this node"),
+        _ if version < oldest => format!("only from {oldest}; first upgrade to a release that has both"),
+        _ => return Ok(()),
+    };
+    Err(Error::new(WRONG_BUILD, format!("{subject} has version {version}, and this build has {remedy}")))
+}
