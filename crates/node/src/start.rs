@@ -20,7 +20,7 @@ use crate::status::Meters;
 use crate::tick::{Report, Shell};
 use crate::workers::Workers;
 use crate::write::Ingest;
-use crate::{Config, blame, history, replicas, status, system};
+use crate::{Config, blame, history, status, system};
 
 const SYSTEM_ERROR: SqlState = SqlState::new(b"58000");
 
