@@ -304,7 +304,8 @@ def test_a_rolling_upgrade_under_larchmonts_load_touches_no_other_view(start_clu
                 each.result()
         finally:
             bench.kill()
-    print(output, report.read_text()[:3000])
+    results = json.loads(report.read_text())
+    assert results["answers"]["right"] and results["phases"][0]["restarted_subscribers"] == 0, output
     assert built_since(node, before["time"] - 1) == {"labels"}
     for view, subscriber in zip(views, subscribers):
         assert subscriber.contents == snapshot(node, f"SELECT * FROM {view}").contents

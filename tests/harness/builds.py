@@ -25,4 +25,9 @@ def with_other_zone_data(path: Path) -> Path:
     """In its release of the time zone data, Tokyo is eight hours ahead of Greenwich."""
     [samples, *_] = (ROOT / "crates/sql/samples").glob("results-*.txt")
     [release] = re.findall(rb"time zone data (\w+)", samples.read_bytes())
-    return patched(path, (release, release[:-1] + b"z"), (b"\nJST-9\n", b"\nJST-8\n"))
+    return patched(path, (release, release[:-1] + b"z"), (end_of_tokyos_rules(9), end_of_tokyos_rules(8)))
+
+
+def end_of_tokyos_rules(hours: int) -> bytes:
+    """In the TZif format: its last offset, its abbreviations, and its rule for the future."""
+    return (hours * 3600).to_bytes(4) + b"\0\x08LMT\0JDT\0JST\0\nJST-%d\n" % hours

@@ -11,8 +11,8 @@ use crate::budget::Planning;
 use crate::scalar::Evaluator;
 use crate::{Catalog, Result, parse_expression, zone_data_version};
 
-const CALLS_A_FUNCTION: usize = 40;
-const CALLS_A_PAIR_OF_TYPES: usize = 4;
+const CALLS_A_FUNCTION: usize = 150;
+const CALLS_A_PAIR_OF_TYPES: usize = 3;
 const OPERATORS: [&str; 13] = ["+", "-", "*", "/", "%", "^", "&", "||", "<", "=", "LIKE", "ILIKE", "~"];
 
 #[rustfmt::skip]
@@ -26,12 +26,12 @@ const VALUES: [(&str, &[&str]); 21] = [
     ("numeric", &["0", "2.5", "-0.125", "1.10", "12345678901234567890.123"]),
     ("numeric(10, 2)", &["0", "2.5", "-99999999.99"]),
     ("text", &["", " a,b ", "a", ",", "Straße İı ΟΔΟΣ ǆ", "12", "(\\w)+", "%a_", "g", "hex", "month", "epoch", "2024-03-10 02:30",
-        "America/New_York", "YYYY-MM-DD HH24:MI", "Day Dy Month Mon IW"]),
+        "America/New_York", "UTF8", "b", "YYYY-MM-DD HH24:MI", "Day Dy Month Mon IW"]),
     ("bytea", &["", "abc", "\\x00ff"]),
     ("date", &["2024-02-29", "1969-12-31", "0001-01-01", "infinity"]),
     ("time", &["00:00", "23:59:59.999999"]),
     ("timestamp", &["2024-03-10 02:30", "1999-12-31 23:59:59.5", "-infinity"]),
-    ("timestamp with time zone", &["2024-11-03 05:30+00", "1950-06-01 12:00 Europe/Paris", "infinity"]),
+    ("timestamptz", &["2024-11-03 05:30+00", "1950-06-01 12:00 Europe/Paris", "infinity"]),
     ("interval", &["0", "15 minutes", "1 month -2 days 00:00:00.5"]),
     ("uuid", &["a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11"]),
     ("inet", &["10.1.2.3/8", "::1"]),
