@@ -2,6 +2,7 @@
 //!
 //! This is all that ingest, replication and serving have in common. Each keeps the rest of its state to itself.
 
+use std::collections::HashMap;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -58,22 +59,24 @@ pub struct LocalTopology {
     pub me: NodeId,
     /// This one included.
     pub nodes_on_machine: usize,
-    /// Each member's key hashes. Polls need them too often to search the shards.
-    owned: Arc<[HashRanges]>,
+    /// The answers of [`Self::owned_by`]. Polls need the same few too often to search the shards.
+    owned: Arc<Mutex<HashMap<Range<usize>, Arc<HashRanges>>>>,
 }
 
 impl LocalTopology {
     pub fn new(topology: Arc<Topology>, me: NodeId) -> Self {
-        let mut owned = vec![Vec::new(); topology.members.len()];
-        topology.shards.iter().for_each(|shard| owned[shard.owner.node.index()].push(shard.range));
         let nodes_on_machine =
             topology.members.iter().filter(|member| member.machine == topology.member(me).machine).count();
-        Self { topology, me, nodes_on_machine, owned: owned.into_iter().map(HashRanges::from).collect() }
+        Self { topology, me, nodes_on_machine, owned: Arc::default() }
     }
 
     /// The key hashes that the members at these positions own between them.
-    pub fn owned_by(&self, members: Range<usize>) -> HashRanges {
-        self.owned[members].iter().flat_map(HashRanges::ranges).copied().collect()
+    pub fn owned_by(&self, members: Range<usize>) -> Arc<HashRanges> {
+        let search = |members: &Range<usize>| {
+            let owned = self.topology.shards.iter().filter(|shard| members.contains(&shard.owner.node.index()));
+            Arc::new(owned.map(|shard| shard.range).collect())
+        };
+        self.owned.lock().entry(members).or_insert_with_key(search).clone()
     }
 }
 

@@ -38,7 +38,7 @@ fn main() -> std::result::Result<(), Box<dyn std::error::Error>> {
                     snapshot.write(Page { spine: 1, chunks: chunks.to_vec(), summaries: Vec::new(), last: true })?;
                 }
                 snapshot.finish()?;
-                writer.promote(through)
+                writer.promote(through).map(drop)
             })
         })
     });

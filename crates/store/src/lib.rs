@@ -38,5 +38,5 @@ pub use read::{Entries, Entry};
 pub use scratch::{Scratch, ScratchChunk};
 pub use snapshot::{Description, Page, SnapshotId, VIEW_SPINE_BIT};
 pub use space::Usage;
-pub use store::Store;
+pub use store::{Replaced, Store};
 pub use writer::{SnapshotWriter, WrittenSection};

@@ -63,6 +63,15 @@ struct Tail {
     time: Time,
 }
 
+/// The files that a promotion has made needless. Dropping this deletes them, which can take seconds.
+pub struct Replaced(Vec<Listing>);
+
+impl Replaced {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+}
+
 /// Oldest first.
 fn list_files(directory: &Path) -> Result<Vec<RecordFile>> {
     disk::create_directory(directory)?;
@@ -325,12 +334,13 @@ impl Store {
     }
 
     /// Lets the pending snapshots of checkpoints up to `saved` replace the log and the snapshots that they cover.
-    pub fn promote(&self, saved: Time) -> Result<()> {
+    pub fn promote(&self, saved: Time) -> Result<Replaced> {
+        let mut replaced = Replaced(Vec::new());
         let _promoting = self.0.promoting.lock();
         let is_due = |listing: &&Listing| listing.spans.through() <= saved;
         let due = Vec::from_iter(self.0.index.lock().pending.values().filter(is_due).map(|it| it.file.clone()));
         if due.is_empty() {
-            return Ok(());
+            return Ok(replaced);
         }
         for file in &due {
             match file.set_extension(snapshot::EXTENSION) {
@@ -347,9 +357,13 @@ impl Store {
         for file in due {
             let Some(listing) = self.0.index.lock().pending.get(&file.number).cloned() else { continue };
             self.verify_wider_than(&listing)?;
-            self.change(|index| index.pending.remove(&file.number).map(|listing| index.add_snapshot(listing)));
+            let mut index = self.0.index.lock();
+            if let Some(listing) = index.pending.remove(&file.number) {
+                index.add_snapshot(listing);
+            }
+            replaced.0.extend(index.collect());
         }
-        Ok(())
+        Ok(replaced)
     }
 
     /// The base that has all of `range`, and the increments that follow it without a break. Damaged ones are left out.

@@ -35,13 +35,14 @@ pub(super) struct Moves {
     no_minority_before: Duration,
     fresh_until: Duration,
     reports_due: Duration,
-    /// Whether this generation began with filled shards that had to wait for the next.
+    /// Whether this generation began with a switch that left filled shards for the next.
     is_in_steps: bool,
 }
 
 impl Moves {
-    pub fn begin(&mut self, topology: &Topology) {
-        self.is_in_steps = placement::filled_and_filling(topology).0 > 0;
+    pub fn begin(&mut self, last: Option<&Topology>, topology: &Topology) {
+        let is_switch = last.is_some_and(|last| last.members == topology.members);
+        self.is_in_steps = is_switch && placement::filled_and_filling(topology).0 > 0;
     }
 
     /// Input piles up during a pause, and should be worked off before the next.

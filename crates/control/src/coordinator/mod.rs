@@ -228,7 +228,7 @@ impl Coordinator {
         }
         if let Phase::Running(run) = &mut self.phase {
             let topology = run.topology().clone();
-            run.wants_checkpoint = self.moves.wants_checkpoint(awake, &topology);
+            run.wants_checkpoint = !self.stragglers.is_catching_up(awake) && self.moves.wants_checkpoint(awake, &topology);
             for node in run.silent_children(awake, SILENCE) {
                 suspects(&topology, node).for_each(|address| self.roster.probe_silent(awake, address, out));
             }
@@ -344,7 +344,7 @@ impl Coordinator {
         if topology.generation == last.generation() {
             if let Phase::Running(run) = &mut self.phase {
                 if let Some(latency) = run.decided(awake, &self.ledger) {
-                    self.stragglers.committed(now.uptime, latency, run.rest());
+                    self.stragglers.committed(now.uptime, latency, run.leeway());
                     self.concerns.committed(&topology);
                     self.cut_off = None;
                 }
@@ -358,7 +358,7 @@ impl Coordinator {
         self.roster.begin(awake, &topology);
         self.concerns.begin(awake);
         self.stragglers.begin(awake, &topology);
-        self.moves.begin(&topology);
+        self.moves.begin(last.topology.as_deref(), &topology);
         self.phase = Phase::Running(Box::new(Run::new(topology.clone(), awake)));
         let is_gone = |member: &&Member| topology.node_at(&member.address).is_none();
         let last = last.topology.as_deref();

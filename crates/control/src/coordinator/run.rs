@@ -90,9 +90,9 @@ impl Run {
         &self.feed.topology
     }
 
-    /// See [`Pace::rest`].
-    pub fn rest(&self) -> Duration {
-        self.pace.rest()
+    /// See [`Pace::leeway`].
+    pub fn leeway(&self) -> Duration {
+        self.pace.leeway(self.workers)
     }
 
     pub fn has_committed(&self) -> bool {

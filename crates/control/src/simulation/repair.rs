@@ -117,9 +117,7 @@ fn a_new_node_takes_shards_over_while_others_are_still_filling() {
     assert!(took / switches >= ms(5000), "{switches} switches paused the ticks in {took:?}");
 }
 
-/// See journal/bugs/bug-new-shards-do-not-move-back-in-a-wave-of-restarts.md.
 #[test]
-#[should_panic(expected = "no shard moved back")]
 fn shards_move_back_while_nodes_restart_in_turn() {
     let mut world = cluster(0, 0);
     world.wants_checkpoints = true;

@@ -42,6 +42,8 @@ pub enum Wanted {
     Chain,
     /// Its snapshot for the checkpoint that is being taken.
     Pending(Time),
+    /// Its chain, for a new owner that the ticks wait for.
+    ChainToOwn,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -90,7 +92,7 @@ pub async fn fetch(
             _ => bail!("its parts are out of order"),
         };
     }
-    if matches!(wanted, Wanted::Chain) {
+    if !matches!(wanted, Wanted::Pending(_)) {
         tracing::debug!(range = %shard.range, bytes = room.net_size.written_bytes, "fetched what a replica lacked");
     }
     writer.is_none().then_some(()).context("it was cut short")
@@ -100,7 +102,7 @@ pub async fn fetch(
 async fn pace(core: &Replication, range: HashRange, wanted: Wanted, bytes: usize) {
     let is_safe = |shard: &Shard| shard.copies.iter().filter(|copy| copy.whole).count() > 1;
     let can_wait = |it: &LocalTopology| it.topology.shards_in(range).iter().all(is_safe);
-    if matches!(wanted, Wanted::Chain) && core.progress.borrow().local_topology.as_ref().is_some_and(can_wait) {
+    if matches!(wanted, Wanted::Chain) && core.progress.borrow().local_topology.as_ref().is_none_or(can_wait) {
         core.throttle(bytes).await;
     }
 }
@@ -150,7 +152,7 @@ fn supply(core: Arc<Replication>, request: Request) -> impl Stream<Item = WithBy
     let items = async_stream::try_stream! {
         wait_for_entry(&core).await?;
         let mut snapshots = match wanted {
-            Wanted::Chain => {
+            Wanted::Chain | Wanted::ChainToOwn => {
                 let chain = core.store.chain(range);
                 if base > base_of(&chain) {
                     // The replica's store would keep its own base in place of these, and it would ask again and again.

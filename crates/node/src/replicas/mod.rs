@@ -85,16 +85,25 @@ pub async fn enter(core: &Replication, local_topology: &LocalTopology) -> store:
     })
     .await?;
     let saved = local_topology.topology.checkpoints.saved;
-    promote(core, saved).await;
+    // A switch follows a checkpoint at once, and must not wait while gigabytes are deleted.
+    let replaced = replace(core, saved).await;
+    tokio::spawn(blocking(move || drop(replaced)));
     report_replicas(core, local_topology, local_topology.topology.start, saved).map(drop)
 }
 
 /// Lets the snapshots of checkpoints up to `saved` replace the log. Until that succeeds, the log is still there.
 async fn promote(core: &Replication, saved: Time) {
-    let store = core.store.clone();
-    if let Err(error) = blocking(move || store.promote(saved)).await {
-        tracing::warn!(%error, "snapshots stay pending, and will be tried again");
+    if let Some(replaced) = replace(core, saved).await {
+        blocking(move || drop(replaced)).await;
     }
+}
+
+/// The same, but it leaves deleting to the caller.
+async fn replace(core: &Replication, saved: Time) -> Option<store::Replaced> {
+    let store = core.store.clone();
+    let replaced = blocking(move || store.promote(saved)).await;
+    let warn = |error: &store::Error| tracing::warn!(%error, "snapshots stay pending, and will be tried again");
+    replaced.inspect_err(warn).ok().filter(|replaced| !replaced.is_empty())
 }
 
 /// Fails unless the disk can take `bytes` more of a snapshot. Views can be computed again, so they never take

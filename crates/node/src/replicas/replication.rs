@@ -127,11 +127,9 @@ impl Replication {
         }
     }
 
-    /// Waits after `bytes` of work that no tick needs. Until a generation's ticks begin, it is they that wait for the files.
+    /// Waits after `bytes` of work that no tick needs.
     pub(super) async fn throttle(&self, bytes: usize) {
-        if self.progress.borrow().ticking {
-            tokio::time::sleep(self.throttle.charge(Instant::now(), bytes, self.control.idle_percent())).await;
-        }
+        tokio::time::sleep(self.throttle.charge(Instant::now(), bytes, self.control.idle_percent())).await;
     }
 
     /// How long the last tick's record took to write and sync.

@@ -166,7 +166,7 @@ async fn catch_up(core: &Replication, LocalTopology { topology, me, .. }: &Local
         if end_of(&core.store.chain(shard.range)) >= saved {
             return;
         }
-        if let Err(error) = mirror::fetch(core, topology, source.node, shard, Wanted::Chain).await {
+        if let Err(error) = mirror::fetch(core, topology, source.node, shard, Wanted::ChainToOwn).await {
             tracing::debug!(range = %shard.range, error = format!("{error:#}"), "an heir's snapshots were not copied");
         }
         promote(core, saved).await;

@@ -23,6 +23,8 @@ use crate::start::Parts;
 /// Once the tables are loaded, ticks wait this long for the views. A rebuild that ends in time has the workers to itself
 /// and nothing to catch up on. A longer one goes on beside the ticks.
 const MAX_REBUILD_WAIT: Duration = Duration::from_millis(500);
+/// Every member waits for every disk, so the log names one that takes this long.
+const SLOW_ENTRY: Duration = Duration::from_millis(200);
 
 /// Tells when a node is ready for a generation's first tick.
 #[derive(Default)]
@@ -123,8 +125,12 @@ fn routes(LocalTopology { topology, me, .. }: &LocalTopology) -> Result<(Routes,
 }
 
 async fn recover(parts: Arc<Parts>, local_topology: LocalTopology, plan: Arc<Plan>, trouble: impl Fn(Trouble) + Sync) {
+    let began = Instant::now();
     if let Err(error) = replicas::enter(&parts.replication, &local_topology).await {
         return trouble(Trouble::Unfit { reason: error.to_string() });
+    }
+    if began.elapsed() >= SLOW_ENTRY {
+        tracing::info!(took = ?began.elapsed(), "the disk was slow to enter the generation");
     }
     let missing = replicas::restore(&parts.replication, &local_topology, &plan).await;
     // History since the checkpoint is of use only if all the worker's views may have come from it.

@@ -199,7 +199,7 @@ impl World {
             // A caller that overlooks a failure must still not be able to finish.
             let _ = writer.write(page(1, batch));
             writer.finish()?;
-            self.store.promote(through)
+            self.store.promote(through).map(drop)
         });
         assert_eq!(result.is_err(), failing.is_some_and(|failing| failing < calls));
         if result.is_ok() {

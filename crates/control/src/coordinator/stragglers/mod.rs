@@ -23,7 +23,7 @@ use crate::{Backoff, Measurements, Member, NodeId, Remedy, Shed, Slowness, Strag
 /// Ticks are late when the newest committed one was opened this long ago. An idle cluster's are 250 ms apart.
 const LATE: Duration = Duration::from_millis(400);
 /// Arrivals and moves wait this long, at most, for a new generation's ticks to be on time.
-const MAX_CATCHING_UP: Duration = Duration::from_secs(6);
+const MAX_CATCHING_UP: Duration = Duration::from_secs(3);
 /// One stall earns at most a [`WINDOW`] of blame, and is over by the time that it is known. This takes more.
 const BLAME_TO_SHED_S: f64 = 3.0;
 /// A failing disk is given this long where leaving it out costs a copy.
@@ -131,10 +131,10 @@ impl Stragglers {
         self.nodes.get(address)?.recent(now)
     }
 
-    /// A tick has committed that was opened `latency` ago. The cluster means to `rest` for so long, which makes no tick late.
-    pub fn committed(&mut self, uptime: Duration, latency: Duration, rest: Duration) {
+    /// A tick has committed that was opened `latency` ago. Its pace allows it `leeway` before it is late.
+    pub fn committed(&mut self, uptime: Duration, latency: Duration, leeway: Duration) {
         self.note_lateness(uptime);
-        self.fresh_as_of = Some(uptime.saturating_sub(latency) + rest);
+        self.fresh_as_of = Some(uptime.saturating_sub(latency) + leeway);
     }
 
     fn note_lateness(&mut self, uptime: Duration) {
