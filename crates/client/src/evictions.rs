@@ -16,8 +16,9 @@ use crate::{Client, Failure};
 
 /// No node is evicted for a shorter silence.
 const QUIET: Duration = Duration::from_millis(600);
-/// The time between two questions, which is about how late the news comes.
-const ASK_PERIOD: Duration = Duration::from_millis(100);
+/// The time between two questions, which is about how late the news comes. A producer that misses the first tick
+/// after a failure waits for all the backlog in it.
+const ASK_PERIOD: Duration = Duration::from_millis(30);
 /// The node that is asked may be dead too. After this long the next is tried.
 const ASK_TIMEOUT: Duration = Duration::from_millis(500);
 /// An evicted node may join again, so an answer is believed only for this long.

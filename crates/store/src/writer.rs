@@ -77,9 +77,10 @@ impl SnapshotWriter {
     }
 
     /// Ends a snapshot that was written from its pages, syncs it, and leaves it pending. See [`Store::promote`].
-    pub fn finish(mut self) -> Result<()> {
-        self.record(SnapshotHead::End, None, &[])?;
-        self.publish()
+    /// Gives its last section.
+    pub fn finish(mut self) -> Result<Option<WrittenSection>> {
+        let last = self.record(SnapshotHead::End, None, &[])?;
+        self.publish().map(|()| last)
     }
 
     /// The same for a copy, which must have all the sections.

@@ -149,6 +149,25 @@ fn any_straggler_is_shed_within_seconds_stays_out_while_it_is_slow_and_returns_w
 }
 
 #[test]
+fn a_disk_that_stalls_the_ticks_is_shed_while_they_still_wait_for_it() {
+    let mut world = loaded(shape(8));
+    let victim = (0..8).rfind(|host| world.log.leader != Some(*host)).unwrap();
+    world.hosts[victim].sync_takes = ms(4_000);
+    let took = world.time_until(|world| !world.is_member(victim));
+    assert!(took < ms(2_500), "{took:?}");
+}
+
+#[test]
+fn a_large_cluster_keeps_a_slow_machine_that_a_small_one_would_shed() {
+    for (workers, is_kept) in [(1, false), (16, true)] {
+        let mut world = loaded(Shape { workers, ..shape(8) });
+        world.afflict(7, Trouble::Rivals);
+        world.run_for(ms(20_000)).unwrap();
+        assert_eq!(world.is_member(7), is_kept, "with {workers} workers a node");
+    }
+}
+
+#[test]
 fn one_stall_is_forgiven_but_one_every_ten_seconds_is_not() {
     let mut world = loaded(shape(8));
     world.inflict(Fault::Pause(5, ms(800))).unwrap();

@@ -13,7 +13,7 @@ use control::{Checkpoints, Resource, Shard};
 use dataflow::{Image, SavedViews, SnapshotPlan};
 use futures::future::join_all;
 use repr::{HashRange, Time};
-use store::{Description, Page, Snapshot, SnapshotId, SnapshotWriter, VIEW_SPINE_BIT};
+use store::{Description, Page, Snapshot, SnapshotId, SnapshotWriter, VIEW_SPINE_BIT, WrittenSection};
 use trace::{Chunk, Compaction};
 
 use super::schedule::{self, OwnedShard};
@@ -197,7 +197,8 @@ async fn save(core: &Arc<Replication>, shard: &Shard, checkpoints: Checkpoints, 
         let core = core.clone();
         saving = blocking(move || turns::in_turn(&core.memory, || saving.step(&core)).map(|()| saving)).await?;
     }
-    blocking(move || saving.writer.finish()).await?;
+    let owner = core.clone();
+    blocking(move || saving.finish(&owner)).await?;
     if as_base {
         let needing_bases = &mut core.keeping.lock().needing_bases;
         *needing_bases = needing_bases.difference(&range.into());
@@ -284,14 +285,23 @@ impl Saving {
     }
 
     fn write_page(&mut self, core: &Replication, page: Page) -> Result<()> {
-        let Some(section) = self.writer.write(page)? else { return Ok(()) };
-        let is_plentiful = core.memory.has_room(section.bytes.len(), Mark::GiveBack);
-        let share_bytes = core.memory.limit_bytes() as usize / MEMORY_BYTES_AN_UNSENT_BYTE;
-        let max_bytes = share_bytes.min(MAX_UNSENT_BYTES * core.workers.count());
-        let unsent = &mut core.keeping.lock().unsent;
-        if is_plentiful && unsent.size_bytes() < max_bytes {
-            unsent.keep(self.id, section, self.replicas);
-        }
+        keep_unsent(core, self.id, self.writer.write(page)?, self.replicas);
         Ok(())
+    }
+
+    fn finish(self, core: &Replication) -> Result<()> {
+        keep_unsent(core, self.id, self.writer.finish()?, self.replicas);
+        Ok(())
+    }
+}
+
+fn keep_unsent(core: &Replication, id: SnapshotId, section: Option<WrittenSection>, replicas: usize) {
+    let Some(section) = section else { return };
+    let is_plentiful = core.memory.has_room(section.bytes.len(), Mark::GiveBack);
+    let share_bytes = core.memory.limit_bytes() as usize / MEMORY_BYTES_AN_UNSENT_BYTE;
+    let max_bytes = share_bytes.min(MAX_UNSENT_BYTES * core.workers.count());
+    let unsent = &mut core.keeping.lock().unsent;
+    if is_plentiful && unsent.size_bytes() < max_bytes {
+        unsent.keep(id, section, replicas);
     }
 }

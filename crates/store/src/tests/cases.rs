@@ -517,7 +517,7 @@ fn run_in(directory: &TempDir, generations: &[(u64, u64)], end: u64, extension: 
     }
     match extension {
         "snapshot" => save_base(&store, ALL, end - 1),
-        "pending" => begin_snapshot(&store, ALL, 0, end - 1).finish().unwrap(),
+        "pending" => _ = begin_snapshot(&store, ALL, 0, end - 1).finish().unwrap(),
         _ => {}
     }
 }

@@ -26,6 +26,10 @@ const LATE: Duration = Duration::from_millis(400);
 const MAX_CATCHING_UP: Duration = Duration::from_secs(3);
 /// One stall earns at most a [`WINDOW`] of blame, and is over by the time that it is known. This takes more.
 const BLAME_TO_SHED_S: f64 = 3.0;
+/// Once ticks have been late by this much, and while they still are, a stall is not over.
+const STALLED: Duration = Duration::from_millis(1200);
+/// A failing disk that stands out is then shed for this much.
+const BLAME_TO_END_A_STALL_S: f64 = BLAME_TO_REPORT_S;
 /// A failing disk is given this long where leaving it out costs a copy.
 const BLAME_TO_EVICT_S: f64 = 6.0;
 /// Long enough for a stall every ten seconds to add up.
@@ -66,6 +70,7 @@ pub(super) struct Stragglers {
     /// The uptime until which ticks count as late. Measurements describe the last [`WINDOW`], so this does too.
     late_until: Duration,
     are_ticks_late: bool,
+    are_ticks_stalled: bool,
     last_watch: Option<Duration>,
     generation_began: Duration,
     /// The members that should not be in the next generation.
@@ -167,6 +172,7 @@ impl Stragglers {
         let elapsed = now - self.last_watch.replace(now).unwrap_or(now);
         self.note_lateness(uptime);
         self.are_ticks_late = uptime < self.late_until;
+        self.are_ticks_stalled = self.fresh_as_of.is_some_and(|opened| uptime >= opened + LATE + STALLED);
         let recent = |member: &Member| self.recent_measurements(now, &member.address);
         let measured = Vec::from_iter(topology.members.iter().map(recent));
         let median = diagnosis::median(&Vec::from_iter(measured.iter().flatten().copied()));
@@ -235,15 +241,16 @@ impl Stragglers {
         for (node, record) in suspects.into_iter().filter(|(node, _)| slow.contains(node)) {
             let Some(slowness) = record.slowness else { continue };
             let probation_s = record.next_probation_s(now);
-            let has_failed = matches!(slowness, Slowness::SlowDisk { .. })
-                && measured[node.index()].is_some_and(|own| own.has_failing_disk())
-                && record.blame_s >= BLAME_TO_EVICT_S;
+            let is_failing = matches!(slowness, Slowness::SlowDisk { .. })
+                && measured[node.index()].is_some_and(|own| own.has_failing_disk());
+            let has_failed = is_failing && record.blame_s >= BLAME_TO_EVICT_S;
+            let stalls_ticks = is_failing && self.are_ticks_stalled && record.blame_s >= BLAME_TO_END_A_STALL_S;
             leaving.insert(node);
             let objection = if has_failed {
                 None
             } else if !are_few {
                 Some(Remedy::KeptAmongMany)
-            } else if !is_due || record.blame_s < BLAME_TO_SHED_S / 2.0 {
+            } else if !stalls_ticks && (!is_due || record.blame_s < BLAME_TO_SHED_S / 2.0) {
                 // A machine's nodes are slow together, so those that are nearly due go in the same generation.
                 Some(Remedy::Watched)
             } else {
