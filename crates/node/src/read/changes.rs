@@ -44,8 +44,11 @@ impl Serving {
     ) -> Answers {
         let errors = HashRange::new(dataflow::error_key_hash(), dataflow::error_key_hash());
         let asked = asks.iter().flat_map(|ask| ask.key_hashes.ranges()).copied().chain([errors]);
-        let wanted =
-            if asks.len() > MAX_ROUTED_ASKS { (*owned).clone() } else { HashRanges::from_iter(asked).intersection(&owned) };
+        let wanted = if asks.len() > MAX_ROUTED_ASKS {
+            (*owned).clone()
+        } else {
+            HashRanges::from_iter(asked).intersection(&owned)
+        };
         let Ok(readers) = timeout(SILENCE, self.readers(&subject, &wanted, through)).await else { return Ok(None) };
         let readers = readers?;
         let (catalog, version) = {
