@@ -41,6 +41,15 @@ const VALUES: [(&str, &[&str]); 21] = [
     ("integer[]", &["{}", "{2}", "{3,NULL,1,3}"]),
 ];
 
+/// Drawn arguments seldom suit these.
+const CALLS: [&str; 5] = [
+    "decode('YWJj', 'base64') || decode('00fF', 'hex')",
+    "to_date('29 Feb 2024', 'DD Mon YYYY')",
+    "to_timestamp('2024-03-10 02:30 PM', 'YYYY-MM-DD HH12:MI AM')",
+    "'{\"a\": 1.50}'::jsonb ->> 'a'",
+    "jsonb_extract_path_text('{\"a\": [true]}', 'a', '0')",
+];
+
 /// Always the same literal for one `draw`. A type without values of its own gets those of text.
 fn literal(type_name: &str, draw: [usize; 2]) -> String {
     let values_of = |wanted| VALUES.iter().find(|(name, _)| *name == wanted).map(|(_, values)| *values);
@@ -99,6 +108,7 @@ fn results(catalog: &Catalog) -> Vec<String> {
             lines.push(line(catalog, &function.to_string(), (0..CALLS_A_FUNCTION).map(call)));
         }
     }
+    lines.extend(CALLS.map(|call| line(catalog, call, std::iter::once(call.to_owned()))));
     for operator in OPERATORS {
         let pairs = VALUES.iter().flat_map(|(left, _)| VALUES.iter().map(move |(right, _)| (left, right)));
         let draws = pairs.flat_map(|pair| [pair; CALLS_A_PAIR_OF_TYPES]).enumerate();
