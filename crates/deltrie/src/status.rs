@@ -46,7 +46,11 @@ impl Display for Status {
         let upgraded = self.nodes.iter().filter(|node| node.version > self.version).count();
         if self.ready && upgraded > 0 {
             let nodes = self.nodes.len();
-            writeln!(f, "Upgrading: the cluster has version {}, and {upgraded} of {nodes} nodes a newer one", self.version)?;
+            writeln!(
+                f,
+                "Upgrading: the cluster has version {}, and {upgraded} of {nodes} nodes a newer one",
+                self.version
+            )?;
         }
         if !self.pinned.is_empty() {
             writeln!(f, "Still at an earlier version: {}", self.pinned.join(", "))?;

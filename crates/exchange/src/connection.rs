@@ -94,7 +94,9 @@ pub(crate) enum OtherBuild {
     Evaluator,
     #[error("its build is too old: it has version {has}, and this node needs {needed}; install a newer release there")]
     Older { has: Version, needed: Version },
-    #[error("this node's build is too old: it has version {has}, and that node needs {needed}; install a newer release here")]
+    #[error(
+        "this node's build is too old: it has version {has}, and that node needs {needed}; install a newer release here"
+    )]
     Newer { has: Version, needed: Version },
 }
 

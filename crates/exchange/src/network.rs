@@ -128,7 +128,12 @@ impl Network {
             tls: config.tls,
             evaluator: config.evaluator,
             runtime: Handle::current(),
-            policy: watch::Sender::new(Policy { version: Version::OLDEST, cluster: None, cut: HashSet::new(), closed: false }),
+            policy: watch::Sender::new(Policy {
+                version: Version::OLDEST,
+                cluster: None,
+                cut: HashSet::new(),
+                closed: false,
+            }),
             handlers: RwLock::default(),
             links: Mutex::default(),
             names: Names::default(),
@@ -335,11 +340,7 @@ impl Network {
     }
 
     /// Runs `work` until it fails, or until `peer` is no longer welcome.
-    pub(crate) async fn while_welcome(
-        &self,
-        peer: Hello,
-        work: impl Future<Output = Error>,
-    ) -> Error {
+    pub(crate) async fn while_welcome(&self, peer: Hello, work: impl Future<Output = Error>) -> Error {
         let mut policy = self.0.policy.subscribe();
         let objection = async {
             loop {
@@ -363,7 +364,13 @@ impl Network {
 
     fn hello(&self, purpose: Purpose) -> Hello {
         let versions = Versions { oldest: self.version(), ..Versions::of_this_build() };
-        Hello { address: self.address().clone(), cluster: self.cluster(), purpose, versions, evaluator: self.evaluator() }
+        Hello {
+            address: self.address().clone(),
+            cluster: self.cluster(),
+            purpose,
+            versions,
+            evaluator: self.evaluator(),
+        }
     }
 
     fn link(&self, peer: &Address, lane: Lane) -> Arc<Link> {

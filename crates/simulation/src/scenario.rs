@@ -256,7 +256,9 @@ impl Scenario {
             }
             18 => {
                 tracing::info!("make the saved views of n{node} useless");
-                self.crash(node, vec![node], World::kill, lasts, move |_| context::of(node, |it| it.saved_views_id += 1));
+                self.crash(node, vec![node], World::kill, lasts, move |_| {
+                    context::of(node, |it| it.saved_views_id += 1)
+                });
             }
             _ if !std::mem::replace(&mut self.has_grown, true) => {
                 count("nodes added", 1);

@@ -33,12 +33,7 @@ impl Layout {
         let frontier = view.frontier.filter(|_| view.fault.is_none())?.min(start);
         let hot = view.hot.between(Time::MIN, frontier);
         let inputs = input_keys(view, frontier, arrangements);
-        Some(Layout {
-            frontier,
-            backfills: view.backfills.cut(frontier),
-            hot,
-            inputs,
-        })
+        Some(Layout { frontier, backfills: view.backfills.cut(frontier), hot, inputs })
     }
 
     /// The time from which the inputs' history is needed to go on.

@@ -21,7 +21,11 @@ pub fn serve(serving: &Arc<Serving>) {
 }
 
 impl Serving {
-    pub(super) fn send_fetch(&self, owner: &Address, fetch: Fetch) -> Result<Items<Result<Option<Rows>>>, exchange::Error> {
+    pub(super) fn send_fetch(
+        &self,
+        owner: &Address,
+        fetch: Fetch,
+    ) -> Result<Items<Result<Option<Rows>>>, exchange::Error> {
         match self.network.version() {
             version @ Version::REHEARSED => self.network.stream(owner, NEXT_FETCH, &(version, fetch), OWNER_TIMEOUT),
             _ => self.network.stream(owner, FETCH, &fetch, OWNER_TIMEOUT),

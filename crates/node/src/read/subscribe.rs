@@ -148,8 +148,17 @@ impl Serving {
         let hold = self.holds.hold_for_subscriber(arrangement, position, contact.clone());
         self.subscribers.fetch_add(1, Ordering::Relaxed);
         let follows_the_clock = catalog.plan().follows_the_clock(arrangement);
-        let subscription =
-            Subscription { serving: self.clone(), named, scan, alike_in, follows_the_clock, direct, indexed, hold, contact };
+        let subscription = Subscription {
+            serving: self.clone(),
+            named,
+            scan,
+            alike_in,
+            follows_the_clock,
+            direct,
+            indexed,
+            hold,
+            contact,
+        };
         let serving = self.clone();
         let is_too_long = move |stall| must_give_way(stall, serving.lease(), |mark| serving.memory.is_past(mark));
         Ok(unless_stalled(

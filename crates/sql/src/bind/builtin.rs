@@ -41,7 +41,9 @@ impl Binder<'_> {
         let args = &Vec::from_iter(args.iter().map(prepared));
         let with_kernels = functions.iter().filter(|function| function.has_kernel());
         let mut fitting = with_kernels.filter_map(|&function| Some((function, item_type(function, args)?)));
-        let Some((function, item)) = fitting.find(|(function, _)| self.gate.has(function.since)) else { return Ok(None) };
+        let Some((function, item)) = fitting.find(|(function, _)| self.gate.has(function.since)) else {
+            return Ok(None);
+        };
         let resolved = |declared: Type| match declared {
             Type::Is(data_type) => Some(data_type.clone()),
             Type::ArrayOf(item) => Some(item.clone().array()),

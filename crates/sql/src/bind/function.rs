@@ -179,8 +179,9 @@ impl Binder<'_> {
     /// Binds a call of a function whose entry says `Library`.
     pub(super) fn library_function(&mut self, name: &str, args: Vec<Scalar>) -> Result<Scalar> {
         let mut entries = Builtin::named(name).iter().filter(|function| function.is_from_library());
-        let function =
-            entries.find(|function| function.takes_so_many(args.len()) && self.gate.has(function.since)).ok_or_else(|| no_function(name, &args))?;
+        let function = entries
+            .find(|function| function.takes_so_many(args.len()) && self.gate.has(function.since))
+            .ok_or_else(|| no_function(name, &args))?;
         let convert = |(arg, parameter): (Scalar, &Type)| match parameter {
             Type::Is(data_type) => self.implicit(arg, data_type),
             _ => Ok(arg),

@@ -112,8 +112,9 @@ fn results(catalog: &Catalog) -> Vec<String> {
     for operator in OPERATORS {
         let pairs = VALUES.iter().flat_map(|(left, _)| VALUES.iter().map(move |(right, _)| (left, right)));
         let draws = pairs.flat_map(|pair| [pair; CALLS_A_PAIR_OF_TYPES]).enumerate();
-        let calls = draws
-            .map(|(draw, (left, right))| format!("{} {operator} {}", literal(left, [draw, 0]), literal(right, [draw, 1])));
+        let calls = draws.map(|(draw, (left, right))| {
+            format!("{} {operator} {}", literal(left, [draw, 0]), literal(right, [draw, 1]))
+        });
         lines.push(line(catalog, operator, calls));
     }
     for (to, _) in VALUES {

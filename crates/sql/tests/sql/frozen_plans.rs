@@ -9,7 +9,8 @@ use sql::{Catalog, Result, Statement};
 const FILES: [&str; 9] =
     ["aggregates", "clauses", "expressions", "functions", "guards", "joins", "orders", "sets", "subqueries"];
 /// What those have none of.
-const MORE_TABLES: &str = "CREATE TABLE events (id INT PRIMARY KEY, at TIMESTAMPTZ, body JSONB, tags TEXT[], sum NUMERIC)";
+const MORE_TABLES: &str =
+    "CREATE TABLE events (id INT PRIMARY KEY, at TIMESTAMPTZ, body JSONB, tags TEXT[], sum NUMERIC)";
 const MORE_QUERIES: [&str; 5] = [
     "SELECT id FROM events WHERE at > now() - INTERVAL '1 hour'",
     "SELECT id FROM events WHERE at AT TIME ZONE 'Asia/Tokyo' < TIMESTAMP '2030-01-01'",
