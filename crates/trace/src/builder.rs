@@ -1,20 +1,26 @@
 //! Collects consolidated rows into full chunks: [`Schema::chunk_rows`] updates, or fewer if they hold long strings.
+//!
+//! Wide rows are not collected if one window has enough of them for a chunk. They are encoded where they lie, since copying
+//! them would cost more than full chunks save.
 
-use crate::chunk;
-use crate::rows::Rows;
-use crate::schema::Lane;
+use crate::chunk::Encoder;
+use crate::rows::{Rows, Selection};
 use crate::sort_buffer::SortBuffer;
-use crate::tails::tail_bytes;
 use crate::{Chunk, Schema};
 use std::ops::Range;
 
 /// A chunk ends with the row that takes its strings to this size.
 pub(crate) const CHUNK_BYTES: usize = 256 << 10;
 
+/// Rows are wide if they take this much unpacked.
+const WIDE_ROW_BYTES: usize = 192;
+
 #[derive(Default)]
 pub(crate) struct Builder {
     rows: Rows,
-    changes: Vec<u64>,
+    encoder: Encoder,
+    /// A buffer for [`Rows::measure_tails`].
+    tail_bytes: Vec<usize>,
 }
 
 impl Builder {
@@ -23,7 +29,7 @@ impl Builder {
     }
 
     pub fn capacity_bytes(&self) -> usize {
-        self.rows.capacity_bytes()
+        self.rows.capacity_bytes() + self.encoder.capacity_bytes()
     }
 
     pub fn text_capacity_bytes(&self) -> usize {
@@ -32,12 +38,37 @@ impl Builder {
 
     /// Takes the rows of `window` at `order`, and adds any chunks that they fill to `chunks`.
     pub fn push(&mut self, schema: &Schema, window: &SortBuffer, mut order: &[u32], chunks: &mut Vec<Chunk>) {
+        let mut tail_bytes = std::mem::take(&mut self.tail_bytes);
+        window.rows.measure_tails(schema, &mut tail_bytes);
+        let bytes_of = |order: &[u32]| match tail_bytes.is_empty() {
+            true => 0,
+            false => order.iter().map(|&row| tail_bytes[row as usize]).sum(),
+        };
+        let mut left_bytes: usize = bytes_of(order);
+        let are_wide = schema.lanes().len() * size_of::<u64>() + left_bytes / order.len().max(1) >= WIDE_ROW_BYTES;
+        let are_enough = |rows, bytes| are_wide && (rows >= schema.chunk_rows() / 3 || bytes >= CHUNK_BYTES / 3);
         while !order.is_empty() {
-            let (now, later) = order.split_at(self.room_for(schema, &window.rows, order));
-            self.rows.gather(schema, &window.rows, &window.varying, now);
-            self.flush_if_full(schema, chunks);
+            let mut len = order.len().min(schema.chunk_rows().saturating_sub(self.rows.len()));
+            if are_wide {
+                // Equal shares leave no remainder that is too small.
+                let shares = order.len().div_ceil(schema.chunk_rows()).max(left_bytes.div_ceil(CHUNK_BYTES));
+                len = len.min(order.len().div_ceil(shares));
+            }
+            let (now, later) = order.split_at(self.room_for(&order[..len], &tail_bytes));
+            let now_bytes = bytes_of(now);
+            if self.rows.len() == 0 && are_enough(now.len(), now_bytes) {
+                chunks.push(self.encoder.encode(schema, Selection { rows: &window.rows, order: Some(now) }, &tail_bytes));
+            } else {
+                self.rows.gather(schema, &window.rows, &window.varying, now);
+                if are_enough(self.rows.len(), self.rows.all_tail_bytes()) {
+                    self.flush(schema, chunks);
+                }
+                self.flush_if_full(schema, chunks);
+            }
             order = later;
+            left_bytes -= now_bytes;
         }
+        self.tail_bytes = tail_bytes;
     }
 
     /// Takes `rows` of `chunk`, which is passed on as it is if they are all of it.
@@ -67,7 +98,8 @@ impl Builder {
     /// Makes a chunk of the rows that are waiting, if any are.
     pub fn flush(&mut self, schema: &Schema, chunks: &mut Vec<Chunk>) {
         if self.rows.len() > 0 {
-            chunks.push(chunk::encode(schema, &mut self.rows, &mut self.changes));
+            self.rows.measure_tails(schema, &mut self.tail_bytes);
+            chunks.push(self.encoder.encode(schema, Selection { rows: &self.rows, order: None }, &self.tail_bytes));
             self.reset(schema);
         }
     }
@@ -78,18 +110,14 @@ impl Builder {
         }
     }
 
-    /// How many of `order` go into the current chunk: at least one.
-    fn room_for(&self, schema: &Schema, from: &Rows, order: &[u32]) -> usize {
-        let order = &order[..order.len().min(schema.chunk_rows().saturating_sub(self.rows.len()))];
-        if !from.has_tails() {
+    /// How many of `order` go into the current chunk before their strings fill it.
+    fn room_for(&self, order: &[u32], tail_bytes: &[usize]) -> usize {
+        if tail_bytes.is_empty() {
             return order.len();
         }
-        let tail_lanes = (0..schema.time_lane()).filter(|&lane| schema.lanes()[lane] == Lane::Tail);
-        let tail_lanes = tail_lanes.filter(|&lane| from.constant(lane) != Some(0));
-        let tails = Vec::from_iter(tail_lanes.map(|lane| from.lane(lane)));
         let mut bytes = self.rows.all_tail_bytes();
         let last = order.iter().position(|&row| {
-            bytes += tails.iter().map(|words| tail_bytes(words[row as usize])).sum::<usize>();
+            bytes += tail_bytes[row as usize];
             bytes >= CHUNK_BYTES
         });
         last.map_or(order.len(), |last| last + 1)

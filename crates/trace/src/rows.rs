@@ -7,7 +7,7 @@ use crate::Schema;
 use crate::hash::Row;
 use crate::packing::GROUP;
 use crate::schema::Lane;
-use crate::tails::Tails;
+use crate::tails::{Tails, add_tail_bytes};
 use std::ops::Range;
 
 #[derive(Default)]
@@ -55,6 +55,21 @@ impl Rows {
         self.tails.len()
     }
 
+    /// Sets `sums` to the length of each row's tails together, or to nothing if there are no tails.
+    pub fn measure_tails(&self, schema: &Schema, sums: &mut Vec<usize>) {
+        sums.clear();
+        if self.has_tails() {
+            sums.resize(self.len, 0);
+            for lane in (0..self.width).filter(|&lane| self.may_have_tails(schema, lane)) {
+                add_tail_bytes(self.lane(lane), sums);
+            }
+        }
+    }
+
+    pub fn may_have_tails(&self, schema: &Schema, lane: usize) -> bool {
+        schema.lanes()[lane] == Lane::Tail && self.has_tails() && self.constant(lane) != Some(0)
+    }
+
     pub fn capacity_bytes(&self) -> usize {
         self.lanes.iter().map(|lane| lane.capacity() * 8).sum::<usize>() + self.tails.capacity_bytes()
     }
@@ -98,6 +113,13 @@ impl Rows {
         (&before[read][..self.len], &mut after[0][..self.len])
     }
 
+    /// `lane` and the next, from row `start` on.
+    pub fn lane_pair_mut(&mut self, lane: usize, start: usize) -> [&mut [u64]; 2] {
+        self.filled[lane..lane + 2].iter_mut().for_each(|(_, copies)| *copies = start.min(*copies));
+        let pair: &mut [_; 2] = self.lanes[lane..].first_chunk_mut().expect("it is not the last lane");
+        pair.each_mut().map(|words| &mut words[start..self.len])
+    }
+
     /// A lane from row `start` on, with [`GROUP`] spare words past the last row, and the tails.
     #[inline]
     pub fn writer(&mut self, lane: usize, start: usize) -> (&mut [u64], &mut Tails) {
@@ -133,9 +155,8 @@ impl Rows {
             let source = from.lane(lane);
             if *kind == Lane::Tail && (varying[lane] || source.first().is_some_and(|&word| word != 0)) {
                 let (out, tails) = self.writer(lane, start);
-                out.iter_mut()
-                    .zip(order)
-                    .for_each(|(word, &row)| *word = tails.push_from(&from.tails, source[row as usize]));
+                gather(order, out, |row| source[row]);
+                tails.push_each(from.tails.as_bytes(), &mut out[..order.len()]);
             } else if varying[lane] {
                 gather(order, self.writer(lane, start).0, |row| source[row]);
             } else if let Some(&constant) = source.first() {
@@ -147,15 +168,51 @@ impl Rows {
     /// Sets `changes[i]` to something other than 0 where row `i + 1` differs from row `i` in `lanes`.
     pub fn mark_changes(&self, schema: &Schema, lanes: Range<usize>, changes: &mut [u64]) {
         for lane in lanes.filter(|&lane| self.constant(lane).is_none()) {
-            let words = self.lane(lane);
-            if schema.lanes()[lane] != Lane::Tail {
-                mark_changes(words, changes);
-            } else if self.has_tails() {
-                for (change, pair) in changes.iter_mut().zip(words.windows(2)).filter(|(change, _)| **change == 0) {
-                    *change = u64::from(self.tails_differ(pair[0], pair[1]));
-                }
+            self.mark_changes_among(schema.lanes()[lane], self.lane(lane), changes);
+        }
+    }
+
+    /// The same for any `words` of one lane.
+    pub fn mark_changes_among(&self, kind: Lane, words: &[u64], changes: &mut [u64]) {
+        if kind != Lane::Tail {
+            mark_changes(words, changes);
+        } else if self.has_tails() {
+            for (change, pair) in changes.iter_mut().zip(words.windows(2)).filter(|(change, _)| **change == 0) {
+                *change = u64::from(self.tails_differ(pair[0], pair[1]));
             }
         }
+    }
+}
+
+/// Some of `rows`, in some order.
+#[derive(Clone, Copy)]
+pub(crate) struct Selection<'a> {
+    pub rows: &'a Rows,
+    /// `None` for all of them, as they are.
+    pub order: Option<&'a [u32]>,
+}
+
+impl<'a> Selection<'a> {
+    pub fn len(self) -> usize {
+        self.order.map_or(self.rows.len(), <[u32]>::len)
+    }
+
+    /// Where one of them is in `rows`.
+    #[inline]
+    pub fn row(self, at: usize) -> usize {
+        self.order.map_or(at, |order| order[at] as usize)
+    }
+
+    /// Their words in one lane, which are gathered in `buffer` if need be.
+    pub fn lane<'b>(self, lane: usize, buffer: &'b mut Vec<u64>) -> &'b [u64]
+    where
+        'a: 'b,
+    {
+        let words = self.rows.lane(lane);
+        let Some(order) = self.order else { return words };
+        buffer.resize(buffer.len().max(order.len()), 0);
+        gather(order, buffer, |row| words[row]);
+        &buffer[..order.len()]
     }
 }
 

@@ -14,7 +14,7 @@ use crate::positions::{MASK_BITS, list_set_bits, mark_zeros};
 use crate::rows::{Rows, count_nonzero, gather};
 use crate::schema::Lane;
 use crate::tails::tail_bytes;
-use crate::{Error, Read, Result, Schema, Updates, convert, value_order};
+use crate::{Error, Read, Result, Schema, Updates, convert, value_hashes, value_order};
 use std::ops::Range;
 
 #[derive(Default)]
@@ -136,7 +136,7 @@ impl SortBuffer {
         self.place_rows(schema);
         match schema.order() {
             Some(_) => value_order::abbreviate(schema, &self.rows, &self.varying, &mut self.hashes),
-            None => hash::hashes(schema, schema.value_lanes(), &self.rows, &mut self.hashes),
+            None => value_hashes::where_needed(schema, &self.rows, &self.key_hashes, &self.runs, &mut self.hashes),
         }
         self.words.pack(&self.key_hashes, Some(&self.hashes));
     }

@@ -26,8 +26,9 @@ fn start_of(word: u64) -> usize {
     (word >> 32) as usize
 }
 
+/// The word that refers to `len` bytes from `start` on.
 #[inline]
-fn word_for(start: usize, len: usize) -> u64 {
+pub(crate) fn word_for(start: usize, len: usize) -> u64 {
     select_unpredictable(len == 0, 0, (start as u64) << 32 | len as u64)
 }
 
@@ -58,9 +59,9 @@ impl Tails {
         &self.bytes[start_of(word)..][..tail_bytes(word)]
     }
 
-    /// Keeps the first `len` bytes of `source`, and returns the word that refers to them.
+    /// Keeps the first `len` bytes of `source`.
     #[inline]
-    pub fn push(&mut self, source: &[u8], len: usize) -> u64 {
+    fn push(&mut self, source: &[u8], len: usize) {
         let start = self.len;
         self.len += len;
         if self.bytes.len() < self.len + SHORT_BYTES {
@@ -70,13 +71,22 @@ impl Tails {
             Some(block) if len <= SHORT_BYTES => self.bytes[start..][..SHORT_BYTES].copy_from_slice(block),
             _ => self.bytes[start..self.len].copy_from_slice(&source[..len]),
         }
-        word_for(start, len)
     }
 
-    /// Keeps a tail of `other`.
-    #[inline]
-    pub fn push_from(&mut self, other: &Tails, word: u64) -> u64 {
-        self.push(&other.bytes[start_of(word)..], tail_bytes(word))
+    /// Keeps the bytes of `source` that `words` refer to, and makes them refer to the copies.
+    pub fn push_each(&mut self, source: &[u8], words: &mut [u64]) {
+        let (all_bytes, longest) = measure(words);
+        let mut start = self.len;
+        self.len += all_bytes;
+        if self.bytes.len() < self.len + SHORT_BYTES {
+            self.grow();
+        }
+        copy_each(source, words, longest, &mut self.bytes[start..]);
+        for word in words {
+            let len = tail_bytes(*word);
+            *word = word_for(start, len);
+            start += len;
+        }
     }
 
     /// Keeps the tails that follow one another in `source` from `start` on, and replaces their `ends` with their words.
@@ -91,23 +101,10 @@ impl Tails {
 
     /// Appends the tails of `words` to `out`, without taking more room than they need.
     pub fn write(&self, words: &[u64], out: &mut Vec<u8>) {
-        let first = words.iter().find(|&&word| word != 0).map_or(0, |&word| start_of(word));
-        let (end, has_gaps) = words.iter().fold((first, false), |(end, has_gaps), &word| {
-            (end + tail_bytes(word), has_gaps | (word != 0) & (start_of(word) != end))
-        });
-        if !has_gaps {
-            return out.extend_from_slice(&self.bytes[first..end]);
-        }
-        let mut at = out.len();
-        out.resize(at + end - first, 0);
-        for &word in words {
-            let len = tail_bytes(word);
-            match (out[at..].first_chunk_mut::<SHORT_BYTES>(), self.bytes[start_of(word)..].first_chunk()) {
-                (Some(to), Some(from)) if len <= SHORT_BYTES => *to = *from,
-                _ => out[at..at + len].copy_from_slice(self.get(word)),
-            }
-            at += len;
-        }
+        let (all_bytes, longest) = measure(words);
+        let start = out.len();
+        out.resize(start + all_bytes, 0);
+        copy_each(&self.bytes, words, longest, &mut out[start..]);
     }
 
     /// Whether the tail of `word` differs from that of `other_word` in `other`.
@@ -132,15 +129,58 @@ impl Tails {
     }
 }
 
+/// Copies a block for each tail that fits one. The next tail overwrites what was too much.
+#[inline(always)]
+fn copy_in_blocks<const BLOCK_BYTES: usize>(source: &[u8], words: &[u64], mut out: &mut [u8]) {
+    for &word in words {
+        let (from, len) = (&source[start_of(word)..], tail_bytes(word));
+        match (out.first_chunk_mut::<BLOCK_BYTES>(), from.first_chunk()) {
+            (Some(to), Some(from)) if len <= BLOCK_BYTES => *to = *from,
+            _ => out[..len].copy_from_slice(&from[..len]),
+        }
+        out = &mut out[len..];
+    }
+}
+
+vectorised! {
+    /// The length of all the tails that `words` refer to, and of the longest.
+    fn measure(words: &[u64]) -> (usize, usize) {
+        let (mut all_bytes, mut longest) = (0usize, 0);
+        for &word in words {
+            all_bytes = all_bytes.wrapping_add(tail_bytes(word));
+            longest = longest.max(tail_bytes(word));
+        }
+        (all_bytes, longest)
+    }
+
+    /// Puts the bytes of `source` that `words` refer to at the start of `out`, one after another. It may spoil the rest.
+    fn copy_each(source: &[u8], words: &[u64], longest: usize, out: &mut [u8]) {
+        match longest {
+            0 => {}
+            1..=32 => copy_in_blocks::<32>(source, words, out),
+            33..=64 => copy_in_blocks::<64>(source, words, out),
+            _ => copy_in_blocks::<128>(source, words, out),
+        }
+    }
+
+    /// Adds the length of each word's tail to its sum.
+    pub(crate) fn add_tail_bytes(words: &[u64], sums: &mut [usize]) {
+        for (sum, &word) in sums.iter_mut().zip(words) {
+            *sum = sum.wrapping_add(tail_bytes(word));
+        }
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
     use proptest::collection::vec;
+    use proptest::strategy::Strategy;
 
     proptest::proptest! {
         #[test]
         fn tails_of_any_length_are_kept_compared_and_written_as_slices_are(
-            lens in vec(0..2 * SHORT_BYTES, 0..20),
+            lens in (1..4 * SHORT_BYTES).prop_flat_map(|longest| vec(0..longest, 0..20)),
             odd_one in 0..2 * SHORT_BYTES,
         ) {
             let mut all = Vec::from_iter(lens.iter().flat_map(|&len| [vec![0; len], vec![0; len], Vec::new()]));
@@ -148,7 +188,8 @@ mod tests {
             let mut words = Vec::from_iter((1..=all.len()).map(|count| 1 + all[..count].concat().len() as u64));
             let (mut first, mut second) = (Tails::default(), Tails::default());
             first.push_all(&[vec![9], all.concat()].concat(), 1, &mut words);
-            let copies = Vec::from_iter(words.iter().map(|&word| second.push_from(&first, word)));
+            let mut copies = words.clone();
+            second.push_each(first.as_bytes(), &mut copies);
             for (tail, &word) in all.iter().zip(&words) {
                 for (other, &copy) in all.iter().zip(&copies) {
                     assert_eq!((first.differ(word, &second, copy), second.get(copy)), (tail != other, &other[..]));

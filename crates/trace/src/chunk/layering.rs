@@ -7,7 +7,7 @@
 use super::Layer;
 use crate::Schema;
 use crate::positions::{list_set_bits, mark_zeros};
-use crate::rows::{Rows, count_nonzero, gather};
+use crate::rows::{Selection, count_nonzero};
 use crate::schema::Lane;
 
 /// Saving fewer entries would not pay for the offsets, and for spreading the entries out again.
@@ -26,61 +26,69 @@ pub(super) struct Layering {
 }
 
 impl Layering {
-    /// `rows` are in order, and there is at least one. `changes` is a buffer.
-    pub fn of(schema: &Schema, rows: &Rows, changes: &mut Vec<u64>) -> Self {
+    /// `updates` are in order, and there is at least one. `changes` and `words` are buffers.
+    pub fn of(schema: &Schema, updates: Selection, changes: &mut Vec<u64>, words: &mut Vec<u64>) -> Self {
+        let rows = updates.rows;
         let mut layers = Vec::from_iter((0..schema.lanes().len()).map(|lane| Layer::of(schema, lane)));
+        let has_several_times = rows.varies(schema.time_lane()) && {
+            let (earliest, latest) = crate::order::bounds(updates.lane(schema.time_lane(), words));
+            earliest < latest
+        };
+        let mut mark_changes = |lanes: &mut dyn Iterator<Item = usize>, changes: &mut [u64]| {
+            for lane in lanes.filter(|&lane| rows.constant(lane).is_none()) {
+                rows.mark_changes_among(schema.lanes()[lane], updates.lane(lane, words), changes);
+                if count_nonzero(changes) == changes.len() {
+                    break;
+                }
+            }
+        };
         changes.clear();
-        changes.resize(rows.len() - 1, 0);
-        rows.mark_changes(schema, schema.key_lanes(), changes);
-        let moved = lanes_worth_moving(schema, rows, changes);
+        changes.resize(updates.len() - 1, 0);
+        mark_changes(&mut schema.key_lanes(), changes);
+        let moved = lanes_worth_moving(schema, updates, changes);
         moved.iter().for_each(|&lane| layers[lane] = Layer::Keys);
         let key_offsets = if are_few(changes) || !moved.is_empty() { offsets(changes) } else { Vec::new() };
         let (mut value_offsets, mut repeats) = (Vec::new(), 0);
-        if rows.varies(schema.time_lane()) {
-            for lane in schema.value_lanes().filter(|&lane| layers[lane] == Layer::Values) {
-                rows.mark_changes(schema, lane..lane + 1, changes);
-            }
+        if has_several_times {
+            mark_changes(&mut schema.value_lanes().filter(|&lane| layers[lane] == Layer::Values), changes);
             value_offsets = if are_few(changes) { offsets(changes) } else { Vec::new() };
             repeats = changes.len() - count_nonzero(changes);
         }
         Self { layers, offsets: [key_offsets, value_offsets], repeats }
     }
 
-    /// Leaves only the words of its layer's entries at the start of each lane. `words` is a buffer.
-    pub fn drop_repeats(&self, rows: &mut Rows, words: &mut Vec<u64>) {
-        for (layer, offsets) in Layer::ALL.into_iter().zip(&self.offsets).filter(|(_, offsets)| !offsets.is_empty()) {
-            let firsts = Vec::from_iter(offsets.iter().map(|&row| row as u32));
-            words.resize(firsts.len(), 0);
-            for lane in 0..self.layers.len() {
-                if self.layers[lane] == layer && rows.constant(lane).is_none() {
-                    let all = rows.lane_mut(lane);
-                    gather(&firsts, words, |row| all[row]);
-                    all[..firsts.len()].copy_from_slice(words);
-                }
-            }
-        }
+    /// Where each entry of the key layer, and of the value layer, starts in the rows of `updates`, unless each update is one.
+    pub fn first_rows(&self, updates: Selection) -> [Option<Vec<u32>>; 2] {
+        let rows = |offsets: &Vec<u64>| offsets.iter().map(|&at| updates.row(at as usize) as u32).collect();
+        self.offsets.each_ref().map(|offsets| (!offsets.is_empty()).then(|| rows(offsets)))
     }
 }
 
 /// The lanes of the value that differ only where the key does, as `changes` says, unless they save too little.
-fn lanes_worth_moving(schema: &Schema, rows: &Rows, changes: &[u64]) -> Vec<usize> {
+fn lanes_worth_moving(schema: &Schema, updates: Selection, changes: &[u64]) -> Vec<usize> {
+    /// A lane that does change within keys mostly shows it among so many.
+    const PAIRS_AT_ONCE: usize = 64;
+    let rows = updates.rows;
     let varying = || schema.value_lanes().filter(|&lane| rows.constant(lane).is_none());
     if varying().count() < MIN_MOVED_LANES {
         return Vec::new();
     }
-    let before_repeats = positions(changes, true);
-    let is_worth_it = |lanes: usize| {
-        lanes >= MIN_MOVED_LANES && lanes * before_repeats.len() >= MIN_SAVED_WORDS_PER_UPDATE * rows.len()
-    };
+    let pair_at = |at: u32| [at, at + 1].map(|at| updates.row(at as usize) as u32);
+    let pairs = Vec::from_iter(positions(changes, true).into_iter().map(pair_at));
+    let is_worth_it =
+        |lanes: usize| lanes >= MIN_MOVED_LANES && lanes * pairs.len() >= MIN_SAVED_WORDS_PER_UPDATE * updates.len();
     if !is_worth_it(varying().count()) {
         return Vec::new();
     }
     let follows_the_key = |&lane: &usize| {
         let words = rows.lane(lane);
-        let tails_differ = |&row: &u32| rows.tails_differ(words[row as usize], words[row as usize + 1]);
+        let words_of = |pair: &[u32; 2]| pair.map(|row| words[row as usize]);
+        let are_equal = |pairs: &[[u32; 2]]| pairs.iter().map(words_of).fold(0, |bits, [a, b]| bits | a ^ b) == 0;
         match schema.lanes()[lane] {
-            Lane::Tail => !before_repeats.iter().any(tails_differ),
-            Lane::Null | Lane::Word => changes_only_with(words, changes),
+            Lane::Tail => pairs.chunks(PAIRS_AT_ONCE).all(|pairs| {
+                are_equal(pairs) || !pairs.iter().map(words_of).any(|[a, b]| rows.tails_differ(a, b))
+            }),
+            Lane::Null | Lane::Word => rows.varies(lane) && pairs.chunks(PAIRS_AT_ONCE).all(are_equal),
         }
     };
     Some(Vec::from_iter(varying().filter(follows_the_key))).filter(|moved| is_worth_it(moved.len())).unwrap_or_default()
@@ -100,15 +108,4 @@ fn positions(changes: &[u64], of_zeros: bool) -> Vec<u32> {
     mark_zeros(changes, of_zeros, &mut masks);
     list_set_bits(&masks, &mut positions);
     positions
-}
-
-vectorised! {
-    /// Whether each of `words` equals the next wherever `changes` has a 0.
-    fn changes_only_with(words: &[u64], changes: &[u64]) -> bool {
-        let mut differing = 0;
-        for (&change, (word, next)) in changes.iter().zip(words.iter().zip(&words[1..])) {
-            differing |= (word ^ next) & u64::from(change == 0).wrapping_neg();
-        }
-        differing == 0
-    }
 }

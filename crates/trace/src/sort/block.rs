@@ -7,7 +7,7 @@ use crate::Schema;
 use crate::packing::{Packing, prefetch};
 use crate::rows::Rows;
 use crate::schema::Lane;
-use crate::tails::Tails;
+use crate::tails::{Tails, tail_bytes};
 use std::ops::Range;
 
 const WORDS_PER_CACHE_LINE: usize = 8;
@@ -78,9 +78,11 @@ impl Block {
     /// Adds a lane whose `words` refer to `tails`.
     fn add_tails(&mut self, tails: &Tails, mut words: Vec<u64>) {
         let start = self.tails.len();
+        self.tails.push_each(tails.as_bytes(), &mut words);
+        let mut end = start;
         for word in &mut words {
-            self.tails.push_from(tails, *word);
-            *word = self.tails.len() as u64;
+            end += tail_bytes(*word);
+            *word = end as u64;
         }
         let column = self.add_column(words);
         self.fields.push(Field::Tail { column, start });

@@ -1,0 +1,76 @@
+//! Sorts rows with much text, which blocks would copy twice and could not make smaller.
+//!
+//! Only the keys are read at first, to list the rows of each window. A window's rows are then picked straight from their arrays.
+
+use super::{BUCKETS, find_buckets, sort_window};
+use crate::builder::CHUNK_BYTES;
+use crate::scratch::Scratch;
+use crate::{Chunk, Result, Schema, Updates, convert, order, sweep};
+
+const MIN_TEXT_BYTES_A_ROW: usize = 48;
+/// Each window passes over all of the input, which must therefore stay in the last-level cache.
+const MAX_BYTES: usize = 24 << 20;
+const MAX_WINDOWS: usize = 64;
+/// Each window also starts on every column of every part.
+const MIN_PICKED_A_PART: usize = 32;
+
+/// How many of the `len` rows of `parts` a window should take, if this is the way to sort them.
+pub(super) fn window_rows(schema: &Schema, parts: &[Updates], len: usize) -> Option<usize> {
+    if len <= schema.chunk_rows() || std::env::var("NOPICK").is_ok() {
+        return None;
+    }
+    let text_bytes = parts.iter().map(convert::plain_string_bytes).sum::<Option<usize>>()?;
+    let row_text_bytes = Some(text_bytes / len).filter(|&bytes| bytes >= MIN_TEXT_BYTES_A_ROW)?;
+    let rows = sweep::window_rows(schema).min(4 * CHUNK_BYTES / row_text_bytes);
+    let fits_cache = text_bytes + len * schema.columns().len() * size_of::<u64>() <= MAX_BYTES;
+    (fits_cache && len <= MAX_WINDOWS * rows && rows >= MIN_PICKED_A_PART * parts.len()).then_some(rows)
+}
+
+pub(super) fn sort(schema: &Schema, parts: &[Updates], window_rows: usize, scratch: &mut Scratch) -> Result<Vec<Chunk>> {
+    let buckets = buckets(schema, parts)?;
+    let window_of = windows_of_buckets(&buckets, window_rows);
+    let windows = window_of[BUCKETS - 1] + 1;
+    let mut buckets = buckets.iter();
+    let rows_by_window = |part: &Updates| {
+        let mut rows = Vec::from_iter((0..windows).map(|_| Vec::with_capacity(part.len() / windows * 3 / 2)));
+        (0..part.len() as u32).zip(&mut buckets).for_each(|(row, &bucket)| rows[window_of[usize::from(bucket)]].push(row));
+        rows
+    };
+    let picked = Vec::from_iter(parts.iter().map(rows_by_window));
+    let mut chunks = Vec::new();
+    for window in 0..windows {
+        for (part, picked) in parts.iter().zip(&picked).filter(|(_, picked)| !picked[window].is_empty()) {
+            convert::import_some(schema, part, Some(&picked[window]), &mut scratch.window.rows)?;
+        }
+        sort_window(schema, scratch, &mut chunks);
+    }
+    Ok(chunks)
+}
+
+/// The bucket of each row of `parts`.
+fn buckets(schema: &Schema, parts: &[Updates]) -> Result<Vec<u8>> {
+    let mut key_hashes = Vec::new();
+    for part in parts {
+        key_hashes.extend(schema.key_hashes(&part.columns[..schema.key().len().min(part.columns.len())], part.len())?);
+    }
+    let (least, greatest) = order::bounds(&key_hashes);
+    let mut buckets = vec![0; key_hashes.len()];
+    find_buckets(&key_hashes, least, super::bucket_shift(least, greatest), &mut buckets);
+    Ok(buckets)
+}
+
+/// A window takes whole buckets, as many as have at most `window_rows` together.
+fn windows_of_buckets(buckets: &[u8], window_rows: usize) -> [usize; BUCKETS] {
+    let mut counts = [0; BUCKETS];
+    buckets.iter().for_each(|&bucket| counts[usize::from(bucket)] += 1);
+    let mut window = 0;
+    let mut taken = 0;
+    counts.map(|count| {
+        if taken > 0 && count > 0 && taken + count > window_rows {
+            window += 1;
+            taken = 0;
+        }
+        taken += count;
+        window
+    })
+}
