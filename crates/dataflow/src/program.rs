@@ -12,7 +12,7 @@ use crate::hot;
 use crate::linear::{Branch, Source};
 use crate::plan::{Arrangement, Origin, Plan, Reducer, Top};
 use crate::reader::error_schema;
-use crate::reduce::{Method, Sums, ordered_schema};
+use crate::reduce::{Method, Sums};
 use crate::shards::Part;
 
 /// A spine of one side of a join, copied to the salts of the other side's hot keys.
@@ -69,7 +69,7 @@ impl Program {
             Origin::Table => {}
             Origin::Upsert => {
                 program.method = Some(Method::Upsert);
-                program.incoming = ordered_schema(rows)?;
+                program.incoming = rows.of_upserts()?;
                 program.conditional =
                     [(Part::EDITS, Edit::schema(rows)?), (Part::INSERTS, Insert::schema(rows)?)].into();
             }

@@ -25,16 +25,17 @@ pub(crate) use accumulate::{Sums, overflow_errors};
 pub(crate) use combine::Combiner;
 pub(crate) use first_rows::top_changes;
 pub(crate) use keys::runs;
-pub(crate) use upsert::{Aliases, last_writes, ordered_schema, ordered_writes};
+pub(crate) use upsert::{Aliases, last_writes, ordered_writes};
 
 pub use exact::Exact;
 
 use std::sync::Arc;
 
-use trace::{Batch, Read, Snapshot, Updates};
+use trace::{Batch, Read, Updates};
 
 use crate::fault::Result;
 use crate::plan::Reducer;
+use crate::round::MergeBuffer;
 use crate::shards::{Part, Shards};
 use crate::sorter::size_bytes;
 use crate::span::Span;
@@ -93,7 +94,18 @@ pub(crate) struct Reduction {
 }
 
 impl Reduction {
-    pub fn new(method: &Method, input: Batch, span: Span, aliases: &Aliases, shards: &mut Shards) -> Reduction {
+    /// For [`Method::Upsert`], whose input need not be merged first.
+    pub fn of_upserts(writes: MergeBuffer, span: Span, aliases: Aliases, shards: &Shards) -> Reduction {
+        let input_bytes = writes.size_bytes();
+        let table = shards.snapshot(Part::ROWS);
+        let task = Task::new(|mut meter| async move {
+            Ok(vec![(Part::ROWS, upsert::resolve(writes, &aliases, table, span, &mut meter).await?)])
+        });
+        Reduction { task, input_bytes }
+    }
+
+    /// For any other method.
+    pub fn new(method: &Method, input: Batch, span: Span, shards: &mut Shards) -> Reduction {
         let rows = shards.snapshot(Part::ROWS);
         let stream: Box<dyn Iterator<Item = Result<Updates>> + Send> = match method {
             Method::Select(_) => {
@@ -106,7 +118,7 @@ impl Reduction {
         let destination = Destination::Spine(Box::new(Output::new(shards.schema(Part::ROWS))));
         let outputs = |meter: Meter| Outputs { meter, rows: destination, state };
         let operator = match method {
-            Method::Upsert => Operator::Upsert(rows, aliases.clone()),
+            Method::Upsert => unreachable!("upserts have a reduction of their own"),
             Method::Accumulate(sums) => {
                 Operator::Accumulate(sums.clone(), Stored { rows, state: shards.snapshot(Part::STATE) })
             }
@@ -141,7 +153,6 @@ impl Reduction {
 
 /// A [`Method`], with what it reads besides its input.
 enum Operator {
-    Upsert(Snapshot, Aliases),
     Accumulate(Arc<Sums>, Stored),
     Clamp(Clamp),
     Select(Reducer),
@@ -183,11 +194,6 @@ impl Operator {
     async fn reduce(&mut self, wholes: Vec<Whole>, key_columns: usize, span: Span, out: &mut Outputs) -> Result<()> {
         for whole in wholes {
             match self {
-                Operator::Upsert(table, aliases) => {
-                    let resolved =
-                        upsert::resolve(&whole.into_groups(key_columns)?, aliases, table, span, &out.meter).await?;
-                    resolved.give(out).await?;
-                }
                 Operator::Accumulate(sums, stored) => sums.reduce(whole, stored, span, out).await?,
                 Operator::Select(reducer) => select::reduce(reducer, whole, key_columns, span, out).await?,
                 Operator::Clamp(_) => unreachable!("it takes portions as they come"),

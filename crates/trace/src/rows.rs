@@ -151,17 +151,26 @@ impl Rows {
     /// Appends the rows of `from` at `order`. The lanes that `varying` doesn't mark must be constant in `from`.
     pub fn gather(&mut self, schema: &Schema, from: &Rows, varying: &[bool], order: &[u32]) {
         let start = self.grow(order.len()).start;
-        for (lane, kind) in schema.lanes()[..self.width].iter().enumerate() {
-            let source = from.lane(lane);
-            if *kind == Lane::Tail && (varying[lane] || source.first().is_some_and(|&word| word != 0)) {
-                let (out, tails) = self.writer(lane, start);
-                gather(order, out, |row| source[row]);
-                tails.push_each(from.tails.as_bytes(), &mut out[..order.len()]);
-            } else if varying[lane] {
-                gather(order, self.writer(lane, start).0, |row| source[row]);
-            } else if let Some(&constant) = source.first() {
-                self.fill(lane, start, constant);
+        for (lane, &kind) in schema.lanes()[..self.width].iter().enumerate() {
+            match from.lane(lane).first() {
+                Some(&word) if !varying[lane] && (kind != Lane::Tail || word == 0) => self.fill(lane, start, word),
+                _ => self.gather_lane(lane, kind, (from, lane), order),
             }
+        }
+    }
+
+    /// Sets `lane` of the last few rows to what the rows at `order` have in some lane of other rows.
+    #[inline]
+    pub fn gather_lane(&mut self, lane: usize, kind: Lane, (from, from_lane): (&Rows, usize), order: &[u32]) {
+        let start = self.len - order.len();
+        if let Some(word) = from.constant(from_lane) {
+            return self.fill(lane, start, word);
+        }
+        let source = from.lane(from_lane);
+        let (out, tails) = self.writer(lane, start);
+        gather(order, out, |row| source[row]);
+        if kind == Lane::Tail {
+            tails.push_each(from.tails.as_bytes(), &mut out[..order.len()]);
         }
     }
 

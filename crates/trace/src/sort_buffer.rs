@@ -21,7 +21,7 @@ use std::ops::Range;
 pub(crate) struct SortBuffer {
     pub rows: Rows,
     /// The lengths of the sorted runs that `rows` consists of.
-    runs: Vec<usize>,
+    pub runs: Vec<usize>,
     pub order: Vec<u32>,
     /// For each lane, whether its words differ.
     pub varying: Vec<bool>,

@@ -66,9 +66,14 @@ impl Resolution {
         let mut resolved = Resolved { table, changes, answers: Vec::new(), refusals: BTreeMap::new(), applied: None };
         Resolution(Task::new(|mut meter| async move {
             for (part, batches) in arrived {
+                if part == Part::ROWS {
+                    assert!(resolved.changes.is_empty(), "plain writes take effect first");
+                    let Table { stored, span, .. } = &resolved.table;
+                    resolved.changes = upsert::resolve(batches, &aliases, stored.clone(), *span, &mut meter).await?;
+                    continue;
+                }
                 let writes = merged(batches, &mut meter).await;
                 match (part, &editor) {
-                    (Part::ROWS, _) => resolved.upsert(&writes, &aliases, &mut meter).await?,
                     (Part::EDITS, Some(editor)) => resolved.edit(&writes, &**editor, &mut meter).await?,
                     (Part::INSERTS, _) => resolved.insert(writes, &BTreeSet::new(), &mut meter).await?,
                     _ => return Err(Fault(format!("{part:?} of {} can't be resolved", resolved.table.id))),
@@ -108,17 +113,6 @@ impl Resolved {
             assert!(self.refusals.is_empty(), "inserts that every owner has accepted have no key in common");
             Ok(self)
         }))
-    }
-
-    async fn upsert(&mut self, writes: &Batch, aliases: &Aliases, meter: &mut Meter) -> Result<()> {
-        let mut output = Output::new(self.changes.schema());
-        for groups in whole_keys(writes) {
-            for updates in upsert::resolve(&groups?, aliases, &self.table.stored, self.table.span, meter).await?.rows {
-                output.push(updates, meter).await?;
-            }
-            output.finish_keys(meter)?;
-        }
-        self.add(output, meter).await
     }
 
     async fn edit(&mut self, edits: &Batch, editor: &dyn Editor, meter: &mut Meter) -> Result<()> {

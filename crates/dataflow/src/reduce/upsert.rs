@@ -9,17 +9,20 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, StringArray, UInt32Array, UInt64Array};
-use arrow::datatypes::{DataType, UInt64Type};
+use arrow::datatypes::UInt64Type;
 use repr::WorkerId;
 use serde::{Deserialize, Serialize};
-use trace::{Batch, Column, Schema, Snapshot, Updates};
+use trace::{Batch, Fuel, Snapshot, Updates, Upserts};
 
-use super::Reduced;
 use super::keys::{Groups, whole_keys};
 use super::task::Meter;
 use crate::fault::Result;
+use crate::round::MergeBuffer;
 use crate::span::Span;
 use crate::worker::Input;
+
+/// A few milliseconds. Each step ends with a chunk that is not full.
+const STEP_FUEL: Fuel = Fuel(80_000);
 
 /// A sender sifts its writes once more than one in this many repeats a key.
 const REPEATED_SHARE: usize = 32;
@@ -54,14 +57,7 @@ impl Aliases {
     }
 }
 
-/// The table's columns, then the producer and the position. A deletion's values may be NULL.
-pub(crate) fn ordered_schema(table: &Schema) -> Result<Schema> {
-    let values = table.value().iter().map(|column| Column::new(column.data_type.clone(), true));
-    let order = [Column::new(DataType::Utf8, false), Column::new(DataType::UInt64, false)];
-    Ok(Schema::new(table.key().to_vec(), values.chain(order).collect())?)
-}
-
-/// `writes` in the columns of [`ordered_schema`].
+/// `writes` in the columns of [`Schema::of_upserts`](trace::Schema::of_upserts).
 pub(crate) fn ordered_writes(mut writes: Updates, producer: &str, first_ordinal: u64) -> Updates {
     let ordinals = (0..writes.len() as u64).map(|row| first_ordinal.saturating_add(row));
     let order: [ArrayRef; 2] = [
@@ -98,22 +94,24 @@ pub(crate) fn last_writes(writes: Batch, aliases: &Aliases) -> Result<Batch> {
 
 /// Retracts each written key's row, and inserts its last write unless that deletes.
 pub(super) async fn resolve(
-    writes: &Groups,
+    mut writes: MergeBuffer,
     aliases: &Aliases,
-    table: &Snapshot,
+    table: Snapshot,
     span: Span,
-    meter: &Meter,
-) -> Result<Reduced> {
-    let mut reduced = Reduced::default();
-    let ([row @ .., _, _], Some(before)) = (&writes.updates.columns[..], span.lower) else {
-        return Ok(reduced);
-    };
-    for replaced in table.probe_latest(&writes.keys()?, writes.ranges.len(), before)? {
-        reduced.rows.push(Updates { times: span.upper.into(), ..replaced?.updates.negate()? });
-        meter.await_reads().await;
+    meter: &mut Meter,
+) -> Result<Batch> {
+    let Some(before) = span.lower else { return Ok(Batch::empty(table.schema())) };
+    while writes.work() {
+        meter.spend_step().await;
     }
-    let inserted = last(writes, aliases).into_iter().filter(|&write| writes.updates.diffs[write as usize] > 0);
-    let inserted = UInt32Array::from_iter_values(inserted);
-    reduced.rows.push(Updates::new(super::keys::take_all(row, &inserted)?, span.upper, vec![1; inserted.len()]));
-    Ok(reduced)
+    let compare = |first: &str, second: &str| aliases.name(first).cmp(aliases.name(second));
+    let mut upserts = Upserts::new(table, writes.into_batches(), before, span.upper, compare)?;
+    loop {
+        let held_bytes = upserts.resolved_bytes();
+        if let Some(changes) = upserts.work(STEP_FUEL)? {
+            return Ok(changes);
+        }
+        meter.hold(upserts.resolved_bytes() - held_bytes);
+        if trace::has_stopped_for_reads() { meter.await_reads().await } else { meter.spend_step().await }
+    }
 }

@@ -61,6 +61,12 @@ impl MergeBuffer {
         true
     }
 
+    /// The batches as they are, once there is no [work](Self::work) left.
+    pub fn into_batches(self) -> Vec<Batch> {
+        assert!(self.merging.is_none(), "a merge is under way");
+        self.tiers.concat()
+    }
+
     /// Does a step towards one batch, and gives it once it is there.
     pub fn close(&mut self) -> Option<Batch> {
         if self.work() {

@@ -14,14 +14,14 @@ use std::ops::Range;
 pub(super) const NO_KEY: u32 = u32::MAX;
 
 pub(super) struct Keys {
-    rows: Rows,
+    pub rows: Rows,
     /// The probing rows, grouped by key.
     pub probes: Vec<u32>,
     /// Each key's key hash, and where its rows start in `probes`. A last start marks the end.
     pub key_hashes: Vec<u64>,
     starts: Vec<u32>,
     /// Whether equal key hashes are enough to know that keys are equal.
-    is_exact: bool,
+    pub is_exact: bool,
     /// No update that is still to come is under an earlier key.
     next: usize,
 }
@@ -29,6 +29,11 @@ pub(super) struct Keys {
 impl Keys {
     /// The keys in `rows` that are `possible`, and whose key hashes are in `within`.
     pub fn new(schema: &Schema, rows: Rows, possible: Option<&NullBuffer>, within: &HashRanges) -> Self {
+        Self::in_runs(schema, rows, &[], possible, within)
+    }
+
+    /// The same, given the lengths of the sorted runs that `rows` consists of, if it does.
+    pub fn in_runs(schema: &Schema, rows: Rows, runs: &[usize], possible: Option<&NullBuffer>, within: &HashRanges) -> Self {
         let mut key_hashes = Vec::new();
         hash::key_hashes(schema, &rows, &mut key_hashes);
         let mut probes = Vec::from_iter(0..rows.len() as u32);
@@ -40,7 +45,7 @@ impl Keys {
         if !is_sorted {
             let mut order = Order::default();
             order.pack(&key_hashes, None);
-            order.sort();
+            if runs.is_empty() { order.sort() } else { order.merge(runs) }
             probes = order.words.iter().map(|&word| order.fields.row(word)).collect();
         }
         let key_hash = |probe: u32| key_hashes[probe as usize];
@@ -68,6 +73,11 @@ impl Keys {
         let key_hashes = starts.iter().map(|&start| key_hash(probes[start as usize])).collect();
         starts.push(probes.len() as u32);
         Self { probes, rows, key_hashes, starts, is_exact, next: 0 }
+    }
+
+    pub fn forget_last(&mut self) {
+        self.key_hashes.pop();
+        self.starts.pop();
     }
 
     /// Where the rows that have `key` are in `probes`.

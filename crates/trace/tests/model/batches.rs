@@ -65,6 +65,22 @@ proptest! {
 }
 
 #[test]
+fn wide_rows_with_much_text_have_one_order_however_they_are_sorted_and_merged() {
+    for seed in 0..6 {
+        let types = TYPES.into_iter().chain(vec![DataType::Utf8; 8]);
+        let value = types.map(|data_type| Column::new(data_type, seed % 2 == 0)).collect();
+        let schema = Schema::new(vec![Column::new(DataType::Utf8, false)], value).unwrap();
+        let mut source = Source::of(schema.clone(), StdRng::seed_from_u64(seed), 12_000);
+        let parts = [9000, 1, 4000, 700].map(|len| source.updates(len, 0, seed % 3));
+        let sorted = Batch::sort(&schema, &parts).unwrap();
+        assert!(stored(&sorted) == map_of(&schema, &parts));
+        let merged = Batch::merge(&schema, &parts.map(|part| Batch::sort(&schema, &[part]).unwrap()));
+        let in_order = |batch: &Batch| Vec::from_iter(batch.read(Read::all()).flat_map(|it| list(&schema, &it.unwrap())));
+        assert!(in_order(&merged) == in_order(&sorted), "seed {seed}");
+    }
+}
+
+#[test]
 fn input_larger_than_one_sort_is_still_one_batch() {
     let mut source = Source::of(numbers_schema(), StdRng::seed_from_u64(3), 200_000);
     let parts = [source.updates(300_000, 1, 2)];

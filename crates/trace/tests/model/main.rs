@@ -11,3 +11,4 @@ mod projections;
 mod reference;
 mod searches;
 mod spines;
+mod upserts;
