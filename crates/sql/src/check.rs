@@ -170,7 +170,7 @@ impl Relation {
         };
         let offsets = texts.value_offsets();
         let bytes = &texts.value_data()[offsets[0] as usize..offsets[texts.len()] as usize];
-        if bytes.contains(&0)
+        if memchr::memchr(0, bytes).is_some()
             && let Some(row) = first_added(|text| text.contains('\0'))
         {
             return Err(self.fault(SqlState::new(b"22021"), field, "TEXT", row, "a NUL character"));

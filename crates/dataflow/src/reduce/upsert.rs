@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray, StringArray, UInt32Array, UInt64Array};
+use arrow::array::{ArrayRef, AsArray, StringArray, UInt64Array};
 use arrow::datatypes::UInt64Type;
 use repr::WorkerId;
 use serde::{Deserialize, Serialize};

@@ -23,6 +23,13 @@ enum Syntax {
     Binary,
 }
 
+impl Syntax {
+    /// A field without this byte is written as it is.
+    fn quote_or_backslash(self) -> u8 {
+        if let Self::Csv { quote, .. } = self { quote } else { b'\\' }
+    }
+}
+
 #[derive(Clone, Debug)]
 pub struct Dialect {
     syntax: Syntax,

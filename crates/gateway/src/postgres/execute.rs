@@ -22,6 +22,7 @@ use sql::{CopyFrom, CopyTo, Error, Need, Prepared, Reach, Relation, Result, Righ
 
 use super::connection::{Connection, Portal, Progress};
 use super::copy::{Dialect, Reader};
+use super::long_insert::Piece;
 use super::rows::{Layout, Rows, subscription_schema};
 use super::statement::Parsed;
 use super::wire::{Request, violation};
@@ -173,7 +174,7 @@ impl Connection {
         parsed.plan(session, &self.transaction.preview(&latest)?, subject)
     }
 
-    async fn plan_confirmed(&mut self, parsed: &Parsed, subject: &Statement) -> Result<Arc<Prepared>> {
+    pub(super) async fn plan_confirmed(&mut self, parsed: &Parsed, subject: &Statement) -> Result<Arc<Prepared>> {
         self.interrupt.guard_briefly(&mut self.wire, pin!(self.transaction.catalog())).await?;
         self.plan(parsed, subject).await
     }
@@ -378,7 +379,7 @@ impl Connection {
     }
 
     /// Runs the `INSERT`s that a long one was cut into, as one statement.
-    pub async fn insert_in_pieces(&mut self, pieces: impl Iterator<Item = String>) -> Result<u64> {
+    pub async fn insert_in_pieces(&mut self, pieces: impl Iterator<Item = Piece<'_>>) -> Result<u64> {
         self.begin_change(Need::AnyWrite).await?;
         self.transaction.set_in_pieces(true);
         let rows = self.insert_each(pieces).await;
@@ -393,18 +394,6 @@ impl Connection {
             return Ok(());
         }
         self.interrupt.guard(&mut self.wire, self.transaction.check_inserts()).await
-    }
-
-    async fn insert_each(&mut self, pieces: impl Iterator<Item = String>) -> Result<u64> {
-        let mut rows = 0;
-        for piece in pieces {
-            let _memory = self.frontend.memory_for(&piece)?;
-            for statement in sql::parse(&piece)? {
-                rows += self.write(&Parsed::new(None, &[]), &statement, &[], false).await?.0;
-            }
-            tokio::task::yield_now().await;
-        }
-        Ok(rows)
     }
 
     async fn write_with_retries(
@@ -457,6 +446,11 @@ impl Connection {
         // The write may be committed before its answer is sent, and from then on nothing may fail.
         if parsed.schema.is_some() {
             parsed.check_unchanged(&plan.schema())?;
+        }
+        if let Some(rows) = plan.rows_of_parameters(parameters)
+            && Box::pin(self.insert_by_columns(&plan, &rows)).await?
+        {
+            return Ok((rows.num_rows() as u64, None));
         }
         let reach = self.interrupt.guard(&mut self.wire, pin!(self.transaction.reach(&plan, parameters))).await?;
         if let Some(Reach::OneKey(write)) = &reach {

@@ -3,12 +3,27 @@
 //! A syntax tree takes hundreds of times the memory of its text, so a statement of a million rows can't be parsed
 //! whole. Only rows of plain constants are cut. Anything else, down to a comment, is left to the parser.
 
+mod columns;
+
 const PIECE_BYTES: usize = 16 << 10;
 /// Any of these before `VALUES` means that the rows are only part of a query, whose rest each piece would repeat.
 const QUERY_WORDS: [&str; 4] = ["select", "union", "intersect", "except"];
 
+/// Some of the rows, and all that comes before the first.
+#[derive(Clone, Copy)]
+pub struct Piece<'a> {
+    head: &'a str,
+    rows: &'a str,
+}
+
+impl Piece<'_> {
+    pub fn statement(self) -> String {
+        format!("{} {}", self.head, self.rows)
+    }
+}
+
 /// `None` if `text` is short, or is not one such statement.
-pub fn pieces(text: &str) -> Option<impl Iterator<Item = String>> {
+pub fn pieces(text: &str) -> Option<impl Iterator<Item = Piece<'_>>> {
     let is_insert = text.trim_start().get(..6).is_some_and(|verb| verb.eq_ignore_ascii_case("insert"));
     if !is_insert || text.len() <= PIECE_BYTES {
         return None;
@@ -32,7 +47,7 @@ pub fn pieces(text: &str) -> Option<impl Iterator<Item = String>> {
     Some(
         starts
             .zip(cuts.into_iter().chain([rows.len()]))
-            .map(move |(start, end)| format!("{head} {}", &rows[start..end])),
+            .map(move |(start, end)| Piece { head, rows: &rows[start..end] }),
     )
 }
 
@@ -69,7 +84,7 @@ mod tests {
     #[test]
     fn the_pieces_hold_every_row_once() {
         let row = "(-1.5e3, 'it''s ),( --', NULL, DATE '2027-01-04')";
-        let pieces: Vec<_> = pieces(&statement(row, ";\n")).unwrap().collect();
+        let pieces: Vec<_> = pieces(&statement(row, ";\n")).unwrap().map(Piece::statement).collect();
         assert!(pieces.len() > 10 && pieces.iter().all(|piece| sql::parse(piece).is_ok()));
         assert_eq!(pieces.iter().map(|piece| piece.matches(row).count()).sum::<usize>(), 20_000);
     }

@@ -57,8 +57,8 @@ fn hash_values(hasher: &mut Digest, column: &dyn Array) {
 }
 
 fn hash_strings(hasher: &mut Digest, offsets: &[i32], bytes: &[u8]) {
-    let lengths = Vec::from_iter(offsets.windows(2).flat_map(|pair| (pair[1] - pair[0]).to_le_bytes()));
-    hasher.update(&lengths);
+    let lengths = Vec::from_iter(offsets.iter().zip(&offsets[1..]).map(|(start, end)| (end - start).to_le_bytes()));
+    hasher.update(lengths.as_flattened());
     hasher.update(&bytes[offsets[0] as usize..offsets[offsets.len() - 1] as usize]);
 }
 

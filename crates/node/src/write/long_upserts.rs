@@ -1,7 +1,7 @@
-//! Stages a producer's batch of upserts if its tick would be long.
+//! Stages a write of upserts if its tick would be long.
 //!
 //! Upserts can't be sorted beforehand as other writes are, since most of their cost is finding the rows that they replace. So
-//! they go in parts, each in an ordinary tick, and the batch's number is saved in the tick that publishes them all.
+//! they go in parts, each in an ordinary tick. A producer's number is saved in the tick that publishes them all.
 
 use std::sync::Arc;
 
@@ -21,46 +21,69 @@ const MIN_PARTS: usize = 5;
 /// A write also carries its producer and its position.
 const ADDED_VALUES: usize = 3;
 
-/// A signed batch that is too large for one tick.
-pub(super) struct LongUpserts<'a> {
-    node: &'a Node,
-    table: &'a Arc<Relation>,
-    signed: &'a RecordBatch,
-    max_rows: usize,
-}
+type SignedBatches = [(Arc<Relation>, RecordBatch)];
 
-impl<'a> LongUpserts<'a> {
-    /// `None` if the batch had better go whole. Staging takes room before it frees any, even for deletes.
-    pub fn of(node: &'a Node, table: &'a Arc<Relation>, signed: &'a RecordBatch) -> Option<Self> {
-        let max_rows = MAX_VALUES_A_WORKER * node.0.ingest.workers / (signed.num_columns() + ADDED_VALUES);
-        let is_long = table.kind == Kind::UpsertTable && signed.num_rows() > max_rows;
-        (is_long && node.has_room_for_inserts()).then_some(Self { node, table, signed, max_rows })
+impl Node {
+    /// Whether one write of `batches` had better be staged. Staging takes room before it frees any, even for deletes.
+    pub fn is_long_write(&self, batches: &SignedBatches) -> bool {
+        let upserts = batches.iter().filter(|(table, _)| table.kind == Kind::UpsertTable);
+        upserts.map(|(_, signed)| values(signed)).sum::<usize>() > self.max_values() && self.has_room_for_inserts()
     }
 
-    /// Gives the time at which it took effect. After `None` nothing has been done, since the table could not be claimed.
-    pub async fn write(self, author: Author, permission: Permission) -> Result<Option<Time>> {
-        let claimed = self.node.stage(&[self.table.id], permission).await;
+    fn max_values(&self) -> usize {
+        MAX_VALUES_A_WORKER * self.0.ingest.workers
+    }
+
+    /// Cuts `batches` into the parts of a `staged` write, in their order.
+    pub fn parts_of_long_write(&self, staged: &StagedWrite, batches: &SignedBatches) -> Vec<Vec<(Arc<Relation>, RecordBatch)>> {
+        let mut parts = vec![Vec::new()];
+        // How much of the last part is taken.
+        let mut taken = 0.0;
+        for (table, signed) in batches.iter().filter(|(_, signed)| signed.num_rows() > 0) {
+            let by_values = (MIN_PARTS * values(signed)) as f64 / self.max_values() as f64;
+            let by_bytes = size_bytes(signed.columns()) as f64 / staged.part_bytes() as f64;
+            let row_share = by_values.max(by_bytes) / signed.num_rows() as f64;
+            let part_rows = (row_share.recip() as usize).max(1);
+            for first in (0..signed.num_rows()).step_by(part_rows) {
+                let slice = signed.slice(first, part_rows.min(signed.num_rows() - first));
+                let share = slice.num_rows() as f64 * row_share;
+                if taken > 0.0 && taken + share > 1.0 {
+                    parts.push(Vec::new());
+                    taken = 0.0;
+                }
+                taken += share;
+                parts.last_mut().expect("there is one from the start").push((table.clone(), slice));
+            }
+        }
+        parts
+    }
+
+    /// Stages a producer's batch, and gives the time at which it took effect. After `None` nothing has been done, since the table
+    /// could not be claimed.
+    pub(super) async fn write_long_batch(
+        &self,
+        batch: &(Arc<Relation>, RecordBatch),
+        author: Author,
+        permission: Permission,
+    ) -> Result<Option<Time>> {
+        let claimed = self.stage(&[batch.0.id], permission).await;
         deadline::next_request();
         let Ok(staged) = claimed else { return Ok(None) };
-        match self.write_claimed(staged, author).await {
+        let write = async {
+            for part in self.parts_of_long_write(&staged, std::slice::from_ref(batch)) {
+                staged.write(part).await?;
+            }
+            let unchanged = |_: &Catalog| Ok(Altered { catalog: None, created: None, notices: Vec::new() });
+            staged.publish_as(author, &[], None, unchanged).await
+        };
+        match write.await {
             // After a failure another node may have rolled it back. To a producer that is an outage like any other.
             Err(error) if error.sqlstate == SqlState::SERIALIZATION_FAILURE => Err(unavailable(error.message)),
-            outcome => outcome.map(Some),
+            outcome => outcome.map(|(_, time)| Some(time)),
         }
     }
+}
 
-    async fn write_claimed(&self, staged: StagedWrite, author: Author) -> Result<Time> {
-        let rows = self.signed.num_rows();
-        let part_rows = self.part_rows(&staged);
-        for first in (0..rows).step_by(part_rows) {
-            staged.write(vec![(self.table.clone(), self.signed.slice(first, part_rows.min(rows - first)))]).await?;
-        }
-        let unchanged = |_: &Catalog| Ok(Altered { catalog: None, created: None, notices: Vec::new() });
-        Ok(staged.publish_as(author, &[], None, unchanged).await?.1)
-    }
-
-    fn part_rows(&self, staged: &StagedWrite) -> usize {
-        let row_bytes = size_bytes(self.signed.columns()).div_ceil(self.signed.num_rows()).max(1);
-        (self.max_rows / MIN_PARTS).min(staged.part_bytes() / row_bytes).max(1)
-    }
+fn values(signed: &RecordBatch) -> usize {
+    signed.num_rows() * (signed.num_columns() + ADDED_VALUES)
 }

@@ -20,7 +20,6 @@ use sql::{Catalog, Error, Relation, Result, SqlState};
 use super::Ingest;
 use super::broadcasts::{Asked, BroadcastCommand, Claim, Number, Purpose};
 use super::cadence::Cadence;
-use super::long_upserts::LongUpserts;
 use super::queued::Author;
 use super::saved::{REMEMBERED, RESTORING_HASH, Saved, UNKNOWN_HASH};
 use super::{Permission, content};
@@ -188,11 +187,11 @@ impl Producer {
     /// Writes a batch of very many upserts in parts, and gives its time. After `None` nothing has been done.
     async fn stage_if_long(
         &self,
-        (table, signed): &(Arc<Relation>, RecordBatch),
+        rows: &(Arc<Relation>, RecordBatch),
         batch: (u64, u64),
         forgets: Option<Saved>,
     ) -> Result<Option<Time>> {
-        let Some(upserts) = self.node.as_ref().and_then(|node| LongUpserts::of(node, table, signed)) else {
+        let Some(node) = self.node.as_ref().filter(|node| node.is_long_write(std::slice::from_ref(rows))) else {
             return Ok(None);
         };
         // The table's claim would hold back an earlier batch that is still queued.
@@ -202,7 +201,7 @@ impl Producer {
         self.claim.check()?;
         let author =
             Author::Producer { claim: self.claim.clone(), batch: Some(batch), forgets: Vec::from_iter(forgets) };
-        upserts.write(author, self.permission.clone()).await
+        node.write_long_batch(rows, author, self.permission.clone()).await
     }
 
     /// Holds this producer back until a restore has brought its rows. If it has saved nothing, it gets the number `seq`.

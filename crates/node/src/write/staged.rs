@@ -18,11 +18,12 @@ use futures::{Stream, StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use repr::{RelationId, Time};
 use sql::{Altered, Catalog, Error, Relation, Result, Scan, SignedStream, Staging};
-use tokio::sync::Notify;
+use tokio::sync::{Notify, oneshot};
 use tokio::task::JoinSet;
 
 use super::locks::LEASE_MS;
-use super::queued::{Author, Stage};
+use super::queued::{Author, Condition, Stage};
+use super::statement::refuse_duplicate;
 use super::{IfLocked, Lock, LockSet, Permission, parts_of, size_bytes};
 use crate::errors::{OUT_OF_RANGE, UNAVAILABLE, lock_lost, outcome_unknown};
 use crate::{Node, Reading, deadline};
@@ -133,6 +134,13 @@ impl StagedWrite {
         self.write_part(part, false).await
     }
 
+    /// The same for rows whose primary keys must be new. It fails with SQLSTATE 23505 if one is stored, staged or given twice.
+    pub async fn insert(&self, part: Vec<(Arc<Relation>, RecordBatch)>) -> Result<()> {
+        let (decision, mut decided) = oneshot::channel();
+        self.submit(&part, Some(Condition { program: None, decision }), false).await?;
+        refuse_duplicate(&part, decided.try_recv().ok())
+    }
+
     /// Stages all of a stream of signed batches of `table`, in parts.
     pub async fn write_all(&self, table: &Arc<Relation>, rows: impl Stream<Item = Result<RecordBatch>>) -> Result<()> {
         let mut rows = std::pin::pin!(rows.fuse());
@@ -211,10 +219,14 @@ impl StagedWrite {
     }
 
     async fn write_part(&self, part: Vec<(Arc<Relation>, RecordBatch)>, is_undoing: bool) -> Result<()> {
+        self.submit(&part, None, is_undoing).await
+    }
+
+    async fn submit(&self, part: &[(Arc<Relation>, RecordBatch)], condition: Option<Condition>, is_undoing: bool) -> Result<()> {
         assert!(part.iter().all(|(table, _)| self.tables.contains(&table.id)), "only a claimed table is staged to");
         let ingest = &self.node.0.ingest;
-        let author = Author::Statement { lock: None, condition: None };
-        let (mut write, outcome) = ingest.prepare(parts_of(&part), author, self.while_claimed()).await?;
+        let author = Author::Statement { lock: None, condition };
+        let (mut write, outcome) = ingest.prepare(parts_of(part), author, self.while_claimed()).await?;
         write.stage = Some(Stage { writer: self.writer.id, publishes: Vec::new() });
         // A staged retraction frees nothing yet. The room that is kept for deletes is left for undoing it.
         write.inserts = !is_undoing;

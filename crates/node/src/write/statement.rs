@@ -67,13 +67,7 @@ impl Ingest {
         let (decision, mut decided) = oneshot::channel();
         let time =
             self.commit(parts_of(batches), lock, Some(Condition { program: None, decision }), permission).await?;
-        let Ok(Decision::Duplicate { table: id, key_hash }) = decided.try_recv() else { return Ok(time) };
-        for (table, rows) in batches.iter().filter(|(table, _)| table.id == id) {
-            if let Some(row) = table.key_hashes(&table.keys_of(rows))?.iter().position(|&hash| hash == key_hash) {
-                return Err(table.duplicate_key(rows, row));
-            }
-        }
-        Err(sql::Error::internal("an insert was refused for a key that it does not have"))
+        refuse_duplicate(batches, decided.try_recv().ok()).map(|()| time)
     }
 
     /// Gives the owner's answer.
@@ -116,4 +110,15 @@ impl Ingest {
         let attachment = self.admission.lock().attach(write);
         AttachedWrite { ingest: self, attachment, inserts, refusal }
     }
+}
+
+/// Fails if the owners' `decision` on an insert of `batches` names one of its keys.
+pub(super) fn refuse_duplicate(batches: &[(Arc<Relation>, RecordBatch)], decision: Option<Decision>) -> Result<()> {
+    let Some(Decision::Duplicate { table: id, key_hash }) = decision else { return Ok(()) };
+    for (table, rows) in batches.iter().filter(|(table, _)| table.id == id) {
+        if let Some(row) = table.key_hashes(&table.keys_of(rows))?.iter().position(|&hash| hash == key_hash) {
+            return Err(table.duplicate_key(rows, row));
+        }
+    }
+    Err(sql::Error::internal("an insert was refused for a key that it does not have"))
 }

@@ -175,9 +175,12 @@ impl Transaction {
         refuse_stored(&latest, claims).await
     }
 
-    async fn save(&self, state: &mut State, writes: Writes, owners_check_keys: bool) -> Result<()> {
+    async fn save(&self, state: &mut State, mut writes: Writes, owners_check_keys: bool) -> Result<()> {
         if writes.is_empty() && state.staged.is_none() {
             return Ok(());
+        }
+        if self.node.is_long_write(&writes) {
+            Box::pin(self.stage_at_commit(state, std::mem::take(&mut writes), owners_check_keys)).await?;
         }
         match self.send(&writes, state, owners_check_keys).await {
             Err(error) if error.sqlstate == node::NEEDS_LOCK => {

@@ -1,7 +1,7 @@
 //! A `DELETE` or a `TRUNCATE` that is too large to wait here for the commit, and so is [staged](StagedWrite) in its table.
 //!
 //! The transaction's lock becomes a claim, which lasts through failures. The transaction reads what it has staged, and its
-//! commit publishes that together with the writes that did wait here.
+//! commit publishes that together with the writes that did wait here. If those are millions of upserts, it stages them first.
 
 use std::sync::Arc;
 
@@ -9,12 +9,13 @@ use arrow::array::{BooleanArray, RecordBatch};
 use arrow::compute::{filter_record_batch, not};
 use datafusion::common::ScalarValue;
 use futures::TryStreamExt;
-use node::{Reading, Signs, StagedWrite, Time};
+use node::{IfLocked, LockSet, Reading, Signs, StagedWrite, Time};
 use repr::RelationId;
-use sql::{Catalog, Changes, Error, Kind, Prepared, Result, Scan, Source, SqlState, Verb};
+use sql::{Catalog, Changes, Error, Kind, Need, Prepared, Result, Scan, Source, SqlState, Verb};
 
-use super::Transaction;
 use super::validate::check_scan;
+use super::write_set::Writes;
+use super::{State, Transaction};
 
 /// A deletion is staged if it is larger than this, or than one part in so many of the node's memory. Its tick would hold up
 /// all other writers.
@@ -37,6 +38,10 @@ struct Statement {
 }
 
 impl Staged {
+    fn new(node: &node::Node, permission: node::Permission) -> Self {
+        Self { write: StagedWrite::new(node, permission), statements: Vec::new(), undo_after: None }
+    }
+
     /// The tables that it has staged rows in.
     pub fn written(&self) -> impl Iterator<Item = RelationId> {
         self.statements.iter().map(|statement| statement.table)
@@ -107,6 +112,27 @@ impl Transaction {
         changes
     }
 
+    /// Stages all of a commit's `writes`, so that it has only to publish them.
+    pub(super) async fn stage_at_commit(&self, state: &mut State, writes: Writes, needs_new_keys: bool) -> Result<()> {
+        let permission = self.caller.permission(Need::AnyWriteTo(writes.iter().map(|(table, _)| table.lineage).collect()));
+        let mut wanted = LockSet::default();
+        writes.iter().for_each(|(table, _)| wanted.add_table(table.id));
+        let tables = Vec::from_iter(wanted.tables());
+        // The claim would wait for this lock too, but could not be cancelled.
+        self.waits.lock(&mut state.lock, wanted, IfLocked::Wait).await?;
+        let staged = &mut state.staged.get_or_insert_with(|| Staged::new(&self.node, permission.clone())).write;
+        staged.set_permission(permission);
+        staged.set_idle(false);
+        staged.claim(&tables, &mut state.lock).await?;
+        let parts = self.node.parts_of_long_write(staged, &writes);
+        drop(writes);
+        for part in parts {
+            (self.waits.is_wanted)()?;
+            if needs_new_keys { staged.insert(part).await? } else { staged.write(part).await? }
+        }
+        Ok(())
+    }
+
     fn staged(&mut self) -> &mut Staged {
         self.state.staged.as_mut().expect("a statement claims its table before it stages")
     }
@@ -114,11 +140,7 @@ impl Transaction {
     async fn claim(&mut self, plan: &Prepared) -> Result<()> {
         let table = plan.target().expect("a deletion has a table");
         let permission = self.caller.permission(plan.need());
-        let staged = self.state.staged.get_or_insert_with(|| Staged {
-            write: StagedWrite::new(&self.node, permission.clone()),
-            statements: Vec::new(),
-            undo_after: None,
-        });
+        let staged = self.state.staged.get_or_insert_with(|| Staged::new(&self.node, permission.clone()));
         staged.settle().await?;
         staged.write.set_permission(permission);
         staged.write.set_idle(false);

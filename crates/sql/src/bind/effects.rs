@@ -16,6 +16,16 @@ pub struct Effects {
     pub fails_if_locked: bool,
     pub uses_sequences: bool,
     pub row_change: Option<RowChange>,
+    pub plain_insert: Option<PlainInsert>,
+}
+
+/// An `INSERT ... VALUES` that does no more with its rows than a `COPY` would.
+pub struct PlainInsert {
+    /// The positions of the columns that it gives.
+    pub targets: Vec<usize>,
+    pub rows: usize,
+    /// Whether its cells are `$1`, `$2` and so on, and nothing else.
+    pub has_only_parameters: bool,
 }
 
 /// What an `UPDATE`, a `DELETE` or an `ON CONFLICT` does to each stored row. Subqueries appear as other columns.

@@ -198,6 +198,10 @@ impl Binder<'_> {
         let names_diff = targets.contains(&table.schema.fields().len());
         self.effects.needs_new_keys =
             on_conflict.is_none() && (table.refuses_duplicates && !names_diff || generates_key);
+        if let Some(values) = values.as_ref().filter(|_| on_conflict.is_none() && returning.is_empty() && !names_diff) {
+            let has_only_parameters = values.iter().flat_map(|row| row.iter()).zip(1..).all(is_parameter);
+            self.effects.plain_insert = Some(super::effects::PlainInsert { targets, rows: values.len(), has_only_parameters });
+        }
         let rows = match on_conflict {
             None => rows,
             Some(clause) => self.on_conflict(&table, name.clone(), rows, clause, !returning.is_empty())?,
@@ -521,6 +525,11 @@ fn bare_values(query: &ast::Query) -> Result<Option<&ast::Values>> {
     let clauses = QueryClauses::of(query)?;
     let ast::SetExpr::Values(values) = clauses.body else { return Ok(None) };
     Ok((clauses.with.is_none() && !clauses.is_sorted_or_cut()).then_some(values))
+}
+
+fn is_parameter((cell, number): (&ast::Expr, usize)) -> bool {
+    let ast::Expr::Value(ast::ValueWithSpan { value: ast::Value::Placeholder(name), .. }) = cell else { return false };
+    name.strip_prefix('$').is_some_and(|digits| digits.parse() == Ok(number))
 }
 
 fn is_default(expr: &ast::Expr) -> bool {

@@ -18,6 +18,9 @@ pub(super) fn parse(texts: &StringArray) -> Result<ArrayRef> {
 
 /// As in PostgreSQL, the digits may be in braces, and any group of four but the last may be followed by a hyphen.
 fn read(text: &str) -> Option<Bytes> {
+    if let Ok(usual) = text.parse::<uuid::fmt::Hyphenated>() {
+        return Some(usual.into_uuid().into_bytes());
+    }
     let digits = text.strip_prefix('{').map_or(Some(text), |rest| rest.strip_suffix('}'))?;
     let mut bytes = Bytes::default();
     let mut unfilled = &mut bytes[..];

@@ -76,12 +76,15 @@ pub(super) fn why_needless(tokens: &[TokenWithSpan]) -> Option<Option<&'static s
     if is_word(tokens.first()?, "revoke") {
         return (has("on") && ends_with("from public")).then_some(None);
     }
+    if !is_word(&tokens[0], "grant") {
+        return None;
+    }
     let needless = [
         (has("on") && ends_with("to public"), "GRANT ... TO PUBLIC has no effect: grant to each user"),
         (has("grant usage on schema"), "USAGE has no effect: any user can name what is in any schema"),
         (has("on sequence") || has("on all sequences"), "GRANT on a sequence has no effect: any writer can use it"),
     ];
-    needless.into_iter().find(|(applies, _)| *applies && is_word(&tokens[0], "grant")).map(|(_, why)| Some(why))
+    needless.into_iter().find(|(applies, _)| *applies).map(|(_, why)| Some(why))
 }
 
 /// `ALTER DEFAULT PRIVILEGES IN SCHEMA s {GRANT | REVOKE} ... ON TABLES ...`, whoever creates the tables.

@@ -5,7 +5,7 @@
 use super::{BUCKETS, find_buckets, sort_window};
 use crate::builder::CHUNK_BYTES;
 use crate::scratch::Scratch;
-use crate::{Chunk, Result, Schema, Updates, convert, order, sweep};
+use crate::{Chunk, Result, Schema, Updates, convert, order};
 
 const MIN_TEXT_BYTES_A_ROW: usize = 48;
 /// Each window passes over all of the input, which must therefore stay in the last-level cache.
@@ -21,7 +21,7 @@ pub(super) fn window_rows(schema: &Schema, parts: &[Updates], len: usize) -> Opt
     }
     let text_bytes = parts.iter().map(convert::plain_string_bytes).sum::<Option<usize>>()?;
     let row_text_bytes = Some(text_bytes / len).filter(|&bytes| bytes >= MIN_TEXT_BYTES_A_ROW)?;
-    let rows = sweep::window_rows(schema).min(4 * CHUNK_BYTES / row_text_bytes);
+    let rows = std::env::var("PICKROWS").map_or(schema.chunk_rows(), |x| x.parse().unwrap()).min(4 * CHUNK_BYTES / row_text_bytes);
     let fits_cache = text_bytes + len * schema.columns().len() * size_of::<u64>() <= MAX_BYTES;
     (fits_cache && len <= MAX_WINDOWS * rows && rows >= MIN_PICKED_A_PART * parts.len()).then_some(rows)
 }
@@ -44,6 +44,7 @@ pub(super) fn sort(schema: &Schema, parts: &[Updates], window_rows: usize, scrat
         }
         sort_window(schema, scratch, &mut chunks);
     }
+    scratch.builder.flush(schema, &mut chunks);
     Ok(chunks)
 }
 
@@ -54,23 +55,28 @@ fn buckets(schema: &Schema, parts: &[Updates]) -> Result<Vec<u8>> {
         key_hashes.extend(schema.key_hashes(&part.columns[..schema.key().len().min(part.columns.len())], part.len())?);
     }
     let (least, greatest) = order::bounds(&key_hashes);
+    let shift = super::bucket_shift(least, greatest);
     let mut buckets = vec![0; key_hashes.len()];
-    find_buckets(&key_hashes, least, super::bucket_shift(least, greatest), &mut buckets);
+    find_buckets(&key_hashes, least >> shift << shift, shift, &mut buckets);
     Ok(buckets)
 }
 
-/// A window takes whole buckets, as many as have at most `window_rows` together.
+/// The buckets are halved until a window has at most `window_rows`. So chunks end at round key hashes, and if the owners are a
+/// power of two, none has to be cut and packed anew for them.
 fn windows_of_buckets(buckets: &[u8], window_rows: usize) -> [usize; BUCKETS] {
     let mut counts = [0; BUCKETS];
     buckets.iter().for_each(|&bucket| counts[usize::from(bucket)] += 1);
+    let mut window_of = [0; BUCKETS];
     let mut window = 0;
-    let mut taken = 0;
-    counts.map(|count| {
-        if taken > 0 && count > 0 && taken + count > window_rows {
-            window += 1;
-            taken = 0;
+    let mut first = 0;
+    while first < BUCKETS {
+        let mut width = 1 << (first | BUCKETS).trailing_zeros();
+        while width > 1 && counts[first..first + width].iter().sum::<usize>() > window_rows {
+            width /= 2;
         }
-        taken += count;
-        window
-    })
+        window_of[first..first + width].fill(window);
+        window += 1;
+        first += width;
+    }
+    window_of
 }

@@ -4,10 +4,11 @@
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, RecordBatch, StringBuilder, new_null_array};
+use arrow::array::{Array, ArrayRef, RecordBatch, StringBuilder, new_null_array};
 use arrow::datatypes::{DataType, Field};
 use bytes::{Buf, Bytes, BytesMut};
 use datafusion::common::ScalarValue;
+use memchr::{memchr2, memchr3};
 use pgwire::api::Type;
 use session::pg_types::postgres_type;
 use sql::{Error, Result, SqlState};
@@ -148,7 +149,13 @@ impl Reader {
 
     fn line_length(&mut self, input_ended: bool) -> Result<Option<usize>> {
         let (position, in_quotes) = &mut self.scanned;
-        while let Some(&byte) = self.input.get(*position) {
+        while let Some(rest) = self.input.get(*position..) {
+            let special = match self.dialect.syntax {
+                Syntax::Csv { quote, escape } if *in_quotes => memchr2(quote, escape, rest),
+                syntax => memchr3(b'\n', b'\r', syntax.quote_or_backslash(), rest),
+            };
+            *position += special.unwrap_or(rest.len());
+            let Some(&byte) = self.input.get(*position) else { break };
             if matches!(byte, b'\n' | b'\r') && !*in_quotes {
                 let line_end = match (self.line_end, byte, self.input.get(*position + 1)) {
                     (None | Some(b'\n'), b'\r', None) if !input_ended => return Ok(None),
@@ -239,13 +246,16 @@ impl Reader {
         }
         let (mut rest, mut count) = (Some(line), 0);
         while let Some(text) = rest {
+            let Dialect { syntax, delimiter, .. } = self.dialect;
+            let plain = memchr2(delimiter, syntax.quote_or_backslash(), text).unwrap_or(text.len());
             self.field.clear();
-            let length = match self.dialect.syntax {
-                Syntax::Csv { quote, escape } => unquote(text, self.dialect.delimiter, quote, escape, &mut self.field),
-                _ => unescape(text, self.dialect.delimiter, &mut self.field)?,
+            let (length, field) = match syntax {
+                _ if text.get(plain).is_none_or(|&next| next == delimiter) => (plain, &text[..plain]),
+                Syntax::Csv { quote, escape } => (unquote(text, delimiter, quote, escape, &mut self.field), &self.field[..]),
+                _ => (unescape(text, delimiter, &mut self.field)?, &self.field[..]),
             };
             if let Some(column) = self.columns.get_mut(count) {
-                let value = (&text[..length] != self.dialect.null.as_bytes()).then(|| utf8(&self.field)).transpose();
+                let value = (&text[..length] != self.dialect.null.as_bytes()).then(|| utf8(field)).transpose();
                 let value = value.map_err(|error| column.blame(error))?;
                 column.text.append_option(value);
             }
@@ -274,7 +284,10 @@ impl Gathered {
 
     fn finish(&mut self, binary: bool) -> Result<ArrayRef> {
         if !binary {
-            return Ok(Arc::new(self.text.finish()));
+            // The next batch will be much like this one. A buffer that doubled would be a third empty until the commit.
+            let texts = self.text.finish();
+            self.text = StringBuilder::with_capacity(texts.len(), texts.value_data().len().min(BATCH_BYTES) * 17 / 16);
+            return Ok(Arc::new(texts));
         }
         let values = std::mem::take(&mut self.binary);
         let Some(data_type) = values.iter().flatten().next().map(ScalarValue::data_type) else {

@@ -1,0 +1,62 @@
+//! Lets the many rows of a plain `INSERT ... VALUES` be converted a column at a time, as those of a `COPY` are. A plan
+//! converts each cell by itself, which takes ten times as long.
+
+use arrow::array::RecordBatch;
+use arrow::datatypes::Field;
+use datafusion::common::ScalarValue;
+use repr::SqlType;
+
+use super::Prepared;
+
+/// With fewer rows, little would be gained.
+const MIN_ROWS: usize = 8;
+
+impl Prepared {
+    /// The columns that it gives, if it is an `INSERT ... VALUES` that does no more with its rows than a `COPY` would.
+    pub fn plainly_inserted(&self) -> Option<Vec<&Field>> {
+        let schema = &self.target.as_ref()?.schema;
+        Some(self.effects.plain_insert.as_ref()?.targets.iter().map(|&position| schema.field(position)).collect())
+    }
+
+    /// The rows of such a statement, if they are nothing but `parameters` of their columns' types.
+    pub fn rows_of_parameters(&self, parameters: &[ScalarValue]) -> Option<RecordBatch> {
+        let insert = self.effects.plain_insert.as_ref().filter(|insert| insert.has_only_parameters)?;
+        let width = insert.targets.len();
+        if parameters.len() != width * insert.rows || insert.rows < MIN_ROWS {
+            return None;
+        }
+        let column = |(index, field): (usize, &Field)| {
+            let own = SqlType::of_field(field);
+            let types = self.parameter_types.iter().skip(index).step_by(width);
+            let values = || parameters.iter().skip(index).step_by(width);
+            let are_alike = types.zip(values()).all(|(declared, value)| converts_alike(value, declared, &own));
+            let first = values().find(|value| !value.is_null()).map_or(ScalarValue::Utf8(None), widened);
+            let null = ScalarValue::try_new_null(&first.data_type()).ok().filter(|_| are_alike)?;
+            let values = values().map(|value| if value.is_null() { null.clone() } else { widened(value) });
+            Some((field.name().clone(), ScalarValue::iter_to_array(values).ok()?, true))
+        };
+        let columns: Option<Vec<_>> = self.plainly_inserted()?.into_iter().enumerate().map(column).collect();
+        RecordBatch::try_from_iter_with_nullable(columns?).ok()
+    }
+}
+
+/// Whether `value` is the same in a column of type `own`, with and without first taking the type that is `declared` for it.
+fn converts_alike(value: &ScalarValue, declared: &SqlType, own: &SqlType) -> bool {
+    use SqlType::{Numeric, Text, Varchar};
+    match (declared, own) {
+        _ if value.is_null() => true,
+        _ if own.item().is_some() => false,
+        (Text | Varchar, Text | Varchar) => true,
+        (Numeric, _) if own.is_decimal() => true,
+        _ => declared == own || declared.is_integer() && own.is_integer() && value.data_type().is_integer(),
+    }
+}
+
+/// Some drivers send each integer in the least type that holds it.
+fn widened(value: &ScalarValue) -> ScalarValue {
+    match *value {
+        ScalarValue::Int16(number) => number.map(i64::from).into(),
+        ScalarValue::Int32(number) => number.map(i64::from).into(),
+        _ => value.clone(),
+    }
+}
