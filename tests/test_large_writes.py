@@ -3,6 +3,7 @@
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
+import psycopg
 import pyarrow as pa
 import pytest
 from harness import Producer, eventually
@@ -76,6 +77,40 @@ def test_millions_of_upserts_take_effect_once_in_order_and_at_one_time_while_oth
         assert node.sql(f"{query} AS OF {after}") == [(2_000_001, total - 2_000_001)]
     with Producer(node, "t", "p") as producer:
         assert producer.write(2, large) == {"seq": 2, "time": time, "duplicate": True}
+
+
+def test_a_statements_millions_of_upserts_take_effect_at_one_time_or_never_while_other_tables_are_written(start_cluster):
+    (node,) = start_cluster(nodes=1, workers=1, flags=["--copies", 1, "--memory", "8GiB"]).nodes
+    node.sql("""CREATE TABLE t (k INT PRIMARY KEY, n INT); CREATE TABLE log (x INT); CREATE TABLE other (x INT);
+                CREATE MATERIALIZED VIEW v AS SELECT count(*), sum(n) FROM t; INSERT INTO t VALUES (0, 0)""")
+    rows = 2_000_000
+
+    def acknowledged():
+        return node.status()["nodes"][0]["acknowledged_updates"]
+
+    def seen_during(statement):
+        """What readers saw, and whether a small write was acknowledged between two parts of the large one."""
+        before, seen, was_between = acknowledged(), set(), False
+        with ThreadPoolExecutor() as pool:
+            large = pool.submit(node.sql, statement)
+            while not large.done():
+                node.sql("INSERT INTO other VALUES (1)")
+                was_between |= rows / 10 < acknowledged() - before < rows
+                seen.update(node.sql(f"SELECT sum(n), (SELECT count(*) FROM log) FROM t WHERE k IN (0, 1, {rows})"))
+            large.result()
+        return seen, was_between
+
+    for last_key in [0, 1]:
+        with pytest.raises(psycopg.errors.UniqueViolation, match=rf"\(k\)=\({last_key}\)"):
+            node.sql(f"INSERT INTO t SELECT CASE g WHEN {rows} THEN {last_key} ELSE g END, 5 FROM generate_series(1, {rows}) g")
+        assert node.sql("SELECT count(*) FROM t") == [(1,)]
+    node.sql("UPDATE t SET n = 0 WHERE k = 0")
+    seen, was_between = seen_during(f"INSERT INTO t SELECT g, 1 FROM generate_series(1, {rows}) g")
+    assert seen <= {(0, 0), (2, 0)}
+    seen, was_between_again = seen_during("BEGIN; UPDATE t SET n = 2 * n; INSERT INTO log VALUES (1); COMMIT")
+    assert seen <= {(2, 0), (4, 1)}
+    assert was_between or was_between_again
+    assert node.sql("SELECT *, (SELECT count(*) FROM log) FROM v") == [(rows + 1, 2 * rows, 1)]
 
 
 def test_a_long_name_is_not_paid_for_with_each_upsert(node):

@@ -48,7 +48,7 @@ pub use repr::Time;
 pub use status::{ArrangementStatus, NodeStatus, Status, WorkerStatus};
 pub use tasks::{TaskReport, TaskStatus, Tasks};
 pub use write::{
-    Ack, IfLocked, Lock, LockSet, Permission, Producer, Receipt, SHARED_PRODUCER_PREFIX, Signs, StagedWrite,
+    Ack, IfLocked, Lock, LockSet, Permission, Producer, Receipt, SHARED_PRODUCER_PREFIX, SentHash, Signs, StagedWrite,
 };
 pub use write::{POSITION_SUFFIX, Position, PositionWriter};
 

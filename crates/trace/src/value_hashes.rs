@@ -18,7 +18,7 @@ const SLOTS_PER_ROW: usize = 8;
 pub(crate) fn where_needed(schema: &Schema, rows: &Rows, key_hashes: &[u64], runs: &[usize], hashes: &mut Vec<u64>) {
     let lanes = schema.value_lanes();
     let is_costly = lanes.len() >= MIN_COSTLY_LANES || lanes.clone().any(|lane| rows.may_have_tails(schema, lane));
-    if !is_costly || rows.len() == 0 || std::env::var("NOLAZY").is_ok() {
+    if !is_costly || rows.len() == 0 {
         return hash::hashes(schema, lanes, rows, hashes);
     }
     // A sequence is some rows of one key hash that are known to be different and in order. Each slot counts those that start.

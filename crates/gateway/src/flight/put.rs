@@ -5,9 +5,10 @@
 
 use std::sync::Arc;
 
+use arrow::array::RecordBatch;
 use arrow_flight::{FlightData, PutResult};
 use futures::{FutureExt, Stream};
-use node::{Ack, Receipt};
+use node::{Ack, Receipt, SentHash};
 use serde::Deserialize;
 use session::access::Caller;
 use session::{Frontend, introspection};
@@ -101,26 +102,11 @@ async fn read(
             let Numbered { seq } = from_json("a batch's metadata, such as {\"seq\": 1},", &data.app_metadata)?;
             let batch_bytes = data.data_body.len().max(batch.num_rows() * batch.num_columns());
             drop(data);
-            let conversion_bytes = node::in_place(batch_bytes, || table.conversion_bytes(&batch));
-            let check = |table: &Relation| {
-                node::in_place(batch_bytes + conversion_bytes, || {
-                    let (rows, filled) = table.with_added_columns(batch.clone(), frontend.node.known_time())?;
-                    Ok((table.check(&rows)?, filled))
-                })
-            };
-            let mut checked = match conversion_bytes {
-                MAX_CONVERSION_BYTES.. => Err(too_large()),
-                _ => input.reserve_for_conversion(conversion_bytes).await.map(|()| check(&table))?,
-            };
-            // An enum may have gained the label since the stream began.
-            if checked.as_ref().is_err_and(|error| error.sqlstate == SqlState::INVALID_TEXT)
-                && let Some(latest) = frontend.node.catalog().await?.by_id(table.id)
-            {
-                table = latest.clone();
-                checked = check(&table);
-            }
-            drop(batch);
-            let (signed, filled) = match checked {
+            let as_sent = node::in_place(batch_bytes, || SentHash::of(&table, &batch));
+            if let Some(duplicate) = producer.resent(seq, &table, as_sent) {
+                let Ok(()) = receipts.send(duplicate).await else { return Ok(()) };
+            } else {
+                let (signed, filled) = match checked(frontend, &mut input, &mut table, batch, batch_bytes).await? {
                 Ok(checked) => checked,
                 Err(error) => {
                     producer.check_number(seq).await?;
@@ -130,7 +116,8 @@ async fn read(
                 }
             };
             let Ok(place) = receipts.reserve().await else { return Ok(()) };
-            place.send(input.wait_for(producer.send_filled(seq, &table, signed, &filled)).await?);
+            place.send(input.wait_for(producer.send_filled(seq, &table, signed, &filled, as_sent)).await?);
+            }
             node::next_request();
         }
         message = tokio::select! {
@@ -140,4 +127,33 @@ async fn read(
         };
     }
     Ok(())
+}
+
+/// `batch` as a signed one of `table`, and the positions of the columns that were filled in. The inner error is the batch's own.
+async fn checked(
+    frontend: &Frontend,
+    input: &mut Inbox,
+    table: &mut Arc<Relation>,
+    batch: RecordBatch,
+    batch_bytes: usize,
+) -> Result<Result<(RecordBatch, Vec<usize>)>> {
+            let conversion_bytes = node::in_place(batch_bytes, || table.conversion_bytes(&batch));
+            let check = |table: &Relation| {
+                node::in_place(batch_bytes + conversion_bytes, || {
+                    let (rows, filled) = table.with_added_columns(batch.clone(), frontend.node.known_time())?;
+                    Ok((table.check(&rows)?, filled))
+                })
+            };
+            let mut checked = match conversion_bytes {
+                MAX_CONVERSION_BYTES.. => Err(too_large()),
+                _ => input.reserve_for_conversion(conversion_bytes).await.map(|()| check(table))?,
+            };
+            // An enum may have gained the label since the stream began.
+            if checked.as_ref().is_err_and(|error| error.sqlstate == SqlState::INVALID_TEXT)
+                && let Some(latest) = frontend.node.catalog().await?.by_id(table.id)
+            {
+                *table = latest.clone();
+                checked = check(table);
+            }
+    Ok(checked)
 }

@@ -1,19 +1,57 @@
 //! A hash of a batch's rows, by which a resent batch is told from another with the same number.
 //!
-//! It depends on the table's lineage, and on the values and their order. So a batch of a dropped table never passes for one of
-//! a new table with that name. It does not depend on how Arrow holds the values: offsets, padding, or what lies under
-//! a NULL. Hashes are saved, so this is part of the stored format.
+//! It has two halves, and a batch is the same if either is. Both depend on the table's lineage, so a batch of a dropped table
+//! never passes for one of a new table with that name. Hashes are saved, so this is part of the stored format.
 //!
-//! It is a 64-bit CRC, which processors compute as fast as they read. It guards a producer only against its own mistakes, so
-//! it need not withstand an adversary.
+//! - The lower half is of the values as the table took them. It does not depend on how Arrow holds them: encodings, offsets,
+//!   padding, or what lies under a NULL. But it changes with the table's columns, types and defaults.
+//! - The upper half is of the batch as it was sent, and so outlasts any `ALTER TABLE`.
+//!
+//! They are CRCs, which processors compute as fast as they read. They guard a producer only against its own mistakes, so
+//! they need not withstand an adversary.
 
 use arrow::array::{Array, ArrayData, AsArray, RecordBatch};
 use arrow::datatypes::DataType;
 use crc_fast::{CrcAlgorithm, Digest};
 use repr::RelationId;
 
-/// Hashes a signed batch, whose columns already have their table's types.
-pub fn hash(table: RelationId, signed: &RecordBatch) -> u64 {
+/// The upper half.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct SentHash(u32);
+
+impl SentHash {
+    /// For a batch that was made in this process.
+    pub(super) const NONE: Self = Self(u32::MAX);
+
+    pub fn of(table: &sql::Relation, batch: &RecordBatch) -> Self {
+        let mut hasher = Digest::new(CrcAlgorithm::Crc32Iscsi);
+        hasher.update(&table.lineage.0.to_le_bytes());
+        for (field, column) in batch.schema_ref().fields().iter().zip(batch.columns()) {
+            hasher.update(format!("{:?} {}", field.name(), field.data_type()).as_bytes());
+            hash_buffers(&mut hasher, &column.to_data());
+        }
+        Self(hasher.finalize() as u32)
+    }
+
+    /// The whole hash, given the `lower` half.
+    pub(super) fn above(self, lower: u32) -> u64 {
+        u64::from(self.0) << u32::BITS | u64::from(lower)
+    }
+
+    pub(super) fn is_part_of(self, hash: u64) -> bool {
+        self.above(hash as u32) == hash
+    }
+}
+
+fn hash_buffers(hasher: &mut Digest, data: &ArrayData) {
+    hasher.update([data.offset(), data.len()].map(|count| (count as u64).to_le_bytes()).as_flattened());
+    data.nulls().into_iter().for_each(|nulls| hasher.update(&nulls.inner().sliced()));
+    data.buffers().iter().for_each(|buffer| hasher.update(buffer));
+    data.child_data().iter().for_each(|child| hash_buffers(hasher, child));
+}
+
+/// The lower half, of a signed batch whose columns already have their table's types.
+pub fn hash(table: RelationId, signed: &RecordBatch) -> u32 {
     let mut hasher = Digest::new(CrcAlgorithm::Crc64Nvme);
     hasher.update(&table.0.to_le_bytes());
     hasher.update(&(signed.num_rows() as u64).to_le_bytes());
@@ -28,11 +66,11 @@ pub fn hash(table: RelationId, signed: &RecordBatch) -> u64 {
             }
         }
     }
-    hasher.finalize()
+    hasher.finalize() as u32
 }
 
 /// Whether `signed` had the hash `earlier` before the last few columns were added to `table`.
-pub fn had_fewer_columns(table: &sql::Relation, signed: &RecordBatch, earlier: u64) -> bool {
+pub fn had_fewer_columns(table: &sql::Relation, signed: &RecordBatch, earlier: u32) -> bool {
     const MAX_ADDED: usize = 16;
     let width = signed.num_columns() - 1;
     let first_columns = |kept: usize| signed.project(&Vec::from_iter((0..kept).chain([width]))).ok();

@@ -36,6 +36,7 @@ use admission::Admission;
 pub(crate) use admission::{Quota, Sealed};
 use broadcasts::{Asked, BroadcastCommand, Number};
 use budget::Budget;
+pub use content::SentHash;
 pub use lock::Lock;
 pub use lock_set::LockSet;
 pub use locks::IfLocked;
@@ -74,7 +75,7 @@ pub(crate) struct Ingest {
 
 impl Ingest {
     pub fn new(core: Arc<Core>, serving: Arc<Serving>, memory: Arc<Memory>, config: &crate::Config) -> Self {
-        let wanted_bytes = std::env::var("ROOM").map_or(ROOM_BYTES_A_WORKER, |x| x.parse::<u64>().unwrap() << 20) * config.workers.max(1) as u64;
+        let wanted_bytes = ROOM_BYTES_A_WORKER * config.workers.max(1) as u64;
         let room_bytes = wanted_bytes.min(memory.limit_bytes() / 16).clamp(1 << 20, u32::MAX.into());
         let admission = Mutex::new(Admission::new(&config.address.to_string()));
         let workers = config.workers.max(1);

@@ -20,6 +20,7 @@ use sql::{Catalog, Error, Relation, Result, SqlState};
 use super::Ingest;
 use super::broadcasts::{Asked, BroadcastCommand, Claim, Number, Purpose};
 use super::cadence::Cadence;
+use super::content::SentHash;
 use super::queued::Author;
 use super::saved::{REMEMBERED, RESTORING_HASH, Saved, UNKNOWN_HASH};
 use super::{Permission, content};
@@ -127,7 +128,13 @@ impl Producer {
 
     /// Queues signed batch number `seq`, waiting while the cluster is busy. Await the receipts in order.
     pub async fn send(&mut self, seq: u64, table: &Arc<Relation>, signed: RecordBatch) -> Result<Receipt> {
-        self.send_filled(seq, table, signed, &[]).await
+        self.send_filled(seq, table, signed, &[], SentHash::NONE).await
+    }
+
+    /// The receipt of number `seq`, if that was saved and came just as it has now. It need not fit the table any longer.
+    pub fn resent(&self, seq: u64, table: &Arc<Relation>, as_sent: SentHash) -> Option<Receipt> {
+        let first = self.sent(seq).filter(|first| as_sent.is_part_of(first.hash))?;
+        Some(self.duplicate(seq, first, table.clone()))
     }
 
     /// The same, of a batch whose columns at the positions `filled` are not the producer's, and may differ if it is sent again.
@@ -137,19 +144,21 @@ impl Producer {
         table: &Arc<Relation>,
         signed: RecordBatch,
         filled: &[usize],
+        as_sent: SentHash,
     ) -> Result<Receipt> {
         let given = signed.project(&Vec::from_iter((0..signed.num_columns()).filter(|at| !filled.contains(at))))?;
         let hash = in_place(super::size_bytes(given.columns()), || content::hash(table.lineage, &given));
         if !self.expects(seq) {
             return match self
                 .sent(seq)
-                .filter(|first| first.hash == hash || content::had_fewer_columns(table, &given, first.hash))
+                .filter(|first| first.hash as u32 == hash || content::had_fewer_columns(table, &given, first.hash as u32))
             {
                 Some(first) => Ok(self.duplicate(seq, first, table.clone())),
                 None => Err(self.refusal(seq).await?),
             };
         }
         drop(given);
+        let hash = as_sent.above(hash);
         self.claim.check()?;
         let forgets = match self.recent.front().filter(|_| self.recent.len() >= REMEMBERED) {
             Some(oldest) => Some(Saved { seq: self.oldest(), time: oldest.time.clone().await?, hash: oldest.hash }),

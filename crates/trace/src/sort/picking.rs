@@ -16,12 +16,12 @@ const MIN_PICKED_A_PART: usize = 32;
 
 /// How many of the `len` rows of `parts` a window should take, if this is the way to sort them.
 pub(super) fn window_rows(schema: &Schema, parts: &[Updates], len: usize) -> Option<usize> {
-    if len <= schema.chunk_rows() || std::env::var("NOPICK").is_ok() {
+    if len <= schema.chunk_rows() {
         return None;
     }
     let text_bytes = parts.iter().map(convert::plain_string_bytes).sum::<Option<usize>>()?;
     let row_text_bytes = Some(text_bytes / len).filter(|&bytes| bytes >= MIN_TEXT_BYTES_A_ROW)?;
-    let rows = std::env::var("PICKROWS").map_or(schema.chunk_rows(), |x| x.parse().unwrap()).min(4 * CHUNK_BYTES / row_text_bytes);
+    let rows = schema.chunk_rows().min(4 * CHUNK_BYTES / row_text_bytes);
     let fits_cache = text_bytes + len * schema.columns().len() * size_of::<u64>() <= MAX_BYTES;
     (fits_cache && len <= MAX_WINDOWS * rows && rows >= MIN_PICKED_A_PART * parts.len()).then_some(rows)
 }
