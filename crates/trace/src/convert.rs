@@ -18,30 +18,13 @@ const INLINE_BYTES: usize = 16;
 
 /// Appends `updates` to `rows`.
 pub(crate) fn import(schema: &Schema, updates: &Updates, rows: &mut Rows) -> Result<()> {
-    import_some(schema, updates, None, rows)
-}
-
-/// The same for those that are `picked`, or else for all.
-pub(crate) fn import_some(schema: &Schema, updates: &Updates, picked: Option<&[u32]>, rows: &mut Rows) -> Result<()> {
-    let start = import_picked_columns(schema, schema.columns(), &updates.columns, updates.len(), picked, rows)?;
-    let mut out = Writer { rows, first: schema.time_lane(), start, picked };
+    let start = import_columns(schema, schema.columns(), &updates.columns, updates.len(), rows)?;
     match &updates.times {
-        Times::One(time) => out.rows.fill(schema.time_lane(), start, time.0),
-        Times::Each(each) => out.map(each, 0, |time| time),
+        Times::One(time) => rows.fill(schema.time_lane(), start, time.0),
+        Times::Each(each) => rows.lane_mut(schema.time_lane())[start..].copy_from_slice(each),
     }
-    out.map(&updates.diffs, 1, |diff| diff as u64);
+    rows.lane_mut(schema.diff_lane())[start..].copy_from_slice(bytemuck::cast_slice(&updates.diffs));
     Ok(())
-}
-
-/// The bytes of the strings of `updates`, unless some column would have to be decoded each time that rows are picked from it.
-pub(crate) fn plain_string_bytes(updates: &Updates) -> Option<usize> {
-    let span = |offsets: &[i32]| (offsets[offsets.len() - 1] - offsets[0]) as usize;
-    let bytes = updates.columns.iter().map(|column| match column.data_type() {
-        DataType::Utf8 => Some(span(column.as_string::<i32>().value_offsets())),
-        DataType::Binary => Some(span(column.as_binary::<i32>().value_offsets())),
-        other => Column::supports(other).then_some(0),
-    });
-    bytes.sum()
 }
 
 /// Checks that the parts of `updates` are equally long.
@@ -84,26 +67,15 @@ pub(crate) fn import_columns(
     len: usize,
     rows: &mut Rows,
 ) -> Result<usize> {
-    import_picked_columns(schema, columns, arrays, len, None, rows)
-}
-
-fn import_picked_columns(
-    schema: &Schema,
-    columns: &[Column],
-    arrays: &[ArrayRef],
-    len: usize,
-    picked: Option<&[u32]>,
-    rows: &mut Rows,
-) -> Result<usize> {
     if arrays.len() != columns.len() {
         return Err(Error::Mismatch(format!("there are {} columns, not {}", arrays.len(), columns.len())));
     }
-    let start = rows.grow(picked.map_or(len, <[u32]>::len)).start;
+    let start = rows.grow(len).start;
     for (index, (column, array)) in columns.iter().zip(arrays).enumerate() {
         let array = conform(column, array, len).map_err(|fault| Error::Mismatch(format!("column {index} {fault}")))?;
         let lanes = schema.column_lanes(index);
         let first = lanes.start + usize::from(column.nullable);
-        import_values(array.as_ref(), Writer { rows, first, start, picked });
+        import_values(array.as_ref(), Writer { rows, first, start });
         if i32::try_from(rows.all_tail_bytes()).is_err() {
             return Err(Error::Mismatch("a few thousand of them hold more than 2 GiB of strings".into()));
         }
@@ -111,11 +83,7 @@ fn import_picked_columns(
             rows.fill(lanes.start, start, 0);
         }
         if let Some(nulls) = array.nulls().filter(|nulls| nulls.null_count() > 0) {
-            let are_null = match picked {
-                Some(picked) => BooleanBuffer::collect_bool(picked.len(), |at| nulls.is_null(picked[at] as usize)),
-                None => !nulls.inner(),
-            };
-            let null_rows = Vec::from_iter(are_null.set_indices());
+            let null_rows = Vec::from_iter((!nulls.inner()).set_indices());
             for lane in lanes {
                 if lane >= first && rows.constant(lane) == Some(0) {
                     continue;
@@ -168,58 +136,38 @@ struct Writer<'a> {
     rows: &'a mut Rows,
     first: usize,
     start: usize,
-    /// The rows of the array that they come from. `None` for all.
-    picked: Option<&'a [u32]>,
 }
 
 impl Writer<'_> {
-    fn map<T: Copy>(&mut self, values: &[T], lane: usize, word: impl Fn(T) -> u64) {
-        let words = &mut self.rows.lane_mut(self.first + lane)[self.start..];
-        match self.picked {
-            Some(picked) => gather(picked, words, |row| word(values[row])),
-            None => map(values, words, word),
-        }
+    fn fill(&mut self, lane: usize, words: impl Iterator<Item = u64>) {
+        self.rows.lane_mut(self.first + lane)[self.start..].iter_mut().zip(words).for_each(|(out, word)| *out = word);
     }
 
     fn primitive<T: ArrowPrimitiveType>(&mut self, array: &dyn Array, lane: usize, word: impl Fn(T::Native) -> u64) {
-        self.map(array.as_primitive::<T>().values(), lane, word);
-    }
-
-    fn bits(&mut self, bits: &BooleanBuffer) {
-        let words = &mut self.rows.lane_mut(self.first)[self.start..];
-        match self.picked {
-            Some(picked) => gather(picked, words, |row| bits.value(row).into()),
-            None => words.iter_mut().zip(bits).for_each(|(word, bit)| *word = bit.into()),
-        }
+        let values = array.as_primitive::<T>().values();
+        map(values, &mut self.rows.lane_mut(self.first + lane)[self.start..], word);
     }
 
     fn bytes<T: ByteArrayType<Offset = i32>>(&mut self, array: &GenericByteArray<T>) {
         let (data, offsets) = (array.value_data(), array.value_offsets());
-        let spans = match self.picked {
-            Some(picked) => Vec::from_iter(picked.iter().map(|&row| [offsets[row as usize], offsets[row as usize + 1]])),
-            None => Vec::from_iter(offsets.iter().zip(&offsets[1..]).map(|(&start, &end)| [start, end])),
-        };
-        // The spans are those of the new rows.
-        self.picked = None;
-        let len = |[start, end]: [i32; 2]| (end - start) as u32 as usize;
-        let (shortest, longest) = length_bounds(&spans);
+        let (shortest, longest) = length_bounds(offsets);
         if longest <= 8 {
-            self.map(&spans, 0, |span| leading_word(data, span[0] as usize, len(span)));
+            map_spans(offsets, self.rows.writer(self.first, self.start).0, |start, len| leading_word(data, start, len));
             self.rows.fill(self.first + 1, self.start, 0);
         } else {
-            leading_word_pairs(data, &spans, self.rows.lane_pair_mut(self.first, self.start));
+            leading_word_pairs(data, offsets, self.rows.lane_pair_mut(self.first, self.start));
         }
         if shortest >= longest.min(INLINE_BYTES) {
             self.rows.fill(self.first + 2, self.start, longest.min(INLINE_BYTES) as u64);
         } else {
-            self.map(&spans, 2, |span| len(span).min(INLINE_BYTES) as u64);
+            map_spans(offsets, self.rows.writer(self.first + 2, self.start).0, |_, len| len.min(INLINE_BYTES) as u64);
         }
         if longest <= INLINE_BYTES {
             return self.rows.fill(self.first + 3, self.start, 0);
         }
-        self.map(&spans, 3, |span| word_for(span[0] as usize + INLINE_BYTES, len(span).saturating_sub(INLINE_BYTES)));
         let (words, tails) = self.rows.writer(self.first + 3, self.start);
-        tails.push_each(data, &mut words[..spans.len()]);
+        map_spans(offsets, words, |start, len| word_for(start + INLINE_BYTES, len.saturating_sub(INLINE_BYTES)));
+        tails.push_each(data, &mut words[..array.len()]);
     }
 }
 
@@ -241,7 +189,7 @@ fn padded<const BYTES: usize>(bytes: &[u8]) -> [u8; BYTES] {
 
 fn import_values(array: &dyn Array, mut out: Writer) {
     match array.data_type() {
-        DataType::Boolean => out.bits(array.as_boolean().values()),
+        DataType::Boolean => out.fill(0, array.as_boolean().values().iter().map(u64::from)),
         DataType::Int16 => out.primitive::<Int16Type>(array, 0, |value| value as u64),
         DataType::Int32 => out.primitive::<Int32Type>(array, 0, |value| value as u64),
         DataType::Int64 => out.primitive::<Int64Type>(array, 0, |value| value as u64),
@@ -279,8 +227,8 @@ fn import_values(array: &dyn Array, mut out: Writer) {
         }
         DataType::FixedSizeBinary(_) => {
             let (values, _) = array.as_fixed_size_binary().value_data().as_chunks();
-            out.map(values, 0, |bytes| (u128::from_be_bytes(bytes) >> 64) as u64);
-            out.map(values, 1, |bytes| u128::from_be_bytes(bytes) as u64);
+            out.fill(0, values.iter().map(|&bytes| (u128::from_be_bytes(bytes) >> 64) as u64));
+            out.fill(1, values.iter().map(|&bytes| u128::from_be_bytes(bytes) as u64));
         }
         DataType::Utf8 => out.bytes(array.as_string::<i32>()),
         DataType::Binary => out.bytes(array.as_binary::<i32>()),
@@ -431,11 +379,11 @@ vectorised! {
         }
     }
 
-    /// The first sixteen bytes of each span of `data`, as two of [`leading_word`].
-    fn leading_word_pairs(data: &[u8], spans: &[[i32; 2]], words: [&mut [u64]; 2]) {
+    /// The first sixteen bytes of each string in `data`, as two of [`leading_word`].
+    fn leading_word_pairs(data: &[u8], offsets: &[i32], words: [&mut [u64]; 2]) {
         const MASKS: [[u8; INLINE_BYTES]; 2] = [[0xff; INLINE_BYTES], [0; INLINE_BYTES]];
         let [firsts, seconds] = words;
-        for ((first, second), &[start, end]) in firsts.iter_mut().zip(seconds).zip(spans) {
+        for ((first, second), &[start, end]) in firsts.iter_mut().zip(seconds).zip(offsets.array_windows()) {
             let (start, len) = (start as u32 as usize, ((end - start) as u32 as usize).min(INLINE_BYTES));
             let bytes: [u8; INLINE_BYTES] = match data.get(start..start + INLINE_BYTES) {
                 Some(bytes) => bytes.as_chunks().0[0],
@@ -448,9 +396,16 @@ vectorised! {
         }
     }
 
-    fn length_bounds(spans: &[[i32; 2]]) -> (usize, usize) {
+    /// Sets each of `words` from where a string starts, and its length.
+    fn map_spans<F: Fn(usize, usize) -> u64>(offsets: &[i32], words: &mut [u64], word: F) {
+        for (out, (&start, end)) in words.iter_mut().zip(offsets.iter().zip(&offsets[1..])) {
+            *out = word(start as u32 as usize, end.wrapping_sub(start) as u32 as usize);
+        }
+    }
+
+    fn length_bounds(offsets: &[i32]) -> (usize, usize) {
         let (mut shortest, mut longest) = (i32::MAX, 0);
-        for [start, end] in spans {
+        for (start, end) in offsets.iter().zip(&offsets[1..]) {
             (shortest, longest) = (shortest.min(end.wrapping_sub(*start)), longest.max(end.wrapping_sub(*start)));
         }
         (shortest as usize, longest as usize)
