@@ -583,6 +583,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [Leaders resigned after their own stalls](bugs/bug-new-leaders-resigned-after-their-own-stalls.md)
 - [Making credentials again could destroy good ones](bugs/bug-new-making-credentials-destroyed-good-ones.md)
 - [Malformed JSON was loaded](bugs/bug-new-malformed-json-was-loaded.md)
+- [A batch that was sent again after an ALTER was refused](bugs/bug-new-a-resent-batch-was-refused-after-an-alter.md)
 - [Millions of upserts in one batch hold up all other writes](bugs/bug-new-millions-of-upserts-hold-up-other-writes.md)
 - [Nanoseconds were cut in silence](bugs/bug-new-nanoseconds-were-cut-in-silence.md)
 - [The example alerts paged nobody when all nodes were dead](bugs/bug-new-no-alert-when-all-nodes-are-dead.md)

@@ -17,7 +17,7 @@ LITERALS = {
     "BOOLEAN NOT NULL": ["TRUE", "false", "'y'", "1", "NULL"],
     "UUID": [f"'{uuid.UUID(int=77)}'::uuid", f"'{{{uuid.UUID(int=77).hex}}}'", "'7'", "null"],
     **dict.fromkeys(["JSON", "JSONB"], ("""'{"b":1.0, "a":[]}'""", """'{"b":1,"a":2}'::jsonb""", "'{'", "7")),
-    **dict.fromkeys(["INT[]", "NUMERIC(4, 1)[]", "CHAR(2)[]"], ("'{1, NULL}'", """'{"1 "}'""", "'{1.25}'", "'1'")),
+    **dict.fromkeys(["INT[]", "NUMERIC(4, 1)[]", "VARCHAR(1)[]"], ("'{1, NULL}'", """'{"1 "}'""", "'{1.25}'", "'1'")),
     "BYTEA": [r"'\x00ff'::bytea", r"'a\\b'"],
     "INTERVAL": ["'1 day 2:03'", "'5'"],
 }

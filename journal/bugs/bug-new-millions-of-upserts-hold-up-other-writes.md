@@ -6,11 +6,10 @@ in a development build on a busy machine. A statement of as many rows held it fo
 **Cause:** Such rows are sorted and resolved within their tick, which every other write waits for. Only a write to a table with no
 primary key and no hot key is [sorted beforehand](bug-new-acknowledgements-waited-beside-hostile-users.md).
 
-**Fix:** A producer's batch is now staged in parts ([entry 501](../501-what-does-a-wide-row-cost.md)). **A statement's rows are not,** since their keys may have to be
-checked or locked first. Smaller statements avoid it. Sorting them beforehand would shorten the wait and not bound it: 15 million new keys
-held other writes for 1.2 s, and replacing them for 2.1 s, so much of it is resolving. That needs the table as of the tick, and
-could be cut only by staging a write over several ticks. Resolving beforehand would need a lock on the table,
-which ends after 20 s or at any failure, so large loads that now succeed would fail.
+**Fix:** A producer's batch is now staged in parts ([entry 501](../501-what-does-a-wide-row-cost.md)). So are a transaction's rows, at its commit. Its lock becomes a claim on
+its tables, which has no time limit. If all its rows need new keys, each part is a conditional insert, so the owners still check them. A transaction that also changes the catalog is not staged, and
+nor is any write while the cluster lacks room for inserts. Sorting beforehand would have shortened the wait and not bounded it: 15 million new keys
+held other writes for 1.2 s, and replacing them for 2.1 s, so much of it is resolving.
 
 **Tried, and undone:** We refused a producer's batch of over 20 million values, counting four more for each row. But a producer may
 count on a batch of 64 MiB being taken, and one that sends the same batch again would be stuck for good. The limit also refused batches
@@ -18,6 +17,5 @@ that did little harm: 3.5 million rows of two `BIGINT`s (53 MiB) and 1.5 million
 0.5 s, on a node with two workers. And the bug stayed, for statements, for hot keys and for very wide tables, where the 32,768 rows
 that `deltrie load` sends held other writes for 4 s with 1,600 boolean columns.
 
-**Test:** `tests/known_bugs/test_memory.py`, `test_millions_of_upserts_in_one_statement_hold_up_no_other_write_for_two_seconds`, which is
-expected to fail. `tests/test_large_writes.py`, `test_a_batch_of_64_mib_of_upserts_is_taken_whole`, fails with that refusal, and
+**Test:** `test_a_statements_millions_of_upserts_take_effect_at_one_time_or_never_while_other_tables_are_written`, in place of one that timed the wait. In the same file, `tests/test_large_writes.py`, `test_a_batch_of_64_mib_of_upserts_is_taken_whole`, fails with that refusal, and
 `test_millions_of_upserts_take_effect_once_in_order_and_at_one_time_while_other_tables_are_written` covers a producer's batch.
