@@ -57,7 +57,11 @@ impl Builder {
             let (now, later) = order.split_at(self.room_for(&order[..len], &tail_bytes));
             let now_bytes = bytes_of(now);
             if self.rows.len() == 0 && are_enough(now.len(), now_bytes) {
-                chunks.push(self.encoder.encode(schema, Selection { rows: &window.rows, order: Some(now) }, &tail_bytes));
+                chunks.push(self.encoder.encode(
+                    schema,
+                    Selection { rows: &window.rows, order: Some(now) },
+                    &tail_bytes,
+                ));
             } else {
                 self.rows.gather(schema, &window.rows, &window.varying, now);
                 if are_enough(self.rows.len(), self.rows.all_tail_bytes()) {

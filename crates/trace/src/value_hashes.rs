@@ -46,7 +46,8 @@ fn followers(schema: &Schema, rows: &Rows, key_hashes: &[u64], runs: &[usize]) -
     }
     let neighbours = || key_hashes.iter().zip(&key_hashes[1..]);
     let mut changes = Vec::from_iter(neighbours().map(|(before, own)| before ^ own));
-    for lane in schema.value_lanes().filter(|&lane| schema.lanes()[lane] != Lane::Tail && rows.constant(lane).is_none()) {
+    for lane in schema.value_lanes().filter(|&lane| schema.lanes()[lane] != Lane::Tail && rows.constant(lane).is_none())
+    {
         if count_nonzero(&changes) == changes.len() {
             break;
         }

@@ -107,16 +107,16 @@ async fn read(
                 let Ok(()) = receipts.send(duplicate).await else { return Ok(()) };
             } else {
                 let (signed, filled) = match checked(frontend, &mut input, &mut table, batch, batch_bytes).await? {
-                Ok(checked) => checked,
-                Err(error) => {
-                    producer.check_number(seq).await?;
-                    let hint =
-                        format!("Nothing in this batch was applied. Correct it and send it again as number {seq}.");
-                    return Err(error.with_hint(hint));
-                }
-            };
-            let Ok(place) = receipts.reserve().await else { return Ok(()) };
-            place.send(input.wait_for(producer.send_filled(seq, &table, signed, &filled, as_sent)).await?);
+                    Ok(checked) => checked,
+                    Err(error) => {
+                        producer.check_number(seq).await?;
+                        let hint =
+                            format!("Nothing in this batch was applied. Correct it and send it again as number {seq}.");
+                        return Err(error.with_hint(hint));
+                    }
+                };
+                let Ok(place) = receipts.reserve().await else { return Ok(()) };
+                place.send(input.wait_for(producer.send_filled(seq, &table, signed, &filled, as_sent)).await?);
             }
             node::next_request();
         }
@@ -137,23 +137,23 @@ async fn checked(
     batch: RecordBatch,
     batch_bytes: usize,
 ) -> Result<Result<(RecordBatch, Vec<usize>)>> {
-            let conversion_bytes = node::in_place(batch_bytes, || table.conversion_bytes(&batch));
-            let check = |table: &Relation| {
-                node::in_place(batch_bytes + conversion_bytes, || {
-                    let (rows, filled) = table.with_added_columns(batch.clone(), frontend.node.known_time())?;
-                    Ok((table.check(&rows)?, filled))
-                })
-            };
-            let mut checked = match conversion_bytes {
-                MAX_CONVERSION_BYTES.. => Err(too_large()),
-                _ => input.reserve_for_conversion(conversion_bytes).await.map(|()| check(table))?,
-            };
-            // An enum may have gained the label since the stream began.
-            if checked.as_ref().is_err_and(|error| error.sqlstate == SqlState::INVALID_TEXT)
-                && let Some(latest) = frontend.node.catalog().await?.by_id(table.id)
-            {
-                *table = latest.clone();
-                checked = check(table);
-            }
+    let conversion_bytes = node::in_place(batch_bytes, || table.conversion_bytes(&batch));
+    let check = |table: &Relation| {
+        node::in_place(batch_bytes + conversion_bytes, || {
+            let (rows, filled) = table.with_added_columns(batch.clone(), frontend.node.known_time())?;
+            Ok((table.check(&rows)?, filled))
+        })
+    };
+    let mut checked = match conversion_bytes {
+        MAX_CONVERSION_BYTES.. => Err(too_large()),
+        _ => input.reserve_for_conversion(conversion_bytes).await.map(|()| check(table))?,
+    };
+    // An enum may have gained the label since the stream began.
+    if checked.as_ref().is_err_and(|error| error.sqlstate == SqlState::INVALID_TEXT)
+        && let Some(latest) = frontend.node.catalog().await?.by_id(table.id)
+    {
+        *table = latest.clone();
+        checked = check(table);
+    }
     Ok(checked)
 }

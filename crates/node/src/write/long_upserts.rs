@@ -35,7 +35,11 @@ impl Node {
     }
 
     /// Cuts `batches` into the parts of a `staged` write, in their order.
-    pub fn parts_of_long_write(&self, staged: &StagedWrite, batches: &SignedBatches) -> Vec<Vec<(Arc<Relation>, RecordBatch)>> {
+    pub fn parts_of_long_write(
+        &self,
+        staged: &StagedWrite,
+        batches: &SignedBatches,
+    ) -> Vec<Vec<(Arc<Relation>, RecordBatch)>> {
         let mut parts = vec![Vec::new()];
         // How much of the last part is taken.
         let mut taken = 0.0;

@@ -149,10 +149,9 @@ impl Producer {
         let given = signed.project(&Vec::from_iter((0..signed.num_columns()).filter(|at| !filled.contains(at))))?;
         let hash = in_place(super::size_bytes(given.columns()), || content::hash(table.lineage, &given));
         if !self.expects(seq) {
-            return match self
-                .sent(seq)
-                .filter(|first| first.hash as u32 == hash || content::had_fewer_columns(table, &given, first.hash as u32))
-            {
+            return match self.sent(seq).filter(|first| {
+                first.hash as u32 == hash || content::had_fewer_columns(table, &given, first.hash as u32)
+            }) {
                 Some(first) => Ok(self.duplicate(seq, first, table.clone())),
                 None => Err(self.refusal(seq).await?),
             };

@@ -222,7 +222,12 @@ impl StagedWrite {
         self.submit(&part, None, is_undoing).await
     }
 
-    async fn submit(&self, part: &[(Arc<Relation>, RecordBatch)], condition: Option<Condition>, is_undoing: bool) -> Result<()> {
+    async fn submit(
+        &self,
+        part: &[(Arc<Relation>, RecordBatch)],
+        condition: Option<Condition>,
+        is_undoing: bool,
+    ) -> Result<()> {
         assert!(part.iter().all(|(table, _)| self.tables.contains(&table.id)), "only a claimed table is staged to");
         let ingest = &self.node.0.ingest;
         let author = Author::Statement { lock: None, condition };

@@ -114,7 +114,8 @@ impl Transaction {
 
     /// Stages all of a commit's `writes`, so that it has only to publish them.
     pub(super) async fn stage_at_commit(&self, state: &mut State, writes: Writes, needs_new_keys: bool) -> Result<()> {
-        let permission = self.caller.permission(Need::AnyWriteTo(writes.iter().map(|(table, _)| table.lineage).collect()));
+        let permission =
+            self.caller.permission(Need::AnyWriteTo(writes.iter().map(|(table, _)| table.lineage).collect()));
         let mut wanted = LockSet::default();
         writes.iter().for_each(|(table, _)| wanted.add_table(table.id));
         let tables = Vec::from_iter(wanted.tables());

@@ -200,7 +200,8 @@ impl Binder<'_> {
             on_conflict.is_none() && (table.refuses_duplicates && !names_diff || generates_key);
         if let Some(values) = values.as_ref().filter(|_| on_conflict.is_none() && returning.is_empty() && !names_diff) {
             let has_only_parameters = values.iter().flat_map(|row| row.iter()).zip(1..).all(is_parameter);
-            self.effects.plain_insert = Some(super::effects::PlainInsert { targets, rows: values.len(), has_only_parameters });
+            self.effects.plain_insert =
+                Some(super::effects::PlainInsert { targets, rows: values.len(), has_only_parameters });
         }
         let rows = match on_conflict {
             None => rows,

@@ -36,7 +36,8 @@ impl Encoder {
         let retractions = Retractions::among(updates, updates.lane(schema.diff_lane(), words), row_tail_bytes);
         let layering = Layering::of(schema, updates, ends, words);
         let [keys, values] = layering.first_rows(updates);
-        let entries = [keys.as_deref(), values.as_deref(), None].map(|firsts| Selection { rows, order: firsts.or(updates.order) });
+        let entries = [keys.as_deref(), values.as_deref(), None]
+            .map(|firsts| Selection { rows, order: firsts.or(updates.order) });
 
         let lanes_start = HEADER_BYTES + (schema.lanes().len() + 2) * PACKING_BYTES;
         let varying_lanes = (0..schema.lanes().len()).filter(|&lane| rows.constant(lane).is_none()).count() + 2;
@@ -127,7 +128,8 @@ impl Retractions {
     /// Their share of a chunk of `size_bytes`, of which `tail_bytes` are tails, as the header holds it.
     fn share_of(&self, size_bytes: usize, tail_bytes: usize) -> u16 {
         let share_of_tails = self.tail_bytes as f64 / self.all_tail_bytes.max(1) as f64;
-        let retracted_bytes = self.share_of_rows * (size_bytes - tail_bytes) as f64 + share_of_tails * tail_bytes as f64;
+        let retracted_bytes =
+            self.share_of_rows * (size_bytes - tail_bytes) as f64 + share_of_tails * tail_bytes as f64;
         (retracted_bytes / size_bytes as f64 * f64::from(u16::MAX)).ceil() as u16
     }
 }

@@ -85,9 +85,9 @@ fn lanes_worth_moving(schema: &Schema, updates: Selection, changes: &[u64]) -> V
         let words_of = |pair: &[u32; 2]| pair.map(|row| words[row as usize]);
         let are_equal = |pairs: &[[u32; 2]]| pairs.iter().map(words_of).fold(0, |bits, [a, b]| bits | a ^ b) == 0;
         match schema.lanes()[lane] {
-            Lane::Tail => pairs.chunks(PAIRS_AT_ONCE).all(|pairs| {
-                are_equal(pairs) || !pairs.iter().map(words_of).any(|[a, b]| rows.tails_differ(a, b))
-            }),
+            Lane::Tail => pairs
+                .chunks(PAIRS_AT_ONCE)
+                .all(|pairs| are_equal(pairs) || !pairs.iter().map(words_of).any(|[a, b]| rows.tails_differ(a, b))),
             Lane::Null | Lane::Word => rows.varies(lane) && pairs.chunks(PAIRS_AT_ONCE).all(are_equal),
         }
     };

@@ -33,7 +33,13 @@ impl Keys {
     }
 
     /// The same, given the lengths of the sorted runs that `rows` consists of, if it does.
-    pub fn in_runs(schema: &Schema, rows: Rows, runs: &[usize], possible: Option<&NullBuffer>, within: &HashRanges) -> Self {
+    pub fn in_runs(
+        schema: &Schema,
+        rows: Rows,
+        runs: &[usize],
+        possible: Option<&NullBuffer>,
+        within: &HashRanges,
+    ) -> Self {
         let mut key_hashes = Vec::new();
         hash::key_hashes(schema, &rows, &mut key_hashes);
         let mut probes = Vec::from_iter(0..rows.len() as u32);
@@ -45,7 +51,11 @@ impl Keys {
         if !is_sorted {
             let mut order = Order::default();
             order.pack(&key_hashes, None);
-            if runs.is_empty() { order.sort() } else { order.merge(runs) }
+            if runs.is_empty() {
+                order.sort()
+            } else {
+                order.merge(runs)
+            }
             probes = order.words.iter().map(|&word| order.fields.row(word)).collect();
         }
         let key_hash = |probe: u32| key_hashes[probe as usize];

@@ -66,7 +66,17 @@ impl<F: Fn(&str, &str) -> Ordering> Upserts<F> {
         let write_schema = table.schema.of_upserts()?;
         let writes = Sweep::new(writes.into_iter().map(|batch| batch.into_run(&write_schema)));
         let read = Read::contents(before);
-        Ok(Self { table, read, time, write_schema, writes, compare_writers, unfinished: Rows::default(), stretch: None, chunks: Vec::new() })
+        Ok(Self {
+            table,
+            read,
+            time,
+            write_schema,
+            writes,
+            compare_writers,
+            unfinished: Rows::default(),
+            stretch: None,
+            chunks: Vec::new(),
+        })
     }
 
     /// Does one step, which may stop short for cold chunks. The last gives the updates.
@@ -149,7 +159,8 @@ impl<F: Fn(&str, &str) -> Ordering> Upserts<F> {
             let [a, b] = [known as usize, other as usize];
             let mut order = rows.row(a).compare_lanes(&rows.row(b), schema, schema.column_lanes(writer_column));
             if order.is_ne() {
-                let writers = writers.as_ref().map_err(|_| Error::Damaged("a writer's name is not text"))?.as_string::<i32>();
+                let writers =
+                    writers.as_ref().map_err(|_| Error::Damaged("a writer's name is not text"))?.as_string::<i32>();
                 order = (self.compare_writers)(writers.value(a), writers.value(b));
             }
             // Even a tie must not be decided by the order of arrival.
@@ -173,7 +184,14 @@ impl Stretch {
 
     /// Works towards filling `window` with updates that add up to the rows of the next keys. They are there once no sweep is
     /// left. Gives false if it has stopped for cold chunks.
-    fn fetch_replaced(&mut self, schema: &Schema, read: &Read, since: Time, window: &mut SortBuffer, spent: &mut usize) -> bool {
+    fn fetch_replaced(
+        &mut self,
+        schema: &Schema,
+        read: &Read,
+        since: Time,
+        window: &mut SortBuffer,
+        spent: &mut usize,
+    ) -> bool {
         window.reset(schema);
         let Some(sweep) = self.sweeps.front_mut() else {
             if self.search.is_done() {

@@ -75,7 +75,8 @@ fn wide_rows_with_much_text_have_one_order_however_they_are_sorted_and_merged() 
         let sorted = Batch::sort(&schema, &parts).unwrap();
         assert!(stored(&sorted) == map_of(&schema, &parts));
         let merged = Batch::merge(&schema, &parts.map(|part| Batch::sort(&schema, &[part]).unwrap()));
-        let in_order = |batch: &Batch| Vec::from_iter(batch.read(Read::all()).flat_map(|it| list(&schema, &it.unwrap())));
+        let in_order =
+            |batch: &Batch| Vec::from_iter(batch.read(Read::all()).flat_map(|it| list(&schema, &it.unwrap())));
         assert!(in_order(&merged) == in_order(&sorted), "seed {seed}");
     }
 }

@@ -57,7 +57,9 @@ fn each_key_gets_the_last_write_of_its_greatest_writer_and_loses_the_row_that_it
                 columns.push(Arc::new(StringArray::from(vec![writer; len])));
                 columns.push(Arc::new(UInt64Array::from_iter_values(0..len as u64)));
                 let diffs = Vec::from_iter(values.iter().map(|value| if value.is_some() { 2 } else { -1 }));
-                writes.push(Batch::sort(&schema.of_upserts().unwrap(), &[Updates::new(columns, Time(time), diffs)]).unwrap());
+                writes.push(
+                    Batch::sort(&schema.of_upserts().unwrap(), &[Updates::new(columns, Time(time), diffs)]).unwrap(),
+                );
             }
             writes.shuffle(&mut rng);
             let reversed = |first: &str, second: &str| second.cmp(first);

@@ -251,7 +251,9 @@ impl Reader {
             self.field.clear();
             let (length, field) = match syntax {
                 _ if text.get(plain).is_none_or(|&next| next == delimiter) => (plain, &text[..plain]),
-                Syntax::Csv { quote, escape } => (unquote(text, delimiter, quote, escape, &mut self.field), &self.field[..]),
+                Syntax::Csv { quote, escape } => {
+                    (unquote(text, delimiter, quote, escape, &mut self.field), &self.field[..])
+                }
                 _ => (unescape(text, delimiter, &mut self.field)?, &self.field[..]),
             };
             if let Some(column) = self.columns.get_mut(count) {

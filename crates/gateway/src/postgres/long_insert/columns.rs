@@ -33,7 +33,8 @@ impl Piece<'_> {
 
     /// `None` unless each row has one such cell for each of `fields`.
     pub fn columns(self, fields: &[&Field]) -> Option<RecordBatch> {
-        let mut columns = Vec::from_iter(fields.iter().map(|field| (SqlType::of_field(field), StringBuilder::with_capacity(0, 0))));
+        let mut columns =
+            Vec::from_iter(fields.iter().map(|field| (SqlType::of_field(field), StringBuilder::with_capacity(0, 0))));
         let mut rest = self.rows;
         loop {
             for (index, (sql_type, texts)) in columns.iter_mut().enumerate() {
@@ -47,7 +48,10 @@ impl Piece<'_> {
             rest = after(",", rest)?;
         }
         let columns = columns.iter().map(|(_, texts)| Arc::new(texts.finish_cloned()) as ArrayRef);
-        RecordBatch::try_from_iter_with_nullable(fields.iter().zip(columns).map(|(field, texts)| (field.name(), texts, true))).ok()
+        RecordBatch::try_from_iter_with_nullable(
+            fields.iter().zip(columns).map(|(field, texts)| (field.name(), texts, true)),
+        )
+        .ok()
     }
 }
 
@@ -69,7 +73,11 @@ fn take_cell<'a>(rest: &mut &'a str, sql_type: &SqlType) -> Option<Option<Cow<'a
     }
     let word = take_word(rest)?;
     let is = |keyword: &str| word.eq_ignore_ascii_case(keyword);
-    let fits = if *sql_type == SqlType::Boolean { is("true") || is("false") } else { sql_type.is_numeric() && is_number(word) };
+    let fits = if *sql_type == SqlType::Boolean {
+        is("true") || is("false")
+    } else {
+        sql_type.is_numeric() && is_number(word)
+    };
     (fits || is("null")).then(|| fits.then_some(word.into()))
 }
 
