@@ -28,7 +28,7 @@ const STEP_FUEL: Fuel = Fuel(80_000);
 const REPEATED_SHARE: usize = 32;
 
 /// A chunk stores a text this short once if all its rows have it.
-const MAX_SHARED_NAME_BYTES: usize = 23;
+const MAX_SHARED_NAME_BYTES: usize = 16;
 /// An alias goes to every worker, so it must save much more than it takes in a large cluster.
 const MIN_ALIASED_BYTES: usize = 256 << 10;
 
@@ -37,11 +37,13 @@ const MIN_ALIASED_BYTES: usize = 256 << 10;
 pub(crate) struct Aliases(BTreeMap<String, String>);
 
 impl Aliases {
-    /// Gives `input`'s producer an alias, if that saves much. No name starts with two zero bytes, and no other worker's
+    /// Gives `input`'s producer an alias, if it has one or that saves much. No name starts with two zero bytes, and no other worker's
     /// alias with this one's number.
     pub fn shorten(&mut self, input: &mut Input, me: WorkerId) {
         let name_bytes = input.producer.len();
-        if name_bytes > MAX_SHARED_NAME_BYTES && name_bytes * input.updates.len() >= MIN_ALIASED_BYTES {
+        if let Some((alias, _)) = self.0.iter().find(|(_, name)| ***name == *input.producer) {
+            input.producer = alias.as_str().into();
+        } else if name_bytes > MAX_SHARED_NAME_BYTES && name_bytes * input.updates.len() >= MIN_ALIASED_BYTES {
             let alias = format!("\0\0{}.{}", me.0, self.0.len());
             let name = std::mem::replace(&mut input.producer, alias.as_str().into());
             self.0.insert(alias, name.to_string());

@@ -82,7 +82,7 @@ pub async fn send(
     let bar = progress_bar("{prefix} {wide_bar} {percent}%  {msg}  {eta} left").with_prefix(table.name.clone());
     bar.set_length(STEPS);
     let batches = Batches {
-        parts,
+        parts: read_ahead(parts),
         table: table.clone(),
         now: if table.has_default_of_now() { Some(first_time(cluster, load, table).await?) } else { None },
         rounding,
@@ -92,6 +92,22 @@ pub async fn send(
     let outcome = send_batches(cluster, load, oid, batches, &bar).await;
     bar.finish_and_clear();
     outcome
+}
+
+/// The same parts, of which a thread reads the next while the last is converted.
+fn read_ahead(parts: Parts) -> Parts {
+    let (output, input) = std::sync::mpsc::sync_channel(0);
+    let reader = std::thread::spawn(move || {
+        for part in parts {
+            let has_failed = part.is_err();
+            if output.send(part).is_err() || has_failed {
+                break;
+            }
+        }
+    });
+    // A reader that has panicked must not pass for the end of its file.
+    let failure = std::iter::once_with(move || reader.join().is_err().then(|| Err(anyhow!("its reader has failed"))));
+    Box::new(input.into_iter().chain(failure.flatten()))
 }
 
 /// When the load was first run, so that each run fills in the same `now()`. An empty batch is sent under a name of its

@@ -71,6 +71,7 @@ impl Arithmetic {
                 type Interval = IntervalMonthDayNanoType;
                 pairwise::<Interval, Float64Type, Interval>(left, right, result, |a, b| self.scale_interval(a, b))
             }
+            (SqlType::Timestamp(_), SqlType::Interval, _) if let Some(shifted) = self.shift_plainly(left, right) => Ok(shifted),
             (SqlType::Timestamp(_), ..) => {
                 infinite::kept_beside(left, right, |stamps| self.by_arrow(stamps, right, result))
             }
@@ -83,6 +84,25 @@ impl Arithmetic {
             }),
             _ => self.by_arrow(left, right, result),
         }
+    }
+
+    /// Timestamps plus or minus intervals, unless that needs the calendar, or some value is so far out that it might fail.
+    fn shift_plainly(self, stamps: &ArrayRef, intervals: &ArrayRef) -> Option<ArrayRef> {
+        /// Each is some tens of thousands of years.
+        const MAX_MICROS: u64 = 1 << 60;
+        const MAX_DAYS: u32 = 1 << 23;
+        let sign = if self == Self::Subtract { -1 } else { 1 };
+        let stamps = stamps.as_primitive::<TimestampMicrosecondType>();
+        let intervals = intervals.as_primitive::<IntervalMonthDayNanoType>();
+        let is_plain = |by: &IntervalMonthDayNano| by.months == 0 && by.days.unsigned_abs() < MAX_DAYS && by.nanoseconds % 1000 == 0;
+        if !intervals.values().iter().all(is_plain) || stamps.values().iter().any(|stamp| stamp.unsigned_abs() > MAX_MICROS) {
+            return None;
+        }
+        let pairs = stamps.values().iter().zip(intervals.values());
+        let shifted = pairs.map(|(stamp, by)| stamp + sign * (i64::from(by.days) * super::MICROS_PER_DAY + by.nanoseconds / 1000));
+        let nulls = NullBuffer::union(stamps.nulls(), intervals.nulls());
+        let shifted = PrimitiveArray::<TimestampMicrosecondType>::new(Vec::from_iter(shifted).into(), nulls);
+        Some(Arc::new(shifted.with_data_type(stamps.data_type().clone())))
     }
 
     fn by_arrow(self, left: &ArrayRef, right: &ArrayRef, result: &SqlType) -> Result<ArrayRef> {

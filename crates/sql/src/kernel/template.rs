@@ -23,6 +23,18 @@ enum Piece<'a> {
     Field { written: &'a str, format: &'static str, padded: bool },
 }
 
+impl Piece<'_> {
+    /// It prints the same throughout each span of this length.
+    fn unit_micros(&self) -> i64 {
+        match self {
+            Piece::Field { format: "%3f" | "%6f", .. } => 1,
+            Piece::Field { format: "%S", .. } => 1_000_000,
+            Piece::Field { format: "%M" | "%H" | "%I" | "%p", .. } => 60_000_000,
+            Piece::Field { .. } | Piece::Text(_) => super::MICROS_PER_DAY,
+        }
+    }
+}
+
 fn pieces(mut template: &str) -> Result<Vec<Piece<'_>>> {
     let (mut pieces, mut padded) = (Vec::new(), true);
     while let Some(first) = template.chars().next() {
@@ -117,9 +129,18 @@ pub(super) fn print(templates: &ArrayRef, stamps: &ArrayRef) -> Result<ArrayRef>
     };
     let mut texts = StringBuilder::with_capacity(stamps.len(), 0);
     let mut text = String::new();
+    // Neighbouring rows are often of the same day or minute.
+    let unit_micros = pieces.iter().map(Piece::unit_micros).min().unwrap_or(1);
+    let mut printed_unit = None;
     for micros in micros(stamps).iter() {
-        text.clear();
-        texts.append_option(micros.map(|micros| print(micros, &mut text)).transpose()?.map(|()| &text));
+        if let Some(micros) = micros
+            && let unit = micros.div_euclid(unit_micros)
+            && printed_unit.replace(unit) != Some(unit)
+        {
+            text.clear();
+            print(micros, &mut text)?;
+        }
+        texts.append_option(micros.and(Some(&text)));
     }
     Ok(Arc::new(texts.finish()))
 }

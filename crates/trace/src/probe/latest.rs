@@ -24,10 +24,15 @@ impl Latest {
         self.time > Time::MIN
     }
 
-    /// The time, count and row of the latest of `rows` in `(since, through]`. At one time, an insertion is later than a retraction.
+    /// The latest of `rows` in `(since, through]`: its time, whether it inserts, and its row. At one time, an insertion is later
+    /// than a retraction.
     #[inline]
-    pub fn among(chunk: &Chunk, rows: Range<usize>, since: Time, through: Time) -> Option<(Time, i64, usize)> {
-        let changes = rows.map(|row| (chunk.change(row), row)).map(|((time, diff), row)| (time, diff, row));
+    pub fn among(chunk: &Chunk, rows: Range<usize>, since: Time, through: Time) -> Option<(Time, bool, usize)> {
+        let time = chunk.max_time();
+        if chunk.min_time() == time && rows.len() == 1 && chunk.negatives() == 0 {
+            return (since < time && time <= through).then_some((time, true, rows.start));
+        }
+        let changes = rows.map(|row| (chunk.change(row), row)).map(|((time, diff), row)| (time, diff > 0, row));
         changes.filter(|&(time, ..)| since < time && time <= through).max()
     }
 }

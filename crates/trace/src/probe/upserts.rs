@@ -155,10 +155,12 @@ impl<F: Fn(&str, &str) -> Ordering> Upserts<F> {
         let writers = LazyCell::new(|| convert::export_column(schema, rows, None, writer_column));
         let ordinals = rows.lane(schema.column_lanes(writer_column + 1).start);
         let diffs = rows.lane(schema.diff_lane());
+        let writer_lanes = schema.column_lanes(writer_column).filter(|&lane| rows.constant(lane).is_none());
+        let writer_words = Vec::from_iter(writer_lanes.map(|lane| rows.lane(lane)));
         let later = |known: u32, &other: &u32| {
             let [a, b] = [known as usize, other as usize];
-            let mut order = rows.row(a).compare_lanes(&rows.row(b), schema, schema.column_lanes(writer_column));
-            if order.is_ne() {
+            let mut order = Ordering::Equal;
+            if writer_words.iter().any(|words| words[a] != words[b]) {
                 let writers =
                     writers.as_ref().map_err(|_| Error::Damaged("a writer's name is not text"))?.as_string::<i32>();
                 order = (self.compare_writers)(writers.value(a), writers.value(b));
