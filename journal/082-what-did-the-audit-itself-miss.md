@@ -42,7 +42,7 @@ power. We left the check as it was, and gave Flight's clients pings too (b8315fd
 
 ## The rounds
 
-The machines, clusters and faults are on [the audit's page](../tests/audit/README.md#the-rounds). Each round is one run. The figures
+The machines, clusters and faults are on [the audit's page](640-what-did-the-first-eight-audits-find.md#the-rounds). Each round is one run. The figures
 are of the stretch with a fault every 6 s. Rounds 3 to 6 drew the same faults, and round 2 others of the same kinds.
 By our mistake the benchmark's cluster had three copies in round 3, where round 2's logs point to two.
 

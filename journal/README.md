@@ -189,6 +189,9 @@ wrong. An entry describes the commit that it names, and is not kept up to date.
 - [420](420-did-the-new-work-keep-the-promises.md) Did the new work keep the promises?
 - [550](550-did-changing-schemas-and-staged-writes-keep-the-promises.md) Did changing schemas and staged writes keep the promises?
 - [560](560-which-failures-were-only-a-busy-machine.md) Which failures were only a busy machine?
+- [640](640-what-did-the-first-eight-audits-find.md) What did the first eight audits find?
+- [641](641-which-of-the-first-promises-were-kept.md) Which of the first promises were kept?
+- [642](642-does-everything-hold-at-once.md) Does everything hold at once?
 - [450](450-what-did-the-safer-engine-cost.md) What did the safer engine cost, on a quiet machine?
 - [500](500-what-is-left-in-the-cost-of-an-update.md) What is left in the cost of an update?
 - [501](501-what-does-a-wide-row-cost.md) What does a wide row cost, and what does an upsert?
@@ -215,7 +218,7 @@ wrong. An entry describes the commit that it names, and is not kept up to date.
 One file for each: how it showed, its cause, its fix and its test. Those that are still open are the
 [known issues](../docs/known-issues.md).
 
-**Found at f0d07c3**, under the numbers that [the list of promises](../tests/audit/PROMISES.md) uses
+**Found at f0d07c3**, under the numbers that [the first list of promises](641-which-of-the-first-promises-were-kept.md) uses
 
 - [0](bugs/bug-000-old-disks-lost-acknowledged-writes.md) Disks that went back in time lost acknowledged writes
 - [1](bugs/bug-001-a-deep-plan-killed-every-node.md) A deep plan overflowed the stack of every node, at every start

@@ -1,10 +1,11 @@
 """python tests/random_faults.py FOLDER [--seed S] [--seconds N] [--nodes N] [--copies C] [--workers W] [--rows-per-s R]
-                                     [--network] [--memory-mib M]
+                                     [--network] [--memory-mib M] [--everything]
 
 Breaks a local cluster in ways drawn from a seed while its state grows, and checks the record against every promise.
 Each scenario stays within the documented budget, and ends with all nodes started. FOLDER keeps the record and the logs.
 With --network each node has a network namespace of its own, and links are cut and delayed too.
 With --memory-mib one client keeps asking for more than that, and no node may pass it.
+With --everything the state outgrows that memory instead, beside sources, sinks, changing tables, backups and upgrades.
 """
 
 import argparse
@@ -12,6 +13,7 @@ import collections
 import contextlib
 import json
 import os
+import shutil
 import subprocess
 import sys
 import time
@@ -20,7 +22,8 @@ from pathlib import Path
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 
 from audit.lingering import PRODUCER_IDLE_S
-from harness import Cluster
+from harness import BINARY, Cluster
+from harness.everything import FullAudit
 from harness.faults import Audit, damage, files, pausing, saved, tear, with_slow_disk_switch
 from harness.network import INSIDE, UNSHARE, Network
 
@@ -33,6 +36,7 @@ DRAIN_S = 120
 SHEDDING_S = 20
 # Longer than any request may wait.
 MAX_CUT_S = 20
+SPILLING_MIB = 512
 STOP_AND_GO = [("kill", "start"), ("kill", "start"), ("pause", "resume")]
 
 
@@ -69,6 +73,8 @@ class Schedule:
         ]
         if self.network:
             scenarios += [self.partition, self.partitions_in_a_checkpoint, self.failures_around_a_distant_node]
+        if isinstance(self.run, FullAudit):
+            scenarios += [self.failure_in_an_upgrade, self.failures_on_both_sides, self.failure_in_a_reload]
         until = time.monotonic() + seconds
         while True:
             for scenario in self.random.sample(scenarios, len(scenarios)):
@@ -325,6 +331,45 @@ class Schedule:
             self.interrupt(*self.random.choice([[self.random.choice(self.nodes)], self.nodes]))
             self.wait_up_to(1.5)
 
+    def upgrade(self, meanwhile=lambda: None):
+        """One node at a time, to another build or back. `meanwhile` is called while the builds are mixed."""
+        other = self.run.cluster.dir.resolve() / "other-build"
+        if not other.exists():
+            with open(shutil.copy(BINARY, other), "ab") as program:
+                program.write(b"\0")
+        binary = other if self.nodes[0].binary == BINARY else BINARY
+        for index, node in enumerate(self.random.sample(self.nodes, len(self.nodes))):
+            self.run.recorder.fault(f"upgrade {node.address}")
+            node.binary = binary
+            node.restart()
+            self.run.repaired()
+            if index == 0:
+                meanwhile()
+
+    def failure_in_an_upgrade(self):
+        def fail():
+            self.interrupt(self.any_node())
+            self.until_repaired()
+
+        self.until_repaired()
+        self.upgrade(fail)
+
+    def failures_on_both_sides(self):
+        """Of the sources and the sinks."""
+        self.run.recorder.fault("crash PostgreSQL, and pause the broker")
+        self.run.upstream.crash()
+        self.run.broker.pause()
+        self.interrupt(self.any_node())
+        self.run.upstream.start()
+        self.run.broker.resume()
+
+    def failure_in_a_reload(self):
+        self.until_repaired()
+        self.run.recorder.fault("reload the source")
+        self.nodes[0].sql("ALTER SOURCE bank RELOAD")
+        self.wait_up_to(2)
+        self.interrupt(self.any_node())
+
     def cut_some_links(self):
         """Around a minority or on one link, and in one direction or in both."""
         first = self.any_node()
@@ -371,6 +416,7 @@ def main():
     for name, default in defaults.items():
         parser.add_argument(f"--{name}", type=int, default=default)
     parser.add_argument("--network", action="store_true")
+    parser.add_argument("--everything", action="store_true")
     parser.add_argument("--memory-mib", type=int)
     arguments = parser.parse_args()
     if arguments.network and INSIDE not in os.environ:
@@ -378,16 +424,20 @@ def main():
 
     network = Network() if arguments.network else None
     flags = ["--copies", arguments.copies, "--producer-idle-seconds", PRODUCER_IDLE_S, "--insecure"]
+    if arguments.everything:
+        arguments.memory_mib = arguments.memory_mib or SPILLING_MIB
     if arguments.memory_mib:
         flags += ["--memory", f"{arguments.memory_mib}MiB"]
     cluster = Cluster(arguments.folder, arguments.nodes, arguments.workers, flags=flags, network=network)
     try:
-        with Audit(cluster.wait_ready(), arguments.seed) as run:
-            run.recorder.add_clients_for_long_runs(arguments.rows_per_s)
+        setting = cluster.wait_ready(), arguments.seed
+        with FullAudit(*setting, arguments.rows_per_s) if arguments.everything else Audit(*setting) as run:
             run.recorder.add_lingering_clients()
-            run.recorder.add_keyed_clients()
-            if arguments.memory_mib:
-                run.recorder.add_greedy_reader()
+            if not arguments.everything:
+                run.recorder.add_clients_for_long_runs(arguments.rows_per_s)
+                run.recorder.add_keyed_clients()
+                if arguments.memory_mib:
+                    run.recorder.add_greedy_reader()
             schedule = Schedule(run, arguments.copies, arguments.memory_mib)
             schedule.play(arguments.seconds)
             print(json.dumps(schedule.counts), flush=True)

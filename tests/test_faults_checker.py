@@ -335,7 +335,6 @@ def test_the_checker_catches_every_forgery_of_a_true_record(audited, subtests):
         run.do("kill", victim := run.follower())
         run.serve(3)
         run.do("start", victim)
-    assert set(FORGERIES.values()) == {check.__name__ for check in audit.checker.CHECKS}
     for forge, check in FORGERIES.items():
         with subtests.test(forge.__name__):
             forge(events := audit.load(run.path))

@@ -11,25 +11,11 @@ import time
 
 import psycopg
 import pytest
+from audit.sources import ACCOUNTS, BANK, BOOKS, MOVED, transfer
 from harness import eventually
 from harness.network import Network, in_namespace, shell
 from harness.upstream import Upstream
 
-ACCOUNTS = 100_000
-BANK = f"""
-CREATE TABLE checking (id int PRIMARY KEY, balance bigint, note text);
-CREATE TABLE savings (LIKE checking INCLUDING ALL);
-CREATE TABLE transfers (amount bigint);
-INSERT INTO checking SELECT i, 100, md5(i::text) FROM generate_series(1, {ACCOUNTS}) i;
-INSERT INTO savings SELECT * FROM checking;
-CREATE PUBLICATION bank FOR ALL TABLES"""
-TRANSFER = """
-UPDATE checking SET balance = balance - {amount} WHERE id = {payer};
-UPDATE savings SET balance = balance + {amount} WHERE id = {payee};
-INSERT INTO transfers VALUES ({amount})"""
-# `transfers` has no key, so a transaction that is lost or applied twice shows.
-BOOKS = """SELECT (SELECT sum(balance) FROM bank.checking) AS checking, (SELECT sum(balance) FROM bank.savings) AS savings,
-    (SELECT coalesce(sum(amount), 0) FROM bank.transfers) AS moved"""
 GATE = """add table ip gate; add chain ip gate in { type filter hook input priority 0; };
     add rule ip gate in ip saddr 10.0.0.254 tcp sport %d quota over 8 mbytes drop"""
 
@@ -63,8 +49,7 @@ class Bank(contextlib.ExitStack):
     def transfer(self, dice):
         with self.upstream.connect() as connection:
             while not self.done.wait(0.002):
-                payer, payee = dice.randint(1, ACCOUNTS), dice.randint(1, ACCOUNTS)
-                connection.execute(TRANSFER.format(amount=dice.randint(1, 9), payer=payer, payee=payee))
+                connection.execute(transfer(dice))
 
     def any_node(self):
         return random.choice(self.cluster.nodes).connect(connect_timeout=2)
@@ -103,7 +88,7 @@ class Bank(contextlib.ExitStack):
 
     def follows(self, node):
         """Waits until `node` shows all that the upstream has now."""
-        ((moved,),) = self.upstream.sql("SELECT coalesce(sum(amount), 0) FROM transfers")
+        ((moved,),) = self.upstream.sql(MOVED)
         eventually(lambda: node.sql(BOOKS)[0][2] >= moved, 120, "the upstream's transfers")
 
     def check(self, seen):

@@ -5,10 +5,11 @@ import dataclasses
 import itertools
 import json
 
-from . import keys, liveness, safety
+from . import alters, commands, keys, lists, liveness, lookups, safety, sinks, sources
 from .history import History
 
-CHECKS = safety.CHECKS + keys.CHECKS + liveness.CHECKS
+PARTS = safety, keys, lookups, lists, alters, sources, sinks, commands, liveness
+CHECKS = [each for part in PARTS for each in part.CHECKS]
 REPORTED_FOR_EACH_CHECK = 5
 
 
@@ -48,7 +49,14 @@ def summarize(events):
         "transactions": dict(collections.Counter(each["outcome"] for each in history.of("transaction"))),
         "increments": dict(collections.Counter(each["outcome"] for each in history.of("increment"))),
         "claims": dict(collections.Counter(each["outcome"] for each in history.of("claim"))),
-        "lookups": len(history.of("lookup")),
+        "lookups": len(history.of("lookup", "probe")),
+        "appends": dict(collections.Counter(each["outcome"] for each in history.of("append"))),
+        "views replaced": len(history.of("replaced")),
+        "writes for sources": len(history.of("upstream")),
+        "sinks' times": sum("sink" in event or "announced" in event for event in seen),
+        "backups and dumps": len(history.of("backup")),
+        "restores": len({event["time"] for event in history.of("restored")}),
+        "faults": dict(collections.Counter(fault["what"].split()[0] for fault in history.of("fault"))),
         "answers": len(history.of("answer")),
         "subscribers' times": len(history.of("changes")),
         "distinct times": len({event["time"] for event in seen}),

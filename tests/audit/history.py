@@ -32,6 +32,18 @@ class History:
         index = bisect.bisect_right(self._starts, moment)
         return self._ceilings[index] if index < len(self._ceilings) else math.inf
 
+    def readings(self, meaning):
+        """Each answer with that meaning, and each subscriber's sum, in order of time: the event, and a list of rows."""
+        sums = {}
+        events = [event for event in self.of("answer", "changes") if event["meaning"] == meaning]
+        for event in sorted(events, key=lambda event: event["time"]):
+            # A row whose count is negative is listed twice, which no check of a view with unique rows lets pass.
+            yield event, [row for row, count in contents(sums, event).items() for _ in range(count if count > 0 else 2)]
+
+    @staticmethod
+    def is_of_the_present(event):
+        return event["kind"] == "answer" and "as_of" not in event
+
     def batch_times(self):
         """From producer and number to the time in its first acknowledgement."""
         return {(ack["client"], ack["seq"]): ack["time"] for ack in reversed(self.of("ack"))}
@@ -45,6 +57,19 @@ class History:
                     if part == workload.RECEIPT_PART:
                         times[receipt] = min(event["time"], times.get(receipt, math.inf))
         return times
+
+
+def contents(sums, event):
+    """From row to count: an answer, or a subscriber's sum after these changes. `sums` keeps each subscriber's."""
+    if event["kind"] == "answer":
+        return dict(collections.Counter(map(tuple, event["rows"])))
+    if event["snapshot"]:
+        sums[event["client"]] = {}
+    held = sums.setdefault(event["client"], {})
+    for *row, diff in event["rows"]:
+        if count := held.pop(tuple(row), 0) + diff:
+            held[tuple(row)] = count
+    return held
 
 
 def began(answer):

@@ -1,4 +1,4 @@
-"""A client that tries what a secure cluster must refuse, whatever state a failure has left a node in."""
+"""Clients that try what a cluster must refuse, whatever state a failure has left a node in."""
 
 import contextlib
 import copy
@@ -8,6 +8,7 @@ import pyarrow.flight as flight
 
 from . import workload
 from .client import FAILURES, HASTY_S, Client, ticket
+from .writers import Administrator
 
 GUEST, GUEST_PASSWORD = "guest", "may only read, and once could write"
 OPENING = [
@@ -62,3 +63,24 @@ class Intruder(Client):
 
     def look(self, nodes):
         return nodes.get(self.node, "/status")
+
+
+class Revoker(Administrator):
+    """Takes a right away while its user has a connection open on any node, which must refuse the next write."""
+
+    pause_s = 3
+    definitions = ("CREATE TABLE guarded (n INTEGER)", "CREATE USER clerk PASSWORD 'clerk'")
+
+    def step(self):
+        if not self.insist("GRANT WRITE TO clerk"):
+            return
+        node = self.node = self.choose_node()
+        clerk = self.nodes.signed_in_as("clerk", "clerk")
+        with self.attempt("transaction"), contextlib.closing(clerk.postgres(node)) as connection:
+            self.execute(connection, "INSERT INTO guarded VALUES (1)")
+            self.note("guest")
+            if self.insist("REVOKE WRITE FROM clerk"):
+                self.node = node
+                with self.attempt("transaction", expected="42501"):
+                    self.execute(connection, "INSERT INTO guarded VALUES (2)")
+                    self.note("accepted", expected="a refusal of a write after REVOKE")

@@ -13,7 +13,7 @@ from typing import Any
 from . import workload
 from .client import DISCONNECTED, Client
 from .history import History
-from .readers import PostgresSubscriber, Subscriber
+from .readers import Follower, PostgresSubscriber
 
 Event = dict[str, Any]
 Violations = Iterator[tuple[Event, str]]
@@ -77,12 +77,11 @@ class Claimant(KeyWriter):
         self.look_up("claims", self.random.choice([key, self.random.randint(0, key)]))
 
 
-class KeySubscriber(Subscriber):
+class KeySubscriber(Follower):
     """Follows a few keys, one of which has only short-lived rows."""
 
     def __init__(self, name: str, record: Any, nodes: Any, seed: Any) -> None:
-        super().__init__(name, record, nodes, seed, "entries")
-        self.sql = self.meaning = workload.SOME_KEYS
+        super().__init__(name, record, nodes, seed, workload.SOME_KEYS, workload.SOME_KEYS)
 
 
 class PostgresKeySubscriber(KeySubscriber, PostgresSubscriber):

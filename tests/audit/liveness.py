@@ -17,7 +17,8 @@ RESUME_BEHIND_MS, RESUME_S = 2_000, 15
 # A cold start is the slowest recovery, and is promised within a minute.
 SERVICE_S = 60
 
-OUTAGES = {"UNAVAILABLE", "57P03", "40003"}
+# A command that gives up exits with 1, whatever the cause.
+OUTAGES = {"UNAVAILABLE", "57P03", "40003", "exit 1"}
 TOO_OLD = {"OUT_OF_RANGE", "72000"}
 ALWAYS_POSSIBLE = {DISCONNECTED, *OUTAGES}
 FULL = {"RESOURCE_EXHAUSTED", "53100", "53200"}
@@ -49,7 +50,7 @@ def errors_are_documented(history):
 def no_request_hangs(history):
     """No request waits more than 15 s on a node that runs and that the client can reach."""
     pulses = history.of("pulse")
-    for event in history.of("ack", "answer", "changes", "saved", "waited", "error"):
+    for event in history.of("ack", "answer", "changes", "saved", "probe", "waited", "error"):
         if "node" in event and event["end"] - event["start"] > WAIT_S + DELIVERY_S:
             during = [p for p in pulses if p["node"] == event["node"] and event["start"] - 1 < p["end"]]
             during = [p for p in during if p["start"] < event["end"]]

@@ -15,8 +15,12 @@ from .client import HASTY_S, Client, deadline, hang_up, rows_of, ticket
 class Reader(Client):
     """Asks a different node each time."""
 
+    def __init__(self, name, record, nodes, seed, questions=workload.QUESTIONS):
+        super().__init__(name, record, nodes, seed)
+        self.questions = list(questions.items())
+
     def step(self):
-        self.ask(*self.random.choice(list(workload.QUESTIONS.items())), self.patience_s())
+        self.ask(*self.random.choice(self.questions), self.patience_s())
 
 
 class Historian(Client):
@@ -143,6 +147,15 @@ class Subscriber(Client):
                 stream.cancel()
 
 
+class Follower(Subscriber):
+    """A subscriber to any query."""
+
+    def __init__(self, name, record, nodes, seed, sql, meaning):
+        super().__init__(name, record, nodes, seed, "entries")
+        self.sql = sql
+        self.meaning = meaning
+
+
 class PostgresSubscriber(Subscriber):
     def times(self, after, patience_s):
         sql = f"SUBSCRIBE ({self.sql})" + (f" AFTER {after['after']}" if after else "")
@@ -218,3 +231,7 @@ class Watcher(Client):
                 **{name: status[name] for name in ("copies", "coordinator", "waiting")},
             }
             self.note("status", **self.status)
+            if self.status["cold_bytes"]:
+                self.record.meet("spilled rows")
+            if any(node.get("tail_bytes") for node in up):
+                self.record.meet("tails")

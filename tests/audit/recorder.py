@@ -28,6 +28,8 @@ COMPACTION_S = 90
 CALM_S, FILLING_S, FULL_S = 10, 300, 15
 # Short beside the life of a producer's stream, so that most streams carry several batches.
 GROWTH_GAP_S = 0.4
+# Above the lots by which the table grows.
+FIRST_BALLAST_LOT = 1_000_000
 
 
 class Recorder:
@@ -35,19 +37,16 @@ class Recorder:
         self.path, self.record, self.nodes = path, Record(path), Nodes(credentials)
         self.watchers, self.writers, self.readers = [], [], []
         self.receipts = itertools.count(1)
+        # What every node is asked in the end.
+        self.questions = workload.QUESTIONS | {sql: sql for sql in workload.SCANS}
         self.seed, self.own = seed, Client("recorder", self.record, self.nodes, seed)
         for node in nodes:
             self.add_node(node)
 
     def __enter__(self):
         self.own.node = self.nodes[0]
+        self.define([*workload.definitions(), *workload.OPENING, *intruder.OPENING * bool(self.nodes.password)])
         with contextlib.closing(self.nodes.postgres(self.own.node)) as connection:
-            for statement in [
-                *workload.definitions(),
-                *workload.OPENING,
-                *intruder.OPENING * bool(self.nodes.password),
-            ]:
-                self.own.execute(connection, statement, SERVICE_S)
             ((self.record.time,),) = self.own.execute(connection, "SELECT current_tick()")
         shared, receipts = (self.record, self.nodes, self.seed), self.receipts
         for index, (name, (table, generate, gap_s)) in enumerate(workload.PRODUCERS.items()):
@@ -76,6 +75,21 @@ class Recorder:
             client.join()
         self.record.close()
 
+    def define(self, statements):
+        with contextlib.closing(self.nodes.postgres(self.own.node)) as connection:
+            for statement in statements:
+                self.own.execute(connection, statement, SERVICE_S)
+
+    def add_writers(self, *clients):
+        self.writers += clients
+        for client in clients:
+            client.start()
+
+    def add_readers(self, *clients):
+        self.readers += clients
+        for client in clients:
+            client.start()
+
     def add_clients_for_long_runs(self, rows_per_s):
         """Clients that seldom get through between faults, and one that makes the state grow by `rows_per_s`."""
         shared = self.record, self.nodes, self.seed
@@ -87,9 +101,7 @@ class Recorder:
             reuse.DroppedProducer(*shared),
             reuse.Recreator("recreator", *shared),
         ]
-        self.writers += added
-        for client in added:
-            client.start()
+        self.add_writers(*added)
 
     def add_lingering_clients(self):
         """Clients that take minutes to show anything. They are stopped with the writers."""
@@ -99,9 +111,7 @@ class Recorder:
             lingering.RatiosSubscriber("subscriber-ratios", *shared),
             *(lingering.IdleProducer(f"idle-producer-{index}", *shared) for index in range(8)),
         ]
-        self.writers += added
-        for client in added:
-            client.start()
+        self.add_writers(*added)
 
     def add_keyed_clients(self):
         """Clients that write, look up and follow single keys. They are stopped with the writers."""
@@ -112,14 +122,11 @@ class Recorder:
             keys.KeySubscriber("key-subscriber", *shared),
             keys.PostgresKeySubscriber("postgres-key-subscriber", *shared),
         ]
-        self.writers += added
-        for client in added:
-            client.start()
+        self.add_writers(*added)
 
     def add_greedy_reader(self):
         """Only for nodes whose `--memory` their machine can spare."""
-        self.readers.append(GreedyReader("greedy-reader", self.record, self.nodes, self.seed))
-        self.readers[-1].start()
+        self.add_readers(GreedyReader("greedy-reader", self.record, self.nodes, self.seed))
 
     def add_node(self, node):
         self.nodes.append(node)
@@ -141,7 +148,7 @@ class Recorder:
         """Waits for a write, a read and a subscription's time that all began from now on. Says whether they came."""
         start = self.record.now()
         kinds = ("ack", "answer", "changes")
-        return self._expect("service", lambda: all(self.record.started.get(kind, 0) > start for kind in kinds))
+        return self.expect("service", lambda: all(self.record.started.get(kind, 0) > start for kind in kinds))
 
     def fill_memory(self):
         """Inserts until the cluster refuses or holds twice its memory, stays there a while, and deletes it all again."""
@@ -153,12 +160,18 @@ class Recorder:
             statuses = [watcher.status for watcher in self.watchers if watcher.path == "/status" and watcher.status]
             return glutton.stopping.is_set() or any(status["stored_share_of_memory"] > 2 for status in statuses)
 
-        self._expect("a full cluster", is_full, FILLING_S)
+        self.expect("a full cluster", is_full, FILLING_S)
         glutton.stopping.set()
         time.sleep(FULL_S)
         self.writers.append(dieter := Dieter("dieter", *shared, glutton))
         dieter.start()
-        self._expect("the last of the deletes", lambda: not dieter.is_alive(), FILLING_S)
+        self.expect("the last of the deletes", lambda: not dieter.is_alive(), FILLING_S)
+
+    def fill_until_spilled(self):
+        lots = workload.stuffing(1, first=FIRST_BALLAST_LOT)
+        self.add_writers(ballast := Producer("ballast", self.record, self.nodes, self.seed, "stuffing", lots, 0))
+        self.expect("spilled rows", lambda: "spilled rows" in self.record.met, FILLING_S)
+        self._stop([ballast])
 
     def calm_down(self):
         """With all faults over, waits for a whole cluster, stops the writers, and lets the readers go on a while."""
@@ -169,7 +182,7 @@ class Recorder:
                 s and s["ready"] and s["short"] == s["moving"] == 0 and {*self.nodes} <= {*s["up"]} for s in statuses
             )
 
-        if self.expect_service() and self._expect("a whole cluster", whole) and self._stop_writers():
+        if self.expect_service() and self.expect("a whole cluster", whole) and self._stop_writers():
             start = self.record.now()
             time.sleep(CALM_S)
             subscribers = [each.name for each in self.readers if isinstance(each, Subscriber) and not each.dawdle_s]
@@ -194,19 +207,19 @@ class Recorder:
         So do the readers, before the writers stop: to be served only by an idle cluster is not enough.
         """
         others = {client.name for client in self.writers + self.readers if not isinstance(client, Producer)}
-        served = self._expect("every client's first success", lambda: others <= self.record.served)
+        served = self.expect("every client's first success", lambda: others <= self.record.served)
         return self._stop(self.writers) and served
 
     def _stop(self, clients):
         for client in clients:
             client.stopping.set()
-        return self._expect("every client's last answer", lambda: not any(client.is_alive() for client in clients))
+        return self.expect("every client's last answer", lambda: not any(client.is_alive() for client in clients))
 
     def _read_everything(self, node):
-        self.own.node, questions = node, [*workload.QUESTIONS.items(), *((sql, sql) for sql in workload.SCANS)]
-        return self._expect(f"answers from {node}", lambda: all(self.own.ask(*each) for each in questions))
+        self.own.node, questions = node, self.questions.items()
+        return self.expect(f"answers from {node}", lambda: all(self.own.ask(*each) for each in questions))
 
-    def _expect(self, what, condition, limit_s=SERVICE_S):
+    def expect(self, what, condition, limit_s=SERVICE_S):
         start = self.record.now()
         while not (returned := condition()) and self.record.now() < start + limit_s:
             time.sleep(0.05)

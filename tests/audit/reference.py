@@ -3,9 +3,10 @@
 import collections
 import sqlite3
 
-from . import workload
+from . import parcels, workload
 
 REMEMBERED_BATCHES = 1024
+UPSERTED_BY = {"prices": "account", "parcels": "id"}
 RANDOM_BYTES, EMPTY_NODE_MIB = 4 * 53 / 8, 60
 
 
@@ -17,6 +18,8 @@ class Reference:
         self.notes = collections.Counter()
         for name, (columns, _) in workload.TABLES.items():
             self.db.execute(f"CREATE TABLE {name} ({workload.LOT_COLUMNS if name in workload.LOT_TABLES else columns})")
+        for name in parcels.TABLES:
+            self.db.execute(f"CREATE TABLE {name} ({parcels.COLUMNS})")
         self.db.execute("ALTER TABLE notes ADD COLUMN n")
         self.run(workload.OPENING)
 
@@ -27,11 +30,11 @@ class Reference:
 
     def apply(self, table, rows):
         self.answers.clear()
-        if table == "prices":
-            for account, price, diff in rows:
-                self.db.execute("DELETE FROM prices WHERE account = ?", [account])
+        if key := UPSERTED_BY.get(table):
+            for *row, diff in rows:
+                self.db.execute(f"DELETE FROM {table} WHERE {key} = ?", row[:1])
                 if diff > 0:
-                    self.db.execute("INSERT INTO prices VALUES (?, ?)", [account, price])
+                    self.insert(table, row)
             return
         if table == "notes":
             self.notes.update({(label, amount): diff for label, amount, diff in rows})
@@ -41,11 +44,12 @@ class Reference:
         for *row, diff in sorted(rows, key=lambda row: -row[-1]):
             rowids = self.rowids[table, *row]
             if diff > 0:
-                rowids.append(
-                    self.db.execute(f"INSERT INTO {table} VALUES ({','.join('?' * len(row))})", row).lastrowid
-                )
+                rowids.append(self.insert(table, row))
             elif rowids:
                 self.db.execute(f"DELETE FROM {table} WHERE rowid = ?", [rowids.pop()])
+
+    def insert(self, table, row):
+        return self.db.execute(f"INSERT INTO {table} VALUES ({','.join('?' * len(row))})", row).lastrowid
 
     def answer(self, meaning):
         """From row to count."""

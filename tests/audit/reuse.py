@@ -4,10 +4,13 @@ A request that failed may still take effect, and would then hit the name's next 
 """
 
 import contextlib
+import json
+
+import pyarrow.flight as flight
 
 from . import workload
-from .client import PATIENT_S
-from .writers import WINDOW, Builder, Producer
+from .client import PATIENT_S, ticket
+from .writers import WINDOW, Administrator, Builder, Producer, write
 
 
 class DroppedProducer(Producer):
@@ -37,7 +40,7 @@ class DroppedProducer(Producer):
             self.execute(connection, f'DROP PRODUCER "{self.name_on_wire}"')
         self.life += 1
         self.name = f"dropped-producer-{self.life}"
-        self.seq = 0
+        self.seq = self.offered = 0
         if self.failure or self.has_failed:
             self.name_on_wire = self.name
         self.has_failed = False
@@ -65,3 +68,39 @@ class Recreator(Builder):
         if not (done := super().alter(sql)):
             self.view = f"new_again_{self.number + 1}"
         return done
+
+
+class Remaker(Administrator):
+    """Drops a table and creates it again, and then offers it the old one's batch and the old one's subscriber."""
+
+    pause_s = 5
+    number = 0
+
+    def step(self):
+        self.number += 1
+        table = f"remade_{self.number}"
+        create = f"CREATE TABLE IF NOT EXISTS {table} (mark INTEGER) WITH ({workload.RETAIN})"
+        drop = f"DROP TABLE IF EXISTS {table}"
+        if self.change_tables(create) and (ack := self.put(table)) and all(map(self.change_tables, [drop, create])):
+            if self.put(table, expected="FAILED_PRECONDITION"):
+                self.note("accepted", expected="a refusal of the old table's batch")
+            self.resume_in_vain(f"SELECT * FROM {table}", ack["time"])
+            self.ask(f"SELECT count(*) FROM {table}", "SELECT 0")
+        self.change_tables(drop)
+
+    def put(self, table, **expected):
+        self.node = self.choose_node()
+        command = flight.FlightDescriptor.for_command(json.dumps({"table": table, "producer": table}))
+        _, batch = next(workload.tally(None, None))
+        with self.attempt("write", **expected), self.nodes.flight(self.node) as client:
+            writer, acks = client.do_put(command, batch.schema, self.nodes.call(PATIENT_S))
+            with writer:
+                write(writer, 1, batch)
+                return (reply := acks.read()) and json.loads(reply.to_pybytes())
+
+    def resume_in_vain(self, sql, after):
+        with self.attempt("subscribe", after=after), self.nodes.flight(self.node) as client:
+            stream = client.do_get(ticket(subscribe=sql, after=after), self.nodes.call(PATIENT_S))
+            stream.read_chunk()
+            stream.cancel()
+            self.note("accepted", expected="a refusal of the old table's subscriber")

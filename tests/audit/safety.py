@@ -6,7 +6,7 @@ import itertools
 import math
 
 from . import workload
-from .history import began
+from .history import began, contents
 from .reference import Reference, bytes_allowed, live_rows, stored_updates_allowed
 
 # The longest that anything here keeps history is `retain`, or a stalled reader, and then 15 s for a failure.
@@ -15,7 +15,10 @@ SMALL_TABLES_UPDATES = 100_000
 
 
 def answers_equal_recomputation(history):
-    """Every answer, and every subscriber's sum at every time, is its query over the writes up to that time."""
+    """Every answer, and every subscriber's sum at every time, is its query over the writes up to that time.
+
+    A meaning may depend on that `{time}`, or on the `{version}` in its first column. One that is no query has its own check.
+    """
     times, receipts = history.batch_times(), history.receipt_times()
     steps, horizon = [], math.inf
     for sent in history.of("sent"):
@@ -35,26 +38,13 @@ def answers_equal_recomputation(history):
             reference.apply(event["table"], event["rows"])
         elif event["kind"] == "transaction":
             reference.run(event["statements"])
-        else:
-            got = add_changes(sums, event) if event["kind"] == "changes" else count_rows(event["rows"])
-            if got != (expected := reference.answer(event["meaning"])):
+        elif event["meaning"].startswith("SELECT"):
+            got = contents(sums, event)
+            meaning = event["meaning"].format(time=time, version=next(iter(got), [0])[0])
+            if got != (expected := reference.answer(meaning)):
                 wrong = [(row, got.get(row, 0), expected.get(row, 0)) for row in got.keys() | expected.keys()]
                 wrong = [each for each in wrong if each[1] != each[2]]
                 yield event, f"{len(wrong)} rows differ. As (row, count, right count): {wrong[:6]}"
-
-
-def count_rows(rows):
-    return dict(collections.Counter(map(tuple, rows)))
-
-
-def add_changes(sums, event):
-    if event["snapshot"]:
-        sums[event["client"]] = {}
-    contents = sums.setdefault(event["client"], {})
-    for *row, diff in event["rows"]:
-        if count := contents.pop(tuple(row), 0) + diff:
-            contents[tuple(row)] = count
-    return contents
 
 
 def batches_take_effect_once_in_order(history):
@@ -66,6 +56,8 @@ def batches_take_effect_once_in_order(history):
             yield ack, "it answers another batch than the next one sent"
         elif key in first and (ack["time"], ack["duplicate"]) != (first[key], True):
             yield ack, f"the batch had already been acknowledged at {first[key]}"
+        elif ack["duplicate"] and ack.get("first"):
+            yield ack, "it had never been sent before"
         elif ack["time"] < first.get((ack["client"], ack["seq"] - 1), 0):
             yield ack, "it took effect before the batch before it"
         first.setdefault(key, ack["time"])

@@ -251,8 +251,8 @@ def bulk(random, _producer, lot_rows=8_000, life=4, hot=lambda number: number //
         yield list(rows), pa.concat_batches(batches)
 
 
-def stuffing(diff, lot_rows=100_000):
-    for number in itertools.count(1):
+def stuffing(diff, lot_rows=100_000, first=1):
+    for number in itertools.count(first):
         row, batch = lot(0, number, lot_rows, diff)
         yield [row], batch
 

@@ -8,6 +8,7 @@ import pyarrow.flight as flight
 
 from . import workload
 from .client import DISCONNECTED, FAILURES, PATIENT_S, Client, deadline, hang_up
+from .liveness import SERVICE_S
 
 STREAM_S = 2
 WINDOW = 4
@@ -94,10 +95,11 @@ class Producer(Client):
     def exchange(self, writer, acks, batches):
         self.begin()
         sent_s = self.start_s
+        offered = self.offered
         for seq, batch in batches:
             self.put(writer, seq, batch)
         for seq, _ in batches:
-            self.note("ack", expected=seq, sent=sent_s, **self.take_ack(writer, acks))
+            self.note("ack", expected=seq, sent=sent_s, first=seq > offered, **self.take_ack(writer, acks))
             self.begin()
             if self.unanswered and self.unanswered[0][0] == seq:
                 self.remembered.append(self.unanswered[0])
@@ -184,6 +186,31 @@ class Teller(Client):
         with deadline(PATIENT_S, lambda: hang_up(connection)):
             with connection.cursor().copy("COPY receipts FROM STDIN") as rows:
                 rows.write_row([receipt])
+
+
+class Administrator(Client):
+    """Sends each statement until it is confirmed. It does not hang up on a paused node, which might run it later."""
+
+    def __init__(self, name, record, nodes, seed, tables):
+        """`tables` is a lock that keeps changes of tables apart from dumps, which they would end."""
+        super().__init__(name, record, nodes, seed)
+        self.tables = tables
+
+    def insist(self, sql):
+        """Says whether it was confirmed before the client was stopped."""
+        while not self.stopping.wait(0.2):
+            self.node = self.choose_node()
+            with self.attempt("transaction", sql=sql), contextlib.closing(self.nodes.postgres(self.node)) as connection:
+                self.execute(connection, sql, SERVICE_S)
+                return True
+        return False
+
+    def change_tables(self, sql):
+        with self.tables:
+            is_confirmed = self.insist(sql)
+        # The lock is not fair, so this gives the others their turn.
+        self.stopping.wait(0.05)
+        return is_confirmed
 
 
 class Builder(Client):

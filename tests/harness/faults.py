@@ -29,20 +29,30 @@ class Audit(contextlib.ExitStack):
         self.compaction = False
 
     def __enter__(self):
-        self.enter_context(self.recorder)
-        self.serve(WARM_UP_S)
+        try:
+            self.start()
+        except BaseException:
+            self.close_clients()
+            raise
         return self
 
     def __exit__(self, failure, *_):
         try:
             if not failure:
-                self.recorder.finish(self.compaction)
+                self.finish()
         finally:
             self.close_clients()
         events = audit.load(self.path)
         print(self.path, audit.summarize(events))
         violations = "\n".join(map(str, audit.check(events)))
         assert not violations, violations
+
+    def start(self):
+        self.enter_context(self.recorder)
+        self.serve(WARM_UP_S)
+
+    def finish(self):
+        self.recorder.finish(self.compaction)
 
     def close_clients(self):
         super().__exit__(None, None, None)

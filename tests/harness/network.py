@@ -16,6 +16,7 @@ import pytest
 from .cluster import ROOT, require
 
 INSIDE = "DELTRIE_TEST_IN_NAMESPACE"
+CLIENTS_HOST = "10.0.0.254"
 UNSHARE = ["unshare", "--map-root-user", "--net", "--mount"]
 
 
@@ -85,7 +86,7 @@ class Network:
         commands = [
             "link set lo up",
             "link add hub type bridge",
-            "address add 10.0.0.254/24 dev hub",
+            f"address add {CLIENTS_HOST}/24 dev hub",
             "link set hub up",
         ]
         shell("ip", "-batch", "-", input="\n".join(commands))
