@@ -10,7 +10,7 @@ import re
 import shutil
 import subprocess
 
-import pyarrow.flight as flight
+from pyarrow import flight
 
 from . import workload
 from .client import rows_of, ticket

@@ -24,7 +24,7 @@ class Prober(Client):
                 with deadline(PATIENT_S, lambda: hang_up(connection)):
                     rows = connection.execute(sql, [workload.COUNTER], prepare=True).fetchall()
                 self.note("probe", rows=rows)
-        counts = re.findall(rb"^deltrie_lookups_total\S* (\d+)", self.nodes.get(self.node, "/metrics") or b"", re.M)
+        counts = re.findall(rb"^deltrie_lookups_total\S* (\d+)", self.nodes.get(self.node, "/metrics") or b"", re.MULTILINE)
         if any(map(int, counts)):
             self.record.meet("the short path")
 

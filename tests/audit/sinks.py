@@ -26,11 +26,13 @@ class DestinationReader(Client):
         self.time = 0
 
     def step(self):
-        with contextlib.suppress(psycopg.OperationalError, psycopg.errors.UndefinedTable):
-            with psycopg.connect(self.url, autocommit=True) as connection:
+        with (
+            contextlib.suppress(psycopg.OperationalError, psycopg.errors.UndefinedTable),
+            psycopg.connect(self.url, autocommit=True) as connection,
+        ):
+            self.look(connection)
+            while not self.stopping.wait(0.2):
                 self.look(connection)
-                while not self.stopping.wait(0.2):
-                    self.look(connection)
 
     def look(self, connection):
         rows = connection.execute("SELECT time, b.* FROM deltrie_sinks LEFT JOIN balances b ON true").fetchall()
