@@ -13,7 +13,6 @@ import collections
 import contextlib
 import json
 import os
-import shutil
 import subprocess
 import sys
 import time
@@ -22,7 +21,7 @@ from pathlib import Path
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 
 from audit.lingering import PRODUCER_IDLE_S
-from harness import BINARY, Cluster
+from harness import Cluster, builds
 from harness.everything import FullAudit
 from harness.faults import Audit, damage, files, pausing, saved, tear, with_slow_disk_switch
 from harness.network import INSIDE, UNSHARE, Network
@@ -74,7 +73,7 @@ class Schedule:
         if self.network:
             scenarios += [self.partition, self.partitions_in_a_checkpoint, self.failures_around_a_distant_node]
         if isinstance(self.run, FullAudit):
-            scenarios += [self.failure_in_an_upgrade, self.failures_on_both_sides, self.failure_in_a_reload]
+            scenarios += [self.failures_in_an_upgrade, self.failures_on_both_sides, self.failure_in_a_reload]
         until = time.monotonic() + seconds
         while True:
             for scenario in self.random.sample(scenarios, len(scenarios)):
@@ -238,6 +237,9 @@ class Schedule:
     def all_fail_as_a_new_node_comes_and_goes(self):
         self.run.recorder.fault("add a node")
         new = self.run.cluster.add_node()
+        if new.binary != self.nodes[0].binary:
+            new.binary = self.nodes[0].binary
+            new.restart()
         self.run.recorder.add_node(new.address)
         self.wait_up_to(3)
         self.all_fail()
@@ -331,28 +333,22 @@ class Schedule:
             self.interrupt(*self.random.choice([[self.random.choice(self.nodes)], self.nodes]))
             self.wait_up_to(1.5)
 
-    def upgrade(self, meanwhile=lambda: None):
-        """One node at a time, to another build or back. `meanwhile` is called while the builds are mixed."""
-        other = self.run.cluster.dir.resolve() / "other-build"
-        if not other.exists():
-            with open(shutil.copy(BINARY, other), "ab") as program:
-                program.write(b"\0")
-        binary = other if self.nodes[0].binary == BINARY else BINARY
+    def failures_in_an_upgrade(self):
+        """One while the builds are mixed, and one about when the version is raised. Later turns only restart each node."""
+        binary = self.run.cluster.dir.resolve() / "other-build"
+        if not binary.exists():
+            builds.with_next_version(binary)
         for index, node in enumerate(self.random.sample(self.nodes, len(self.nodes))):
+            self.run.repaired()
             self.run.recorder.fault(f"upgrade {node.address}")
             node.binary = binary
             node.restart()
-            self.run.repaired()
-            if index == 0:
-                meanwhile()
-
-    def failure_in_an_upgrade(self):
-        def fail():
-            self.interrupt(self.any_node())
-            self.until_repaired()
-
-        self.until_repaired()
-        self.upgrade(fail)
+            if index in (0, len(self.nodes) - 1):
+                self.run.cluster.wait_ready()
+                self.wait_up_to(3)
+                self.interrupt(self.any_node())
+        self.run.repaired()
+        self.run.await_upgraded_views()
 
     def failures_on_both_sides(self):
         """Of the sources and the sinks."""

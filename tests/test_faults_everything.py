@@ -44,9 +44,8 @@ def late_transaction(events, begin, *seen):
 
 @caught_by("answers_equal_recomputation")
 def an_enum_sorts_as_text(events):
-    pick(events, "answer", lambda it: "delivered" in str(it["rows"]), meaning=parcels.VIEWS["furthest"][1])["rows"] = [
-        [depot, "sent"] for depot in range(8)
-    ]
+    for row in last_answer(events, "furthest")["rows"]:
+        row[1] = "sent"
 
 
 @caught_by("answers_equal_recomputation")
@@ -149,6 +148,11 @@ def one_shard_switches_early(events):
     first_answer(events, "replaced")["rows"][0][0] += 1
 
 
+@caught_by("an_upgrade_changes_a_view_at_one_time")
+def a_row_of_the_old_build_stays(events):
+    last_answer(events, "capital_entries")["rows"][0][0] = 0
+
+
 @caught_by("a_postgres_source_shows_one_commit")
 def half_an_upstream_transaction_is_seen(events):
     last_answer(events, "books")["rows"][0][0] -= 1
@@ -201,7 +205,7 @@ def test_every_promise_holds_with_everything_at_once_and_every_forgery_is_caught
         schedule = Schedule(run, copies=3, memory_mib=SPILLING_MIB)
         run.serve(3)
         schedule.failures_on_both_sides()
-        schedule.failure_in_an_upgrade()
+        schedule.failures_in_an_upgrade()
         schedule.all_fail()
     for forge, check in FORGERIES.items():
         with subtests.test(forge.__name__):

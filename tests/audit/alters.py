@@ -1,4 +1,4 @@
-"""A client that alters tables and replaces a view while others use them, and the check that each switch is at one time."""
+"""A client that alters tables and replaces a view while others use them, and the checks that views switch at one time."""
 
 import bisect
 
@@ -10,16 +10,28 @@ BOTH = "(SELECT depot, weight + {0} AS weight FROM parcels UNION ALL SELECT depo
 QUERY = "SELECT {version} AS version, depot, count(*) AS n, sum(weight) AS total FROM {rows} GROUP BY depot"
 # Each row says which version of the view it is from. The checker fills that in.
 MEANING = QUERY.format(version="{version}", rows=BOTH.format("{version}"))
-QUESTIONS = {"SELECT * FROM replaced": MEANING}
+# In the build that rehearses the next version, `initcap` gives only capitals. The second table is also being altered.
+CAPITALS = {"entries": "account", "scans": "depot"}
+BY_VERSION = "SELECT {} AS version, {key}, count(*) AS n FROM {table} WHERE {key} IS NOT NULL GROUP BY 1, 2"
+UPGRADED = {
+    f"SELECT * FROM capital_{table}": BY_VERSION.format("{version} + 0", table=table, key=key)
+    for table, key in CAPITALS.items()
+}
+QUESTIONS = {"SELECT * FROM replaced": MEANING} | UPGRADED
+
+
+def definitions():
+    yield from steps(0)
+    for table, key in CAPITALS.items():
+        version = f"(initcap('ab' || {key}::text) LIKE 'AB%')::int"
+        yield f"CREATE MATERIALIZED VIEW capital_{table} AS {BY_VERSION.format(version, table=table, key=key)}"
 
 
 def steps(version):
     """Each version of the view reads a new column, which the producers know nothing of."""
-    default = min(version, 15)
-    column = f"added_{default}"
+    column = f"added_{version}"
     for table in parcels.TABLES:
-        yield f"ALTER TABLE {table} ADD COLUMN IF NOT EXISTS {column} INTEGER NOT NULL DEFAULT {default}"
-    column += f" + {version - default}"
+        yield f"ALTER TABLE {table} ADD COLUMN IF NOT EXISTS {column} INTEGER NOT NULL DEFAULT {version}"
     yield "CREATE OR REPLACE MATERIALIZED VIEW replaced AS " + QUERY.format(version=version, rows=BOTH.format(column))
 
 
@@ -32,23 +44,38 @@ class Alterer(Administrator):
         self.record.add("replacing", self.name, version=self.version)
         if all(map(self.change_tables, steps(self.version))):
             self.record.add("replaced", self.name, version=self.version, outcome="committed")
+            for table in parcels.TABLES:
+                self.change_tables(f"ALTER TABLE {table} DROP COLUMN IF EXISTS added_{self.version - 1}")
 
 
-def a_view_is_replaced_at_one_time(history):
-    """No time has two versions, or an older one than an earlier time. A version is read from when it is confirmed."""
-    sent = [event["end"] for event in history.of("replacing")]
-    confirmed = [event["end"] for event in history.of("replaced")]
+def switches_at_one_time(readings):
+    """No time has two versions, or an older one than an earlier time."""
     last_time = last_version = 0
-    for event, rows in history.readings(MEANING):
+    for event, rows in readings:
         for version in sorted({row[0] for row in rows}):
             if version < last_version or (event["time"] == last_time and version != last_version):
                 yield event, f"it has version {version}, and {last_time} had {last_version}"
-            if version > bisect.bisect_left(sent, event["end"]):
-                yield event, f"nobody had asked for version {version}"
-            if history.is_of_the_present(event) and version < bisect.bisect_left(confirmed, began(event)):
-                yield event, f"version {version} had been replaced"
             last_time = event["time"]
             last_version = version
 
 
-CHECKS = [a_view_is_replaced_at_one_time]
+def a_view_is_replaced_at_one_time(history):
+    """That is after it was asked for, and before it was confirmed."""
+    sent = [event["end"] for event in history.of("replacing")]
+    confirmed = [event["end"] for event in history.of("replaced")]
+    yield from switches_at_one_time(history.readings(MEANING))
+    for event, rows in history.readings(MEANING):
+        for version in {row[0] for row in rows}:
+            if version > bisect.bisect_left(sent, event["end"]):
+                yield event, f"nobody had asked for version {version}"
+            if history.is_of_the_present(event) and version < bisect.bisect_left(confirmed, began(event)):
+                yield event, f"version {version} had been replaced"
+
+
+def an_upgrade_changes_a_view_at_one_time(history):
+    """A restored cluster computes its views by its own version, so its answers are left out."""
+    for meaning in UPGRADED.values():
+        yield from switches_at_one_time(each for each in history.readings(meaning) if "as_of" not in each[0])
+
+
+CHECKS = [a_view_is_replaced_at_one_time, an_upgrade_changes_a_view_at_one_time]

@@ -3,6 +3,7 @@
 import contextlib
 import itertools
 import random
+import subprocess
 import threading
 
 import psycopg
@@ -10,7 +11,7 @@ from audit import alters, commands, intruder, lists, lookups, parcels, reuse, si
 from audit.readers import Follower, Reader
 from audit.writers import Producer
 
-from .cluster import BINARY, HOST, Cluster, deltrie
+from .cluster import BINARY, HOST, Cluster, eventually
 from .faults import Audit
 from .kafka import Broker
 from .network import CLIENTS_HOST
@@ -45,7 +46,7 @@ class FullAudit(Audit):
             self.recorder.add_readers(Follower(f"subscriber-{sql.split()[-1]}", *self.shared, sql, questions[sql]))
 
     def add_sql_clients(self):
-        self.recorder.define([*parcels.DEFINITIONS, *alters.steps(0), *lists.DEFINITIONS])
+        self.recorder.define([*parcels.DEFINITIONS, *alters.definitions(), *lists.DEFINITIONS])
         for table in parcels.TABLES:
             batches = getattr(parcels, table)(random.Random(f"{self.recorder.seed} {table} rows"))
             self.recorder.add_writers(Producer(table, *self.shared, table, batches, 0.2))
@@ -87,6 +88,12 @@ class FullAudit(Audit):
         self.recorder.add_writers(alters.Alterer("alterer", *administrator), reuse.Remaker("remaker", *administrator))
         self.recorder.add_writers(intruder.Revoker("revoker", *administrator))
 
+    def await_upgraded_views(self):
+        def are_upgraded():
+            return all(row[0] for sql in alters.UPGRADED for row in self.cluster[0].sql(sql))
+
+        eventually(are_upgraded, what="the next version's rows")
+
     def finish(self):
         if self.recorder.stop_load():
             for what in ("spilled rows", "tails", "the short path"):
@@ -118,9 +125,10 @@ class FullAudit(Audit):
     def restore(self, time, arguments):
         cluster = Cluster(self.cluster.dir / f"{arguments[0]}-{time}", nodes=1, flags=["--copies", 1])
         try:
+            cluster[0].binary = self.cluster[0].binary
+            cluster[0].restart()
             address = cluster.wait_ready()[0].address
-            done = deltrie(*arguments, "--at", address)
-            assert done.returncode == 0, done.stderr
+            subprocess.run([cluster[0].binary, *map(str, arguments), "--at", address], timeout=commands.COMMAND_S, check=True)
             commands.record_restored(self.recorder.record, self.recorder.nodes, address, time, self.recorder.questions)
         finally:
             cluster.stop()
