@@ -26,7 +26,7 @@ use datafusion::logical_expr::{AggregateUDF, Operator, WindowFrame, WindowFrameU
 use repr::SqlType;
 
 pub use decorrelate::Dependent;
-pub use weigh::{Counts, Terms, add_up};
+pub use weigh::{Counts, Terms, Weight, add_up};
 
 use crate::Relation;
 use crate::scalar::{Column, Columns, Scalar, build};

@@ -21,6 +21,8 @@ pub struct Read {
     pub columns: Option<Vec<usize>>,
     /// Whether a count that overflows is given as several updates, and not as an error.
     pub splits_counts: bool,
+    /// Whether the updates of a row whose times are made equal may be given apart.
+    pub may_repeat_rows: bool,
     /// Whether neighbouring updates that cancel in `columns` may be left out.
     pub skips_cancelling: bool,
     /// Whether the updates of a staged write count from their own times, as they do for its writer.
@@ -44,6 +46,7 @@ impl Read {
             key_hashes: HashRanges::all(),
             columns: None,
             splits_counts: false,
+            may_repeat_rows: false,
             skips_cancelling: false,
             sees_staged: false,
             staged: StagedSpans::default(),

@@ -23,9 +23,9 @@ impl Snapshot {
         self.runs.iter().any(|run| run.tally.negatives > 0)
     }
 
-    /// Updates that add up to the contents at `time`. A row may come several times, and their times mean nothing.
+    /// Updates that add up to the contents at `time`. A row may come several times.
     pub fn terms(&self, time: Time, columns: &[usize]) -> impl Iterator<Item = Result<Updates>> + use<> {
-        let read = Read { splits_counts: true, ..Read::history(Time::MIN, time).project(columns) };
+        let read = Read { splits_counts: true, may_repeat_rows: true, ..Read::contents(time).project(columns) };
         self.each_run(&read).into_iter().flat_map(move |run| run.read(read.clone()))
     }
 
@@ -37,7 +37,7 @@ impl Snapshot {
         share: usize,
         mut keep: impl FnMut(&Updates) -> Option<BooleanBuffer>,
     ) -> Option<Self> {
-        let read = Read::all().project(columns);
+        let read = Read::contents(Time::MAX).project(columns);
         let mut room = self.stored_updates(&read) / share;
         let mut picked = Vec::new();
         let mut sift = |mut run: Run| {

@@ -16,7 +16,7 @@ use std::task::{Poll, ready};
 use arrow::array::RecordBatch;
 use datafusion::common::runtime::JoinSetTracer;
 use datafusion::common::utils::memory::get_record_batch_memory_size;
-use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
+use datafusion::execution::memory_pool::{MemoryConsumer, MemoryLimit, MemoryReservation};
 use futures::future::{BoxFuture, poll_fn};
 use futures::{FutureExt, StreamExt, stream};
 
@@ -34,6 +34,8 @@ const SPARE_BYTES: usize = 256 << 10;
 /// Work that is refused memory may allocate this much more, once. It then mostly ends at a check, and otherwise unwinds
 /// from the loop that is greedy, and not from whatever happened to come next, such as a library's first use of a static.
 const OVERDRAFT_BYTES: usize = 256 << 10;
+/// Memory is plentiful while statements have no more than their limit divided by this.
+const PLENTIFUL_SHARE: usize = 32;
 
 thread_local! {
     static METER: RefCell<Option<Meter>> = const { RefCell::new(None) };
@@ -312,6 +314,15 @@ impl Kept {
         };
         let memory = self.0.get_or_insert_with(|| MemoryConsumer::new("kept").register(&resources.memory));
         heap::unlimited(|| memory.try_resize(bytes.min(isize::MAX as usize / 2))).map_err(|_| out_of_memory())
+    }
+
+    /// For memory that only makes work quicker. It is granted while statements have little of what they may.
+    pub fn resize_if_plentiful(&mut self, bytes: usize) -> bool {
+        let is_plentiful = RESOURCES.get().is_none_or(|resources| match resources.memory.memory_limit() {
+            MemoryLimit::Finite(limit_bytes) => resources.memory.reserved() + bytes <= limit_bytes / PLENTIFUL_SHARE,
+            MemoryLimit::Infinite | MemoryLimit::Unknown => true,
+        });
+        is_plentiful && self.resize(bytes).is_ok()
     }
 
     pub fn of(bytes: usize) -> Result<Self> {

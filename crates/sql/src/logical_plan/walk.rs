@@ -45,7 +45,7 @@ macro_rules! parts {
 
 impl Tree {
     parts!(pub(crate) inputs, scalars, iter);
-    parts!(pub(super) inputs_mut, scalars_mut, iter_mut, mut);
+    parts!(pub(crate) inputs_mut, scalars_mut, iter_mut, mut);
 
     /// Changes every expression in the tree.
     pub fn rewrite(&mut self, change: &impl Fn(&Scalar) -> Scalar) {

@@ -132,7 +132,7 @@ impl Tree {
 }
 
 impl Aggregate {
-    fn is_linear(&self) -> bool {
+    pub fn is_linear(&self) -> bool {
         matches!(self.function, Aggregator::Count | Aggregator::Sum) && !self.distinct
     }
 }
@@ -275,7 +275,8 @@ impl Sums<'_> {
     }
 }
 
-struct Weight(Scalar);
+/// The terms of rows that each stand for so many.
+pub struct Weight(pub Scalar);
 
 impl Terms for Weight {
     fn counted(&mut self, _: &mut Ids, value: Option<&Scalar>) -> Scalar {
@@ -290,7 +291,7 @@ impl Terms for Weight {
     /// A float's product would be rounded, so its weight goes beside it.
     fn summed(&mut self, _: &mut Ids, value: &Scalar) -> Vec<Scalar> {
         let (wide, whole) = match value.data_type() {
-            SqlType::Float64 | SqlType::Numeric => return vec![value.clone(), self.0.clone()],
+            SqlType::Float64 | SqlType::Numeric | SqlType::Bytea => return vec![value.clone(), self.0.clone()],
             SqlType::Decimal(29.., scale) | SqlType::WideDecimal(_, scale) => {
                 (SqlType::WideDecimal(76, scale), SqlType::WideDecimal(19, 0))
             }

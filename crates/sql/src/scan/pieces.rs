@@ -10,7 +10,7 @@ use arrow::buffer::BooleanBuffer;
 use arrow::datatypes::SchemaRef;
 use dataflow::PieceRows;
 use datafusion::logical_expr::Operator;
-use repr::Time;
+use repr::{SqlType, Time};
 use trace::{Read, Snapshot, Updates};
 
 use super::Scan;
@@ -37,8 +37,6 @@ struct Sieve {
 impl Sieve {
     /// The last is to be tried first. One equality often keeps so few rows that to test the others would only cost more.
     fn all_of(scan: &Scan) -> Result<Vec<Self>> {
-        // One on text may be slow, and there are more updates than rows.
-        let is_quick = |it: &Scalar| it.columns().iter().all(|column| column.data_type.arrow().is_primitive());
         let mut conditions = scan.request.filter.conjuncts();
         conditions.retain(|it| !scan.uses_count(it) && !it.is_volatile() && (!it.can_fail() || is_quick(it)));
         let is_equality = |condition: &&Scalar| {
@@ -64,6 +62,11 @@ impl Sieve {
     }
 }
 
+/// An expression of text may be slow, and there are more updates than rows.
+fn is_quick(scalar: &Scalar) -> bool {
+    scalar.columns().iter().all(|column| column.data_type.arrow().is_primitive())
+}
+
 fn where_true(tests: &BooleanArray) -> BooleanBuffer {
     tests.nulls().map_or_else(|| tests.values().clone(), |valid| tests.values() & valid.inner())
 }
@@ -76,8 +79,10 @@ pub struct Lane {
     /// The arrangement's column by which a summary ranks rows first, if it is one.
     ranked_column: Option<usize>,
     summarizer: Option<Box<dyn Summarizer>>,
-    /// Whether it gives the same for any updates that add up to the rows.
+    /// Whether it gives the same for any updates that add up to the rows, unless it fails for one.
     is_linear: bool,
+    /// Whether to try it on all updates costs less than to merge them.
+    is_arithmetic: bool,
     cannot_fail: bool,
     wants_only_negative: bool,
 }
@@ -86,9 +91,12 @@ impl Lane {
     pub fn new(scan: Arc<Scan>, time: Time) -> Result<Self> {
         let request = &scan.request;
         let ranked = request.summary.as_ref().and_then(|summary| request.outputs[summary.first_key()?].1.as_column());
-        let cannot_fail = !request.filter.can_fail() && !request.outputs.iter().any(|(_, output)| output.can_fail());
+        let scalars = || request.outputs.iter().map(|(_, output)| output).chain([&request.filter]);
+        let cannot_fail = !scalars().any(Scalar::can_fail);
+        let mut is_long = |part: &Scalar| part.data_type() != SqlType::Boolean && !part.data_type().arrow().is_primitive();
         Ok(Self {
-            is_linear: request.summary.as_ref().is_some_and(|summary| summary.is_linear()) && cannot_fail,
+            is_linear: request.summary.as_ref().is_some_and(|summary| summary.is_linear()),
+            is_arithmetic: scalars().all(|scalar| !scalar.any(&mut is_long)),
             cannot_fail,
             wants_only_negative: request.filter.conjuncts().first() == Some(&scan.count_is_negative()),
             sieves: Sieve::all_of(&scan)?,
@@ -101,7 +109,7 @@ impl Lane {
 
     /// What to [`Self::apply`] the scan to, for one piece.
     pub fn open(&mut self, piece: PieceRows) -> Cursor {
-        let (rows, may_sift) = match piece {
+        let (rows, is_small) = match piece {
             PieceRows::Merged(cursor) => return cursor,
             PieceRows::Small(rows) => (rows, true),
             PieceRows::Large(rows) => (rows, false),
@@ -111,12 +119,18 @@ impl Lane {
             return Box::new(std::iter::empty());
         }
         // A summary's only condition on counts is that they are positive.
-        if self.is_linear || self.summarizer.is_some() && !rows.has_retractions() {
+        let is_exact = self.summarizer.is_some() && !rows.has_retractions();
+        if is_exact || self.is_linear && (self.cannot_fail || is_small && self.fails_for_no_update(&rows)) {
             return Box::new(rows.terms(self.time, columns));
         }
         let columns = columns.to_vec();
-        let sifted = may_sift.then(|| self.sift(&rows)).flatten();
+        let sifted = is_small.then(|| self.sift(&rows)).flatten();
         Box::new(sifted.unwrap_or(rows).read(Read::contents(self.time).project(columns)))
+    }
+
+    fn fails_for_no_update(&self, rows: &Snapshot) -> bool {
+        let is_harmless = |updates: trace::Result<Updates>| updates.is_ok_and(|it| self.scan.select(&it).is_ok());
+        self.is_arithmetic && rows.terms(self.time, self.scan.columns()).all(is_harmless)
     }
 
     fn sift(&mut self, rows: &Snapshot) -> Option<Snapshot> {

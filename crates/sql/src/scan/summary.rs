@@ -3,6 +3,7 @@
 //! The query aggregates or sorts the summaries again. So it does not matter how the rows are shared out among summaries, or how
 //! often one is cut short, and each takes bounded memory.
 
+mod dense;
 mod groups;
 mod packed;
 mod top;
@@ -21,8 +22,9 @@ const MAX_BYTES: usize = 2 << 20;
 /// Positions are among the scan's outputs.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Summary {
-    /// The first `keys` outputs, and then the `partials`. Each row counts once.
-    Groups { keys: usize, partials: Vec<Partial> },
+    /// The first `keys` outputs, and then the `partials`. Each row counts once. If groups `may_cancel`, those of retracted rows may be
+    /// given too, with partials that add up to zero.
+    Groups { keys: usize, partials: Vec<Partial>, may_cancel: bool },
     /// The same columns. Each of `order` says whether it descends, and whether NULLs come first.
     Top { order: Vec<(usize, bool, bool)>, limit: usize },
 }
@@ -46,7 +48,7 @@ pub trait Summarizer: Send {
         Ok(None)
     }
     /// Whether it is time to [`Self::take`].
-    fn is_full(&self) -> bool;
+    fn is_full(&mut self) -> bool;
     /// The summary of what has been added since the last call.
     fn take(&mut self) -> Result<RecordBatch>;
 }
@@ -55,7 +57,7 @@ impl Summary {
     /// Whether the summaries of a row's updates add up to that of the row.
     pub fn is_linear(&self) -> bool {
         let is_linear = |partial: &Partial| matches!(partial, Partial::Count(_) | Partial::Sum(_));
-        matches!(self, Self::Groups { partials, .. } if partials.iter().all(is_linear))
+        matches!(self, Self::Groups { partials, may_cancel: true, .. } if partials.iter().all(is_linear))
     }
 
     /// The output that rows are ranked by first.
@@ -67,7 +69,7 @@ impl Summary {
     pub fn types(&self, outputs: &[SqlType]) -> Option<Vec<SqlType>> {
         match self {
             Self::Top { order, .. } => order.iter().all(|(key, ..)| *key < outputs.len()).then(|| outputs.to_vec()),
-            Self::Groups { keys, partials } => {
+            Self::Groups { keys, partials, .. } => {
                 let keys = outputs.get(..*keys)?.iter().cloned().map(Some);
                 keys.chain(partials.iter().map(|partial| partial.data_type(outputs))).collect()
             }
@@ -77,7 +79,7 @@ impl Summary {
     /// `rows` and `summary` are the signed schemas of what goes in and what comes out.
     pub fn start(&self, rows: &SchemaRef, summary: &SchemaRef) -> Result<Box<dyn Summarizer>> {
         Ok(match self {
-            Self::Groups { keys, partials } => Box::new(groups::Groups::new(*keys, partials, rows, summary)?),
+            Self::Groups { keys, partials, .. } => Box::new(groups::Groups::new(*keys, partials, rows, summary)?),
             Self::Top { order, .. } if order.is_empty() => return Err(Error::internal("a top has no order")),
             Self::Top { order, limit } => Box::new(top::Top::new(order, *limit, summary)),
         })

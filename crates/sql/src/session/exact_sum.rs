@@ -61,7 +61,9 @@ impl Sum {
                 }
                 None => self.total.add_numeric(values.as_string::<i32>().value(row), times),
             }
-            self.terms = self.terms.saturating_add(times);
+            // A partial sum's weight does not say how many terms it has.
+            let is_partial = values.as_binary_opt::<i32>().is_some();
+            self.terms = self.terms.saturating_add(if is_partial { sign } else { times });
         }
         Ok(())
     }

@@ -22,7 +22,7 @@ use repr::SqlType;
 
 use super::source::{Negative, Scanned};
 use super::stage::Stage;
-use super::summarize::Selection;
+use super::summarize::{Grouping, Selection};
 use super::{exact_sum, self_sorting};
 use crate::bind::Bound;
 use crate::functions::Internal;
@@ -205,9 +205,10 @@ impl<'a> Executor<'a> {
             Tree::Reduce { input, keys, aggregates } => {
                 // As in a view, an aggregate that is not needed has no say in which counts cancel.
                 let wanted = Vec::from_iter(aggregates.iter().filter(|(column, _)| needed.contains(column)).cloned());
-                let selection = Selection::of(self.catalog, self.source.as_ref(), input);
-                let reduced = selection.map(|rows| rows.reduced(keys, &wanted, self.counts, &mut self.ids));
-                if let Some(reduced) = reduced.transpose()?.flatten() {
+                let Self { catalog, counts, .. } = *self;
+                let source = self.source.as_ref();
+                let grouping = Grouping { catalog, source, input, keys: keys.clone(), aggregates: wanted.clone(), counts };
+                if let Some(reduced) = grouping.by_owners(&mut self.ids)? {
                     return self.lower(&reduced, needed);
                 }
                 let mut weighed = Tree::clone(input).reduce(keys.clone(), wanted.clone());

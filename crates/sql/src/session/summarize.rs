@@ -1,5 +1,7 @@
 //! Has the owners aggregate or rank the rows of one relation, so that the query reads their [`Summary`] in place of the rows.
 
+mod groups;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -7,10 +9,11 @@ use datafusion::catalog::streaming::StreamingTable;
 use repr::SqlType;
 
 use super::source::{Negative, Scanned};
-use crate::logical_plan::{Aggregate, Aggregator, Counts, Ids, Order, Origin, Terms, Tree};
+use crate::logical_plan::{Ids, Order, Origin, Tree};
 use crate::scalar::{Column, Columns, Op, Scalar, builtin, schema_of};
-use crate::scan::summary::{Partial, Summary};
+use crate::scan::summary::Summary;
 use crate::{Catalog, Relation, Result, Scan, Source};
+pub use groups::Grouping;
 
 /// Each thread of each owner sends up to so many rows.
 const MAX_TOP_ROWS: usize = 10_000;
@@ -25,13 +28,6 @@ pub struct Selection<'a> {
     columns: &'a [Column],
     predicates: &'a [Scalar],
     computed: BTreeMap<Column, Scalar>,
-}
-
-/// The aggregates that the owners are to compute, each with the column that gives it.
-struct Partials {
-    outputs: Vec<Scalar>,
-    partials: Vec<(Column, Partial)>,
-    is_possible: bool,
 }
 
 impl<'a> Selection<'a> {
@@ -53,38 +49,6 @@ impl<'a> Selection<'a> {
             predicates,
             computed: computed.iter().cloned().collect(),
         })
-    }
-
-    /// A tree with the same rows as a `Reduce` of this has, unless the owners can't do a part of it.
-    pub fn reduced(
-        &self,
-        keys: &[(Column, Scalar)],
-        aggregates: &[(Column, Aggregate)],
-        counts: Counts,
-        ids: &mut Ids,
-    ) -> Result<Option<Tree>> {
-        let has_partials = |(_, each): &(Column, Aggregate)| match each.function {
-            _ if each.distinct || each.args.len() > 1 => false,
-            Aggregator::Count | Aggregator::Sum => true,
-            Aggregator::Min | Aggregator::Max => counts == Counts::Positive,
-            Aggregator::Other(..) => false,
-        };
-        if !aggregates.iter().all(has_partials) || keys.is_empty() && aggregates.is_empty() {
-            return Ok(None);
-        }
-        let key_columns = Vec::from_iter(keys.iter().map(|(column, _)| ids.copy(column)));
-        let outputs = keys.iter().map(|(_, key)| key.clone()).collect();
-        let mut partials = Partials { outputs, partials: Vec::new(), is_possible: true };
-        let same_keys =
-            keys.iter().zip(&key_columns).map(|((column, _), own)| (column.clone(), own.scalar())).collect();
-        let (sums, results) = crate::logical_plan::add_up(ids, &mut partials, keys.is_empty(), aggregates.to_vec());
-        let (columns, kinds): (Vec<_>, Vec<_>) = partials.partials.into_iter().unzip();
-        let summary = Summary::Groups { keys: keys.len(), partials: kinds };
-        if !partials.is_possible {
-            return Ok(None);
-        }
-        let rows = self.summarized(partials.outputs, summary, [key_columns, columns].concat(), Negative::Kept, ids)?;
-        Ok(rows.map(|rows| results.of(rows.reduce(same_keys, sums))))
     }
 
     /// A tree with the `needed` columns of at least the first `limit` rows. No negative count may matter.
@@ -134,38 +98,4 @@ fn can_be_sent(scalar: &Scalar) -> bool {
         _ => false,
     };
     crate::can_be_stored(&scalar.data_type().arrow()) && !scalar.any(is_local) && postcard::to_stdvec(scalar).is_ok()
-}
-
-impl Partials {
-    fn column(&mut self, ids: &mut Ids, value: Option<&Scalar>, partial: impl Fn(Option<usize>) -> Partial) -> Scalar {
-        let partial = partial(value.map(|value| {
-            self.outputs.iter().position(|output| output == value).unwrap_or_else(|| {
-                self.outputs.push(value.clone());
-                self.outputs.len() - 1
-            })
-        }));
-        if let Some((column, _)) = self.partials.iter().find(|(_, known)| *known == partial) {
-            return column.scalar();
-        }
-        let data_type = partial.data_type(&Vec::from_iter(self.outputs.iter().map(Scalar::data_type)));
-        self.is_possible &= data_type.is_some();
-        let column = ids.column("partial", data_type.unwrap_or(SqlType::Int64));
-        self.partials.push((column.clone(), partial));
-        column.scalar()
-    }
-}
-
-impl Terms for Partials {
-    fn counted(&mut self, ids: &mut Ids, value: Option<&Scalar>) -> Scalar {
-        self.column(ids, value, Partial::Count)
-    }
-
-    fn summed(&mut self, ids: &mut Ids, value: &Scalar) -> Vec<Scalar> {
-        vec![self.column(ids, Some(value), |value| Partial::Sum(value.unwrap_or_default()))]
-    }
-
-    fn chosen(&mut self, ids: &mut Ids, function: &Aggregator, value: &Scalar) -> Scalar {
-        let partial = if *function == Aggregator::Min { Partial::Min } else { Partial::Max };
-        self.column(ids, Some(value), |value| partial(value.unwrap_or_default()))
-    }
 }

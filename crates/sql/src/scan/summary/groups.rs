@@ -18,8 +18,15 @@ use datafusion::physical_plan::aggregates::group_values::{GroupValues, new_group
 use datafusion::physical_plan::aggregates::order::GroupOrdering;
 use repr::SqlType;
 
+use super::dense::Dense;
 use super::{MAX_BYTES, Partial, Summarizer, packed};
 use crate::Result;
+use crate::budget::Kept;
+
+/// A summary may grow to this, while memory is plentiful and one row in [`ROWS_A_REPEAT`] finds its group there.
+const MAX_CHARGED_BYTES: usize = 16 << 20;
+/// If groups are equally likely, there are then about eight times as many as have been seen.
+const ROWS_A_REPEAT: usize = 16;
 
 pub struct Groups {
     keys: usize,
@@ -28,7 +35,10 @@ pub struct Groups {
     schema: SchemaRef,
     /// `None` if there are no keys.
     values: Option<Box<dyn GroupValues>>,
+    dense: Dense,
     count: usize,
+    added_rows: usize,
+    memory: Kept,
     states: Vec<State>,
     /// The group of each row of the last batch.
     groups: Vec<usize>,
@@ -86,7 +96,10 @@ impl Groups {
             rows: rows.clone(),
             schema: schema.clone(),
             values: (keys > 0).then(values).transpose()?,
+            dense: Dense::default(),
             count: 0,
+            added_rows: 0,
+            memory: Kept::default(),
             states: [Ok(State::Count(Vec::new()))]
                 .into_iter()
                 .chain(partials.iter().map(start))
@@ -101,18 +114,21 @@ impl Summarizer for Groups {
         if rows.num_rows() == 0 {
             return Ok(());
         }
+        self.added_rows += rows.num_rows();
         self.groups.clear();
         match &mut self.values {
-            Some(values) => values.intern(&rows.columns()[..self.keys], &mut self.groups)?,
+            Some(values) => self.dense.intern(&mut **values, &rows.columns()[..self.keys], &mut self.groups)?,
             None => self.groups.resize(rows.num_rows(), 0),
         }
         self.count = self.values.as_ref().map_or(1, |values| values.len());
         self.states.iter_mut().try_for_each(|state| state.add(rows, &self.groups, self.count))
     }
 
-    fn is_full(&self) -> bool {
+    fn is_full(&mut self) -> bool {
         let state_bytes = self.states.iter().map(State::size_bytes).sum::<usize>();
-        state_bytes + self.values.as_ref().map_or(0, |values| values.size()) > MAX_BYTES
+        let bytes = state_bytes + self.dense.size_bytes() + self.values.as_ref().map_or(0, |values| values.size());
+        let condenses = (self.added_rows - self.count) * ROWS_A_REPEAT >= self.added_rows;
+        bytes > MAX_BYTES && !(condenses && bytes <= MAX_CHARGED_BYTES && self.memory.resize_if_plentiful(bytes))
     }
 
     fn take(&mut self) -> Result<RecordBatch> {
@@ -137,7 +153,7 @@ impl State {
         match self {
             Self::Count(sums) => {
                 sums.resize(count, 0);
-                groups.iter().zip(diffs).for_each(|(&group, &diff)| sums[group] += i128::from(diff));
+                add_terms(diffs.iter().copied(), groups, sums);
             }
             Self::Nulls(value, sums) => {
                 if let Some(valid) = rows.columns().get(*value).and_then(|values| values.logical_nulls()) {
@@ -202,6 +218,14 @@ impl State {
     }
 }
 
+fn add_terms(terms: impl Iterator<Item = i64>, groups: &[usize], sums: &mut [i128]) {
+    match sums {
+        [only] => *only += terms.map(i128::from).sum::<i128>(),
+        _ => terms.zip(groups).for_each(|(term, &group)| sums[group] += i128::from(term)),
+    }
+}
+
+/// Only terms of 64 bits may take a sum beyond 2^126, so those need no check.
 fn add_integers<T: ArrowPrimitiveType<Native: Into<i128>>>(
     values: &ArrayRef,
     diffs: &[i64],
@@ -210,10 +234,20 @@ fn add_integers<T: ArrowPrimitiveType<Native: Into<i128>>>(
     excess: &mut BTreeMap<usize, i256>,
 ) {
     let values = values.as_primitive::<T>();
+    // Nearly all counts are small. These terms fit in 64 bits, and no summary has 2^63 of them.
+    let fits = |bits: u32| move |all: u64, number: i64| all | number.wrapping_add(1 << bits).cast_unsigned() >> (bits + 1);
+    let narrow = values.values().iter().map(|&value| value.into() as i64);
+    if values.null_count() == 0
+        && size_of::<T::Native>() <= size_of::<i64>()
+        && diffs.iter().copied().fold(0, fits(7)) == 0
+        && (size_of::<T::Native>() < size_of::<i64>() || narrow.clone().fold(0, fits(55)) == 0)
+    {
+        return add_terms(narrow.zip(diffs).map(|(value, diff)| value * diff), groups, sums);
+    }
     let mut add = |value: T::Native, diff: i64, group: usize| {
         let value: i128 = value.into();
         let term = i64::try_from(value).map(|value| i128::from(value) * i128::from(diff)).ok();
-        match term.and_then(|term| sums[group].checked_add(term)) {
+        match term.and_then(|term| sums[group].checked_add(term)).filter(|sum| sum.unsigned_abs() < 1 << 126) {
             Some(sum) => sums[group] = sum,
             None => {
                 let more = excess.entry(group).or_default();

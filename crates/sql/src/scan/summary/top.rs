@@ -59,7 +59,7 @@ impl Summarizer for Top {
         Ok(())
     }
 
-    fn is_full(&self) -> bool {
+    fn is_full(&mut self) -> bool {
         self.kept_bytes > MAX_BYTES
     }
 
