@@ -8,6 +8,10 @@ ROWS = """SELECT k, CAST(k % 1000 AS INTEGER) AS g, CAST(nullif(k % 7, 0) AS SMA
     CAST(k % 911 AS DECIMAL(30, 2)) AS price, CAST(k % 64 AS DOUBLE PRECISION) / 8 AS x, k * 20000000000000 AS big
     FROM generate_series(1, 450000) AS series(k)"""
 COLUMNS = "k BIGINT, g INTEGER, s SMALLINT, name TEXT, price DECIMAL(30, 2), x DOUBLE PRECISION, big BIGINT"
+JOINED = [
+    "CREATE TABLE u (g INTEGER, r INTEGER)",
+    "INSERT INTO u SELECT n % 600, nullif(n % 16, 3) FROM generate_series(1, 1500) AS series(n)",
+]
 CHANGES = [
     "UPDATE t SET g = g + 1, s = NULL WHERE k % 97 = 0",
     "DELETE FROM t WHERE g = 5 OR k > 449990 OR k % 1013 = 0",
@@ -27,6 +31,14 @@ QUERIES = [
     "SELECT k, name FROM t ORDER BY k DESC LIMIT 5 OFFSET 2",
     "SELECT k, s FROM t ORDER BY s DESC NULLS FIRST, price DESC, k LIMIT 300",
     "SELECT k, g + s FROM t WHERE name LIKE '%7' ORDER BY g + s NULLS LAST, name, k LIMIT 20",
+    "SELECT count(*), max(n) FROM (SELECT k % 90001 AS part, sum(g) AS n FROM t GROUP BY 1) AS many",
+    "SELECT count(DISTINCT g), count(DISTINCT s), count(*) FROM t",
+    "SELECT s, count(DISTINCT g), sum(DISTINCT g), sum(g), max(name) FROM t GROUP BY s ORDER BY s",
+    "SELECT u.r, count(*), count(s), sum(price), sum(x), sum(u.r), count(u.r) FROM t JOIN u USING (g) GROUP BY 1 ORDER BY 1",
+    "SELECT s + r, min(k), max(r), count(DISTINCT u.g) FROM u JOIN t ON t.g = u.g AND s < r GROUP BY 1 ORDER BY 1",
+    "SELECT u.g, count(*), sum(big) FROM t LEFT JOIN u ON t.g = u.g AND u.g < 9 GROUP BY 1 ORDER BY 1",
+    "SELECT u.g, count(*), count(k) FROM u LEFT JOIN t USING (g) WHERE u.g < 9 GROUP BY 1 ORDER BY 1",
+    "SELECT s, count(*), sum(k) FROM t WHERE NOT EXISTS (SELECT 1 FROM u WHERE u.g = t.g) GROUP BY 1 ORDER BY 1",
 ]
 
 
@@ -35,7 +47,7 @@ def test_answers_are_duckdbs_before_and_after_rows_are_retracted(start_cluster, 
     db, duck = start_cluster(nodes=2, workers=2)[0].connect(), duckdb.connect()
     db.execute(f"CREATE TABLE t ({COLUMNS}) {key}")
     duck.execute(f"CREATE TABLE t ({COLUMNS})")
-    for statements in [f"INSERT INTO t {ROWS}"], CHANGES:
+    for statements in [f"INSERT INTO t {ROWS}", *JOINED], CHANGES:
         for statement in statements:
             db.execute(statement), duck.execute(statement)
         for query in QUERIES:
@@ -46,7 +58,11 @@ def test_an_expression_that_can_fail_sees_no_retracted_row(start_cluster):
     db = start_cluster(nodes=2, workers=2)[0].connect()
     db.execute("CREATE TABLE t (k BIGINT, d INTEGER) WITH (key = 'k', retain = '1 hour')")
     db.execute("INSERT INTO t SELECT k, k % 100 FROM generate_series(1, 300000) AS k")
+    db.execute("CREATE TABLE u (d INTEGER PRIMARY KEY); INSERT INTO u VALUES (0), (1)")
+    assert db.execute("SELECT sum(1 / t.d) FROM t JOIN u ON t.d = u.d + 1").fetchall() == [(3000,)]
     queries = {
+        "SELECT 1 / u.d, count(*) FROM t JOIN u USING (d) GROUP BY 1": [(1, 3000)],
+        "SELECT count(DISTINCT 1 / d) FROM t": [(2,)],
         "SELECT sum(1 / d) FROM t": [(3000,)],
         "SELECT count(*) FROM t WHERE d < 2 AND 1 / d = 1": [(3000,)],
         "SELECT k FROM t WHERE d < 2 AND 1 / d = 1 AND k < 200 ORDER BY k": [(1,), (101,)],

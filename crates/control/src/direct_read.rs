@@ -17,7 +17,7 @@ use crate::Topology;
 use crate::shell::Shell;
 use crate::tree::FAN_OUT;
 
-const TESTIFY: Call<(), Answer> = Call::new("control.testify");
+const TESTIFY: Call<(), Answer> = Call::direct("control.testify");
 const TIMEOUT: Duration = Duration::from_millis(500);
 
 #[derive(Debug, Default, Serialize, Deserialize)]

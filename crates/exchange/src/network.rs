@@ -80,6 +80,9 @@ pub struct Traffic {
 #[derive(Clone)]
 pub struct Network(Arc<Shared>);
 
+/// A peer, a lane, and the runtime that the link runs on.
+type LinkKey = (Address, Lane, tokio::runtime::Id);
+
 struct Shared {
     address: Address,
     tls: Option<Tls>,
@@ -88,7 +91,7 @@ struct Shared {
     /// Every open connection holds a receiver, and ends when its peer is no longer welcome.
     policy: watch::Sender<Policy>,
     handlers: RwLock<HashMap<&'static str, Handler>>,
-    links: Mutex<HashMap<(Address, Lane), Arc<Link>>>,
+    links: Mutex<HashMap<LinkKey, Arc<Link>>>,
     names: Names,
     pending_connections: PendingConnections,
     foreign_callers: Mutex<BTreeSet<Address>>,
@@ -117,7 +120,7 @@ impl Policy {
 }
 
 impl Network {
-    /// Starts listening. All of the network's tasks run on the current runtime.
+    /// Starts listening. The network's tasks run on the current runtime, but for the links of [`Call::direct`].
     pub async fn bind(config: NetworkConfig) -> Result<Self, Error> {
         let (listener, address) = connection::listen(&config.address, config.listen_everywhere).await?;
         let network = Self(Arc::new(Shared {
@@ -352,17 +355,18 @@ impl Network {
     }
 
     fn link(&self, peer: &Address, lane: Lane) -> Arc<Link> {
+        let runtime = if lane == Lane::Direct { &Handle::current() } else { &self.0.runtime };
         let mut links = self.0.links.lock();
-        let link = links.entry((peer.clone(), lane)).or_insert_with(|| {
+        let link = links.entry((peer.clone(), lane, runtime.id())).or_insert_with_key(|key| {
             let link = Arc::new(Link::new(peer.clone(), self.counters()));
-            self.0.runtime.spawn(self.clone().keep_link((peer.clone(), lane), link.clone()));
+            runtime.spawn(self.clone().keep_link(key.clone(), link.clone()));
             link
         });
         link.clone()
     }
 
     /// The whole life of an outgoing link. Only this task takes it out of the map.
-    async fn keep_link(self, key: (Address, Lane), link: Arc<Link>) {
+    async fn keep_link(self, key: LinkKey, link: Arc<Link>) {
         let peer = &key.0;
         let carry = async {
             match self.dial(peer, Purpose::Requests).await {

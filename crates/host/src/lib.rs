@@ -42,6 +42,8 @@ pub enum Bug {
     UncheckedVote,
     /// A read goes on once the coordinator is confirmed, though its own node has not heard of the last commit.
     UnawaitedCommit,
+    /// A lookup keeps what it read while its time was being confirmed, though that time proved to be later.
+    StaleEarlyAnswer,
 }
 
 /// The world around simulated nodes. Each call is on behalf of the node that is running.

@@ -27,8 +27,8 @@ impl Core {
         }
         let confirmed = async {
             let time = match self.confirm_quickly().await {
-                true => Time::MIN,
-                false => self.control.read_time().await.map_err(from_control)?,
+                Some(time) => time,
+                None => self.control.read_time().await.map_err(from_control)?,
             };
             Ok(self.until(|progress| progress.ticking && progress.committed >= time).await)
         };
@@ -42,30 +42,30 @@ impl Core {
         (progress.ticking && progress.committed >= time).then(|| look(&progress))
     }
 
-    /// Whether the progress is now confirmed. It gives up within a second.
-    pub async fn confirm_quickly(&self) -> bool {
-        if !self.progress.borrow().ticking {
-            return false;
-        }
+    /// Asks at once for a time that includes all that was acknowledged or shown before the call. It is given when the progress has
+    /// reached it, and within a second or not at all.
+    pub fn confirm_quickly(&self) -> impl Future<Output = Option<Time>> + use<> {
         let (control, progress) = (self.control.clone(), self.progress.clone());
         let for_all = move |reads: Vec<()>| {
             let (control, progress) = (control.clone(), progress.clone());
             async move {
                 let confirmed = timeout(MAX_SHARED_WAIT, confirm(&control, &progress)).await;
-                if confirmed == Ok(Some(())) { reads } else { Vec::new() }
+                confirmed.ok().flatten().map_or_else(Vec::new, |time| vec![time; reads.len()])
             }
         };
-        self.confirmations.submit((), for_all).await.is_ok()
+        let is_ticking = self.progress.borrow().ticking;
+        let reply = is_ticking.then(|| self.confirmations.submit((), for_all));
+        async { reply?.await.ok() }
     }
 }
 
-async fn confirm(control: &Control, progress: &watch::Sender<Progress>) -> Option<()> {
+async fn confirm(control: &Control, progress: &watch::Sender<Progress>) -> Option<Time> {
     let topology = progress.borrow().local_topology.as_ref()?.topology.clone();
     let reach = async |time: Time| {
         let time = if host::is_planted(host::Bug::UnawaitedCommit) { Time::MIN } else { time };
         let mut progress = progress.subscribe();
         let progress = progress.wait_for(|progress| !progress.ticking || progress.committed >= time).await.ok()?;
-        progress.ticking.then_some(())
+        progress.ticking.then_some(time)
     };
     let mut directly = std::pin::pin!(async { reach(control.read_time_directly(&topology).await?).await });
     let by_read_index = async { reach(control.read_time().await.ok()?).await };
@@ -76,7 +76,7 @@ async fn confirm(control: &Control, progress: &watch::Sender<Progress>) -> Optio
     }
     tokio::select! {
         biased;
-        Some(()) = directly => Some(()),
+        Some(time) = directly => Some(time),
         outcome = by_read_index => outcome,
     }
 }

@@ -26,7 +26,7 @@ pub struct Core {
     /// `progress` because every request waits on it.
     pub drained: watch::Sender<bool>,
     pub pulse: Mutex<Pulse>,
-    pub confirmations: Batcher<(), ()>,
+    pub confirmations: Batcher<(), Time>,
 }
 
 /// How far this node has come.

@@ -236,14 +236,15 @@ impl Node {
         Reading::begin(self.0.serving.clone(), as_of).await.map(Arc::new)
     }
 
-    /// The latest complete time, for [`Self::look_up`]. If either gives `None`, use [`Self::read`] instead.
+    /// The latest complete time, for [`Self::rows_by_key`]. If either gives `None`, use [`Self::read`] instead.
     pub async fn read_point(&self) -> Option<ReadPoint> {
         self.0.serving.read_point().await
     }
 
-    /// The answer to `lookup`, which must have been prepared with the catalog of `point`.
-    pub async fn look_up(&self, point: &ReadPoint, lookup: &sql::Lookup) -> Option<RecordBatch> {
-        self.0.serving.look_up(point, lookup).await
+    /// Answers the lookup that `plan` makes for a point, as of the latest complete time, which it also gives. If it gives `None`,
+    /// use [`Self::read`] instead. `plan` may first be called for a point that proves too old.
+    pub async fn look_up(&self, plan: impl Fn(&ReadPoint) -> Option<sql::Lookup>) -> Option<(RecordBatch, Time)> {
+        self.0.serving.look_up(plan).await
     }
 
     /// The rows of `table` under `keys`, as a signed batch, if the short path for lookups finds them.

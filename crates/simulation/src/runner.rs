@@ -15,7 +15,7 @@ use tracing_subscriber::fmt::format::Writer;
 
 use crate::{clients, context, libc_hooks, scenario};
 
-const BUGS: [Bug; 7] = [
+const BUGS: [Bug; 8] = [
     Bug::EarlyDeletion,
     Bug::StaleViews,
     Bug::OverlappingTail,
@@ -23,6 +23,7 @@ const BUGS: [Bug; 7] = [
     Bug::UncheckedVote,
     Bug::UnawaitedCommit,
     Bug::UnconfirmedLookup,
+    Bug::StaleEarlyAnswer,
 ];
 /// A seed takes well under a second of CPU time, so one that takes this much is in an endless loop.
 const MAX_CPU_SECONDS: u64 = 120;

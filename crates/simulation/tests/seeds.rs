@@ -119,6 +119,11 @@ mod planted {
     }
 
     #[test]
+    fn a_lookup_that_keeps_an_answer_from_before_the_confirmed_time_is_caught() {
+        is_caught_with("StaleEarlyAnswer", &[("SIMULATION_LOOKUPS", "1")]);
+    }
+
+    #[test]
     fn a_lookup_that_does_not_ask_the_other_voters_is_caught() {
         is_caught_with("UnconfirmedLookup", &[("SIMULATION_LOOKUPS", "1")]);
     }

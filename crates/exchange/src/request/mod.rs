@@ -59,11 +59,13 @@ impl<T: Payload> StreamItem for WithBytes<T> {
     }
 }
 
-/// Which of the two links to a peer a request takes.
+/// Which of the links to a peer a request takes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) enum Lane {
     Control,
     Bulk,
+    /// One for each runtime that calls, which reads its own replies.
+    Direct,
 }
 
 /// Names a request with one reply. Declare it once as a constant, for both ends.
@@ -86,6 +88,11 @@ impl<Request, Reply> Call<Request, Reply> {
     /// A call with small messages, which never waits behind data.
     pub const fn new(name: &'static str) -> Self {
         Self { name, lane: Lane::Control, types: PhantomData }
+    }
+
+    /// The same, for a call that clients wait for. Its reply wakes no thread on its way, but a busy caller delays its link.
+    pub const fn direct(name: &'static str) -> Self {
+        Self { name, lane: Lane::Direct, types: PhantomData }
     }
 
     /// A call that may carry megabytes.

@@ -10,7 +10,7 @@ use std::pin::pin;
 
 use arrow::array::RecordBatch;
 use datafusion::common::ScalarValue;
-use node::Time;
+use node::{ReadPoint, Time};
 use session::Frontend;
 use session::access::Caller;
 use session::introspection::{self, Subject};
@@ -60,11 +60,12 @@ async fn find(
     parameters: &[ScalarValue],
     now: Option<Time>,
 ) -> Option<(RecordBatch, Time)> {
-    let point = frontend.node.read_point().await?;
-    let plan = parsed.plan(session, &point.catalog, subject).ok()?;
-    if !caller.is_administrator() {
-        frontend.access.require(caller, plan.need()).ok()?;
-    }
-    let lookup = plan.lookup(parameters, point.time, now.unwrap_or(point.time))?;
-    Some((frontend.node.look_up(&point, &lookup).await?, point.time))
+    let plan = |point: &ReadPoint| {
+        let plan = parsed.plan(session, &point.catalog, subject).ok()?;
+        if !caller.is_administrator() {
+            frontend.access.require(caller, plan.need()).ok()?;
+        }
+        plan.lookup(parameters, point.time, now.unwrap_or(point.time))
+    };
+    frontend.node.look_up(plan).await
 }

@@ -3,6 +3,9 @@
 //! A lookup learns its time as any read does, and reads exactly that time. It takes no hold, and neither retries nor fails.
 //! If anything is unusual (a failure, a view that lags, an error row, a hot key, many rows), it gives up within
 //! [`MAX_WAIT`] for each step, and the caller takes the long path, which knows what to do.
+//!
+//! Where the time must be confirmed by others, the lookup meanwhile reads the last time that its node knows to be committed. That
+//! answer stands if the confirmed time is no later, so the two round trips mostly take as long as one.
 
 mod readers;
 mod remote;
@@ -114,13 +117,37 @@ impl Serving {
             return point;
         }
         let _wait = Wait::begin();
-        self.core.confirm_quickly().await.then(|| ReadPoint::latest_in(&self.core.progress.borrow()))?
+        self.core.confirm_quickly().await?;
+        ReadPoint::latest_in(&self.core.progress.borrow())
     }
 
-    /// The answer to `lookup`, which is of the catalog of `point`.
-    pub async fn look_up(self: &Arc<Self>, point: &ReadPoint, lookup: &Lookup) -> Option<RecordBatch> {
-        let found = self.find(point, lookup.target(), lookup.keys()).await?;
-        lookup.answer(found).inspect(|_| _ = self.lookups.answered.fetch_add(1, Relaxed))
+    /// The answer to the lookup that `plan` makes, at a time as late as [`Self::read_point`] must give, and that time.
+    pub async fn look_up(self: &Arc<Self>, plan: impl Fn(&ReadPoint) -> Option<Lookup>) -> Option<(RecordBatch, Time)> {
+        if *self.core.drained.borrow() {
+            return None;
+        }
+        let (mut point, mut confirmation) = match self.core.if_confirmed_at_once(ReadPoint::latest_in) {
+            Some(point) => (point?, None),
+            None => {
+                let point = ReadPoint::latest_in(&self.core.progress.borrow())?;
+                (point, Some(self.core.confirm_quickly()))
+            }
+        };
+        loop {
+            let answer = match plan(&point) {
+                Some(lookup) => self.find(&point, lookup.target(), lookup.keys()).await.and_then(|it| lookup.answer(it)),
+                None => None,
+            };
+            if let Some(confirmation) = confirmation.take() {
+                let _wait = Wait::begin();
+                if confirmation.await? > point.time && !host::is_planted(host::Bug::StaleEarlyAnswer) {
+                    point = ReadPoint::latest_in(&self.core.progress.borrow())?;
+                    continue;
+                }
+            }
+            self.lookups.answered.fetch_add(answer.is_some().into(), Relaxed);
+            return Some((answer?, point.time));
+        }
     }
 
     /// The rows under `keys`, if there are any. Those are distinct, and have no NULL.

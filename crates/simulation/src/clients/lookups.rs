@@ -4,8 +4,8 @@
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, Int64Array, RecordBatch};
-use node::{Node, ReadPoint};
-use sql::{Result, Session};
+use node::{Node, ReadPoint, Time};
+use sql::{Result, Session, Statement};
 use tokio::time::sleep;
 
 use super::{Clients, each_once};
@@ -20,19 +20,18 @@ impl Clients {
         let (relation, key) = pick(&KEYED);
         let keys = Vec::from_iter((0..CUSTOMERS).map(|key| key.to_string())).join(", ");
         let query = sql::parse(&format!("SELECT * FROM {relation} WHERE {key} IN ({keys})"))?.remove(0);
-        let session = Session::default();
         for _ in 0..LOOKUPS_A_SESSION {
             sleep(up_to(ms(300))).await;
-            let known = self.state().history.latest;
             let in_doubt = self.state().history.in_doubt.clone();
-            let Some(point) = node.read_point().await else { continue };
-            let time = point.time;
-            assert!(time >= known, "a lookup is at {time}, though {known} was complete before it began");
             for id in in_doubt {
-                self.settle(node, &point, id).await?;
+                self.settle(node, id).await?;
             }
-            let lookup = session.prepare(&point.catalog, &query, &[])?.lookup(&[], time, time).expect("it fixes a key");
-            let Some(answer) = node.look_up(&point, &lookup).await else { continue };
+            let known = self.state().history.latest;
+            // A node that is cut off may reach no owner, and still must not take its own time for the latest.
+            let (point, answer) = tokio::join!(node.read_point(), answer(node, &query));
+            assert!(point.is_none_or(|point| point.time >= known), "a read misses {known}, which was complete before it");
+            let Some((answer, time)) = answer else { continue };
+            assert!(time >= known, "a lookup is at {time}, though {known} was complete before it began");
             let counts: ArrayRef = Arc::new(Int64Array::from_value(1, answer.num_rows()));
             let columns = answer.columns().iter().cloned().chain([counts]);
             let rows = each_once(&[RecordBatch::try_from_iter(columns.map(|column| ("", column)))?]);
@@ -42,11 +41,9 @@ impl Clients {
         Ok(())
     }
 
-    async fn settle(&self, node: &Node, point: &ReadPoint, id: i64) -> Result<()> {
+    async fn settle(&self, node: &Node, id: i64) -> Result<()> {
         let query = sql::parse(&format!("SELECT id FROM notes WHERE id = {id}"))?.remove(0);
-        let plan = Session::default().prepare(&point.catalog, &query, &[])?;
-        let lookup = plan.lookup(&[], point.time, point.time).expect("it fixes a key");
-        let Some(answer) = node.look_up(point, &lookup).await else { return Ok(()) };
+        let Some((answer, _)) = answer(node, &query).await else { return Ok(()) };
         self.record(|state| {
             state.history.in_doubt.remove(&id);
             if answer.num_rows() == 0 {
@@ -56,4 +53,12 @@ impl Clients {
         });
         Ok(())
     }
+}
+
+async fn answer(node: &Node, query: &Statement) -> Option<(RecordBatch, Time)> {
+    let plan = |point: &ReadPoint| {
+        let plan = Session::default().prepare(&point.catalog, query, &[]).ok()?;
+        Some(plan.lookup(&[], point.time, point.time).expect("it fixes a key"))
+    };
+    node.look_up(plan).await
 }

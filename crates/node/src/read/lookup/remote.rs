@@ -1,6 +1,6 @@
 //! Probes of other nodes' keys. One call to each peer is in flight, and carries the probes of all connections.
 //!
-//! Calls take the link that is kept free of bulk data, so both a request and its reply are bounded.
+//! Calls take a link that is kept free of bulk data, so both a request and its reply are bounded.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -21,7 +21,7 @@ use crate::batcher::Batcher;
 use crate::read::Serving;
 
 /// The reply may answer only the first probes, but answers at least one.
-const PROBE: Call<Vec<Probe>, Vec<Found>> = Call::new("node.probe");
+const PROBE: Call<Vec<Probe>, Vec<Found>> = Call::direct("node.probe");
 /// A message takes nothing more once it has this much.
 const FULL_MESSAGE_BYTES: usize = 64 << 10;
 /// They are answered without a break, on a thread that serves the network.
