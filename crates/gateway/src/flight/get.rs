@@ -6,14 +6,16 @@ use std::sync::Arc;
 
 use arrow_flight::FlightData;
 use datafusion::common::ScalarValue;
+use futures::future::OptionFuture;
 use futures::stream::BoxStream;
 use futures::{Stream, StreamExt, TryFutureExt};
-use node::{Contact, Start, Time};
+use node::{Contact, ReadPoint, Start, Time};
+use parking_lot::Mutex;
 use serde::Deserialize;
 use session::access::Caller;
 use session::replaced::{self, READ_ATTEMPTS};
 use session::{Frontend, timed_out};
-use sql::{Catalog, Error, Prepared, Result, Session, Source, SqlState, Statement};
+use sql::{Catalog, Error, Prepared, Result, RowStream, Session, Source, SqlState, Statement};
 use tokio::sync::mpsc;
 
 use super::flight_sql::types;
@@ -89,18 +91,10 @@ async fn send_rows(
         (Some(ticket), Some(query)) if ticket != query => return Err(invalid("as_of and AS OF name different times")),
         (ticket, query) => ticket.or(query),
     };
-    let (query, mut attempt) = (Statement::Query(query), 1);
-    let (prepared, time, mut rows) = loop {
-        let reading = frontend.node.read(as_of).await?;
-        let prepared =
-            Arc::new(frontend.session.prepare(reading.catalog(), &query, &types(parameters))?.for_arrow(parameters)?);
-        frontend.access.require(caller, prepared.need())?;
-        let time = reading.time();
-        let rows = replaced::answer(&frontend.node, &prepared, prepared.query(Some(reading), parameters));
-        match rows.and_then(replaced::begun).await {
-            Err(error) if error.sqlstate == SqlState::SERIALIZATION_FAILURE && attempt < READ_ATTEMPTS => attempt += 1,
-            rows => break (prepared, time, rows?),
-        }
+    let query = OneOff { frontend, caller, statement: Statement::Query(query), parameters, plan: Mutex::default() };
+    let (prepared, time, mut rows) = match OptionFuture::from(as_of.is_none().then(|| query.look_up())).await.flatten() {
+        Some(answer) => answer,
+        None => Box::pin(query.read(as_of)).await?,
     };
     let metadata = [("time".to_owned(), time.0.to_string())].into();
 
@@ -113,6 +107,58 @@ async fn send_rows(
         }
     }
     Ok(())
+}
+
+/// A query that is run once.
+struct OneOff<'a> {
+    frontend: &'a Frontend,
+    caller: &'a Caller,
+    statement: Statement,
+    parameters: &'a [ScalarValue],
+    /// The last one, with the catalog that it is for.
+    plan: Mutex<Option<(Arc<Catalog>, Plan)>>,
+}
+
+type Plan = Result<Arc<Prepared>>;
+/// A plan, the time that it reads, and its rows.
+type Answer = (Arc<Prepared>, Time, RowStream);
+
+impl OneOff<'_> {
+    /// It checks the caller's rights too.
+    fn plan(&self, catalog: &Arc<Catalog>) -> Plan {
+        let known = self.plan.lock().take().filter(|(planned, _)| Arc::ptr_eq(planned, catalog));
+        let prepare = || {
+            let plan = self.frontend.session.prepare(catalog, &self.statement, &types(self.parameters))?;
+            plan.for_arrow(self.parameters).map(Arc::new)
+        };
+        let plan = known.map_or_else(prepare, |(_, plan)| plan);
+        *self.plan.lock() = Some((catalog.clone(), plan.clone()));
+        plan.and_then(|plan| self.frontend.access.require(self.caller, plan.need()).map(|()| plan))
+    }
+
+    /// By the short path for lookups, if it is one.
+    async fn look_up(&self) -> Option<Answer> {
+        let node = &self.frontend.node;
+        self.plan(&node.known_catalog()).ok().filter(|plan| plan.may_be_lookup())?;
+        let lookup = |point: &ReadPoint| self.plan(&point.catalog).ok()?.lookup(self.parameters, point.time, point.time);
+        let (rows, time) = node.look_up(lookup).await?;
+        let (_, plan) = self.plan.lock().take()?;
+        Some((plan.ok()?, time, futures::stream::iter((rows.num_rows() > 0).then_some(Ok(rows))).boxed()))
+    }
+
+    async fn read(&self, as_of: Option<Time>) -> Result<Answer> {
+        let mut attempt = 1;
+        loop {
+            let reading = self.frontend.node.read(as_of).await?;
+            let plan = self.plan(reading.catalog())?;
+            let time = reading.time();
+            let rows = replaced::answer(&self.frontend.node, &plan, plan.query(Some(reading), self.parameters));
+            match rows.and_then(replaced::begun).await {
+                Err(error) if error.sqlstate == SqlState::SERIALIZATION_FAILURE && attempt < READ_ATTEMPTS => attempt += 1,
+                rows => return Ok((plan, time, rows?)),
+            }
+        }
+    }
 }
 
 fn subscription(
