@@ -94,9 +94,10 @@ impl Lane {
         let scalars = || request.outputs.iter().map(|(_, output)| output).chain([&request.filter]);
         let cannot_fail = !scalars().any(Scalar::can_fail);
         let mut is_long = |part: &Scalar| part.data_type() != SqlType::Boolean && !part.data_type().arrow().is_primitive();
+        let is_arithmetic = scalars().all(|scalar| !scalar.any(&mut is_long));
         Ok(Self {
             is_linear: request.summary.as_ref().is_some_and(|summary| summary.is_linear()),
-            is_arithmetic: scalars().all(|scalar| !scalar.any(&mut is_long)),
+            is_arithmetic,
             cannot_fail,
             wants_only_negative: request.filter.conjuncts().first() == Some(&scan.count_is_negative()),
             sieves: Sieve::all_of(&scan)?,
