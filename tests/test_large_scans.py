@@ -73,3 +73,31 @@ def test_an_expression_that_can_fail_sees_no_retracted_row(start_cluster):
             db.execute(query)
     db.execute("DELETE FROM t WHERE d = 0")
     assert {query: db.execute(query).fetchall() for query in queries} == queries
+
+
+def test_a_join_reads_only_the_keys_that_its_small_side_has(start_cluster):
+    db, duck = start_cluster(nodes=2, workers=2)[0].connect(), duckdb.connect()
+    tables = """CREATE TABLE towns (name TEXT PRIMARY KEY, size INTEGER);
+        CREATE TABLE people (id BIGINT PRIMARY KEY, town TEXT);
+        CREATE TABLE orders (id BIGINT PRIMARY KEY, person BIGINT);
+        INSERT INTO towns SELECT 'town ' || n, n FROM generate_series(1, 300) AS series(n);
+        INSERT INTO people SELECT n, 'town ' || nullif(n % 400, 8) FROM generate_series(1, 5000) AS series(n);
+        INSERT INTO orders SELECT n, nullif(n % 6000, 9) FROM generate_series(1, 20000) AS series(n)"""
+    chain = "orders o {0} JOIN people p ON o.person = p.id {0} JOIN towns t ON p.town = t.name"
+    filters = ["o.id IN (7, 8, 9, 350, 5500)", "o.id = -1", "t.size = 7", "t.size < 0", "t.size > 5", "p.id = 7"]
+    kinds = ["INNER", "LEFT", "RIGHT", "FULL"]
+    queries = [f"SELECT o.id, p.id, t.size FROM {chain.format(kind)} WHERE {test}" for kind in kinds for test in filters]
+    for test in "IN", "NOT IN":
+        queries += [
+            f"SELECT id, person, person {test} (SELECT id FROM people) FROM orders WHERE id IN (7, 9, 5500)",
+            f"SELECT id, town, 0 FROM people WHERE id IN (7, 9) AND id {test} (SELECT person FROM orders)",
+            f"SELECT id, town, 0 FROM people WHERE town {test} (SELECT name FROM towns WHERE size < 3)",
+        ]
+    for change in tables, "BEGIN; UPDATE orders SET person = 10 WHERE id = 9; UPDATE towns SET size = 7 WHERE size = 10":
+        db.execute(change), duck.execute(change)
+        for query in queries:
+            query += " ORDER BY 1, 2, 3"
+            assert db.execute(query).fetchall() == duck.execute(query).fetchall(), query
+    db.execute("COMMIT")
+    report = "\n".join(line for (line,) in db.execute(f"EXPLAIN ANALYZE {queries[0]}"))
+    assert "key(s) in towns" in report and "Scan of" not in report, report

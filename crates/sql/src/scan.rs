@@ -58,7 +58,7 @@ pub trait Source: Send + Sync {
     /// The stream fails if any arrangement in [`Scan::fallible`] has an error row.
     fn scan(&self, scan: Arc<Scan>) -> SignedStream;
 
-    /// As [`Self::scan`], for a scan that only decides how a query is run. No answer depends on its rows.
+    /// As [`Self::scan`], for a scan that only decides how a query is run. No answer depends on rows that only it reads.
     fn probe(&self, scan: Arc<Scan>) -> SignedStream {
         self.scan(scan)
     }
@@ -496,10 +496,31 @@ impl Scan {
         if let Some(filter) = self.filter.as_ref().filter(|_| rows.num_rows() > 0) {
             rows = filter_record_batch(&rows, filter.evaluate(&rows)?.as_boolean())?;
         }
+        self.project(&rows)
+    }
+
+    /// As [`Self::select`], for a scan that can't fail. If most rows pass, the others stay with a count of zero, and none is copied.
+    fn select_or_zero(&self, updates: &Updates) -> Result<RecordBatch> {
+        let Some(filter) = self.filter.as_ref().filter(|_| !updates.is_empty()) else { return self.select(updates) };
+        let batch = |updates| RecordBatch::try_new(self.input_schema.clone(), self.input_columns(updates));
+        let rows = batch(updates)?;
+        let passes = pieces::where_true(filter.evaluate(&rows)?.as_boolean());
+        if passes.count_set_bits() < passes.len() / 2 {
+            return self.project(&filter_record_batch(&rows, &passes.into())?);
+        }
+        let mut diffs = updates.diffs.to_vec();
+        for (diffs, bits) in diffs.chunks_mut(u64::BITS as usize).zip(passes.bit_chunks().iter_padded()) {
+            diffs.iter_mut().enumerate().for_each(|(bit, diff)| *diff &= -(bits >> bit & 1).cast_signed());
+        }
+        let zeroed = Updates { diffs: diffs.into(), ..updates.clone() };
+        self.project(&batch(&zeroed)?)
+    }
+
+    fn project(&self, rows: &RecordBatch) -> Result<RecordBatch> {
         if rows.num_rows() == 0 {
             return Ok(RecordBatch::new_empty(self.selected_schema.clone()));
         }
-        let outputs = self.outputs.iter().map(|output| output.evaluate(&rows));
+        let outputs = self.outputs.iter().map(|output| output.evaluate(rows));
         let outputs = outputs.chain([Ok(rows.column(self.inputs.len()).clone())]).collect::<Result<_>>()?;
         Ok(RecordBatch::try_new(self.selected_schema.clone(), outputs)?)
     }

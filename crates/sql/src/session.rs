@@ -8,6 +8,7 @@ mod create_as;
 mod exact_sum;
 mod execute;
 mod lookup;
+mod narrow;
 mod negative;
 mod pace;
 mod partitioned_join;
@@ -434,18 +435,18 @@ impl Prepared {
         let used = source.clone();
         let _in_use = used.as_ref().map(|source| source.in_use());
         let schema = self.columns.clone();
-        let bind = || {
-            let bound = self.with_values(source.as_deref(), parameters)?;
-            Ok((negative::probes(&self.catalog, &bound)?, bound))
-        };
-        let (probes, bound) = Planning::Statement.run(bind)?;
+        let mut bound = Planning::Statement.run(|| self.with_values(source.as_deref(), parameters))?;
         if let Some(rows) =
             self.target.as_ref().and_then(|_| bound.literal_rows(MAX_LITERAL_ROWS)).filter(|rows| !rows.is_empty())
         {
             return self.literal_batch(&rows);
         }
         let counts = match &source {
-            Some(source) => negative::counts(&**source, probes).await?,
+            Some(source) => {
+                Box::pin(narrow::joins(&self.catalog, &**source, &mut bound.tree)).await?;
+                let probes = Planning::Statement.run(|| negative::probes(&self.catalog, &bound))?;
+                negative::counts(&**source, probes).await?
+            }
             None => Counts::Positive,
         };
         let plan = Planning::Statement.run(|| Executor::new(&self.catalog, &self.state, source, counts).plan(bound))?;

@@ -45,7 +45,16 @@ macro_rules! parts {
 
 impl Tree {
     parts!(pub(crate) inputs, scalars, iter);
-    parts!(pub(crate) inputs_mut, scalars_mut, iter_mut, mut);
+    parts!(pub(super) inputs_mut, scalars_mut, iter_mut, mut);
+
+    /// The operator that is reached by taking the inputs at these positions in turn.
+    pub fn at(&self, path: &[usize]) -> &Self {
+        path.iter().fold(self, |tree, &input| tree.inputs()[input])
+    }
+
+    pub fn at_mut(&mut self, path: &[usize]) -> &mut Self {
+        path.iter().fold(self, |tree, &input| tree.inputs_mut().swap_remove(input))
+    }
 
     /// Changes every expression in the tree.
     pub fn rewrite(&mut self, change: &impl Fn(&Scalar) -> Scalar) {

@@ -27,6 +27,15 @@ pub enum Counts {
 pub type FilteredScan<'a> = (&'a Arc<Relation>, &'a [Column], &'a [Scalar]);
 
 impl Tree {
+    pub fn filtered_scan(&self) -> Option<FilteredScan<'_>> {
+        let (source, predicates) = match self {
+            Self::Filter { input, predicates } => (&**input, &predicates[..]),
+            _ => (self, &[][..]),
+        };
+        let Self::Get { origin: Origin::Relation(relation), columns } = source else { return None };
+        Some((relation, columns, predicates))
+    }
+
     /// The scans in which a negative count would make the rows of `outputs` differ from a view's.
     pub fn scans_that_drop_counts(&self, outputs: &[Column]) -> Vec<FilteredScan<'_>> {
         let mut bottom = self;
@@ -39,12 +48,8 @@ impl Tree {
         }
         let (mut scans, mut pending) = (Vec::new(), vec![(self, false)]);
         while let Some((tree, is_weighed)) = pending.pop() {
-            let (source, predicates) = match tree {
-                Self::Filter { input, predicates } => (&**input, &predicates[..]),
-                _ => (tree, &[][..]),
-            };
-            if let Self::Get { origin: Origin::Relation(relation), columns } = source {
-                scans.extend((!is_weighed).then_some((relation, &columns[..], predicates)));
+            if let Some(scan) = tree.filtered_scan() {
+                scans.extend((!is_weighed).then_some(scan));
                 continue;
             }
             let is_weighed = match tree {

@@ -67,7 +67,7 @@ fn is_quick(scalar: &Scalar) -> bool {
     scalar.columns().iter().all(|column| column.data_type.arrow().is_primitive())
 }
 
-fn where_true(tests: &BooleanArray) -> BooleanBuffer {
+pub(super) fn where_true(tests: &BooleanArray) -> BooleanBuffer {
     tests.nulls().map_or_else(|| tests.values().clone(), |valid| tests.values() & valid.inner())
 }
 
@@ -156,7 +156,10 @@ impl Lane {
 
     /// Rows to send, if there are any yet.
     pub fn apply(&mut self, updates: &Updates) -> Result<Option<RecordBatch>> {
-        let rows = self.scan.select(updates)?;
+        let rows = match self.is_linear && self.cannot_fail {
+            true => refusable(|| self.scan.select_or_zero(updates))?,
+            false => self.scan.select(updates)?,
+        };
         let Some(summarizer) = &mut self.summarizer else { return Ok(Some(rows)) };
         refusable(|| {
             summarizer.add(&rows)?;

@@ -85,7 +85,11 @@ impl Source for Timed {
     }
 
     fn probe(&self, scan: Arc<Scan>) -> SignedStream {
-        self.timed(format!("Check for negative counts in {}", scan.relation().name), self.source.probe(scan))
+        let what = match scan.filters_by_count() {
+            true => format!("Check for negative counts in {}", scan.relation().name),
+            false => format!("{}, for the keys of a join", scan.describe()),
+        };
+        self.timed(what, self.source.probe(scan))
     }
 }
 

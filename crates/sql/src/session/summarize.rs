@@ -36,11 +36,7 @@ impl<'a> Selection<'a> {
             Tree::Map { input, computed } => (&**input, &computed[..]),
             _ => (tree, &[][..]),
         };
-        let (tree, predicates) = match tree {
-            Tree::Filter { input, predicates } => (&**input, &predicates[..]),
-            _ => (tree, &[][..]),
-        };
-        let Tree::Get { origin: Origin::Relation(relation), columns } = tree else { return None };
+        let (relation, columns, predicates) = tree.filtered_scan()?;
         Some(Self {
             catalog,
             source: source?,

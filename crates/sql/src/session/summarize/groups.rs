@@ -81,7 +81,7 @@ impl Grouping<'_> {
 
     fn summarizing(mut self, path: &[usize], ids: &mut Ids) -> Result<Option<Tree>> {
         let mut rest = self.input.clone();
-        let selected = std::mem::replace(descend(&mut rest, path), Tree::unit());
+        let selected = std::mem::replace(rest.at_mut(path), Tree::unit());
         let selection = Selection::of(self.catalog, self.source, &selected).expect("the path leads to one");
         let mut carried = Carried { own: selected.columns(), is_alone: path.is_empty(), keys: Vec::new() };
         rest.all_scalars().for_each(|scalar| carried.columns_of(scalar));
@@ -119,14 +119,10 @@ impl Grouping<'_> {
         let summary = Summary::Groups { keys, partials, may_cancel };
         let rows = selection.summarized(terms.outputs, summary, columns, Negative::Kept, ids)?;
         Ok(rows.map(|rows| {
-            *descend(&mut rest, path) = rows;
+            *rest.at_mut(path) = rows;
             results.of(rest.reduce(self.keys, sums))
         }))
     }
-}
-
-fn descend<'a>(tree: &'a mut Tree, path: &[usize]) -> &'a mut Tree {
-    path.iter().fold(tree, |tree, &input| tree.inputs_mut().swap_remove(input))
 }
 
 /// The keys of a summary.
