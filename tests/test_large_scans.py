@@ -101,3 +101,14 @@ def test_a_join_reads_only_the_keys_that_its_small_side_has(start_cluster):
     db.execute("COMMIT")
     report = "\n".join(line for (line,) in db.execute(f"EXPLAIN ANALYZE {queries[0]}"))
     assert "key(s) in towns" in report and "Scan of" not in report, report
+
+
+def test_one_negative_count_is_found_among_thousands_of_retractions(start_cluster):
+    db = start_cluster(nodes=1, workers=2)[0].connect()
+    db.execute("CREATE TABLE t (k BIGINT, g INTEGER) WITH (key = 'k', retain = '1 hour')")
+    db.execute("INSERT INTO t SELECT k, k % 50000 FROM generate_series(1, 200000) AS k")
+    db.execute("DELETE FROM t WHERE k <= 3000")
+    queries = ["SELECT g FROM t WHERE g = 7", "SELECT g FROM t ORDER BY abs(g - 7) LIMIT 3"]
+    assert [db.execute(query).fetchall().count((7,)) for query in queries] == [3, 3]
+    db.execute("INSERT INTO t (k, g, _diff) VALUES (7, 7, -1)")
+    assert [db.execute(query).fetchall().count((7,)) for query in queries] == [2, 2]

@@ -23,6 +23,32 @@ impl Snapshot {
         self.runs.iter().any(|run| run.tally.negatives > 0)
     }
 
+    /// Whether a row that `keep` chooses by its `columns` may have a negative count at `time`. Only the keys of retractions are
+    /// looked up. If those are more than one update in `share`, or `keep` gives up, the answer is yes.
+    pub fn may_have_negative_rows(
+        &self,
+        time: Time,
+        columns: &[usize],
+        share: usize,
+        mut keep: impl FnMut(&Updates) -> Option<BooleanBuffer>,
+    ) -> bool {
+        let runs = self.runs.iter().filter(|run| run.tally.negatives > 0).cloned().collect();
+        let is_retraction = |updates: &Updates| {
+            let diffs = &updates.diffs[..];
+            Some(&keep(updates)? & &BooleanBuffer::collect_bool(diffs.len(), |row| diffs[row] < 0))
+        };
+        let max_updates = self.stored_updates(&Read::all()) / share;
+        let Some(retractions) = Self { runs, ..self.clone() }.picked(columns, max_updates, is_retraction) else {
+            return true;
+        };
+        let key = Vec::from_iter(0..self.schema.key().len());
+        let are_covered = |keys: Updates| {
+            let mut found = self.probe(&keys.columns, keys.len(), Read::contents(time).project([]))?;
+            found.try_fold(true, |all, found| Ok(all && found?.updates.diffs.iter().all(|&count| count >= 0)))
+        };
+        !retractions.terms(Time::MAX, &key).all(|keys| keys.and_then(are_covered).unwrap_or(false))
+    }
+
     /// Updates that add up to the contents at `time`. A row may come several times.
     pub fn terms(&self, time: Time, columns: &[usize]) -> impl Iterator<Item = Result<Updates>> + use<> {
         let read = Read { splits_counts: true, may_repeat_rows: true, ..Read::contents(time).project(columns) };
@@ -35,10 +61,19 @@ impl Snapshot {
         &self,
         columns: &[usize],
         share: usize,
+        keep: impl FnMut(&Updates) -> Option<BooleanBuffer>,
+    ) -> Option<Self> {
+        self.picked(columns, self.stored_updates(&Read::all()) / share, keep)
+    }
+
+    fn picked(
+        &self,
+        columns: &[usize],
+        max_updates: usize,
         mut keep: impl FnMut(&Updates) -> Option<BooleanBuffer>,
     ) -> Option<Self> {
         let read = Read::contents(Time::MAX).project(columns);
-        let mut room = self.stored_updates(&read) / share;
+        let mut room = max_updates;
         let mut picked = Vec::new();
         let mut sift = |mut run: Run| {
             Scratch::with(&self.schema, |Scratch { builder, .. }| {

@@ -21,6 +21,8 @@ use crate::scalar::{Evaluator, Op, Scalar, build, schema_of};
 
 /// Sifting pays if it keeps at most one update in so many.
 const SIFTED_SHARE: usize = 8;
+/// To look a key up costs about as much as to merge so many updates.
+const PROBED_SHARE: usize = 10;
 
 type Cursor = Box<dyn Iterator<Item = trace::Result<Updates>> + Send>;
 
@@ -116,7 +118,7 @@ impl Lane {
             PieceRows::Large(rows) => (rows, false),
         };
         let columns = self.scan.columns();
-        if self.wants_only_negative && !rows.has_retractions() {
+        if self.wants_only_negative && (!rows.has_retractions() || is_small && !self.may_be_negative(&rows)) {
             return Box::new(std::iter::empty());
         }
         // A summary's only condition on counts is that they are positive.
@@ -127,6 +129,15 @@ impl Lane {
         let columns = columns.to_vec();
         let sifted = is_small.then(|| self.sift(&rows)).flatten();
         Box::new(sifted.unwrap_or(rows).read(Read::contents(self.time).project(columns)))
+    }
+
+    fn may_be_negative(&self, rows: &Snapshot) -> bool {
+        let sieve = self.sieves.last();
+        let keeps = |updates: &Updates| match sieve {
+            Some(sieve) => sieve.keeps(updates).ok(),
+            None => Some(BooleanBuffer::new_set(updates.len())),
+        };
+        rows.may_have_negative_rows(self.time, sieve.map_or(&[], |sieve| &sieve.columns), PROBED_SHARE, keeps)
     }
 
     fn fails_for_no_update(&self, rows: &Snapshot) -> bool {

@@ -5,12 +5,13 @@
 
 use std::sync::Arc;
 
+use datafusion::logical_expr::Operator;
 use repr::SqlType;
 
 use super::Selection;
 use crate::kernel::{Arithmetic, Kernel};
 use crate::logical_plan::{Aggregate, Aggregator, Counts, Ids, JoinKind, Terms, Tree, Weight, add_up};
-use crate::scalar::{Column, Columns, Scalar, build};
+use crate::scalar::{Column, Columns, Op, Scalar, build};
 use crate::scan::summary::{Partial, Summary};
 use crate::session::source::Negative;
 use crate::{Catalog, Result, Source};
@@ -84,6 +85,11 @@ impl Grouping<'_> {
         let selected = std::mem::replace(rest.at_mut(path), Tree::unit());
         let selection = Selection::of(self.catalog, self.source, &selected).expect("the path leads to one");
         let mut carried = Carried { own: selected.columns(), is_alone: path.is_empty(), keys: Vec::new() };
+        // Rows share the values that they are joined on, but seldom those that are compared in other ways.
+        let is_equality = |test: &Scalar| matches!(test.as_call(), Some((Op::Infix(Operator::Eq), _)));
+        if rest.all_scalars().any(|scalar| scalar.uses_any(&carried.own) && !is_equality(scalar)) {
+            return Ok(None);
+        }
         rest.all_scalars().for_each(|scalar| carried.columns_of(scalar));
         self.keys.iter_mut().for_each(|(_, key)| carried.value(key, ids));
         let mut summarized = Vec::new();
