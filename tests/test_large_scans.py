@@ -104,7 +104,7 @@ def test_a_join_reads_only_the_keys_that_its_small_side_has(start_cluster):
 
 
 def test_one_negative_count_is_found_among_thousands_of_retractions(start_cluster):
-    db = start_cluster(nodes=1, workers=2)[0].connect()
+    db = start_cluster(nodes=2, workers=2)[0].connect()
     db.execute("CREATE TABLE t (k BIGINT, g INTEGER) WITH (key = 'k', retain = '1 hour')")
     db.execute("INSERT INTO t SELECT k, k % 50000 FROM generate_series(1, 200000) AS k")
     db.execute("DELETE FROM t WHERE k <= 3000")
