@@ -92,7 +92,8 @@ async fn send_rows(
         (ticket, query) => ticket.or(query),
     };
     let query = OneOff { frontend, caller, statement: Statement::Query(query), parameters, plan: Mutex::default() };
-    let (prepared, time, mut rows) = match OptionFuture::from(as_of.is_none().then(|| query.look_up())).await.flatten() {
+    let (prepared, time, mut rows) = match OptionFuture::from(as_of.is_none().then(|| query.look_up())).await.flatten()
+    {
         Some(answer) => answer,
         None => Box::pin(query.read(as_of)).await?,
     };
@@ -140,7 +141,8 @@ impl OneOff<'_> {
     async fn look_up(&self) -> Option<Answer> {
         let node = &self.frontend.node;
         self.plan(&node.known_catalog()).ok().filter(|plan| plan.may_be_lookup())?;
-        let lookup = |point: &ReadPoint| self.plan(&point.catalog).ok()?.lookup(self.parameters, point.time, point.time);
+        let lookup =
+            |point: &ReadPoint| self.plan(&point.catalog).ok()?.lookup(self.parameters, point.time, point.time);
         let (rows, time) = node.look_up(lookup).await?;
         let (_, plan) = self.plan.lock().take()?;
         Some((plan.ok()?, time, futures::stream::iter((rows.num_rows() > 0).then_some(Ok(rows))).boxed()))
@@ -154,7 +156,9 @@ impl OneOff<'_> {
             let time = reading.time();
             let rows = replaced::answer(&self.frontend.node, &plan, plan.query(Some(reading), self.parameters));
             match rows.and_then(replaced::begun).await {
-                Err(error) if error.sqlstate == SqlState::SERIALIZATION_FAILURE && attempt < READ_ATTEMPTS => attempt += 1,
+                Err(error) if error.sqlstate == SqlState::SERIALIZATION_FAILURE && attempt < READ_ATTEMPTS => {
+                    attempt += 1
+                }
                 rows => return Ok((plan, time, rows?)),
             }
         }

@@ -135,7 +135,9 @@ impl Serving {
         };
         loop {
             let answer = match plan(&point) {
-                Some(lookup) => self.find(&point, lookup.target(), lookup.keys()).await.and_then(|it| lookup.answer(it)),
+                Some(lookup) => {
+                    self.find(&point, lookup.target(), lookup.keys()).await.and_then(|it| lookup.answer(it))
+                }
                 None => None,
             };
             if let Some(confirmation) = confirmation.take() {

@@ -29,7 +29,10 @@ impl Clients {
             let known = self.state().history.latest;
             // A node that is cut off may reach no owner, and still must not take its own time for the latest.
             let (point, answer) = tokio::join!(node.read_point(), answer(node, &query));
-            assert!(point.is_none_or(|point| point.time >= known), "a read misses {known}, which was complete before it");
+            assert!(
+                point.is_none_or(|point| point.time >= known),
+                "a read misses {known}, which was complete before it"
+            );
             let Some((answer, time)) = answer else { continue };
             assert!(time >= known, "a lookup is at {time}, though {known} was complete before it began");
             let counts: ArrayRef = Arc::new(Int64Array::from_value(1, answer.num_rows()));

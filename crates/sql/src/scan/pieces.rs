@@ -95,7 +95,8 @@ impl Lane {
         let ranked = request.summary.as_ref().and_then(|summary| request.outputs[summary.first_key()?].1.as_column());
         let scalars = || request.outputs.iter().map(|(_, output)| output).chain([&request.filter]);
         let cannot_fail = !scalars().any(Scalar::can_fail);
-        let mut is_long = |part: &Scalar| part.data_type() != SqlType::Boolean && !part.data_type().arrow().is_primitive();
+        let mut is_long =
+            |part: &Scalar| part.data_type() != SqlType::Boolean && !part.data_type().arrow().is_primitive();
         let is_arithmetic = scalars().all(|scalar| !scalar.any(&mut is_long));
         Ok(Self {
             is_linear: request.summary.as_ref().is_some_and(|summary| summary.is_linear()),

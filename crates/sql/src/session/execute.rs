@@ -207,7 +207,8 @@ impl<'a> Executor<'a> {
                 let wanted = Vec::from_iter(aggregates.iter().filter(|(column, _)| needed.contains(column)).cloned());
                 let Self { catalog, counts, .. } = *self;
                 let source = self.source.as_ref();
-                let grouping = Grouping { catalog, source, input, keys: keys.clone(), aggregates: wanted.clone(), counts };
+                let grouping =
+                    Grouping { catalog, source, input, keys: keys.clone(), aggregates: wanted.clone(), counts };
                 if let Some(reduced) = grouping.by_owners(&mut self.ids)? {
                     return self.lower(&reduced, needed);
                 }

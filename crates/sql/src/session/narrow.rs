@@ -70,7 +70,8 @@ fn links(root: &Tree) -> Vec<Link> {
         let sides = |key: &JoinKey| [key.left.clone(), key.right.clone()];
         for to in sides_that_need_a_match {
             // A row that matches nothing must still be able to fail the query.
-            if tree.inputs()[to].all_scalars().any(Scalar::can_fail) || keys.iter().any(|key| sides(key)[to].can_fail()) {
+            if tree.inputs()[to].all_scalars().any(Scalar::can_fail) || keys.iter().any(|key| sides(key)[to].can_fail())
+            {
                 continue;
             }
             let link = |key: &JoinKey| {

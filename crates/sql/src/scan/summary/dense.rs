@@ -128,11 +128,7 @@ fn widened<T: Copy + Into<i64>>(range: Range, values: &[T]) -> Range {
 }
 
 /// Puts each value's offset below the bits that its index has so far, unless some offset does not fit.
-fn append<T: Copy + Into<i64>>(
-    values: &[T],
-    range: Range,
-    indexes: &mut [u32],
-) -> Option<()> {
+fn append<T: Copy + Into<i64>>(values: &[T], range: Range, indexes: &mut [u32]) -> Option<()> {
     let (base, bits) = (range.base(), range.bits());
     let mut all_bits = 0;
     if size_of::<T>() == size_of::<i64>() {

@@ -235,7 +235,8 @@ fn add_integers<T: ArrowPrimitiveType<Native: Into<i128>>>(
 ) {
     let values = values.as_primitive::<T>();
     // Nearly all counts are small. These terms fit in 64 bits, and no summary has 2^63 of them.
-    let fits = |bits: u32| move |all: u64, number: i64| all | number.wrapping_add(1 << bits).cast_unsigned() >> (bits + 1);
+    let fits =
+        |bits: u32| move |all: u64, number: i64| all | number.wrapping_add(1 << bits).cast_unsigned() >> (bits + 1);
     let narrow = values.values().iter().map(|&value| value.into() as i64);
     if values.null_count() == 0
         && size_of::<T::Native>() <= size_of::<i64>()
