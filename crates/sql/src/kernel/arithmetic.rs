@@ -71,7 +71,9 @@ impl Arithmetic {
                 type Interval = IntervalMonthDayNanoType;
                 pairwise::<Interval, Float64Type, Interval>(left, right, result, |a, b| self.scale_interval(a, b))
             }
-            (SqlType::Timestamp(_), SqlType::Interval, _) if let Some(shifted) = self.shift_plainly(left, right) => Ok(shifted),
+            (SqlType::Timestamp(_), SqlType::Interval, _) if let Some(shifted) = self.shift_plainly(left, right) => {
+                Ok(shifted)
+            }
             (SqlType::Timestamp(_), ..) => {
                 infinite::kept_beside(left, right, |stamps| self.by_arrow(stamps, right, result))
             }
@@ -94,12 +96,17 @@ impl Arithmetic {
         let sign = if self == Self::Subtract { -1 } else { 1 };
         let stamps = stamps.as_primitive::<TimestampMicrosecondType>();
         let intervals = intervals.as_primitive::<IntervalMonthDayNanoType>();
-        let is_plain = |by: &IntervalMonthDayNano| by.months == 0 && by.days.unsigned_abs() < MAX_DAYS && by.nanoseconds % 1000 == 0;
-        if !intervals.values().iter().all(is_plain) || stamps.values().iter().any(|stamp| stamp.unsigned_abs() > MAX_MICROS) {
+        let is_plain = |by: &IntervalMonthDayNano| {
+            by.months == 0 && by.days.unsigned_abs() < MAX_DAYS && by.nanoseconds % 1000 == 0
+        };
+        if !intervals.values().iter().all(is_plain)
+            || stamps.values().iter().any(|stamp| stamp.unsigned_abs() > MAX_MICROS)
+        {
             return None;
         }
         let pairs = stamps.values().iter().zip(intervals.values());
-        let shifted = pairs.map(|(stamp, by)| stamp + sign * (i64::from(by.days) * super::MICROS_PER_DAY + by.nanoseconds / 1000));
+        let shifted = pairs
+            .map(|(stamp, by)| stamp + sign * (i64::from(by.days) * super::MICROS_PER_DAY + by.nanoseconds / 1000));
         let nulls = NullBuffer::union(stamps.nulls(), intervals.nulls());
         let shifted = PrimitiveArray::<TimestampMicrosecondType>::new(Vec::from_iter(shifted).into(), nulls);
         Some(Arc::new(shifted.with_data_type(stamps.data_type().clone())))
