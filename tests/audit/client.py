@@ -64,7 +64,7 @@ class Client(threading.Thread):
         super().__init__(name=name, daemon=True)
         self.record, self.nodes, self.random = record, nodes, random.Random(f"{seed} {name}")
         self.stopping, self.abandoned = threading.Event(), threading.Event()
-        self.node = self.start_s = None
+        self.node = self.start_s = self.statement = None
 
     def run(self):
         try:
@@ -96,15 +96,17 @@ class Client(threading.Thread):
     @contextlib.contextmanager
     def attempt(self, action, **fields):
         """Records a failure instead of raising it. Its status is then in `self.failure`."""
-        self.failure = None
+        self.failure = self.statement = None
         self.begin()
         try:
             yield
         except FAILURES as error:
             self.failure = status_of(error)
+            fields |= {"sql": self.statement} if self.statement else {}
             self.note("error", action=action, status=self.failure, message=str(error)[:400], **fields)
 
     def execute(self, connection, sql, patience_s=PATIENT_S):
+        self.statement = sql
         self.begin()
         with deadline(patience_s, lambda: hang_up(connection)):
             cursor = connection.execute(sql)

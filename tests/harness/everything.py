@@ -128,7 +128,8 @@ class FullAudit(Audit):
             cluster[0].binary = self.cluster[0].binary
             cluster[0].restart()
             address = cluster.wait_ready()[0].address
-            subprocess.run([cluster[0].binary, *map(str, arguments), "--at", address], timeout=commands.COMMAND_S, check=True)
+            command = [cluster[0].binary, *map(str, arguments), "--at", address]
+            subprocess.run(command, stdout=subprocess.DEVNULL, timeout=commands.COMMAND_S, check=True)
             commands.record_restored(self.recorder.record, self.recorder.nodes, address, time, self.recorder.questions)
         finally:
             cluster.stop()
