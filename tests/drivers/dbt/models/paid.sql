@@ -1,0 +1,1 @@
+select * from {{ source('public', 'orders') }} where cents > 0

@@ -1,0 +1,268 @@
+"""Frameworks and tools that were written for PostgreSQL, each run as its users would."""
+
+import asyncio
+import datetime
+import json
+import os
+import shutil
+import subprocess
+import sys
+import uuid
+from decimal import Decimal
+
+import adbc_driver_postgresql.dbapi as adbc
+import asyncpg
+import pyarrow as pa
+import pytest
+import sqlalchemy as sa
+from harness import ROOT, require
+from harness.upstream import Upstream, programs
+from sqlalchemy.dialects import postgresql
+
+DRIVERS = ROOT / "tests/drivers"
+
+
+@pytest.fixture
+def node(cluster):
+    return cluster[1]
+
+
+def url(node):
+    return f"postgresql://deltrie@{node.address}/deltrie"
+
+
+def run(node, *command, cwd=None, input=None, **variables):
+    variables |= {"PGHOST": node.host, "PGPORT": str(node.port), "PGUSER": "deltrie", "PGDATABASE": "deltrie"}
+    done = subprocess.run(command, cwd=cwd, input=input, env=os.environ | variables, capture_output=True, text=True, check=False)
+    assert done.returncode == 0, done.stdout + done.stderr
+    return done.stdout
+
+
+def program(name, version=15):
+    require(f"PostgreSQL {version}", programs(version) is not None)
+    return programs(version) / name
+
+
+def test_asyncpg_learns_types_copies_and_pools(node):
+    async def use():
+        async with asyncpg.create_pool(url(node), min_size=1, max_size=1) as pool:
+            await pool.execute("CREATE TYPE mood AS ENUM ('sad', 'ok')")
+            await pool.execute("CREATE TABLE t (id INT PRIMARY KEY, m mood, ns BIGINT[], us UUID[], j JSONB, d NUMERIC)")
+            rows = [(n, "ok", [n, None], [uuid.UUID(int=n)], '{"a": 1}', Decimal("1.50")) for n in range(4)]
+            await pool.executemany("INSERT INTO t VALUES ($1, $2, $3, $4, $5, $6)", rows[:2])
+            assert await pool.copy_records_to_table("t", records=rows[2:]) == "COPY 2"
+            found = await pool.fetch("SELECT * FROM t WHERE id = ANY($1) ORDER BY id", [1, 2])
+            assert [tuple(row) for row in found] == rows[1:3]
+            async with pool.acquire() as connection, connection.transaction():
+                await connection.set_type_codec("jsonb", encoder=json.dumps, decoder=json.loads, schema="pg_catalog")
+                assert [row["j"] async for row in connection.cursor("SELECT j FROM t", prefetch=3)] == [{"a": 1}] * 4
+
+    asyncio.run(use())
+
+
+def test_sqlalchemy_creates_reflects_and_drops(node):
+    engine, declared = sa.create_engine(url(node).replace(":", "+psycopg:", 1)), sa.MetaData()
+    users = sa.Table(
+        "users",
+        declared,
+        sa.Column("id", sa.Integer, primary_key=True),
+        sa.Column("name", sa.String(40), nullable=False, unique=True),
+        sa.Column("role", sa.Enum("guest", "staff", name="role"), server_default="guest"),
+        sa.Column("tags", postgresql.ARRAY(sa.Text)),
+    )
+    sa.Table(
+        "posts",
+        declared,
+        sa.Column("id", sa.BigInteger, sa.Identity(start=10), primary_key=True),
+        sa.Column("author", sa.ForeignKey("users.id", ondelete="CASCADE"), index=True),
+        sa.Column("stars", sa.Numeric(4, 1), sa.CheckConstraint("stars >= 0", name="fair")),
+        sa.Column("body", postgresql.JSONB),
+        sa.Column("at", sa.DateTime(timezone=True), server_default=sa.func.now()),
+    )
+    declared.create_all(engine)
+    declared.create_all(engine)
+    with engine.begin() as connection:
+        added = connection.execute(users.insert().returning(users), [{"name": n, "tags": [n]} for n in "ab"])
+        assert added.all() == [(1, "a", "guest", ["a"]), (2, "b", "guest", ["b"])]
+
+    def columns(table):
+        return [(c.name, c.type.compile(engine.dialect), c.nullable, c.primary_key) for c in table.columns]
+
+    reflected, inspector = sa.MetaData(), sa.inspect(engine)
+    reflected.reflect(engine)
+    assert list(map(columns, reflected.sorted_tables)) == list(map(columns, declared.sorted_tables))
+    posts = reflected.tables["posts"]
+    assert [(key.target_fullname, key.ondelete) for key in posts.foreign_keys] == [("users.id", "CASCADE")]
+    assert [index.name for index in posts.indexes] == ["ix_posts_author"]
+    assert posts.c.id.identity.start == 10
+    assert reflected.tables["users"].c.role.type.enums == ["guest", "staff"]
+    assert [unique["column_names"] for unique in inspector.get_unique_constraints("users")] == [["name"]]
+    assert [check["name"] for check in inspector.get_check_constraints("posts")] == ["fair"]
+    declared.drop_all(engine)
+    assert sa.inspect(engine).get_table_names() == []
+    engine.dispose()
+
+
+@pytest.mark.parametrize(("version", "steps"), [(15, "dtgvp"), (18, "dtgvp"), (18, "dtGvpf")])
+def test_pgbench_initialises_and_its_books_balance(node, version, steps):
+    pgbench = program("pgbench", version)
+    run(node, pgbench, "--initialize", "--init-steps", steps)
+    assert node.sql("SELECT count(*) FROM pgbench_accounts") == [(100_000,)]
+    for protocol in ("simple", "extended", "prepared"):
+        assert "processed: 10/10" in run(node, pgbench, "--client=2", "--transactions=5", "--protocol", protocol)
+    [(count, total)] = node.sql("SELECT count(*), sum(delta) FROM pgbench_history")
+    [(accounts,)] = node.sql("SELECT sum(abalance) FROM pgbench_accounts")
+    assert count == 10 and total is not None
+    assert node.sql("SELECT sum(tbalance) FROM pgbench_tellers") == [(accounts,)]
+    assert node.sql("SELECT sum(bbalance) FROM pgbench_branches") == [(accounts,)]
+
+
+@pytest.mark.parametrize("version", [15, 18])
+def test_pg_dump_carries_a_database_from_postgres_to_deltrie_and_back(node, version, tmp_path):
+    def dump(source, *options):
+        return run(node, program("pg_dump", version), *options, source)
+
+    def restore(script, target):
+        run(node, program("psql", version), "-X", "-v", "ON_ERROR_STOP=1", target, input=script)
+
+    def contents(database):
+        queries = [f"SELECT * FROM {name}" for name in ("users", 'shop."Orders"', "shop.big", "totals", "log")]
+        queries += [
+            """SELECT table_name, column_name, data_type, is_nullable, is_identity, is_generated
+               FROM information_schema.columns WHERE table_name IN ('users', 'Orders', 'log')""",
+            "SELECT conname, contype::text FROM pg_constraint WHERE oid >= 16384 AND contype <> 'n'",
+            "SELECT indexdef FROM pg_indexes WHERE schemaname IN ('public', 'shop')",
+        ]
+        return [sorted(database.sql(query), key=repr) for query in queries]
+
+    def goes_on_numbering(database):
+        [(user,)] = database.sql("INSERT INTO users (name) VALUES ('new') RETURNING id")
+        [(order,)] = database.sql('INSERT INTO shop."Orders" (cents) VALUES (1) RETURNING id')
+        return user > 2 and order > 3 and database.sql("SELECT nextval('shop.tickets')") == [(100,)]
+
+    with Upstream(version) as postgres:
+        postgres.sql((DRIVERS / "dumped.sql").read_text())
+        expected = contents(postgres)
+        restore(dump(postgres.url), url(node))
+        assert contents(node) == expected
+
+        script = dump(url(node))
+        dump(url(node), "--format=custom", "--file", tmp_path / "archive")
+        assert goes_on_numbering(node)
+        run(node, program("pg_restore", version), "--clean", "--exit-on-error", "-d", url(node), tmp_path / "archive")
+        assert contents(node) == expected
+
+        postgres.sql("CREATE ROLE deltrie")
+        for database, target in ((node, url(node)), (postgres, postgres.url)):
+            database.sql("DROP TABLE users, log CASCADE; DROP SCHEMA shop CASCADE; DROP TYPE mood")
+            restore(script, target)
+            assert contents(database) == expected
+            assert goes_on_numbering(database)
+
+
+def test_dbt_builds_again_refreshes_and_documents(node, tmp_path):
+    project = shutil.copytree(DRIVERS / "dbt", tmp_path / "dbt")
+    require("dbt", (ROOT / "target/dbt/bin/dbt").exists())
+
+    def dbt(*arguments):
+        run(node, ROOT / "target/dbt/bin/dbt", *arguments, cwd=project, DO_NOT_TRACK="1")
+
+    def rows(model):
+        return sorted(node.sql(f"SELECT * FROM marts.{model}"))
+
+    node.sql("CREATE TABLE orders (id INT PRIMARY KEY, customer INT, cents INT)")
+    node.sql("INSERT INTO orders VALUES (1, 1, 100), (2, 2, 50), (3, 2, 0)")
+    dbt("build")
+    assert rows("totals") == [("ada", 100), ("bo", 50)]
+    node.sql("UPDATE orders SET cents = cents + 1 WHERE id < 3; INSERT INTO orders VALUES (4, 1, 7)")
+    dbt("build")
+    assert rows("totals") == [("ada", 108), ("bo", 51)]
+    assert rows("ledger") == [(1, 1, 100), (2, 2, 51), (4, 1, 7)]
+    assert sorted(node.sql("SELECT cents FROM marts.history WHERE dbt_valid_to IS NOT NULL")) == [(50,), (100,)]
+    dbt("build", "--full-refresh")
+    assert rows("ledger") == [(1, 1, 101), (2, 2, 51), (4, 1, 7)]
+    dbt("docs", "generate")
+    documented = json.loads((project / "target/catalog.json").read_text())["nodes"]
+    assert documented["model.shop.live"]["metadata"]["type"] == "MATERIALIZED VIEW"
+    assert documented["model.shop.totals"]["columns"]["cents"]["type"] == "bigint"
+    node.sql("DELETE FROM orders WHERE id = 3")
+    assert rows("live") == [(1, 2), (2, 1)]
+
+
+def test_django_migrates_queries_and_migrates_again(node, tmp_path):
+    site = shutil.copytree(DRIVERS / "django_site", tmp_path / "site")
+
+    def manage(*arguments):
+        return run(node, sys.executable, "-m", "django", *arguments, "--settings=settings", cwd=site)
+
+    manage("makemigrations", "shop")
+    manage("migrate")
+    manage("shell", "--command", "import shop.use")
+    assert node.sql("SELECT username FROM auth_user") == [("bo",)]
+    models = site / "shop/models.py"
+    changed = models.read_text().replace("SlugField(unique=True)", "TextField()").replace("CASCADE", "CASCADE, null=True")
+    models.write_text(changed + "    paid = models.BooleanField(default=False)\n")
+    manage("makemigrations", "shop")
+    manage("migrate")
+    inspected = manage("inspectdb", "shop_order")
+    assert "code = models.TextField()" in inspected and "paid = models.BooleanField()" in inspected
+    assert "buyer = models.ForeignKey('AuthUser', models.DO_NOTHING, blank=True, null=True)" in inspected
+    manage("flush", "--no-input")
+    assert node.sql("SELECT username FROM auth_user") == []
+
+
+def test_knex_migrates_queries_and_rolls_back(node):
+    modules = ROOT / "target/npm/node_modules"
+    require("knex", (modules / "knex").exists())
+    assert json.loads(run(node, "node", DRIVERS / "knex.js", url(node), NODE_PATH=str(modules))) == {
+        "migrated": [1, ["create", "change"]],
+        "users": [{"id": 1, "role": "guest"}, {"id": 2, "role": "guest"}],
+        "stars": [{"name": "ada", "sum": "3.50"}, {"name": "bea", "sum": None}],
+        "inOslo": ["ada"],
+        "column": {"type": "character varying", "maxLength": 40, "nullable": False, "defaultValue": None},
+        "hasDraft": True,
+        "hasUsers": False,
+    }
+
+
+def test_adbcs_postgres_driver_ingests_reads_and_lists(node):
+    table = pa.table({
+        "id": [1, 2],
+        "name": ["a", None],
+        "share": [0.5, 1.5],
+        "bytes": [b"\0", b""],
+        "sizes": [[1, 2], []],
+        "day": [datetime.date(2020, 1, 31), None],
+        "at": [datetime.datetime(2020, 1, 31, 12, tzinfo=datetime.UTC), None],
+    })  # fmt: skip
+    with adbc.connect(url(node)) as connection, connection.cursor() as cursor:
+        for mode, rows in (("create", table), ("replace", table[:1]), ("append", table[1:])):
+            assert cursor.adbc_ingest("things", rows, mode=mode) == len(rows)
+            connection.commit()
+        cursor.execute("SELECT * FROM things ORDER BY id")
+        assert cursor.fetch_arrow_table() == table
+        cursor.execute("SELECT name FROM things WHERE id = $1", (1,))
+        assert cursor.fetchall() == [("a",)]
+        cursor.execute("ALTER TABLE things ADD PRIMARY KEY (id)")
+        connection.commit()
+        assert connection.adbc_get_table_schema("things") == table.schema
+        catalogs = connection.adbc_get_objects(catalog_filter="deltrie", db_schema_filter="public").read_all()
+        [things] = catalogs.to_pylist()[0]["catalog_db_schemas"][0]["db_schema_tables"]
+        assert [column["column_name"] for column in things["table_columns"]] == table.column_names
+        assert [key["constraint_column_names"] for key in things["table_constraints"]] == [["id"]]
+
+
+def test_ibis_creates_joins_and_aggregates(node):
+    import ibis  # It takes seconds, which the other tests need not wait for.
+
+    backend = ibis.connect(url(node))
+    orders = backend.create_table("orders", pa.table({"customer": [1, 1, 2], "cents": [5, 7, 11]}))
+    backend.insert("orders", [{"customer": 2, "cents": 2}])
+    names = ibis.memtable({"customer": [1, 2], "name": ["ada", "bo"]})
+    totals = orders.join(names, "customer").group_by("name").aggregate(cents=ibis._.cents.sum()).order_by("name")
+    assert totals.to_pyarrow().to_pydict() == {"name": ["ada", "bo"], "cents": [12, 13]}
+    assert backend.create_view("big", orders.filter(orders.cents > 5)).count().execute() == 2
+    assert backend.sql("SELECT max(cents) AS most FROM orders").execute().most.tolist() == [11]
+    assert {"big", "orders"} <= set(backend.list_tables())
+    assert backend.table("orders").schema() == ibis.schema({"customer": "int64", "cents": "int64"})
+    backend.disconnect()
