@@ -90,11 +90,6 @@ def test_psql_has_what_its_rarer_commands_ask_for(node):
     assert "sad" in node.psql("-c", r"\dT+") and "character varying(3)" in node.psql("-c", r"\dD")
 
 
-def test_pg_dump_is_told_what_to_use_instead(node):
-    with pytest.raises(psycopg.OperationalError, match="deltrie dump"):
-        psycopg.connect(host=node.host, port=node.port, user="deltrie", application_name="pg_dump")
-
-
 def test_psql_copies_in_and_follows_a_view_until_ctrl_c(node):
     node.psql("-c", r"\copy parcels (id, depot) FROM STDIN WITH CSV", input="1,north\n2,north\n")
     require("stdbuf")

@@ -17,6 +17,7 @@ import pytest
 import sqlalchemy as sa
 from harness import ROOT, require
 from harness.upstream import Upstream, programs
+from psycopg.rows import dict_row
 from sqlalchemy.dialects import postgresql
 
 DRIVERS = ROOT / "tests/drivers"
@@ -266,3 +267,72 @@ def test_ibis_creates_joins_and_aggregates(node):
     assert {"big", "orders"} <= set(backend.list_tables())
     assert backend.table("orders").schema() == ibis.schema({"customer": "int64", "cents": "int64"})
     backend.disconnect()
+
+
+@pytest.fixture
+def browsed(node):
+    """A function that gives the answer to a query as dictionaries, from a database with one of everything."""
+    with node.connect(row_factory=dict_row) as connection:
+        connection.execute((DRIVERS / "dumped.sql").read_text())
+        yield lambda query, *parameters: connection.execute(query, parameters or None).fetchall()
+
+
+def test_grafanas_query_builder_finds_tables_and_columns(browsed):
+    path = "string_to_array(current_setting('search_path'), ',')"
+    is_on_path = f"""quote_ident(table_schema) IN (
+        SELECT CASE WHEN trim(s[i]) = '"$user"' THEN user ELSE trim(s[i]) END
+        FROM generate_series(array_lower({path}, 1), array_upper({path}, 1)) AS i, {path} s)"""
+    assert browsed("SELECT current_setting('server_version_num')::int / 100 AS v") == [{"v": 1500}]
+    assert browsed("SELECT extversion FROM pg_extension WHERE extname = 'timescaledb'") == []
+    tables = browsed(f"""
+        SELECT CASE WHEN {is_on_path} THEN '' ELSE quote_ident(table_schema) || '.' END || quote_ident(table_name) AS name
+        FROM information_schema.tables ORDER BY CASE WHEN {is_on_path} THEN 0 ELSE 1 END, 1""")
+    assert [table["name"] for table in tables] == ["log", "users", 'shop."Orders"', "shop.big"]
+    for table, types in (("log", {"text", "bytea"}), ("shop.big", {"integer", "numeric"})):
+        parts = f"(parse_ident('{table}'))"
+        columns = browsed(f"""
+            SELECT data_type FROM information_schema.columns WHERE CASE WHEN array_length({parts}, 1) = 2
+            THEN quote_ident(table_schema) = {parts}[1] AND quote_ident(table_name) = {parts}[2]
+            ELSE quote_ident(table_name) = '{table}' AND {is_on_path} END""")
+        assert {column["data_type"] for column in columns} == types
+
+
+def test_dbeavers_navigator_opens_each_level(browsed):
+    def described(table, key="x.oid"):
+        return f"""pg_catalog.{table} x LEFT OUTER JOIN pg_catalog.pg_description d
+                   ON d.objoid = {key} AND d.objsubid = 0 AND d.classoid = '{table}'::regclass"""
+
+    def by(name, query, *parameters):
+        return {row[name]: row for row in browsed(query, *parameters)}
+
+    assert browsed("SELECT current_schema(), session_user") == [{"current_schema": "public", "session_user": "deltrie"}]
+    assert list(by("datname", "SELECT db.oid, db.* FROM pg_catalog.pg_database db")) == ["deltrie"]
+    assert list(by("setting", "SELECT * FROM pg_settings WHERE name = 'standard_conforming_strings'")) == ["on"]
+    assert "vacuum" in by("word", "SELECT word FROM pg_catalog.pg_get_keywords() WHERE word <> ALL ('{a,abs}'::text[])")
+    types = by("typname", f"""
+        SELECT x.oid, x.*, c.relkind, format_type(nullif(x.typbasetype, 0), x.typtypmod) AS base, d.description
+        FROM {described("pg_type")} LEFT OUTER JOIN pg_catalog.pg_class c ON c.oid = x.typrelid""")
+    assert types["code"]["base"] == "character varying(5)" and types["mood"]["typtype"] == "e"
+    shop = by("nspname", f"SELECT x.oid, x.*, d.description FROM {described('pg_namespace')} ORDER BY nspname")["shop"]
+    tables = by("relname", f"""
+        SELECT x.oid, x.*, pg_get_expr(x.relpartbound, x.oid), pg_get_partkeydef(x.oid), pg_total_relation_size(x.oid)
+        FROM {described("pg_class")} WHERE x.relnamespace = %s AND x.relkind NOT IN ('i', 'I', 'c')""", shop["oid"])
+    assert sorted(tables) == ["Orders", "Orders_id_seq", "big", "tickets"]
+    orders = tables["Orders"]["oid"]
+    columns = by("attname", f"""
+        SELECT x.*, pg_get_expr(ad.adbin, ad.adrelid, true) AS value, dep.objid FROM {described("pg_attribute", "attrelid")}
+        LEFT OUTER JOIN pg_catalog.pg_attrdef ad ON x.attrelid = ad.adrelid AND x.attnum = ad.adnum
+        LEFT OUTER JOIN pg_depend dep
+        ON dep.refobjid = x.attrelid AND dep.deptype = 'i' AND dep.refobjsubid = x.attnum AND dep.classid = dep.refclassid
+        WHERE NOT x.attisdropped AND x.attrelid = %s ORDER BY x.attnum""", orders)
+    assert columns["id"]["objid"] == tables["Orders_id_seq"]["oid"] and columns["placed"]["value"] == "now()"
+    indexes = by("relname", f"""
+        SELECT i.*, x.relname, pg_get_expr(i.indpred, i.indrelid), pg_stat_get_numscans(i.indexrelid)
+        FROM {described("pg_class")} JOIN pg_index i ON x.oid = i.indexrelid WHERE i.indrelid = %s""", orders)
+    assert {name: index["indkey"] for name, index in indexes.items()} == {"Orders_pkey": "1", "by_buyer": "2"}
+    constraints = by("contype", f"""
+        SELECT x.oid, x.*, CASE WHEN x.contype = 'c' THEN "substring"(pg_get_constraintdef(x.oid), 7) END AS source
+        FROM {described("pg_constraint")} WHERE x.conrelid = %s ORDER BY x.oid""", orders)
+    assert sorted(constraints) == ["c", "f", "p"] and constraints["c"]["source"] == "(cents >= 0)"
+    assert browsed(f"SELECT x.oid, x.* FROM {described('pg_trigger')} WHERE x.tgrelid = %s", orders) == []
+    assert browsed(f"SELECT x.oid, x.* FROM {described('pg_proc')} WHERE x.pronamespace = %s", shop["oid"]) == []

@@ -104,6 +104,7 @@ impl Ports {
             never = postgres::serve(frontend.clone(), self.postgres, limits.connections, tls("postgresql")) => match never {},
             never = connectors::run(frontend.clone()) => match never {},
             never = session::expiry::expire(frontend.clone()) => match never {},
+            never = session::temporary::drop_abandoned(frontend.clone()) => match never {},
             never = staged::sweep(frontend.clone()) => match never {},
             outcome = flight::serve(frontend.clone(), self.flight.sockets(tls("h2"))) => outcome,
             never = self.http_server.accept(&mut self.http) => match never {},

@@ -14,6 +14,7 @@ mod interrupt;
 mod long_insert;
 mod lookup;
 mod pipeline;
+mod prepare;
 mod producers;
 mod rows;
 mod session_commands;

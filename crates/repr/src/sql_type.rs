@@ -113,10 +113,12 @@ pub enum Referent {
     Schema,
     Function,
     Role,
+    /// It is shown by its number. Only the items of arrays are of this type.
+    Any,
 }
 
 impl Referent {
-    pub const ALL: [Self; 5] = [Self::Relation, Self::Type, Self::Schema, Self::Function, Self::Role];
+    pub const ALL: [Self; 6] = [Self::Relation, Self::Type, Self::Schema, Self::Function, Self::Role, Self::Any];
 
     pub fn type_name(self) -> &'static str {
         match self {
@@ -125,6 +127,7 @@ impl Referent {
             Self::Schema => "regnamespace",
             Self::Function => "regproc",
             Self::Role => "regrole",
+            Self::Any => "oid",
         }
     }
 }

@@ -44,7 +44,7 @@ impl Frontend {
                 yield Report::Progress(progress);
             }
             let time = backup.time.0;
-            let relations = relations(&backup.catalog);
+            let relations = relations(&backup.catalog.as_seen_on(&sql::SearchPath::DEFAULT));
             let users = self.sealed_users(&backup.catalog)?;
             let connectors = connectors::SealedConnectors::of(&backup.catalog, &self)?;
             let (pieces, producers) = backup.finish().await?;

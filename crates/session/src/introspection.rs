@@ -9,8 +9,10 @@ mod backends;
 mod constraints;
 mod functions;
 mod library;
+mod lists;
 mod plan;
 mod references;
+mod settings;
 mod system;
 mod tables;
 
@@ -23,6 +25,8 @@ use sql::{Catalog, identifier};
 
 use crate::monitor::Facts;
 pub use backends::Backends;
+pub use lists::Lists;
+pub use settings::{SettingChange, Settings};
 pub use tables::{oid, oid_of};
 
 const DATABASE: &str = "deltrie";
@@ -46,7 +50,8 @@ pub struct Context {
     pub user: Arc<str>,
     /// The number that the client has been told for its connection.
     pub process_id: i32,
-    pub settings: Vec<(&'static str, String)>,
+    pub settings: Settings,
+    pub lists: Lists,
     pub session: sql::Session,
 }
 
@@ -86,6 +91,7 @@ pub fn subject(query: &ast::Query, catalog: &Catalog) -> Subject {
         }
         Some(name) if name.starts_with("pg_") || name.starts_with("to_reg") => ControlFlow::Break(Subject::Catalog),
         Some(name) if name.starts_with("has_") && name.ends_with("_privilege") => ControlFlow::Break(Subject::Catalog),
+        Some(name) if functions::ABOUT_CATALOG.contains(&&*name) => ControlFlow::Break(Subject::Catalog),
         _ if is_cast_to_reference(expression) => ControlFlow::Break(Subject::Catalog),
         _ => ControlFlow::Continue(()),
     });
@@ -114,7 +120,7 @@ fn is_cast_to_reference(expression: &ast::Expr) -> bool {
     let ast::Expr::Cast { data_type, .. } = expression else { return false };
     let name = data_type.to_string().to_lowercase();
     let name = name.trim_start_matches("pg_catalog.").trim_end_matches("[]");
-    repr::Referent::ALL.iter().any(|referent| referent.type_name() == name)
+    name.starts_with("reg") && repr::Referent::ALL.iter().any(|referent| referent.type_name() == name)
 }
 
 fn parts(name: &ast::ObjectName) -> Vec<String> {

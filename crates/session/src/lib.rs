@@ -16,6 +16,7 @@ pub mod rewrite;
 mod sequences;
 pub mod staged;
 mod sweep;
+pub mod temporary;
 pub mod transaction;
 
 use std::sync::Arc;
@@ -37,6 +38,7 @@ pub struct Frontend {
     pub monitor: monitor::Monitor,
     stagings: staged::Stagings,
     sequence_blocks: sequences::Blocks,
+    temporary_schemas: temporary::InUse,
     pub session: sql::Session,
     pub memory: Arc<dyn MemoryPool>,
     /// The limit for one query or write. Subscriptions and the building of views have none.
@@ -56,6 +58,7 @@ impl Frontend {
             monitor: monitor::Monitor::new(node.clone()),
             stagings: staged::Stagings::default(),
             sequence_blocks: sequences::Blocks::default(),
+            temporary_schemas: temporary::InUse::default(),
             session: sql::Session::spilling(node.query_space(), memory::spilling_bytes(&node)),
             node,
             memory,

@@ -1,10 +1,11 @@
 //! PostgreSQL's type for each of ours, and the reverse.
 
 use postgres_types::Type;
-use repr::{SqlType, TimeZone};
+use repr::{Referent, SqlType, TimeZone};
 
 /// Each Postgres type that is sent, the type of an array of it, and its size in bytes if that is fixed.
-const TYPES: [(Type, Type, i16); 20] = [
+const TYPES: [(Type, Type, i16); 21] = [
+    (Type::OID, Type::OID_ARRAY, 4),
     (Type::INET, Type::INET_ARRAY, -1),
     (Type::CIDR, Type::CIDR_ARRAY, -1),
     (Type::JSON, Type::JSON_ARRAY, -1),
@@ -37,6 +38,7 @@ pub fn postgres_type(data_type: &SqlType) -> Type {
         SqlType::Float64 => Type::FLOAT8,
         SqlType::Decimal(..) | SqlType::WideDecimal(..) | SqlType::Numeric => Type::NUMERIC,
         SqlType::Unknown | SqlType::Text | SqlType::Enum(_) | SqlType::Citext | SqlType::Opaque(_) => Type::TEXT,
+        SqlType::Reference(Referent::Any) => Type::OID,
         SqlType::Reference(_) | SqlType::Vector => Type::TEXT,
         SqlType::Inet => Type::INET,
         SqlType::Cidr => Type::CIDR,

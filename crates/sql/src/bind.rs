@@ -29,6 +29,7 @@ mod numeric;
 mod operator;
 mod pattern;
 mod query;
+mod recursion;
 mod reference;
 mod resolve;
 mod scope;
@@ -135,6 +136,8 @@ pub struct Binder<'a> {
     /// Whether any text has been marked with its type.
     has_marks: bool,
     whole_rows: whole_row::WholeRows,
+    /// The name of each of the environment's tables that has been bound, by the id of its first column.
+    catalog_tables: BTreeMap<usize, String>,
 }
 
 impl<'a> Binder<'a> {
@@ -166,6 +169,7 @@ impl<'a> Binder<'a> {
             extents: BTreeMap::new(),
             has_marks: false,
             whole_rows: whole_row::WholeRows::default(),
+            catalog_tables: BTreeMap::new(),
         }
     }
 

@@ -28,6 +28,7 @@ mod set_aside;
 mod staged_writes;
 mod succession;
 mod table;
+mod temporary;
 mod user_type;
 mod users;
 mod zone;
@@ -46,11 +47,13 @@ pub use definition::{ColumnId, Edition, Form, Input};
 pub use name::{PUBLIC, QualifiedName, SearchPath, WrittenName};
 pub use object::{Body, Object};
 pub(crate) use options::{invalid_option, is_storage_parameter};
+pub use print::Spelling;
 pub(crate) use relation::Rule;
 pub use relation::{Kind, Layout, Relation};
 pub use sequence::{SEQUENCE, Sequence, SequenceOptions};
 pub use succession::Retirement;
 pub use table::{Constraint, ConstraintKind, Generator, Index, Table, TableColumn};
+pub use temporary::{TEMPORARY, is_temporary};
 pub use user_type::{Domain, Place, TypeChange};
 pub use users::{Need, Privilege, Rights, User};
 
@@ -199,6 +202,7 @@ impl Catalog {
     }
 
     fn definition_on(&self, name: &WrittenName, path: &SearchPath) -> Result<&Arc<Definition>> {
+        self.check_temporary_is_there(path)?;
         let find = |wanted: QualifiedName| self.holder_of(&wanted).filter(|found| found.name == wanted);
         path.candidates(name).find_map(find).ok_or_else(|| no_relation(name))
     }
@@ -265,8 +269,9 @@ impl Catalog {
             Command::Drop { noun, names, if_exists, cascade } => {
                 self.drop(noun, names, &statement.path, *if_exists, *cascade)
             }
-        };
-        Ok(altered?.with_warnings(statement.warnings.iter().cloned()))
+        }?;
+        altered.catalog.iter().try_for_each(|after| after.check_temporary_is_apart(&statement.path))?;
+        Ok(altered.with_warnings(statement.warnings.iter().cloned()))
     }
 
     fn create(

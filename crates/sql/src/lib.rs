@@ -40,6 +40,7 @@ pub use catalog::{
 pub use catalog::{
     Body, Constraint, ConstraintKind, Form, Notice, Object, PUBLIC, QualifiedName, SearchPath, WrittenName,
 };
+pub use catalog::{Spelling, TEMPORARY, is_temporary};
 pub use catalog::{Carrier, RETIREMENT_MS, Retirement, Sequence};
 pub use catalog::{Connector, OptionValue, Role, System, Unreadable, is_sensitive_option};
 pub use check::spelled_out_bytes;
@@ -52,7 +53,6 @@ pub use keyed::KeyedWrite;
 pub use repr::{EnumType, Error, JSON_EXTENSION, Result, SqlState, SqlType, TimeZone, UUID_EXTENSION};
 pub use scan::{Lane, Scan, SignedStream, Source};
 pub use session::{Changes, Lookup, LookupTarget, Prepared, Reach, RowStream, Session, SpillSpace, SpilledBlock};
-pub use statement::SetConfig;
 pub use statement::{
     Alter, CopyFrom, CopyOptions, CopyTo, Declare, Moment, Query, Statement, Subscribe, Verb, Write, parse,
 };

@@ -10,7 +10,7 @@ mod declare;
 mod depth;
 mod dialect;
 mod producer;
-mod set_config;
+mod respell;
 mod spelling;
 mod subscribe;
 mod tokens;
@@ -28,7 +28,6 @@ pub use ddl::{Action, Alter, ColumnAction, Command, IfExists};
 pub use declare::Declare;
 pub use producer::DropProducer;
 use repr::Time;
-pub use set_config::SetConfig;
 pub(crate) use spelling::{names_column, span_of, spliced, with_column_renamed, with_object_names, with_option};
 pub use spelling::{printable, quote_identifier, quote_literal, spelled, with_name};
 pub use subscribe::Subscribe;
@@ -230,6 +229,17 @@ fn parse_one(text: &str, tokens: &[TokenWithSpan]) -> Result<Statement> {
                 _ => Err(Error::new(SqlState::SYNTAX_ERROR, "only a table, a view or an index has an EDITION")),
             }
         }
+        _ if let Some(lasting) = respell::without_temporary(text, tokens) => match parse_all(&lasting)?.pop() {
+            Some(Statement::Alter(create)) => {
+                let create = Alter { home: Some(crate::TEMPORARY.to_owned()), ..create };
+                let message = "cannot create temporary relation in non-temporary schema";
+                if !create.is_temporary() {
+                    return Err(Error::new(SqlState::INVALID_DEFINITION, message));
+                }
+                Ok(Statement::Alter(create))
+            }
+            _ => Err(Error::internal("a CREATE is no change to the catalog")),
+        },
         [first, ..] if let Some(definition) = parse_definition(text, first, tokens)? => {
             Ok(Statement::Alter(definition))
         }
@@ -314,6 +324,7 @@ pub(crate) fn parse_type(text: &str) -> Result<ast::DataType> {
 }
 
 fn parse_standard(tokens: Vec<TokenWithSpan>) -> Result<ast::Statement> {
+    let tokens = respell::for_standard_parser(tokens)?;
     let dialect = dialect::Bounded::for_tokens(tokens.len());
     let mut parser = Parser::new(&dialect).with_recursion_limit(depth::MAX_NESTING).with_tokens_with_locations(tokens);
     let statement = parser.parse_statement()?;
@@ -337,7 +348,7 @@ pub fn parse_expression(text: &str) -> Result<ast::Expr> {
 }
 
 /// Parses a query that this crate wrote.
-fn parse_query(text: &str) -> Result<Box<ast::Query>> {
+pub(crate) fn parse_query(text: &str) -> Result<Box<ast::Query>> {
     Ok(Parser::new(&PostgreSqlDialect {}).try_with_sql(text)?.parse_query()?)
 }
 
@@ -414,6 +425,14 @@ fn parse_copy_to(text: &str, tokens: &[TokenWithSpan]) -> Result<Statement> {
 }
 
 impl Statement {
+    /// What follows the `AS` of a `PREPARE`.
+    pub fn to_prepare(body: &ast::Statement) -> Result<Self> {
+        match Planning::Statement.run(|| Self::classify(body.clone(), String::new))? {
+            statement @ (Self::Query(_) | Self::Write(_)) => Ok(statement),
+            _ => Err(Error::new(SqlState::SYNTAX_ERROR, "PREPARE takes a SELECT, an INSERT, an UPDATE or a DELETE")),
+        }
+    }
+
     fn classify(statement: ast::Statement, text: impl FnOnce() -> String) -> Result<Self> {
         use ast::Statement as Ast;
 
@@ -422,7 +441,6 @@ impl Statement {
             _ if let Some(verb) = Verb::of(&statement) => {
                 return Ok(Self::Write(Write { verb, ast: Arc::new(statement) }));
             }
-            Ast::Query(ref query) if SetConfig::all_in(query).is_some() => return Ok(Self::Other(Box::new(statement))),
             Ast::Query(query) => return Ok(Self::Query(Query { query, as_of: None })),
             Ast::Truncate(ast::Truncate { table_names, identity, .. }) => {
                 let mut deletions = Vec::new();
@@ -443,7 +461,7 @@ impl Statement {
                 crate::bind::refuse(&[(!values.is_empty(), "data in the text of COPY")])?;
                 return Self::copy(source, to, &target, CopyOptions { options, legacy_options });
             }
-            Ast::CreateTable(_) => return Err(Error::unsupported("a temporary, external or replaced table")),
+            Ast::CreateTable(_) => return Err(Error::unsupported("an external or replaced table")),
             Ast::CreateView(view) => view,
             _ => return Ok(Self::Other(Box::new(statement))),
         };

@@ -27,6 +27,10 @@ impl Connection {
             return self.truncate(deletions, *restarts).await.map(|()| statement.tag.into());
         }
         self.begin_change(Need::AnyCreate).await?;
+        if statement.is_temporary() && self.temporary.is_none() {
+            self.temporary = Some(self.frontend.temporary_schema().await?);
+            self.apply_settings();
+        }
         let statement = self.caller.signed(statement.within(self.session.zone(), self.session.path()));
         if let Command::CreateAs { .. } = &*statement.command {
             return self.create_as(&statement, parameters).await;

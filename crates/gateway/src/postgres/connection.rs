@@ -16,6 +16,7 @@ use pgwire::messages::startup::ParameterStatus;
 use session::Frontend;
 use session::access::Caller;
 use session::activity::{self, Signal, State};
+use session::temporary::TemporarySchema;
 use session::transaction::{Transaction, must_be_alone};
 use sql::{Error, Result, SqlState};
 
@@ -63,6 +64,7 @@ pub struct Connection {
     /// Cursors are portals too.
     pub portals: HashMap<String, Portal>,
     pub recent_lookups: RecentLookups,
+    pub temporary: Option<TemporarySchema>,
 }
 
 pub struct Portal {
@@ -115,6 +117,7 @@ impl Connection {
             statements,
             portals,
             recent_lookups,
+            temporary: None,
         }
     }
 
@@ -151,6 +154,7 @@ impl Connection {
                 self.transaction.fail();
                 if !self.transaction.is_explicit() {
                     self.settings.roll_back();
+                    self.roll_back_portals();
                 }
                 skipping = true;
             }
@@ -190,7 +194,9 @@ impl Connection {
             self.session.set_zone(self.settings.zone());
         }
         let path = self.settings.chosen("search_path").map(|path| sql::SearchPath::parse(path, &self.caller.name));
-        self.session.set_path(path.unwrap_or_default());
+        let mut path = path.unwrap_or_default();
+        path.temporary = self.temporary.as_ref().map(|it| it.id_and_name.clone());
+        self.session.set_path(path);
         self.transaction.set_lock_timeout(self.settings.limit("lock_timeout"));
         self.wire.mute(self.settings.muted_severities());
     }
@@ -198,7 +204,7 @@ impl Connection {
     fn put_ready(&mut self) {
         if !self.transaction.is_explicit() {
             self.settings.commit();
-            self.portals.clear();
+            self.commit_portals();
         }
         for (name, value) in self.settings.take_news() {
             if name == APPLICATION {
@@ -332,10 +338,8 @@ impl Connection {
                 self.wire.put(ParseComplete::new());
                 return Ok(());
             }
-        } else if self.statements.contains_key(&name) {
-            return Err(Error::new(DUPLICATE_STATEMENT, format!("prepared statement \"{name}\" already exists")));
-        } else if self.statements.len() >= MAX_STATEMENTS {
-            return Err(too_many(MAX_STATEMENTS, "prepared statements"));
+        } else {
+            self.check_room_for_statement(&name)?;
         }
         let kept_bytes = self.statements.values().map(|parsed| parsed.size_bytes).sum::<usize>();
         let memory = self.frontend.memory_for(text)?;
@@ -361,6 +365,16 @@ impl Connection {
         }
         self.statements.insert(name, parsed);
         self.wire.put(ParseComplete::new());
+        Ok(())
+    }
+
+    pub fn check_room_for_statement(&self, name: &str) -> Result<()> {
+        if self.statements.contains_key(name) {
+            return Err(Error::new(DUPLICATE_STATEMENT, format!("prepared statement \"{name}\" already exists")));
+        }
+        if self.statements.len() >= MAX_STATEMENTS {
+            return Err(too_many(MAX_STATEMENTS, "prepared statements"));
+        }
         Ok(())
     }
 
@@ -483,7 +497,7 @@ impl Connection {
         Ok(())
     }
 
-    fn statement(&self, name: &str) -> Result<&Arc<Parsed>> {
+    pub fn statement(&self, name: &str) -> Result<&Arc<Parsed>> {
         self.statements.get(name).ok_or_else(|| no_such_statement(name))
     }
 }

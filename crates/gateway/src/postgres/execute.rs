@@ -209,12 +209,13 @@ impl Connection {
         let settings = settings.map(|(name, value)| (name, value.to_owned())).collect();
         let backends = introspection::Backends::for_query(query, &frontend.activity).await;
         let context = Context {
-            catalog,
+            catalog: catalog.as_seen_on(self.session.path()),
             facts,
             backends,
             user: self.caller.name.clone(),
             process_id: self.interrupt.id,
-            settings,
+            settings: introspection::Settings::new(settings, self.settings.rehearsal()),
+            lists: Default::default(),
             session: self.session.clone(),
         };
         Ok(Some((context, query)))
@@ -261,10 +262,11 @@ impl Connection {
             } else {
                 None
             };
-            return Ok(Rows::new(
-                plan.schema(),
-                self.interrupt.guard(&mut self.wire, plan.run(time, self.transaction.now(), parameters)).await?,
-            ));
+            let rows = self.interrupt.guard(&mut self.wire, plan.run(time, self.transaction.now(), parameters)).await?;
+            for change in plan.changed_settings() {
+                self.change_setting(&change.name, change.value.as_deref(), change.is_local)?;
+            }
+            return Ok(Rows::new(plan.schema(), rows));
         }
         let (plan, source) = match subject {
             Statement::Subscribe(subscribe) => {

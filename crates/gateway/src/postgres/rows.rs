@@ -7,11 +7,13 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, AsArray, BooleanArray, Int64Array, RecordBatch, StringArray, new_null_array};
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use bytes::{BufMut, BytesMut};
+use datafusion::execution::memory_pool::MemoryReservation;
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use node::Change;
+use session::transaction::kept_bytes;
 use sql::budget::Kept;
-use sql::{Error, Result, RowStream, Verb, Zone};
+use sql::{Error, Result, RowStream, SqlState, Verb, Zone};
 
 use super::copy::Dialect;
 use super::interrupt::Interrupt;
@@ -31,6 +33,15 @@ pub struct Rows {
     completes_time: bool,
     /// Rows were lost with it, so a cursor that outlives it by a savepoint must not go on.
     failure: Option<Error>,
+    pub lifetime: Lifetime,
+}
+
+/// How long a cursor over them lasts.
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
+pub enum Lifetime {
+    Transaction,
+    SessionIfCommitted,
+    Session,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -63,6 +74,7 @@ impl Rows {
             unsent: 0..0,
             completes_time: false,
             failure: None,
+            lifetime: Lifetime::Transaction,
         }
     }
 
@@ -96,6 +108,20 @@ impl Rows {
     /// The same rows, once the first has come.
     pub async fn begun(self) -> Result<Self> {
         Ok(Self { batches: session::replaced::begun(self.batches.into_inner()).await?.fuse(), ..self })
+    }
+
+    /// The same rows, all computed now and kept in `memory`, so that they can outlast their transaction.
+    pub async fn held(mut self, memory: MemoryReservation) -> Result<Self> {
+        let mut batches = Vec::new();
+        while let Some(batch) = self.batches.try_next().await? {
+            memory.try_grow(kept_bytes(&batch)).map_err(|_| {
+                Error::new(SqlState::OUT_OF_MEMORY, "the rows of this cursor WITH HOLD don't fit in the node's memory")
+                    .with_hint("Declare it without HOLD, in a transaction.")
+            })?;
+            batches.push(Ok(batch));
+        }
+        let batches = stream::iter(batches).inspect(move |_| _ = &memory).boxed().fuse();
+        Ok(Self { batches, lifetime: Lifetime::SessionIfCommitted, ..self })
     }
 
     /// The same rows, as what a write returns.

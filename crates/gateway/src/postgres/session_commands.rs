@@ -10,7 +10,7 @@ use sql::{Error, Result, SqlState, SqlType, Statement, identifier};
 
 use super::connection::{Connection, Portal, Progress, no_such_portal, no_such_statement};
 use super::execute::{Outcome, text_schema};
-use super::rows::Rows;
+use super::rows::{Lifetime, Rows};
 use super::settings::Settings;
 use super::statement::Parsed;
 use super::wire::{Formats, kept_name};
@@ -31,10 +31,7 @@ impl Connection {
             Ast::ShowVariable { variable } => {
                 (Vec::new(), Some(text_schema(self.show(variable)?.into_iter().map(|(name, _)| name))))
             }
-            Ast::Query(query) => {
-                let calls = sql::SetConfig::all_in(query).unwrap_or_default();
-                (Vec::new(), Some(text_schema(calls.iter().map(|_| "set_config".to_owned()))))
-            }
+            Ast::Execute { name: Some(name), .. } => (Vec::new(), self.statement_called(name)?.schema.clone()),
             _ => (Vec::new(), None),
         })
     }
@@ -68,14 +65,11 @@ impl Connection {
                 self.settings.reset_all();
                 "RESET"
             }
-            Ast::Query(query) => {
-                let mut values = Vec::new();
-                for sql::SetConfig { name, value, is_local } in sql::SetConfig::all_in(query).unwrap_or_default() {
-                    self.change_setting(&name, value.as_deref(), is_local)?;
-                    let shown = self.show(&[ast::Ident::new(name)])?.pop().unwrap_or_default().1;
-                    values.push(("set_config".to_owned(), shown));
-                }
-                return Rows::text("SELECT 1", values).map(Outcome::Rows);
+            Ast::Prepare { name, data_types, statement } => {
+                self.prepare(kept_name(identifier(name))?, data_types, statement).await.map(|()| "PREPARE")?
+            }
+            Ast::Execute { name: Some(name), parameters, into, using, .. } if into.is_empty() && using.is_empty() => {
+                return self.execute_prepared(name, parameters).await;
             }
             Ast::ShowVariable { variable } => return Rows::text("SHOW", self.show(variable)?).map(Outcome::Rows),
             Ast::Fetch { name, direction, into: None, .. } => {
@@ -97,25 +91,40 @@ impl Connection {
         match command {
             Ast::Rollback { savepoint: Some(name), .. } => {
                 let number = self.transaction.roll_back_to(&identifier(name))?;
-                self.portals.retain(|_, portal| portal.savepoints_made < number);
+                self.portals.retain(|_, portal| portal.savepoints_made < number || portal.lifetime() == Lifetime::Session);
                 self.settings.keep_savepoints(self.transaction.open_savepoints());
                 self.settings.roll_back_to_last_savepoint();
             }
             Ast::Commit { chain: false, .. } if !failed => {
-                self.portals.clear();
+                self.portals.retain(|_, portal| portal.lifetime() > Lifetime::Transaction);
                 self.settings.undo_local();
                 self.commit().await?;
+                self.commit_portals();
                 self.settings.commit();
                 return Ok(Some("COMMIT"));
             }
             Ast::Commit { chain: false, .. } | Ast::Rollback { chain: false, .. } => {
-                self.portals.clear();
+                self.roll_back_portals();
                 self.settings.roll_back();
                 self.transaction.roll_back();
             }
             _ => return Ok(None),
         }
         Ok(Some("ROLLBACK"))
+    }
+
+    /// Closes all but the cursors `WITH HOLD`.
+    pub fn commit_portals(&mut self) {
+        for portal in self.portals.values_mut() {
+            if let Progress::Suspended(Rows { lifetime: lifetime @ Lifetime::SessionIfCommitted, .. }) = &mut portal.progress {
+                *lifetime = Lifetime::Session;
+            }
+        }
+        self.roll_back_portals();
+    }
+
+    pub fn roll_back_portals(&mut self) {
+        self.portals.retain(|_, portal| portal.lifetime() == Lifetime::Session);
     }
 
     /// The commands that free what a connection keeps. Anything else is not supported.
@@ -137,6 +146,12 @@ impl Connection {
                 self.statements.clear();
                 self.portals.clear();
                 self.settings.reset_all();
+                self.temporary = None;
+            }
+            Ast::Discard { object_type: ast::DiscardObject::TEMP } => {
+                self.transaction.refuse_in_block("DISCARD TEMP")?;
+                self.temporary = None;
+                return Ok("DISCARD TEMP");
             }
             // Only the first words, since the rest may hold a secret.
             _ => return Err(Error::unsupported(command.to_string().split(' ').take(2).collect::<Vec<_>>().join(" "))),
@@ -201,7 +216,7 @@ impl Connection {
         self.change_setting(name, value, false)
     }
 
-    fn change_setting(&mut self, name: &str, value: Option<&str>, is_local: bool) -> Result<()> {
+    pub fn change_setting(&mut self, name: &str, value: Option<&str>, is_local: bool) -> Result<()> {
         if name.trim_matches('"').eq_ignore_ascii_case("transaction_isolation") {
             let isolation = value.map_or(Some(self.default_mode().isolation), isolation_named).ok_or_else(|| {
                 Error::new(SqlState::INVALID_PARAMETER_VALUE, "invalid value for parameter \"transaction_isolation\"")
@@ -244,11 +259,14 @@ impl Connection {
 
     pub async fn declare(&mut self, parsed: &Parsed, cursor: &sql::Declare, parameters: &[ScalarValue]) -> Result<()> {
         self.begin_statement(false)?;
-        if !self.transaction.is_explicit() {
+        if !self.transaction.is_explicit() && !cursor.is_held {
             return Err(Error::unsupported("a cursor outside a transaction"));
         }
         let name = kept_name(cursor.name.clone())?;
-        let rows = self.open(parsed, &cursor.rows, parameters).await?.for_cursor();
+        let mut rows = self.open(parsed, &cursor.rows, parameters).await?.for_cursor();
+        if cursor.is_held {
+            rows = self.interrupt.guard(&mut self.wire, rows.held(self.frontend.charge(0)?)).await?;
+        }
         let mut parsed = Parsed::new(Some(Statement::clone(&cursor.rows)), &[]);
         parsed.schema = Some(rows.schema().clone());
         let (parsed, progress) = (Arc::new(parsed), Progress::Suspended(rows));
@@ -264,6 +282,12 @@ impl Connection {
                 _memory: None,
             },
         )
+    }
+}
+
+impl Portal {
+    fn lifetime(&self) -> Lifetime {
+        if let Progress::Suspended(rows) = &self.progress { rows.lifetime } else { Lifetime::Transaction }
     }
 }
 

@@ -75,6 +75,8 @@ const SETTINGS: &[Setting] = &[
     setting("server_version_num", "150000", Rule::Fixed(&[]), false),
     setting("standard_conforming_strings", "on", Rule::Fixed(&[]), true),
     setting("statement_timeout", "0", Rule::Milliseconds, false),
+    // It only allows scans to start anywhere, and never makes them.
+    setting("synchronize_seqscans", "on", Rule::Boolean, false),
     // Each value allows a commit to wait for every copy, as all do.
     setting("synchronous_commit", "on", Rule::Free, false),
     setting(TIME_ZONE, "UTC", Rule::TimeZone, true),
@@ -177,6 +179,18 @@ impl Settings {
             }
         }
         Ok(())
+    }
+
+    /// A function that gives what a setting would show if it were changed. It changes nothing.
+    pub fn rehearsal(&self) -> impl Fn(&str, Option<&str>) -> Result<String> + use<> {
+        let defaults = self.defaults.clone();
+        move |name, value| {
+            let mut settings = Self { defaults: defaults.clone(), ..Self::default() };
+            let is_of_transaction = name.eq_ignore_ascii_case("transaction_isolation");
+            let name = if is_of_transaction { "default_transaction_isolation" } else { name };
+            settings.set(name, value)?;
+            settings.get(name).map(str::to_owned)
+        }
     }
 
     pub fn savepoint(&mut self) {

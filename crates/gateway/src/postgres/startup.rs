@@ -45,11 +45,6 @@ pub async fn serve(port: Arc<Port>, socket: Socket) {
         let message = "too many connections: this node has no memory for another";
         return refuse(wire, Error::new(TOO_MANY_CONNECTIONS, message)).await;
     }
-    // It would get some way, and then fail on a query about what is not here.
-    if parameters.get("application_name").is_some_and(|name| name == "pg_dump" || name == "pg_dumpall") {
-        let message = "pg_dump is not supported: use `deltrie dump`, and `deltrie load` to restore";
-        return refuse(wire, Error::new(SqlState::FEATURE_NOT_SUPPORTED, message)).await;
-    }
     let (key, interrupt) = port.cancellers.register();
     let settings = match initial_settings(&parameters) {
         Ok(settings) => settings,

@@ -3,11 +3,7 @@
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray, BooleanArray, Int32Array, StringArray, TimestampMicrosecondArray};
-use arrow::datatypes::{DataType, Int64Type};
-use datafusion::logical_expr::{
-    ColumnarValue, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, TypeSignature, Volatility,
-};
+use arrow::array::{ArrayRef, Int32Array, StringArray, TimestampMicrosecondArray};
 use sql::visit::{visit_expressions, visit_relations};
 use sql::{Error, Result, Rights, SqlState, ast};
 
@@ -15,7 +11,7 @@ use super::tables::{Column, column, users};
 use super::{Context, function_name, parts};
 use crate::activity::{Activity, Backend, Signal, State};
 
-const SIGNALS: [(&str, Signal); 2] =
+pub const SIGNALS: [(&str, Signal); 2] =
     [("pg_cancel_backend", Signal::Cancel), ("pg_terminate_backend", Signal::Terminate)];
 
 /// The cluster's connections, as of the start of one query.
@@ -44,8 +40,13 @@ impl Context {
     }
 
     /// Says whether there is such a connection.
-    fn signal(&self, pid: i64, signal: Signal) -> Result<bool> {
-        let Some(backend) = self.backends.all.iter().find(|it| i64::from(it.pid) == pid) else { return Ok(false) };
+    pub(super) fn signal(&self, arguments: &[Option<String>], signal: Signal) -> Result<Option<bool>> {
+        let pid: i64 = match arguments {
+            [None] => return Ok(None),
+            [Some(pid)] if let Ok(pid) = pid.parse() => pid,
+            _ => return Err(Error::new(SqlState::UNDEFINED_FUNCTION, "a connection is stopped by one integer, its pid")),
+        };
+        let Some(backend) = self.backends.all.iter().find(|it| i64::from(it.pid) == pid) else { return Ok(Some(false)) };
         if backend.user != *self.user && !self.administers() {
             return Err(Error::new(
                 SqlState::INSUFFICIENT_PRIVILEGE,
@@ -54,7 +55,7 @@ impl Context {
             .with_hint("That takes ADMINISTER."));
         }
         self.backends.activity.signal(backend, signal);
-        Ok(true)
+        Ok(Some(true))
     }
 }
 
@@ -89,66 +90,4 @@ pub fn table(context: &Context) -> Vec<Column> {
         column::<StringArray, _, _>("query", &rows, |row| row.1.map_or("<insufficient privilege>", |it| &it.query)),
         column::<StringArray, _, _>("node", &rows, |row| row.0.node.to_string()),
     ]
-}
-
-pub fn functions(context: Arc<Context>) -> impl Iterator<Item = (String, (Arc<ScalarUDF>, sql::SqlType))> {
-    SIGNALS.into_iter().map(move |(name, signal)| {
-        // Being volatile, it is called only when the query runs, and only for the rows that reach it.
-        let signature =
-            Signature::one_of(vec![TypeSignature::Nullary, TypeSignature::VariadicAny], Volatility::Volatile);
-        let function = Signalling { name, signal, signature, context: context.clone() };
-        (name.to_owned(), (Arc::new(function.into()), sql::SqlType::Boolean))
-    })
-}
-
-struct Signalling {
-    name: &'static str,
-    signal: Signal,
-    signature: Signature,
-    context: Arc<Context>,
-}
-
-impl ScalarUDFImpl for Signalling {
-    fn name(&self) -> &str {
-        self.name
-    }
-
-    fn signature(&self) -> &Signature {
-        &self.signature
-    }
-
-    fn return_type(&self, _: &[DataType]) -> datafusion::common::Result<DataType> {
-        Ok(DataType::Boolean)
-    }
-
-    fn invoke_with_args(&self, arguments: ScalarFunctionArgs) -> datafusion::common::Result<ColumnarValue> {
-        let [pids] = &arguments.args[..] else {
-            return Err(Error::new(SqlState::UNDEFINED_FUNCTION, format!("{}() takes one integer", self.name)).raise());
-        };
-        let pids = pids.to_array(arguments.number_rows)?;
-        let pids = sql::convert(&pids, &sql::SqlType::Int64).map_err(Error::raise)?;
-        let signal = |pid: Option<i64>| pid.map(|pid| self.context.signal(pid, self.signal)).transpose();
-        let found = pids.as_primitive::<Int64Type>().iter().map(signal).collect::<Result<BooleanArray>>();
-        Ok(ColumnarValue::Array(Arc::new(found.map_err(Error::raise)?)))
-    }
-}
-
-impl std::fmt::Debug for Signalling {
-    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        formatter.write_str(self.name)
-    }
-}
-
-impl PartialEq for Signalling {
-    fn eq(&self, other: &Self) -> bool {
-        self.name == other.name
-    }
-}
-
-impl Eq for Signalling {}
-
-impl std::hash::Hash for Signalling {
-    fn hash<H: std::hash::Hasher>(&self, state: &mut H) {
-        self.name.hash(state);
-    }
 }

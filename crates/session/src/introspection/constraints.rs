@@ -7,6 +7,7 @@ use datafusion::sql::sqlparser::parser::{IsOptional, Parser};
 use sql::visit::visit_expressions;
 use sql::{Body, Catalog, ConstraintKind, Relation, SearchPath, WrittenName, ast, spelled};
 
+use super::Context;
 use super::tables::{oid, oid_of};
 
 /// A primary key has the number of its index. The others count from here.
@@ -37,10 +38,17 @@ pub struct Target {
     pub on_delete: &'static str,
 }
 
-pub fn all(catalog: &Catalog) -> Vec<Listed<'_>> {
-    let of_tables =
-        catalog.relations().flat_map(|table| table.constraints().iter().map(|it| listed(catalog, table, it)));
-    let mut all = Vec::from_iter(of_tables);
+/// Each with its number and its table.
+pub fn of_tables(catalog: &Catalog) -> impl Iterator<Item = (i32, &Relation, &sql::Constraint)> {
+    let all = catalog.relations().flat_map(|table| table.constraints().iter().map(move |it| (&**table, it)));
+    (FIRST_OID..).zip(all).map(|(number, (table, constraint))| {
+        (if constraint.kind == ConstraintKind::PrimaryKey { oid(table) + 1 } else { number }, table, constraint)
+    })
+}
+
+pub fn all(context: &Context) -> Vec<Listed<'_>> {
+    let catalog = &context.catalog;
+    let mut all = Vec::from_iter(of_tables(catalog).map(|(oid, table, it)| Listed { oid, ..listed(context, table, it) }));
     for object in catalog.objects() {
         let Body::Domain(domain) = &object.body else { continue };
         all.extend(domain.checks.iter().map(|(name, condition)| Listed {
@@ -53,13 +61,13 @@ pub fn all(catalog: &Catalog) -> Vec<Listed<'_>> {
             ..Listed::default()
         }));
     }
-    for (number, constraint) in (FIRST_OID..).zip(&mut all) {
-        constraint.oid = if constraint.kind == "p" { constraint.table + 1 } else { number };
+    for (number, constraint) in (FIRST_OID..).zip(&mut all).filter(|(_, it)| it.domain != 0) {
+        constraint.oid = number;
     }
     all
 }
 
-fn listed<'a>(catalog: &Catalog, table: &'a Relation, constraint: &'a sql::Constraint) -> Listed<'a> {
+fn listed<'a>(context: &Context, table: &'a Relation, constraint: &'a sql::Constraint) -> Listed<'a> {
     let mut listed = Listed {
         name: &constraint.name,
         schema: &table.qualified.schema,
@@ -74,10 +82,11 @@ fn listed<'a>(catalog: &Catalog, table: &'a Relation, constraint: &'a sql::Const
         ConstraintKind::Exclude(_) => ("x", false),
         ConstraintKind::Check { condition, is_valid } => {
             listed.columns = numbers(table, &names_in(condition));
+            listed.definition = context.catalog.expression_of(table, &listed.definition, context.spelling());
             ("c", *is_valid)
         }
         ConstraintKind::ForeignKey(written) => {
-            if let Some((target, printed)) = target(catalog, table, written) {
+            if let Some((target, printed)) = target(context, table, written) {
                 let kind = ConstraintKind::ForeignKey(printed);
                 (listed.target, listed.definition) =
                     (Some(target), sql::Constraint { kind, ..constraint.clone() }.sql());
@@ -108,7 +117,8 @@ fn names_in(condition: &str) -> Vec<String> {
 }
 
 /// Also gives what follows `REFERENCES` as PostgreSQL prints it, which tools take apart.
-fn target(catalog: &Catalog, from: &Relation, written: &str) -> Option<(Target, String)> {
+fn target(context: &Context, from: &Relation, written: &str) -> Option<(Target, String)> {
+    let catalog = &context.catalog;
     let mut parser = Parser::new(&PostgreSqlDialect {}).try_with_sql(written).ok()?;
     let name = WrittenName::of(&parser.parse_object_name(false).ok()?).ok()?;
     let columns = parser.parse_parenthesized_column_list(IsOptional::Optional, false).ok()?;
@@ -119,7 +129,7 @@ fn target(catalog: &Catalog, from: &Relation, written: &str) -> Option<(Target, 
     if columns.is_empty() {
         columns.extend(keys.flat_map(|key| key.columns.clone()));
     }
-    let shown = table.map_or_else(|| spelled(&name.name), |table| table.qualified.sql());
+    let shown = table.map_or_else(|| spelled(&name.name), |table| context.spelling().of(&table.qualified));
     let mut printed = format!("{shown}({})", Vec::from_iter(columns.iter().map(|name| spelled(name))).join(", "));
     let words = Vec::from_iter(written.split_whitespace()).join(" ").to_uppercase();
     let [on_update, on_delete] = ["UPDATE", "DELETE"].map(|event| {

@@ -11,15 +11,16 @@ use datafusion::logical_expr::{
     ColumnarValue, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, TypeSignature, Volatility,
 };
 use repr::{Referent, SqlType};
-use sql::{Privilege, Rights, spelled};
+use sql::{Privilege, Rights, Spelling, spelled};
 
 use super::references::{self, relation};
 use super::tables::{Class, classes, users};
-use super::{Context, constraints};
+use super::Context;
+use super::backends::SIGNALS;
 use crate::SERVER_VERSION;
 
 /// Those that need nothing of the cluster.
-pub const ABOUT_CONNECTION: [&str; 10] = [
+pub const ABOUT_CONNECTION: [&str; 11] = [
     "current_catalog",
     "current_database",
     "current_schema",
@@ -29,8 +30,11 @@ pub const ABOUT_CONNECTION: [&str; 10] = [
     "parse_ident",
     "pg_backend_pid",
     "session_user",
+    "set_config",
     "version",
 ];
+/// Those that need the catalog, though their names don't say so.
+pub const ABOUT_CATALOG: [&str; 4] = ["col_description", "format_type", "obj_description", "shobj_description"];
 
 /// Takes each argument as text, and gives text that is cast to the function's type.
 type Body = fn(&Context, &[Option<String>]) -> Option<String>;
@@ -40,7 +44,12 @@ const FUNCTIONS: &[(&[&str], DataType, Body)] = &[
     (&["current_user", "session_user"], Utf8, |context, _| Some(context.user.to_string())),
     (&["current_catalog", "current_database"], Utf8, |_, _| Some(super::DATABASE.into())),
     (&["current_schema"], Utf8, |context, _| searched(context).next().map(Into::into)),
-    (&["current_setting"], Utf8, setting),
+    (&["current_setting"], Utf8, |context, arguments| context.settings.get(text(arguments, 0)?)),
+    (&["pg_my_temp_schema"], Int32, |context, _| {
+        Some(context.session.path().temporary.as_ref().map_or(0, |(id, _)| super::oid_of(*id)).to_string())
+    }),
+    // Those of other sessions are not listed.
+    (&["pg_is_other_temp_schema"], Boolean, |_, _| Some("false".into())),
     (&["pg_get_userbyid"], Utf8, |context, arguments| {
         let wanted = text(arguments, 0)?;
         let user = users(&context.catalog).find(|(oid, ..)| wanted.parse() == Ok(*oid));
@@ -101,8 +110,7 @@ const FUNCTIONS: &[(&[&str], DataType, Body)] = &[
     }),
     (&["pg_get_indexdef"], Utf8, |context, arguments| with_class(context, arguments, |class| index(class, arguments))),
     (&["pg_get_constraintdef"], Utf8, |context, arguments| {
-        let wanted: i32 = text(arguments, 0)?.parse().ok()?;
-        constraints::all(&context.catalog).into_iter().find(|it| it.oid == wanted).map(|it| it.definition)
+        context.constraint_definitions().get(&text(arguments, 0)?.parse::<i32>().ok()?).cloned()
     }),
     (&["pg_get_serial_sequence"], Utf8, |context, arguments| {
         with_class(context, arguments, |class| {
@@ -113,10 +121,14 @@ const FUNCTIONS: &[(&[&str], DataType, Body)] = &[
 ];
 
 /// Those that give an array of texts.
-const LISTS: [(&str, Body); 2] = [
+const LISTS: [(&str, Body); 3] = [
+    // Rights are not kept as such lists.
+    ("acldefault", |_, _| Some("{}".into())),
     ("current_schemas", |context, arguments| {
         let is_implicit = text(arguments, 0)? == "true" && !searched(context).any(|schema| schema == "pg_catalog");
-        Some(sql::array_of(is_implicit.then_some("pg_catalog").into_iter().chain(searched(context)).map(Some)))
+        let temporary = context.session.path().temporary_schema().filter(|_| text(arguments, 0) == Some("true"));
+        let implicit = temporary.into_iter().chain(is_implicit.then_some("pg_catalog"));
+        Some(sql::array_of(implicit.chain(searched(context)).map(Some)))
     }),
     ("parse_ident", |_, arguments| Some(sql::array_of(references::words(text(arguments, 0)?)?.into_iter().map(Some)))),
 ];
@@ -144,16 +156,33 @@ pub fn of(context: &Arc<Context>) -> BTreeMap<String, (Arc<ScalarUDF>, SqlType)>
                 Box::new(move |context: &Context, arguments: &[_]| Ok(body(context, arguments))) as Fallible,
             )
         });
-    let signature = Signature::one_of(vec![TypeSignature::Nullary, TypeSignature::VariadicAny], Volatility::Stable);
-    let entry = |(name, returns, body): (String, SqlType, Fallible)| {
-        let (signature, context) = (signature.clone(), context.clone());
-        let function = Function { name: name.clone(), returns: returns.arrow(), body, signature, context };
-        (name, (Arc::new(function.into()), returns))
+    let entry = |volatility| {
+        move |(name, returns, body): (String, SqlType, Fallible)| {
+            let signature = Signature::one_of(vec![TypeSignature::Nullary, TypeSignature::VariadicAny], volatility);
+            let context = context.clone();
+            let function = Function { name: name.clone(), returns: returns.arrow(), body, signature, context };
+            (name, (Arc::new(function.into()), returns))
+        }
     };
-    all.chain(Referent::ALL.into_iter().flat_map(references::conversions))
-        .map(entry)
-        .chain(super::backends::functions(context.clone()))
-        .collect()
+    let stable = all.chain(Referent::ALL.into_iter().flat_map(references::conversions));
+    stable.map(entry(Volatility::Stable)).chain(with_effects().into_iter().map(entry(Volatility::Volatile))).collect()
+}
+
+/// These are called only when the query runs, and only for the rows that reach them.
+fn with_effects() -> Vec<(String, SqlType, Fallible)> {
+    let set_config: Fallible = Box::new(|context, arguments| context.settings.set_config(arguments).map(Some));
+    let check_recursion: Fallible = Box::new(|_, arguments| match text(arguments, 0) {
+        None | Some("0") => Ok(Some("true".into())),
+        Some(_) => Err(super::plan::deep_recursion()),
+    });
+    let mut functions =
+        vec![("set_config".into(), SqlType::Text, set_config), ("check_recursion".into(), SqlType::Boolean, check_recursion)];
+    for (name, signal) in SIGNALS {
+        let send: Fallible =
+            Box::new(move |context, arguments| Ok(context.signal(arguments, signal)?.map(|found| found.to_string())));
+        functions.push((name.into(), SqlType::Boolean, send));
+    }
+    functions
 }
 
 impl ScalarUDFImpl for Function {
@@ -207,11 +236,6 @@ impl fmt::Debug for Function {
 
 fn text(arguments: &[Option<String>], index: usize) -> Option<&str> {
     arguments.get(index)?.as_deref()
-}
-
-fn setting(context: &Context, arguments: &[Option<String>]) -> Option<String> {
-    let wanted = text(arguments, 0)?;
-    context.settings.iter().find(|(name, _)| name.eq_ignore_ascii_case(wanted)).map(|(_, value)| value.clone())
 }
 
 /// In the first unit of which there are fewer than 10,240.
@@ -269,7 +293,7 @@ pub fn is_visible(context: &Context, class: &Class) -> bool {
 }
 
 fn view_definition(context: &Context, class: &Class) -> Option<String> {
-    Some(format!("{:#};", sql::printable(&context.catalog.query_of(class.relation)?)))
+    Some(format!("{:#};", sql::printable(&context.catalog.query_of(class.relation, context.spelling())?)))
 }
 
 fn key_names(class: &Class) -> Vec<String> {
@@ -278,7 +302,7 @@ fn key_names(class: &Class) -> Vec<String> {
 
 /// The whole definition, or one column's if the second argument numbers one.
 fn index(class: &Class, arguments: &[Option<String>]) -> Option<String> {
-    let (unique, on) = (if class.is_primary_key() { "UNIQUE " } else { "" }, &class.on?.qualified);
+    let (unique, on) = (if class.constraint.is_some() { "UNIQUE " } else { "" }, &class.on?.qualified);
     let on = if text(arguments, 2) == Some("true") {
         on.sql()
     } else {
@@ -296,5 +320,12 @@ fn index(class: &Class, arguments: &[Option<String>]) -> Option<String> {
             spelled(&class.name),
             key_names(class).join(", ")
         )),
+    }
+}
+
+impl Context {
+    /// How definitions must name what they use, for the names to mean the same on this session's path.
+    pub(super) fn spelling(&self) -> Spelling {
+        if searched(self).next() == Some(sql::PUBLIC) { Spelling::OnDefaultPath } else { Spelling::InFull }
     }
 }

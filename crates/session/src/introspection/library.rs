@@ -4,7 +4,9 @@
 use std::collections::HashMap;
 use std::sync::{Arc, LazyLock};
 
-use arrow::array::{ArrayRef, AsArray, RecordBatch, StringArray};
+use arrow::array::{ArrayRef, AsArray, BooleanArray, RecordBatch, StringArray, new_null_array};
+use arrow::compute::filter_record_batch;
+use arrow::error::ArrowError;
 use arrow::datatypes::{DataType, Field, Int32Type, Schema};
 use datafusion::catalog::{CatalogProviderList, MemoryCatalogProviderList, TableProvider};
 use datafusion::datasource::MemTable;
@@ -15,6 +17,8 @@ use datafusion_pg_catalog::pg_catalog::{PgCatalogSchemaProvider, PgCatalogStatic
 use repr::{Referent, SqlType};
 use sql::{Result, ast};
 
+use super::tables::PG_CATALOG_OID;
+
 /// The library's rows of these describe the database that it was copied from.
 const ALWAYS_EMPTY: &str =
     "pg_auth_members pg_collation pg_description pg_extension pg_init_privs pg_shdescription pg_statistic";
@@ -24,7 +28,8 @@ const VECTORS: &str = "proargtypes stxkeys prattrs tgattr partattrs partclass pa
 const NUMBER_ARRAYS: &str = "polroles proallargtypes protrftypes extconfig";
 const TEXT_ARRAYS: &str = "stxkind proargmodes proargnames proconfig setconfig evttags subpublications extcondition";
 const FUNCTIONS: &str = "typinput typoutput typreceive typsend typmodin typmodout typanalyze typsubscript aggfnoid amhandler \
-    rngcanonical rngsubdiff prosupport conproc";
+    rngcanonical rngsubdiff prosupport conproc oprcode oprrest oprjoin prsstart prstoken prsend prsheadline prslextype \
+    tmplinit tmpllexize";
 
 pub static VIEWS: LazyLock<HashMap<String, Arc<ast::Query>>> = LazyLock::new(|| {
     let statements = Parser::parse_sql(&PostgreSqlDialect {}, include_str!("views.sql")).expect("views.sql is valid");
@@ -68,10 +73,19 @@ pub fn table(name: &str) -> Result<Option<Arc<dyn TableProvider>>> {
     };
     let retyped = |batch: &RecordBatch| {
         let columns = batch.columns().iter().zip(schema.fields());
-        RecordBatch::try_new(schema.clone(), columns.map(|(column, field)| held_as(field, column)).collect())
+        only_built_in(RecordBatch::try_new(schema.clone(), columns.map(|(column, field)| held_as(field, column)).collect())?)
     };
     let batches = batches.iter().map(retyped).collect::<Result<_, _>>()?;
     Ok(Some(Arc::new(MemTable::try_new(schema, vec![batches])?)))
+}
+
+/// Without the rows of other schemas than `pg_catalog`, which have other numbers here, or don't exist.
+fn only_built_in(rows: RecordBatch) -> Result<RecordBatch, ArrowError> {
+    let position = rows.schema().fields().iter().position(|field| field.name().ends_with("namespace"));
+    match position.and_then(|position| rows.column(position).as_primitive_opt::<Int32Type>()) {
+        Some(schemas) => filter_record_batch(&rows, &BooleanArray::from_unary(schemas, |oid| oid == PG_CATALOG_OID)),
+        None => Ok(rows),
+    }
 }
 
 fn is_listed(name: &str, names: &str) -> bool {
@@ -94,6 +108,10 @@ fn typed(field: &Field) -> Field {
 
 /// The library has some arrays of names and numbers as `['a', 'b']`.
 fn held_as(field: &Field, column: &ArrayRef) -> ArrayRef {
+    // Its rights name roles that don't exist here.
+    if field.name().ends_with("acl") {
+        return new_null_array(column.data_type(), column.len());
+    }
     if SqlType::of_field(field).item().is_none() {
         return column.clone();
     }

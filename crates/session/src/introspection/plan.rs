@@ -10,15 +10,19 @@ use futures::{StreamExt, stream};
 use node::Time;
 use repr::SqlType;
 use sql::budget::{Kept, measured, refusable};
-use sql::visit::{visit_expressions, visit_relations};
+use sql::visit::{visit, visit_expressions, visit_relations};
 use sql::{Environment, Error, Prepared, Result, RowStream, Scan, SignedStream, Source, SqlState, ast};
 
-use super::{Context, DATABASE, functions, library, parts, system, tables};
+use super::{Context, DATABASE, SettingChange, function_name, functions, library, parts, system, tables};
+
+/// A recursion is first planned for one step, and then for each of these until that is enough.
+const FURTHER_RECURSION_STEPS: [usize; 4] = [2, 4, 8, 16];
 
 pub struct Plan {
     prepared: Prepared,
-    /// The `system` schema must answer while there are no ticks, so there `now()` is the node's clock.
-    follows_ticks: bool,
+    context: Arc<Context>,
+    query: ast::Query,
+    declared: Vec<Option<SqlType>>,
     /// For its copy of the catalog, which its rows keep too.
     memory: Arc<Kept>,
 }
@@ -26,8 +30,18 @@ pub struct Plan {
 impl Context {
     pub async fn plan(self, query: &ast::Query, declared: &[Option<SqlType>]) -> Result<Plan> {
         refuse_columns_of_rules(query)?;
-        let context = Arc::new(self);
+        Arc::new(self).plan_with_steps(query, declared, 1).await
+    }
+
+    async fn plan_with_steps(
+        self: Arc<Self>,
+        query: &ast::Query,
+        declared: &[Option<SqlType>],
+        recursion_steps: usize,
+    ) -> Result<Plan> {
+        let context = self;
         let (environment, memory) = context.environment(query).await?;
+        let environment = Environment { recursion_steps, ..environment };
         let statement = sql::Statement::Query(sql::Query { query: Box::new(query.clone()), as_of: None });
         let prepared = context.session.with_environment(environment).prepare(&Arc::default(), &statement, declared);
         let names_data = || {
@@ -38,13 +52,13 @@ impl Context {
             SqlState::UNDEFINED_TABLE if names_data() => error.with_hint("A query about the catalog can't read data."),
             _ => error,
         })?;
-        Ok(Plan { prepared, follows_ticks: context.facts.is_none(), memory: Arc::new(memory) })
+        Ok(Plan { prepared, context, query: query.clone(), declared: declared.to_vec(), memory: Arc::new(memory) })
     }
 
     /// All that `query` needs, and the charge for its copy of the catalog.
     async fn environment(self: &Arc<Self>, query: &ast::Query) -> Result<(Environment, Kept)> {
-        let (own, own_bytes) = measured(|| refusable(|| tables::of(self)));
-        let (own, system) = (own?, self.facts.as_ref().map(system::of).transpose()?);
+        let system = self.facts.as_ref().map(system::of).transpose()?;
+        let mut own_bytes = 0;
         let mut environment = Environment { functions: functions::of(self), ..Environment::default() };
         let mut pending = relations_in(query);
         while let Some(written) = pending.pop() {
@@ -64,7 +78,11 @@ impl Context {
                     continue;
                 }
                 ("pg_catalog" | "library", _) => library::table(name)?,
-                ("own", _) => own.table(name).await?,
+                ("own", _) => {
+                    let (table, bytes) = measured(|| refusable(|| tables::named(self, name)));
+                    own_bytes += bytes;
+                    table?
+                }
                 (system::SCHEMA, Some(system)) => system.table(name).await?,
                 _ => None,
             };
@@ -85,17 +103,68 @@ impl Plan {
 
     /// Whether [`Self::run`] needs the time that the statement reads at.
     pub fn needs_tick(&self) -> bool {
-        self.follows_ticks && self.prepared.needs_source()
+        // The `system` schema must answer while there are no ticks, so there `now()` is the node's clock.
+        self.context.facts.is_none() && self.prepared.needs_source()
     }
 
     /// `now` is the transaction's, if it has one yet.
     pub async fn run(&self, tick: Option<Time>, now: Option<Time>, parameters: &[ScalarValue]) -> Result<RowStream> {
         let clock = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
         let time = tick.unwrap_or(Time(clock.as_millis() as u64));
-        let moment = Moment { time, now: now.unwrap_or(time) };
-        let rows = self.prepared.query(Some(Arc::new(moment)), parameters).await?;
-        let memory = self.memory.clone();
-        Ok(rows.inspect(move |_| _ = &memory).boxed())
+        let moment = Arc::new(Moment { time, now: now.unwrap_or(time) });
+        if visit(&self.query, &mut MustRunToEnd).is_continue() {
+            let rows = self.prepared.query(Some(moment), parameters).await?;
+            let memory = self.memory.clone();
+            return Ok(rows.inspect(move |_| _ = &memory).boxed());
+        }
+        let mut outcome = self.run_to_end(moment.clone(), parameters).await;
+        for steps in FURTHER_RECURSION_STEPS {
+            if outcome.as_ref().is_err_and(|error| error.message == deep_recursion().message) {
+                let deeper = self.context.clone().plan_with_steps(&self.query, &self.declared, steps).await?;
+                outcome = deeper.run_to_end(moment.clone(), parameters).await;
+            }
+        }
+        outcome
+    }
+
+    async fn run_to_end(&self, moment: Arc<Moment>, parameters: &[ScalarValue]) -> Result<RowStream> {
+        let mut rows = self.prepared.query(Some(moment), parameters).await?;
+        let mut batches = Vec::new();
+        let mut memory = Kept::default();
+        let mut bytes = 0;
+        while let Some(batch) = rows.next().await.transpose()? {
+            bytes += batch.get_array_memory_size();
+            memory.resize(bytes)?;
+            batches.push(Ok(batch));
+        }
+        Ok(stream::iter(batches).inspect(move |_| _ = &memory).boxed())
+    }
+
+    /// What [`Self::run`] has asked for with `set_config`, in order.
+    pub fn changed_settings(&self) -> Vec<SettingChange> {
+        std::mem::take(&mut self.context.settings.changes.lock())
+    }
+}
+
+pub fn deep_recursion() -> Error {
+    let [.., most] = FURTHER_RECURSION_STEPS;
+    Error::unsupported(format!("WITH RECURSIVE of more than {most} steps"))
+}
+
+/// Stops at what may have to be run again, or changes a setting. No row of such a query is sent before it has ended.
+struct MustRunToEnd;
+
+impl ast::Visitor for MustRunToEnd {
+    type Break = ();
+
+    fn pre_visit_query(&mut self, query: &ast::Query) -> ControlFlow<()> {
+        let recurs = query.with.as_ref().is_some_and(|with| with.recursive);
+        if recurs { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+    }
+
+    fn pre_visit_expr(&mut self, part: &ast::Expr) -> ControlFlow<()> {
+        let sets = function_name(part).is_some_and(|name| name == "set_config");
+        if sets { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
     }
 }
 

@@ -7,9 +7,10 @@ use repr::{Referent, SqlType};
 use sql::{Error, Object, Result, SqlState, WrittenName, spelled};
 
 use super::Context;
-use super::functions::{Fallible, is_visible};
+use super::functions::Fallible;
 use super::library::PROCEDURES;
-use super::tables::{BUILT_IN, classes, created_types, oid_of, schemas, sequences, users};
+use super::lists::ListedName;
+use super::tables::{created_types, oid_of, schemas, users};
 
 /// The types whose name in SQL is not their name in `pg_type`.
 const SQL_NAMES: [(Type, &str); 14] = [
@@ -71,6 +72,7 @@ fn only(arguments: &[Option<String>]) -> Option<&str> {
 /// As in PostgreSQL, a number need not be that of anything, and 0 is shown as `-`.
 fn resolve(context: &Context, referent: Referent, wanted: &str) -> Result<(i32, String)> {
     let (sqlstate, noun) = match referent {
+        Referent::Any if let Ok(oid) = wanted.parse::<i32>() => return Ok((oid, oid.to_string())),
         _ if wanted == "-" || wanted == "0" => return Ok((0, "-".to_owned())),
         _ if let Some(found) = find(context, referent, wanted) => return Ok(found),
         _ if let Ok(oid) = wanted.parse::<i32>() => return Ok((oid, oid.to_string())),
@@ -79,6 +81,7 @@ fn resolve(context: &Context, referent: Referent, wanted: &str) -> Result<(i32, 
         Referent::Schema => (b"3F000", "schema"),
         Referent::Function => (b"42883", "a single function"),
         Referent::Role => (b"42704", "role"),
+        Referent::Any => (b"22P02", "the OID"),
     };
     Err(Error::new(SqlState::new(sqlstate), format!("{noun} \"{wanted:.100}\" does not exist")))
 }
@@ -89,6 +92,7 @@ fn find(context: &Context, referent: Referent, wanted: &str) -> Option<(i32, Str
     let is_wanted = |&(oid, name): &(i32, &str)| number == Some(oid) || words == [name];
     let shown = |(oid, name)| (oid, spelled(name));
     match referent {
+        Referent::Any => None,
         Referent::Relation => relation(context, wanted),
         Referent::Schema => schemas(&context.catalog).into_iter().find(is_wanted).map(shown),
         Referent::Role => users(&context.catalog).map(|(oid, name, _)| (oid, name)).find(is_wanted).map(shown),
@@ -113,23 +117,19 @@ pub fn words(name: &str) -> Option<Vec<String>> {
 
 /// The number and the shortest name of the relation that has `wanted` as its number, or as its name in SQL.
 pub fn relation(context: &Context, wanted: &str) -> Option<(i32, String)> {
-    let words = words(wanted).unwrap_or_default();
-    let classes = classes(&context.catalog);
-    let own =
-        classes.iter().map(|it| (it.oid, &*it.relation.qualified.schema, it.name.as_str(), is_visible(context, it)));
-    let own = own.chain(
-        sequences(&context.catalog)
-            .map(|it| (oid_of(it.id), &*it.name.schema, &*it.name.name, is_object_visible(context, it))),
-    );
-    let built_in = BUILT_IN.iter().map(|&(oid, schema, name)| (oid, schema, name, schema == "pg_catalog"));
-    let (oid, schema, name, is_visible) =
-        own.chain(built_in).find(|&(oid, schema, name, is_visible)| match &words[..] {
-            [only] => only == name && is_visible,
-            [first, second] => first == schema && second == name,
-            [database, first, second] => database == super::DATABASE && first == schema && second == name,
-            _ => wanted.parse() == Ok(oid),
-        })?;
-    Some((oid, if is_visible { spelled(name) } else { format!("{}.{}", spelled(schema), spelled(name)) }))
+    let (oid, ListedName { schema, name, is_visible }) = match wanted.parse::<i32>() {
+        Ok(number) => context.relation_names().get_key_value(&number)?,
+        Err(_) => {
+            let words = words(wanted)?;
+            context.relation_names().iter().rfind(|(_, ListedName { schema, name, is_visible })| match &words[..] {
+                [only] => only == name && *is_visible,
+                [first, second] => first == schema && second == name,
+                [database, first, second] => database == super::DATABASE && first == schema && second == name,
+                _ => false,
+            })?
+        }
+    };
+    Some((*oid, if *is_visible { spelled(name) } else { format!("{}.{}", spelled(schema), spelled(name)) }))
 }
 
 /// The enum or domain that has this number, or whose array has.

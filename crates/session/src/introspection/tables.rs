@@ -6,13 +6,13 @@ use std::sync::{Arc, LazyLock};
 
 use arrow::array::{ArrayRef, BooleanArray, Int16Array, Int32Array, Int64Array, RecordBatch, StringArray};
 use arrow::datatypes::FieldRef;
-use datafusion::catalog::{MemorySchemaProvider, SchemaProvider};
+use datafusion::catalog::TableProvider;
 use datafusion::datasource::MemTable;
 use datafusion_pg_catalog::pg_catalog::PG_CATALOG_TABLES;
 use pgwire::api::Type;
-use sql::{Body, Catalog, Edition, Form, Kind, Object, Relation, Result, Rights, SqlType};
+use sql::{Body, Catalog, Constraint, ConstraintKind, Edition, Form, Kind, Object, Relation, Result, Rights, SqlType};
 
-use super::references::built_in_type;
+use super::references::{built_in_type, words};
 use super::{Context, constraints, library, system};
 use crate::access::ADMINISTRATOR;
 use crate::pg_types::{modifier, postgres_type, size_bytes};
@@ -21,6 +21,7 @@ use crate::pg_types::{modifier, postgres_type, size_bytes};
 const FIRST_OID: i32 = 16_384;
 /// For the tables of `system`, which are not on the search path.
 pub const SYSTEM_OIDS: Range<i32> = 15_001..FIRST_OID;
+pub const PG_CATALOG_OID: i32 = 11;
 const ADMINISTRATOR_OID: i32 = 10;
 /// Tools know these by number. The other tables of the catalog are numbered from [`FIRST_CATALOG_OID`].
 const FIXED_OIDS: [(&str, i32); 8] = [
@@ -51,25 +52,35 @@ pub static BUILT_IN: LazyLock<Vec<(i32, &str, &str)>> = LazyLock::new(|| {
     of_catalog.chain(of_system).collect()
 });
 
-/// What PostgreSQL would list as a relation: one of ours, or the index that it makes for a primary key.
+/// What PostgreSQL would list as a relation: one of ours, or the index that it makes for a constraint.
 pub struct Class<'a> {
     pub oid: i32,
     pub name: String,
     pub relation: &'a Relation,
     /// For an index, what it is on.
     pub on: Option<&'a Relation>,
+    /// The primary key or the `UNIQUE` constraint that it is the index of.
+    pub constraint: Option<&'a Constraint>,
 }
 
 impl Class<'_> {
     pub fn is_primary_key(&self) -> bool {
-        self.on.is_some() && self.relation.is_table()
+        self.constraint.is_some_and(|constraint| constraint.kind == ConstraintKind::PrimaryKey)
+    }
+
+    /// The positions of an index's columns.
+    fn key(&self) -> Vec<usize> {
+        match self.constraint {
+            Some(own) => own.columns.iter().filter_map(|name| self.relation.schema.index_of(name).ok()).collect(),
+            None => self.relation.layout.as_ref().map_or_else(Vec::new, |layout| layout.key.to_vec()),
+        }
     }
 
     /// An index has only its key's.
     pub fn fields(&self) -> Vec<&FieldRef> {
         let fields = self.relation.schema.fields();
         if self.on.is_some() {
-            key(self.relation).iter().map(|&column| &fields[column]).collect()
+            self.key().iter().map(|&column| &fields[column]).collect()
         } else {
             fields.iter().collect()
         }
@@ -79,13 +90,9 @@ impl Class<'_> {
         if self.on.is_some() { "i" } else { kind_of(self.relation) }
     }
 
-    fn options(&self) -> Option<String> {
-        let names = || key(self.relation).iter().map(|&column| self.relation.schema.field(column).name().as_str());
-        let key =
-            (self.relation.kind == Kind::Table).then(|| format!("key={}", names().collect::<Vec<_>>().join(", ")));
-        let options: Vec<_> =
-            key.into_iter().chain(self.relation.retain.map(|retain| format!("retain={retain:?}"))).collect();
-        (self.on.is_none() && !options.is_empty()).then(|| options.join(";"))
+    fn options(&self, catalog: &Catalog) -> Option<String> {
+        let options = if self.on.is_none() { catalog.options_of(self.relation) } else { Vec::new() };
+        (!options.is_empty()).then(|| sql::array_of(options.iter().map(|(name, value)| Some(format!("{name}={value}")))))
     }
 }
 
@@ -93,9 +100,12 @@ pub fn classes(catalog: &Catalog) -> Vec<Class<'_>> {
     let mut classes = Vec::new();
     for relation in catalog.relations() {
         let on = if let Kind::Index { on } = relation.kind { catalog.by_id(on).map(Arc::as_ref) } else { None };
-        classes.push(Class { oid: oid(relation), name: relation.qualified.name.clone(), relation, on });
-        if let Some(name) = relation.primary_key_name().map(str::to_owned) {
-            classes.push(Class { oid: oid(relation) + 1, name, relation, on: Some(relation) });
+        classes.push(Class { oid: oid(relation), name: relation.qualified.name.clone(), relation, on, constraint: None });
+    }
+    for (oid, relation, constraint) in constraints::of_tables(catalog) {
+        if let ConstraintKind::PrimaryKey | ConstraintKind::Unique = constraint.kind {
+            let name = constraint.name.clone();
+            classes.push(Class { oid, name, relation, on: Some(relation), constraint: Some(constraint) });
         }
     }
     classes
@@ -113,7 +123,7 @@ pub fn oid_of(id: repr::RelationId) -> i32 {
 
 /// The rows of `pg_namespace`.
 pub fn schemas(catalog: &Catalog) -> Vec<(i32, &str)> {
-    let built_in = [(11, "pg_catalog"), (2200, "public"), (13000, "information_schema"), (15000, "system")];
+    let built_in = [(PG_CATALOG_OID, "pg_catalog"), (2200, "public"), (13000, "information_schema"), (15000, "system")];
     built_in.into_iter().chain(catalog.schemas().map(|(id, name)| (oid_of(id), name))).collect()
 }
 
@@ -122,38 +132,30 @@ fn schema_numbers(catalog: &Catalog) -> impl Fn(&str) -> Option<i32> {
     move |name| numbers.get(name).copied()
 }
 
-fn key(relation: &Relation) -> &[usize] {
-    relation.layout.as_ref().map_or(&[], |layout| &layout.key)
-}
-
-pub fn of(context: &Context) -> Result<Arc<dyn SchemaProvider>> {
-    let classes = classes(&context.catalog);
-    let settings = vec![
-        column::<StringArray, _, _>("name", &context.settings, |(name, _)| *name),
-        column::<StringArray, _, _>("setting", &context.settings, |(_, value)| value.clone()),
-    ];
-    let tables = [
-        ("relations", relations(&classes, &context.catalog)),
-        ("definitions", definitions(&context.catalog)),
-        ("schemas", schema_list(&context.catalog)),
-        ("system_relations", system_relations()),
-        ("columns", columns(&classes, &context.catalog)),
-        ("types", types(&context.catalog)),
-        ("labels", labels(&context.catalog)),
-        ("constraints", constraint_list(&context.catalog)),
-        ("sequences", sequence_list(&context.catalog)),
-        ("indexes", indexes(&classes)),
-        ("dependencies", dependencies(&classes, &context.catalog)),
-        ("users", roles(&context.catalog)),
-        ("settings", settings),
-        ("backends", super::backends::table(context)),
-    ];
-    let schema = MemorySchemaProvider::new();
-    for (name, columns) in tables {
-        let batch = RecordBatch::try_from_iter_with_nullable(columns)?;
-        schema.register_table(name.into(), Arc::new(MemTable::try_new(batch.schema(), vec![vec![batch]])?))?;
-    }
-    Ok(Arc::new(schema))
+pub fn named(context: &Context, name: &str) -> Result<Option<Arc<dyn TableProvider>>> {
+    let catalog = &context.catalog;
+    let columns = match name {
+        "relations" => relations(&classes(catalog), catalog),
+        "definitions" => definitions(catalog),
+        "schemas" => schema_list(catalog),
+        "system_relations" => system_relations(),
+        "columns" => columns(&classes(catalog), context),
+        "types" => types(catalog),
+        "labels" => labels(catalog),
+        "constraints" => constraint_list(context),
+        "sequences" => sequence_list(catalog),
+        "indexes" => indexes(&classes(catalog)),
+        "dependencies" => dependencies(&classes(catalog), catalog),
+        "users" => roles(catalog),
+        "settings" => vec![
+            column::<StringArray, _, _>("name", &context.settings.at_start, |(name, _)| *name),
+            column::<StringArray, _, _>("setting", &context.settings.at_start, |(_, value)| value.clone()),
+        ],
+        "backends" => super::backends::table(context),
+        _ => return Ok(None),
+    };
+    let batch = RecordBatch::try_from_iter_with_nullable(columns)?;
+    Ok(Some(Arc::new(MemTable::try_new(batch.schema(), vec![vec![batch]])?)))
 }
 
 pub type Column = (&'static str, ArrayRef, bool);
@@ -167,14 +169,15 @@ where
 
 fn relations(classes: &[Class], catalog: &Catalog) -> Vec<Column> {
     let schema_oid = schema_numbers(catalog);
-    let has_index = |class: &Class| classes.iter().any(|index| index.on.map(oid) == Some(class.oid));
+    let indexed = BTreeSet::from_iter(classes.iter().filter_map(|index| index.on.map(oid)));
+    let has_index = |class: &Class| indexed.contains(&class.oid);
     vec![
         column::<Int32Array, _, _>("oid", classes, |class| class.oid),
         column::<StringArray, _, _>("name", classes, |class| class.name.clone()),
         column::<StringArray, _, _>("kind", classes, Class::kind),
         column::<Int16Array, _, _>("column_count", classes, |class| class.fields().len() as i16),
         column::<BooleanArray, _, _>("has_index", classes, has_index),
-        column::<StringArray, _, _>("options", classes, Class::options),
+        column::<StringArray, _, _>("options", classes, |class| class.options(catalog)),
         column::<StringArray, _, _>("schema_name", classes, |class| class.relation.qualified.schema.clone()),
         column::<Int32Array, _, _>("schema_oid", classes, |class| schema_oid(&class.relation.qualified.schema)),
     ]
@@ -226,7 +229,8 @@ fn system_relations() -> Vec<Column> {
     ]
 }
 
-fn columns(classes: &[Class], catalog: &Catalog) -> Vec<Column> {
+fn columns(classes: &[Class], context: &Context) -> Vec<Column> {
+    let catalog = &context.catalog;
     let of_system = SYSTEM_OIDS.zip(system::TABLES.iter().map(|(_, schema)| Vec::from_iter(schema.fields())));
     let all = classes.iter().map(|class| (class.oid, class.fields())).chain(of_system);
     let rows = all.flat_map(|(oid, fields)| (1..).zip(fields).map(move |(number, field)| (oid, number, field)));
@@ -248,7 +252,7 @@ fn columns(classes: &[Class], catalog: &Catalog) -> Vec<Column> {
     // As in PostgreSQL, an identity column has no default, and a generated one has its expression there.
     for (at, column) in &declarations {
         defaults.extend(column.generated.as_deref().map(|sql| (*at, sql)));
-        if column.identity.is_some() {
+        if column.identity.is_some() || column.default.as_ref().is_some_and(|it| it.eq_ignore_ascii_case("null")) {
             defaults.remove(at);
         }
     }
@@ -260,7 +264,12 @@ fn columns(classes: &[Class], catalog: &Catalog) -> Vec<Column> {
             declaration(row).is_some_and(|it| it.generated.is_some())
         }),
         column::<Int32Array, _, _>("default_oid", &rows, |row| default(row).map(|(oid, _)| *oid)),
-        column::<StringArray, _, _>("default_value", &rows, |row| default(row).map(|(_, sql)| *sql)),
+        column::<StringArray, _, _>("default_value", &rows, |row| {
+            Some(catalog.expression_of(owners.get(&row.0)?, default(row)?.1, context.spelling()))
+        }),
+        column::<Int32Array, _, _>("domain_oid", &rows, |row| {
+            domain_named(owners.get(&row.0)?, &declaration(row)?.data_type, catalog)
+        }),
         column::<Int32Array, _, _>("relation", &rows, |row| row.0),
         column::<Int16Array, _, _>("number", &rows, |row| row.1),
         column::<StringArray, _, _>("name", &rows, |row| row.2.name().clone()),
@@ -271,6 +280,14 @@ fn columns(classes: &[Class], catalog: &Catalog) -> Vec<Column> {
         column::<Int16Array, _, _>("type_size", &rows, |row| size_bytes(&declared(row).0)),
         column::<Int32Array, _, _>("type_modifier", &rows, |row| declared(row).1),
     ]
+}
+
+/// The number of the domain that a column of `table` is declared with, if `written` names one.
+fn domain_named(table: &Relation, written: &str, catalog: &Catalog) -> Option<i32> {
+    let is_domain = |id| catalog.object(id).is_some_and(|object| matches!(object.body, Body::Domain(_)));
+    let mut domains = table.inputs.iter().filter(|input| is_domain(input.id));
+    let is_named = |name: &sql::WrittenName| words(written).is_some_and(|words| words.join(".") == name.to_string());
+    domains.find(|domain| is_named(&domain.written)).map(|domain| oid_of(domain.id))
 }
 
 /// The type of a column of `owner`, and its modifier.
@@ -330,8 +347,8 @@ fn labels(catalog: &Catalog) -> Vec<Column> {
     ]
 }
 
-fn constraint_list(catalog: &Catalog) -> Vec<Column> {
-    let (rows, schema_oid) = (constraints::all(catalog), schema_numbers(catalog));
+fn constraint_list(context: &Context) -> Vec<Column> {
+    let (rows, schema_oid) = (constraints::all(context), schema_numbers(&context.catalog));
     let array = |numbers: &[usize]| sql::array_of(numbers.iter().map(|number| Some(number.to_string())));
     vec![
         column::<Int32Array, _, _>("oid", &rows, |row| row.oid),
@@ -384,38 +401,60 @@ fn sequence_list(catalog: &Catalog) -> Vec<Column> {
 fn indexes(classes: &[Class]) -> Vec<Column> {
     let rows: Vec<_> = classes.iter().filter(|class| class.on.is_some()).collect();
     let numbers =
-        |index: &&Class| key(index.relation).iter().map(|column| (column + 1).to_string()).collect::<Vec<_>>();
+        |index: &&Class| index.key().iter().map(|column| (column + 1).to_string()).collect::<Vec<_>>();
     vec![
         column::<Int32Array, _, _>("oid", &rows, |index| index.oid),
         column::<StringArray, _, _>("name", &rows, |index| index.name.clone()),
         column::<Int32Array, _, _>("relation", &rows, |index| index.on.map(oid)),
         column::<BooleanArray, _, _>("is_primary", &rows, |index| index.is_primary_key()),
+        column::<BooleanArray, _, _>("is_unique", &rows, |index| match &index.relation.form {
+            Form::Index(declared) => declared.is_unique,
+            _ => index.constraint.is_some(),
+        }),
         column::<StringArray, _, _>("key", &rows, |index| numbers(index).join(" ")),
-        column::<Int16Array, _, _>("key_count", &rows, |index| key(index.relation).len() as i16),
+        column::<Int16Array, _, _>("key_count", &rows, |index| index.key().len() as i16),
     ]
 }
 
 /// As in PostgreSQL, what depends on a relation is not a view but its rule, which is numbered after it.
 fn dependencies(classes: &[Class], catalog: &Catalog) -> Vec<Column> {
-    let mut rows = Vec::new();
+    // Each end of a dependency is the table that lists it, and its number there.
+    let of_object = |object: &Object| (if object.sequence().is_some() { "pg_class" } else { "pg_type" }, oid_of(object.id));
+    let end = |id: &repr::RelationId| match catalog.by_id(*id) {
+        Some(relation) => Some(("pg_class", oid(relation))),
+        None => catalog.object(*id).map(|object| of_object(object)),
+    };
+    let schema_oid = schema_numbers(catalog);
+    let mut rows = BTreeSet::new();
     for class in classes {
         if let Some(on) = class.on {
-            let listed_in = if class.is_primary_key() { "pg_constraint" } else { "pg_class" };
-            rows.extend(key(class.relation).iter().map(|&at| (listed_in, class.oid, oid(on), at as i32 + 1, "a")));
-        } else if !class.relation.is_table() {
-            let read = class.relation.depends_on.iter().filter_map(|&id| catalog.by_id(id));
-            let read = BTreeSet::from_iter(read.map(|relation| (oid(relation), "n")));
-            let all = read.into_iter().chain([(class.oid, "i")]);
-            rows.extend(all.map(|(relation, kind)| ("pg_rewrite", class.oid + 1, relation, 0, kind)));
+            let own = (if class.constraint.is_some() { "pg_constraint" } else { "pg_class" }, class.oid);
+            rows.extend(class.key().iter().map(|&at| (own, ("pg_class", oid(on)), at as i32 + 1, "a")));
+            continue;
         }
+        let mut own = ("pg_class", class.oid);
+        rows.extend(schema_oid(&class.relation.qualified.schema).map(|schema| (own, ("pg_namespace", schema), 0, "n")));
+        if !class.relation.is_table() {
+            own = ("pg_rewrite", class.oid + 1);
+            rows.insert((own, ("pg_class", class.oid), 0, "i"));
+        }
+        // It is not a table that depends on a sequence, but a default, which `views.sql` adds.
+        let inputs = class.relation.depends_on.iter().filter_map(end);
+        let inputs = inputs.filter(|input| !class.relation.is_table() || input.0 == "pg_type");
+        rows.extend(inputs.map(|input| (own, input, 0, "n")));
     }
-    let number = |table| BUILT_IN.iter().find(|(.., name)| *name == table).map(|(oid, ..)| *oid);
+    for object in created_types(catalog) {
+        rows.extend(object.depends_on.iter().filter_map(end).map(|input| (of_object(object), input, 0, "n")));
+    }
+    let rows = Vec::from_iter(rows);
+    let numbers = BTreeMap::from_iter(BUILT_IN.iter().map(|&(oid, _, name)| (name, oid)));
     vec![
-        column::<Int32Array, _, _>("listed_in", &rows, |row| number(row.0)),
-        column::<Int32Array, _, _>("oid", &rows, |row| row.1),
-        column::<Int32Array, _, _>("relation", &rows, |row| row.2),
-        column::<Int32Array, _, _>("column_number", &rows, |row| row.3),
-        column::<StringArray, _, _>("kind", &rows, |row| row.4),
+        column::<Int32Array, _, _>("listed_in", &rows, |row| numbers[row.0.0]),
+        column::<Int32Array, _, _>("oid", &rows, |row| row.0.1),
+        column::<Int32Array, _, _>("input_listed_in", &rows, |row| numbers[row.1.0]),
+        column::<Int32Array, _, _>("input_oid", &rows, |row| row.1.1),
+        column::<Int32Array, _, _>("column_number", &rows, |row| row.2),
+        column::<StringArray, _, _>("kind", &rows, |row| row.3),
     ]
 }
 

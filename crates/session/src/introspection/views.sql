@@ -2,13 +2,23 @@
 -- Each holds the columns of PostgreSQL 15 that tools are known to ask for.
 
 CREATE VIEW pg_namespace AS
-SELECT oid, name AS nspname, 10::INT AS nspowner, NULL::TEXT[] AS nspacl FROM own.schemas;
+SELECT oid, name AS nspname, 10::INT AS nspowner,
+    CASE name WHEN 'public' THEN ARRAY['deltrie=UC/deltrie', '=U/deltrie'] END AS nspacl
+FROM own.schemas;
+
+-- Comments are not kept. pg_dump takes this one for granted.
+CREATE VIEW pg_description AS
+SELECT 2200 AS objoid, 2615 AS classoid, 0 AS objsubid, 'standard public schema' AS description;
+
+CREATE VIEW pg_seclabels AS
+SELECT objoid, classoid, objsubid, '' AS objtype, 0 AS objnamespace, '' AS objname, provider, label FROM pg_seclabel;
 
 CREATE VIEW pg_database AS
 SELECT 5::INT AS oid, 'deltrie' AS datname, 10::INT AS datdba, 6::INT AS encoding, 'c' AS datlocprovider,
     false AS datistemplate, true AS datallowconn, -1::INT AS datconnlimit, 1663::INT AS dattablespace,
     'C' AS datcollate, 'C' AS datctype, NULL::TEXT AS daticulocale, NULL::TEXT AS datlocale,
-    NULL::TEXT AS daticurules, NULL::TEXT[] AS datacl;
+    NULL::TEXT AS daticurules, NULL::TEXT[] AS datacl, 0::INT AS datfrozenxid, 0::INT AS datminmxid,
+    NULL::TEXT AS datcollversion;
 
 CREATE VIEW pg_roles AS
 SELECT oid, name AS rolname, administers AS rolsuper, true AS rolinherit, administers AS rolcreaterole,
@@ -44,11 +54,13 @@ CREATE VIEW pg_class AS
 SELECT oid, name AS relname, schema_oid::INT AS relnamespace, 0::INT AS reltype, 0::INT AS reloftype, 10::INT AS relowner,
     (CASE kind WHEN 'i' THEN 403 ELSE 0 END)::INT AS relam, 0::INT AS reltablespace, 0::INT AS relpages,
     -1::REAL AS reltuples, 0::INT AS reltoastrelid, has_index AS relhasindex, false AS relisshared,
-    'p' AS relpersistence, kind AS relkind, column_count AS relnatts, coalesce(checks, 0)::SMALLINT AS relchecks, false AS relhasrules,
+    0::INT AS relallvisible, 0::INT AS relfrozenxid, 0::INT AS relminmxid, 0::INT AS relfilenode, 0::INT AS relrewrite,
+    CASE schema_oid WHEN pg_my_temp_schema() THEN 't' ELSE 'p' END AS relpersistence,
+    kind AS relkind, column_count AS relnatts, coalesce(checks, 0)::SMALLINT AS relchecks, false AS relhasrules,
     -- psql looks for foreign keys only where there are triggers, which is how PostgreSQL has them.
     linked IS NOT NULL AS relhastriggers, false AS relhassubclass, false AS relrowsecurity, false AS relforcerowsecurity,
     true AS relispopulated, CASE WHEN kind IN ('r', 'm') THEN 'd' ELSE 'n' END AS relreplident, false AS relispartition, NULL::TEXT[] AS relacl,
-    string_to_array(options, ';') AS reloptions, NULL::TEXT AS relpartbound
+    options::TEXT[] AS reloptions, NULL::TEXT AS relpartbound
 FROM (
     SELECT oid, name, schema_oid, kind, column_count, has_index, options FROM own.relations
     UNION ALL SELECT oid, name, 15000::INT AS schema_oid, 'r' AS kind, column_count, false AS has_index, NULL AS options
@@ -59,14 +71,17 @@ LEFT JOIN (SELECT relation, count(*) AS checks FROM own.constraints WHERE kind =
 LEFT JOIN (SELECT DISTINCT unnest(ARRAY[relation, target]) AS linked FROM own.constraints WHERE kind = 'f') ON linked = oid;
 
 CREATE VIEW pg_attribute AS
-SELECT relation AS attrelid, name AS attname, type_oid AS atttypid, -1::INT AS attstattarget, type_size AS attlen,
-    number AS attnum, 0::INT AS attndims, type_modifier AS atttypmod, 'p' AS attstorage, '' AS attcompression,
+SELECT relation AS attrelid, name AS attname, coalesce(domain_oid, type_oid) AS atttypid, -1::INT AS attstattarget,
+    type_size AS attlen, number AS attnum, 0::INT AS attndims,
+    CASE WHEN domain_oid IS NULL THEN type_modifier ELSE -1 END AS atttypmod, coalesce(typbyval, false) AS attbyval,
+    coalesce(typalign, 'i') AS attalign, coalesce(typstorage, 'x') AS attstorage, '' AS attcompression,
+    false AS atthasmissing, NULL::TEXT[] AS attmissingval,
     NOT nullable AS attnotnull, default_value IS NOT NULL AS atthasdef,
     CASE is_always WHEN true THEN 'a' WHEN false THEN 'd' ELSE '' END AS attidentity,
     CASE WHEN is_generated THEN 's' ELSE '' END AS attgenerated, false AS attisdropped,
     true AS attislocal, 0::INT AS attinhcount, 0::INT AS attcollation, NULL::TEXT[] AS attacl,
     NULL::TEXT[] AS attoptions, NULL::TEXT[] AS attfdwoptions
-FROM own.columns;
+FROM own.columns LEFT JOIN library.pg_type ON oid = coalesce(domain_oid, type_oid);
 
 -- adbin is the expression in SQL, which pg_get_expr passes on.
 CREATE VIEW pg_attrdef AS
@@ -75,7 +90,7 @@ FROM own.columns WHERE default_value IS NOT NULL;
 
 CREATE VIEW pg_index AS
 SELECT oid AS indexrelid, relation AS indrelid, key_count AS indnatts, key_count AS indnkeyatts,
-    is_primary AS indisunique, false AS indnullsnotdistinct, is_primary AS indisprimary, false AS indisexclusion,
+    is_unique AS indisunique, false AS indnullsnotdistinct, is_primary AS indisprimary, false AS indisexclusion,
     true AS indimmediate, false AS indisclustered, true AS indisvalid, true AS indisready, true AS indislive,
     false AS indisreplident, key::INT2VECTOR AS indkey,
     zeros AS indclass, zeros AS indoption, zeros AS indcollation, NULL::TEXT AS indexprs, NULL::TEXT AS indpred
@@ -84,7 +99,7 @@ FROM (SELECT *, rtrim(repeat('0 ', key_count))::INT2VECTOR AS zeros FROM own.ind
 -- Those that are not enforced are not validated.
 CREATE VIEW pg_constraint AS
 SELECT oid, name AS conname, schema_oid AS connamespace, kind AS contype, false AS condeferrable, false AS condeferred,
-    is_enforced AS convalidated, relation AS conrelid, type_oid AS contypid, CASE kind WHEN 'p' THEN oid ELSE 0 END AS conindid,
+    is_enforced AS convalidated, relation AS conrelid, type_oid AS contypid, CASE WHEN kind IN ('p', 'u') THEN oid ELSE 0 END AS conindid,
     0::INT AS conparentid, target AS confrelid, on_update AS confupdtype, on_delete AS confdeltype,
     CASE kind WHEN 'f' THEN 's' ELSE ' ' END AS confmatchtype, true AS conislocal, kind <> 'c' AS connoinherit,
     false AS conperiod, key::SMALLINT[] AS conkey, target_key::SMALLINT[] AS confkey, NULL::TEXT AS conbin
@@ -124,11 +139,14 @@ SELECT (oid + 1)::INT AS oid, '_RETURN' AS rulename, oid AS ev_class, '1' AS ev_
 FROM own.relations WHERE kind IN ('v', 'm');
 
 CREATE VIEW pg_depend AS
-SELECT listed_in AS classid, oid AS objid, 0::INT AS objsubid, 1259::INT AS refclassid, relation AS refobjid,
+SELECT listed_in AS classid, oid AS objid, 0::INT AS objsubid, input_listed_in AS refclassid, input_oid AS refobjid,
     column_number AS refobjsubid, kind AS deptype
 FROM own.dependencies
 UNION ALL SELECT 1259, oid, 0, 1259, owner, column_number, CASE WHEN is_always IS NULL THEN 'a' ELSE 'i' END
-FROM own.sequences JOIN own.columns ON relation = owner AND number = column_number;
+FROM own.sequences JOIN own.columns ON relation = owner AND number = column_number
+UNION ALL SELECT 'pg_attrdef'::REGCLASS::INT, default_oid, 0, 1259, drawn_from::INT, 0, 'n'
+FROM (SELECT default_oid, to_regclass(substring(default_value FROM 'nextval\(''([^'']*)''')) AS drawn_from FROM own.columns)
+WHERE drawn_from IS NOT NULL;
 
 CREATE VIEW pg_tables AS
 SELECT schema_name AS schemaname, name AS tablename, 'deltrie' AS tableowner, NULL::TEXT AS tablespace,
@@ -171,7 +189,7 @@ FROM own.schemas WHERE name <> 'system';
 -- As in PostgreSQL, these leave out materialized views, which the standard lacks.
 CREATE VIEW information_schema.tables AS
 SELECT 'deltrie' AS table_catalog, schema_name AS table_schema, name AS table_name,
-    CASE kind WHEN 'r' THEN 'BASE TABLE' ELSE 'VIEW' END AS table_type,
+    CASE WHEN kind = 'v' THEN 'VIEW' WHEN schema_oid = pg_my_temp_schema() THEN 'LOCAL TEMPORARY' ELSE 'BASE TABLE' END AS table_type,
     CASE kind WHEN 'r' THEN 'YES' ELSE 'NO' END AS is_insertable_into
 FROM own.relations WHERE kind IN ('r', 'v');
 

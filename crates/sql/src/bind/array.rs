@@ -102,6 +102,7 @@ impl Binder<'_> {
             chain = rest;
         }
         let mut value = if name.is_empty() { self.expr(root)? } else { self.column(&name)? };
+        let is_about_catalog = self.environment().is_some();
         for access in chain {
             if let Some(field) = self.field(&value, access)? {
                 value = field;
@@ -134,6 +135,12 @@ impl Binder<'_> {
                     let step = self.decided(index)?;
                     let step = if step.data_type().is_integer() { build::cast(step, &SqlType::Text) } else { step };
                     self.call("jsonb_extract_path", vec![value, step])?
+                }
+                // The catalog's names are of a type whose characters count from 0.
+                (SqlType::Text, AccessExpr::Subscript(Subscript::Index { index })) if is_about_catalog => {
+                    let position = build::cast(bound(Some(index), 0)?, &SqlType::Int32);
+                    let position = self.arithmetic(position, Add, build::literal(1))?;
+                    self.call("substr", vec![value, position, build::literal(1)])?
                 }
                 (other, _) => return Err(Error::unsupported(format!("{access} after a value of type {other}"))),
             };

@@ -25,6 +25,9 @@ pub struct Environment {
     /// For `regclass` and each other [`repr::Referent`], there must be `regclass_name` and `regclass_oid`, which take a name
     /// or a number, and `regclass_names` and `regclass_oids`, which take an array of those.
     pub functions: BTreeMap<String, (Arc<ScalarUDF>, SqlType)>,
+    /// For how many steps `WITH RECURSIVE` is written out. The function `check_recursion` is given the number of rows that
+    /// one more step would find, and must fail unless that is 0.
+    pub recursion_steps: usize,
 }
 
 impl Binder<'_> {
@@ -52,6 +55,12 @@ impl Binder<'_> {
             }
         }
         Ok(Some(Bound { tree: rows.tree.map(computed), ..rows }))
+    }
+
+    /// The hidden column `tableoid` of `table`. It is NULL where the `first` column is, as an outer join has then padded the row.
+    pub(super) fn table_oid(&self, first: Scalar, table: &str) -> Option<Scalar> {
+        let number = self.call_environment("regclass_oid", vec![build::literal(table)])?;
+        Some(build::only_if(build::not(build::is_null(first)), number))
     }
 
     pub(super) fn function_of_environment(&mut self, name: &str, args: &[Scalar]) -> Result<Option<Scalar>> {

@@ -202,9 +202,10 @@ impl Binder<'_> {
             return Ok(rows);
         }
         if let Some(rows) = self.rows_of_environment(name)? {
+            self.catalog_tables.extend(rows.outputs.first().map(|(_, first)| (first.id, name.to_string())));
             return Ok(rows);
         }
-        self.relation_named(name)
+        self.relation_named(name).or_else(|missing| self.state_of_sequence(name).ok_or(missing))
     }
 
     pub fn relation(&mut self, relation: &Arc<Relation>) -> Result<Bound> {

@@ -166,7 +166,7 @@ impl Binder<'_> {
         count.try_into().map(Some).map_err(|_| negative())
     }
 
-    fn body(&mut self, body: &ast::SetExpr) -> Result<Selection> {
+    pub(super) fn body(&mut self, body: &ast::SetExpr) -> Result<Selection> {
         match body {
             ast::SetExpr::Select(select) => self.select(select, &[]),
             ast::SetExpr::Query(query) => self.selection(query),

@@ -8,7 +8,7 @@ use repr::{Referent, SqlType};
 use super::Binder;
 use super::function::no_function;
 use crate::functions::{Builtin, Invocation};
-use crate::scalar::{Op, Scalar, build};
+use crate::scalar::{Column, Op, Scalar, build};
 use crate::{Result, ast, types};
 
 const ITEMS_OF_VECTOR: &str = "items_of_vector";
@@ -21,7 +21,19 @@ impl Binder<'_> {
         let name = types::short_name(spelled);
         let reference = Referent::ALL.into_iter().find(|referent| referent.type_name() == name).map(SqlType::Reference);
         let own = reference.or_else(|| ["int2vector", "oidvector"].contains(&&*name).then_some(SqlType::Vector))?;
-        Some(if let ast::DataType::Array(_) = spelled { own.array() } else { own })
+        match spelled {
+            ast::DataType::Array(_) => Some(own.array()),
+            _ => Some(own).filter(|own| *own != SqlType::Reference(Referent::Any)),
+        }
+    }
+
+    /// The type of an array of `item`s. The catalog's OIDs are integers, but drivers know arrays of them only as `oid[]`.
+    pub(super) fn type_of_collected(&self, item: &Scalar) -> SqlType {
+        let is_oid = |column: &Column| column.data_type == SqlType::Int32 && column.name.ends_with("id");
+        match self.environment() {
+            Some(_) if item.as_column().is_some_and(is_oid) => SqlType::Reference(Referent::Any).array(),
+            _ => item.data_type().or_plain_text().array(),
+        }
     }
 
     /// `None` unless the conversion is to or from one of these types, and is more than a change of type.

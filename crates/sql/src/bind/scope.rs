@@ -1,12 +1,10 @@
 //! The names that an expression can see, and what binding it leaves for its `SELECT` to compute.
 
-use repr::SqlType;
-
 use super::subquery::Subquery;
 use super::window::Windowed;
 use super::{Binder, Bound, alias_name, refuse_foreign, syntax};
 use crate::logical_plan::{Aggregate, Order};
-use crate::scalar::{Column, Columns, Scalar, build};
+use crate::scalar::{Column, Columns, Scalar};
 use crate::statement::identifier;
 use crate::{Error, Result, SqlState, ast};
 
@@ -122,10 +120,15 @@ impl Binder<'_> {
                 scope.references += 1;
                 return Ok(column);
             }
+            if name == "tableoid"
+                && let Some((first, owner)) = (scope.names.iter())
+                    .filter(|each| table.is_none() || each.table.as_deref() == table)
+                    .find_map(|each| Some((each.column.scalar(), self.catalog_tables.get(&each.column.id)?.clone())))
+            {
+                return self.table_oid(first, &owner).ok_or_else(|| no_column(name));
+            }
             if table.is_some() && scope.names.iter().any(|each| each.table.as_deref() == table) {
-                // Tools look up comments by this hidden column of the catalog's tables.
-                let is_hidden = name == "tableoid" && self.environment().is_some();
-                return if is_hidden { Ok(build::null(&SqlType::Int32)) } else { Err(no_column(&parts.join("."))) };
+                return Err(no_column(&parts.join(".")));
             }
         }
         match table {

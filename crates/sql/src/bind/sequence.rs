@@ -57,6 +57,18 @@ impl Binder<'_> {
         Ok(Some(build::call(op, values, SqlType::Int64)))
     }
 
+    /// The one row of the sequence called `name`, if there is one. Its `last_value` is the last that any node has taken.
+    pub(super) fn state_of_sequence(&mut self, name: &ast::ObjectName) -> Option<Bound> {
+        let name = self.session.and(WrittenName::of(name).ok())?;
+        self.catalog.relation_on(&name, &self.names.path).err()?;
+        let (last_value, is_called) = self.object(SEQUENCE, &name).ok()?.sequence()?.state();
+        self.effects.uses_sequences = true;
+        let cells = [build::literal(last_value), build::literal(0_i64), build::boolean(is_called)];
+        let row = self.rows(cells.map(|cell| vec![cell]).into());
+        let outputs = ["last_value", "log_cnt", "is_called"].map(String::from).into_iter().zip(row.columns).collect();
+        Some(Bound { tree: row.tree, outputs, order: Vec::new() })
+    }
+
     /// `None` for NULL.
     fn sequence_named(&mut self, written: &ast::Expr) -> Result<Option<Arc<Object>>> {
         match written {

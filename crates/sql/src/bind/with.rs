@@ -10,8 +10,8 @@ use crate::statement::identifier;
 use crate::{Error, Result, SqlState, ast};
 
 pub struct Named {
-    name: String,
-    rows: Bound,
+    pub name: String,
+    pub rows: Bound,
 }
 
 impl Binder<'_> {
@@ -43,11 +43,9 @@ impl Binder<'_> {
             let look_ahead = |used: &ast::ObjectName| {
                 if used.0.len() == 1 && undefined.contains(&last_name(used)) { Break(()) } else { Continue(()) }
             };
-            refuse(&[
-                (*recursive && crate::visit::visit_relations(query, look_ahead).is_break(), "WITH RECURSIVE"),
-                (from.is_some(), "FROM after a WITH query"),
-            ])?;
-            let Bound { mut tree, outputs, order } = self.query(query)?;
+            refuse(&[(from.is_some(), "FROM after a WITH query")])?;
+            let recurs = *recursive && crate::visit::visit_relations(query, look_ahead).is_break();
+            let Bound { mut tree, outputs, order } = if recurs { self.recursion(alias, query) } else { self.query(query) }?;
             // Once a draw is a column, each copy has one of its own.
             tree.draw_once(&mut self.ids);
             // All uses see the same rows anyway, so this is all that MATERIALIZED adds.

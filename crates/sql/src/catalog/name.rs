@@ -3,8 +3,10 @@
 use std::fmt;
 use std::sync::Arc;
 
+use repr::RelationId;
 use serde::{Deserialize, Serialize};
 
+use super::{TEMPORARY, is_temporary};
 use crate::statement::{identifier, spelled};
 use crate::{Error, Result, ast};
 
@@ -92,10 +94,15 @@ impl fmt::Display for WrittenName {
 
 /// The schemas that a name without one may be in, in order. As in PostgreSQL, those that don't exist are passed over.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct SearchPath(Option<Arc<[String]>>);
+pub struct SearchPath {
+    /// `None` for `public` alone.
+    chosen: Option<Arc<[String]>>,
+    /// The session's temporary schema, which is searched first, and which `pg_temp` stands for.
+    pub temporary: Option<(RelationId, Arc<str>)>,
+}
 
 impl SearchPath {
-    pub const DEFAULT: Self = Self(None);
+    pub const DEFAULT: Self = Self { chosen: None, temporary: None };
 
     /// Reads the setting, in which `$user` stands for `user`.
     pub fn parse(setting: &str, user: &str) -> Self {
@@ -110,23 +117,41 @@ impl SearchPath {
         };
         let names = items.map(str::trim).map(name).filter(|name| !name.is_empty());
         let names = Vec::from_iter(names.map(|name| if name == "$user" { user.to_owned() } else { name }));
-        Self((names != [PUBLIC]).then(|| names.into()))
+        Self { chosen: (names != [PUBLIC]).then(|| names.into()), temporary: None }
     }
 
     pub fn schemas(&self) -> impl Iterator<Item = &str> {
-        let chosen = self.0.iter().flat_map(|schemas| schemas.iter().map(String::as_str));
-        chosen.chain(self.0.is_none().then_some(PUBLIC))
+        let chosen = self.chosen.iter().flat_map(|schemas| schemas.iter().map(String::as_str));
+        chosen.chain(self.chosen.is_none().then_some(PUBLIC))
     }
 
     /// This path, with `first` before it.
     pub(crate) fn after(&self, first: &str) -> Self {
-        Self(Some([first].into_iter().chain(self.schemas()).map(str::to_owned).collect()))
+        Self { chosen: Some([first].into_iter().chain(self.schemas()).map(str::to_owned).collect()), ..self.clone() }
+    }
+
+    pub fn temporary_schema(&self) -> Option<&str> {
+        self.temporary.as_ref().map(|(_, name)| &**name)
     }
 
     /// What `name` may stand for, in order.
     pub(crate) fn candidates<'a>(&'a self, name: &'a WrittenName) -> impl Iterator<Item = QualifiedName> + 'a {
+        let is_first = |_: &&str| name.schema.is_none() && self.schemas().all(|schema| schema != TEMPORARY);
+        let first = self.temporary_schema().filter(is_first).map(|schema| QualifiedName::new(schema, &name.name));
+        first.into_iter().chain(self.destinations(name))
+    }
+
+    /// Where something new that is called `name` may go, in order. That is never another session's temporary schema.
+    pub(super) fn destinations<'a>(&'a self, name: &'a WrittenName) -> impl Iterator<Item = QualifiedName> + 'a {
         let searched = self.schemas().filter(|_| name.schema.is_none());
-        name.schema.as_deref().into_iter().chain(searched).map(|schema| QualifiedName::new(schema, &name.name))
+        let own = self.temporary_schema();
+        let reachable = move |schema| match schema {
+            TEMPORARY => own,
+            _ if is_temporary(schema) && Some(schema) != own => None,
+            _ => Some(schema),
+        };
+        let schemas = name.schema.as_deref().into_iter().chain(searched).filter_map(reachable);
+        schemas.map(|schema| QualifiedName::new(schema, &name.name))
     }
 }
 

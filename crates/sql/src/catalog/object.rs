@@ -134,7 +134,7 @@ impl Catalog {
 
     /// Where `CREATE` puts what is called `name`.
     pub fn new_name(&self, name: &WrittenName, path: &SearchPath) -> Result<QualifiedName> {
-        path.candidates(name).find(|name| self.has_schema(&name.schema)).ok_or_else(|| match &name.schema {
+        path.destinations(name).find(|name| self.has_schema(&name.schema)).ok_or_else(|| match &name.schema {
             Some(schema) if BUILT_IN_SCHEMAS.contains(&schema.as_str()) => {
                 Error::unsupported(format!("creating anything in the schema {schema}"))
             }

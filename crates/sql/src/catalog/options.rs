@@ -21,6 +21,11 @@ pub struct Options {
 
 impl Options {
     pub fn parse(options: &ast::CreateTableOptions) -> Result<Self> {
+        Self::of(&Self::given(options)?)
+    }
+
+    /// Each name and value, without those that have no effect.
+    pub fn given(options: &ast::CreateTableOptions) -> Result<Vec<(String, String)>> {
         let options = match options {
             ast::CreateTableOptions::None => &[][..],
             ast::CreateTableOptions::With(options) => options,
@@ -34,7 +39,7 @@ impl Options {
                 given.push((identifier(key), text.ok_or_else(|| invalid_option(option))?));
             }
         }
-        Self::of(&given)
+        Ok(given)
     }
 
     pub fn of(options: &[(String, String)]) -> Result<Self> {

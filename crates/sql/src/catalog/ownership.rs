@@ -112,6 +112,7 @@ impl Catalog {
     fn check_may_create(&self, user: &User, schema: &str) -> Result<()> {
         match user.privileges.get(&self.schema_id(schema)?).is_some_and(|held| held.contains(&Privilege::Create)) {
             true => Ok(()),
+            false if super::is_temporary(schema) => Ok(()),
             false => Err(denied(user, &format!("lacks CREATE ON SCHEMA {schema}"))),
         }
     }

@@ -8,14 +8,39 @@ use std::sync::Arc;
 use datafusion::sql::sqlparser::tokenizer::Span;
 use repr::RelationId;
 
+use super::options::Options;
 use super::{
-    Catalog, ConstraintKind, Definition, Form, Generator, Input, Kind, Relation, SearchPath, Table, WrittenName,
+    Catalog, ConstraintKind, Definition, Form, Generator, Input, Kind, QualifiedName, Relation, SearchPath, Table, WrittenName,
 };
 use crate::bind::{Binder, Mention};
 use crate::budget::Planning;
-use crate::statement::{parse_view, span_of, spelled, spliced, with_name, with_object_names};
+use crate::statement::{parse_view, printable, span_of, spelled, spliced, with_name, with_object_names};
 use crate::visit::visit;
 use crate::{Result, ast};
+
+/// How the names of relations, types and sequences are written.
+#[derive(Clone, Copy)]
+pub enum Spelling {
+    OnDefaultPath,
+    /// With their schemas, so that they mean the same on any path.
+    InFull,
+}
+
+impl Spelling {
+    pub fn of(self, name: &QualifiedName) -> String {
+        match self {
+            Self::OnDefaultPath => name.sql(),
+            Self::InFull => WrittenName::from(name).sql(),
+        }
+    }
+
+    fn allows(self, written: &WrittenName, name: &QualifiedName) -> bool {
+        match self {
+            Self::OnDefaultPath => is_on_default_path(written, name),
+            Self::InFull => *written == name.into(),
+        }
+    }
+}
 
 impl Catalog {
     pub fn statement_of(&self, id: RelationId) -> String {
@@ -35,26 +60,31 @@ impl Catalog {
                 index.statement(&name.name, &self.definitions[&on].name.sql())
             }
             (Some(Form::View), _) => {
-                Planning::Replay.run(|| self.view_statement(definition)).unwrap_or_else(|_| definition.sql.clone())
+                Planning::Replay.run(|| self.view_statement(definition, Spelling::OnDefaultPath)).unwrap_or_else(|_| definition.sql.clone())
             }
             _ => with_name(&definition.sql, &name.name),
         };
-        with_object_names(&text, &self.moved_objects(definition))
+        with_object_names(&text, &self.moved_objects(&definition.inputs, Spelling::OnDefaultPath))
     }
 
-    /// The objects that `definition` names otherwise than it would now on the default path, with how it would.
-    fn moved_objects<'a>(&self, definition: &'a Definition) -> Vec<(&'a WrittenName, String)> {
+    /// An expression that is a part of `relation`, with the names that its types and sequences have now.
+    pub fn expression_of(&self, relation: &Relation, sql: &str, spelling: Spelling) -> String {
+        with_object_names(sql, &self.moved_objects(&relation.inputs, spelling))
+    }
+
+    /// The objects among `inputs` that would now be written otherwise, with how they would.
+    fn moved_objects<'a>(&self, inputs: &'a [Input], spelling: Spelling) -> Vec<(&'a WrittenName, String)> {
         let moved = |input: &'a Input| {
             let name = &self.object(input.id)?.name;
-            (!is_on_default_path(&input.written, name)).then(|| (&input.written, name.sql()))
+            (!spelling.allows(&input.written, name)).then(|| (&input.written, spelling.of(name)))
         };
-        definition.inputs.iter().filter_map(moved).collect()
+        inputs.iter().filter_map(moved).collect()
     }
 
     /// A table's form and inputs, with the names that its types and sequences have now.
     pub(super) fn respelled(&self, definition: &Definition) -> Option<(Table, Arc<[Input]>)> {
         let Some(Form::Table(table)) = &definition.form else { return None };
-        let (mut table, moved) = (Table::clone(table), self.moved_objects(definition));
+        let (mut table, moved) = (Table::clone(table), self.moved_objects(&definition.inputs, Spelling::OnDefaultPath));
         let respell = |sql: &mut String| *sql = with_object_names(sql, &moved);
         for column in &mut table.columns {
             column.data_type = with_object_names(&format!("::{}", column.data_type), &moved).split_off(2);
@@ -75,12 +105,31 @@ impl Catalog {
         Some((table, definition.inputs.iter().map(current).collect()))
     }
 
-    /// The query of a view, as [`Self::statement_of`] has it.
-    pub fn query_of(&self, view: &Relation) -> Option<Box<ast::Query>> {
-        Some(parse_view(&self.statement_of(view.id)).ok()?.query)
+    /// The query of a view, which gives its columns their names.
+    pub fn query_of(&self, view: &Relation, spelling: Spelling) -> Option<Box<ast::Query>> {
+        let text = Planning::Replay.run(|| self.view_statement(&self.definitions[&view.id], spelling)).ok()?;
+        let statement = parse_view(&self.expression_of(view, &text, spelling)).ok()?;
+        if statement.columns.is_empty() {
+            return Some(statement.query);
+        }
+        let names = Vec::from_iter(view.schema.fields().iter().map(|field| spelled(field.name()))).join(", ");
+        let renamed = format!("CREATE VIEW v AS SELECT * FROM ({}) AS renamed ({names})", printable(&statement.query));
+        Some(parse_view(&renamed).ok()?.query)
     }
 
-    fn view_statement(&self, definition: &Definition) -> Result<String> {
+    /// The options in the `WITH` of a table or a view.
+    pub fn options_of(&self, relation: &Relation) -> Vec<(String, String)> {
+        match &relation.form {
+            Form::Table(table) => table.options.clone(),
+            // Parsing takes long, and most views have no such word.
+            Form::View if relation.sql.to_ascii_lowercase().contains("with") => {
+                parse_view(&relation.sql).and_then(|view| Options::given(&view.options)).unwrap_or_default()
+            }
+            _ => Vec::new(),
+        }
+    }
+
+    fn view_statement(&self, definition: &Definition, spelling: Spelling) -> Result<String> {
         let statement = parse_view(&definition.sql)?;
         let mut edits = Vec::new();
         if !is_on_default_path(&WrittenName::of(&statement.name)?, &definition.name) {
@@ -88,7 +137,7 @@ impl Catalog {
         }
         let is_as_written = |input: &Input| {
             self.by_id(input.id)
-                .is_none_or(|it| is_on_default_path(&input.written, &it.qualified) && input.columns == it.columns())
+                .is_none_or(|it| spelling.allows(&input.written, &it.qualified) && input.columns == it.columns())
         };
         if let Some(view) = self.by_id(definition.id).filter(|_| !definition.inputs.iter().all(is_as_written)) {
             let (meaning, mentions) = self.meaning(view, &view.inputs)?;
@@ -102,9 +151,9 @@ impl Catalog {
                 for Mention { span, .. } in mentions.iter().filter(|it| it.input.written == input.written) {
                     let has_alias = factors.0.iter().find(|(other, _)| other == span).map(|(_, has)| *has);
                     let rows = match sees_the_same || has_alias.is_none() {
-                        true if is_on_default_path(&input.written, &relation.qualified) => continue,
-                        true => relation.qualified.sql(),
-                        false => as_it_was(input, relation),
+                        true if spelling.allows(&input.written, &relation.qualified) => continue,
+                        true => spelling.of(&relation.qualified),
+                        false => as_it_was(input, relation, spelling),
                     };
                     let keeps_name = sees_the_same && relation.qualified.name == input.written.name;
                     edits.push(match has_alias {
@@ -129,19 +178,19 @@ impl Catalog {
     }
 }
 
-pub(super) fn is_on_default_path(written: &WrittenName, name: &super::QualifiedName) -> bool {
+pub(super) fn is_on_default_path(written: &WrittenName, name: &QualifiedName) -> bool {
     SearchPath::DEFAULT.candidates(written).any(|candidate| candidate == *name)
 }
 
 /// A subquery that gives `relation` the columns that `input` knows.
-fn as_it_was(input: &Input, relation: &Relation) -> String {
+fn as_it_was(input: &Input, relation: &Relation, spelling: Spelling) -> String {
     let column = |(id, old): &(super::ColumnId, String)| match relation.schema.field(relation.position_of(*id)?).name()
     {
         new if new == old => Some(spelled(new)),
         new => Some(format!("{} AS {}", spelled(new), spelled(old))),
     };
     let columns = Vec::from_iter(input.columns.iter().filter_map(column));
-    format!("(SELECT {} FROM {})", columns.join(", "), relation.qualified.sql())
+    format!("(SELECT {} FROM {})", columns.join(", "), spelling.of(&relation.qualified))
 }
 
 /// Where each name in a `FROM` is, and whether it has an alias.

@@ -40,7 +40,7 @@ pub struct Relation {
     pub qualified: QualifiedName,
     pub kind: Kind,
     pub form: Form,
-    pub(crate) inputs: Arc<[Input]>,
+    pub inputs: Arc<[Input]>,
     /// The columns in SQL's order.
     pub schema: SchemaRef,
     pub(crate) column_ids: Vec<ColumnId>,

@@ -42,7 +42,7 @@ impl Session {
             format!("{} {data_type}", spelled(columns.get(position).unwrap_or(field.name())))
         };
         let columns = Vec::from_iter(schema.fields().iter().enumerate().map(column)).join(", ");
-        let name = catalog.new_name(name, self.path())?;
+        let name = catalog.new_name(name, &statement.path)?;
         self.refuse_hidden_input(catalog, &parsed, &name)?;
         let name = crate::WrittenName::from(&name).sql();
         let unless = if *if_not_exists { "IF NOT EXISTS " } else { "" };

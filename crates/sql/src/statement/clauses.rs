@@ -62,7 +62,7 @@ fn create_view(view: &ast::CreateView) -> Result<()> {
         to,
         params,
     } = view;
-    refuse(&[(*temporary, "a temporary view")])?;
+    refuse(&[(*temporary, "a temporary view that is materialized or replaced")])?;
     refuse_foreign(&[
         *or_alter || *secure || *with_no_schema_binding || *copy_grants,
         !cluster_by.is_empty() || comment.is_some() || to.is_some() || params.is_some(),

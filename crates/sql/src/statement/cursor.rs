@@ -117,7 +117,8 @@ impl<'a> Cursor<'a> {
     }
 
     pub fn data_type(&mut self) -> Result<String> {
-        self.written(|cursor| Ok(cursor.parser.parse_data_type()?))
+        let written = self.written(|cursor| Ok(cursor.parser.parse_data_type()?))?;
+        Ok(if self.eat("array") { written + "[]" } else { written })
     }
 
     pub fn expression(&mut self) -> Result<String> {

@@ -12,7 +12,7 @@ use std::sync::Arc;
 pub use alter::{Action, ColumnAction};
 
 use super::Cursor;
-use crate::catalog::{Body, Form, Kind, QualifiedName, SEQUENCE, SequenceOptions};
+use crate::catalog::{Body, Form, Kind, QualifiedName, SEQUENCE, SequenceOptions, TEMPORARY};
 use crate::{Edition, Error, Result, SearchPath, WrittenName, Zone};
 
 /// What is refused by name before it is read any further.
@@ -44,7 +44,7 @@ pub struct Alter {
     /// These two are those of the session which runs it.
     pub zone: Zone,
     pub path: SearchPath,
-    /// The schema whose `CREATE` it is a part of. That comes first on the path.
+    /// The schema whose `CREATE` it is a part of, or the temporary one. That comes first on the path.
     pub(super) home: Option<String>,
     /// Whose rights it is checked against. `None` if it may do anything.
     pub user: Option<Arc<str>>,
@@ -148,6 +148,16 @@ impl Alter {
             *self.command,
             Command::Alter { noun: "table", .. } | Command::Create { if_exists: IfExists::Replace, .. }
         )
+    }
+
+    /// Whether it creates something in its session's temporary schema.
+    pub fn is_temporary(&self) -> bool {
+        let name = match &*self.command {
+            Command::Create { name, .. } => name.as_ref(),
+            Command::CreateAs { name, .. } | Command::CreateSequence { name, .. } => Some(name),
+            _ => None,
+        };
+        name.and_then(|name| name.schema.as_deref()).or(self.home.as_deref()) == Some(TEMPORARY)
     }
 
     /// As a session in `zone` and with `path` runs it.

@@ -10,6 +10,8 @@ pub struct Declare {
     pub name: String,
     /// A [`Statement::Query`] or a [`Statement::Subscribe`].
     pub rows: Box<Statement>,
+    /// Whether it says `WITH HOLD`.
+    pub is_held: bool,
 }
 
 pub(super) fn parse(text: &str, tokens: &[TokenWithSpan]) -> Result<Statement> {
@@ -22,16 +24,18 @@ pub(super) fn parse(text: &str, tokens: &[TokenWithSpan]) -> Result<Statement> {
     let [ast::Declare { names, hold, scroll, binary, data_type: None, assignment: None, .. }] = &stmts[..] else {
         return Err(not_rows());
     };
-    if [hold, scroll, binary].contains(&&Some(true)) {
-        return Err(Error::unsupported("a cursor that is BINARY, SCROLL or WITH HOLD"));
+    if [scroll, binary].contains(&&Some(true)) {
+        return Err(Error::unsupported("a cursor that is BINARY or SCROLL"));
     }
     // These hold statements themselves, and could be nested without end.
     if rows.first().is_some_and(|first| ["copy", "declare", "explain"].iter().any(|word| is_word(first, word))) {
         return Err(not_rows());
     }
+    let is_held = *hold == Some(true);
     match parse_one(text, rows)? {
+        Statement::Subscribe(_) if is_held => Err(Error::unsupported("a subscription WITH HOLD")),
         rows @ (Statement::Query(_) | Statement::Subscribe(_)) => {
-            Ok(Statement::Declare(Declare { name: names.iter().map(identifier).collect(), rows: Box::new(rows) }))
+            Ok(Statement::Declare(Declare { name: names.iter().map(identifier).collect(), rows: Box::new(rows), is_held }))
         }
         _ => Err(not_rows()),
     }

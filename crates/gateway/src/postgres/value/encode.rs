@@ -7,6 +7,7 @@ use arrow::array::*;
 use arrow::compute::{CastOptions, cast_with_options};
 use arrow::util::display::{ArrayFormatter, FormatOptions};
 use bytes::{BufMut, BytesMut};
+use pgwire::api::Type;
 use session::pg_types::{item_type, postgres_type, sql_type};
 use sql::{Network, Result, SqlType, TimeZone, Zone, print};
 
@@ -58,7 +59,11 @@ impl Column {
     pub fn of_type(array: &ArrayRef, data_type: &SqlType, zone: &Zone) -> Result<Self> {
         let postgres = postgres_type(data_type);
         let exact = CastOptions { safe: false, ..CastOptions::default() };
-        let sent = sql_type(&postgres).unwrap_or(SqlType::Text);
+        let sent = match postgres {
+            Type::OID => SqlType::Int32,
+            Type::OID_ARRAY => SqlType::Int32.array(),
+            _ => sql_type(&postgres).unwrap_or(SqlType::Text),
+        };
         let twin = || match sent.arrow() {
             same if same == *array.data_type() => Ok(array.clone()),
             other => cast_with_options(array, &other, &exact),

@@ -36,6 +36,7 @@ pub fn create_table(cursor: &mut Cursor) -> Result<Command> {
     let (if_exists, name) = (if_exists(cursor), cursor.name()?);
     refuse(&[
         (cursor.is_at("partition of"), "PARTITION OF"),
+        (cursor.is_at("on commit"), "ON COMMIT"),
         (cursor.is_at("of"), "a typed table"),
         (cursor.is_at("( )"), "a table with no columns"),
     ])?;
@@ -61,6 +62,8 @@ pub fn create_table(cursor: &mut Cursor) -> Result<Command> {
     if cursor.eat("with") {
         table.options = options(cursor)?;
     }
+    cursor.eat("on commit preserve rows");
+    refuse(&[(cursor.is_at("on commit"), "ON COMMIT")])?;
     tablespace(cursor, "tablespace")?;
     Ok(Command::Create { name: Some(name), form: Form::Table(Arc::new(table)), if_exists })
 }

@@ -1,0 +1,43 @@
+//! Says what the standard parser lacks in words that it has.
+
+use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
+
+use super::tokens::tokenize;
+use super::{is_word, source_text};
+use crate::Result;
+
+/// The same statement, or one with the same effect and tag.
+pub fn for_standard_parser(mut tokens: Vec<TokenWithSpan>) -> Result<Vec<TokenWithSpan>> {
+    match &mut tokens[..] {
+        // These do nothing, whatever their options and tables.
+        [first, ..] if is_word(first, "vacuum") => return tokenize("VACUUM"),
+        [first, ..] if is_any(first, &["analyze", "analyse"]) => return tokenize("ANALYZE"),
+        // No constraint that is enforced can be deferred.
+        [first, second, _, .., last]
+            if is_word(first, "set") && is_word(second, "constraints") && is_any(last, &["deferred", "immediate"]) =>
+        {
+            return tokenize("SET TRANSACTION");
+        }
+        [first, rest @ ..] if is_word(first, "copy") => {
+            for token in rest.iter_mut().skip_while(|token| !is_any(token, &["stdin", "stdout"])) {
+                if is_any(token, &["on", "off"]) {
+                    token.token = Token::make_keyword(if is_word(token, "on") { "TRUE" } else { "FALSE" });
+                }
+            }
+        }
+        _ => {}
+    }
+    Ok(tokens)
+}
+
+/// The text of a `CREATE TEMPORARY` without that word. `None` for any other statement.
+pub fn without_temporary(text: &str, tokens: &[TokenWithSpan]) -> Option<String> {
+    let (_, rest) = tokens.split_first().filter(|(first, _)| is_word(first, "create"))?;
+    let rest = &rest[usize::from(is_any(rest.first()?, &["global", "local"]))..];
+    let (_, rest) = rest.split_first().filter(|(first, _)| is_any(first, &["temp", "temporary"]))?;
+    is_any(rest.first()?, &["table", "view", "sequence"]).then(|| format!("CREATE {}", source_text(text, rest)))
+}
+
+fn is_any(token: &TokenWithSpan, words: &[&str]) -> bool {
+    words.iter().any(|word| is_word(token, word))
+}
