@@ -73,7 +73,7 @@ def test_psql_lists_and_describes(node, command, lines):
         (r"\dp", "parcels"),
         (r"\dD", "(0 rows)"),
         (r"\df", "(0 rows)"),
-        (r"\dx", "(0 rows)"),
+        (r"\dx", "(1 row)"),
         ("SELECT data_type FROM information_schema.columns WHERE table_name = 'parcels'", "timestamp with time zone"),
         ("SELECT table_name FROM information_schema.tables WHERE table_schema = 'public'", "dear"),
     ],

@@ -1,5 +1,7 @@
 """Temporary tables belong to one session, and go with it."""
 
+import contextlib
+
 import psycopg
 import pytest
 from harness import eventually
@@ -59,4 +61,9 @@ def test_what_is_temporary_is_dropped_when_its_session_ends(start_cluster, ends)
     if ends == "node":
         cluster[2].kill()
     connection.close()
-    eventually(lambda: cluster[0].sql("DROP TABLE IF EXISTS t") is None, what="the temporary view to go")
+
+    def drop():
+        with contextlib.suppress(psycopg.errors.DependentObjectsStillExist):
+            return cluster[0].sql("DROP TABLE IF EXISTS t") is None
+
+    eventually(drop, what="the temporary view to go")

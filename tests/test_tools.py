@@ -155,7 +155,7 @@ def test_pg_dump_carries_a_database_from_postgres_to_deltrie_and_back(node, vers
 
         postgres.sql("CREATE ROLE deltrie")
         for database, target in ((node, url(node)), (postgres, postgres.url)):
-            database.sql("DROP TABLE users, log CASCADE; DROP SCHEMA shop CASCADE; DROP TYPE mood")
+            database.sql("DROP TABLE users, log CASCADE; DROP SCHEMA shop CASCADE; DROP TYPE mood; DROP DOMAIN code")
             restore(script, target)
             assert contents(database) == expected
             assert goes_on_numbering(database)
@@ -249,7 +249,8 @@ def test_adbcs_postgres_driver_ingests_reads_and_lists(node):
         assert connection.adbc_get_table_schema("things") == table.schema
         catalogs = connection.adbc_get_objects(catalog_filter="deltrie", db_schema_filter="public").read_all()
         [things] = catalogs.to_pylist()[0]["catalog_db_schemas"][0]["db_schema_tables"]
-        assert [column["column_name"] for column in things["table_columns"]] == table.column_names
+        columns = {column["ordinal_position"]: column["column_name"] for column in things["table_columns"]}
+        assert columns == dict(enumerate(table.column_names, 1))
         assert [key["constraint_column_names"] for key in things["table_constraints"]] == [["id"]]
 
 

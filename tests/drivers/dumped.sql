@@ -1,10 +1,10 @@
 -- One of everything that pg_dump must carry.
 CREATE SCHEMA shop;
 CREATE TYPE mood AS ENUM ('sad', 'ok');
-CREATE DOMAIN shop.code AS VARCHAR(5) CHECK (VALUE <> '');
+CREATE DOMAIN code AS VARCHAR(5) CHECK (VALUE <> '');
 CREATE SEQUENCE shop.tickets START 100 INCREMENT 5;
 CREATE TABLE users (
-    id SERIAL PRIMARY KEY, name VARCHAR(40) NOT NULL UNIQUE, mood mood DEFAULT 'ok', tags TEXT[], profile JSONB, code shop.code
+    id SERIAL PRIMARY KEY, name VARCHAR(40) NOT NULL UNIQUE, mood mood DEFAULT 'ok', tags TEXT[], profile JSONB, code code
 );
 CREATE TABLE shop."Orders" (
     id BIGINT GENERATED ALWAYS AS IDENTITY PRIMARY KEY,

@@ -15,6 +15,7 @@ mod long_insert;
 mod lookup;
 mod pipeline;
 mod prepare;
+mod plain_insert;
 mod producers;
 mod rows;
 mod session_commands;

@@ -18,6 +18,7 @@ pub mod staged;
 mod sweep;
 pub mod temporary;
 pub mod transaction;
+pub mod upgrade;
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -1,12 +1,12 @@
 //! `pg_stat_activity`, and the functions that stop what it lists.
 
-use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, Int32Array, StringArray, TimestampMicrosecondArray};
 use sql::visit::{visit_expressions, visit_relations};
 use sql::{Error, Result, Rights, SqlState, ast};
 
+use super::plan::stop_if;
 use super::tables::{Column, column, users};
 use super::{Context, function_name, parts};
 use crate::activity::{Activity, Backend, Signal, State};
@@ -23,7 +23,6 @@ pub struct Backends {
 impl Backends {
     /// Other nodes are asked only if `query` needs them.
     pub async fn for_query(query: &ast::Query, activity: &Activity) -> Self {
-        let stop_if = |found| if found { ControlFlow::Break(()) } else { ControlFlow::Continue(()) };
         let lists =
             visit_relations(query, |name| stop_if(parts(name).last().is_some_and(|it| it == "pg_stat_activity")));
         let signals = visit_expressions(query, |part| {

@@ -21,12 +21,12 @@ use super::tables::PG_CATALOG_OID;
 
 /// The library's rows of these describe the database that it was copied from.
 const ALWAYS_EMPTY: &str =
-    "pg_auth_members pg_collation pg_description pg_extension pg_init_privs pg_shdescription pg_statistic";
+    "pg_auth_members pg_collation pg_init_privs pg_shdescription pg_statistic";
 
 /// The library holds these columns as plain texts.
 const VECTORS: &str = "proargtypes stxkeys prattrs tgattr partattrs partclass partcollation";
 const NUMBER_ARRAYS: &str = "polroles proallargtypes protrftypes extconfig";
-const TEXT_ARRAYS: &str = "stxkind proargmodes proargnames proconfig setconfig evttags subpublications extcondition";
+const TEXT_ARRAYS: &str = "stxkind proargmodes proargnames proconfig setconfig evttags subpublications initprivs";
 const FUNCTIONS: &str = "typinput typoutput typreceive typsend typmodin typmodout typanalyze typsubscript aggfnoid amhandler \
     rngcanonical rngsubdiff prosupport conproc oprcode oprrest oprjoin prsstart prstoken prsend prsheadline prslextype \
     tmplinit tmpllexize";
@@ -50,6 +50,17 @@ pub static PROCEDURES: LazyLock<Vec<(i32, String)>> = LazyLock::new(|| {
         Vec::from_iter(numbers.iter().flatten().zip(names.iter().flatten().map(String::from)))
     };
     TABLES.iter().flat_map(|tables| tables.pg_proc.data()).flat_map(rows).collect()
+});
+
+/// The `typalign` and the `typstorage` of each of PostgreSQL's types.
+pub static LAYOUTS: LazyLock<HashMap<i32, [&str; 2]>> = LazyLock::new(|| {
+    let mut layouts = HashMap::new();
+    for batch in TABLES.iter().flat_map(|tables| tables.pg_type.data()) {
+        let layout = |row| ["typalign", "typstorage"].map(|name| batch[name].as_string::<i32>().value(row));
+        let numbers = batch.column(0).as_primitive::<Int32Type>().values();
+        layouts.extend(numbers.iter().enumerate().map(|(row, oid)| (*oid, layout(row))));
+    }
+    layouts
 });
 
 pub fn view(schema: &str, name: &str) -> Option<Arc<ast::Query>> {
@@ -111,6 +122,10 @@ fn held_as(field: &Field, column: &ArrayRef) -> ArrayRef {
     // Its rights name roles that don't exist here.
     if field.name().ends_with("acl") {
         return new_null_array(column.data_type(), column.len());
+    }
+    // It has a function's name with its schema if several have that name, and then does not say which is meant.
+    if let (true, Some(names)) = (is_listed(field.name(), FUNCTIONS), column.as_string_opt::<i32>()) {
+        return Arc::new(StringArray::from_iter(names.iter().map(|name| name.filter(|name| !name.contains('.')))));
     }
     if SqlType::of_field(field).item().is_none() {
         return column.clone();

@@ -4,9 +4,12 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::time::{SystemTime, UNIX_EPOCH};
 
+use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
 use datafusion::common::ScalarValue;
-use futures::{StreamExt, stream};
+use datafusion::datasource::MemTable;
+use futures::future::BoxFuture;
+use futures::{StreamExt, TryStreamExt, stream};
 use node::Time;
 use repr::SqlType;
 use sql::budget::{Kept, measured, refusable};
@@ -55,9 +58,18 @@ impl Context {
         Ok(Plan { prepared, context, query: query.clone(), declared: declared.to_vec(), memory: Arc::new(memory) })
     }
 
+    /// It is boxed because planning both calls it and is called by it.
+    fn rows_of(self: Arc<Self>, view: Arc<ast::Query>) -> BoxFuture<'static, Result<(SchemaRef, Vec<RecordBatch>)>> {
+        Box::pin(async move {
+            let plan = self.plan_with_steps(&view, &[], 0).await?;
+            Ok((plan.schema(), plan.prepared.query(None, &[]).await?.try_collect().await?))
+        })
+    }
+
     /// All that `query` needs, and the charge for its copy of the catalog.
     async fn environment(self: &Arc<Self>, query: &ast::Query) -> Result<(Environment, Kept)> {
         let system = self.facts.as_ref().map(system::of).transpose()?;
+        let is_recursive = is_recursive(query);
         let mut own_bytes = 0;
         let mut environment = Environment { functions: functions::of(self), ..Environment::default() };
         let mut pending = relations_in(query);
@@ -72,6 +84,12 @@ impl Context {
                 _ => continue,
             };
             let table = match (schema, &system) {
+                // A recursion copies what it reads many times.
+                _ if is_recursive && let Some(view) = library::view(schema, name) => {
+                    let (columns, batches) = self.clone().rows_of(view).await?;
+                    own_bytes += batches.iter().map(RecordBatch::get_array_memory_size).sum::<usize>();
+                    Some(Arc::new(MemTable::try_new(columns, vec![batches])?) as _)
+                }
                 _ if let Some(view) = library::view(schema, name) => {
                     pending.extend(relations_in(&view));
                     environment.views.insert(written, view);
@@ -112,7 +130,8 @@ impl Plan {
         let clock = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
         let time = tick.unwrap_or(Time(clock.as_millis() as u64));
         let moment = Arc::new(Moment { time, now: now.unwrap_or(time) });
-        if visit(&self.query, &mut MustRunToEnd).is_continue() {
+        // Otherwise no row is sent before the query has ended.
+        if !is_recursive(&self.query) && !changes_settings(&self.query) {
             let rows = self.prepared.query(Some(moment), parameters).await?;
             let memory = self.memory.clone();
             return Ok(rows.inspect(move |_| _ = &memory).boxed());
@@ -151,21 +170,24 @@ pub fn deep_recursion() -> Error {
     Error::unsupported(format!("WITH RECURSIVE of more than {most} steps"))
 }
 
-/// Stops at what may have to be run again, or changes a setting. No row of such a query is sent before it has ended.
-struct MustRunToEnd;
+fn is_recursive(query: &ast::Query) -> bool {
+    struct StopAtRecursion;
+    impl ast::Visitor for StopAtRecursion {
+        type Break = ();
 
-impl ast::Visitor for MustRunToEnd {
-    type Break = ();
-
-    fn pre_visit_query(&mut self, query: &ast::Query) -> ControlFlow<()> {
-        let recurs = query.with.as_ref().is_some_and(|with| with.recursive);
-        if recurs { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+        fn pre_visit_query(&mut self, query: &ast::Query) -> ControlFlow<()> {
+            stop_if(query.with.as_ref().is_some_and(|with| with.recursive))
+        }
     }
+    visit(query, &mut StopAtRecursion).is_break()
+}
 
-    fn pre_visit_expr(&mut self, part: &ast::Expr) -> ControlFlow<()> {
-        let sets = function_name(part).is_some_and(|name| name == "set_config");
-        if sets { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
-    }
+fn changes_settings(query: &ast::Query) -> bool {
+    visit_expressions(query, |part| stop_if(function_name(part).is_some_and(|name| name == "set_config"))).is_break()
+}
+
+pub fn stop_if(is_found: bool) -> ControlFlow<()> {
+    if is_found { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
 }
 
 fn relations_in(query: &ast::Query) -> Vec<Vec<String>> {

@@ -258,6 +258,10 @@ fn columns(classes: &[Class], context: &Context) -> Vec<Column> {
     }
     let defaults = BTreeMap::from_iter((FIRST_DEFAULT_OID..).zip(defaults).map(|(oid, (at, sql))| (at, (oid, sql))));
     let default = |row: &(i32, i16, &FieldRef)| defaults.get(&(row.0, row.1));
+    let domain = |row: &(i32, i16, &FieldRef)| domain_named(owners.get(&row.0)?, &declaration(row)?.data_type, catalog);
+    let layout = |row: &(i32, i16, &FieldRef)| {
+        library::LAYOUTS.get(&domain(row).unwrap_or_else(|| declared(row).0.oid() as i32)).unwrap_or(&["i", "x"])
+    };
     vec![
         column::<BooleanArray, _, _>("is_always", &rows, |row| declaration(row).and_then(|column| column.identity)),
         column::<BooleanArray, _, _>("is_generated", &rows, |row| {
@@ -267,9 +271,9 @@ fn columns(classes: &[Class], context: &Context) -> Vec<Column> {
         column::<StringArray, _, _>("default_value", &rows, |row| {
             Some(catalog.expression_of(owners.get(&row.0)?, default(row)?.1, context.spelling()))
         }),
-        column::<Int32Array, _, _>("domain_oid", &rows, |row| {
-            domain_named(owners.get(&row.0)?, &declaration(row)?.data_type, catalog)
-        }),
+        column::<Int32Array, _, _>("domain_oid", &rows, domain),
+        column::<StringArray, _, _>("alignment", &rows, |row| layout(row)[0]),
+        column::<StringArray, _, _>("storage", &rows, |row| layout(row)[1]),
         column::<Int32Array, _, _>("relation", &rows, |row| row.0),
         column::<Int16Array, _, _>("number", &rows, |row| row.1),
         column::<StringArray, _, _>("name", &rows, |row| row.2.name().clone()),

@@ -10,6 +10,14 @@ FROM own.schemas;
 CREATE VIEW pg_description AS
 SELECT 2200 AS objoid, 2615 AS classoid, 0 AS objsubid, 'standard public schema' AS description;
 
+-- The schema system belongs to it, so that pg_dump leaves that out.
+CREATE VIEW pg_extension AS
+SELECT 13999 AS oid, 'deltrie' AS extname, 10 AS extowner, 11 AS extnamespace, false AS extrelocatable, '1.0' AS extversion,
+    NULL::INT[] AS extconfig, NULL::TEXT[] AS extcondition;
+
+CREATE VIEW pg_transform AS
+SELECT 0 AS oid, 0 AS trftype, 0 AS trflang, 0::REGPROC AS trffromsql, 0::REGPROC AS trftosql WHERE false;
+
 CREATE VIEW pg_seclabels AS
 SELECT objoid, classoid, objsubid, '' AS objtype, 0 AS objnamespace, '' AS objname, provider, label FROM pg_seclabel;
 
@@ -73,15 +81,15 @@ LEFT JOIN (SELECT DISTINCT unnest(ARRAY[relation, target]) AS linked FROM own.co
 CREATE VIEW pg_attribute AS
 SELECT relation AS attrelid, name AS attname, coalesce(domain_oid, type_oid) AS atttypid, -1::INT AS attstattarget,
     type_size AS attlen, number AS attnum, 0::INT AS attndims,
-    CASE WHEN domain_oid IS NULL THEN type_modifier ELSE -1 END AS atttypmod, coalesce(typbyval, false) AS attbyval,
-    coalesce(typalign, 'i') AS attalign, coalesce(typstorage, 'x') AS attstorage, '' AS attcompression,
+    CASE WHEN domain_oid IS NULL THEN type_modifier ELSE -1 END AS atttypmod, type_size IN (1, 2, 4, 8) AS attbyval,
+    alignment AS attalign, storage AS attstorage, '' AS attcompression,
     false AS atthasmissing, NULL::TEXT[] AS attmissingval,
     NOT nullable AS attnotnull, default_value IS NOT NULL AS atthasdef,
     CASE is_always WHEN true THEN 'a' WHEN false THEN 'd' ELSE '' END AS attidentity,
     CASE WHEN is_generated THEN 's' ELSE '' END AS attgenerated, false AS attisdropped,
     true AS attislocal, 0::INT AS attinhcount, 0::INT AS attcollation, NULL::TEXT[] AS attacl,
     NULL::TEXT[] AS attoptions, NULL::TEXT[] AS attfdwoptions
-FROM own.columns LEFT JOIN library.pg_type ON oid = coalesce(domain_oid, type_oid);
+FROM own.columns;
 
 -- adbin is the expression in SQL, which pg_get_expr passes on.
 CREATE VIEW pg_attrdef AS
@@ -144,6 +152,8 @@ SELECT listed_in AS classid, oid AS objid, 0::INT AS objsubid, input_listed_in A
 FROM own.dependencies
 UNION ALL SELECT 1259, oid, 0, 1259, owner, column_number, CASE WHEN is_always IS NULL THEN 'a' ELSE 'i' END
 FROM own.sequences JOIN own.columns ON relation = owner AND number = column_number
+UNION ALL SELECT listed_in, oid, 0, 'pg_extension'::REGCLASS::INT, 13999, 0, 'e'
+FROM (SELECT 1259 AS listed_in, oid FROM own.system_relations UNION ALL SELECT 2615, 15000)
 UNION ALL SELECT 'pg_attrdef'::REGCLASS::INT, default_oid, 0, 1259, drawn_from::INT, 0, 'n'
 FROM (SELECT default_oid, to_regclass(substring(default_value FROM 'nextval\(''([^'']*)''')) AS drawn_from FROM own.columns)
 WHERE drawn_from IS NOT NULL;
