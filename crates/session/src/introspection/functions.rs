@@ -20,7 +20,7 @@ use super::backends::SIGNALS;
 use crate::SERVER_VERSION;
 
 /// Those that need nothing of the cluster.
-pub const ABOUT_CONNECTION: [&str; 11] = [
+pub const ABOUT_CONNECTION: [&str; 12] = [
     "current_catalog",
     "current_database",
     "current_schema",
@@ -31,6 +31,7 @@ pub const ABOUT_CONNECTION: [&str; 11] = [
     "pg_backend_pid",
     "session_user",
     "set_config",
+    "user",
     "version",
 ];
 /// Those that need the catalog, though their names don't say so.
@@ -41,7 +42,7 @@ type Body = fn(&Context, &[Option<String>]) -> Option<String>;
 
 const FUNCTIONS: &[(&[&str], DataType, Body)] = &[
     (&["version"], Utf8, |_, _| Some(format!("PostgreSQL {SERVER_VERSION} (Deltrie {})", env!("CARGO_PKG_VERSION")))),
-    (&["current_user", "session_user"], Utf8, |context, _| Some(context.user.to_string())),
+    (&["current_user", "session_user", "user"], Utf8, |context, _| Some(context.user.to_string())),
     (&["current_catalog", "current_database"], Utf8, |_, _| Some(super::DATABASE.into())),
     (&["current_schema"], Utf8, |context, _| searched(context).next().map(Into::into)),
     (&["current_setting"], Utf8, |context, arguments| context.settings.get(text(arguments, 0)?)),
@@ -171,12 +172,9 @@ pub fn of(context: &Arc<Context>) -> BTreeMap<String, (Arc<ScalarUDF>, SqlType)>
 /// These are called only when the query runs, and only for the rows that reach them.
 fn with_effects() -> Vec<(String, SqlType, Fallible)> {
     let set_config: Fallible = Box::new(|context, arguments| context.settings.set_config(arguments).map(Some));
-    let check_recursion: Fallible = Box::new(|_, arguments| match text(arguments, 0) {
-        None | Some("0") => Ok(Some("true".into())),
-        Some(_) => Err(super::plan::deep_recursion()),
-    });
+    let fail_recursion: Fallible = Box::new(|_, _| Err(super::plan::deep_recursion()));
     let mut functions =
-        vec![("set_config".into(), SqlType::Text, set_config), ("check_recursion".into(), SqlType::Boolean, check_recursion)];
+        vec![("set_config".into(), SqlType::Text, set_config), ("fail_recursion".into(), SqlType::Boolean, fail_recursion)];
     for (name, signal) in SIGNALS {
         let send: Fallible =
             Box::new(move |context, arguments| Ok(context.signal(arguments, signal)?.map(|found| found.to_string())));

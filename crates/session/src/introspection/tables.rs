@@ -24,15 +24,23 @@ pub const SYSTEM_OIDS: Range<i32> = 15_001..FIRST_OID;
 pub const PG_CATALOG_OID: i32 = 11;
 const ADMINISTRATOR_OID: i32 = 10;
 /// Tools know these by number. The other tables of the catalog are numbered from [`FIRST_CATALOG_OID`].
-const FIXED_OIDS: [(&str, i32); 8] = [
+const FIXED_OIDS: [(&str, i32); 16] = [
     ("pg_type", 1247),
     ("pg_attribute", 1249),
     ("pg_proc", 1255),
     ("pg_class", 1259),
     ("pg_database", 1262),
+    ("pg_am", 2601),
+    ("pg_attrdef", 2604),
     ("pg_constraint", 2606),
     ("pg_index", 2610),
     ("pg_namespace", 2615),
+    ("pg_operator", 2617),
+    ("pg_rewrite", 2618),
+    ("pg_extension", 3079),
+    ("pg_collation", 3456),
+    ("pg_subscription", 6100),
+    ("pg_publication", 6104),
 ];
 const FIRST_CATALOG_OID: i32 = 14_000;
 /// Above those of relations.

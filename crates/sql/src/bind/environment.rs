@@ -25,8 +25,8 @@ pub struct Environment {
     /// For `regclass` and each other [`repr::Referent`], there must be `regclass_name` and `regclass_oid`, which take a name
     /// or a number, and `regclass_names` and `regclass_oids`, which take an array of those.
     pub functions: BTreeMap<String, (Arc<ScalarUDF>, SqlType)>,
-    /// For how many steps `WITH RECURSIVE` is written out. The function `check_recursion` is given the number of rows that
-    /// one more step would find, and must fail unless that is 0.
+    /// For how many steps `WITH RECURSIVE` is written out. The volatile function `fail_recursion` is called if one
+    /// more step finds a row.
     pub recursion_steps: usize,
 }
 

@@ -5,7 +5,7 @@
 
 use super::scope::name_all;
 use super::with::Named;
-use super::{Binder, Bound, check_size};
+use super::{Binder, Bound};
 use crate::statement::{identifier, parse_query};
 use crate::{Error, Result, ast};
 
@@ -23,7 +23,6 @@ impl Binder<'_> {
             for step in 0..=steps + 1 {
                 let selection = binder.body(if step == 0 { left } else { right })?;
                 let mut rows = binder.present(selection)?;
-                check_size(&rows.tree)?;
                 if step == 0 {
                     names = name_all(None, Some(alias), rows.outputs.clone())?;
                 }
@@ -33,10 +32,9 @@ impl Binder<'_> {
                 binder.with.push(Named { name: format!("step {step}"), rows: rows.clone() });
                 binder.with.push(Named { name: identifier(&alias.name), rows });
             }
-            let all = Vec::from_iter((0..=steps).map(|step| format!(r#"SELECT * FROM "step {step}""#)));
+            let all = Vec::from_iter((0..=steps + 1).map(|step| format!(r#"SELECT * FROM "step {step}""#)));
             let all = all.join(&format!(" UNION {set_quantifier} "));
-            let left_out = format!(r#"SELECT count(*) FROM "step {}""#, steps + 1);
-            let rows = binder.query(&*parse_query(&format!("SELECT * FROM ({all}) WHERE check_recursion(({left_out}))"))?)?;
+            let rows = binder.query(&*parse_query(&format!("{all} WHERE fail_recursion()"))?)?;
             Ok(Bound { tree: rows.tree.fenced(), ..rows })
         })
     }
