@@ -1,0 +1,69 @@
+"""A build takes over the views that an earlier one of its protocol saved, so what operators keep is frozen in a sample.
+
+`DELTRIE_RENEW_SAMPLES=1` writes it anew, which is right only for a protocol that has not been released.
+"""
+
+import contextlib
+import os
+import tarfile
+
+from harness import ROOT, Node, eventually
+from samples import unpack
+
+ARCHIVE = ROOT / "tests/samples/views.tar.xz"
+# A folder knows its node's address, so this can't be any free port.
+PORT = 7380
+VIEWS = {
+    "sums": "SELECT kind, count(*), sum(id) AS a, avg(id / 8.0::float8), sum(price) AS b FROM items GROUP BY kind",
+    "extremes": "SELECT kind, min(note), max(price), count(DISTINCT note) FROM items GROUP BY kind",
+    "texts": "SELECT kind, string_agg(note, ',' ORDER BY id) FROM items GROUP BY kind",
+    "firsts": "SELECT id FROM items ORDER BY price DESC, id LIMIT 5",
+    "ranks": "SELECT id, rank() OVER (PARTITION BY kind ORDER BY price) FROM items",
+    "joined": "SELECT id, name FROM items LEFT JOIN kinds USING (kind)",
+    "others": "SELECT kind FROM items EXCEPT ALL SELECT kind FROM kinds",
+    "current": "SELECT id FROM items WHERE now() < until",
+}
+
+
+@contextlib.contextmanager
+def running(folder):
+    node = Node(PORT, folder, ["--seeds", f"127.0.0.1:{PORT}", "--copies", 1, "--workers", 2], expect=1)
+    node.start()
+    try:
+        eventually(lambda: node.status()["ready"])
+        yield node
+    finally:
+        node.kill()
+
+
+def add_items(node, first, last):
+    node.sql(f"""INSERT INTO items SELECT g, g % 7, 'note ' || g % 30, g % 50 * 1.25, '2200-01-01'
+        FROM generate_series({first}, {last}) g""")
+
+
+def write_sample(folder):
+    with running(folder) as node:
+        node.sql("""CREATE TABLE items (id INT PRIMARY KEY, kind INT, note TEXT, price NUMERIC, until TIMESTAMPTZ);
+            CREATE TABLE kinds (kind INT, name TEXT); INSERT INTO kinds VALUES (1, 'one'), (2, 'two')""")
+        for name, query in VIEWS.items():
+            node.sql(f"CREATE MATERIALIZED VIEW {name} AS {query}")
+        add_items(node, 1, 300)
+        [(written,)] = node.sql("SELECT current_tick()")
+        eventually(lambda: node.status()["checkpoint"] >= written, seconds=300)
+    with tarfile.open(ARCHIVE, "w:xz") as archive:
+        archive.add(folder, "folder")
+
+
+def test_the_views_of_the_sample_are_taken_over_and_follow_every_change(tmp_path):
+    if os.environ.get("DELTRIE_RENEW_SAMPLES"):
+        write_sample(tmp_path / "new")
+    with running(unpack(ARCHIVE, tmp_path)[0]) as node:
+        add_items(node, 301, 400)
+        for change in ("UPDATE items SET kind = 2, price = 0 WHERE id % 3 = 0", "DELETE FROM kinds", "DELETE FROM items"):
+            node.sql(change)
+            for name, query in VIEWS.items():
+                assert sorted(node.sql(f"SELECT * FROM {name}")) == sorted(node.sql(query)), name
+                assert node.sql(f"SELECT * FROM negative_rows('{name}')") == []
+        recomputations = sum(worker["recomputations"] for worker in node.status()["nodes"][0]["workers"])
+        # A compiler with another version of Unicode makes such a build.
+        assert recomputations == 0 or "saved by another build" in node.log()
