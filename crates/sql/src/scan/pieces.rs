@@ -10,7 +10,7 @@ use arrow::buffer::BooleanBuffer;
 use arrow::datatypes::SchemaRef;
 use dataflow::PieceRows;
 use datafusion::logical_expr::Operator;
-use repr::Time;
+use repr::{SqlType, Time};
 use trace::{Read, Snapshot, Updates};
 
 use super::Scan;
@@ -21,6 +21,8 @@ use crate::scalar::{Evaluator, Op, Scalar, build, schema_of};
 
 /// Sifting pays if it keeps at most one update in so many.
 const SIFTED_SHARE: usize = 8;
+/// To look a key up costs about as much as to merge so many updates.
+const PROBED_SHARE: usize = 10;
 
 type Cursor = Box<dyn Iterator<Item = trace::Result<Updates>> + Send>;
 
@@ -37,8 +39,6 @@ struct Sieve {
 impl Sieve {
     /// The last is to be tried first. One equality often keeps so few rows that to test the others would only cost more.
     fn all_of(scan: &Scan) -> Result<Vec<Self>> {
-        // One on text may be slow, and there are more updates than rows.
-        let is_quick = |it: &Scalar| it.columns().iter().all(|column| column.data_type.arrow().is_primitive());
         let mut conditions = scan.request.filter.conjuncts();
         conditions.retain(|it| !scan.uses_count(it) && !it.is_volatile() && (!it.can_fail() || is_quick(it)));
         let is_equality = |condition: &&Scalar| {
@@ -64,7 +64,12 @@ impl Sieve {
     }
 }
 
-fn where_true(tests: &BooleanArray) -> BooleanBuffer {
+/// An expression of text may be slow, and there are more updates than rows.
+fn is_quick(scalar: &Scalar) -> bool {
+    scalar.columns().iter().all(|column| column.data_type.arrow().is_primitive())
+}
+
+pub(super) fn where_true(tests: &BooleanArray) -> BooleanBuffer {
     tests.nulls().map_or_else(|| tests.values().clone(), |valid| tests.values() & valid.inner())
 }
 
@@ -76,8 +81,10 @@ pub struct Lane {
     /// The arrangement's column by which a summary ranks rows first, if it is one.
     ranked_column: Option<usize>,
     summarizer: Option<Box<dyn Summarizer>>,
-    /// Whether it gives the same for any updates that add up to the rows.
+    /// Whether it gives the same for any updates that add up to the rows, unless it fails for one.
     is_linear: bool,
+    /// Whether to try it on all updates costs less than to merge them.
+    is_arithmetic: bool,
     cannot_fail: bool,
     wants_only_negative: bool,
 }
@@ -86,9 +93,14 @@ impl Lane {
     pub fn new(scan: Arc<Scan>, time: Time) -> Result<Self> {
         let request = &scan.request;
         let ranked = request.summary.as_ref().and_then(|summary| request.outputs[summary.first_key()?].1.as_column());
-        let cannot_fail = !request.filter.can_fail() && !request.outputs.iter().any(|(_, output)| output.can_fail());
+        let scalars = || request.outputs.iter().map(|(_, output)| output).chain([&request.filter]);
+        let cannot_fail = !scalars().any(Scalar::can_fail);
+        let mut is_long =
+            |part: &Scalar| part.data_type() != SqlType::Boolean && !part.data_type().arrow().is_primitive();
+        let is_arithmetic = scalars().all(|scalar| !scalar.any(&mut is_long));
         Ok(Self {
-            is_linear: request.summary.as_ref().is_some_and(|summary| summary.is_linear()) && cannot_fail,
+            is_linear: request.summary.as_ref().is_some_and(|summary| summary.is_linear()),
+            is_arithmetic,
             cannot_fail,
             wants_only_negative: request.filter.conjuncts().first() == Some(&scan.count_is_negative()),
             sieves: Sieve::all_of(&scan)?,
@@ -101,22 +113,37 @@ impl Lane {
 
     /// What to [`Self::apply`] the scan to, for one piece.
     pub fn open(&mut self, piece: PieceRows) -> Cursor {
-        let (rows, may_sift) = match piece {
+        let (rows, is_small) = match piece {
             PieceRows::Merged(cursor) => return cursor,
             PieceRows::Small(rows) => (rows, true),
             PieceRows::Large(rows) => (rows, false),
         };
         let columns = self.scan.columns();
-        if self.wants_only_negative && !rows.has_retractions() {
+        if self.wants_only_negative && (!rows.has_retractions() || is_small && !self.may_be_negative(&rows)) {
             return Box::new(std::iter::empty());
         }
         // A summary's only condition on counts is that they are positive.
-        if self.is_linear || self.summarizer.is_some() && !rows.has_retractions() {
+        let is_exact = self.summarizer.is_some() && !rows.has_retractions();
+        if is_exact || self.is_linear && (self.cannot_fail || is_small && self.fails_for_no_update(&rows)) {
             return Box::new(rows.terms(self.time, columns));
         }
         let columns = columns.to_vec();
-        let sifted = may_sift.then(|| self.sift(&rows)).flatten();
+        let sifted = is_small.then(|| self.sift(&rows)).flatten();
         Box::new(sifted.unwrap_or(rows).read(Read::contents(self.time).project(columns)))
+    }
+
+    fn may_be_negative(&self, rows: &Snapshot) -> bool {
+        let sieve = self.sieves.last();
+        let keeps = |updates: &Updates| match sieve {
+            Some(sieve) => sieve.keeps(updates).ok(),
+            None => Some(BooleanBuffer::new_set(updates.len())),
+        };
+        rows.may_have_negative_rows(self.time, sieve.map_or(&[], |sieve| &sieve.columns), PROBED_SHARE, keeps)
+    }
+
+    fn fails_for_no_update(&self, rows: &Snapshot) -> bool {
+        let is_harmless = |updates: trace::Result<Updates>| updates.is_ok_and(|it| self.scan.select(&it).is_ok());
+        self.is_arithmetic && rows.terms(self.time, self.scan.columns()).all(is_harmless)
     }
 
     fn sift(&mut self, rows: &Snapshot) -> Option<Snapshot> {
@@ -141,7 +168,10 @@ impl Lane {
 
     /// Rows to send, if there are any yet.
     pub fn apply(&mut self, updates: &Updates) -> Result<Option<RecordBatch>> {
-        let rows = self.scan.select(updates)?;
+        let rows = match self.is_linear && self.cannot_fail {
+            true => refusable(|| self.scan.select_or_zero(updates))?,
+            false => self.scan.select(updates)?,
+        };
         let Some(summarizer) = &mut self.summarizer else { return Ok(Some(rows)) };
         refusable(|| {
             summarizer.add(&rows)?;
