@@ -44,9 +44,10 @@ impl Binder<'_> {
         let items = match array {
             Expr::Nested(inner) => return self.array(inner, like),
             Expr::Array(array) => Some(array.elem.iter().map(|item| self.expr(item)).collect::<Result<_>>()?),
-            Expr::Cast { expr, data_type: ast::DataType::Array(SquareBracket(item, _)), .. } => {
+            Expr::Cast { expr, data_type: whole @ ast::DataType::Array(SquareBracket(item, _)), .. } => {
                 let declared = self.declared(item)?;
-                let items = self.array(expr, &declared.data_type())?.items;
+                let of_catalog = self.type_of_catalog(whole).and_then(|whole| whole.item().cloned());
+                let items = self.array(expr, &of_catalog.unwrap_or_else(|| declared.data_type()))?.items;
                 let items = items.map(|items| items.into_iter().map(|item| self.cast(item, &declared)).collect());
                 return Ok(Items { items: items.transpose()?, item_type: declared.data_type() });
             }
