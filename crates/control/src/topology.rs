@@ -228,8 +228,10 @@ impl Topology {
 
     /// Whether `shard` has whole copies on fewer machines than it should.
     pub fn is_short_of_copies(&self, shard: &Shard) -> bool {
-        let whole = shard.copies.iter().filter(|copy| copy.whole);
-        whole.map(|copy| &self.member(copy.node).machine).collect::<BTreeSet<_>>().len() < self.copies as usize
+        // Every node asks this of every shard several times a second, so it must not allocate.
+        let machines = || shard.copies.iter().filter(|copy| copy.whole).map(|copy| &self.member(copy.node).machine);
+        let is_first = |(position, machine): &(usize, _)| !machines().take(*position).any(|other| other == *machine);
+        machines().enumerate().filter(is_first).count() < self.copies as usize
     }
 
     /// How many shards have whole copies on fewer machines than they should.

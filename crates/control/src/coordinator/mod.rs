@@ -229,7 +229,7 @@ impl Coordinator {
         if let Phase::Running(run) = &mut self.phase {
             let topology = run.topology().clone();
             run.wants_checkpoint =
-                !self.stragglers.is_catching_up(awake) && self.moves.wants_checkpoint(awake, &topology);
+                !self.stragglers.defers_plans(awake) && self.moves.wants_checkpoint(awake, &topology);
             for node in run.silent_children(awake, SILENCE) {
                 suspects(&topology, node).for_each(|address| self.roster.probe_silent(awake, address, out));
             }

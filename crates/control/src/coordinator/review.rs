@@ -221,7 +221,7 @@ impl Coordinator {
     /// Whether there is a change to make that no failure forces.
     fn has_plans(&self, now: Duration, topology: &Topology, members: &[Member]) -> bool {
         // An operator waits for the answer to a drain.
-        let must_wait = self.stragglers.is_catching_up(now) && self.drains.is_empty();
+        let must_wait = self.stragglers.defers_plans(now) && self.drains.is_empty();
         let committing = matches!(&self.phase, Phase::Running(run) if run.has_committed()) && !must_wait;
         if members != topology.members {
             let settled = now >= self.roster.last_arrival + ARRIVAL_WAIT;

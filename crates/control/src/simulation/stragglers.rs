@@ -168,6 +168,18 @@ fn a_large_cluster_keeps_a_slow_machine_that_a_small_one_would_shed() {
 }
 
 #[test]
+fn among_hundreds_of_nodes_those_that_return_one_by_one_join_together() {
+    let mut world = settled(shape(250));
+    let away = 200..205;
+    for host in away.clone() {
+        world.after(ms(0), Event::Fault(Fault::Kill { host, refuses: true }));
+        world.after(ms(1_500 * (host as u64 - 198)), Event::Fault(Fault::Start(host)));
+    }
+    assert_eq!(world.count_during(ms(20_000)).0, 2);
+    assert!(away.into_iter().all(|host| world.is_member(host)));
+}
+
+#[test]
 fn one_stall_is_forgiven_but_one_every_ten_seconds_is_not() {
     let mut world = loaded(shape(8));
     world.inflict(Fault::Pause(5, ms(800))).unwrap();

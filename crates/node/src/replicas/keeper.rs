@@ -31,6 +31,7 @@ const CROWDED_PERIOD: Duration = Duration::from_secs(300);
 
 /// How far this node is with checkpoints.
 pub struct Keeping {
+    generation: Generation,
     pub vote: CheckpointVote,
     /// The last target for which it has written its own shards' snapshots, or given up on them.
     pub(super) written: Time,
@@ -50,6 +51,7 @@ pub struct Keeping {
 impl Default for Keeping {
     fn default() -> Self {
         Self {
+            generation: Generation(0),
             vote: CheckpointVote::default(),
             written: Time::MIN,
             entered: Instant::now(),
@@ -64,11 +66,20 @@ impl Default for Keeping {
 
 impl Keeping {
     /// Shards may have changed owners, so a checkpoint that is under way is gone through again.
-    pub fn enter(&mut self, checkpoints: Checkpoints) {
+    pub fn enter(&mut self, generation: Generation, checkpoints: Checkpoints) {
+        self.generation = generation;
         self.vote = CheckpointVote { done: Some(checkpoints.saved), wanted_after: None, ..self.vote };
         self.written = checkpoints.saved;
         self.entered = Instant::now();
         self.unsent = UnsentSections::default();
+    }
+
+    /// Notes what was done in `generation`, unless that is over. Its tasks may run for a moment longer, and if one then voted, the
+    /// shards that this node has gained would never be written, and their replicas would wait for them for ever.
+    fn note_progress(&mut self, generation: Generation, note: impl FnOnce(&mut Self)) {
+        if self.generation == generation {
+            note(self);
+        }
     }
 
     /// Has the next checkpoints leave the views out.
@@ -138,14 +149,14 @@ async fn take_checkpoints(core: &Arc<Replication>, generation: Generation) {
         promote(core, checkpoints.saved).await;
         let write = async {
             checkpoint::save_owned(core, &local_topology, checkpoints).await;
-            core.keeping.lock().written = checkpoints.target;
+            core.keeping.lock().note_progress(generation, |it| it.written = checkpoints.target);
         };
         let mirrored = in_order_of_writing(&local_topology, mirrored(&local_topology));
         let copy = |shard| copy_for_checkpoint(core, &local_topology, shard, checkpoints);
         let copies = stream::iter(Vec::from_iter(mirrored.iter().map(copy)));
         tokio::join!(write, copies.buffer_unordered(SHARDS_AT_ONCE_A_WORKER * core.workers.count()).count());
         tracing::debug!(time = %checkpoints.target, took = ?began.elapsed(), "done with a checkpoint");
-        core.keeping.lock().vote.done = Some(checkpoints.target);
+        core.keeping.lock().note_progress(generation, |it| it.vote.done = Some(checkpoints.target));
         core.control.wake();
 
         let (local_topology, progress) =
@@ -249,5 +260,21 @@ async fn scrub(core: &Arc<Replication>) {
         }
         tokio::time::sleep_until((pass_began + SCRUB_SPACING).into()).await;
         pass_began = Instant::now();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_task_of_the_last_generation_can_not_vote_in_the_next() {
+        let checkpoints = Checkpoints { saved: Time(5), target: Time(9), is_tables_only: false };
+        let mut keeping = Keeping::default();
+        keeping.enter(Generation(2), checkpoints);
+        for (generation, done) in [(1, checkpoints.saved), (2, checkpoints.target)] {
+            keeping.note_progress(Generation(generation), |it| it.vote.done = Some(checkpoints.target));
+            assert_eq!(keeping.vote.done, Some(done));
+        }
     }
 }

@@ -94,8 +94,8 @@ impl Replication {
     }
 
     /// Starts a generation's part in checkpoints.
-    pub fn enter(&self, checkpoints: Checkpoints) {
-        self.keeping.lock().enter(checkpoints);
+    pub fn enter(&self, generation: repr::Generation, checkpoints: Checkpoints) {
+        self.keeping.lock().enter(generation, checkpoints);
     }
 
     pub fn checkpoint_vote(&self) -> CheckpointVote {

@@ -24,6 +24,10 @@ use crate::{Backoff, Measurements, Member, NodeId, Remedy, Shed, Slowness, Strag
 const LATE: Duration = Duration::from_millis(400);
 /// Arrivals and moves wait this long, at most, for a new generation's ticks to be on time.
 const MAX_CATCHING_UP: Duration = Duration::from_secs(3);
+/// Beyond so many members, a new generation costs more than a slow machine does in a while. It takes a second among a thousand.
+const MANY_MEMBERS: usize = 64;
+/// So it lasts this long for each further one, unless a node fails or is slow for another reason than its cores.
+const LIFE_A_MEMBER: Duration = Duration::from_millis(60);
 /// One stall earns at most a [`WINDOW`] of blame, and is over by the time that it is known. This takes more.
 const BLAME_TO_SHED_S: f64 = 3.0;
 /// Once ticks have been late by this much, and while they still are, a stall is not over.
@@ -73,6 +77,8 @@ pub(super) struct Stragglers {
     are_ticks_stalled: bool,
     last_watch: Option<Duration>,
     generation_began: Duration,
+    /// See [`LIFE_A_MEMBER`].
+    lasts_until: Duration,
     /// The members that should not be in the next generation.
     to_shed: Vec<Shed>,
     /// The nodes that were shed, and have yet to finish their probation.
@@ -109,6 +115,7 @@ impl Record {
 impl Stragglers {
     pub fn begin(&mut self, now: Duration, topology: &Topology) {
         self.generation_began = now;
+        self.lasts_until = now + LIFE_A_MEMBER * topology.members.len().saturating_sub(MANY_MEMBERS) as u32;
         self.fresh_as_of = None;
         self.late_until = Duration::ZERO;
         self.to_shed.clear();
@@ -148,9 +155,9 @@ impl Stragglers {
         }
     }
 
-    /// Whether the generation is young, and its ticks are still late. One that ended now would lengthen the same delay.
-    pub fn is_catching_up(&self, now: Duration) -> bool {
-        self.are_ticks_late && now < self.generation_began + MAX_CATCHING_UP
+    /// Whether the generation is too young for a planned change. While its ticks are still late, one would lengthen the same delay.
+    pub fn defers_plans(&self, now: Duration) -> bool {
+        now < self.lasts_until || (self.are_ticks_late && now < self.generation_began + MAX_CATCHING_UP)
     }
 
     /// Whether this very process should not be in the next generation.
@@ -250,6 +257,8 @@ impl Stragglers {
                 None
             } else if !are_few {
                 Some(Remedy::KeptAmongMany)
+            } else if now < self.lasts_until && matches!(slowness, Slowness::ShortOfCores { .. }) {
+                Some(Remedy::Watched)
             } else if !stalls_ticks && (!is_due || record.blame_s < BLAME_TO_SHED_S / 2.0) {
                 // A machine's nodes are slow together, so those that are nearly due go in the same generation.
                 Some(Remedy::Watched)
