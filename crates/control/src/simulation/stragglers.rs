@@ -170,12 +170,11 @@ fn a_large_cluster_keeps_a_slow_machine_that_a_small_one_would_shed() {
 #[test]
 fn among_hundreds_of_nodes_those_that_return_one_by_one_join_together() {
     let mut world = settled(shape(250));
-    let away = 200..205;
-    for host in away.clone() {
-        world.after(ms(0), Event::Fault(Fault::Kill { host, refuses: true }));
-        world.after(ms(1_500 * (host as u64 - 198)), Event::Fault(Fault::Start(host)));
-    }
-    assert_eq!(world.count_during(ms(20_000)).0, 2);
+    let away = (100..200).step_by(20);
+    away.clone().for_each(|host| world.after(ms(0), Event::Fault(Fault::Kill { host, refuses: true })));
+    world.time_until(|world| away.clone().all(|host| !world.is_member(host)));
+    away.clone().for_each(|host| world.after(ms(75 * (host as u64 - 100)), Event::Fault(Fault::Start(host))));
+    assert_eq!(world.count_during(ms(15_000)).0, 1);
     assert!(away.into_iter().all(|host| world.is_member(host)));
 }
 

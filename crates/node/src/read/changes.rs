@@ -34,6 +34,10 @@ const UPDATES_A_PROBE: usize = 200;
 const UPDATES_A_PROBED_KEY: usize = 4;
 
 impl Serving {
+    pub(super) fn poll_share_bytes(&self) -> usize {
+        (self.memory.limit_bytes() / POLLS_IN_MEMORY) as usize
+    }
+
     /// Answers a poll from `owned`, which are all of this node's key hashes.
     pub(super) async fn changes_here(
         self: Arc<Self>,
@@ -55,7 +59,7 @@ impl Serving {
             let progress = self.core.progress.borrow();
             (progress.catalog.clone(), progress.catalog_version)
         };
-        let room_bytes = POLL_BYTES.min((self.memory.limit_bytes() / POLLS_IN_MEMORY) as usize);
+        let room_bytes = POLL_BYTES.min(self.poll_share_bytes());
         super::owner::read_chunks(move || {
             let (scans, sieve) = self.registry.look_up(&catalog, version, subject.arrangement, &asks);
             check_errors(&readers, &subject.name, through)?;

@@ -22,7 +22,7 @@ use crate::write::saved::Saved;
 pub const FETCH: Streaming<Fetch, Result<Option<Rows>>> = Streaming::new("node.fetch");
 pub const POLL: Call<Poll, Result<Option<Bundle>>> = Call::bulk("node.poll");
 
-/// The most that one answer to a poll carries, for all its scans together.
+/// The most that one owner's answer to a poll carries, for all its scans together.
 pub const POLL_BYTES: usize = 16 << 20;
 
 /// An arrangement's contents at `through`, or its changes since `after`.

@@ -30,6 +30,9 @@ const MAX_NODES_A_RELAY: usize = 4;
 const COMPANY: Duration = Duration::from_millis(25);
 /// An owner waits this long for each other member, and at most half as long as a relay. The tick is being synced meanwhile.
 const COMPANY_A_MEMBER: Duration = Duration::from_micros(700);
+/// The answers of many owners may come to this much, on a node with the memory. A subscriber whose rows don't fit must fetch
+/// them all again.
+const MAX_COMBINED_BYTES: usize = 4 * POLL_BYTES;
 
 /// An answer for each ask, or `None` if some owner is not yet complete through the time.
 pub type Answers = Result<Option<Vec<Polled>>>;
@@ -123,14 +126,15 @@ impl Serving {
         let parts = try_join_all(groups(poll.members.clone()).filter_map(poll_group));
         Box::pin(async move {
             let parts = parts.await?.into_iter().collect::<Option<Vec<_>>>();
-            Ok(parts.map(|parts| combine(poll.asks.len(), parts.into_iter().flatten())))
+            let room_bytes = self.poll_share_bytes().clamp(POLL_BYTES, MAX_COMBINED_BYTES);
+            Ok(parts.map(|parts| combine(poll.asks.len(), room_bytes, parts.into_iter().flatten())))
         })
     }
 }
 
 /// Each ask's answer from all groups, given theirs with the positions of the asks that they are for.
-fn combine(asks: usize, answers: impl Iterator<Item = (Arc<[usize]>, Polled)>) -> Vec<Polled> {
-    let (mut combined, mut room_bytes) = (vec![Polled::Changed(Slices::default()); asks], POLL_BYTES);
+fn combine(asks: usize, mut room_bytes: usize, answers: impl Iterator<Item = (Arc<[usize]>, Polled)>) -> Vec<Polled> {
+    let mut combined = vec![Polled::Changed(Slices::default()); asks];
     for (positions, answer) in answers {
         for &position in positions.iter() {
             match (&mut combined[position], &answer) {
