@@ -127,6 +127,7 @@ wrong. An entry describes the commit that it names, and is not kept up to date.
 - [280](280-what-does-a-takeover-wait-for.md) What does a takeover wait for, on separate machines?
 - [255](255-how-does-a-rebuild-outlast-failures.md) How does a rebuild outlast failures?
 - [256](256-whose-rows-does-an-upgrade-leave.md) Whose rows does an upgrade leave?
+- [620](620-how-do-two-builds-share-a-cluster.md) How do two builds share a cluster?
 - [270](270-how-is-a-straggler-found.md) How is a straggler found, and what is done about it?
 - [271](271-what-need-not-reach-every-node.md) What need not reach every node?
 - [275](275-where-did-a-workers-cpu-go.md) Where did a worker's CPU go, and what could it leave undone?
@@ -189,6 +190,9 @@ wrong. An entry describes the commit that it names, and is not kept up to date.
 - [420](420-did-the-new-work-keep-the-promises.md) Did the new work keep the promises?
 - [550](550-did-changing-schemas-and-staged-writes-keep-the-promises.md) Did changing schemas and staged writes keep the promises?
 - [560](560-which-failures-were-only-a-busy-machine.md) Which failures were only a busy machine?
+- [640](640-what-did-the-first-eight-audits-find.md) What did the first eight audits find?
+- [641](641-which-of-the-first-promises-were-kept.md) Which of the first promises were kept?
+- [642](642-does-everything-hold-at-once.md) Does everything hold at once?
 - [450](450-what-did-the-safer-engine-cost.md) What did the safer engine cost, on a quiet machine?
 - [500](500-what-is-left-in-the-cost-of-an-update.md) What is left in the cost of an update?
 - [501](501-what-does-a-wide-row-cost.md) What does a wide row cost, and what does an upsert?
@@ -215,7 +219,7 @@ wrong. An entry describes the commit that it names, and is not kept up to date.
 One file for each: how it showed, its cause, its fix and its test. Those that are still open are the
 [known issues](../docs/known-issues.md).
 
-**Found at f0d07c3**, under the numbers that [the list of promises](../tests/audit/PROMISES.md) uses
+**Found at f0d07c3**, under the numbers that [the first list of promises](641-which-of-the-first-promises-were-kept.md) uses
 
 - [0](bugs/bug-000-old-disks-lost-acknowledged-writes.md) Disks that went back in time lost acknowledged writes
 - [1](bugs/bug-001-a-deep-plan-killed-every-node.md) A deep plan overflowed the stack of every node, at every start
@@ -583,6 +587,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [Leaders resigned after their own stalls](bugs/bug-new-leaders-resigned-after-their-own-stalls.md)
 - [Making credentials again could destroy good ones](bugs/bug-new-making-credentials-destroyed-good-ones.md)
 - [Malformed JSON was loaded](bugs/bug-new-malformed-json-was-loaded.md)
+- [A batch that was sent again after an ALTER was refused](bugs/bug-new-a-resent-batch-was-refused-after-an-alter.md)
 - [Millions of upserts in one batch hold up all other writes](bugs/bug-new-millions-of-upserts-hold-up-other-writes.md)
 - [Nanoseconds were cut in silence](bugs/bug-new-nanoseconds-were-cut-in-silence.md)
 - [The example alerts paged nobody when all nodes were dead](bugs/bug-new-no-alert-when-all-nodes-are-dead.md)

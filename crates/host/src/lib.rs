@@ -42,6 +42,8 @@ pub enum Bug {
     UncheckedVote,
     /// A read goes on once the coordinator is confirmed, though its own node has not heard of the last commit.
     UnawaitedCommit,
+    /// A lookup keeps what it read while its time was being confirmed, though that time proved to be later.
+    StaleEarlyAnswer,
 }
 
 /// The world around simulated nodes. Each call is on behalf of the node that is running.
@@ -53,8 +55,8 @@ pub trait Simulator: Sync {
     fn resident_bytes(&self) -> u64;
     /// What a node's arrangements may keep in memory, if that is not to follow from its limit.
     fn spill_budget_bytes(&self) -> Option<u64>;
-    /// Names the program that the node runs.
-    fn build_id(&self) -> u64;
+    /// A node uses only the saved views that bear this number.
+    fn saved_views_id(&self) -> u64;
     /// See [`scaled`].
     fn scale_divisor(&self) -> u64;
     fn planted_bug(&self) -> Option<Bug>;

@@ -36,6 +36,7 @@ use admission::Admission;
 pub(crate) use admission::{Quota, Sealed};
 use broadcasts::{Asked, BroadcastCommand, Number};
 use budget::Budget;
+pub use content::SentHash;
 pub use lock::Lock;
 pub use lock_set::LockSet;
 pub use locks::IfLocked;
