@@ -143,6 +143,7 @@ wrong. An entry describes the commit that it names, and is not kept up to date.
 - [301](301-why-did-catching-up-cascade.md) Why did catching up cascade?
 - [310](310-how-does-repair-outrun-trouble.md) How does repair outrun trouble?
 - [540](540-does-a-bad-day-pass-at-full-size.md) Does a bad day pass at full size?
+- [650](650-what-do-planned-changes-cost-at-full-size.md) What do planned changes cost at full size, and what sets the pace of 1,000 nodes?
 - [541](541-what-goes-into-the-wheel.md) What goes into the wheel?
 - [330](330-how-does-a-subscriber-hear-every-time.md) How does a subscriber hear every time?
 - [331](331-how-does-a-lagging-view-slow-its-producers.md) How does a lagging view slow its producers?
@@ -527,6 +528,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A view that was set aside during its build vanished](bugs/bug-new-a-view-that-was-set-aside-in-its-build-vanished.md)
 - [A view's columns were shown as not null](bugs/bug-new-a-views-columns-were-shown-as-not-null.md)
 - [A voter that had saved no charter named the wrong wait](bugs/bug-new-a-voter-without-a-charter-named-the-wrong-wait.md)
+- [A checkpoint could wait for ever after a failure](bugs/bug-new-a-checkpoint-could-wait-for-ever-after-a-failure.md)
 - [Shards do not move back in a wave of restarts](bugs/bug-new-shards-do-not-move-back-in-a-wave-of-restarts.md)
 - [A source misses rows of a table that was briefly unlogged](bugs/bug-new-a-source-misses-rows-of-a-briefly-unlogged-table.md)
 - [A wait for a lock counted as an outage](bugs/bug-new-a-wait-for-a-lock-counted-as-an-outage.md)

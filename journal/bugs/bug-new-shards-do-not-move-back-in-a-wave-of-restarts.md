@@ -16,6 +16,6 @@
 
 In the simulation, shards move back again once the first rule is taken out. No real run has been tried without either, and the throttle and larger increments may add to it.
 
-**Fix:** None yet. We would wait 10 s only after a switch that was cut short, and not hold back a node whose return ends a repair.
+**Fix:** Moves wait 10 s only after a switch that was cut short, and late ticks hold a change back for 3 s. See [650](../650-what-do-planned-changes-cost-at-full-size.md).
 
-**Test:** `shards_move_back_while_nodes_restart_in_turn` in `crates/control/src/simulation/repair.rs`, which is expected to fail.
+**Test:** `shards_move_back_while_nodes_restart_in_turn` in `crates/control/src/simulation/repair.rs`.
