@@ -15,7 +15,8 @@ use super::statement::Parsed;
 impl Connection {
     pub async fn prepare(&mut self, name: String, types: &[ast::DataType], body: &ast::Statement) -> Result<()> {
         self.check_room_for_statement(&name)?;
-        let declared = self.plan_row(types.iter().map(|data_type| format!("NULL::{data_type}")).collect()).await?.schema();
+        let declared =
+            self.plan_row(types.iter().map(|data_type| format!("NULL::{data_type}")).collect()).await?.schema();
         let oids = Vec::from_iter(declared.fields()[1..].iter().map(|it| postgres_type(&SqlType::of_field(it)).oid()));
         let (statement, syntax_bytes) = sql::budget::measured(|| Statement::to_prepare(body));
         let mut parsed = Parsed::new(Some(statement?), &oids);

@@ -91,7 +91,8 @@ impl Connection {
         match command {
             Ast::Rollback { savepoint: Some(name), .. } => {
                 let number = self.transaction.roll_back_to(&identifier(name))?;
-                self.portals.retain(|_, portal| portal.savepoints_made < number || portal.lifetime() == Lifetime::Session);
+                self.portals
+                    .retain(|_, portal| portal.savepoints_made < number || portal.lifetime() == Lifetime::Session);
                 self.settings.keep_savepoints(self.transaction.open_savepoints());
                 self.settings.roll_back_to_last_savepoint();
             }
@@ -116,7 +117,9 @@ impl Connection {
     /// Closes all but the cursors `WITH HOLD`.
     pub fn commit_portals(&mut self) {
         for portal in self.portals.values_mut() {
-            if let Progress::Suspended(Rows { lifetime: lifetime @ Lifetime::SessionIfCommitted, .. }) = &mut portal.progress {
+            if let Progress::Suspended(Rows { lifetime: lifetime @ Lifetime::SessionIfCommitted, .. }) =
+                &mut portal.progress
+            {
                 *lifetime = Lifetime::Session;
             }
         }

@@ -43,9 +43,13 @@ impl Context {
         let pid: i64 = match arguments {
             [None] => return Ok(None),
             [Some(pid)] if let Ok(pid) = pid.parse() => pid,
-            _ => return Err(Error::new(SqlState::UNDEFINED_FUNCTION, "a connection is stopped by one integer, its pid")),
+            _ => {
+                return Err(Error::new(SqlState::UNDEFINED_FUNCTION, "a connection is stopped by one integer, its pid"));
+            }
         };
-        let Some(backend) = self.backends.all.iter().find(|it| i64::from(it.pid) == pid) else { return Ok(Some(false)) };
+        let Some(backend) = self.backends.all.iter().find(|it| i64::from(it.pid) == pid) else {
+            return Ok(Some(false));
+        };
         if backend.user != *self.user && !self.administers() {
             return Err(Error::new(
                 SqlState::INSUFFICIENT_PRIVILEGE,

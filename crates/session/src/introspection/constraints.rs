@@ -48,7 +48,8 @@ pub fn of_tables(catalog: &Catalog) -> impl Iterator<Item = (i32, &Relation, &sq
 
 pub fn all(context: &Context) -> Vec<Listed<'_>> {
     let catalog = &context.catalog;
-    let mut all = Vec::from_iter(of_tables(catalog).map(|(oid, table, it)| Listed { oid, ..listed(context, table, it) }));
+    let mut all =
+        Vec::from_iter(of_tables(catalog).map(|(oid, table, it)| Listed { oid, ..listed(context, table, it) }));
     for object in catalog.objects() {
         let Body::Domain(domain) = &object.body else { continue };
         all.extend(domain.checks.iter().map(|(name, condition)| Listed {

@@ -13,10 +13,10 @@ use datafusion::logical_expr::{
 use repr::{Referent, SqlType};
 use sql::{Privilege, Rights, Spelling, spelled};
 
-use super::references::{self, relation};
-use super::tables::{Class, classes, users};
 use super::Context;
 use super::backends::SIGNALS;
+use super::references::{self, relation};
+use super::tables::{Class, classes, users};
 use crate::SERVER_VERSION;
 
 /// Those that need nothing of the cluster.
@@ -173,8 +173,10 @@ pub fn of(context: &Arc<Context>) -> BTreeMap<String, (Arc<ScalarUDF>, SqlType)>
 fn with_effects() -> Vec<(String, SqlType, Fallible)> {
     let set_config: Fallible = Box::new(|context, arguments| context.settings.set_config(arguments).map(Some));
     let fail_recursion: Fallible = Box::new(|_, _| Err(super::plan::deep_recursion()));
-    let mut functions =
-        vec![("set_config".into(), SqlType::Text, set_config), ("fail_recursion".into(), SqlType::Boolean, fail_recursion)];
+    let mut functions = vec![
+        ("set_config".into(), SqlType::Text, set_config),
+        ("fail_recursion".into(), SqlType::Boolean, fail_recursion),
+    ];
     for (name, signal) in SIGNALS {
         let send: Fallible =
             Box::new(move |context, arguments| Ok(context.signal(arguments, signal)?.map(|found| found.to_string())));

@@ -6,8 +6,8 @@ use std::sync::{Arc, LazyLock};
 
 use arrow::array::{ArrayRef, AsArray, BooleanArray, RecordBatch, StringArray, new_null_array};
 use arrow::compute::filter_record_batch;
-use arrow::error::ArrowError;
 use arrow::datatypes::{DataType, Field, Int32Type, Schema};
+use arrow::error::ArrowError;
 use datafusion::catalog::{CatalogProviderList, MemoryCatalogProviderList, TableProvider};
 use datafusion::datasource::MemTable;
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
@@ -20,8 +20,7 @@ use sql::{Result, ast};
 use super::tables::PG_CATALOG_OID;
 
 /// The library's rows of these describe the database that it was copied from.
-const ALWAYS_EMPTY: &str =
-    "pg_auth_members pg_collation pg_init_privs pg_shdescription pg_statistic";
+const ALWAYS_EMPTY: &str = "pg_auth_members pg_collation pg_init_privs pg_shdescription pg_statistic";
 
 /// The library holds these columns as plain texts.
 const VECTORS: &str = "proargtypes stxkeys prattrs tgattr partattrs partclass partcollation";
@@ -84,7 +83,10 @@ pub fn table(name: &str) -> Result<Option<Arc<dyn TableProvider>>> {
     };
     let retyped = |batch: &RecordBatch| {
         let columns = batch.columns().iter().zip(schema.fields());
-        only_built_in(RecordBatch::try_new(schema.clone(), columns.map(|(column, field)| held_as(field, column)).collect())?)
+        only_built_in(RecordBatch::try_new(
+            schema.clone(),
+            columns.map(|(column, field)| held_as(field, column)).collect(),
+        )?)
     };
     let batches = batches.iter().map(retyped).collect::<Result<_, _>>()?;
     Ok(Some(Arc::new(MemTable::try_new(schema, vec![batches])?)))

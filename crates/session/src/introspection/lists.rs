@@ -26,7 +26,8 @@ impl Context {
     pub(super) fn relation_names(&self) -> &BTreeMap<i32, ListedName> {
         self.lists.relations.get_or_init(|| {
             let classes = classes(&self.catalog);
-            let own = classes.iter().map(|it| (it.oid, &*it.relation.qualified.schema, &*it.name, is_visible(self, it)));
+            let own =
+                classes.iter().map(|it| (it.oid, &*it.relation.qualified.schema, &*it.name, is_visible(self, it)));
             let sequences = sequences(&self.catalog)
                 .map(|it| (oid_of(it.id), &*it.name.schema, &*it.name.name, is_object_visible(self, it)));
             let built_in = BUILT_IN.iter().map(|&(oid, schema, name)| (oid, schema, name, schema == "pg_catalog"));
@@ -38,6 +39,8 @@ impl Context {
     }
 
     pub(super) fn constraint_definitions(&self) -> &BTreeMap<i32, String> {
-        self.lists.constraints.get_or_init(|| constraints::all(self).into_iter().map(|it| (it.oid, it.definition)).collect())
+        self.lists
+            .constraints
+            .get_or_init(|| constraints::all(self).into_iter().map(|it| (it.oid, it.definition)).collect())
     }
 }

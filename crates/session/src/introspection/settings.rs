@@ -42,7 +42,12 @@ impl Settings {
         };
         let shown = (self.rehearse)(name, value.as_deref())?;
         let is_local = is_local.as_deref().is_some_and(|flag| ["true", "t", "on", "yes", "1"].contains(&flag));
-        self.changes.lock().push(SettingChange { name: name.clone(), value: value.clone(), is_local, shown: shown.clone() });
+        self.changes.lock().push(SettingChange {
+            name: name.clone(),
+            value: value.clone(),
+            is_local,
+            shown: shown.clone(),
+        });
         Ok(shown)
     }
 }

@@ -100,7 +100,8 @@ impl Class<'_> {
 
     fn options(&self, catalog: &Catalog) -> Option<String> {
         let options = if self.on.is_none() { catalog.options_of(self.relation) } else { Vec::new() };
-        (!options.is_empty()).then(|| sql::array_of(options.iter().map(|(name, value)| Some(format!("{name}={value}")))))
+        (!options.is_empty())
+            .then(|| sql::array_of(options.iter().map(|(name, value)| Some(format!("{name}={value}")))))
     }
 }
 
@@ -108,7 +109,13 @@ pub fn classes(catalog: &Catalog) -> Vec<Class<'_>> {
     let mut classes = Vec::new();
     for relation in catalog.relations() {
         let on = if let Kind::Index { on } = relation.kind { catalog.by_id(on).map(Arc::as_ref) } else { None };
-        classes.push(Class { oid: oid(relation), name: relation.qualified.name.clone(), relation, on, constraint: None });
+        classes.push(Class {
+            oid: oid(relation),
+            name: relation.qualified.name.clone(),
+            relation,
+            on,
+            constraint: None,
+        });
     }
     for (oid, relation, constraint) in constraints::of_tables(catalog) {
         if let ConstraintKind::PrimaryKey | ConstraintKind::Unique = constraint.kind {
@@ -412,8 +419,7 @@ fn sequence_list(catalog: &Catalog) -> Vec<Column> {
 
 fn indexes(classes: &[Class]) -> Vec<Column> {
     let rows: Vec<_> = classes.iter().filter(|class| class.on.is_some()).collect();
-    let numbers =
-        |index: &&Class| index.key().iter().map(|column| (column + 1).to_string()).collect::<Vec<_>>();
+    let numbers = |index: &&Class| index.key().iter().map(|column| (column + 1).to_string()).collect::<Vec<_>>();
     vec![
         column::<Int32Array, _, _>("oid", &rows, |index| index.oid),
         column::<StringArray, _, _>("name", &rows, |index| index.name.clone()),
@@ -431,7 +437,8 @@ fn indexes(classes: &[Class]) -> Vec<Column> {
 /// As in PostgreSQL, what depends on a relation is not a view but its rule, which is numbered after it.
 fn dependencies(classes: &[Class], catalog: &Catalog) -> Vec<Column> {
     // Each end of a dependency is the table that lists it, and its number there.
-    let of_object = |object: &Object| (if object.sequence().is_some() { "pg_class" } else { "pg_type" }, oid_of(object.id));
+    let of_object =
+        |object: &Object| (if object.sequence().is_some() { "pg_class" } else { "pg_type" }, oid_of(object.id));
     let end = |id: &repr::RelationId| match catalog.by_id(*id) {
         Some(relation) => Some(("pg_class", oid(relation))),
         None => catalog.object(*id).map(|object| of_object(object)),

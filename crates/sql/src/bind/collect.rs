@@ -46,7 +46,16 @@ impl Binder<'_> {
                 if own.item().is_some() {
                     return Err(Error::unsupported("an array of several dimensions"));
                 }
-                (Internal::ArrayItem, ",", ["{", "}"], if name == "array_agg" && distinct_order.is_none() { self.type_of_collected(&args[0]) } else { own.array() })
+                (
+                    Internal::ArrayItem,
+                    ",",
+                    ["{", "}"],
+                    if name == "array_agg" && distinct_order.is_none() {
+                        self.type_of_collected(&args[0])
+                    } else {
+                        own.array()
+                    },
+                )
             }
             (false, 1) => {
                 let delimiter = if is_row || own.item().is_some() { ", \n " } else { ", " };

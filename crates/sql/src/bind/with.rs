@@ -45,7 +45,8 @@ impl Binder<'_> {
             };
             refuse(&[(from.is_some(), "FROM after a WITH query")])?;
             let recurs = *recursive && crate::visit::visit_relations(query, look_ahead).is_break();
-            let Bound { mut tree, outputs, order } = if recurs { self.recursion(alias, query) } else { self.query(query) }?;
+            let Bound { mut tree, outputs, order } =
+                if recurs { self.recursion(alias, query) } else { self.query(query) }?;
             // Once a draw is a column, each copy has one of its own.
             tree.draw_once(&mut self.ids);
             // All uses see the same rows anyway, so this is all that MATERIALIZED adds.

@@ -10,7 +10,8 @@ use repr::RelationId;
 
 use super::options::Options;
 use super::{
-    Catalog, ConstraintKind, Definition, Form, Generator, Input, Kind, QualifiedName, Relation, SearchPath, Table, WrittenName,
+    Catalog, ConstraintKind, Definition, Form, Generator, Input, Kind, QualifiedName, Relation, SearchPath, Table,
+    WrittenName,
 };
 use crate::bind::{Binder, Mention};
 use crate::budget::Planning;
@@ -59,9 +60,9 @@ impl Catalog {
             (Some(Form::Index(index)), Kind::Index { on }) if definition.sql.is_empty() => {
                 index.statement(&name.name, &self.definitions[&on].name.sql())
             }
-            (Some(Form::View), _) => {
-                Planning::Replay.run(|| self.view_statement(definition, Spelling::OnDefaultPath)).unwrap_or_else(|_| definition.sql.clone())
-            }
+            (Some(Form::View), _) => Planning::Replay
+                .run(|| self.view_statement(definition, Spelling::OnDefaultPath))
+                .unwrap_or_else(|_| definition.sql.clone()),
             _ => with_name(&definition.sql, &name.name),
         };
         with_object_names(&text, &self.moved_objects(&definition.inputs, Spelling::OnDefaultPath))

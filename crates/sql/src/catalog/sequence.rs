@@ -151,7 +151,11 @@ impl Sequence {
     /// What [`Self::set`] must be given for a sequence to go on as this one would.
     pub fn state(&self) -> (i64, bool) {
         let last = self.next - i128::from(self.increment);
-        if self.next != i128::from(self.start) && self.has(last) { (last as i64, true) } else { (self.next as i64, false) }
+        if self.next != i128::from(self.start) && self.has(last) {
+            (last as i64, true)
+        } else {
+            (self.next as i64, false)
+        }
     }
 
     pub fn type_name(&self) -> &'static str {

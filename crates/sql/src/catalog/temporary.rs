@@ -33,7 +33,12 @@ impl Catalog {
     fn ids_in(&self, is_wanted: impl Fn(&str) -> bool) -> BTreeSet<RelationId> {
         let relations = self.definitions.values().map(|it| (it.id, it.name.schema.as_str()));
         let objects = self.objects().map(|it| (it.id, it.name.schema.as_str()));
-        relations.chain(objects).chain(self.schemas()).filter(|(_, schema)| is_wanted(schema)).map(|(id, _)| id).collect()
+        relations
+            .chain(objects)
+            .chain(self.schemas())
+            .filter(|(_, schema)| is_wanted(schema))
+            .map(|(id, _)| id)
+            .collect()
     }
 
     /// Fails if a statement on `path` has tied something lasting to something temporary.

@@ -34,9 +34,11 @@ pub(super) fn parse(text: &str, tokens: &[TokenWithSpan]) -> Result<Statement> {
     let is_held = *hold == Some(true);
     match parse_one(text, rows)? {
         Statement::Subscribe(_) if is_held => Err(Error::unsupported("a subscription WITH HOLD")),
-        rows @ (Statement::Query(_) | Statement::Subscribe(_)) => {
-            Ok(Statement::Declare(Declare { name: names.iter().map(identifier).collect(), rows: Box::new(rows), is_held }))
-        }
+        rows @ (Statement::Query(_) | Statement::Subscribe(_)) => Ok(Statement::Declare(Declare {
+            name: names.iter().map(identifier).collect(),
+            rows: Box::new(rows),
+            is_held,
+        })),
         _ => Err(not_rows()),
     }
 }
