@@ -35,6 +35,7 @@ mod schedule;
 mod shards;
 mod sorter;
 mod span;
+pub mod window;
 mod worker;
 
 pub use conditional::{ConditionalWrites, Edit, Editor, Insert, Outcomes, Refusal, WriteId};
@@ -46,7 +47,7 @@ pub use observer::observe_work;
 pub use plan::{Arrangement, MAX_CONCATENATED_BYTES, Origin, Plan, PlanError, Reducer, Top};
 pub use presort::Presort;
 pub use reader::{HotKey, Piece, PieceRows, Reader, error_key_hash};
-pub use reduce::Exact;
+pub use reduce::{Exact, Pick};
 pub use routes::Routes;
 pub use saved::SpineId;
 pub use trace::Ranking;

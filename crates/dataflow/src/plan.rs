@@ -13,7 +13,9 @@ use trace::{Column, ColumnOrder, Ranking, Schema};
 
 use crate::fingerprint;
 use crate::flow::{Flow, JoinWidths, Operator};
+use crate::reduce::Pick;
 use crate::shards::Part;
+use crate::window::{Function, Window};
 
 /// These keep a stage's number within 16 bits, and a spine's within 8.
 const MAX_STAGES: u16 = 10_000;
@@ -88,7 +90,7 @@ pub enum Origin {
 
 /// Turns each key's rows into other rows under the same key. Positions count value columns from zero.
 ///
-/// All but `Accumulate` and `Tally` pass over rows whose count is negative, and read all of a changed key's rows.
+/// All but `Accumulate` and `Tally` pass over rows whose count is negative. Of those, all but `Window` read all of a changed key's rows.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Reducer {
     /// Counts a key's rows and sums each value column, exactly, into the type given for it: integers
@@ -110,6 +112,10 @@ pub enum Reducer {
     /// One row for a key that has any. The first two values are a text and the delimiter to put before it. Gives the
     /// texts that are not NULL, joined in this order, and then their bytes. Too long a text is NULL.
     Concatenate(Vec<ColumnOrder>),
+    /// One row for a key that has any, with each pick among the values of its one column that are not NULL, in this order.
+    Pick(ColumnOrder, Vec<Pick>),
+    /// Window functions. The key is the partition.
+    Window(Window),
 }
 
 /// Keeps the rows whose rank, counted from one, is above `offset` and at most `offset + limit`.
@@ -213,6 +219,9 @@ impl Plan {
             None => values,
         };
         let mut schema = Schema::new(key, values)?;
+        if let Some(Reducer::Window(window)) = &reducer {
+            schema = schema.ordered(&window.order);
+        }
         if let Some(order) = order {
             check_order(order, schema.value())?;
             schema = schema.ordered(order);
@@ -370,6 +379,8 @@ impl Arrangement {
             Origin::Derived { reducer: Some(Reducer::Positive), .. } => "positive rows",
             Origin::Derived { reducer: Some(Reducer::Top(_)), .. } => "top rows",
             Origin::Derived { reducer: Some(Reducer::Concatenate(_)), .. } => "concatenated texts",
+            Origin::Derived { reducer: Some(Reducer::Pick(..)), .. } => "percentiles and modes",
+            Origin::Derived { reducer: Some(Reducer::Window(_)), .. } => "window functions",
         }
     }
 
@@ -383,6 +394,15 @@ impl Arrangement {
 }
 
 impl Reducer {
+    /// The order in which it keeps each key's input, if it needs one.
+    pub(crate) fn input_order(&self) -> Option<&[ColumnOrder]> {
+        match self {
+            Reducer::Top(Top { order, .. }) | Reducer::Concatenate(order) | Reducer::Window(Window { order, .. }) => Some(order),
+            Reducer::Pick(order, _) => Some(std::slice::from_ref(order)),
+            Reducer::Accumulate(_) | Reducer::Tally | Reducer::Distinct | Reducer::Positive => None,
+        }
+    }
+
     /// The value columns that this reducer makes of `values`.
     fn output(&self, values: &[Column]) -> Result<Vec<Column>, PlanError> {
         let count = Column::new(DataType::Int64, false);
@@ -392,6 +412,7 @@ impl Reducer {
                 .cloned()
                 .ok_or_else(|| PlanError::new(format!("{self:?} names a value that is not there")))
         };
+        check_order(self.input_order().unwrap_or_default(), values)?;
         match self {
             Reducer::Accumulate(sums) if sums.len() == values.len() => {
                 let mut columns = vec![count.clone()];
@@ -407,15 +428,33 @@ impl Reducer {
             Reducer::Tally => Reducer::Accumulate(vec![DataType::Int64; values.len()]).output(values),
             Reducer::Distinct | Reducer::Positive => Ok(values.to_vec()),
             Reducer::Concatenate(order) => {
-                check_order(order, values)?;
                 if value(0)?.data_type != DataType::Utf8 || value(1)?.data_type != DataType::Utf8 {
                     return Err(PlanError::new("only texts can be concatenated"));
                 }
                 Ok(vec![Column::new(DataType::Utf8, true), count])
             }
-            Reducer::Top(top) => {
-                check_order(&top.order, values)?;
-                Ok(values.iter().cloned().chain(top.with_rank.then_some(count)).collect())
+            Reducer::Top(top) => Ok(values.iter().cloned().chain(top.with_rank.then_some(count)).collect()),
+            Reducer::Pick(..) if values.len() != 1 => Err(PlanError::new("values are picked from one column")),
+            Reducer::Pick(_, picks) => Ok(vec![Column::new(value(0)?.data_type, true); picks.len()]),
+            Reducer::Window(window) => {
+                for column in window.bound_columns() {
+                    if window.peer_columns != 1 || value(column)?.data_type != value(window.order[0].column)?.data_type {
+                        return Err(PlanError::new("a frame's bound is not like the one column of its order"));
+                    }
+                }
+                let mut columns = values.to_vec();
+                for call in &window.calls {
+                    match (&call.function, call.function.argument().map(value).transpose()?) {
+                        (_, None) | (Function::Count(_), _) => columns.push(count.clone()),
+                        (Function::Sum(_, sum), Some(input)) => {
+                            check_sum(&input.data_type, sum)?;
+                            columns.extend([Column::new(sum.clone(), true), count.clone()]);
+                        }
+                        (_, Some(input)) => columns.push(Column::new(input.data_type, true)),
+                    }
+                }
+                columns.extend(window.has_carry().then(|| Column::new(DataType::Binary, false)));
+                Ok(columns)
             }
         }
     }

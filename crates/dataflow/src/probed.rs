@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use arrow::array::ArrayRef;
 use repr::{HashRange, Time};
-use trace::{Front, Matches, Read, SKIPS_PER_UPDATE, Snapshot, Spine, Updates};
+use trace::{Front, Matches, Read, SKIPS_PER_UPDATE, Seeker, Snapshot, Spine, Updates};
 
 /// Every spine keeps a few seconds for subscribers, which a probe can afford.
 const MIN_LONG_HISTORY_MS: u64 = 10_000;
@@ -107,6 +107,15 @@ impl Probed {
             skipped.fetch_add(fronts.take_skipped_updates(), Ordering::Relaxed);
             updates
         }))
+    }
+
+    /// See [`Snapshot::seeker`]. What it skips should be [noted](Self::note_skipped).
+    pub fn seeker(&self, read: Read) -> Seeker {
+        self.snapshot_for(&read).seeker(read)
+    }
+
+    pub fn note_skipped(&self, updates: usize) {
+        self.skipped.fetch_add(updates, Ordering::Relaxed);
     }
 
     fn snapshot_for(&self, read: &Read) -> &Snapshot {

@@ -10,7 +10,7 @@ use crate::conditional::{Edit, Insert};
 use crate::fault::Result;
 use crate::hot;
 use crate::linear::{Branch, Source};
-use crate::plan::{Arrangement, Origin, Plan, Reducer, Top};
+use crate::plan::{Arrangement, Origin, Plan, Reducer};
 use crate::reader::error_schema;
 use crate::reduce::{Method, Sums, ordered_schema};
 use crate::shards::Part;
@@ -96,7 +96,7 @@ impl Program {
                     }
                     Some(reducer) => {
                         program.incoming = Schema::new(rows.key().to_vec(), values)?;
-                        if let Reducer::Top(Top { order, .. }) | Reducer::Concatenate(order) = reducer {
+                        if let Some(order) = reducer.input_order() {
                             program.incoming = program.incoming.ordered(order);
                         }
                         program.parts.push(program.incoming.clone());

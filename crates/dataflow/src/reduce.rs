@@ -14,12 +14,14 @@ mod first_rows;
 mod history;
 mod keys;
 mod outputs;
+mod pick;
 mod portions;
 mod prefix_sums;
 mod select;
 mod task;
 mod top;
 mod upsert;
+mod window;
 
 pub(crate) use accumulate::{Sums, overflow_errors};
 pub(crate) use combine::Combiner;
@@ -28,6 +30,7 @@ pub(crate) use keys::runs;
 pub(crate) use upsert::{Aliases, last_writes, ordered_schema, ordered_writes};
 
 pub use exact::Exact;
+pub use pick::Pick;
 
 use std::sync::Arc;
 
@@ -38,6 +41,7 @@ use crate::plan::Reducer;
 use crate::shards::{Part, Shards};
 use crate::sorter::size_bytes;
 use crate::span::Span;
+use crate::window::Window;
 use accumulate::Stored;
 use distinct::Clamp;
 use keys::{Whole, WholeKeys};
@@ -63,7 +67,7 @@ pub(crate) enum Method {
 impl Method {
     /// Whether one change can make it go through a key of any size.
     pub fn is_unbounded(&self) -> bool {
-        matches!(self, Method::Select(Reducer::Top(_) | Reducer::Concatenate(_)))
+        matches!(self, Method::Select(Reducer::Top(_) | Reducer::Concatenate(_) | Reducer::Pick(..) | Reducer::Window(_)))
     }
 }
 
@@ -94,6 +98,9 @@ pub(crate) struct Reduction {
 
 impl Reduction {
     pub fn new(method: &Method, input: Batch, span: Span, aliases: &Aliases, shards: &mut Shards) -> Reduction {
+        if let Method::Select(Reducer::Window(window)) = method {
+            return Reduction::of_window(window.clone(), input, span, shards);
+        }
         let rows = shards.snapshot(Part::ROWS);
         let stream: Box<dyn Iterator<Item = Result<Updates>> + Send> = match method {
             Method::Select(_) => {
@@ -117,6 +124,15 @@ impl Reduction {
         let key_columns = input.schema().key().len();
         let task = Task::new(|meter| operator.run(stream, key_columns, span, outputs(meter)));
         Reduction { task, input_bytes: input.size_bytes() }
+    }
+
+    fn of_window(window: Window, changes: Batch, span: Span, shards: &mut Shards) -> Reduction {
+        shards.push(Part::STATE, changes.clone());
+        let input_bytes = changes.size_bytes();
+        let spines = window::Spines { changes, input: shards.probed(Part::STATE), output: shards.probed(Part::ROWS) };
+        let rows = Destination::Spine(Box::new(Output::new(shards.schema(Part::ROWS))));
+        let task = Task::new(|meter| window::reduce(window, spines, span, Outputs { meter, rows, state: None }));
+        Reduction { task, input_bytes }
     }
 
     pub fn is_blocked(&mut self) -> bool {

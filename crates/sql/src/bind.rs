@@ -28,6 +28,7 @@ mod number;
 mod numeric;
 mod operator;
 mod pattern;
+mod percentile;
 mod query;
 mod reference;
 mod resolve;

@@ -19,7 +19,7 @@ mod witness;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use dataflow::Ranking;
+use dataflow::{Pick, Ranking};
 use datafusion::catalog::TableProvider;
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::{AggregateUDF, Operator, WindowFrame, WindowFrameUnits, WindowUDF};
@@ -149,6 +149,8 @@ pub enum Aggregator {
     Sum,
     Min,
     Max,
+    /// One of the values that are not NULL, for a percentile or a mode.
+    Pick { pick: Pick, is_descending: bool },
     /// `string_agg`, which also makes arrays and JSON. Its last arguments are what it orders by, one for each direction.
     Other(Arc<AggregateUDF>, Vec<Direction>),
 }
@@ -222,6 +224,11 @@ pub struct Window {
 }
 
 impl Window {
+    /// Whether it has one value for each partition, whatever the order.
+    pub fn aggregates_whole_partition(&self) -> bool {
+        matches!(self.function, WindowFunction::Aggregate(_)) && is_whole_partition(&self.frame)
+    }
+
     /// Whether its values may depend on the order of peers.
     pub fn depends_on_ties(&self) -> bool {
         self.function.depends_on_ties(&self.frame)
@@ -236,9 +243,12 @@ pub enum WindowFunction {
 
 impl WindowFunction {
     pub fn depends_on_ties(&self, frame: &WindowFrame) -> bool {
-        let is_whole = frame.start_bound.is_unbounded() && frame.end_bound.is_unbounded();
-        matches!(self, Self::Other(_)) || frame.units == WindowFrameUnits::Rows && !is_whole
+        matches!(self, Self::Other(_)) || frame.units == WindowFrameUnits::Rows && !is_whole_partition(frame)
     }
+}
+
+fn is_whole_partition(frame: &WindowFrame) -> bool {
+    frame.start_bound.is_unbounded() && frame.end_bound.is_unbounded()
 }
 
 /// Hands out columns whose ids are unique within a statement.

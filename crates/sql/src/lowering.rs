@@ -5,6 +5,7 @@
 //! refused.
 
 mod clock;
+mod frames;
 mod join;
 mod range;
 mod reduce;
@@ -27,6 +28,7 @@ use crate::bind::Bound;
 use crate::logical_plan::{Branch, Ids, Origin, Tree, with_used};
 use crate::scalar::{Column, Columns, Scalar, batch_of, build};
 use crate::{Error, Kind, Layout, Result, SqlState};
+use frames::Ordered;
 use rows::Rows;
 
 pub struct Maintainer<'a> {
@@ -143,6 +145,7 @@ impl<'a> Maintainer<'a> {
                 self.without_signs(&rows, &Vec::from_iter(columns))
             }
             Tree::Top { input, top } if top.is_fence() => self.lower(input, needed),
+            _ if let Some(function) = Ordered::of(tree) => self.frames(function, needed),
             Tree::Top { input, top } => self.top(input, top, &(needed | &top.kept)),
             Tree::Window { .. } => self.windows(tree, needed),
         }

@@ -11,6 +11,7 @@ mod lookup;
 mod negative;
 mod pace;
 mod partitioned_join;
+mod pick;
 mod reach;
 mod removal;
 mod rules;

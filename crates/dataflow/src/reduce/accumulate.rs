@@ -300,7 +300,7 @@ pub(super) fn add_column(sums: &mut [Exact], column: &dyn Array, at: &[u32], tim
 }
 
 /// The sums as a column of `output`. Clears `fits` where one that is not NULL is out of range.
-fn render(sums: &[Exact], output: &DataType, present: Option<NullBuffer>, fits: &mut [bool]) -> ArrayRef {
+pub(super) fn render(sums: &[Exact], output: &DataType, present: Option<NullBuffer>, fits: &mut [bool]) -> ArrayRef {
     fn column<T: ArrowPrimitiveType>(
         (sums, output, present, fits): (&[Exact], &DataType, Option<NullBuffer>, &mut [bool]),
         convert: impl Fn(&Exact) -> Option<T::Native>,

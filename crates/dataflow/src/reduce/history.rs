@@ -6,7 +6,7 @@
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use arrow::array::ArrayRef;
 use repr::Time;
@@ -24,7 +24,7 @@ pub(super) const ROWS_AT_ONCE: usize = 1_024;
 /// One row, and its updates that have not been replayed.
 #[derive(Clone, Copy)]
 pub(super) struct Row {
-    next: Position,
+    pub next: Position,
     /// Where its updates in that portion end.
     end: u32,
 }
@@ -34,6 +34,20 @@ impl Row {
     #[inline]
     pub fn position(self) -> Position {
         Position { update: self.end - 1, ..self.next }
+    }
+
+    /// How many copies it has at every one of `times`. Its updates must be in one portion, and none replayed.
+    pub fn fewest_copies(self, portions: &Portions, times: RangeInclusive<Time>) -> i64 {
+        let updates = (self.next.update..self.end).map(|update| Position { update, ..self.next });
+        let mut count = 0_i64;
+        let mut fewest = i64::MAX;
+        for at in updates.take_while(|&at| portions.time(at) <= *times.end()) {
+            if portions.time(at) > *times.start() {
+                fewest = fewest.min(count);
+            }
+            count = count.saturating_add(portions.diff(at));
+        }
+        fewest.min(count).max(0)
     }
 
     /// Moves on to the next portion if the row goes on there, and says whether it does.

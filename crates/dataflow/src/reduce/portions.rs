@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use arrow::array::{Array, ArrayRef, UInt32Array};
-use arrow::compute::interleave;
+use arrow::compute::{SortOptions, interleave};
 use arrow::row::{Row, RowConverter, Rows, SortField};
 use repr::Time;
 use trace::{ColumnOrder, Updates};
@@ -93,7 +93,10 @@ impl Portions {
     /// Encodes the value columns that `order` names.
     pub async fn tie_keys(&self, order: &[ColumnOrder], meter: &mut Meter) -> Result<TieKeys> {
         let column = |portion: &Updates, order: &ColumnOrder| portion.columns[self.key_columns + order.column].clone();
-        let field = |order| SortField::new(column(&self.all[0], order).data_type().clone());
+        let field = |order: &ColumnOrder| {
+            let options = SortOptions { descending: order.descending, nulls_first: order.nulls_first };
+            SortField::new_with_options(column(&self.all[0], order).data_type().clone(), options)
+        };
         let converter = RowConverter::new(order.iter().map(field).collect())?;
         let mut keys = Vec::new();
         for portion in self.all.iter().filter(|_| !order.is_empty()) {
@@ -104,13 +107,18 @@ impl Portions {
     }
 }
 
-/// For each update, bytes that are equal for the rows that tie in some order. An order of no columns has none.
+/// For each update, bytes that rise in some order, and are equal for the rows that tie in it. An order of no columns has none.
 pub(super) struct TieKeys(Vec<Rows>);
 
 impl TieKeys {
     #[inline]
     pub fn get(&self, at: Position) -> Option<Row<'_>> {
         self.0.get(at.portion as usize).map(|keys| keys.row(at.update as usize))
+    }
+
+    #[inline]
+    pub fn bytes(&self, at: Position) -> Option<&[u8]> {
+        self.get(at).map(|key| key.data())
     }
 }
 

@@ -11,7 +11,7 @@ use trace::{Batch, Read, Snapshot, Updates};
 use super::history::Histories;
 use super::keys::{Groups, Whole, continues};
 use super::outputs::Outputs;
-use super::{concatenate, top};
+use super::{concatenate, pick, top};
 use crate::fault::Result;
 use crate::plan::Reducer;
 use crate::probed::Probed;
@@ -66,7 +66,8 @@ pub(super) async fn reduce(
     match reducer {
         Reducer::Top(top) => top::reduce(top, histories, span, out).await,
         Reducer::Concatenate(_) => concatenate::reduce(histories, span, out).await,
-        Reducer::Accumulate(_) | Reducer::Tally | Reducer::Distinct | Reducer::Positive => {
+        Reducer::Pick(_, picks) => pick::reduce(picks, histories, span, out).await,
+        Reducer::Accumulate(_) | Reducer::Tally | Reducer::Distinct | Reducer::Positive | Reducer::Window(_) => {
             unreachable!("{reducer:?} replays no key")
         }
     }

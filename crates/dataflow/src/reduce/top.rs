@@ -21,7 +21,7 @@ use crate::plan::Top;
 use crate::span::Span;
 
 /// A count can stand for more rows than any node holds. A key may have so many numbered copies, beyond one of each row.
-const MAX_NUMBERED_COPIES: u128 = 1 << 22;
+pub(super) const MAX_NUMBERED_COPIES: u128 = 1 << 22;
 
 pub(super) async fn reduce(top: &Top, histories: Histories, span: Span, out: &mut Outputs) -> Result<()> {
     let Histories { portions, mut rows, keys } = histories;
@@ -47,8 +47,8 @@ pub(super) async fn reduce(top: &Top, histories: Histories, span: Span, out: &mu
 
 /// How many ranks come before each of a key's rows.
 #[derive(Default)]
-struct Ranks {
-    copies: PrefixSums,
+pub(super) struct Ranks {
+    pub copies: PrefixSums,
     /// For each row, the rows that share its rank. Row numbers have no ties, and this is then empty.
     ties: Vec<Range<u32>>,
     /// For dense ranks, 1 at the first row of each tie that has any copies.
@@ -56,7 +56,7 @@ struct Ranks {
 }
 
 impl Ranks {
-    async fn reset(&mut self, ranking: Ranking, rows: &[Row], tie_keys: &TieKeys, meter: &mut Meter) {
+    pub async fn reset(&mut self, ranking: Ranking, rows: &[Row], tie_keys: &TieKeys, meter: &mut Meter) {
         self.copies.reset(rows.len(), meter).await;
         if ranking == Ranking::DenseRank {
             self.dense.get_or_insert_default().reset(rows.len(), meter).await;
@@ -79,12 +79,12 @@ impl Ranks {
     }
 
     #[inline]
-    fn tie(&self, row: usize) -> Range<usize> {
+    pub fn tie(&self, row: usize) -> Range<usize> {
         self.ties.get(row).map_or(row..row + 1, |tie| tie.start as usize..tie.end as usize)
     }
 
     #[inline]
-    fn add(&mut self, Change { row, gain }: Change) {
+    pub fn add(&mut self, Change { row, gain }: Change) {
         let tie = self.tie(row);
         self.copies.add(row, gain.into());
         if let Some(dense) = &mut self.dense {
@@ -94,7 +94,7 @@ impl Ranks {
         }
     }
 
-    fn sums(&self) -> &PrefixSums {
+    pub fn sums(&self) -> &PrefixSums {
         self.dense.as_ref().unwrap_or(&self.copies)
     }
 
@@ -271,6 +271,6 @@ fn without(ranks: Range<u128>, part: &Range<u128>) -> impl Iterator<Item = u128>
     (ranks.start..part.start).chain(part.end..ranks.end)
 }
 
-fn too_many_copies() -> Fault {
+pub(super) fn too_many_copies() -> Fault {
     Fault(format!("numbering overflows: over {MAX_NUMBERED_COPIES} of the rows are copies of others; retract some"))
 }

@@ -1,4 +1,4 @@
-//! Aggregates. All but `string_agg`, and those that [collect](super::collect) by it, are said in terms of four: `count`, `sum`, `min` and `max`.
+//! Aggregates. All but `string_agg`, those that [collect](super::collect) by it, and [percentiles](super::percentile) are said in terms of four: `count`, `sum`, `min` and `max`.
 //!
 //! `FILTER` makes the argument NULL, which all four pass over. An average is a sum over a count, `bool_and` asks
 //! whether anything false was counted, and a variance comes from sums of values and of their squares.
@@ -11,6 +11,7 @@ use super::call::CallClauses;
 use super::collect::{COLLECTING, Collection};
 use super::function::{arguments, borrowed, no_function};
 use super::numeric::on_numerics;
+use super::percentile::{ORDERED_SET, OrderedSet};
 use super::select::sort_keys;
 use super::{Binder, refuse, syntax};
 use crate::kernel::{Arithmetic, FLOAT_PIECES, Kernel, OnNumerics, Spread};
@@ -23,7 +24,7 @@ const SPREADS: [&str; 6] = ["variance", "var_samp", "var_pop", "stddev", "stddev
 
 pub fn is_aggregate(name: &str) -> bool {
     let plain = ["count", "sum", "avg", "min", "max", "bool_and", "bool_or", "every", "any_value", "string_agg"];
-    plain.contains(&name) || COLLECTING.contains(&name) || SPREADS.contains(&name)
+    plain.contains(&name) || COLLECTING.contains(&name) || SPREADS.contains(&name) || ORDERED_SET.contains(&name)
 }
 
 /// A call of an aggregate, with its arguments bound and its `FILTER` applied to them.
@@ -33,6 +34,7 @@ pub struct Call {
     order: Vec<(Scalar, Direction)>,
     edition: Edition,
     collection: Option<Collection>,
+    ordered_set: Option<OrderedSet>,
 }
 
 /// Gives the column that holds an aggregate of the given type.
@@ -66,14 +68,17 @@ impl Binder<'_> {
             call.order = scope.order.iter().map(|(key, direction)| (key.scalar(), *direction)).collect();
         }
         grouping.subqueries.extend(subqueries);
-        call.expand(name, &mut |aggregate, data_type| {
+        let compute = &mut |aggregate: Aggregate, data_type| {
             if let Some((column, _)) = grouping.aggregates.iter().find(|(_, known)| *known == aggregate) {
                 return Ok(column.scalar());
             }
             let column = self.ids.column(&aggregate.to_string(), data_type);
             grouping.aggregates.push((column.clone(), aggregate));
             Ok(column.scalar())
-        })
+        };
+        let Some(set) = &call.ordered_set else { return call.expand(name, compute) };
+        let mut results = set.expand(name, &call.args[0], compute)?;
+        if set.is_array { self.array_of(results) } else { Ok(results.remove(0)) }
     }
 
     /// A text that is never NULL, and is equal for two rows only if they are not distinct.
@@ -93,10 +98,16 @@ impl Binder<'_> {
 
     pub(super) fn aggregate_call(&mut self, clauses: &CallClauses) -> Result<Call> {
         use ast::{FunctionArg::Unnamed, FunctionArgExpr};
-        let CallClauses { ref name, args, distinct, order_by, filter, over: _ } = *clauses;
+        let CallClauses { ref name, args, distinct, order_by, within_group: _, filter, over: _ } = *clauses;
         let earlier = self.scope().subqueries.len();
         let is_row = matches!(args, [only] if self.is_whole_row(only));
+        let mut ordered_set = None;
         let mut args = match args {
+            _ if ORDERED_SET.contains(&name.as_str()) => {
+                let (set, value) = self.ordered_set(clauses)?;
+                ordered_set = Some(set);
+                vec![value]
+            }
             [] => return Err(no_function(name, &[])),
             args if name.contains("json") => {
                 let decided = |arg| self.value_or_row(arg).and_then(|value| self.decide(value, &SqlType::Text));
@@ -145,16 +156,16 @@ impl Binder<'_> {
             }
         }
         let sortable = |(key, direction)| (if distinct { key } else { build::sortable(key) }, direction);
-        Ok(Call { args, distinct, order: order.into_iter().map(sortable).collect(), edition: self.edition, collection })
+        Ok(Call { args, distinct, order: order.into_iter().map(sortable).collect(), edition: self.edition, collection, ordered_set })
     }
 }
 
 impl Call {
     /// The call's value, as an expression of the aggregates that it asks `compute` for.
     pub fn expand(self, name: &str, compute: &mut Compute) -> Result<Scalar> {
-        let Self { args, distinct, order, edition, collection } = self;
+        let Self { args, distinct, order, edition, collection, ordered_set } = self;
         if let Some(collection) = collection {
-            let texts = Self { args, distinct, order, edition, collection: None }.expand("string_agg", compute)?;
+            let texts = Self { args, distinct, order, edition, collection: None, ordered_set }.expand("string_agg", compute)?;
             return Ok(collection.of(texts));
         }
         let mut parts = Parts { distinct, compute };
@@ -168,7 +179,7 @@ impl Call {
                     && (matches!(name, "sum" | "avg") || SPREADS.contains(&name)) =>
             {
                 let args = vec![build::cast(real.clone(), &SqlType::Float64)];
-                let double = Self { args, distinct, order, edition, collection }.expand(name, compute)?;
+                let double = Self { args, distinct, order, edition, collection, ordered_set }.expand(name, compute)?;
                 Ok(if name == "sum" { build::cast(double, &SqlType::Float32) } else { double })
             }
             ("sum", [value]) if value.data_type() == SqlType::Numeric => parts.sum_of_numerics(value),
@@ -187,8 +198,8 @@ impl Call {
             }
             ("sum", [value]) => parts.sum(value),
             ("avg", [value]) => parts.average(value),
-            ("min" | "any_value", [value]) => parts.extreme(Aggregator::Min, value),
-            ("max", [value]) => parts.extreme(Aggregator::Max, value),
+            ("min" | "any_value", [value]) => in_order(Aggregator::Min, value, parts.compute),
+            ("max", [value]) => in_order(Aggregator::Max, value, parts.compute),
             ("bool_and" | "every" | "bool_or", [value]) if value.data_type() == SqlType::Boolean => {
                 parts.distinct = false;
                 parts.connect(value, name == "bool_or")
@@ -211,6 +222,21 @@ impl Call {
             _ => Err(no_function(name, &args)),
         }
     }
+}
+
+/// An aggregate that chooses a value by SQL's order. DataFusion's extremes of floats depend on where a NaN comes among them, so
+/// floats are compared as ordinals.
+pub(super) fn in_order(function: Aggregator, value: &Scalar, compute: &mut Compute) -> Result<Scalar> {
+    let own = value.data_type();
+    if own.is_floating() {
+        let chosen = compute(Aggregate::of(function, vec![build::ordinal(value.clone())]), SqlType::Int64)?;
+        return Ok(build::of_ordinal(chosen, &own));
+    }
+    if build::needs_sort_key(&own) {
+        let packed = build::packed(value.clone());
+        return Ok(build::unpacked(compute(Aggregate::of(function, vec![packed.clone()]), packed.data_type())?, &own));
+    }
+    compute(Aggregate::of(function, vec![value.clone()]), if own == SqlType::Varchar { SqlType::Text } else { own })
 }
 
 struct Parts<'a, 'b> {
@@ -253,23 +279,6 @@ impl Parts<'_, '_> {
         }
         let scale = Aggregate::of(Aggregator::Max, vec![on_numerics(OnNumerics::Scale, vec![value.clone()])]);
         Ok(on_numerics(OnNumerics::Round(Rounding::Nearest), vec![(self.compute)(scale, SqlType::Int32)?, sum]))
-    }
-
-    /// DataFusion's extremes of floats depend on where a NaN comes among them, so floats are compared as ordinals.
-    fn extreme(&mut self, function: Aggregator, value: &Scalar) -> Result<Scalar> {
-        self.distinct = false;
-        if value.data_type().is_floating() {
-            let extreme = self.of(function, vec![build::ordinal(value.clone())], SqlType::Int64)?;
-            return Ok(build::of_ordinal(extreme, &value.data_type()));
-        }
-        if build::needs_sort_key(&value.data_type()) {
-            let packed = build::packed(value.clone());
-            return self
-                .of(function, vec![packed.clone()], packed.data_type())
-                .map(|it| build::unpacked(it, &value.data_type()));
-        }
-        let result = Some(value.data_type()).filter(|own| *own != SqlType::Varchar).unwrap_or(SqlType::Text);
-        self.of(function, vec![value.clone()], result)
     }
 
     /// An exact average has from 12 to 16 places as there is room, and at least six more than its argument.

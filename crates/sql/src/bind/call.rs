@@ -9,6 +9,7 @@ pub struct CallClauses<'a> {
     pub args: &'a [ast::FunctionArg],
     pub distinct: bool,
     pub order_by: &'a [ast::OrderByExpr],
+    pub within_group: &'a [ast::OrderByExpr],
     pub filter: Option<&'a ast::Expr>,
     pub over: Option<&'a ast::WindowType>,
 }
@@ -17,8 +18,11 @@ impl<'a> CallClauses<'a> {
     pub fn of(call: &'a ast::Function) -> Result<Self> {
         let ast::Function { name, uses_odbc_syntax, parameters, args, filter, null_treatment, over, within_group } =
             call;
+        let name = function_name(name)?;
+        let is_ordered_set = super::percentile::ORDERED_SET.contains(&name.as_str());
         refuse(&[
-            (!within_group.is_empty(), "WITHIN GROUP"),
+            (!within_group.is_empty() && !is_ordered_set, "WITHIN GROUP, other than for a percentile or a mode,"),
+            (over.is_some() && is_ordered_set, "a percentile or a mode over a window"),
             (null_treatment.is_some(), "IGNORE NULLS"),
             (*uses_odbc_syntax, "{fn ...}"),
             (*parameters != ast::FunctionArguments::None, "a second list of arguments"),
@@ -36,10 +40,11 @@ impl<'a> CallClauses<'a> {
             _ => return Err(Error::unsupported(call)),
         };
         Ok(Self {
-            name: function_name(name)?,
+            name,
             args,
             distinct,
             order_by,
+            within_group,
             filter: filter.as_deref(),
             over: over.as_ref(),
         })
@@ -47,7 +52,7 @@ impl<'a> CallClauses<'a> {
 
     /// The arguments of a function that is no aggregate, and so may have none of an aggregate's clauses.
     pub fn plain_args(&self) -> Result<&'a [ast::FunctionArg]> {
-        let Self { name, args, distinct, order_by, filter, over } = self;
+        let Self { name, args, distinct, order_by, within_group: _, filter, over } = self;
         let clauses = [(*distinct, "DISTINCT"), (!order_by.is_empty(), "ORDER BY"), (filter.is_some(), "FILTER")];
         let Some((_, clause)) = clauses.iter().find(|(present, _)| *present) else { return Ok(args) };
         refuse(&[(over.is_some(), &format!("{clause} with the window function {name}()"))])?;

@@ -85,9 +85,17 @@ impl Binder<'_> {
                 Ok(add(self, computation, aggregate.args, data_type))
             })?,
             _ => {
-                let (function, args, data_type) = self.window_function(name, call.plain_args()?)?;
+                let (function, mut args, data_type) = self.window_function(name, call.plain_args()?)?;
                 let result = if name == "ntile" { SqlType::Int32 } else { data_type.clone() };
-                build::cast(add(self, Computation::Function(function), args, data_type), &result)
+                // DataFusion takes only a constant as the default.
+                let default = (args.len() == 3).then(|| args.pop_if(|default| default.as_literal().is_none())).flatten();
+                let otherwise = default.map(|default| {
+                    let args = vec![build::boolean(true), args[1].clone()];
+                    let has_row = add(self, Computation::Function(function.clone()), args, SqlType::Boolean);
+                    (build::is_null(has_row), default)
+                });
+                let value = build::cast(add(self, Computation::Function(function), args, data_type), &result);
+                if otherwise.is_some() { build::case(otherwise, value) } else { value }
             }
         };
         self.scope().windows = Some(windows);
@@ -106,7 +114,16 @@ impl Binder<'_> {
                 let both = self.unify(name, vec![value.clone(), otherwise.clone()])?;
                 (*value, *otherwise) = (both[0].clone(), both[1].clone());
             }
-            [count] if name == "ntile" => *count = self.decide(count.clone(), &SqlType::Int32)?,
+            [count] if name == "ntile" => {
+                *count = self.decide(count.clone(), &SqlType::Int32)?;
+                match build::cast(count.clone(), &SqlType::Int64).as_literal() {
+                    Some(ScalarValue::Int64(None)) => return Err(Error::unsupported("ntile() of NULL")),
+                    Some(ScalarValue::Int64(Some(..=0))) => {
+                        return Err(Error::new(SqlState::new(b"22014"), "argument of ntile must be greater than zero"));
+                    }
+                    _ => {}
+                }
+            }
             [value, ..] => *value = self.decide(value.clone(), &SqlType::Text)?,
             [] => {}
         }
@@ -122,8 +139,8 @@ impl Binder<'_> {
                 _ => {}
             }
         }
-        let constant = args.iter().skip(usize::from(name != "ntile")).all(|arg| arg.columns().is_empty());
-        refuse(&[(!constant, &format!("{name}() with an offset or a default that is not constant"))])?;
+        let constant = args.get(usize::from(name != "ntile")).is_none_or(|arg| arg.columns().is_empty());
+        refuse(&[(!constant, &format!("{name}() with an offset or a count that is not constant"))])?;
         let udwf = all_default_window_functions().into_iter().find(|udwf| udwf.name() == name);
         let udwf = udwf.ok_or_else(|| no_function(name, &args))?;
         let fields: Vec<_> = args.iter().map(|arg| arg.data_type().field("").into()).collect();
@@ -187,7 +204,11 @@ impl Binder<'_> {
     ///
     /// Functions whose windows sort alike must see tied rows in one order, though each sorts them anew. So the rows are
     /// numbered once, and those functions break ties by that number.
-    pub(super) fn add_windows(&mut self, mut tree: Tree, windows: Vec<Windowed>, given_order: &Order) -> Tree {
+    pub(super) fn add_windows(&mut self, mut tree: Tree, mut windows: Vec<Windowed>, given_order: &Order) -> Tree {
+        // A view computes windows together if they follow one another and have the same columns as keys.
+        let overs = Vec::from_iter(windows.iter().map(|window| window.over.clone()));
+        windows.sort_by_cached_key(|window| overs.iter().rposition(|over| over.sorts_like(&window.over)));
+        let mut keys = Vec::new();
         let mut numbers: Vec<(Over, Column)> = Vec::new();
         let mut windows = windows.into_iter();
         while let Some(window) = windows.next() {
@@ -203,23 +224,25 @@ impl Binder<'_> {
                     let computation = Computation::Rank(Ranking::RowNumber);
                     let over = window.over.clone();
                     let numbering = Windowed { column: number.clone(), computation, args: Vec::new(), over };
-                    tree = self.add_window(tree, numbering, ties);
+                    tree = self.add_window(tree, numbering, ties, &mut keys);
                     ties = by(&number);
                 }
                 numbers.push((window.over.clone(), number));
             }
-            tree = self.add_window(tree, window, ties);
+            tree = self.add_window(tree, window, ties, &mut keys);
         }
         tree
     }
 
-    fn add_window(&mut self, tree: Tree, window: Windowed, ties: Order) -> Tree {
+    /// `keys` are those that earlier windows have computed.
+    fn add_window(&mut self, tree: Tree, window: Windowed, ties: Order, keys: &mut Vec<(Column, Scalar)>) -> Tree {
         let Windowed { column, computation, args, over } = window;
-        let (available, mut computed) = (tree.columns(), Vec::new());
-        let mut column_for = |key: Scalar| self.column_for(key.clone(), &key.to_string(), &available, &mut computed);
+        let available = tree.columns();
+        let earlier_keys = keys.len();
+        let mut column_for = |key: Scalar| self.column_for(key.clone(), &key.to_string(), &available, keys);
         let partition = over.partition.into_iter().map(&mut column_for).collect();
         let mut order: Order = over.order.into_iter().map(|(key, direction)| (column_for(key), direction)).collect();
-        let input = Box::new(tree.map(computed));
+        let input = Box::new(tree.map(keys[earlier_keys..].to_vec()));
         match computation {
             Computation::Rank(ranking) => {
                 order.extend(ties.into_iter().filter(|_| ranking == Ranking::RowNumber));

@@ -26,6 +26,8 @@ pub enum Limit {
     CharacterCode,
     /// A date or a timestamp that is not infinite.
     Finite,
+    /// How many sums did not fit their type, which is none.
+    Overflows,
 }
 
 impl Limit {
@@ -47,6 +49,7 @@ impl Limit {
             Self::Calendar => civil(amount).is_ok(),
             Self::CharacterCode => amount > 0,
             Self::Finite => true,
+            Self::Overflows => amount == 0,
         };
         if ends.into_iter().flatten().all(is_within) { Ok(()) } else { Err(self.error()) }
     }
@@ -65,6 +68,7 @@ impl Limit {
             Self::Finite => {
                 (SqlState::DATETIME_OVERFLOW, "an infinite date or timestamp is no number of days or seconds away")
             }
+            Self::Overflows => (SqlState::new(b"22003"), "numeric overflow: a sum is out of range for its type"),
             Self::CharacterCode => (SqlState::LIMIT_EXCEEDED, "a character's number must be above zero"),
         };
         Error::new(sqlstate, message)

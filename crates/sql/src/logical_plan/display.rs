@@ -59,6 +59,8 @@ impl Aggregator {
             Self::Sum => "sum",
             Self::Min => "min",
             Self::Max => "max",
+            Self::Pick { pick: dataflow::Pick::Commonest, .. } => "mode",
+            Self::Pick { .. } => "percentile",
             Self::Other(udaf, _) => udaf.name(),
         }
     }

@@ -51,6 +51,7 @@ impl Maintainer<'_> {
         let is_extreme = |(_, each): &Wanted| matches!(each.function, Aggregator::Min | Aggregator::Max);
         let (extremes, mut rest): (Vec<Wanted>, Vec<Wanted>) = aggregates.iter().partition(|each| is_extreme(each));
         let texts = Vec::from_iter(rest.extract_if(.., |(_, each)| matches!(each.function, Aggregator::Other(..))));
+        let mut picks = Vec::from_iter(rest.extract_if(.., |(_, each)| matches!(each.function, Aggregator::Pick { .. })));
         let (distinct, plain): (Vec<Wanted>, Vec<Wanted>) = rest.into_iter().partition(|(_, each)| each.distinct);
         // This part is always there, since its count decides whether a group has a row.
         let counts = self.accumulate(rows, keys, &plain)?;
@@ -65,6 +66,9 @@ impl Maintainer<'_> {
         }
         for wanted in texts {
             parts.push(self.concatenate(rows, keys, wanted)?);
+        }
+        while !picks.is_empty() {
+            parts.push(self.pick(rows, keys, &mut picks)?);
         }
         for sources in summands.chunks(MAX_SUMMANDS) {
             parts.push(self.add_up(sources)?);
@@ -178,6 +182,25 @@ impl Maintainer<'_> {
         let checked = vec![texts.at(keys.len() + 1), texts.at(keys.len())];
         texts.defined.insert(column.clone(), build::kernel(Kernel::Within(Limit::TextBytes), checked, SqlType::Text));
         Ok(texts)
+    }
+
+    /// Takes from `wanted` the percentiles and modes that sort as the first does. A change reads all of its group's distinct values.
+    fn pick(&mut self, rows: &Rows, keys: &[Scalar], wanted: &mut Vec<Wanted>) -> Result<Rows> {
+        let first = &wanted[0].1;
+        let descending = matches!(first.function, Aggregator::Pick { is_descending: true, .. });
+        let mut columns = Vec::new();
+        let mut picks = Vec::new();
+        wanted.retain(|(column, each)| match each.function {
+            Aggregator::Pick { pick, is_descending } if is_descending == descending && each.args == first.args => {
+                columns.push(column);
+                picks.push(pick);
+                false
+            }
+            _ => true,
+        });
+        let reducer = Reducer::Pick(ColumnOrder { column: 0, descending, nulls_first: false }, picks);
+        let id = self.plan.derive(rows.flow(&[keys, &first.args].concat())?, keys.len(), Some(reducer))?;
+        Ok(Rows::stored(self.plan, id)?.naming(columns.into_iter().zip(keys.len()..)))
     }
 
     /// What `top` keeps of `flow`, whose first columns are `keys`. None of its columns is named yet.

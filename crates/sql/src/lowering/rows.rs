@@ -57,7 +57,7 @@ impl Rows {
         let unique = match &arrangement.origin {
             Origin::Upsert
             | Origin::Derived {
-                reducer: Some(Reducer::Accumulate(_) | Reducer::Tally | Reducer::Concatenate(_)),
+                reducer: Some(Reducer::Accumulate(_) | Reducer::Tally | Reducer::Concatenate(_) | Reducer::Pick(..)),
                 ..
             } => true,
             Origin::Derived { reducer: Some(Reducer::Distinct), .. } => arrangement.schema.value().is_empty(),

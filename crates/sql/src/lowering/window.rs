@@ -1,11 +1,8 @@
 //! Aggregates over whole partitions, as a join of the rows with their groups.
-//!
-//! Other window functions are refused. One row can change any number of their values, or just one, and no operator
-//! here could tell which without reading the whole partition.
 
 use super::join::{Condition, scalars};
 use super::rows::Rows;
-use super::{Maintainer, unmaintainable};
+use super::Maintainer;
 use crate::Result;
 use crate::logical_plan::{Aggregate, JoinKey, Tree, WindowFunction, with_used};
 use crate::scalar::Columns;
@@ -15,20 +12,12 @@ impl Maintainer<'_> {
     pub(super) fn windows(&mut self, mut tree: &Tree, needed: &Columns) -> Result<Rows> {
         let (mut partition, mut aggregates) = (None, Vec::new());
         while let Tree::Window { input, column, window } = tree
+            && let WindowFunction::Aggregate(function) = &window.function
+            && window.aggregates_whole_partition()
             && *partition.get_or_insert(&window.partition) == &window.partition
         {
-            let whole = window.frame.start_bound.is_unbounded() && window.frame.end_bound.is_unbounded();
-            match &window.function {
-                _ if !needed.contains(column) => {}
-                WindowFunction::Aggregate(function) if whole => {
-                    aggregates.push((column.clone(), Aggregate::of(function.clone(), window.args.clone())));
-                }
-                other => {
-                    let hint =
-                        "A view may use row_number(), rank(), dense_rank(), and aggregates over a whole partition.";
-                    return Err(unmaintainable(format!("the window function {}() with this frame", other.name()))
-                        .with_hint(hint));
-                }
+            if needed.contains(column) {
+                aggregates.push((column.clone(), Aggregate::of(function.clone(), window.args.clone())));
             }
             tree = input;
         }

@@ -424,7 +424,7 @@ impl<'a> Executor<'a> {
             }
         };
         (
-            if exact { exact_sum::udaf(&args[0].data_type(), result) } else { udaf(function) },
+            if exact { exact_sum::udaf(&args[0].data_type(), result) } else { udaf(function, result) },
             args.iter().map(argument).collect(),
         )
     }
@@ -591,12 +591,13 @@ fn sort_expr(key: Expr, direction: Direction) -> SortExpr {
     key.sort(!direction.descending, direction.nulls_first)
 }
 
-fn udaf(function: &Aggregator) -> Arc<AggregateUDF> {
+fn udaf(function: &Aggregator, result: &SqlType) -> Arc<AggregateUDF> {
     match function {
         Aggregator::Count => count_udaf(),
         Aggregator::Sum => sum_udaf(),
         Aggregator::Min => min_max::min_udaf(),
         Aggregator::Max => min_max::max_udaf(),
+        Aggregator::Pick { pick, is_descending } => super::pick::udaf(*pick, *is_descending, result.arrow()),
         Aggregator::Other(udaf, _) => udaf.clone(),
     }
 }
