@@ -20,6 +20,11 @@ IN_DUCKDB = {
     r"\(regexp_match\((.*?')\)\)\[2\]": r"if(regexp_matches(\1), regexp_extract(\1, 2), NULL)",
     r"TUMBLE\((\w+), date_time, (.*?)\)": r"(SELECT *, time_bucket(\2, date_time) AS window_start, window_start + \2 AS window_end FROM \1)",
     r"HOP\(bid, date_time, (.*?), .*?\)": r"(SELECT *, time_bucket(\1, date_time) - n * \1 AS window_start FROM bid, range(5) r (n))",
+    r"SESSION\(bid, date_time, (.*?), bidder\)": r"""(
+        SELECT bidder, min(date_time) OVER s AS window_start, max(date_time) OVER s + \1 AS window_end FROM (
+            SELECT *, count(*) FILTER (date_time > previous + \1) OVER (PARTITION BY bidder ORDER BY date_time) AS gaps FROM (
+                SELECT bidder, date_time, lag(date_time) OVER (PARTITION BY bidder ORDER BY date_time) AS previous FROM bid))
+        WINDOW s AS (PARTITION BY bidder, gaps))""",
 }  # fmt: skip
 
 

@@ -61,6 +61,10 @@ WHERE n <= 1
 SELECT auction, bidder, price, date_time, extra, to_char(date_time, 'YYYY-MM-DD') AS day, to_char(date_time, 'HH24:MI') AS at
 FROM bid
 
+-- q11: user sessions
+SELECT bidder, count(*) AS bids, window_start, window_end FROM SESSION(bid, date_time, INTERVAL '10' SECOND, bidder)
+GROUP BY bidder, window_start, window_end
+
 -- q13: join with a side input
 SELECT auction, bidder, price, date_time, side.value FROM bid
 JOIN (SELECT n AS key, n::text AS value FROM generate_series(0, 9999) s (n)) side ON mod(auction, 10000) = side.key

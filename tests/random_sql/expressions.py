@@ -90,6 +90,17 @@ class Draw:
                 except MayFail:
                     continue
 
+    def _ordered_set(self, value):
+        fraction = self.pick(["0", "0.25", "0.5", "0.5", "0.9", "1", "1 / 3::float8"])
+        only = optional(" FILTER (WHERE {0})", self.operation(BOOL)) if self.chance.random() < 0.2 else NOTHING
+        within, parts = f" WITHIN GROUP (ORDER BY {{0}}{self.pick(['', '', ' DESC', ' NULLS FIRST'])}){{1}}", (value, only)
+        if value.sort in (INT, TEXT) and self.chance.random() < 0.2:
+            return Node(f"{value.sort}[]", f"percentile_disc(ARRAY[{fraction}, NULL, 0.7])" + within, parts)
+        if value.sort in [*NUMBERS, DURATION] and value.size < math.inf and self.chance.random() < 0.5:
+            facts = {} if value.sort == DURATION else {"size": value.size, "scale": INEXACT}
+            return Node(DOUBLE if facts else DURATION, f"percentile_cont({fraction})" + within, parts, **facts)
+        return one_of(value.sort, self.pick(["mode()", f"percentile_disc({fraction})"]) + within, parts, [value])
+
     def _aggregate(self, value, over):
         type = value.sort
         names = ["count", "count(*)"] + (["bool_and", "bool_or", "every"] if type == BOOL else ["min", "max"])
@@ -108,6 +119,8 @@ class Draw:
             arguments = self.pick(["{0} ORDER BY {0}", "{0} ORDER BY {0} DESC NULLS LAST"] + ["DISTINCT {0}"] * (type != INTS))
             only = optional(" FILTER (WHERE {0})", self.operation(BOOL)) if self.chance.random() < 0.2 else NOTHING
             return Node(result, f"{name}({arguments}){{1}}", (value, only))
+        if over is NOTHING and self.chance.random() < 0.12:
+            return self._ordered_set(value)
         name = self.pick(names)
         distinct = optional("DISTINCT ") if over is NOTHING and self.chance.random() < 0.2 else NOTHING
         only = optional(" FILTER (WHERE {0})", self.operation(BOOL)) if self.chance.random() < 0.2 else NOTHING

@@ -4,11 +4,12 @@ import contextlib
 import itertools
 from dataclasses import dataclass, replace
 
-from . import structure
+from . import frames, structure
 from .expressions import MOST_ROWS, Draw
 from .operations import COMPARISONS, MayFail, narrower, one_of
 from .syntax import NOTHING, Node, clause, listed, optional
 from .values import BIG, BOOL, DECIMAL, INT, INTEGERS, INTS, JSONB, TEXT, TEXTS, TIMES, TIMESTAMP, family, quoted
+from .values import DATE, EXACT, TIMESTAMPTZ
 
 DIRECTIONS = ["", "", " DESC", " DESC", " NULLS FIRST", " DESC NULLS LAST"]
 # No value is near the present, so it does not matter that the engines ask at different times.
@@ -21,6 +22,10 @@ FUNCTIONS_OF_ROWS = [
     ("unnest({0}, ARRAY[1, 2])", TEXTS, [TEXT, INT]),
     ("jsonb_array_elements({0} || '[]')", JSONB, [JSONB]),
     ("jsonb_each_text(CASE WHEN jsonb_typeof({0}) = 'object' THEN {0} END)", JSONB, [TEXT, TEXT]),
+    ("generate_series({0} % 4, 2)", INT, [INT]),
+    ("generate_series({0} % 3, -1.0, -0.75)", INT, [EXACT]),
+    ("generate_series({0}, {0} + INTERVAL '70 days', '1 month')", TIMESTAMP, [TIMESTAMP]),
+    ("generate_series({0} + 1, {0}, '-12 hours')", DATE, [TIMESTAMPTZ]),
 ]
 
 
@@ -60,6 +65,8 @@ class Queries:
             return self.failing()
         if self.odds(0.14):
             return self.chance.choice(structure.WHOLE_QUERIES)(self, Context(self.chance.choice([0, 0, 1])))
+        if self.odds(0.08):
+            return self.windowed(Context(self.chance.choice([0, 0, 1])))[0]
         if self.odds(0.15):
             source, columns = self.table()
             draw = Draw(self.chance, columns, self.chance.randint(1, 3))
@@ -331,8 +338,10 @@ class Queries:
             return self.constant_rows()
         if self.odds(0.04):
             return self.guarded()
-        if self.odds(0.02) and (timed := [t for t in self.tables if any(c.name == "ts" for c in t.columns)]):
-            return self.hopping(self.chance.choice(timed))
+        if self.odds(0.04) and (timed := [t for t in self.tables if any(c.name == "ts" for c in t.columns)]):
+            return self.chance.choice([self.hopping, self.in_sessions])(self.chance.choice(timed))
+        if self.odds(0.06):
+            return self.aliased("({0})", *self.windowed(context))
         if context.depth <= 0 or self.odds(0.5):
             return self.table()
         if self.odds(0.2):
@@ -381,6 +390,27 @@ class Queries:
         rows = clause(ours, reference=f"(SELECT * FROM {table.name} , {start})")
         columns = [c.domain.node(c.name) for c in table.columns]
         return self.aliased("{0}", rows, [*columns, Node(TIMESTAMP, "window_start")])
+
+    def in_sessions(self, table):
+        columns = [c.domain.node(c.name) for c in table.columns]
+        ends = [Node(TIMESTAMP, "window_start"), Node(TIMESTAMP, "window_end")]
+        return self.aliased("{0}", frames.sessions(self.chance, table), columns + ends)
+
+    def windowed(self, context):
+        """The rows of a table or a query, with some window functions."""
+        if context.depth > 0 and self.odds(0.5):
+            inner, columns = self.query(context.deeper())
+        else:
+            table = self.chance.choice(self.tables)
+            some = self.chance.sample(table.columns, self.chance.randint(1, min(len(table.columns), 4)))
+            inner = Node("query", f"SELECT {', '.join(c.name for c in some)} FROM {table.name} ")
+            columns = [c.domain.node(c.name) for c in some]
+        source, _ = self.aliased("({0})", inner, columns)
+        keys = self.chance.sample(columns, min(len(columns), self.chance.choice([0, 0, 1])))
+        partition = clause("PARTITION BY {0} ", listed(optional(key.text) for key in keys)) if keys else NOTHING
+        orders = self.order(columns), self.order([self.chance.choice(columns)])
+        items, made = self.items(frames.calls(self.chance, columns, partition, *orders))
+        return Node("query", "SELECT *, {0} FROM {1}", (items, source)), columns + made
 
     def constant_rows(self):
         alias, name = self.name("a"), self.name("c")

@@ -120,7 +120,7 @@ def make(seed, queries):
         if chance.random() < 0.06:
             query, way = maker.lookup(), chance.choice(["select", "follow"])
         elif chance.random() < 0.06:
-            query, way = frames.query(chance, chance.choice(tables[is_large:])), "select"
+            query, way = frames.query(chance, chance.choice(tables[is_large:])), chance.choice([*ways, *["select"] * 8])
         else:
             query, way = maker.any(), chance.choice(ways)
         way = "select" if any(call in query.sql() for call in ONLY_ONCE) else way

@@ -9,7 +9,7 @@ from .syntax import NOTHING, Node, clause, listed, optional
 from .values import BIG, BOOL, INT, INTEGERS, TEXT, literal
 
 # A view can't have these.
-ONLY_ONCE = ("random()", "first_value(")
+ONLY_ONCE = ("random()",)
 
 
 def agreeing(queries, context):

@@ -397,7 +397,9 @@ impl Reducer {
     /// The order in which it keeps each key's input, if it needs one.
     pub(crate) fn input_order(&self) -> Option<&[ColumnOrder]> {
         match self {
-            Reducer::Top(Top { order, .. }) | Reducer::Concatenate(order) | Reducer::Window(Window { order, .. }) => Some(order),
+            Reducer::Top(Top { order, .. }) | Reducer::Concatenate(order) | Reducer::Window(Window { order, .. }) => {
+                Some(order)
+            }
             Reducer::Pick(order, _) => Some(std::slice::from_ref(order)),
             Reducer::Accumulate(_) | Reducer::Tally | Reducer::Distinct | Reducer::Positive => None,
         }
@@ -427,7 +429,7 @@ impl Reducer {
             Reducer::Tally if values.iter().any(|value| value.nullable) => Err(PlanError::new("NULL can't be tallied")),
             Reducer::Tally => Reducer::Accumulate(vec![DataType::Int64; values.len()]).output(values),
             Reducer::Distinct | Reducer::Positive => Ok(values.to_vec()),
-            Reducer::Concatenate(order) => {
+            Reducer::Concatenate(_) => {
                 if value(0)?.data_type != DataType::Utf8 || value(1)?.data_type != DataType::Utf8 {
                     return Err(PlanError::new("only texts can be concatenated"));
                 }
@@ -438,7 +440,8 @@ impl Reducer {
             Reducer::Pick(_, picks) => Ok(vec![Column::new(value(0)?.data_type, true); picks.len()]),
             Reducer::Window(window) => {
                 for column in window.bound_columns() {
-                    if window.peer_columns != 1 || value(column)?.data_type != value(window.order[0].column)?.data_type {
+                    if window.peer_columns != 1 || value(column)?.data_type != value(window.order[0].column)?.data_type
+                    {
                         return Err(PlanError::new("a frame's bound is not like the one column of its order"));
                     }
                 }

@@ -67,7 +67,10 @@ pub(crate) enum Method {
 impl Method {
     /// Whether one change can make it go through a key of any size.
     pub fn is_unbounded(&self) -> bool {
-        matches!(self, Method::Select(Reducer::Top(_) | Reducer::Concatenate(_) | Reducer::Pick(..) | Reducer::Window(_)))
+        matches!(
+            self,
+            Method::Select(Reducer::Top(_) | Reducer::Concatenate(_) | Reducer::Pick(..) | Reducer::Window(_))
+        )
     }
 }
 

@@ -73,7 +73,8 @@ impl Window {
 
     /// The columns that its bounds name.
     pub(crate) fn bound_columns(&self) -> impl Iterator<Item = usize> {
-        let columns = |bound| if let Bound::Value { column, envelope } = bound { Some([column, envelope]) } else { None };
+        let columns =
+            |bound| if let Bound::Value { column, envelope } = bound { Some([column, envelope]) } else { None };
         self.bounds().filter_map(columns).flatten()
     }
 }

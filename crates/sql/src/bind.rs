@@ -35,6 +35,7 @@ mod resolve;
 mod scope;
 mod select;
 mod sequence;
+mod session_window;
 mod set_function;
 mod subquery;
 mod table_function;

@@ -12,6 +12,7 @@ mod json;
 mod json_change;
 mod network;
 mod number;
+mod series;
 mod text;
 mod time;
 
@@ -31,7 +32,7 @@ use crate::kernel::array::Item;
 use crate::scalar::Scalar;
 
 /// Each section of the documents, and its functions. Of those with one name, the first that fits a call is taken.
-const SECTIONS: [(&str, &[Builtin]); 10] = [
+const SECTIONS: [(&str, &[Builtin]); 11] = [
     ("Choice", choice::FUNCTIONS),
     ("Numbers", number::FUNCTIONS),
     ("Patterns", text::PATTERNS),
@@ -41,6 +42,7 @@ const SECTIONS: [(&str, &[Builtin]); 10] = [
     ("Reading JSON", json::FUNCTIONS),
     ("Making and changing JSON", json_change::FUNCTIONS),
     ("Arrays", array::FUNCTIONS),
+    ("Series", series::FUNCTIONS),
     ("Network addresses", network::FUNCTIONS),
 ];
 

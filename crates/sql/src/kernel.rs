@@ -43,7 +43,7 @@ use serde::{Deserialize, Serialize};
 pub use arithmetic::Arithmetic;
 pub use bytes::{Encoding, OnBytes};
 pub use calendar::{MICROS_PER_DAY, Period};
-pub use convert::{STRICT, convert};
+pub use convert::{STRICT, convert, span_of};
 pub use datetime::CYCLE_DAYS;
 pub use function::Function;
 pub use grow::Fill;

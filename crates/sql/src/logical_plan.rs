@@ -150,7 +150,10 @@ pub enum Aggregator {
     Min,
     Max,
     /// One of the values that are not NULL, for a percentile or a mode.
-    Pick { pick: Pick, is_descending: bool },
+    Pick {
+        pick: Pick,
+        is_descending: bool,
+    },
     /// `string_agg`, which also makes arrays and JSON. Its last arguments are what it orders by, one for each direction.
     Other(Arc<AggregateUDF>, Vec<Direction>),
 }

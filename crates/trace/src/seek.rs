@@ -219,7 +219,8 @@ impl Seeker {
         let outwards = |order: Ordering| if towards == Towards::Start { order.reverse() } else { order };
         let lanes = schema.value_order();
         let mut remainders = std::mem::take(&mut cursor.remainders[towards as usize]);
-        let ends = remainders.iter().map(|each| (&each.loaded, each.index(quota.clamp(1, each.rows.len()) - 1, towards)));
+        let ends =
+            remainders.iter().map(|each| (&each.loaded, each.index(quota.clamp(1, each.rows.len()) - 1, towards)));
         let nearest = ends.min_by(|a, b| outwards(value_order::compare(schema, lanes, &a.0.row(a.1), &b.0.row(b.1))));
         let Some((last_chunk, last_row)) = nearest.map(|(chunk, row)| (chunk.clone(), row)) else { return Some(0) };
         let last = last_chunk.row(last_row);
@@ -227,7 +228,8 @@ impl Seeker {
             let mut pieces = Vec::new();
             for remainder in &mut remainders {
                 loop {
-                    let order = |distance| value_order::compare(schema, lanes, &remainder.row(distance, towards), &last);
+                    let order =
+                        |distance| value_order::compare(schema, lanes, &remainder.row(distance, towards), &last);
                     let count = gallop(0..remainder.rows.len(), quota, |distance| outwards(order(distance)).is_le());
                     pieces.push((remainder.loaded.clone(), remainder.take(count, towards)));
                     let has_passed_last = !remainder.rows.is_empty();

@@ -43,10 +43,12 @@ impl Pick {
 
 pub(super) async fn reduce(picks: &[Pick], histories: Histories, span: Span, out: &mut Outputs) -> Result<()> {
     let Histories { portions, mut rows, keys } = histories;
-    let is_null = |at: Position| portions.all[at.portion as usize].columns[portions.key_columns].is_null(at.update as usize);
+    let is_null =
+        |at: Position| portions.all[at.portion as usize].columns[portions.key_columns].is_null(at.update as usize);
     let mut replay = Replay::default();
     let mut copies = PrefixSums::default();
-    let mut picked = Picked { portions: &portions, span, chosen: Chosen::default(), columns: vec![Vec::new(); picks.len()] };
+    let mut picked =
+        Picked { portions: &portions, span, chosen: Chosen::default(), columns: vec![Vec::new(); picks.len()] };
     for key in keys {
         let rows = &mut rows[key];
         replay.reset(rows.len(), &mut out.meter).await;
@@ -76,7 +78,8 @@ pub(super) async fn reduce(picks: &[Pick], histories: Histories, span: Span, out
             }
             let count = copies.before(rows.len());
             let commonest = by_count.peek().map(|&(_, Reverse(row))| row);
-            let row_of = |pick: &Pick| (count > 0).then(|| pick.position(count).map(|at| copies.find(at)).or(commonest))?;
+            let row_of =
+                |pick: &Pick| (count > 0).then(|| pick.position(count).map(|at| copies.find(at)).or(commonest))?;
             let now = (count > 0 || has_nulls).then(|| Vec::from_iter(picks.iter().map(row_of)));
             if now != shown && Some(time) > span.lower {
                 for (answer, diff) in [(&shown, -1), (&now, 1)] {
@@ -109,7 +112,8 @@ impl Picked<'_> {
     async fn give(&mut self, out: &mut Outputs) -> Result<()> {
         let mut values = Vec::new();
         for column in self.columns.iter_mut().map(std::mem::take) {
-            let positions = Vec::from_iter(column.iter().zip(&self.chosen.positions).map(|(at, any)| at.unwrap_or(*any)));
+            let positions =
+                Vec::from_iter(column.iter().zip(&self.chosen.positions).map(|(at, any)| at.unwrap_or(*any)));
             let are_null = BooleanArray::from_iter(column.iter().map(|at| Some(at.is_none())));
             values.push(nullif(&self.portions.gather(self.portions.value_columns(), &positions)?[0], &are_null)?);
         }

@@ -202,9 +202,11 @@ impl WindowReducer<'_> {
             let carries = answerer.answer(rows, *start, cut, carries, out).await?;
             answerer.give(out).await?;
             let Some(cut) = cut else { break };
-            let changes_from = |first: usize| (first..rows.len()).filter(|&row| rows.has_changed(row, self.span)).count();
+            let changes_from =
+                |first: usize| (first..rows.len()).filter(|&row| rows.has_changed(row, self.span)).count();
             let has_carry_changed = carries.len() > 1;
-            let stride = if has_carry_changed { 4 * updates } else { JUMP_UPDATES * changes_from(start.first_answered) };
+            let stride =
+                if has_carry_changed { 4 * updates } else { JUMP_UPDATES * changes_from(start.first_answered) };
             let stride = stride.min(MAX_STRIDE);
             let must_go_on = has_carry_changed || changes_from(cut.first_read) > 0;
             drop_before(&mut stretch.portions, rows.first_update(cut.first_read));
@@ -307,7 +309,13 @@ async fn seek(seeker: &mut Seeker, targets: &Targets, target: usize, meter: &mut
 }
 
 /// Gathers some updates, and says how many. There are none only if the key has no more.
-async fn extend(seeker: &mut Seeker, cursor: &mut KeyCursor, towards: Towards, quota: usize, meter: &mut Meter) -> usize {
+async fn extend(
+    seeker: &mut Seeker,
+    cursor: &mut KeyCursor,
+    towards: Towards,
+    quota: usize,
+    meter: &mut Meter,
+) -> usize {
     let mut quota = quota.min(MAX_STRIDE);
     while !cursor.has_reached(towards) {
         let skipped_before = seeker.skipped_updates();

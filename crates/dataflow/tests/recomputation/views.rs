@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, Int64Array, RecordBatch};
 use arrow::datatypes::DataType;
+use dataflow::window::{Bound, Call, Function, Window};
 use dataflow::{Expression, Flow, Plan, PlanError, Ranking, Reducer, Top};
 use datafusion::logical_expr::Operator;
 use datafusion::physical_expr::expressions::{BinaryExpr, Column};
@@ -202,6 +203,26 @@ pub const VIEWS: &[View] = &[
         answer: |world| {
             let quotient = |row: &Row| row[0].zip(row[1]).map_or(Some(None), |(a, b)| a.checked_div(b).map(Some));
             Some(bag(world.latest.keys().map(|row| Some((vec![quotient(row)?], 1))).collect::<Option<Vec<_>>>()?))
+        },
+    },
+    View {
+        name: "a lag and a running count",
+        add: |plan| {
+            let lag = Call { function: Function::Last(1), start: Bound::Rows(-1), end: Bound::Rows(-1) };
+            let count = Call { function: Function::CountRows, start: Bound::Unbounded, end: Bound::Rows(0) };
+            let order = [0, 1].map(|column| ColumnOrder { column, descending: false, nulls_first: true }).into();
+            let window = Window { order, peer_columns: 0, calls: vec![lag, count] };
+            plan.derive(plan.get(FACTS)?.project([1, 0, 2])?, 1, Some(Reducer::Window(window)))
+        },
+        answer: |world| {
+            let mut answer = Bag::new();
+            for rows in groups(&positive(project(&world.facts, &[1, 0, 2])), 1).into_values() {
+                let mut previous = None;
+                for (row, count) in rows.into_iter().flat_map(|(row, count)| vec![row; count as usize]).zip(1..) {
+                    answer.insert([&row[..], &[std::mem::replace(&mut previous, row[2]), Some(count)]].concat(), 1);
+                }
+            }
+            Some(answer)
         },
     },
     View {

@@ -68,17 +68,14 @@ impl Binder<'_> {
             call.order = scope.order.iter().map(|(key, direction)| (key.scalar(), *direction)).collect();
         }
         grouping.subqueries.extend(subqueries);
-        let compute = &mut |aggregate: Aggregate, data_type| {
+        call.expand(name, &mut |aggregate, data_type| {
             if let Some((column, _)) = grouping.aggregates.iter().find(|(_, known)| *known == aggregate) {
                 return Ok(column.scalar());
             }
             let column = self.ids.column(&aggregate.to_string(), data_type);
             grouping.aggregates.push((column.clone(), aggregate));
             Ok(column.scalar())
-        };
-        let Some(set) = &call.ordered_set else { return call.expand(name, compute) };
-        let mut results = set.expand(name, &call.args[0], compute)?;
-        if set.is_array { self.array_of(results) } else { Ok(results.remove(0)) }
+        })
     }
 
     /// A text that is never NULL, and is equal for two rows only if they are not distinct.
@@ -156,7 +153,14 @@ impl Binder<'_> {
             }
         }
         let sortable = |(key, direction)| (if distinct { key } else { build::sortable(key) }, direction);
-        Ok(Call { args, distinct, order: order.into_iter().map(sortable).collect(), edition: self.edition, collection, ordered_set })
+        Ok(Call {
+            args,
+            distinct,
+            order: order.into_iter().map(sortable).collect(),
+            edition: self.edition,
+            collection,
+            ordered_set,
+        })
     }
 }
 
@@ -164,8 +168,12 @@ impl Call {
     /// The call's value, as an expression of the aggregates that it asks `compute` for.
     pub fn expand(self, name: &str, compute: &mut Compute) -> Result<Scalar> {
         let Self { args, distinct, order, edition, collection, ordered_set } = self;
+        if let Some(set) = ordered_set {
+            return set.expand(name, &args[0], compute);
+        }
         if let Some(collection) = collection {
-            let texts = Self { args, distinct, order, edition, collection: None, ordered_set }.expand("string_agg", compute)?;
+            let texts =
+                Self { args, distinct, order, edition, collection: None, ordered_set }.expand("string_agg", compute)?;
             return Ok(collection.of(texts));
         }
         let mut parts = Parts { distinct, compute };

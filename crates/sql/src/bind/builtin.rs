@@ -56,7 +56,10 @@ impl Binder<'_> {
         let args = args.iter().enumerate().map(convert).collect::<Result<Vec<_>>>()?;
         let types = Vec::from_iter(args.iter().map(|arg| arg.data_type().or_plain_text()));
         let shows = function.takes.iter().any(|parameter| matches!(parameter, Type::AsJson | Type::ShownArray));
-        let zone = shows.then(|| self.zone_for(types.iter().cloned())).flatten();
+        let steps_through_instants = function.returns_rows()
+            && resolved(function.gives) == Some(types::timestamptz())
+            && function.gives != Type::Item;
+        let zone = (shows || steps_through_instants).then(|| self.zone_for(types.iter().cloned())).flatten();
         let is_last = column + 1 >= function.columns.len();
         let result = resolved(function.gives).filter(|_| is_last).unwrap_or(SqlType::Text);
         let call = Op::Builtin(Invocation { function, types, zone, column }.into());
@@ -70,6 +73,13 @@ fn item_type(function: &Builtin, args: &[Scalar]) -> Option<SqlType> {
     let mut item = Some(SqlType::Unknown).filter(|_| function.takes_so_many(args.len()))?;
     let has_array = args.iter().any(|arg| arg.data_type().item().is_some());
     if function.is_operator() && function.takes.contains(&Type::Array) && !has_array {
+        return None;
+    }
+    // As in PostgreSQL, a series of dates is one of instants.
+    if function.returns_rows()
+        && function.gives == Type::Is(&types::TIMESTAMP)
+        && args.iter().all(|arg| arg.data_type() != types::TIMESTAMP)
+    {
         return None;
     }
     for (index, arg) in args.iter().enumerate() {

@@ -39,15 +39,7 @@ impl<'a> CallClauses<'a> {
             [ast::FunctionArgumentClause::OrderBy(keys)] => keys,
             _ => return Err(Error::unsupported(call)),
         };
-        Ok(Self {
-            name,
-            args,
-            distinct,
-            order_by,
-            within_group,
-            filter: filter.as_deref(),
-            over: over.as_ref(),
-        })
+        Ok(Self { name, args, distinct, order_by, within_group, filter: filter.as_deref(), over: over.as_ref() })
     }
 
     /// The arguments of a function that is no aggregate, and so may have none of an aggregate's clauses.

@@ -165,7 +165,7 @@ impl Binder<'_> {
                     if name == "generate_series" && self.session.is_some() {
                         bound.order.clear();
                     }
-                    let windowed = args.first().filter(|_| ["tumble", "hop"].contains(&&*name));
+                    let windowed = args.first().filter(|_| ["tumble", "hop", "session"].contains(&&*name));
                     let table = windowed.map_or(name, |rows| rows.to_string().to_lowercase());
                     (named_after(bound, &table, alias.as_ref()), Some(table), alias)
                 }

@@ -9,7 +9,8 @@ use super::aggregate::Compute;
 use super::call::CallClauses;
 use super::function::{arguments, borrowed, no_function};
 use super::select::sort_keys;
-use super::{Binder, syntax};
+use super::{Binder, refuse, syntax};
+use crate::functions::Internal;
 use crate::kernel::Arithmetic::{Add, Multiply, Subtract};
 use crate::kernel::array;
 use crate::logical_plan::{Aggregate, Aggregator};
@@ -25,7 +26,7 @@ pub struct OrderedSet {
     /// One for each result. It is `None` for NULL, and for `mode`.
     fractions: Vec<Option<f64>>,
     /// Whether the results are the items of an array.
-    pub is_array: bool,
+    is_array: bool,
 }
 
 impl Binder<'_> {
@@ -60,7 +61,8 @@ impl Binder<'_> {
             None => vec![None],
             Some(fraction) if !is_array => vec![checked(&fraction)?],
             Some(list) => {
-                let list = list.try_as_str().flatten().ok_or_else(|| Error::unsupported("a NULL array of percentiles"))?;
+                let list =
+                    list.try_as_str().flatten().ok_or_else(|| Error::unsupported("a NULL array of percentiles"))?;
                 let item = |item: array::Item| checked(&ScalarValue::Utf8(item.map(String::from)));
                 array::items(list)?.into_iter().map(item).collect::<Result<_>>()?
             }
@@ -78,8 +80,8 @@ fn checked(fraction: &ScalarValue) -> Result<Option<f64>> {
 }
 
 impl OrderedSet {
-    /// Each result, as an expression of the aggregates that it asks `compute` for.
-    pub fn expand(&self, name: &str, value: &Scalar, compute: &mut Compute) -> Result<Vec<Scalar>> {
+    /// The call's value, as an expression of the aggregates that it asks `compute` for.
+    pub fn expand(&self, name: &str, value: &Scalar, compute: &mut Compute) -> Result<Scalar> {
         // This also makes the query one of groups, if no result needs an aggregate.
         let count = compute(Aggregate::of(Aggregator::Count, vec![value.clone()]), SqlType::Int64)?;
         let result = |fraction: &Option<f64>| match (name, *fraction) {
@@ -89,11 +91,18 @@ impl OrderedSet {
             (_, Some(fraction)) => {
                 let before = self.pick(Pick::Before(fraction.to_bits()), value, compute)?;
                 let after = self.pick(Pick::After(fraction.to_bits()), value, compute)?;
-                let last = build::arithmetic(build::cast(count.clone(), &SqlType::Float64), Subtract, build::literal(1.0))?;
+                let last =
+                    build::arithmetic(build::cast(count.clone(), &SqlType::Float64), Subtract, build::literal(1.0))?;
                 interpolated(before, after, build::arithmetic(last, Multiply, build::literal(fraction))?)
             }
         };
-        self.fractions.iter().map(result).collect()
+        let mut results = self.fractions.iter().map(result).collect::<Result<Vec<_>>>()?;
+        if !self.is_array {
+            return Ok(results.remove(0));
+        }
+        refuse(&[(value.data_type().item().is_some(), "an array of percentiles of arrays")])?;
+        let array = build::internal(Internal::ArrayOf, results, value.data_type().or_plain_text().array());
+        Ok(build::only_if(build::test(count, Operator::Gt, build::literal(0_i64)), array))
     }
 
     fn pick(&self, pick: Pick, value: &Scalar, compute: &mut Compute) -> Result<Scalar> {

@@ -28,6 +28,10 @@ impl Binder<'_> {
         match (name, &args[..]) {
             ("tumble", &[rows, time, size]) => return self.windows_of_time(rows, time, size, size),
             ("hop", &[rows, time, slide, size]) => return self.windows_of_time(rows, time, slide, size),
+            ("session", &[rows, time, gap, ref keys @ ..]) => {
+                let (rows, time) = self.timed_rows(rows, time)?;
+                return self.sessions(rows, time, gap, keys);
+            }
             _ => {}
         }
         let args = args.into_iter().map(|arg| self.cell(arg)).collect::<Result<Vec<_>>>()?;
@@ -133,6 +137,14 @@ impl Binder<'_> {
         Ok(Bound { tree, outputs: vec![(String::new(), column)], order: Vec::new() })
     }
 
+    /// The first two arguments of a function that puts rows in windows of time.
+    fn timed_rows(&mut self, rows: &ast::Expr, time: &ast::Expr) -> Result<(Bound, Scalar)> {
+        let ast::Expr::Identifier(name) = rows else { return Err(Error::unsupported(format!("windows of {rows}"))) };
+        let rows = self.named(&ast::ObjectName::from(vec![name.clone()]))?;
+        let time = self.within(Scope::of(name_all(None, None, rows.outputs.clone())?), |binder| binder.cell(time))?;
+        Ok((rows, if time.data_type() == SqlType::Date { build::cast(time, &types::TIMESTAMP) } else { time }))
+    }
+
     /// RisingWave's `TUMBLE` and `HOP`: each row once for each window that holds its time, with that window's ends.
     fn windows_of_time(
         &mut self,
@@ -141,10 +153,7 @@ impl Binder<'_> {
         slide: &ast::Expr,
         size: &ast::Expr,
     ) -> Result<Bound> {
-        let ast::Expr::Identifier(name) = rows else { return Err(Error::unsupported(format!("windows of {rows}"))) };
-        let Bound { mut tree, mut outputs, order } = self.named(&ast::ObjectName::from(vec![name.clone()]))?;
-        let time = self.within(Scope::of(name_all(None, None, outputs.clone())?), |binder| binder.cell(time))?;
-        let time = if time.data_type() == SqlType::Date { build::cast(time, &types::TIMESTAMP) } else { time };
+        let (Bound { mut tree, mut outputs, order }, time) = self.timed_rows(rows, time)?;
         let (slide, size) = (self.cell(slide)?, self.cell(size)?);
         let (slide, size) = (self.implicit(slide, &INTERVAL)?, self.implicit(size, &INTERVAL)?);
         let (slide_micros, size_micros) = (self.stride_micros(&slide)?, self.stride_micros(&size)?);

@@ -88,7 +88,8 @@ impl Binder<'_> {
                 let (function, mut args, data_type) = self.window_function(name, call.plain_args()?)?;
                 let result = if name == "ntile" { SqlType::Int32 } else { data_type.clone() };
                 // DataFusion takes only a constant as the default.
-                let default = (args.len() == 3).then(|| args.pop_if(|default| default.as_literal().is_none())).flatten();
+                let default =
+                    (args.len() == 3).then(|| args.pop_if(|default| default.as_literal().is_none())).flatten();
                 let otherwise = default.map(|default| {
                     let args = vec![build::boolean(true), args[1].clone()];
                     let has_row = add(self, Computation::Function(function.clone()), args, SqlType::Boolean);

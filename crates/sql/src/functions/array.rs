@@ -38,8 +38,6 @@ pub(super) const FUNCTIONS: &[Builtin] = &[
     function("string_to_table", &[TEXT, TEXT, TEXT], TEXT, Rows(split)).optional(1).lenient().means("The same as rows."),
     function("unnest", &[Array], Item, Rows(|row| row.items(0))).infallible().means("Each item. In `FROM` it takes several arrays, and gives a column for each."),
     function("generate_subscripts", &[Array, BIGINT, BOOLEAN], INTEGER, Rows(subscripts)).optional(1).infallible().means("Each position, from the last if the flag is true."),
-    function("generate_series", &[INTEGER, INTEGER, INTEGER], INTEGER, Rows(series)).optional(1).means("The numbers from the first to the second, in steps of 1 or the third. At most a million, unless the arguments are constants."),
-    function("generate_series", &[BIGINT, BIGINT, BIGINT], BIGINT, Rows(series)).optional(1).means("The same."),
 ];
 
 type Made<'a> = Result<Option<Cow<'a, str>>>;
@@ -181,19 +179,4 @@ fn subscripts(row: Row<'_>) -> Result<Vec<array::Item<'_>>> {
         places.reverse();
     }
     Ok(places)
-}
-
-fn series(row: Row<'_>) -> Result<Vec<array::Item<'_>>> {
-    const MAX_ROWS: i128 = 1_000_000;
-    let [first, last] = [0, 1].map(|argument| i128::from(row.bigint(argument)));
-    let step = if row.count() == 3 { i128::from(row.bigint(2)) } else { 1 };
-    if step == 0 {
-        return Err(Error::new(SqlState::INVALID_PARAMETER_VALUE, "step size cannot equal zero"));
-    }
-    let count = (last - first + step) / step;
-    if count > MAX_ROWS {
-        let message = format!("a series whose ends are not constants can have at most {MAX_ROWS} rows");
-        return Err(Error::new(SqlState::new(b"54000"), message));
-    }
-    Ok((0..count).map(|index| Some((first + index * step).to_string().into())).collect())
 }

@@ -7,7 +7,7 @@ use std::sync::{Arc, LazyLock};
 
 use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, Int64Array, ListArray, StringBuilder, UInt32Array};
 use arrow::buffer::OffsetBuffer;
-use arrow::datatypes::{DataType, Int32Type, Int64Type};
+use arrow::datatypes::{ArrowPrimitiveType, DataType, Int32Type, Int64Type};
 use repr::SqlType;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
@@ -183,6 +183,15 @@ impl<'a> Row<'a> {
             Some(narrow) => narrow.value(index).into(),
             None => column.as_primitive::<Int64Type>().value(index),
         }
+    }
+
+    pub fn primitive<T: ArrowPrimitiveType>(self, argument: usize) -> T::Native {
+        let (column, index) = self.place(argument);
+        column.as_primitive::<T>().value(index)
+    }
+
+    pub fn zone(self) -> &'a Zone {
+        &self.arguments.zone
     }
 
     pub fn boolean_or(self, argument: usize, default: bool) -> bool {

@@ -121,7 +121,7 @@ fn differ_only_in_zone(from: &DataType, to: &DataType) -> bool {
     matches!((from, to), (DataType::Timestamp(from, _), DataType::Timestamp(to, _)) if from == to)
 }
 
-pub(super) fn span_of(interval: IntervalMonthDayNano) -> i128 {
+pub fn span_of(interval: IntervalMonthDayNano) -> i128 {
     let days = i128::from(interval.months) * 30 + i128::from(interval.days);
     days * i128::from(NANOS_PER_DAY) + i128::from(interval.nanoseconds)
 }

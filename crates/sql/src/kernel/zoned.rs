@@ -30,7 +30,7 @@ pub enum Zoned {
 }
 
 impl Zoned {
-    fn of(self, rules: &Rules, by: Interval, stamp: i64) -> Option<i64> {
+    pub(crate) fn of(self, rules: &Rules, by: Interval, stamp: i64) -> Option<i64> {
         match self {
             Self::Local => rules.shown_at(stamp),
             Self::Instant => rules.instant_of(stamp),

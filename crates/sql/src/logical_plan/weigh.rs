@@ -59,7 +59,7 @@ impl Tree {
     /// Has a `Reduce` add up weights, and says whether it found any. Asked again, no `Reduce` that it has made finds any.
     pub fn weigh_groups(&mut self, ids: &mut Ids, counts: Counts) -> Result<bool> {
         let Self::Reduce { input, keys, aggregates } = self else { return Ok(false) };
-        if aggregates.iter().any(|(_, each)| matches!(each.function, Aggregator::Other(..))) {
+        if aggregates.iter().any(|(_, each)| matches!(each.function, Aggregator::Pick { .. } | Aggregator::Other(..))) {
             return Ok(false);
         }
         if counts == Counts::Signed && !aggregates.iter().all(|(_, each)| each.is_linear()) {

@@ -53,14 +53,29 @@ impl<'a> Ordered<'a> {
     pub fn of(tree: &'a Tree) -> Option<Self> {
         match tree {
             Tree::Top { input, top } if top.offset == 0 && top.limit.is_none() => {
-                let order_if = |is_numbered| (is_numbered == (top.ranking == Ranking::RowNumber)).then(|| top.order.clone());
+                let order_if =
+                    |is_numbered| (is_numbered == (top.ranking == Ranking::RowNumber)).then(|| top.order.clone());
                 let sorting = Sorting { peers: order_if(false), rows: order_if(true) };
-                Some(Self { input, column: top.rank.as_ref()?, partition: &top.partition, kind: Kind::Rank(top.ranking), kept: top.kept.clone(), sorting })
+                Some(Self {
+                    input,
+                    column: top.rank.as_ref()?,
+                    partition: &top.partition,
+                    kind: Kind::Rank(top.ranking),
+                    kept: top.kept.clone(),
+                    sorting,
+                })
             }
             Tree::Window { input, column, window } if !window.aggregates_whole_partition() => {
                 let rows = window.depends_on_ties().then(|| [&window.order[..], &window.ties].concat());
                 let sorting = Sorting { peers: Some(window.order.clone()), rows };
-                Some(Self { input, column, partition: &window.partition, kind: Kind::Function(window), kept: Columns::new(), sorting })
+                Some(Self {
+                    input,
+                    column,
+                    partition: &window.partition,
+                    kind: Kind::Function(window),
+                    kept: Columns::new(),
+                    sorting,
+                })
             }
             _ => None,
         }
@@ -73,7 +88,8 @@ impl<'a> Ordered<'a> {
     /// How to sort for this and for the operators `below` it, which are sorted by `shared`, if one order serves all.
     fn sorting_with(&self, below: &[Self], shared: &Sorting) -> Option<Sorting> {
         let is_result = |column: &Column| below.iter().any(|each| each.column == column);
-        if self.partition != below[0].partition || self.args().iter().flat_map(Scalar::columns).any(|it| is_result(&it)) {
+        if self.partition != below[0].partition || self.args().iter().flat_map(Scalar::columns).any(|it| is_result(&it))
+        {
             return None;
         }
         let is_row_number = |(column, direction): &(Column, Direction)| {
@@ -115,7 +131,8 @@ impl Maintainer<'_> {
     pub(super) fn frames(&mut self, last: Ordered, needed: &Columns) -> Result<Rows> {
         let (mut functions, Sorting { peers, rows }) = last.with_those_alike();
         let Ordered { input, partition, .. } = functions[0];
-        let needed = &needed.iter().chain(functions.iter().flat_map(|function| &function.kept)).cloned().collect::<Columns>();
+        let needed =
+            &needed.iter().chain(functions.iter().flat_map(|function| &function.kept)).cloned().collect::<Columns>();
         functions.retain(|function| needed.contains(function.column));
         let peer_columns = peers.as_ref().map_or(0, Vec::len);
         let keys = rows.or(peers).unwrap_or_default();
@@ -183,13 +200,19 @@ impl Calls<'_> {
     fn function(&mut self, ordered: &Ordered) -> Result<Scalar> {
         match ordered.kind {
             Kind::Rank(Ranking::RowNumber) => Ok(self.count([Bound::Unbounded, Bound::Rows(0)])),
-            Kind::Rank(Ranking::Rank) => build::arithmetic(self.count(BEFORE_PEERS), Arithmetic::Add, build::literal(1_i64)),
+            Kind::Rank(Ranking::Rank) => {
+                build::arithmetic(self.count(BEFORE_PEERS), Arithmetic::Add, build::literal(1_i64))
+            }
             Kind::Rank(Ranking::DenseRank) => Ok(self.call(Function::CountGroups, THROUGH_PEERS, &SqlType::Int64)),
             Kind::Function(window) => match window.function.name() {
                 "lag" => self.neighbour(&window.args, -1),
                 "lead" => self.neighbour(&window.args, 1),
                 "ntile" => {
-                    let tile = self.call(Function::Tile(whole_number(&window.args[0])?.unsigned_abs()), PARTITION, &SqlType::Int64);
+                    let tile = self.call(
+                        Function::Tile(whole_number(&window.args[0])?.unsigned_abs()),
+                        PARTITION,
+                        &SqlType::Int64,
+                    );
                     Ok(build::cast(tile, &ordered.column.data_type))
                 }
                 "cume_dist" => self.share_of_partition(THROUGH_PEERS, 0),

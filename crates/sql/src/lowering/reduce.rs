@@ -51,7 +51,8 @@ impl Maintainer<'_> {
         let is_extreme = |(_, each): &Wanted| matches!(each.function, Aggregator::Min | Aggregator::Max);
         let (extremes, mut rest): (Vec<Wanted>, Vec<Wanted>) = aggregates.iter().partition(|each| is_extreme(each));
         let texts = Vec::from_iter(rest.extract_if(.., |(_, each)| matches!(each.function, Aggregator::Other(..))));
-        let mut picks = Vec::from_iter(rest.extract_if(.., |(_, each)| matches!(each.function, Aggregator::Pick { .. })));
+        let mut picks =
+            Vec::from_iter(rest.extract_if(.., |(_, each)| matches!(each.function, Aggregator::Pick { .. })));
         let (distinct, plain): (Vec<Wanted>, Vec<Wanted>) = rest.into_iter().partition(|(_, each)| each.distinct);
         // This part is always there, since its count decides whether a group has a row.
         let counts = self.accumulate(rows, keys, &plain)?;

@@ -1,8 +1,8 @@
 //! Aggregates over whole partitions, as a join of the rows with their groups.
 
+use super::Maintainer;
 use super::join::{Condition, scalars};
 use super::rows::Rows;
-use super::Maintainer;
 use crate::Result;
 use crate::logical_plan::{Aggregate, JoinKey, Tree, WindowFunction, with_used};
 use crate::scalar::Columns;

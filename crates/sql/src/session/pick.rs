@@ -72,7 +72,12 @@ impl Accumulator for Picker {
     fn state(&mut self) -> Result<Vec<ScalarValue>> {
         let values = self.values()?;
         let item = Arc::new(Field::new_list_field(values.data_type().clone(), true));
-        Ok(vec![ScalarValue::List(Arc::new(ListArray::new(item, OffsetBuffer::from_lengths([values.len()]), values, None)))])
+        Ok(vec![ScalarValue::List(Arc::new(ListArray::new(
+            item,
+            OffsetBuffer::from_lengths([values.len()]),
+            values,
+            None,
+        )))])
     }
 
     fn merge_batch(&mut self, states: &[ArrayRef]) -> Result<()> {

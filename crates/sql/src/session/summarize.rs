@@ -67,7 +67,7 @@ impl<'a> Selection<'a> {
             _ if each.distinct || each.args.len() > 1 => false,
             Aggregator::Count | Aggregator::Sum => true,
             Aggregator::Min | Aggregator::Max => counts == Counts::Positive,
-            Aggregator::Other(..) => false,
+            Aggregator::Pick { .. } | Aggregator::Other(..) => false,
         };
         if !aggregates.iter().all(has_partials) || keys.is_empty() && aggregates.is_empty() {
             return Ok(None);

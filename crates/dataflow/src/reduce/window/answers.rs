@@ -145,7 +145,8 @@ impl<'a> Answerer<'a> {
             self.compare_from(&mut unseen, 0, time, out).await?;
         }
         for change in 0..self.changes.len() {
-            let affected = self.reach.around(self.changes[change].row, Neighbours::Affected, self.rows, &self.old.ranks);
+            let affected =
+                self.reach.around(self.changes[change].row, Neighbours::Affected, self.rows, &self.old.ranks);
             unseen.start = unseen.start.max(affected.start);
             self.compare_from(&mut unseen, affected.end, time, out).await?;
             out.meter.spend(FRAME_FUEL).await;

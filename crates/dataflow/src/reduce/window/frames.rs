@@ -33,7 +33,14 @@ impl<'a> Frames<'a> {
     pub fn new(window: &'a Window, rows: KeyRows<'a>) -> Self {
         let calls = &window.calls[..];
         let trees = vec![Vec::new(); calls.len()];
-        Frames { calls, rows, ranks: Ranks::default(), counts: Vec::new(), trees, carry: vec![Partial::default(); calls.len()] }
+        Frames {
+            calls,
+            rows,
+            ranks: Ranks::default(),
+            counts: Vec::new(),
+            trees,
+            carry: vec![Partial::default(); calls.len()],
+        }
     }
 
     /// Starts on `rows`, with no copies of any.

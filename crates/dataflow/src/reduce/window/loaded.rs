@@ -53,7 +53,9 @@ impl Loaded {
         let mut arguments = Vec::new();
         for call in &window.calls {
             arguments.push(match call.function {
-                Function::CountRows | Function::CountGroups | Function::Count(_) | Function::Tile(_) => Argument::Unread,
+                Function::CountRows | Function::CountGroups | Function::Count(_) | Function::Tile(_) => {
+                    Argument::Unread
+                }
                 Function::Sum(column, _) => Argument::Terms(terms(&portions, column, meter).await?),
                 Function::Min(column) | Function::Max(column) | Function::Nth(column, _) | Function::Last(column) => {
                     let order = ColumnOrder { column, descending: false, nulls_first: true };
@@ -112,7 +114,8 @@ impl<'a> KeyRows<'a> {
     pub fn aggregate(self, call: usize, function: &Function, row: usize, copies: i64) -> Partial<'a> {
         let at = self.all[row].position();
         let Portions { all, key_columns, .. } = &self.loaded.portions;
-        let is_null = |column: usize| all[at.portion as usize].columns[key_columns + column].is_null(at.update as usize);
+        let is_null =
+            |column: usize| all[at.portion as usize].columns[key_columns + column].is_null(at.update as usize);
         let mut partial = Partial::default();
         if copies == 0 || function.argument().is_some_and(is_null) {
             return partial;

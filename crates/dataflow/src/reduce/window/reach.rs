@@ -66,7 +66,8 @@ impl Distances {
 
     /// `rows`, and on each side those that make up its distance in `weights`. The end may be past the last row.
     fn around(self, rows: Range<usize>, weights: &PrefixSums, neighbours: Neighbours) -> Range<usize> {
-        let [back, ahead] = if neighbours == Neighbours::Read { [self.back, self.ahead] } else { [self.ahead, self.back] };
+        let [back, ahead] =
+            if neighbours == Neighbours::Read { [self.back, self.ahead] } else { [self.ahead, self.back] };
         let Range { mut start, mut end } = rows;
         if back > 0 {
             start = weights.before(start).checked_sub(back.into()).map_or(0, |first| weights.find(first));
@@ -124,13 +125,16 @@ impl Reach {
         }
         let by_groups = self.groups.map(|groups| groups.around(ranks.tie(row), ranks.sums(), neighbours));
         let by_values = self.envelopes.iter().map(|&column| {
-            let value = |row: &Row, is_reader: bool| if is_reader { rows.bound(column, row) } else { rows.peer_key(row) };
+            let value =
+                |row: &Row, is_reader: bool| if is_reader { rows.bound(column, row) } else { rows.peer_key(row) };
             let own = value(&rows.all[row], neighbours == Neighbours::Read);
             let order = |other: &Row| value(other, neighbours == Neighbours::Affected).cmp(&own);
-            rows.all.partition_point(|other| order(other).is_lt())..rows.all.partition_point(|other| order(other).is_le())
+            rows.all.partition_point(|other| order(other).is_lt())
+                ..rows.all.partition_point(|other| order(other).is_le())
         });
         let by_rows = self.rows.around(row..row + 1, &ranks.copies, neighbours);
-        let all = by_values.chain(by_groups).fold(by_rows, |all, more| all.start.min(more.start)..all.end.max(more.end));
+        let all =
+            by_values.chain(by_groups).fold(by_rows, |all, more| all.start.min(more.start)..all.end.max(more.end));
         ranks.tie(all.start).start..ranks.tie(all.end.min(rows.len()) - 1).end
     }
 }
@@ -164,7 +168,9 @@ impl<'a> Margins<'a> {
         let first_change = (0..rows.len()).find(|&row| rows.has_changed(row, self.span))?;
         let first_answered = self.reach.around(first_change, Neighbours::Affected, rows, &self.lasting).start;
         let start = self.answering_from(first_answered, rows);
-        let was_there = |row: &&Row| self.span.lower.is_some_and(|lower| row.fewest_copies(&rows.loaded.portions, lower..=lower) > 0);
+        let was_there = |row: &&Row| {
+            self.span.lower.is_some_and(|lower| row.fewest_copies(&rows.loaded.portions, lower..=lower) > 0)
+        };
         let carrier = rows.all[start.first_read..].iter().find(was_there).filter(|_| self.reach.has_carry);
         (start.first_read > 0).then_some(Start { carrier: carrier.map(|row| row.position()), ..start })
     }

@@ -37,7 +37,9 @@ enum Column {
 impl<'a> Results<'a> {
     pub fn new(window: &Window, portions: &'a Portions) -> Self {
         let columns = window.calls.iter().map(|call| match &call.function {
-            Function::CountRows | Function::CountGroups | Function::Count(_) | Function::Tile(_) => Column::Counts(Vec::new()),
+            Function::CountRows | Function::CountGroups | Function::Count(_) | Function::Tile(_) => {
+                Column::Counts(Vec::new())
+            }
             Function::Sum(_, output) => Column::Sums { output: output.clone(), sums: Vec::new(), present: Vec::new() },
             Function::Min(column) | Function::Max(column) | Function::Nth(column, _) | Function::Last(column) => {
                 let output = portions.all[0].columns[portions.key_columns + column].data_type().clone();
@@ -45,7 +47,14 @@ impl<'a> Results<'a> {
             }
         });
         let carries = window.has_carry().then(|| BinaryBuilder::with_capacity(0, 0));
-        Results { portions, chosen: Chosen::default(), columns: columns.collect(), carries, carry: Vec::new(), value_bytes: 0 }
+        Results {
+            portions,
+            chosen: Chosen::default(),
+            columns: columns.collect(),
+            carries,
+            carry: Vec::new(),
+            value_bytes: 0,
+        }
     }
 
     /// `answer` is each call's result and then the carry.
