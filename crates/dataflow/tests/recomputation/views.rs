@@ -212,7 +212,8 @@ pub const VIEWS: &[View] = &[
             let count = Call { function: Function::CountRows, start: Bound::Unbounded, end: Bound::Rows(0) };
             let order = [0, 1].map(|column| ColumnOrder { column, descending: false, nulls_first: true }).into();
             let window = Window { order, peer_columns: 0, calls: vec![lag, count] };
-            plan.derive(plan.get(FACTS)?.project([1, 0, 2])?, 1, Some(Reducer::Window(window)))
+            let with_carry = plan.derive(plan.get(FACTS)?.project([1, 0, 2])?, 1, Some(Reducer::Window(window)))?;
+            plan.derive(plan.get(with_carry)?.project(0..5)?, 1, None)
         },
         answer: |world| {
             let mut answer = Bag::new();
