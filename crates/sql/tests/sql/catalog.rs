@@ -213,7 +213,7 @@ fn what_is_not_supported_is_refused_by_name() {
     for (statement, named) in [
         (view("SELECT random() FROM parcels"), "random()"),
         (view("SELECT now() FROM parcels"), "now()"),
-        (view("SELECT lag(id) OVER (ORDER BY id) FROM parcels"), "lag()"),
+        (view("SELECT lag(id, id) OVER (ORDER BY id) FROM parcels"), "lag()"),
         (view("WITH RECURSIVE r AS (SELECT 1 UNION SELECT * FROM r) SELECT * FROM r"), "RECURSIVE"),
         (view("SELECT to_char(id, '999') FROM parcels"), "to_char"),
         ("SELECT lag(id, NULL) OVER () FROM parcels".into(), "lag()"),
