@@ -14,6 +14,7 @@
 
 mod backfills;
 mod conditional;
+mod failing_row;
 mod fault;
 mod fingerprint;
 mod flow;
@@ -39,6 +40,7 @@ pub mod window;
 mod worker;
 
 pub use conditional::{ConditionalWrites, Edit, Editor, Insert, Outcomes, Refusal, WriteId};
+pub use failing_row::{FailingField, FailingRow, StoredColumn};
 pub use flow::{Expression, Flow, Side};
 pub use hot::HotKeys;
 pub use linear::{Clock, count_work, is_overdue, panic_is_contained};

@@ -11,6 +11,7 @@ use datafusion_common::DataFusionError;
 use repr::{ArrangementId, StagedSpans, Time};
 use trace::{Column, ColumnOrder, Ranking, Schema};
 
+use crate::failing_row::StoredColumn;
 use crate::fingerprint;
 use crate::flow::{Flow, JoinWidths, Operator};
 use crate::reduce::Pick;
@@ -350,6 +351,16 @@ impl Plan {
             visited += 1;
         }
         found
+    }
+
+    /// The column of another arrangement that this one is always a copy of.
+    pub fn origin_of(&self, (id, column): StoredColumn) -> Option<StoredColumn> {
+        let Arrangement { origin: Origin::Derived { flow, reducer }, schema, .. } = self.arrangement(id)? else { return None };
+        let copied_columns = match reducer {
+            Some(Reducer::Accumulate(_) | Reducer::Tally | Reducer::Concatenate(_) | Reducer::Pick(..)) => schema.key().len(),
+            None | Some(Reducer::Distinct | Reducer::Positive | Reducer::Top(_) | Reducer::Window(_)) => flow.columns().fields().len(),
+        };
+        (column < copied_columns).then(|| flow.origin_of(column))?
     }
 
     /// Whether some row of `flow` may have a count below zero.

@@ -48,7 +48,7 @@ pub use repr::Time;
 pub use status::{ArrangementStatus, NodeStatus, Status, WorkerStatus};
 pub use tasks::{TaskReport, TaskStatus, Tasks};
 pub use write::{
-    Ack, IfLocked, Lock, LockSet, Permission, Producer, Receipt, SHARED_PRODUCER_PREFIX, Signs, StagedWrite,
+    Ack, IfLocked, Lock, LockSet, Permission, Producer, Receipt, SHARED_PRODUCER_PREFIX, SentHash, Signs, StagedWrite,
 };
 pub use write::{POSITION_SUFFIX, Position, PositionWriter};
 
@@ -352,6 +352,12 @@ impl Node {
     pub async fn last_numbers(&self, time: Time) -> Result<BTreeMap<String, u64>> {
         let _held = self.read(Some(time)).await?;
         self.0.serving.last_numbers(time).await
+    }
+
+    /// One of the rows that make `view` fail now. It may be of any table that the view is made from.
+    pub async fn failing_row(&self, view: &sql::Relation) -> Result<Option<dataflow::FailingRow>> {
+        let held = self.read(None).await?;
+        self.0.serving.failing_row(view, held.time()).await
     }
 
     /// Follows a scan. Times with no changes are given too, several a second.

@@ -7,6 +7,7 @@ pub mod activity;
 mod alter;
 pub mod backups;
 pub mod expiry;
+mod failing_row;
 pub mod introspection;
 mod memory;
 pub mod monitor;

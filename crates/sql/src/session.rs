@@ -12,6 +12,7 @@ mod negative;
 mod pace;
 mod partitioned_join;
 mod pick;
+mod plain_insert;
 mod reach;
 mod removal;
 mod rules;

@@ -6,7 +6,7 @@
 
 use crate::positions::{MASK_BITS, mark_zeros};
 use crate::rows::{Rows, gather};
-use crate::tails::tail_bytes;
+use crate::tails::{tail_bytes, word_for};
 use crate::{Column, Error, Result, Schema, Times, Updates, hash};
 use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, FixedSizeBinaryArray, GenericByteArray, PrimitiveArray};
 use arrow::buffer::{BooleanBuffer, NullBuffer, OffsetBuffer, ScalarBuffer};
@@ -149,28 +149,25 @@ impl Writer<'_> {
     }
 
     fn bytes<T: ByteArrayType<Offset = i32>>(&mut self, array: &GenericByteArray<T>) {
-        let data = array.value_data();
-        let spans =
-            || array.value_offsets().array_windows().map(|&[start, end]| (start as usize, (end - start) as usize));
-        let (shortest, longest) = length_bounds(array.value_offsets());
-        self.fill(0, spans().map(|(start, len)| leading_word(data, start, len)));
+        let (data, offsets) = (array.value_data(), array.value_offsets());
+        let (shortest, longest) = length_bounds(offsets);
         if longest <= 8 {
+            map_spans(offsets, self.rows.writer(self.first, self.start).0, |start, len| leading_word(data, start, len));
             self.rows.fill(self.first + 1, self.start, 0);
         } else {
-            self.fill(1, spans().map(|(start, len)| leading_word(data, start + 8, len.saturating_sub(8))));
+            leading_word_pairs(data, offsets, self.rows.lane_pair_mut(self.first, self.start));
         }
         if shortest >= longest.min(INLINE_BYTES) {
             self.rows.fill(self.first + 2, self.start, longest.min(INLINE_BYTES) as u64);
         } else {
-            self.fill(2, spans().map(|(_, len)| len.min(INLINE_BYTES) as u64));
+            map_spans(offsets, self.rows.writer(self.first + 2, self.start).0, |_, len| len.min(INLINE_BYTES) as u64);
         }
         if longest <= INLINE_BYTES {
             return self.rows.fill(self.first + 3, self.start, 0);
         }
         let (words, tails) = self.rows.writer(self.first + 3, self.start);
-        for (word, (start, len)) in words.iter_mut().zip(spans()) {
-            *word = tails.push(&data[start + len.min(INLINE_BYTES)..], len.saturating_sub(INLINE_BYTES));
-        }
+        map_spans(offsets, words, |start, len| word_for(start + INLINE_BYTES, len.saturating_sub(INLINE_BYTES)));
+        tails.push_each(data, &mut words[..array.len()]);
     }
 }
 
@@ -180,9 +177,14 @@ pub(crate) fn leading_word(data: &[u8], start: usize, len: usize) -> u64 {
     const MASKS: [u64; 9] = [0, 0xff << 56, !0 << 48, !0 << 40, !0 << 32, !0 << 24, !0 << 16, !0 << 8, !0];
     let bytes = match data.get(start..start + 8) {
         Some(bytes) => bytes.as_chunks().0[0],
-        None => std::array::from_fn(|i| data.get(start + i).copied().unwrap_or(0)),
+        None => padded(data.get(start..).unwrap_or_default()),
     };
     u64::from_be_bytes(bytes) & MASKS[len.min(8)]
+}
+
+#[cold]
+fn padded<const BYTES: usize>(bytes: &[u8]) -> [u8; BYTES] {
+    std::array::from_fn(|at| bytes.get(at).copied().unwrap_or(0))
 }
 
 fn import_values(array: &dyn Array, mut out: Writer) {
@@ -374,6 +376,30 @@ vectorised! {
     fn map<T: Copy, F: Fn(T) -> u64>(values: &[T], words: &mut [u64], word: F) {
         for (out, &value) in words.iter_mut().zip(values) {
             *out = word(value);
+        }
+    }
+
+    /// The first sixteen bytes of each string in `data`, as two of [`leading_word`].
+    fn leading_word_pairs(data: &[u8], offsets: &[i32], words: [&mut [u64]; 2]) {
+        const MASKS: [[u8; INLINE_BYTES]; 2] = [[0xff; INLINE_BYTES], [0; INLINE_BYTES]];
+        let [firsts, seconds] = words;
+        for ((first, second), &[start, end]) in firsts.iter_mut().zip(seconds).zip(offsets.array_windows()) {
+            let (start, len) = (start as u32 as usize, ((end - start) as u32 as usize).min(INLINE_BYTES));
+            let bytes: [u8; INLINE_BYTES] = match data.get(start..start + INLINE_BYTES) {
+                Some(bytes) => bytes.as_chunks().0[0],
+                None => padded(&data[start..]),
+            };
+            let mask = MASKS.as_flattened()[INLINE_BYTES - len..].as_chunks().0[0];
+            let both = (u128::from_le_bytes(bytes) & u128::from_le_bytes(mask)).swap_bytes();
+            *first = (both >> 64) as u64;
+            *second = both as u64;
+        }
+    }
+
+    /// Sets each of `words` from where a string starts, and its length.
+    fn map_spans<F: Fn(usize, usize) -> u64>(offsets: &[i32], words: &mut [u64], word: F) {
+        for (out, (&start, end)) in words.iter_mut().zip(offsets.iter().zip(&offsets[1..])) {
+            *out = word(start as u32 as usize, end.wrapping_sub(start) as u32 as usize);
         }
     }
 
