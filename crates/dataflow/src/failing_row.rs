@@ -48,7 +48,11 @@ pub struct FailingField {
 type Description = (u32, Vec<FailingField>);
 
 /// The updates that add the `failed` rows to the sample. It takes the first few of the columns that are `shown`.
-pub(crate) fn sample(failed: &Updates, messages: &StringArray, shown: &[(usize, Option<StoredColumn>)]) -> Result<Updates> {
+pub(crate) fn sample(
+    failed: &Updates,
+    messages: &StringArray,
+    shown: &[(usize, Option<StoredColumn>)],
+) -> Result<Updates> {
     let mut shown = shown[..shown.len().min(MAX_FIELDS)].to_vec();
     shown.sort_unstable();
     let mut slots = Vec::new();
@@ -59,7 +63,8 @@ pub(crate) fn sample(failed: &Updates, messages: &StringArray, shown: &[(usize, 
         let description: Description = (hash(messages.value(row)), shown.iter().map(field).collect());
         let bytes = postcard::to_extend(&description, Vec::new()).expect("texts and integers serialise");
         let checksum = xxh3_64(&bytes);
-        let cell = (checksum as u32).leading_zeros() as i32 * CELLS_PER_LEVEL + (checksum >> 40) as i32 % CELLS_PER_LEVEL;
+        let cell =
+            (checksum as u32).leading_zeros() as i32 * CELLS_PER_LEVEL + (checksum >> 40) as i32 % CELLS_PER_LEVEL;
         // The first word counts the rows, and a last byte fills the last word.
         let bytes = [&1_u16.to_le_bytes()[..], &checksum.to_le_bytes(), &bytes, &[0]].concat();
         // A larger count could overflow, so its row is not named.
@@ -78,7 +83,11 @@ fn text(column: &dyn Array, row: usize) -> Option<String> {
     let options = FormatOptions::new().with_display_error(false).with_timestamp_format(Some("%F %T%.f"));
     let formatted = || ArrayFormatter::try_new(column, &options).and_then(|values| values.value(row).try_to_string());
     let text = column.is_valid(row).then(formatted)?.unwrap_or_else(|_| "?".to_owned());
-    Some(if text.len() <= MAX_TEXT_BYTES { text } else { format!("{}...", &text[..text.floor_char_boundary(MAX_TEXT_BYTES)]) })
+    Some(if text.len() <= MAX_TEXT_BYTES {
+        text
+    } else {
+        format!("{}...", &text[..text.floor_char_boundary(MAX_TEXT_BYTES)])
+    })
 }
 
 fn hash(message: &str) -> u32 {
@@ -91,7 +100,9 @@ pub(crate) fn find(errors: &Snapshot, time: Time) -> Option<FailingRow> {
     let mut cells = BTreeMap::<i32, Vec<i64>>::new();
     for portion in portions() {
         let slots = portion.columns[1].as_primitive::<Int32Type>().values().iter().zip(&portion.diffs);
-        for ((slot, &sum), _) in slots.zip(portion.columns[0].as_string::<i32>()).filter(|(_, mark)| *mark == Some(MARK)) {
+        for ((slot, &sum), _) in
+            slots.zip(portion.columns[0].as_string::<i32>()).filter(|(_, mark)| *mark == Some(MARK))
+        {
             let cell = cells.entry(slot / WORDS_PER_CELL).or_insert_with(|| vec![0; WORDS_PER_CELL as usize]);
             cell[slot.rem_euclid(WORDS_PER_CELL) as usize] = sum;
         }

@@ -248,10 +248,14 @@ impl Flow {
 
     /// The column of an input that `column` is always a copy of.
     pub(crate) fn origin_of(&self, column: usize) -> Option<StoredColumn> {
-        let copied = |input: &Flow, dropped: usize| (column + dropped < input.columns.fields().len()).then(|| input.origin_of(column))?;
+        let copied = |input: &Flow, dropped: usize| {
+            (column + dropped < input.columns.fields().len()).then(|| input.origin_of(column))?
+        };
         match self.operator() {
             Operator::Get(id) => Some((*id, column)),
-            Operator::Top(id, _, top) => (column + usize::from(top.with_rank) < self.columns.fields().len()).then_some((*id, column)),
+            Operator::Top(id, _, top) => {
+                (column + usize::from(top.with_rank) < self.columns.fields().len()).then_some((*id, column))
+            }
             Operator::Join(left, _, widths) if column < widths.left => Some((*left, column)),
             Operator::Join(_, right, widths) => Some((*right, column - widths.left + widths.key)),
             Operator::Constant(_) | Operator::Due(_) | Operator::Union(_) => None,

@@ -355,10 +355,16 @@ impl Plan {
 
     /// The column of another arrangement that this one is always a copy of.
     pub fn origin_of(&self, (id, column): StoredColumn) -> Option<StoredColumn> {
-        let Arrangement { origin: Origin::Derived { flow, reducer }, schema, .. } = self.arrangement(id)? else { return None };
+        let Arrangement { origin: Origin::Derived { flow, reducer }, schema, .. } = self.arrangement(id)? else {
+            return None;
+        };
         let copied_columns = match reducer {
-            Some(Reducer::Accumulate(_) | Reducer::Tally | Reducer::Concatenate(_) | Reducer::Pick(..)) => schema.key().len(),
-            None | Some(Reducer::Distinct | Reducer::Positive | Reducer::Top(_) | Reducer::Window(_)) => flow.columns().fields().len(),
+            Some(Reducer::Accumulate(_) | Reducer::Tally | Reducer::Concatenate(_) | Reducer::Pick(..)) => {
+                schema.key().len()
+            }
+            None | Some(Reducer::Distinct | Reducer::Positive | Reducer::Top(_) | Reducer::Window(_)) => {
+                flow.columns().fields().len()
+            }
         };
         (column < copied_columns).then(|| flow.origin_of(column))?
     }

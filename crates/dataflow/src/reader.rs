@@ -52,7 +52,12 @@ impl Errors {
 
     fn first(&self, read: Read) -> Option<String> {
         self.rows.read(read).find_map(|found| match found {
-            Ok(errors) => errors.columns[0].as_string::<i32>().iter().flatten().find(|message| *message != failing_row::MARK).map(str::to_owned),
+            Ok(errors) => errors.columns[0]
+                .as_string::<i32>()
+                .iter()
+                .flatten()
+                .find(|message| *message != failing_row::MARK)
+                .map(str::to_owned),
             Err(error) => Some(error.to_string()),
         })
     }
@@ -170,7 +175,11 @@ pub(crate) fn error_schema() -> Schema {
 }
 
 /// The error rows of the `failed` updates, each of which has a message, and their part in the [sample](failing_row).
-pub(crate) fn error_rows(failed: &Updates, messages: Vec<String>, shown: &[(usize, Option<StoredColumn>)]) -> Result<Updates> {
+pub(crate) fn error_rows(
+    failed: &Updates,
+    messages: Vec<String>,
+    shown: &[(usize, Option<StoredColumn>)],
+) -> Result<Updates> {
     let messages = messages.iter().map(|message| &message[..message.floor_char_boundary(MESSAGE_BYTES)]);
     let messages: ArrayRef = Arc::new(StringArray::from_iter_values(messages));
     let hashes = hash_rows(&failed.columns, failed.len())?;

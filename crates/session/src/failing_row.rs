@@ -23,7 +23,9 @@ impl Frontend {
         let Some(view) = view.filter(|view| self.access.require(caller, to_read_tables(&catalog, view)).is_ok()) else {
             return error;
         };
-        let Ok(Ok(Some(FailingRow { message, fields }))) = tokio::time::timeout(MAX_SEARCH, self.node.failing_row(view)).await else {
+        let Ok(Ok(Some(FailingRow { message, fields }))) =
+            tokio::time::timeout(MAX_SEARCH, self.node.failing_row(view)).await
+        else {
             return error;
         };
         // Other rows may fail in other ways.
@@ -48,12 +50,13 @@ fn to_read_tables(catalog: &Catalog, view: &Relation) -> Need {
 /// A value, with the name of the column furthest upstream that it is a copy of.
 fn describe(catalog: &Catalog, field: &FailingField) -> String {
     let plan = catalog.plan();
-    let names = std::iter::successors(field.origin, |&copy| plan.origin_of(copy)).filter_map(|(arrangement, stored)| {
-        catalog.relations().find_map(|relation| {
-            let layout = relation.layout.as_ref().filter(|layout| layout.arrangement == arrangement)?;
-            let column = layout.columns.iter().position(|&column| column == stored)?;
-            Some(format!("{}.{} = ", relation.name, relation.schema.field(column).name()))
-        })
-    });
+    let names =
+        std::iter::successors(field.origin, |&copy| plan.origin_of(copy)).filter_map(|(arrangement, stored)| {
+            catalog.relations().find_map(|relation| {
+                let layout = relation.layout.as_ref().filter(|layout| layout.arrangement == arrangement)?;
+                let column = layout.columns.iter().position(|&column| column == stored)?;
+                Some(format!("{}.{} = ", relation.name, relation.schema.field(column).name()))
+            })
+        });
     names.last().unwrap_or_default() + field.text.as_deref().unwrap_or("NULL")
 }

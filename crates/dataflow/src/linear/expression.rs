@@ -121,7 +121,11 @@ impl Evaluator {
             return Ok(sifted.values.pop());
         }
         sifted.values.push(new_empty_array(&self.output));
-        errors.push(error_rows(&portion.select(sifted.bad_rows.into()).into_updates()?, sifted.messages, &self.shown(portion))?);
+        errors.push(error_rows(
+            &portion.select(sifted.bad_rows.into()).into_updates()?,
+            sifted.messages,
+            &self.shown(portion),
+        )?);
         *portion = portion.select(sifted.good_rows.into_iter().flatten().collect());
         Ok(Some(concat(&sifted.values.iter().map(AsRef::as_ref).collect::<Vec<&dyn Array>>())?))
     }

@@ -345,5 +345,9 @@ pub(crate) fn overflow_errors(mut state: Updates, id: ArrangementId, key_columns
     state.columns.truncate(key_columns);
     let keys = state.filter(overflowed.as_boolean())?;
     let shown = Vec::from_iter((0..key_columns).map(|column| (column, Some((id, column)))));
-    error_rows(&keys, vec!["numeric overflow: a count or a sum is out of range for its type".to_owned(); keys.len()], &shown)
+    error_rows(
+        &keys,
+        vec!["numeric overflow: a count or a sum is out of range for its type".to_owned(); keys.len()],
+        &shown,
+    )
 }

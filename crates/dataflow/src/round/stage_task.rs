@@ -90,7 +90,9 @@ impl StageTask {
             StageTask::Sample => Job::sample(context),
             StageTask::Derive => Job::derive(context),
             StageTask::Reduce => Ok(Job::unstage(context)),
-            StageTask::Audit => Ok(Job::audit(context.id, &context.own.program, context.span, &context.own.snapshot(Part::STATE))),
+            StageTask::Audit => {
+                Ok(Job::audit(context.id, &context.own.program, context.span, &context.own.snapshot(Part::STATE)))
+            }
             StageTask::Land | StageTask::Confirm => Ok(Job::idle(&context.own.program)),
         }
     }
