@@ -358,7 +358,7 @@ impl Node {
     /// One of the rows that make `view` fail now. It may be of any table that the view is made from.
     pub async fn failing_row(&self, view: &sql::Relation) -> Result<Option<dataflow::FailingRow>> {
         let held = self.read(None).await?;
-        self.0.serving.failing_row(view, held.time()).await
+        self.0.serving.failing_row(view, sql::Source::time(&*held)).await
     }
 
     /// Follows a scan. Times with no changes are given too, several a second.

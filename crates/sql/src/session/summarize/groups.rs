@@ -33,7 +33,8 @@ pub struct Grouping<'a> {
 impl Grouping<'_> {
     /// A tree with the same rows, unless no owners can do a part of the work.
     pub fn by_owners(mut self, ids: &mut Ids) -> Result<Option<Tree>> {
-        let is_unknown = |(_, each): &(Column, Aggregate)| matches!(each.function, Aggregator::Other(..));
+        let is_unknown =
+            |(_, each): &(Column, Aggregate)| matches!(each.function, Aggregator::Pick { .. } | Aggregator::Other(..));
         if self.aggregates.iter().any(is_unknown) || self.keys.is_empty() && self.aggregates.is_empty() {
             return Ok(None);
         }
