@@ -150,6 +150,7 @@ impl Connection {
                 if error.sqlstate == CONNECTION_FAILURE {
                     return Err(error);
                 }
+                let error = self.frontend.with_failing_row(&self.caller, error).await;
                 self.wire.put_error("ERROR", &error);
                 self.transaction.fail();
                 if !self.transaction.is_explicit() {
