@@ -44,7 +44,10 @@ impl Context {
             [None] => return Ok(None),
             [Some(pid)] if let Ok(pid) = pid.parse() => pid,
             _ => {
-                return Err(Error::new(SqlState::UNDEFINED_FUNCTION, "a connection is stopped by one integer, its pid"));
+                return Err(Error::new(
+                    SqlState::UNDEFINED_FUNCTION,
+                    "a connection is stopped by one integer, its pid",
+                ));
             }
         };
         let Some(backend) = self.backends.all.iter().find(|it| i64::from(it.pid) == pid) else {
