@@ -12,6 +12,7 @@ use datafusion_physical_expr::PhysicalExpr;
 use datafusion_physical_expr::expressions::Column;
 use repr::ArrangementId;
 
+use crate::failing_row::StoredColumn;
 use crate::plan::{Plan, PlanError, Top};
 use crate::shards::Part;
 
@@ -242,6 +243,25 @@ impl Flow {
                 copied.is_some_and(|copied| input.copies_key(&copied, plan))
             }
             Operator::Union(inputs) => inputs.iter().all(|input| input.copies_key(columns, plan)),
+        }
+    }
+
+    /// The column of an input that `column` is always a copy of.
+    pub(crate) fn origin_of(&self, column: usize) -> Option<StoredColumn> {
+        let copied = |input: &Flow, dropped: usize| {
+            (column + dropped < input.columns.fields().len()).then(|| input.origin_of(column))?
+        };
+        match self.operator() {
+            Operator::Get(id) => Some((*id, column)),
+            Operator::Top(id, _, top) => {
+                (column + usize::from(top.with_rank) < self.columns.fields().len()).then_some((*id, column))
+            }
+            Operator::Join(left, _, widths) if column < widths.left => Some((*left, column)),
+            Operator::Join(_, right, widths) => Some((*right, column - widths.left + widths.key)),
+            Operator::Constant(_) | Operator::Due(_) | Operator::Union(_) => None,
+            Operator::Filter(input, _) | Operator::Negate(input) | Operator::Bucket { input, .. } => copied(input, 0),
+            Operator::Unnest(input, lists) => copied(input, *lists),
+            Operator::Map(input, expressions) => input.origin_of(expressions[column].downcast_ref::<Column>()?.index()),
         }
     }
 

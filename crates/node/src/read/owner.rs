@@ -119,6 +119,10 @@ impl Serving {
                         read_chunks(move || check_errors(&readers, &name, span.through)).await?;
                     }
                 }
+                Want::FailingRow => {
+                    let find = move || Ok(readers.iter().find_map(|(reader, _)| reader.failing_row_at(span.through)));
+                    yield Some(Rows::FailingRow(read_chunks(find).await?));
+                }
                 Want::Saved(producer) => {
                     for (reader, _) in &readers {
                         let read = || saved::read(reader, &producer, span.through).map_err(from_trace);

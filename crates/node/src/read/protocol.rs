@@ -22,7 +22,7 @@ use crate::write::saved::Saved;
 pub const FETCH: Streaming<Fetch, Result<Option<Rows>>> = Streaming::new("node.fetch");
 pub const POLL: Call<Poll, Result<Option<Bundle>>> = Call::bulk("node.poll");
 
-/// The most that one answer to a poll carries, for all its scans together.
+/// The most that one owner's answer to a poll carries, for all its scans together.
 pub const POLL_BYTES: usize = 16 << 20;
 
 /// An arrangement's contents at `through`, or its changes since `after`.
@@ -109,6 +109,8 @@ pub enum Want {
     Ticks,
     /// The last number of every producer.
     LastNumbers,
+    /// One of the rows that make it fail, if one can be named.
+    FailingRow,
 }
 
 /// How an owner goes through its rows for a scan.
@@ -127,6 +129,7 @@ pub enum Rows {
     Tick(Time),
     Ticks(Vec<Time>),
     LastNumbers(Vec<(String, u64)>),
+    FailingRow(Option<dataflow::FailingRow>),
 }
 
 /// The changes for many subscribers at once, so that an owner reads them once. It is answered with `None` while the

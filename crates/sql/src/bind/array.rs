@@ -44,9 +44,10 @@ impl Binder<'_> {
         let items = match array {
             Expr::Nested(inner) => return self.array(inner, like),
             Expr::Array(array) => Some(array.elem.iter().map(|item| self.expr(item)).collect::<Result<_>>()?),
-            Expr::Cast { expr, data_type: ast::DataType::Array(SquareBracket(item, _)), .. } => {
+            Expr::Cast { expr, data_type: whole @ ast::DataType::Array(SquareBracket(item, _)), .. } => {
                 let declared = self.declared(item)?;
-                let items = self.array(expr, &declared.data_type())?.items;
+                let of_catalog = self.type_of_catalog(whole).and_then(|whole| whole.item().cloned());
+                let items = self.array(expr, &of_catalog.unwrap_or_else(|| declared.data_type()))?.items;
                 let items = items.map(|items| items.into_iter().map(|item| self.cast(item, &declared)).collect());
                 return Ok(Items { items: items.transpose()?, item_type: declared.data_type() });
             }
@@ -102,6 +103,7 @@ impl Binder<'_> {
             chain = rest;
         }
         let mut value = if name.is_empty() { self.expr(root)? } else { self.column(&name)? };
+        let is_about_catalog = self.environment().is_some();
         for access in chain {
             if let Some(field) = self.field(&value, access)? {
                 value = field;
@@ -134,6 +136,12 @@ impl Binder<'_> {
                     let step = self.decided(index)?;
                     let step = if step.data_type().is_integer() { build::cast(step, &SqlType::Text) } else { step };
                     self.call("jsonb_extract_path", vec![value, step])?
+                }
+                // The catalog's names are of a type whose characters count from 0.
+                (SqlType::Text, AccessExpr::Subscript(Subscript::Index { index })) if is_about_catalog => {
+                    let position = build::cast(bound(Some(index), 0)?, &SqlType::Int32);
+                    let position = self.arithmetic(position, Add, build::literal(1))?;
+                    self.call("substr", vec![value, position, build::literal(1)])?
                 }
                 (other, _) => return Err(Error::unsupported(format!("{access} after a value of type {other}"))),
             };

@@ -12,6 +12,7 @@ use super::{Binder, Bound, check_size, column_name, last_name, refuse, refuse_fo
 use crate::functions::Builtin;
 use crate::logical_plan::{Dependent, JoinKind, Order, Origin, Tree, definitions};
 use crate::scalar::{Column, Scalar, build};
+use crate::statement::{parse_query, printable};
 use crate::{Error, Kind, Relation, Result, SqlState, ast};
 
 /// Planning a join takes time that is cubic in its inputs.
@@ -156,6 +157,13 @@ impl Binder<'_> {
                 Some(args) if is_called_for_each_row(&function_name(name)?, args, is_numbered) => {
                     return self.rows_in_from(&function_name(name)?, &arguments(args)?, is_numbered, alias, before);
                 }
+                Some(args) if !is_numbered && self.gives_one_value(&function_name(name)?) => {
+                    let args = Vec::from_iter(arguments(args)?.into_iter().map(|arg| printable(arg).to_string()));
+                    let call = parse_query(&format!("SELECT {name}({})", args.join(", ")))?;
+                    let row = self.within(Scope::of(before.to_vec()), |binder| binder.query(&call))?;
+                    self.whole_rows.note_scalar(&row.outputs[0].1);
+                    (named_after(row, &last_name(name), alias.as_ref()), Some(last_name(name)), alias)
+                }
                 Some(args) => {
                     refuse(&[(is_numbered, "WITH ORDINALITY here")])?;
                     let name = function_name(name)?;
@@ -165,7 +173,7 @@ impl Binder<'_> {
                     if name == "generate_series" && self.session.is_some() {
                         bound.order.clear();
                     }
-                    let windowed = args.first().filter(|_| ["tumble", "hop"].contains(&&*name));
+                    let windowed = args.first().filter(|_| ["tumble", "hop", "session"].contains(&&*name));
                     let table = windowed.map_or(name, |rows| rows.to_string().to_lowercase());
                     (named_after(bound, &table, alias.as_ref()), Some(table), alias)
                 }
@@ -194,6 +202,11 @@ impl Binder<'_> {
         Ok(Source { tree: bound.tree, names: name_all(table, alias.as_ref(), bound.outputs)?, order: bound.order })
     }
 
+    fn gives_one_value(&self, function: &str) -> bool {
+        Builtin::named(function).first().is_some_and(|it| !it.returns_rows())
+            || self.environment().is_some_and(|known| known.functions.contains_key(function))
+    }
+
     /// The `WITH` query or the relation called `name`.
     pub(super) fn named(&mut self, name: &ast::ObjectName) -> Result<Bound> {
         if name.0.len() == 1
@@ -202,9 +215,10 @@ impl Binder<'_> {
             return Ok(rows);
         }
         if let Some(rows) = self.rows_of_environment(name)? {
+            self.catalog_tables.extend(rows.outputs.first().map(|(_, first)| (first.id, name.to_string())));
             return Ok(rows);
         }
-        self.relation_named(name)
+        self.relation_named(name).or_else(|missing| self.state_of_sequence(name).ok_or(missing))
     }
 
     pub fn relation(&mut self, relation: &Arc<Relation>) -> Result<Bound> {
