@@ -367,10 +367,10 @@ class Schedule:
         self.interrupt(self.any_node())
 
     def cut_some_links(self):
-        """Around a minority or on one link, and in one direction or in both."""
+        """Around a minority that can't have all of a shard's copies, or on one link, and in one direction or in both."""
         first = self.any_node()
         others = self.run.others(first)
-        minority = [first, *self.random.sample(others, (len(self.nodes) - 1) // 2 - 1)]
+        minority = [first, *self.random.sample(others, min((len(self.nodes) - 1) // 2, self.copies - 1) - 1)]
         sides = self.random.choice([(minority, self.run.others(*minority)), ([first], [self.random.choice(others)])])
         sides = self.random.sample(sides, 2)
         cut = self.random.choice([self.network.cut, self.network.drop])

@@ -17,14 +17,24 @@ ARROW_TYPES = [*[pa.int32()] * 3, pa.int64(), pa.string(), pa.list_(pa.int32()),
 TABLES = ("parcels", "scans")
 RANK = f"instr('{' '.join(STAGES)}', stage)"
 
+SHARES = "SELECT account, amount, cume_dist() OVER (PARTITION BY account ORDER BY amount) AS share FROM entries"
 # Rows that tie in this order are equal, so every engine gives the same bag.
 BY_ACCOUNT = "PARTITION BY account ORDER BY seq, producer, amount"
 WINDOWS = {
     "podiums": "SELECT * FROM (SELECT depot, id, row_number() OVER (PARTITION BY depot ORDER BY weight, id) AS place"
     " FROM parcels) ranked WHERE place <= 3",
+    "neighbours": f"SELECT account, amount, lag(amount) OVER ({BY_ACCOUNT}) AS earlier,"
+    f" lead(amount, 2) OVER ({BY_ACCOUNT}) AS later, first_value(amount) OVER ({BY_ACCOUNT}) AS oldest FROM entries",
+    "sliding": f"SELECT account, max(amount) OVER ({BY_ACCOUNT} ROWS BETWEEN 2 PRECEDING AND 1 FOLLOWING) AS high FROM entries",
+    "nearby": "SELECT id, count(*) OVER (ORDER BY weight RANGE BETWEEN 5 PRECEDING AND 3 FOLLOWING) AS n FROM parcels",
+    "running": "SELECT account, seq, sum(amount) OVER (PARTITION BY account ORDER BY seq) AS total FROM entries",
 }
 # Name: the query, and its meaning to SQLite, which holds enums as text and arrays as JSON.
 VIEWS = {name: (query, query) for name, query in WINDOWS.items()} | {
+    "medians": (
+        "SELECT account, percentile_disc(0.5) WITHIN GROUP (ORDER BY amount) AS median FROM entries GROUP BY account",
+        f"SELECT account, min(amount) FROM ({SHARES}) WHERE share >= 0.5 GROUP BY account",
+    ),
     "furthest": (
         "SELECT depot, max(stage)::text AS stage FROM parcels GROUP BY depot",
         f"SELECT depot, stage FROM (SELECT depot, stage, max({RANK}) FROM parcels GROUP BY depot)",
