@@ -4,7 +4,7 @@ import contextlib
 
 import psycopg
 import pytest
-from harness import eventually
+from harness import deltrie, eventually
 
 
 def test_a_temporary_table_hides_a_lasting_one_from_its_own_session_alone(cluster, db):
@@ -67,3 +67,14 @@ def test_what_is_temporary_is_dropped_when_its_session_ends(start_cluster, ends)
             return cluster[0].sql("DROP TABLE IF EXISTS t") is None
 
     eventually(drop, what="the temporary view to go")
+
+
+@pytest.mark.parametrize(("save", "restore"), [("dump", "load"), ("backup", "restore")])
+def test_dumps_and_backups_leave_out_what_is_temporary(start_cluster, tmp_path, save, restore):
+    old, new = start_cluster("old"), start_cluster("new")
+    with old[0].connect() as connection:
+        connection.execute("CREATE TEMP TABLE t (n SERIAL); INSERT INTO t VALUES (1); CREATE TABLE u AS SELECT 2 AS n")
+        for command, cluster in ((save, old), (restore, new)):
+            done = deltrie(command, tmp_path / "saved", "--at", cluster[0].address)
+            assert done.returncode == 0, done.stderr
+    assert new[0].sql("SELECT * FROM u") == [(2,)]

@@ -137,7 +137,8 @@ def test_pg_dump_carries_a_database_from_postgres_to_deltrie_and_back(node, vers
         return [sorted(database.sql(query), key=repr) for query in queries]
 
     def goes_on_numbering(database):
-        [(user,)] = database.sql("INSERT INTO users (name) VALUES ('new') RETURNING id")
+        [(user, code)] = database.sql("INSERT INTO users (name) VALUES ('new') RETURNING id, code")
+        assert code == "none"
         [(order,)] = database.sql('INSERT INTO shop."Orders" (cents) VALUES (1) RETURNING id')
         return user > 2 and order > 3 and database.sql("SELECT nextval('shop.tickets')") == [(100,)]
 
@@ -159,6 +160,22 @@ def test_pg_dump_carries_a_database_from_postgres_to_deltrie_and_back(node, vers
             restore(script, target)
             assert contents(database) == expected
             assert goes_on_numbering(database)
+
+
+def test_pg_dump_keeps_deltries_options_and_follows_renames(node):
+    node.sql("""
+        CREATE TABLE t (k INT PRIMARY KEY, v TEXT) WITH (on_conflict = 'replace', retain = '1 minute');
+        CREATE TABLE u (a INT REFERENCES t, b INT) WITH (key = 'b');
+        CREATE MATERIALIZED VIEW m (x) WITH (key = 'x') AS SELECT v FROM t;
+        INSERT INTO t VALUES (1, 'old')""")
+    node.sql("ALTER TABLE t RENAME TO s; ALTER TABLE s RENAME v TO w")
+    script = run(node, program("pg_dump"))
+    node.sql("DROP TABLE s, u CASCADE")
+    node.psql(input=script)
+    node.sql("INSERT INTO s VALUES (1, 'new')")
+    assert node.sql("SELECT x FROM m") == [("new",)]
+    options = dict(node.sql("SELECT relname, reloptions FROM pg_class WHERE length(relname) = 1"))
+    assert options == {"s": ["retain=1 minute"], "u": ["key=b"], "m": ["key=x"]}
 
 
 def test_dbt_builds_again_refreshes_and_documents(node, tmp_path):

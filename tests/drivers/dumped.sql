@@ -1,7 +1,7 @@
 -- One of everything that pg_dump must carry.
 CREATE SCHEMA shop;
 CREATE TYPE mood AS ENUM ('sad', 'ok');
-CREATE DOMAIN code AS VARCHAR(5) CHECK (VALUE <> '');
+CREATE DOMAIN code AS VARCHAR(5) DEFAULT 'none' CHECK (VALUE <> '');
 CREATE SEQUENCE shop.tickets START 100 INCREMENT 5;
 CREATE TABLE users (
     id SERIAL PRIMARY KEY, name VARCHAR(40) NOT NULL UNIQUE, mood mood DEFAULT 'ok', tags TEXT[], profile JSONB, code code

@@ -131,7 +131,8 @@ fn target(context: &Context, from: &Relation, written: &str) -> Option<(Target, 
         columns.extend(keys.flat_map(|key| key.columns.clone()));
     }
     let shown = table.map_or_else(|| spelled(&name.name), |table| context.spelling().of(&table.qualified));
-    let mut printed = format!("{shown}({})", Vec::from_iter(columns.iter().map(|name| spelled(name))).join(", "));
+    let listed = Vec::from_iter(columns.iter().map(|name| spelled(name))).join(", ");
+    let mut printed = if listed.is_empty() { shown } else { format!("{shown}({listed})") };
     let words = Vec::from_iter(written.split_whitespace()).join(" ").to_uppercase();
     let [on_update, on_delete] = ["UPDATE", "DELETE"].map(|event| {
         let actions = [("CASCADE", "c"), ("RESTRICT", "r"), ("SET NULL", "n"), ("SET DEFAULT", "d")];

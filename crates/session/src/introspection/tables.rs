@@ -99,7 +99,9 @@ impl Class<'_> {
     }
 
     fn options(&self, catalog: &Catalog) -> Option<String> {
-        let options = if self.on.is_none() { catalog.options_of(self.relation) } else { Vec::new() };
+        let mut options = catalog.options_of(self.relation);
+        // A dump adds the primary key last, and only then can the table have this option.
+        options.retain(|(name, _)| if name == "on_conflict" { self.is_primary_key() } else { self.on.is_none() });
         (!options.is_empty())
             .then(|| sql::array_of(options.iter().map(|(name, value)| Some(format!("{name}={value}")))))
     }

@@ -133,7 +133,7 @@ UNION ALL SELECT t.oid + is_array, repeat('_', is_array) || name, schema_oid, 10
     CASE is_array WHEN 1 THEN 'A' ELSE coalesce(typcategory, 'E') END, false, true, ',', 0, '-',
     t.oid * is_array, (t.oid + 1) * (1 - is_array), (kind || '_in')::REGPROC, '-', (kind || '_recv')::REGPROC, '-', '-', '-', '-',
     'i', 'x', not_null AND is_array = 0, coalesce(base_oid, 0) * (1 - is_array), CASE is_array WHEN 1 THEN -1 ELSE modifier END,
-    0, 0, NULL, CASE is_array WHEN 0 THEN default_value END, NULL
+    0, 0, CASE is_array WHEN 0 THEN default_value END, CASE is_array WHEN 0 THEN default_value END, NULL
 FROM (
     SELECT *, CASE WHEN is_array = 1 THEN 'array' WHEN base_oid IS NULL THEN 'enum' ELSE 'domain' END AS kind
     FROM own.types, (VALUES (0), (1)) AS forms (is_array)

@@ -273,6 +273,7 @@ impl Draft<'_> {
             self.table.add_column(column);
             self.needs_rewrite = true;
         }
+        self.table.options.extend_from_slice(&what.options);
         for constraint in &what.constraints {
             if constraint.kind == ConstraintKind::PrimaryKey {
                 self.table.options.retain(|(name, _)| name != "key");

@@ -34,7 +34,11 @@ impl Options {
         let mut given = Vec::new();
         for option in options {
             let ast::SqlOption::KeyValue { key, value } = option else { return Err(invalid_option(option)) };
-            let text = if let ast::Expr::Value(value) = value { value.value.clone().into_string() } else { None };
+            let text = match value {
+                ast::Expr::Value(value) => value.value.clone().into_string(),
+                ast::Expr::Identifier(word) => Some(crate::spelled(&identifier(word))),
+                _ => None,
+            };
             if !is_storage_parameter(&identifier(key)) {
                 given.push((identifier(key), text.ok_or_else(|| invalid_option(option))?));
             }

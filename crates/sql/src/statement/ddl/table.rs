@@ -115,10 +115,11 @@ pub fn options(cursor: &mut Cursor) -> Result<Vec<(String, String)>> {
             cursor.ignore(format_args!("the option {name}"));
             return Ok(None);
         }
-        if !cursor.eat("=") || matches!(cursor.peek(0).token, Token::Word(_) | Token::Number(..) | Token::Minus) {
+        if !cursor.eat("=") || matches!(cursor.peek(0).token, Token::Number(..) | Token::Minus) {
             return Err(crate::catalog::invalid_option(&name));
         }
-        Ok(Some((name, cursor.literal()?)))
+        let is_word = matches!(cursor.peek(0).token, Token::Word(_));
+        Ok(Some((name, if is_word { crate::spelled(&cursor.word()?) } else { cursor.literal()? })))
     };
     Ok(cursor.in_parentheses(|cursor| cursor.list(option))?.into_iter().flatten().collect())
 }
@@ -143,7 +144,8 @@ pub fn element(cursor: &mut Cursor, table: &mut Table) -> Result<()> {
         return column(cursor, table);
     }
     let name = if cursor.eat("constraint") { cursor.word()? } else { String::new() };
-    table.constraints.push(constraint(cursor, name, None)?.ok_or_else(|| cursor.expected("a constraint"))?);
+    let constraint = constraint(cursor, name, None, table)?.ok_or_else(|| cursor.expected("a constraint"))?;
+    table.constraints.push(constraint);
     Ok(())
 }
 
@@ -178,7 +180,7 @@ pub fn column(cursor: &mut Cursor, table: &mut Table) -> Result<()> {
             has_conflict |= column.generator.replace(Generator::New(options.into())).is_some();
         } else if cursor.eat("owns sequence") {
             column.generator = Some(Generator::Existing(cursor.name()?));
-        } else if let Some(constraint) = constraint(cursor, name, Some(&column.name))? {
+        } else if let Some(constraint) = constraint(cursor, name, Some(&column.name), table)? {
             table.constraints.push(constraint);
         } else {
             break;
@@ -202,8 +204,13 @@ pub fn collation(cursor: &mut Cursor) -> Result<()> {
     Ok(())
 }
 
-/// That of a `column` leaves out its list of columns.
-fn constraint(cursor: &mut Cursor, name: String, column: Option<&str>) -> Result<Option<Constraint>> {
+/// That of a `column` leaves out its list of columns. A primary key may give `table` its option `on_conflict`, as in a dump.
+fn constraint(
+    cursor: &mut Cursor,
+    name: String,
+    column: Option<&str>,
+    table: &mut Table,
+) -> Result<Option<Constraint>> {
     let own = Vec::from_iter(column.map(str::to_owned));
     let columns = |cursor: &mut Cursor| match column {
         Some(_) => Ok(own.clone()),
@@ -234,7 +241,10 @@ fn constraint(cursor: &mut Cursor, name: String, column: Option<&str>) -> Result
         cursor.skip_group();
     }
     if cursor.eat("with") {
-        index_options(cursor)?;
+        for option in options(cursor)? {
+            refuse(&[(kind != ConstraintKind::PrimaryKey || option.0 != "on_conflict", "this option of an index")])?;
+            table.options.push(option);
+        }
     }
     tablespace(cursor, "using index tablespace")?;
     let attributes = ["not deferrable", "initially immediate", "no inherit", "enforced", "not valid", "not enforced"];
