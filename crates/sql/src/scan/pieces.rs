@@ -9,6 +9,7 @@ use arrow::array::{Array, AsArray, BooleanArray, RecordBatch, RecordBatchOptions
 use arrow::buffer::BooleanBuffer;
 use arrow::datatypes::SchemaRef;
 use dataflow::PieceRows;
+use datafusion::common::ScalarValue;
 use datafusion::logical_expr::Operator;
 use repr::{SqlType, Time};
 use trace::{Read, Snapshot, Updates};
@@ -69,6 +70,15 @@ fn is_quick(scalar: &Scalar) -> bool {
     scalar.columns().iter().all(|column| column.data_type.arrow().is_primitive())
 }
 
+fn integer(value: &ScalarValue) -> Option<i64> {
+    match *value {
+        ScalarValue::Int16(value) => value.map(i64::from),
+        ScalarValue::Int32(value) | ScalarValue::Date32(value) => value.map(i64::from),
+        ScalarValue::Int64(value) | ScalarValue::TimestampMicrosecond(value, _) => value,
+        _ => None,
+    }
+}
+
 pub(super) fn where_true(tests: &BooleanArray) -> BooleanBuffer {
     tests.nulls().map_or_else(|| tests.values().clone(), |valid| tests.values() & valid.inner())
 }
@@ -78,6 +88,8 @@ pub struct Lane {
     scan: Arc<Scan>,
     time: Time,
     sieves: Vec<Sieve>,
+    /// A column of the arrangement, and the integer that it must equal, for as long as few rows have that.
+    integer: Option<(usize, i64)>,
     /// The arrangement's column by which a summary ranks rows first, if it is one.
     ranked_column: Option<usize>,
     summarizer: Option<Box<dyn Summarizer>>,
@@ -104,6 +116,7 @@ impl Lane {
             cannot_fail,
             wants_only_negative: request.filter.conjuncts().first() == Some(&scan.count_is_negative()),
             sieves: Sieve::all_of(&scan)?,
+            integer: scan.equalities.iter().find_map(|(column, value)| Some((*column, integer(value)?))).filter(|_| cannot_fail),
             ranked_column: ranked.and_then(|column| scan.layout.columns.get(column.id).copied()),
             summarizer: scan.summarizer()?,
             scan,
@@ -121,6 +134,12 @@ impl Lane {
         let columns = self.scan.columns();
         if self.wants_only_negative && (!rows.has_retractions() || is_small && !self.may_be_negative(&rows)) {
             return Box::new(std::iter::empty());
+        }
+        let integer = self.integer.take_if(|_| is_small);
+        let few = integer.and_then(|(column, value)| rows.sifted_by_integer(column, value, SIFTED_SHARE * SIFTED_SHARE));
+        if let Some(few) = few {
+            self.integer = integer;
+            return Box::new(few.read(Read::contents(self.time).project(columns)));
         }
         // A summary's only condition on counts is that they are positive.
         let is_exact = self.summarizer.is_some() && !rows.has_retractions();

@@ -27,6 +27,8 @@ use crate::budget::Kept;
 const MAX_CHARGED_BYTES: usize = 16 << 20;
 /// If groups are equally likely, there are then about eight times as many as have been seen.
 const ROWS_A_REPEAT: usize = 16;
+/// After a summary in which nearly each row was a group, so many batches are passed on as they are.
+const UNGROUPED_BATCHES: usize = 256;
 
 pub struct Groups {
     keys: usize,
@@ -39,6 +41,10 @@ pub struct Groups {
     count: usize,
     added_rows: usize,
     memory: Kept,
+    /// How many more batches are to have a group for each row.
+    ungrouped_batches: usize,
+    /// The keys of such a batch, which is all that it then holds.
+    ungrouped: Option<Vec<ArrayRef>>,
     states: Vec<State>,
     /// The group of each row of the last batch.
     groups: Vec<usize>,
@@ -100,6 +106,8 @@ impl Groups {
             count: 0,
             added_rows: 0,
             memory: Kept::default(),
+            ungrouped_batches: 0,
+            ungrouped: None,
             states: [Ok(State::Count(Vec::new()))]
                 .into_iter()
                 .chain(partials.iter().map(start))
@@ -116,11 +124,18 @@ impl Summarizer for Groups {
         }
         self.added_rows += rows.num_rows();
         self.groups.clear();
+        assert!(self.ungrouped.is_none(), "a summary is taken when it is full");
         match &mut self.values {
+            Some(_) if self.ungrouped_batches > 0 && self.count == 0 => {
+                self.ungrouped_batches -= 1;
+                self.ungrouped = Some(rows.columns()[..self.keys].to_vec());
+                self.groups.extend(0..rows.num_rows());
+            }
             Some(values) => self.dense.intern(&mut **values, &rows.columns()[..self.keys], &mut self.groups)?,
             None => self.groups.resize(rows.num_rows(), 0),
         }
         self.count = self.values.as_ref().map_or(1, |values| values.len());
+        self.count += self.ungrouped.as_ref().map_or(0, |_| rows.num_rows());
         self.states.iter_mut().try_for_each(|state| state.add(rows, &self.groups, self.count))
     }
 
@@ -128,7 +143,10 @@ impl Summarizer for Groups {
         let state_bytes = self.states.iter().map(State::size_bytes).sum::<usize>();
         let bytes = state_bytes + self.dense.size_bytes() + self.values.as_ref().map_or(0, |values| values.size());
         let condenses = (self.added_rows - self.count) * ROWS_A_REPEAT >= self.added_rows;
-        bytes > MAX_BYTES && !(condenses && bytes <= MAX_CHARGED_BYTES && self.memory.resize_if_plentiful(bytes))
+        if bytes > MAX_BYTES && !condenses {
+            self.ungrouped_batches = UNGROUPED_BATCHES;
+        }
+        self.ungrouped.is_some() || bytes > MAX_BYTES && !(condenses && bytes <= MAX_CHARGED_BYTES && self.memory.resize_if_plentiful(bytes))
     }
 
     fn take(&mut self) -> Result<RecordBatch> {
@@ -136,8 +154,10 @@ impl Summarizer for Groups {
             return Ok(RecordBatch::new_empty(self.schema.clone()));
         }
         let fresh = Self::new(self.keys, &self.partials, &self.rows, &self.schema)?;
-        let Self { values, mut states, count, .. } = std::mem::replace(self, fresh);
-        let mut columns = values.map(|mut values| values.emit(EmitTo::All)).transpose()?.unwrap_or_default();
+        let fresh = Self { ungrouped_batches: self.ungrouped_batches, ..fresh };
+        let Self { values, mut states, count, ungrouped, .. } = std::mem::replace(self, fresh);
+        let keys = ungrouped.map(Ok).or_else(|| values.map(|mut values| values.emit(EmitTo::All)));
+        let mut columns = keys.transpose()?.unwrap_or_default();
         let State::Count(counts) = states.remove(0) else { unreachable!("the first state counts all rows") };
         for (state, field) in states.into_iter().zip(&self.schema.fields()[self.keys..]) {
             columns.push(state.finish(&counts, field.data_type())?);
