@@ -5,6 +5,7 @@ use crate::chunk::gallop;
 use crate::hash::{self, Row};
 use crate::order::Order;
 use crate::rows::Rows;
+use crate::schema::Lane;
 use crate::sort_buffer::SortBuffer;
 use arrow::buffer::NullBuffer;
 use repr::{HashRange, HashRanges};
@@ -135,17 +136,33 @@ impl Keys {
         for (key, &row) in keys.iter_mut().zip(&window.order) {
             let key_hash = window.key_hashes[row as usize];
             next += super::count_below(&self.key_hashes[next..], key_hash);
-            if self.key_hashes.get(next) != Some(&key_hash) {
-                continue;
-            }
-            if self.is_key_of(schema, next, || window.rows.row(row as usize)) {
-                *key = next as u32;
-            } else if let Some(found) = self.search(schema, key_hash, &window.rows.row(row as usize)) {
-                *key = found as u32;
-            }
+            *key = std::hint::select_unpredictable(self.key_hashes.get(next) == Some(&key_hash), next as u32, NO_KEY);
         }
         self.next = next;
+        if !self.is_exact && !self.are_keys_of(schema, &keys, window) {
+            for (key, &row) in keys.iter_mut().zip(&window.order).filter(|(key, _)| **key != NO_KEY) {
+                let row = row as usize;
+                if !self.is_key_of(schema, *key as usize, || window.rows.row(row)) {
+                    *key = self.search(schema, window.key_hashes[row], &window.rows.row(row)).map_or(NO_KEY, |key| key as u32);
+                }
+            }
+        }
         keys
+    }
+
+    /// Whether each consolidated row of `window` has its one of `keys`. It nearly always has, so this goes a lane at a time.
+    fn are_keys_of(&self, schema: &Schema, keys: &[u32], window: &SortBuffer) -> bool {
+        let mut pairs = Vec::with_capacity(keys.len());
+        let matched = keys.iter().zip(&window.order).filter(|(key, _)| **key != NO_KEY);
+        pairs.extend(matched.map(|(&key, &row)| (self.probes[self.starts[key as usize] as usize], row)));
+        schema.key_lanes().all(|lane| {
+            let (own, found) = (self.rows.lane(lane), window.rows.lane(lane));
+            let mut words = pairs.iter().map(|&(probe, row)| (own[probe as usize], found[row as usize]));
+            match schema.lanes()[lane] {
+                Lane::Tail => words.all(|(a, b)| a | b == 0 || !self.rows.tails.differ(a, &window.rows.tails, b)),
+                Lane::Null | Lane::Word => words.fold(0, |differing, (a, b)| differing | a ^ b) == 0,
+            }
+        })
     }
 }
 
