@@ -196,6 +196,9 @@ wrong. An entry describes the commit that it names, and is not kept up to date.
 - [450](450-what-did-the-safer-engine-cost.md) What did the safer engine cost, on a quiet machine?
 - [500](500-what-is-left-in-the-cost-of-an-update.md) What is left in the cost of an update?
 - [501](501-what-does-a-wide-row-cost.md) What does a wide row cost, and what does an upsert?
+- [580](580-how-often-is-a-byte-of-text-copied.md) How often is a byte of text copied?
+- [581](581-what-must-an-upsert-touch.md) What must an upsert touch?
+- [582](582-which-way-in-is-slowest.md) Which way in is slowest?
 - [510](510-who-waits-for-a-tick.md) Who waits for a tick?
 - [511](511-what-does-an-idle-node-do.md) What does an idle node do?
 - [512](512-where-is-a-subscribers-batch-made.md) Where is a subscriber's batch made?
