@@ -355,6 +355,12 @@ impl Node {
         self.0.serving.last_numbers(time).await
     }
 
+    /// One of the rows that make `view` fail now. It may be of any table that the view is made from.
+    pub async fn failing_row(&self, view: &sql::Relation) -> Result<Option<dataflow::FailingRow>> {
+        let held = self.read(None).await?;
+        self.0.serving.failing_row(view, sql::Source::time(&*held)).await
+    }
+
     /// Follows a scan. Times with no changes are given too, several a second.
     pub async fn subscribe(&self, request: Subscribe) -> Result<BoxStream<'static, Result<Change>>> {
         self.0.serving.subscribe(request).await

@@ -79,6 +79,8 @@ pub struct Error {
 
 /// How the failure of a view that has outgrown its node begins.
 pub const OUT_OF_MEMORY_MARK: &str = "out of memory: ";
+/// The detail of a view's error, on each side of the view's name.
+const FAILED_VIEW: [&str; 2] = ["A row makes an expression of view \"", "\" fail."];
 const CODE_MARK: &str = "SQLSTATE ";
 /// What Arrow and DataFusion put before the text of an error that passes through them, from the outside in.
 const WRAPPERS: [&str; 3] = ["Arrow error: ", "External error: ", "Execution error: "];
@@ -123,8 +125,13 @@ impl Error {
                 .with_hint("It is built again once its tables shrink. Or drop it, or give the nodes more --memory.");
         }
         Self::from_text(text)
-            .with_detail(format!("A row makes an expression of view \"{view}\" fail."))
+            .with_detail(FAILED_VIEW.join(view))
             .with_hint("Retract or correct that row, and the view can be read again.")
+    }
+
+    /// The view whose error row this was made from, if it was.
+    pub fn failed_view(&self) -> Option<&str> {
+        self.detail.as_ref()?.strip_prefix(FAILED_VIEW[0])?.strip_suffix(FAILED_VIEW[1])
     }
 
     fn from_text(text: &str) -> Self {

@@ -15,6 +15,7 @@ mod json_change;
 mod network;
 mod number;
 mod rehearsal;
+mod series;
 mod text;
 mod time;
 
@@ -34,7 +35,7 @@ use crate::kernel::array::Item;
 use crate::scalar::Scalar;
 
 /// Each section of the documents, and its functions. Of those with one name, the first that fits a call is taken.
-const SECTIONS: [(&str, &[Builtin]); 10] = [
+const SECTIONS: [(&str, &[Builtin]); 11] = [
     ("Choice", choice::FUNCTIONS),
     ("Numbers", number::FUNCTIONS),
     ("Patterns", text::PATTERNS),
@@ -44,6 +45,7 @@ const SECTIONS: [(&str, &[Builtin]); 10] = [
     ("Reading JSON", json::FUNCTIONS),
     ("Making and changing JSON", json_change::FUNCTIONS),
     ("Arrays", array::FUNCTIONS),
+    ("Series", series::FUNCTIONS),
     ("Network addresses", network::FUNCTIONS),
 ];
 

@@ -18,8 +18,9 @@ use trace::Updates;
 
 use super::pace::{Slice, is_overworked, is_past_deadline};
 use super::portion::Portion;
+use crate::failing_row::StoredColumn;
 use crate::fault::Result;
-use crate::flow::Expression;
+use crate::flow::{Expression, Flow};
 use crate::reader::{MESSAGE_BYTES, error_rows};
 use crate::sorter::column_text_bytes;
 
@@ -48,6 +49,8 @@ pub(super) struct Evaluator {
     reads: Vec<usize>,
     input: SchemaRef,
     output: DataType,
+    /// What it is applied to.
+    flow: Flow,
 }
 
 /// Why some rows were given no values.
@@ -68,7 +71,8 @@ struct Sifted {
 }
 
 impl Evaluator {
-    pub fn new(expression: &Expression, columns: &Schema) -> Result<Evaluator> {
+    pub fn new(expression: &Expression, flow: &Flow) -> Result<Evaluator> {
+        let columns = flow.columns();
         let mut reads = Vec::new();
         let output = expression.data_type(columns)?;
         let rewritten = Arc::clone(expression).transform_up(|node| {
@@ -82,7 +86,7 @@ impl Evaluator {
             Ok(Transformed::yes(Arc::new(Column::new(columns.field(column).name(), position))))
         })?;
         let input = Arc::new(columns.project(&reads)?);
-        Ok(Evaluator { expression: rewritten.data, reads, input, output })
+        Ok(Evaluator { expression: rewritten.data, reads, input, output, flow: flow.clone() })
     }
 
     /// The same, for rows that may have a NULL in any column.
@@ -117,9 +121,21 @@ impl Evaluator {
             return Ok(sifted.values.pop());
         }
         sifted.values.push(new_empty_array(&self.output));
-        errors.push(error_rows(&portion.select(sifted.bad_rows.into()).into_updates()?, sifted.messages)?);
+        errors.push(error_rows(
+            &portion.select(sifted.bad_rows.into()).into_updates()?,
+            sifted.messages,
+            &self.shown(portion),
+        )?);
         *portion = portion.select(sifted.good_rows.into_iter().flatten().collect());
         Ok(Some(concat(&sifted.values.iter().map(AsRef::as_ref).collect::<Vec<&dyn Array>>())?))
+    }
+
+    /// The columns by which a failing row is named, numbered among those that were kept. Those that it reads come first.
+    fn shown(&self, portion: &Portion) -> Vec<(usize, Option<StoredColumn>)> {
+        let kept = portion.kept_columns().take_while(|&column| column < self.flow.columns().fields().len());
+        let mut kept = Vec::from_iter(kept.enumerate());
+        kept.sort_by_key(|(_, column)| !self.reads.contains(column));
+        kept.into_iter().map(|(index, column)| (index, self.flow.origin_of(column))).collect()
     }
 
     fn attempt(&self, batch: &RecordBatch, slice: &mut Slice) -> Result<ArrayRef, Failure> {

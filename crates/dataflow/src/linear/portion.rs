@@ -149,6 +149,11 @@ impl Portion {
         self.columns.iter().flatten().map(|column| self.len() * VALUE_BYTES + column.text_bytes()).sum()
     }
 
+    /// The positions of the columns that were kept.
+    pub(super) fn kept_columns(&self) -> impl Iterator<Item = usize> {
+        (0..self.columns.len()).filter(|&column| self.columns[column].is_some())
+    }
+
     /// The columns that were kept, gathered.
     pub fn into_updates(self) -> Result<Updates> {
         let columns = self.columns.into_iter().flatten().map(|mut column| column.gather());

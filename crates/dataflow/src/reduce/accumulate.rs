@@ -11,7 +11,7 @@ use arrow::buffer::{BooleanBuffer, NullBuffer};
 use arrow::datatypes::{
     ArrowPrimitiveType, DataType, Decimal128Type, Decimal256Type, DecimalType, Float64Type, Int64Type,
 };
-use repr::Time;
+use repr::{ArrangementId, Time};
 use trace::{Column, Schema, Snapshot, Times, Updates};
 
 use super::Reduced;
@@ -300,7 +300,7 @@ pub(super) fn add_column(sums: &mut [Exact], column: &dyn Array, at: &[u32], tim
 }
 
 /// The sums as a column of `output`. Clears `fits` where one that is not NULL is out of range.
-fn render(sums: &[Exact], output: &DataType, present: Option<NullBuffer>, fits: &mut [bool]) -> ArrayRef {
+pub(super) fn render(sums: &[Exact], output: &DataType, present: Option<NullBuffer>, fits: &mut [bool]) -> ArrayRef {
     fn column<T: ArrowPrimitiveType>(
         (sums, output, present, fits): (&[Exact], &DataType, Option<NullBuffer>, &mut [bool]),
         convert: impl Fn(&Exact) -> Option<T::Native>,
@@ -340,9 +340,14 @@ fn render_numerics(sums: &[Exact], present: Option<&NullBuffer>, fits: &mut [boo
 }
 
 /// An error row for each of the state's updates whose key is withheld for overflow.
-pub(crate) fn overflow_errors(mut state: Updates, key_columns: usize) -> Result<Updates> {
+pub(crate) fn overflow_errors(mut state: Updates, id: ArrangementId, key_columns: usize) -> Result<Updates> {
     let overflowed = state.columns.pop().ok_or_else(|| Fault("a reducer's state has no columns".into()))?;
     state.columns.truncate(key_columns);
     let keys = state.filter(overflowed.as_boolean())?;
-    error_rows(&keys, vec!["numeric overflow: a count or a sum is out of range for its type".to_owned(); keys.len()])
+    let shown = Vec::from_iter((0..key_columns).map(|column| (column, Some((id, column)))));
+    error_rows(
+        &keys,
+        vec!["numeric overflow: a count or a sum is out of range for its type".to_owned(); keys.len()],
+        &shown,
+    )
 }
