@@ -143,7 +143,9 @@ impl Keys {
             for (key, &row) in keys.iter_mut().zip(&window.order).filter(|(key, _)| **key != NO_KEY) {
                 let row = row as usize;
                 if !self.is_key_of(schema, *key as usize, || window.rows.row(row)) {
-                    *key = self.search(schema, window.key_hashes[row], &window.rows.row(row)).map_or(NO_KEY, |key| key as u32);
+                    *key = self
+                        .search(schema, window.key_hashes[row], &window.rows.row(row))
+                        .map_or(NO_KEY, |key| key as u32);
                 }
             }
         }
