@@ -22,13 +22,14 @@ We expected the kernel to be the gain for narrow rows. It was the aliases, which
 | --- | --- |
 | `deltrie bench larchmont --parcels-per-worker 2M`, four seconds, one run of each | 1.08 |
 | 6 million parcels and 7.7 million changes from Python, medians of three | 1.2; the pairs gave 1.62, 0.83 and 1.28 |
+| The same again, at a load of 160 | 0.95; the pairs gave 0.95, 0.82 and 1.23 |
 
 The build before gave 0.51 in the second row on a quiet machine, and 0.9 to 1.2 on a busy one. So the aim seems met, but these runs are short and the tables small. A larger table has more runs to search.
 
 ## UUID keys
 
 They were to cost at most 1.2 times `BIGINT` keys. In [a table of seven columns](582-which-way-in-is-slowest.md) that has both, choosing the `UUID` as the key cost 0.75 to 1.4 times the CPU, in four pairs.
-**In the narrowest table the aim is missed.** Twelve million upserts of a key and three small numbers cost 1.22, 1.65 and 1.79 times, before keys were compared by lanes. Such a row packs into 22 bytes and not 9, and
+**In the narrowest table the aim is missed.** Twelve million upserts of a key and three small numbers cost 1.22, 1.65 and 1.79 times before keys were compared by lanes, and 1.25, 1.32 and 1.49 after. Such a row packs into 22 bytes and not 9, and
 page faults were two fifths of the difference.
 
 ## Millions of upserts in one statement
