@@ -13,8 +13,8 @@ use datafusion_physical_expr::expressions::Column;
 use repr::ArrangementId;
 
 use crate::failing_row::StoredColumn;
+use crate::part::Part;
 use crate::plan::{Plan, PlanError, Top};
-use crate::shards::Part;
 
 /// A step, or a leaf, takes about as much as so many of its columns.
 const STEP_WEIGHT: usize = 8;

@@ -11,6 +11,8 @@
 //! input, or linear (scan, join, filter, map) ─▶ round::job (combine, key hash hot keys, sort) ─▶ round::shuffle
 //!     ─▶ the key's owner: round::merge buffer (merge) ─▶ reduce, if there is a reducer ─▶ shards (the spines)
 //! ```
+//!
+//! The modules form four layers, each of which uses only those after it: `worker`, `round`, the operators with `shards`, and `plan`.
 
 mod backfills;
 mod conditional;
@@ -19,10 +21,13 @@ mod fault;
 mod fingerprint;
 mod flow;
 mod hot;
+mod input;
+mod layout;
 mod linear;
 pub mod local;
 mod memory;
 mod observer;
+mod part;
 mod plan;
 mod presort;
 mod probed;
@@ -36,6 +41,7 @@ mod schedule;
 mod shards;
 mod sorter;
 mod span;
+mod tuning;
 pub mod window;
 mod worker;
 
@@ -43,6 +49,8 @@ pub use conditional::{ConditionalWrites, Edit, Editor, Insert, Outcomes, Refusal
 pub use failing_row::{FailingField, FailingRow, StoredColumn};
 pub use flow::{Expression, Flow, Side};
 pub use hot::HotKeys;
+pub use input::Input;
+pub use layout::Fallback;
 pub use linear::{Clock, count_work, is_overdue, panic_is_contained};
 pub use memory::{StepMemory, refused_steps};
 pub use observer::observe_work;
@@ -53,8 +61,8 @@ pub use reduce::{Exact, Pick};
 pub use routes::Routes;
 pub use saved::SpineId;
 pub use trace::Ranking;
+pub use tuning::Tuning;
 pub use worker::{
-    ArrangementStats, Event, Fallback, Image, Input, MoveLimits, Overflow, Recomputation, Residence, SavedViews,
-    ShardSize, Shortage, SnapshotPlan, Step, StoredBatch, StoredShard, StoredSnapshot, Tail, TailEnds, TailExtension,
-    Tuning, Worker,
+    ArrangementStats, Event, Image, MoveLimits, Overflow, Recomputation, Residence, SavedViews, ShardSize, Shortage,
+    SnapshotPlan, Step, StoredBatch, StoredShard, StoredSnapshot, Tail, TailEnds, TailExtension, Worker,
 };

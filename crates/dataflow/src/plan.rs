@@ -14,10 +14,12 @@ use trace::{Column, ColumnOrder, Ranking, Schema};
 use crate::failing_row::StoredColumn;
 use crate::fingerprint;
 use crate::flow::{Flow, JoinWidths, Operator};
+use crate::part::Part;
 use crate::reduce::Pick;
-use crate::shards::Part;
 use crate::window::{Function, Window};
 
+/// A table's id has at most this many bits.
+pub(crate) const TABLE_BITS: u32 = 56;
 /// These keep a stage's number within 16 bits, and a spine's within 8.
 const MAX_STAGES: u16 = 10_000;
 const MAX_JOINS: usize = 100;
@@ -161,7 +163,7 @@ impl Plan {
     }
 
     fn add_input(&mut self, id: ArrangementId, schema: Schema, origin: Origin) -> Result<(), PlanError> {
-        if id.0 >> crate::saved::TABLE_BITS != 0 || self.arrangements.contains_key(&id) {
+        if id.0 >> TABLE_BITS != 0 || self.arrangements.contains_key(&id) {
             return Err(PlanError::new(format!("{id} is not a free id for a table")));
         }
         let may_spread = matches!(origin, Origin::Table) && !schema.value().is_empty();

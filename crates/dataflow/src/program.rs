@@ -10,10 +10,10 @@ use crate::conditional::{Edit, Insert};
 use crate::fault::Result;
 use crate::hot;
 use crate::linear::{Branch, Source};
+use crate::part::Part;
 use crate::plan::{Arrangement, Origin, Plan, Reducer};
 use crate::reader::error_schema;
 use crate::reduce::{Method, Sums};
-use crate::shards::Part;
 
 /// A spine of one side of a join, copied to the salts of the other side's hot keys.
 pub(crate) struct BroadcastRows {

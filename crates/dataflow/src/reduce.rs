@@ -37,9 +37,10 @@ use std::sync::Arc;
 use trace::{Batch, Read, Updates};
 
 use crate::fault::Result;
+use crate::part::Part;
 use crate::plan::Reducer;
 use crate::round::MergeBuffer;
-use crate::shards::{Part, Shards};
+use crate::shards::Shards;
 use crate::sorter::size_bytes;
 use crate::span::Span;
 use crate::window::Window;

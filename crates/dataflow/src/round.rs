@@ -27,7 +27,7 @@ use members::Members;
 pub(crate) use merge_buffer::MergeBuffer;
 use repr::{ArrangementId, HashRanges, RoundId, Time, WorkerId};
 pub(crate) use shuffle::Links;
-pub(crate) use stage_summary::StageSummary;
+pub(crate) use stage_summary::{SavedTimes, StageSummary};
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -39,7 +39,7 @@ use crate::fault::Result;
 use crate::linear::{Context, SharedProbes};
 use crate::saved::SpineId;
 use crate::shards::{Arrangements, ViewState};
-use crate::worker::Tuning;
+use crate::tuning::Tuning;
 use job::Job;
 use members::Member;
 use shuffle::{Shuffle, Target};

@@ -7,12 +7,9 @@ use serde::{Deserialize, Serialize};
 use trace::Schema;
 
 use crate::hot;
-use crate::plan::{Origin, Plan};
+use crate::part::Part;
+use crate::plan::{Origin, Plan, TABLE_BITS};
 use crate::program::salted;
-use crate::shards::Part;
-
-/// A table's id has at most this many bits.
-pub(crate) const TABLE_BITS: u32 = 56;
 
 /// One of a table's spines. That of its rows has the table's own id. This is part of the stored format.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

@@ -17,6 +17,7 @@ use crate::backfills::Backfills;
 use crate::fault::{Fault, Result};
 use crate::hot::{HotKeys, RECENT_MS, Rows};
 use crate::memory::StepMemory;
+use crate::part::Part;
 use crate::plan::Plan;
 use crate::probed::{ProbeCache, Probed};
 use crate::program::Program;
@@ -35,28 +36,6 @@ const STEP_FUEL: Fuel = Fuel(50_000);
 
 /// Two ticks can be open, so a change is committed within so many commits.
 const COMMITS_AFTER_A_CHANGE: u8 = 2;
-
-/// One of an arrangement's spines.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct Part(pub u8);
-
-impl Part {
-    pub const ROWS: Part = Part(0);
-    pub const ERRORS: Part = Part(1);
-    /// What a reducer keeps besides its output.
-    pub const STATE: Part = Part(2);
-    /// The rows of hot keys, in an arrangement that has no reducer. Broadcast rows come after it.
-    pub const SPREAD: Part = Part(2);
-    /// The record of a table's splits. A table has no broadcast rows.
-    pub const SPLITS: Part = Part(3);
-    /// The conditional writes to an upsert table. They are only exchanged, and have no spines.
-    pub const EDITS: Part = Part(2);
-    pub const INSERTS: Part = Part(3);
-
-    pub fn index(self) -> usize {
-        self.0.into()
-    }
-}
 
 /// How an arrangement relates to the tick. It changes only on what all workers have been told in the
 /// same stage of the same tick, so they agree on it.

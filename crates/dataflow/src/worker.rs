@@ -8,7 +8,6 @@ mod background;
 mod evenness;
 mod image;
 mod lagging;
-mod layout;
 mod recovery;
 mod reopening;
 mod restore;
@@ -25,12 +24,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use repr::{ArrangementId, Exchange, HashRanges, RoundId, Time, WorkerId};
-use trace::{Batch, CompactionMode, Updates};
+use trace::{Batch, CompactionMode};
 
 use crate::conditional::{ConditionalWrites, Editor, Outcomes};
 use crate::fault::{Fault, Result};
 use crate::fingerprint;
-use crate::linear::Clock;
+use crate::input::Input;
 use crate::memory::StepMemory;
 use crate::plan::Plan;
 use crate::reader::Reader;
@@ -38,14 +37,12 @@ use crate::round::{Entry, Links, Milestone, Progress, Round, StageSummary};
 use crate::routes::Routes;
 use crate::saved::SpineId;
 use crate::shards::{Arrangements, MergeStep, Shards};
+use crate::tuning::Tuning;
 use background::Background;
 use evenness::Evenness;
 use image::CheckpointHold;
 pub use image::{Image, SavedViews, ShardSize, SnapshotPlan};
 use lagging::LaggingHolds;
-pub(crate) use lagging::SavedTimes;
-pub use layout::Fallback;
-pub(crate) use layout::Holdings;
 pub use recovery::Recomputation;
 use recovery::Recovery;
 use reopening::Reopening;
@@ -57,21 +54,6 @@ pub use stats::ArrangementStats;
 pub use tail::{Tail, TailEnds, TailExtension};
 pub use tiers::{MoveLimits, Residence};
 use time_share::{TimeShare, Turn};
-
-/// Rows written to a table.
-#[derive(Clone, Debug)]
-pub struct Input {
-    pub table: ArrangementId,
-    /// The table's key columns, then its value columns. Their times are ignored.
-    pub updates: Updates,
-    /// More rows, from a [`Presort`](crate::Presort). They earn views no more time within the tick.
-    pub presorted: Option<Batch>,
-    /// With `ordinal`, orders the writes to an upsert table within a tick: the greatest wins.
-    pub producer: Arc<str>,
-    /// The first row's position among its producer's. Later rows count on from it, and no two of a
-    /// producer's rows for one table and tick may share a position.
-    pub ordinal: u64,
-}
 
 /// What a worker tells its node.
 #[derive(Clone, Debug)]
@@ -101,47 +83,6 @@ pub enum Step {
     Busy,
     /// Nothing can be done until the node calls the worker, or the exchange or the end of a read wakes it.
     Idle,
-}
-
-/// Thresholds that tests lower, so that a few rows take the paths meant for millions. All workers of a
-/// cluster must have the same.
-#[derive(Clone, Copy, Debug)]
-pub struct Tuning {
-    /// The rows that a view may read on one worker in any tick. It may read more in a busy tick.
-    pub allowance_updates: usize,
-    /// A key with fewer updates than this is never spread.
-    pub hot_updates: usize,
-    /// How often workers look for hot keys, in the ticks' time.
-    pub review_ms: u64,
-    /// How often `since` moves, and arrangements that have not changed are looked at, in the ticks' time.
-    pub tidy_ms: u64,
-    /// The history since the last checkpoint may take this share of a worker's live bytes. With the insertions that it
-    /// keeps from cancelling, and the usual garbage, a half keeps the worker within three times its live size.
-    pub held_history_percent: usize,
-    /// What one pass of a background round may cost a worker, in rows of slow work. It is half a second.
-    pub pass_updates: usize,
-    /// Tells slow expressions from fast ones. The default stands still, so that a run can be replayed.
-    pub clock: Clock,
-    /// Also runs while the worker waits for a core. The default stands still too.
-    pub wall_clock: Clock,
-    /// Names the release of the program that the worker is part of. This alone may differ between workers, during an upgrade.
-    pub program: u64,
-}
-
-impl Default for Tuning {
-    fn default() -> Tuning {
-        Tuning {
-            allowance_updates: 500_000,
-            hot_updates: 16_384,
-            review_ms: 100,
-            tidy_ms: 0,
-            held_history_percent: 50,
-            pass_updates: 1_000_000,
-            clock: || Duration::ZERO,
-            wall_clock: || Duration::ZERO,
-            program: 0,
-        }
-    }
 }
 
 /// A worker, with no threads, sockets or clocks of its own.

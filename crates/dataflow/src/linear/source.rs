@@ -17,10 +17,11 @@ use super::shared_probes::SharedProbes;
 use super::side_filter::SideFilters;
 use crate::fault::{Fault, Result};
 use crate::hot::{HotKeys, Rows};
+use crate::part::Part;
 use crate::plan::Top;
 use crate::reduce::top_changes;
 use crate::schedule::{BUCKETS, KEY_COLUMNS, SLOT_MS};
-use crate::shards::{Arrangements, Part, Shards};
+use crate::shards::{Arrangements, Shards};
 use crate::span::Span;
 
 /// Over a longer backfill between ticks, a schedule is scanned instead of probed.

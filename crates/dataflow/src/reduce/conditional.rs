@@ -20,8 +20,8 @@ use super::{Aliases, upsert};
 use crate::conditional::{Editor, Refusal, WriteId};
 use crate::fault::{Fault, Result};
 use crate::linear::contain_panic;
+use crate::part::Part;
 use crate::round::MergeBuffer;
-use crate::shards::Part;
 use crate::span::Span;
 
 /// An edit takes some microseconds.

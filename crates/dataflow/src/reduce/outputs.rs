@@ -9,8 +9,8 @@ use trace::{Batch, Chunk, Schema, Updates};
 
 use super::task::Meter;
 use crate::fault::Result;
+use crate::part::Part;
 use crate::round::MergeBuffer;
-use crate::shards::Part;
 use crate::sorter::{Sorter, size_bytes};
 
 /// What is on its way to one spine.

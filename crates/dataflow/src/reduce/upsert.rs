@@ -17,9 +17,9 @@ use trace::{Batch, Fuel, Snapshot, Updates, Upserts};
 use super::keys::{Groups, whole_keys};
 use super::task::Meter;
 use crate::fault::Result;
+use crate::input::Input;
 use crate::round::MergeBuffer;
 use crate::span::Span;
-use crate::worker::Input;
 
 /// A few milliseconds. Each step ends with a chunk that is not full.
 const STEP_FUEL: Fuel = Fuel(80_000);

@@ -12,12 +12,12 @@ use trace::Batch;
 use super::job::Job;
 use crate::conditional::{ConditionalWrites, Editor};
 use crate::fault::Result;
+use crate::input::Input;
 use crate::linear::Context;
 use crate::plan::{Origin, Plan};
 use crate::reduce::Aliases;
 use crate::shards::Arrangements;
 use crate::sorter::text_bytes;
-use crate::worker::Input;
 
 /// Long texts count as one update for each so many bytes, which lets a view give twice their size within the tick.
 const TEXT_BYTES_PER_UPDATE: usize = 256;

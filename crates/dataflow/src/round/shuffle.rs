@@ -15,9 +15,9 @@ use trace::{Batch, Schema};
 
 use super::stage_summary::StageSummary;
 use crate::fault::{Fault, Result};
+use crate::part::Part;
 use crate::program::Program;
 use crate::routes::Routes;
-use crate::shards::Part;
 
 /// A hop with this much waiting for credit takes no more.
 const FULL_HOP_BYTES: usize = 4 << 20;

@@ -12,9 +12,12 @@ use serde::{Deserialize, Serialize};
 use crate::conditional::{Refusal, WriteId};
 use crate::fault::{Fault, Result};
 use crate::hot::{HotKeys, Weights};
+use crate::layout::{Fallback, Holdings};
 use crate::plan::Plan;
 use crate::reduce::Aliases;
-use crate::worker::{Fallback, Holdings, SavedTimes};
+
+/// For each checkpoint and each view that it may have as of an earlier time, the earliest such time.
+pub(crate) type SavedTimes = BTreeMap<(Time, ArrangementId), Time>;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct StageSummary {

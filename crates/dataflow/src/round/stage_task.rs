@@ -10,9 +10,9 @@ use super::members::{Member, Members};
 use crate::backfills::{Reach, Work};
 use crate::fault::Result;
 use crate::linear::Context;
+use crate::part::Part;
 use crate::reader::error_key_hash;
 use crate::reduce::Method;
-use crate::shards::Part;
 
 /// Each of a plan's stages stands for this many of a round's, most of which are usually empty.
 pub(super) const STAGES_PER_LEVEL: u16 = 3;

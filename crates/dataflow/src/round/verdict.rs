@@ -14,9 +14,10 @@ use super::stage::Landing;
 use super::{CLOSING_STAGE, Members, Progress, StageSummary};
 use crate::conditional::{Editor, Outcomes, WriteId};
 use crate::fault::{Fault, Result};
+use crate::part::Part;
 use crate::reduce::conditional::{Resolution, Resolved, Table};
 use crate::saved::SpineId;
-use crate::shards::{Arrangements, Part};
+use crate::shards::Arrangements;
 
 /// Names the exchange. No stage of a plan has this number.
 const VERDICT_STAGE: u16 = CLOSING_STAGE - 1;

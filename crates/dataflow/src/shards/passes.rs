@@ -3,8 +3,9 @@
 use repr::{HashRanges, Time};
 use trace::Spine;
 
-use super::{FUEL_PER_UPDATE, Part, Shards};
+use super::{FUEL_PER_UPDATE, Shards};
 use crate::backfills::{Backfills, Pass, Work};
+use crate::part::Part;
 
 impl Shards {
     /// Takes in what a pass has made, in which the workers `covered` some key hashes, and which leaves `backfills`.

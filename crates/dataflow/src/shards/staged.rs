@@ -5,7 +5,8 @@
 
 use repr::{StagedSpans, Time};
 
-use super::{Arrangements, Part, Shards};
+use super::{Arrangements, Shards};
+use crate::part::Part;
 use crate::plan::Plan;
 
 impl Shards {

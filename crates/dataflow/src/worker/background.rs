@@ -12,11 +12,11 @@ use std::time::Duration;
 
 use repr::{ArrangementId, RoundId, Time};
 
-use super::Tuning;
 use crate::fault::Result;
 use crate::linear::Clock;
 use crate::round::{Links, Progress, Round};
 use crate::shards::{Arrangements, ViewState};
+use crate::tuning::Tuning;
 
 /// Each round that computes holds a sorter and its unsent frames, some 10 MB. It takes this many slow views at once to
 /// hold up another.

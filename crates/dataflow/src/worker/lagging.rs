@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use repr::{ArrangementId, Time};
 
 use super::{Rounds, Worker};
+use crate::round::SavedTimes;
 use crate::shards::Arrangements;
 
 /// A build is saved each time it has run for this fraction longer. So failures at any interval leave most of its work
@@ -18,9 +19,6 @@ const MIN_UNSAVED_WORK_MS: u64 = 1_000;
 const MAX_UNSAVED_WORK_MS: u64 = 30_000;
 /// A view that is behind at every checkpoint calls for one no more often than this.
 const MIN_OUTDATED_HOLD_MS: u64 = 10_000;
-
-/// For each checkpoint and each view that it may have as of an earlier time, the earliest such time.
-pub(crate) type SavedTimes = BTreeMap<(Time, ArrangementId), Time>;
 
 #[derive(Default)]
 pub(super) struct LaggingHolds(pub SavedTimes);

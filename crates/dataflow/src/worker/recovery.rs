@@ -15,12 +15,13 @@ use repr::{ArrangementId, HashRanges, Time};
 use trace::Batch;
 
 use super::lagging::LaggingHolds;
-use super::layout::{Assembly, Fallback, Holdings, Layout};
 use crate::backfills::Reach;
 use crate::fault::Result;
 use crate::hot;
+use crate::layout::{Assembly, Fallback, Holdings, Layout};
+use crate::part::Part;
 use crate::round::StageSummary;
-use crate::shards::{Arrangements, Part, Shards, ViewState};
+use crate::shards::{Arrangements, Shards, ViewState};
 
 /// A view of which a generation must compute some key hashes from its inputs' rows.
 #[derive(Clone, Copy, Debug)]

@@ -11,11 +11,11 @@ use trace::{Batch, Chunk, ChunkLoader, ChunkSource, ChunkSummary, Schema};
 
 use super::Worker;
 use super::image::{SavedView, SavedViews};
-use super::layout::Layout;
 use super::recovery::Offer;
 use super::tail::Tail;
+use crate::layout::Layout;
+use crate::part::Part;
 use crate::saved::SpineId;
-use crate::shards::Part;
 
 /// What a replica has of a shard, besides the log.
 pub struct StoredShard {

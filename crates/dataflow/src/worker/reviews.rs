@@ -12,10 +12,10 @@ use std::sync::Arc;
 
 use repr::{ArrangementId, Time};
 
-use super::Tuning;
 use crate::hot;
 use crate::round::StageSummary;
 use crate::shards::{Arrangements, Shards, ViewState};
+use crate::tuning::Tuning;
 
 /// Spread keys are weighed at one review in this many.
 const REVIEWS_PER_COOLING: u64 = 100;

@@ -16,8 +16,8 @@ use trace::{Batch, Read, Schema, Snapshot};
 
 use super::Worker;
 use super::image::{ArrangementImage, Image, SavedView, SavedViews};
-use super::layout::Layout;
-use crate::shards::Part;
+use crate::layout::Layout;
+use crate::part::Part;
 
 /// The tail of one shard. Its clones share their chunks.
 #[derive(Clone, Default)]

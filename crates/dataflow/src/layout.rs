@@ -123,7 +123,7 @@ pub(crate) struct Holdings {
 }
 
 /// The most that can be made of some [`Holdings`].
-pub(super) struct Assembly {
+pub(crate) struct Assembly {
     /// `None` if nothing is of use.
     pub layout: Option<Layout>,
     /// The key hashes that have updates beyond what the layout says, each with the time after which those are.
@@ -149,7 +149,7 @@ impl Holdings {
 
     /// Puts together all that fits what is kept, or else the latest snapshots. Every worker has the view's own history
     /// from `own_since`, and that of its inputs too from `since`.
-    pub(super) fn assemble(self, view: &Shards, own_since: Time, since: Time, arrangements: &Arrangements) -> Assembly {
+    pub(crate) fn assemble(self, view: &Shards, own_since: Time, since: Time, arrangements: &Arrangements) -> Assembly {
         let mut fallback = Fallback::NotSaved;
         let earliest_usable = since.max(self.state_since);
         let mut furthest: Option<Layout> = None;
