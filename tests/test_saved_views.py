@@ -19,6 +19,8 @@ VIEWS = {
     "texts": "SELECT kind, string_agg(note, ',' ORDER BY id) FROM items GROUP BY kind",
     "firsts": "SELECT id FROM items ORDER BY price DESC, id LIMIT 5",
     "ranks": "SELECT id, rank() OVER (PARTITION BY kind ORDER BY price) FROM items",
+    "running": "SELECT id, sum(id) OVER w, lag(note) OVER w FROM items WINDOW w AS (PARTITION BY kind ORDER BY id)",
+    "medians": "SELECT kind, percentile_disc(0.5) WITHIN GROUP (ORDER BY id) FROM items GROUP BY kind",
     "joined": "SELECT id, name FROM items LEFT JOIN kinds USING (kind)",
     "others": "SELECT kind FROM items EXCEPT ALL SELECT kind FROM kinds",
     "current": "SELECT id FROM items WHERE now() < until",

@@ -15,7 +15,6 @@ use crate::failing_row::StoredColumn;
 use crate::fingerprint;
 use crate::flow::{Flow, JoinWidths, Operator};
 use crate::part::Part;
-use crate::reduce::Pick;
 use crate::window::{Function, Window};
 
 /// A table's id has at most this many bits.
@@ -119,6 +118,18 @@ pub enum Reducer {
     Pick(ColumnOrder, Vec<Pick>),
     /// Window functions. The key is the partition.
     Window(Window),
+}
+
+/// Chooses one of some sorted values. A fraction is the bits of an `f64` from 0 to 1.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Pick {
+    /// The first value that has this fraction of them at or before it.
+    Covering(u64),
+    /// The values on each side of the point that is this fraction of the way from the first to the last.
+    Before(u64),
+    After(u64),
+    /// The first of the values that have the most copies.
+    Commonest,
 }
 
 /// Keeps the rows whose rank, counted from one, is above `offset` and at most `offset + limit`.

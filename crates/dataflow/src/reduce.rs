@@ -30,7 +30,6 @@ pub(crate) use keys::runs;
 pub(crate) use upsert::{Aliases, last_writes, ordered_writes};
 
 pub use exact::Exact;
-pub use pick::Pick;
 
 use std::sync::Arc;
 

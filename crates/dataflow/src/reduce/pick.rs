@@ -13,19 +13,8 @@ use super::outputs::Outputs;
 use super::portions::{Portions, Position};
 use super::prefix_sums::PrefixSums;
 use crate::fault::Result;
+use crate::plan::Pick;
 use crate::span::Span;
-
-/// Chooses one of some sorted values. A fraction is the bits of an `f64` from 0 to 1.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub enum Pick {
-    /// The first value that has this fraction of them at or before it.
-    Covering(u64),
-    /// The values on each side of the point that is this fraction of the way from the first to the last.
-    Before(u64),
-    After(u64),
-    /// The first of the values that have the most copies.
-    Commonest,
-}
 
 impl Pick {
     /// Its position among `count` values, of which there are some, if it goes by position.

@@ -11,7 +11,9 @@ const FILES: [&str; 9] =
 /// What those have none of.
 const MORE_TABLES: &str =
     "CREATE TABLE events (id INT PRIMARY KEY, at TIMESTAMPTZ, body JSONB, tags TEXT[], sum NUMERIC)";
-const MORE_QUERIES: [&str; 5] = [
+const MORE_QUERIES: [&str; 7] = [
+    "SELECT sum(sum) OVER (ORDER BY at), lag(id) OVER (PARTITION BY tags ORDER BY id) FROM events",
+    "SELECT tags, percentile_cont(0.5) WITHIN GROUP (ORDER BY id) FROM events GROUP BY tags",
     "SELECT id FROM events WHERE at > now() - INTERVAL '1 hour'",
     "SELECT id FROM events WHERE at AT TIME ZONE 'Asia/Tokyo' < TIMESTAMP '2030-01-01'",
     "SELECT body ->> 'kind', sum(sum), max(sum) FROM events GROUP BY 1",
