@@ -127,6 +127,7 @@ wrong. An entry describes the commit that it names, and is not kept up to date.
 - [280](280-what-does-a-takeover-wait-for.md) What does a takeover wait for, on separate machines?
 - [255](255-how-does-a-rebuild-outlast-failures.md) How does a rebuild outlast failures?
 - [256](256-whose-rows-does-an-upgrade-leave.md) Whose rows does an upgrade leave?
+- [620](620-how-do-two-builds-share-a-cluster.md) How do two builds share a cluster?
 - [270](270-how-is-a-straggler-found.md) How is a straggler found, and what is done about it?
 - [271](271-what-need-not-reach-every-node.md) What need not reach every node?
 - [275](275-where-did-a-workers-cpu-go.md) Where did a worker's CPU go, and what could it leave undone?
@@ -142,6 +143,7 @@ wrong. An entry describes the commit that it names, and is not kept up to date.
 - [301](301-why-did-catching-up-cascade.md) Why did catching up cascade?
 - [310](310-how-does-repair-outrun-trouble.md) How does repair outrun trouble?
 - [540](540-does-a-bad-day-pass-at-full-size.md) Does a bad day pass at full size?
+- [650](650-what-do-planned-changes-cost-at-full-size.md) What do planned changes cost at full size, and what sets the pace of 1,000 nodes?
 - [541](541-what-goes-into-the-wheel.md) What goes into the wheel?
 - [330](330-how-does-a-subscriber-hear-every-time.md) How does a subscriber hear every time?
 - [331](331-how-does-a-lagging-view-slow-its-producers.md) How does a lagging view slow its producers?
@@ -188,6 +190,7 @@ wrong. An entry describes the commit that it names, and is not kept up to date.
 
 - [420](420-did-the-new-work-keep-the-promises.md) Did the new work keep the promises?
 - [550](550-did-changing-schemas-and-staged-writes-keep-the-promises.md) Did changing schemas and staged writes keep the promises?
+- [610](610-what-do-postgresqls-tools-need.md) What do the tools that were written for PostgreSQL need?
 - [560](560-which-failures-were-only-a-busy-machine.md) Which failures were only a busy machine?
 - [590](590-what-can-owners-do-for-a-join.md) What can the owners do for a join?
 - [640](640-what-did-the-first-eight-audits-find.md) What did the first eight audits find?
@@ -196,6 +199,9 @@ wrong. An entry describes the commit that it names, and is not kept up to date.
 - [450](450-what-did-the-safer-engine-cost.md) What did the safer engine cost, on a quiet machine?
 - [500](500-what-is-left-in-the-cost-of-an-update.md) What is left in the cost of an update?
 - [501](501-what-does-a-wide-row-cost.md) What does a wide row cost, and what does an upsert?
+- [580](580-how-often-is-a-byte-of-text-copied.md) How often is a byte of text copied?
+- [581](581-what-must-an-upsert-touch.md) What must an upsert touch?
+- [582](582-which-way-in-is-slowest.md) Which way in is slowest?
 - [510](510-who-waits-for-a-tick.md) Who waits for a tick?
 - [511](511-what-does-an-idle-node-do.md) What does an idle node do?
 - [512](512-where-is-a-subscribers-batch-made.md) Where is a subscriber's batch made?
@@ -527,6 +533,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A view that was set aside during its build vanished](bugs/bug-new-a-view-that-was-set-aside-in-its-build-vanished.md)
 - [A view's columns were shown as not null](bugs/bug-new-a-views-columns-were-shown-as-not-null.md)
 - [A voter that had saved no charter named the wrong wait](bugs/bug-new-a-voter-without-a-charter-named-the-wrong-wait.md)
+- [A checkpoint could wait for ever after a failure](bugs/bug-new-a-checkpoint-could-wait-for-ever-after-a-failure.md)
 - [Shards do not move back in a wave of restarts](bugs/bug-new-shards-do-not-move-back-in-a-wave-of-restarts.md)
 - [A source misses rows of a table that was briefly unlogged](bugs/bug-new-a-source-misses-rows-of-a-briefly-unlogged-table.md)
 - [A wait for a lock counted as an outage](bugs/bug-new-a-wait-for-a-lock-counted-as-an-outage.md)

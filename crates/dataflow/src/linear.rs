@@ -95,7 +95,7 @@ impl Branch {
                 return Ok(branches.collect::<Result<Vec<_>>>()?.into_iter().flatten().collect());
             }
             Operator::Negate(input) => (input, Step::Negate),
-            Operator::Filter(input, predicate) => (input, Step::Filter(Evaluator::new(predicate, input.columns())?)),
+            Operator::Filter(input, predicate) => (input, Step::Filter(Evaluator::new(predicate, input)?)),
             Operator::Bucket { input, of, count } => {
                 needed.pop();
                 (input, Step::Bucket { of: of.clone(), count: *count })
@@ -110,7 +110,7 @@ impl Branch {
                     Ok(match expression.downcast_ref::<Column>() {
                         _ if !used => Output::Unused,
                         Some(column) => Output::Copied(column.index()),
-                        None => Output::Computed(Evaluator::new(expression, input.columns())?),
+                        None => Output::Computed(Evaluator::new(expression, input)?),
                     })
                 });
                 (input, Step::Map(outputs.collect::<Result<_>>()?))
@@ -187,7 +187,7 @@ impl Branch {
                 Ok(Outcome {
                     read_updates: 1,
                     rows: None,
-                    errors: vec![error_rows(&source.into_updates()?, vec![why])?],
+                    errors: vec![error_rows(&source.into_updates()?, vec![why], &[])?],
                 })
             }
             _ => Ok(Outcome::default()),

@@ -11,10 +11,14 @@ use datafusion_common::DataFusionError;
 use repr::{ArrangementId, StagedSpans, Time};
 use trace::{Column, ColumnOrder, Ranking, Schema};
 
+use crate::failing_row::StoredColumn;
 use crate::fingerprint;
 use crate::flow::{Flow, JoinWidths, Operator};
-use crate::shards::Part;
+use crate::part::Part;
+use crate::window::{Function, Window};
 
+/// A table's id has at most this many bits.
+pub(crate) const TABLE_BITS: u32 = 56;
 /// These keep a stage's number within 16 bits, and a spine's within 8.
 const MAX_STAGES: u16 = 10_000;
 const MAX_JOINS: usize = 100;
@@ -88,7 +92,7 @@ pub enum Origin {
 
 /// Turns each key's rows into other rows under the same key. Positions count value columns from zero.
 ///
-/// All but `Accumulate` and `Tally` pass over rows whose count is negative, and read all of a changed key's rows.
+/// All but `Accumulate` and `Tally` pass over rows whose count is negative. Of those, all but `Window` read all of a changed key's rows.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Reducer {
     /// Counts a key's rows and sums each value column, exactly, into the type given for it: integers
@@ -110,6 +114,22 @@ pub enum Reducer {
     /// One row for a key that has any. The first two values are a text and the delimiter to put before it. Gives the
     /// texts that are not NULL, joined in this order, and then their bytes. Too long a text is NULL.
     Concatenate(Vec<ColumnOrder>),
+    /// One row for a key that has any, with each pick among the values of its one column that are not NULL, in this order.
+    Pick(ColumnOrder, Vec<Pick>),
+    /// Window functions. The key is the partition.
+    Window(Window),
+}
+
+/// Chooses one of some sorted values. A fraction is the bits of an `f64` from 0 to 1.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Pick {
+    /// The first value that has this fraction of them at or before it.
+    Covering(u64),
+    /// The values on each side of the point that is this fraction of the way from the first to the last.
+    Before(u64),
+    After(u64),
+    /// The first of the values that have the most copies.
+    Commonest,
 }
 
 /// Keeps the rows whose rank, counted from one, is above `offset` and at most `offset + limit`.
@@ -154,7 +174,7 @@ impl Plan {
     }
 
     fn add_input(&mut self, id: ArrangementId, schema: Schema, origin: Origin) -> Result<(), PlanError> {
-        if id.0 >> crate::saved::TABLE_BITS != 0 || self.arrangements.contains_key(&id) {
+        if id.0 >> TABLE_BITS != 0 || self.arrangements.contains_key(&id) {
             return Err(PlanError::new(format!("{id} is not a free id for a table")));
         }
         let may_spread = matches!(origin, Origin::Table) && !schema.value().is_empty();
@@ -213,6 +233,9 @@ impl Plan {
             None => values,
         };
         let mut schema = Schema::new(key, values)?;
+        if let Some(Reducer::Window(window)) = &reducer {
+            schema = schema.ordered(&window.order);
+        }
         if let Some(order) = order {
             check_order(order, schema.value())?;
             schema = schema.ordered(order);
@@ -343,6 +366,22 @@ impl Plan {
         found
     }
 
+    /// The column of another arrangement that this one is always a copy of.
+    pub fn origin_of(&self, (id, column): StoredColumn) -> Option<StoredColumn> {
+        let Arrangement { origin: Origin::Derived { flow, reducer }, schema, .. } = self.arrangement(id)? else {
+            return None;
+        };
+        let copied_columns = match reducer {
+            Some(Reducer::Accumulate(_) | Reducer::Tally | Reducer::Concatenate(_) | Reducer::Pick(..)) => {
+                schema.key().len()
+            }
+            None | Some(Reducer::Distinct | Reducer::Positive | Reducer::Top(_) | Reducer::Window(_)) => {
+                flow.columns().fields().len()
+            }
+        };
+        (column < copied_columns).then(|| flow.origin_of(column))?
+    }
+
     /// Whether some row of `flow` may have a count below zero.
     pub fn may_be_negative(&self, flow: &Flow) -> bool {
         flow.subtracts() || flow.inputs().iter().any(|id| self.arrangement(*id).is_none_or(|it| it.may_be_negative))
@@ -370,6 +409,8 @@ impl Arrangement {
             Origin::Derived { reducer: Some(Reducer::Positive), .. } => "positive rows",
             Origin::Derived { reducer: Some(Reducer::Top(_)), .. } => "top rows",
             Origin::Derived { reducer: Some(Reducer::Concatenate(_)), .. } => "concatenated texts",
+            Origin::Derived { reducer: Some(Reducer::Pick(..)), .. } => "percentiles and modes",
+            Origin::Derived { reducer: Some(Reducer::Window(_)), .. } => "window functions",
         }
     }
 
@@ -383,6 +424,17 @@ impl Arrangement {
 }
 
 impl Reducer {
+    /// The order in which it keeps each key's input, if it needs one.
+    pub(crate) fn input_order(&self) -> Option<&[ColumnOrder]> {
+        match self {
+            Reducer::Top(Top { order, .. }) | Reducer::Concatenate(order) | Reducer::Window(Window { order, .. }) => {
+                Some(order)
+            }
+            Reducer::Pick(order, _) => Some(std::slice::from_ref(order)),
+            Reducer::Accumulate(_) | Reducer::Tally | Reducer::Distinct | Reducer::Positive => None,
+        }
+    }
+
     /// The value columns that this reducer makes of `values`.
     fn output(&self, values: &[Column]) -> Result<Vec<Column>, PlanError> {
         let count = Column::new(DataType::Int64, false);
@@ -392,6 +444,7 @@ impl Reducer {
                 .cloned()
                 .ok_or_else(|| PlanError::new(format!("{self:?} names a value that is not there")))
         };
+        check_order(self.input_order().unwrap_or_default(), values)?;
         match self {
             Reducer::Accumulate(sums) if sums.len() == values.len() => {
                 let mut columns = vec![count.clone()];
@@ -406,16 +459,35 @@ impl Reducer {
             Reducer::Tally if values.iter().any(|value| value.nullable) => Err(PlanError::new("NULL can't be tallied")),
             Reducer::Tally => Reducer::Accumulate(vec![DataType::Int64; values.len()]).output(values),
             Reducer::Distinct | Reducer::Positive => Ok(values.to_vec()),
-            Reducer::Concatenate(order) => {
-                check_order(order, values)?;
+            Reducer::Concatenate(_) => {
                 if value(0)?.data_type != DataType::Utf8 || value(1)?.data_type != DataType::Utf8 {
                     return Err(PlanError::new("only texts can be concatenated"));
                 }
                 Ok(vec![Column::new(DataType::Utf8, true), count])
             }
-            Reducer::Top(top) => {
-                check_order(&top.order, values)?;
-                Ok(values.iter().cloned().chain(top.with_rank.then_some(count)).collect())
+            Reducer::Top(top) => Ok(values.iter().cloned().chain(top.with_rank.then_some(count)).collect()),
+            Reducer::Pick(..) if values.len() != 1 => Err(PlanError::new("values are picked from one column")),
+            Reducer::Pick(_, picks) => Ok(vec![Column::new(value(0)?.data_type, true); picks.len()]),
+            Reducer::Window(window) => {
+                for column in window.bound_columns() {
+                    if window.peer_columns != 1 || value(column)?.data_type != value(window.order[0].column)?.data_type
+                    {
+                        return Err(PlanError::new("a frame's bound is not like the one column of its order"));
+                    }
+                }
+                let mut columns = values.to_vec();
+                for call in &window.calls {
+                    match (&call.function, call.function.argument().map(value).transpose()?) {
+                        (_, None) | (Function::Count(_), _) => columns.push(count.clone()),
+                        (Function::Sum(_, sum), Some(input)) => {
+                            check_sum(&input.data_type, sum)?;
+                            columns.extend([Column::new(sum.clone(), true), count.clone()]);
+                        }
+                        (_, Some(input)) => columns.push(Column::new(input.data_type, true)),
+                    }
+                }
+                columns.extend(window.has_carry().then(|| Column::new(DataType::Binary, false)));
+                Ok(columns)
             }
         }
     }

@@ -10,9 +10,9 @@ use super::members::{Member, Members};
 use crate::backfills::{Reach, Work};
 use crate::fault::Result;
 use crate::linear::Context;
+use crate::part::Part;
 use crate::reader::error_key_hash;
 use crate::reduce::Method;
-use crate::shards::Part;
 
 /// Each of a plan's stages stands for this many of a round's, most of which are usually empty.
 pub(super) const STAGES_PER_LEVEL: u16 = 3;
@@ -90,7 +90,9 @@ impl StageTask {
             StageTask::Sample => Job::sample(context),
             StageTask::Derive => Job::derive(context),
             StageTask::Reduce => Ok(Job::unstage(context)),
-            StageTask::Audit => Ok(Job::audit(&context.own.program, context.span, &context.own.snapshot(Part::STATE))),
+            StageTask::Audit => {
+                Ok(Job::audit(context.id, &context.own.program, context.span, &context.own.snapshot(Part::STATE)))
+            }
             StageTask::Land | StageTask::Confirm => Ok(Job::idle(&context.own.program)),
         }
     }

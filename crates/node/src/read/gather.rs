@@ -352,6 +352,21 @@ impl Serving {
             .collect())
     }
 
+    /// One of the rows that make `view` fail at `time`, which is committed.
+    pub(crate) async fn failing_row(
+        self: &Arc<Self>,
+        view: &Relation,
+        time: Time,
+    ) -> Result<Option<dataflow::FailingRow>> {
+        let Some(layout) = &view.layout else { return Ok(None) };
+        let span = Span::contents(time);
+        let question =
+            Question { arrangement: layout.arrangement, name: view.name.clone(), span, want: Want::FailingRow };
+        let answers =
+            self.clone().ask_owners(question, only(dataflow::error_key_hash())).try_collect::<Vec<_>>().await?;
+        Ok(answers.into_iter().find_map(|rows| if let Rows::FailingRow(row) = rows { row } else { None }))
+    }
+
     /// The number of each producer's last batch as of `time`, which is committed.
     pub(crate) async fn last_numbers(self: &Arc<Self>, time: Time) -> Result<BTreeMap<String, u64>> {
         let (span, want) = (Span::contents(time), Want::LastNumbers);
