@@ -41,7 +41,8 @@ impl Snapshot {
             Some(&keep(updates)? & &BooleanBuffer::collect_bool(diffs.len(), |row| diffs[row] < 0))
         };
         let max_updates = self.stored_updates(&Read::all()) / share;
-        let Some(retractions) = Self { runs, ..self.clone() }.picked(max_updates, by_columns(columns, is_retraction)) else {
+        let Some(retractions) = Self { runs, ..self.clone() }.picked(max_updates, by_columns(columns, is_retraction))
+        else {
             return true;
         };
         let key = Vec::from_iter(0..self.schema.key().len());

@@ -116,7 +116,11 @@ impl Lane {
             cannot_fail,
             wants_only_negative: request.filter.conjuncts().first() == Some(&scan.count_is_negative()),
             sieves: Sieve::all_of(&scan)?,
-            integer: scan.equalities.iter().find_map(|(column, value)| Some((*column, integer(value)?))).filter(|_| cannot_fail),
+            integer: scan
+                .equalities
+                .iter()
+                .find_map(|(column, value)| Some((*column, integer(value)?)))
+                .filter(|_| cannot_fail),
             ranked_column: ranked.and_then(|column| scan.layout.columns.get(column.id).copied()),
             summarizer: scan.summarizer()?,
             scan,
@@ -136,7 +140,8 @@ impl Lane {
             return Box::new(std::iter::empty());
         }
         let integer = self.integer.take_if(|_| is_small);
-        let few = integer.and_then(|(column, value)| rows.sifted_by_integer(column, value, SIFTED_SHARE * SIFTED_SHARE));
+        let few =
+            integer.and_then(|(column, value)| rows.sifted_by_integer(column, value, SIFTED_SHARE * SIFTED_SHARE));
         if let Some(few) = few {
             self.integer = integer;
             return Box::new(few.read(Read::contents(self.time).project(columns)));

@@ -146,7 +146,8 @@ impl Summarizer for Groups {
         if bytes > MAX_BYTES && !condenses {
             self.ungrouped_batches = UNGROUPED_BATCHES;
         }
-        self.ungrouped.is_some() || bytes > MAX_BYTES && !(condenses && bytes <= MAX_CHARGED_BYTES && self.memory.resize_if_plentiful(bytes))
+        self.ungrouped.is_some()
+            || bytes > MAX_BYTES && !(condenses && bytes <= MAX_CHARGED_BYTES && self.memory.resize_if_plentiful(bytes))
     }
 
     fn take(&mut self) -> Result<RecordBatch> {
