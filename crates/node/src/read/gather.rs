@@ -45,9 +45,6 @@ const MAX_UNREACHABLE: Duration = Duration::from_secs(5);
 const MAX_ROUTED_KEYS: usize = 1_000;
 /// How many owners stream to one reader at a time.
 const OWNERS_AT_ONCE: usize = 16;
-/// Changes are a few rows from each owner, so their time goes by round trips. A subscriber that waited for more than this many
-/// in a row might never catch up.
-const MAX_TURNS_FOR_CHANGES: usize = 10;
 /// A scan is taken to have at most so many times as much on its way as it has had. That leaves short answers uncharged.
 const IN_FLIGHT_BYTES_A_RECEIVED_BYTE: usize = 8;
 /// A view's first rows wait this long for the other owners. A query with a `LIMIT` may need no more than those.
@@ -68,7 +65,7 @@ impl InFlight {
     async fn charge(&mut self, owners: usize, step_bytes: usize) -> Result<()> {
         self.received_bytes = self.received_bytes.saturating_add(step_bytes);
         self.largest_step_bytes = self.largest_step_bytes.max(step_bytes);
-        let max_bytes = owners * (STREAM_CREDIT_BYTES + self.largest_step_bytes);
+        let max_bytes = owners.min(OWNERS_AT_ONCE) * (STREAM_CREDIT_BYTES + self.largest_step_bytes);
         keep(&mut self.memory, max_bytes.min(self.received_bytes.saturating_mul(IN_FLIGHT_BYTES_A_RECEIVED_BYTE))).await
     }
 }
@@ -98,10 +95,6 @@ fn by_owner(topology: &Topology, key_hashes: &HashRanges) -> Vec<(Address, HashR
 /// did not fit in memory.
 pub(super) fn may_be_the_index(error: &sql::Error) -> bool {
     [SqlState::UNDEFINED_TABLE, OUT_OF_RANGE, SqlState::OUT_OF_MEMORY].contains(&error.sqlstate)
-}
-
-fn owners_at_once(span: Span, members: usize) -> usize {
-    if span.after.is_some() { OWNERS_AT_ONCE.max(members / MAX_TURNS_FOR_CHANGES) } else { OWNERS_AT_ONCE }
 }
 
 fn only(key_hash: u64) -> HashRanges {
@@ -304,7 +297,7 @@ impl Serving {
                                 serving.memory.wait_for(STEP_BYTES, Mark::Full, "this read").await?;
                             }
                             let owners = scan.keys().and_then(<[_]>::first).map_or(members, |key| key.len().min(members));
-                            in_flight.charge(owners.min(owners_at_once(span, members)), rows.size_bytes()).await?;
+                            in_flight.charge(owners, rows.size_bytes()).await?;
                             drop(starting.take());
                             delivered = true;
                             yield rows.unpack()?;
@@ -422,7 +415,7 @@ impl Serving {
                 let owners = by_owner(&topology, &std::mem::take(&mut key_hashes));
                 let (generation, since) = (topology.generation, failing_since);
                 let ask = |(owner, key_hashes)| self.clone().ask_owner(generation, owner, key_hashes, question.clone(), since);
-                let mut answers = stream::iter(owners).flat_map_unordered(owners_at_once(question.span, topology.members.len()), ask);
+                let mut answers = stream::iter(owners).flat_map_unordered(OWNERS_AT_ONCE, ask);
                 while let Some(answer) = answers.next().await {
                     match answer? {
                         Answer::Rows(rows) => yield rows,
