@@ -61,6 +61,16 @@ def test_the_backup_of_every_format_is_restored(archive, start_cluster, expected
         assert ann.execute("SELECT count FROM notes WHERE note = 'changed'").fetchall() == [(1,)]
 
 
+def test_a_folder_of_the_first_format_is_migrated(cluster, expected, tmp_path):
+    folder, _ = unpack(ARCHIVES[0], tmp_path)
+    for command in (["migrate", folder, "--to"], ["restore", "--at", cluster[0].address]):
+        done = deltrie(*command, tmp_path / "backup")
+        assert done.returncode == 0, done.stderr
+    assert contents(cluster[0]) == expected
+    with Producer(cluster[0], "latest", "loader") as producer:
+        assert producer.last_saved()["seq"] == 1
+
+
 def test_a_dump_of_the_first_format_takes_the_producers_numbers_by_hand_and_loads_twice(cluster, expected, tmp_path):
     _, dump = unpack(ARCHIVES[0], tmp_path)
     manifest = dump / "dump.json"
@@ -99,7 +109,7 @@ def test_folders_from_the_second_format_on_behave_as_they_did_and_the_rest_are_r
         finally:
             node.kill()
 
-    advice = {first: "dump it with the release that wrote it"}
+    advice = {first: "deltrie migrate"}
     advice[unpack(UNSTAMPED, tmp_path / "unstamped")[0]] = "dump the cluster with c356bd0"
     for folder, words in advice.items():
         before = {path: path.read_bytes() for path in folder.rglob("*") if path.is_file()}

@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 
 pub use address::{Address, Bucket};
 pub use location::{Location, Object};
-pub use manifest::{Manifest, Piece, Relation};
+pub use manifest::{Manifest, PIECE_BYTES, Piece, Relation};
 pub use sum::{Term, sum};
 
 /// What `deltrie backup` asks of a node.

@@ -9,6 +9,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Location, Object};
 
+/// A piece ends with the chunk that takes it to this size.
+pub const PIECE_BYTES: u64 = 4 << 20;
 const DATA: &str = "data";
 const MANIFESTS: &str = "manifests";
 

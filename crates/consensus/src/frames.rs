@@ -30,7 +30,7 @@ fn payload_at(file: &[u8], offset: usize) -> Option<&[u8]> {
 }
 
 /// The good frames at the start of a file, and whether what follows them is damage.
-pub(crate) fn parse(file: &[u8]) -> (Vec<&[u8]>, bool) {
+pub fn parse(file: &[u8]) -> (Vec<&[u8]>, bool) {
     let (mut payloads, mut offset) = (Vec::new(), 0);
     while let Some(payload) = payload_at(file, offset) {
         payloads.push(payload);

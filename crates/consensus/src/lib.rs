@@ -36,6 +36,7 @@ use std::{path::PathBuf, time::Duration};
 
 use exchange::Address;
 pub use exchange::ClusterId;
+pub use frames::parse as parse_frames;
 pub use init::{Init, InitStage};
 pub use log::Log;
 pub use raft::{Ballot, Position, Vote};

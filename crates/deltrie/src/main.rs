@@ -59,6 +59,8 @@ enum Command {
     Backup(files::backup::Arguments),
     /// Restore a backup into an empty cluster of any size
     Restore(files::backup::restore::Arguments),
+    /// Turn the stopped folders of the first release, in format 1, into a backup
+    Migrate(files::backup::migrate::Arguments),
     /// Make the certificates and the first password for a secure cluster
     Credentials(credentials::Arguments),
     /// Measure rate, freshness and size, and check every answer
@@ -78,6 +80,7 @@ impl Command {
             Self::Dump(arguments) => files::dump::run(arguments).await,
             Self::Backup(arguments) => files::backup::run(arguments).await,
             Self::Restore(arguments) => files::backup::restore::run(arguments).await,
+            Self::Migrate(arguments) => files::backup::migrate::run(arguments).await,
             Self::Credentials(arguments) => credentials::run(&arguments),
             Self::Bench(arguments) => bench::run(arguments).await,
         }

@@ -116,6 +116,11 @@ impl Credentials {
         Ok(Self { for_clients, for_peers, administrator })
     }
 
+    /// The `secret` of `owner`, as a backup holds it for a cluster with these credentials.
+    pub fn seal(&self, owner: &str, secret: &str) -> sql::Result<String> {
+        session::backups::seal(&self.administrator, owner, secret)
+    }
+
     /// Mutual TLS, by which nodes prove to each other that they belong.
     pub fn for_peers(&self) -> node::Tls {
         self.for_peers.clone()

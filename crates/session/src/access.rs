@@ -196,9 +196,9 @@ impl Access {
         Error::new(NOT_AUTHENTICATED, format!("password authentication failed for user \"{name}\""))
     }
 
-    /// 32 bytes that only nodes with these credentials know. Without credentials nothing is secret.
-    pub(crate) fn key_for(&self, purpose: &str) -> Option<Vec<u8>> {
-        self.administrator.as_ref().map(|verifier| verifier.keyed_hash("key", purpose))
+    /// `None` if the node runs without credentials, and so knows nothing secret.
+    pub(crate) fn administrator(&self) -> Option<&Verifier> {
+        self.administrator.as_ref()
     }
 
     /// How many wrong passwords and unknown users there have been.
@@ -322,6 +322,11 @@ impl Verifier {
         use stringprep::tables::{change_display_properties_or_deprecated, unassigned_code_point};
         let is_barred = |letter| unassigned_code_point(letter) || change_display_properties_or_deprecated(letter);
         stringprep::saslprep(password).is_ok_and(|normal| normal.is_empty() || password.contains(is_barred))
+    }
+
+    /// 32 bytes that only those who have this verifier know.
+    pub(crate) fn backup_key(&self) -> Vec<u8> {
+        self.keyed_hash("key", "backup")
     }
 
     pub fn parse(text: &str) -> Option<Self> {

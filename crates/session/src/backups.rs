@@ -99,24 +99,28 @@ impl Frontend {
 
     /// What a backup may hold of the `secret` of `owner`. That is an empty text if there are no credentials.
     pub fn seal(&self, owner: &str, secret: &str) -> Result<String> {
-        let Some(key) = self.access.key_for("backup") else { return Ok(String::new()) };
-        let nonce: [u8; NONCE_LEN] = rand::random();
-        let mut bytes = secret.as_bytes().to_vec();
-        cipher(&key)
-            .seal_in_place_append_tag(Nonce::assume_unique_for_key(nonce), Aad::from(owner), &mut bytes)
-            .map_err(Error::internal)?;
-        Ok(BASE64.encode([&nonce[..], &bytes].concat()))
+        self.access.administrator().map_or(Ok(String::new()), |administrator| seal(administrator, owner, secret))
     }
 
     /// `None` unless it was sealed under these credentials.
     pub fn unseal(&self, owner: &str, sealed: &str) -> Option<String> {
         // Without credentials, the first backups were sealed under zeros.
-        let key = self.access.key_for("backup").unwrap_or_else(|| vec![0; 32]);
+        let key = self.access.administrator().map_or_else(|| vec![0; 32], Verifier::backup_key);
         let mut bytes = BASE64.decode(sealed).ok()?;
         let (nonce, sealed) = bytes.split_first_chunk_mut()?;
         let secret = cipher(&key).open_in_place(Nonce::assume_unique_for_key(*nonce), Aad::from(owner), sealed).ok()?;
         String::from_utf8(secret.to_vec()).ok()
     }
+}
+
+/// Seals the `secret` of `owner` for the clusters whose credentials have this `administrator`.
+pub fn seal(administrator: &Verifier, owner: &str, secret: &str) -> Result<String> {
+    let nonce: [u8; NONCE_LEN] = rand::random();
+    let mut bytes = secret.as_bytes().to_vec();
+    cipher(&administrator.backup_key())
+        .seal_in_place_append_tag(Nonce::assume_unique_for_key(nonce), Aad::from(owner), &mut bytes)
+        .map_err(Error::internal)?;
+    Ok(BASE64.encode([&nonce[..], &bytes].concat()))
 }
 
 fn relations(catalog: &Catalog) -> Vec<backup::Relation> {

@@ -19,6 +19,10 @@ pub enum Error {
         "{path} is in format {found} and this release reads format {supported}; dump it with the release that wrote it, and load the dump into a new cluster"
     )]
     Format { path: PathBuf, found: u32, supported: u32 },
+    #[error(
+        "{0} is in format 1, and was left as it is; stop all nodes, run `deltrie migrate FOLDER... --to BACKUP` on their folders, and `deltrie restore BACKUP` into a new cluster"
+    )]
+    FirstFormat(PathBuf),
     #[error("{0} belongs to another cluster; check the seeds, or give this node an empty folder")]
     OtherCluster(PathBuf),
     #[error("{0} holds files of two clusters; restore the whole folder from one, or empty it")]

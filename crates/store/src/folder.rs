@@ -34,10 +34,11 @@ pub struct Folder {
     _lock: File,
 }
 
+/// What a folder says of itself.
 #[derive(Clone, Copy, PartialEq)]
-struct Identity {
-    format: u32,
-    cluster: Option<u128>,
+pub struct Identity {
+    pub format: u32,
+    pub cluster: Option<u128>,
 }
 
 impl Folder {
@@ -56,7 +57,10 @@ impl Folder {
         })?;
         let found = Identity::read_all(&path)?;
         if let Some(other) = found.iter().flatten().find(|identity| !READABLE_FORMATS.contains(&identity.format)) {
-            return Err(Error::Format { path, found: other.format, supported: FORMAT });
+            return Err(match other.format {
+                1 => Error::FirstFormat(path),
+                found => Error::Format { path, found, supported: FORMAT },
+            });
         }
         survey::require_stamps(&path.join(TABLES))?;
         let identity = Identity { format: FORMAT, cluster: found.iter().flatten().find_map(|found| found.cluster) };
@@ -133,6 +137,11 @@ fn close_to_others(path: &Path) {
 }
 
 impl Identity {
+    /// Reads it without changing the folder. Gives `None` if every record of it is missing or damaged.
+    pub fn of(folder: &Path) -> Result<Option<Self>> {
+        Ok(Self::read_all(folder)?.into_iter().flatten().next())
+    }
+
     fn read_all(folder: &Path) -> Result<Vec<Option<Self>>> {
         IDENTITY_FILES.iter().map(|name| Self::read(&folder.join(name))).collect()
     }
@@ -247,7 +256,9 @@ mod tests {
     fn a_folder_in_another_format_is_refused_and_left_untouched() {
         let root = tempfile::tempdir().unwrap();
         fs::write(root.path().join("identity"), sealed("deltrie format 1 and more")).unwrap();
-        assert!(matches!(Folder::open(root.path()), Err(Error::Format { found: 1, .. })));
+        assert!(matches!(Folder::open(root.path()), Err(Error::FirstFormat(_))));
+        fs::write(root.path().join("identity"), sealed("deltrie format 99 and more")).unwrap();
+        assert!(matches!(Folder::open(root.path()), Err(Error::Format { found: 99, .. })));
         assert_eq!(fs::read_dir(root.path()).unwrap().count(), 1);
     }
 }

@@ -37,7 +37,7 @@ const WINDOW_BYTES: usize = 8 << 10;
 const LARGE_BYTES: usize = 256 << 10;
 
 /// A file of records. Once discarded, it is deleted when its last reader lets go.
-pub(crate) struct RecordFile {
+pub struct RecordFile {
     /// Held throughout a rename, so that nobody looks for the file under its old name.
     path: RwLock<PathBuf>,
     /// Rises with each file that a store makes.
@@ -241,13 +241,13 @@ fn extents(start: u64, sums: Vec<(u64, u32)>) -> Option<(Vec<Extent>, u64)> {
 
 /// Where a chunk is, and what it must sum to.
 #[derive(Clone, Copy)]
-pub(crate) struct Extent {
+pub struct Extent {
     pub offset: u64,
     pub bytes: u64,
     checksum: u32,
 }
 
-pub(crate) struct Record<H> {
+pub struct Record<H> {
     pub head: H,
     pub stamp: Option<Stamp>,
     pub chunks: Vec<Extent>,
@@ -256,7 +256,7 @@ pub(crate) struct Record<H> {
 }
 
 /// An open file. Whatever can't be read, for any reason, is `None`. See also [`RecordFile::take_read_failure`].
-pub(crate) struct Source {
+pub struct Source {
     file: Option<File>,
     /// The length when it was opened.
     pub bytes: u64,

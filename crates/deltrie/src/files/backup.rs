@@ -2,6 +2,7 @@
 //!
 //! After a failure it asks again, of another node. That attempt is of a later time, and sends only what is still lacking.
 
+pub mod migrate;
 pub mod restore;
 pub(super) mod rows;
 

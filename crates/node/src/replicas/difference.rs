@@ -7,13 +7,13 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
-use backup::{Location, Object, Piece, Progress, Term};
+use backup::{Location, Object, PIECE_BYTES, Piece, Progress, Term};
 use futures::{FutureExt, TryStreamExt};
 use repr::{HashRange, Time};
 use trace::{Batch, Chunk, Read, Schema, Updates};
 
 use super::Replication;
-use super::upload::{PIECE_BYTES, UnreadPiece, Uploaded, wait_for_room};
+use super::upload::{UnreadPiece, Uploaded, wait_for_room};
 use crate::core::blocking;
 
 /// A restore reads all earlier pieces, so a shard is sent whole once they are this many times its size.

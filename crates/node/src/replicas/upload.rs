@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use backup::{Location, Object, Piece, Progress};
+use backup::{Location, Object, PIECE_BYTES, Piece, Progress};
 use bytes::Bytes;
 use dataflow::SpineId;
 use exchange::Streaming;
@@ -27,8 +27,6 @@ use crate::errors::unavailable;
 use crate::memory::Mark;
 
 pub(super) const UPLOAD: Streaming<Upload, Result<Uploaded>> = Streaming::new("node.upload");
-/// A piece ends with the chunk that takes it to this size.
-pub(super) const PIECE_BYTES: u64 = 4 << 20;
 const PIECES_AT_ONCE_A_WORKER: usize = 2;
 const KEEP_ALIVE: Duration = Duration::from_secs(1);
 const IO_ERROR: SqlState = SqlState::new(b"58030");
