@@ -124,6 +124,29 @@ def test_keys_may_change_and_tables_may_lack_one(node, either):
     converge(node, either, "keyed", "bag")
 
 
+def test_rows_expire_in_the_tables_that_have_the_columns_and_come_back_when_renewed(start_cluster, upstream):
+    cluster = start_cluster(nodes=1, flags=ALONE)
+    node = cluster[0]
+    upstream.sql(
+        f"""CREATE TABLE visits (id int PRIMARY KEY, seen timestamptz, n int, page text); CREATE TABLE pages (id int PRIMARY KEY);
+        INSERT INTO visits VALUES (1, '2001-01-01', 0, {LARGE.format("a")}), (2, '2001-01-01', 0, 'short'), (3, now(), 0, '');
+        INSERT INTO pages VALUES (1); CREATE PUBLICATION p FOR TABLE visits, pages"""
+    )
+    create = f"CREATE SOURCE shop FROM POSTGRES (connection = '{upstream.url}', publication = 'p', expires_at = '{{}}')"
+    assert "no published table has the columns" in refusal(node, create.format("never_seen"))
+    assert "a timestamp or a date is needed" in refusal(node, create.format("n"))
+    node.sql(create.format("seen + INTERVAL ''1 day''"))
+    assert "can't be changed" in refusal(node, "ALTER SOURCE shop SET (expires_at = 'seen')")
+    eventually(lambda: node.sql("SELECT id FROM shop.visits") == [(3,)])
+
+    upstream.sql("UPDATE visits SET n = 1; UPDATE visits SET n = 2; UPDATE visits SET seen = now() WHERE id = 2")
+    eventually(lambda: node.sql("SELECT id, n FROM shop.visits ORDER BY id") == [(2, 2), (3, 2)])
+    assert "lacks a large value" not in cluster.logs(1000)
+    upstream.sql("UPDATE visits SET n = 3; UPDATE visits SET seen = now() WHERE id = 1")
+    converge(node, upstream, "visits", "pages")
+    assert "lacks a large value" in cluster.logs(1000)
+
+
 def test_a_row_of_the_snapshot_is_printed_as_its_retraction_is(node, upstream):
     follow(node, upstream, "CREATE TABLE t (r regclass); ALTER TABLE t REPLICA IDENTITY FULL; INSERT INTO t VALUES ('t')")
     upstream.sql("DELETE FROM t")

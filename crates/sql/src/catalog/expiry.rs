@@ -4,7 +4,7 @@
 
 use std::sync::Arc;
 
-use arrow::array::{AsArray, BooleanArray, RecordBatch};
+use arrow::array::{ArrayRef, AsArray, BooleanArray, RecordBatch};
 use arrow::compute::filter_record_batch;
 use arrow::datatypes::Int64Type;
 use datafusion::logical_expr::Operator;
@@ -35,29 +35,45 @@ impl Expiry {
         let instant = instant.map_err(|error| Error { message: format!("in expires_at: {error}"), ..error })?;
         Ok(Self { sql: sql.to_owned(), instant, columns })
     }
+
+    /// Whether it depends on the table's column at `position`.
+    pub fn uses(&self, position: usize) -> bool {
+        self.instant.columns().contains(&self.columns[position])
+    }
+
+    /// Whether every row of a signed batch has expired by `time`.
+    pub fn has_passed_for_all(&self, signed: &RecordBatch, time: Time) -> Result<bool> {
+        let has_expired = Planning::Statement.run(|| Ok(self.is_before(time)))?;
+        Ok(self.evaluate(&has_expired, signed)?.as_boolean().true_count() == signed.num_rows())
+    }
+
+    fn is_before(&self, time: Time) -> Scalar {
+        build::test(self.instant.clone(), Operator::Lt, build::instant(time))
+    }
+
+    fn evaluate(&self, value: &Scalar, signed: &RecordBatch) -> Result<ArrayRef> {
+        let schema = schema_of(&self.columns);
+        let rows = RecordBatch::try_new(schema.clone(), signed.columns()[..self.columns.len()].to_vec())?;
+        Planning::Statement.run(|| Evaluator::new(value, &schema))?.evaluate(&rows)
+    }
 }
 
 impl Relation {
     /// The whole rows that have expired by `time`, if any can.
     pub fn expired_by(self: &Arc<Self>, time: Time) -> Result<Option<Scan>> {
-        let Some(Expiry { instant, columns, .. }) = &self.expiry else { return Ok(None) };
-        Planning::Statement.run(|| {
-            let has_expired = build::test(instant.clone(), Operator::Lt, build::instant(time));
-            crate::session::whole_rows_where(self, columns, &[has_expired]).map(Some)
-        })
+        let Some(expiry) = &self.expiry else { return Ok(None) };
+        Planning::Statement.run(|| crate::session::whole_rows_where(self, &expiry.columns, &[expiry.is_before(time)]).map(Some))
     }
 
     /// Fails if a row that `signed` would store has no instant of expiry, not even NULL.
     pub(crate) fn check_expiry(&self, signed: &RecordBatch) -> Result<()> {
-        let Some(Expiry { instant, columns, .. }) = &self.expiry else { return Ok(()) };
-        let schema = schema_of(columns);
-        let mut rows = RecordBatch::try_new(schema.clone(), signed.columns()[..columns.len()].to_vec())?;
+        let Some(expiry) = &self.expiry else { return Ok(()) };
+        let mut rows = signed.clone();
         if self.kind == Kind::UpsertTable {
-            let diffs = signed.column(columns.len()).as_primitive::<Int64Type>();
+            let diffs = signed.column(expiry.columns.len()).as_primitive::<Int64Type>();
             rows = filter_record_batch(&rows, &BooleanArray::from_unary(diffs, |diff| diff > 0))?;
         }
-        let evaluator = Planning::Statement.run(|| Evaluator::new(instant, &schema))?;
-        evaluator.evaluate(&rows).map(drop).map_err(|error| Error {
+        expiry.evaluate(&expiry.instant, &rows).map(drop).map_err(|error| Error {
             message: format!("in the expires_at of table \"{}\": {error}", self.name),
             ..error
         })

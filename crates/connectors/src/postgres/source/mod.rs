@@ -30,6 +30,7 @@ use crate::options::{Options, invalid};
 use crate::statements::{erase_positions, position_name};
 use crate::task::{Failure, Task};
 use replication::Replication;
+use tables::EXPIRES_AT;
 use upstream::{NOT_READY, Upstream, slot_name};
 
 /// The note that names the upstream's history.
@@ -43,7 +44,13 @@ const MEMORY_WAIT_STEP: Duration = Duration::from_millis(100);
 
 pub async fn check(new: &New) -> Result<Checked> {
     let options = &new.options;
-    options.allow(&["connection", "publication", "snapshot_connections"])?;
+    options.allow(&["connection", "publication", "snapshot_connections", EXPIRES_AT])?;
+    let expires_at = options.get(EXPIRES_AT);
+    if let Some(existing) = &new.existing
+        && tables::expires_at(existing)? != expires_at
+    {
+        return Err(invalid("a source's expires_at can't be changed"));
+    }
     snapshot_connections(options)?;
     let server = Server::of(options)?;
     let upstream = Upstream::connect(&server, options).await?;
@@ -59,10 +66,11 @@ pub async fn check(new: &New) -> Result<Checked> {
         let empty = Error::new(NOT_READY, format!("publication {name} has no tables"));
         return Err(empty.with_hint(format!("Run ALTER PUBLICATION {name} ADD TABLE ... there.")));
     }
+    let mut any_expires = false;
     for (shape, filter) in tables {
         let name = shape.sql_name();
         let about = |error: Error| Error { message: format!("cannot follow {name}: {error}"), ..error };
-        tables::create_table(&mut Catalog::default(), "public", &shape)?;
+        any_expires |= tables::create_table(&mut Catalog::default(), "public", &shape, expires_at)?.expiry.is_some();
         upstream.execute(&format!("{} LIMIT 0", snapshot::select(&shape, filter.as_deref()))).await.map_err(
             |error| {
                 about(error).with_hint(
@@ -70,6 +78,9 @@ pub async fn check(new: &New) -> Result<Checked> {
                 )
             },
         )?;
+    }
+    if expires_at.is_some() && !any_expires {
+        return Err(Error::new(SqlState::UNDEFINED_COLUMN, "no published table has the columns that expires_at names"));
     }
     Ok(Checked::default())
 }

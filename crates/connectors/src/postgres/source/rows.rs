@@ -3,14 +3,14 @@
 //! An update leaves out the large values that it has not changed. Each such *gap* is filled from the last version of its row:
 //! the one earlier in the same batch, or else the one that our table has.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, BinaryBuilder, Int64Array, RecordBatch, StringArray, UInt32Array};
 use arrow::compute::{concat_batches, interleave, take_record_batch};
 use arrow::datatypes::Int64Type;
 use futures::TryStreamExt;
-use node::Reading;
+use node::{Reading, Time};
 use sql::{DIFF, Error, Identity, Relation, Result, Scan, Source, SqlState, SqlType};
 
 /// What a value takes besides its text.
@@ -130,7 +130,8 @@ fn unescaped(text: &[u8]) -> Vec<u8> {
     plain
 }
 
-/// `signed` with its `gaps` filled. `before` has all that came before it. Gives `None` if a row to fill from is missing.
+/// `signed` with its `gaps` filled. `before` has all that came before it. Gives `None` if a row to fill from is missing,
+/// unless the new version has expired, which then becomes a deletion.
 pub async fn fill(
     table: &Arc<Relation>,
     signed: &RecordBatch,
@@ -156,12 +157,17 @@ pub async fn fill(
 
     // For each column with gaps, where each row's value is: in `signed`, or in `stored`.
     let mut origins = HashMap::<usize, Vec<(usize, usize)>>::new();
+    // The gaps that stay, as rows and columns.
+    let mut unfilled = HashSet::new();
     for (gap, earlier) in gaps.iter().zip(earlier) {
         let origin = origins.entry(gap.column).or_insert_with(|| (0..signed.num_rows()).map(|row| (0, row)).collect());
         origin[gap.row] = match (earlier, stored_rows.get(&keys.row(gap.former))) {
-            (Some(earlier), _) => origin[earlier],
+            (Some(earlier), _) if !unfilled.contains(&(earlier, gap.column)) => origin[earlier],
             (None, Some(&row)) => (1, row),
-            (None, None) => return Ok(None),
+            _ => {
+                unfilled.insert((gap.row, gap.column));
+                continue;
+            }
         };
     }
     let mut columns = signed.columns().to_vec();
@@ -169,7 +175,29 @@ pub async fn fill(
         let from: [&dyn Array; 2] = [signed.column(column), stored.column(column)];
         columns[column] = interleave(&from, &origin)?;
     }
-    Ok(Some(RecordBatch::try_new(signed.schema(), columns)?))
+    let filled = RecordBatch::try_new(signed.schema(), columns)?;
+    if unfilled.is_empty() { Ok(Some(filled)) } else { delete_expired(table, &filled, &unfilled, before.time()) }
+}
+
+/// Makes deletions of the rows with `unfilled` gaps, if all of them have expired by `time` whatever those held.
+fn delete_expired(
+    table: &Relation,
+    signed: &RecordBatch,
+    unfilled: &HashSet<(usize, usize)>,
+    time: Time,
+) -> Result<Option<RecordBatch>> {
+    let Some(expiry) = &table.expiry else { return Ok(None) };
+    if unfilled.iter().any(|&(_, column)| expiry.uses(column)) {
+        return Ok(None);
+    }
+    let rows = UInt32Array::from_iter_values(unfilled.iter().map(|&(row, _)| row as u32));
+    if !expiry.has_passed_for_all(&take_record_batch(signed, &rows)?, time)? {
+        return Ok(None);
+    }
+    let (diffs, values) = signed.columns().split_last().expect("a signed batch has counts");
+    let mut diffs = diffs.as_primitive::<Int64Type>().values().to_vec();
+    unfilled.iter().for_each(|&(row, _)| diffs[row] = -1);
+    Ok(Some(RecordBatch::try_new(signed.schema(), [values, &[Arc::new(Int64Array::from(diffs))]].concat())?))
 }
 
 /// For each gap, the last row before it that was written under its former key.

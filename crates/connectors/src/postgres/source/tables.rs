@@ -3,14 +3,16 @@
 use std::sync::Arc;
 
 use sql::{
-    Altered, Body, Catalog, Connector, Error, QualifiedName, Relation, Result, Role, SearchPath, SqlState, Unreadable,
+    Altered, Body, Catalog, Connector, Error, OptionValue, QualifiedName, Relation, Result, Role, SearchPath, SqlState, Unreadable,
     quote_literal,
 };
 
 use super::shape::{Column, Shape};
+use crate::options::invalid;
 use crate::statements::{apply, parse_change};
 use crate::task::Task;
 
+pub const EXPIRES_AT: &str = "expires_at";
 const NOTE_PREFIX: &str = "table ";
 const TABLE_STOPPED: SqlState = SqlState::new(b"55000");
 
@@ -39,7 +41,7 @@ impl Followed {
 
     /// Adds a table for `shape` to `source`.
     pub fn create(catalog: &mut Catalog, source: &mut Connector, shape: &Shape) -> Result<()> {
-        let relation = &create_table(catalog, &source.name, shape)?;
+        let relation = &create_table(catalog, &source.name, shape, expires_at(source)?)?;
         source.role = Role::Source { tables: [source.tables(), &[relation.lineage]].concat() };
         source.unreadable.insert(relation.lineage, Unreadable::Loading);
         Self { relation: relation.clone(), shape: shape.clone() }.save(source)
@@ -116,13 +118,28 @@ impl Followed {
     }
 }
 
+pub fn expires_at(source: &Connector) -> Result<Option<&str>> {
+    match source.options.get(EXPIRES_AT) {
+        None => Ok(None),
+        Some(OptionValue::Text(text)) => Ok(Some(text)),
+        Some(OptionValue::Secret(_)) => Err(invalid("expires_at can't be a secret")),
+    }
+}
+
 /// It gets the upstream's name, unless another has that. Then the upstream's schema comes before it.
-pub fn create_table(catalog: &mut Catalog, schema: &str, shape: &Shape) -> Result<Arc<Relation>> {
+/// Its rows expire if it has all the columns that `expires_at` names.
+pub fn create_table(catalog: &mut Catalog, schema: &str, shape: &Shape, expires_at: Option<&str>) -> Result<Arc<Relation>> {
     let names = [shape.name.clone(), format!("{}_{}", shape.schema, shape.name)];
     let [plain, prefixed] = names.map(|name| QualifiedName::new(schema, &name));
     let name = if catalog.relation(&plain.to_string()).is_err() { plain } else { prefixed };
     let statement = format!("CREATE TABLE {} {}", name.sql(), shape.definition(schema));
-    let created = add_enums(catalog, schema, shape).and_then(|()| apply(catalog, &statement)).map_err(|error| {
+    let expiring = expires_at.map(|text| format!("{statement} WITH ({EXPIRES_AT} = {})", quote_literal(text)));
+    let create = |catalog: &mut Catalog| match expiring.map(|expiring| apply(catalog, &expiring)) {
+        Some(Err(error)) if error.sqlstate == SqlState::UNDEFINED_COLUMN => apply(catalog, &statement),
+        Some(outcome) => outcome,
+        None => apply(catalog, &statement),
+    };
+    let created = add_enums(catalog, schema, shape).and_then(|()| create(catalog)).map_err(|error| {
         Error { message: format!("cannot make a table for {}: {error}", shape.sql_name()), ..error }
             .with_hint("Leave that table, or that column, out of the publication.")
     })?;
