@@ -79,7 +79,8 @@ impl OldCatalog {
 
 /// `None` if `sql` creates a view or an index. Those are left for the restore to plan.
 fn plan_table(name: &str, sql: &str) -> Result<Option<(Arc<sql::Relation>, Arc<Plan>)>> {
-    let Some(Statement::Alter(create)) = sql::parse(&format!("EDITION {} {sql}", Edition::First.number()))?.pop() else {
+    let Some(Statement::Alter(create)) = sql::parse(&format!("EDITION {} {sql}", Edition::First.number()))?.pop()
+    else {
         bail!("it creates nothing")
     };
     if create.tag != "CREATE TABLE" {

@@ -12,7 +12,7 @@ mod raft_log;
 mod rows;
 mod table_file;
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, anyhow, ensure};
@@ -20,7 +20,7 @@ use repr::{HashRange, Time};
 
 pub use catalog::OldCatalog;
 use folder::OldFolder;
-use ledger::Ledger;
+use ledger::{Address, Ledger};
 pub use rows::{Rejected, ShardRows};
 use table_file::{Holdings, TableFile};
 
@@ -88,13 +88,14 @@ impl OldCluster {
 
 /// Fails unless `log`, which has given `ledger`, is sure to hold every commit.
 fn require_latest(folders: &[OldFolder], log: &raft_log::RaftLog, ledger: &Ledger, files: &[TableFile]) -> Result<()> {
-    let folder_of = |node| folders.iter().find(|folder| folder.node.as_ref() == Some(node));
+    let folder_of = |node: &Address| folders.iter().find(|folder| folder.node.as_ref() == Some(node));
     let missing = ledger.members.iter().filter(|node| folder_of(node).is_none());
     let missing = Vec::from_iter(missing.map(ToString::to_string));
     ensure!(missing.is_empty(), "the folders of these nodes are missing: {}", missing.join(", "));
 
     let voters = log.voters();
-    let lacks_log = |node: &&_| !folder_of(node).and_then(|folder| folder.log.as_ref()).is_some_and(|it| it.is_whole);
+    let lacks_log =
+        |node: &&Address| !folder_of(node).and_then(|folder| folder.log.as_ref()).is_some_and(|it| it.is_whole);
     let lacking = Vec::from_iter(voters.iter().filter(lacks_log).map(ToString::to_string));
     ensure!(
         2 * lacking.len() < voters.len(),
@@ -107,7 +108,7 @@ fn require_latest(folders: &[OldFolder], log: &raft_log::RaftLog, ledger: &Ledge
     ensure!(
         last_generation <= ledger.generation
             && files.iter().all(|file| file.committed() <= ledger.committed)
-            && std::collections::BTreeSet::from_iter(later).len() <= MAX_OPEN_TICKS,
+            && BTreeSet::from_iter(later).len() <= MAX_OPEN_TICKS,
         "the tables are newer than every consensus log, so those logs are old or cut short"
     );
     Ok(())

@@ -5,6 +5,7 @@
 //! to get out, deleting and reading, stops last.
 
 mod io_pool;
+mod program_pages;
 mod query_space;
 pub(crate) mod spill;
 pub(crate) mod turns;
@@ -22,6 +23,8 @@ use crate::system::resident_bytes;
 /// A reading serves for this long. Claims are added to it meanwhile.
 const WEIGHT_LIFE: Duration = Duration::from_millis(2);
 const GIVE_BACK_SPACING: Duration = Duration::from_millis(10);
+/// The program's pages go back less often, since a few milliseconds are spent on mapping again those that are in use.
+const PROGRAM_RELEASE_SPACING: Duration = Duration::from_secs(1);
 /// Otherwise freed memory goes back once it has been idle for this long, which a busy worker's never is.
 const IDLE: Duration = Duration::from_secs(8);
 /// Below this limit, memory that comes two megabytes at a time is too coarse.
@@ -85,6 +88,7 @@ struct Weight {
     used_bytes: u64,
     taken: Instant,
     given_back: Instant,
+    next_program_release: Instant,
 }
 
 impl Memory {
@@ -92,7 +96,12 @@ impl Memory {
         let now = Instant::now();
         Self {
             limit_bytes,
-            weight: Mutex::new(Weight { used_bytes: resident_bytes(), taken: now, given_back: now }),
+            weight: Mutex::new(Weight {
+                used_bytes: resident_bytes(),
+                taken: now,
+                given_back: now,
+                next_program_release: now,
+            }),
             reserved_bytes: Arc::default(),
             step_bytes: AtomicUsize::new(0),
             shedding_workers: AtomicUsize::new(0),
@@ -122,6 +131,11 @@ impl Memory {
         let (mut weight, now) = (self.weight.lock(), Instant::now());
         if now >= weight.taken + WEIGHT_LIFE {
             (weight.used_bytes, weight.taken) = (resident_bytes(), now);
+            if weight.used_bytes >= self.bytes_at(Mark::Spill) && now >= weight.next_program_release {
+                program_pages::release();
+                weight.used_bytes = resident_bytes();
+                weight.next_program_release = now + PROGRAM_RELEASE_SPACING;
+            }
             let excess_bytes = weight.used_bytes.saturating_sub(self.bytes_at(Mark::GiveBack));
             if excess_bytes > 0 && now >= weight.given_back + GIVE_BACK_SPACING {
                 heap::forbid_huge_pages();

@@ -70,7 +70,11 @@ pub fn resident_bytes() -> u64 {
     let mut line = [0; 128];
     let length = STATM.as_ref().and_then(|file| file.read_at(&mut line, 0).ok()).unwrap_or(0);
     let pages = str::from_utf8(&line[..length]).ok().and_then(|line| line.split(' ').nth(1)?.parse::<u64>().ok());
-    pages.unwrap_or(0) * configured(libc::_SC_PAGESIZE)
+    pages.unwrap_or(0) * page_bytes()
+}
+
+pub fn page_bytes() -> u64 {
+    configured(libc::_SC_PAGESIZE)
 }
 
 /// The memory that this process may use: its machine's, or the least limit of the control groups that it is in.

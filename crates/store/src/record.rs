@@ -310,7 +310,7 @@ impl Source {
         chunk.is_some_and(|chunk| checksum(chunk) == extent.checksum)
     }
 
-    pub fn hint(&self, hint: Hint, bytes: Range<u64>) {
+    pub(crate) fn hint(&self, hint: Hint, bytes: Range<u64>) {
         if let Some(file) = &self.file {
             let _ = disk::hint(file, hint, bytes.start..bytes.end.min(self.bytes));
         }

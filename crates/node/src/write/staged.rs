@@ -231,6 +231,8 @@ impl StagedWrite {
         rows: &mut (impl Stream<Item = Result<RecordBatch>> + Unpin),
         is_undoing: bool,
     ) -> Result<Result<()>> {
+        let slices = rows.map_ok(|batch| futures::stream::iter(slices_of(batch, self.part_bytes() / 2).map(Ok)));
+        let rows = &mut slices.try_flatten();
         let (mut part, mut outcome) = next_part(table, rows, self.part_bytes()).await;
         while outcome.is_ok() && !part.is_empty() {
             let next = async { Ok(next_part(table, rows, self.part_bytes()).await) };
@@ -272,6 +274,13 @@ impl Drop for StagedWrite {
         *self.writer.deadline.lock() = Some(Instant::now());
         self.node.0.ingest.writers.one_has_ended.notify_one();
     }
+}
+
+/// At most about `max_bytes` each, so that the last does not take its part far beyond its size.
+fn slices_of(batch: RecordBatch, max_bytes: usize) -> impl Iterator<Item = RecordBatch> {
+    let rows = batch.num_rows();
+    let slice_rows = (rows * max_bytes / size_bytes(batch.columns()).max(1)).max(1);
+    (0..rows).step_by(slice_rows).map(move |first| batch.slice(first, slice_rows.min(rows - first)))
 }
 
 async fn next_part(

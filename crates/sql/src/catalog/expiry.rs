@@ -62,7 +62,8 @@ impl Relation {
     /// The whole rows that have expired by `time`, if any can.
     pub fn expired_by(self: &Arc<Self>, time: Time) -> Result<Option<Scan>> {
         let Some(expiry) = &self.expiry else { return Ok(None) };
-        Planning::Statement.run(|| crate::session::whole_rows_where(self, &expiry.columns, &[expiry.is_before(time)]).map(Some))
+        Planning::Statement
+            .run(|| crate::session::whole_rows_where(self, &expiry.columns, &[expiry.is_before(time)]).map(Some))
     }
 
     /// Fails if a row that `signed` would store has no instant of expiry, not even NULL.

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use sql::{
-    Altered, Body, Catalog, Connector, Error, OptionValue, QualifiedName, Relation, Result, Role, SearchPath, SqlState, Unreadable,
-    quote_literal,
+    Altered, Body, Catalog, Connector, Error, OptionValue, QualifiedName, Relation, Result, Role, SearchPath, SqlState,
+    Unreadable, quote_literal,
 };
 
 use super::shape::{Column, Shape};
@@ -128,7 +128,12 @@ pub fn expires_at(source: &Connector) -> Result<Option<&str>> {
 
 /// It gets the upstream's name, unless another has that. Then the upstream's schema comes before it.
 /// Its rows expire if it has all the columns that `expires_at` names.
-pub fn create_table(catalog: &mut Catalog, schema: &str, shape: &Shape, expires_at: Option<&str>) -> Result<Arc<Relation>> {
+pub fn create_table(
+    catalog: &mut Catalog,
+    schema: &str,
+    shape: &Shape,
+    expires_at: Option<&str>,
+) -> Result<Arc<Relation>> {
     let names = [shape.name.clone(), format!("{}_{}", shape.schema, shape.name)];
     let [plain, prefixed] = names.map(|name| QualifiedName::new(schema, &name));
     let name = if catalog.relation(&plain.to_string()).is_err() { plain } else { prefixed };

@@ -125,7 +125,9 @@ impl Rejects {
         let failed = || format!("cannot write {}", path.display());
         let file = match &mut self.file {
             Some(file) => file,
-            none => none.insert(File::options().write(true).create_new(true).mode(0o600).open(path).with_context(failed)?),
+            none => {
+                none.insert(File::options().write(true).create_new(true).mode(0o600).open(path).with_context(failed)?)
+            }
         };
         let mut values = serde_json::Map::new();
         for (field, column) in row.schema_ref().fields().iter().zip(row.columns()) {
