@@ -85,11 +85,13 @@ def fill(nodes, scratch):
         db.execute("CREATE TABLE gone (id INTEGER PRIMARY KEY, filler TEXT)")
         for _ in range(2100):
             db.execute("INSERT INTO gone VALUES (1, '')")
-        for round in itertools.count():
-            if all(len(list(it.dir.glob("tables/*.snapshot"))) >= 24 for it in nodes):
-                break
-            db.execute(f"INSERT INTO gone SELECT id, repeat('{round % 10}', 9000) FROM generate_series(1, 99) AS id")
+        for _ in range(20):
+            db.execute("INSERT INTO gone SELECT id, repeat(random()::text, 600) FROM generate_series(1, 99) AS id")
         db.execute("DROP TABLE gone")
+    eventually(lambda: sum(path.stat().st_size for it in nodes for path in it.dir.glob("tables/*")) < 48 << 20, 120)
+    assert all(any(it.dir.glob("tables/*.snapshot")) for it in nodes)
+    for statement in ("CREATE TABLE gone (id INTEGER)", "INSERT INTO gone VALUES (1)", "DROP TABLE gone"):
+        node.sql(statement)
     node.sql(LATE_ROWS)
 
 

@@ -26,6 +26,7 @@ use table_file::{Holdings, TableFile};
 
 /// So many ticks could be logged and not yet committed.
 const MAX_OPEN_TICKS: usize = 2;
+const MAX_NAMED_FILES: usize = 10;
 
 /// A cluster as of its last commit. No node can start on its folders while this lives.
 pub struct OldCluster {
@@ -79,7 +80,7 @@ impl OldCluster {
 
     fn cover(&self, shard: HashRange) -> Result<Vec<store::Extract>> {
         store::cover(shard, self.time(), &self.holdings).map_err(|gap| {
-            let damaged = self.files.iter().filter(|file| file.is_damaged);
+            let damaged = self.files.iter().filter(|file| file.is_damaged).take(MAX_NAMED_FILES);
             let damaged = String::from_iter(damaged.map(|file| format!("\n{} is damaged", file.path().display())));
             anyhow!("some committed rows are in none of these folders: {gap}{damaged}")
         })

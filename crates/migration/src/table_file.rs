@@ -31,7 +31,8 @@ struct LoggedTick {
     head: TickSpan,
 }
 
-/// How a tick's head begins.
+type TickHead = (TickSpan, Vec<TickPart>);
+
 #[derive(Deserialize)]
 struct TickSpan {
     generation: Generation,
@@ -83,12 +84,12 @@ impl TableFile {
 
     fn survey_segment(&mut self, source: &mut Source) {
         let mut end = 0;
-        while let Some((offset, record)) = source.find_record::<TickSpan>(end) {
+        while let Some((offset, record)) = source.find_record::<TickHead>(end) {
             let is_sound = read_chunks(source, &record.chunks).is_some();
             self.is_damaged |= offset != end || !is_sound;
             end = record.end;
             if is_sound {
-                self.ticks.push(LoggedTick { offset, head: record.head });
+                self.ticks.push(LoggedTick { offset, head: record.head.0 });
             }
         }
         self.is_damaged |= end != source.bytes;
@@ -165,7 +166,7 @@ impl TableFile {
         let mut batches = Vec::new();
         let is_wanted = |tick: &&LoggedTick| extract.after < tick.head.time && tick.head.time <= extract.through;
         for tick in self.ticks.iter().filter(is_wanted) {
-            let Record { head: (_, parts), chunks, .. } = source.record::<(TickSpan, Vec<TickPart>)>(tick.offset)?;
+            let Record { head: (_, parts), chunks, .. } = source.record::<TickHead>(tick.offset)?;
             let mut rest = &chunks[..];
             for part in parts {
                 let extents = rest.split_off(..part.chunks)?;

@@ -144,6 +144,8 @@ pub(crate) struct Cold {
     load: Mutex<Weak<Load>>,
     /// Has all its key hashes, among others.
     pub filter: Option<Arc<BloomFilter>>,
+    /// Its share of that.
+    pub filter_bytes: u32,
     /// Whether its source is a file that has other uses, and that should not be kept for its sake.
     pub is_borrowed: bool,
 }
@@ -151,7 +153,7 @@ pub(crate) struct Cold {
 impl Cold {
     pub fn new(source: Box<dyn ChunkSource>, cache: Arc<ChunkCache>) -> Self {
         let id = cache.next_id.fetch_add(1, Relaxed);
-        Self { source, cache, id, load: Mutex::default(), filter: None, is_borrowed: false }
+        Self { source, cache, id, load: Mutex::default(), filter: None, filter_bytes: 0, is_borrowed: false }
     }
 
     /// Also says whether it is the only pin, so that no read has been asked for.
@@ -214,8 +216,7 @@ impl Chunk {
     /// The memory that it takes.
     pub(crate) fn resident_bytes(&self) -> usize {
         let Some(cold) = self.cold() else { return self.size_bytes() };
-        let filter_bytes = if cold.filter.is_some() { self.len() * FILTER_BITS_PER_KEY / 8 } else { 0 };
-        size_of::<Self>() + size_of::<Shared>() + size_of::<Cold>() + SOURCE_BYTES + filter_bytes
+        size_of::<Self>() + size_of::<Shared>() + size_of::<Cold>() + SOURCE_BYTES + cold.filter_bytes as usize
     }
 
     /// False only if it has none of `key_hashes`. Nothing is read.

@@ -150,9 +150,11 @@ impl Move {
         let bytes = Vec::from_iter(groups.iter().flatten().map(Chunk::as_bytes));
         let sources = write(&bytes)?;
         assert_eq!(sources.len(), bytes.len(), "each chunk has a source");
+        let filter_bytes = filter.as_ref().map_or(0, |filter| filter.num_bits() / 8 / bytes.len()) as u32;
         for (chunk, source) in groups.iter_mut().flatten().zip(sources) {
             let mut cold = Cold::new(source, cache.clone());
             cold.filter.clone_from(&filter);
+            cold.filter_bytes = filter_bytes;
             *chunk = chunk.to_cold(cold);
         }
         Ok(self.replace_by(groups))
@@ -190,12 +192,17 @@ fn cut(chunk: &Chunk) -> Vec<Chunk> {
 }
 
 fn filter_of(chunks: &[Chunk]) -> BloomFilter {
-    let keys: usize = chunks.iter().map(Chunk::keys).sum();
-    let mut filter = BloomFilter::with_num_bits(keys * FILTER_BITS_PER_KEY).expected_items(keys);
-    for chunk in chunks {
-        for key in 0..chunk.keys() {
-            filter.insert_hash(filter_hash(chunk.key_key_hash(key)));
+    // A chunk may list a key once for each of its updates, and a long history would then take many bits a key.
+    let mut key_hashes = Vec::new();
+    for key_hash in chunks.iter().flat_map(|chunk| (0..chunk.keys()).map(|key| chunk.key_key_hash(key))) {
+        if key_hashes.last() != Some(&key_hash) {
+            key_hashes.push(key_hash);
         }
+    }
+    let keys = key_hashes.len();
+    let mut filter = BloomFilter::with_num_bits(keys * FILTER_BITS_PER_KEY).expected_items(keys);
+    for key_hash in key_hashes {
+        filter.insert_hash(filter_hash(key_hash));
     }
     filter
 }
