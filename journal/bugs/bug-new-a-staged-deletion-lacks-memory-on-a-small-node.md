@@ -4,8 +4,8 @@
 the table's writers waited. The rollback was tried ten times. The log said "the statement needs more memory than this node can spare", or "a node has no room for
 a write of 3 MiB". The `DELETE` itself sometimes gets SQLSTATE 53200 there. At 512 MiB one of 40 MB got that in two runs of four, in a transaction that had written. No row was lost.
 
-**Cause:** Not found. A part should take 1 MiB at that size, but it ends only after a whole batch, and wide rows make those large. That is a guess.
+**Cause:** The program's own pages took 100 MiB of the limit, and wide rows made windows and parts large.
 
-**Fix:** None has been tried. With 1 GiB, deletions of 80 MB and their rollbacks went through in six runs of six.
+**Fix:** [Journal 631](../631-what-fills-a-small-node.md) mends those three. From 320 MiB on, which is the least that the manual allows, it has not been seen again. At 256 MiB one deletion of three still got 53200, and was rolled back in 1.7 s.
 
-**Test:** `tests/known_bugs/test_staged_rollbacks.py`, which is expected to fail, and does in most runs.
+**Test:** `tests/test_staged_rollbacks.py`.

@@ -1,7 +1,7 @@
 """Writes the folders of a cluster of format 1 that was killed under load, and what it answered once restarted.
 
 `DELTRIE_TEST_BINARY` must be the first release, and the one argument names the archive. The folders hold snapshots, a
-hot key, a dropped table, a snapshot of the consensus log, and the open ticks of an evicted node and of the last generation.
+hot key, a dropped table, and a snapshot of the consensus log. The last is of a node that had been evicted.
 """
 
 import base64

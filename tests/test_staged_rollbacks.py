@@ -1,11 +1,6 @@
-"""A known issue of large deletions on nodes with little memory."""
+"""Large deletions on nodes with little memory."""
 
 import time
-
-from harness.known import KnownIssue, known_issue
-from psycopg import errors
-
-pytestmark = known_issue
 
 
 def test_a_staged_deletion_and_its_rollback_fit_in_a_small_node(start_cluster):
@@ -15,16 +10,11 @@ def test_a_staged_deletion_and_its_rollback_fit_in_a_small_node(start_cluster):
         db.execute(f"CREATE TABLE t (k BIGINT, g BIGINT, {padding}) WITH (key = 'k'); CREATE INDEX ON t (g)")
         for first in range(0, 60_000, 5000):
             db.execute(f"INSERT INTO t (k, g) SELECT k, k % 1000 FROM generate_series({first}, {first + 4999}) AS k")
-        try:
-            with db.transaction(force_rollback=True):
-                assert db.execute("DELETE FROM t WHERE k % 3 = 0").rowcount == 20_000
-        except errors.OutOfMemory as error:
-            assert cluster[1].sql("SELECT count(*) FROM t") == [(60_000,)]
-            raise KnownIssue("the deletion lacked memory") from error
+        with db.transaction(force_rollback=True):
+            assert db.execute("DELETE FROM t WHERE k % 3 = 0").rowcount == 20_000
     deadline = time.monotonic() + 60
     while "rolled back a staged write" not in (log := cluster.logs()):
-        if "a staged write is not rolled back yet" in log:
-            raise KnownIssue("the rollback lacked memory, and writers of the table wait")
+        assert "a staged write is not rolled back yet" not in log
         assert time.monotonic() < deadline
         time.sleep(0.1)
     assert cluster[1].sql("SELECT count(*) FROM t") == [(60_000,)]
