@@ -168,6 +168,18 @@ fn a_large_cluster_keeps_a_slow_machine_that_a_small_one_would_shed() {
 }
 
 #[test]
+fn among_hundreds_of_nodes_those_that_return_one_by_one_join_together() {
+    let mut world = settled(shape(250));
+    let away = (100..200).step_by(20);
+    away.clone().for_each(|host| world.after(ms(0), Event::Fault(Fault::Kill { host, refuses: true })));
+    world.time_until(|world| away.clone().all(|host| !world.is_member(host)));
+    away.clone().for_each(|host| world.after(ms(75 * (host as u64 - 100)), Event::Fault(Fault::Start(host))));
+    // The catalog keeps changing here, so at any moment some are planning it again.
+    assert_eq!(world.count_during(ms(25_000)).0, 2);
+    assert!(away.into_iter().all(|host| world.is_member(host)));
+}
+
+#[test]
 fn one_stall_is_forgiven_but_one_every_ten_seconds_is_not() {
     let mut world = loaded(shape(8));
     world.inflict(Fault::Pause(5, ms(800))).unwrap();
