@@ -14,6 +14,7 @@
 
 mod backfills;
 mod conditional;
+mod failing_row;
 mod fault;
 mod fingerprint;
 mod flow;
@@ -35,9 +36,11 @@ mod schedule;
 mod shards;
 mod sorter;
 mod span;
+pub mod window;
 mod worker;
 
 pub use conditional::{ConditionalWrites, Edit, Editor, Insert, Outcomes, Refusal, WriteId};
+pub use failing_row::{FailingField, FailingRow, StoredColumn};
 pub use flow::{Expression, Flow, Side};
 pub use hot::HotKeys;
 pub use linear::{Clock, count_work, is_overdue, panic_is_contained};
@@ -46,7 +49,7 @@ pub use observer::observe_work;
 pub use plan::{Arrangement, MAX_CONCATENATED_BYTES, Origin, Plan, PlanError, Reducer, Top};
 pub use presort::Presort;
 pub use reader::{HotKey, Piece, PieceRows, Reader, error_key_hash};
-pub use reduce::Exact;
+pub use reduce::{Exact, Pick};
 pub use routes::Routes;
 pub use saved::SpineId;
 pub use trace::Ranking;

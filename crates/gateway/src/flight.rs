@@ -148,6 +148,7 @@ impl Service {
 
     async fn do_get(&self, request: Request<Ticket>) -> Answer<Answers<FlightData>> {
         let (call, ticket) = (self.call(request.extensions())?, &request.get_ref().ticket);
+        let reader = (self.frontend.clone(), call.caller.clone());
         let answer = match flight_sql::command(ticket) {
             Some(command) => call.get(command).await,
             None => {
@@ -155,7 +156,10 @@ impl Service {
                 get::answer(call.frontend, call.caller, guest.contact.clone(), ticket)
             }
         };
-        answers(answer.map_err(status)?)
+        answers(answer.map_err(status)?.or_else(move |error| {
+            let (frontend, caller) = reader.clone();
+            async move { Err(frontend.with_failing_row(&caller, error).await) }
+        }))
     }
 
     async fn do_action(&self, request: Request<Action>) -> Answer<Answers<arrow_flight::Result>> {

@@ -7,6 +7,7 @@ pub mod activity;
 mod alter;
 pub mod backups;
 pub mod expiry;
+mod failing_row;
 pub mod introspection;
 mod memory;
 pub mod monitor;
@@ -16,6 +17,7 @@ pub mod rewrite;
 mod sequences;
 pub mod staged;
 mod sweep;
+pub mod temporary;
 pub mod transaction;
 pub mod upgrade;
 
@@ -38,6 +40,7 @@ pub struct Frontend {
     pub monitor: monitor::Monitor,
     stagings: staged::Stagings,
     sequence_blocks: sequences::Blocks,
+    temporary_schemas: temporary::InUse,
     pub session: sql::Session,
     pub memory: Arc<dyn MemoryPool>,
     /// The limit for one query or write. Subscriptions and the building of views have none.
@@ -57,6 +60,7 @@ impl Frontend {
             monitor: monitor::Monitor::new(node.clone()),
             stagings: staged::Stagings::default(),
             sequence_blocks: sequences::Blocks::default(),
+            temporary_schemas: temporary::InUse::default(),
             session: sql::Session::spilling(node.query_space(), memory::spilling_bytes(&node)),
             node,
             memory,

@@ -28,12 +28,15 @@ mod number;
 mod numeric;
 mod operator;
 mod pattern;
+mod percentile;
 mod query;
+mod recursion;
 mod reference;
 mod resolve;
 mod scope;
 mod select;
 mod sequence;
+mod session_window;
 mod set_function;
 mod subquery;
 mod table_function;
@@ -137,6 +140,8 @@ pub struct Binder<'a> {
     /// Whether any text has been marked with its type.
     has_marks: bool,
     whole_rows: whole_row::WholeRows,
+    /// The name of each of the environment's tables that has been bound, by the id of its first column.
+    catalog_tables: BTreeMap<usize, String>,
 }
 
 impl<'a> Binder<'a> {
@@ -169,6 +174,7 @@ impl<'a> Binder<'a> {
             extents: BTreeMap::new(),
             has_marks: false,
             whole_rows: whole_row::WholeRows::default(),
+            catalog_tables: BTreeMap::new(),
         }
     }
 

@@ -43,6 +43,7 @@ pub use catalog::{
 };
 pub use catalog::{Carrier, RETIREMENT_MS, Retirement, Sequence};
 pub use catalog::{Connector, OptionValue, Role, System, Unreadable, is_sensitive_option};
+pub use catalog::{Spelling, TEMPORARY, is_temporary};
 pub use check::spelled_out_bytes;
 pub use check::{IS_AMBIGUOUS, MAX_ROW_BYTES, Rounding, WOULD_ROUND, can_be_stored, require_whole_microseconds};
 pub use evaluator::{evaluator_id, saved_views_id};
@@ -53,7 +54,6 @@ pub use keyed::KeyedWrite;
 pub use repr::{EnumType, Error, JSON_EXTENSION, Result, SqlState, SqlType, TimeZone, UUID_EXTENSION};
 pub use scan::{Lane, Scan, SignedStream, Source};
 pub use session::{Changes, Lookup, LookupTarget, Prepared, Reach, RowStream, Session, SpillSpace, SpilledBlock};
-pub use statement::SetConfig;
 pub use statement::{
     Alter, CopyFrom, CopyOptions, CopyTo, Declare, Moment, Query, Statement, Subscribe, Verb, Write, parse,
 };
