@@ -13,6 +13,7 @@ use arrow::datatypes::DataType;
 use repr::{HashRange, Time};
 use trace::{Column, Read, Schema, Snapshot, Updates};
 
+use crate::failing_row::{self, FailingRow, StoredColumn};
 use crate::fault::Result;
 use crate::hot::{HotKeys, Rows};
 use crate::linear::hash_rows;
@@ -51,7 +52,12 @@ impl Errors {
 
     fn first(&self, read: Read) -> Option<String> {
         self.rows.read(read).find_map(|found| match found {
-            Ok(errors) => errors.columns[0].as_string::<i32>().iter().flatten().next().map(str::to_owned),
+            Ok(errors) => errors.columns[0]
+                .as_string::<i32>()
+                .iter()
+                .flatten()
+                .find(|message| *message != failing_row::MARK)
+                .map(str::to_owned),
             Err(error) => Some(error.to_string()),
         })
     }
@@ -145,7 +151,12 @@ impl Reader {
         self.errors.iter().find_map(|errors| errors.at(time))
     }
 
-    /// The same for one that comes or goes in `(after, through]`.
+    /// One of the rows that have such an error, if one can be named. It reads all of them.
+    pub fn failing_row_at(&self, time: Time) -> Option<FailingRow> {
+        self.errors.iter().find_map(|errors| failing_row::find(&errors.rows, time))
+    }
+
+    /// The message of one that comes or goes in `(after, through]`.
     pub fn error_between(&self, after: Time, through: Time) -> Option<String> {
         self.errors.iter().find_map(|errors| errors.first(Read::changes(after, through)))
     }
@@ -163,8 +174,12 @@ pub(crate) fn error_schema() -> Schema {
     Schema::new(Vec::new(), values).expect("text and integers can be stored")
 }
 
-/// The error rows of the `failed` updates, each of which has a message.
-pub(crate) fn error_rows(failed: &Updates, messages: Vec<String>) -> Result<Updates> {
+/// The error rows of the `failed` updates, each of which has a message, and their part in the [sample](failing_row).
+pub(crate) fn error_rows(
+    failed: &Updates,
+    messages: Vec<String>,
+    shown: &[(usize, Option<StoredColumn>)],
+) -> Result<Updates> {
     let messages = messages.iter().map(|message| &message[..message.floor_char_boundary(MESSAGE_BYTES)]);
     let messages: ArrayRef = Arc::new(StringArray::from_iter_values(messages));
     let hashes = hash_rows(&failed.columns, failed.len())?;
@@ -173,7 +188,8 @@ pub(crate) fn error_rows(failed: &Updates, messages: Vec<String>) -> Result<Upda
         let columns = vec![messages.clone(), Arc::new(Int32Array::from_iter_values(causes))];
         Updates::new(columns, failed.times.clone(), failed.diffs.clone())
     });
-    Ok(Updates::concat(&quarters)?)
+    let sample = failing_row::sample(failed, messages.as_string(), shown)?;
+    Ok(Updates::concat(&[&quarters[..], &[sample]].concat())?)
 }
 
 #[cfg(test)]
@@ -187,7 +203,7 @@ mod tests {
     #[test]
     fn readers_of_times_after_the_last_change_to_the_errors_share_one_search() {
         let failed = Updates::new(vec![Arc::new(Int32Array::from(vec![0]))], Time(5), vec![1]);
-        let rows = error_rows(&failed, vec!["division by zero".into()]).unwrap();
+        let rows = error_rows(&failed, vec!["division by zero".into()], &[]).unwrap();
         let batch = trace::Batch::sort(&error_schema(), &[rows]).unwrap();
         let errors = Errors { rows: Snapshot::of(&error_schema(), [batch]), latest: LatestError::default() };
         assert_eq!(errors.at(Time(4)), None);
@@ -200,8 +216,8 @@ mod tests {
     fn no_two_of_many_failing_rows_could_cancel_each_other() {
         let causes = |value| {
             let failed = Updates::new(vec![Arc::new(Int32Array::from(vec![value]))], Time::MIN, vec![1]);
-            let errors = error_rows(&failed, vec!["division by zero".into()]).unwrap();
-            errors.columns[1].as_primitive::<Int32Type>().values().to_vec()
+            let errors = error_rows(&failed, vec!["division by zero".into()], &[]).unwrap();
+            errors.columns[1].as_primitive::<Int32Type>().values()[..4].to_vec()
         };
         assert_eq!(BTreeSet::from_iter((0..20_000).map(causes)).len(), 20_000);
     }
