@@ -5,7 +5,7 @@
 In [the last run at full size](540-does-a-bad-day-pass-at-full-size.md), the five longest pauses but two were in generations that no failure had forced. One machine does not show them. Do they go if
 entering a generation waits for no deletions, repair stays throttled meanwhile, and a large cluster's usual pace does not count as late? That takes 64 machines.
 
-1,000 nodes have never been fresh, and have not been run since ticks and polls were made cheaper. Are they now, and if not, what sets the pace? That takes 125.
+1,000 nodes have never been fresh, and have not been run since ticks and polls were made cheaper. Are they now, and if not, what sets the pace? That takes 125. So does a question that the first two runs left: does a subscriber that is behind catch up if it asks a hundred owners at once?
 
 ## What the old logs showed
 
@@ -66,6 +66,9 @@ The first shed a node, or took one back, every 4 s, and each generation cost hal
 2. **A subscriber that falls behind does not catch up.** One that has more than 16 MB to be told fetches it from all thousand owners, sixteen at a time, over links that it must first make. One load machine's slowest subscriber fell behind
    by nearly a second each second. After a long pause many do so at once, and that load keeps the cluster slow. We read this from the code, and did not trace it. Such fetches should go through the relays, in bounded stretches of time.
 3. **Polls.** The I/O threads took 3.5 times the workers' CPU.
+
+A third run, at a36f298, had such a subscriber ask a hundred owners at once. Its machines were noisier, with ticks of 3 to 5 s even before the load. No subscriber fell behind for good, but most load machines swung between 3 and 40 s,
+two reached 87, and nodes were shed for their round trips every few seconds. We stopped it after two minutes, and took the change out.
 
 The engine of [entry 540's second half](540-does-a-bad-day-pass-at-full-size.md#an-earlier-engine-at-this-size) did better here, on other machines: a median of 1.3 s, and p99 by minute of 3.8, 4.0, 2.2, 2.0, 3.3, 2.8, 11.3, 9.1, 1.9 and 13.5 s. It merged
 times, so a subscriber that was behind had no more to fetch than its net changes. That engine also gave this, with nodes of one worker, two to a machine or eight at 1,000, at 47,000 updates a second a core below the first row:
