@@ -193,6 +193,7 @@ wrong. An entry describes the commit that it names, and is not kept up to date.
 - [610](610-what-do-postgresqls-tools-need.md) What do the tools that were written for PostgreSQL need?
 - [560](560-which-failures-were-only-a-busy-machine.md) Which failures were only a busy machine?
 - [590](590-what-can-owners-do-for-a-join.md) What can the owners do for a join?
+- [591](591-how-far-is-serving-from-its-aims.md) How far is serving from its aims?
 - [640](640-what-did-the-first-eight-audits-find.md) What did the first eight audits find?
 - [641](641-which-of-the-first-promises-were-kept.md) Which of the first promises were kept?
 - [642](642-does-everything-hold-at-once.md) Does everything hold at once?
