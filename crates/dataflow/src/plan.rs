@@ -14,10 +14,11 @@ use trace::{Column, ColumnOrder, Ranking, Schema};
 use crate::failing_row::StoredColumn;
 use crate::fingerprint;
 use crate::flow::{Flow, JoinWidths, Operator};
-use crate::reduce::Pick;
-use crate::shards::Part;
+use crate::part::Part;
 use crate::window::{Function, Window};
 
+/// A table's id has at most this many bits.
+pub(crate) const TABLE_BITS: u32 = 56;
 /// These keep a stage's number within 16 bits, and a spine's within 8.
 const MAX_STAGES: u16 = 10_000;
 const MAX_JOINS: usize = 100;
@@ -119,6 +120,18 @@ pub enum Reducer {
     Window(Window),
 }
 
+/// Chooses one of some sorted values. A fraction is the bits of an `f64` from 0 to 1.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Pick {
+    /// The first value that has this fraction of them at or before it.
+    Covering(u64),
+    /// The values on each side of the point that is this fraction of the way from the first to the last.
+    Before(u64),
+    After(u64),
+    /// The first of the values that have the most copies.
+    Commonest,
+}
+
 /// Keeps the rows whose rank, counted from one, is above `offset` and at most `offset + limit`.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Top {
@@ -161,7 +174,7 @@ impl Plan {
     }
 
     fn add_input(&mut self, id: ArrangementId, schema: Schema, origin: Origin) -> Result<(), PlanError> {
-        if id.0 >> crate::saved::TABLE_BITS != 0 || self.arrangements.contains_key(&id) {
+        if id.0 >> TABLE_BITS != 0 || self.arrangements.contains_key(&id) {
             return Err(PlanError::new(format!("{id} is not a free id for a table")));
         }
         let may_spread = matches!(origin, Origin::Table) && !schema.value().is_empty();
