@@ -66,7 +66,7 @@ def main():
         while any(process.is_alive() for process in jobs) or not results.empty():
             with contextlib.suppress(queue.Empty):
                 counts += results.get(timeout=1)
-                if counts["seeds"] % 100 == 0 or counts["seeds"] == len(options.seeds):
+                if counts["seeds"] % 20 == 0 or counts["seeds"] == len(options.seeds):
                     totals = (f"{count:,} {name}" for name, count in counts.items())
                     print(f"{time.monotonic() - began:.0f} s", *totals, sep=", ", flush=True)
     sys.exit(counts["failures"] > 0 or counts["seeds"] < len(options.seeds))
