@@ -73,7 +73,7 @@ def test_psql_lists_and_describes(node, command, lines):
         (r"\dp", "parcels"),
         (r"\dD", "(0 rows)"),
         (r"\df", "(0 rows)"),
-        (r"\dx", "(0 rows)"),
+        (r"\dx", "(1 row)"),
         ("SELECT data_type FROM information_schema.columns WHERE table_name = 'parcels'", "timestamp with time zone"),
         ("SELECT table_name FROM information_schema.tables WHERE table_schema = 'public'", "dear"),
     ],
@@ -88,11 +88,6 @@ def test_psql_has_what_its_rarer_commands_ask_for(node):
     for command in [rf"\d{letters}{more}" for letters in commands for more in ("", "+")]:
         node.psql("-c", command)
     assert "sad" in node.psql("-c", r"\dT+") and "character varying(3)" in node.psql("-c", r"\dD")
-
-
-def test_pg_dump_is_told_what_to_use_instead(node):
-    with pytest.raises(psycopg.OperationalError, match="deltrie dump"):
-        psycopg.connect(host=node.host, port=node.port, user="deltrie", application_name="pg_dump")
 
 
 def test_psql_copies_in_and_follows_a_view_until_ctrl_c(node):

@@ -15,6 +15,7 @@ mod long_insert;
 mod lookup;
 mod pipeline;
 mod plain_insert;
+mod prepare;
 mod producers;
 mod rows;
 mod session_commands;
