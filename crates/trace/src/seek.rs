@@ -219,18 +219,24 @@ impl Seeker {
         let outwards = |order: Ordering| if towards == Towards::Start { order.reverse() } else { order };
         let lanes = schema.value_order();
         let mut remainders = std::mem::take(&mut cursor.remainders[towards as usize]);
-        let ends =
-            remainders.iter().map(|each| (&each.loaded, each.index(quota.clamp(1, each.rows.len()) - 1, towards)));
+        // A run that gives all that it has left does not hold the others back.
+        let has_more = |each: &&Remainder| {
+            each.rows.len() > quota || cursor.next_chunk(&runs[each.run], each.chunk_index, towards).is_some()
+        };
+        let ends = remainders.iter().filter(has_more);
+        let ends = ends.map(|each| (&each.loaded, each.index(quota.clamp(1, each.rows.len()) - 1, towards)));
         let nearest = ends.min_by(|a, b| outwards(value_order::compare(schema, lanes, &a.0.row(a.1), &b.0.row(b.1))));
-        let Some((last_chunk, last_row)) = nearest.map(|(chunk, row)| (chunk.clone(), row)) else { return Some(0) };
-        let last = last_chunk.row(last_row);
+        let nearest = nearest.map(|(chunk, row)| (chunk.clone(), row));
+        let last = nearest.as_ref().map(|(chunk, row)| chunk.row(*row));
         let kept = Scratch::with(schema, |Scratch { window, .. }| {
             let mut pieces = Vec::new();
             for remainder in &mut remainders {
                 loop {
-                    let order =
-                        |distance| value_order::compare(schema, lanes, &remainder.row(distance, towards), &last);
-                    let count = gallop(0..remainder.rows.len(), quota, |distance| outwards(order(distance)).is_le());
+                    let count = last.as_ref().map_or(remainder.rows.len(), |last| {
+                        let order =
+                            |distance| value_order::compare(schema, lanes, &remainder.row(distance, towards), last);
+                        gallop(0..remainder.rows.len(), quota, |distance| outwards(order(distance)).is_le())
+                    });
                     pieces.push((remainder.loaded.clone(), remainder.take(count, towards)));
                     let has_passed_last = !remainder.rows.is_empty();
                     cursor.refill(runs, remainder, towards);

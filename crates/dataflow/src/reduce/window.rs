@@ -114,7 +114,14 @@ impl WindowReducer<'_> {
         for (key, change_count) in change_counts.iter().enumerate() {
             let mut cursor = seek(&mut self.input, &targets, key, &mut out.meter).await;
             extend(&mut self.input, &mut cursor, Towards::Start, margin, &mut out.meter).await;
-            let found = extend(&mut self.input, &mut cursor, Towards::End, margin + change_count, &mut out.meter).await;
+            let found = extend(
+                &mut self.input,
+                &mut cursor,
+                Towards::End,
+                margin + change_count + JUMP_UPDATES,
+                &mut out.meter,
+            )
+            .await;
             if found == 0 {
                 return Err(Fault("a window's input lacks a row that has changed".into()));
             }

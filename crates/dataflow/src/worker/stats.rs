@@ -24,7 +24,7 @@ pub struct ArrangementStats {
     pub hot_keys: usize,
     /// Why it can't be read, if it has failed.
     pub failure: Option<String>,
-    /// The updates that this worker has computed for it.
+    /// The updates that this worker has computed for it, errors aside.
     pub computed_updates: u64,
     /// What that cost: the updates that its operators went through, and those of its own that probes skipped.
     pub work_updates: u64,
