@@ -14,7 +14,6 @@ FUNCTIONS = {
     "sliding": ("sum(v) OVER (ORDER BY n ROWS 10 PRECEDING)", True),
     "range": ("max(v) OVER (ORDER BY n RANGE 20 PRECEDING)", True),
     "running": ("sum(v) OVER (ORDER BY n)", False),
-    "rank": ("rank() OVER (ORDER BY n)", False),
 }
 DIGEST = "SELECT count(*), sum(w % 1009 * (n % 1013))::bigint FROM {}"
 TURNS = 3

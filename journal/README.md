@@ -127,6 +127,8 @@ wrong. An entry describes the commit that it names, and is not kept up to date.
 - [280](280-what-does-a-takeover-wait-for.md) What does a takeover wait for, on separate machines?
 - [255](255-how-does-a-rebuild-outlast-failures.md) How does a rebuild outlast failures?
 - [256](256-whose-rows-does-an-upgrade-leave.md) Whose rows does an upgrade leave?
+- [600](600-how-does-a-window-read-only-what-changes.md) How does a window read only what changes?
+- [601](601-how-does-an-error-name-its-row.md) How does an error name its row?
 - [620](620-how-do-two-builds-share-a-cluster.md) How do two builds share a cluster?
 - [270](270-how-is-a-straggler-found.md) How is a straggler found, and what is done about it?
 - [271](271-what-need-not-reach-every-node.md) What need not reach every node?

@@ -67,7 +67,7 @@ def test_a_view_whose_expression_makes_huge_texts_fails_within_memory(node, shor
 
 def test_a_rank_over_a_group_too_large_for_a_node_fails_within_memory(node):
     node.sql("CREATE TABLE t (a BIGINT)")
-    node.sql("CREATE MATERIALIZED VIEW v AS SELECT a, percent_rank() OVER (ORDER BY a) FROM t")
+    node.sql("CREATE MATERIALIZED VIEW v AS SELECT a, row_number() OVER (ORDER BY a) FROM t")
     for first in range(0, 8_000_000, 500_000):
         node.sql(f"INSERT INTO t SELECT * FROM generate_series({first}, {first + 499_999})")
     eventually(lambda: fails_for_memory(node))

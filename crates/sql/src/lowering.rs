@@ -145,7 +145,7 @@ impl<'a> Maintainer<'a> {
                 self.without_signs(&rows, &Vec::from_iter(columns))
             }
             Tree::Top { input, top } if top.is_fence() => self.lower(input, needed),
-            _ if let Some(function) = Ordered::of(tree) => self.frames(function, needed),
+            _ if let Some(alike) = Ordered::of(tree).and_then(Ordered::with_those_alike) => self.frames(alike, needed),
             Tree::Top { input, top } => self.top(input, top, &(needed | &top.kept)),
             Tree::Window { .. } => self.windows(tree, needed),
         }

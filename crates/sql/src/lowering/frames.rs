@@ -43,7 +43,7 @@ enum Kind<'a> {
 
 /// Each is `None` if it makes no difference.
 #[derive(Clone)]
-struct Sorting {
+pub(super) struct Sorting {
     peers: Option<Order>,
     /// Through ties.
     rows: Option<Order>,
@@ -112,7 +112,9 @@ impl<'a> Ordered<'a> {
     }
 
     /// This and the operators below it with which it is computed, the lowest first.
-    fn with_those_alike(self) -> (Vec<Self>, Sorting) {
+    ///
+    /// `None` if all are ranks. [`Reducer::Top`] reads more rows for those, but renumbers them several times as fast.
+    pub fn with_those_alike(self) -> Option<(Vec<Self>, Sorting)> {
         let mut chain = Vec::from_iter(std::iter::successors(Some(self), |above| Self::of(above.input)));
         let mut alike = chain.split_off(chain.len() - 1);
         let mut sorting = alike[0].sorting.clone();
@@ -123,13 +125,13 @@ impl<'a> Ordered<'a> {
             });
             alike.push(next);
         }
-        (alike, sorting)
+        alike.iter().any(|each| matches!(each.kind, Kind::Function(_))).then_some((alike, sorting))
     }
 }
 
 impl Maintainer<'_> {
-    pub(super) fn frames(&mut self, last: Ordered, needed: &Columns) -> Result<Rows> {
-        let (mut functions, Sorting { peers, rows }) = last.with_those_alike();
+    pub(super) fn frames(&mut self, alike: (Vec<Ordered>, Sorting), needed: &Columns) -> Result<Rows> {
+        let (mut functions, Sorting { peers, rows }) = alike;
         let Ordered { input, partition, .. } = functions[0];
         let needed =
             &needed.iter().chain(functions.iter().flat_map(|function| &function.kept)).cloned().collect::<Columns>();
