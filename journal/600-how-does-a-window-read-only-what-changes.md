@@ -41,7 +41,20 @@ lookup in the view. The figure is the CPU of all three nodes, in three turns. Du
 By the medians `lag` costs 1.1 times as much. Most of each figure is the tick. Less the first line it is 0.9 against 2.3 ms, or 2.5 times, and those differences are
 about as large as the noise.
 
-MANY
+## Many small partitions
+
+A million rows in ten steps, over 100,000 uneven keys, in CPU µs a row. Each is one run, checked against DuckDB. A plain copy took 0.5 to 0.6.
+
+| View | `Reducer::Top` | The window, at first |
+| --- | --- | --- |
+| `lag` | | 9.4 |
+| Running `sum` | | 13.9 |
+| `row_number`, new rows last | 1.6 | 9.5 |
+| `row_number`, new rows first | 6.4 | 35.9 |
+
+We had moved ranks to the window, and expected no loss. It was nearly six times slower here, so **ranks with no other function beside them stay on `Reducer::Top`**.
+A profile was mostly allocation, as in keys that are answered one by one. An extension stopped at the nearest end of any run, even one that had no more of the key.
+It no longer does.
 
 ## The rest of the work
 
