@@ -80,7 +80,7 @@ def test_millions_of_upserts_take_effect_once_in_order_and_at_one_time_while_oth
 
 
 def test_a_statements_millions_of_upserts_take_effect_at_one_time_or_never_while_other_tables_are_written(start_cluster):
-    (node,) = start_cluster(nodes=1, workers=1, flags=["--copies", 1, "--memory", "8GiB"]).nodes
+    (node,) = start_cluster(nodes=1, workers=1, flags=["--copies", 1, "--memory", "4GiB"]).nodes
     node.sql("""CREATE TABLE t (k INT PRIMARY KEY, n INT); CREATE TABLE log (x INT); CREATE TABLE other (x INT);
                 CREATE MATERIALIZED VIEW v AS SELECT count(*), sum(n) FROM t; INSERT INTO t VALUES (0, 0)""")
     rows = 2_000_000
@@ -109,8 +109,24 @@ def test_a_statements_millions_of_upserts_take_effect_at_one_time_or_never_while
     assert seen <= {(0, 0), (2, 0)}
     seen, was_between_again = seen_during("BEGIN; UPDATE t SET n = 2 * n; INSERT INTO log VALUES (1); COMMIT")
     assert seen <= {(2, 0), (4, 1)}
-    assert was_between or was_between_again
+    assert was_between and was_between_again
     assert node.sql("SELECT *, (SELECT count(*) FROM log) FROM v") == [(rows + 1, 2 * rows, 1)]
+
+
+def test_small_writes_go_on_throughout_a_statement_of_fifteen_million_upserts(start_cluster):
+    (node,) = start_cluster(nodes=1, workers=1, flags=["--copies", 1, "--memory", "4GiB"]).nodes
+    node.sql("CREATE TABLE t (a INT PRIMARY KEY); CREATE TABLE other (x INT)")
+    node.sql("CREATE MATERIALIZED VIEW v AS SELECT a % 1000 AS lane, count(*) FROM t GROUP BY 1")
+    rows, small_writes, fifths = 15_000_000, 0, set()
+    with ThreadPoolExecutor() as pool:
+        large = pool.submit(node.sql, f"INSERT INTO t SELECT g FROM generate_series(1, {rows}) g")
+        while not large.done():
+            node.sql("INSERT INTO other VALUES (1)")
+            small_writes += 1
+            fifths.add(5 * node.status()["nodes"][0]["acknowledged_updates"] // rows)
+        large.result()
+    assert fifths >= {1, 2, 3, 4}
+    assert node.sql("SELECT (SELECT count(*) FROM t), (SELECT count(*) FROM other)") == [(rows, small_writes)]
 
 
 def test_a_long_name_is_not_paid_for_with_each_upsert(node):
