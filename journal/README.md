@@ -127,6 +127,8 @@ wrong. An entry describes the commit that it names, and is not kept up to date.
 - [280](280-what-does-a-takeover-wait-for.md) What does a takeover wait for, on separate machines?
 - [255](255-how-does-a-rebuild-outlast-failures.md) How does a rebuild outlast failures?
 - [256](256-whose-rows-does-an-upgrade-leave.md) Whose rows does an upgrade leave?
+- [600](600-how-does-a-window-read-only-what-changes.md) How does a window read only what changes?
+- [601](601-how-does-an-error-name-its-row.md) How does an error name its row?
 - [620](620-how-do-two-builds-share-a-cluster.md) How do two builds share a cluster?
 - [270](270-how-is-a-straggler-found.md) How is a straggler found, and what is done about it?
 - [271](271-what-need-not-reach-every-node.md) What need not reach every node?
@@ -192,12 +194,17 @@ wrong. An entry describes the commit that it names, and is not kept up to date.
 - [550](550-did-changing-schemas-and-staged-writes-keep-the-promises.md) Did changing schemas and staged writes keep the promises?
 - [610](610-what-do-postgresqls-tools-need.md) What do the tools that were written for PostgreSQL need?
 - [560](560-which-failures-were-only-a-busy-machine.md) Which failures were only a busy machine?
+- [590](590-what-can-owners-do-for-a-join.md) What can the owners do for a join?
+- [591](591-how-far-is-serving-from-its-aims.md) How far is serving from its aims?
 - [640](640-what-did-the-first-eight-audits-find.md) What did the first eight audits find?
 - [641](641-which-of-the-first-promises-were-kept.md) Which of the first promises were kept?
 - [642](642-does-everything-hold-at-once.md) Does everything hold at once?
 - [450](450-what-did-the-safer-engine-cost.md) What did the safer engine cost, on a quiet machine?
 - [500](500-what-is-left-in-the-cost-of-an-update.md) What is left in the cost of an update?
 - [501](501-what-does-a-wide-row-cost.md) What does a wide row cost, and what does an upsert?
+- [580](580-how-often-is-a-byte-of-text-copied.md) How often is a byte of text copied?
+- [581](581-what-must-an-upsert-touch.md) What must an upsert touch?
+- [582](582-which-way-in-is-slowest.md) Which way in is slowest?
 - [510](510-who-waits-for-a-tick.md) Who waits for a tick?
 - [511](511-what-does-an-idle-node-do.md) What does an idle node do?
 - [512](512-where-is-a-subscribers-batch-made.md) Where is a subscriber's batch made?
@@ -406,6 +413,9 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [125](bugs/bug-125-a-real-parameter-gained-digits.md) A REAL parameter gained digits
 - [126](bugs/bug-126-a-date-was-cut-at-a-blank.md) A date was cut at its first blank
 - [127](bugs/bug-127-to-regclass-gave-a-number.md) to_regclass gave a number in place of the name
+- [630](630-how-does-the-first-format-open.md) How do folders of the first format open?
+- [631](631-what-fills-a-small-node.md) What fills a small node?
+- [632](632-does-a-worker-hold-234-million-parcels-for-long.md) Does a worker hold 234 million parcels in 1 GiB for long?
 
 **Found later, or with no number**
 
