@@ -81,7 +81,7 @@ pub(crate) struct Round {
     pub allowance: Allowance,
     /// Whether it is one of those that a generation begins with.
     pub is_rebuild: bool,
-    stage: u16,
+    pub stage: u16,
     phase: Phase,
     /// The members whose reducers this worker gave up in the last stage.
     overran: BTreeSet<ArrangementId>,

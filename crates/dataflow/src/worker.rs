@@ -354,6 +354,11 @@ impl Worker {
         }
     }
 
+    /// For experiments.
+    pub fn waits_for(&self) -> usize {
+        self.rounds.as_ref().and_then(|it| it.foreground.as_ref()).map_or(0, |round| 1 + usize::from(round.stage > 0))
+    }
+
     /// The next event, in order.
     pub fn poll(&mut self) -> Option<Event> {
         self.events.pop_front()

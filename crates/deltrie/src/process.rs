@@ -38,6 +38,12 @@ fn runtime_named(name: &str, cores: usize) -> anyhow::Result<Runtime> {
     tokio::runtime::Builder::new_multi_thread()
         .worker_threads(cores.clamp(2, 16))
         .thread_keep_alive(SPARE_THREAD_LIFE)
+        .on_thread_start(|| {
+            if repr::knob!("K_BATCH", 0) > 0 {
+                // SAFETY: an experiment.
+                unsafe { libc::sched_setscheduler(0, libc::SCHED_BATCH, &libc::sched_param { sched_priority: 0 }) };
+            }
+        })
         .on_thread_park(heap::tidy_this_thread)
         .on_thread_unpark(|| heap::reuse_blocks(true))
         .on_thread_stop(|| heap::reuse_blocks(false))

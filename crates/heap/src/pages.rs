@@ -31,6 +31,17 @@ pub fn map(bytes: usize) -> Option<Range<usize>> {
     Some(start.expose_provenance()..start.addr() + bytes)
 }
 
+/// Has the system put memory behind whole pages.
+///
+/// # Safety
+/// They came from [`map`], and nothing uses them.
+pub unsafe fn touch(pages: &Range<usize>) {
+    for page in pages.clone().step_by(page_bytes()) {
+        // SAFETY: the caller's.
+        unsafe { ptr::with_exposed_provenance_mut::<u8>(page).write_volatile(0) };
+    }
+}
+
 /// Gives back the memory behind whole pages, and keeps their addresses.
 ///
 /// # Safety

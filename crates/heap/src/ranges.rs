@@ -19,6 +19,10 @@ impl Ranges {
         self.total_bytes
     }
 
+    pub fn longest_bytes(&self) -> usize {
+        self.by_length.last().map_or(0, |(length, _)| *length)
+    }
+
     /// The first range that starts at `address` or later.
     pub fn first_from(&self, address: usize) -> Option<Range<usize>> {
         self.ends_by_start.range(address..).next().map(|(start, end)| *start..*end)

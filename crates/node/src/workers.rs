@@ -64,6 +64,7 @@ const MAX_OVERFLOW_PERCENT: usize = 4;
 /// Ticks may come every few milliseconds, and must not each cost something for every view that they leave alone.
 const TIDY_MS: u64 = 100;
 
+pub static IDLE: [AtomicUsize; 3] = [const { AtomicUsize::new(0) }; 3];
 type Job = Box<dyn FnOnce(&mut WorkerState) + Send>;
 
 /// The node's workers. Their queues are bounded by their senders, each of which waits for an answer or for a tick.
@@ -413,7 +414,10 @@ async fn run(
         if step == Step::Idle {
             *under_way.lock() = None;
             heap::tidy_this_thread();
+            while repr::knob!("K_WARM", 0) > 0 && !wake.is_pending.load(Relaxed) && !memory.is_past(Mark::Spill) && heap::warm_ahead() {}
+            let slept = Instant::now();
             wake.notify.notified().await;
+            IDLE[worker_state.worker.waits_for()].fetch_add(slept.elapsed().as_micros() as usize, Relaxed);
         }
         host::take_time().await;
     }

@@ -25,3 +25,13 @@ pub use numeric::{Numeric, NumericSum, Rounding};
 pub use sql_type::{JSON_EXTENSION, Referent, SqlType, TimeZone, UUID_EXTENSION};
 pub use staged_spans::{StagedSpan, StagedSpans};
 pub use time::{Generation, Lineage, Stamp, Time};
+
+/// An experiment's setting.
+#[macro_export]
+macro_rules! knob {
+    ($name:literal, $default:expr) => {{
+        static VALUE: std::sync::LazyLock<usize> =
+            std::sync::LazyLock::new(|| std::env::var($name).ok().and_then(|it| it.parse().ok()).unwrap_or($default));
+        *VALUE
+    }};
+}

@@ -59,7 +59,7 @@ impl Mailbox {
         self.put(stream, from, |inbox| {
             inbox.waiting_bytes += charge_bytes(&frame);
             inbox.waiting.push_back((from, Received::Frame(frame)));
-            inbox.waiting_bytes >= WAKE_BYTES
+            inbox.waiting_bytes >= WAKE_BYTES * repr::knob!("K_CREDIT", 1)
         })
     }
 
@@ -95,7 +95,7 @@ impl Mailbox {
                 inbox.waiting_bytes -= charge_bytes(&frame);
                 let owed_bytes = inbox.owed_bytes.entry(from).or_default();
                 *owed_bytes += charge_bytes(&frame);
-                let is_due = *owed_bytes >= CREDIT_BYTES / 2 && !inbox.ended.contains(&from);
+                let is_due = *owed_bytes >= repr::knob!("K_CREDIT", 1) * CREDIT_BYTES / 2 && !inbox.ended.contains(&from);
                 (Received::Frame(frame), is_due.then(|| Refund { to: from, bytes: std::mem::take(owed_bytes) }))
             }
             Some((_, stage_summary)) => (stage_summary, None),
@@ -108,7 +108,7 @@ impl Mailbox {
     }
 
     pub fn has_credit(&self, stream: Stream, to: WorkerId) -> bool {
-        self.in_flight_bytes.lock().get(&stream).and_then(|by| by.get(&to)).is_none_or(|&bytes| bytes < CREDIT_BYTES)
+        self.in_flight_bytes.lock().get(&stream).and_then(|by| by.get(&to)).is_none_or(|&bytes| bytes < repr::knob!("K_CREDIT", 1) * CREDIT_BYTES)
     }
 
     pub fn spend(&self, stream: Stream, to: WorkerId, frame: &Frame) {
@@ -118,7 +118,7 @@ impl Mailbox {
     pub fn put_credit(&self, stream: Stream, from: WorkerId, bytes: usize) {
         let mut streams = self.in_flight_bytes.lock();
         let Some(in_flight) = streams.get_mut(&stream).and_then(|by| by.get_mut(&from)) else { return };
-        let was_short = *in_flight >= CREDIT_BYTES;
+        let was_short = *in_flight >= repr::knob!("K_CREDIT", 1) * CREDIT_BYTES;
         *in_flight = in_flight.saturating_sub(bytes);
         drop(streams);
         if was_short {

@@ -117,7 +117,7 @@ impl Replication {
     pub(super) async fn give_way_to_ticks(&self) {
         let mut logged = self.last_logged.subscribe();
         let limit = time_to_give_way(self.started.elapsed());
-        if logged.borrow_and_update().elapsed() > TICK_DUE && !limit.is_zero() {
+        if logged.borrow_and_update().elapsed() > TICK_DUE * repr::knob!("K_DUE", 1) as u32 && !limit.is_zero() {
             tokio::select! {
                 biased;
                 // Until a generation's ticks begin, it is they that wait for the files.

@@ -49,7 +49,7 @@ impl Intake {
             self.smallest_cpu =
                 (self.smallest_cpu * (SMALLEST_TICKS_AVERAGED - 1) + cost.cpu) / SMALLEST_TICKS_AVERAGED;
         }
-        let target = TARGET_CPU.max(self.smallest_cpu * MIN_TIMES_SMALLEST);
+        let target = (TARGET_CPU * repr::knob!("K_CPU", 100) as u32 / 100).max(self.smallest_cpu * MIN_TIMES_SMALLEST);
         let by_cpu = cost.cpu.max(Duration::from_micros(1)).div_duration_f64(target);
         let by_elapsed = (by_cpu * cost.elapsed.div_duration_f64(LONG_ROUND).powi(2)).cbrt();
         let times_too_large = by_cpu.max(by_elapsed);
