@@ -1,5 +1,6 @@
 //! What the operating system knows about this process.
 
+use std::cell::Cell;
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
@@ -52,7 +53,28 @@ pub fn thread_cpu_time() -> Duration {
 
 /// That, and the time for which it has waited on cold chunks. It is what work costs a worker.
 pub fn thread_work_time() -> Duration {
-    thread_cpu_time() + trace::time_spent_reading()
+    rough_thread_cpu_time() + trace::time_spent_reading()
+}
+
+/// [`thread_cpu_time`], or up to `READING_LIFE` more. It never goes back.
+///
+/// That clock takes a system call, and operators look at it every few microseconds. So the wall clock fills in between readings.
+fn rough_thread_cpu_time() -> Duration {
+    const READING_LIFE: Duration = Duration::from_micros(200);
+    thread_local! {
+        static READING: Cell<(Instant, Duration)> = Cell::new((Instant::now(), thread_cpu_time()));
+        static LAST_GIVEN: Cell<Duration> = const { Cell::new(Duration::ZERO) };
+    }
+    if host::simulator().is_some() {
+        return thread_cpu_time();
+    }
+    let now = Instant::now();
+    if now >= READING.get().0 + READING_LIFE {
+        READING.set((now, thread_cpu_time()));
+    }
+    let (read_at, cpu) = READING.get();
+    LAST_GIVEN.set(LAST_GIVEN.get().max(cpu + (now - read_at)));
+    LAST_GIVEN.get()
 }
 
 /// Since some fixed moment.

@@ -414,7 +414,11 @@ async fn run(
         if step == Step::Idle {
             *under_way.lock() = None;
             heap::tidy_this_thread();
-            while repr::knob!("K_WARM", 0) > 0 && !wake.is_pending.load(Relaxed) && !memory.is_past(Mark::Spill) && heap::warm_ahead() {}
+            while repr::knob!("K_WARM", 0) > 0
+                && !wake.is_pending.load(Relaxed)
+                && !memory.is_past(Mark::Spill)
+                && heap::warm_ahead()
+            {}
             let slept = Instant::now();
             wake.notify.notified().await;
             IDLE[worker_state.worker.waits_for()].fetch_add(slept.elapsed().as_micros() as usize, Relaxed);

@@ -1,9 +1,9 @@
 //! Updates in their flat form, one Arrow array a column, which is what operators work on.
 
-use crate::{Error, Result};
+use crate::{Error, Result, take_column, take_values};
 use arrow::array::{Array, ArrayRef, BooleanArray, UInt32Array};
 use arrow::buffer::ScalarBuffer;
-use arrow::compute::{FilterBuilder, concat, take};
+use arrow::compute::{FilterBuilder, concat};
 use repr::Time;
 
 /// When some updates happen.
@@ -81,11 +81,10 @@ impl Updates {
 
     /// The updates at `rows`, in that order.
     pub fn take(&self, rows: &UInt32Array) -> Result<Self> {
-        let indices = || rows.values().iter().map(|&row| row as usize);
         Ok(Self {
-            columns: self.columns.iter().map(|column| take(column, rows, None)).collect::<Result<_, _>>()?,
-            times: self.times.map(|times| indices().map(|row| times[row]).collect()),
-            diffs: indices().map(|row| self.diffs[row]).collect(),
+            columns: self.columns.iter().map(|column| take_column(column, rows)).collect::<Result<_, _>>()?,
+            times: self.times.map(|times| take_values(times, rows.values()).into()),
+            diffs: take_values(&self.diffs, rows.values()).into(),
         })
     }
 

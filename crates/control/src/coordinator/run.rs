@@ -297,7 +297,8 @@ impl Run {
         if !self.broadcasts.is_empty() || self.change.is_some() {
             self.pace.want(Urgency::Awaited, ticks.is_empty());
         }
-        let has_room = ticks.len() < repr::knob!("K_OPEN", MAX_OPEN_TICKS) && ticks.iter().all(|tick| tick.change.is_none());
+        let has_room =
+            ticks.len() < repr::knob!("K_OPEN", MAX_OPEN_TICKS) && ticks.iter().all(|tick| tick.change.is_none());
         self.pace
             .next_open(ticks.is_empty(), self.tally.vote.backlog, self.workers)
             .filter(|_| self.ready_at.is_some() && has_room)

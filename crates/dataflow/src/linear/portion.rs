@@ -7,7 +7,6 @@ use std::ops::Range;
 
 use arrow::array::{Array, ArrayRef, BooleanArray, UInt32Array};
 use arrow::buffer::{BooleanBuffer, ScalarBuffer};
-use arrow::compute::take;
 use repr::{HashRanges, Time};
 use trace::{Column, Schema, Times, Updates};
 
@@ -45,7 +44,7 @@ impl Deferred {
 
     fn gather(&mut self) -> Result<ArrayRef> {
         if let Some(rows) = self.rows.take() {
-            self.values = take(&self.values, &UInt32Array::new(rows, None), None)?;
+            self.values = trace::take_column(&self.values, &UInt32Array::new(rows, None))?;
         }
         Ok(self.values.clone())
     }
@@ -174,7 +173,7 @@ pub(crate) fn in_key_hashes(
 }
 
 fn pick<T: arrow::datatypes::ArrowNativeType>(values: &[T], rows: &[u32]) -> ScalarBuffer<T> {
-    rows.iter().map(|&row| values[row as usize]).collect::<Vec<T>>().into()
+    trace::take_values(values, rows).into()
 }
 
 /// A hash of each row's values that is the same on every worker. Columns of types that can't be

@@ -95,7 +95,8 @@ impl Mailbox {
                 inbox.waiting_bytes -= charge_bytes(&frame);
                 let owed_bytes = inbox.owed_bytes.entry(from).or_default();
                 *owed_bytes += charge_bytes(&frame);
-                let is_due = *owed_bytes >= repr::knob!("K_CREDIT", 1) * CREDIT_BYTES / 2 && !inbox.ended.contains(&from);
+                let is_due =
+                    *owed_bytes >= repr::knob!("K_CREDIT", 1) * CREDIT_BYTES / 2 && !inbox.ended.contains(&from);
                 (Received::Frame(frame), is_due.then(|| Refund { to: from, bytes: std::mem::take(owed_bytes) }))
             }
             Some((_, stage_summary)) => (stage_summary, None),
@@ -108,7 +109,11 @@ impl Mailbox {
     }
 
     pub fn has_credit(&self, stream: Stream, to: WorkerId) -> bool {
-        self.in_flight_bytes.lock().get(&stream).and_then(|by| by.get(&to)).is_none_or(|&bytes| bytes < repr::knob!("K_CREDIT", 1) * CREDIT_BYTES)
+        self.in_flight_bytes
+            .lock()
+            .get(&stream)
+            .and_then(|by| by.get(&to))
+            .is_none_or(|&bytes| bytes < repr::knob!("K_CREDIT", 1) * CREDIT_BYTES)
     }
 
     pub fn spend(&self, stream: Stream, to: WorkerId, frame: &Frame) {

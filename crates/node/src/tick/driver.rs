@@ -324,8 +324,19 @@ impl Driver {
         self.publish_commit(time, checkpoints);
         let timing = Timing { committed: now - tick.opened, ..tick.timing };
         if repr::knob!("K_LOG", 0) > 0 {
-            let idle = Vec::from_iter(crate::workers::IDLE.iter().map(|it| it.swap(0, std::sync::atomic::Ordering::Relaxed) / 1000));
-            eprintln!("TICK [{}, {}, {}, {}, {}, {}, {}, {idle:?}]", time.0, tick.updates, u8::from(tick.backlog), tick.cost.cpu.as_millis(), timing.computed.as_millis(), timing.voted.as_millis(), timing.committed.as_millis());
+            let idle = Vec::from_iter(
+                crate::workers::IDLE.iter().map(|it| it.swap(0, std::sync::atomic::Ordering::Relaxed) / 1000),
+            );
+            eprintln!(
+                "TICK [{}, {}, {}, {}, {}, {}, {}, {idle:?}]",
+                time.0,
+                tick.updates,
+                u8::from(tick.backlog),
+                tick.cost.cpu.as_millis(),
+                timing.computed.as_millis(),
+                timing.voted.as_millis(),
+                timing.committed.as_millis()
+            );
         }
         self.actions.push(Action::Acknowledge { time, demand, timing, writes_stand_still });
         if had_no_room && !writes_stand_still {

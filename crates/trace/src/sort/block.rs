@@ -41,7 +41,7 @@ impl Block {
     pub fn new(schema: &Schema, rows: &Rows, order: &[u32], joined: &mut Vec<u64>) -> Self {
         let mut block =
             Self { fields: Vec::new(), columns: Vec::new(), tails: Tails::with_capacity(rows.all_tail_bytes()) };
-        let reorder = |words: &[u64]| Vec::from_iter(order.iter().map(|&row| words[row as usize]));
+        let reorder = |words: &[u64]| crate::take_values(words, order);
         joined.resize(rows.len(), 0);
         // The column that `joined` is to become, and how many of its bits are taken.
         let mut open: Option<(usize, u32)> = None;
