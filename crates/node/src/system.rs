@@ -65,7 +65,7 @@ fn rough_thread_cpu_time() -> Duration {
         static READING: Cell<(Instant, Duration)> = Cell::new((Instant::now(), thread_cpu_time()));
         static LAST_GIVEN: Cell<Duration> = const { Cell::new(Duration::ZERO) };
     }
-    if host::simulator().is_some() {
+    if repr::knob!("K_NEW", 1) == 0 {
         return thread_cpu_time();
     }
     let now = Instant::now();

@@ -9,6 +9,7 @@ use crate::rows::gather;
 
 /// The `values` at `rows`, in that order.
 pub fn take_values<T: Copy>(values: &[T], rows: &[u32]) -> Vec<T> {
+    if repr::knob!("K_NEW", 1) == 0 { return rows.iter().map(|&row| values[row as usize]).collect(); }
     let mut taken = Vec::with_capacity(rows.len());
     gather(rows, taken.spare_capacity_mut(), |row| MaybeUninit::new(values[row]));
     // SAFETY: a value has been written for each row.
