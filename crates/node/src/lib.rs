@@ -48,7 +48,7 @@ pub use repr::Time;
 pub use status::{ArrangementStatus, NodeStatus, Status, WorkerStatus};
 pub use tasks::{TaskReport, TaskStatus, Tasks};
 pub use write::{
-    Ack, IfLocked, Lock, LockSet, Permission, Producer, Receipt, SHARED_PRODUCER_PREFIX, Signs, StagedWrite,
+    Ack, IfLocked, Lock, LockSet, Permission, Producer, Receipt, SHARED_PRODUCER_PREFIX, SentHash, Signs, StagedWrite,
 };
 pub use write::{POSITION_SUFFIX, Position, PositionWriter};
 
@@ -236,14 +236,15 @@ impl Node {
         Reading::begin(self.0.serving.clone(), as_of).await.map(Arc::new)
     }
 
-    /// The latest complete time, for [`Self::look_up`]. If either gives `None`, use [`Self::read`] instead.
+    /// The latest complete time, for [`Self::rows_by_key`]. If either gives `None`, use [`Self::read`] instead.
     pub async fn read_point(&self) -> Option<ReadPoint> {
         self.0.serving.read_point().await
     }
 
-    /// The answer to `lookup`, which must have been prepared with the catalog of `point`.
-    pub async fn look_up(&self, point: &ReadPoint, lookup: &sql::Lookup) -> Option<RecordBatch> {
-        self.0.serving.look_up(point, lookup).await
+    /// Answers the lookup that `plan` makes for a point, as of the latest complete time, which it also gives. If it gives `None`,
+    /// use [`Self::read`] instead. `plan` may first be called for a point that proves too old.
+    pub async fn look_up(&self, plan: impl Fn(&ReadPoint) -> Option<sql::Lookup>) -> Option<(RecordBatch, Time)> {
+        self.0.serving.look_up(plan).await
     }
 
     /// The rows of `table` under `keys`, as a signed batch, if the short path for lookups finds them.
@@ -365,9 +366,9 @@ impl Node {
         self.0.serving.sink_position(sink)
     }
 
-    /// Versions of relations that were retired at this time or later must stay, since a sink has yet to read one.
-    pub fn first_retirement_ahead_of_sinks(&self, catalog: &Catalog) -> Option<Time> {
-        self.0.serving.first_retirement_ahead_of_sinks(catalog)
+    /// Versions of relations that were retired at this time or later must stay, since one may still be read.
+    pub fn first_retirement_ahead_of_readers(&self, catalog: &Catalog) -> Option<Time> {
+        self.0.serving.first_retirement_ahead_of_readers(catalog)
     }
 
     /// Lets go of what `sink` holds before `position`. A position never goes back.

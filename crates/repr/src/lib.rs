@@ -13,6 +13,7 @@ mod numeric;
 mod sql_type;
 mod staged_spans;
 mod time;
+mod version;
 
 #[cfg(feature = "datafusion")]
 pub use enum_type::EnumType;
@@ -35,3 +36,4 @@ macro_rules! knob {
         *VALUE
     }};
 }
+pub use version::{PROTOCOL, Version, Versions};

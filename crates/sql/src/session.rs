@@ -8,9 +8,11 @@ mod create_as;
 mod exact_sum;
 mod execute;
 mod lookup;
+mod narrow;
 mod negative;
 mod pace;
 mod partitioned_join;
+mod plain_insert;
 mod reach;
 mod removal;
 mod rules;
@@ -89,6 +91,7 @@ pub struct Prepared {
     /// The relations that it names, plain views among them. What those are made from is older, and outlives them.
     named: Vec<Arc<Relation>>,
     target: Option<Arc<Relation>>,
+    alike_in: repr::Versions,
     verdict: OnceLock<lookup::Verdict>,
     template: OnceLock<Option<template::Template>>,
     size_bytes: usize,
@@ -228,6 +231,7 @@ impl Session {
         Ok(Prepared {
             reads: BTreeMap::from_iter(reads).into_values().collect(),
             named: binder.named.iter().filter_map(|id| catalog.by_id(*id)).cloned().collect(),
+            alike_in: binder.gate.alike,
             uses_now: binder.asked_for_time,
             draws_constants: binder.drawn_constants > 0,
             moves_keys: binder.moves_keys,
@@ -434,18 +438,18 @@ impl Prepared {
         let used = source.clone();
         let _in_use = used.as_ref().map(|source| source.in_use());
         let schema = self.columns.clone();
-        let bind = || {
-            let bound = self.with_values(source.as_deref(), parameters)?;
-            Ok((negative::probes(&self.catalog, &bound)?, bound))
-        };
-        let (probes, bound) = Planning::Statement.run(bind)?;
+        let mut bound = Planning::Statement.run(|| self.with_values(source.as_deref(), parameters))?;
         if let Some(rows) =
             self.target.as_ref().and_then(|_| bound.literal_rows(MAX_LITERAL_ROWS)).filter(|rows| !rows.is_empty())
         {
             return self.literal_batch(&rows);
         }
         let counts = match &source {
-            Some(source) => negative::counts(&**source, probes).await?,
+            Some(source) => {
+                Box::pin(narrow::joins(&self.catalog, &**source, &mut bound.tree)).await?;
+                let probes = Planning::Statement.run(|| negative::probes(&self.catalog, &bound))?;
+                negative::counts(&**source, probes).await?
+            }
             None => Counts::Positive,
         };
         let plan = Planning::Statement.run(|| Executor::new(&self.catalog, &self.state, source, counts).plan(bound))?;
@@ -552,7 +556,9 @@ impl Prepared {
     }
 
     pub fn subscription(&self, parameters: &[ScalarValue]) -> Result<Scan> {
-        Planning::Statement.run(|| self.scan(parameters))
+        let mut scan = Planning::Statement.run(|| self.scan(parameters))?;
+        scan.alike_in = self.alike_in;
+        Ok(scan)
     }
 
     fn scan(&self, parameters: &[ScalarValue]) -> Result<Scan> {
