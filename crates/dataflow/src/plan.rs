@@ -114,7 +114,8 @@ pub enum Reducer {
     /// One row for a key that has any. The first two values are a text and the delimiter to put before it. Gives the
     /// texts that are not NULL, joined in this order, and then their bytes. Too long a text is NULL.
     Concatenate(Vec<ColumnOrder>),
-    /// One row for a key that has any, with each pick among the values of its one column that are not NULL, in this order.
+    /// One row for a key that has any, with each pick among the values of its first column that are not NULL, in this order.
+    /// The last column says which of them are equal.
     Pick(ColumnOrder, Vec<Pick>),
     /// Window functions. The key is the partition.
     Window(Window),
@@ -466,7 +467,6 @@ impl Reducer {
                 Ok(vec![Column::new(DataType::Utf8, true), count])
             }
             Reducer::Top(top) => Ok(values.iter().cloned().chain(top.with_rank.then_some(count)).collect()),
-            Reducer::Pick(..) if values.len() != 1 => Err(PlanError::new("values are picked from one column")),
             Reducer::Pick(_, picks) => Ok(vec![Column::new(value(0)?.data_type, true); picks.len()]),
             Reducer::Window(window) => {
                 for column in window.bound_columns() {

@@ -149,7 +149,7 @@ pub enum Aggregator {
     Sum,
     Min,
     Max,
-    /// One of the values that are not NULL, for a percentile or a mode.
+    /// One of the values that are not NULL, for a percentile or a mode. Its last argument says which of them are equal.
     Pick {
         pick: Pick,
         is_descending: bool,

@@ -7,11 +7,12 @@ use std::collections::BinaryHeap;
 
 use arrow::array::BooleanArray;
 use arrow::compute::nullif;
+use trace::{ColumnOrder, Ranking};
 
 use super::history::{Chosen, Histories, ROWS_AT_ONCE, Replay};
 use super::outputs::Outputs;
 use super::portions::{Portions, Position};
-use super::prefix_sums::PrefixSums;
+use super::top::Ranks;
 use crate::fault::Result;
 use crate::plan::Pick;
 use crate::span::Span;
@@ -35,13 +36,20 @@ pub(super) async fn reduce(picks: &[Pick], histories: Histories, span: Span, out
     let is_null =
         |at: Position| portions.all[at.portion as usize].columns[portions.key_columns].is_null(at.update as usize);
     let mut replay = Replay::default();
-    let mut copies = PrefixSums::default();
+    let mut ranks = Ranks::default();
+    let other_columns = 1..portions.value_columns().len();
+    let tied_by =
+        Vec::from_iter(other_columns.map(|column| ColumnOrder { column, descending: false, nulls_first: false }));
+    let ranking = if tied_by.is_empty() { Ranking::RowNumber } else { Ranking::Rank };
+    let tie_keys = portions.tie_keys(&tied_by, &mut out.meter).await?;
+    let equal_copies =
+        |ranks: &Ranks, row| ranks.copies.before(ranks.tie(row).end) - ranks.copies.before(ranks.tie(row).start);
     let mut picked =
         Picked { portions: &portions, span, chosen: Chosen::default(), columns: vec![Vec::new(); picks.len()] };
     for key in keys {
         let rows = &mut rows[key];
         replay.reset(rows.len(), &mut out.meter).await;
-        copies.reset(rows.len(), &mut out.meter).await;
+        ranks.reset(ranking, rows, &tie_keys, &mut out.meter).await;
         // An entry whose count is no longer its row's is dropped when it comes to the top.
         let mut by_count = BinaryHeap::new();
         let mut has_nulls = false;
@@ -49,26 +57,26 @@ pub(super) async fn reduce(picks: &[Pick], histories: Histories, span: Span, out
         while let Some(time) = replay.advance(rows, &portions, &mut out.meter).await? {
             for changes in replay.changes.chunks(ROWS_AT_ONCE) {
                 for change in changes {
-                    let count = replay.count(change.row);
                     if is_null(rows[change.row].position()) {
-                        has_nulls = count > 0;
+                        has_nulls = replay.count(change.row) > 0;
                         continue;
                     }
-                    copies.add(change.row, change.gain.into());
-                    if count > 0 && picks.contains(&Pick::Commonest) {
-                        by_count.push((count, Reverse(change.row)));
+                    ranks.add(*change);
+                    if picks.contains(&Pick::Commonest) {
+                        by_count.push((equal_copies(&ranks, change.row), Reverse(ranks.tie(change.row).start)));
                     }
                 }
                 out.meter.spend(changes.len()).await;
             }
-            while by_count.peek().is_some_and(|&(count, Reverse(row))| count != replay.count(row)) {
+            while by_count.peek().is_some_and(|&(count, Reverse(row))| count != equal_copies(&ranks, row)) {
                 by_count.pop();
                 out.meter.spend(1).await;
             }
-            let count = copies.before(rows.len());
-            let commonest = by_count.peek().map(|&(_, Reverse(row))| row);
-            let row_of =
-                |pick: &Pick| (count > 0).then(|| pick.position(count).map(|at| copies.find(at)).or(commonest))?;
+            let count = ranks.copies.before(rows.len());
+            let commonest = by_count.peek().map(|&(_, Reverse(row))| ranks.copies.next_nonzero(row));
+            let row_of = |pick: &Pick| {
+                (count > 0).then(|| pick.position(count).map(|at| ranks.copies.find(at)).or(commonest))?
+            };
             let now = (count > 0 || has_nulls).then(|| Vec::from_iter(picks.iter().map(row_of)));
             if now != shown && Some(time) > span.lower {
                 for (answer, diff) in [(&shown, -1), (&now, 1)] {

@@ -242,7 +242,10 @@ pub(super) fn in_order(function: Aggregator, value: &Scalar, compute: &mut Compu
     }
     if build::needs_sort_key(&own) {
         let packed = build::packed(value.clone());
-        return Ok(build::unpacked(compute(Aggregate::of(function, vec![packed.clone()]), packed.data_type())?, &own));
+        // A mode counts `1.0` and `1.00` together.
+        let is_mode = matches!(function, Aggregator::Pick { pick: dataflow::Pick::Commonest, .. });
+        let args = [packed.clone()].into_iter().chain(is_mode.then(|| build::sortable(value.clone()))).collect();
+        return Ok(build::unpacked(compute(Aggregate::of(function, args), packed.data_type())?, &own));
     }
     compute(Aggregate::of(function, vec![value.clone()]), if own == SqlType::Varchar { SqlType::Text } else { own })
 }

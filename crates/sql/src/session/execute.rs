@@ -426,7 +426,7 @@ impl<'a> Executor<'a> {
             }
         };
         (
-            if exact { exact_sum::udaf(&args[0].data_type(), result) } else { udaf(function, result) },
+            if exact { exact_sum::udaf(&args[0].data_type(), result) } else { udaf(function, &args) },
             args.iter().map(argument).collect(),
         )
     }
@@ -593,13 +593,15 @@ fn sort_expr(key: Expr, direction: Direction) -> SortExpr {
     key.sort(!direction.descending, direction.nulls_first)
 }
 
-fn udaf(function: &Aggregator, result: &SqlType) -> Arc<AggregateUDF> {
+fn udaf(function: &Aggregator, args: &[Scalar]) -> Arc<AggregateUDF> {
     match function {
         Aggregator::Count => count_udaf(),
         Aggregator::Sum => sum_udaf(),
         Aggregator::Min => min_max::min_udaf(),
         Aggregator::Max => min_max::max_udaf(),
-        Aggregator::Pick { pick, is_descending } => super::pick::udaf(*pick, *is_descending, result.arrow()),
+        Aggregator::Pick { pick, is_descending } => {
+            super::pick::udaf(*pick, *is_descending, args.iter().map(|arg| arg.data_type().arrow()).collect())
+        }
         Aggregator::Other(udaf, _) => udaf.clone(),
     }
 }
