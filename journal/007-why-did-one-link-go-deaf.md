@@ -13,7 +13,7 @@ in place for the next one.
 
 ## What we tried
 
-The auditor could not bring it back in 107 partitions on one machine and 38 on separate ones, and saw TCP back off for at most
+The audit could not bring it back in 107 partitions on one machine and 38 on separate ones, and saw TCP back off for at most
 3.5 s in those. We read the outbox, TLS's halves and the server's loop for a lost wake-up or a lock, and found none. A receive
 window stuck below one large segment, behind a queue of cancelled handovers, would also fit. That is a guess.
 

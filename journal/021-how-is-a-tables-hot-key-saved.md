@@ -37,4 +37,4 @@ every failover.
 - **A `PRIMARY KEY`** has one row, so there is nothing to spread, but all its writes went to its owner. A sender now keeps
   only each key's last write, if more than one in 32 of a batch repeat.
 
-[The figures](../docs/hot-keys.md) include the hot mix with `--keyed-by-depot`.
+[The figures](660-what-did-hot-keys-cost-an-earlier-engine.md) include the hot mix with `--keyed-by-depot`.

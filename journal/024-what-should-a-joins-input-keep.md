@@ -8,7 +8,7 @@ Larchmont's tables, indexes and views should take at most 45 bytes a parcel.
 
 ## The measurement
 
-From the *events* run of [the hot keys page](../docs/hot-keys.md), at ca3ec57, with 80 million parcels. `late_parcels` keeps five of
+From the *events* run of [entry 660](660-what-did-hot-keys-cost-an-earlier-engine.md), at ca3ec57, with 80 million parcels. `late_parcels` keeps five of
 the eight columns, of the parcels that are not delivered: 591 MiB with `routes`. A whole copy takes 1,158 MiB.
 
 | The first view keeps | Bytes a parcel, hot mix | Ten more views that need no more | Ten that need more |

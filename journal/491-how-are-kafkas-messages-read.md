@@ -24,6 +24,8 @@ Each partition has its own position, so its owner can change without any other's
 | `none` | 338,000 | 359,000 | 334,000 |
 | `upsert` | 371,000 | 322,000 | 304,000 |
 
+With two copies that came to 590,000 to 840,000 messages a second, as recorded at 3288dcd5.
+
 The first build gave 273,000 to 312,000 and 258,000 to 362,000, with one and two million messages and other changes in between. So no gain is claimed for either change below.
 
 | Share of the CPU | First build | Last |

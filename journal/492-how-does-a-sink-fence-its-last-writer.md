@@ -30,6 +30,16 @@ Every statement's count must be as expected. That one check finds keys that are 
 
 ## The numbers
 
-One run, of half a million rows, on four cores that the destination shared. The [manual](../docs/sinks.md#speed) has the table. PostgreSQL's updates are the slowest, at 67,000 a second, of which our nodes' CPU took a seventh of the time. Only one design was built.
+One run of `python -m benchmarks.kafka --nodes 2 --workers 1 --messages 3000000 --rows 500000`, recorded at 3288dcd5, on four cores of a busy machine, which the destination shared. Rows have eight integers, and the time includes starting the sink.
+
+| Rows a second | In a snapshot | Updated, from a backlog |
+| --- | --- | --- |
+| PostgreSQL 15, with a primary key and no `fsync` | 350,000 | 67,000 |
+| Kafka, with no envelope. An update is two messages. | 286,000 | 181,000 |
+| Kafka, `upsert` | 147,000 | 179,000 |
+
+A backlog of 750 MB did not slow 1.6 million upserts a second on nodes with 8 GiB. With 384 MiB, it cut them from 1.4 million to 0.6, and in another run from 1.2 million to 0.45.
+
+PostgreSQL's updates are the slowest, at 67,000 a second, of which our nodes' CPU took a seventh of the time. Only one design was built.
 
 The Rust client's `commit_transaction` waits for deliveries in steps of 100 ms, by its source. We wait in steps of one before calling it.

@@ -1,7 +1,8 @@
 # The journal
 
 One entry for each key decision: the problem, the options with their numbers and commits, the choice, and what we got
-wrong. An entry describes the commit that it names, and is not kept up to date.
+wrong. An entry describes the commit that it names, and is not kept up to date. The commits between f0d07c3 and c57a5c8 were squashed into the
+latter, so some that are named here are not in the history.
 
 **Writes and reads**
 
@@ -86,6 +87,8 @@ wrong. An entry describes the commit that it names, and is not kept up to date.
 - [121](121-where-does-a-cluster-spend-its-cores.md) Where does a cluster spend its cores?
 - [122](122-what-is-left-in-a-workers-kernels.md) What is left in a worker's kernels?
 - [123](123-which-aims-for-speed-were-missed.md) Which aims for speed were missed?
+- [660](660-what-did-hot-keys-cost-an-earlier-engine.md) What did hot keys, large changes and sharing cost an earlier engine?
+- [661](661-what-did-tpch-and-nexmark-cost-an-earlier-engine.md) What did TPC-H, Nexmark and one changed row cost an earlier engine?
 
 **Audits**
 
