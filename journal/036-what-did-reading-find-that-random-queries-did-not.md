@@ -4,7 +4,7 @@
 
 The long run of journal 101 ended with 42 failures, and was not repeated after their fixes. And a generator only finds faults in
 what it writes. So we ran it again with new seeds, and meanwhile read `sql` and `gateway` whole. About 230 statements that the reading
-made us doubt were sent to both us and PostgreSQL 15. A second reader then did the same, apart.
+made us doubt were sent to both us and PostgreSQL 15. A second, independent reading then did the same.
 
 ## The runs
 

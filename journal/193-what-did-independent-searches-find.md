@@ -3,13 +3,13 @@
 ## The problem
 
 Two searches of f0d07c3 had each found dozens of faults within hours, although its tests and its audit passed. So mending
-those examples says little. The question is what people who did not write the code find next.
+those examples says little. The question is what fresh, independent searches find next.
 
 ## The method
 
-Each searcher had one area, read its code, and proved each suspect on real processes. Each then mended the class, with a
-test. Every round had new searchers, and each search took 15 to 40 minutes on a busy machine. They also checked the
-fault tests that others had replaced.
+Each search had one area, read its code, and proved each suspect on real processes. Each then mended the class, with a
+test. Every round started afresh, and each search took 15 to 40 minutes on a busy machine. They also checked the
+fault tests that earlier fixes had replaced.
 
 ## What was found
 

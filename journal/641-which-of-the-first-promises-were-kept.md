@@ -3,7 +3,7 @@
 This is the list as it stood at c356bd0, with its runs. [Today's list](../tests/audit/PROMISES.md) replaces it.
 
 These are all that the project's requirements, its documents and `deltrie --help` promised at f0d07c3, at full strength. They were
-written down by someone who had not written the engine. **None is ever dropped or reworded.** Where a fix forced a change, that is
+written down in an audit that was independent of the work on the engine. **None is ever dropped or reworded.** Where a fix forced a change, that is
 [listed as its cost](#what-fixes-cost). Measurements, aims and the dialect's listed differences are not promises. A **carve-out** is
 a known limit that takes something back from a promise made elsewhere: it counts as a bug.
 

@@ -49,6 +49,10 @@ latter, so some that are named here are not in the history.
 - [175](175-how-do-two-uses-of-one-query-agree.md) How do two uses of one query agree?
 - [176](176-how-does-case-skip-a-subquery-that-is-a-join.md) How does CASE skip a subquery that is a join?
 - [177](177-how-is-no-clause-passed-over.md) How is no clause passed over?
+- [513](513-how-do-a-groups-aggregates-come-together.md) How do a group's aggregates come together?
+- [514](514-when-is-a-whole-copy-cheaper.md) When is a whole copy cheaper?
+- [600](600-how-does-a-window-read-only-what-changes.md) How does a window read only what changes?
+- [601](601-how-does-an-error-name-its-row.md) How does an error name its row?
 
 **Ticks, failures and consensus**
 
@@ -87,6 +91,14 @@ latter, so some that are named here are not in the history.
 - [121](121-where-does-a-cluster-spend-its-cores.md) Where does a cluster spend its cores?
 - [122](122-what-is-left-in-a-workers-kernels.md) What is left in a worker's kernels?
 - [123](123-which-aims-for-speed-were-missed.md) Which aims for speed were missed?
+- [450](450-what-did-the-safer-engine-cost.md) What did the safer engine cost, on a quiet machine?
+- [500](500-what-is-left-in-the-cost-of-an-update.md) What is left in the cost of an update?
+- [501](501-what-does-a-wide-row-cost.md) What does a wide row cost, and what does an upsert?
+- [510](510-who-waits-for-a-tick.md) Who waits for a tick?
+- [511](511-what-does-an-idle-node-do.md) What does an idle node do?
+- [580](580-how-often-is-a-byte-of-text-copied.md) How often is a byte of text copied?
+- [581](581-what-must-an-upsert-touch.md) What must an upsert touch?
+- [582](582-which-way-in-is-slowest.md) Which way in is slowest?
 - [660](660-what-did-hot-keys-cost-an-earlier-engine.md) What did hot keys, large changes and sharing cost an earlier engine?
 - [661](661-what-did-tpch-and-nexmark-cost-an-earlier-engine.md) What did TPC-H, Nexmark and one changed row cost an earlier engine?
 
@@ -94,9 +106,15 @@ latter, so some that are named here are not in the history.
 
 - [080](080-do-the-promises-hold-on-real-machines.md) Do the promises hold on real machines?
 - [081](081-does-an-hour-of-faults-leak-anything.md) Does an hour of faults leak anything?
+- [082](082-what-did-the-audit-itself-miss.md) What did the audit itself miss?
 - [094](094-why-did-the-first-soak-grow.md) Why did the first soak grow?
 - [095](095-does-the-mended-engine-pass-the-soak.md) Does the mended engine pass the soak?
-- [082](082-what-did-the-audit-itself-miss.md) What did the audit itself miss?
+- [420](420-did-the-new-work-keep-the-promises.md) Did the new work keep the promises?
+- [550](550-did-changing-schemas-and-staged-writes-keep-the-promises.md) Did changing schemas and staged writes keep the promises?
+- [560](560-which-failures-were-only-a-busy-machine.md) Which failures were only a busy machine?
+- [640](640-what-did-the-first-eight-audits-find.md) What did the first eight audits find?
+- [641](641-which-of-the-first-promises-were-kept.md) Which of the first promises were kept?
+- [642](642-does-everything-hold-at-once.md) Does everything hold at once?
 
 **Operating it**
 
@@ -104,43 +122,42 @@ latter, so some that are named here are not in the history.
 - [141](141-what-can-an-attacker-do.md) What can an attacker do?
 - [142](142-what-does-tls-cost.md) What does TLS cost?
 - [146](146-how-does-a-load-know-where-it-stopped.md) How does a load know where it stopped?
-- [170](170-how-is-an-isolation-level-kept.md) How is an isolation level kept?
-- [171](171-what-may-a-write-wait-for.md) What may a write wait for?
-- [172](172-how-large-is-a-batch.md) How large is a batch?
-- [165](165-how-does-a-reader-know-it-is-the-same-relation.md) How does a reader know that it is the same relation?
-- [166](166-what-has-a-silent-subscriber-received.md) What has a silent subscriber received?
-- [167](167-how-does-a-restore-know-it-restored.md) How does a restore know that it restored?
-- [190](190-how-does-compaction-catch-up-under-a-stream.md) How does compaction catch up under a stream that never rests?
-- [191](191-what-does-a-catalog-change-cost.md) What does a change of the catalog cost, and what if a view kills every node?
-- [173](173-when-is-a-producer-forgotten.md) When is a producer forgotten?
 - [160](160-what-may-a-returning-worker-keep.md) What may a returning worker keep?
 - [161](161-what-must-wait-for-a-rebuild.md) What must wait for a rebuild?
 - [162](162-when-is-a-key-too-large-to-spread.md) When is a key too large to spread?
+- [165](165-how-does-a-reader-know-it-is-the-same-relation.md) How does a reader know that it is the same relation?
+- [166](166-what-has-a-silent-subscriber-received.md) What has a silent subscriber received?
+- [167](167-how-does-a-restore-know-it-restored.md) How does a restore know that it restored?
+- [170](170-how-is-an-isolation-level-kept.md) How is an isolation level kept?
+- [171](171-what-may-a-write-wait-for.md) What may a write wait for?
+- [172](172-how-large-is-a-batch.md) How large is a batch?
+- [173](173-when-is-a-producer-forgotten.md) When is a producer forgotten?
 - [180](180-what-does-a-query-of-the-catalog-mean.md) What does a query of the catalog mean?
 - [181](181-when-are-two-values-the-same.md) When are two values the same, and can each be read back?
 - [185](185-what-may-one-statement-take.md) What may one statement take?
+- [190](190-how-does-compaction-catch-up-under-a-stream.md) How does compaction catch up under a stream that never rests?
+- [191](191-what-does-a-catalog-change-cost.md) What does a change of the catalog cost, and what if a view kills every node?
 - [192](192-what-should-a-replica-hold.md) What should a replica hold?
 - [193](193-what-did-independent-searches-find.md) What did independent searches find, once the known faults were mended?
 - [195](195-how-soon-is-a-node-taken-for-dead.md) How soon is a node taken for dead?
 - [230](230-where-does-a-shared-joins-filter-run.md) Where does the filter of a shared join's side run?
 - [231](231-what-does-the-search-for-hot-keys-count-on.md) What does the search for hot keys count on?
 - [232](232-when-does-a-new-node-plan-the-catalog.md) When does a new node plan the catalog?
+- [240](240-how-is-a-statement-stopped-at-its-memory.md) How is a statement stopped at its memory?
+- [245](245-why-did-acknowledgements-wait-beside-hostile-users.md) Why did acknowledgements wait beside hostile users?
+- [246](246-how-small-can-an-idle-producers-record-be.md) How small can an idle producer's record be?
 - [250](250-where-does-a-checkpoint-spend-its-time.md) Where does a checkpoint spend its time?
-- [281](281-what-did-the-long-simulation-find.md) What did 200,000 seeds of the whole-node simulation find?
-- [280](280-what-does-a-takeover-wait-for.md) What does a takeover wait for, on separate machines?
 - [255](255-how-does-a-rebuild-outlast-failures.md) How does a rebuild outlast failures?
 - [256](256-whose-rows-does-an-upgrade-leave.md) Whose rows does an upgrade leave?
-- [600](600-how-does-a-window-read-only-what-changes.md) How does a window read only what changes?
-- [601](601-how-does-an-error-name-its-row.md) How does an error name its row?
-- [620](620-how-do-two-builds-share-a-cluster.md) How do two builds share a cluster?
+- [260](260-how-can-whole-nodes-be-simulated.md) How can whole nodes be simulated?
 - [270](270-how-is-a-straggler-found.md) How is a straggler found, and what is done about it?
 - [271](271-what-need-not-reach-every-node.md) What need not reach every node?
 - [275](275-where-did-a-workers-cpu-go.md) Where did a worker's CPU go, and what could it leave undone?
-- [260](260-how-can-whole-nodes-be-simulated.md) How can whole nodes be simulated?
-- [245](245-why-did-acknowledgements-wait-beside-hostile-users.md) Why did acknowledgements wait beside hostile users?
-- [246](246-how-small-can-an-idle-producers-record-be.md) How small can an idle producer's record be?
-- [240](240-how-is-a-statement-stopped-at-its-memory.md) How is a statement stopped at its memory?
+- [280](280-what-does-a-takeover-wait-for.md) What does a takeover wait for, on separate machines?
+- [281](281-what-did-the-long-simulation-find.md) What did 200,000 seeds of the whole-node simulation find?
 - [285](285-why-did-leaders-resign-on-an-overloaded-machine.md) Why did leaders resign on an overloaded machine?
+- [620](620-how-do-two-builds-share-a-cluster.md) How do two builds share a cluster?
+- [630](630-how-does-the-first-format-open.md) How do folders of the first format open?
 
 **One trouble after another**
 
@@ -149,7 +166,6 @@ latter, so some that are named here are not in the history.
 - [310](310-how-does-repair-outrun-trouble.md) How does repair outrun trouble?
 - [540](540-does-a-bad-day-pass-at-full-size.md) Does a bad day pass at full size?
 - [650](650-what-do-planned-changes-cost-at-full-size.md) What do planned changes cost at full size, and what sets the pace of 1,000 nodes?
-- [541](541-what-goes-into-the-wheel.md) What goes into the wheel?
 - [330](330-how-does-a-subscriber-hear-every-time.md) How does a subscriber hear every time?
 - [331](331-how-does-a-lagging-view-slow-its-producers.md) How does a lagging view slow its producers?
 - [332](332-what-should-a-subscriber-cost.md) What should a subscriber cost?
@@ -158,73 +174,60 @@ latter, so some that are named here are not in the history.
 - [342](342-what-should-a-coordinator-inherit.md) What should a coordinator inherit, after links are cut?
 - [343](343-when-is-a-slow-node-not-to-blame.md) When is a slow or silent node not to blame?
 
-**Exact values, and types**
+**Exact values, types and schemas**
 
 - [350](350-how-does-a-value-of-a-file-arrive-exactly.md) How does a value of a file arrive exactly?
 - [351](351-why-could-a-view-not-join-forty-tables.md) Why could a view not join forty tables?
 - [360](360-how-is-an-exact-numeric-held.md) How is an exact `NUMERIC` held?
 - [370](370-how-does-a-view-keep-its-time-zone.md) How does a view keep its time zone?
 - [431](431-how-little-can-a-safer-default-break.md) How little can a safer default break?
+- [460](460-how-is-a-definition-bound-by-id.md) How is a definition bound by id?
+- [461](461-how-does-a-table-change-under-load.md) How does a table change under load?
+- [470](470-how-are-json-and-arrays-held.md) How are JSON and arrays held?
+- [471](471-what-does-a-new-label-cost.md) What does a new label of an enum cost?
+- [472](472-can-one-planner-answer-tools-too.md) Can one planner answer tools too?
+- [610](610-what-do-postgresqls-tools-need.md) What do the tools that were written for PostgreSQL need?
 
 **Beyond memory**
 
 - [380](380-where-do-rows-go-that-do-not-fit.md) Where do rows go that don't fit in memory?
+- [390](390-what-is-a-backup-made-of.md) What is a backup made of?
+- [391](391-how-do-rows-expire.md) How do rows expire?
 - [430](430-what-stops-first-on-a-filling-disk.md) What stops first on a filling disk?
 - [530](530-how-does-a-write-larger-than-memory-take-effect-at-one-time.md) How does a write larger than memory take effect at one time?
 - [531](531-what-does-a-worker-do-while-it-waits-for-the-disk.md) What does a worker do while it waits for the disk?
 - [532](532-how-does-a-query-spill.md) How does a query spill?
 - [533](533-what-does-it-cost-to-be-beyond-memory.md) What does it cost to be beyond memory?
 - [534](534-what-did-nodes-weigh.md) What did nodes weigh?
-- [390](390-what-is-a-backup-made-of.md) What is a backup made of?
-- [391](391-how-do-rows-expire.md) How do rows expire?
+- [631](631-what-fills-a-small-node.md) What fills a small node?
+- [632](632-does-a-worker-hold-234-million-parcels-for-long.md) Does a worker hold 234 million parcels in 1 GiB for long?
 
 **Serving**
 
 - [320](320-who-decides-a-write-by-key.md) Who decides a write by key?
 - [400](400-what-should-a-lookup-cost.md) What should a lookup cost?
 - [410](410-how-does-a-top-read-only-its-first-rows.md) How does a top read only its first rows?
-
-**Sources and sinks**
-
-- [490](490-how-does-a-sinks-backlog-last.md) How does a sink's backlog last?
-- [491](491-how-are-kafkas-messages-read.md) How are Kafka's messages read?
-- [492](492-how-does-a-sink-fence-its-last-writer.md) How does a sink fence its last writer?
-- [493](493-what-did-a-second-reader-find-in-the-connectors.md) What did a second reader find in the connectors?
-
-**The project**
-
-- [420](420-did-the-new-work-keep-the-promises.md) Did the new work keep the promises?
-- [550](550-did-changing-schemas-and-staged-writes-keep-the-promises.md) Did changing schemas and staged writes keep the promises?
-- [610](610-what-do-postgresqls-tools-need.md) What do the tools that were written for PostgreSQL need?
-- [560](560-which-failures-were-only-a-busy-machine.md) Which failures were only a busy machine?
-- [590](590-what-can-owners-do-for-a-join.md) What can the owners do for a join?
-- [591](591-how-far-is-serving-from-its-aims.md) How far is serving from its aims?
-- [640](640-what-did-the-first-eight-audits-find.md) What did the first eight audits find?
-- [641](641-which-of-the-first-promises-were-kept.md) Which of the first promises were kept?
-- [642](642-does-everything-hold-at-once.md) Does everything hold at once?
-- [450](450-what-did-the-safer-engine-cost.md) What did the safer engine cost, on a quiet machine?
-- [500](500-what-is-left-in-the-cost-of-an-update.md) What is left in the cost of an update?
-- [501](501-what-does-a-wide-row-cost.md) What does a wide row cost, and what does an upsert?
-- [580](580-how-often-is-a-byte-of-text-copied.md) How often is a byte of text copied?
-- [581](581-what-must-an-upsert-touch.md) What must an upsert touch?
-- [582](582-which-way-in-is-slowest.md) Which way in is slowest?
-- [510](510-who-waits-for-a-tick.md) Who waits for a tick?
-- [511](511-what-does-an-idle-node-do.md) What does an idle node do?
 - [512](512-where-is-a-subscribers-batch-made.md) Where is a subscriber's batch made?
 - [520](520-how-does-a-read-learn-its-time.md) How does a read learn its time, and what is left of a lookup?
 - [521](521-how-do-the-owners-share-a-scan.md) How do the owners share a scan?
 - [522](522-what-does-a-small-write-cost.md) What does a small write cost, and must each key wait a tick?
-- [513](513-how-do-a-groups-aggregates-come-together.md) How do a group's aggregates come together?
-- [514](514-when-is-a-whole-copy-cheaper.md) When is a whole copy cheaper?
-- [290](290-why-was-the-build-slow.md) Why was the build slow, and which words do we use?
-- [460](460-how-is-a-definition-bound-by-id.md) How is a definition bound by id?
-- [461](461-how-does-a-table-change-under-load.md) How does a table change under load?
-- [470](470-how-are-json-and-arrays-held.md) How are JSON and arrays held?
-- [471](471-what-does-a-new-label-cost.md) What does a new label of an enum cost?
-- [472](472-can-one-planner-answer-tools-too.md) Can one planner answer tools too?
+- [590](590-what-can-owners-do-for-a-join.md) What can the owners do for a join?
+- [591](591-how-far-is-serving-from-its-aims.md) How far is serving from its aims?
+
+**Sources and sinks**
+
 - [480](480-where-does-a-source-keep-its-place.md) Where does a source keep its place, and who runs it?
 - [481](481-how-does-a-snapshot-meet-the-log.md) How does a snapshot meet the log, and what does the log not say?
 - [482](482-how-fast-can-a-source-follow-postgresql.md) How fast can a source follow PostgreSQL?
+- [490](490-how-does-a-sinks-backlog-last.md) How does a sink's backlog last?
+- [491](491-how-are-kafkas-messages-read.md) How are Kafka's messages read?
+- [492](492-how-does-a-sink-fence-its-last-writer.md) How does a sink fence its last writer?
+- [493](493-what-did-a-second-reading-find-in-the-connectors.md) What did a second reading find in the connectors?
+
+**The project**
+
+- [290](290-why-was-the-build-slow.md) Why was the build slow, and which words do we use?
+- [541](541-what-goes-into-the-wheel.md) What goes into the wheel?
 
 ## Bugs
 
@@ -416,9 +419,6 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [125](bugs/bug-125-a-real-parameter-gained-digits.md) A REAL parameter gained digits
 - [126](bugs/bug-126-a-date-was-cut-at-a-blank.md) A date was cut at its first blank
 - [127](bugs/bug-127-to-regclass-gave-a-number.md) to_regclass gave a number in place of the name
-- [630](630-how-does-the-first-format-open.md) How do folders of the first format open?
-- [631](631-what-fills-a-small-node.md) What fills a small node?
-- [632](632-does-a-worker-hold-234-million-parcels-for-long.md) Does a worker hold 234 million parcels in 1 GiB for long?
 
 **Found later, or with no number**
 

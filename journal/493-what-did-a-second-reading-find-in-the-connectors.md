@@ -1,6 +1,6 @@
-# What did a second reader find in the connectors?
+# What did a second reading find in the connectors?
 
-Their tests were written by their authors. So they were read once more, against the protocols, for rows that could be lost, doubled or wrong. Each suspicion about PostgreSQL's catalog was then tried on a real server.
+Their tests were written along with their code. So they were read once more, against the protocols, for rows that could be lost, doubled or wrong. Each suspicion about PostgreSQL's catalog was then tried on a real server.
 
 ## What was wrong
 
