@@ -94,6 +94,7 @@ latter, so some that are named here are not in the history.
 - [450](450-what-did-the-safer-engine-cost.md) What did the safer engine cost, on a quiet machine?
 - [500](500-what-is-left-in-the-cost-of-an-update.md) What is left in the cost of an update?
 - [501](501-what-does-a-wide-row-cost.md) What does a wide row cost, and what does an upsert?
+- [570](570-is-full-speed-lost-to-idle-cores.md) Is full speed lost to idle cores?
 - [510](510-who-waits-for-a-tick.md) Who waits for a tick?
 - [511](511-what-does-an-idle-node-do.md) What does an idle node do?
 - [580](580-how-often-is-a-byte-of-text-copied.md) How often is a byte of text copied?
