@@ -54,7 +54,8 @@ A million rows in ten steps, over 100,000 uneven keys, in CPU µs a row. Each is
 
 We had moved ranks to the window, and expected no loss. It was nearly six times slower here, so **ranks with no other function beside them stay on `Reducer::Top`**.
 A profile was mostly allocation, as in keys that are answered one by one. An extension stopped at the nearest end of any run, even one that had no more of the key.
-It no longer does.
+It no longer does, and a first stretch reads 32 more updates. With both, a development build took 6.2 for `lag` and 10.2 for the sum. Seeking many keys together,
+as probes do, is the next thing to try.
 
 ## The rest of the work
 
@@ -63,6 +64,11 @@ It no longer does.
 - **`SESSION`** is `lag`, a running `max` and a whole-partition `max`. Nexmark's q11 took 2.0 µs an event on 300,000 events, and all 22 queries equalled DuckDB.
 - **A `RANGE` of months** does not rise with its rows: 30 March 23:00 less a month is later than 31 March 01:00 less a month. Bisection needs a bound that does.
   So each has an *envelope* of 31 days a month, which decides what is read.
+
+## Against PostgreSQL
+
+About 12,500 random queries ran, of an aim of 100,000, mostly before ranks went back to `Reducer::Top`. One had wrong rows: `mode` counted `1` and `1.000` apart. It now counts by the sort key.
+About ten `CREATE`s got SQLSTATE 40003 because their cluster was unavailable. The machine's load was over 200, and we did not look further.
 
 ## Wrong guesses
 
