@@ -1,6 +1,6 @@
 # Which aims for speed were missed?
 
-[The benchmarks](../docs/benchmarks.md#speed) have every run, at 684e79f. They were taken last, on another kind of processor
+[Entry 670](670-what-did-earlier-engines-measure.md#speed) has every run, at 684e79f. They were taken last, on another kind of processor
 than the one we had profiled on, and only scaling and size have been profiled there. Other explanations are guesses unless they have a figure.
 
 ## The highest fresh rate barely rose

@@ -148,7 +148,7 @@ only that none did. "History (19)" means that the history showed it, by the caus
 
 ## What fixes cost
 
-[Measured](../docs/benchmarks.md#what-the-fixes-for-correctness-cost) from f0d07c3 to 5bab65c: the highest fresh rate on four cores went from 5.5–5.9 to 5.3–6.5 million a second, which shows no difference. On another machine it went from 4.5–5.0 to 4.5–5.2 at 835074c. With 20 million parcels, the pause after a kill went from 1.1–1.3 s to 0.1–0.6 s, and after a silence from 3.6–3.9 s to 1.3–1.4 s.
+[Measured](670-what-did-earlier-engines-measure.md#what-the-fixes-for-correctness-cost) from f0d07c3 to 5bab65c: the highest fresh rate on four cores went from 5.5–5.9 to 5.3–6.5 million a second, which shows no difference. On another machine it went from 4.5–5.0 to 4.5–5.2 at 835074c. With 20 million parcels, the pause after a kill went from 1.1–1.3 s to 0.1–0.6 s, and after a silence from 3.6–3.9 s to 1.3–1.4 s.
 
 These promises stand above as they were made. Here is how the engine now differs from them on purpose.
 
