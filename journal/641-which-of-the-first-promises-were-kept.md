@@ -3,7 +3,7 @@
 This is the list as it stood at c356bd0, with its runs. [Today's list](../tests/audit/PROMISES.md) replaces it.
 
 These are all that the project's requirements, its documents and `deltrie --help` promised at f0d07c3, at full strength. They were
-written down by someone who had not written the engine. **None is ever dropped or reworded.** Where a fix forced a change, that is
+written down in an audit that was independent of the work on the engine. **None is ever dropped or reworded.** Where a fix forced a change, that is
 [listed as its cost](#what-fixes-cost). Measurements, aims and the dialect's listed differences are not promises. A **carve-out** is
 a known limit that takes something back from a promise made elsewhere: it counts as a bug.
 
@@ -148,7 +148,7 @@ only that none did. "History (19)" means that the history showed it, by the caus
 
 ## What fixes cost
 
-[Measured](../docs/benchmarks.md#what-the-fixes-for-correctness-cost) from f0d07c3 to 5bab65c: the highest fresh rate on four cores went from 5.5–5.9 to 5.3–6.5 million a second, which shows no difference. On another machine it went from 4.5–5.0 to 4.5–5.2 at 835074c. With 20 million parcels, the pause after a kill went from 1.1–1.3 s to 0.1–0.6 s, and after a silence from 3.6–3.9 s to 1.3–1.4 s.
+[Measured](670-what-did-earlier-engines-measure.md#what-the-fixes-for-correctness-cost) from f0d07c3 to 5bab65c: the highest fresh rate on four cores went from 5.5–5.9 to 5.3–6.5 million a second, which shows no difference. On another machine it went from 4.5–5.0 to 4.5–5.2 at 835074c. With 20 million parcels, the pause after a kill went from 1.1–1.3 s to 0.1–0.6 s, and after a silence from 3.6–3.9 s to 1.3–1.4 s.
 
 These promises stand above as they were made. Here is how the engine now differs from them on purpose.
 
