@@ -3,9 +3,10 @@
 import time
 
 import pytest
+from psycopg import errors
 
 # See journal/bugs/bug-new-a-staged-deletion-lacks-memory-on-a-small-node.md.
-TOO_LITTLE = pytest.param("256MiB", marks=pytest.mark.xfail(reason="a known issue, in about one run of three"))
+TOO_LITTLE = pytest.param("256MiB", marks=pytest.mark.xfail(raises=errors.OutOfMemory, reason="a known issue"))
 
 
 @pytest.mark.parametrize("memory", ["320MiB", TOO_LITTLE])
