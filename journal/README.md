@@ -94,6 +94,7 @@ latter, so some that are named here are not in the history.
 - [450](450-what-did-the-safer-engine-cost.md) What did the safer engine cost, on a quiet machine?
 - [500](500-what-is-left-in-the-cost-of-an-update.md) What is left in the cost of an update?
 - [501](501-what-does-a-wide-row-cost.md) What does a wide row cost, and what does an upsert?
+- [570](570-is-full-speed-lost-to-idle-cores.md) Is full speed lost to idle cores?
 - [510](510-who-waits-for-a-tick.md) Who waits for a tick?
 - [511](511-what-does-an-idle-node-do.md) What does an idle node do?
 - [580](580-how-often-is-a-byte-of-text-copied.md) How often is a byte of text copied?
@@ -101,6 +102,7 @@ latter, so some that are named here are not in the history.
 - [582](582-which-way-in-is-slowest.md) Which way in is slowest?
 - [660](660-what-did-hot-keys-cost-an-earlier-engine.md) What did hot keys, large changes and sharing cost an earlier engine?
 - [661](661-what-did-tpch-and-nexmark-cost-an-earlier-engine.md) What did TPC-H, Nexmark and one changed row cost an earlier engine?
+- [670](670-what-did-earlier-engines-measure.md) What did earlier engines measure?
 
 **Audits**
 
