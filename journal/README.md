@@ -494,6 +494,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A link outlived its task](bugs/bug-new-a-link-outlived-its-task.md)
 - [A load could not be run again if its table had DEFAULT now()](bugs/bug-new-a-load-could-not-be-run-again.md)
 - [A load went on into a new table of the same name](bugs/bug-new-a-load-went-on-into-a-new-table.md)
+- [A lock's queue has no deadline](bugs/bug-new-a-locks-queue-has-no-deadline.md)
 - [A long chain of views held up every write](bugs/bug-new-a-long-chain-of-views-held-up-every-write.md)
 - [A long INSERT with UNION ALL doubled rows](bugs/bug-new-a-long-insert-with-a-union-doubled-rows.md)
 - [A name such as `and` or `union` hid a chain that overflowed the stack](bugs/bug-new-a-name-like-and-hid-a-deep-chain.md)
@@ -524,6 +525,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A second outage uses up a subscriber's time to resume, as promised](bugs/bug-new-a-second-outage-uses-up-the-time-to-resume.md)
 - [A shared join paired rows before it filtered them](bugs/bug-new-a-shared-join-paired-rows-before-filtering.md)
 - [A slow coordinator resigns though no other can be elected](bugs/bug-new-a-slow-coordinator-resigns-though-no-other-can-be-elected.md)
+- [A small, busy node refused writes while its disk was empty](bugs/bug-new-a-small-busy-node-refused-writes.md)
 - [A small query is refused beside a greedy one](bugs/bug-new-a-small-query-is-refused-beside-a-greedy-one.md)
 - [A staged deletion lacks memory on a small node](bugs/bug-new-a-staged-deletion-lacks-memory-on-a-small-node.md)
 - [A stall that all disks shared evicted one node](bugs/bug-new-a-stall-that-all-disks-shared-evicted-one-node.md)

@@ -1,5 +1,7 @@
 """A short full audit: every feature at once while nodes fail. Each way of doctoring its record must then be caught."""
 
+import time
+
 import audit
 import pytest
 import test_faults_checker
@@ -211,3 +213,12 @@ def test_every_promise_holds_with_everything_at_once_and_every_forgery_is_caught
         with subtests.test(forge.__name__):
             forge(events := audit.load(run.path))
             assert any(CHECKS[check](History(events)))
+
+
+def test_a_small_busy_node_refuses_no_write_while_its_disk_has_room(start_cluster):
+    cluster = start_cluster(workers=2, flags=["--memory", "320MiB"])
+    with audit.Recorder(cluster.dir / "record.jsonl", [node.address for node in cluster.nodes]) as recorder:
+        recorder.add_clients_for_long_runs(rows_per_s=60_000)
+        time.sleep(120)
+    assert "grower" in recorder.record.served
+    assert not [it for it in audit.load(recorder.path) if "memory is full, so nothing" in it.get("message", "")]

@@ -1,10 +1,9 @@
-"""Known issues that the full audit has met. No answer is wrong in either."""
+"""A known issue in which a statement waits for too long. No answer is wrong."""
 
 import contextlib
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-import audit
 import psycopg
 from audit.liveness import WAIT_S
 from harness.known import KnownIssue, known_issue
@@ -31,13 +30,3 @@ def test_no_statement_waits_long_for_a_lock_beside_a_distant_node(request, tmp_p
         longest_s = max(pool.map(seconds_to_lock, range(TELLERS)))
     if longest_s > WAIT_S:
         raise KnownIssue(f"a statement waited {longest_s:.0f} s")
-
-
-def test_a_small_busy_node_spills_and_refuses_no_write(start_cluster):
-    cluster = start_cluster(workers=2, flags=["--memory", "320MiB"])
-    with audit.Recorder(cluster.dir / "record.jsonl", [node.address for node in cluster.nodes]) as recorder:
-        recorder.add_clients_for_long_runs(rows_per_s=60_000)
-        for _ in range(12):
-            time.sleep(10)
-            if "memory is full, so nothing" in recorder.path.read_text():
-                raise KnownIssue("a write was refused for lack of memory")
