@@ -36,6 +36,11 @@ The 61 machines that were left then took 12 million a second with a p99 of 1.3 s
 
 Disks held at most 1.95 times the live size of their copies in all, and the fullest 2.2 times the mean. The "3.5 times" of entry 540 was an estimate, and was wrong: its fullest disk was no larger than this one.
 
+## The last engine, e7e783b
+
+Its first run was far worse than the one above, on hosts that took a quarter or more of a machine's time six times as often. Was that the engine, or the machines? Only another run on other machines can say, so we made one.
+[The page on scale](../docs/scale.md) has both.
+
 ## One machine is bound by its disk
 
 The bad day of [entry 300](300-how-little-can-a-takeover-compute.md), with 20 nodes of 5 million parcels, had a worst freshness of 5.1 s at 5789a1a, and of 72 s a few minutes earlier, just after large builds, when a killed
