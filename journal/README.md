@@ -103,6 +103,7 @@ latter, so some that are named here are not in the history.
 - [660](660-what-did-hot-keys-cost-an-earlier-engine.md) What did hot keys, large changes and sharing cost an earlier engine?
 - [661](661-what-did-tpch-and-nexmark-cost-an-earlier-engine.md) What did TPC-H, Nexmark and one changed row cost an earlier engine?
 - [670](670-what-did-earlier-engines-measure.md) What did earlier engines measure?
+- [671](671-how-does-the-engine-compare-with-the-last-release.md) How does the engine compare with the last release?
 
 **Audits**
 
