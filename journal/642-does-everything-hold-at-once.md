@@ -31,7 +31,7 @@ Each of the last two met all 21 scenarios. Together they had 38 replaced views, 
 
 | Other check | Engine | Outcome |
 | --- | --- | --- |
-| The simulation, in eight modes. Half of its seeds spill nearly everything. | 46d6981; 4bd41fb; 15f5e14, which is the final engine with one unused library | 1,200; 11,900; 5,200 seeds, with no failure. **The aim was 200,000.** At 1.3 to 1.9 seeds a core-second, that takes 30 to 44 core-hours. |
+| The simulation, in eight modes. Half of its seeds spill nearly everything. | 46d6981; 4bd41fb; 15f5e14, which is the final engine with one unused library | 1,200; 11,900; 22,400 seeds, with no failure. **The aim was 200,000.** At 1.3 to 1.9 seeds a core-second, that takes 30 to 44 core-hours. |
 | An hour's soak, with 59 faults and 188,000 updates a second | 4bd41fb, **not the final engine** | Right answers. Memory, disk, threads and open files did not grow: the two nodes that were never restarted went from 288 MiB to 281 and 279. It was not fresh, with a p99 of 10.5 s, but its faults stop two nodes of four for up to 10 s. |
 | 272 outside reproductions of earlier bugs | final | None was present, and 271 were absent. Case 110a could not make its load on the busy machine. Nor could it when run again alone. It was absent at 4bd41fb. |
 

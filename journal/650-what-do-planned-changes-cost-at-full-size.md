@@ -41,6 +41,17 @@ Disks held at most 1.95 times the live size of their copies in all, and the full
 Its first run was far worse than the one above, on hosts that took a quarter or more of a machine's time six times as often. Was that the engine, or the machines? Only another run on other machines can say, so we made one.
 [The page on scale](../docs/scale.md) has both.
 
+| | 5789a1a | e7e783b | e7e783b |
+| --- | --- | --- | --- |
+| Time in which a host took a quarter of a machine or more | 1.3% | 3.8% | 8.1% |
+| Loading, s | 86 | 111 | 161 |
+| Median freshness, s | 0.32 | 0.72 | 0.84 |
+| Worst for a lost machine, s | 3.0 | 6.0 | 9.2 |
+
+The figures follow the noise, but **the second run's hosts were not quiet either, so the question is still open.** Both runs were worse than entry 540's last, whose worst was 5.1 s. One change of ours may be to blame: slow machines are
+now kept until ticks are 736 ms late, so a failure finds less slack. In the worst case the coordinator's host was taking half its time, a switch had come 3 s before, and calls to the dead machine were given up only 4 s after its eviction.
+The slow disk still stopped ticks for 3.1 and 4.4 s. In the longer case it first stood out after 3.7 s, and was shed half a second later, so it is now the measuring that is slow.
+
 ## One machine is bound by its disk
 
 The bad day of [entry 300](300-how-little-can-a-takeover-compute.md), with 20 nodes of 5 million parcels, had a worst freshness of 5.1 s at 5789a1a, and of 72 s a few minutes earlier, just after large builds, when a killed
