@@ -68,7 +68,8 @@ def fill(node, resource):
 def gets_out_by_deleting(cluster, resource):
     cluster[0].sql(TABLE)
     batches = fill(cluster[0], resource)
-    assert resource in cluster[-1].status()["waiting"]
+    # Another node hears of it only with the next tick.
+    assert resource in eventually(lambda: cluster[-1].status()["waiting"], 2)
     with pytest.raises(psycopg.OperationalError, match="full"):
         cluster[-1].sql("INSERT INTO t VALUES (1, 1)")
     assert cluster[-1].sql("SELECT count(*) FROM t") == [(batches * BATCH_ROWS,)]

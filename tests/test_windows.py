@@ -19,7 +19,8 @@ CHANGES = [
 ]
 
 
-def test_views_equal_duckdb_after_each_change_and_without_a_node(cluster):
+def test_views_equal_duckdb_after_each_change_and_without_a_node(start_cluster):
+    cluster = start_cluster()
     node, duck = cluster[0], duckdb.connect()
     for statement in ["CREATE TABLE t (n INT, g INT, v INT)", f"INSERT INTO t {ROWS}"]:
         node.sql(statement)
