@@ -1,4 +1,4 @@
-"""Most tests share one cluster of three nodes, and find it empty. Those that break things start their own."""
+"""Most tests of a file share one cluster of three nodes, and find it empty. Those that break things start their own."""
 
 import contextlib
 
@@ -39,8 +39,9 @@ def audited(start_cluster, request):
     return lambda **options: Audit(start_cluster(**options), request.node.name)
 
 
-@pytest.fixture(scope="session")
+@pytest.fixture(scope="module")
 def shared_clusters():
+    """Users, producers and logs outlast a test, and files come to a process in any order. So none is kept across files."""
     clusters = []
     yield clusters
     for cluster in clusters:

@@ -28,7 +28,8 @@ def test_the_row_is_named_by_its_tables_columns_through_joins_groups_and_other_v
     assert named_row(cluster[2], "shares") == "parcels.depot = 1, 0"
 
 
-def test_among_very_many_one_that_still_fails_is_named_also_after_a_crash(cluster):
+def test_among_very_many_one_that_still_fails_is_named_also_after_a_crash(start_cluster):
+    cluster = start_cluster()
     node = cluster[0]
     node.sql(f"{TABLES}; CREATE MATERIALIZED VIEW v AS SELECT id, 1 / grams FROM parcels")
     node.sql("INSERT INTO parcels SELECT n, 1, n % 2 FROM generate_series(1, 20000) n")

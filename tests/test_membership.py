@@ -1,7 +1,6 @@
 """Which cluster a node founds or joins, and when it counts as a member of it."""
 
 import itertools
-import os
 import shutil
 import socket
 import ssl
@@ -114,7 +113,6 @@ def test_a_write_that_was_only_on_two_disks_that_went_back_is_not_given_up_in_si
         node.pause()
     cluster[2].kill()
     for node in cluster.nodes[:2]:
-        os.waitid(os.P_PID, node.process.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
         shutil.copytree(node.dir, tmp_path / f"old-{node.port}")
     for node in cluster.nodes[:2]:
         node.resume()

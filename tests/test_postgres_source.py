@@ -153,8 +153,11 @@ def test_a_row_of_the_snapshot_is_printed_as_its_retraction_is(node, upstream):
     converge(node, upstream, "t")
 
 
-def test_large_values_outlast_updates_that_leave_them_alone(node, either):
-    large = [LARGE.format(salt) for salt in "abc"]
+def test_large_values_outlast_updates_that_leave_them_alone(cluster, node, either):
+    def new_snapshots():
+        return sum(each.log().count("new snapshot") for each in cluster.nodes)
+
+    large, before = [LARGE.format(salt) for salt in "abc"], new_snapshots()
     follow(
         node,
         either,
@@ -168,7 +171,7 @@ def test_large_values_outlast_updates_that_leave_them_alone(node, either):
         INSERT INTO t VALUES (2, 0, {large[2]}, 'small'); UPDATE t SET n = n + 1; UPDATE t SET n = n + 1"""
     )
     converge(node, either, "t", "bag")
-    assert "new snapshot" not in node.log()
+    assert new_snapshots() == before
 
 
 def test_a_publication_may_choose_rows_columns_and_partitions(node, either):

@@ -285,15 +285,24 @@ def test_a_rolling_upgrade_under_larchmonts_load_touches_no_other_view(start_clu
             cluster.wait_settled()
             views = ["depot_inventory", "late_parcels", "customer_totals", "labels"]
             subscribers = [Subscriber(node, f"SELECT * FROM {view}") for view in views]
+            for subscriber in subscribers:
+                subscriber.next()
             end = [float("inf")]
 
-            def follow(subscriber):
-                with subscriber:
-                    while subscriber.time < end[0]:
-                        subscriber.next()
+            def follow(view, subscriber):
+                try:
+                    with subscriber:
+                        while subscriber.time < end[0]:
+                            subscriber.next()
+                except flight.FlightUnavailableError as error:
+                    # Only a node that is stopped while it sends its part of many changes may end it.
+                    assert any(f"the link to {each.address} broke" in str(error) for each in cluster.nodes[1:])
+                    again = Subscriber(node, f"SELECT * FROM {view}", after=subscriber.time)
+                    again.contents = subscriber.contents
+                    follow(view, again)
 
             with ThreadPoolExecutor() as pool:
-                following = [pool.submit(follow, subscriber) for subscriber in subscribers]
+                following = [pool.submit(follow, *each) for each in zip(views, subscribers)]
                 try:
                     for each in cluster.nodes[1:]:
                         each.binary = next_build

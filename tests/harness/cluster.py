@@ -140,7 +140,10 @@ class Node:
         shutil.rmtree(self.dir)
 
     def pause(self):
+        """Returns once every thread has stopped, which on a busy machine is well after the signal."""
         self.process.send_signal(signal.SIGSTOP)
+        with contextlib.suppress(ChildProcessError):
+            os.waitid(os.P_PID, self.process.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
 
     def resume(self):
         self.process.send_signal(signal.SIGCONT)

@@ -4,6 +4,7 @@ import contextlib
 import os
 import random
 import shutil
+import signal
 import subprocess
 import sys
 import threading
@@ -160,7 +161,6 @@ def fill_disk(*nodes):
     for node in nodes:
         node.pause()
     for node in nodes:
-        os.waitid(os.P_PID, node.process.pid, os.WSTOPPED)
         with contextlib.suppress(OSError), open(node.dir / "filler", "wb", buffering=0) as filler:
             while True:
                 filler.write(bytes(1 << 20))
@@ -175,7 +175,7 @@ def pausing(node):
 
     def pulse():
         while not done.wait(0.1):
-            node.pause()
+            node.process.send_signal(signal.SIGSTOP)
             time.sleep(0.4)
             node.resume()
 

@@ -17,6 +17,11 @@ fn start(dir: &Path, arguments: &str) -> Child {
     command.spawn().unwrap()
 }
 
+/// Benchmarks that start at the same moment could find the same ports free, so these are told theirs.
+fn start_small(dir: &Path, flags: &str) -> Child {
+    start(dir, &format!("{SMALL} --port {} {flags}", ports::free()))
+}
+
 /// The standard output of a command that must succeed.
 fn finish(child: Child) -> String {
     let output = child.wait_with_output().unwrap();
@@ -49,8 +54,7 @@ fn a_benchmark_is_right_ends_with_its_stable_line_and_leaves_only_its_report() {
 #[test]
 fn the_hot_mix_is_right_with_text_decimals_and_nulls() {
     let dir = tempfile::tempdir().unwrap();
-    let output =
-        finish(start(dir.path(), &format!("{SMALL} --nodes 2 --workers 2 --mix hot --format text --seconds 5")));
+    let output = finish(start_small(dir.path(), "--nodes 2 --workers 2 --mix hot --format text --seconds 5"));
     assert!(output.ends_with("right=true\n"), "{output}");
 }
 
@@ -58,7 +62,7 @@ fn the_hot_mix_is_right_with_text_decimals_and_nulls() {
 fn wide_rows_are_right_both_signed_and_as_upserts() {
     for form in ["--mix standard", "--mix hot --upserts"] {
         let dir = tempfile::tempdir().unwrap();
-        let output = finish(start(dir.path(), &format!("{SMALL} --nodes 2 --format wide --seconds 3 {form}")));
+        let output = finish(start_small(dir.path(), &format!("--nodes 2 --format wide --seconds 3 {form}")));
         assert!(output.ends_with("right=true\n"), "{output}");
     }
 }
@@ -66,7 +70,7 @@ fn wide_rows_are_right_both_signed_and_as_upserts() {
 #[test]
 fn a_benchmark_stays_right_when_a_node_is_killed_under_its_load() {
     let dir = tempfile::tempdir().unwrap();
-    let mut bench = start(dir.path(), &format!("{SMALL} --nodes 3 --seconds 12 --json report.json"));
+    let mut bench = start_small(dir.path(), "--nodes 3 --seconds 12 --json report.json");
     let mut progress = BufReader::new(bench.stderr.as_mut().unwrap()).lines();
     let first_node = progress.next().unwrap().unwrap();
     let pid = first_node.split_whitespace().skip_while(|&word| word != "pid").nth(1).expect(&first_node);
@@ -82,7 +86,7 @@ fn a_benchmark_stays_right_when_a_node_is_killed_under_its_load() {
 #[tokio::test]
 async fn one_stray_parcel_voids_the_run() {
     let dir = tempfile::tempdir().unwrap();
-    let mut bench = start(dir.path(), &format!("{SMALL} --nodes 1 --seconds 12"));
+    let mut bench = start_small(dir.path(), "--nodes 1 --seconds 12");
     let mut progress = BufReader::new(bench.stderr.as_mut().unwrap()).lines();
     let address = progress.next().unwrap().unwrap().split_whitespace().nth(1).unwrap().to_owned();
     assert!(progress.any(|line| line.unwrap().starts_with("standard")), "the load never started");
@@ -145,7 +149,7 @@ fn the_demo_stops_offering_the_pid_of_a_node_that_has_died() {
 #[tokio::test]
 async fn a_run_whose_subscriber_gives_up_fails_but_leaves_its_record_and_its_report() {
     let dir = tempfile::tempdir().unwrap();
-    let mut bench = start(dir.path(), &format!("{SMALL} --nodes 1 --seconds 600 --record record --json report.json"));
+    let mut bench = start_small(dir.path(), "--nodes 1 --seconds 600 --record record --json report.json");
     let mut progress = BufReader::new(bench.stderr.as_mut().unwrap()).lines();
     let address = progress.next().unwrap().unwrap().split_whitespace().nth(1).unwrap().to_owned();
     assert!(progress.map(Result::unwrap).filter(|line| line.starts_with("standard")).nth(1).is_some());
