@@ -1,6 +1,7 @@
 """Builds that share a version can be mixed. No view, and no subscriber's sum, has the results of two versions."""
 
 import json
+import re
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -318,7 +319,13 @@ def test_a_rolling_upgrade_under_larchmonts_load_touches_no_other_view(start_clu
             bench.kill()
     results = json.loads(report.read_text())
     assert results["answers"]["right"] and results["phases"][0]["restarted_subscribers"] == 0, output
-    assert built_since(node, before["time"] - 1) == {"labels"}
+    logs = "".join(each.log() for each in cluster.nodes)
+    assert set(re.findall(r'for the cluster.s new version view="(.*)"', logs)) == {"labels"}
+    # Any restart may do this, if the load has outrun the checkpoints.
+    causes = set(re.findall(r"computed from its tables generation=(\d+) .* why=(.*)", logs))
+    causes = {why for generation, why in causes if int(generation) > before["generation"]}
+    if causes != {"the history since the last checkpoint had grown too large to keep"}:
+        assert built_since(node, before["time"] - 1) == {"labels"}, causes
     for view, subscriber in zip(views, subscribers):
         assert subscriber.contents == snapshot(node, f"SELECT * FROM {view}").contents
     expected = node.sql("SELECT 'DEPOT ' || depot_id, count(*) FROM parcels GROUP BY 1")

@@ -20,6 +20,8 @@ use crate::core::blocking;
 const MAX_EARLIER_RATIO: u64 = 2;
 /// So it is once they are from this many snapshots and differences.
 const MAX_EARLIER_LAYERS: usize = 64;
+/// The parts of a shard that was split share the size of its pieces, up to this many. A restore reads a piece for each.
+const MAX_SHARERS: u128 = 4;
 /// A difference is given up once it is more than one part in this many of the chain.
 const CHAIN_BYTES_A_SENT_BYTE: u64 = 2;
 
@@ -42,7 +44,9 @@ impl Difference {
         let layers = BTreeSet::from_iter(self.earlier.iter().map(Piece::snapshot));
         let lacking = self.present.iter().filter(|piece| !layers.contains(&Some(piece.snapshot.0)));
         let lacking_bytes: u64 = lacking.map(|piece| piece.size_bytes).sum();
-        let earlier_bytes = self.earlier.iter().map(|piece| piece.size_bytes).fold(0, u64::saturating_add);
+        let shard_width = self.present[0].shard.width();
+        let sharers = |piece: &Piece| piece.key_hashes.width().div_ceil(shard_width).clamp(1, MAX_SHARERS) as u64;
+        let earlier_bytes = self.earlier.iter().map(|it| it.size_bytes / sharers(it)).fold(0, u64::saturating_add);
         (1..MAX_EARLIER_LAYERS).contains(&layers.len())
             && CHAIN_BYTES_A_SENT_BYTE * lacking_bytes > self.chain_bytes()
             && earlier_bytes < MAX_EARLIER_RATIO * self.chain_bytes()

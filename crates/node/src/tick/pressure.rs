@@ -18,6 +18,8 @@ use crate::start::Parts;
 const QUIET_MS: u64 = 2_500;
 /// Writes wait no longer than this, even if workers are still busy. It is less than a request waits for a failure.
 const LONGEST_WAIT: Duration = Duration::from_secs(12);
+/// Once writes have waited for this long, freed memory is no longer kept for them. It is sooner than any refusal.
+const SHORT_WAIT: Duration = Duration::from_secs(1);
 /// A disk's room comes back only through snapshots, which follow the merges.
 const SNAPSHOT_WAIT: Duration = Duration::from_secs(10);
 /// A refusal lasts at least this long unless much has been freed, so that it doesn't come and go with the queues.
@@ -56,9 +58,18 @@ struct Level {
 }
 
 impl Valve {
+    fn has_long_been_shut(self, now: Instant) -> bool {
+        match self {
+            Valve::Open => false,
+            Valve::Shut(at, _) => now >= at + SHORT_WAIT,
+            Valve::Refusing(_) => true,
+        }
+    }
+
     fn turn(&mut self, level: Level, workers: usize) -> Headroom {
         let Level { resource, room_bytes, enough_bytes, spares_small_writes, now, committed, settled } = level;
-        if spares_small_writes {
+        let must_go_on_refusing = matches!(*self, Valve::Refusing(at) if now < at + STEADY_REFUSAL);
+        if spares_small_writes && !must_go_on_refusing {
             *self = Valve::Open;
             return Headroom::BytesAWorker(room_bytes.div_ceil(workers as u64)).max(Headroom::SMALL_WRITES);
         }
@@ -115,7 +126,7 @@ impl Gauge {
             settled,
         };
         let memory = &parts.memory;
-        if self.refused == Some(Resource::Memory) {
+        if self.inserts[0].has_long_been_shut(now) {
             // What has been freed meanwhile counts as used for as long as the allocator keeps it.
             memory.has_room((memory.limit_bytes() / 100 * 3 * ENOUGH_FOR_INSERTS_PERCENT) as usize, Mark::Inserts);
         }
@@ -208,6 +219,23 @@ mod tests {
             rooms,
             [Headroom::SMALL_WRITES, Headroom::NONE_YET, Headroom::SMALL_WRITES, Headroom::BytesAWorker(4)]
         );
+    }
+
+    #[test]
+    fn a_refusal_outlasts_a_dip_in_which_the_node_forgets_that_writes_filled_it() {
+        let start = Instant::now();
+        let level = |now| Level {
+            resource: Resource::Memory,
+            room_bytes: 8,
+            enough_bytes: 10,
+            spares_small_writes: true,
+            now,
+            committed: Time(1),
+            settled: Time(0),
+        };
+        let mut valve = Valve::Refusing(start);
+        let rooms = [start, start + STEADY_REFUSAL].map(|now| valve.turn(level(now), 1));
+        assert_eq!(rooms, [Headroom::Full(Resource::Memory), Headroom::SMALL_WRITES]);
     }
 
     #[test]
