@@ -7,6 +7,15 @@ as one node was slow and another failed. The machine had up to four times as muc
 **Cause:** A wait for a lock [is bounded only after a failure](../522-what-does-a-small-write-cost.md#one-deadline), and each holder needs several ticks. The test shows that with 48 writers of one table.
 That the audit's waits had this cause is inferred from their timing. An `ALTER` also takes many ticks of its own.
 
-**Fix:** None. It is open.
+**Fix:** A waiting request adds up the slow ticks, of 250 ms or more, among the first eight of each holder that goes ahead of it (`node::write::locks`).
+After 11 s it is refused with 57P03, if those were half of its wait. That leaves the last one that gets the lock time for its own ticks.
 
-**Test:** `tests/known_bugs/test_lock_queues.py`, which is expected to fail.
+| Other rules, of which none was built | Why not |
+| --- | --- |
+| End every wait for a lock at 13 s | A write behind a staged write, an `ALTER` or an idle transaction now waits, as in PostgreSQL. It would fail. |
+| End it if ticks are slow | Those same holders are what makes ticks slow. |
+| End it once a few holders have gone ahead | When a long holder ends, all but the first few behind it would fail, though the queue is moving fast again. |
+
+**Cost:** A queue that would have drained in 20 s now refuses its tail. An `ALTER`'s own ticks are work and not a wait, and still have no bound.
+
+**Test:** `tests/test_lock_queues.py`.

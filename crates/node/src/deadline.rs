@@ -2,10 +2,13 @@
 //!
 //! A request takes several steps, and a cluster in trouble may commit a tick now and then. So all its waits count
 //! together. Once they are long enough, it gives up as soon as ticks stand still. A cluster that is only busy,
-//! with ticks of under 3 s, refuses nothing.
+//! with ticks of under 3 s, refuses nothing that needs no lock.
 //!
 //! All who waited through a failure queue for their locks at once when ticks resume. So a request that has met a failure and has
 //! queued is held to the same limit in that step and in all later ones, even while ticks go on.
+//!
+//! Each holder of a lock needs several ticks, so a queue multiplies slow ones. A request also leaves a queue if that was most of
+//! its wait. Otherwise it waits for other clients' transactions for as long as they last.
 
 use std::cell::Cell;
 use std::pin::pin;
@@ -15,10 +18,12 @@ use futures::{Stream, StreamExt, stream};
 use sql::Result;
 
 use crate::core::{Core, LocalTopology};
-use crate::errors::unavailable;
+use crate::errors::{queued_too_long, unavailable};
 
 /// Clients are promised 15 s.
 const TIME_LIMIT: Duration = Duration::from_secs(13);
+/// In a queue of slow ticks it is less, since whoever gets the lock needs some such ticks too.
+const SLOW_QUEUE_LIMIT: Duration = Duration::from_secs(11);
 /// Ticks stand still if none has committed for this long,
 const STALL: Duration = Duration::from_secs(3);
 /// or for this long, if a generation has ended during the wait.
@@ -139,8 +144,13 @@ impl Pulse {
     }
 
     /// For a request that waits behind locks, or has done so.
-    pub fn is_overdue_in_queue(&self, began: Instant, now: Instant) -> bool {
+    fn is_overdue_after_failure(&self, began: Instant, now: Instant) -> bool {
         now >= began + TIME_LIMIT && self.has_faltered(began, now)
+    }
+
+    /// For one that still does, and has lost `delay` to other holders' slow ticks.
+    pub fn is_overdue_in_queue(&self, began: Instant, delay: Duration, now: Instant) -> bool {
+        (SLOW_QUEUE_LIMIT..=2 * delay).contains(&(now - began)) || self.is_overdue_after_failure(began, now)
     }
 
     pub fn is_overdue(&self, began: Instant, now: Instant) -> bool {
@@ -186,16 +196,19 @@ impl Core {
         let wait = Wait::begin();
         let has_queued = HAS_QUEUED.try_with(Cell::get).unwrap_or_default();
         let is_overdue = |pulse: &Pulse, now| {
-            pulse.is_overdue(wait.began, now) || has_queued && pulse.is_overdue_in_queue(wait.began, now)
+            pulse.is_overdue(wait.began, now) || has_queued && pulse.is_overdue_after_failure(wait.began, now)
         };
         self.unless_overdue(event, wait.began, is_overdue).await
     }
 
     /// The same for a place in the queue for locks.
-    pub async fn patiently_in_queue<T>(&self, turn: impl Future<Output = T>) -> Result<T> {
+    pub async fn patiently_in_queue<T>(&self, turn: impl Future<Output = T>, delay: impl Fn() -> Duration) -> Result<T> {
         _ = HAS_QUEUED.try_with(|has_queued| has_queued.set(true));
         let wait = Wait::begin();
-        self.unless_overdue(turn, wait.began, |pulse, now| pulse.is_overdue_in_queue(wait.began, now)).await
+        let is_overdue = |pulse: &Pulse, now| pulse.is_overdue_in_queue(wait.began, delay(), now);
+        let outcome = self.unless_overdue(turn, wait.began, is_overdue).await;
+        let is_ticking = || !*self.drained.borrow() && self.pulse.lock().stall(Instant::now()).is_none();
+        outcome.map_err(|outage| if is_ticking() { queued_too_long() } else { outage })
     }
 
     /// The same for [`Work`], of which only the stalls count against the request's later steps.
@@ -217,14 +230,15 @@ impl Core {
     ) -> Result<T> {
         let (mut event, mut drained) = (pin!(event), self.drained.subscribe());
         loop {
-            let next_look = (began + TIME_LIMIT).max(Instant::now() + 4 * RETRY_PAUSE);
+            let next_look = (began + SLOW_QUEUE_LIMIT).max(Instant::now() + 4 * RETRY_PAUSE);
             tokio::select! {
                 biased;
                 outcome = &mut event => return Ok(outcome),
                 _ = drained.wait_for(|drained| *drained) => return Err(unavailable(self.why_waiting())),
                 () = tokio::time::sleep_until(next_look.into()) => {}
             }
-            if is_overdue(&self.pulse.lock(), Instant::now()) {
+            let pulse = *self.pulse.lock();
+            if is_overdue(&pulse, Instant::now()) {
                 return Err(unavailable(self.why_waiting()));
             }
         }
@@ -282,15 +296,27 @@ mod tests {
     }
 
     #[test]
-    fn a_wait_behind_locks_ends_in_time_after_a_failure_though_ticks_go_on_and_never_without_one() {
+    fn a_wait_behind_locks_ends_in_time_after_a_failure_though_ticks_go_on_and_never_for_clients_alone() {
         let origin = Instant::now();
         let at = |second| origin + Duration::from_secs(second);
         let is_overdue = |ended, now| {
             Pulse { committed: at(now), generation_ended: at(ended), ..Pulse::new(origin) }
-                .is_overdue_in_queue(at(10), at(now))
+                .is_overdue_in_queue(at(10), Duration::ZERO, at(now))
         };
         assert!(!is_overdue(12, 22) && is_overdue(12, 23));
         assert!(!is_overdue(9, 60));
+    }
+
+    #[test]
+    fn a_wait_behind_locks_ends_if_half_of_it_was_for_others_ticks() {
+        let origin = Instant::now();
+        let is_overdue = |delay_s, waited_s| {
+            let now = origin + Duration::from_secs(waited_s);
+            let pulse = Pulse { committed: now, ..Pulse::new(origin) };
+            pulse.is_overdue_in_queue(origin, Duration::from_secs(delay_s), now)
+        };
+        assert!(!is_overdue(10, 10) && is_overdue(6, 11));
+        assert!(!is_overdue(5, 11) && !is_overdue(20, 60));
     }
 
     /// When endless work gives up, if ticks stand still from the first to the second of each pair of seconds.

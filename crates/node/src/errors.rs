@@ -47,6 +47,10 @@ pub(crate) fn lock_not_available() -> Error {
     Error::new(NEEDS_LOCK, "could not obtain lock on a row, since another transaction has it")
 }
 
+pub(crate) fn queued_too_long() -> Error {
+    unavailable("other transactions' locks, and a failure or slow ticks, have held this statement up for too long")
+}
+
 pub(crate) fn lock_lost() -> Error {
     Error::new(SqlState::SERIALIZATION_FAILURE, "the transaction's lock was lost, so nothing was applied")
         .with_detail("A lock lasts for 20 s, and ends when nodes join or leave.")

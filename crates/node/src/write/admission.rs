@@ -32,7 +32,7 @@ use super::locks::{Aim, Denial, IfLocked, Locks, Request, Ticket};
 use super::queued::{Author, Condition, Part, Write};
 use super::saved::{self, Saved};
 use crate::errors::{
-    SUPERSEDED, deadlock, dropped, full, lock_lost, lock_not_available, needs_lock, outcome_unknown,
+    SUPERSEDED, deadlock, dropped, full, lock_lost, lock_not_available, needs_lock, outcome_unknown, queued_too_long,
     too_large_for_disk, unavailable,
 };
 
@@ -336,6 +336,12 @@ impl Admission {
         }
     }
 
+    /// See [`Locks::delay_of`].
+    pub fn delay_of(&self, request: Option<u64>) -> Duration {
+        let ticket = self.local_topology.zip(request).map(|((_, node), number)| Ticket { node, number });
+        ticket.map_or(Duration::ZERO, |ticket| self.locks.delay_of(ticket))
+    }
+
     pub fn is_escalated_by(&self, request: Number) -> bool {
         let me = self.local_topology.filter(|(generation, _)| *generation == request.generation).map(|(_, me)| me);
         self.locks.escalations().any(|(_, ticket)| Some(ticket.node) == me && ticket.number == request.number)
@@ -369,6 +375,7 @@ impl Admission {
     pub fn commit(&mut self, through: Time) -> bool {
         let waiting_before = self.waiting.len();
         while let Some(mut tick) = self.open.pop_front_if(|tick| tick.time <= through) {
+            self.locks.note_commit(tick.opened.elapsed());
             for write in tick.writes {
                 match tick.outcomes.refusals.get(&write.id) {
                     Some(Refusal::Contended) => self.waiting.push_back(write),
@@ -407,20 +414,19 @@ impl Admission {
         overdue.into_iter().for_each(|write| write.fail(unavailable(&why)));
     }
 
-    /// The same for statements that others' locks have kept out of the ticks since a failure.
-    pub fn give_up_behind_locks(&mut self, is_overdue: impl Fn(Instant) -> bool) {
+    /// The same for statements that others' locks have kept out of the ticks.
+    pub fn give_up_behind_locks(&mut self, is_overdue: impl Fn(Instant, Duration) -> bool) {
         let is_late = |write: &Write| {
             let is_locked_out = || write.parts.iter().any(|part| part.is_locked(&self.locks, None, None));
             write.stage.is_none()
                 && write.producer().is_none()
                 && !write.has_lock()
-                && is_overdue(write.began)
+                && is_overdue(write.began, self.delay_of(write.turn))
                 && is_locked_out()
         };
-        while let Some(write) = self.waiting.iter().position(is_late).and_then(|index| self.waiting.remove(index)) {
-            write.fail(unavailable(
-                "a failure, and then other transactions' locks, have held this write up for too long",
-            ));
+        let late = Vec::from_iter((0..self.waiting.len()).rev().filter(|&index| is_late(&self.waiting[index])));
+        for write in late.into_iter().filter_map(|index| self.waiting.remove(index)) {
+            write.fail(queued_too_long());
         }
     }
 

@@ -4,6 +4,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use control::Lease;
+use parking_lot::Mutex;
 use sql::Result;
 use tokio::task::JoinSet;
 
@@ -137,7 +138,9 @@ impl Ingest {
         }
         let aim = lock.as_mut().map_or(Aim::NewLock, Lock::next_aim);
         let asked = Instant::now();
-        let mut request = self.core.patiently_in_queue(self.request_lock(aim, &wanted, if_locked)).await??;
+        let latest = Mutex::new(None);
+        let delay = || self.admission.lock().delay_of(*latest.lock());
+        let mut request = self.core.patiently_in_queue(self.request_lock(aim, &wanted, if_locked, &latest), delay).await??;
         request.needs_release = aim == Aim::NewLock;
         let number = request.number;
         let new = || Lock {
@@ -160,10 +163,12 @@ impl Ingest {
     }
 
     /// Asks in each generation, until one grants it. A lock that is to be extended does not outlast its own.
-    async fn request_lock(self: &Arc<Self>, aim: Aim, wanted: &LockSet, if_locked: IfLocked) -> Result<Sent> {
+    /// Keeps the number of its `latest` request up to date.
+    async fn request_lock(self: &Arc<Self>, aim: Aim, wanted: &LockSet, if_locked: IfLocked, latest: &Mutex<Option<u64>>) -> Result<Sent> {
         loop {
             let mut sent = None;
             let broadcast = |number: Number| {
+                *latest.lock() = Some(number.number);
                 sent = Some(Sent { ingest: self.clone(), number, needs_release: true });
                 BroadcastCommand::Lock { number: number.number, aim, wanted: wanted.clone(), if_locked }
             };

@@ -8,6 +8,7 @@
 //! a holder waits only for other holders, and is refused if they wait for it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use control::NodeId;
 use repr::{RelationId, Time};
@@ -18,6 +19,10 @@ use super::lock_set::{Extent, LockSet};
 /// How long a lock lasts, so that an idle transaction can't stop a table's producers for ever. While it has only keys,
 /// each grant starts that time anew.
 pub const LEASE_MS: u64 = 20_000;
+/// A short transaction keeps its lock for up to so many ticks, however quick its client is.
+const TICKS_A_HOLDER: u32 = 8;
+/// Longer than a full tick should take.
+const SLOW_TICK: Duration = Duration::from_millis(250);
 
 /// Names a request, and a lock by its first request. The number is never reused by its node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -83,6 +88,14 @@ struct Held {
     end: Time,
 }
 
+/// The part of a request's wait that is due to slow ticks of those ahead of it, and not to their clients.
+#[derive(Default)]
+struct Delay {
+    total: Duration,
+    /// How many more of the latest holder's ticks count.
+    ticks_left: u32,
+}
+
 /// The locks on one table.
 #[derive(Default)]
 struct Holders {
@@ -100,6 +113,8 @@ pub struct Locks {
     by_table: BTreeMap<RelationId, Holders>,
     /// In the order in which they came.
     waiting: Vec<Request>,
+    /// Of the waiting requests that have seen another get some of what they want.
+    delays: BTreeMap<Ticket, Delay>,
     /// The tables that staged writes have claimed, as the tick's catalog says. No lock on them is granted.
     pub claims: BTreeMap<RelationId, sql::Staging>,
 }
@@ -164,6 +179,7 @@ impl Locks {
     pub fn grant(&mut self, now: Time) -> Vec<(Ticket, Result<(), Denial>)> {
         let mut settled = Vec::new();
         let mut awaited = LockSet::default();
+        let mut granted = LockSet::default();
         let mut escalating = Vec::new();
         for request in std::mem::take(&mut self.waiting) {
             let extends = request.extends();
@@ -181,6 +197,7 @@ impl Locks {
             } else if self.in_the_way(&request).next().is_none() && (extends || !request.wanted.overlaps(&awaited)) {
                 if request.aim != Aim::Turn {
                     self.hold(request.lock(), &request.wanted, now);
+                    granted.extend(&request.wanted);
                 }
                 if let Aim::Escalate(_) = request.aim {
                     escalating.extend(request.wanted.tables().map(|table| (table, request.ticket)));
@@ -199,7 +216,33 @@ impl Locks {
                 holders.escalated_by.get_or_insert(request);
             }
         }
+        self.follow_delays(&granted);
         settled
+    }
+
+    fn follow_delays(&mut self, granted: &LockSet) {
+        let mut earlier = std::mem::take(&mut self.delays);
+        for Request { ticket, wanted, .. } in &self.waiting {
+            self.delays.extend(earlier.remove_entry(ticket));
+            if wanted.overlaps(granted) {
+                self.delays.entry(*ticket).or_default().ticks_left = TICKS_A_HOLDER;
+            }
+        }
+    }
+
+    /// Counts a tick that `took` so long to commit. That differs from node to node, and no grant depends on it.
+    pub fn note_commit(&mut self, took: Duration) {
+        for delay in self.delays.values_mut().filter(|delay| delay.ticks_left > 0) {
+            delay.ticks_left -= 1;
+            if took >= SLOW_TICK {
+                delay.total += took;
+            }
+        }
+    }
+
+    /// For how long a waiting request has been kept back by other holders' slow ticks.
+    pub fn delay_of(&self, request: Ticket) -> Duration {
+        self.delays.get(&request).map_or(Duration::ZERO, |delay| delay.total)
     }
 
     pub fn escalations(&self) -> impl Iterator<Item = (RelationId, Ticket)> {
@@ -320,6 +363,25 @@ mod tests {
         assert!(locks.closes_table(A, None) && !locks.closes_table(A, Some(ticket(1))) && !locks.touches(B, None));
         locks.release(ticket(1));
         assert_eq!(locks.granted(2), [2]);
+    }
+
+    #[test]
+    fn only_the_first_ticks_of_each_holder_that_is_in_the_way_count_as_a_delay_and_only_if_slow() {
+        let mut locks = Locks::default();
+        locks.ask(1, NewLock, keys(&[9])).unwrap();
+        locks.granted(1);
+        for (number, key) in [(2, 9), (3, 1), (4, 1), (5, 1), (6, 1)] {
+            locks.ask(number, NewLock, keys(&[key])).unwrap();
+        }
+        for (holder, ticks, tick) in [(3, 100, SLOW_TICK), (4, 2, SLOW_TICK), (5, 2, SLOW_TICK / 2)] {
+            for _ in 0..ticks {
+                locks.granted(2);
+                locks.note_commit(tick);
+            }
+            locks.release(ticket(holder));
+        }
+        assert_eq!(locks.delay_of(ticket(6)), (TICKS_A_HOLDER + 2) * SLOW_TICK);
+        assert_eq!(locks.delay_of(ticket(2)), Duration::ZERO);
     }
 
     #[test]

@@ -1,4 +1,4 @@
-"""A known issue in which a statement waits for too long. No answer is wrong."""
+"""Slow ticks make a queue for a lock slow, but no statement waits for longer than is promised."""
 
 import contextlib
 import time
@@ -6,10 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 from audit.liveness import WAIT_S
-from harness.known import KnownIssue, known_issue
 from harness.network import Network, in_namespace
-
-pytestmark = known_issue
 
 TELLERS = 48
 
@@ -19,14 +16,18 @@ def test_no_statement_waits_long_for_a_lock_beside_a_distant_node(request, tmp_p
     cluster = start_cluster(workers=1, network=Network(), flags=["--insecure"])
     cluster[0].sql("CREATE TABLE t (n INTEGER); INSERT INTO t VALUES (0)")
 
-    def seconds_to_lock(_):
+    def increment(_):
         with contextlib.closing(cluster[0].connect()) as connection:
-            start = time.monotonic()
-            with contextlib.suppress(psycopg.OperationalError):
+            start, outcome = time.monotonic(), "done"
+            try:
                 connection.execute("UPDATE t SET n = n + 1")
-            return time.monotonic() - start
+            except psycopg.OperationalError as error:
+                outcome = error.sqlstate
+            return time.monotonic() - start, outcome
 
     with cluster.network.delayed(1, 0.15), ThreadPoolExecutor(TELLERS) as pool:
-        longest_s = max(pool.map(seconds_to_lock, range(TELLERS)))
-    if longest_s > WAIT_S:
-        raise KnownIssue(f"a statement waited {longest_s:.0f} s")
+        waits_s, outcomes = zip(*pool.map(increment, range(TELLERS)), strict=True)
+    assert max(waits_s) <= WAIT_S
+    assert set(outcomes) <= {"done", "57P03", "40001", "40003"}
+    ((total,),) = cluster[0].sql("SELECT n FROM t")
+    assert 0 <= total - outcomes.count("done") <= outcomes.count("40003")
