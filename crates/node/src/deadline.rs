@@ -202,7 +202,11 @@ impl Core {
     }
 
     /// The same for a place in the queue for locks.
-    pub async fn patiently_in_queue<T>(&self, turn: impl Future<Output = T>, delay: impl Fn() -> Duration) -> Result<T> {
+    pub async fn patiently_in_queue<T>(
+        &self,
+        turn: impl Future<Output = T>,
+        delay: impl Fn() -> Duration,
+    ) -> Result<T> {
         _ = HAS_QUEUED.try_with(|has_queued| has_queued.set(true));
         let wait = Wait::begin();
         let is_overdue = |pulse: &Pulse, now| pulse.is_overdue_in_queue(wait.began, delay(), now);
@@ -300,8 +304,11 @@ mod tests {
         let origin = Instant::now();
         let at = |second| origin + Duration::from_secs(second);
         let is_overdue = |ended, now| {
-            Pulse { committed: at(now), generation_ended: at(ended), ..Pulse::new(origin) }
-                .is_overdue_in_queue(at(10), Duration::ZERO, at(now))
+            Pulse { committed: at(now), generation_ended: at(ended), ..Pulse::new(origin) }.is_overdue_in_queue(
+                at(10),
+                Duration::ZERO,
+                at(now),
+            )
         };
         assert!(!is_overdue(12, 22) && is_overdue(12, 23));
         assert!(!is_overdue(9, 60));

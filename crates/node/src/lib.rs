@@ -13,6 +13,7 @@ mod errors;
 mod growth;
 mod history;
 mod hot_keys;
+pub mod lull;
 mod memory;
 mod read;
 mod replicas;
@@ -46,6 +47,7 @@ pub use read::{Change, Contact, RELEASED, ReadPoint, Reading, Start, Subscribe};
 pub use replicas::Backup;
 pub use repr::Time;
 pub use status::{ArrangementStatus, NodeStatus, Status, WorkerStatus};
+pub use system::ask_for_short_slices;
 pub use tasks::{TaskReport, TaskStatus, Tasks};
 pub use write::{
     Ack, IfLocked, Lock, LockSet, Permission, Producer, Receipt, SHARED_PRODUCER_PREFIX, SentHash, Signs, StagedWrite,
@@ -97,7 +99,11 @@ impl Node {
 
     /// Waits until the node can't go on, as when its folder belongs to another cluster, and says why.
     pub async fn failed(&self) -> sql::Error {
-        self.0.core.until(|progress| progress.failure.is_some()).await.failure.expect("it was waited for")
+        // In a task, since every tick wakes it, and the caller may have a thread to itself.
+        let core = self.0.core.clone();
+        let mut watch = tokio::task::JoinSet::new();
+        watch.spawn(async move { core.until(|progress| progress.failure.is_some()).await.failure });
+        watch.join_all().await.pop().flatten().expect("it was waited for")
     }
 
     /// The last catalog that this node has seen. It may be behind; [`Self::catalog`] is not.

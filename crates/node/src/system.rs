@@ -77,6 +77,34 @@ fn rough_thread_cpu_time() -> Duration {
     LAST_GIVEN.get()
 }
 
+/// Has the calling thread run as soon as it wakes, and not when another's turn on the core ends, some milliseconds later. Its
+/// share of the core stays the same. Linux does this from 6.12 on. Only a thread's first call does anything.
+pub fn ask_for_short_slices() {
+    const SHORTEST_SLICE: Duration = Duration::from_micros(100);
+    thread_local!(static HAS_ASKED: Cell<bool> = const { Cell::new(false) });
+    if !HAS_ASKED.replace(true) {
+        set_slice(SHORTEST_SLICE);
+    }
+}
+
+/// Keeps the policy and the priority that the thread was started with. A refusal costs only speed.
+#[cfg(target_os = "linux")]
+fn set_slice(slice: Duration) {
+    // SAFETY: `sched_attr` is plain integers, and the calls touch no more of it than its size.
+    unsafe {
+        let mut attributes = std::mem::zeroed::<libc::sched_attr>();
+        if libc::syscall(libc::SYS_sched_getattr, 0, &raw mut attributes, size_of::<libc::sched_attr>(), 0) == 0
+            && attributes.sched_policy == libc::SCHED_OTHER as u32
+        {
+            attributes.sched_runtime = slice.as_nanos() as u64;
+            libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0);
+        }
+    }
+}
+
+#[cfg(not(target_os = "linux"))]
+fn set_slice(_: Duration) {}
+
 /// Since some fixed moment.
 pub fn steady_time() -> Duration {
     static START: LazyLock<Instant> = LazyLock::new(Instant::now);

@@ -8,6 +8,7 @@
 
 mod action;
 mod driver;
+mod group_commit;
 mod intake;
 mod pressure;
 mod recover;

@@ -140,7 +140,8 @@ impl Ingest {
         let asked = Instant::now();
         let latest = Mutex::new(None);
         let delay = || self.admission.lock().delay_of(*latest.lock());
-        let mut request = self.core.patiently_in_queue(self.request_lock(aim, &wanted, if_locked, &latest), delay).await??;
+        let mut request =
+            self.core.patiently_in_queue(self.request_lock(aim, &wanted, if_locked, &latest), delay).await??;
         request.needs_release = aim == Aim::NewLock;
         let number = request.number;
         let new = || Lock {
@@ -164,7 +165,13 @@ impl Ingest {
 
     /// Asks in each generation, until one grants it. A lock that is to be extended does not outlast its own.
     /// Keeps the number of its `latest` request up to date.
-    async fn request_lock(self: &Arc<Self>, aim: Aim, wanted: &LockSet, if_locked: IfLocked, latest: &Mutex<Option<u64>>) -> Result<Sent> {
+    async fn request_lock(
+        self: &Arc<Self>,
+        aim: Aim,
+        wanted: &LockSet,
+        if_locked: IfLocked,
+        latest: &Mutex<Option<u64>>,
+    ) -> Result<Sent> {
         loop {
             let mut sent = None;
             let broadcast = |number: Number| {

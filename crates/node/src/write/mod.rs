@@ -97,7 +97,9 @@ impl Ingest {
         let is_overdue = |began| *core.drained.borrow() || core.pulse.lock().is_overdue(began, Instant::now());
         self.admission.lock().give_up_if_stalled(is_overdue, || core.why_waiting());
         let pulse = *core.pulse.lock();
-        self.admission.lock().give_up_behind_locks(|began, delay| pulse.is_overdue_in_queue(began, delay, Instant::now()));
+        self.admission
+            .lock()
+            .give_up_behind_locks(|began, delay| pulse.is_overdue_in_queue(began, delay, Instant::now()));
     }
 
     /// Broadcasts the requests of the writes that need a turn among the locks. Those that fail ask again.
