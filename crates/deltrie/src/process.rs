@@ -5,7 +5,7 @@ use std::num::NonZeroUsize;
 use std::time::Duration;
 
 use anyhow::Context;
-use tokio::runtime::{Builder, Handle, Runtime};
+use tokio::runtime::{Handle, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::output::remark;
@@ -25,44 +25,33 @@ pub fn cores() -> usize {
 
 pub fn runtime(cores: usize) -> anyhow::Result<Runtime> {
     allow_many_open_files();
-    builder(IO_THREAD, threads_for(cores)).build().context("cannot start threads")
+    runtime_named(IO_THREAD, cores)
 }
 
 /// A second runtime, which lasts as long as the process.
 pub fn sql_runtime(cores: usize) -> anyhow::Result<Handle> {
-    let threads = threads_for(cores);
-    node::lull::follow(threads);
-    let runtime = builder(SQL_THREAD, threads)
-        .on_thread_park(|| {
-            node::lull::on_park();
-            heap::tidy_this_thread();
-        })
-        .on_thread_unpark(|| {
-            node::lull::on_unpark();
-            heap::reuse_blocks(true);
-            node::ask_for_short_slices();
-        })
-        .build();
-    Ok(Box::leak(Box::new(runtime.context("cannot start threads")?)).handle().clone())
+    Ok(Box::leak(Box::new(runtime_named(SQL_THREAD, cores)?)).handle().clone())
 }
 
-/// A runtime has a thread for each core, and at least two, so that one long poll can't silence all other tasks.
-fn threads_for(cores: usize) -> usize {
-    cores.clamp(2, 16)
-}
-
-fn builder(name: &str, threads: usize) -> Builder {
-    let mut builder = Builder::new_multi_thread();
-    builder
-        .worker_threads(threads)
+/// It has a thread for each core, and at least two, so that one long poll can't silence all other tasks.
+fn runtime_named(name: &'static str, cores: usize) -> anyhow::Result<Runtime> {
+    tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(cores.clamp(2, 16))
         .thread_keep_alive(SPARE_THREAD_LIFE)
         .on_thread_park(heap::tidy_this_thread)
-        .on_thread_unpark(|| heap::reuse_blocks(true))
+        .on_thread_unpark(move || {
+            heap::reuse_blocks(true);
+            // A lookup takes microseconds, and would otherwise wait for a worker's whole turn on the core.
+            if name == SQL_THREAD {
+                node::ask_for_short_slices();
+            }
+        })
         .on_thread_stop(|| heap::reuse_blocks(false))
         .thread_name(name)
         .thread_stack_size(sql::budget::STACK_BYTES)
-        .enable_all();
-    builder
+        .enable_all()
+        .build()
+        .context("cannot start threads")
 }
 
 /// A node that has lost a worker or its disk's thread must die, so that the cluster goes on without it. A panic in a

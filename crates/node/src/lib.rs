@@ -13,7 +13,6 @@ mod errors;
 mod growth;
 mod history;
 mod hot_keys;
-pub mod lull;
 mod memory;
 mod read;
 mod replicas;

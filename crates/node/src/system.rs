@@ -96,6 +96,10 @@ fn set_slice(slice: Duration) {
         if libc::syscall(libc::SYS_sched_getattr, 0, &raw mut attributes, size_of::<libc::sched_attr>(), 0) == 0
             && attributes.sched_policy == libc::SCHED_OTHER as u32
         {
+            // Or the threads that it starts, which scan, would inherit it. The flag would also take a raised priority from them.
+            if attributes.sched_nice >= 0 {
+                attributes.sched_flags |= libc::SCHED_FLAG_RESET_ON_FORK as u64;
+            }
             attributes.sched_runtime = slice.as_nanos() as u64;
             libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0);
         }

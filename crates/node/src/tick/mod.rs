@@ -8,7 +8,6 @@
 
 mod action;
 mod driver;
-mod group_commit;
 mod intake;
 mod pressure;
 mod recover;

@@ -15,7 +15,6 @@ use trace::Unreadable;
 
 use super::action::{Action, Event};
 use super::driver::{Driver, WATCH_PERIOD};
-use super::group_commit::GroupCommit;
 use super::pressure::Gauge;
 use super::save::Saver;
 use super::{Report, Reports, recover};
@@ -29,7 +28,6 @@ pub struct Shell {
     reports: Reports,
     gauge: Gauge,
     running: Option<Running>,
-    group_commit: Option<GroupCommit>,
 }
 
 /// What runs for one generation. Dropping it ends the generation's tasks and links.
@@ -42,7 +40,7 @@ struct Running {
 impl Shell {
     pub fn new(parts: Arc<Parts>, reports: Reports) -> Self {
         let driver = Driver::new(Instant::now(), parts.config.address.clone(), parts.workers.count());
-        Self { parts, driver, reports, gauge: Gauge::default(), running: None, group_commit: None }
+        Self { parts, driver, reports, gauge: Gauge::default(), running: None }
     }
 
     /// Runs until the node can't go on, and says why.
@@ -119,9 +117,6 @@ impl Shell {
                 }
             }
             Action::Seal { tick, attachment, quota, catalog, writable } => {
-                if let Some(group_commit) = self.group_commit.take() {
-                    group_commit.wait().await;
-                }
                 let sealed = ingest.admission.lock().open(&tick, attachment, quota, &catalog, writable);
                 ingest.send_turns();
                 return Ok(Some(Event::Sealed(sealed)));
@@ -188,7 +183,6 @@ impl Shell {
             }
             Action::Acknowledge { time, demand, timing, writes_stand_still } => {
                 core.pulse.lock().commit(Instant::now(), writes_stand_still);
-                self.group_commit = GroupCommit::begin(ingest.admission.lock().statements_in_only_tick());
                 if ingest.admission.lock().commit(time) {
                     core.control.wake();
                 }

@@ -168,12 +168,6 @@ impl Admission {
         self.attached.remove(&attachment)
     }
 
-    /// How many statements are in the open tick, if just one is open.
-    pub fn statements_in_only_tick(&self) -> usize {
-        let tick = self.open.front().filter(|_| self.open.len() == 1);
-        tick.map_or(0, |tick| tick.writes.iter().filter(|write| write.producer().is_none()).count())
-    }
-
     pub fn has_waiting(&self) -> bool {
         !self.waiting.is_empty()
     }
