@@ -144,17 +144,19 @@ def test_a_rebuilt_view_of_the_clock_changes_at_the_ticks_at_which_it_first_did(
 def test_a_subscriber_that_left_while_its_view_lagged_resumes_and_hears_each_time(start_cluster):
     node = start_cluster(nodes=1, workers=1, flags=["--copies", 1])[0]
     node.sql(f"CREATE TABLE t (id INT); CREATE MATERIALIZED VIEW v AS SELECT id, {SLOW} FROM t")
-    began = time.monotonic()
-    node.sql("INSERT INTO t SELECT * FROM generate_series(1, 200)")
+    node.sql("INSERT INTO t SELECT * FROM generate_series(1, 500)")
     node.sql("SELECT count(*) FROM v")
+    [worker] = eventually(lambda: [it for it in node.status()["nodes"][0]["workers"] if not it["late"]])
     # Work for longer than any history is kept without a hold.
-    count = int(200 * 9 / (time.monotonic() - began))
+    count = int(500 * 9 / sum(part["cpu_seconds"] for part in worker["arrangements"]))
     with Subscriber(node, "SELECT id FROM v") as subscriber:
         subscriber.next()
         node.sql("INSERT INTO t VALUES (0)")
         node.sql(f"INSERT INTO t SELECT * FROM generate_series(1001, {1000 + count})")
         time.sleep(5)
-    node.sql("SELECT count(*) FROM v")
+    # It has 15 s to resume, even if a busy machine makes the view take longer.
+    with contextlib.suppress(psycopg.errors.QueryCanceled):
+        node.sql("SET statement_timeout = '9s'; SELECT count(*) FROM v")
     end = latest(node)
     eventually(lambda: latest(node) > end + 1000)
     with Subscriber(node, "SELECT id FROM v", after=subscriber.time) as resumed:

@@ -170,7 +170,8 @@ def a_row_has_a_zero_count(events):
 
 @caught_by("times_increase")
 def a_node_gives_an_old_answer(events):
-    old = pick(events, "answer", sql="SELECT * FROM priced")
+    last_write = max(event["time"] for event in events if event["kind"] == "ack")
+    old = pick(events, "answer", lambda answer: answer["time"] < last_write, sql="SELECT * FROM priced")
     last_answer(events, "priced").update(time=old["time"], rows=old["rows"])
 
 
@@ -307,7 +308,9 @@ def a_fresh_subscriber_can_not_resume(events):
 @caught_by("subscribers_can_resume")
 def a_subscriber_can_not_resume_after_a_failure(events):
     failure = pick(events, "fault", lambda fault: "kill" in fault["what"])["end"]
-    ready = next(e for e in events if e["kind"] == "status" and e["end"] > failure and e["ready"] and len(e["up"]) < 3)
+    statuses = [event for event in events if event["kind"] == "status"]
+    failed = max(status["generation"] for status in statuses if status["end"] <= failure)
+    ready = next(status for status in statuses if status["generation"] > failed and status["ready"])
     time = max(event["time"] for event in events if "time" in event and event["end"] < ready["end"])
     add_error(events, ready, action="subscribe", status="OUT_OF_RANGE", client="late", end=ready["end"] + 10)
     events.insert(0, some_changes(events) | {"client": "late", "time": time, "end": failure})

@@ -126,7 +126,9 @@ def two_commits_change_places(events):
 
 @caught_by("transactions_read_as_their_level_says")
 def a_statement_misses_a_commit(events):
-    late_transaction(events, "BEGIN", lambda items: items[:-1])
+    # One whose client was left in doubt may be missed.
+    committed = {it["number"] for it in events if it["kind"] == "append" and it["outcome"] == "committed"}
+    late_transaction(events, "BEGIN", lambda items: items[: max(map(items.index, committed & {*items}))])
 
 
 @caught_by("transactions_read_as_their_level_says")
