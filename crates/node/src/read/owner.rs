@@ -22,6 +22,7 @@ use trace::{Unreadable, Updates};
 
 use super::Serving;
 use super::bundle::Bundle;
+use super::lanes::Pieces;
 use super::protocol::{FETCH, Fetch, POLL, Packed, Pass, Rows, Span, Subject, Want};
 use super::snapshots::SharedRows;
 use super::stalls::pieces;
@@ -177,7 +178,7 @@ impl Serving {
                             }
                         };
                     }
-                    for await rows in self.clone().stream_scan(scan, span, readers, shared, budget) {
+                    for await rows in self.clone().stream_scan(subject.clone(), scan, span, readers, shared, budget) {
                         yield rows?.map(Rows::Scanned);
                     }
                 }
@@ -254,6 +255,7 @@ impl Serving {
     /// A scan's rows, from `readers` unless a pass has been `shared`. The cursor keeps chunks alive that merges have replaced, so an asker that stalls loses it.
     fn stream_scan(
         self: Arc<Self>,
+        subject: Subject,
         scan: Arc<Scan>,
         span: Span,
         mut readers: Vec<(Reader, HashRanges)>,
@@ -266,12 +268,13 @@ impl Serving {
         let (sender, mut steps) = mpsc::channel(lanes);
         let produce = tokio::spawn(async move {
             let is_shared_out = shared.is_none() && suits_lanes;
-            let lanes: Vec<Selected> = match shared {
-                Some(SharedRows { rows, memory }) => {
+            let shared_out = is_shared_out.then(|| Pieces::new(std::mem::take(&mut readers), span.through));
+            let lanes: Vec<Selected> = match (shared, &shared_out) {
+                (Some(SharedRows { rows, memory }), _) => {
                     vec![Box::new(rows.into_iter().flat_map(pieces).inspect(move |_| _ = &memory))]
                 }
-                None if is_shared_out => self.lanes(std::mem::take(&mut readers), &scan, span.through),
-                None => {
+                (None, Some(pieces)) => self.lanes(pieces, &scan),
+                (None, None) => {
                     let updates = unless_unreadable(|| cursor(&readers, &scan, span))?;
                     let scan = scan.clone();
                     vec![Box::new(updates.map(move |updates| scan.apply(&updates.map_err(from_trace)?)))]
@@ -279,7 +282,15 @@ impl Serving {
             };
             drop(readers);
             let run = |cursor| self.send_steps(cursor, &scan, span, is_shared_out, &budget, &sender);
-            futures::future::try_join_all(lanes.into_iter().map(run)).await.map(drop)
+            let mut sent = pin!(futures::future::try_join_all(lanes.into_iter().map(run)));
+            if let Some(pieces) = &shared_out {
+                tokio::select! {
+                    biased;
+                    outcome = &mut sent => return outcome.map(drop),
+                    () = self.keep_renewing(pieces, &subject) => {}
+                }
+            }
+            sent.await.map(drop)
         });
         async_stream::try_stream! {
             while let Some(rows) = timeout(SILENCE, steps.recv()).await.unwrap_or(Some(None)) {
