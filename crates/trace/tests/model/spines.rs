@@ -338,6 +338,22 @@ fn inherited_batches_never_put_a_spine_behind_and_are_no_excuse_once_they_are_me
 }
 
 #[test]
+fn equal_ranges_of_evenly_spread_keys_weigh_alike_at_every_step_of_a_merge() {
+    let mut spine = Spine::new(&numbers_schema());
+    (0..8).for_each(|part| spine.push(numbers(part * 100_000..(part + 1) * 100_000, |id| id, 1, 1)));
+    spine.commit(Time(1));
+    while spine.merge(Fuel(50_000), CompactionMode::Time) {
+        let all_bytes = spine.stats().stored_bytes;
+        for parts in [1, 3, 20] {
+            let weights =
+                Vec::from_iter(HashRange::ALL.split(parts).map(|range| spine.snapshot().bytes_within(range, None)));
+            assert!(weights.iter().sum::<usize>().abs_diff(all_bytes) < 1000, "{weights:?} of {all_bytes}");
+            assert!(weights.iter().all(|bytes| (bytes * parts).abs_diff(all_bytes) < all_bytes), "{weights:?}");
+        }
+    }
+}
+
+#[test]
 fn a_merge_frees_its_inputs_as_it_goes() {
     let mut spine = Spine::new(&numbers_schema());
     (0..8).for_each(|part| spine.push(numbers(part * 100_000..(part + 1) * 100_000, |id| id, 1, 1)));
