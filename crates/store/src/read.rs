@@ -94,6 +94,11 @@ impl Scan {
         Self { reads_views: true, ..Self::new(listing, everything.into(), position) }
     }
 
+    /// For a pass that nobody waits for. The system's own reading ahead takes less CPU.
+    pub fn without_prefetching(self) -> Self {
+        Self { prefetched_bytes: u64::MAX, ..self }
+    }
+
     /// What lies beyond the synced bytes may be half written, and is left out. A file that can't be opened has lost
     /// all.
     pub fn open(&self) -> Result<Source> {
@@ -196,13 +201,14 @@ impl Scan {
             source.hint(Hint::Prefetch, self.prefetched_bytes..self.prefetched_bytes + ENTRY_BYTES);
             self.prefetched_bytes += ENTRY_BYTES;
         }
-        let behind = self.position.offset - self.position.offset % PREFETCH_BYTES;
-        source.hint(Hint::Evict, behind.saturating_sub(PREFETCH_BYTES)..behind);
         let Some(record) = source.record(self.position.offset) else {
             self.ended = true;
             return Err(self.whole.clone());
         };
-        self.position.offset = record.end;
+        let start = std::mem::replace(&mut self.position.offset, record.end);
+        if start / PREFETCH_BYTES < record.end / PREFETCH_BYTES {
+            source.hint(Hint::Evict, start.saturating_sub(2 * PREFETCH_BYTES)..start);
+        }
         let key_hashes = self.wanted.key_hashes();
         match record.head {
             SnapshotHead::Begin { description: Description { since, through, .. }, .. } => {

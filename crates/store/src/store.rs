@@ -409,6 +409,7 @@ impl Store {
             let (number, position) = *scrubbed;
             let next = self.0.index.lock().files.range(number..).next().map(|(&found, listing)| {
                 Scan::of_all(listing, if found == number { position } else { Position::default() })
+                    .without_prefetching()
             });
             let Some(mut scan) = next else {
                 *scrubbed = Default::default();
