@@ -53,7 +53,7 @@ pub async fn run(frontend: Arc<Frontend>) -> Infallible {
     tokio::spawn(crate::sink::watch_quotas(node.clone()));
     let mut running = BTreeMap::<(u64, u32), Running>::new();
     loop {
-        tokio::time::sleep(REVIEW_PERIOD).await;
+        host::next_beat(REVIEW_PERIOD).await;
         let mut members = node.member_incarnations();
         // Between generations the tasks wait, as any writer or reader does.
         if members.is_empty() {

@@ -28,7 +28,7 @@ pub async fn expire(frontend: Arc<Frontend>) -> Infallible {
     let turns = Arc::new(Semaphore::new(SWEEPS_AT_ONCE));
     let mut tasks = BTreeMap::<_, AbortOnDropHandle<()>>::new();
     loop {
-        tokio::time::sleep(REVIEW_PERIOD).await;
+        host::next_beat(REVIEW_PERIOD).await;
         let members = node.member_incarnations();
         let Some(position) = members.iter().position(|member| *member == node.incarnation()) else { continue };
         let is_mine =

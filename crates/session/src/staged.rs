@@ -47,7 +47,7 @@ pub async fn sweep(frontend: Arc<Frontend>) -> Infallible {
     let node = &frontend.node;
     let unstage = |catalog: &sql::Catalog| catalog.unstage(|staging| frontend.stagings.should_drop(node, staging));
     loop {
-        tokio::time::sleep(SWEEP_PERIOD).await;
+        host::next_beat(SWEEP_PERIOD).await;
         if unstage(&node.known_catalog()).catalog.is_some()
             && node.alter(|catalog| Ok(unstage(catalog))).await.is_ok_and(|altered| altered.catalog.is_some())
         {

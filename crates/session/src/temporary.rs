@@ -62,7 +62,7 @@ pub async fn drop_abandoned(frontend: Arc<Frontend>) -> Infallible {
     let node = &frontend.node;
     let mut absences = BTreeMap::new();
     loop {
-        tokio::time::sleep(REVIEW_PERIOD).await;
+        host::next_beat(REVIEW_PERIOD).await;
         let earlier = std::mem::take(&mut absences);
         let mut abandoned = BTreeSet::new();
         for (id, name) in node.known_catalog().schemas().filter(|(_, name)| sql::is_temporary(name)) {

@@ -31,7 +31,7 @@ pub async fn finish(frontend: Arc<Frontend>) -> Infallible {
     node.network().serve(NEWEST_VERSION.direct, |_, ()| async { Versions::of_this_build().newest });
     let mut next_tries = BTreeMap::new();
     loop {
-        tokio::time::sleep(REVIEW_PERIOD).await;
+        host::next_beat(REVIEW_PERIOD).await;
         if node.member_incarnations().first() != Some(&node.incarnation()) {
             continue;
         }

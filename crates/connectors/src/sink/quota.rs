@@ -33,7 +33,7 @@ pub fn exceeded() -> Error {
 /// Runs on every node, of which one at a time does the work.
 pub async fn watch_quotas(node: Node) {
     loop {
-        tokio::time::sleep(SPACING).await;
+        host::next_beat(SPACING).await;
         if node.member_incarnations().first() != Some(&node.incarnation()) {
             continue;
         }
