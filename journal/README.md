@@ -104,6 +104,8 @@ latter, so some that are named here are not in the history.
 - [661](661-what-did-tpch-and-nexmark-cost-an-earlier-engine.md) What did TPC-H, Nexmark and one changed row cost an earlier engine?
 - [670](670-what-did-earlier-engines-measure.md) What did earlier engines measure?
 - [671](671-how-does-the-engine-compare-with-the-last-release.md) How does the engine compare with the last release?
+- [690](690-what-does-a-long-scan-keep-alive.md) What does a long scan keep alive?
+- [691](691-is-there-one-large-fixed-cost.md) Is there one large cost left?
 
 **Audits**
 

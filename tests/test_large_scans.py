@@ -55,17 +55,21 @@ def test_answers_are_duckdbs_before_and_after_rows_are_retracted(start_cluster, 
 
 
 @pytest.mark.parametrize("key", ["k", "g"])
-def test_a_scan_keeps_its_time_while_its_table_is_rewritten(start_cluster, key):
-    node = start_cluster(nodes=1, workers=2)[0]
+def test_a_scan_keeps_its_time_while_its_table_changes(start_cluster, key):
+    node = start_cluster(nodes=2, workers=1)[0]
     writer, reader = node.connect(), node.connect()
     writer.execute(f"CREATE TABLE t (k BIGINT, g INTEGER, version INTEGER) WITH (key = '{key}')")
     writer.execute("INSERT INTO t SELECT k, k % 3, 0 FROM generate_series(1, 450000) AS k")
+
+    def corrections(keys):
+        return ", ".join(f"({k}, {k % 3}, 0, -1), ({k}, {k % 3}, 1, 1)" for k in keys)
+
     # The answer is far larger than the buffers on its way, so the scan waits for its reader with pieces left.
     rows = reader.cursor().stream("SELECT k, version, repeat('x', 2000 + g) FROM t WHERE k % 10 = 0")
     seen = [next(rows)[:2]]
-    for first in range(0, 450000, 50000):
-        writer.execute(f"UPDATE t SET version = 1 WHERE k > {first} AND k <= {first + 50000}")
-        seen += [next(rows)[:2] for _ in range(1000)]
+    for k in range(10, 50, 10):
+        writer.execute(f"INSERT INTO t (k, g, version, _diff) VALUES {corrections(range(k, 450000, 1000))}")
+        seen += [next(rows)[:2] for _ in range(10000)]
     seen += [row[:2] for row in rows]
     assert sorted(seen) == [(k, 0) for k in range(10, 450001, 10)]
 
