@@ -171,8 +171,8 @@ def a_row_has_a_zero_count(events):
 @caught_by("times_increase")
 def a_node_gives_an_old_answer(events):
     last_write = max(event["time"] for event in events if event["kind"] == "ack")
-    old = pick(events, "answer", lambda answer: answer["time"] < last_write, sql="SELECT * FROM priced")
-    last_answer(events, "priced").update(time=old["time"], rows=old["rows"])
+    old = pick(events, "answer", lambda answer: answer["time"] < last_write, client="reader-0")
+    events.append(old | dict.fromkeys(("start", "end"), events[-1]["end"]))
 
 
 @caught_by("times_increase")
