@@ -14,10 +14,13 @@ use serde::{Deserialize, Serialize};
 use trace::{Column, Schema, Updates};
 
 use crate::fault::Result;
-use crate::sorter::slices;
+use crate::sorter::{size_bytes, slices};
 
 /// Fewer rows than this are sorted faster than they are shared out.
 const MIN_SHARE_ROWS: usize = 4_000;
+/// Up to so many inserts are joined before they are sorted, if each is this small.
+const MAX_JOINED_INSERTS: usize = 512;
+const SMALL_INSERT_BYTES: usize = 1 << 10;
 
 /// Names a conditional write. No two in one tick may have the same, on whichever workers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -83,10 +86,16 @@ impl ConditionalWrites {
         let mut shares = vec![ConditionalWrites::default(); workers];
         let mut dealt_rows = 0;
         for mut insert in self.inserts {
-            while !insert.rows.is_empty() {
-                let len = insert.rows.len().min(share_rows - dealt_rows % share_rows);
+            while let len = share_rows - dealt_rows % share_rows
+                && len < insert.rows.len()
+            {
                 shares[dealt_rows / share_rows].inserts.push(Insert { rows: insert.rows.slice(0, len), ..insert });
                 insert.rows = insert.rows.slice(len, insert.rows.len() - len);
+                dealt_rows += len;
+            }
+            let len = insert.rows.len();
+            if len > 0 {
+                shares[dealt_rows / share_rows].inserts.push(insert);
                 dealt_rows += len;
             }
         }
@@ -106,8 +115,30 @@ impl Insert {
         Ok(Schema::new(table.key().to_vec(), [&[id], table.value()].concat())?)
     }
 
-    /// Its rows in the columns of [`Self::schema`], in slices that take a short step each.
-    pub(crate) fn into_slices(self, key_columns: usize, time: Time) -> impl Iterator<Item = Updates> {
+    /// Some `inserts` into one table, in the columns of [`Self::schema`], in pieces that take a short step each.
+    pub(crate) fn to_updates(
+        inserts: Vec<Insert>,
+        key_columns: usize,
+        time: Time,
+    ) -> impl Iterator<Item = Result<Updates>> {
+        let (mut small, large): (Vec<_>, Vec<_>) =
+            inserts.into_iter().partition(|insert| size_bytes(&insert.rows) <= SMALL_INSERT_BYTES);
+        let joined = std::iter::from_fn(move || {
+            let last = small.split_off(small.len().saturating_sub(MAX_JOINED_INSERTS));
+            (!last.is_empty()).then(|| Self::join(last, key_columns, time))
+        });
+        joined.chain(large.into_iter().flat_map(move |insert| insert.into_slices(key_columns, time)).map(Ok))
+    }
+
+    fn join(inserts: Vec<Insert>, key_columns: usize, time: Time) -> Result<Updates> {
+        let ids = inserts.iter().flat_map(|insert| std::iter::repeat_n(insert.id.0, insert.rows.len()));
+        let ids = UInt64Array::from_iter_values(ids);
+        let mut rows = Updates::concat(&Vec::from_iter(inserts.into_iter().map(|insert| insert.rows)))?;
+        rows.columns.insert(key_columns, Arc::new(ids));
+        Ok(Updates { times: time.into(), ..rows })
+    }
+
+    fn into_slices(self, key_columns: usize, time: Time) -> impl Iterator<Item = Updates> {
         slices(self.rows).map(move |(_, mut slice)| {
             slice.columns.insert(key_columns, Arc::new(UInt64Array::from_value(self.id.0, slice.len())));
             Updates { times: time.into(), ..slice }

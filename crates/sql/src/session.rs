@@ -93,6 +93,7 @@ pub struct Prepared {
     named: Vec<Arc<Relation>>,
     target: Option<Arc<Relation>>,
     alike_in: repr::Versions,
+    need: OnceLock<Need>,
     verdict: OnceLock<lookup::Verdict>,
     template: OnceLock<Option<template::Template>>,
     size_bytes: usize,
@@ -248,6 +249,7 @@ impl Session {
             columns: bound.schema(),
             bound,
             target,
+            need: OnceLock::new(),
             verdict: OnceLock::new(),
             template: OnceLock::new(),
             size_bytes: 0,
@@ -386,6 +388,10 @@ impl Prepared {
 
     /// What its user must have been granted. To read a view takes nothing on what that is made from.
     pub fn need(&self) -> Need {
+        self.need.get_or_init(|| self.find_need()).clone()
+    }
+
+    fn find_need(&self) -> Need {
         let is_target = |relation: &Relation| self.target.as_ref().is_some_and(|table| table.id == relation.id);
         let read = self.named.iter().filter(|relation| !is_target(relation));
         let mut needs = Vec::from_iter(read.clone().map(|relation| (Privilege::Select, relation.clone())));
