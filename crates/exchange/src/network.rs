@@ -193,13 +193,13 @@ impl Network {
     /// Its future runs as a task, to its end, even if the caller gives up.
     pub fn serve<Request: Payload, Reply: Payload, F: Future<Output = Reply> + Send + 'static>(
         &self,
-        Call { name, lane, .. }: Call<Request, Reply>,
+        Call { name, .. }: Call<Request, Reply>,
         handler: impl Fn(Address, Request) -> F + Send + Sync + 'static,
     ) {
         let start = move |from, body: bytes::Bytes| {
             Ok(handler(from, decode(name, &body)?).map(move |reply| encode(name, &reply)).boxed())
         };
-        self.register(name, Handler::Call(Arc::new(start), lane));
+        self.register(name, Handler::Call(Arc::new(start)));
     }
 
     /// Hears `notice`. The handler runs on the link's own task, in the order of sending, and must not block.
@@ -233,7 +233,7 @@ impl Network {
         request: &Request,
         timeout: Duration,
     ) -> impl Future<Output = Result<Reply, Error>> + Send + use<Request, Reply> {
-        let reply = encode(name, request).and_then(|body| self.link(to, lane).call(name, lane, body, timeout));
+        let reply = encode(name, request).and_then(|body| self.link(to, lane).call(name, body, timeout));
         async move { decode(name, &reply?.await?) }
     }
 

@@ -18,7 +18,7 @@ use parking_lot::Mutex;
 use tokio::sync::mpsc;
 use tokio::time::{Sleep, sleep};
 
-use super::{Failure, Lane, STREAM_CREDIT_BYTES, StreamItem, ToCaller, ToServer, charge_bytes};
+use super::{Failure, STREAM_CREDIT_BYTES, StreamItem, ToCaller, ToServer, charge_bytes};
 use crate::connection::Connection;
 use crate::outbox::{Counters, Outbox};
 use crate::wire::{MAX_MESSAGE_BYTES, Message, Reader};
@@ -76,19 +76,11 @@ impl Link {
     pub fn call(
         self: Arc<Self>,
         name: &'static str,
-        lane: Lane,
         body: Bytes,
         timeout: Duration,
     ) -> Result<impl Future<Output = Result<Bytes, Error>>, Error> {
-        let mut sent = self.queue(name, |id| ToServer::Call { id, name: name.to_owned() }, body)?;
-        if lane != Lane::Direct {
-            self.outbox.flush();
-        }
+        let mut sent = self.request(name, |id| ToServer::Call { id, name: name.to_owned() }, body)?;
         Ok(async move {
-            if lane == Lane::Direct {
-                after_ready_tasks().await;
-                self.outbox.flush();
-            }
             let answer = loop {
                 let answer = tokio::time::timeout(timeout, sent.answers.recv()).await;
                 if answer.is_ok() || !sent.take_progress() {
@@ -111,16 +103,6 @@ impl Link {
     }
 
     fn request(
-        self: &Arc<Self>,
-        name: &'static str,
-        head: impl FnOnce(u64) -> ToServer,
-        body: Bytes,
-    ) -> Result<Sent, Error> {
-        self.queue(name, head, body).inspect(|_| self.outbox.flush())
-    }
-
-    /// Leaves a request for the next flush.
-    fn queue(
         self: &Arc<Self>,
         name: &'static str,
         head: impl FnOnce(u64) -> ToServer,
@@ -232,19 +214,6 @@ impl Link {
         }
         state.failure = Some(error);
     }
-}
-
-/// Lets the tasks that are ready run first. Tokio's own yield would also wait for those that become ready meanwhile.
-async fn after_ready_tasks() {
-    let mut has_yielded = false;
-    std::future::poll_fn(|context| {
-        if std::mem::replace(&mut has_yielded, true) {
-            return Poll::Ready(());
-        }
-        context.waker().wake_by_ref();
-        Poll::Pending
-    })
-    .await;
 }
 
 impl Sent {

@@ -91,7 +91,6 @@ impl<Request, Reply> Call<Request, Reply> {
     }
 
     /// The same, for a call that clients wait for. Its reply wakes no thread on its way, but a busy caller delays its link.
-    /// It leaves once it is awaited, in one packet with others. Its handler starts on the link's own task, and must be brief.
     pub const fn direct(name: &'static str) -> Self {
         Self { name, lane: Lane::Direct, types: PhantomData }
     }

@@ -18,7 +18,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Semaphore, watch};
 use tokio::task::AbortHandle;
 
-use super::{Failure, Lane, STREAM_CREDIT_BYTES, ToCaller, ToServer, charge_bytes};
+use super::{Failure, STREAM_CREDIT_BYTES, ToCaller, ToServer, charge_bytes};
 use crate::connection::Connection;
 use crate::outbox::{Counters, Outbox};
 use crate::wire::{MAX_MESSAGE_BYTES, Message, Reader};
@@ -37,7 +37,7 @@ type Start<T> = Arc<dyn Fn(Address, Bytes) -> Result<T, Error> + Send + Sync>;
 #[derive(Clone)]
 pub(crate) enum Handler {
     Notice(Start<()>),
-    Call(Start<BoxFuture<'static, Result<Bytes, Error>>>, Lane),
+    Call(Start<BoxFuture<'static, Result<Bytes, Error>>>),
     Stream(Start<BoxStream<'static, Result<Vec<Bytes>, Error>>>),
 }
 
@@ -73,16 +73,9 @@ pub(crate) async fn answer(
         slots: Arc::new(Semaphore::new(MAX_REQUESTS)),
         streams: Mutex::default(),
     }));
-    let mut read = std::pin::pin!(server.0.read(connection.reader, handler));
-    // The replies to direct calls that arrived together leave together.
-    let read = std::future::poll_fn(|context| {
-        let outcome = read.as_mut().poll(context);
-        server.0.outbox.flush();
-        outcome
-    });
     tokio::select! {
         error = server.0.outbox.drive(connection.writer) => error,
-        error = read => error,
+        error = server.0.read(connection.reader, handler) => error,
     }
 }
 
@@ -132,14 +125,9 @@ impl Server {
     }
 
     fn call(self: &Arc<Self>, id: u64, handler: Option<Handler>, body: Bytes) -> Result<(), Failure> {
-        let Some(Handler::Call(start, lane)) = handler else { return Err(Failure::Unserved) };
+        let Some(Handler::Call(start)) = handler else { return Err(Failure::Unserved) };
         let slot = self.slots.clone().try_acquire_owned().map_err(|_| Failure::Busy)?;
-        let mut reply = start(self.peer.clone(), body)?;
-        if lane == Lane::Direct
-            && let Some(reply) = surviving_a_panic(&mut reply).now_or_never()
-        {
-            return reply.map(|reply| self.outbox.push(Message::new(&ToCaller::Reply { id }, vec![reply])));
-        }
+        let reply = start(self.peer.clone(), body)?;
         let server = self.clone();
         tokio::spawn(async move {
             let reply = surviving_a_panic(reply).await;
