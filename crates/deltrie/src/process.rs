@@ -34,17 +34,15 @@ pub fn sql_runtime(cores: usize) -> anyhow::Result<Handle> {
 }
 
 /// It has a thread for each core, and at least two, so that one long poll can't silence all other tasks.
-fn runtime_named(name: &'static str, cores: usize) -> anyhow::Result<Runtime> {
+fn runtime_named(name: &str, cores: usize) -> anyhow::Result<Runtime> {
     tokio::runtime::Builder::new_multi_thread()
         .worker_threads(cores.clamp(2, 16))
         .thread_keep_alive(SPARE_THREAD_LIFE)
         .on_thread_park(heap::tidy_this_thread)
         .on_thread_unpark(move || {
             heap::reuse_blocks(true);
-            // A lookup takes microseconds, and would otherwise wait for a worker's whole turn on the core.
-            if name == SQL_THREAD {
-                node::ask_for_short_slices();
-            }
+            // Most requests take microseconds, and would otherwise wait for a worker's whole turn on the core.
+            node::ask_for_short_slices();
         })
         .on_thread_stop(|| heap::reuse_blocks(false))
         .thread_name(name)

@@ -80,10 +80,11 @@ fn rough_thread_cpu_time() -> Duration {
 /// Has the calling thread run as soon as it wakes, and not when another's turn on the core ends, some milliseconds later. Its
 /// share of the core stays the same. Linux does this from 6.12 on. Only a thread's first call does anything.
 pub fn ask_for_short_slices() {
-    const SHORTEST_SLICE: Duration = Duration::from_micros(100);
+    /// Just under the least that Linux gives by default, which is 0.7 to 3 ms by the number of cores.
+    const SLICE: Duration = Duration::from_micros(600);
     thread_local!(static HAS_ASKED: Cell<bool> = const { Cell::new(false) });
     if !HAS_ASKED.replace(true) {
-        set_slice(SHORTEST_SLICE);
+        set_slice(SLICE);
     }
 }
 
