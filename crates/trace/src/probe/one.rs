@@ -1,11 +1,9 @@
 //! Probes one key with few updates, as most lookups do, without the set-up that pays off for thousands of keys.
 
-use std::collections::VecDeque;
-
 use arrow::array::ArrayRef;
 use repr::{HashRange, Time};
 
-use crate::chunk::{Chunk, gallop};
+use crate::chunk::gallop;
 use crate::hash::{self, Row};
 use crate::scratch::Scratch;
 use crate::{Read, Snapshot, Updates, convert};
@@ -21,12 +19,11 @@ impl Snapshot {
         let key = may_collide.then(|| convert::import_keys(schema, key, 1)).transpose().ok()?;
         let read = Read::contents(time).of_stored(&self.staged);
         self.heat.iter().for_each(|heat| heat.add(1));
-        let runs = self.runs.iter().filter(|run| run.concerns(&read));
-        let runs = Vec::from_iter(runs.map(|run| (run, first_chunk_from(run.chunks(), key_hash))));
-        prefetch(runs.iter().filter_map(|(run, first)| run.chunks().get(*first)), key_hash);
         Scratch::with(schema, |Scratch { window, .. }| {
-            for &(run, first) in &runs {
+            for run in self.runs.iter().filter(|run| run.concerns(&read)) {
                 let chunks = run.chunks();
+                let guess = ((u128::from(key_hash) * chunks.len() as u128) >> 64) as usize;
+                let first = gallop(0..chunks.len(), guess, |index| chunks[index].key_hashes().last < key_hash);
                 for index in (first..chunks.len()).take_while(|&index| chunks[index].key_hashes().first <= key_hash) {
                     let chunk =
                         Some(&chunks[index]).filter(|chunk| chunk.is_loaded() && !chunk.ends_with_huge_row())?;
@@ -43,7 +40,6 @@ impl Snapshot {
                     if window.rows.len() + rows.len() > MAX_UPDATES || !has_key(rows.start) || !has_key(rows.end - 1) {
                         return None;
                     }
-                    chunk.prefetch(rows.clone(), |_| true);
                     chunk.unpack(rows, &mut window.rows);
                 }
                 window.end_run();
@@ -52,17 +48,4 @@ impl Snapshot {
             window.export(schema, Some(columns)).ok()
         })
     }
-}
-
-fn first_chunk_from(chunks: &VecDeque<Chunk>, key_hash: u64) -> usize {
-    let guess = ((u128::from(key_hash) * chunks.len() as u128) >> 64) as usize;
-    gallop(0..chunks.len(), guess, |index| chunks[index].key_hashes().last < key_hash)
-}
-
-/// A search begins with three cache misses, each of which needs the last. This lets those of all `chunks` overlap.
-fn prefetch<'a>(chunks: impl Iterator<Item = &'a Chunk> + Clone, key_hash: u64) {
-    chunks.clone().for_each(Chunk::prefetch_header);
-    let loaded = chunks.filter(|chunk| chunk.is_loaded());
-    loaded.clone().for_each(Chunk::prefetch_lanes);
-    loaded.for_each(|chunk| chunk.prefetch_key(chunk.guess_key(key_hash).0));
 }
