@@ -8,8 +8,8 @@
 //! Each of a round's stages takes an update this way:
 //!
 //! ```text
-//! input, or linear (scan, join, filter, map) ─▶ round::job (combine, key hash hot keys, sort) ─▶ round::shuffle
-//!     ─▶ the key's owner: round::merge buffer (merge) ─▶ reduce, if there is a reducer ─▶ shards (the spines)
+//! input, or linear (scan, join, filter, map) ─▶ round::job (combine, salt hot keys, sort) ─▶ round::shuffle
+//!     ─▶ the key's owner: round::merge_buffer (merge) ─▶ reduce, if there is a reducer ─▶ shards (the spines)
 //! ```
 //!
 //! The modules form four layers, each of which uses only those after it: `worker`, `round`, the operators with `shards`, and `plan`.

@@ -1,6 +1,6 @@
 //! A running node: its threads, and the wiring between its parts.
 //!
-//! Updates come in through `write` (ingest), go through a tick in `tick`, are kept on disk by `copies` (replication),
+//! Updates come in through `write` (ingest), go through a tick in `tick`, are kept on disk by `replicas` (replication),
 //! and go out through `read` (serving). Each owns its state, and `start` puts them together. Every call that needs the
 //! cluster waits through a failure for under 15 s, and then fails with [`UNAVAILABLE`].
 

@@ -23,7 +23,7 @@ pub use hash_range::{HashRange, HashRanges};
 pub use ids::{ArrangementId, RelationId, WorkerId};
 pub use numeric::{Numeric, NumericSum, Rounding};
 #[cfg(feature = "datafusion")]
-pub use sql_type::{JSON_EXTENSION, Referent, SqlType, TimeZone, UUID_EXTENSION};
+pub use sql_type::{JSON_EXTENSION, PLAIN_TYPES, Referent, SqlType, TimeZone, UUID_EXTENSION};
 pub use staged_spans::{StagedSpan, StagedSpans};
 pub use time::{Generation, Lineage, Stamp, Time};
 pub use version::{PROTOCOL, Version, Versions};

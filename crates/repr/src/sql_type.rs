@@ -3,7 +3,8 @@
 //! Every SQL type has one Arrow type, but several may share it. So an array does not say which type its values have.
 //! A [`Field`] does: [`SqlType::of_field`] gives back the type that [`SqlType::field`] made it from.
 //!
-//! To add a type, add its variant here. The compiler then lists the matches that must say what it does.
+//! To add a type, add its variant here. The compiler then lists the matches that must say what it does, and
+//! `cargo test --lib plain_type` the lists that must have it.
 
 use std::fmt;
 use std::sync::Arc;
@@ -16,7 +17,7 @@ use crate::EnumType;
 /// The key in a field's metadata that names its type, if its Arrow type alone would stand for another.
 const TYPE_KEY: &str = "sql_type";
 /// The types without parameters, by whose names that key goes.
-const PLAIN: [SqlType; 24] = {
+pub const PLAIN_TYPES: [SqlType; 24] = {
     use SqlType::*;
     let [local, instant] = [TimeZone::Without, TimeZone::With];
     [
@@ -243,7 +244,7 @@ impl SqlType {
             let is_narrow = precision <= DECIMAL128_MAX_PRECISION;
             return Some(if is_narrow { Self::Decimal(precision, scale) } else { Self::WideDecimal(precision, scale) });
         }
-        let mut plain = PLAIN.into_iter().chain(Referent::ALL.map(Self::Reference));
+        let mut plain = PLAIN_TYPES.into_iter().chain(Referent::ALL.map(Self::Reference));
         plain.find(|plain| plain.plain_name() == name).or_else(|| Self::opaque(name))
     }
 
@@ -394,13 +395,21 @@ mod by_name {
 
 #[cfg(test)]
 mod tests {
+    use serde::de::value::{Error, U32Deserializer};
+
     use super::*;
+
+    #[test]
+    fn every_variant_without_parameters_is_listed_as_a_plain_type() {
+        let variants = (0..100).flat_map(|index| SqlType::deserialize(U32Deserializer::<Error>::new(index)));
+        assert_eq!(Vec::from_iter(variants.filter(|each| !PLAIN_TYPES.contains(each))), [SqlType::Unknown]);
+    }
 
     #[test]
     fn a_field_tells_apart_the_types_that_share_an_arrow_type() {
         let labels = EnumType { name: "JSON".into(), labels: vec![String::new(), "1:é".into()] };
         let others = [SqlType::Decimal(5, 2), SqlType::Enum(labels.into()), SqlType::opaque("xml").unwrap()];
-        for scalar in PLAIN.into_iter().chain(others) {
+        for scalar in PLAIN_TYPES.into_iter().chain(others) {
             for each in [scalar.clone(), scalar.array()] {
                 assert_eq!(SqlType::of_field(&each.field("a")), each);
             }

@@ -352,3 +352,18 @@ pub fn short_name(spelled: &ast::DataType) -> String {
         Err(_) => spelled.to_string().to_lowercase(),
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_statement_can_spell_every_plain_type_of_a_column() {
+        for plain in repr::PLAIN_TYPES.into_iter().filter(|plain| *plain != SqlType::Vector) {
+            let Ok(ast::Expr::Cast { data_type, .. }) = parse_expression(&format!("NULL::{plain}")) else {
+                panic!("{plain} is not parsed");
+            };
+            assert_eq!(Declared::of(&data_type, Edition::CURRENT).unwrap().data_type(), plain);
+        }
+    }
+}

@@ -325,7 +325,7 @@ impl World {
 
 impl History {
     fn check_placement(&mut self, topology: &Topology, passed_over: &BTreeSet<Address>) -> Checked {
-        require(topology.is_well_formed(), || "the shards don't cover every place once".into())?;
+        require(topology.is_well_formed(), || "the shards don't cover every key hash once".into())?;
         self.unsaved.retain(|address, _| passed_over.contains(address));
         let wanted =
             crate::topology::machines(topology.members.iter().filter(|it| !topology.draining.contains(&it.address)));

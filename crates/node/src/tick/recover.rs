@@ -121,7 +121,7 @@ fn routes(LocalTopology { topology, me, .. }: &LocalTopology) -> Result<(Routes,
     let firsts = Vec::from_iter(firsts);
     let owner = |shard: &control::Shard| (shard.range, WorkerId(firsts[shard.owner.node.index()] + shard.owner.worker));
     let routes = Routes::new(topology.shards.iter().map(owner));
-    Ok((routes.ok_or_else(|| Error::internal("the shards don't cover every place once"))?, firsts[me.index()]))
+    Ok((routes.ok_or_else(|| Error::internal("the shards don't cover every key hash once"))?, firsts[me.index()]))
 }
 
 async fn recover(parts: Arc<Parts>, local_topology: LocalTopology, plan: Arc<Plan>, trouble: impl Fn(Trouble) + Sync) {
