@@ -9,4 +9,4 @@ held everything, but it kept the lead and waited for ever.
 the coordinator resigns. The lead goes round the voters in order, so it comes to one that can go on. Nodes that are really
 down cause no election.
 
-**Test:** `crates/control/src/simulation/tests.rs`, `a_coordinator_that_alone_cannot_reach_the_copies_of_a_shard_makes_way`
+**Test:** `crates/control/src/simulation/tests/cuts.rs`, `a_coordinator_that_alone_cannot_reach_the_copies_of_a_shard_makes_way`

@@ -10,5 +10,5 @@ end in turn. It adds the other members, and then former holders of shards, leavi
 already taken. It starts the set with the most whole shards, if that may hold them all. That greedy search missed some
 sets, and [has been replaced](bug-new-the-search-after-many-cuts-missed-nodes-that-could-serve.md).
 
-**Test:** `crates/control/src/simulation/tests.rs`, `of_two_sides_that_only_the_coordinator_can_hear_one_goes_on` and
+**Test:** `crates/control/src/simulation/tests/cuts.rs`, `of_two_sides_that_only_the_coordinator_can_hear_one_goes_on` and
 `a_new_node_is_left_out_if_the_node_that_it_cannot_reach_is_needed`

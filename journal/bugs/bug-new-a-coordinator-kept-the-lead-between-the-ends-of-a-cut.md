@@ -8,6 +8,6 @@ Nor did it resign for its own disk, since it saw no majority of fit voters.
 
 **Fix:** It also asks while a link between members keeps breaking. If another voter then reaches a node that it can't, and nothing commits for 5 s, it resigns.
 
-**Test:** `crates/control/src/simulation/tests.rs`, `a_coordinator_that_reaches_only_the_two_ends_of_a_cut_makes_way`.
+**Test:** `crates/control/src/simulation/tests/cuts.rs`, `a_coordinator_that_reaches_only_the_two_ends_of_a_cut_makes_way`.
 
 **Cost:** None that we measured.

@@ -11,7 +11,7 @@ coordinator could do better, and each new generation began loading again.
 lack data, are cut off from each other, or wait for a disk that hangs. At first that had no end, which was
 [a bug too](bug-new-a-coordinator-that-had-resigned-twice-kept-the-lead.md).
 
-**Test:** `crates/control/src/simulation/tests.rs`, `a_long_recovery_ends_though_a_link_is_cut_and_a_needed_disk_is_slow`.
+**Test:** `crates/control/src/simulation/tests/cuts.rs`, `a_long_recovery_ends_though_a_link_is_cut_and_a_needed_disk_is_slow`.
 
 **Cost:** From its third turn, a coordinator may wait for a hung disk before it resigns. That changed none of the figures for
 [the wandering lead](bug-new-the-lead-wanders-after-many-cuts.md). The first turns are still lost: with 10 s of loading, three nodes went on after 42 s.

@@ -9,7 +9,7 @@ and it then tries other members just as soon. Nor did it resign if most of its m
 
 **Fix:** A full try ends after two minutes, or after twice the node's longest since the last commit. The coordinator then resigns as in its first turns.
 
-**Test:** `crates/control/src/simulation/tests.rs`, `a_coordinator_whose_members_load_in_vain_makes_way_though_its_hasty_turns_are_over`.
+**Test:** `crates/control/src/simulation/tests/cuts.rs`, `a_coordinator_whose_members_load_in_vain_makes_way_though_its_hasty_turns_are_over`.
 With every first turn taken as used up, 5 of 5,022 runs in which service was promised had not gone on after 400 s. Now all do, within 166 s.
 
 **Cost:** Such a coordinator still takes two minutes to resign, where at 1e53fc6 it took seconds. A recovery of over two minutes, beside a cut and a slow disk, is begun again.

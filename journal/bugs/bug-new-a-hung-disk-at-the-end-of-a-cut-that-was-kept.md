@@ -8,5 +8,5 @@ although the third node and the one that was left out could have gone on.
 **Fix:** Nodes with a failing disk, or that have stalled or are unfit, are tried last. If one is needed all the same, for the only
 whole copy of a shard, those that it makes needless are dropped again. So the two ends of a cut are not swapped for ever.
 
-**Test:** `crates/control/src/simulation/tests.rs`,
+**Test:** `crates/control/src/simulation/tests/cuts.rs`,
 `a_node_that_was_left_out_for_a_cut_is_called_back_if_the_disk_at_the_other_end_hangs` and the two after it.

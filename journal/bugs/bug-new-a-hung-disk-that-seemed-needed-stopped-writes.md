@@ -11,6 +11,6 @@ itself as waiting for data, so it did not resign.
 (`control::coordinator::stall`). The nodes that are well are then tried, whatever is known of them. If the disk is still awaited after that, a
 coordinator makes way for a voter that reaches more. With an unchanged coordinator, all of 1,228 runs with random cuts and a later hang went on within 20 s.
 
-**Test:** `crates/control/src/simulation/tests.rs`, `a_disk_that_hangs_while_it_seems_to_have_the_only_whole_copy_is_soon_done_without` and the two after it.
+**Test:** `crates/control/src/simulation/tests/cuts.rs`, `a_disk_that_hangs_while_it_seems_to_have_the_only_whole_copy_is_soon_done_without` and the two after it.
 
 **Cost:** If the disk really is needed, a hang of over 10 s now costs a recovery, and a try of 5 s without it.

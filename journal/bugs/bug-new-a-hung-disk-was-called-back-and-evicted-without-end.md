@@ -8,7 +8,7 @@ that was not yet whole, and no longer a former holder, so the next review saw no
 
 **Fix:** Until a generation commits, such a node counts as a former holder. A node is blamed for a cut only if it has one.
 
-**Test:** `crates/control/src/simulation/tests.rs`, `a_hung_disk_that_is_called_back_is_not_evicted_and_called_back_without_end` and
+**Test:** `crates/control/src/simulation/tests/cuts.rs`, `a_hung_disk_that_is_called_back_is_not_evicted_and_called_back_without_end` and
 `a_node_that_is_left_out_for_its_disk_is_not_said_to_be_cut_off_from_nobody`. The [full try](bug-new-a-hung-disk-that-seemed-needed-stopped-writes.md) of the
 nodes that are well ends this loop too, so the first test fails only without both.
 

@@ -15,7 +15,7 @@ has the members of a small cluster ping each other, and tries at once to do with
 
 A few runs [still take over 30 s](bug-new-the-lead-wanders-after-many-cuts.md).
 
-**Test:** `crates/control/src/simulation/tests.rs`, `a_change_of_coordinator_does_not_prolong_the_search_after_many_cuts` and
+**Test:** `crates/control/src/simulation/tests/cuts.rs`, `a_change_of_coordinator_does_not_prolong_the_search_after_many_cuts` and
 `the_lead_does_not_stay_among_voters_that_each_miss_a_needed_node`. `crates/consensus/tests/cluster/failover.rs`,
 `a_leader_hands_over_to_the_heir_that_it_names`.
 

@@ -8,5 +8,5 @@ reason that it was given, and being shed came first.
 
 **Fix:** Every node that is left out is told whom it must reach, whatever reason it is given.
 
-**Test:** `crates/control/src/simulation/tests.rs`,
+**Test:** `crates/control/src/simulation/tests/cuts.rs`,
 `a_node_that_is_left_out_for_both_a_link_and_its_disk_returns_once_both_are_mended`

@@ -7,6 +7,6 @@ Before [hung disks were given up on sooner](bug-new-a-hung-disk-that-seemed-need
 
 **Fix:** It goes back only once no disk has been seen to hang for 30 s (`control::coordinator::stall`). The same runs now have 1 generation and 77 ticks or more.
 
-**Test:** `crates/control/src/simulation/tests.rs`, `a_very_slow_disk_that_is_needed_does_not_cost_a_generation_for_each_tick`.
+**Test:** `crates/control/src/simulation/tests/cuts.rs`, `a_very_slow_disk_that_is_needed_does_not_cost_a_generation_for_each_tick`.
 
 **Cost:** A second disk that hangs within those 30 s, and seems to be needed, is waited for at least twice as long.

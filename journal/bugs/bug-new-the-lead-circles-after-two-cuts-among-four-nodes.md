@@ -43,7 +43,7 @@ then took 176 s: the only voter that could go on was no member, and lost 13 draw
 Random cuts [got shorter too](bug-new-the-lead-wanders-after-many-cuts.md). Service is still not promised here: a pair has about 4 s of each
 turn to load what it lacks, and the most that we tried was 600,000 rows of 100 bytes, which took 27 and 32 s. With delayed and lost messages, the worst of 50 seeds took 102 s.
 
-**Test:** `crates/control/src/simulation/tests.rs`, `four_nodes_go_on_after_two_cuts_that_share_no_node`. The simulation shows the bug only with
+**Test:** `crates/control/src/simulation/tests/cuts.rs`, `four_nodes_go_on_after_two_cuts_that_share_no_node`. The simulation shows the bug only with
 `finds_whole_copies`, by which a node that enters a generation reports the copies that it already has, as `node::copies::enter` does.
 `crates/control/src/coordinator/turns.rs`, `every_voter_soon_leads_whichever_links_are_left_and_whoever_is_favoured`, tries every set of links and of members among five voters.
 

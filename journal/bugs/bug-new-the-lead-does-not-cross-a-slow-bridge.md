@@ -9,4 +9,4 @@ and is never offered the lead, so the lead circles on the side that lacks data.
 
 **Fix:** A slow voter takes its turn if it reaches a node that is sought. See [journal 342](../342-what-should-a-coordinator-inherit.md).
 
-**Test:** `crates/control/src/simulation/tests.rs`, `the_lead_crosses_a_bridge_whose_disk_is_slow`.
+**Test:** `crates/control/src/simulation/tests/cuts.rs`, `the_lead_crosses_a_bridge_whose_disk_is_slow`.

@@ -39,7 +39,7 @@ slow runs. It mended seed 8973, which is now an ordinary test, so the test below
 Its cuts take much longer than its one run showed. With 40 timings of their messages they took 37 to 569 s, and half took over two minutes. After ticks
 were [paced by who waits](../510-who-waits-for-a-tick.md) they took 36 to 347 s. The test now runs those 40.
 
-**Test:** `crates/control/src/simulation/tests.rs`, `the_lead_soon_comes_to_a_voter_that_can_go_on`, which is expected to fail. Seed 4893 of
+**Test:** `crates/control/src/simulation/tests/cuts.rs`, `the_lead_soon_comes_to_a_voter_that_can_go_on`, which is expected to fail. Seed 4893 of
 `a_change_of_coordinator_does_not_prolong_the_search_after_many_cuts` shows the wrong leader being avoided.
 
 **Cost:** Avoiding the last leader made [the lead circle among four nodes](bug-new-the-lead-circles-after-two-cuts-among-four-nodes.md), which is mended.

@@ -10,6 +10,6 @@ also forgot which of its former holders had been whole. Once data was missing, e
 lacks data for 5 s makes way for the next best. A coordinator that is cut off itself counts its 5 s across those generations. Of 1,081 such
 runs all went on, within 23 s. With a change of coordinator in the middle all 1,098 did, within 2 minutes.
 
-**Test:** `crates/control/src/simulation/tests.rs`, `whatever_links_are_cut_the_nodes_that_can_go_on_together_are_found`.
+**Test:** `crates/control/src/simulation/tests/cuts.rs`, `whatever_links_are_cut_the_nodes_that_can_go_on_together_are_found`.
 
 **Cost:** The problem is NP-hard, so the search stops at the best set that it has found after looking at about 500,000 nodes and shards.

@@ -10,7 +10,7 @@ also one whose disk hung. While a shard had no copy marked whole, former holders
 **Fix:** The nodes that are well are searched first, and are taken if they had every shard at the last commit. The search also runs before
 a node that is banned or unwell is called back, and when a generation with such a member is given up. All 751 runs went on, within 15 s.
 
-**Test:** `crates/control/src/simulation/tests.rs`, `the_search_after_many_cuts_does_without_a_disk_that_hangs` and the two after it.
+**Test:** `crates/control/src/simulation/tests/cuts.rs`, `the_search_after_many_cuts_does_without_a_disk_that_hangs` and the two after it.
 
 **Cost:** A new coordinator could not tell who had what, so it tried each set in turn. That is [mended since](bug-new-a-new-coordinator-starts-the-search-for-members-afresh.md).
 A disk that [hung while it seemed to be needed](bug-new-a-hung-disk-that-seemed-needed-stopped-writes.md) was a bug of its own.
