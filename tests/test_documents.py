@@ -124,6 +124,18 @@ def test_links_between_the_documents_lead_somewhere():
                 assert heading in [re.sub(r"[^\w -]", "", title).replace(" ", "-") for title in titles], (page, heading)
 
 
+def test_the_architecture_lists_each_crate_above_those_that_it_uses_and_names_modules_that_exist():
+    text = (ROOT / "ARCHITECTURE.md").read_text()
+    crates = re.findall(r"^\| `(\w+)` \|", text, re.M)
+    assert sorted(crates) == sorted(path.parent.name for path in ROOT.glob("crates/*/Cargo.toml"))
+    for position, crate in enumerate(crates):
+        used = tomllib.loads((ROOT / "crates" / crate / "Cargo.toml").read_text())["dependencies"]
+        assert not set(used) & set(crates[:position]), crate
+    for crate, module in re.findall(r"`([a-z]+)::([a-z_:]+)`", text):
+        path = ROOT / "crates" / crate / "src" / module.replace("::", "/")
+        assert path.is_dir() or path.with_suffix(".rs").exists(), f"{crate}::{module}"
+
+
 def test_the_journals_index_names_every_entry():
     listed = re.findall(r"\]\(((?:\d|bugs/).*?\.md)\)", (ROOT / "journal/README.md").read_text())
     assert set(listed) == {str(entry.relative_to(ROOT / "journal")) for entry in ROOT.glob("journal/**/*.md")} - {"README.md"}
