@@ -48,5 +48,5 @@ Both were followed from ARCHITECTURE.md, through the driver, recovery and the op
 ## What was dead or doubled
 
 A search for six equal lines found 15 pairs in 1,194 files, and 198 more that are alike only in shape. Five of the 15 are in the engine, and none is logic worth sharing: fields, flags, variants,
-a trait's methods, and the first lines of two state machines. A search by name found one public function that nothing calls, and two dependencies that nothing uses. They are gone.
+a trait's methods, and the first lines of two state machines. A search by name found two public functions that nothing calls, and two dependencies that nothing uses. They are gone.
 The longest file, with 1,153 lines of the coordinator's tests, gave those of cut links a file of their own. Outside tests, the longest has about 600.

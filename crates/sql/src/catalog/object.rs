@@ -109,20 +109,6 @@ impl Catalog {
         catalog
     }
 
-    /// Has a relation or an object go when `owner` does.
-    pub fn set_owner(&mut self, id: RelationId, owner: RelationId) {
-        if let Some(object) = self.objects.get_mut(&id) {
-            Arc::make_mut(object).owner = Some(owner);
-        } else if let Some(definition) = self.definitions.get_mut(&id) {
-            Arc::make_mut(definition).owner = Some(owner);
-        }
-    }
-
-    /// The object that a relation is dropped with.
-    pub fn owner_of(&self, relation: RelationId) -> Option<&Arc<Object>> {
-        self.object(self.definitions.get(&relation)?.owner?)
-    }
-
     /// The id and the name of each schema that has been created.
     pub fn schemas(&self) -> impl Iterator<Item = (RelationId, &str)> {
         self.objects().filter(|it| matches!(it.body, Body::Schema)).map(|it| (it.id, it.name.name.as_str()))
