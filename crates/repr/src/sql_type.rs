@@ -4,7 +4,7 @@
 //! A [`Field`] does: [`SqlType::of_field`] gives back the type that [`SqlType::field`] made it from.
 //!
 //! To add a type, add its variant here. The compiler then lists the matches that must say what it does, and
-//! `cargo test --lib plain_type` the lists that must have it.
+//! `cargo test --workspace --lib plain_type` the lists that must have it.
 
 use std::fmt;
 use std::sync::Arc;
@@ -17,7 +17,7 @@ use crate::EnumType;
 /// The key in a field's metadata that names its type, if its Arrow type alone would stand for another.
 const TYPE_KEY: &str = "sql_type";
 /// The types without parameters, by whose names that key goes.
-pub const PLAIN_TYPES: [SqlType; 24] = {
+pub const PLAIN_TYPES: [SqlType; 23] = {
     use SqlType::*;
     let [local, instant] = [TimeZone::Without, TimeZone::With];
     [
@@ -44,12 +44,11 @@ pub const PLAIN_TYPES: [SqlType; 24] = {
         Cidr,
         Citext,
         Vector,
-        MacAddress,
     ]
 };
 
 /// The names of the [opaque](SqlType::Opaque) types: PostgreSQL's own, and those of common extensions.
-const OPAQUE: &str = "bit varbit money timetz xml macaddr8 tsvector tsquery jsonpath pg_lsn point line lseg box path \
+const OPAQUE: &str = "bit varbit money timetz xml macaddr macaddr8 tsvector tsquery jsonpath pg_lsn point line lseg box path \
     polygon circle int4range int8range numrange tsrange tstzrange daterange int4multirange int8multirange nummultirange \
     tsmultirange tstzmultirange datemultirange hstore ltree cube geometry geography vector";
 
@@ -105,7 +104,6 @@ pub enum SqlType {
     Reference(Referent),
     /// The catalog's array of numbers that starts at position 0, and is shown as `1 2`.
     Vector,
-    MacAddress,
 }
 
 /// What a [`SqlType::Reference`] refers to.
@@ -164,7 +162,7 @@ impl SqlType {
             Self::Interval => DataType::Interval(IntervalUnit::MonthDayNano),
             Self::Json | Self::Jsonb | Self::Array(_) | Self::Enum(_) => DataType::Utf8,
             Self::Inet | Self::Cidr | Self::Citext | Self::Opaque(_) => DataType::Utf8,
-            Self::Reference(_) | Self::Vector | Self::MacAddress => DataType::Utf8,
+            Self::Reference(_) | Self::Vector => DataType::Utf8,
             Self::Foreign(arrow) => arrow.clone(),
         }
     }
@@ -360,7 +358,6 @@ impl SqlType {
             Self::Opaque(name) => name,
             Self::Reference(referent) => referent.type_name(),
             Self::Vector => "int2vector",
-            Self::MacAddress => "MACADDR",
         }
     }
 }

@@ -4,8 +4,7 @@ use postgres_types::Type;
 use repr::{Referent, SqlType, TimeZone};
 
 /// Each Postgres type that is sent, the type of an array of it, and its size in bytes if that is fixed.
-const TYPES: [(Type, Type, i16); 22] = [
-    (Type::MACADDR, Type::MACADDR_ARRAY, 6),
+const TYPES: [(Type, Type, i16); 21] = [
     (Type::OID, Type::OID_ARRAY, 4),
     (Type::INET, Type::INET_ARRAY, -1),
     (Type::CIDR, Type::CIDR_ARRAY, -1),
@@ -42,7 +41,6 @@ pub fn postgres_type(data_type: &SqlType) -> Type {
         SqlType::Reference(Referent::Any) => Type::OID,
         SqlType::Reference(_) | SqlType::Vector => Type::TEXT,
         SqlType::Inet => Type::INET,
-        SqlType::MacAddress => Type::MACADDR,
         SqlType::Cidr => Type::CIDR,
         SqlType::Varchar => Type::VARCHAR,
         SqlType::Char => Type::BPCHAR,
@@ -98,7 +96,6 @@ pub fn sql_type(postgres: &Type) -> Option<SqlType> {
         Type::TIME => SqlType::Time,
         Type::UUID => SqlType::Uuid,
         Type::JSON => SqlType::Json,
-        Type::MACADDR => SqlType::MacAddress,
         Type::INET => SqlType::Inet,
         Type::CIDR => SqlType::Cidr,
         Type::JSONB => SqlType::Jsonb,

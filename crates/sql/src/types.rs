@@ -110,7 +110,6 @@ impl Declared {
             _ if let Some(opaque) = SqlType::opaque(last) => opaque,
             _ if !is_built_in => return None,
             ("inet", 0) => SqlType::Inet,
-            ("macaddr", 0) => SqlType::MacAddress,
             ("cidr", 0) => SqlType::Cidr,
             ("oid", 0) => SqlType::Int64,
             ("name", 0) => return Some(Self::Varchar(Some(MAX_NAME_CHARACTERS))),

@@ -115,7 +115,6 @@ pub fn put_sort_key(text: &str, data_type: &SqlType, key: &mut Vec<u8>) -> Resul
         | SqlType::Opaque(_)
         | SqlType::Reference(_)
         | SqlType::Vector
-        | SqlType::MacAddress
         | SqlType::Foreign(_) => key.extend(text.bytes().chain([0])),
     }
     Ok(())

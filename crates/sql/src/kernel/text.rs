@@ -81,13 +81,6 @@ pub fn parse(texts: &StringArray, to: &SqlType) -> Result<ArrayRef> {
         SqlType::Inet | SqlType::Cidr => Ok(Arc::new(printed::map(texts, |text, held| {
             Network::parse(text, to).map(|network| held.push_str(&network.text(to)))
         })?)),
-        SqlType::MacAddress => Ok(Arc::new(printed::map(texts, |text, held| {
-            let mut bytes = [0; 6];
-            hex::decode_to_slice(text.trim().replace([':', '-', '.'], ""), &mut bytes)
-                .map_err(|_| invalid(text, to))?;
-            held.push_str(&bytes.map(|byte| format!("{byte:02x}")).join(":"));
-            Ok(())
-        })?)),
         SqlType::Json => texts.iter().flatten().try_for_each(json::validate).map(|()| Arc::new(texts.clone()) as _),
         SqlType::Jsonb => Ok(Arc::new(printed::map(texts, |text, held| {
             json::validate(text)?;
@@ -151,7 +144,7 @@ pub fn print(array: &ArrayRef) -> Result<ArrayRef> {
         SqlType::Timestamp(TimeZone::Without) => print_each::<TimestampMicrosecondType>(array, print::timestamp),
         SqlType::Json | SqlType::Jsonb | SqlType::Array(_) | SqlType::Enum(_) => Ok(array.clone()),
         SqlType::Inet | SqlType::Cidr | SqlType::Citext | SqlType::Opaque(_) => Ok(array.clone()),
-        SqlType::Reference(_) | SqlType::Vector | SqlType::MacAddress => Ok(array.clone()),
+        SqlType::Reference(_) | SqlType::Vector => Ok(array.clone()),
         SqlType::Bytea => print_all(array.as_binary::<i32>(), print::bytes),
         SqlType::Numeric | SqlType::Text | SqlType::Varchar | SqlType::Char => Ok(array.clone()),
         SqlType::Unknown

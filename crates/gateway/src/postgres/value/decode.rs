@@ -96,7 +96,6 @@ fn decode_binary(postgres: &Type, bytes: Bytes) -> Result<ScalarValue> {
                 ));
             }
         },
-        Type::MACADDR => exactly::<6>(postgres, &bytes)?.map(|byte| format!("{byte:02x}")).join(":").into(),
         Type::BYTEA => ScalarValue::Binary(Some(bytes.into())),
         Type::UUID => ScalarValue::FixedSizeBinary(16, Some(exactly::<16>(postgres, &bytes)?.into())),
         Type::DATE => ScalarValue::Date32(Some(match i32::from_be_bytes(exactly(postgres, &bytes)?) {

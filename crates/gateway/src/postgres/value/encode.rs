@@ -31,7 +31,6 @@ enum Values {
     Whole(Decimal128Array),
     Text(StringArray),
     Jsonb(StringArray),
-    MacAddress(StringArray),
     Network {
         texts: StringArray,
         networks: Vec<Option<Network>>,
@@ -95,7 +94,6 @@ impl Column {
             SqlType::Enum(_) | SqlType::Citext | SqlType::Opaque(_) | SqlType::Reference(_) | SqlType::Vector => {
                 Values::Text(as_text(array)?)
             }
-            SqlType::MacAddress => Values::MacAddress(as_text(array)?),
             SqlType::Jsonb => Values::Jsonb(as_text(array)?),
             SqlType::Array(_) if let (Some(texts), Some(item)) = (array.as_string_opt(), data_type.item()) => {
                 return Self::of_type(&sql::to_lists(texts, item)?, data_type, zone);
@@ -142,7 +140,7 @@ impl Column {
             Values::Numeric(values) | Values::Text(values) | Values::Jsonb(values) => {
                 output.write_str(values.value(row))
             }
-            Values::Network { texts, .. } | Values::MacAddress(texts) => output.write_str(texts.value(row)),
+            Values::Network { texts, .. } => output.write_str(texts.value(row)),
             Values::Bytea(values) => print::bytes(output, values.value(row)),
             Values::Uuid(values) => print::uuid(output, values.value(row)),
             Values::Date(days) => print::date(output, days.value(row)),
@@ -178,9 +176,6 @@ impl Column {
                 };
                 output.put_slice(&[family, prefix_bits, u8::from(*is_cidr), bytes.len() as u8]);
                 output.put_slice(&bytes);
-            }
-            Values::MacAddress(texts) => {
-                output.extend(texts.value(row).split(':').flat_map(|byte| u8::from_str_radix(byte, 16)));
             }
             Values::Bytea(values) => output.put_slice(values.value(row)),
             Values::Uuid(values) => output.put_slice(values.value(row)),
