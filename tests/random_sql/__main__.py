@@ -25,7 +25,7 @@ MOST_OF_A_KIND = 2
 def job(options, postgres, seeds, results):
     kinds = collections.Counter()
     with tempfile.TemporaryDirectory(prefix="random-sql-") as folder:
-        with contextlib.closing(Rig(Path(folder), postgres, options.workers)) as rig:
+        with contextlib.closing(Rig(Path(folder), postgres, options.nodes, options.workers)) as rig:
             for seed in iter(seeds.get, None):
                 whole, rig.counts = scenario.make(seed, options.queries), collections.Counter()
                 whole = whole.with_alter(seed) if options.alter else whole
@@ -50,7 +50,8 @@ def main():
     parser.add_argument("--jobs", type=int, default=1, help="clusters at once")
     parser.add_argument("--out", type=Path, default=Path("target/random-sql"))
     parser.add_argument("--shrink", default="", metavar="PATTERN", help="only failures of such a kind")
-    parser.add_argument("--workers", type=int, default=2, help="on each of a cluster's three nodes")
+    parser.add_argument("--nodes", type=int, default=3, help="in each cluster; with fewer than three, none is killed")
+    parser.add_argument("--workers", type=int, default=2, help="on each node")
     parser.add_argument("--alter", action="store_true", help="rename and rewrite every table, between two steps")
     options, began = parser.parse_args(), time.monotonic()
     options.out.mkdir(parents=True, exist_ok=True)

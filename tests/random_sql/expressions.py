@@ -119,6 +119,12 @@ class Draw:
             arguments = self.pick(["{0} ORDER BY {0}", "{0} ORDER BY {0} DESC NULLS LAST"] + ["DISTINCT {0}"] * (type != INTS))
             only = optional(" FILTER (WHERE {0})", self.operation(BOOL)) if self.chance.random() < 0.2 else NOTHING
             return Node(result, f"{name}({arguments}){{1}}", (value, only))
+        if over is NOTHING and type in (INT, TEXT, JSONB, TIMESTAMP) and self.chance.random() < 0.1:
+            forms = ["json_agg({0} ORDER BY {0})::text"]
+            forms += [f"{json}_object_agg(concat({{0}}), {{0}} ORDER BY {{0}})::text" for json in ("json", "jsonb")]
+            return Node(TEXT, self.pick(forms), (value,))
+        if over is NOTHING and self.chance.random() < 0.02:
+            return Node(BOOL, "(any_value({0}) IS NULL)", (value,), "(count({0}) = 0)")
         if over is NOTHING and self.chance.random() < 0.12:
             return self._ordered_set(value)
         name = self.pick(names)

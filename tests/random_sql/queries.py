@@ -6,27 +6,16 @@ from dataclasses import dataclass, replace
 
 from . import frames, structure
 from .expressions import MOST_ROWS, Draw
+from .library import ARRAY, FUNCTIONS_OF_ROWS, OBJECT
 from .operations import COMPARISONS, MayFail, narrower, one_of
 from .syntax import NOTHING, Node, clause, listed, optional
-from .values import BIG, BOOL, DECIMAL, INT, INTEGERS, INTS, JSONB, TEXT, TEXTS, TIMES, TIMESTAMP, family, quoted
-from .values import DATE, EXACT, TIMESTAMPTZ
+from .values import BIG, BOOL, DECIMAL, INT, INTEGERS, JSONB, TEXT, TEXTS, TIMES, TIMESTAMP, family, quoted
 
 DIRECTIONS = ["", "", " DESC", " DESC", " NULLS FIRST", " DESC NULLS LAST"]
 # No value is near the present, so it does not matter that the engines ask at different times.
 CLOCKED = ["({0} < now())", "({0} >= now() - INTERVAL '1 hour')", "(now() <= {0} + INTERVAL '2 days')"]
 CLOCKED += ["({0} > current_date OR {0} IS NULL)", "({0} BETWEEN now() - INTERVAL '30000 days' AND now())"]
 NEAR = ["({0} BETWEEN {1} - 1 AND {1} + 2)", "({0} > {1} AND {0} <= {1} + 3)", "({1} - 2 < {0} AND {1} >= {0})"]
-
-FUNCTIONS_OF_ROWS = [
-    ("unnest({0})", INTS, [INT]),
-    ("unnest({0}, ARRAY[1, 2])", TEXTS, [TEXT, INT]),
-    ("jsonb_array_elements({0} || '[]')", JSONB, [JSONB]),
-    ("jsonb_each_text(CASE WHEN jsonb_typeof({0}) = 'object' THEN {0} END)", JSONB, [TEXT, TEXT]),
-    ("generate_series({0} % 4, 2)", INT, [INT]),
-    ("generate_series({0} % 3, -1.0, -0.75)", INT, [EXACT]),
-    ("generate_series({0}, {0} + INTERVAL '70 days', '1 month')", TIMESTAMP, [TIMESTAMP]),
-    ("generate_series({0} + 1, {0}, '-12 hours')", DATE, [TIMESTAMPTZ]),
-]
 
 
 @dataclass(frozen=True)
@@ -256,6 +245,9 @@ class Queries:
     def subquery(self, context, draw, type):
         if self.odds(0.15) and (node := structure.skipped(self, context, type)):
             return node
+        if type in (TEXT, TEXTS) and self.odds(0.2):
+            call = draw.pick([f"json_array_elements({ARRAY}::json)", f"json_each({OBJECT}::json)"])
+            return Node(type, f"ARRAY(SELECT value::text FROM {call} ORDER BY 1)::{type}", (draw.of(JSONB),))
         if self.odds(0.25):
             context = replace(context, outer=())
         if type == BOOL and self.odds(0.35):

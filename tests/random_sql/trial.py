@@ -91,14 +91,15 @@ def reading(watch):
 class Rig:
     """A cluster, which is replaced if it breaks, and the address of PostgreSQL."""
 
-    def __init__(self, folder, postgres, workers=2):
+    def __init__(self, folder, postgres, nodes=3, workers=2):
         self.folder, self.postgres, self.cluster, self.numbers = folder, postgres, None, itertools.count()
-        self.workers, self.counts = workers, collections.Counter()
+        self.nodes, self.workers, self.counts = nodes, workers, collections.Counter()
 
     def run(self, scenario):
         expected = reference.answers(self.postgres, scenario)
         if not self.cluster:
-            self.cluster = Cluster(self.folder / str(next(self.numbers)), workers=self.workers).wait_ready()
+            folder, flags = self.folder / str(next(self.numbers)), ["--copies", min(self.nodes, 3)]
+            self.cluster = Cluster(folder, self.nodes, self.workers, flags=flags).wait_ready()
         with contextlib.ExitStack() as connections:
             trial = _Trial(scenario, expected, self.cluster, connections, self.counts)
             try:
@@ -166,7 +167,7 @@ class _Trial:
             if statements := writing(self.scenario, step):
                 self.must(statements)
             self.create([watch for watch in self.watches if watch.start == number])
-            if number == self.scenario.crash:
+            if number == self.scenario.crash and len(self.cluster.nodes) >= 3:
                 self.crash()
             if number == self.scenario.alter:
                 self.alter()
