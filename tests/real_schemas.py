@@ -3,7 +3,7 @@
 PYTHONPATH=.:tests target/venv/bin/python -m real_schemas structure.sql ...
 
 Only what PostgreSQL takes is counted. Each plain view is also materialized. Both forms are compared on random rows, and
-twice more after deletions and further rows.
+twice more after deletions and further rows. Types are not compared, as clients are told that some are texts.
 """
 
 import argparse
@@ -13,15 +13,17 @@ import re
 import subprocess
 import tempfile
 from contextlib import closing
+from dataclasses import replace
 from pathlib import Path
 
 from harness import Cluster
 from random_sql import engines
-from random_sql.engines import Connection
+from random_sql.engines import Answer, Connection
 from random_sql.trial import difference
 from random_sql.values import quoted
 
 ROUNDS, ROWS = 3, 6
+VERDICTS = ["equal", "equal but for the padding of CHAR(n)", "equal but for the order within a value", "different"]
 RELATIONS = """SELECT format('%I.%I', nspname, relname), relkind FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
     WHERE c.oid >= 16384 AND relkind IN ('r', 'p', 'v', 'm')
     AND NOT EXISTS (SELECT FROM pg_depend WHERE objid = c.oid AND deptype = 'e') ORDER BY c.oid"""
@@ -77,14 +79,34 @@ def change(chance: random.Random, ours: Connection, theirs: Connection, table: s
         print(f"  rows refused: {table}: {answer.message}")
 
 
+def unpadded(answer: Answer) -> Answer:
+    return replace(answer, rows=[tuple(cell.rstrip(" ") for cell in row) for row in answer.rows], types=())
+
+
+def unordered(answer: Answer) -> Answer:
+    """The same for any order in which an aggregate has collected its values."""
+    return replace(answer, rows=[tuple("".join(sorted(cell)).strip() for cell in row) for row in answer.rows], types=())
+
+
+def verdict(ours: Answer, theirs: Answer) -> tuple[int, str]:
+    """The position of the first of `VERDICTS` that holds, and any difference."""
+    for position, form in enumerate([lambda answer: replace(answer, types=()), unpadded, unordered]):
+        if not difference(form(ours), form(theirs)):
+            return position, ""
+    return len(VERDICTS) - 1, ": ".join(difference(unpadded(ours), unpadded(theirs)))
+
+
 def compare(ours: Connection, theirs: Connection, script: Path) -> None:
     theirs.must("ALTER ROLE postgres SET statement_timeout = 0")
     theirs.must("SET statement_timeout = '10s'; SET session_replication_role = replica; SELECT setseed(0)")
     load(theirs, script)
     errors, kinds = load(ours, script), dict(theirs.must(RELATIONS))
+    text = script.read_text()
     tables = [name for name, kind in kinds.items() if kind in "rp"]
     views = [name for name in kinds if name not in tables]
     present = {name for name in kinds if not ours.run(f"SELECT {quoted(name)}::regclass").code}
+    # pg_dump first makes some views as a row of NULLs, which stays if their real query is refused.
+    present -= {name for name in views if name.rpartition(".")[2] in errors and f"REPLACE VIEW {name} " in text}
     for name in sorted(kinds.keys() - present):
         print(f"  {'table' if name in tables else 'view'} refused: {name}: {errors.get(name.rpartition('.')[2])}")
 
@@ -97,23 +119,31 @@ def compare(ours: Connection, theirs: Connection, script: Path) -> None:
             forms[name].append(f"kept_{number}")
             kept.add(name)
 
-    chance, differing, with_rows = random.Random(0), set(), set()
+    # Random rows would break these, and then the view could not be refreshed.
+    for (index,) in theirs.must("SELECT indexrelid::regclass FROM pg_index JOIN pg_class c ON c.oid = indrelid WHERE relkind = 'm'"):
+        theirs.must(f"DROP INDEX {index}")
+    chance, verdicts, with_rows = random.Random(0), dict.fromkeys(forms, (0, "")), set()
     for _ in range(ROUNDS):
         for table in filter(present.__contains__, tables):
             change(chance, ours, theirs, table)
-        for name in filter(present.__contains__, views):
+        for name in forms:
             if kinds[name] == "m":
                 theirs.run(f"REFRESH MATERIALIZED VIEW {name}")
-            # A refresh can fail for a unique index, and would leave the old rows.
+        for name in forms:
+            # A refresh can fail, and would leave the old rows.
             wanted = theirs.run(theirs.must(f"SELECT pg_get_viewdef({quoted(name)}::regclass)")[0][0])
             with_rows |= {name} if wanted.rows else set()
             for form in forms[name]:
-                if name not in differing and (found := difference(ours.run(f"SELECT * FROM {form}"), wanted)):
-                    differing.add(name)
-                    print(f"  differs: {name}: {found[0]}: {found[1][:3000]}")
+                verdicts[name] = max(verdicts[name], verdict(ours.run(f"SELECT * FROM {form}"), wanted))
+    for name, (position, detail) in verdicts.items():
+        if position:
+            print(f"  {VERDICTS[position]}: {name} {detail}")
+    counts = collections.Counter(position for position, _ in verdicts.values())
     print(
-        f"{script.name}: {len(present.intersection(tables))} of {len(tables)} tables, {len(forms)} of {len(views)} views,",
-        f"{len(kept)} materialized, {len(forms) - len(differing)} equal, {len(with_rows - differing)} of those with rows",
+        f"{script.name}: {len(present.intersection(tables))} of {len(tables)} tables, {len(forms)} of {len(views)} views",
+        f"{len(kept)} materialized, {len(with_rows)} with rows",
+        *(f"{counts[position]} {VERDICTS[position]}" for position in sorted(counts)),
+        sep=", ",
     )
 
 

@@ -178,6 +178,32 @@ def test_pg_dump_keeps_deltries_options_and_follows_renames(node):
     assert options == {"s": ["retain=1 minute"], "u": ["key=b"], "m": ["key=x"]}
 
 
+def test_pg_dump_restores_into_postgres_after_renames_and_drops(node):
+    changes = """
+        CREATE SCHEMA shop; CREATE TYPE mood AS ENUM ('sad', 'ok'); CREATE SEQUENCE numbers;
+        CREATE DOMAIN good AS mood DEFAULT 'ok'::mood CHECK (VALUE <> 'sad'::mood);
+        CREATE DOMAIN number AS BIGINT DEFAULT nextval('numbers');
+        CREATE TABLE a (id INT PRIMARY KEY, boss INT REFERENCES a (id), m public.mood DEFAULT 'ok');
+        CREATE TABLE gone (id INT PRIMARY KEY);
+        CREATE TABLE b (a INT REFERENCES a (id) ON DELETE CASCADE, g INT REFERENCES gone, ms mood[] DEFAULT CAST('{}' AS mood[]));
+        CREATE INDEX glad ON a (boss) WHERE m = 'ok'::mood;
+        ALTER TABLE a RENAME TO old; ALTER TABLE old RENAME id TO "Key"; DROP TABLE gone CASCADE;
+        CREATE TABLE a (id INT PRIMARY KEY); CREATE TABLE c (id INT PRIMARY KEY, a INT REFERENCES a);
+        CREATE TABLE shop.a (other INT PRIMARY KEY); CREATE TABLE shop.d (a INT REFERENCES a, c INT REFERENCES c);
+        ALTER TABLE c SET SCHEMA shop; ALTER TABLE shop.d SET SCHEMA public"""
+    keys = "SELECT conname, pg_get_constraintdef(oid) FROM pg_constraint WHERE oid >= 16384 AND contype IN ('p', 'f')"
+    with Upstream(15) as postgres:
+        for database in (node, postgres):
+            for statement in changes.split(";"):
+                database.sql(statement)
+        expected = sorted(postgres.sql(keys))
+        assert sorted(node.sql(keys)) == expected
+        postgres.sql("CREATE ROLE deltrie; DROP SCHEMA shop, public CASCADE; CREATE SCHEMA public")
+        script = run(node, program("pg_dump", 15))
+        run(node, program("psql", 15), "-X", "-v", "ON_ERROR_STOP=1", postgres.url, input=script)
+        assert sorted(postgres.sql(keys)) == expected
+
+
 def test_dbt_builds_again_refreshes_and_documents(node, tmp_path):
     project = shutil.copytree(DRIVERS / "dbt", tmp_path / "dbt")
     require("dbt", (ROOT / "target/dbt/bin/dbt").exists())

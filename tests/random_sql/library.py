@@ -15,6 +15,8 @@ FUNCTIONS_OF_ROWS = [
     ("unnest({0}, ARRAY[1, 2])", TEXTS, [TEXT, INT]),
     ("generate_subscripts({0}, 1)", TEXTS, [INT]),
     ("string_to_table({0}, 'b')", TEXT, [TEXT]),
+    ("regexp_split_to_table({0}, '[b ]*')", TEXT, [TEXT]),
+    ("regexp_matches({0}, '(a)|(b)', 'gi')", TEXT, [TEXTS]),
     ("generate_series({0} % 4, 2)", INT, [INT]),
     ("generate_series({0} % 3, -1.0, -0.75)", INT, [EXACT]),
     ("generate_series({0}, {0} + INTERVAL '70 days', '1 month')", TIMESTAMP, [TIMESTAMP]),
@@ -59,17 +61,19 @@ for _array, _item in [(INTS, INT), (TEXTS, TEXT)]:
     )
 simple(INT, ("array_{1}({0}, 1)", INTS, ["length", "lower", "upper"]), ("array_ndims({0})", TEXTS), size=10**6)
 
-simple(INT, ("{1}({0})", INET, ["family", "masklen"]), ("lcm({0}, {1})", FEW, FEW), size=128)
+simple(INT, ("{1}({0})", INET, ["family", "masklen"]), ("lcm({0}, {1})", FEW, FEW), ("num_nonnulls({0})", JSONB), size=128)
 simple(INT, ("min_scale({0})", EXACT), ("scale(trim_scale({0}))", EXACT), size=20_000)
 simple(INET, ("{0}::cidr::inet", INET))
 simple(BYTES, ("{1}({0})", BYTES, ["sha224", "sha384", "sha512"]))
 simple(BOOL, ("regexp_like({0}, {1})", TEXT, REGEX))
+simple(TEXTS, ("regexp_{2}({0}, {1})", TEXT, REGEX, ["match", "split_to_array"]))
 simple(
     TEXT,
     ("{1}({0}::text)", TEXT, ["quote_ident", "quote_literal", "quote_nullable"]),
     ("regexp_substr({0}, {1})", TEXT, REGEX),
     ("convert_from(convert_to({0}, 'UTF8'), 'UTF8')", TEXT),
     ("text({0})", INET),
+    *(("to_char({0}, {1})", type, ["'FM9,990.99'", "'999.00'", "'0000'"]) for type in (INT, EXACT)),
 )
 
 # The last bit of a float's function depends on the library that computes it, so each is compared to four places.

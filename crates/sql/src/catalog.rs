@@ -16,6 +16,7 @@ mod drop;
 mod entries;
 mod expiry;
 mod explain;
+mod foreign_key;
 mod lifetime;
 mod name;
 mod object;
@@ -45,6 +46,7 @@ pub use connectors::{Connector, OptionValue, Role, System, Unreadable, is_sensit
 pub use deferred::{Applied, Change, Created, Deferred, Staging};
 use definition::Definition;
 pub use definition::{ColumnId, Edition, Form, Input};
+pub use foreign_key::Reference;
 pub use name::{PUBLIC, QualifiedName, SearchPath, WrittenName};
 pub use object::{Body, Object};
 pub(crate) use options::{invalid_option, is_storage_parameter};

@@ -274,6 +274,14 @@ impl Relation {
             Conversion::Exact { rounding, .. } => exact::exactly(array, to, rounding),
         };
         let attempt = |array: &ArrayRef| match (precision, conversion) {
+            // PostgreSQL's dumps and files pad a `CHAR(n)`.
+            (_, Conversion::AsInsert { .. } | Conversion::Exact { .. })
+                if SqlType::of_field(field) == SqlType::Char =>
+            {
+                let padded = typed(array)?;
+                let trimmed = padded.as_string::<i32>().iter().map(|text| Some(text?.trim_end_matches(' ')));
+                Ok(Arc::new(arrow::array::StringArray::from_iter(trimmed)) as ArrayRef)
+            }
             (None, _) => typed(array),
             (Some(precision), Conversion::AsInsert { .. } | Conversion::Exact { rounding: Rounding::Allowed, .. }) => {
                 precision.round(&typed(array)?, to)

@@ -9,11 +9,14 @@ mod choice;
 mod for_tools;
 #[cfg(test)]
 mod frozen;
+mod hstore;
 mod internal;
 mod json;
 mod json_change;
 mod network;
 mod number;
+mod number_template;
+mod parts;
 mod rehearsal;
 mod series;
 mod text;

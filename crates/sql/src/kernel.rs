@@ -52,7 +52,7 @@ pub use math::Math;
 pub use network::Network;
 pub use numeric::OnNumerics;
 pub use packed::PACKED;
-pub use pattern::{Syntax, check_regex};
+pub use pattern::{Searcher, Syntax, check_regex};
 pub use precision::Precision;
 pub use room::{Room, VIEW_BYTES, longest_text_bytes, text_bytes, value_bytes};
 pub use spread::{FLOAT_PIECES, Spread};

@@ -28,7 +28,9 @@ pub use ddl::{Action, Alter, ColumnAction, Command, IfExists};
 pub use declare::Declare;
 pub use producer::DropProducer;
 use repr::Time;
-pub(crate) use spelling::{names_column, span_of, spliced, with_column_renamed, with_object_names, with_option};
+pub(crate) use spelling::{
+    names_column, span_of, spliced, with_column_renamed, with_object_names, with_object_names_by, with_option,
+};
 pub use spelling::{printable, quote_identifier, quote_literal, spelled, with_name};
 pub use subscribe::Subscribe;
 pub use user::{Objects, Password, UserAction, UserChange};
@@ -324,6 +326,7 @@ pub(crate) fn parse_type(text: &str) -> Result<ast::DataType> {
 }
 
 fn parse_standard(tokens: Vec<TokenWithSpan>) -> Result<ast::Statement> {
+    clauses::refuse_frame_exclusion(&tokens)?;
     let tokens = respell::for_standard_parser(tokens)?;
     let dialect = dialect::Bounded::for_tokens(tokens.len());
     let mut parser = Parser::new(&dialect).with_recursion_limit(depth::MAX_NESTING).with_tokens_with_locations(tokens);

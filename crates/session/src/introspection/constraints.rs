@@ -2,10 +2,8 @@
 
 use std::ops::ControlFlow;
 
-use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
-use datafusion::sql::sqlparser::parser::{IsOptional, Parser};
 use sql::visit::visit_expressions;
-use sql::{Body, Catalog, ConstraintKind, Relation, SearchPath, WrittenName, ast, spelled};
+use sql::{Body, Catalog, ConstraintKind, Reference, Relation, ast, spelled};
 
 use super::Context;
 use super::tables::{oid, oid_of};
@@ -31,7 +29,6 @@ pub struct Listed<'a> {
 
 /// What a foreign key refers to.
 pub struct Target {
-    /// It is 0 if there is no such table, which nothing prevents.
     pub table: i32,
     pub columns: Vec<usize>,
     pub on_update: &'static str,
@@ -48,8 +45,9 @@ pub fn of_tables(catalog: &Catalog) -> impl Iterator<Item = (i32, &Relation, &sq
 
 pub fn all(context: &Context) -> Vec<Listed<'_>> {
     let catalog = &context.catalog;
-    let mut all =
-        Vec::from_iter(of_tables(catalog).map(|(oid, table, it)| Listed { oid, ..listed(context, table, it) }));
+    let mut all = Vec::from_iter(
+        of_tables(catalog).filter_map(|(oid, table, it)| Some(Listed { oid, ..listed(context, table, it)? })),
+    );
     for object in catalog.objects() {
         let Body::Domain(domain) = &object.body else { continue };
         all.extend(domain.checks.iter().map(|(name, condition)| Listed {
@@ -58,17 +56,22 @@ pub fn all(context: &Context) -> Vec<Listed<'_>> {
             kind: "c",
             domain: oid_of(object.id),
             is_enforced: true,
-            definition: format!("CHECK ({condition})"),
+            definition: format!(
+                "CHECK ({})",
+                catalog.unbound_expression(&object.name.schema, condition, context.spelling())
+            ),
             ..Listed::default()
         }));
     }
-    for (number, constraint) in (FIRST_OID..).zip(&mut all).filter(|(_, it)| it.domain != 0) {
+    let numbers = (FIRST_OID..).skip(of_tables(catalog).count());
+    for (number, constraint) in numbers.zip(all.iter_mut().filter(|it| it.domain != 0)) {
         constraint.oid = number;
     }
     all
 }
 
-fn listed<'a>(context: &Context, table: &'a Relation, constraint: &'a sql::Constraint) -> Listed<'a> {
+/// `None` for a foreign key whose target is gone, as PostgreSQL would have dropped it.
+fn listed<'a>(context: &Context, table: &'a Relation, constraint: &'a sql::Constraint) -> Option<Listed<'a>> {
     let mut listed = Listed {
         name: &constraint.name,
         schema: &table.qualified.schema,
@@ -86,16 +89,15 @@ fn listed<'a>(context: &Context, table: &'a Relation, constraint: &'a sql::Const
             listed.definition = context.catalog.expression_of(table, &listed.definition, context.spelling());
             ("c", *is_valid)
         }
-        ConstraintKind::ForeignKey(written) => {
-            if let Some((target, printed)) = target(context, table, written) {
-                let kind = ConstraintKind::ForeignKey(printed);
-                (listed.target, listed.definition) =
-                    (Some(target), sql::Constraint { kind, ..constraint.clone() }.sql());
-            }
+        ConstraintKind::ForeignKey(_) => {
+            let (target, printed) = target(context, table, Reference::of(constraint)?)?;
+            listed.target = Some(target);
+            listed.definition =
+                sql::Constraint { kind: ConstraintKind::ForeignKey(printed), ..constraint.clone() }.sql();
             ("f", false)
         }
     };
-    listed
+    Some(listed)
 }
 
 fn numbers(table: &Relation, columns: &[String]) -> Vec<usize> {
@@ -118,22 +120,16 @@ fn names_in(condition: &str) -> Vec<String> {
 }
 
 /// Also gives what follows `REFERENCES` as PostgreSQL prints it, which tools take apart.
-fn target(context: &Context, from: &Relation, written: &str) -> Option<(Target, String)> {
-    let catalog = &context.catalog;
-    let mut parser = Parser::new(&PostgreSqlDialect {}).try_with_sql(written).ok()?;
-    let name = WrittenName::of(&parser.parse_object_name(false).ok()?).ok()?;
-    let columns = parser.parse_parenthesized_column_list(IsOptional::Optional, false).ok()?;
-    let mut columns = Vec::from_iter(columns.iter().map(sql::identifier));
-    let beside = WrittenName { schema: name.schema.clone().or(Some(from.qualified.schema.clone())), ..name.clone() };
-    let table = [&beside, &name].into_iter().find_map(|name| catalog.relation_on(name, &SearchPath::DEFAULT).ok());
-    let keys = table.iter().flat_map(|table| table.constraints()).filter(|it| it.kind == ConstraintKind::PrimaryKey);
-    if columns.is_empty() {
-        columns.extend(keys.flat_map(|key| key.columns.clone()));
-    }
-    let shown = table.map_or_else(|| spelled(&name.name), |table| context.spelling().of(&table.qualified));
-    let listed = Vec::from_iter(columns.iter().map(|name| spelled(name))).join(", ");
-    let mut printed = if listed.is_empty() { shown } else { format!("{shown}({listed})") };
-    let words = Vec::from_iter(written.split_whitespace()).join(" ").to_uppercase();
+fn target(context: &Context, from: &Relation, reference: Reference) -> Option<(Target, String)> {
+    let table = context.catalog.referenced(&from.qualified, &reference)?;
+    let names = match &reference.columns[..] {
+        [] => &table.constraints().iter().find(|it| it.kind == ConstraintKind::PrimaryKey)?.columns,
+        names => names,
+    };
+    let columns = Some(numbers(table, names)).filter(|columns| columns.len() == names.len())?;
+    let listed = Vec::from_iter(names.iter().map(|name| spelled(name))).join(", ");
+    let mut printed = format!("{}({listed})", context.spelling().of(&table.qualified));
+    let words = format!(" {}", Vec::from_iter(reference.clauses.split_whitespace()).join(" ").to_uppercase());
     let [on_update, on_delete] = ["UPDATE", "DELETE"].map(|event| {
         let actions = [("CASCADE", "c"), ("RESTRICT", "r"), ("SET NULL", "n"), ("SET DEFAULT", "d")];
         let mut clauses = actions.into_iter().map(|(action, code)| (format!(" ON {event} {action}"), code));
@@ -141,6 +137,5 @@ fn target(context: &Context, from: &Relation, written: &str) -> Option<(Target, 
         printed.push_str(&clause);
         code
     });
-    let columns = table.map_or_else(Vec::new, |table| numbers(table, &columns));
-    Some((Target { table: table.map_or(0, |table| oid(table)), columns, on_update, on_delete }, printed))
+    Some((Target { table: oid(table), columns, on_update, on_delete }, printed))
 }

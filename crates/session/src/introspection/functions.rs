@@ -109,7 +109,9 @@ const FUNCTIONS: &[(&[&str], DataType, Body)] = &[
     (&["pg_get_viewdef"], Utf8, |context, arguments| {
         with_class(context, arguments, |class| view_definition(context, class))
     }),
-    (&["pg_get_indexdef"], Utf8, |context, arguments| with_class(context, arguments, |class| index(class, arguments))),
+    (&["pg_get_indexdef"], Utf8, |context, arguments| {
+        with_class(context, arguments, |class| index(context, class, arguments))
+    }),
     (&["pg_get_constraintdef"], Utf8, |context, arguments| {
         context.constraint_definitions().get(&text(arguments, 0)?.parse::<i32>().ok()?).cloned()
     }),
@@ -301,7 +303,7 @@ fn key_names(class: &Class) -> Vec<String> {
 }
 
 /// The whole definition, or one column's if the second argument numbers one.
-fn index(class: &Class, arguments: &[Option<String>]) -> Option<String> {
+fn index(context: &Context, class: &Class, arguments: &[Option<String>]) -> Option<String> {
     let (unique, on) = (if class.constraint.is_some() { "UNIQUE " } else { "" }, &class.on?.qualified);
     let on = if text(arguments, 2) == Some("true") {
         on.sql()
@@ -311,7 +313,12 @@ fn index(class: &Class, arguments: &[Option<String>]) -> Option<String> {
     if let sql::Form::Index(index) = &class.relation.form
         && text(arguments, 1).is_none_or(|column| column == "0")
     {
-        return Some(index.statement(&class.name, &on));
+        let statement = index.statement(&class.name, &on);
+        return Some(context.catalog.unbound_expression(
+            &class.relation.qualified.schema,
+            &statement,
+            context.spelling(),
+        ));
     }
     match text(arguments, 1).and_then(|number| number.parse::<usize>().ok()?.checked_sub(1)) {
         Some(column) => Some(key_names(class).get(column).cloned().unwrap_or_default()),

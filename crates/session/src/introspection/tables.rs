@@ -157,7 +157,7 @@ pub fn named(context: &Context, name: &str) -> Result<Option<Arc<dyn TableProvid
         "schemas" => schema_list(catalog),
         "system_relations" => system_relations(),
         "columns" => columns(&classes(catalog), context),
-        "types" => types(catalog),
+        "types" => types(context),
         "labels" => labels(catalog),
         "constraints" => constraint_list(context),
         "sequences" => sequence_list(catalog),
@@ -286,7 +286,9 @@ fn columns(classes: &[Class], context: &Context) -> Vec<Column> {
         }),
         column::<Int32Array, _, _>("default_oid", &rows, |row| default(row).map(|(oid, _)| *oid)),
         column::<StringArray, _, _>("default_value", &rows, |row| {
-            Some(catalog.expression_of(owners.get(&row.0)?, default(row)?.1, context.spelling()))
+            // A quoted constant is shown with its type, which the table itself may not name.
+            let sql = catalog.expression_of(owners.get(&row.0)?, default(row)?.1, context.spelling());
+            Some(catalog.unbound_expression(sql::PUBLIC, &sql, context.spelling()))
         }),
         column::<Int32Array, _, _>("domain_oid", &rows, domain),
         column::<StringArray, _, _>("alignment", &rows, |row| layout(row)[0]),
@@ -333,7 +335,8 @@ pub fn created_types(catalog: &Catalog) -> impl Iterator<Item = &Object> {
     catalog.objects().map(Arc::as_ref).filter(|object| matches!(object.body, Body::Enum(_) | Body::Domain(_)))
 }
 
-fn types(catalog: &Catalog) -> Vec<Column> {
+fn types(context: &Context) -> Vec<Column> {
+    let catalog = &*context.catalog;
     let schema_oid = schema_numbers(catalog);
     let rows = Vec::from_iter(created_types(catalog).map(|object| match &object.body {
         Body::Domain(domain) => (object, Some(domain), catalog.base_of(domain).ok()),
@@ -349,7 +352,9 @@ fn types(catalog: &Catalog) -> Vec<Column> {
             row.2.as_ref().map_or(-1, |(data_type, own)| own.unwrap_or_else(|| modifier(data_type)))
         }),
         column::<BooleanArray, _, _>("not_null", &rows, |row| row.1.is_some_and(|domain| domain.not_null)),
-        column::<StringArray, _, _>("default_value", &rows, |row| row.1.and_then(|domain| domain.default.clone())),
+        column::<StringArray, _, _>("default_value", &rows, |row| {
+            Some(catalog.unbound_expression(&row.0.name.schema, row.1?.default.as_ref()?, context.spelling()))
+        }),
     ]
 }
 

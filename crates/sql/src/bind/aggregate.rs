@@ -98,6 +98,7 @@ impl Binder<'_> {
         let CallClauses { ref name, args, distinct, order_by, within_group: _, filter, over: _ } = *clauses;
         let earlier = self.scope().subqueries.len();
         let is_row = matches!(args, [only] if self.is_whole_row(only));
+        let becomes_json = std::mem::take(&mut self.whole_rows.are_collected) && is_row;
         let mut ordered_set = None;
         let mut args = match args {
             _ if ORDERED_SET.contains(&name.as_str()) => {
@@ -106,7 +107,7 @@ impl Binder<'_> {
                 vec![value]
             }
             [] => return Err(no_function(name, &[])),
-            args if name.contains("json") => {
+            args if becomes_json || name.contains("json") => {
                 let decided = |arg| self.value_or_row(arg).and_then(|value| self.decide(value, &SqlType::Text));
                 args.iter().map(decided).collect::<Result<_>>()?
             }

@@ -65,11 +65,15 @@ impl Binder<'_> {
             let refusal = Error::unsupported("beside a CHAR(n), a parameter that ends in a blank");
             return Err(refusal.with_hint("Trim the text, or cast the parameter. A CHAR(n) is not padded."));
         }
-        let trimmed = match value.as_text() {
-            Some(text) => build::literal(text.trim_end_matches(' ')),
-            None => self.call("rtrim", vec![value])?,
-        };
+        let trimmed = self.without_last_blanks(value)?;
         Ok(self.marked(trimmed, Some(to)))
+    }
+
+    pub(super) fn without_last_blanks(&mut self, value: Scalar) -> Result<Scalar> {
+        match value.as_text() {
+            Some(text) => Ok(build::literal(text.trim_end_matches(' '))),
+            None => self.call("rtrim", vec![value]),
+        }
     }
 
     /// Converts those of `items` that are texts to the type that they have in common with `first`.

@@ -120,6 +120,10 @@ impl Binder<'_> {
         if let Sql::PGCustomBinaryOperator(name) = op {
             return self.binary(left, &named_operator(name).ok_or_else(|| Error::unsupported(op))?, right);
         }
+        if *op == Sql::Arrow && left.data_type() == SqlType::Opaque("hstore".into()) {
+            let key = self.implicit(right, &SqlType::Text)?;
+            return Ok(build::internal(crate::functions::Internal::HstoreValue, vec![left, key], SqlType::Text));
+        }
         let uses_table = |side: &Scalar| {
             matches!(side.data_type(), SqlType::Jsonb | SqlType::Array(_) | SqlType::Inet | SqlType::Cidr)
         };
@@ -346,7 +350,7 @@ impl Binder<'_> {
 fn named_operator(name: &[String]) -> Option<ast::BinaryOperator> {
     let (symbol, schema) = name.split_last()?;
     let is_symbol = symbol.chars().all(|each| "+-*/<>=~!@#%^&|?".contains(each));
-    let is_known = is_symbol && (schema.is_empty() || schema == ["pg_catalog"]);
+    let is_known = is_symbol && (schema.is_empty() || schema == ["pg_catalog"] || schema == [crate::PUBLIC]);
     match crate::parse_expression(&format!("a {symbol} b")).ok().filter(|_| is_known)? {
         ast::Expr::BinaryOp { op, .. } => Some(op),
         _ => None,

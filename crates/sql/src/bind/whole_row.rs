@@ -21,6 +21,8 @@ pub struct WholeRows {
     padded: BTreeMap<Column, Arc<Columns>>,
     /// The only columns of functions in `FROM`, each of which is its function's whole row.
     scalars: Columns,
+    /// Set just before an `array_agg` whose array is made into JSON, and which may therefore collect rows.
+    pub are_collected: bool,
 }
 
 impl WholeRows {
@@ -85,7 +87,11 @@ impl Binder<'_> {
         let Some((level, names)) = self.table_meant_by(arg) else {
             let expr = arguments(std::slice::from_ref(arg))?[0];
             if !is_constructed(expr) {
-                return self.expr(expr);
+                self.whole_rows.are_collected =
+                    matches!(expr, ast::Expr::Function(call) if super::last_name(&call.name) == "array_agg");
+                let value = self.expr(expr);
+                self.whole_rows.are_collected = false;
+                return value;
             }
             let fields = self.row(expr)?.into_iter().zip(1..).map(|(field, number)| (format!("f{number}"), field));
             return self.row_as_json(fields.collect());

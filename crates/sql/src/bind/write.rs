@@ -483,7 +483,9 @@ impl Binder<'_> {
             let message = format!("column \"{name}\" is of type {to} but expression is of type {from}");
             return Err(Error::new(SqlState::DATATYPE_MISMATCH, message).with_hint("Add a cast."));
         }
+        let loses_blanks = *to == SqlType::Char && self.text_type(&value) != Some(SqlType::Char);
         let value = self.convert(value, to);
+        let value = if loses_blanks { self.without_last_blanks(value)? } else { value };
         Ok(self.marked(value, Some(to.clone())))
     }
 }

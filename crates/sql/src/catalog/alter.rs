@@ -102,6 +102,7 @@ impl Catalog {
             catalog.redefine(Definition { name: moved(&index.name)?, ..index.reprinted() }, &SearchPath::DEFAULT)?;
         }
         catalog.save_inputs_of_readers(old.id);
+        catalog.follow_rename(self)?;
         Ok(catalog)
     }
 
@@ -130,7 +131,7 @@ impl Catalog {
         };
         actions.iter().try_for_each(|action| draft.apply(action))?;
         let Draft { mut catalog, mut table, needs_rewrite, orphans, mut notices, .. } = draft;
-        table.name_constraints(&old.qualified.name);
+        table.name_constraints(&old.qualified.name, |name| self.names_another_key(&old.qualified, name));
         let is_new = |constraint: &&Constraint| old.constraints().iter().all(|other| other.name != constraint.name);
         notices.extend(table.constraints.iter().filter(is_new).filter_map(Constraint::warning).map(Notice::Warning));
         catalog.settle_generators(&mut table, &old.qualified, old.lineage, path)?;
@@ -147,6 +148,9 @@ impl Catalog {
                 catalog.redefine(index.reprinted(), path)?;
             }
             catalog.save_inputs_of_readers(old.id);
+        }
+        if actions.iter().any(|action| matches!(action, Action::RenameColumn { .. })) {
+            catalog.follow_rename(self)?;
         }
         catalog.prune_plan();
         let warnings = catalog.current(old.lineage).into_iter().flat_map(|new| &new.warnings);
@@ -279,7 +283,9 @@ impl Draft<'_> {
                 self.table.options.retain(|(name, _)| name != "key");
             }
             self.needs_rewrite |= constraint.warning().is_none();
-            self.table.constraints.push(constraint.clone());
+            let mut constraint = constraint.clone();
+            self.catalog.qualify_target(&self.old.qualified, &mut constraint, self.path);
+            self.table.constraints.push(constraint);
         }
         Ok(())
     }

@@ -50,11 +50,22 @@ impl Catalog {
             (_, None) => return Err(Error::internal("a relation has no name")),
         };
         if let Form::Table(table) = &mut form {
-            Arc::make_mut(table).name_constraints(&qualified.name);
+            let table = Arc::make_mut(table);
+            table.name_constraints(&qualified.name, |name| self.names_another_key(&qualified, name));
+            for constraint in &mut table.constraints {
+                is_as_written &= !self.qualify_target(&qualified, constraint, path);
+            }
         }
         let sql = self.text_with_zone(&mut form, statement);
         let sql = if is_as_written { sql } else { String::new() };
         Ok(Definition::new(self.id_for(&form), qualified, sql, form, statement.edition))
+    }
+
+    /// Whether a key of another table beside `table` is called `name`. In PostgreSQL, their indexes can't share a name.
+    pub(super) fn names_another_key(&self, table: &QualifiedName, name: &str) -> bool {
+        let others = self.relations().filter(|it| it.qualified.schema == table.schema && it.qualified != *table);
+        let mut constraints = others.flat_map(|other| other.constraints());
+        constraints.any(|it| it.name == name && matches!(it.kind, ConstraintKind::PrimaryKey | ConstraintKind::Unique))
     }
 
     /// An index is in the schema of what it is `on`.
@@ -113,7 +124,7 @@ impl Catalog {
 
     fn define_table(&mut self, table: &mut Relation, form: &Table, path: &SearchPath) -> Result<()> {
         let mut form = form.clone();
-        form.name_constraints(&table.qualified.name);
+        form.name_constraints(&table.qualified.name, |_| false);
         check_constraints(&form)?;
         let (options, primary) = (Options::of(&form.options)?, form.primary_key().map(|key| key.columns.clone()));
         table.zone = options.zone.clone().unwrap_or_default();

@@ -10,12 +10,15 @@ use repr::RelationId;
 
 use super::options::Options;
 use super::{
-    Catalog, ConstraintKind, Definition, Form, Generator, Input, Kind, QualifiedName, Relation, SearchPath, Table,
-    WrittenName,
+    Catalog, ConstraintKind, Definition, Edition, Form, Generator, Input, Kind, QualifiedName, Relation, SearchPath,
+    Table, WrittenName,
 };
 use crate::bind::{Binder, Mention};
 use crate::budget::Planning;
-use crate::statement::{parse_view, printable, span_of, spelled, spliced, with_name, with_object_names};
+use crate::statement::{
+    parse_type, parse_view, printable, span_of, spelled, spliced, with_name, with_object_names, with_object_names_by,
+};
+use crate::types::Declared;
 use crate::visit::visit;
 use crate::{Result, ast};
 
@@ -71,6 +74,18 @@ impl Catalog {
     /// An expression that is a part of `relation`, with the names that its types and sequences have now.
     pub fn expression_of(&self, relation: &Relation, sql: &str, spelling: Spelling) -> String {
         with_object_names(sql, &self.moved_objects(&relation.inputs, spelling))
+    }
+
+    /// An expression whose names are not all bound, such as that of an index or a domain in `schema`. A type or a sequence
+    /// that it names without a schema is taken to be in `public`, or else in that one.
+    pub fn unbound_expression(&self, schema: &str, sql: &str, spelling: Spelling) -> String {
+        let path = SearchPath::DEFAULT.after(schema).after(super::PUBLIC);
+        with_object_names_by(sql, |written| {
+            let is_built_in = parse_type(&written.sql()).is_ok_and(|it| Declared::of(&it, Edition::CURRENT).is_ok());
+            let name =
+                path.candidates(written).find(|name| !is_built_in && self.objects().any(|it| it.name == *name))?;
+            (!spelling.allows(written, &name)).then(|| spelling.of(&name))
+        })
     }
 
     /// The objects among `inputs` that would now be written otherwise, with how they would.

@@ -100,8 +100,8 @@ impl Table {
         Some(self.option("key")?.split(',').map(super::options::column_name).collect())
     }
 
-    /// Gives each constraint that has no name the one that PostgreSQL would.
-    pub(super) fn name_constraints(&mut self, table: &str) {
+    /// Gives each constraint that has no name the one that PostgreSQL would. `is_held` says which others have.
+    pub(super) fn name_constraints(&mut self, table: &str, is_held: impl Fn(&str) -> bool) {
         let mut taken = std::collections::BTreeSet::from_iter(self.constraints.iter().map(|it| it.name.clone()));
         for constraint in self.constraints.iter_mut().filter(|constraint| constraint.name.is_empty()) {
             let (columns, suffix) = match constraint.kind {
@@ -112,7 +112,7 @@ impl Table {
                 ConstraintKind::Exclude(_) => (&[][..], "excl"),
             };
             let stem = format!("{table}_{}{suffix}", String::from_iter(columns.iter().map(|name| format!("{name}_"))));
-            constraint.name = free_name(&stem, |name| taken.contains(name));
+            constraint.name = free_name(&stem, |name| taken.contains(name) || is_held(name));
             taken.insert(constraint.name.clone());
         }
     }

@@ -1,5 +1,6 @@
 //! A call of one of the table's functions, and what runs its body over columns.
 
+use std::cell::{RefCell, RefMut};
 use std::collections::HashMap;
 use std::fmt;
 use std::hash::{Hash, Hasher};
@@ -13,7 +14,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 use super::{Body, Builtin, Nulls, Type, callable, internal};
 use crate::kernel::array::{self, Item};
-use crate::kernel::{Room, convert, json, printed};
+use crate::kernel::{Room, Searcher, convert, json, printed};
 use crate::{Error, Result, Zone};
 
 /// All that a call's results depend on, but for its arguments' values and its result's type.
@@ -35,6 +36,7 @@ pub struct Arguments<'a> {
     pub zone: Zone,
     columns: Vec<ArrayRef>,
     rows: usize,
+    searcher: RefCell<Searcher>,
 }
 
 /// One row's arguments. What is asked for as a plain value must not be NULL.
@@ -48,7 +50,8 @@ impl Invocation {
     /// A function that returns rows gives a list for each row that it is called for.
     pub fn apply(&self, columns: &[ArrayRef], rows: usize, result: &SqlType, mut room: Room) -> Result<ArrayRef> {
         let zone = self.zone.as_deref().map(Zone::parse).transpose()?.unwrap_or_default();
-        let mut arguments = Arguments { call: self, result, zone, columns: columns.to_vec(), rows };
+        let searcher = Searcher::new(room).into();
+        let mut arguments = Arguments { call: self, result, zone, columns: columns.to_vec(), rows, searcher };
         if let Body::Columns(body) = self.function.body {
             return body(&arguments);
         }
@@ -192,6 +195,10 @@ impl<'a> Row<'a> {
 
     pub fn zone(self) -> &'a Zone {
         &self.arguments.zone
+    }
+
+    pub fn searcher(self) -> RefMut<'a, Searcher> {
+        self.arguments.searcher.borrow_mut()
     }
 
     pub fn boolean_or(self, argument: usize, default: bool) -> bool {

@@ -71,6 +71,8 @@ internal! {
     SortDistinct: function("sort distinct", &[Array, BOOLEAN, BOOLEAN], Array, Text(sort_distinct)).reads_labels().strict(),
     /// An array as JSON, with a blank after each of its commas.
     SpacedJson: function("spaced json", &[AsJson], JSON, Text(spaced_json)).strict(),
+    /// `hstore -> key`.
+    HstoreValue: function("hstore value", &[TEXT, TEXT], TEXT, Text(super::hstore::value)),
 }
 
 impl Internal {

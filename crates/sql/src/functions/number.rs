@@ -2,9 +2,11 @@
 
 use repr::SqlType;
 
-use super::Body::{self, Bound, Library};
+use super::Body::{self, Bound, Library, Text};
+use super::number_template::to_char;
 use super::{BIGINT, Builtin, FLOAT, INTEGER, NUMERIC, TEXT, Type, function};
 
+const REAL: Type = Type::Is(&SqlType::Float32);
 const UUID: Type = Type::Is(&SqlType::Uuid);
 const EXACT: Body = Bound(|binder, name, args| binder.numeric_function(name, args));
 const BUILT: Body = Bound(|binder, name, args| binder.number_function(name, args));
@@ -70,6 +72,9 @@ pub(super) const FUNCTIONS: &[Builtin] = &[
     function("asinh", &[FLOAT], FLOAT, Library).means("The inverse hyperbolic sine."),
     function("acosh", &[FLOAT], FLOAT, Library).means("The inverse hyperbolic cosine."),
     function("atanh", &[FLOAT], FLOAT, Library).means("The inverse hyperbolic tangent."),
+    function("to_char", &[NUMERIC, TEXT], TEXT, Text(to_char)).strict().means("Written by a template of `9` `0` `.` `,` `D` `G` and `FM`, such as `FM9,990.00`."),
+    function("to_char", &[REAL, TEXT], TEXT, Text(to_char)).strict().means("The same."),
+    function("to_char", &[FLOAT, TEXT], TEXT, Text(to_char)).strict().means("The same."),
     function("to_hex", &[INTEGER], TEXT, BUILT).means("In base 16, as an unsigned number."),
     function("to_hex", &[BIGINT], TEXT, Library).means("The same."),
     function("random", &[], FLOAT, BUILT).means("From 0 up to 1. Not in materialized views."),

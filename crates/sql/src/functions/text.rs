@@ -4,10 +4,10 @@ use std::borrow::Cow;
 
 use repr::SqlType;
 
-use super::Body::{self, Bound, Library, Text};
+use super::Body::{self, Bound, Library, Rows, Text};
 use super::Type::{self, Any};
 use super::array::require_modest_growth;
-use super::{BIGINT, BOOLEAN, Builtin, INTEGER, Row, TEXT, function};
+use super::{BIGINT, BOOLEAN, Builtin, INTEGER, Row, TEXT, TEXTS, function, parts};
 use crate::{Error, Result, SqlState, spelled};
 
 const BYTEA: Type = Type::Is(&SqlType::Bytea);
@@ -22,6 +22,10 @@ pub(super) const PATTERNS: &[Builtin] = &[
     function("regexp_substr", &[TEXT, TEXT], TEXT, MATCHING).means("The first match."),
     function("substring", &[TEXT, TEXT], TEXT, MATCHING).means("Its first group, or all of it if the pattern has none."),
     function("regexp_replace", &[TEXT, TEXT, TEXT, TEXT], TEXT, MATCHING).optional(1).means("With the third text for the first match, or with the flag `g` for each."),
+    function("regexp_match", &[TEXT, TEXT, TEXT], TEXTS, Text(parts::first_match)).optional(1).means("The groups of the first match, or all of it if the pattern has none."),
+    function("regexp_matches", &[TEXT, TEXT, TEXT], TEXTS, Rows(parts::matches)).optional(1).means("The same as a row, or with the flag `g` a row for each match."),
+    function("regexp_split_to_array", &[TEXT, TEXT, TEXT], TEXTS, Text(parts::split_to_array)).optional(1).strict().means("The parts between the matches."),
+    function("regexp_split_to_table", &[TEXT, TEXT, TEXT], TEXT, Rows(parts::split)).optional(1).means("The same as rows."),
 ];
 
 #[rustfmt::skip]

@@ -7,6 +7,7 @@ mod lines;
 mod preference;
 mod regex;
 
+use std::ops::Range;
 use std::rc::Rc;
 use std::sync::Arc;
 
@@ -56,6 +57,11 @@ impl Syntax {
         Regex::new(&(regex + "$"))
     }
 
+    fn compile_within(self, pattern: &str, room: Room) -> Result<Rc<Regex>> {
+        room.check()?;
+        if room.is_fixed() { cache::compile(self, pattern) } else { self.compile(pattern).map(Rc::new) }
+    }
+
     /// Arrow's answer, if it is sure to be quick.
     fn plain(self, pattern: &str, texts: &dyn Array) -> Option<Result<BooleanArray>> {
         let is_short = pattern.len() <= MAX_PLAIN_BYTES && pattern.matches('_').count() <= MAX_PLAIN_WILDCARDS;
@@ -83,15 +89,47 @@ impl<'a> Compiled<'a> {
     fn of(&mut self, pattern: &'a str) -> Result<&Regex> {
         let last = match self.last.take().filter(|(last, _)| std::ptr::eq(*last, pattern) || *last == pattern) {
             Some(last) => last,
-            None => {
-                self.room.check()?;
-                match self.room.is_fixed() {
-                    true => (pattern, cache::compile(self.syntax, pattern)?),
-                    false => (pattern, Rc::new(self.syntax.compile(pattern)?)),
-                }
-            }
+            None => (pattern, self.syntax.compile_within(pattern, self.room)?),
         };
         Ok(&self.last.insert(last).1)
+    }
+}
+
+/// Searches for a function that is called a row at a time.
+pub struct Searcher {
+    room: Room,
+    last: Option<(String, Rc<Regex>)>,
+}
+
+impl Searcher {
+    pub fn new(room: Room) -> Self {
+        Self { room, last: None }
+    }
+
+    /// Gives `visit` the first match, or `all`: the places of its groups `with_groups`, and otherwise or if it has none its own.
+    pub fn search(
+        &mut self,
+        pattern: &str,
+        text: &str,
+        all: bool,
+        with_groups: bool,
+        mut visit: impl FnMut(Vec<Option<Range<usize>>>),
+    ) -> Result<()> {
+        let last = match self.last.take().filter(|(last, _)| last == pattern) {
+            Some(last) => last,
+            None => (pattern.to_owned(), Syntax::REGEX.compile_within(pattern, self.room)?),
+        };
+        let regex = &self.last.insert(last).1;
+        let groups = if with_groups { regex.groups() } else { 0 };
+        let mut made_bytes = 0;
+        regex.search(text, all, groups > 0, self.room, |found| {
+            let places = Vec::from_iter((groups.min(1)..=groups).map(|group| Some(found.get_group(group)?.range())));
+            let bytes = places.iter().map(|place| size_of_val(place) + place.as_ref().map_or(0, Range::len)).sum();
+            self.room.grow(text.len(), made_bytes, bytes)?;
+            made_bytes += bytes;
+            visit(places);
+            Ok(())
+        })
     }
 }
 

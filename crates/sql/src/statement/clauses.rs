@@ -4,6 +4,7 @@
 //! the compiler shows a field that is not accounted for. A field that is `_` is either acted on by whoever runs the
 //! statement, or only says how it was spelled. Queries and writes are taken apart by the binder.
 
+use super::{TokenWithSpan, is_word};
 use crate::bind::{refuse, refuse_foreign};
 use crate::{Result, ast};
 
@@ -40,6 +41,17 @@ pub fn check(statement: &ast::Statement) -> Result<()> {
         // Any other has no clause but those that it is run by, does nothing, or is refused as a whole.
         _ => Ok(()),
     }
+}
+
+/// The parser does not know this clause, which ends a window.
+pub fn refuse_frame_exclusion(tokens: &[TokenWithSpan]) -> Result<()> {
+    let is_any = |token, words: &[&str]| words.iter().any(|word| is_word(token, word));
+    let has_one = tokens.array_windows().any(|[bound, exclude, rows]| {
+        is_word(exclude, "exclude")
+            && is_any(bound, &["preceding", "following", "row"])
+            && is_any(rows, &["current", "group", "ties", "no"])
+    });
+    refuse(&[(has_one, "a frame's EXCLUDE")])
 }
 
 fn create_view(view: &ast::CreateView) -> Result<()> {

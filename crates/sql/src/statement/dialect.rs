@@ -280,6 +280,22 @@ impl Dialect for Bounded {
         !is_on_conflict && POSTGRES.is_column_alias(keyword, parser)
     }
 
+    /// The parser itself reserves the words that start other systems' clauses, as in `FROM settings settings`.
+    fn is_table_alias(&self, keyword: &Keyword, parser: &mut Parser) -> bool {
+        use Keyword::*;
+        const UNRESERVED: &[Keyword] = &[
+            CLUSTER, CONNECT, DISTRIBUTE, FORMAT, MINUS, OPEN, OUTPUT, PARTITION, PIVOT, QUALIFY, SAMPLE, SETTINGS,
+            SORT, START, TOP, VIEW,
+        ];
+        const AFTER_ALIAS: &[Keyword] =
+            &[CROSS, FULL, GROUP, INNER, JOIN, LEFT, LIMIT, ON, ORDER, RIGHT, UNION, USING, WHERE];
+        let is_last = match &parser.peek_token_ref().token {
+            Token::Word(next) => AFTER_ALIAS.contains(&next.keyword),
+            next => matches!(next, Token::Comma | Token::RParen | Token::EOF),
+        };
+        is_last && UNRESERVED.contains(keyword) || POSTGRES.is_table_alias(keyword, parser)
+    }
+
     fn get_next_precedence(&self, parser: &Parser) -> Option<Result<u8, ParserError>> {
         match parser.peek_token_ref().token {
             _ if is_at_isnull(parser) => Some(Ok(self.prec_value(Precedence::Is))),

@@ -128,25 +128,31 @@ pub fn spliced(text: &str, mut edits: Vec<(Span, String)>) -> String {
 
 /// `text` with other names, in SQL, for some of the types in its casts and the sequences in its calls.
 pub fn with_object_names(text: &str, names: &[(&WrittenName, String)]) -> String {
-    let tokens = if names.is_empty() { Vec::new() } else { super::tokens::tokenize(text).unwrap_or_default() };
-    let new_name = |written: &str| {
-        let written = super::Cursor::over(written, |cursor| cursor.name()).ok()?;
-        names.iter().find(|(old, _)| **old == written).map(|(_, new)| new)
-    };
+    if names.is_empty() {
+        return text.to_owned();
+    }
+    with_object_names_by(text, |written| names.iter().find(|(old, _)| *old == written).map(|(_, new)| new.clone()))
+}
+
+/// The same, with the names that `rename` gives.
+pub fn with_object_names_by(text: &str, rename: impl Fn(&WrittenName) -> Option<String>) -> String {
+    let tokens = super::tokens::tokenize(text).unwrap_or_default();
+    let new_name = |written: &str| rename(&super::Cursor::over(written, |cursor| cursor.name()).ok()?);
     let mut edits = Vec::new();
     for start in 0..tokens.len() {
         let (before, rest) = (&tokens[start], &tokens[start + 1..]);
         let length = if rest.get(1).is_some_and(|next| next.token == Token::Period) { 3 } else { 1 };
         let is_call = is_word(before, "nextval");
         let is_cast = before.token == Token::DoubleColon
-            || is_word(before, "as") && rest.get(length).is_some_and(|next| next.token == Token::RParen);
+            || is_word(before, "as")
+                && rest.get(length).is_some_and(|next| matches!(next.token, Token::RParen | Token::LBracket));
         match rest {
             [_, literal, ..] if is_call && let Token::SingleQuotedString(written) = &literal.token => {
-                edits.extend(new_name(written).map(|new| (literal.span, quote_literal(new))));
+                edits.extend(new_name(written).map(|new| (literal.span, quote_literal(&new))));
             }
             _ if is_cast && let Some(name) = rest.get(..length) => {
                 let written = String::from_iter(name.iter().map(|part| part.token.to_string()));
-                edits.extend(new_name(&written).map(|new| (name[0].span.union(&name[length - 1].span), new.clone())));
+                edits.extend(new_name(&written).map(|new| (name[0].span.union(&name[length - 1].span), new)));
             }
             _ => {}
         }

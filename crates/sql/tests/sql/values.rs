@@ -170,10 +170,11 @@ fn a_table_takes_no_nul_no_padded_char_and_no_nanoseconds() {
     assert_eq!(refusal("t", Arc::new(texts.slice(0, 1))), None);
     assert_eq!(refusal("t", Arc::new(texts)).unwrap(), "22021");
     assert_eq!(refusal("i", Arc::new(DurationNanosecondArray::from(vec![1_000_100]))).unwrap(), "22008");
+    assert_eq!(refusal("c", Arc::new(StringArray::from(vec!["a "]))).unwrap(), "22000");
     let with_nul = engine.run_with("INSERT INTO t VALUES ($1)", &["a\0".into()]);
     assert_eq!(with_nul.unwrap_err().sqlstate.as_str(), "22021");
-    assert!(engine.refusal("INSERT INTO c VALUES ('a ')").starts_with("22000"));
-    assert_eq!(engine.rows("INSERT INTO c VALUES (' a'), ('b '::char(3)); SELECT s || '.' FROM c"), " a.; b.");
+    let padded = "INSERT INTO c VALUES (' a'), ('b '::char(3)), ('c    '); SELECT s || '.' FROM c";
+    assert_eq!(engine.rows(padded), " a.; b.; c.");
 }
 
 #[test]
