@@ -65,7 +65,10 @@ def main() -> None:
     if options.kill:
         threading.Timer(0.5, os.kill, [pids[-1], signal.SIGKILL]).start()
     timed(db, "ALTER TABLE parcels ADD COLUMN IF NOT EXISTS fragile BOOLEAN NOT NULL DEFAULT false")
-    raise SystemExit(bench.wait())
+    counts = db.execute("SELECT parcels, (SELECT count(*) FROM parcels WHERE status <> 4) FROM depots_total")
+    [(kept, counted)] = counts.fetchall()
+    print(f"The dependent view has {kept:,} parcels, and the table {counted:,}", flush=True)
+    raise SystemExit(bench.wait() or kept != counted)
 
 
 if __name__ == "__main__":

@@ -1,5 +1,6 @@
-"""What `UUID` keys cost beside `BIGINT` keys: upserts of a key and three small numbers, under a view of their sums."""
+"""What `UUID` keys cost beside `BIGINT` keys: upserts of a key and some small numbers, under a view of their sums."""
 
+import string
 from collections.abc import Callable
 
 import numpy as np
@@ -20,7 +21,10 @@ def main() -> None:
     options = parser(__doc__)
     options.add_argument("--keys", type=int, default=2_000_000)
     options.add_argument("--rounds", type=int, default=3, help="each writes every key, in a random order")
+    options.add_argument("--numbers", type=int, default=3, help="columns beside the key, from 3 to 26")
     flags = options.parse_args()
+    columns = string.ascii_lowercase[: flags.numbers]
+    declared = ", ".join(f"{column} INT NOT NULL" for column in columns)
     print_heading(*(f"{name}, CPU µs an upsert" for name in KEYS))
     for _ in range(3):
         costs = []
@@ -28,12 +32,12 @@ def main() -> None:
             chance = np.random.default_rng(0)
             keys = make(chance, flags.keys)
             with started(flags) as rig:
-                rig.sql(f"CREATE TABLE t (k {name.split()[1]} PRIMARY KEY, a INT NOT NULL, b INT NOT NULL, c INT NOT NULL)")
+                rig.sql(f"CREATE TABLE t (id {name.split()[1]} PRIMARY KEY, {declared})")
                 rig.sql(f"CREATE MATERIALIZED VIEW sums AS {SUMS}")
                 cpu_seconds = 0.0
                 for _ in range(flags.rounds):
-                    numbers = {column: chance.integers(0, 1000, flags.keys, dtype=np.int32) for column in "abc"}
-                    rows = pa.table({"k": keys.take(chance.permutation(flags.keys)), **numbers})
+                    numbers = {column: chance.integers(0, 1000, flags.keys, dtype=np.int32) for column in columns}
+                    rows = pa.table({"id": keys.take(chance.permutation(flags.keys)), **numbers})
                     cpu_seconds += rig.timed([("t", rows)], ["sums"])[2]
                 rig.duck.register("t", rows)
                 rig.check("sums", rig.answer(SUMS))

@@ -63,7 +63,7 @@ def cluster(shared_clusters, tmp_path_factory):
         for (table,) in cluster[0].sql("SELECT tablename FROM pg_tables"):
             cluster[0].sql(f'DROP TABLE "{table}" CASCADE')
         for (sequence,) in cluster[0].sql("SELECT name FROM pg_definitions WHERE kind = 'sequence'"):
-            cluster[0].sql(f'DROP SEQUENCE "{sequence}"')
+            cluster[0].sql(f'DROP SEQUENCE "{sequence}" CASCADE')
         for kind, name in cluster[0].sql("SELECT kind, name FROM pg_definitions WHERE kind IN ('type', 'domain')"):
             cluster[0].sql(f'DROP {kind} IF EXISTS "{name}" CASCADE')
         on_failure.pop_all()

@@ -13,7 +13,7 @@ from random_sql.values import quoted
 PAGE = (Path(__file__).parents[1] / "docs/functions.md").read_text()
 ROWS = re.findall(r"^\| `(\w+)\((.*?)\)` \| `(.*?)`", PAGE[: PAGE.index("## Reading JSON")], re.MULTILINE)
 # PostgreSQL lacks these, or their results differ from call to call.
-INCOMPARABLE = r"mz_now|time_bucket|now|random|.*uuid.*|current_.*|local.*|(transaction|statement)_timestamp|overlay"
+INCOMPARABLE = r"mz_now|time_bucket|now|random|.*uuid.*|current_.*|local.*|(transaction|statement)_timestamp|overlay|position"
 VALUES = {
     "integer": ["1", "2", "12", "0", "-1"],
     "bigint": ["1", "2", "12", "0", "-1"],

@@ -53,7 +53,8 @@ def test_texts_are_taken_apart_by_patterns(both):
 
 def test_an_hstore_gives_the_value_of_a_key(both):
     both[1].must("CREATE EXTENSION hstore")
-    stores = ["", "a=>1", ' b => 2 , "a" => "x, \\"y\\"" ', "a=>NULL", 'a=>"NULL"', "a=>1,a=>2", 'b=>"",a=>c\\ d', "a", "a=>"]
+    stores = ["", "a=>1", ' b => 2 , "a" => "x, \\"y\\"" ', "a=>NULL", 'a=>"NULL"', "a=>1,a=>2", 'b=>"",a=>c\\ d']
+    assert [both[0].run(f"SELECT '{malformed}'::hstore -> 'a'").code for malformed in ("a", "a=>")] == ["22P02"] * 2
     assert differences(both, [f"SELECT {quoted(store)}::hstore OPERATOR(public.->) 'a'::text" for store in stores]) == {}
 
 
@@ -65,6 +66,25 @@ def test_a_view_collects_rows_as_json_under_an_alias_that_other_systems_reserve(
         db.must("INSERT INTO settings VALUES (2, 'b'), (1, NULL), (0, 'none')")
         db.must("REFRESH MATERIALIZED VIEW listing")
     assert differences(both, [query, "SELECT * FROM listing"]) == {}
+
+
+def test_a_whole_row_does_not_depend_on_how_its_subquery_made_its_columns(both):
+    padded = "(SELECT y, x FROM (VALUES (1)) l (x) LEFT JOIN (VALUES (2)) r (y) ON x = y) s"
+    sources = [padded, f"(VALUES (1), (2)) o (z) LEFT JOIN {padded} ON x = z"]
+    sources += ["((VALUES (2)) r (y) RIGHT JOIN (VALUES (1)) l (x) ON x = y) s"]
+    sources += ["(SELECT x FROM unnest(ARRAY[1]) x) s", "unnest(ARRAY[1]) s (x)", "generate_series(1, 2) s (x)"]
+    assert differences(both, [f"SELECT to_jsonb(s) FROM {source}" for source in sources]) == {}
+
+
+def test_a_view_reads_the_setting_of_the_time_zone(both):
+    query = """SELECT timezone((SELECT current_setting('TIMEZONE'::text)), at), "position"(at::text, '+') FROM visits"""
+    for db in both:
+        db.must("SET TIME ZONE 'Asia/Tokyo'")
+        db.must("CREATE TABLE visits AS SELECT TIMESTAMPTZ '2024-03-01 20:00Z' AS at")
+        db.must(f"CREATE MATERIALIZED VIEW kept AS {query}")
+        db.must(f"CREATE VIEW plain AS {query}")
+        db.must("SET TIME ZONE 'UTC'")
+    assert differences(both, ["SELECT * FROM kept", "SELECT * FROM plain"]) == {}
 
 
 def test_a_char_column_takes_padded_text(both, cluster):

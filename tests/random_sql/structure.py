@@ -3,6 +3,8 @@
 Each function takes the `Queries` that is making the statement. Every query still has exactly one right answer.
 """
 
+from dataclasses import replace
+
 from .expressions import MOST_ROWS, Draw
 from .operations import COMPARISONS
 from .syntax import NOTHING, Node, clause, listed, optional
@@ -148,4 +150,11 @@ def without_parentheses(queries, _context):
     return Node("query", f"SELECT {{0}} FROM {table.name} a", (queries.items(values)[0],))
 
 
-WHOLE_QUERIES = [agreeing, agreeing, agreeing, of_constants, without_parentheses, without_parentheses, repeated]
+def whole_row(queries, context):
+    """Whether an item of FROM has a row, which an outer join may deny it, and whether that is a lone value."""
+    source, columns = queries.source(replace(context, depth=context.depth + 2))
+    alias = queries.chance.choice([column.text.partition(".")[0] for column in columns if "." in column.text])
+    return Node("query", f"SELECT jsonb_typeof(to_jsonb({alias})) AS c FROM {{0}}", (source,))
+
+
+WHOLE_QUERIES = [whole_row, agreeing, agreeing, agreeing, of_constants, without_parentheses, without_parentheses, repeated]

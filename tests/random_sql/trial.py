@@ -25,6 +25,7 @@ REFUSALS = (
     "the statement is too complex",
     "a subquery that refers to both sides of a FULL join is not supported",
     "a RANGE that ends before it starts is not supported",
+    "a whole row that an outer join may pad, if all its columns can be NULL, is not supported",
     "DISTINCT with a sum of intervals is not supported",
     "DISTINCT with a variance of floats is not supported",
 )

@@ -150,6 +150,7 @@ impl Binder<'_> {
     fn factor(&mut self, factor: &ast::TableFactor, before: &[Name]) -> Result<Source> {
         use ast::TableFactor::{Derived, Function, NestedJoin, UNNEST};
         let is_numbered = matches!(factor, ast::TableFactor::Table { with_ordinality: true, .. });
+        let mut is_scalar = false;
         let (bound, table, alias) = match factor {
             _ if let Some(Mention { name, alias, args }) = Mention::of(factor)? => match args {
                 None => (self.named(name)?, Some(last_name(name)), alias),
@@ -161,7 +162,7 @@ impl Binder<'_> {
                     let args = Vec::from_iter(arguments(args)?.into_iter().map(|arg| printable(arg).to_string()));
                     let call = parse_query(&format!("SELECT {name}({})", args.join(", ")))?;
                     let row = self.within(Scope::of(before.to_vec()), |binder| binder.query(&call))?;
-                    self.whole_rows.note_scalar(&row.outputs[0].1);
+                    is_scalar = true;
                     (named_after(row, &last_name(name), alias.as_ref()), Some(last_name(name)), alias)
                 }
                 Some(args) => {
@@ -173,6 +174,7 @@ impl Binder<'_> {
                     if name == "generate_series" && self.session.is_some() {
                         bound.order.clear();
                     }
+                    is_scalar = name == "generate_series";
                     let windowed = args.first().filter(|_| ["tumble", "hop", "session"].contains(&&*name));
                     let table = windowed.map_or(name, |rows| rows.to_string().to_lowercase());
                     (named_after(bound, &table, alias.as_ref()), Some(table), alias)
@@ -199,6 +201,7 @@ impl Binder<'_> {
             }
             other => return Err(Error::unsupported(format!("FROM {other}"))),
         };
+        bound.outputs.iter().for_each(|(_, column)| self.whole_rows.start_row(column, is_scalar));
         Ok(Source { tree: bound.tree, names: name_all(table, alias.as_ref(), bound.outputs)?, order: bound.order })
     }
 

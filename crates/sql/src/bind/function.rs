@@ -103,6 +103,12 @@ impl Binder<'_> {
         if let Some(result) = self.function_of_environment(name, &args)? {
             return Ok(result);
         }
+        // Of all settings, only this one is known where data is read. A materialized view keeps it.
+        if let ("current_setting", [setting]) = (name, &args[..])
+            && self.decide(setting.clone(), &SqlType::Text)?.as_text().is_some_and(|it| it.eq_ignore_ascii_case("timezone"))
+        {
+            return Ok(build::literal(self.zone().name()));
+        }
         if let Some(result) = self.builtin(name, &args)? {
             return Ok(result);
         }

@@ -126,9 +126,7 @@ impl Binder<'_> {
             }
         }
         let Some((first, _)) = lists.first() else { return Err(no_function(name, &args)) };
-        if is_scalar && !is_numbered {
-            self.whole_rows.note_scalar(first);
-        }
+        self.whole_rows.start_row(first, is_scalar && !is_numbered);
         let ordinal = self.ids.column("ordinality", SqlType::Int64);
         let shown = lists.iter().map(|(item, _)| item).chain(is_numbered.then_some(&ordinal));
         let names = name_all(Some(table), alias.as_ref(), shown.map(|it| (it.name.to_string(), it.clone())).collect())?;

@@ -31,6 +31,7 @@ impl Binder<'_> {
                 ];
                 Ok(build::kernel(Kernel::SplitPart, args, SqlType::Text))
             }
+            ("position", [_, _]) => self.call("strpos", args.to_vec()),
             ("chr", [code]) => {
                 let code = self.implicit(code.clone(), &SqlType::Int64)?;
                 borrowed(name, vec![build::within(Limit::CharacterCode, code)])

@@ -33,8 +33,11 @@ impl WholeRows {
             .for_each(|column| _ = self.padded.entry(column).or_insert_with(|| witnesses.clone()));
     }
 
-    pub fn note_scalar(&mut self, column: &Column) {
-        self.scalars.insert(column.clone());
+    /// `column` is now part of the row of an item in `FROM`. What held of it inside that item says nothing of this row.
+    pub fn start_row(&mut self, column: &Column, is_scalar: bool) {
+        self.padded.remove(column);
+        self.scalars.remove(column);
+        self.scalars.extend(is_scalar.then(|| column.clone()));
     }
 }
 

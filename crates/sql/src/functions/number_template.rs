@@ -97,11 +97,11 @@ impl Template {
         let blank = (!self.is_compact).then_some(' ');
         let mut sign = if number.starts_with('-') { Some('-') } else { blank };
         let number = number.trim_start_matches('-');
-        let overflow = ["#".repeat(self.whole.len()), "#".repeat(self.fraction.len())];
-        let (whole, fraction) = match number.split_once('.').unwrap_or((number, "")) {
-            (whole, _) if whole.len() > self.whole.len() => (&*overflow[0], &*overflow[1]),
-            fitting => fitting,
-        };
+        let (mut whole, mut fraction) = number.split_once('.').unwrap_or((number, ""));
+        let overflow = ["#".repeat(self.whole.len()), "#".repeat(fraction.len())];
+        if whole.len() > self.whole.len() {
+            [whole, fraction] = overflow.each_ref().map(String::as_str);
+        }
         let forced_places = self.fraction.iter().rposition(|&is_forced| is_forced).map_or(0, |last| last + 1);
         let places = match self.is_compact {
             true => fraction.trim_end_matches('0').len().max(forced_places).min(fraction.len()),

@@ -49,6 +49,7 @@ pub(super) const FUNCTIONS: &[Builtin] = &[
     function("left", &[TEXT, BIGINT], TEXT, Library).means("The first so many characters, or all but the last if that is negative."),
     function("right", &[TEXT, BIGINT], TEXT, Library).means("The same from the end."),
     function("strpos", &[TEXT, TEXT], INTEGER, Library).means("Where the second first is, or 0. So is `position(b IN a)`."),
+    function("position", &[TEXT, TEXT], INTEGER, BUILT).means("The same, if its name is in quotes, as in older dumps."),
     function("starts_with", &[TEXT, TEXT], BOOLEAN, Library).means("Whether the first starts with the second."),
     function("btrim", &[TEXT, TEXT], TEXT, Library).optional(1).means("Without these characters, or blanks, at both ends. So is `trim`."),
     function("ltrim", &[TEXT, TEXT], TEXT, Library).optional(1).means("The same at the start."),

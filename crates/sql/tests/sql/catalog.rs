@@ -215,7 +215,7 @@ fn what_is_not_supported_is_refused_by_name() {
         (view("SELECT now() FROM parcels"), "now()"),
         (view("SELECT lag(id, id) OVER (ORDER BY id) FROM parcels"), "lag()"),
         (view("WITH RECURSIVE r AS (SELECT 1 UNION SELECT * FROM r) SELECT * FROM r"), "RECURSIVE"),
-        (view("SELECT to_char(id, '999') FROM parcels"), "to_char"),
+        (view("SELECT to_number(note, '999') FROM parcels"), "to_number"),
         ("SELECT lag(id, NULL) OVER () FROM parcels".into(), "lag()"),
         ("SELECT nth_value(id, -1) OVER () FROM parcels".into(), "greater than zero"),
         ("SELECT array_agg((SELECT array_agg(1)))".into(), "array"),
