@@ -552,6 +552,10 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [Shards do not move back in a wave of restarts](bugs/bug-new-shards-do-not-move-back-in-a-wave-of-restarts.md)
 - [A source misses rows of a table that was briefly unlogged](bugs/bug-new-a-source-misses-rows-of-a-briefly-unlogged-table.md)
 - [A wait for a lock counted as an outage](bugs/bug-new-a-wait-for-a-lock-counted-as-an-outage.md)
+- [A whole row of a subquery was NULL](bugs/bug-new-a-whole-row-of-a-subquery-was-null.md)
+- [pg_dump did not restore into PostgreSQL after renames](bugs/bug-new-pg-dump-did-not-restore-after-renames.md)
+- [Padded text did not load into a `CHAR(n)`](bugs/bug-new-padded-text-did-not-load-into-a-char.md)
+- [A frame's `EXCLUDE` was a syntax error](bugs/bug-new-a-frames-exclude-was-a-syntax-error.md)
 - [A worker that never woke stopped all writes](bugs/bug-new-a-worker-that-never-woke-stopped-all-writes.md)
 - [A write that was only on two lost disks of three was given up in silence](bugs/bug-new-a-write-on-two-lost-disks-of-three.md)
 - [A write that joins drew one random number for all rows](bugs/bug-new-a-write-that-joins-drew-one-random-number.md)

@@ -40,6 +40,7 @@ def random_call(chance, name, parameters, result):
     # PostgreSQL takes positions as integers only.
     types = [(type, type if result == "bigint" or name == "to_hex" else TYPES.get(type, type)) for type in types]
     pools = VALUES | {"text": ["2024", "YYYY"]} if name.startswith("to_") else VALUES
+    pools = VALUES | {"text": [*VALUES["text"], *["2024", "hex"] * 9]} if name == "decode" else pools
     values = [f"{quoted(chance.choice(pools[type] * 4 + [None]))}::{cast}" for type, cast in types]
     return f"{name}({', '.join(values)})"
 

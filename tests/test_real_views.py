@@ -69,15 +69,18 @@ def test_a_view_collects_rows_as_json_under_an_alias_that_other_systems_reserve(
 
 
 def test_a_whole_row_does_not_depend_on_how_its_subquery_made_its_columns(both):
-    padded = "(SELECT y, x FROM (VALUES (1)) l (x) LEFT JOIN (VALUES (2)) r (y) ON x = y) s"
+    for db in both:
+        db.must("CREATE TABLE l (x INT NOT NULL); INSERT INTO l VALUES (1)")
+    padded = "(SELECT y, x FROM l LEFT JOIN (VALUES (2)) r (y) ON x = y) s"
     sources = [padded, f"(VALUES (1), (2)) o (z) LEFT JOIN {padded} ON x = z"]
-    sources += ["((VALUES (2)) r (y) RIGHT JOIN (VALUES (1)) l (x) ON x = y) s"]
+    sources += ["((VALUES (2)) r (y) RIGHT JOIN l ON x = y) s"]
     sources += ["(SELECT x FROM unnest(ARRAY[1]) x) s", "unnest(ARRAY[1]) s (x)", "generate_series(1, 2) s (x)"]
     assert differences(both, [f"SELECT to_jsonb(s) FROM {source}" for source in sources]) == {}
 
 
 def test_a_view_reads_the_setting_of_the_time_zone(both):
     query = """SELECT timezone((SELECT current_setting('TIMEZONE'::text)), at), "position"(at::text, '+') FROM visits"""
+    query += " GROUP BY 2, timezone((SELECT current_setting('TIMEZONE'::text)), at)"
     for db in both:
         db.must("SET TIME ZONE 'Asia/Tokyo'")
         db.must("CREATE TABLE visits AS SELECT TIMESTAMPTZ '2024-03-01 20:00Z' AS at")

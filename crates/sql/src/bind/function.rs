@@ -105,7 +105,10 @@ impl Binder<'_> {
         }
         // Of all settings, only this one is known where data is read. A materialized view keeps it.
         if let ("current_setting", [setting]) = (name, &args[..])
-            && self.decide(setting.clone(), &SqlType::Text)?.as_text().is_some_and(|it| it.eq_ignore_ascii_case("timezone"))
+            && self
+                .decide(setting.clone(), &SqlType::Text)?
+                .as_text()
+                .is_some_and(|it| it.eq_ignore_ascii_case("timezone"))
         {
             return Ok(build::literal(self.zone().name()));
         }

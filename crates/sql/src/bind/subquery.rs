@@ -178,6 +178,15 @@ impl Binder<'_> {
     pub(super) fn scalar_subquery(&mut self, query: &ast::Query) -> Result<Scalar> {
         let rows = self.query(query)?.into_branch();
         let [value] = &rows.columns[..] else { return Err(syntax("subquery must return only one column")) };
+        // Views ask for a setting in this way. As a constant, it equals its twin in `GROUP BY` or `DISTINCT ON`.
+        if let Tree::Map { input, computed } = &rows.tree
+            && matches!(&**input, Tree::Rows { rows, .. } if rows.len() == 1)
+            && let [(column, constant @ Scalar::Literal(_, SqlType::Text))] = &computed[..]
+            && column == value
+            && value.data_type == SqlType::Text
+        {
+            return Ok(constant.clone());
+        }
         let column = self.ids.copy(value);
         self.scope().subqueries.push(Subquery::new(rows, column.clone(), false));
         Ok(column.scalar())

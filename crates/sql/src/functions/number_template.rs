@@ -99,7 +99,8 @@ impl Template {
         let number = number.trim_start_matches('-');
         let (mut whole, mut fraction) = number.split_once('.').unwrap_or((number, ""));
         let overflow = ["#".repeat(self.whole.len()), "#".repeat(fraction.len())];
-        if whole.len() > self.whole.len() {
+        let overflows = whole.len() > self.whole.len();
+        if overflows {
             [whole, fraction] = overflow.each_ref().map(String::as_str);
         }
         let forced_places = self.fraction.iter().rposition(|&is_forced| is_forced).map_or(0, |last| last + 1);
@@ -128,7 +129,7 @@ impl Template {
                     has_digit = true;
                 }
                 Field::Digit { is_forced: false } if self.is_compact => {}
-                Field::Point if !fraction.is_empty() => text.extend(sign.take().into_iter().chain(['.'])),
+                Field::Point if overflows || !fraction.is_empty() => text.extend(sign.take().into_iter().chain(['.'])),
                 // PostgreSQL's text ends where a float's digits do.
                 Field::Digit { .. } | Field::Point => break,
             }
