@@ -74,7 +74,9 @@ def change(chance: random.Random, ours: Connection, theirs: Connection, table: s
     updates = rows_of(theirs, f"SELECT {names} FROM ONLY {table}")
     updates.subtract(before)
     values = [f"({', '.join(map(quoted, row))}, {count})" for row, count in updates.most_common()[::-1] if count]
-    insert = f"INSERT INTO {table} ({names}, _diff) OVERRIDING SYSTEM VALUE VALUES {', '.join(values)}"
+    # A partition's rows go to its parent, as with pg_dump's --load-via-partition-root.
+    [(root,)] = theirs.must(f"SELECT coalesce(pg_partition_root({quoted(table)})::text, {quoted(table)})")
+    insert = f"INSERT INTO {root} ({names}, _diff) OVERRIDING SYSTEM VALUE VALUES {', '.join(values)}"
     if values and (answer := ours.run(insert)).code:
         print(f"  rows refused: {table}: {answer.message}")
 
@@ -129,11 +131,11 @@ def compare(ours: Connection, theirs: Connection, script: Path) -> None:
         for name in forms:
             if kinds[name] == "m":
                 theirs.run(f"REFRESH MATERIALIZED VIEW {name}")
-        for name in forms:
+        for name, relations in forms.items():
             # A refresh can fail, and would leave the old rows.
             wanted = theirs.run(theirs.must(f"SELECT pg_get_viewdef({quoted(name)}::regclass)")[0][0])
             with_rows |= {name} if wanted.rows else set()
-            for form in forms[name]:
+            for form in relations:
                 verdicts[name] = max(verdicts[name], verdict(ours.run(f"SELECT * FROM {form}"), wanted))
     for name, (position, detail) in verdicts.items():
         if position:
