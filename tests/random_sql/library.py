@@ -5,7 +5,22 @@
 
 from .operations import FEW, KEY, PATH, REGEX, ZONE, gives, simple
 from .syntax import Node
-from .values import BOOL, BYTES, DATE, DURATION, EXACT, INET, INT, INTS, JSONB, TEXT, TEXTS, TIME, TIMESTAMP, TIMESTAMPTZ
+from .values import (
+    BOOL,
+    BYTES,
+    DATE,
+    DURATION,
+    EXACT,
+    INET,
+    INT,
+    INTS,
+    JSONB,
+    TEXT,
+    TEXTS,
+    TIME,
+    TIMESTAMP,
+    TIMESTAMPTZ,
+)
 
 # These make an object and an array of any document.
 OBJECT, ARRAY = "(CASE WHEN jsonb_typeof({0}) = 'object' THEN {0} END)", "({0} || '[]')"
