@@ -35,6 +35,14 @@ impl Core {
         Box::pin(self.patiently(confirmed)).await?
     }
 
+    /// This node's progress, unconfirmed, if it includes `time` and its generation has committed nothing. None can be confirmed
+    /// before the first commit, which is slow, and a stream that only goes on from `time` need not wait for that.
+    pub fn in_recovery(&self, time: Time) -> Option<Progress> {
+        let progress = self.progress.borrow();
+        let start = progress.local_topology.as_ref()?.topology.start;
+        (progress.committed == start && time <= start).then(|| progress.clone())
+    }
+
     /// Looks at the progress, if that is confirmed without asking anybody.
     pub fn if_confirmed_at_once<T>(&self, look: impl FnOnce(&Progress) -> T) -> Option<T> {
         let time = self.control.read_time_at_once()?;

@@ -123,6 +123,12 @@ impl Node {
         }
     }
 
+    /// The catalog that the generation began with, if that was at `time` or later and it has committed nothing, as far as this
+    /// node knows. [`Self::catalog`] would wait.
+    pub fn catalog_in_recovery(&self, time: Time) -> Option<Arc<Catalog>> {
+        self.0.core.in_recovery(time).map(|progress| progress.catalog)
+    }
+
     /// Commits what `change` makes of the current catalog, calling it again if another change comes first.
     pub async fn alter(&self, change: impl Fn(&Catalog) -> Result<Altered> + Send + Sync) -> Result<Altered> {
         self.alter_and_write(&[], None, change).await
@@ -312,7 +318,8 @@ impl Node {
         self.0.ingest.admission.lock().holds_back(table)
     }
 
-    /// Takes over the producer called `name`, ending its older streams on every node.
+    /// Takes over the producer called `name`, ending its older streams on every node. Afterwards [`Self::known_catalog`] has
+    /// every change that was confirmed before the call.
     pub async fn producer(&self, name: &str, permission: Permission) -> Result<Producer> {
         Producer::claim(self, name, permission).await
     }

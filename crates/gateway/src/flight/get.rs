@@ -175,13 +175,19 @@ fn subscription(
 ) -> impl Stream<Item = Result<FlightData>> {
     async_stream::try_stream! {
         let _memory = frontend.memory_for(&text)?;
-        let (catalog, session) = (frontend.node.catalog().await?, frontend.session.clone());
-        let planning = frontend.spawn_sql(async move {
-            let plan = plan_subscription(&session, &catalog, &text)?;
-            let scan = Arc::new(plan.subscription(&[])?);
-            Ok((plan.need(), node::Subscribe { scan, named: plan.named().to_vec(), start, merge, contact }))
-        });
-        let (need, request) = planning.await?;
+        let plan = |catalog| {
+            let (session, text, contact) = (frontend.session.clone(), text.clone(), contact.clone());
+            frontend.spawn_sql(async move {
+                let plan = plan_subscription(&session, &catalog, &text)?;
+                let scan = Arc::new(plan.subscription(&[])?);
+                Ok((plan.need(), node::Subscribe { scan, named: plan.named().to_vec(), start, merge, contact }))
+            })
+        };
+        let in_recovery = if let Start::After(time) = start { frontend.node.catalog_in_recovery(time) } else { None };
+        let (need, request) = match OptionFuture::from(in_recovery.map(plan)).await {
+            Some(Ok(planned)) => planned,
+            _ => plan(frontend.node.catalog().await?).await?,
+        };
         frontend.access.require(&caller, need.clone())?;
         let (mut encoder, schema) = Encoder::new(&request.scan.schema());
         let mut changes = frontend.node.subscribe(request).await?;

@@ -8,11 +8,11 @@ use std::sync::Arc;
 use arrow::array::RecordBatch;
 use arrow_flight::{FlightData, PutResult};
 use futures::{FutureExt, Stream};
-use node::{Ack, Receipt, SentHash};
+use node::{Ack, Receipt, SentHash, Time};
 use serde::Deserialize;
 use session::access::Caller;
 use session::{Frontend, introspection};
-use sql::{Error, Need, Relation, Result, Rights, SqlState};
+use sql::{Catalog, Error, Need, Relation, Result, Rights, SqlState};
 use tokio::sync::mpsc;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -77,19 +77,8 @@ async fn read(
             .with_hint("ADBC sends none for data without batches. To ingest no rows, give it one empty RecordBatch.")
     })?;
     let command: Command = from_json("the descriptor's command", &descriptor.cmd)?;
-    let mut table = frontend.node.catalog().await?.table(&command.table)?.clone();
-    if command.oid.is_some_and(|oid| oid != introspection::oid(&table)) {
-        let message = format!("relation \"{}\" has been dropped, and another has its name", table.name);
-        return Err(Error::new(SqlState::UNDEFINED_TABLE, message));
-    }
-    // Whoever may use a shared producer can use up the numbers of batches for any table.
-    let need = match command.producer.starts_with(node::SHARED_PRODUCER_PREFIX) {
-        true => Need::Rights(Rights::Write),
-        false => Need::to_stream(&table, false),
-    };
-    frontend.access.require(caller, need.clone())?;
-    let name = caller.producer(&command.producer)?;
-    let producer = producer.insert(frontend.node.producer(&name, caller.permission(need)).await?);
+    let (claimed, mut table) = take_over(frontend, caller, &command).await?;
+    let producer = producer.insert(claimed);
     let (mut decoder, mut ended) = (Decoder::default(), producer.ended());
     let node = frontend.node.clone();
     let table_id = table.id;
@@ -126,7 +115,36 @@ async fn read(
             message = input.next() => message?,
         };
     }
-    Ok(())
+    producer.until_settled().await
+}
+
+/// Takes over the command's producer, if the caller may write to its table.
+async fn take_over(frontend: &Frontend, caller: &Caller, command: &Command) -> Result<(node::Producer, Arc<Relation>)> {
+    let node = &frontend.node;
+    let find = |catalog: Arc<Catalog>| {
+        let table = catalog.table(&command.table)?.clone();
+        if command.oid.is_some_and(|oid| oid != introspection::oid(&table)) {
+            let message = format!("relation \"{}\" has been dropped, and another has its name", table.name);
+            return Err(Error::new(SqlState::UNDEFINED_TABLE, message));
+        }
+        // Whoever may use a shared producer can use up the numbers of batches for any table.
+        let need = match command.producer.starts_with(node::SHARED_PRODUCER_PREFIX) {
+            true => Need::Rights(Rights::Write),
+            false => Need::to_stream(&table, false),
+        };
+        frontend.access.require(caller, need.clone()).map(|()| (table, need))
+    };
+    let claim = async |need| node.producer(&caller.producer(&command.producer)?, caller.permission(need)).await;
+    // A producer whose node has failed is claimed in the first tick, which also shows whether the catalog was the latest.
+    if let Some(Ok((table, need))) = node.catalog_in_recovery(Time::MIN).map(find) {
+        let producer = claim(need).await?;
+        let (latest, _) = find(node.known_catalog())?;
+        if latest.id == table.id {
+            return Ok((producer, latest));
+        }
+    }
+    let (table, need) = find(node.catalog().await?)?;
+    Ok((claim(need).await?, table))
 }
 
 /// `batch` as a signed one of `table`, and the positions of the columns that were filled in. The inner error is the batch's own.

@@ -340,7 +340,12 @@ impl Serving {
 
     /// A producer's saved batches, in order, as of the last time that this node knows to be committed.
     pub(crate) async fn saved_batches(self: &Arc<Self>, producer: &str) -> Result<Vec<Saved>> {
-        let span = Span::contents(self.core.latest().await?.committed);
+        self.saved_batches_at(producer, self.core.latest().await?.committed).await
+    }
+
+    /// The same as of `time`, which has only just committed.
+    pub(crate) async fn saved_batches_at(self: &Arc<Self>, producer: &str, time: Time) -> Result<Vec<Saved>> {
+        let span = Span::contents(time);
         let _hold = self.holds.hold(Some(saved::TABLE), span.through);
         let want = Want::Saved(producer.to_owned());
         let question = Question { arrangement: saved::TABLE, name: "producers".into(), span, want };

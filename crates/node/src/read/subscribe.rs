@@ -117,7 +117,11 @@ impl Drop for Subscription {
 impl Serving {
     pub(crate) async fn subscribe(self: &Arc<Self>, request: Subscribe) -> Result<BoxStream<'static, Result<Change>>> {
         let Subscribe { scan, named, start, merge, contact } = request;
-        let Progress { committed: latest, catalog, local_topology, .. } = self.core.latest().await?;
+        let in_recovery = if let Start::After(time) = start { self.core.in_recovery(time) } else { None };
+        let Progress { committed: latest, catalog, local_topology, .. } = match in_recovery {
+            Some(progress) => progress,
+            None => self.core.latest().await?,
+        };
         let position = match start {
             Start::Snapshot | Start::Now => latest,
             Start::After(time) | Start::SnapshotAt(time) => super::complete(time, latest)?,

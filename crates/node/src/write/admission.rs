@@ -24,8 +24,9 @@ use tokio::sync::oneshot;
 use trace::Batch;
 
 use super::backpressure::Backpressure;
-use super::broadcasts::{Asked, BroadcastCommand, Claim, Number, Purpose};
+use super::broadcasts::{Asked, BroadcastCommand, Number, Purpose};
 use super::budget::Reservation;
+use super::claim::Claim;
 use super::escalation::Escalations;
 use super::lock_set::LockSet;
 use super::locks::{Aim, Denial, IfLocked, Locks, Request, Ticket};
@@ -248,7 +249,7 @@ impl Admission {
         let Some((generation, me)) = self.local_topology else { return Sealed::default() };
         self.locks.expire(tick.time);
         self.locks.claims = catalog.claims().collect();
-        let mut granted = self.follow(&tick.broadcasts, me);
+        let mut granted = self.follow(tick, me);
 
         let (mut sealed, mut writes, mut held_back) = (Sealed::default(), Vec::new(), Vec::new());
         let earlier_bytes: u64 = self.open.iter().flat_map(|tick| &tick.writes).map(|it| it.size_bytes as u64).sum();
@@ -425,24 +426,27 @@ impl Admission {
     }
 
     /// Returns the grants of this node's claims.
-    fn follow(&mut self, broadcasts: &[control::BroadcastCommand], me: NodeId) -> Vec<oneshot::Sender<Result<()>>> {
+    fn follow(&mut self, tick: &Open, me: NodeId) -> Vec<oneshot::Sender<Result<()>>> {
         let mut granted = Vec::new();
-        for control::BroadcastCommand { from, bytes } in broadcasts {
+        for control::BroadcastCommand { from, bytes } in &tick.broadcasts {
             match postcard::from_bytes(bytes) {
                 Ok(BroadcastCommand::Claim { number, producer, purpose }) => {
-                    if let Some(older) = self.claims.remove(producer.as_str()).and_then(|claim| claim.upgrade()) {
+                    let older = self.claims.remove(producer.as_str()).and_then(|claim| claim.upgrade());
+                    if *from == me
+                        && let Some((Asked::Claim { claim, opened_after }, grant)) = self.asked.remove(&number)
+                    {
+                        self.claims.insert(claim.producer.clone(), Arc::downgrade(&claim));
+                        _ = opened_after.send(tick.previous);
+                        granted.push(grant);
+                    }
+                    // One that is made again does not end itself.
+                    if let Some(older) = older.filter(|older| !self.is_newest(older)) {
                         older.end(match purpose {
                             Purpose::TakeOver => {
                                 Error::new(SUPERSEDED, format!("a newer stream has taken over \"{producer}\""))
                             }
                             Purpose::Trim => unavailable("the stream has long been idle"),
                         });
-                    }
-                    if *from == me
-                        && let Some((Asked::Claim(claim), grant)) = self.asked.remove(&number)
-                    {
-                        self.claims.insert(claim.producer.clone(), Arc::downgrade(&claim));
-                        granted.push(grant);
                     }
                 }
                 Ok(BroadcastCommand::Lock { number, aim, wanted, if_locked }) => {
@@ -472,7 +476,7 @@ impl Admission {
         granted
     }
 
-    /// Whether a write can go now, or must wait for another's lock.
+    /// Whether a write can go now, or must wait for another's lock, or for its claim to be made again.
     fn may_seal(&self, write: &Write, catalog: &Catalog, writable: bool) -> Result<bool> {
         let own = match &write.author {
             Author::Producer { claim, .. } => claim.check().map(|()| None)?,
@@ -490,6 +494,11 @@ impl Admission {
             return Err(dropped(&part.table.name));
         }
         let is_behind_another = write.producer().is_some_and(|producer| self.held_producers.contains(producer));
+        if let (Author::Producer { claim, .. }, Some((generation, _))) = (&write.author, self.local_topology)
+            && !claim.stands_in(generation)
+        {
+            return Ok(false);
+        }
         let writer = write.stage.as_ref().map(|stage| stage.writer);
         Ok(!is_behind_another && !write.parts.iter().any(|part| part.is_locked(&self.locks, own, writer)))
     }

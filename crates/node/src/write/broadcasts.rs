@@ -5,34 +5,13 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use repr::Generation;
+use repr::{Generation, Time};
 use serde::{Deserialize, Serialize};
-use sql::{Error, Result};
-use tokio::sync::watch;
+use tokio::sync::oneshot;
 
+use super::claim::Claim;
 use super::lock_set::LockSet;
 use super::locks::{Aim, IfLocked};
-
-/// The right of one stream to write as a producer.
-pub struct Claim {
-    pub producer: Arc<str>,
-    /// Why the stream is over, once it is.
-    pub ended: watch::Sender<Option<Error>>,
-}
-
-impl Claim {
-    pub fn new(producer: &str) -> Arc<Self> {
-        Arc::new(Self { producer: producer.into(), ended: watch::Sender::new(None) })
-    }
-
-    pub fn check(&self) -> Result<()> {
-        self.ended.borrow().clone().map_or(Ok(()), Err)
-    }
-
-    pub fn end(&self, why: Error) {
-        self.ended.send_modify(|ended| _ = ended.get_or_insert(why));
-    }
-}
 
 /// What a claim is for, which decides what the producer's older streams are told.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -83,7 +62,11 @@ impl BroadcastCommand {
 }
 
 pub enum Asked {
-    Claim(Arc<Claim>),
+    Claim {
+        claim: Arc<Claim>,
+        /// Is told the tick before the claim's, as that opens.
+        opened_after: oneshot::Sender<Time>,
+    },
     Lock,
 }
 

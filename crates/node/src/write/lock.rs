@@ -167,7 +167,10 @@ impl Ingest {
                 sent = Some(Sent { ingest: self.clone(), number, needs_release: true });
                 BroadcastCommand::Lock { number: number.number, aim, wanted: wanted.clone(), if_locked }
             };
-            if let Some(((), sent)) = self.ask(Asked::Lock, broadcast).await?.zip(sent) {
+            self.core.serving().await?;
+            if let Some(((_, granted), sent)) = self.broadcast(Asked::Lock, broadcast).await.zip(sent)
+                && self.core.patiently(granted).await?.ok().transpose()?.is_some()
+            {
                 return Ok(sent);
             }
         }

@@ -5,6 +5,7 @@ mod backpressure;
 mod broadcasts;
 mod budget;
 mod cadence;
+mod claim;
 mod content;
 mod escalation;
 mod idle;
@@ -196,17 +197,22 @@ impl Ingest {
         Ok((write, outcome))
     }
 
-    /// Has every member see an order, and waits until what it asks for is granted and committed. Returns `None` if
-    /// the generation ended first, and with it the order.
-    async fn ask(&self, asked: Asked, broadcast: impl FnOnce(Number) -> BroadcastCommand) -> Result<Option<()>> {
-        self.core.serving().await?;
-        let Some((number, granted)) = self.admission.lock().ask(asked) else { return Ok(None) };
-        if self.core.control.broadcast(number.generation, broadcast(number).encode()).is_err() {
+    /// Has every member see an order. The receiver hears once what it asks for is granted and committed, and closes if the
+    /// generation ends first. After `None`, try again.
+    async fn broadcast(
+        &self,
+        asked: Asked,
+        command: impl FnOnce(Number) -> BroadcastCommand,
+    ) -> Option<(Number, oneshot::Receiver<Result<()>>)> {
+        let request = self.admission.lock().ask(asked);
+        if let Some((number, granted)) = request {
+            if self.core.control.broadcast(number.generation, command(number).encode()).is_ok() {
+                return Some((number, granted));
+            }
             self.admission.lock().forget(number);
-            self.core.pause().await;
-            return Ok(None);
         }
-        self.core.patiently(granted).await?.ok().transpose()
+        self.core.pause().await;
+        None
     }
 }
 

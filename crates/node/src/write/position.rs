@@ -12,7 +12,8 @@ use repr::Time;
 use sql::{Altered, Catalog, Error, Relation, Result};
 use tokio::sync::oneshot::{self, error::TryRecvError};
 
-use super::broadcasts::{Claim, Purpose};
+use super::broadcasts::Purpose;
+use super::claim::Claim;
 use super::queued::Author;
 use super::saved::{RESTORING_HASH, Saved};
 use super::{Ingest, Permission, StagedWrite, parts_of};
@@ -45,11 +46,12 @@ pub struct PositionWriter {
 impl PositionWriter {
     pub(crate) async fn claim(ingest: Arc<Ingest>, name: &str, permission: Permission) -> Result<Self> {
         let (claim, saved) = ingest.claim(&format!("{name}{POSITION_SUFFIX}"), Purpose::TakeOver).await?;
+        claim.until_settled().await?;
         if saved.iter().any(Saved::is_mark) {
             return Err(restore_unfinished(name));
         }
         let committed = saved.last().copied();
-        Ok(Self { ingest, claim, permission, committed, unreplaced: saved, unanswered: VecDeque::new() })
+        Ok(Self { ingest, claim: claim.clone(), permission, committed, unreplaced: saved, unanswered: VecDeque::new() })
     }
 
     /// The last position that is known to have committed, and when it did.

@@ -1,8 +1,7 @@
 //! One stream of a producer's numbered batches, each of which takes effect exactly once.
 //!
-//! A stream begins with a claim that every member sees in one tick, and that stops older streams from sealing
-//! anything in that tick or later. Once the tick commits, the record of saved batches is therefore final but for what
-//! this stream adds, and the stream keeps its own view of it from there.
+//! A stream begins with a [claim](super::claim). The record of saved batches is then final but for what this stream adds, and the
+//! stream keeps its own view of it from there.
 //!
 //! A node that is cut off sees no newer claim. So no answer that rests on that view is given until the cluster has
 //! confirmed the claim, after the batch arrived.
@@ -18,8 +17,9 @@ use repr::Time;
 use sql::{Catalog, Error, Relation, Result, SqlState};
 
 use super::Ingest;
-use super::broadcasts::{Asked, BroadcastCommand, Claim, Number, Purpose};
+use super::broadcasts::Purpose;
 use super::cadence::Cadence;
+use super::claim::OwnClaim;
 use super::content::SentHash;
 use super::queued::Author;
 use super::saved::{REMEMBERED, RESTORING_HASH, Saved, UNKNOWN_HASH};
@@ -54,7 +54,7 @@ pub struct Producer {
     /// `None` if it sends no batches.
     node: Option<Node>,
     ingest: Arc<Ingest>,
-    claim: Arc<Claim>,
+    claim: OwnClaim,
     permission: Permission,
     /// The batches just before `next`.
     recent: VecDeque<Sent>,
@@ -62,24 +62,6 @@ pub struct Producer {
     /// While a restore holds this producer back.
     mark: Option<Saved>,
     cadence: Cadence,
-}
-
-impl Ingest {
-    /// Ends the older streams of the producer `name`, and gives its record as they left it.
-    pub(super) async fn claim(&self, name: &str, purpose: Purpose) -> Result<(Arc<Claim>, Vec<Saved>)> {
-        let claimed = async {
-            let claim = loop {
-                let claim = Claim::new(name);
-                let broadcast =
-                    |number: Number| BroadcastCommand::Claim { number: number.number, producer: name.into(), purpose };
-                if self.ask(Asked::Claim(claim.clone()), broadcast).await?.is_some() {
-                    break claim;
-                }
-            };
-            Ok((claim, self.serving.saved_batches(name).await?))
-        };
-        self.core.patiently(claimed).await?
-    }
 }
 
 impl Producer {
@@ -206,6 +188,7 @@ impl Producer {
         if let Some(last) = self.recent.back() {
             last.time.clone().await?;
         }
+        self.until_settled().await?;
         self.claim.check()?;
         let author =
             Author::Producer { claim: self.claim.clone(), batch: Some(batch), forgets: Vec::from_iter(forgets) };
@@ -263,11 +246,12 @@ impl Producer {
 
     /// Completes, with the reason, when something else ends the stream: a newer stream, or a failure.
     pub fn ended(&self) -> BoxFuture<'static, Error> {
-        let mut ended = self.claim.ended.subscribe();
-        Box::pin(async move {
-            let why = ended.wait_for(Option::is_some).await.ok().and_then(|why| why.clone());
-            why.unwrap_or_else(|| unavailable("the stream is closed"))
-        })
+        self.claim.until_ended().boxed()
+    }
+
+    /// Waits until the older streams are ended for good. Any answer to a batch says that too.
+    pub async fn until_settled(&self) -> Result<()> {
+        self.ingest.core.patiently(self.claim.until_settled()).await?
     }
 
     fn expects(&self, seq: u64) -> bool {
@@ -286,6 +270,7 @@ impl Producer {
     fn confirm(&self) -> BoxFuture<'static, Result<Arc<Catalog>>> {
         let (ingest, claim) = (self.ingest.clone(), self.claim.clone());
         Box::pin(async move {
+            ingest.core.patiently(claim.until_settled()).await??;
             let catalog = ingest.core.latest().await?.catalog;
             if ingest.admission.lock().is_newest(&claim) {
                 return Ok(catalog);

@@ -12,8 +12,9 @@ use tokio::sync::oneshot;
 use trace::{Batch, Updates};
 
 use super::Permission;
-use super::broadcasts::{Claim, Number};
+use super::broadcasts::Number;
 use super::budget::Reservation;
+use super::claim::Claim;
 use super::lock_set::LockSet;
 use super::locks::{Locks, Ticket};
 use super::saved::Saved;
