@@ -180,6 +180,7 @@ impl Coordinator {
         if let Phase::Running(run) = &mut self.phase {
             if let Some(took) = run.became_ready(awake) {
                 self.moves.recovered(awake, took);
+                self.stragglers.committed(now.uptime, Duration::ZERO, run.leeway());
             }
             run.advance(awake, now.uptime, &self.ledger, || self.clocks.median(now), &mut out);
             run.send(awake, heartbeat, &mut out);

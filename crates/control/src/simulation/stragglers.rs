@@ -158,6 +158,15 @@ fn a_disk_that_stalls_the_ticks_is_shed_while_they_still_wait_for_it() {
 }
 
 #[test]
+fn a_starved_machine_that_stalls_the_ticks_is_shed_while_they_still_wait_for_it() {
+    let mut world = loaded(shape(8));
+    let victim = (0..8).rfind(|host| world.log.leader != Some(*host)).unwrap();
+    world.machine(victim).rivals = 50;
+    let took = world.time_until(|world| !world.is_member(victim));
+    assert!(took < ms(2_500), "{took:?}");
+}
+
+#[test]
 fn a_large_cluster_keeps_a_slow_machine_that_a_small_one_would_shed() {
     for (workers, is_kept) in [(1, false), (16, true)] {
         let mut world = loaded(Shape { workers, ..shape(8) });

@@ -20,7 +20,8 @@ const MIN_WAITING_PERCENT: u32 = 25;
 /// Three threads for each worker are waiting at all times.
 const CROWDED_OUT_WAITING_PERCENT: u32 = 300;
 /// A node that uses this many percent of the median's CPU time has more work, as the owner of a hot key or the host
-/// of a large query has. Its threads are in each other's way, and would be on any other machine.
+/// of a large query has. Its threads are in each other's way, and would be on any other machine. That is no excuse where others take
+/// far more, since the time that a hypervisor steals from a thread counts as its own, while the members that wait for it use little.
 const OVERWORKED_PERCENT: u32 = 150;
 /// For each worker. A node that has this much traffic, and twice the median's, is copying replicas or passing a large answer on.
 /// A network that runs on its cores can then take most of them, which is no fault of its machine.
@@ -68,8 +69,11 @@ pub(super) fn median(nodes: &[Measurements]) -> Measurements {
 
 /// Why a member would hold up others that are like `median`, if it would.
 pub(super) fn diagnose(node: &Measurements, median: &Measurements) -> Option<Slowness> {
-    let is_overworked = node.traffic_mb_per_s >= HEAVY_TRAFFIC_MB_PER_S.max(median.traffic_mb_per_s.saturating_mul(2))
-        || u64::from(node.running_percent) * 100 > u64::from(median.running_percent) * u64::from(OVERWORKED_PERCENT);
+    let runs_more =
+        u64::from(node.running_percent) * 100 > u64::from(median.running_percent) * u64::from(OVERWORKED_PERCENT);
+    let is_outweighed = extra_cores_taken_percent(node, median) >= MIN_CORES_TAKEN_PERCENT.max(own_percent(node));
+    let is_overworked = (runs_more && !is_outweighed)
+        || node.traffic_mb_per_s >= HEAVY_TRAFFIC_MB_PER_S.max(median.traffic_mb_per_s.saturating_mul(2));
     let waits = node.waiting_for_cores_percent >= median.waiting_for_cores_percent.saturating_add(MIN_WAITING_PERCENT);
     // Where no core is ever idle, others take as much from the members that wait for it, and only its queue stands out.
     let is_crowded_out = node.cores_taken_percent >= SATURATED_PERCENT
@@ -90,8 +94,12 @@ pub(super) fn is_saturated(median: &Measurements) -> bool {
 
 /// Whether the cluster's own work fills the members' cores. Members that waited for a straggler would have cores to spare.
 pub(super) fn is_overloaded(median: &Measurements) -> bool {
-    let own_percent = 100_u32.saturating_sub(median.cores_idle_percent).saturating_sub(median.cores_taken_percent);
-    median.cores_idle_percent <= MAX_IDLE_PERCENT_IF_OVERLOADED && own_percent >= MIN_OWN_PERCENT_IF_OVERLOADED
+    median.cores_idle_percent <= MAX_IDLE_PERCENT_IF_OVERLOADED && own_percent(median) >= MIN_OWN_PERCENT_IF_OVERLOADED
+}
+
+/// The share of its machine's cores that a node uses.
+fn own_percent(node: &Measurements) -> u32 {
+    100_u32.saturating_sub(node.cores_idle_percent).saturating_sub(node.cores_taken_percent)
 }
 
 /// Whether a node that was shed for `slowness` is rid of it, beside members that are like `median`.
@@ -160,6 +168,12 @@ mod tests {
         assert_eq!(diagnose(&node(3, 518), &node(8, 30)), Some(Slowness::ShortOfCores { taken_percent: 96 }));
         assert_eq!(diagnose(&node(70, 323), &node(53, 161)), None);
         assert_eq!(diagnose(&node(42, 244), &node(46, 177)), None);
+    }
+
+    #[test]
+    fn a_machine_whose_time_is_stolen_does_not_pass_for_one_with_more_work() {
+        let median = Measurements { cores_taken_percent: 16, cores_idle_percent: 75, ..node(9, 5) };
+        assert_eq!(diagnose(&node(25, 60), &median), Some(Slowness::ShortOfCores { taken_percent: 74 }));
     }
 
     #[test]

@@ -32,7 +32,7 @@ const LIFE_A_MEMBER: Duration = Duration::from_millis(60);
 const BLAME_TO_SHED_S: f64 = 3.0;
 /// Once ticks have been late by this much, and while they still are, a stall is not over.
 const STALLED: Duration = Duration::from_millis(1200);
-/// A failing disk that stands out is then shed for this much.
+/// A failing disk that stands out, or a machine whose cores are taken, is then shed for this much.
 const BLAME_TO_END_A_STALL_S: f64 = BLAME_TO_REPORT_S;
 /// A failing disk is given this long where leaving it out costs a copy.
 const BLAME_TO_EVICT_S: f64 = 6.0;
@@ -143,7 +143,7 @@ impl Stragglers {
         self.nodes.get(address)?.recent(now)
     }
 
-    /// A tick has committed that was opened `latency` ago. Its pace allows it `leeway` before it is late.
+    /// A tick has committed that was opened `latency` ago, or the first is about to open. Its pace allows it `leeway` before it is late.
     pub fn committed(&mut self, uptime: Duration, latency: Duration, leeway: Duration) {
         self.note_lateness(uptime);
         self.fresh_as_of = Some(uptime.saturating_sub(latency) + leeway);
@@ -251,7 +251,8 @@ impl Stragglers {
             let is_failing = matches!(slowness, Slowness::SlowDisk { .. })
                 && measured[node.index()].is_some_and(|own| own.has_failing_disk());
             let has_failed = is_failing && record.blame_s >= BLAME_TO_EVICT_S;
-            let stalls_ticks = is_failing && self.are_ticks_stalled && record.blame_s >= BLAME_TO_END_A_STALL_S;
+            let can_stall = is_failing || matches!(slowness, Slowness::ShortOfCores { .. });
+            let stalls_ticks = can_stall && self.are_ticks_stalled && record.blame_s >= BLAME_TO_END_A_STALL_S;
             leaving.insert(node);
             let objection = if has_failed {
                 None
