@@ -15,13 +15,16 @@ const MIN_SYNC_MS: u32 = 200;
 const MIN_ROUND_TRIP_MS: u32 = 40;
 /// Beyond the median member's. Nodes that share cores see the same figure, however busy those are.
 const MIN_CORES_TAKEN_PERCENT: u32 = 40;
+/// A machine with this little idle time, while the median member's has plenty, sets the pace by itself. It is then enough that
+/// others take half as much, and more CPU time is no excuse: on a crowded host the same work takes two or three times as long.
+const EXHAUSTED_IDLE_PERCENT: u32 = 15;
+const PLENTY_IDLE_PERCENT: u32 = 40;
 /// For each worker, beyond the median member's. Rivals that give way at once do no harm.
 const MIN_WAITING_PERCENT: u32 = 25;
 /// Three threads for each worker are waiting at all times.
 const CROWDED_OUT_WAITING_PERCENT: u32 = 300;
 /// A node that uses this many percent of the median's CPU time has more work, as the owner of a hot key or the host
-/// of a large query has. Its threads are in each other's way, and would be on any other machine. That is no excuse where others take
-/// far more, since the time that a hypervisor steals from a thread counts as its own, while the members that wait for it use little.
+/// of a large query has. Its threads are in each other's way, and would be on any other machine.
 const OVERWORKED_PERCENT: u32 = 150;
 /// For each worker. A node that has this much traffic, and twice the median's, is copying replicas or passing a large answer on.
 /// A network that runs on its cores can then take most of them, which is no fault of its machine.
@@ -69,22 +72,26 @@ pub(super) fn median(nodes: &[Measurements]) -> Measurements {
 
 /// Why a member would hold up others that are like `median`, if it would.
 pub(super) fn diagnose(node: &Measurements, median: &Measurements) -> Option<Slowness> {
-    let runs_more =
-        u64::from(node.running_percent) * 100 > u64::from(median.running_percent) * u64::from(OVERWORKED_PERCENT);
-    let is_outweighed = extra_cores_taken_percent(node, median) >= MIN_CORES_TAKEN_PERCENT.max(own_percent(node));
-    let is_overworked = (runs_more && !is_outweighed)
-        || node.traffic_mb_per_s >= HEAVY_TRAFFIC_MB_PER_S.max(median.traffic_mb_per_s.saturating_mul(2));
+    let has_heavy_traffic =
+        node.traffic_mb_per_s >= HEAVY_TRAFFIC_MB_PER_S.max(median.traffic_mb_per_s.saturating_mul(2));
+    let is_overworked = has_heavy_traffic
+        || u64::from(node.running_percent) * 100 > u64::from(median.running_percent) * u64::from(OVERWORKED_PERCENT);
     let waits = node.waiting_for_cores_percent >= median.waiting_for_cores_percent.saturating_add(MIN_WAITING_PERCENT);
     // Where no core is ever idle, others take as much from the members that wait for it, and only its queue stands out.
     let is_crowded_out = node.cores_taken_percent >= SATURATED_PERCENT
         && stands_out(node.waiting_for_cores_percent, median.waiting_for_cores_percent, CROWDED_OUT_WAITING_PERCENT)
         && node.running_percent <= median.running_percent;
     let is_starved = is_crowded_out || (waits && extra_cores_taken_percent(node, median) >= MIN_CORES_TAKEN_PERCENT);
+    let is_exhausted = waits
+        && node.cores_idle_percent <= EXHAUSTED_IDLE_PERCENT
+        && median.cores_idle_percent >= PLENTY_IDLE_PERCENT
+        && extra_cores_taken_percent(node, median) >= MIN_CORES_TAKEN_PERCENT / 2;
+    let lacks_cores = (is_starved && !is_overworked) || (is_exhausted && !has_heavy_traffic);
     let is_slow_to_answer = (is_overworked && node.running_percent >= BUSY_PERCENT)
         || (waits && node.waiting_for_cores_percent > median.waiting_for_cores_percent.saturating_mul(2));
     let is_credible = |slowness: &Slowness| !(is_slow_to_answer && matches!(slowness, Slowness::Distant { .. }));
     let short_of_cores = Slowness::ShortOfCores { taken_percent: node.cores_taken_percent };
-    diagnose_at_any_load(node, median).filter(is_credible).or((is_starved && !is_overworked).then_some(short_of_cores))
+    diagnose_at_any_load(node, median).filter(is_credible).or(lacks_cores.then_some(short_of_cores))
 }
 
 /// Whether the machines are so busy that syncs and round trips scatter widely on all of them.
@@ -94,12 +101,8 @@ pub(super) fn is_saturated(median: &Measurements) -> bool {
 
 /// Whether the cluster's own work fills the members' cores. Members that waited for a straggler would have cores to spare.
 pub(super) fn is_overloaded(median: &Measurements) -> bool {
-    median.cores_idle_percent <= MAX_IDLE_PERCENT_IF_OVERLOADED && own_percent(median) >= MIN_OWN_PERCENT_IF_OVERLOADED
-}
-
-/// The share of its machine's cores that a node uses.
-fn own_percent(node: &Measurements) -> u32 {
-    100_u32.saturating_sub(node.cores_idle_percent).saturating_sub(node.cores_taken_percent)
+    let own_percent = 100_u32.saturating_sub(median.cores_idle_percent).saturating_sub(median.cores_taken_percent);
+    median.cores_idle_percent <= MAX_IDLE_PERCENT_IF_OVERLOADED && own_percent >= MIN_OWN_PERCENT_IF_OVERLOADED
 }
 
 /// Whether a node that was shed for `slowness` is rid of it, beside members that are like `median`.
@@ -170,10 +173,18 @@ mod tests {
         assert_eq!(diagnose(&node(42, 244), &node(46, 177)), None);
     }
 
+    /// The figures are from machines of two cores, some of whose hosts were crowded.
     #[test]
-    fn a_machine_whose_time_is_stolen_does_not_pass_for_one_with_more_work() {
-        let median = Measurements { cores_taken_percent: 16, cores_idle_percent: 75, ..node(9, 5) };
-        assert_eq!(diagnose(&node(25, 60), &median), Some(Slowness::ShortOfCores { taken_percent: 74 }));
+    fn a_machine_on_a_crowded_host_does_not_pass_for_one_with_more_work() {
+        let machine = |running_percent, cores_taken_percent, waiting_percent| Measurements {
+            cores_taken_percent,
+            cores_idle_percent: 100 - running_percent - cores_taken_percent,
+            ..node(running_percent, waiting_percent)
+        };
+        let median = machine(19, 21, 15);
+        assert_eq!(diagnose(&machine(45, 49, 90), &median), Some(Slowness::ShortOfCores { taken_percent: 49 }));
+        assert_eq!(diagnose(&machine(70, 24, 90), &median), None);
+        assert_eq!(diagnose(&machine(31, 42, 50), &median), None);
     }
 
     #[test]
