@@ -168,6 +168,7 @@ latter, so some that are named here are not in the history.
 - [301](301-why-did-catching-up-cascade.md) Why did catching up cascade?
 - [310](310-how-does-repair-outrun-trouble.md) How does repair outrun trouble?
 - [540](540-does-a-bad-day-pass-at-full-size.md) Does a bad day pass at full size?
+- [750](750-who-waits-longest-after-a-failure.md) Who waits longest after a failure?
 - [650](650-what-do-planned-changes-cost-at-full-size.md) What do planned changes cost at full size, and what sets the pace of 1,000 nodes?
 - [330](330-how-does-a-subscriber-hear-every-time.md) How does a subscriber hear every time?
 - [331](331-how-does-a-lagging-view-slow-its-producers.md) How does a lagging view slow its producers?
