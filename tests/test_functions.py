@@ -13,12 +13,13 @@ from random_sql.values import quoted
 PAGE = (Path(__file__).parents[1] / "docs/functions.md").read_text()
 ROWS = re.findall(r"^\| `(\w+)\((.*?)\)` \| `(.*?)`", PAGE[: PAGE.index("## Reading JSON")], re.MULTILINE)
 # PostgreSQL lacks these, or their results differ from call to call.
-INCOMPARABLE = r"mz_now|time_bucket|now|random|.*uuid.*|current_.*|local.*|(transaction|statement)_timestamp|overlay"
+INCOMPARABLE = r"mz_now|time_bucket|now|random|.*uuid.*|current_.*|local.*|(transaction|statement)_timestamp|overlay|position"
 VALUES = {
     "integer": ["1", "2", "12", "0", "-1"],
     "bigint": ["1", "2", "12", "0", "-1"],
     "numeric": ["1", "2.50", "-0.5", "10"],
     "double precision": ["0.5", "2.5", "-1", "12"],
+    "real": ["0.5", "2.5", "-1", "12"],
     "text": ["", "a", "It's \\ é", "select", "a b", "day", "UTC", "hex", "UTF8", "YYYY", "2024"],
     "bytea": ["", "abc"],
     "timestamp": ["2024-03-10 07:00:00.5", "1999-12-31"],
@@ -39,6 +40,7 @@ def random_call(chance, name, parameters, result):
     # PostgreSQL takes positions as integers only.
     types = [(type, type if result == "bigint" or name == "to_hex" else TYPES.get(type, type)) for type in types]
     pools = VALUES | {"text": ["2024", "YYYY"]} if name.startswith("to_") else VALUES
+    pools = VALUES | {"text": [*VALUES["text"], *["2024", "hex"] * 9]} if name == "decode" else pools
     values = [f"{quoted(chance.choice(pools[type] * 4 + [None]))}::{cast}" for type, cast in types]
     return f"{name}({', '.join(values)})"
 

@@ -1,6 +1,6 @@
 //! A running node: its threads, and the wiring between its parts.
 //!
-//! Updates come in through `write` (ingest), go through a tick in `tick`, are kept on disk by `copies` (replication),
+//! Updates come in through `write` (ingest), go through a tick in `tick`, are kept on disk by `replicas` (replication),
 //! and go out through `read` (serving). Each owns its state, and `start` puts them together. Every call that needs the
 //! cluster waits through a failure for under 15 s, and then fails with [`UNAVAILABLE`].
 
@@ -126,6 +126,12 @@ impl Node {
             Some(catalog) => Ok(catalog),
             None => Ok(self.0.core.latest().await?.catalog),
         }
+    }
+
+    /// The catalog that the generation began with, if that was at `time` or later and it has committed nothing, as far as this
+    /// node knows. [`Self::catalog`] would wait.
+    pub fn catalog_in_recovery(&self, time: Time) -> Option<Arc<Catalog>> {
+        self.0.core.in_recovery(time).map(|progress| progress.catalog)
     }
 
     /// Commits what `change` makes of the current catalog, calling it again if another change comes first.
@@ -317,7 +323,8 @@ impl Node {
         self.0.ingest.admission.lock().holds_back(table)
     }
 
-    /// Takes over the producer called `name`, ending its older streams on every node.
+    /// Takes over the producer called `name`, ending its older streams on every node. Afterwards [`Self::known_catalog`] has
+    /// every change that was confirmed before the call.
     pub async fn producer(&self, name: &str, permission: Permission) -> Result<Producer> {
         Producer::claim(self, name, permission).await
     }
