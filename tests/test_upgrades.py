@@ -290,20 +290,13 @@ def test_a_rolling_upgrade_under_larchmonts_load_touches_no_other_view(start_clu
                 subscriber.next()
             end = [float("inf")]
 
-            def follow(view, subscriber):
-                try:
-                    with subscriber:
-                        while subscriber.time < end[0]:
-                            subscriber.next()
-                except flight.FlightUnavailableError as error:
-                    # Only a node that is stopped while it sends its part of many changes may end it.
-                    assert any(f"the link to {each.address} broke" in str(error) for each in cluster.nodes[1:])
-                    again = Subscriber(node, f"SELECT * FROM {view}", after=subscriber.time)
-                    again.contents = subscriber.contents
-                    follow(view, again)
+            def follow(subscriber):
+                with subscriber:
+                    while subscriber.time < end[0]:
+                        subscriber.next()
 
             with ThreadPoolExecutor() as pool:
-                following = [pool.submit(follow, *each) for each in zip(views, subscribers)]
+                following = [pool.submit(follow, subscriber) for subscriber in subscribers]
                 try:
                     for each in cluster.nodes[1:]:
                         each.binary = next_build
@@ -321,11 +314,7 @@ def test_a_rolling_upgrade_under_larchmonts_load_touches_no_other_view(start_clu
     assert results["answers"]["right"] and results["phases"][0]["restarted_subscribers"] == 0, output
     logs = "".join(each.log() for each in cluster.nodes)
     assert set(re.findall(r'for the cluster.s new version view="(.*)"', logs)) == {"labels"}
-    # Any restart may do this, if the load has outrun the checkpoints.
-    causes = set(re.findall(r"computed from its tables generation=(\d+) .* why=(.*)", logs))
-    causes = {why for generation, why in causes if int(generation) > before["generation"]}
-    if causes != {"the history since the last checkpoint had grown too large to keep"}:
-        assert built_since(node, before["time"] - 1) == {"labels"}, causes
+    assert built_since(node, before["time"] - 1) == {"labels"}
     for view, subscriber in zip(views, subscribers):
         assert subscriber.contents == snapshot(node, f"SELECT * FROM {view}").contents
     expected = node.sql("SELECT 'DEPOT ' || depot_id, count(*) FROM parcels GROUP BY 1")

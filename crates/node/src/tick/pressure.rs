@@ -68,8 +68,7 @@ impl Valve {
 
     fn turn(&mut self, level: Level, workers: usize) -> Headroom {
         let Level { resource, room_bytes, enough_bytes, spares_small_writes, now, committed, settled } = level;
-        let must_go_on_refusing = matches!(*self, Valve::Refusing(at) if now < at + STEADY_REFUSAL);
-        if spares_small_writes && !must_go_on_refusing {
+        if spares_small_writes {
             *self = Valve::Open;
             return Headroom::BytesAWorker(room_bytes.div_ceil(workers as u64)).max(Headroom::SMALL_WRITES);
         }
@@ -149,11 +148,12 @@ impl Gauge {
         let turn = |[first, second]: &mut [Valve; 2], memory, disk| {
             first.turn(memory, parts.workers.count()).min(second.turn(disk, parts.workers.count()))
         };
-        let inserts = turn(
-            &mut self.inserts,
-            in_memory(Mark::Inserts, ENOUGH_FOR_INSERTS_PERCENT),
-            on_disk(disk.spare_bytes(), disk.reserve_bytes()),
-        );
+        let mut for_inserts = in_memory(Mark::Inserts, ENOUGH_FOR_INSERTS_PERCENT);
+        // A dip below the mark makes the node forget what writes have added, which is no reason to end a refusal.
+        if for_inserts.room_bytes > 0 && matches!(self.inserts[0], Valve::Refusing(at) if now < at + STEADY_REFUSAL) {
+            for_inserts.spares_small_writes = false;
+        }
+        let inserts = turn(&mut self.inserts, for_inserts, on_disk(disk.spare_bytes(), disk.reserve_bytes()));
         // A retraction takes room twice before it frees any: in the log, and in a snapshot. The log goes only once every
         // shard has its snapshot, so if they didn't all fit, there would be no room left for the bases that free some.
         let usual = on_disk(disk.spare_bytes() / 2, disk.reserve_for_snapshots_bytes() / 2);
@@ -219,23 +219,6 @@ mod tests {
             rooms,
             [Headroom::SMALL_WRITES, Headroom::NONE_YET, Headroom::SMALL_WRITES, Headroom::BytesAWorker(4)]
         );
-    }
-
-    #[test]
-    fn a_refusal_outlasts_a_dip_in_which_the_node_forgets_that_writes_filled_it() {
-        let start = Instant::now();
-        let level = |now| Level {
-            resource: Resource::Memory,
-            room_bytes: 8,
-            enough_bytes: 10,
-            spares_small_writes: true,
-            now,
-            committed: Time(1),
-            settled: Time(0),
-        };
-        let mut valve = Valve::Refusing(start);
-        let rooms = [start, start + STEADY_REFUSAL].map(|now| valve.turn(level(now), 1));
-        assert_eq!(rooms, [Headroom::Full(Resource::Memory), Headroom::SMALL_WRITES]);
     }
 
     #[test]
