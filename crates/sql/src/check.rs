@@ -21,7 +21,7 @@ use datafusion::common::ScalarValue;
 pub use exact::{IS_AMBIGUOUS, Rounding, WOULD_ROUND};
 use repr::{SqlType, Time};
 pub use row_size::MAX_ROW_BYTES;
-pub use size::spelled_out_bytes;
+pub use size::{decoding_bytes, spelled_out_bytes};
 use trace::Updates;
 
 use crate::kernel::{Precision, STRICT, array, convert, storable};

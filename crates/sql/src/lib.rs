@@ -44,7 +44,7 @@ pub use catalog::{
 pub use catalog::{Carrier, RETIREMENT_MS, Retirement, Sequence};
 pub use catalog::{Connector, OptionValue, Role, System, Unreadable, is_sensitive_option};
 pub use catalog::{Spelling, TEMPORARY, is_temporary};
-pub use check::spelled_out_bytes;
+pub use check::{decoding_bytes, spelled_out_bytes};
 pub use check::{IS_AMBIGUOUS, MAX_ROW_BYTES, Rounding, WOULD_ROUND, can_be_stored, require_whole_microseconds};
 pub use evaluator::{evaluator_id, saved_views_id};
 pub use identity::Identity;

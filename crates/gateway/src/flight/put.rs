@@ -102,11 +102,21 @@ async fn read(
             let Numbered { seq } = from_json("a batch's metadata, such as {\"seq\": 1},", &data.app_metadata)?;
             let batch_bytes = data.data_body.len().max(batch.num_rows() * batch.num_columns());
             drop(data);
-            let as_sent = node::in_place(batch_bytes, || SentHash::of(&table, &batch));
-            if let Some(duplicate) = producer.resent(seq, &table, as_sent) {
+            let needs = node::in_place(batch_bytes, || [sql::decoding_bytes(&batch), table.conversion_bytes(&batch)]);
+            // After an `ALTER`, a duplicate may be too large to convert.
+            let [decoding_bytes, conversion_bytes] = needs.map(|bytes| (bytes < MAX_CONVERSION_BYTES).then_some(bytes));
+            let growth_bytes = decoding_bytes.max(conversion_bytes).unwrap_or(0);
+            input.reserve_for_conversion(growth_bytes).await?;
+            let work_bytes = batch_bytes + growth_bytes;
+            let as_sent = decoding_bytes.map(|_| node::in_place(work_bytes, || SentHash::of(&table, &batch)));
+            if let Some(duplicate) = as_sent.and_then(|as_sent| producer.resent(seq, &table, as_sent)) {
                 let Ok(()) = receipts.send(duplicate).await else { return Ok(()) };
             } else {
-                let (signed, filled) = match checked(frontend, &mut input, &mut table, batch, batch_bytes).await? {
+                let outcome = match conversion_bytes.and(as_sent) {
+                    Some(as_sent) => checked(frontend, &mut table, batch, work_bytes).await?.map(|it| (it, as_sent)),
+                    None => Err(too_large()),
+                };
+                let ((signed, filled), as_sent) = match outcome {
                     Ok(checked) => checked,
                     Err(error) => {
                         producer.check_number(seq).await?;
@@ -132,22 +142,17 @@ async fn read(
 /// `batch` as a signed one of `table`, and the positions of the columns that were filled in. The inner error is the batch's own.
 async fn checked(
     frontend: &Frontend,
-    input: &mut Inbox,
     table: &mut Arc<Relation>,
     batch: RecordBatch,
-    batch_bytes: usize,
+    work_bytes: usize,
 ) -> Result<Result<(RecordBatch, Vec<usize>)>> {
-    let conversion_bytes = node::in_place(batch_bytes, || table.conversion_bytes(&batch));
     let check = |table: &Relation| {
-        node::in_place(batch_bytes + conversion_bytes, || {
+        node::in_place(work_bytes, || {
             let (rows, filled) = table.with_added_columns(batch.clone(), frontend.node.known_time())?;
             Ok((table.check(&rows)?, filled))
         })
     };
-    let mut checked = match conversion_bytes {
-        MAX_CONVERSION_BYTES.. => Err(too_large()),
-        _ => input.reserve_for_conversion(conversion_bytes).await.map(|()| check(table))?,
-    };
+    let mut checked = check(table);
     // An enum may have gained the label since the stream began.
     if checked.as_ref().is_err_and(|error| error.sqlstate == SqlState::INVALID_TEXT)
         && let Some(latest) = frontend.node.catalog().await?.by_id(table.id)

@@ -3,17 +3,23 @@
 //! It has two halves, and a batch is the same if either is. Both depend on the table's lineage, so a batch of a dropped table
 //! never passes for one of a new table with that name. Hashes are saved, so this is part of the stored format.
 //!
-//! - The lower half is of the values as the table took them. It does not depend on how Arrow holds them: encodings, offsets,
-//!   padding, or what lies under a NULL. But it changes with the table's columns, types and defaults.
-//! - The upper half is of the batch as it was sent, and so outlasts any `ALTER TABLE`.
+//! Neither depends on how Arrow holds the values: encodings, offsets, padding, or what lies under a NULL.
+//!
+//! - The lower half is of the values as the table took them. It changes with the table's columns, types and defaults.
+//! - The upper half is of the names and values as they were sent, and so outlasts any `ALTER TABLE`. Widths and units don't count
+//!   in it, but kinds do: a number is not its text.
 //!
 //! They are CRCs, which processors compute as fast as they read. They guard a producer only against its own mistakes, so
 //! they need not withstand an adversary.
 
-use arrow::array::{Array, ArrayData, AsArray, RecordBatch};
-use arrow::datatypes::DataType;
+use arrow::array::{Array, ArrayData, ArrayRef, AsArray, BooleanArray, RecordBatch};
+use arrow::compute::{CastOptions, cast_with_options};
+use arrow::datatypes::{DataType, Int64Type, TimeUnit};
 use crc_fast::{CrcAlgorithm, Digest};
 use repr::RelationId;
+
+/// Values are widened so many at a time, which keeps them in the cache. It is part of the format.
+const SLICE_ROWS: usize = 4096;
 
 /// The upper half.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -23,12 +29,16 @@ impl SentHash {
     /// For a batch that was made in this process.
     pub(super) const NONE: Self = Self(u32::MAX);
 
+    /// It may allocate [`sql::decoding_bytes`].
     pub fn of(table: &sql::Relation, batch: &RecordBatch) -> Self {
         let mut hasher = Digest::new(CrcAlgorithm::Crc32Iscsi);
-        hasher.update(&table.lineage.0.to_le_bytes());
-        for (field, column) in batch.schema_ref().fields().iter().zip(batch.columns()) {
-            hasher.update(format!("{:?} {}", field.name(), field.data_type()).as_bytes());
-            hash_buffers(&mut hasher, &column.to_data());
+        hasher.update([table.lineage.0, batch.num_rows() as u64].map(u64::to_le_bytes).as_flattened());
+        let mut columns = Vec::from_iter(batch.schema_ref().fields().iter().map(|it| it.name()).zip(batch.columns()));
+        columns.retain(|(name, column)| *name != sql::DIFF || !are_all_one(column));
+        columns.sort_by_key(|(name, _)| *name);
+        for (name, column) in columns {
+            hasher.update(format!("{name:?}").as_bytes());
+            hash_sent(&mut hasher, column);
         }
         Self(hasher.finalize() as u32)
     }
@@ -43,11 +53,68 @@ impl SentHash {
     }
 }
 
-fn hash_buffers(hasher: &mut Digest, data: &ArrayData) {
-    hasher.update([data.offset(), data.len()].map(|count| (count as u64).to_le_bytes()).as_flattened());
-    data.nulls().into_iter().for_each(|nulls| hasher.update(&nulls.inner().sliced()));
-    data.buffers().iter().for_each(|buffer| hasher.update(buffer));
-    data.child_data().iter().for_each(|child| hash_buffers(hasher, child));
+fn hash_sent(hasher: &mut Digest, column: &ArrayRef) {
+    if column.data_type().is_null() || column.logical_null_count() == column.len() {
+        return;
+    }
+    for slice in plain_slices(column) {
+        let values = hash_nulls(hasher, &slice);
+        if let Some(lists) = values.as_list_opt::<i64>() {
+            lists.offsets().lengths().for_each(|length| hasher.update(&(length as u64).to_le_bytes()));
+            let items = lists.values().slice(lists.offsets()[0] as usize, lists.offsets().lengths().sum());
+            hash_sent(hasher, &items);
+        } else {
+            hasher.update(values.data_type().to_string().as_bytes());
+            hash_values(hasher, &values);
+        }
+    }
+}
+
+fn are_all_one(counts: &ArrayRef) -> bool {
+    plain_slices(counts).all(|slice| {
+        let counts = slice.as_primitive_opt::<Int64Type>();
+        counts.is_some_and(|counts| counts.null_count() == 0 && counts.values().iter().all(|&count| count == 1))
+    })
+}
+
+/// The values of `column`, in the one type that stands for all of their kind. Those that it can't hold stay as they are.
+fn plain_slices(column: &ArrayRef) -> impl Iterator<Item = ArrayRef> {
+    let cast = |array: ArrayRef, to: &DataType| {
+        cast_with_options(&array, to, &CastOptions { safe: false, ..CastOptions::default() }).unwrap_or(array)
+    };
+    let column = match column.data_type() {
+        DataType::Dictionary(_, values) => cast(column.clone(), values),
+        DataType::RunEndEncoded(_, values) => cast(column.clone(), values.data_type()),
+        _ => column.clone(),
+    };
+    let to = match column.data_type() {
+        kind if kind.is_integer() => DataType::Int64,
+        kind if kind.is_floating() => DataType::Float64,
+        DataType::LargeUtf8 | DataType::Utf8View => DataType::Utf8,
+        DataType::LargeBinary | DataType::BinaryView | DataType::FixedSizeBinary(_) => DataType::Binary,
+        DataType::Decimal32(_, scale)
+        | DataType::Decimal64(_, scale)
+        | DataType::Decimal128(_, scale)
+        | DataType::Decimal256(_, scale) => DataType::Decimal128(38, *scale),
+        DataType::Date64 => DataType::Date32,
+        DataType::Time32(_) | DataType::Time64(_) => DataType::Time64(TimeUnit::Microsecond),
+        DataType::Timestamp(_, zone) => {
+            DataType::Timestamp(TimeUnit::Microsecond, zone.as_ref().map(|_| "+00:00".into()))
+        }
+        DataType::Duration(_) => DataType::Duration(TimeUnit::Microsecond),
+        DataType::List(items) => DataType::LargeList(items.clone()),
+        other => other.clone(),
+    };
+    let starts = (0..column.len()).step_by(SLICE_ROWS);
+    starts.map(move |start| cast(column.slice(start, SLICE_ROWS.min(column.len() - start)), &to))
+}
+
+/// Hashes where `column` has NULLs, and gives its other values.
+fn hash_nulls(hasher: &mut Digest, column: &ArrayRef) -> ArrayRef {
+    let Some(nulls) = column.nulls().filter(|nulls| nulls.null_count() > 0) else { return column.clone() };
+    let present = BooleanArray::new(nulls.inner().clone(), None);
+    hash_values(hasher, &present);
+    arrow::compute::filter(column, &present).expect("the mask is the column's own")
 }
 
 /// The lower half, of a signed batch whose columns already have their table's types.
@@ -56,15 +123,8 @@ pub fn hash(table: RelationId, signed: &RecordBatch) -> u32 {
     hasher.update(&table.0.to_le_bytes());
     hasher.update(&(signed.num_rows() as u64).to_le_bytes());
     for column in signed.columns() {
-        match column.nulls().filter(|nulls| nulls.null_count() > 0) {
-            None => hash_values(&mut hasher, column.as_ref()),
-            Some(nulls) => {
-                let present = arrow::array::BooleanArray::new(nulls.inner().clone(), None);
-                hash_values(&mut hasher, &present);
-                let values = arrow::compute::filter(column, &present).expect("the mask is the column's own");
-                hash_values(&mut hasher, values.as_ref());
-            }
-        }
+        let values = hash_nulls(&mut hasher, column);
+        hash_values(&mut hasher, &values);
     }
     hasher.finalize() as u32
 }
@@ -100,8 +160,9 @@ fn hash_strings(hasher: &mut Digest, offsets: &[i32], bytes: &[u8]) {
     hasher.update(&bytes[offsets[0] as usize..offsets[offsets.len() - 1] as usize]);
 }
 
+/// A table takes no other types.
 fn fixed_width_bytes(data: &ArrayData) -> &[u8] {
-    let width = data.data_type().primitive_width().expect("a table's other types have a fixed width");
+    let Some(width) = data.data_type().primitive_width() else { return &[] };
     &data.buffers()[0][data.offset() * width..][..data.len() * width]
 }
 
