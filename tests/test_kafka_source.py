@@ -114,6 +114,76 @@ def test_real_messages_of_debezium_give_the_rows_that_their_statements_did(node,
     assert "REPLICA IDENTITY FULL" in stopped(node)
 
 
+@pytest.mark.parametrize("has_schemas", [True, False])
+def test_debeziums_odd_values_arrive_exactly_and_its_placeholders_never_do(node, broker, has_schemas):
+    topic, events = broker.topic(), []
+    edges = [json.loads(line) for line in (DEBEZIUM / "edges.jsonl").read_text().splitlines()]
+    columns = f"(id INT PRIMARY KEY, {', '.join(f'v{n} {kind}' for n, (kind, *_) in enumerate(edges))})"
+    node.sql(f"CREATE TABLE expected {columns}")
+    for n, (_, value, event) in enumerate(edges):
+        event["schema"]["fields"][0]["fields"][1]["field"] = f"v{n}"
+        event["payload"]["after"] = {"id": n, f"v{n}": event["payload"]["after"]["v"]}
+        events.append(event if has_schemas else event["payload"])
+        if "_agg" not in value:
+            node.sql(f"INSERT INTO expected (id, v{n}) VALUES ({n}, {value})")
+    topic.send(*events)
+    node.sql(f"CREATE SOURCE s {columns} FROM KAFKA ({topic.options}, envelope = 'debezium', on_error = 'skip')")
+    expect_rows(node, f"SELECT position LIKE '0:{len(edges)}' FROM system.sources", [(True,)])
+    reasons = [reason for (reason,) in node.sql("SELECT reason FROM system.rejected_records")]
+    assert all("REPLICA IDENTITY FULL" in reason for reason in reasons), reasons
+    texts = f"SELECT id, concat({', '.join(f'v{n}::TEXT' for n in range(len(edges)))})"
+    assert node.sql(f"{texts} FROM s ORDER BY id") == node.sql(f"{texts} FROM expected ORDER BY id")
+
+
+def test_only_a_schema_that_the_registry_lacks_for_now_rejects_a_message(node, broker):
+    topic, schema = broker.topic(), {"type": "record", "name": "r", "fields": [{"name": "n", "type": "int"}]}
+    create = f"CREATE SOURCE s (n INT) FROM KAFKA ({topic.options}, format = 'avro', registry = '{{}}')"
+    with contextlib.closing(Registry()) as registry:
+        with pytest.raises(psycopg.Error, match="not a schema registry"):
+            node.sql(create.format(f"{registry.url}/wrong"))
+        node.sql(create.format(registry.url))
+        topic.send(b"\0\0\0\0\1 by chance")
+        expect_rows(node, "SELECT count(*) FROM system.rejected_records", [(1,)])
+        topic.send(registry.encode(schema, {"n": 7}))
+        expect_rows(node, "SELECT * FROM s", [(7,)])
+
+
+def test_avros_logical_types_arrive_exactly_or_not_at_all(node, broker):
+    def logical(kind, of="long", **more):
+        return {"type": of, "logicalType": kind, **more}
+
+    cases = [
+        ("DATE", logical("date", "int"), -1, "1969-12-31"),
+        ("TIME", logical("time-millis", "int"), 1001, "00:00:01.001"),
+        ("TIME", logical("time-micros"), 1001, "00:00:00.001001"),
+        ("TIMESTAMPTZ", logical("timestamp-millis"), -1, "1969-12-31 23:59:59.999+00"),
+        ("TIMESTAMPTZ", logical("timestamp-nanos"), 1000, "1970-01-01 00:00:00.000001+00"),
+        ("TIMESTAMPTZ", logical("timestamp-nanos"), 1001, None),
+        ("TIMESTAMP", logical("local-timestamp-millis"), 1, "1970-01-01 00:00:00.001"),
+        ("TIMESTAMP", logical("local-timestamp-micros"), 1, "1970-01-01 00:00:00.000001"),
+        ("INTERVAL", logical("duration", "fixed", name="f", size=12), b"\2\0\0\0" * 3, "2 mons 2 days 00:00:00.002"),
+        ("NUMERIC", logical("decimal", "fixed", name="f", size=30, precision=60, scale=1), Decimal("-1.5"), "-1.5"),
+        ("UUID", logical("uuid", "fixed", name="f", size=16), bytes(16), str(uuid.UUID(int=0))),
+        ("BYTEA", {"type": "fixed", "name": "f", "size": 16}, bytes(16), "\\x" + "00" * 16),
+        ("BIGINT", logical("unheard-of"), 2**63 - 1, str(2**63 - 1)),
+        ("REAL", "float", 0.1, "0.1"),
+        ("INT", ["int", "null"], 1, "1"),
+        ("TEXT", ["int", "null", "string"], None, ""),
+    ]
+    topic, columns = broker.topic(), ", ".join(f"v{n} {kind}" for n, (kind, *_) in enumerate(cases))
+    with contextlib.closing(Registry()) as registry:
+        for n, (_, schema, value, _) in enumerate(cases):
+            fields = [{"name": "id", "type": "int"}, {"name": f"v{n}", "type": schema}]
+            cases[n] += (registry.encode({"type": "record", "name": "r", "fields": fields}, {"id": n, f"v{n}": value}),)
+        topic.send(*(message for *_, message in cases))
+        options = f"{topic.options}, format = 'avro', registry = '{registry.url}'"
+        node.sql(f"CREATE SOURCE s (id INT, {columns}) FROM KAFKA ({options})")
+        expect_rows(node, f"SELECT position LIKE '0:{len(cases)}' FROM system.sources", [(True,)])
+    rows = node.sql(f"SELECT id, concat({', '.join(f'v{n}::TEXT' for n in range(len(cases)))}) FROM s ORDER BY id")
+    expected = [(n, text) for n, (*_, text, _) in enumerate(cases) if text is not None]
+    assert rows == expected, node.sql("SELECT position, reason FROM system.rejected_records")
+
+
 def test_avro_is_read_by_each_writers_schema_and_waits_for_a_registry_that_is_down(node, broker):
     def record(**fields):
         return {"type": "record", "name": "r", "fields": [{"name": name, "type": it} for name, it in fields.items()]}
@@ -291,17 +361,25 @@ def test_a_broker_that_is_down_shows_as_an_error_and_is_read_again_later(node, o
     expect_rows(node, "SELECT * FROM s ORDER BY n", [(1,), (2,)])
 
 
+@pytest.mark.parametrize("envelope", ["none", "debezium"])
 @in_namespace
-def test_each_partition_shows_a_growing_prefix_of_what_was_committed_while_nodes_fail(start_cluster, request, tmp_path):
+def test_each_partition_shows_a_growing_prefix_of_what_was_committed_while_nodes_fail(
+    start_cluster, request, tmp_path, envelope
+):
+    insertion = json.loads(json.loads((DEBEZIUM / "messages.jsonl").read_text().splitlines()[-1])[1])["payload"]
+
+    def message(n):
+        return json.dumps({"id": n} if envelope == "none" else insertion | {"after": insertion["after"] | {"id": n}})
+
     network = Network()
     cluster = start_cluster(workers=1, network=network, flags=["--insecure"])
     with contextlib.closing(Broker(tmp_path / "broker", host="10.0.0.254")) as broker:
         topic = broker.topic(partitions=6)
+        columns = "id BIGINT, p INT" if envelope == "none" else "id BIGINT, p INT, PRIMARY KEY (id, p)"
+        options = f"{topic.options}, format = 'json', envelope = '{envelope}', partition_column = 'p'"
+        cluster[0].sql(f"CREATE SOURCE s ({columns}) FROM KAFKA ({options})")
         cluster[0].sql(
-            f"CREATE SOURCE s (n BIGINT, p INT) FROM KAFKA ({topic.options}, format = 'json', partition_column = 'p')"
-        )
-        cluster[0].sql(
-            "CREATE MATERIALIZED VIEW v AS SELECT p, count(*) AS rows, sum(n) AS total, max(n) AS last FROM s GROUP BY p"
+            "CREATE MATERIALIZED VIEW v AS SELECT p, count(*) AS rows, sum(id) AS total, max(id) AS last FROM s GROUP BY p"
         )
         done, committed, seen = threading.Event(), [0], dict.fromkeys(range(6), 0)
 
@@ -313,7 +391,7 @@ def test_each_partition_shows_a_growing_prefix_of_what_was_committed_while_nodes
                     producer.begin_transaction()
                     for n in range(committed[0] + 1, committed[0] + 51):
                         for partition in seen:
-                            producer.produce(topic.name, json.dumps({"n": n if is_kept else -n}), partition=partition)
+                            producer.produce(topic.name, message(n if is_kept else -n), partition=partition)
                     producer.flush(30)
                     (producer.commit_transaction if is_kept else producer.abort_transaction)(30)
                     committed[0] += 50 * is_kept

@@ -75,10 +75,10 @@ class Broker:
             self.ports.close()
 
     def topic(self, partitions=1):
-        """Creates a topic with a new name."""
+        """Creates a topic with a new name. It keeps its messages, however old their times are."""
         name = f"test-{uuid.uuid4().hex[:12]}"
         admin = AdminClient(self.settings)
-        admin.create_topics([NewTopic(name, partitions)])[name].result(30)
+        admin.create_topics([NewTopic(name, partitions, config={"retention.ms": "-1"})])[name].result(30)
         return Topic(self, name, partitions)
 
 
@@ -176,9 +176,11 @@ class Registry(http.server.ThreadingHTTPServer):
 
 class RegistryHandler(http.server.BaseHTTPRequestHandler):
     def do_GET(self):
-        number = int(self.path.removeprefix("/schemas/ids/"))
+        number = int(self.path.rpartition("/")[2])
         if self.server.is_down:
             status, answer = 500, {"error_code": 50001}
+        elif not self.path.startswith("/schemas/ids/"):
+            status, answer = 404, {"error_code": 404, "message": "HTTP 404 Not Found"}
         elif 1 <= number <= len(self.server.schemas):
             status, answer = 200, {"schema": json.dumps(self.server.schemas[number - 1])}
         else:

@@ -23,6 +23,7 @@ use crate::kafka::{TIMEOUT, UNREACHABLE};
 
 /// Bytes that are not Avro can name any number of schemas.
 const MAX_REMEMBERED_SCHEMAS: usize = 10_000;
+const SCHEMA_NOT_FOUND: u32 = 40403;
 
 /// A client of a schema registry.
 pub struct Registry {
@@ -53,7 +54,7 @@ impl Registry {
         self.get("schemas/ids/1").await.map(drop)
     }
 
-    /// `None` if the registry says that it has no such thing.
+    /// `None` if the registry says that it has no such schema.
     async fn get(&self, path: &str) -> Result<Option<serde_json::Value>> {
         let mut url = self.url.clone();
         url.set_path(&format!("{}/{path}", self.url.path().trim_end_matches('/')));
@@ -66,9 +67,15 @@ impl Registry {
         if !is_absent {
             response = response.error_for_status().map_err(failure)?;
         }
-        let body = serde_json::from_slice(&response.bytes().await.map_err(failure)?)
-            .map_err(|_| Error::new(UNREACHABLE, "what answers at the option registry is not a schema registry"))?;
-        Ok((!is_absent).then_some(body))
+        let body: serde_json::Value =
+            serde_json::from_slice(&response.bytes().await.map_err(failure)?).unwrap_or_default();
+        // A wrong path is not found either, and must not have every message rejected.
+        match is_absent {
+            true if body["error_code"] == SCHEMA_NOT_FOUND => Ok(None),
+            false if body["schema"].is_string() => Ok(Some(body)),
+            _ => Err(Error::new(UNREACHABLE, "what answers at the option registry is not a schema registry")
+                .with_hint("Check its port and its path.")),
+        }
     }
 
     async fn learn(&mut self, id: u32) -> Result<()> {
@@ -95,6 +102,8 @@ impl Registry {
         messages: &Messages,
         is_read: bool,
     ) -> Result<(Messages, BTreeMap<usize, Reason>)> {
+        // A number that was unknown may have been given to a schema since.
+        self.schemas.retain(|_, store| store.is_ok());
         let mut rejected = BTreeMap::new();
         let values = Vec::from_iter(messages.iter().map(|message| message.value.filter(|value| !value.is_empty())));
         for (index, value) in values.iter().enumerate() {
@@ -247,7 +256,8 @@ struct Printed {
 
 impl Printed {
     fn new(values: &ArrayRef, are_numbers: bool) -> Result<Self, ArrowError> {
-        let texts = sql::convert(values, &SqlType::Text).map_err(|error| ArrowError::CastError(error.message))?;
+        let texts = sql::require_whole_microseconds(values).and_then(|()| sql::convert(values, &SqlType::Text));
+        let texts = texts.map_err(|error| ArrowError::CastError(error.message))?;
         Ok(Self { texts: texts.as_string().clone(), are_numbers })
     }
 }

@@ -10,12 +10,19 @@ use sql::{Relation, SqlType};
 
 use super::spelling::{Decimals, Spelling, Unit};
 use super::{Columns, Reason, Row, object};
-use crate::format::json::Object;
+use crate::format::json::{Key, Object};
 use crate::format::position_of;
 
-/// Stands for a long value that an update left alone, and that PostgreSQL therefore did not log. The second is in bytes.
-const UNAVAILABLE: [&str; 2] =
-    ["__debezium_unavailable_value", "\\x5f5f646562657a69756d5f756e617661696c61626c655f76616c7565"];
+/// Stands for a long value that an update left alone, and that PostgreSQL therefore did not log. These are its forms, without
+/// JSON's quotes and brackets: in text, `hstore`, bytes, Avro's bytes, an array of integers or dates, and one of UUIDs.
+const PLACEHOLDERS: [&str; 6] = [
+    "__debezium_unavailable_value",
+    "__debezium_unavailable_value:__debezium_unavailable_value",
+    "X19kZWJleml1bV91bmF2YWlsYWJsZV92YWx1ZQ==",
+    "x5f5f646562657a69756d5f756e617661696c61626c655f76616c7565",
+    "95,95,100,101,98,101,122,105,117,109,95,117,110,97,118,97,105,108,97,98,108,101,95,118,97,108,117,101",
+    "b68a35a7-17ad-35b3-af2a-ae46edb4545a",
+];
 /// The key's and the value's, in a few versions.
 const MAX_REMEMBERED_SCHEMAS: usize = 8;
 
@@ -54,22 +61,21 @@ impl Schemas {
             Some("\"t\"") => return Err("it says that the table was truncated, which a source can't follow".into()),
             _ => return Err("it is not one of Debezium's changes: it has no \"op\" of c, r, u or d".into()),
         };
-        match event.get(part) {
-            Some(values) => columns.fill(row, object(values.get())?, spellings)?,
+        let values = match event.get(part) {
+            Some(values) => object(values.get())?,
             None if diff > 0 => return Err("it has no \"after\"".into()),
-            None => {}
-        }
-        for (column, text) in row.iter_mut().enumerate() {
-            if diff < 0 && !columns.primary_key.contains(&column) {
-                *text = None;
-            }
-            let bare = text.as_deref().unwrap_or_default().trim_matches(['{', '"', '}']);
-            if UNAVAILABLE.contains(&bare) {
-                let name = columns.table.schema.field(column).name();
+            None => return Ok(diff),
+        };
+        for (Key(name), _) in values.0.iter().filter(|(_, value)| is_placeholder(value.get())) {
+            if columns.position(name, 0).is_some_and(|column| diff > 0 || columns.primary_key.contains(&column)) {
                 return Err(format!(
                     "it lacks the value of \"{name}\"; set REPLICA IDENTITY FULL on the upstream table"
                 ));
             }
+        }
+        columns.fill(row, values, spellings)?;
+        for column in (0..row.len()).filter(|column| diff < 0 && !columns.primary_key.contains(column)) {
+            row[column] = None;
         }
         Ok(diff)
     }
@@ -107,6 +113,11 @@ impl Schemas {
     }
 }
 
+fn is_placeholder(json: &str) -> bool {
+    let bare = json.bytes().filter(|byte| !br#"[]{}"\ "#.contains(byte));
+    PLACEHOLDERS.iter().any(|placeholder| json.len() > placeholder.len() && bare.clone().eq(placeholder.bytes()))
+}
+
 impl Schema {
     fn spelling(&self, to: &SqlType) -> Spelling {
         let is_ours = ["io.debezium.", "org.apache.kafka.connect."].iter().any(|prefix| self.name.starts_with(prefix));
@@ -119,12 +130,13 @@ impl Schema {
             _ if to.is_integer() => Spelling::Text,
             ("Date", ..) => Spelling::Days,
             ("Timestamp", ..) => Spelling::Timestamp(Unit::Millis),
-            ("MicroTimestamp", ..) => Spelling::Timestamp(Unit::Micros),
+            ("MicroTimestamp" | "ZonedTimestamp", ..) => Spelling::Timestamp(Unit::Micros),
             ("NanoTimestamp", ..) => Spelling::Timestamp(Unit::Nanos),
             ("Time", ..) => Spelling::Time(Unit::Millis),
             ("MicroTime", ..) => Spelling::Time(Unit::Micros),
             ("NanoTime", ..) => Spelling::Time(Unit::Nanos),
             ("MicroDuration", ..) => Spelling::Duration(Unit::Micros),
+            (.., SqlType::Char) => Spelling::Padded,
             (_, "bytes", _) => Spelling::Bytes,
             (_, "array", SqlType::Array(item)) => {
                 Spelling::Array(self.items.as_ref().map_or(Spelling::Text, |items| items.spelling(item)).into())
@@ -142,6 +154,7 @@ fn usual_spelling(to: &SqlType, type_modifier: Option<i32>, decimals: Option<Dec
         SqlType::Decimal(_, scale) => decimal((*scale).into()),
         // The scale is in the last 11 bits, with its sign.
         SqlType::Numeric => decimal(type_modifier.map_or(0, |modifier| (modifier - 4) << 21 >> 21)),
+        SqlType::Char => Spelling::Padded,
         SqlType::Bytea => Spelling::Bytes,
         SqlType::Date => Spelling::Days,
         SqlType::Time => Spelling::Time(unit),

@@ -14,9 +14,12 @@ use crate::format::json::text_of;
 
 /// No column holds a longer number, and printing one takes quadratic time.
 const MAX_DECIMAL_BYTES: usize = 1024;
-/// Debezium's counts for PostgreSQL's infinite timestamps, in any unit.
+/// Debezium's counts for PostgreSQL's infinite timestamps, in any unit. Newer releases may give the ends of the range instead.
 const INFINITY: i64 = 9_223_372_036_825_200_000;
 const MINUS_INFINITY: i64 = -9_223_372_036_832_400_000;
+/// The same for dates.
+const INFINITE_DAYS: i64 = 2_146_033_979;
+const MINUS_INFINITE_DAYS: i64 = -2_147_472_691;
 
 /// What the strings in a decimal column are, in Debezium's messages that have no schema.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -36,6 +39,8 @@ pub enum Unit {
 #[derive(Clone, PartialEq, Eq)]
 pub enum Spelling {
     Text,
+    /// Text that may end in blanks, which don't count.
+    Padded,
     /// The value itself is the column's JSON.
     Json,
     Array(Box<Spelling>),
@@ -80,6 +85,7 @@ impl Spelling {
         let count = json.parse::<i64>().ok();
         Ok(Some(match (self, json.as_bytes()[0], count) {
             (Self::Array(items), b'[', _) => items.array(json)?,
+            (Self::Padded, b'"', _) => text.trim_end_matches(' ').into(),
             (Self::Bytes, b'"', _) => hex(&bytes_of(text).ok_or("text that is not base64")?),
             (&Self::Decimal { scale, is_certain }, b'"', _) => match bytes_of(text) {
                 Some(_) if !is_certain && text.parse::<f64>().is_ok() => {
@@ -91,12 +97,17 @@ impl Spelling {
                 None => return Ok(None),
             },
             (Self::Decimal { .. }, b'{', _) => variable_decimal(json)?,
+            (Self::Days, _, Some(INFINITE_DAYS)) | (Self::Timestamp(_), _, Some(INFINITY | i64::MAX)) => {
+                "infinity".into()
+            }
+            (Self::Days, _, Some(MINUS_INFINITE_DAYS)) | (Self::Timestamp(_), _, Some(MINUS_INFINITY | i64::MIN)) => {
+                "-infinity".into()
+            }
             (Self::Days, _, Some(days)) => {
                 let days = days.try_into().map_err(|_| "a day that is out of range")?;
                 printed(|text| print::date(text, days))
             }
-            (Self::Timestamp(_), _, Some(INFINITY)) => "infinity".into(),
-            (Self::Timestamp(_), _, Some(MINUS_INFINITY)) => "-infinity".into(),
+            (Self::Timestamp(_), b'"', _) => return Ok(without_signed_year(text)),
             (Self::Timestamp(unit), _, Some(count)) => timestamp(unit.micros(count)?),
             (Self::Time(unit), _, Some(count @ 0..)) => {
                 let micros = unit.micros(count)?.unsigned_abs();
@@ -122,6 +133,15 @@ impl Unit {
             Self::Nanos if count % 1000 == 0 => Ok(count / 1000),
             Self::Nanos => Err("a time with a fraction of a microsecond".into()),
         }
+    }
+}
+
+/// ISO 8601 gives a sign to years after 9999, and to those before its year zero, which is 1 BC.
+fn without_signed_year(timestamp: &str) -> Option<String> {
+    let (year, rest) = timestamp.split_at(timestamp.get(1..)?.find('-')? + 1);
+    match year.parse::<i32>().ok()? {
+        year @ ..=0 => Some(format!("{:04}{rest} BC", 1 - i64::from(year))),
+        _ => timestamp.strip_prefix('+').map(str::to_owned),
     }
 }
 
