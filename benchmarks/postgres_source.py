@@ -2,13 +2,15 @@
 
     python -m benchmarks.postgres_source --scale 30 --version 18
 
-The snapshot is timed beside `COPY` out of the same tables. Each backlog is timed beside PostgreSQL's own subscriber, and beside
-`pg_recvlogical`, which only receives. After each step the tables' sums must equal the upstream's.
+The snapshot is timed beside `COPY` out of the same tables. Each backlog is timed beside PostgreSQL's own subscriber, beside `pg_recvlogical`,
+and beside a client that takes the bytes at the least cost to the sender. After each step the tables' sums must equal the upstream's.
 """
 
 import argparse
 import contextlib
+import os
 import re
+import socket
 import subprocess
 import tempfile
 import threading
@@ -16,6 +18,7 @@ import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
+import psycopg
 from harness import Cluster, Node, eventually
 from harness.upstream import Upstream
 
@@ -25,6 +28,8 @@ TABLES = ["pgbench_accounts", "pgbench_branches", "pgbench_tellers", "pgbench_hi
 SUMS = """SELECT (SELECT count(*) FROM {0}pgbench_accounts), (SELECT sum(abalance) FROM {0}pgbench_accounts),
     (SELECT sum(tbalance) FROM {0}pgbench_tellers), (SELECT count(*) FROM {0}pgbench_history)"""
 PROBE_SECONDS = 0.02
+NAP_SECONDS = 0.001
+READ_BYTES = 1 << 17
 
 
 class Bench:
@@ -97,6 +102,8 @@ class Bench:
         assert len(lags) == len(committed)
         self.check()
         self.node.sql("DROP MATERIALIZED VIEW v")
+        self.upstream.sql("DELETE FROM marks")
+        eventually(lambda: not self.node.sql("SELECT 1 FROM s.marks"))
         median, p99, worst = (sorted(lags)[int(share * (len(lags) - 1))] * 1e3 for share in (0.5, 0.99, 1))
         print(f"lag at {rate} tps: median {median:.0f} ms, p99 {p99:.0f} ms, worst {worst:.0f} ms ({cores:.2f} cores)", flush=True)
 
@@ -105,6 +112,24 @@ class Bench:
         self.subscriber.sql(f"CREATE SUBSCRIPTION s CONNECTION '{self.upstream.url}' PUBLICATION p")
         eventually(lambda: not self.subscriber.sql("SELECT 1 FROM pg_subscription_rel WHERE srsubstate <> 'r'"), 200)
         self.subscriber.sql("ALTER SUBSCRIPTION s DISABLE")
+
+    def take_bytes(self, mark: int) -> None:
+        """Those of the slot `plain`, until the insertion of `mark`. It naps when it has all that has come, and confirms nothing."""
+        ((table,),) = self.upstream.sql("SELECT 'marks'::regclass::oid")
+        text = str(mark).encode()
+        last = b"I" + table.to_bytes(4, "big") + b"N\0\1t" + len(text).to_bytes(4, "big") + text
+        with (
+            contextlib.closing(psycopg.connect(self.upstream.url, replication="database")) as connection,
+            socket.socket(fileno=os.dup(connection.fileno())) as link,
+        ):
+            link.setblocking(True)
+            connection.pgconn.send_query(b"START_REPLICATION SLOT plain LOGICAL 0/0 (proto_version '1', publication_names 'p')")
+            received = b""
+            while last not in received:
+                more = link.recv(READ_BYTES)
+                assert more, "PostgreSQL has ended the replication"
+                received = received[-len(last) :] + more
+                time.sleep(NAP_SECONDS if len(more) < READ_BYTES else 0)
 
     def backlog(self, name: str, make: Callable[[], object]) -> None:
         self.node.sql("ALTER SOURCE s PAUSE")
@@ -119,13 +144,16 @@ class Bench:
                 eventually(lambda: connection.execute(f"SELECT max(n) FROM {marks}").fetchall() == mark, 200)
 
         options = ["-o", "proto_version=1", "-o", "publication_names=p", "-F", 0, "-f", "/dev/null", "-E", end]
-        decoding, _ = self.timed(lambda: self.run("pg_recvlogical", "-d", self.upstream.url, "-S", "plain", "--start", *options))
+        sending, _ = self.timed(lambda: self.take_bytes(mark[0][0]))
+        eventually(lambda: not self.upstream.sql("SELECT 1 FROM pg_replication_slots WHERE active"))
+        received, _ = self.timed(lambda: self.run("pg_recvlogical", "-d", self.upstream.url, "-S", "plain", "--start", *options))
         ours, cpu = self.timed(lambda: drain(self.node, "ALTER SOURCE s RESUME", "s.marks"))
         theirs, _ = self.timed(lambda: drain(self.subscriber, "ALTER SUBSCRIPTION s ENABLE", "marks"))
         self.subscriber.sql("ALTER SUBSCRIPTION s DISABLE")
         self.upstream.sql("SELECT pg_drop_replication_slot('plain')")
         self.check()
-        print(f"{name}: {ours:.2f} s ({cpu:.2f} s of CPU), subscriber {theirs:.2f} s, receiving alone {decoding:.2f} s", flush=True)
+        others = f"subscriber {theirs:.2f} s, pg_recvlogical {received:.2f} s, sending alone {sending:.2f} s"
+        print(f"{name}: {ours:.2f} s ({cpu:.2f} s of CPU), {others}", flush=True)
 
 
 @contextlib.contextmanager
@@ -155,7 +183,7 @@ def main() -> None:
     with started(options) as bench:
         for _ in range(options.repeats if options.only in (None, "snapshot") else 1):
             bench.snapshot()
-        if options.only in (None, "lag"):
+        for _ in range(options.repeats if options.only in (None, "lag") else 0):
             bench.lag(options.seconds)
         if options.only in (None, "backlog"):
             bench.subscribe()

@@ -6,21 +6,18 @@ use sql::{Error, QualifiedName, Result, quote_identifier};
 
 use super::history::{self, Commit};
 use super::pgoutput::{self, Layout, Message};
+use super::replication::Events;
 use super::upstream::{NOT_READY, Upstream, in_time, slot_name};
 use super::{HISTORY, Replication};
-use crate::postgres::connect::{Server, describe_replication};
+use crate::postgres::connect::Server;
 use crate::task::{Failure, Task};
 
 /// How often the slot is confirmed, at most.
 const FEEDBACK_PERIOD: std::time::Duration = std::time::Duration::from_millis(500);
 
-/// The library's queue is bounded by a count, and any event may be a large row.
-const MEMORY_BYTES_AN_EVENT: u64 = 4 << 20;
-const MAX_QUEUED_EVENTS: u64 = 4096;
-
 /// The log from a position on.
 pub struct Log {
-    pub replication: Replication,
+    pub events: Events,
     /// Its first event, if that has been read.
     pub first: Option<ReplicationEvent>,
     /// Those that were announced before the position, oldest first.
@@ -57,15 +54,9 @@ pub async fn open(task: &Task, server: &Server, upstream: &Upstream, position: P
     let last = Commit::before(position);
     let config = server.for_replication(&slot, &quote_identifier(&upstream.publication));
     let config = config.with_start_lsn(if last.is_some() { confirmed } else { at }).with_ack_lsn(confirmed);
-    let events = (task.node.memory().limit_bytes() / MEMORY_BYTES_AN_EVENT).clamp(1, MAX_QUEUED_EVENTS) as usize;
-    let mut replication =
-        Replication::connect(config.with_status_interval(FEEDBACK_PERIOD).with_buffer_size(events)).await?;
-    let started = async {
-        replication.0.start().await.map_err(describe_replication)?;
-        replication.0.wait_started().await.map_err(describe_replication)
-    };
-    in_time(started).await?;
-    let mut log = Log { replication, first: None, layouts: Vec::new() };
+    let config = config.with_status_interval(FEEDBACK_PERIOD);
+    let events = in_time(Events::start(config, task.node.memory().limit_bytes())).await?;
+    let mut log = Log { events, first: None, layouts: Vec::new() };
     if let Some(last) = last.filter(|_| confirmed < at) {
         let replayed = log.skip_to(at).await?;
         if replayed.map_or(confirmed < last.end, |replayed| replayed != last) {
@@ -90,7 +81,7 @@ impl Log {
         let mut last = None;
         let mut is_in_transaction = false;
         loop {
-            match self.replication.next().await? {
+            match self.events.next().await? {
                 begin @ ReplicationEvent::Begin { final_lsn, .. } if final_lsn >= position => {
                     self.first = Some(begin);
                     return Ok(last);

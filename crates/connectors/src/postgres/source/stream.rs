@@ -22,10 +22,11 @@ use tokio_util::task::AbortOnDropHandle;
 use super::changes::TableChanges;
 use super::history::{self, Commit};
 use super::pgoutput::{self, Layout, Message, Oid};
+use super::replication::Events;
 use super::review::{self, Verdict};
 use super::tables::{Followed, is_about_a_value};
 use super::upstream::{Upstream, slot_name};
-use super::{Replication, resume, rows, stage_part};
+use super::{resume, rows, stage_part};
 use crate::postgres::connect::{CONNECTION_FAILURE, Server};
 use crate::task::{Failure, Progress, Task, changed_to};
 
@@ -62,7 +63,7 @@ impl<E: Into<Failure>> From<E> for End {
 struct Stream<'a> {
     task: &'a Task,
     upstream: Upstream,
-    replication: Replication,
+    events: Events,
     writer: &'a mut PositionWriter,
     tables: HashMap<Oid, TableChanges>,
     layouts: HashMap<Oid, Layout>,
@@ -104,7 +105,7 @@ pub async fn follow(task: &Task, server: &Server, writer: &mut PositionWriter) -
     let mut stream = Stream {
         task,
         upstream,
-        replication: log.replication,
+        events: log.events,
         writer,
         tables: tables.into_iter().map(|table| (table.shape.oid, TableChanges::new(table))).collect(),
         layouts: log.layouts.into_iter().map(|layout| (layout.table, layout)).collect(),
@@ -145,7 +146,7 @@ impl Stream<'_> {
         loop {
             tokio::select! {
                 biased;
-                event = self.replication.next() => self.take(event?).await?,
+                event = self.events.next() => self.take(event?).await?,
                 () = sleep_until(self.next_turn) => self.turn().await?,
             }
         }
@@ -248,7 +249,7 @@ impl Stream<'_> {
     fn confirm_and_report(&mut self) -> Result<()> {
         self.writer.take_answers()?;
         let committed = Lsn(self.writer.committed().map_or(0, |(position, _)| position.offset));
-        self.replication.0.update_applied_lsn(committed);
+        self.events.confirm(committed);
         let mut records = 0;
         while let Some((.., rows)) = self.in_flight.pop_front_if(|(position, ..)| *position <= committed) {
             records += rows;
