@@ -113,15 +113,16 @@ impl Decoder {
             if rejected.contains_key(&index) {
                 continue;
             }
-            row.fill(None);
             match self.read(message, &mut row) {
                 Ok(Some(diff)) => {
-                    texts.iter_mut().zip(&row).for_each(|(texts, text)| texts.append_option(text.as_deref()));
+                    texts.iter_mut().zip(&mut row).for_each(|(texts, text)| texts.append_option(text.take()));
                     diffs.push(diff);
                     origins.push(index);
                 }
-                Ok(None) => {}
-                Err(reason) => _ = rejected.insert(index, reason),
+                outcome => {
+                    row.fill(None);
+                    rejected.extend(outcome.err().map(|reason| (index, reason)));
+                }
             }
         }
         let names = table.schema.fields().iter().map(|field| field.name().as_str()).chain([DIFF]);

@@ -111,8 +111,14 @@ fn parse_each<T: ArrowPrimitiveType>(
     stored_as: &SqlType,
     parse: impl Fn(&str) -> Option<Result<T::Native>>,
 ) -> Result<ArrayRef> {
-    let parse = |text: &str| parse(text.trim()).unwrap_or_else(|| Err(invalid(text, to)));
-    let values = texts.iter().map(|text| text.map(parse).transpose()).collect::<Result<PrimitiveArray<T>>>()?;
+    let mut values = vec![T::Native::default(); texts.len()];
+    for (value, text) in values.iter_mut().zip(texts) {
+        let Some(text) = text else { continue };
+        // To trim costs as much as to parse a small number.
+        let is_bare = [text.bytes().next(), text.bytes().next_back()].iter().flatten().all(u8::is_ascii_graphic);
+        *value = parse(if is_bare { text } else { text.trim() }).ok_or_else(|| invalid(text, to))??;
+    }
+    let values = PrimitiveArray::<T>::new(values.into(), texts.nulls().cloned());
     Ok(Arc::new(values.with_data_type(stored_as.arrow())))
 }
 

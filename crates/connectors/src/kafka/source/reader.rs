@@ -15,7 +15,8 @@ use crate::kafka::thread::OnThread;
 use crate::kafka::{Context, TIMEOUT, Topic, is_harmless};
 
 const MAX_READ_MESSAGES: usize = 32 << 10;
-const MAX_READ_BYTES: usize = 4 << 20;
+/// Larger reads leave the cache before they are decoded, and take fresh pages.
+const MAX_READ_BYTES: usize = 1_000_000;
 /// A read ends this long after its first message,
 const LINGER: Duration = Duration::from_millis(10);
 /// or after this long without any.
