@@ -145,7 +145,7 @@ def sinks(rig: Rig, broker: Broker, count: int) -> None:
         )
 
 
-def outage(rig: Rig, broker: Broker, rounds: int) -> None:
+def outage(rig: Rig, broker: Broker, rounds: int, repeats: int) -> None:
     """What a sink that delivers nothing costs the writes, and how long it then takes to catch up."""
     first = rig.duck.sql(
         f"SELECT * EXCLUDE (n, deletes) FROM ({MESSAGES.format(count=500_000, upsert=False)})"
@@ -154,7 +154,7 @@ def outage(rig: Rig, broker: Broker, rounds: int) -> None:
     later = [first.set_column(promises, "promised_at", pc.add(first["promised_at"], n)) for n in range(1, rounds + 1)]
     rig.duck.execute("DROP TABLE IF EXISTS parcels")
     rig.duck.register("parcels", later[-1])
-    for is_down in (False, True):
+    for is_down in (False, True) * repeats:
         topic = broker.topic()
         rig.sql(f"CREATE TABLE parcels ({COLUMNS}, PRIMARY KEY (parcel_id))")
         for name, query in VIEWS.items():
@@ -162,6 +162,7 @@ def outage(rig: Rig, broker: Broker, rounds: int) -> None:
         rig.send([("parcels", first)])
         if is_down:
             rig.sql(f"CREATE SINK s FROM late_parcels INTO KAFKA ({topic.options}, format = 'json')")
+            eventually(lambda topic=topic: len(topic.progress().values()) > 2)
             rig.sql("ALTER SINK s PAUSE")
         count = rounds * first.num_rows
         measure(
@@ -190,6 +191,7 @@ def main() -> None:
     arguments.add_argument("--partitions", type=int, default=4)
     arguments.add_argument("--rows", type=int, default=1_000_000, help="for the sinks")
     arguments.add_argument("--rounds", type=int, default=40, help="of half a million upserts, while a sink is down")
+    arguments.add_argument("--repeats", type=int, default=3, help="of the source, and of the outage")
     flags = arguments.parse_args()
     with (
         tempfile.TemporaryDirectory() as dir,
@@ -202,12 +204,12 @@ def main() -> None:
             "CREATE TABLE routes (route_id INTEGER NOT NULL, dest_depot INTEGER NOT NULL, eta BIGINT NOT NULL) WITH (key = 'route_id')"
         )
         rig.sql(f"INSERT INTO routes {ROUTES}")
-        for envelope in ("none", "upsert") if flags.messages else ():
+        for envelope in ("none", "upsert") * flags.repeats if flags.messages else ():
             read_topic(rig, broker, flags, envelope)
         if flags.rows:
             sinks(rig, broker, flags.rows)
         if flags.rounds:
-            outage(rig, broker, flags.rounds)
+            outage(rig, broker, flags.rounds, flags.repeats)
 
 
 if __name__ == "__main__":

@@ -13,12 +13,14 @@ use std::time::{Duration, Instant, SystemTime};
 use futures::FutureExt;
 use node::Node;
 use session::Frontend;
-use sql::{Connector, Error, Result};
+use sql::{Connector, ConnectorObject, Error, Result};
 use tokio::task::JoinHandle;
+use tokio_util::task::AbortOnDropHandle;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::kinds;
 use crate::options::Options;
+use crate::sink::outbox;
 use crate::task::{Failure, Task};
 
 const REVIEW_PERIOD: Duration = Duration::from_millis(100);
@@ -52,6 +54,7 @@ pub async fn run(frontend: Arc<Frontend>) -> Infallible {
     let node = &frontend.node;
     tokio::spawn(crate::sink::watch_quotas(node.clone()));
     let mut running = BTreeMap::<(u64, u32), Running>::new();
+    let mut outboxes = BTreeMap::<u64, AbortOnDropHandle<()>>::new();
     loop {
         tokio::time::sleep(REVIEW_PERIOD).await;
         let mut members = node.member_incarnations();
@@ -61,8 +64,17 @@ pub async fn run(frontend: Arc<Frontend>) -> Infallible {
         }
         let catalog = node.known_catalog();
         let mut earlier = std::mem::take(&mut running);
-        for connector in catalog.connectors().filter(|connector| !connector.is_paused) {
+        let mut earlier_outboxes = std::mem::take(&mut outboxes);
+        for connector in catalog.connectors() {
             members.sort_by_cached_key(|member| xxh3_64_with_seed(&member.to_le_bytes(), connector.id));
+            if connector.object() == ConnectorObject::Sink && members[0] == node.incarnation() {
+                let start =
+                    || AbortOnDropHandle::new(frontend.sql_runtime.spawn(outbox::keep(node.clone(), connector.id)));
+                outboxes.insert(connector.id, earlier_outboxes.remove(&connector.id).unwrap_or_else(start));
+            }
+            if connector.is_paused {
+                continue;
+            }
             let dealt = (0..connector.tasks).zip(members.iter().cycle());
             for (index, _) in dealt.filter(|(_, member)| **member == node.incarnation()) {
                 let key = (connector.id, index);

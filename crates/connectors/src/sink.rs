@@ -1,10 +1,11 @@
 //! Delivers a relation's changes to a destination, each once and in whole times.
 //!
 //! The destination commits a time together with its changes, and is the only judge of what it has. A writer first fences
-//! the one before it, and then goes on from that time. The cluster keeps history from a time that the destination has
-//! confirmed, so nothing is skipped however long either side is down. A quota bounds that history.
+//! the one before it, and then goes on from that time. The cluster keeps all changes after a time that the destination has
+//! confirmed, as history or in an [`outbox`]. So nothing is skipped however long either side is down. A quota bounds that backlog.
 
 mod columns;
+pub(crate) mod outbox;
 pub(crate) mod pairs;
 pub mod postgres;
 mod quota;
@@ -16,10 +17,11 @@ use std::time::{Duration, Instant, SystemTime};
 use arrow::array::{AsArray, RecordBatch};
 use arrow::datatypes::Int64Type;
 use futures::TryStreamExt;
-use node::{Change, Contact, Start, Subscribe, Time};
+use node::{Change, Start, Time};
 use sql::{Error, Result, Role, Scan, SqlState};
 
 pub(crate) use self::columns::Columns;
+use self::outbox::Feed;
 pub use self::quota::watch_quotas;
 pub(crate) use self::quota::{OPTION as QUOTA_OPTION, quota_note};
 use crate::task::{Failure, Progress, Task};
@@ -28,6 +30,8 @@ use crate::task::{Failure, Progress, Task};
 const HEARTBEAT: Duration = Duration::from_secs(1);
 /// Times that are waiting join a transaction until it is this old.
 const MAX_TRANSACTION_AGE: Duration = Duration::from_millis(500);
+/// While a commit takes longer, the subscription is let go, with the history that it holds.
+const SLOW_COMMIT: Duration = Duration::from_secs(2);
 
 /// One writer's connection to a destination. After any error it is dropped, and what it has not committed is lost.
 pub(crate) trait Destination: Sized {
@@ -137,24 +141,17 @@ struct Delivery<'a, D> {
 impl<D: Destination> Delivery<'_, D> {
     async fn follow(&mut self, scan: &Arc<Scan>, start: Start) -> Result<Infallible> {
         let Task { node, connector, .. } = self.task;
-        let contact = Contact::default();
-        let request = Subscribe {
-            scan: scan.clone(),
-            named: vec![scan.relation().clone()],
-            merge: self.destination.merges(),
-            contact: contact.clone(),
-            start,
-        };
+        let feed =
+            Feed { node: node.clone(), sink: connector.id, scan: scan.clone(), merge: self.destination.merges() };
         if let Start::After(time) = start {
             self.committed = Some(time);
             self.report(Some(time), 0);
         }
-        let mut changes = node.subscribe(request).await?;
+        let mut changes = feed.changes(start);
         // When the open transaction got its first rows, and their time.
         let mut unsaved: Option<(Instant, Time)> = None;
         let mut last_commit = Instant::now();
         while let Some(Change { time, complete, rows, has_more }) = changes.try_next().await? {
-            contact.confirm();
             self.has_read = true;
             let step = Step { time, is_snapshot: self.committed.is_none() };
             if rows.num_rows() > 0 {
@@ -172,7 +169,16 @@ impl<D: Destination> Delivery<'_, D> {
             };
             if is_due || step.is_snapshot {
                 self.report(Some(unsaved.take().map_or(time, |(_, oldest)| oldest)), 0);
-                self.destination.commit(time).await?;
+                let mut commit = Box::pin(self.destination.commit(time));
+                // One that has started over past its quota has no other hold.
+                let patience = if D::CAN_START_OVER { Duration::MAX } else { SLOW_COMMIT };
+                if let Ok(outcome) = tokio::time::timeout(patience, &mut commit).await {
+                    outcome?;
+                } else {
+                    changes = feed.changes(Start::After(time));
+                    commit.as_mut().await?;
+                }
+                drop(commit);
                 self.committed = Some(time);
                 last_commit = Instant::now();
                 node.advance_sink(connector.id, time);

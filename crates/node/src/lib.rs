@@ -366,10 +366,23 @@ impl Node {
         self.0.serving.subscribe(request).await
     }
 
-    /// The time from which the cluster keeps history for `sink`, or [`RELEASED`]. This node may not know it yet, or know
-    /// only an earlier one.
+    /// The sum of signed `rows`, each once. They are asked for again if they don't fit in memory.
+    pub fn consolidate(
+        &self,
+        schema: arrow::datatypes::SchemaRef,
+        rows: impl Fn() -> sql::SignedStream + Send + 'static,
+    ) -> sql::SignedStream {
+        read::consolidate::consolidate(self.0.memory.clone(), schema, rows(), rows)
+    }
+
+    /// A time that the destination of `sink` has, or [`RELEASED`]. This node may not know it yet, or know only an earlier one.
     pub fn sink_position(&self, sink: u64) -> Option<Time> {
         self.0.serving.sink_position(sink)
+    }
+
+    /// The same of the time from which the cluster keeps history for it. That is later if it has an outbox.
+    pub fn sink_hold(&self, sink: u64) -> Option<Time> {
+        self.0.serving.sink_hold(sink)
     }
 
     /// Versions of relations that were retired at this time or later must stay, since one may still be read.
@@ -380,6 +393,11 @@ impl Node {
     /// Lets go of what `sink` holds before `position`. A position never goes back.
     pub fn advance_sink(&self, sink: u64, position: Time) {
         self.0.serving.advance_sink(sink, position);
+    }
+
+    /// The same for the times up to `through`, which are safe in its outbox.
+    pub fn advance_sink_hold(&self, sink: u64, through: Time) {
+        self.0.serving.advance_sink_hold(sink, through);
     }
 
     /// About how much the cluster stores only so that `scan` can be followed from `after`. It asks every node.

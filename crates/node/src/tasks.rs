@@ -54,6 +54,11 @@ impl Tasks {
         }
     }
 
+    /// Whether its last attempt has failed, and no other has got anywhere since.
+    pub fn is_failing(&self, connector: u64, index: u32) -> bool {
+        self.0.lock().get(&(connector, index)).is_some_and(|report| report.status.error.is_some())
+    }
+
     pub(crate) fn statuses(&self) -> Vec<TaskStatus> {
         let current = |TaskReport { status, behind_since, reported }: &TaskReport| {
             let mut status = status.clone();

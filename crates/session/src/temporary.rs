@@ -65,7 +65,8 @@ pub async fn drop_abandoned(frontend: Arc<Frontend>) -> Infallible {
         tokio::time::sleep(REVIEW_PERIOD).await;
         let earlier = std::mem::take(&mut absences);
         let mut abandoned = BTreeSet::new();
-        for (id, name) in node.known_catalog().schemas().filter(|(_, name)| sql::is_temporary(name)) {
+        let is_a_sessions = |name: &str| sql::is_temporary(name) && !name.starts_with(sql::OUTBOX_PREFIX);
+        for (id, name) in node.known_catalog().schemas().filter(|(_, name)| is_a_sessions(name)) {
             let members = node.member_incarnations();
             let is_abandoned = match members.iter().find(|member| name.starts_with(&prefix(**member))) {
                 Some(maker) => *maker == node.incarnation() && !frontend.temporary_schemas.0.lock().contains(name),

@@ -54,7 +54,7 @@ pub use relation::{Kind, Layout, Relation};
 pub use sequence::{SEQUENCE, Sequence, SequenceOptions};
 pub use succession::Retirement;
 pub use table::{Constraint, ConstraintKind, Generator, Index, Table, TableColumn};
-pub use temporary::{TEMPORARY, is_temporary};
+pub use temporary::{OUTBOX_PREFIX, TEMPORARY, is_temporary};
 pub use user_type::{Domain, Place, TypeChange};
 pub use users::{Need, Privilege, Rights, User};
 

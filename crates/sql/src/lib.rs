@@ -43,9 +43,9 @@ pub use catalog::{
 };
 pub use catalog::{Carrier, RETIREMENT_MS, Retirement, Sequence};
 pub use catalog::{Connector, OptionValue, Role, System, Unreadable, is_sensitive_option};
-pub use catalog::{Spelling, TEMPORARY, is_temporary};
-pub use check::{decoding_bytes, spelled_out_bytes};
+pub use catalog::{OUTBOX_PREFIX, Spelling, TEMPORARY, is_temporary};
 pub use check::{IS_AMBIGUOUS, MAX_ROW_BYTES, Rounding, WOULD_ROUND, can_be_stored, require_whole_microseconds};
+pub use check::{decoding_bytes, spelled_out_bytes};
 pub use evaluator::{evaluator_id, saved_views_id};
 pub use identity::Identity;
 pub use kernel::array::{for_arrow_clients, items as array_items, of as array_of, schema_for_arrow_clients, to_lists};

@@ -1,4 +1,4 @@
-//! Bounds the history that each sink holds, whether or not it runs.
+//! Bounds what each sink keeps, as history and in its outbox, whether or not it runs.
 //!
 //! Past its quota a sink loses its hold. One that can start over then does so from a snapshot. Any other stops for good.
 
@@ -7,6 +7,7 @@ use std::time::Duration;
 use node::{Node, Time};
 use sql::{Connector, Error, Result, Role, Scan, SqlState, System};
 
+use super::outbox;
 use crate::format::size::Size;
 use crate::options::Options;
 
@@ -38,21 +39,26 @@ pub async fn watch_quotas(node: Node) {
             continue;
         }
         for connector in node.known_catalog().connectors() {
-            // It is weighed again soon.
+            // What fails is tried again soon.
             _ = enforce(&node, connector).await;
         }
+        _ = outbox::drop_unneeded(&node).await;
     }
 }
 
 async fn enforce(node: &Node, connector: &Connector) -> Result<()> {
-    let (Role::Sink { from }, Some(held)) = (&connector.role, node.sink_position(connector.id)) else { return Ok(()) };
+    let Role::Sink { from } = &connector.role else { return Ok(()) };
+    let Some((position, held)) = node.sink_position(connector.id).zip(node.sink_hold(connector.id)) else {
+        return Ok(());
+    };
     let latest = Time(node.outline().time);
     let Some(relation) = node.known_catalog().current(*from).cloned() else { return Ok(()) };
-    if latest.0.saturating_sub(held.0) <= FREE_LAG_MS {
+    if latest.0.saturating_sub(position.0) <= FREE_LAG_MS {
         return Ok(());
     }
     let quota_bytes = connector.notes.get(NOTE).and_then(|bytes| bytes.parse().ok()).unwrap_or(DEFAULT_BYTES);
-    let backlog_bytes = node.history_bytes(&Scan::everything(&relation)?, held).await;
+    let history_bytes = node.history_bytes(&Scan::everything(&relation)?, held).await;
+    let backlog_bytes = history_bytes + outbox::size_bytes(node, connector.id).await?;
     if backlog_bytes > quota_bytes {
         tracing::warn!(sink = connector.name, backlog_bytes, quota_bytes, "a sink's backlog has passed its quota");
         node.advance_sink(connector.id, if connector.system == System::Postgres { latest } else { node::RELEASED });

@@ -179,7 +179,7 @@ fn subscription(
         let planning = frontend.spawn_sql(async move {
             let plan = plan_subscription(&session, &catalog, &text)?;
             let scan = Arc::new(plan.subscription(&[])?);
-            Ok((plan.need(), node::Subscribe { scan, named: plan.named().to_vec(), start, merge, contact }))
+            Ok((plan.need(), node::Subscribe { scan, named: plan.named().to_vec(), start, merge, contact: Some(contact) }))
         });
         let (need, request) = planning.await?;
         frontend.access.require(&caller, need.clone())?;

@@ -152,7 +152,7 @@ async fn checked(
             Ok((table.check(&rows)?, filled))
         })
     };
-    let mut checked = check(table);
+    let mut checked: Result<_> = check(table);
     // An enum may have gained the label since the stream began.
     if checked.as_ref().is_err_and(|error| error.sqlstate == SqlState::INVALID_TEXT)
         && let Some(latest) = frontend.node.catalog().await?.by_id(table.id)

@@ -345,8 +345,13 @@ impl Connection {
         let (scan, columns) = (Arc::new(plan.subscription(values)?), plan.schema());
         let merge = matches!(subject, Statement::Subscribe(sql::Subscribe { merge: true, .. }));
         // In this protocol a client says nothing while it receives, so there is never any contact.
-        let request =
-            node::Subscribe { scan, named: plan.named().to_vec(), start, merge, contact: node::Contact::default() };
+        let request = node::Subscribe {
+            scan,
+            named: plan.named().to_vec(),
+            start,
+            merge,
+            contact: Some(node::Contact::default()),
+        };
         let changes = self.frontend.node.subscribe(request);
         let changes = self.interrupt.guard(&mut self.wire, changes).await?;
         Ok(Rows::subscription(&columns, self.while_allowed(&plan, changes)))

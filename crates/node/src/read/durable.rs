@@ -4,6 +4,8 @@
 //! member votes for the latest position that it knows of, and holds the sink's relation there. So the hold needs no
 //! particular node, and a member that has not heard of a step forward only keeps more. Checkpoints save held history,
 //! and it spills like any other.
+//!
+//! While a sink's outbox has later times than its position, the last of them rides along too, and the hold is there instead.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -24,6 +26,10 @@ const HISTORY_BYTES: Call<(ArrangementId, Time), u64> = Call::new("node.history_
 
 /// The position of a sink that has given up its history for good.
 pub const RELEASED: Time = Time::MAX;
+
+fn outbox_key(sink: u64) -> u64 {
+    durable_key(!sink)
+}
 
 /// The latest positions that this node knows of, by [`durable_key`].
 #[derive(Default)]
@@ -49,9 +55,11 @@ impl Positions {
             let key = durable_key(sink.id);
             let position = positions.get(&key).map_or(created, |known| created.max(*known));
             current.insert(key, position);
-            let versions = progress.catalog.versions_since(from, position).filter(|_| position != RELEASED);
+            let held = positions.get(&outbox_key(sink.id)).map_or(position, |through| position.max(*through));
+            current.extend((held > position).then(|| (outbox_key(sink.id), held)));
+            let versions = progress.catalog.versions_since(from, held).filter(|_| held != RELEASED);
             for layout in versions.filter_map(|version| version.layout.as_ref()) {
-                hold_back(vote, layout.arrangement.0, position);
+                hold_back(vote, layout.arrangement.0, held);
             }
         }
         vote.extend(&current);
@@ -73,17 +81,26 @@ impl Serving {
         self.positions.0.lock().get(&durable_key(sink)).copied()
     }
 
+    pub fn sink_hold(&self, sink: u64) -> Option<Time> {
+        let position = self.sink_position(sink)?;
+        Some(self.positions.0.lock().get(&outbox_key(sink)).map_or(position, |through| position.max(*through)))
+    }
+
     /// The time at which the oldest version of a relation was retired that some sink has yet to read.
     pub fn first_retirement_ahead_of_sinks(&self, catalog: &Catalog) -> Option<Time> {
         let oldest_version = |sink: &Arc<Connector>| {
             let Role::Sink { from } = sink.role else { return None };
-            catalog.versions_since(from, self.sink_position(sink.id).unwrap_or(Time::MIN)).last()
+            catalog.versions_since(from, self.sink_hold(sink.id).unwrap_or(Time::MIN)).last()
         };
         catalog.connectors().filter_map(oldest_version).filter_map(|it| catalog.retirement(it.id)?.time).min()
     }
 
     pub fn advance_sink(&self, sink: u64, position: Time) {
         self.positions.learn([(durable_key(sink), position)]);
+    }
+
+    pub fn advance_sink_hold(&self, sink: u64, through: Time) {
+        self.positions.learn([(outbox_key(sink), through)]);
     }
 
     /// About what the history of `arrangement` and its inputs since `after` takes, on the members that answer.

@@ -272,9 +272,9 @@ impl Holds {
         self.add(arrangement.map_or(EVERYTHING, |id| id.0), time, None)
     }
 
-    /// Holds an arrangement at `time`, and at any earlier time from which the subscriber may resume.
-    pub fn hold_for_subscriber(&self, arrangement: ArrangementId, time: Time, contact: Contact) -> Arc<Hold> {
-        self.add(arrangement.0, time, Some(contact))
+    /// Holds an arrangement at `time`, and at any earlier time from which a subscriber with a `contact` may resume.
+    pub fn hold_for_subscriber(&self, arrangement: ArrangementId, time: Time, contact: Option<Contact>) -> Arc<Hold> {
+        self.add(arrangement.0, time, contact)
     }
 
     /// The same for a subscriber that had `hold`, and has left. The last committed time is `committed`.

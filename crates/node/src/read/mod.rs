@@ -7,7 +7,7 @@
 mod absence;
 mod bundle;
 mod changes;
-mod consolidate;
+pub(crate) mod consolidate;
 mod durable;
 mod feed;
 mod gather;

@@ -76,7 +76,8 @@ pub struct Subscribe {
     pub start: Start,
     /// Whether several times may be given as their net changes, at the last of them.
     pub merge: bool,
-    pub contact: Contact,
+    /// `None` for a sink, which has its own hold to resume from.
+    pub contact: Option<Contact>,
 }
 
 struct Subscription {
@@ -93,7 +94,7 @@ struct Subscription {
     /// Asks fewer owners for the same rows.
     indexed: Option<Route>,
     hold: Arc<Hold>,
-    contact: Contact,
+    contact: Option<Contact>,
 }
 
 /// One way to a subscription's rows.
@@ -105,6 +106,9 @@ struct Route {
 impl Drop for Subscription {
     fn drop(&mut self) {
         self.serving.subscribers.fetch_sub(1, Ordering::Relaxed);
+        if self.contact.is_none() {
+            return;
+        }
         // Only the connection may have failed, which the coordinator does not hear of.
         let committed = self.serving.core.progress.borrow().committed;
         let hold = self.serving.holds.hold_for_resuming(&self.hold, committed);

@@ -55,7 +55,7 @@ impl Backup {
             let earlier = overlapping.remove(&shard.range.first).unwrap_or_default();
             owned.entry(shard.owner.node).or_default().push((shard.range, earlier));
         }
-        let tables = catalog.relations().filter(|relation| relation.is_table());
+        let tables = catalog.relations().filter(|it| it.is_table() && !sql::is_temporary(&it.qualified.schema));
         let tables = BTreeSet::from_iter(tables.filter_map(|table| Some(table.layout.as_ref()?.arrangement)));
         let uploads = stream::select_all(owned.into_iter().map(|(owner, shards)| {
             let upload = Upload { request: request.clone(), checkpoint: time, tables: tables.clone(), shards };

@@ -13,6 +13,8 @@ use crate::{Error, Result, SqlState};
 
 /// What a session calls its own temporary schema. The real name goes on from there.
 pub const TEMPORARY: &str = "pg_temp";
+/// Begins the name of a schema that is no session's, but holds a sink's outbox, and lasts as long as that sink.
+pub const OUTBOX_PREFIX: &str = "pg_temp_sink_";
 
 /// No user can create a schema with such a name.
 pub fn is_temporary(schema: &str) -> bool {

@@ -72,9 +72,8 @@ impl Relation {
 
 /// About the most that it takes to give one of `batch`'s columns at a time a plain encoding, whatever its table.
 pub fn decoding_bytes(batch: &RecordBatch) -> usize {
-    let is_plain = |kind: &DataType| {
-        kind.is_primitive() || matches!(kind, DataType::Boolean | DataType::Utf8 | DataType::Binary)
-    };
+    let is_plain =
+        |kind: &DataType| kind.is_primitive() || matches!(kind, DataType::Boolean | DataType::Utf8 | DataType::Binary);
     let encoded = batch.columns().iter().filter(|column| !is_plain(column.data_type()));
     encoded.map(|column| decoded_bytes(column)).max().unwrap_or(0).saturating_mul(COPIES_WHILE_CONVERTING)
 }

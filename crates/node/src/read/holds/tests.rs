@@ -71,7 +71,7 @@ fn statements_hold_a_past_time_only_where_it_is_still_kept() {
 fn can_resume_without_room(heavy: ArrangementId) -> bool {
     let holds = Holds::default();
     holds.heavy.lock().insert(heavy);
-    let _hold = holds.hold_for_subscriber(PLAIN, Time(5), Contact::default());
+    let _hold = holds.hold_for_subscriber(PLAIN, Time(5), Some(Contact::default()));
     holds.oldest(Instant::now() + Duration::from_secs(10), SHORT_LEASE, &Plan::default()).contains_key(&PLAIN.0)
 }
 
@@ -92,7 +92,7 @@ fn a_subscriber_that_left_while_it_waited_for_its_view_keeps_its_own_time_for_th
     let holds = Holds::default();
     let left = Instant::now();
     holds.note_commit(left, Time(90_000));
-    let hold = holds.hold_for_subscriber(PLAIN, Time(5), Contact::default());
+    let hold = holds.hold_for_subscriber(PLAIN, Time(5), Some(Contact::default()));
     hold.waits.lock().insert(Time(5), left);
     let _successor = holds.hold_for_resuming(&hold, Time(90_000));
     drop(hold);
@@ -105,7 +105,7 @@ fn a_subscriber_that_left_while_it_waited_for_its_view_keeps_its_own_time_for_th
 fn a_subscriber_that_is_slowly_catching_up_loses_heavy_history_when_writes_need_the_room() {
     let holds = Holds::default();
     holds.heavy.lock().insert(PLAIN);
-    let hold = holds.hold_for_subscriber(PLAIN, Time(5), Contact::default());
+    let hold = holds.hold_for_subscriber(PLAIN, Time(5), Some(Contact::default()));
     hold.pass(Time(6));
     let later = Instant::now() + 2 * SHORT_LEASE;
     hold.lease.lock().renewed = later;
@@ -125,7 +125,7 @@ fn a_subscribers_hold_stays_at_its_last_contact_until_the_window_for_resuming_is
     let start = Instant::now();
     let at = |second| start + Duration::from_secs(second);
     let contact = Contact::default();
-    let hold = holds.hold_for_subscriber(ArrangementId(16), Time(0), contact.clone());
+    let hold = holds.hold_for_subscriber(ArrangementId(16), Time(0), Some(contact.clone()));
     for second in 0..60 {
         holds.note_commit(at(second), Time(second));
         *hold.lease.lock() = Lease { taken: at(second), renewed: at(second), ..Lease::new(Time(second)) };

@@ -1,0 +1,164 @@
+//! Gives a sink its changes: from its outbox as far as that has them, and then from its relation.
+
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryStreamExt};
+use node::{Change, Node, Start, Subscribe, Time};
+use sql::{Result, Scan};
+
+use super::{Outbox, Piece, gone};
+
+/// So many pieces are fetched at once.
+const READ_PIECES: i64 = 8;
+/// A sink that merges gets the net changes of so many pieces as one time.
+const MERGED_PIECES: i64 = 512;
+/// A subscription that is so far behind the outbox is ended, since it holds history.
+const MAX_SUBSCRIPTION_LAG_MS: u64 = 3_000;
+
+type Changes = BoxStream<'static, Result<Change>>;
+
+/// What a sink follows.
+#[derive(Clone)]
+pub struct Feed {
+    pub node: Node,
+    pub sink: u64,
+    pub scan: Arc<Scan>,
+    pub merge: bool,
+}
+
+impl Feed {
+    /// Gives what a subscription would, if all history were held. It holds nothing until it is first asked.
+    pub fn changes(&self, mut start: Start) -> Changes {
+        let feed = self.clone();
+        let changes = async_stream::try_stream! {
+            loop {
+                let held = || feed.node.sink_hold(feed.sink).unwrap_or(Time::MIN);
+                let held_before = held();
+                if let Start::After(time) = start {
+                    for await change in feed.clone().replay(time) {
+                        let change = change?;
+                        start = Start::After(change.time);
+                        yield change;
+                    }
+                }
+                // A hold that was already past it is not the outbox's doing.
+                let is_overtaken = |start, by_ms| matches!(start, Start::After(time) if held_before <= time && time.0 + by_ms < held().0);
+                let mut changes = feed.subscribe(start);
+                let mut is_between_times = true;
+                while !(is_between_times && is_overtaken(start, MAX_SUBSCRIPTION_LAG_MS)) {
+                    let Some(change) = changes.next().await else { return };
+                    if change.is_err() && is_between_times && is_overtaken(start, 0) {
+                        break;
+                    }
+                    let change = change?;
+                    is_between_times = change.complete;
+                    start = Start::After(change.time);
+                    yield change;
+                }
+            }
+        };
+        changes.boxed()
+    }
+
+    pub(super) fn subscribe(&self, start: Start) -> Changes {
+        let Self { node, scan, merge, .. } = self.clone();
+        let request = Subscribe { named: vec![scan.relation().clone()], scan, merge, contact: None, start };
+        stream::once(async move { node.subscribe(request).await }).try_flatten().boxed()
+    }
+
+    /// All that the outbox has `after` a time, and all that it gets meanwhile. It ends with a complete time.
+    fn replay(self, mut after: Time) -> Changes {
+        let changes = async_stream::try_stream! {
+            let Some(outbox) = Outbox::find(&self.node, &*self.node.catalog().await?, self.sink) else { return };
+            // No earlier piece has a later change.
+            let mut first = 0;
+            loop {
+                let extent = outbox.extent().await?;
+                if !(extent.after..extent.through).contains(&after) {
+                    return;
+                }
+                first = extent.pieces.start.max(first);
+                let mut span = Span { outbox: outbox.clone(), first, end: extent.pieces.end, after, through: extent.through };
+                first = span.end.min(first + MERGED_PIECES);
+                if first < span.end {
+                    span.through = outbox.read(first..first + 1).await?.pop().ok_or_else(gone)?.last_time;
+                }
+                if span.through > after {
+                    after = span.through;
+                    for await change in self.whole_times(span) {
+                        yield change?;
+                    }
+                }
+            }
+        };
+        changes.boxed()
+    }
+
+    /// Ends with the span's last time, even if that has no rows.
+    fn whole_times(&self, span: Span) -> Changes {
+        let Self { node, scan, merge, .. } = self.clone();
+        let changes = async_stream::try_stream! {
+            let time = span.through;
+            let mut changes = span.changes();
+            // The rows have the types that they had then.
+            let first = if merge { changes.try_next().await? } else { None };
+            if let Some(Change { rows, .. }) = first {
+                let net = node.consolidate(rows.schema(), move || span.changes().map_ok(|change| change.rows).boxed());
+                changes = net.map_ok(move |rows| Change { time, complete: false, rows, has_more: true }).boxed();
+            }
+            let mut has_ended = false;
+            while let Some(change) = changes.try_next().await? {
+                has_ended = change.complete && change.time == time;
+                yield Change { has_more: !has_ended, ..change };
+            }
+            if !has_ended {
+                yield Change { time, complete: true, rows: RecordBatch::new_empty(scan.schema()), has_more: false };
+            }
+        };
+        changes.boxed()
+    }
+}
+
+/// The changes in `(after, through]`, which are among the pieces `first..end`.
+#[derive(Clone)]
+struct Span {
+    outbox: Outbox,
+    first: i64,
+    end: i64,
+    after: Time,
+    through: Time,
+}
+
+impl Span {
+    fn changes(&self) -> Changes {
+        let span = self.clone();
+        let changes = async_stream::try_stream! {
+            for first in (span.first..span.end).step_by(READ_PIECES as usize) {
+                for piece in span.pieces_from(first).await?.iter().filter(|piece| piece.last_time > span.after) {
+                    for change in piece.changes()?.into_iter().filter(|change| change.time > span.after) {
+                        if change.time > span.through {
+                            return;
+                        }
+                        yield change;
+                    }
+                }
+            }
+        };
+        changes.boxed()
+    }
+
+    async fn pieces_from(&self, first: i64) -> Result<Vec<Piece>> {
+        let end = self.end.min(first + READ_PIECES);
+        let pieces = self.outbox.read(first..end).await?;
+        if pieces.len() as i64 == end - first {
+            return Ok(pieces);
+        }
+        // Those that had only earlier times may just have been deleted.
+        let extent = self.outbox.extent().await?;
+        let is_there = |number| pieces.iter().any(|piece| piece.number == number);
+        let is_whole = extent.after <= self.after && (first.max(extent.pieces.start)..end).all(is_there);
+        if is_whole { Ok(pieces) } else { Err(gone()) }
+    }
+}
