@@ -367,6 +367,8 @@ def test_each_partition_shows_a_growing_prefix_of_what_was_committed_while_nodes
     start_cluster, request, tmp_path, envelope
 ):
     insertion = json.loads(json.loads((DEBEZIUM / "messages.jsonl").read_text().splitlines()[-1])[1])["payload"]
+    # Debezium's are long, and `noida-db` keeps saving all that it has.
+    size = 50 if envelope == "none" else 2
 
     def message(n):
         return json.dumps({"id": n} if envelope == "none" else insertion | {"after": insertion["after"] | {"id": n}})
@@ -389,12 +391,12 @@ def test_each_partition_shows_a_growing_prefix_of_what_was_committed_while_nodes
                 producer = topic.producer(transactional=True)
                 for is_kept in [True] * 5 + [False]:
                     producer.begin_transaction()
-                    for n in range(committed[0] + 1, committed[0] + 51):
+                    for n in range(committed[0] + 1, committed[0] + size + 1):
                         for partition in seen:
                             producer.produce(topic.name, message(n if is_kept else -n), partition=partition)
                     producer.flush(30)
                     (producer.commit_transaction if is_kept else producer.abort_transaction)(30)
-                    committed[0] += 50 * is_kept
+                    committed[0] += size * is_kept
                     time.sleep(0.02)
 
         def watch(node, until):
@@ -409,7 +411,7 @@ def test_each_partition_shows_a_growing_prefix_of_what_was_committed_while_nodes
         producing = threading.Thread(target=produce)
         producing.start()
         try:
-            watch(cluster[0], 100)
+            watch(cluster[0], 2 * size)
             for victim, fault, repair in [
                 (cluster[0], cluster[0].kill, cluster[0].start),
                 (cluster[1], cluster[1].pause, cluster[1].resume),
@@ -421,10 +423,10 @@ def test_each_partition_shows_a_growing_prefix_of_what_was_committed_while_nodes
             ]:
                 survivor = next(node for node in cluster.nodes if node is not victim)
                 fault()
-                watch(survivor, committed[0] + 500)
+                watch(survivor, committed[0] + 10 * size)
                 repair()
                 cluster.wait_whole()
-                watch(victim, committed[0] + 100)
+                watch(victim, committed[0] + 2 * size)
             cluster.restart_all()
         finally:
             done.set()
