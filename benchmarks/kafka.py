@@ -154,25 +154,26 @@ def outage(rig: Rig, broker: Broker, rounds: int, repeats: int) -> None:
     later = [first.set_column(promises, "promised_at", pc.add(first["promised_at"], n)) for n in range(1, rounds + 1)]
     rig.duck.execute("DROP TABLE IF EXISTS parcels")
     rig.duck.register("parcels", later[-1])
-    for is_down in (False, True) * repeats:
+    for state in ("absent", "up", "down") * repeats:
         topic = broker.topic()
         rig.sql(f"CREATE TABLE parcels ({COLUMNS}, PRIMARY KEY (parcel_id))")
         for name, query in VIEWS.items():
             rig.sql(f"CREATE MATERIALIZED VIEW {name} AS {query}")
         rig.send([("parcels", first)])
-        if is_down:
+        if state != "absent":
             rig.sql(f"CREATE SINK s FROM late_parcels INTO KAFKA ({topic.options}, format = 'json')")
             eventually(lambda topic=topic: len(topic.progress().values()) > 2)
+        if state == "down":
             rig.sql("ALTER SINK s PAUSE")
         count = rounds * first.num_rows
         measure(
             rig,
-            f"Upserts, with {'a sink that is down' if is_down else 'no sink'}",
+            f"Upserts, with the sink {state}",
             count,
             lambda: rig.send([("parcels", pa.concat_tables(later))]),
         )
         print_row("Bytes stored", f"{rig.stored_bytes():,}", "", "")
-        if is_down:
+        if state == "down":
             ((latest,),), began = rig.sql("SELECT current_tick()"), time.monotonic()
             rig.sql("ALTER SINK s RESUME")
             eventually(

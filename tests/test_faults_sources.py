@@ -92,6 +92,7 @@ class Bank(contextlib.ExitStack):
         eventually(lambda: node.sql(BOOKS)[0][2] >= moved, 120, "the upstream's transfers")
 
     def check(self, seen):
+        eventually(lambda: self.failures or sum(len(rows) for _, rows in seen) > 10, what="eleven changes of the books")
         self.close()
         assert not self.failures
         watched = [row for _, rows in seen for row in rows]
