@@ -131,7 +131,20 @@ class Bench:
                 received = received[-len(last) :] + more
                 time.sleep(NAP_SECONDS if len(more) < READ_BYTES else 0)
 
+    def forget_log(self) -> None:
+        """Otherwise the older slots would begin by decoding the last backlog again."""
+        ((end,),) = self.upstream.sql("SELECT pg_current_wal_lsn()::text")
+
+        def have_moved() -> bool:
+            self.upstream.sql("CHECKPOINT")
+            idle = "FROM pg_replication_slots WHERE slot_name = 's' AND NOT active"
+            self.upstream.sql(f"SELECT pg_replication_slot_advance(slot_name, pg_current_wal_lsn()) {idle}")
+            return not self.upstream.sql("SELECT 1 FROM pg_replication_slots WHERE restart_lsn < %s", [end])
+
+        eventually(have_moved)
+
     def backlog(self, name: str, make: Callable[[], object]) -> None:
+        self.forget_log()
         self.node.sql("ALTER SOURCE s PAUSE")
         self.upstream.sql("SELECT pg_create_logical_replication_slot('plain', 'pgoutput')")
         make()

@@ -289,8 +289,13 @@ impl Clients {
             let named = node.catalog().await?.relation(relation)?.clone();
             let start = resumed.as_ref().map_or(Start::Snapshot, |(time, _)| Start::After(*time));
             let scan = Arc::new(Scan::everything(&named)?);
-            let request =
-                node::Subscribe { scan, named: vec![named], start, merge: false, contact: node::Contact::default() };
+            let request = node::Subscribe {
+                scan,
+                named: vec![named],
+                start,
+                merge: false,
+                contact: Some(node::Contact::default()),
+            };
             let mut changes = node.subscribe(request).await?;
             let (mut position, mut rows) = resumed.unwrap_or_default();
             let mut parts = Vec::new();

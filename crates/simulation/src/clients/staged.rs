@@ -125,7 +125,7 @@ impl Clients {
         let (name, _) = pick(&SCHEMA);
         let named = node.catalog().await?.relation(name)?.clone();
         let scan = Arc::new(Scan::everything(&named)?);
-        let contact = node::Contact::default();
+        let contact = Some(node::Contact::default());
         let request = node::Subscribe { scan, named: vec![named], start: Start::Snapshot, merge: false, contact };
         let mut changes = node.subscribe(request).await?;
         let mut rows = Rows::new();

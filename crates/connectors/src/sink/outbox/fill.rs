@@ -129,6 +129,7 @@ impl Filler {
         let mut is_within_time = false;
         let mut last_review = Instant::now();
         while let Some(change) = changes.try_next().await? {
+            self.note_commits()?;
             if change.rows.num_rows() > 0 || is_within_time {
                 Piece::encode(&change, &mut unwritten)?;
             }
@@ -224,7 +225,7 @@ impl Filler {
         self.writes += 1;
         self.writer.send(Position { offset: self.writes, fingerprint: 0 }, &[(table, signed)]).await?;
         self.in_flight.push_back((self.writes, self.extent.through));
-        self.note_commits()
+        Ok(())
     }
 
     async fn flush(&mut self) -> Result<()> {
