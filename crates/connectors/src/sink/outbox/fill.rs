@@ -47,7 +47,7 @@ pub async fn keep(node: Node, sink: u64) {
 async fn try_to_keep(node: &Node, sink: u64) -> Result<Infallible> {
     if Outbox::find(node, &*node.catalog().await?, sink).is_none() {
         while heavy_feed(node, sink).await.is_none() {
-            tokio::time::sleep(REVIEW_SPACING).await;
+            host::next_beat(REVIEW_SPACING).await;
         }
     }
     let mut filler = Filler::open(node, sink).await?;
@@ -56,7 +56,7 @@ async fn try_to_keep(node: &Node, sink: u64) -> Result<Infallible> {
             filler.fill(&feed).await?;
         }
         if !filler.trim().await? {
-            tokio::time::sleep(REVIEW_SPACING).await;
+            host::next_beat(REVIEW_SPACING).await;
         }
     }
 }

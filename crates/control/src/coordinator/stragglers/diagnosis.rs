@@ -15,6 +15,10 @@ const MIN_SYNC_MS: u32 = 200;
 const MIN_ROUND_TRIP_MS: u32 = 40;
 /// Beyond the median member's. Nodes that share cores see the same figure, however busy those are.
 const MIN_CORES_TAKEN_PERCENT: u32 = 40;
+/// A machine with this little idle time, while the median member's has plenty, sets the pace by itself. It is then enough that
+/// others take half as much, and more CPU time is no excuse: on a crowded host the same work takes two or three times as long.
+const EXHAUSTED_IDLE_PERCENT: u32 = 15;
+const PLENTY_IDLE_PERCENT: u32 = 40;
 /// For each worker, beyond the median member's. Rivals that give way at once do no harm.
 const MIN_WAITING_PERCENT: u32 = 25;
 /// Three threads for each worker are waiting at all times.
@@ -68,7 +72,9 @@ pub(super) fn median(nodes: &[Measurements]) -> Measurements {
 
 /// Why a member would hold up others that are like `median`, if it would.
 pub(super) fn diagnose(node: &Measurements, median: &Measurements) -> Option<Slowness> {
-    let is_overworked = node.traffic_mb_per_s >= HEAVY_TRAFFIC_MB_PER_S.max(median.traffic_mb_per_s.saturating_mul(2))
+    let has_heavy_traffic =
+        node.traffic_mb_per_s >= HEAVY_TRAFFIC_MB_PER_S.max(median.traffic_mb_per_s.saturating_mul(2));
+    let is_overworked = has_heavy_traffic
         || u64::from(node.running_percent) * 100 > u64::from(median.running_percent) * u64::from(OVERWORKED_PERCENT);
     let waits = node.waiting_for_cores_percent >= median.waiting_for_cores_percent.saturating_add(MIN_WAITING_PERCENT);
     // Where no core is ever idle, others take as much from the members that wait for it, and only its queue stands out.
@@ -76,11 +82,16 @@ pub(super) fn diagnose(node: &Measurements, median: &Measurements) -> Option<Slo
         && stands_out(node.waiting_for_cores_percent, median.waiting_for_cores_percent, CROWDED_OUT_WAITING_PERCENT)
         && node.running_percent <= median.running_percent;
     let is_starved = is_crowded_out || (waits && extra_cores_taken_percent(node, median) >= MIN_CORES_TAKEN_PERCENT);
+    let is_exhausted = waits
+        && node.cores_idle_percent <= EXHAUSTED_IDLE_PERCENT
+        && median.cores_idle_percent >= PLENTY_IDLE_PERCENT
+        && extra_cores_taken_percent(node, median) >= MIN_CORES_TAKEN_PERCENT / 2;
+    let lacks_cores = (is_starved && !is_overworked) || (is_exhausted && !has_heavy_traffic);
     let is_slow_to_answer = (is_overworked && node.running_percent >= BUSY_PERCENT)
         || (waits && node.waiting_for_cores_percent > median.waiting_for_cores_percent.saturating_mul(2));
     let is_credible = |slowness: &Slowness| !(is_slow_to_answer && matches!(slowness, Slowness::Distant { .. }));
     let short_of_cores = Slowness::ShortOfCores { taken_percent: node.cores_taken_percent };
-    diagnose_at_any_load(node, median).filter(is_credible).or((is_starved && !is_overworked).then_some(short_of_cores))
+    diagnose_at_any_load(node, median).filter(is_credible).or(lacks_cores.then_some(short_of_cores))
 }
 
 /// Whether the machines are so busy that syncs and round trips scatter widely on all of them.
@@ -160,6 +171,20 @@ mod tests {
         assert_eq!(diagnose(&node(3, 518), &node(8, 30)), Some(Slowness::ShortOfCores { taken_percent: 96 }));
         assert_eq!(diagnose(&node(70, 323), &node(53, 161)), None);
         assert_eq!(diagnose(&node(42, 244), &node(46, 177)), None);
+    }
+
+    /// The figures are from machines of two cores, some of whose hosts were crowded.
+    #[test]
+    fn a_machine_on_a_crowded_host_does_not_pass_for_one_with_more_work() {
+        let machine = |running_percent, cores_taken_percent, waiting_percent| Measurements {
+            cores_taken_percent,
+            cores_idle_percent: 100 - running_percent - cores_taken_percent,
+            ..node(running_percent, waiting_percent)
+        };
+        let median = machine(19, 21, 15);
+        assert_eq!(diagnose(&machine(45, 49, 90), &median), Some(Slowness::ShortOfCores { taken_percent: 49 }));
+        assert_eq!(diagnose(&machine(70, 24, 90), &median), None);
+        assert_eq!(diagnose(&machine(31, 42, 50), &median), None);
     }
 
     #[test]
