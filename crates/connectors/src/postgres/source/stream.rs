@@ -22,15 +22,18 @@ use tokio_util::task::AbortOnDropHandle;
 use super::changes::TableChanges;
 use super::history::{self, Commit};
 use super::pgoutput::{self, Layout, Message, Oid};
+use super::replication::Events;
 use super::review::{self, Verdict};
 use super::tables::{Followed, is_about_a_value};
 use super::upstream::{Upstream, slot_name};
-use super::{Replication, resume, rows, stage_part};
+use super::{resume, rows, stage_part};
 use crate::postgres::connect::{CONNECTION_FAILURE, Server};
 use crate::task::{Failure, Progress, Task, changed_to};
 
 /// The least time between two writes that are not full.
 const WRITE_SPACING: Duration = Duration::from_millis(10);
+/// The same while the stream is at least so far behind. Fewer ticks leave more of the cores to the backlog.
+const BACKLOG_WRITE_SPACING: Duration = Duration::from_millis(200);
 /// The same for those that have no rows, and how often an idle stream looks up.
 const IDLE_WRITE_SPACING: Duration = Duration::from_secs(1);
 const IDLE_TURN_SPACING: Duration = Duration::from_millis(200);
@@ -62,7 +65,7 @@ impl<E: Into<Failure>> From<E> for End {
 struct Stream<'a> {
     task: &'a Task,
     upstream: Upstream,
-    replication: Replication,
+    events: Events,
     writer: &'a mut PositionWriter,
     tables: HashMap<Oid, TableChanges>,
     layouts: HashMap<Oid, Layout>,
@@ -104,7 +107,7 @@ pub async fn follow(task: &Task, server: &Server, writer: &mut PositionWriter) -
     let mut stream = Stream {
         task,
         upstream,
-        replication: log.replication,
+        events: log.events,
         writer,
         tables: tables.into_iter().map(|table| (table.shape.oid, TableChanges::new(table))).collect(),
         layouts: log.layouts.into_iter().map(|layout| (layout.table, layout)).collect(),
@@ -145,7 +148,7 @@ impl Stream<'_> {
         loop {
             tokio::select! {
                 biased;
-                event = self.replication.next() => self.take(event?).await?,
+                event = self.events.next() => self.take(event?).await?,
                 () = sleep_until(self.next_turn) => self.turn().await?,
             }
         }
@@ -205,7 +208,12 @@ impl Stream<'_> {
 
     /// Does what is due. Within a transaction, nothing is sent.
     async fn turn(&mut self) -> Result<(), End> {
-        let is_due = self.unsent_since.is_some() || self.sent.1.elapsed() >= IDLE_WRITE_SPACING;
+        let spacing = match self.unsent_since {
+            None => IDLE_WRITE_SPACING,
+            Some(_) if self.has_backlog() && !self.is_full() => BACKLOG_WRITE_SPACING,
+            Some(_) => Duration::ZERO,
+        };
+        let is_due = self.sent.1.elapsed() >= spacing;
         let has_write = self.open_transaction.is_none() && self.received > self.sent.0 && is_due;
         let (rest, review_time) = (self.last_review.0.elapsed(), self.last_review.1);
         let has_rested = rest >= REVIEW_SPACING.min(REST_A_REVIEW_TIME * review_time);
@@ -221,6 +229,11 @@ impl Stream<'_> {
         self.last_turn = Instant::now();
         self.next_turn = self.last_turn + if is_idle { IDLE_TURN_SPACING } else { WRITE_SPACING };
         Ok(())
+    }
+
+    fn has_backlog(&self) -> bool {
+        let is_old = |seen: SystemTime| seen.elapsed().is_ok_and(|age| age >= BACKLOG_WRITE_SPACING);
+        self.unreached.is_some_and(|(end, seen)| end > self.received && is_old(seen))
     }
 
     fn is_full(&self) -> bool {
@@ -248,7 +261,7 @@ impl Stream<'_> {
     fn confirm_and_report(&mut self) -> Result<()> {
         self.writer.take_answers()?;
         let committed = Lsn(self.writer.committed().map_or(0, |(position, _)| position.offset));
-        self.replication.0.update_applied_lsn(committed);
+        self.events.confirm(committed);
         let mut records = 0;
         while let Some((.., rows)) = self.in_flight.pop_front_if(|(position, ..)| *position <= committed) {
             records += rows;
