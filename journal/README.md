@@ -220,6 +220,8 @@ latter, so some that are named here are not in the history.
 - [522](522-what-does-a-small-write-cost.md) What does a small write cost, and must each key wait a tick?
 - [590](590-what-can-owners-do-for-a-join.md) What can the owners do for a join?
 - [591](591-how-far-is-serving-from-its-aims.md) How far is serving from its aims?
+- [700](700-what-do-lookups-wait-behind.md) What do lookups wait behind?
+- [701](701-where-does-a-small-writes-time-go.md) Where does a small write's time go?
 
 **Sources and sinks**
 
