@@ -32,8 +32,6 @@ use crate::task::{Failure, Progress, Task, changed_to};
 
 /// The least time between two writes that are not full.
 const WRITE_SPACING: Duration = Duration::from_millis(10);
-/// The same while the stream is at least so far behind. Fewer ticks leave more of the cores to the backlog.
-const BACKLOG_WRITE_SPACING: Duration = Duration::from_millis(200);
 /// The same for those that have no rows, and how often an idle stream looks up.
 const IDLE_WRITE_SPACING: Duration = Duration::from_secs(1);
 const IDLE_TURN_SPACING: Duration = Duration::from_millis(200);
@@ -208,12 +206,7 @@ impl Stream<'_> {
 
     /// Does what is due. Within a transaction, nothing is sent.
     async fn turn(&mut self) -> Result<(), End> {
-        let spacing = match self.unsent_since {
-            None => IDLE_WRITE_SPACING,
-            Some(_) if self.has_backlog() && !self.is_full() => BACKLOG_WRITE_SPACING,
-            Some(_) => Duration::ZERO,
-        };
-        let is_due = self.sent.1.elapsed() >= spacing;
+        let is_due = self.unsent_since.is_some() || self.sent.1.elapsed() >= IDLE_WRITE_SPACING;
         let has_write = self.open_transaction.is_none() && self.received > self.sent.0 && is_due;
         let (rest, review_time) = (self.last_review.0.elapsed(), self.last_review.1);
         let has_rested = rest >= REVIEW_SPACING.min(REST_A_REVIEW_TIME * review_time);
@@ -229,11 +222,6 @@ impl Stream<'_> {
         self.last_turn = Instant::now();
         self.next_turn = self.last_turn + if is_idle { IDLE_TURN_SPACING } else { WRITE_SPACING };
         Ok(())
-    }
-
-    fn has_backlog(&self) -> bool {
-        let is_old = |seen: SystemTime| seen.elapsed().is_ok_and(|age| age >= BACKLOG_WRITE_SPACING);
-        self.unreached.is_some_and(|(end, seen)| end > self.received && is_old(seen))
     }
 
     fn is_full(&self) -> bool {
