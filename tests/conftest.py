@@ -6,9 +6,10 @@ import pytest
 
 pytest.register_assert_rewrite("harness")
 
-from harness import Cluster  # noqa: E402
+from harness import Cluster, require  # noqa: E402
 from harness.faults import Audit  # noqa: E402
 from harness.kafka import broker, own_broker  # noqa: E402, F401
+from random_sql import engines  # noqa: E402
 
 
 def pytest_addoption(parser):
@@ -76,3 +77,11 @@ def db(cluster):
     """A connection to the shared cluster's first node, in autocommit."""
     with contextlib.closing(cluster[0].connect()) as connection:
         yield connection
+
+
+@pytest.fixture(scope="module")
+def postgres():
+    """The address of a PostgreSQL server to compare with."""
+    require("PostgreSQL's server", bool(engines.postgres_programs()))
+    with engines.postgres() as address:
+        yield address

@@ -8,7 +8,7 @@ from uuid import UUID
 import psycopg
 import pyarrow as pa
 import pytest
-from harness import Producer, deltrie, expect_status, read, require
+from harness import Producer, deltrie, expect_status, read
 from random_sql import engines
 from random_sql.trial import difference
 
@@ -39,13 +39,6 @@ VALUES = {
     "cidr[]": ["{0.0.0.0/0,10.0.0.1/32}", "{2001:db8::/32}"],
     "boolean[]": ["{f,t}", "{t}"],
 }
-
-
-@pytest.fixture(scope="module")
-def postgres():
-    require("PostgreSQL's server", bool(engines.postgres_programs()))
-    with engines.postgres() as address:
-        yield address
 
 
 def create(db, table, type, filled=True):

@@ -11,7 +11,7 @@ from pathlib import Path
 import psycopg
 import pyarrow as pa
 import pytest
-from harness import Producer, deltrie, expect_status, read, require
+from harness import Producer, deltrie, expect_status, read
 from psycopg.types.json import Json, Jsonb
 from random_sql import engines
 from random_sql.trial import difference
@@ -52,13 +52,6 @@ ITEMS = {
 }
 PAGE = (Path(__file__).parents[1] / "docs/functions.md").read_text()
 CALLS = re.findall(r"^\| `(.*?)` \| (rows of )?`", PAGE[PAGE.index("## Reading JSON") :], re.MULTILINE)
-
-
-@pytest.fixture(scope="module")
-def postgres():
-    require("PostgreSQL's server", bool(engines.postgres_programs()))
-    with engines.postgres() as address:
-        yield address
 
 
 @pytest.fixture

@@ -6,18 +6,11 @@ from decimal import Decimal
 
 import psycopg
 import pytest
-from harness import Subscriber, read, require, rows_of
+from harness import Subscriber, read, rows_of
 from random_sql import engines
 from random_sql.trial import difference
 
 LONG = "1234567890" * 8
-
-
-@pytest.fixture(scope="module")
-def postgres():
-    require("PostgreSQL's server", bool(engines.postgres_programs()))
-    with engines.postgres() as address:
-        yield address
 
 
 @pytest.fixture
