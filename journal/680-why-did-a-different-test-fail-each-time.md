@@ -4,19 +4,23 @@ Four of five whole runs failed, each in another test. With some 1,650 tests, a r
 
 | Option | |
 | --- | --- |
-| Run a failed test again | It would have hidden both of the bugs below. |
+| Run a failed test again | It would have hidden the bugs below. |
 | Run the suite until each race shows | A run takes a quarter of an hour on 32 cores, so only the commonest would. |
 | **Read the tests for races, and run them on a starved machine** | At a load of 200 to 600 on 32 cores, a gap of a millisecond lasts for tens. But each failure must be judged from the nodes' logs. |
 
-## Two were bugs in the engine
+## Three were bugs in the engine
 
 **A refusal for want of memory could end after 0.2 s.** It should last 15 s unless much is freed. A node gave its freed memory back to the system only once it was refusing, and we think that
 this dip made it forget that writes had filled it. The rule that spares small writes then opened the valve, whatever its state. A test that fills a node and then expects an `INSERT` to be refused
 saw it succeed once in eight runs, and the log of another run has a refusal of 0.4 s.
 
 Our first guess had been that the second node had not heard yet, and we gave it 2 s. Now freed memory goes back once writes have waited for a second, which is before any refusal,
-and such a dip can't end a refusal of inserts. Ten runs of ten passed with a first form, which kept refusals of deletes steady too. A starved node then refused a delete just after it had shed its views, so deletes are left as they were.
+and such a dip can't end a refusal of inserts. Ten runs of ten passed with a first form, which kept refusals of deletes steady too. We wrongly blamed that form for the next bug, and narrowed it to inserts. Three runs of three passed then.
 We did not try the two changes apart. The cost: a refusal whose cause has gone, but freed little, now lasts its 15 s.
+
+**Indexes could fill a node so that it refused the delete which would empty it.** Deletes stop at 88% of the memory, but views that had grown since inserts stopped were shed only at 92%.
+One row of 3.8 MB in a hundred indexes could end between the two, and no view was shed. At a load of 270 the test failed three runs of eight with the old program, and four with the change above.
+Such views are now shed at 88%.
 
 **A shard that had been split could be backed up whole.** A backup builds on the last unless that one's pieces are twice the shard's size. Each half of a shard counted all of its parent's pieces,
 which is just that much. The test passed only while the halves held some history too. When they held none, three backups sent 17.7 MB, against a limit of 4.1.

@@ -57,7 +57,7 @@ struct WaitingReader {
     reply: oneshot::Sender<Reader>,
 }
 
-/// Once inserts have stopped, views still grow by their copies of what was accepted before. If that overfills the node, they
+/// Once inserts have stopped, views still grow by their copies of what was accepted before. If that stops deletes too, they
 /// keep only this share of the limit, which leaves most of the room for deletes.
 const MAX_OVERFLOW_PERCENT: usize = 4;
 
@@ -270,7 +270,7 @@ impl WorkerState {
             let all_bytes = limit_bytes / 100 * MAX_OVERFLOW_PERCENT;
             let max_bytes = all_bytes.saturating_sub(others_bytes).max(all_bytes / workers);
             if self.worker.shed(shortage, |id| causes.of(id).map(|relation| relation.0))
-                || self.worker.shed_overflow(&mut self.overflow, max_bytes, is_acute)
+                || self.worker.shed_overflow(&mut self.overflow, max_bytes, memory.is_past(Mark::Deletes))
             {
                 tracing::warn!("a view has outgrown this node's memory, and fails; /status says which");
                 is_shedding = true;
