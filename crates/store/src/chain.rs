@@ -49,10 +49,7 @@ impl Store {
 
     /// The key hashes of which it has a base, however old. Until it has entered a generation, that is only a hint.
     pub fn key_hashes_with_bases(&self) -> HashRanges {
-        let index = self.index();
-        let is_base = |listing: &&Listing| listing.contents.as_ref().is_some_and(|it| it.description.parent.is_none());
-        let bases = index.of_kind(Kind::Snapshot).filter(is_base);
-        bases.flat_map(|base| Vec::from(base.readable.key_hashes())).collect()
+        self.index().key_hashes_with_bases()
     }
 }
 

@@ -47,6 +47,8 @@ pub(crate) struct Listing {
     pub readable: Spans,
     /// Whether a read has found any of it lost. The file may even be gone, so nothing more is entrusted to it.
     pub is_damaged: bool,
+    /// Whether some of it has been released since it was last considered for compaction.
+    pub has_garbage: bool,
     /// Of a snapshot whose beginning could be read.
     pub contents: Option<Arc<Contents>>,
 }
@@ -63,6 +65,7 @@ impl Listing {
             spans: Spans::default(),
             readable: Spans::default(),
             is_damaged: false,
+            has_garbage: false,
             contents: None,
         }
     }
@@ -73,6 +76,7 @@ impl Listing {
     }
 
     pub fn release(&mut self, span: &Span) {
+        self.has_garbage |= !self.spans.within(span).is_empty();
         self.spans.remove(span);
         self.readable.remove(span);
     }
@@ -136,6 +140,20 @@ impl Index {
         self.of_kind(kind).map(|listing| listing.bytes).sum()
     }
 
+    pub fn key_hashes_with_bases(&self) -> HashRanges {
+        let is_base = |listing: &&Listing| listing.contents.as_ref().is_some_and(|it| it.description.parent.is_none());
+        let bases = self.of_kind(Kind::Snapshot).filter(is_base);
+        bases.flat_map(|base| Vec::from(base.readable.key_hashes())).collect()
+    }
+
+    /// Of the segments that a checkpoint has passed, and that are kept only for key hashes with no base.
+    pub fn baseless_log_bytes(&self) -> u64 {
+        let with_bases = Span::new(self.key_hashes_with_bases(), Time::MIN, Time::MAX);
+        let saved = self.of_kind(Kind::Snapshot).map(|snapshot| snapshot.spans.through()).max();
+        let passed = self.of_kind(Kind::Segment).filter(|segment| Some(segment.spans.through()) <= saved);
+        passed.filter(|segment| segment.spans.within(&with_bases).is_empty()).map(|segment| segment.bytes).sum()
+    }
+
     pub fn require(&self, generation: Generation) -> Result<()> {
         if self.entered.is_some_and(|entered| entered.generation >= generation) {
             Ok(())
@@ -166,6 +184,14 @@ impl Index {
                 .then(|| earlier.damage(Harm::Corrupt, Span::new(earlier.spans.key_hashes(), after, through)))
         });
         breaks.collect()
+    }
+
+    /// The oldest sound segment with new garbage that is closed, and is kept for no time after `committed`.
+    pub fn segment_to_compact(&mut self, committed: Time) -> Option<&mut Listing> {
+        self.files.values_mut().find(|listing| {
+            let is_closed = listing.kind == Kind::Segment && Some(listing.file.number) != self.active;
+            is_closed && listing.has_garbage && !listing.is_damaged && listing.spans.through() <= committed
+        })
     }
 
     /// Notes that a segment was cut to `bytes`.

@@ -9,6 +9,7 @@
 //! All I/O blocks. A store may be shared by threads, and appending waits for none of the others.
 
 mod chain;
+mod compaction;
 mod cover;
 mod disk;
 mod error;

@@ -48,11 +48,11 @@ pub(crate) struct TickHead {
     origin: Origin,
     pub previous: Time,
     pub time: Time,
-    held: HashRanges,
+    pub held: HashRanges,
     parts: Vec<PartHead>,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct PartHead {
     pub range: HashRange,
     pub spine: u64,
@@ -63,6 +63,14 @@ impl Record<TickHead> {
     pub fn parts(&self) -> impl Iterator<Item = (&PartHead, &[Extent])> {
         let mut rest = &self.chunks[..];
         self.head.parts.iter().map_while(move |part| Some((part, rest.split_off(..part.chunks)?)))
+    }
+
+    /// The same tick, had the node held no more than `key_hashes`. Its chunks stay where they are.
+    pub fn within(&self, key_hashes: &HashRanges) -> Self {
+        let held = self.head.held.intersection(key_hashes);
+        let (parts, chunks): (Vec<PartHead>, Vec<_>) =
+            self.parts().filter(|(part, _)| held.overlaps(part.range)).unzip();
+        Self { head: TickHead { held, parts, ..self.head }, chunks: chunks.concat(), ..*self }
     }
 }
 

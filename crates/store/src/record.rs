@@ -17,7 +17,7 @@ use std::hash::{BuildHasher, RandomState};
 use std::io;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::sync::atomic::{AtomicBool, AtomicI32, Ordering};
 
 use bytes::{Buf, BufMut, Bytes};
@@ -45,6 +45,8 @@ pub struct RecordFile {
     marker: u64,
     discarded: AtomicBool,
     read_failure: ReadFailure,
+    /// Keeps it readable once another file has taken its name.
+    unnamed: OnceLock<File>,
 }
 
 /// The system's code for the last failure to open or read a file, or zero. Unlike damage, such a failure may pass.
@@ -66,13 +68,17 @@ impl RecordFile {
     }
 
     pub fn name_with_marker(directory: &Path, number: u64, marker: u64, extension: &str) -> Self {
-        let path = directory.join(format!("{number:010}-{marker:016x}.{extension}"));
+        Self::at(directory.join(format!("{number:010}-{marker:016x}.{extension}")), number, marker)
+    }
+
+    fn at(path: PathBuf, number: u64, marker: u64) -> Self {
         Self {
             path: RwLock::new(path),
             number,
             marker,
             discarded: AtomicBool::new(false),
             read_failure: ReadFailure::default(),
+            unnamed: OnceLock::new(),
         }
     }
 
@@ -80,13 +86,7 @@ impl RecordFile {
     pub fn existing(path: PathBuf) -> Option<Self> {
         let (number, marker) = path.file_stem()?.to_str()?.split_once('-')?;
         let (number, marker) = (number.parse().ok()?, u64::from_str_radix(marker, 16).ok()?);
-        Some(Self {
-            path: RwLock::new(path),
-            number,
-            marker,
-            discarded: AtomicBool::new(false),
-            read_failure: ReadFailure::default(),
-        })
+        Some(Self::at(path, number, marker))
     }
 
     pub fn path(&self) -> PathBuf {
@@ -105,6 +105,15 @@ impl RecordFile {
         disk::rename(&path, &renamed)?;
         *path = renamed;
         Ok(())
+    }
+
+    /// Gives its name to the file at `draft`, which has the same marker. Those who still have `self` go on reading the old bytes.
+    pub(crate) fn replace_by(&self, draft: &Path) -> Result<Self> {
+        let path = self.path.write();
+        let old = disk::open(&path).map_err(during("open", &path))?;
+        disk::rename(draft, &path)?;
+        assert!(self.unnamed.set(old).is_ok(), "a file is replaced only once");
+        Ok(Self::at(path.clone(), self.number, self.marker))
     }
 
     pub fn set_discarded(&self, discarded: bool) {
@@ -177,7 +186,8 @@ impl RecordFile {
     /// A file that has vanished reads as an empty one.
     pub fn open(&self) -> Result<Source> {
         let path = self.path.read();
-        match disk::open(&path).and_then(|file| Ok((file.metadata()?.len(), file))) {
+        let opened = self.unnamed.get().map_or_else(|| disk::open(&path), File::try_clone);
+        match opened.and_then(|file| Ok((file.metadata()?.len(), file))) {
             Ok((bytes, file)) => Ok(Source { file: Some(file), bytes, ..self.empty() }),
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(self.empty()),
             Err(error) => {

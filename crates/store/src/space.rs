@@ -28,6 +28,9 @@ const BALLAST_FILE: &str = "ballast";
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Usage {
     pub log_bytes: u64,
+    /// The part of the log that is kept only for new copies with no base yet, and so is never turned into snapshots. It is
+    /// counted only on a disk that is short.
+    pub baseless_log_bytes: u64,
     pub snapshot_bytes: u64,
     /// Of the file system, or of a quota that is known to be less.
     pub free_bytes: u64,
@@ -37,7 +40,7 @@ pub struct Usage {
 impl Usage {
     /// What is free, less the most that it can take to turn the log into snapshots.
     pub fn spare_bytes(&self) -> u64 {
-        self.free_bytes.saturating_sub(self.log_bytes)
+        self.free_bytes.saturating_sub(self.log_bytes - self.baseless_log_bytes)
     }
 
     /// How much of [`Usage::spare_bytes`] to keep for deleting.
@@ -45,10 +48,10 @@ impl Usage {
         USUAL_RESERVE_BYTES.min(self.capacity_bytes / 6).max((self.log_bytes + self.snapshot_bytes) / 4)
     }
 
-    /// How much of the reserve deletes must leave, for the snapshots that free room. Those are no larger than the
-    /// node's files, however much else is on its disk.
+    /// How much of the reserve deletes must leave, for the bases that free room. One may be an eighth of the node's
+    /// files, but they are no larger for whatever else is on its disk.
     pub fn reserve_for_snapshots_bytes(&self) -> u64 {
-        self.reserve_bytes().min(self.log_bytes + self.snapshot_bytes + 4 * EMPTY_TICKS_BYTES) / 4
+        (self.reserve_bytes() / 2).min((self.log_bytes + self.snapshot_bytes) / 4 + EMPTY_TICKS_BYTES)
     }
 
     /// The most that deletes may take once the reserve is gone, and the ballast has been given up.
@@ -77,21 +80,26 @@ impl Usage {
         self.fits(bytes) || (is_base && bytes <= SMALL_BASE_BYTES && bytes + MIN_FREE_BYTES <= self.free_bytes)
     }
 
+    /// Whether a file of `bytes` can be written beside larger ones that it is to replace.
+    pub fn fits_replacement(&self, bytes: u64) -> bool {
+        bytes + EMPTY_TICKS_BYTES / 2 <= self.free_bytes
+    }
+
     /// Whether `bytes` more of views would leave the reserve, and half as much again so that inserts are not slowed.
     pub fn fits_views(&self, bytes: u64) -> bool {
         bytes.saturating_add(self.reserve_bytes() / 2 * 3) <= self.spare_bytes()
     }
 
     /// Whether `bytes` more of scratch files would leave three quarters of the reserve. Inserts stop before that, so a
-    /// full disk does not lead to full memory, and a takeover has room. New copies may go further.
+    /// full disk does not lead to full memory, and a takeover has room.
     pub fn fits_scratch(&self, bytes: u64) -> bool {
         bytes.saturating_add(self.reserve_bytes() / 4 * 3) <= self.spare_bytes()
     }
 
-    /// Whether `bytes` more of a new copy would leave half the reserve, so that deletes can still make room for the rest.
+    /// Whether `bytes` more of a new copy would leave as much, so that deletes can still make room for the rest.
     /// Small bases always fit: the log of a new copy goes only once it has one.
     pub fn fits_new_copy(&self, bytes: u64, is_base: bool) -> bool {
-        bytes.saturating_add(self.reserve_bytes() / 2) <= self.spare_bytes() || (is_base && bytes <= SMALL_BASE_BYTES)
+        self.fits_scratch(bytes) || (is_base && bytes <= SMALL_BASE_BYTES)
     }
 
     /// Whether to rewrite snapshots for small gains too.
@@ -159,20 +167,22 @@ mod tests {
     fn a_node_with_few_files_keeps_little_from_deletes_however_large_its_disk_is() {
         let usage = Usage { log_bytes: 1 << 20, capacity_bytes: 1 << 40, ..Usage::default() };
         assert!(usage.reserve_for_snapshots_bytes() < 5 << 20);
-        assert_eq!(Usage { snapshot_bytes: 800 << 20, ..usage }.reserve_for_snapshots_bytes(), 64 << 20);
+        assert_eq!(Usage { snapshot_bytes: 800 << 20, ..usage }.reserve_for_snapshots_bytes(), 128 << 20);
     }
 
     #[test]
-    fn a_filling_disk_stops_inserts_and_then_scratch_files_and_then_new_copies() {
+    fn a_filling_disk_stops_inserts_and_then_scratch_files_and_new_copies_and_then_deletes() {
         let fits = |free_mib: u64| {
-            let usage = Usage { free_bytes: free_mib << 20, capacity_bytes: 1 << 40, ..Usage::default() };
+            let usage = Usage { snapshot_bytes: 1 << 30, free_bytes: free_mib << 20, capacity_bytes: 1 << 40, ..Usage::default() };
             [
                 usage.spare_bytes() > usage.reserve_bytes(),
                 usage.fits_scratch(8 << 20),
                 usage.fits_new_copy(8 << 20, false),
+                usage.spare_bytes() > usage.reserve_for_snapshots_bytes(),
             ]
         };
-        assert_eq!([257, 256, 199, 135].map(fits), [[true; 3], [false, true, true], [false, false, true], [false; 3]]);
+        let expected = [[true; 4], [false, true, true, true], [false, false, false, true], [false; 4]];
+        assert_eq!([257, 256, 199, 128].map(fits), expected);
     }
 
     /// At each second, with so many MiB free and in the log: the MiB in the ballast, and those that it leaves to deletes.
@@ -181,7 +191,7 @@ mod tests {
         let mut ballast = Ballast::default();
         moments.map(|(second, free_mib, log_mib)| {
             let (free_bytes, log_bytes) = (free_mib << 20, log_mib << 20);
-            let usage = Usage { log_bytes, snapshot_bytes: 1 << 30, free_bytes, capacity_bytes: 1 << 40 };
+            let usage = Usage { log_bytes, snapshot_bytes: 1 << 30, free_bytes, capacity_bytes: 1 << 40, ..Usage::default() };
             let left = ballast.tend(folder.path(), usage, start + Duration::from_secs(second), |_| {});
             let kept_bytes = fs::metadata(folder.path().join(BALLAST_FILE)).map_or(0, |file| file.len());
             (kept_bytes >> 20, left.map(|bytes| bytes >> 20))

@@ -15,6 +15,7 @@ use parking_lot::Mutex;
 use repr::{Generation, HashRange, HashRanges, Lineage, Stamp, Time};
 
 use crate::chain::Snapshot;
+use crate::compaction::Compaction;
 use crate::cover::{Gap, Holding};
 use crate::disk::{self, Hint};
 use crate::error::{Damage, Error, Harm, Result, during};
@@ -51,7 +52,7 @@ struct Shared {
     promoting: Mutex<()>,
     /// See [`Store::logged_bytes`].
     logged_bytes: AtomicU64,
-    /// The number of the file that the scrub is in, and how far.
+    /// The number of the file that the scrub is in, and how far. Locked before the tail, and throughout a compaction.
     scrubbed: Mutex<(u64, Position)>,
     quota: Quota,
 }
@@ -396,6 +397,41 @@ impl Store {
         });
     }
 
+    /// Rewrites the log's segments up to the checkpoint `saved` without what they no longer need to hold, as far as the disk has
+    /// room for that. It stops if the store has left `generation`, by which that checkpoint had committed.
+    pub fn compact_log(&self, generation: Generation, saved: Time) -> Result<()> {
+        let mut scrubbed = self.0.scrubbed.lock();
+        while let Some(segment) = self.take_segment_to_compact(generation, saved) {
+            let number = segment.file.number;
+            let Some(compaction) = Compaction::plan(&segment)? else { continue };
+            if !self.usage()?.fits_replacement(compaction.kept_bytes) {
+                self.0.index.lock().files.entry(number).and_modify(|listing| listing.has_garbage = true);
+                break;
+            }
+            let draft = compaction.write().inspect_err(|error| self.note_failure(error))?;
+            let file = Arc::new(segment.file.replace_by(&draft.path)?);
+            tracing::debug!(number, from_bytes = segment.bytes, to_bytes = draft.bytes, "compacted a log segment");
+            // If it is no longer listed, the old file is discarded, and takes the new one with it.
+            if let Some(listing) = self.0.index.lock().files.get_mut(&number) {
+                listing.file = file;
+                listing.bytes = draft.bytes;
+            }
+            if scrubbed.0 == number {
+                scrubbed.1 = Position::default();
+            }
+        }
+        Ok(())
+    }
+
+    fn take_segment_to_compact(&self, generation: Generation, saved: Time) -> Option<Listing> {
+        // Void ticks are cut off under this lock. None of this segment's can become void later.
+        let _tail = self.0.tail.lock();
+        let mut index = Some(self.0.index.lock()).filter(|index| index.is_in(generation))?;
+        let segment = index.segment_to_compact(saved)?;
+        segment.has_garbage = false;
+        Some(segment.clone())
+    }
+
     /// The latest generation that the store has seen, and a time that it knows to have committed.
     pub fn witnessed(&self) -> (Generation, Time) {
         self.0.index.lock().witnessed()
@@ -468,7 +504,11 @@ impl Store {
     }
 
     pub fn usage(&self) -> Result<Usage> {
-        self.usage_of_file_system().map(|usage| self.0.quota.narrow(usage))
+        let mut usage = self.0.quota.narrow(self.usage_of_file_system()?);
+        if usage.is_short() {
+            usage.baseless_log_bytes = self.0.index.lock().baseless_log_bytes().min(usage.log_bytes);
+        }
+        Ok(usage)
     }
 
     /// Measures the disk's quota again, if that is due. `is_stalled` if no tick has come for a while.
@@ -494,7 +534,7 @@ impl Store {
         let index = self.0.index.lock();
         let [log_bytes, snapshot_bytes] = [Kind::Segment, Kind::Snapshot].map(|kind| index.bytes(kind));
         let snapshot_bytes = snapshot_bytes + index.pending.values().map(|listing| listing.bytes).sum::<u64>();
-        Ok(Usage { log_bytes, snapshot_bytes, free_bytes, capacity_bytes })
+        Ok(Usage { log_bytes, baseless_log_bytes: 0, snapshot_bytes, free_bytes, capacity_bytes })
     }
 
     pub(crate) fn index(&self) -> parking_lot::MutexGuard<'_, Index> {

@@ -87,8 +87,8 @@ pub(super) async fn give_way_to_takeover(core: &Replication, worker: usize, max_
 pub async fn save_owned(core: &Arc<Replication>, local_topology: &LocalTopology, checkpoints: Checkpoints) {
     let save_all = async |worker: usize| {
         give_way_to_takeover(core, worker, MAX_TAKEOVER_WAIT).await;
-        let bases =
-            schedule::choose_bases(&weigh_owned(core, local_topology, worker, checkpoints).await, is_thrifty(core));
+        let shards = weigh_owned(core, local_topology, worker, checkpoints).await;
+        let bases = schedule::choose_bases(&shards, is_thrifty(core).then(|| room_for_bases(core, local_topology)));
         for shard in owned(local_topology, worker) {
             let range = shard.range;
             if core.store.pending(range, checkpoints.target).is_none()
@@ -110,6 +110,12 @@ fn owned(LocalTopology { topology, me, .. }: &LocalTopology, worker: usize) -> V
 fn is_thrifty(core: &Replication) -> bool {
     let is_short = core.disk.lock().is_short();
     is_short || core.progress.borrow().pressure.inserts.full() == Some(Resource::Disk)
+}
+
+/// One worker's share of half the bytes that the fullest disk can spare. A disk takes the bases of all the copies on it.
+fn room_for_bases(core: &Replication, local_topology: &LocalTopology) -> u64 {
+    let sharers = u64::from(local_topology.topology.copies.max(1)) * core.workers.count() as u64;
+    core.progress.borrow().pressure.spare_disk_bytes / 2 / sharers
 }
 
 /// Gives nothing if the worker's tables can't be read.
@@ -164,7 +170,11 @@ async fn save(core: &Arc<Replication>, shard: &Shard, checkpoints: Checkpoints, 
         let bytes = if parent.is_some() { shard.size.increment_bytes } else { shard.size.base_bytes };
         let is_base = parent.is_none();
         // With views, the pages are weighed as they come, which tells whether it is the views that don't fit.
-        ensure!(!is_tables_only || store.usage()?.fits_snapshot(bytes, is_base), NoRoom("the disk is full"));
+        if is_tables_only {
+            let usage = store.usage()?;
+            let frees_room = is_base && bytes < shard.chain_bytes && usage.fits_replacement(bytes);
+            ensure!(frees_room || usage.fits_snapshot(bytes, is_base), NoRoom("the disk is full"));
+        }
         let parent_views = parent.map(views_of);
         let SnapshotPlan { since, views, batches } =
             image.plan_snapshot(range, parent_views.as_ref().map(|views| (saved, views)));

@@ -100,7 +100,7 @@ impl Keeping {
 
 /// Runs until it is dropped, at the end of `generation`.
 pub async fn keep(core: Arc<Replication>, generation: Generation) {
-    tokio::join!(take_checkpoints(&core, generation), keep_reviewing(&core, generation), scrub(&core));
+    tokio::join!(take_checkpoints(&core, generation), keep_reviewing(&core, generation), compact_log(&core, generation), scrub(&core));
 }
 
 /// Ticks have begun only if every shard has been loaded. Until then, what looks spare may be the only copy.
@@ -241,6 +241,23 @@ async fn review(core: &Replication, generation: Generation) -> store::Result<()>
         core.control.wake();
     }
     Ok(())
+}
+
+/// On a disk that is nearly full, some shards' snapshots may not fit. Their ticks must then not keep those of the others.
+async fn compact_log(core: &Replication, generation: Generation) {
+    loop {
+        host::next_beat(PERIOD).await;
+        if !core.disk.lock().is_short() {
+            continue;
+        }
+        let (_, Progress { checkpoints, .. }) = committing(core, generation, |_| true).await;
+        // Segments that the snapshots replace altogether need no rewriting.
+        promote(core, checkpoints.saved).await;
+        let store = core.store.clone();
+        if let Err(error) = blocking(move || store.compact_log(generation, checkpoints.saved)).await {
+            tracing::warn!(%error, "a log segment stays as large as it was");
+        }
+    }
 }
 
 /// Reads all that the disk holds, over and over. What is damaged leaves the holdings, and is then filled again.

@@ -33,6 +33,8 @@ const MAX_THRIFTY_CHAIN_RATIO: f64 = 1.05;
 const CHAIN_BYTES_A_REWRITTEN_BYTE: f64 = 5.0;
 /// Chains that are so many times over that limit, because the live data has shrunk, call for a checkpoint themselves.
 const WASTEFUL_FACTOR: f64 = 1.15;
+/// Deletes must be able to reach this with the least room that they get, which is a sixteenth of the files.
+const THRIFTY_WASTEFUL_FACTOR: f64 = 1.04;
 /// Each snapshot is a few more runs in every spine of a new owner. A shard's own limit is between these two.
 const CHAIN_LENGTHS: (f64, f64) = (28.0, 44.0);
 /// A base of less than this costs no more than an increment.
@@ -87,16 +89,20 @@ fn max_chain_bytes(shards: &[OwnedShard], is_thrifty: bool) -> f64 {
     ratio * shards.iter().map(OwnedShard::base_bytes).sum::<f64>()
 }
 
-/// Those of one worker's shards that the next checkpoint saves as bases. `is_thrifty` if some disk is nearly full.
-pub fn choose_bases(shards: &[OwnedShard], is_thrifty: bool) -> Vec<HashRange> {
+/// Those of one worker's shards that the next checkpoint saves as bases. If some disk is nearly full, `room_bytes` is
+/// this worker's share of what it has left.
+pub fn choose_bases(shards: &[OwnedShard], room_bytes: Option<u64>) -> Vec<HashRange> {
     let (mut bases, mut extended): (Vec<&OwnedShard>, Vec<_>) = shards.iter().partition(|it| it.must_have_base());
     let waste = |it: &OwnedShard| if it.is_too_long() { f64::INFINITY } else { it.extended_bytes() / it.base_bytes() };
     extended.sort_by(|left, right| waste(left).total_cmp(&waste(right)));
     let base_bytes: f64 = bases.iter().map(|shard| shard.base_bytes()).sum();
     let extended_bytes: f64 = extended.iter().map(|shard| shard.extended_bytes()).sum();
-    let mut excess_bytes = base_bytes + extended_bytes - max_chain_bytes(shards, is_thrifty);
-    // A disk that is nearly full needs the room now, and weighs each snapshot as it is written.
-    let max_rewritten_bytes = if is_thrifty { f64::INFINITY } else { extended_bytes / CHAIN_BYTES_A_REWRITTEN_BYTE };
+    let mut excess_bytes = base_bytes + extended_bytes - max_chain_bytes(shards, room_bytes.is_some());
+    let max_rewritten_bytes = match room_bytes {
+        // As many as fit, and at least one. A shard whose base does not fit gets no increment either.
+        Some(room_bytes) => (room_bytes as f64 - base_bytes).max(1.0),
+        None => extended_bytes / CHAIN_BYTES_A_REWRITTEN_BYTE,
+    };
     let mut rewritten_bytes = 0.0;
     while rewritten_bytes < max_rewritten_bytes
         && let Some(shard) = extended.pop_if(|shard| excess_bytes > 0.0 || shard.is_too_long())
@@ -108,7 +114,7 @@ pub fn choose_bases(shards: &[OwnedShard], is_thrifty: bool) -> Vec<HashRange> {
     bases.iter().map(|shard| shard.range).collect()
 }
 
-/// Whether one worker's shards call for a checkpoint, `age` after the last.
+/// Whether one worker's shards call for a checkpoint, `age` after the last. `is_thrifty` if some disk is nearly full.
 pub fn worker_is_due(shards: &[OwnedShard], age: Duration, is_thrifty: bool) -> bool {
     let live_bytes: u64 = shards.iter().map(|shard| shard.size.base_bytes).sum();
     let unsaved_bytes: u64 = shards.iter().map(|shard| shard.size.increment_bytes).sum();
@@ -116,7 +122,8 @@ pub fn worker_is_due(shards: &[OwnedShard], age: Duration, is_thrifty: bool) -> 
     let needs_saving = |shard: &OwnedShard| !shard.is_saved || (shard.has_changed && age >= MAX_UNSAVED_AGE);
     let may_rewrite = age >= if is_thrifty { MIN_THRIFTY_BASE_LIFE } else { MIN_BASE_LIFE };
     let chain_bytes: u64 = shards.iter().map(|shard| shard.chain_bytes).sum();
-    let is_wasteful = chain_bytes as f64 > WASTEFUL_FACTOR * max_chain_bytes(shards, is_thrifty);
+    let factor = if is_thrifty { THRIFTY_WASTEFUL_FACTOR } else { WASTEFUL_FACTOR };
+    let is_wasteful = chain_bytes as f64 > factor * max_chain_bytes(shards, is_thrifty);
     unsaved_bytes >= max_unsaved_bytes || (is_wasteful && may_rewrite) || shards.iter().any(needs_saving)
 }
 

@@ -791,3 +791,66 @@ fn what_is_written_after_a_list_could_not_be_is_kept() {
         }
     }
 }
+
+/// Five ticks in a closed segment, nearly all of whose bytes are of `RIGHT`.
+fn lopsided_segment() -> (TempDir, Store) {
+    let directory = tempdir().unwrap();
+    let store = open(&directory);
+    for time in 1..=5 {
+        let mut record = tick(time);
+        record.parts[1].batch.push(vec![7; 10_000].into());
+        store.append(&record).unwrap();
+    }
+    let store = open(&directory);
+    (directory, store)
+}
+
+fn chunks_of(entries: crate::Entries) -> Vec<bytes::Bytes> {
+    let chunks = |entry| if let Entry::Chunks { chunks, .. } = entry { chunks } else { Vec::new() };
+    entries.map(Result::unwrap).flat_map(chunks).collect()
+}
+
+#[test]
+fn compacting_the_log_keeps_the_ticks_of_a_shard_with_no_snapshot_whichever_call_fails() {
+    for failing in 0.. {
+        let (directory, store) = lopsided_segment();
+        save_base(&store, RIGHT, 5);
+        let (result, _) = with_failure(Some(failing), || store.compact_log(FIRST, Time(5)));
+        assert_eq!(files(directory.path()).len(), 2);
+        for store in [store, open(&directory)] {
+            assert_eq!(store.usage().unwrap().log_bytes < 1000, result.is_ok());
+            let read = chunks_of(store.read(FIRST, LEFT, Time::MIN, Time(5)).unwrap());
+            assert_eq!(read, [1, 2, 3, 4, 5].map(|time| format!("<left {time}>")));
+            while !store.scrub(u64::MAX).unwrap() {}
+            assert_eq!(harms(&store), []);
+        }
+        if result.is_ok() {
+            break;
+        }
+    }
+}
+
+#[test]
+fn compacting_the_log_disturbs_no_read_or_scrub_that_has_begun() {
+    let (_directory, store) = lopsided_segment();
+    let read = || store.read(FIRST, ALL, Time::MIN, Time(5)).unwrap();
+    let expected = chunks_of(read());
+    let begun = read();
+    assert!(!store.scrub(15_000).unwrap());
+    save_base(&store, RIGHT, 5);
+    store.compact_log(FIRST, Time(5)).unwrap();
+    assert!(store.usage().unwrap().log_bytes < 1000);
+    assert_eq!(chunks_of(begun), expected);
+    while !store.scrub(u64::MAX).unwrap() {}
+    assert_eq!(harms(&store), []);
+}
+
+#[test]
+fn compacting_the_log_hides_no_damage() {
+    let (directory, store) = lopsided_segment();
+    save_base(&store, RIGHT, 5);
+    flip(&files(directory.path())[0], "<left 3>", 0);
+    assert!(matches!(store.compact_log(FIRST, Time(5)), Err(Error::Damaged(_))));
+    while !store.scrub(u64::MAX).unwrap() {}
+    assert_eq!(holdings(&store), [(LEFT, 0, 2), (LEFT, 3, 5), (RIGHT, 0, 5)]);
+}

@@ -36,6 +36,7 @@ enum Step {
     Snapshot { units: Range<u8>, lag: usize, failing: Option<u32> },
     Increment { units: Range<u8>, failing: Option<u32> },
     Forget(Range<u8>),
+    Compact { failing: Option<u32> },
     Crash { torn_bytes: usize },
     Backup,
     Restore { over_newer_files: bool },
@@ -64,6 +65,7 @@ fn step(harmful: bool) -> impl Strategy<Value = Step> {
         3 => (units(), 0..3usize, failing(9)).prop_map(|(units, lag, failing)| Step::Snapshot { units, lag, failing }),
         3 => (units(), failing(9)).prop_map(|(units, failing)| Step::Increment { units, failing }),
         1 => units().prop_map(Step::Forget),
+        4 => failing(6).prop_map(|failing| Step::Compact { failing }),
         2 => (0..60usize).prop_map(|torn_bytes| Step::Crash { torn_bytes }),
         1 => Just(Step::Backup),
         1 => (1..30_000u64).prop_map(|budget_bytes| Step::Scrub { budget_bytes }),
@@ -245,6 +247,10 @@ impl World {
             Step::Forget(units) => {
                 self.store.forget(self.generation(), &range(units.clone()).into());
                 self.saved.retain(|(unit, _)| !units.contains(unit));
+            }
+            Step::Compact { failing } => {
+                let (result, calls) = with_failure(failing, || self.store.compact_log(self.generation(), self.committed));
+                assert!(self.harmed || result.is_err() == failing.is_some_and(|failing| failing < calls));
             }
             Step::Crash { torn_bytes } => {
                 let newest = files(self.directory.path()).into_iter().rfind(|path| path.extension().unwrap() == "log");

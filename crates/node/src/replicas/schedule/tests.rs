@@ -84,7 +84,7 @@ impl Churn {
     }
 
     fn write_snapshots(&mut self, shards: &[OwnedShard]) {
-        let bases = choose_bases(shards, false);
+        let bases = choose_bases(shards, None);
         for (position, &OwnedShard { range, size, .. }) in shards.iter().enumerate() {
             let last = self.store.chain(range).pop().filter(|_| !bases.contains(&range));
             let parent = last.map(|snapshot| (snapshot.description().id, self.saved));
@@ -123,13 +123,13 @@ fn the_disk_stays_within_three_times_the_live_data_as_it_churns_and_after_it_shr
 }
 
 #[test]
-fn one_checkpoint_rewrites_a_fifth_of_the_chains_size_unless_a_disk_is_nearly_full() {
-    let bases = |chain_bytes, chain_length, is_thrifty| {
+fn one_checkpoint_rewrites_a_fifth_of_the_chains_size_or_what_fits_on_a_disk_that_is_nearly_full() {
+    let bases = |chain_bytes, chain_length, room_bytes| {
         let size = ShardSize { base_bytes: 10 * MIB, increment_bytes: 0 };
         let shard = |range| OwnedShard { range, size, chain_bytes, chain_length, is_saved: true, has_changed: true };
-        choose_bases(&Vec::from_iter(HashRange::ALL.split(20).map(shard)), is_thrifty).len()
+        choose_bases(&Vec::from_iter(HashRange::ALL.split(20).map(shard)), room_bytes).len()
     };
-    assert_eq!(bases(10 * MIB, 50, false), 4, "chains that are all too long");
-    assert_eq!(bases(30 * MIB, 5, false), 12, "chains that are all wasteful");
-    assert_eq!(bases(30 * MIB, 5, true), 20);
+    assert_eq!(bases(10 * MIB, 50, None), 4, "chains that are all too long");
+    assert_eq!(bases(30 * MIB, 5, None), 12, "chains that are all wasteful");
+    assert_eq!([0, 50, 500].map(|room_mib| bases(30 * MIB, 5, Some(room_mib * MIB))), [1, 5, 20]);
 }
