@@ -104,6 +104,8 @@ latter, so some that are named here are not in the history.
 - [661](661-what-did-tpch-and-nexmark-cost-an-earlier-engine.md) What did TPC-H, Nexmark and one changed row cost an earlier engine?
 - [670](670-what-did-earlier-engines-measure.md) What did earlier engines measure?
 - [671](671-how-does-the-engine-compare-with-the-last-release.md) How does the engine compare with the last release?
+- [690](690-what-does-a-long-scan-keep-alive.md) What does a long scan keep alive?
+- [691](691-is-there-one-large-fixed-cost.md) Is there one large cost left?
 
 **Audits**
 
@@ -168,6 +170,7 @@ latter, so some that are named here are not in the history.
 - [301](301-why-did-catching-up-cascade.md) Why did catching up cascade?
 - [310](310-how-does-repair-outrun-trouble.md) How does repair outrun trouble?
 - [540](540-does-a-bad-day-pass-at-full-size.md) Does a bad day pass at full size?
+- [750](750-who-waits-longest-after-a-failure.md) Who waits longest after a failure?
 - [650](650-what-do-planned-changes-cost-at-full-size.md) What do planned changes cost at full size, and what sets the pace of 1,000 nodes?
 - [330](330-how-does-a-subscriber-hear-every-time.md) How does a subscriber hear every time?
 - [331](331-how-does-a-lagging-view-slow-its-producers.md) How does a lagging view slow its producers?
@@ -231,6 +234,7 @@ latter, so some that are named here are not in the history.
 
 - [290](290-why-was-the-build-slow.md) Why was the build slow, and which words do we use?
 - [541](541-what-goes-into-the-wheel.md) What goes into the wheel?
+- [740](740-what-does-a-newcomer-trip-over.md) What does a newcomer trip over?
 
 ## Bugs
 
@@ -552,6 +556,10 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [Shards do not move back in a wave of restarts](bugs/bug-new-shards-do-not-move-back-in-a-wave-of-restarts.md)
 - [A source misses rows of a table that was briefly unlogged](bugs/bug-new-a-source-misses-rows-of-a-briefly-unlogged-table.md)
 - [A wait for a lock counted as an outage](bugs/bug-new-a-wait-for-a-lock-counted-as-an-outage.md)
+- [A whole row of a subquery was NULL](bugs/bug-new-a-whole-row-of-a-subquery-was-null.md)
+- [pg_dump did not restore into PostgreSQL after renames](bugs/bug-new-pg-dump-did-not-restore-after-renames.md)
+- [Padded text did not load into a `CHAR(n)`](bugs/bug-new-padded-text-did-not-load-into-a-char.md)
+- [A frame's `EXCLUDE` was a syntax error](bugs/bug-new-a-frames-exclude-was-a-syntax-error.md)
 - [A worker that never woke stopped all writes](bugs/bug-new-a-worker-that-never-woke-stopped-all-writes.md)
 - [A write that was only on two lost disks of three was given up in silence](bugs/bug-new-a-write-on-two-lost-disks-of-three.md)
 - [A write that joins drew one random number for all rows](bugs/bug-new-a-write-that-joins-drew-one-random-number.md)
