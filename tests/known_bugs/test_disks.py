@@ -1,4 +1,4 @@
-"""The known issue with deletes on a full disk. Nothing is lost in it."""
+"""The known issues with deletes on full disks. Nothing is lost in them."""
 
 import contextlib
 
@@ -47,3 +47,33 @@ def test_a_large_table_can_be_emptied_on_a_disk_that_filled_without_warning(star
     assert eventually(lambda: node.sql("SELECT count(*) FROM t")) == [(rows - deleted * BATCH_ROWS,)]
     if deleted < 30:
         raise NoRoomForDeletes(f"only {deleted} of 30 batches were deleted")
+
+
+@pytest.mark.xfail(strict=False, raises=NoRoomForDeletes, reason="a known issue")
+@in_namespace
+def test_a_large_table_can_be_emptied_while_a_lost_nodes_copies_do_not_fit(start_cluster, request, tmp_path):
+    shell("ip", "link", "set", "lo", "up")
+    for index in range(5):
+        (disk := tmp_path / "cluster" / f"node-{index}").mkdir(parents=True)
+        shell("mount", "-t", "tmpfs", "-o", "size=120m", "disk", disk)
+    cluster = start_cluster(nodes=5, workers=1, flags=["--copies", 2])
+    node = cluster[0]
+    node.sql(TABLE)
+    batches = fill(node, "disk")
+    cluster[4].kill()
+    eventually(lambda: node.status()["shards_short_of_copies"])
+    cluster.wait_ready()
+    deleted = in_doubt = 0
+    try:
+        with Producer(node, "t") as producer:
+            for number in range(1, batches + 1):
+                producer.write(number, batch(number, -1))
+                deleted += 1
+    except pa.ArrowException as error:
+        assert "disk" in str(error) or "no room" in str(error)
+        # A batch that has waited too long for room is answered with UNAVAILABLE, which leaves it in doubt.
+        in_doubt = int("RESOURCE_EXHAUSTED" not in str(error))
+    ((rows,),) = eventually(lambda: node.sql("SELECT count(*) FROM t"))
+    assert rows / BATCH_ROWS in (batches - deleted, batches - deleted - in_doubt)
+    if deleted < batches:
+        raise NoRoomForDeletes(f"only {deleted} of {batches} batches were deleted")

@@ -200,7 +200,7 @@ mod tests {
 
     #[test]
     fn the_ballast_goes_at_once_on_a_full_disk_and_in_part_after_a_wait_on_one_with_no_room_for_deletes() {
-        let moments = [(0, 900), (1, 3), (8, 100), (9, 3), (17, 3), (18, 3), (19, 100), (20, 900), (21, 0)];
+        let moments = [(0, 900), (1, 3), (8, 200), (9, 3), (17, 3), (18, 3), (19, 200), (20, 900), (21, 0)];
         let kept_mib = tend(moments.map(|(second, free_mib)| (second, free_mib, 0))).map(|(kept_mib, _)| kept_mib);
         assert_eq!(kept_mib, [12, 12, 12, 12, 12, 4, 4, 12, 0]);
     }

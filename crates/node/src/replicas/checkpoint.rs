@@ -8,14 +8,14 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use control::{Checkpoints, Resource, Shard};
+use control::{Checkpoints, Headroom, Resource, Shard};
 use dataflow::{Image, SavedViews, SnapshotPlan};
 use futures::future::join_all;
 use repr::{HashRange, Time};
 use store::{Description, Page, Snapshot, SnapshotId, SnapshotWriter, VIEW_SPINE_BIT, WrittenSection};
 use trace::{Chunk, Compaction};
 
-use super::schedule::{self, OwnedShard};
+use super::schedule::{self, Disks, OwnedShard};
 use super::supply::pages;
 use super::{NetSize, NoRoom, Replication};
 use crate::core::{LocalTopology, blocking};
@@ -67,7 +67,7 @@ pub async fn is_due(
             || schedule::worker_is_due(
                 &weigh_owned(core, local_topology, worker, checkpoints).await,
                 age,
-                is_thrifty(core),
+                disks(core, local_topology),
             )
     };
     join_all((0..core.workers.count()).map(ask)).await.contains(&true)
@@ -88,7 +88,7 @@ pub async fn save_owned(core: &Arc<Replication>, local_topology: &LocalTopology,
     let save_all = async |worker: usize| {
         give_way_to_takeover(core, worker, MAX_TAKEOVER_WAIT).await;
         let shards = weigh_owned(core, local_topology, worker, checkpoints).await;
-        let bases = schedule::choose_bases(&shards, is_thrifty(core).then(|| room_for_bases(core, local_topology)));
+        let bases = schedule::choose_bases(&shards, disks(core, local_topology));
         for shard in owned(local_topology, worker) {
             let range = shard.range;
             if core.store.pending(range, checkpoints.target).is_none()
@@ -107,15 +107,18 @@ fn owned(LocalTopology { topology, me, .. }: &LocalTopology, worker: usize) -> V
     topology.shards.iter().filter(|shard| shard.owner == owner).collect()
 }
 
-fn is_thrifty(core: &Replication) -> bool {
-    let is_short = core.disk.lock().is_short();
-    is_short || core.progress.borrow().pressure.inserts.full() == Some(Resource::Disk)
-}
-
-/// One worker's share of half the bytes that the fullest disk can spare. A disk takes the bases of all the copies on it.
-fn room_for_bases(core: &Replication, local_topology: &LocalTopology) -> u64 {
+fn disks(core: &Replication, local_topology: &LocalTopology) -> Disks {
+    let pressure = core.progress.borrow().pressure;
+    // Each disk takes the bases of all the copies on it. Half of its room is left for the increments and the log.
     let sharers = u64::from(local_topology.topology.copies.max(1)) * core.workers.count() as u64;
-    core.progress.borrow().pressure.spare_disk_bytes / 2 / sharers
+    let room_bytes = pressure.spare_disk_bytes / 2 / sharers;
+    if !core.disk.lock().is_short() && pressure.inserts.full() != Some(Resource::Disk) {
+        Disks::Ample
+    } else if pressure.deletes == Headroom::NONE_YET || pressure.deletes.full() == Some(Resource::Disk) {
+        Disks::Full { room_bytes }
+    } else {
+        Disks::Short { room_bytes }
+    }
 }
 
 /// Gives nothing if the worker's tables can't be read.

@@ -33,8 +33,6 @@ const MAX_THRIFTY_CHAIN_RATIO: f64 = 1.05;
 const CHAIN_BYTES_A_REWRITTEN_BYTE: f64 = 5.0;
 /// Chains that are so many times over that limit, because the live data has shrunk, call for a checkpoint themselves.
 const WASTEFUL_FACTOR: f64 = 1.15;
-/// Deletes must be able to reach this with the least room that they get, which is a sixteenth of the files.
-const THRIFTY_WASTEFUL_FACTOR: f64 = 1.04;
 /// Each snapshot is a few more runs in every spine of a new owner. A shard's own limit is between these two.
 const CHAIN_LENGTHS: (f64, f64) = (28.0, 44.0);
 /// A base of less than this costs no more than an increment.
@@ -44,6 +42,16 @@ const OVERHEAD_BYTES: u64 = 32 << 10;
 /// However low the estimates, waste alone calls for a checkpoint no more often than this.
 const MIN_BASE_LIFE: Duration = Duration::from_secs(10);
 const MIN_THRIFTY_BASE_LIFE: Duration = Duration::from_secs(2);
+
+/// How the fullest disk stands. `room_bytes` is what one worker's bases may take of it.
+#[derive(Clone, Copy, Debug)]
+pub enum Disks {
+    Ample,
+    /// It is nearly full.
+    Short { room_bytes: u64 },
+    /// Even deletes wait. What they have taken may be a small share of the chains, so any waste is worth a base.
+    Full { room_bytes: u64 },
+}
 
 /// One shard, as its owner sees it.
 #[derive(Clone, Copy, Debug)]
@@ -84,24 +92,27 @@ impl OwnedShard {
     }
 }
 
-fn max_chain_bytes(shards: &[OwnedShard], is_thrifty: bool) -> f64 {
-    let ratio = if is_thrifty { MAX_THRIFTY_CHAIN_RATIO } else { MAX_CHAIN_RATIO };
+fn max_chain_bytes(shards: &[OwnedShard], disks: Disks) -> f64 {
+    let ratio = match disks {
+        Disks::Ample => MAX_CHAIN_RATIO,
+        Disks::Short { .. } => MAX_THRIFTY_CHAIN_RATIO,
+        Disks::Full { .. } => 1.0,
+    };
     ratio * shards.iter().map(OwnedShard::base_bytes).sum::<f64>()
 }
 
-/// Those of one worker's shards that the next checkpoint saves as bases. If some disk is nearly full, `room_bytes` is
-/// this worker's share of what it has left.
-pub fn choose_bases(shards: &[OwnedShard], room_bytes: Option<u64>) -> Vec<HashRange> {
+/// Those of one worker's shards that the next checkpoint saves as bases.
+pub fn choose_bases(shards: &[OwnedShard], disks: Disks) -> Vec<HashRange> {
     let (mut bases, mut extended): (Vec<&OwnedShard>, Vec<_>) = shards.iter().partition(|it| it.must_have_base());
     let waste = |it: &OwnedShard| if it.is_too_long() { f64::INFINITY } else { it.extended_bytes() / it.base_bytes() };
     extended.sort_by(|left, right| waste(left).total_cmp(&waste(right)));
     let base_bytes: f64 = bases.iter().map(|shard| shard.base_bytes()).sum();
     let extended_bytes: f64 = extended.iter().map(|shard| shard.extended_bytes()).sum();
-    let mut excess_bytes = base_bytes + extended_bytes - max_chain_bytes(shards, room_bytes.is_some());
-    let max_rewritten_bytes = match room_bytes {
+    let mut excess_bytes = base_bytes + extended_bytes - max_chain_bytes(shards, disks);
+    let max_rewritten_bytes = match disks {
+        Disks::Ample => extended_bytes / CHAIN_BYTES_A_REWRITTEN_BYTE,
         // As many as fit, and at least one. A shard whose base does not fit gets no increment either.
-        Some(room_bytes) => (room_bytes as f64 - base_bytes).max(1.0),
-        None => extended_bytes / CHAIN_BYTES_A_REWRITTEN_BYTE,
+        Disks::Short { room_bytes } | Disks::Full { room_bytes } => (room_bytes as f64 - base_bytes).max(1.0),
     };
     let mut rewritten_bytes = 0.0;
     while rewritten_bytes < max_rewritten_bytes
@@ -114,17 +125,20 @@ pub fn choose_bases(shards: &[OwnedShard], room_bytes: Option<u64>) -> Vec<HashR
     bases.iter().map(|shard| shard.range).collect()
 }
 
-/// Whether one worker's shards call for a checkpoint, `age` after the last. `is_thrifty` if some disk is nearly full.
-pub fn worker_is_due(shards: &[OwnedShard], age: Duration, is_thrifty: bool) -> bool {
+/// Whether one worker's shards call for a checkpoint, `age` after the last.
+pub fn worker_is_due(shards: &[OwnedShard], age: Duration, disks: Disks) -> bool {
     let live_bytes: u64 = shards.iter().map(|shard| shard.size.base_bytes).sum();
     let unsaved_bytes: u64 = shards.iter().map(|shard| shard.size.increment_bytes).sum();
     let max_unsaved_bytes = (live_bytes / LIVE_BYTES_AN_UNSAVED_BYTE).clamp(MIN_UNSAVED_BYTES, MAX_UNSAVED_BYTES);
     let needs_saving = |shard: &OwnedShard| !shard.is_saved || (shard.has_changed && age >= MAX_UNSAVED_AGE);
-    let may_rewrite = age >= if is_thrifty { MIN_THRIFTY_BASE_LIFE } else { MIN_BASE_LIFE };
+    let (factor, min_age) = match disks {
+        Disks::Ample => (WASTEFUL_FACTOR, MIN_BASE_LIFE),
+        Disks::Short { .. } => (WASTEFUL_FACTOR, MIN_THRIFTY_BASE_LIFE),
+        Disks::Full { .. } => (1.0, Duration::ZERO),
+    };
     let chain_bytes: u64 = shards.iter().map(|shard| shard.chain_bytes).sum();
-    let factor = if is_thrifty { THRIFTY_WASTEFUL_FACTOR } else { WASTEFUL_FACTOR };
-    let is_wasteful = chain_bytes as f64 > factor * max_chain_bytes(shards, is_thrifty);
-    unsaved_bytes >= max_unsaved_bytes || (is_wasteful && may_rewrite) || shards.iter().any(needs_saving)
+    let is_wasteful = chain_bytes as f64 > factor * max_chain_bytes(shards, disks);
+    unsaved_bytes >= max_unsaved_bytes || (is_wasteful && age >= min_age) || shards.iter().any(needs_saving)
 }
 
 /// Whether a node's log calls for a checkpoint, with `logged_bytes` since the last.

@@ -50,7 +50,7 @@ impl Churn {
             let age = Duration::from_millis(self.time.0 - self.saved.0);
             let usage = Usage { free_bytes: u64::MAX, ..self.store.usage().unwrap() };
             let logged_bytes = self.store.logged_bytes() - self.logged_bytes_when_saved;
-            if worker_is_due(&shards, age, false) || log_is_due(logged_bytes, usage) {
+            if worker_is_due(&shards, age, Disks::Ample) || log_is_due(logged_bytes, usage) {
                 self.write_snapshots(&shards);
                 peak_bytes = peak_bytes.max(self.disk_bytes());
                 self.store.promote(self.saved).unwrap();
@@ -84,7 +84,7 @@ impl Churn {
     }
 
     fn write_snapshots(&mut self, shards: &[OwnedShard]) {
-        let bases = choose_bases(shards, None);
+        let bases = choose_bases(shards, Disks::Ample);
         for (position, &OwnedShard { range, size, .. }) in shards.iter().enumerate() {
             let last = self.store.chain(range).pop().filter(|_| !bases.contains(&range));
             let parent = last.map(|snapshot| (snapshot.description().id, self.saved));
@@ -124,12 +124,22 @@ fn the_disk_stays_within_three_times_the_live_data_as_it_churns_and_after_it_shr
 
 #[test]
 fn one_checkpoint_rewrites_a_fifth_of_the_chains_size_or_what_fits_on_a_disk_that_is_nearly_full() {
-    let bases = |chain_bytes, chain_length, room_bytes| {
+    let bases = |chain_bytes, chain_length, disks| {
         let size = ShardSize { base_bytes: 10 * MIB, increment_bytes: 0 };
         let shard = |range| OwnedShard { range, size, chain_bytes, chain_length, is_saved: true, has_changed: true };
-        choose_bases(&Vec::from_iter(HashRange::ALL.split(20).map(shard)), room_bytes).len()
+        choose_bases(&Vec::from_iter(HashRange::ALL.split(20).map(shard)), disks).len()
     };
-    assert_eq!(bases(10 * MIB, 50, None), 4, "chains that are all too long");
-    assert_eq!(bases(30 * MIB, 5, None), 12, "chains that are all wasteful");
-    assert_eq!([0, 50, 500].map(|room_mib| bases(30 * MIB, 5, Some(room_mib * MIB))), [1, 5, 20]);
+    assert_eq!(bases(10 * MIB, 50, Disks::Ample), 4, "chains that are all too long");
+    assert_eq!(bases(30 * MIB, 5, Disks::Ample), 12, "chains that are all wasteful");
+    assert_eq!([0, 50, 500].map(|room_mib| bases(30 * MIB, 5, Disks::Short { room_bytes: room_mib * MIB })), [1, 5, 20]);
+}
+
+#[test]
+fn a_little_waste_calls_for_a_base_only_while_deletes_wait_for_room() {
+    let size = ShardSize { base_bytes: 100 * MIB, increment_bytes: 0 };
+    let shards = [OwnedShard { range: HashRange::ALL, size, chain_bytes: 103 * MIB, chain_length: 2, is_saved: true, has_changed: false }];
+    for (disks, bases) in [(Disks::Short { room_bytes: 0 }, 0), (Disks::Full { room_bytes: 0 }, 1)] {
+        assert_eq!(worker_is_due(&shards, MIN_BASE_LIFE, disks), bases > 0);
+        assert_eq!(choose_bases(&shards, disks).len(), bases);
+    }
 }
