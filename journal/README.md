@@ -120,6 +120,7 @@ latter, so some that are named here are not in the history.
 - [640](640-what-did-the-first-eight-audits-find.md) What did the first eight audits find?
 - [641](641-which-of-the-first-promises-were-kept.md) Which of the first promises were kept?
 - [642](642-does-everything-hold-at-once.md) Does everything hold at once?
+- [680](680-why-did-a-different-test-fail-each-time.md) Why did a different test fail each time?
 
 **Operating it**
 
@@ -219,6 +220,8 @@ latter, so some that are named here are not in the history.
 - [522](522-what-does-a-small-write-cost.md) What does a small write cost, and must each key wait a tick?
 - [590](590-what-can-owners-do-for-a-join.md) What can the owners do for a join?
 - [591](591-how-far-is-serving-from-its-aims.md) How far is serving from its aims?
+- [700](700-what-do-lookups-wait-behind.md) What do lookups wait behind?
+- [701](701-where-does-a-small-writes-time-go.md) Where does a small write's time go?
 
 **Sources and sinks**
 
@@ -229,6 +232,7 @@ latter, so some that are named here are not in the history.
 - [491](491-how-are-kafkas-messages-read.md) How are Kafka's messages read?
 - [492](492-how-does-a-sink-fence-its-last-writer.md) How does a sink fence its last writer?
 - [493](493-what-did-a-second-reading-find-in-the-connectors.md) What did a second reading find in the connectors?
+- [722](722-what-did-debezium-and-avro-really-send.md) What do Debezium and Avro really send?
 
 **The project**
 
