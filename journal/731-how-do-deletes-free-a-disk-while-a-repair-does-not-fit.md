@@ -17,13 +17,13 @@ since it could not tell that parts were missing from the new one.
 
 Five nodes with two copies filled disks of 120 MiB with about 135 batches, and one was killed. Each row adds to those above it. The machine was very busy.
 
-| Change | Batches deleted before the first refusal | If refused deletes are sent again |
+| Change | Batches deleted before the first error | If refused deletes are sent again |
 | --- | --- | --- |
 | None | 6 to 22 | |
 | Segments are rewritten | 6, 8, all | Not tried |
 | A base that is smaller than its chain needs room for itself once, not twice | 18, 68, 48 | Not tried |
 | The four below, measured only together | 4 to 37 | Nine runs of ten deleted all, and regained their copies. One stuck for two minutes. |
-| While deletes wait for room, any waste calls for a base | V4A | V4B |
+| While deletes wait for room, any waste calls for a base | 3 to 20 | Three runs on cores of their own deleted all, in 56 to 93 s. Three on an overloaded machine had deleted two fifths when their time ran out, after 200 s. |
 
 - **New copies leave three quarters of the reserve,** not half. **Deletes leave half,** not a quarter, which was less than one base needs.
 - **No room is kept for a second copy of the ticks that only a new copy holds.** They never become increments.
@@ -34,7 +34,7 @@ In the fourth row, disks stood idle for ten seconds with deletes waiting. Delete
 ## What it costs
 
 A repair or a move that would just have fitted now waits, by a sixteenth of the node's files. Deletes are first held back after an eighth of the files, and not three sixteenths.
-With no node lost, the longest wait for a delete on a full disk was WAYNEW, and WAYOLD.
+With no node lost, the longest wait for a delete on a full disk was 2.1 to 6.0 s in ten runs, and 3.9 to 7.5 s in four before the change.
 
 ## How it was checked
 

@@ -208,6 +208,8 @@ latter, so some that are named here are not in the history.
 - [534](534-what-did-nodes-weigh.md) What did nodes weigh?
 - [631](631-what-fills-a-small-node.md) What fills a small node?
 - [632](632-does-a-worker-hold-234-million-parcels-for-long.md) Does a worker hold 234 million parcels in 1 GiB for long?
+- [730](730-what-do-four-nodes-do-with-four-times-their-memory.md) What do four nodes do with four times their memory?
+- [731](731-how-do-deletes-free-a-disk-while-a-repair-does-not-fit.md) How do deletes free a disk while a repair does not fit?
 
 **Serving**
 

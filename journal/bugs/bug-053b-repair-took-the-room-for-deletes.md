@@ -4,7 +4,7 @@
 
 **Cause:** a new copy was filled until only 2 MiB were free.
 
-**Fix:** a new copy leaves half the reserve, and goes on once there is room.
+**Fix:** a new copy leaves half the reserve ([now three quarters](../731-how-do-deletes-free-a-disk-while-a-repair-does-not-fit.md)), and goes on once there is room.
 
 **Test:** `tests/test_limits.py`, `test_repair_leaves_room_for_deletes_and_ends_once_there_is_more`.
 

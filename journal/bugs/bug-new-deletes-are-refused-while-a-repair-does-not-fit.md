@@ -11,8 +11,10 @@ for its copies. Deleting the batches again was refused with `RESOURCE_EXHAUSTED`
 - A copy that is not whole logs every tick, as the second machine that has it. It has no snapshot to replace those ticks, and all of a node's shards share
   its log segments. So no segment is freed, and the log grows by as much as the snapshots shrink. Room is kept for a second copy of the log, so each delete leaves less.
 
-**Still open.** The ticks of such a copy can't be dropped, since acknowledged writes would then be on one machine. A fix has to free the rest of their segments,
-by rewriting those or by logging such copies apart. That changes how the only durable record of recent writes is kept, and was not tried.
+**Fix:** In part. [Journal 731](../731-how-do-deletes-free-a-disk-while-a-repair-does-not-fit.md) mends both causes, and says what that costs. Deletes now free room, and the repair then ends.
+
+**Still open.** Deletes have only a quarter of the reserve, and the first bases free little. So a few deletes are still refused, and must be sent again some seconds later.
+Before the last of those changes, one run in ten stayed stuck. Only three runs have gone to their end since, which is too few to rule that out.
 
 **Tried, and undone:** Each figure is one run.
 

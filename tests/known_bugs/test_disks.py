@@ -50,6 +50,7 @@ def test_a_large_table_can_be_emptied_on_a_disk_that_filled_without_warning(star
 
 
 @pytest.mark.xfail(strict=False, raises=NoRoomForDeletes, reason="a known issue")
+@pytest.mark.timeout(900)
 @in_namespace
 def test_a_large_table_can_be_emptied_while_a_lost_nodes_copies_do_not_fit(start_cluster, request, tmp_path):
     shell("ip", "link", "set", "lo", "up")
@@ -70,8 +71,8 @@ def test_a_large_table_can_be_emptied_while_a_lost_nodes_copies_do_not_fit(start
                 producer.write(number, batch(number, -1))
                 deleted += 1
     except pa.ArrowException as error:
-        assert "disk" in str(error) or "no room" in str(error)
-        # A batch that has waited too long for room is answered with UNAVAILABLE, which leaves it in doubt.
+        assert "disk" in str(error) or "no room" in str(error) or "UNAVAILABLE" in str(error)
+        # A batch that has waited too long, for room or while copies are placed anew, is answered with UNAVAILABLE, which leaves it in doubt.
         in_doubt = int("RESOURCE_EXHAUSTED" not in str(error))
     ((rows,),) = eventually(lambda: node.sql("SELECT count(*) FROM t"))
     assert rows / BATCH_ROWS in (batches - deleted, batches - deleted - in_doubt)
