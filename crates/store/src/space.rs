@@ -173,7 +173,12 @@ mod tests {
     #[test]
     fn a_filling_disk_stops_inserts_and_then_scratch_files_and_new_copies_and_then_deletes() {
         let fits = |free_mib: u64| {
-            let usage = Usage { snapshot_bytes: 1 << 30, free_bytes: free_mib << 20, capacity_bytes: 1 << 40, ..Usage::default() };
+            let usage = Usage {
+                snapshot_bytes: 1 << 30,
+                free_bytes: free_mib << 20,
+                capacity_bytes: 1 << 40,
+                ..Usage::default()
+            };
             [
                 usage.spare_bytes() > usage.reserve_bytes(),
                 usage.fits_scratch(8 << 20),
@@ -191,7 +196,8 @@ mod tests {
         let mut ballast = Ballast::default();
         moments.map(|(second, free_mib, log_mib)| {
             let (free_bytes, log_bytes) = (free_mib << 20, log_mib << 20);
-            let usage = Usage { log_bytes, snapshot_bytes: 1 << 30, free_bytes, capacity_bytes: 1 << 40, ..Usage::default() };
+            let usage =
+                Usage { log_bytes, snapshot_bytes: 1 << 30, free_bytes, capacity_bytes: 1 << 40, ..Usage::default() };
             let left = ballast.tend(folder.path(), usage, start + Duration::from_secs(second), |_| {});
             let kept_bytes = fs::metadata(folder.path().join(BALLAST_FILE)).map_or(0, |file| file.len());
             (kept_bytes >> 20, left.map(|bytes| bytes >> 20))

@@ -100,7 +100,12 @@ impl Keeping {
 
 /// Runs until it is dropped, at the end of `generation`.
 pub async fn keep(core: Arc<Replication>, generation: Generation) {
-    tokio::join!(take_checkpoints(&core, generation), keep_reviewing(&core, generation), compact_log(&core, generation), scrub(&core));
+    tokio::join!(
+        take_checkpoints(&core, generation),
+        keep_reviewing(&core, generation),
+        compact_log(&core, generation),
+        scrub(&core)
+    );
 }
 
 /// Ticks have begun only if every shard has been loaded. Until then, what looks spare may be the only copy.

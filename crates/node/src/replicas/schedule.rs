@@ -48,9 +48,13 @@ const MIN_THRIFTY_BASE_LIFE: Duration = Duration::from_secs(2);
 pub enum Disks {
     Ample,
     /// It is nearly full.
-    Short { room_bytes: u64 },
+    Short {
+        room_bytes: u64,
+    },
     /// Even deletes wait. What they have taken may be a small share of the chains, so any waste is worth a base.
-    Full { room_bytes: u64 },
+    Full {
+        room_bytes: u64,
+    },
 }
 
 /// One shard, as its owner sees it.

@@ -249,7 +249,8 @@ impl World {
                 self.saved.retain(|(unit, _)| !units.contains(unit));
             }
             Step::Compact { failing } => {
-                let (result, calls) = with_failure(failing, || self.store.compact_log(self.generation(), self.committed));
+                let (result, calls) =
+                    with_failure(failing, || self.store.compact_log(self.generation(), self.committed));
                 assert!(self.harmed || result.is_err() == failing.is_some_and(|failing| failing < calls));
             }
             Step::Crash { torn_bytes } => {

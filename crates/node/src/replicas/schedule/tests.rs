@@ -131,13 +131,23 @@ fn one_checkpoint_rewrites_a_fifth_of_the_chains_size_or_what_fits_on_a_disk_tha
     };
     assert_eq!(bases(10 * MIB, 50, Disks::Ample), 4, "chains that are all too long");
     assert_eq!(bases(30 * MIB, 5, Disks::Ample), 12, "chains that are all wasteful");
-    assert_eq!([0, 50, 500].map(|room_mib| bases(30 * MIB, 5, Disks::Short { room_bytes: room_mib * MIB })), [1, 5, 20]);
+    assert_eq!(
+        [0, 50, 500].map(|room_mib| bases(30 * MIB, 5, Disks::Short { room_bytes: room_mib * MIB })),
+        [1, 5, 20]
+    );
 }
 
 #[test]
 fn a_little_waste_calls_for_a_base_only_while_deletes_wait_for_room() {
     let size = ShardSize { base_bytes: 100 * MIB, increment_bytes: 0 };
-    let shards = [OwnedShard { range: HashRange::ALL, size, chain_bytes: 103 * MIB, chain_length: 2, is_saved: true, has_changed: false }];
+    let shards = [OwnedShard {
+        range: HashRange::ALL,
+        size,
+        chain_bytes: 103 * MIB,
+        chain_length: 2,
+        is_saved: true,
+        has_changed: false,
+    }];
     for (disks, bases) in [(Disks::Short { room_bytes: 0 }, 0), (Disks::Full { room_bytes: 0 }, 1)] {
         assert_eq!(worker_is_due(&shards, MIN_BASE_LIFE, disks), bases > 0);
         assert_eq!(choose_bases(&shards, disks).len(), bases);
