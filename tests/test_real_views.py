@@ -4,6 +4,7 @@ import itertools
 import random
 from contextlib import closing
 
+import psycopg
 import pytest
 from harness import require
 from random_sql import engines
@@ -99,6 +100,19 @@ def test_a_char_column_takes_padded_text(both, cluster):
     both[1].must("INSERT INTO codes VALUES ('e  ', 'f ')")
     cluster[0].psql(input="COPY codes FROM STDIN;\ne  \tf \n\\.\n")
     assert differences(both, ["SELECT code || '.', other || '.' FROM codes", "INSERT INTO codes VALUES ('e')"]) == {}
+
+
+def test_a_generated_column_of_an_unknown_function_holds_what_it_is_given(db):
+    warnings = []
+    db.add_notice_handler(lambda notice: warnings.append(notice.message_primary))
+    db.execute("CREATE TABLE people (id INT, name TEXT, plain TEXT GENERATED ALWAYS AS (public.own(name)) STORED)")
+    assert any('"plain" can\'t be computed' in warning for warning in warnings)
+    with pytest.raises(psycopg.errors.UndefinedFunction, match="can't be computed"):
+        db.execute("INSERT INTO people VALUES (1, 'é')")
+    db.execute("INSERT INTO people VALUES (1, 'é', 'e')")
+    db.execute("ALTER TABLE people ADD PRIMARY KEY (id)")
+    db.execute("UPDATE people SET name = 'è'")
+    assert db.execute("SELECT * FROM people").fetchall() == [(1, "è", "e")]
 
 
 def test_the_exclusion_of_a_frame_is_refused_by_name(cluster):

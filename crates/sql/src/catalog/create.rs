@@ -149,7 +149,17 @@ impl Catalog {
             let checks = Check::of_domain(&mut binder, table, position, &column.data_type)?;
             table.checks.extend(checks);
             let Some(written) = &column.generated else { continue };
-            let value = binder.of_row(&parse_expression(written)?, table, table, position)?;
+            let value = match binder.of_row(&parse_expression(written)?, table, table, position) {
+                Err(why) if lacks_function(&why) => {
+                    let message = format!("generated column \"{}\" can't be computed: {}", column.name, why.message);
+                    table.warnings.push(format!("{message}, so it holds what each write gives it"));
+                    let rule = &mut table.rules[position];
+                    rule.default_error = Some(Error::new(why.sqlstate, message).with_hint("Give the column a value."));
+                    rule.refuses_values = false;
+                    continue;
+                }
+                value => value?,
+            };
             refuse(&[(
                 value.columns().iter().any(|it| form.columns[it.id].generated.is_some()),
                 "a generated column that uses another",
