@@ -28,8 +28,8 @@ RELATIONS = """SELECT format('%I.%I', nspname, relname), relkind FROM pg_class c
     WHERE c.oid >= 16384 AND relkind IN ('r', 'p', 'v', 'm')
     AND NOT EXISTS (SELECT FROM pg_depend WHERE objid = c.oid AND deptype = 'e') ORDER BY c.oid"""
 COLUMNS = """SELECT quote_ident(attname), typcategory, format_type(coalesce(nullif(typbasetype, 0), t.oid), NULL), attnotnull,
-    (SELECT string_agg(enumlabel, '|') FROM pg_enum WHERE enumtypid = t.oid) FROM pg_attribute JOIN pg_type t ON t.oid = atttypid
-    WHERE attrelid = {}::regclass AND attnum > 0 AND attgenerated = '' ORDER BY attnum"""
+    attgenerated, (SELECT string_agg(enumlabel, '|') FROM pg_enum WHERE enumtypid = t.oid) FROM pg_attribute JOIN pg_type t ON t.oid = atttypid
+    WHERE attrelid = {}::regclass AND attnum > 0 ORDER BY attnum"""
 # By a type's name, or else by its category. They are few, so that joins find rows.
 VALUES = {
     "uuid": [f"{number:032}" for number in range(1, 5)],
@@ -59,17 +59,25 @@ def rows_of(db: Connection, query: str) -> collections.Counter[Row]:
     return collections.Counter(tuple(None if cell is None else cell.decode() for cell in row) for row in cells)
 
 
+def computes(node: Connection, table: str, column: str) -> bool:
+    """A generated column that the node can't compute takes values instead."""
+    return "can only be DEFAULT" in node.run(f"UPDATE {table} SET {column} = NULL WHERE false").message
+
+
 def change(chance: random.Random, ours: Connection, theirs: Connection, table: str) -> None:
     """Deletes and adds some rows in PostgreSQL, as far as its constraints let it, and sends the node the difference."""
     columns = theirs.must(COLUMNS.format(quoted(table)))
+    computed = {name for name, *_, generated, _ in columns if generated == "s" and computes(ours, table, name)}
+    columns = [column for column in columns if column[0] not in computed]
     names = ", ".join(name for name, *_ in columns)
     before = rows_of(theirs, f"SELECT {names} FROM ONLY {table}")
     theirs.must(f"DELETE FROM ONLY {table} WHERE random() < 0.3")
     for _ in range(ROWS):
         row = []
-        for _, category, type, not_null, labels in columns:
+        for _, category, type, not_null, generated, labels in columns:
             pool = labels.split("|") if category == "E" else VALUES.get(type) or VALUES.get(category) or list("1234")
-            row.append(quoted(None if not_null == "f" and chance.random() < 0.3 else chance.choice(pool)))
+            value = None if not_null == "f" and chance.random() < 0.3 else chance.choice(pool)
+            row.append("DEFAULT" if generated == "s" else quoted(value))
         theirs.run(f"INSERT INTO {table} ({names}) OVERRIDING SYSTEM VALUE VALUES ({', '.join(row)})")
     updates = rows_of(theirs, f"SELECT {names} FROM ONLY {table}")
     updates.subtract(before)
@@ -127,7 +135,9 @@ def compare(ours: Connection, theirs: Connection, script: Path) -> None:
     chance, verdicts, with_rows = random.Random(0), dict.fromkeys(forms, (0, "")), set()
     for _ in range(ROUNDS):
         for table in filter(present.__contains__, tables):
-            change(chance, ours, theirs, table)
+            # A parent gets its rows from its partitions.
+            if kinds[table] == "r":
+                change(chance, ours, theirs, table)
         for name in forms:
             if kinds[name] == "m":
                 theirs.run(f"REFRESH MATERIALIZED VIEW {name}")

@@ -1,6 +1,7 @@
 """What one seed makes: tables, a history of writes to them, and the queries to be watched through it."""
 
 import random
+import re
 from dataclasses import dataclass, replace
 
 from . import frames
@@ -46,6 +47,7 @@ COLUMNS |= {"doc": JSONB, "ns": INTS, "xs": TEXTS, "mo": MOOD, "ip": INET}
 STEPS = 7
 # Enough for several chunks.
 LARGE_ROWS = 10_000
+WITH_USED_TWICE = re.compile(r"\b(w\d+) a.*\b\1 a")
 
 
 @dataclass(frozen=True)
@@ -125,7 +127,8 @@ def make(seed, queries):
             query, way = maker.any(), chance.choice(ways)
         way = "select" if any(call in query.sql() for call in ONLY_ONCE) else way
         # A large table that met itself would take too long.
-        if not is_large or (query.sql(for_reference=True).count("t0 ") == 1 and len(query.sql()) < 600):
+        is_read_once = query.sql(for_reference=True).count("t0 ") == 1 and not WITH_USED_TWICE.search(query.sql())
+        if not is_large or (is_read_once and len(query.sql()) < 600):
             start, has_parameters = chance.choice([0, 0, 0, 1, 1, 3]), way == "select" and chance.random() < 0.6
             watches.append(Watch(f"v{len(watches)}", query, way, start, has_parameters))
     return Scenario(tables, steps, tuple(watches), chance.randint(1, STEPS) if chance.random() < 0.05 else None)
