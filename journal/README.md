@@ -120,6 +120,7 @@ latter, so some that are named here are not in the history.
 - [640](640-what-did-the-first-eight-audits-find.md) What did the first eight audits find?
 - [641](641-which-of-the-first-promises-were-kept.md) Which of the first promises were kept?
 - [642](642-does-everything-hold-at-once.md) Does everything hold at once?
+- [680](680-why-did-a-different-test-fail-each-time.md) Why did a different test fail each time?
 
 **Operating it**
 
@@ -170,6 +171,7 @@ latter, so some that are named here are not in the history.
 - [301](301-why-did-catching-up-cascade.md) Why did catching up cascade?
 - [310](310-how-does-repair-outrun-trouble.md) How does repair outrun trouble?
 - [540](540-does-a-bad-day-pass-at-full-size.md) Does a bad day pass at full size?
+- [750](750-who-waits-longest-after-a-failure.md) Who waits longest after a failure?
 - [650](650-what-do-planned-changes-cost-at-full-size.md) What do planned changes cost at full size, and what sets the pace of 1,000 nodes?
 - [330](330-how-does-a-subscriber-hear-every-time.md) How does a subscriber hear every time?
 - [331](331-how-does-a-lagging-view-slow-its-producers.md) How does a lagging view slow its producers?
@@ -228,6 +230,7 @@ latter, so some that are named here are not in the history.
 - [491](491-how-are-kafkas-messages-read.md) How are Kafka's messages read?
 - [492](492-how-does-a-sink-fence-its-last-writer.md) How does a sink fence its last writer?
 - [493](493-what-did-a-second-reading-find-in-the-connectors.md) What did a second reading find in the connectors?
+- [722](722-what-did-debezium-and-avro-really-send.md) What do Debezium and Avro really send?
 
 **The project**
 
