@@ -194,6 +194,9 @@ latter, so some that are named here are not in the history.
 - [471](471-what-does-a-new-label-cost.md) What does a new label of an enum cost?
 - [472](472-can-one-planner-answer-tools-too.md) Can one planner answer tools too?
 - [610](610-what-do-postgresqls-tools-need.md) What do the tools that were written for PostgreSQL need?
+- [710](710-what-do-100000-random-queries-find.md) What do 100,000 random queries find?
+- [711](711-what-keeps-real-views-out.md) What keeps real views out?
+- [712](712-what-does-a-uuid-key-cost.md) What does a UUID key cost?
 
 **Beyond memory**
 
