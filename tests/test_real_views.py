@@ -111,8 +111,11 @@ def test_a_generated_column_of_an_unknown_function_holds_what_it_is_given(db):
         db.execute("INSERT INTO people VALUES (1, 'é')")
     db.execute("INSERT INTO people VALUES (1, 'é', 'e')")
     db.execute("ALTER TABLE people ADD PRIMARY KEY (id)")
-    db.execute("UPDATE people SET name = 'è'")
-    assert db.execute("SELECT * FROM people").fetchall() == [(1, "è", "e")]
+    with pytest.raises(psycopg.errors.UndefinedFunction, match="can't be computed"):
+        db.execute("UPDATE people SET name = 'à'")
+    db.execute("UPDATE people SET name = 'à', plain = 'a'")
+    db.execute("UPDATE people SET id = 2")
+    assert db.execute("SELECT * FROM people").fetchall() == [(2, "à", "a")]
 
 
 def test_the_exclusion_of_a_frame_is_refused_by_name(cluster):

@@ -382,6 +382,7 @@ impl Binder<'_> {
                 }
             }
         }
+        require_uncomputed(table, &new)?;
         let mut new = Vec::from_iter(new.into_iter().zip(old).map(|(new, old)| new.unwrap_or_else(|| old.scalar())));
         compute_generated(table, &mut new);
         Ok(new)
@@ -502,6 +503,20 @@ fn refuse_value(table: &Relation, position: usize, overrides: bool) -> Result<()
         }
         _ => Ok(()),
     }
+}
+
+/// A generated column that can't be computed must be `set` whenever a column that it uses is.
+fn require_uncomputed(table: &Relation, set: &[Option<Scalar>]) -> Result<()> {
+    let crate::Form::Table(form) = &table.form else { return Ok(()) };
+    let changed = || form.columns.iter().zip(set).filter(|(_, value)| value.is_some());
+    for ((column, rule), value) in form.columns.iter().zip(&table.rules).zip(set) {
+        if let (Some(written), Some(error), None) = (&column.generated, &rule.default_error, value)
+            && changed().any(|(input, _)| crate::statement::names_column(written, &input.name))
+        {
+            return Err(error.clone());
+        }
+    }
+    Ok(())
 }
 
 /// Puts the values of the generated columns into `row`.
