@@ -237,6 +237,8 @@ latter, so some that are named here are not in the history.
 - [491](491-how-are-kafkas-messages-read.md) How are Kafka's messages read?
 - [492](492-how-does-a-sink-fence-its-last-writer.md) How does a sink fence its last writer?
 - [493](493-what-did-a-second-reading-find-in-the-connectors.md) What did a second reading find in the connectors?
+- [720](720-what-should-a-sink-that-is-down-keep.md) What should a sink that is down keep?
+- [721](721-what-limits-a-sources-speed.md) What limits a source's speed?
 - [722](722-what-did-debezium-and-avro-really-send.md) What do Debezium and Avro really send?
 
 **The project**
