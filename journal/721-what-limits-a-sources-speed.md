@@ -49,8 +49,9 @@ With the last build, the snapshot took 0.96, 0.85 and 0.80 of the time of `COPY`
 | Before | 275, 280; under `perf` 256, 416 | 332, 229; under `perf` 222, 289 |
 | Before, with a proxy that delays empty fetches | 252 | 270 |
 | Reads of 1 MB and not 4, and numbers parsed without trimming (39c9002d, with main) | 246, 270, 276 | 244, 278, 257 |
+| The same, as the load fell from 175 to 30 | 290, 356, 287, 279, 279, 301 | 275, 280, 271, 281, 489, 270 |
 
-That is about 960,000 messages a second. **The aim of 300,000 is missed in these runs,** though [491](491-how-are-kafkas-messages-read.md) met it on a calmer day. The changes aimed at 8% of the profile, which the noise hides, so no gain is claimed.
+That is about a million messages a second. **By medians the aim of 300,000 is missed,** though [491](491-how-are-kafkas-messages-read.md) met it on four cores. The changes aimed at 8% of the profile, which the noise hides, so no gain is claimed.
 
 Page faults, `mprotect`, receiving and polling in librdkafka's thread had 17% of one profile and 37% of another. The test broker sends a whole partition of 118 MB in one answer, and answers an empty fetch at once. We blamed the second habit, and the proxy showed that it is not the main one.
 Decoding JSON has 27%. Not tried: a faster parser, and the library's batch call, which needs `unsafe`.
