@@ -20,7 +20,7 @@ We did not try the two changes apart. The cost: a refusal whose cause has gone, 
 
 **Indexes could fill a node so that it refused the delete which would empty it.** Deletes stop at 88% of the memory, but views that had grown since inserts stopped were shed only at 92%.
 One row of 3.8 MB in a hundred indexes could end between the two, and no view was shed. At a load of 270 the test failed three runs of eight with the old program, and four with the change above.
-Such views are now shed at 88%.
+Such views are now shed at 88%. Twelve runs of twelve passed.
 
 **A shard that had been split could be backed up whole.** A backup builds on the last unless that one's pieces are twice the shard's size. Each half of a shard counted all of its parent's pieces,
 which is just that much. The test passed only while the halves held some history too. When they held none, three backups sent 17.7 MB, against a limit of 4.1.
