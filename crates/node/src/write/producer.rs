@@ -198,7 +198,7 @@ impl Producer {
     /// Holds this producer back until a restore has brought its rows. If it has saved nothing, it gets the number `seq`.
     pub async fn hold_back(self, seq: u64) -> Result<()> {
         if self.mark.is_some() {
-            return Ok(());
+            return self.until_settled().await;
         }
         let last = if self.recent.is_empty() { seq } else { self.next - 1 };
         self.change_record(Some((last, RESTORING_HASH)), Vec::new()).await
