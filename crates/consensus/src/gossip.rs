@@ -237,6 +237,7 @@ impl Shared {
         let (mine, from, now) = (self.cluster(), &greeting.from.address, Instant::now());
         // A founding that has elected nobody gives way to a cluster that exists.
         let gives_way = greeting.confirmed.is_some() && !self.contents.lock().has_had_leader();
+        let logged = self.contents.lock().seating();
         let mut heard = self.heard.lock();
         heard.applicants.remove(from);
         let Some(cluster) = greeting.cluster else {
@@ -271,7 +272,9 @@ impl Shared {
         if let Some(seating) = greeting.logged.as_ref().filter(invites) {
             heard.invitation = Some((cluster, seating.clone(), now));
         }
-        if greeting.logged.iter().chain(&greeting.confirmed).any(|seating| seating.seats.role(from).is_some()) {
+        // Until there is a charter to pass on, a voter whose log is empty can't show that it has a seat.
+        let seatings = [&greeting.logged, &greeting.confirmed, &logged.filter(|_| heard.confirmed.is_none())];
+        if seatings.into_iter().flatten().any(|seating| seating.seats.role(from).is_some()) {
             heard.presence.note(from, greeting.report.clone());
         }
         if let Some((leader, age)) = &greeting.leader {
