@@ -145,7 +145,7 @@ def sinks(rig: Rig, broker: Broker, count: int) -> None:
         )
 
 
-def outage(rig: Rig, broker: Broker, rounds: int) -> None:
+def outage(rig: Rig, broker: Broker, rounds: int, repeats: int) -> None:
     """What a sink that delivers nothing costs the writes, and how long it then takes to catch up."""
     first = rig.duck.sql(
         f"SELECT * EXCLUDE (n, deletes) FROM ({MESSAGES.format(count=500_000, upsert=False)})"
@@ -154,24 +154,26 @@ def outage(rig: Rig, broker: Broker, rounds: int) -> None:
     later = [first.set_column(promises, "promised_at", pc.add(first["promised_at"], n)) for n in range(1, rounds + 1)]
     rig.duck.execute("DROP TABLE IF EXISTS parcels")
     rig.duck.register("parcels", later[-1])
-    for is_down in (False, True):
+    for state in ("absent", "up", "down") * repeats:
         topic = broker.topic()
         rig.sql(f"CREATE TABLE parcels ({COLUMNS}, PRIMARY KEY (parcel_id))")
         for name, query in VIEWS.items():
             rig.sql(f"CREATE MATERIALIZED VIEW {name} AS {query}")
         rig.send([("parcels", first)])
-        if is_down:
+        if state != "absent":
             rig.sql(f"CREATE SINK s FROM late_parcels INTO KAFKA ({topic.options}, format = 'json')")
+            eventually(lambda topic=topic: len(topic.progress().values()) > 2)
+        if state == "down":
             rig.sql("ALTER SINK s PAUSE")
         count = rounds * first.num_rows
         measure(
             rig,
-            f"Upserts, with {'a sink that is down' if is_down else 'no sink'}",
+            f"Upserts, with the sink {state}",
             count,
             lambda: rig.send([("parcels", pa.concat_tables(later))]),
         )
         print_row("Bytes stored", f"{rig.stored_bytes():,}", "", "")
-        if is_down:
+        if state == "down":
             ((latest,),), began = rig.sql("SELECT current_tick()"), time.monotonic()
             rig.sql("ALTER SINK s RESUME")
             eventually(
@@ -190,6 +192,7 @@ def main() -> None:
     arguments.add_argument("--partitions", type=int, default=4)
     arguments.add_argument("--rows", type=int, default=1_000_000, help="for the sinks")
     arguments.add_argument("--rounds", type=int, default=40, help="of half a million upserts, while a sink is down")
+    arguments.add_argument("--repeats", type=int, default=3, help="of the source, and of the outage")
     flags = arguments.parse_args()
     with (
         tempfile.TemporaryDirectory() as dir,
@@ -202,12 +205,12 @@ def main() -> None:
             "CREATE TABLE routes (route_id INTEGER NOT NULL, dest_depot INTEGER NOT NULL, eta BIGINT NOT NULL) WITH (key = 'route_id')"
         )
         rig.sql(f"INSERT INTO routes {ROUTES}")
-        for envelope in ("none", "upsert") if flags.messages else ():
+        for envelope in ("none", "upsert") * flags.repeats if flags.messages else ():
             read_topic(rig, broker, flags, envelope)
         if flags.rows:
             sinks(rig, broker, flags.rows)
         if flags.rounds:
-            outage(rig, broker, flags.rounds)
+            outage(rig, broker, flags.rounds, flags.repeats)
 
 
 if __name__ == "__main__":

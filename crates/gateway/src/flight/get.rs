@@ -176,7 +176,7 @@ fn subscription(
     async_stream::try_stream! {
         let _memory = frontend.memory_for(&text)?;
         let plan = |catalog| {
-            let (session, text, contact) = (frontend.session.clone(), text.clone(), contact.clone());
+            let (session, text, contact) = (frontend.session.clone(), text.clone(), Some(contact.clone()));
             frontend.spawn_sql(async move {
                 let plan = plan_subscription(&session, &catalog, &text)?;
                 let scan = Arc::new(plan.subscription(&[])?);
