@@ -2,7 +2,7 @@
 
 ## The questions
 
-In [the last run at full size](540-does-a-bad-day-pass-at-full-size.md), the five longest pauses but two were in generations that no failure had forced. One machine does not show them. Do they go if
+In [the last run at full size](540-does-a-bad-day-pass-at-full-size.md), five pauses of 1.4 to 3.5 s were in generations that no failure had forced. One machine does not show them. Do they go if
 entering a generation waits for no deletions, repair stays throttled meanwhile, and a large cluster's usual pace does not count as late? That takes 64 machines.
 
 1,000 nodes have never been fresh, and have not been run since ticks and polls were made cheaper. Are they now, and if not, what sets the pace? That takes 125. So does a question that the first two runs left: does a subscriber that is behind catch up if it asks a hundred owners at once?
@@ -39,7 +39,7 @@ Disks held at most 1.95 times the live size of their copies in all, and the full
 ## The last engine, e7e783b
 
 Its first run was far worse than the one above, on hosts that took a quarter or more of a machine's time six times as often. Was that the engine, or the machines? Only another run on other machines can say, so we made one.
-[The page on scale](../docs/scale.md) has both.
+By trouble, the worst freshness was 2.8, 3.5, 7.7, 4.8, 9.2, 5.4 and 5.9 s in the first, and 3.2, 2.9, 5.3, 1.6, 3.4, 6.0 and 4.4 s in the second. In 17 minutes of their 25, p99 passed 2 s.
 
 | | 5789a1a | e7e783b | e7e783b |
 | --- | --- | --- | --- |

@@ -5,6 +5,6 @@ to 13.5 s after a machine was destroyed, and a thousand nodes were never fresh. 
 
 **Cause:** See those figures, and [280](../280-what-does-a-takeover-wait-for.md). Every answer that was checked was right.
 
-**Fix:** In part. The worst of a bad day is now 6 to 9 s, and a thousand nodes are still not fresh; see [650](../650-what-do-planned-changes-cost-at-full-size.md).
+**Fix:** In part. The worst of a bad day is now 6 to 7 s, and a thousand nodes are still not fresh; see [750](../750-who-waits-longest-after-a-failure.md).
 
 **Test:** None on one machine: the load has three billion records, and took 64 machines.
