@@ -194,6 +194,9 @@ latter, so some that are named here are not in the history.
 - [471](471-what-does-a-new-label-cost.md) What does a new label of an enum cost?
 - [472](472-can-one-planner-answer-tools-too.md) Can one planner answer tools too?
 - [610](610-what-do-postgresqls-tools-need.md) What do the tools that were written for PostgreSQL need?
+- [710](710-what-do-100000-random-queries-find.md) What do 100,000 random queries find?
+- [711](711-what-keeps-real-views-out.md) What keeps real views out?
+- [712](712-what-does-a-uuid-key-cost.md) What does a UUID key cost?
 
 **Beyond memory**
 
@@ -208,6 +211,8 @@ latter, so some that are named here are not in the history.
 - [534](534-what-did-nodes-weigh.md) What did nodes weigh?
 - [631](631-what-fills-a-small-node.md) What fills a small node?
 - [632](632-does-a-worker-hold-234-million-parcels-for-long.md) Does a worker hold 234 million parcels in 1 GiB for long?
+- [730](730-what-do-four-nodes-do-with-four-times-their-memory.md) What do four nodes do with four times their memory?
+- [731](731-how-do-deletes-free-a-disk-while-a-repair-does-not-fit.md) How do deletes free a disk while a repair does not fit?
 
 **Serving**
 
@@ -232,6 +237,8 @@ latter, so some that are named here are not in the history.
 - [491](491-how-are-kafkas-messages-read.md) How are Kafka's messages read?
 - [492](492-how-does-a-sink-fence-its-last-writer.md) How does a sink fence its last writer?
 - [493](493-what-did-a-second-reading-find-in-the-connectors.md) What did a second reading find in the connectors?
+- [720](720-what-should-a-sink-that-is-down-keep.md) What should a sink that is down keep?
+- [721](721-what-limits-a-sources-speed.md) What limits a source's speed?
 - [722](722-what-did-debezium-and-avro-really-send.md) What do Debezium and Avro really send?
 
 **The project**
