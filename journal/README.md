@@ -237,6 +237,8 @@ latter, so some that are named here are not in the history.
 - [491](491-how-are-kafkas-messages-read.md) How are Kafka's messages read?
 - [492](492-how-does-a-sink-fence-its-last-writer.md) How does a sink fence its last writer?
 - [493](493-what-did-a-second-reading-find-in-the-connectors.md) What did a second reading find in the connectors?
+- [720](720-what-should-a-sink-that-is-down-keep.md) What should a sink that is down keep?
+- [721](721-what-limits-a-sources-speed.md) What limits a source's speed?
 - [722](722-what-did-debezium-and-avro-really-send.md) What do Debezium and Avro really send?
 
 **The project**
@@ -560,6 +562,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A view that was set aside during its build vanished](bugs/bug-new-a-view-that-was-set-aside-in-its-build-vanished.md)
 - [A view's columns were shown as not null](bugs/bug-new-a-views-columns-were-shown-as-not-null.md)
 - [A voter that had saved no charter named the wrong wait](bugs/bug-new-a-voter-without-a-charter-named-the-wrong-wait.md)
+- [A power cut in the founding left no way on](bugs/bug-new-a-power-cut-in-the-founding-left-no-way-on.md)
 - [A checkpoint could wait for ever after a failure](bugs/bug-new-a-checkpoint-could-wait-for-ever-after-a-failure.md)
 - [A wave of restarts outruns a saturated disk](bugs/bug-new-a-wave-of-restarts-outruns-a-saturated-disk.md)
 - [Shards do not move back in a wave of restarts](bugs/bug-new-shards-do-not-move-back-in-a-wave-of-restarts.md)
