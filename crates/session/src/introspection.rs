@@ -1,7 +1,7 @@
 //! Answers what tools ask of `pg_catalog` and `information_schema`, and what people ask of `system`.
 //!
 //! Such queries run over a copy of the catalog, and can't reach data or files. `views.sql` defines the tables that
-//! describe the cluster; those that are the same in every database, such as `pg_type`, come from a library.
+//! describe the cluster; those that are the same in every database, such as `pg_type`, are copies of PostgreSQL's (`library`).
 //!
 //! A query means here what it means anywhere, since the engine binds and runs it, in an [`sql::Environment`].
 

@@ -63,7 +63,7 @@ pub use statement::{printable, quote_identifier, quote_literal, spelled, with_na
 pub use zone::{Zone, zone_data_version};
 
 /// The syntax tree that statements are made of.
-pub use datafusion::sql::sqlparser::ast;
+pub use sqlparser::ast;
 
 /// The name of the column that holds a row's signed count.
 pub const DIFF: &str = "_diff";

@@ -21,15 +21,15 @@ use std::sync::Arc;
 pub use connector::{ConnectorAction, ConnectorChange, ConnectorDefinition, ConnectorObject};
 pub use cursor::Cursor;
 use datafusion::common::ScalarValue;
-use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
-use datafusion::sql::sqlparser::parser::Parser;
-use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
 pub use ddl::{Action, Alter, ColumnAction, Command, IfExists};
 pub use declare::Declare;
 pub use producer::DropProducer;
 use repr::Time;
 pub(crate) use spelling::{names_column, span_of, spliced, with_column_renamed, with_object_names, with_option};
 pub use spelling::{printable, quote_identifier, quote_literal, spelled, with_name};
+use sqlparser::dialect::PostgreSqlDialect;
+use sqlparser::parser::Parser;
+use sqlparser::tokenizer::{Token, TokenWithSpan};
 pub use subscribe::Subscribe;
 pub use user::{Objects, Password, UserAction, UserChange};
 

@@ -1,4 +1,4 @@
-//! Carries an [`Error`] through DataFusion, and gives codes to the errors of DataFusion, its parser and Arrow.
+//! Carries an [`Error`] through DataFusion, and gives codes to the errors of DataFusion, the parser and Arrow.
 
 use datafusion_common::arrow::error::ArrowError;
 use datafusion_common::{DataFusionError, SchemaError};
@@ -39,7 +39,6 @@ impl From<DataFusionError> for Error {
             DataFusionError::External(inner) => inner.downcast_ref().cloned().unwrap_or_else(|| Self::internal(inner)),
             DataFusionError::ArrowError(inner, _) => inner.as_ref().into(),
             DataFusionError::IoError(inner) => Self::from_io(inner),
-            DataFusionError::SQL(inner, _) => inner.as_ref().clone().into(),
             DataFusionError::NotImplemented(what) => Self::new(SqlState::FEATURE_NOT_SUPPORTED, what),
             DataFusionError::Plan(message) => Self::from_planner(message),
             DataFusionError::SchemaError(inner, _) => match inner.as_ref() {

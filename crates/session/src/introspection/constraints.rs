@@ -2,10 +2,10 @@
 
 use std::ops::ControlFlow;
 
-use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
-use datafusion::sql::sqlparser::parser::{IsOptional, Parser};
 use sql::visit::visit_expressions;
 use sql::{Body, Catalog, ConstraintKind, Relation, SearchPath, WrittenName, ast, spelled};
+use sqlparser::dialect::PostgreSqlDialect;
+use sqlparser::parser::{IsOptional, Parser};
 
 use super::Context;
 use super::tables::{oid, oid_of};

@@ -1,34 +1,22 @@
-//! What is the same in every cluster: the queries of `views.sql`, and the tables that a library has copied from
-//! PostgreSQL. Those are read on first use, so that a node that no tool has asked keeps none of them.
+//! What is the same in every cluster: the queries of `views.sql`, and the tables that `library/export.sql` has copied from
+//! PostgreSQL. Each is read on first use, so that a node that no tool has asked keeps none of them.
 
 use std::collections::HashMap;
-use std::sync::{Arc, LazyLock};
+use std::sync::{Arc, LazyLock, OnceLock};
 
-use arrow::array::{ArrayRef, AsArray, BooleanArray, RecordBatch, StringArray, new_null_array};
-use arrow::compute::filter_record_batch;
-use arrow::datatypes::{DataType, Field, Int32Type, Schema};
-use arrow::error::ArrowError;
-use datafusion::catalog::{CatalogProviderList, MemoryCatalogProviderList, TableProvider};
+use arrow::array::{AsArray, RecordBatch, StringBuilder};
+use arrow::compute::{CastOptions, cast_with_options};
+use arrow::datatypes::{Int32Type, Schema};
+use datafusion::catalog::TableProvider;
 use datafusion::datasource::MemTable;
-use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
-use datafusion::sql::sqlparser::parser::Parser;
-use datafusion_pg_catalog::pg_catalog::context::EmptyContextProvider;
-use datafusion_pg_catalog::pg_catalog::{PgCatalogSchemaProvider, PgCatalogStaticTables, PgCatalogTable};
 use repr::{Referent, SqlType};
 use sql::{Result, ast};
+use sqlparser::dialect::PostgreSqlDialect;
+use sqlparser::parser::Parser;
 
-use super::tables::PG_CATALOG_OID;
-
-/// The library's rows of these describe the database that it was copied from.
-const ALWAYS_EMPTY: &str = "pg_auth_members pg_collation pg_init_privs pg_shdescription pg_statistic";
-
-/// The library holds these columns as plain texts.
-const VECTORS: &str = "proargtypes stxkeys prattrs tgattr partattrs partclass partcollation";
-const NUMBER_ARRAYS: &str = "polroles proallargtypes protrftypes extconfig";
-const TEXT_ARRAYS: &str = "stxkind proargmodes proargnames proconfig setconfig evttags subpublications initprivs";
-const FUNCTIONS: &str = "typinput typoutput typreceive typsend typmodin typmodout typanalyze typsubscript aggfnoid amhandler \
-    rngcanonical rngsubdiff prosupport conproc oprcode oprrest oprjoin prsstart prstoken prsend prsheadline prslextype \
-    tmplinit tmpllexize";
+/// A function, whose rows are kept as if they were a table.
+const KEYWORDS: &str = "pg_get_keywords";
+const NULL: &str = "\\N";
 
 pub static VIEWS: LazyLock<HashMap<String, Arc<ast::Query>>> = LazyLock::new(|| {
     let statements = Parser::parse_sql(&PostgreSqlDialect {}, include_str!("views.sql")).expect("views.sql is valid");
@@ -39,28 +27,35 @@ pub static VIEWS: LazyLock<HashMap<String, Arc<ast::Query>>> = LazyLock::new(|| 
     statements.into_iter().filter_map(view).collect()
 });
 
-static TABLES: LazyLock<Result<Arc<PgCatalogStaticTables>>> =
-    LazyLock::new(|| Ok(Arc::new(PgCatalogStaticTables::try_new()?)));
+struct Table {
+    /// A line of its columns' names, one of their types, and one for each row.
+    text: &'static str,
+    rows: OnceLock<RecordBatch>,
+}
+
+static TABLES: LazyLock<HashMap<&str, Table>> = LazyLock::new(|| {
+    let sections = include_str!("library/tables.tsv").trim_start_matches("# ").split("\n# ");
+    let named = sections.filter_map(|section| section.split_once('\n'));
+    named.map(|(name, text)| (name, Table { text, rows: OnceLock::new() })).collect()
+});
 
 /// The number and the name of each of PostgreSQL's functions.
 pub static PROCEDURES: LazyLock<Vec<(i32, String)>> = LazyLock::new(|| {
-    let rows = |batch: &RecordBatch| {
-        let (numbers, names) = (batch.column(0).as_primitive::<Int32Type>(), batch.column(1).as_string::<i32>());
-        Vec::from_iter(numbers.iter().flatten().zip(names.iter().flatten().map(String::from)))
-    };
-    TABLES.iter().flat_map(|tables| tables.pg_proc.data()).flat_map(rows).collect()
+    let rows = TABLES["pg_proc"].rows();
+    let names = rows["proname"].as_string::<i32>().iter().flatten().map(String::from);
+    oids(rows).zip(names).collect()
 });
 
 /// The `typalign` and the `typstorage` of each of PostgreSQL's types.
 pub static LAYOUTS: LazyLock<HashMap<i32, [&str; 2]>> = LazyLock::new(|| {
-    let mut layouts = HashMap::new();
-    for batch in TABLES.iter().flat_map(|tables| tables.pg_type.data()) {
-        let layout = |row| ["typalign", "typstorage"].map(|name| batch[name].as_string::<i32>().value(row));
-        let numbers = batch.column(0).as_primitive::<Int32Type>().values();
-        layouts.extend(numbers.iter().enumerate().map(|(row, oid)| (*oid, layout(row))));
-    }
-    layouts
+    let rows = TABLES["pg_type"].rows();
+    let layout = |row| ["typalign", "typstorage"].map(|name| rows[name].as_string::<i32>().value(row));
+    oids(rows).enumerate().map(|(row, oid)| (oid, layout(row))).collect()
 });
+
+fn oids(rows: &RecordBatch) -> impl Iterator<Item = i32> {
+    rows["oid"].as_primitive::<Int32Type>().values().iter().copied()
+}
 
 pub fn view(schema: &str, name: &str) -> Option<Arc<ast::Query>> {
     let full_name = if schema == "pg_catalog" { name.to_owned() } else { format!("{schema}.{name}") };
@@ -68,73 +63,63 @@ pub fn view(schema: &str, name: &str) -> Option<Arc<ast::Query>> {
 }
 
 pub fn table(name: &str) -> Result<Option<Arc<dyn TableProvider>>> {
-    let tables = TABLES.clone()?;
-    let copied = if name == "pg_get_keywords" {
-        Some(PgCatalogTable::Static(tables.pg_get_keywords.clone()))
-    } else {
-        let no_databases: Arc<dyn CatalogProviderList> = Arc::new(MemoryCatalogProviderList::new());
-        PgCatalogSchemaProvider::try_new(no_databases, tables, EmptyContextProvider)?.build_table_by_name(name)?
-    };
-    let Some(copied) = copied else { return Ok(None) };
-    let schema = Arc::new(Schema::new(Vec::from_iter(copied.schema().fields().iter().map(|field| typed(field)))));
-    let batches = match &copied {
-        PgCatalogTable::Static(table) if !is_listed(name, ALWAYS_EMPTY) => table.data(),
-        _ => &[],
-    };
-    let retyped = |batch: &RecordBatch| {
-        let columns = batch.columns().iter().zip(schema.fields());
-        only_built_in(RecordBatch::try_new(
-            schema.clone(),
-            columns.map(|(column, field)| held_as(field, column)).collect(),
-        )?)
-    };
-    let batches = batches.iter().map(retyped).collect::<Result<_, _>>()?;
-    Ok(Some(Arc::new(MemTable::try_new(schema, vec![batches])?)))
+    let Some(rows) = TABLES.get(name).map(Table::rows) else { return Ok(None) };
+    Ok(Some(Arc::new(MemTable::try_new(rows.schema(), vec![vec![rows.clone()]])?)))
 }
 
-/// Without the rows of other schemas than `pg_catalog`, which have other numbers here, or don't exist.
-fn only_built_in(rows: RecordBatch) -> Result<RecordBatch, ArrowError> {
-    let position = rows.schema().fields().iter().position(|field| field.name().ends_with("namespace"));
-    match position.and_then(|position| rows.column(position).as_primitive_opt::<Int32Type>()) {
-        Some(schemas) => filter_record_batch(&rows, &BooleanArray::from_unary(schemas, |oid| oid == PG_CATALOG_OID)),
-        None => Ok(rows),
+/// Those of the tables and of the views.
+pub fn names() -> impl Iterator<Item = &'static str> {
+    TABLES.keys().copied().filter(|name| *name != KEYWORDS).chain(VIEWS.keys().map(String::as_str))
+}
+
+impl Table {
+    fn rows(&self) -> &RecordBatch {
+        self.rows.get_or_init(|| self.parse().expect("tables.tsv is valid"))
     }
-}
 
-fn is_listed(name: &str, names: &str) -> bool {
-    names.split(' ').any(|listed| listed == name)
-}
-
-fn typed(field: &Field) -> Field {
-    let name = field.name();
-    let data_type = match field.data_type() {
-        DataType::Utf8 if is_listed(name, VECTORS) => SqlType::Vector,
-        DataType::Utf8 if is_listed(name, FUNCTIONS) => SqlType::Reference(Referent::Function),
-        DataType::Utf8 if is_listed(name, NUMBER_ARRAYS) => SqlType::Int32.array(),
-        DataType::Utf8 if is_listed(name, TEXT_ARRAYS) || name.ends_with("acl") || name.ends_with("options") => {
-            SqlType::Text.array()
+    fn parse(&self) -> Option<RecordBatch> {
+        let mut lines = self.text.lines().map(|line| line.split('\t'));
+        let fields =
+            Vec::from_iter(lines.next()?.zip(lines.next()?).map(|(name, theirs)| our_type(theirs).field(name)));
+        let mut texts = Vec::from_iter(fields.iter().map(|_| StringBuilder::with_capacity(0, 0)));
+        for row in lines {
+            for (column, value) in texts.iter_mut().zip(row) {
+                column.append_option((value != NULL).then_some(value));
+            }
         }
-        other => SqlType::of(other),
-    };
-    data_type.field(name)
+        let strict = CastOptions { safe: false, ..CastOptions::default() };
+        let columns = texts.iter_mut().zip(&fields);
+        let columns = columns.map(|(texts, field)| cast_with_options(&texts.finish(), field.data_type(), &strict).ok());
+        let columns = columns.collect::<Option<_>>()?;
+        RecordBatch::try_new(Arc::new(Schema::new(fields)), columns).ok()
+    }
 }
 
-/// The library has some arrays of names and numbers as `['a', 'b']`.
-fn held_as(field: &Field, column: &ArrayRef) -> ArrayRef {
-    // Its rights name roles that don't exist here.
-    if field.name().ends_with("acl") {
-        return new_null_array(column.data_type(), column.len());
+fn our_type(postgres: &str) -> SqlType {
+    match postgres {
+        "bool" => SqlType::Boolean,
+        "int2" => SqlType::Int16,
+        "int4" | "oid" | "xid" => SqlType::Int32,
+        "int8" => SqlType::Int64,
+        "float4" => SqlType::Float32,
+        "int2vector" | "oidvector" => SqlType::Vector,
+        "regproc" => SqlType::Reference(Referent::Function),
+        "_oid" => SqlType::Int32.array(),
+        "_aclitem" | "_char" | "_text" => SqlType::Text.array(),
+        _ => SqlType::Text,
     }
-    // It has a function's name with its schema if several have that name, and then does not say which is meant.
-    if let (true, Some(names)) = (is_listed(field.name(), FUNCTIONS), column.as_string_opt::<i32>()) {
-        return Arc::new(StringArray::from_iter(names.iter().map(|name| name.filter(|name| !name.contains('.')))));
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_table_is_read_whole_and_has_no_escape_but_that_of_null() {
+        for (name, table) in TABLES.iter() {
+            assert_eq!(table.rows().num_rows(), table.text.lines().count() - 2, "{name}");
+            assert!(!table.text.replace(NULL, "").contains('\\'), "{name}");
+        }
+        assert_eq!(LAYOUTS[&20], ["d", "p"]);
     }
-    if SqlType::of_field(field).item().is_none() {
-        return column.clone();
-    }
-    let array = |text: &str| match text.strip_prefix('[').and_then(|rest| rest.strip_suffix(']')) {
-        Some(items) => sql::array_of(items.split(", ").map(|item| Some(item.trim_matches('\'')))),
-        None => text.to_owned(),
-    };
-    Arc::new(StringArray::from_iter(column.as_string::<i32>().iter().map(|text| text.map(array))))
 }

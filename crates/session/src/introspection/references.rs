@@ -1,10 +1,10 @@
 //! The names and the numbers of relations, types, schemas, functions and roles, as `regclass` and its kin have them.
 
-use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
-use datafusion::sql::sqlparser::parser::Parser;
 use pgwire::api::Type;
 use repr::{Referent, SqlType};
 use sql::{Error, Object, Result, SqlState, WrittenName, spelled};
+use sqlparser::dialect::PostgreSqlDialect;
+use sqlparser::parser::Parser;
 
 use super::Context;
 use super::functions::Fallible;

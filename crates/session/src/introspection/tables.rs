@@ -8,7 +8,6 @@ use arrow::array::{ArrayRef, BooleanArray, Int16Array, Int32Array, Int64Array, R
 use arrow::datatypes::FieldRef;
 use datafusion::catalog::TableProvider;
 use datafusion::datasource::MemTable;
-use datafusion_pg_catalog::pg_catalog::PG_CATALOG_TABLES;
 use pgwire::api::Type;
 use sql::{Body, Catalog, Constraint, ConstraintKind, Edition, Form, Kind, Object, Relation, Result, Rights, SqlType};
 
@@ -21,7 +20,7 @@ use crate::pg_types::{modifier, postgres_type, size_bytes};
 const FIRST_OID: i32 = 16_384;
 /// For the tables of `system`, which are not on the search path.
 pub const SYSTEM_OIDS: Range<i32> = 15_001..FIRST_OID;
-pub const PG_CATALOG_OID: i32 = 11;
+const PG_CATALOG_OID: i32 = 11;
 const ADMINISTRATOR_OID: i32 = 10;
 /// Tools know these by number. The other tables of the catalog are numbered from [`FIRST_CATALOG_OID`].
 const FIXED_OIDS: [(&str, i32); 16] = [
@@ -49,8 +48,7 @@ const FIRST_LABEL_OID: i32 = 7 << 28;
 
 /// The number, the schema and the name of each table that every cluster has.
 pub static BUILT_IN: LazyLock<Vec<(i32, &str, &str)>> = LazyLock::new(|| {
-    let names: BTreeSet<_> =
-        PG_CATALOG_TABLES.iter().copied().chain(library::VIEWS.keys().map(String::as_str)).collect();
+    let names = BTreeSet::from_iter(library::names());
     let of_catalog = (FIRST_CATALOG_OID..).zip(names).map(|(oid, name)| {
         let oid = FIXED_OIDS.iter().find(|(fixed, _)| *fixed == name).map_or(oid, |(_, fixed)| *fixed);
         let (schema, name) = name.split_once('.').unwrap_or(("pg_catalog", name));

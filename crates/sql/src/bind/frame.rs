@@ -26,7 +26,11 @@ impl Binder<'_> {
     ) -> Result<WindowFrame> {
         use ast::WindowFrameBound::{CurrentRow, Following, Preceding};
         let ast::WindowFrame { units, start_bound, end_bound } = frame.cloned().unwrap_or_default();
-        let units = WindowFrameUnits::from(units);
+        let units = match units {
+            ast::WindowFrameUnits::Rows => WindowFrameUnits::Rows,
+            ast::WindowFrameUnits::Range => WindowFrameUnits::Range,
+            ast::WindowFrameUnits::Groups => WindowFrameUnits::Groups,
+        };
         let bounds = [start_bound, end_bound.unwrap_or(CurrentRow)];
         if let [Following(None), _] | [_, Preceding(None)] | [CurrentRow, Preceding(_)] = bounds {
             return Err(invalid("the frame ends before it starts"));

@@ -5,8 +5,8 @@
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
-use datafusion::sql::sqlparser::tokenizer::Span;
 use repr::RelationId;
+use sqlparser::tokenizer::Span;
 
 use super::options::Options;
 use super::{

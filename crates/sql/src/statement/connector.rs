@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 
-use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
+use sqlparser::tokenizer::{Token, TokenWithSpan};
 
 use super::{identifier, is_word, source_text};
 use crate::{Error, OptionValue, Password, Result, SqlState, System, ast};

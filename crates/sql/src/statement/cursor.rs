@@ -1,7 +1,7 @@
 //! Reads a definition word by word. Types and expressions are left to the standard parser, and kept as they were written.
 
-use datafusion::sql::sqlparser::parser::Parser;
-use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
+use sqlparser::parser::Parser;
+use sqlparser::tokenizer::{Token, TokenWithSpan};
 
 use super::spelling::Offsets;
 use super::{depth, identifier, is_word};

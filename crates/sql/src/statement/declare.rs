@@ -1,6 +1,6 @@
 //! Parses `DECLARE name CURSOR FOR ...`. The standard parser is given a stand-in for the query, whose syntax may be ours.
 
-use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
+use sqlparser::tokenizer::{Token, TokenWithSpan};
 
 use super::{Statement, identifier, is_word, parse_one, parse_standard};
 use crate::{Error, Result, SqlState, ast};

@@ -1,6 +1,6 @@
 //! Says what the standard parser lacks in words that it has.
 
-use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
+use sqlparser::tokenizer::{Token, TokenWithSpan};
 
 use super::tokens::tokenize;
 use super::{is_word, source_text};

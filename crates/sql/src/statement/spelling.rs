@@ -2,8 +2,8 @@
 //!
 //! The parser's own printer does not: it takes two quotes in a row, or a quote after a backslash, for an escaped one.
 
-use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
-use datafusion::sql::sqlparser::tokenizer::{Location, Span, Token, Tokenizer};
+use sqlparser::dialect::PostgreSqlDialect;
+use sqlparser::tokenizer::{Location, Span, Token, Tokenizer};
 
 use super::{identifier, is_word, source_text};
 use crate::{WrittenName, ast};

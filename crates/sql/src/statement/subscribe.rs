@@ -1,6 +1,6 @@
 //! Parses what follows `SUBSCRIBE`: a name or a query, then `AFTER time` and `WITH (options)` in either order.
 
-use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
+use sqlparser::tokenizer::{Token, TokenWithSpan};
 
 use super::{Moment, Statement, is_word, parse_standard, select_all};
 use crate::{Error, Result, SqlState, ast};

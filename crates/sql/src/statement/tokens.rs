@@ -1,6 +1,6 @@
 //! Cuts a text into tokens as PostgreSQL does.
 
-use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer};
+use sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer};
 
 use super::dialect::Bounded;
 use crate::{Error, Result, SqlState, budget};

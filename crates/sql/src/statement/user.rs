@@ -4,7 +4,7 @@
 
 use std::fmt;
 
-use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
+use sqlparser::tokenizer::{Token, TokenWithSpan};
 
 use super::{identifier, is_word};
 use crate::{Error, Privilege, Result, Rights, SearchPath, SqlState, WrittenName, ast};
