@@ -16,5 +16,14 @@ mod statements;
 pub mod task;
 pub mod writer;
 
-pub use runner::run;
+use std::convert::Infallible;
+use std::sync::Arc;
+
+use futures::future::BoxFuture;
+use session::Frontend;
 pub use statements::execute;
+
+/// Runs the tasks that fall to this node. It is boxed so that it is compiled in this crate, and not in its caller.
+pub fn run(frontend: Arc<Frontend>) -> BoxFuture<'static, Infallible> {
+    Box::pin(runner::run(frontend))
+}

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use consensus::{Init, InitStage, Log};
 use exchange::{Address, ClusterId, Network};
+use futures::future::BoxFuture;
 use repr::{Generation, HashRange, Time};
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
@@ -115,7 +116,15 @@ pub struct Control {
 
 impl Control {
     /// Starts looking for the cluster, and returns without waiting for it. Read the directives promptly.
-    pub async fn start(config: Config, network: Network) -> Result<(Control, mpsc::Receiver<Directive>), Error> {
+    /// It is boxed so that it is compiled in this crate, and not in its caller.
+    pub fn start(
+        config: Config,
+        network: Network,
+    ) -> BoxFuture<'static, Result<(Control, mpsc::Receiver<Directive>), Error>> {
+        Box::pin(Self::assemble(config, network))
+    }
+
+    async fn assemble(config: Config, network: Network) -> Result<(Control, mpsc::Receiver<Directive>), Error> {
         let me = consensus::Node { address: config.address.clone(), machine: config.machine.clone() };
         let scratch = config.dir.join("sync-test");
         let Config { dir, seeds, disk_never_goes_back, cluster, .. } = config;

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use control::{Control, Witnessed};
 use exchange::{ClusterId, Network, NetworkConfig};
+use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use sql::{Error, Result, SqlState};
 use store::{Folder, Store};
@@ -38,7 +39,12 @@ pub struct Parts {
     pub history: Mutex<History>,
 }
 
-pub async fn start(config: Config) -> Result<Arc<Parts>> {
+/// It is boxed so that it is compiled in this crate, and not in its caller.
+pub fn start(config: Config) -> BoxFuture<'static, Result<Arc<Parts>>> {
+    Box::pin(assemble(config))
+}
+
+async fn assemble(config: Config) -> Result<Arc<Parts>> {
     let dir = config.dir.clone();
     let (folder, store) = blocking(move || {
         let folder = Folder::open(dir)?;

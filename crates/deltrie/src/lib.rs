@@ -87,7 +87,7 @@ impl Command {
     }
 }
 
-fn main() -> ExitCode {
+pub fn main() -> ExitCode {
     // It reads the environment as it is built, so it is built again once the file has added to that.
     let grammar = || local_paths::only(CommandLine::command());
     let outcome = config_file::adopt(grammar()).and_then(|()| {
