@@ -234,6 +234,7 @@ latter, so some that are named here are not in the history.
 - [290](290-why-was-the-build-slow.md) Why was the build slow, and which words do we use?
 - [541](541-what-goes-into-the-wheel.md) What goes into the wheel?
 - [740](740-what-does-a-newcomer-trip-over.md) What does a newcomer trip over?
+- [741](741-what-did-the-build-wait-for.md) What did the build wait for?
 
 ## Bugs
 
