@@ -120,6 +120,7 @@ latter, so some that are named here are not in the history.
 - [640](640-what-did-the-first-eight-audits-find.md) What did the first eight audits find?
 - [641](641-which-of-the-first-promises-were-kept.md) Which of the first promises were kept?
 - [642](642-does-everything-hold-at-once.md) Does everything hold at once?
+- [680](680-why-did-a-different-test-fail-each-time.md) Why did a different test fail each time?
 
 **Operating it**
 
@@ -170,6 +171,7 @@ latter, so some that are named here are not in the history.
 - [301](301-why-did-catching-up-cascade.md) Why did catching up cascade?
 - [310](310-how-does-repair-outrun-trouble.md) How does repair outrun trouble?
 - [540](540-does-a-bad-day-pass-at-full-size.md) Does a bad day pass at full size?
+- [750](750-who-waits-longest-after-a-failure.md) Who waits longest after a failure?
 - [650](650-what-do-planned-changes-cost-at-full-size.md) What do planned changes cost at full size, and what sets the pace of 1,000 nodes?
 - [330](330-how-does-a-subscriber-hear-every-time.md) How does a subscriber hear every time?
 - [331](331-how-does-a-lagging-view-slow-its-producers.md) How does a lagging view slow its producers?
@@ -228,6 +230,7 @@ latter, so some that are named here are not in the history.
 - [491](491-how-are-kafkas-messages-read.md) How are Kafka's messages read?
 - [492](492-how-does-a-sink-fence-its-last-writer.md) How does a sink fence its last writer?
 - [493](493-what-did-a-second-reading-find-in-the-connectors.md) What did a second reading find in the connectors?
+- [722](722-what-did-debezium-and-avro-really-send.md) What do Debezium and Avro really send?
 
 **The project**
 
@@ -556,6 +559,10 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [Shards do not move back in a wave of restarts](bugs/bug-new-shards-do-not-move-back-in-a-wave-of-restarts.md)
 - [A source misses rows of a table that was briefly unlogged](bugs/bug-new-a-source-misses-rows-of-a-briefly-unlogged-table.md)
 - [A wait for a lock counted as an outage](bugs/bug-new-a-wait-for-a-lock-counted-as-an-outage.md)
+- [A whole row of a subquery was NULL](bugs/bug-new-a-whole-row-of-a-subquery-was-null.md)
+- [pg_dump did not restore into PostgreSQL after renames](bugs/bug-new-pg-dump-did-not-restore-after-renames.md)
+- [Padded text did not load into a `CHAR(n)`](bugs/bug-new-padded-text-did-not-load-into-a-char.md)
+- [A frame's `EXCLUDE` was a syntax error](bugs/bug-new-a-frames-exclude-was-a-syntax-error.md)
 - [A worker that never woke stopped all writes](bugs/bug-new-a-worker-that-never-woke-stopped-all-writes.md)
 - [A write that was only on two lost disks of three was given up in silence](bugs/bug-new-a-write-on-two-lost-disks-of-three.md)
 - [A write that joins drew one random number for all rows](bugs/bug-new-a-write-that-joins-drew-one-random-number.md)

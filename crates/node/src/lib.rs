@@ -128,6 +128,12 @@ impl Node {
         }
     }
 
+    /// The catalog that the generation began with, if that was at `time` or later and it has committed nothing, as far as this
+    /// node knows. [`Self::catalog`] would wait.
+    pub fn catalog_in_recovery(&self, time: Time) -> Option<Arc<Catalog>> {
+        self.0.core.in_recovery(time).map(|progress| progress.catalog)
+    }
+
     /// Commits what `change` makes of the current catalog, calling it again if another change comes first.
     pub async fn alter(&self, change: impl Fn(&Catalog) -> Result<Altered> + Send + Sync) -> Result<Altered> {
         self.alter_and_write(&[], None, change).await
@@ -317,7 +323,8 @@ impl Node {
         self.0.ingest.admission.lock().holds_back(table)
     }
 
-    /// Takes over the producer called `name`, ending its older streams on every node.
+    /// Takes over the producer called `name`, ending its older streams on every node. Afterwards [`Self::known_catalog`] has
+    /// every change that was confirmed before the call.
     pub async fn producer(&self, name: &str, permission: Permission) -> Result<Producer> {
         Producer::claim(self, name, permission).await
     }
@@ -371,10 +378,23 @@ impl Node {
         self.0.serving.subscribe(request).await
     }
 
-    /// The time from which the cluster keeps history for `sink`, or [`RELEASED`]. This node may not know it yet, or know
-    /// only an earlier one.
+    /// The sum of signed `rows`, each once. They are asked for again if they don't fit in memory.
+    pub fn consolidate(
+        &self,
+        schema: arrow::datatypes::SchemaRef,
+        rows: impl Fn() -> sql::SignedStream + Send + 'static,
+    ) -> sql::SignedStream {
+        read::consolidate::consolidate(self.0.memory.clone(), schema, rows(), rows)
+    }
+
+    /// A time that the destination of `sink` has, or [`RELEASED`]. This node may not know it yet, or know only an earlier one.
     pub fn sink_position(&self, sink: u64) -> Option<Time> {
         self.0.serving.sink_position(sink)
+    }
+
+    /// The same of the time from which the cluster keeps history for it. That is later if it has an outbox.
+    pub fn sink_hold(&self, sink: u64) -> Option<Time> {
+        self.0.serving.sink_hold(sink)
     }
 
     /// Versions of relations that were retired at this time or later must stay, since one may still be read.
@@ -385,6 +405,11 @@ impl Node {
     /// Lets go of what `sink` holds before `position`. A position never goes back.
     pub fn advance_sink(&self, sink: u64, position: Time) {
         self.0.serving.advance_sink(sink, position);
+    }
+
+    /// The same for the times up to `through`, which are safe in its outbox.
+    pub fn advance_sink_hold(&self, sink: u64, through: Time) {
+        self.0.serving.advance_sink_hold(sink, through);
     }
 
     /// About how much the cluster stores only so that `scan` can be followed from `after`. It asks every node.

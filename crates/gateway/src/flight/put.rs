@@ -8,11 +8,11 @@ use std::sync::Arc;
 use arrow::array::RecordBatch;
 use arrow_flight::{FlightData, PutResult};
 use futures::{FutureExt, Stream};
-use node::{Ack, Receipt, SentHash};
+use node::{Ack, Receipt, SentHash, Time};
 use serde::Deserialize;
 use session::access::Caller;
 use session::{Frontend, introspection};
-use sql::{Error, Need, Relation, Result, Rights, SqlState};
+use sql::{Catalog, Error, Need, Relation, Result, Rights, SqlState};
 use tokio::sync::mpsc;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -77,19 +77,8 @@ async fn read(
             .with_hint("ADBC sends none for data without batches. To ingest no rows, give it one empty RecordBatch.")
     })?;
     let command: Command = from_json("the descriptor's command", &descriptor.cmd)?;
-    let mut table = frontend.node.catalog().await?.table(&command.table)?.clone();
-    if command.oid.is_some_and(|oid| oid != introspection::oid(&table)) {
-        let message = format!("relation \"{}\" has been dropped, and another has its name", table.name);
-        return Err(Error::new(SqlState::UNDEFINED_TABLE, message));
-    }
-    // Whoever may use a shared producer can use up the numbers of batches for any table.
-    let need = match command.producer.starts_with(node::SHARED_PRODUCER_PREFIX) {
-        true => Need::Rights(Rights::Write),
-        false => Need::to_stream(&table, false),
-    };
-    frontend.access.require(caller, need.clone())?;
-    let name = caller.producer(&command.producer)?;
-    let producer = producer.insert(frontend.node.producer(&name, caller.permission(need)).await?);
+    let (claimed, mut table) = take_over(frontend, caller, &command).await?;
+    let producer = producer.insert(claimed);
     let (mut decoder, mut ended) = (Decoder::default(), producer.ended());
     let node = frontend.node.clone();
     let table_id = table.id;
@@ -102,11 +91,21 @@ async fn read(
             let Numbered { seq } = from_json("a batch's metadata, such as {\"seq\": 1},", &data.app_metadata)?;
             let batch_bytes = data.data_body.len().max(batch.num_rows() * batch.num_columns());
             drop(data);
-            let as_sent = node::in_place(batch_bytes, || SentHash::of(&table, &batch));
-            if let Some(duplicate) = producer.resent(seq, &table, as_sent) {
+            let needs = node::in_place(batch_bytes, || [sql::decoding_bytes(&batch), table.conversion_bytes(&batch)]);
+            // After an `ALTER`, a duplicate may be too large to convert.
+            let [decoding_bytes, conversion_bytes] = needs.map(|bytes| (bytes < MAX_CONVERSION_BYTES).then_some(bytes));
+            let growth_bytes = decoding_bytes.max(conversion_bytes).unwrap_or(0);
+            input.reserve_for_conversion(growth_bytes).await?;
+            let work_bytes = batch_bytes + growth_bytes;
+            let as_sent = decoding_bytes.map(|_| node::in_place(work_bytes, || SentHash::of(&table, &batch)));
+            if let Some(duplicate) = as_sent.and_then(|as_sent| producer.resent(seq, &table, as_sent)) {
                 let Ok(()) = receipts.send(duplicate).await else { return Ok(()) };
             } else {
-                let (signed, filled) = match checked(frontend, &mut input, &mut table, batch, batch_bytes).await? {
+                let outcome = match conversion_bytes.and(as_sent) {
+                    Some(as_sent) => checked(frontend, &mut table, batch, work_bytes).await?.map(|it| (it, as_sent)),
+                    None => Err(too_large()),
+                };
+                let ((signed, filled), as_sent) = match outcome {
                     Ok(checked) => checked,
                     Err(error) => {
                         producer.check_number(seq).await?;
@@ -126,28 +125,52 @@ async fn read(
             message = input.next() => message?,
         };
     }
-    Ok(())
+    producer.until_settled().await
+}
+
+/// Takes over the command's producer, if the caller may write to its table.
+async fn take_over(frontend: &Frontend, caller: &Caller, command: &Command) -> Result<(node::Producer, Arc<Relation>)> {
+    let node = &frontend.node;
+    let find = |catalog: Arc<Catalog>| {
+        let table = catalog.table(&command.table)?.clone();
+        if command.oid.is_some_and(|oid| oid != introspection::oid(&table)) {
+            let message = format!("relation \"{}\" has been dropped, and another has its name", table.name);
+            return Err(Error::new(SqlState::UNDEFINED_TABLE, message));
+        }
+        // Whoever may use a shared producer can use up the numbers of batches for any table.
+        let need = match command.producer.starts_with(node::SHARED_PRODUCER_PREFIX) {
+            true => Need::Rights(Rights::Write),
+            false => Need::to_stream(&table, false),
+        };
+        frontend.access.require(caller, need.clone()).map(|()| (table, need))
+    };
+    let claim = async |need| node.producer(&caller.producer(&command.producer)?, caller.permission(need)).await;
+    // A producer whose node has failed is claimed in the first tick, which also shows whether the catalog was the latest.
+    if let Some(Ok((table, need))) = node.catalog_in_recovery(Time::MIN).map(find) {
+        let producer = claim(need).await?;
+        let (latest, _) = find(node.known_catalog())?;
+        if latest.id == table.id {
+            return Ok((producer, latest));
+        }
+    }
+    let (table, need) = find(node.catalog().await?)?;
+    Ok((claim(need).await?, table))
 }
 
 /// `batch` as a signed one of `table`, and the positions of the columns that were filled in. The inner error is the batch's own.
 async fn checked(
     frontend: &Frontend,
-    input: &mut Inbox,
     table: &mut Arc<Relation>,
     batch: RecordBatch,
-    batch_bytes: usize,
+    work_bytes: usize,
 ) -> Result<Result<(RecordBatch, Vec<usize>)>> {
-    let conversion_bytes = node::in_place(batch_bytes, || table.conversion_bytes(&batch));
     let check = |table: &Relation| {
-        node::in_place(batch_bytes + conversion_bytes, || {
+        node::in_place(work_bytes, || {
             let (rows, filled) = table.with_added_columns(batch.clone(), frontend.node.known_time())?;
             Ok((table.check(&rows)?, filled))
         })
     };
-    let mut checked = match conversion_bytes {
-        MAX_CONVERSION_BYTES.. => Err(too_large()),
-        _ => input.reserve_for_conversion(conversion_bytes).await.map(|()| check(table))?,
-    };
+    let mut checked: Result<_> = check(table);
     // An enum may have gained the label since the stream began.
     if checked.as_ref().is_err_and(|error| error.sqlstate == SqlState::INVALID_TEXT)
         && let Some(latest) = frontend.node.catalog().await?.by_id(table.id)

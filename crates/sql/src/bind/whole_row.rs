@@ -21,6 +21,8 @@ pub struct WholeRows {
     padded: BTreeMap<Column, Arc<Columns>>,
     /// The only columns of functions in `FROM`, each of which is its function's whole row.
     scalars: Columns,
+    /// Set just before an `array_agg` whose array is made into JSON, and which may therefore collect rows.
+    pub are_collected: bool,
 }
 
 impl WholeRows {
@@ -31,8 +33,11 @@ impl WholeRows {
             .for_each(|column| _ = self.padded.entry(column).or_insert_with(|| witnesses.clone()));
     }
 
-    pub fn note_scalar(&mut self, column: &Column) {
-        self.scalars.insert(column.clone());
+    /// `column` is now part of the row of an item in `FROM`. What held of it inside that item says nothing of this row.
+    pub fn start_row(&mut self, column: &Column, is_scalar: bool) {
+        self.padded.remove(column);
+        self.scalars.remove(column);
+        self.scalars.extend(is_scalar.then(|| column.clone()));
     }
 }
 
@@ -85,7 +90,11 @@ impl Binder<'_> {
         let Some((level, names)) = self.table_meant_by(arg) else {
             let expr = arguments(std::slice::from_ref(arg))?[0];
             if !is_constructed(expr) {
-                return self.expr(expr);
+                self.whole_rows.are_collected =
+                    matches!(expr, ast::Expr::Function(call) if super::last_name(&call.name) == "array_agg");
+                let value = self.expr(expr);
+                self.whole_rows.are_collected = false;
+                return value;
             }
             let fields = self.row(expr)?.into_iter().zip(1..).map(|(field, number)| (format!("f{number}"), field));
             return self.row_as_json(fields.collect());
