@@ -1,7 +1,27 @@
 # How does the engine compare with the last release?
 
 Most recent changes were timed on a busy machine, and [one quiet sitting](670-what-did-earlier-engines-measure.md) had put full speed a fifth below c356bd0's. So we ran de323174 and c356bd0 in turn on a fresh machine.
-[The benchmarks](../docs/benchmarks.md#speed) have the figures and the method.
+[The benchmarks](../docs/benchmarks.md#speed) have the method, and later figures. "Now" is de323174.
+
+| | c356bd0 | Now | Ratio | Aim |
+| --- | --- | --- | --- | --- |
+| **Highest fresh rate,** million updates a second | 3.87, 5.30, 4.40 | 5.35, 4.91, 5.24 | 1.19; the ranges overlap | |
+| **At full speed** in the `steady` mix, million a second | 5.06, 5.03, 6.26 | 5.58, 4.34, 5.90 | 1.10; the ranges overlap | |
+| CPU µs for an update | 0.74, 0.69, 0.62 | 0.66, 0.61, 0.62 | 0.90; the ranges overlap | 0.6, **missed** |
+| Peak resident bytes a parcel | 67, 67, 70 | 71, 72, 70 | 1.06 | |
+| **At 188,000 a second:** CPU µs for an update | 6.8, 7.1, 6.5 | 4.8, 4.7, 3.4 | 0.70 | 0.33, **missed** |
+| Median freshness, ms | 39, 40, 48 | 108, 130, 109 | 2.7 | |
+| p99 freshness, ms | 173, 124, 483 | 213, 377, 234 | 1.4 | 250, **missed** in one |
+| p99 of a lookup, ms | 13.7, 11.2, 21.0 | 6.8, 14.3, 5.2 | 0.50 | 10, **missed** in one |
+| **Offered 6 million a second,** which was never fresh: peak resident bytes a parcel | 52, 55, 56 | 63, 62, 69 | 1.16 | |
+
+The peers ran on four cores too, but in one process, with no network, sync or copies.
+
+| | The peer | Deltrie's cluster over it | Aim |
+| --- | --- | --- | --- |
+| differential dataflow, million a second | 2.90, 3.12, 3.42, 3.05, 3.29, 2.81 | **1.7**, by the fresh rate | 2.5, **missed** |
+| DBSP | 2.15, 1.89, 1.88, 1.84 | 2.8 | |
+| differential dataflow's peak bytes a parcel, after the 120 million updates of the last row above | 153, 157 | **0.41** | 0.33, **missed** |
 
 - **The loss of a fifth did not repeat, and no gain in rate is proved.** The medians are 1.10 at full speed and 1.19 for the fresh rate, but the ranges overlap.
 - A light load costs 30% less CPU, and its median freshness is 70 ms worse.

@@ -31,9 +31,13 @@ Peak resident bytes a parcel, on a busy machine. Every answer was right.
 | After | 65. A run in which a node was evicted had 72. |
 | Before, with no check under load | 58 |
 
+**At full size the regression is still there.** With 23.4 million parcels a worker on a quiet machine, 0b552993 peaked at 63, 61 and 54 bytes a parcel, and c356bd0 at 53 three
+times. The earlier sitting had 63, 62 and 69, against 52 to 56. So we took this cause for the whole, and it is at most a part. We did not follow the heap at that size. Our next guess is the
+scan's hold: scans now give way to ticks, so they last longer, and nothing after their time can cancel meanwhile.
+
 ## What is left
 
-Of a node's 1,050 MiB, 400 were live rows and 260 were history and garbage, some of which the scan's hold kept. Producers' queued batches took up to 107. The program's own pages
+At the smaller size, of a node's 1,050 MiB, 400 were live rows and 260 were history and garbage, some of which the scan's hold kept. Producers' queued batches took up to 107. The program's own pages
 took 100, though processes share those. A scan with no filter or summary is still one cursor, which keeps what it has yet to read.
 
 **Wrong guesses.** We suspected tails, a checkpoint's images, and holes in the heap. Tails were empty at that rate, and free pages were under 40 MiB at the peak.

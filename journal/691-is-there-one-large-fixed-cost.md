@@ -34,6 +34,7 @@ An idle follower runs a thread 280 times a second, for 70 µs each time. A batch
 | The chores of sessions and connectors [wake with the others](511-what-does-an-idle-node-do.md). This is their thread. | 1.0 | 0.8 |
 
 The first two also spare an idle node that has data, and the second cost grew with it. An empty follower took 1.9 to 2.1% of a core before, and 2.0 to 2.1 after.
+Whole runs could not show the gain. On a quiet machine, 0b552993's light load cost 0.80 of c356bd0's, where an earlier sitting had 0.70.
 
 ## What failed
 
