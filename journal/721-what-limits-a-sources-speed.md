@@ -34,7 +34,14 @@ By medians, small transactions now drain 1.5 times as fast as by the subscriber 
 **Twice the subscriber is not met,** and sending alone hardly meets it. In each run that we watched, the last row showed within about 0.2 s of the sender's reaching the end.
 
 **Fewer writes failed.** Ticks had two thirds of our CPU, so we wrote a backlog only five times a second. It took twice as long, and was removed. We don't know why. That build also had other changes, such as shorter time slices for SQL's threads,
-and no build with those and without this one has been measured.
+but they were not the cause. With them and without this one (5ca49f1a), at a load of 13 to 30:
+
+| Seconds | Ours | Nodes' CPU | Subscriber | `pg_recvlogical` | Sending alone |
+| --- | --- | --- | --- | --- | --- |
+| 100,000 transactions | 3.05, 1.57, 1.51 | 2.5, 2.4, 2.2 | 1.83, 2.91, 2.55 | 3.69, 3.68, 4.00 | 1.51, 1.06, 0.98 |
+| The same by d65f9fe7, just before, at a load of 30 to 66 | 4.45, 4.17, 4.61 | 9.1, 8.5, 8.8 | 3.78, 3.07, 2.56 | 4.32, 5.45, 5.34 | 1.83, 1.62, 1.88 |
+| One update of 500,000 rows | 5.22, 5.37, 5.45 | 2.3, 2.6, 2.6 | 5.51, 5.57, 5.25 | 6.64, 5.39, 5.87 | 4.95, 5.43, 4.72 |
+| The same by d65f9fe7 | 4.97, 4.08, 4.99 | 3.2, 2.6, 4.0 | 3.20, 3.86, 4.69 | 5.05, 4.39, 4.03 | 5.17, 4.60, 3.63 |
 
 Where PostgreSQL's processes lacked the priority that ours had, the old build took 9 to 12 s at scale 30, and the subscriber under 5.
 
