@@ -120,6 +120,7 @@ latter, so some that are named here are not in the history.
 - [640](640-what-did-the-first-eight-audits-find.md) What did the first eight audits find?
 - [641](641-which-of-the-first-promises-were-kept.md) Which of the first promises were kept?
 - [642](642-does-everything-hold-at-once.md) Does everything hold at once?
+- [760](760-did-earlier-claims-and-outboxes-keep-the-promises.md) Did earlier claims and outboxes keep the promises?
 - [680](680-why-did-a-different-test-fail-each-time.md) Why did a different test fail each time?
 
 **Operating it**

@@ -18,4 +18,7 @@ After 11 s it is refused with 57P03, if those were half of its wait. That leaves
 
 **Cost:** A queue that would have drained in 20 s now refuses its tail. An `ALTER`'s own ticks are work and not a wait, and still have no bound.
 
+**Still open:** Only the queue is bounded. [Later audits](../760-did-earlier-claims-and-outboxes-keep-the-promises.md) on three nodes saw a `COMMIT` and an `UPDATE` take 17 s, with ticks up to 4.5 s apart,
+and seven changes to tables and views take 18 to 21 s.
+
 **Test:** `tests/test_lock_queues.py`.
