@@ -69,7 +69,7 @@ def gets_out_by_deleting(cluster, resource):
     cluster[0].sql(TABLE)
     batches = fill(cluster[0], resource)
     # Another node hears of it only with the next tick.
-    assert resource in eventually(lambda: cluster[-1].status()["waiting"])
+    assert resource in eventually(lambda: cluster[-1].status()["waiting"], 2)
     with pytest.raises(psycopg.OperationalError, match="full"):
         cluster[-1].sql("INSERT INTO t VALUES (1, 1)")
     assert cluster[-1].sql("SELECT count(*) FROM t") == [(batches * BATCH_ROWS,)]
