@@ -564,6 +564,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A view that was set aside during its build vanished](bugs/bug-new-a-view-that-was-set-aside-in-its-build-vanished.md)
 - [A view's columns were shown as not null](bugs/bug-new-a-views-columns-were-shown-as-not-null.md)
 - [A voter that had saved no charter named the wrong wait](bugs/bug-new-a-voter-without-a-charter-named-the-wrong-wait.md)
+- [The store's model failed once in a hundred runs](bugs/bug-new-the-stores-model-failed-once-in-a-hundred-runs.md)
 - [A power cut in the founding left no way on](bugs/bug-new-a-power-cut-in-the-founding-left-no-way-on.md)
 - [A checkpoint could wait for ever after a failure](bugs/bug-new-a-checkpoint-could-wait-for-ever-after-a-failure.md)
 - [A wave of restarts outruns a saturated disk](bugs/bug-new-a-wave-of-restarts-outruns-a-saturated-disk.md)

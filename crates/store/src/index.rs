@@ -75,6 +75,13 @@ impl Listing {
         self.readable.add(span);
     }
 
+    /// Whether nothing of it is known to be lost. What a start finds torn or doubled does not count as damage.
+    fn is_sound(&self) -> bool {
+        let mut lost = self.spans.clone();
+        self.readable.iter().for_each(|span| lost.remove(span));
+        !self.is_damaged && lost.is_empty()
+    }
+
     pub fn release(&mut self, span: &Span) {
         self.has_garbage |= !self.spans.within(span).is_empty();
         self.spans.remove(span);
@@ -190,7 +197,7 @@ impl Index {
     pub fn segment_to_compact(&mut self, committed: Time) -> Option<&mut Listing> {
         self.files.values_mut().find(|listing| {
             let is_closed = listing.kind == Kind::Segment && Some(listing.file.number) != self.active;
-            is_closed && listing.has_garbage && !listing.is_damaged && listing.spans.through() <= committed
+            is_closed && listing.has_garbage && listing.is_sound() && listing.spans.through() <= committed
         })
     }
 
@@ -265,8 +272,9 @@ impl Index {
     /// Takes damage out of the holdings, and reports it unless that is no news.
     pub fn lose(&mut self, number: u64, lost: Span) {
         if let Some(pending) = self.pending.get_mut(&number) {
-            return pending.release(&Span::new(HashRange::ALL, Time::MIN, Time::MAX));
+            pending.release(&Span::new(HashRange::ALL, Time::MIN, Time::MAX));
         }
+        // If an older disk was copied over this one, a snapshot can be both pending and promoted.
         let Some(listing) = self.files.get_mut(&number) else { return };
         if !listing.readable.within(&lost).is_empty() {
             listing.is_damaged = true;
