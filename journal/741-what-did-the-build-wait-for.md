@@ -38,6 +38,22 @@ The script knows each column's type, so four lists of column names went. So did 
 The command line cost more than any other crate. An `async fn` is compiled where it is polled, with all that it awaits and spawns, so that crate held the node, the coordinator, Raft and the connectors.
 And as a program, it started only when every library was finished. Three futures are now boxed in their own crates, and the commands are a library under a program of three lines.
 
+## Measured
+
+Clean builds ran in turn on 32 cores with nothing else, though the host was busy at first. There was no time for a third of c356bd0, nor to time each change alone.
+
+| | c356bd0, s | 5ca49f1a, s | Ratio | CPU-minutes |
+| --- | --- | --- | --- | --- |
+| First | 660 | 337 | 0.51 | 108 and 97 |
+| Second | 490 | 248 | 0.51 | 95 and 81 |
+| Third | | 224 | | 74 |
+
+The medians' ratio is 0.43, but the host's drift flatters it. **By pairs the aim is missed, by 3 to 7 s.** In the first pair `sql` began at 170 s, and not at 334. The program was finished 2 s after the last library,
+and not 71. `gateway` now takes longest, 74 s, and waits 14 s for `connectors`, of which it calls two functions. That is the next thing to take off the chain.
+
+`./test quick` had grown to about 4,400 s of tests for 12 processes, as slow files were added and none was left out. It now leaves out 21 more files and the simulation, and runs 1,349 of the Python tests in 194 s.
+In that run the test of frozen results failed, as it should: the edit that had been timed just before changed an error's text.
+
 ## What we guessed wrong, and left
 
 - We expected our own front ends to be slow for the same proofs, and planned `unsafe impl Send` for the catalog. After the first change, checking all six crates took 39 s of CPU, so it was not worth any `unsafe`.
