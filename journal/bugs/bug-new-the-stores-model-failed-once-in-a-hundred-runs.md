@@ -6,9 +6,11 @@
 | --- | --- |
 | A start that finds a segment's last tick torn does not mark the file as damaged. Compaction then tried to copy that tick, and failed. | It leaves alone any segment of which something is lost. |
 | With an older disk copied over a newer, one snapshot can be both pending and promoted. Damage was noted only for the pending one, so the store went on claiming what it could not read. | It is noted for both. |
-| The model took a scrub to find all damage, but that does not read pending snapshots. | The model knows this. |
-| A pending snapshot that is damaged still replaces sound files when it is promoted. The model counted those as saved. | The model treats that as harm at the time of the promotion. |
+| The scrub did not read pending snapshots. | It does. |
+| A snapshot that a failure had left pending, and that was then damaged, replaced a sound one that was written later. That node lost its copy. | Such a snapshot is verified first. |
 
-**Not done:** The store does not verify a pending snapshot again before it promotes it. Damage in between is found by the next read or scrub, and mended from another copy.
+We first blamed the model for the last two, and changed it. A second reader showed that this hid the store's faults, so the model is as it was.
 
-**Test:** The same, with these four histories in `crates/store/proptest-regressions`. It then passed 986 runs of 100 histories.
+To verify every snapshot before its promotion would read each checkpoint back. Damage in that short time is still found only by the next read or scrub, and is mended from another copy.
+
+**Test:** The same, with these four histories in `crates/store/proptest-regressions`. It then passed 651 runs of 100 histories.

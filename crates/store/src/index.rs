@@ -227,6 +227,21 @@ impl Index {
         self.files.insert(snapshot.file.number, snapshot);
     }
 
+    /// The file with the least number from `number` on, whether or not it is pending.
+    pub fn first_from(&self, number: u64) -> Option<(&u64, &Listing)> {
+        let firsts = [&self.files, &self.pending].map(|listings| listings.range(number..).next());
+        firsts.into_iter().flatten().min_by_key(|(number, _)| **number)
+    }
+
+    /// The pending snapshots that could replace one which was written after them. They must be verified before they do.
+    pub fn overtaken(&self) -> impl Iterator<Item = &Listing> {
+        self.pending.values().filter(|pending| {
+            let covered = Span::new(pending.spans.key_hashes(), Time::MIN, pending.spans.through());
+            let mut later = self.files.range(pending.file.number + 1..).map(|(_, listing)| listing);
+            later.any(|later| later.kind == Kind::Snapshot && !later.readable.within(&covered).is_empty())
+        })
+    }
+
     /// Lists a pending snapshot, in place of any other of its key hashes and checkpoint.
     pub fn add_pending(&mut self, snapshot: Listing) {
         let through = snapshot.times().1;

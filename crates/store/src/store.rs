@@ -339,6 +339,12 @@ impl Store {
         let mut replaced = Replaced(Vec::new());
         let _promoting = self.0.promoting.lock();
         let is_due = |listing: &&Listing| listing.spans.through() <= saved;
+        let whole = |listing: &Listing| Scan::of_all(listing, Position::default());
+        let overtaken = Vec::from_iter(self.0.index.lock().overtaken().filter(is_due).map(whole));
+        for mut scan in overtaken {
+            self.scrub_file(&mut scan, u64::MAX)?;
+            replaced.0.extend(self.0.index.lock().collect());
+        }
         let due = Vec::from_iter(self.0.index.lock().pending.values().filter(is_due).map(|it| it.file.clone()));
         if due.is_empty() {
             return Ok(replaced);
@@ -443,7 +449,7 @@ impl Store {
         let mut scrubbed = self.0.scrubbed.lock();
         while budget_bytes > 0 {
             let (number, position) = *scrubbed;
-            let next = self.0.index.lock().files.range(number..).next().map(|(&found, listing)| {
+            let next = self.0.index.lock().first_from(number).map(|(&found, listing)| {
                 Scan::of_all(listing, if found == number { position } else { Position::default() })
                     .without_prefetching()
             });

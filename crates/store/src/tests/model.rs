@@ -196,8 +196,6 @@ impl World {
             self.last_increment = through;
         }
         let batch = self.truth(range(units.clone()), after, through);
-        // Harm to a snapshot that a failure left pending takes effect when that replaces other files.
-        let may_promote_harm = self.harmed && !self.store.index().pending.is_empty();
         let (result, calls) = with_failure(failing, || {
             let mut writer = self.store.begin_snapshot(description(range(units.clone()), after, through))?;
             // A caller that overlooks a failure must still not be able to finish.
@@ -206,9 +204,7 @@ impl World {
             self.store.promote(through).map(drop)
         });
         assert_eq!(result.is_err(), failing.is_some_and(|failing| failing < calls));
-        if may_promote_harm {
-            self.saved.clear();
-        } else if result.is_ok() {
+        if result.is_ok() {
             let times = self.ticks.range(..=through).filter(|(time, _)| **time > after);
             self.saved.extend(times.flat_map(|(&time, _)| units.clone().map(move |unit| (unit, time))));
         }
@@ -282,8 +278,7 @@ impl World {
             Step::Scrub { budget_bytes } => {
                 // The second pass is the first that is sure to start at the beginning.
                 (0..2).for_each(|_| while !self.store.scrub(budget_bytes).unwrap() {});
-                // It reads a snapshot only once that is promoted.
-                self.harmed &= !self.store.index().pending.is_empty();
+                self.harmed = false;
             }
         }
     }
