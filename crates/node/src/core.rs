@@ -89,7 +89,7 @@ impl Default for Progress {
             shown: Time::MIN,
             upcoming: None,
             last_reopened: Time::MIN,
-            catalog: Arc::default(),
+            catalog: Arc::new(Catalog::empty_at(repr::Version::OLDEST)),
             catalog_version: 0,
             pressure: Pressure { inserts: Headroom::NONE_YET, deletes: Headroom::NONE_YET, spare_disk_bytes: 0 },
             checkpoints: Checkpoints::default(),

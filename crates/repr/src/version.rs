@@ -20,9 +20,11 @@ pub struct Version(pub u32);
 impl Version {
     /// That of a cluster whose catalog names none.
     pub const FIRST: Self = Self(1);
+    /// Mends the first one's wrong results, and what it failed to check between nodes.
+    pub const SECOND: Self = Self(2);
     /// The oldest that this build still has the code for.
     pub const OLDEST: Self = Self::FIRST;
-    pub const NEWEST: Self = Self::FIRST;
+    pub const NEWEST: Self = Self::SECOND;
     /// Stands in for the next version in tests. It differs in one message, and in the results of `initcap`.
     pub const REHEARSED: Self = Self(Self::NEWEST.0 + 1);
 }

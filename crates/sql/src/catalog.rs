@@ -109,6 +109,13 @@ pub struct Catalog {
 
 impl Default for Catalog {
     fn default() -> Self {
+        Self::empty_at(Version::NEWEST)
+    }
+}
+
+impl Catalog {
+    /// A node starts from the oldest version, until it has read its cluster's.
+    pub fn empty_at(version: Version) -> Self {
         Self {
             next_id: RelationId::FIRST,
             definitions: BTreeMap::new(),
@@ -124,7 +131,7 @@ impl Default for Catalog {
             plan: Arc::default(),
             outdated: BTreeSet::new(),
             edition: Edition::CURRENT,
-            versions: upgrade::VersionHistory::starting_at(Version::OLDEST),
+            versions: upgrade::VersionHistory::starting_at(version),
             pin: None,
             staged_table: None,
         }

@@ -93,7 +93,7 @@ pub struct Driver {
 
 impl Driver {
     pub fn new(now: Instant, address: Address, workers: usize) -> Self {
-        let catalog = Arc::<Catalog>::default();
+        let catalog = Arc::new(Catalog::empty_at(repr::Version::OLDEST));
         Self {
             address,
             workers,

@@ -128,7 +128,7 @@ fn results(catalog: &Catalog) -> Vec<String> {
 #[test]
 fn every_version_gives_the_results_of_its_samples() {
     for version in Version::OLDEST.0..=Version::NEWEST.0 {
-        let catalog = Catalog::default().raise_version(Version(version)).catalog.unwrap_or_default();
+        let catalog = Catalog::empty_at(Version(version));
         samples::Samples::default().lines(results(&catalog)).assert_unchanged(&format!("results-{version}"));
     }
 }
