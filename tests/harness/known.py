@@ -13,6 +13,8 @@ class KnownIssue(Exception):
 
 
 known_issue = pytest.mark.xfail(strict=False, raises=KnownIssue, reason="a known issue")
+# For a bug that shows every time, so that its test can't pass unnoticed.
+certain_known_issue = pytest.mark.xfail(strict=True, raises=KnownIssue, reason="a known issue")
 
 
 @contextlib.contextmanager
