@@ -105,3 +105,12 @@ def test_a_row_whose_expiry_cannot_be_computed_is_refused(cluster, db):
         with expect_status("INVALID_ARGUMENT", "expires_at"):
             producer.write(2, {"id": [3], "day": ["soon"], "_diff": [1]})
     assert signed(cluster[0], "t", "id, day") == [(1, "2999-01-01", 1), (4, "2999-01-02", 1)]
+
+
+def test_rows_go_on_expiring_after_an_enum_gets_a_new_label(cluster, db):
+    db.execute("CREATE TYPE stage AS ENUM ('new', 'sent')")
+    db.execute("CREATE TABLE t (id INT PRIMARY KEY, stage stage, until TIMESTAMPTZ) WITH (expires_at = 'until')")
+    for change in ("SELECT 1", "ALTER TYPE stage ADD VALUE 'lost'"):
+        db.execute(change)
+        db.execute("INSERT INTO t VALUES (1, 'new', '2001-01-01')")
+        eventually(lambda: signed(cluster[0], "t") == [])

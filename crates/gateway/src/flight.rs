@@ -103,6 +103,7 @@ async fn admit(
     let admitted = frontend.access.admit(guest.as_ref(), authorization, Purpose::Data).await;
     match admitted.and_then(|caller| request.headers().iter().try_for_each(check).map(|()| caller)) {
         Ok(caller) => {
+            session::upgrade::settle_new_cluster(&frontend.node).await;
             request.extensions_mut().insert(caller);
             server.oneshot(inbox::divert(request)).await
         }
@@ -135,7 +136,10 @@ impl Service {
         answers(async_stream::try_stream! {
             let first = input.next().await?.unwrap_or_default();
             match first.flight_descriptor.as_ref().and_then(|descriptor| flight_sql::command(&descriptor.cmd)) {
-                Some(command) => yield call.put(command, first, input).await?,
+                Some(command) => match call.clone().put(command, first, input).await {
+                    Ok(result) => yield result,
+                    Err(error) => Err(call.frontend.with_failing_row(&call.caller, error).await)?,
+                },
                 None => {
                     call.frontend.access.require(&call.caller, Need::AnyWrite)?;
                     for await acknowledgement in put::acknowledgements(call.frontend, call.caller, first, input) {

@@ -122,7 +122,7 @@ async fn run_sql(
 }
 
 fn line(reply: Result<Reply>) -> String {
-    let failure = |Error { sqlstate, message, detail, hint }| {
+    let failure = |Error { sqlstate, message, detail, hint, .. }| {
         let error = json!({ "sqlstate": sqlstate.as_str(), "message": message, "detail": detail, "hint": hint });
         json!({ "error": error })
     };

@@ -75,6 +75,9 @@ pub struct Error {
     pub message: String,
     pub detail: Option<String>,
     pub hint: Option<String>,
+    /// The lineages of relations whose values its text may have, though its statement does not name them.
+    #[serde(skip)]
+    pub quoted: Vec<crate::RelationId>,
 }
 
 /// How the failure of a view that has outgrown its node begins.
@@ -87,7 +90,7 @@ const WRAPPERS: [&str; 3] = ["Arrow error: ", "External error: ", "Execution err
 
 impl Error {
     pub fn new(sqlstate: SqlState, message: impl Into<String>) -> Self {
-        Self { sqlstate, message: message.into(), detail: None, hint: None }
+        Self { sqlstate, message: message.into(), detail: None, hint: None, quoted: Vec::new() }
     }
 
     /// Refuses `construct` by name.
@@ -109,6 +112,14 @@ impl Error {
 
     pub fn with_hint(self, hint: impl Into<String>) -> Self {
         Self { hint: Some(hint.into()), ..self }
+    }
+
+    /// Notes that it came from computing with the rows of these relations. Only an error about a value can quote one.
+    pub fn may_quote(mut self, lineages: &[crate::RelationId]) -> Self {
+        if !["08", "40", "53", "55", "57", "58"].iter().any(|class| self.sqlstate.as_str().starts_with(class)) {
+            self.quoted.extend(lineages);
+        }
+        self
     }
 
     /// Its message, detail and hint, where there is room for only one text.

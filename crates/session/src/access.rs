@@ -259,7 +259,7 @@ impl Caller {
     fn require(&self, catalog: &Catalog, need: &Need) -> Result<()> {
         match catalog.user(&self.name).filter(|user| user.verifier == *self.verifier) {
             _ if self.is_administrator() => Ok(()),
-            Some(user) => user.check(need),
+            Some(user) => catalog.check_need(user, need),
             None => {
                 let message = format!("permission denied: user \"{}\" was dropped, or has a new password", self.name);
                 Err(Error::new(SqlState::INSUFFICIENT_PRIVILEGE, message).with_hint("Sign in again."))
@@ -267,13 +267,13 @@ impl Caller {
         }
     }
 
-    /// What goes with each of this user's writes, to be checked as it takes effect.
     /// `statement`, to be checked against this caller's rights.
     pub fn signed(&self, mut statement: sql::Alter) -> sql::Alter {
         statement.user = (!self.is_administrator()).then(|| self.name.clone());
         statement
     }
 
+    /// What goes with each of this user's writes, to be checked as it takes effect.
     pub fn permission(&self, need: impl Into<Need>) -> node::Permission {
         let caller = self.clone();
         let need = need.into();

@@ -22,7 +22,7 @@ const SIGNAL: Notice<(i32, Signal)> = Notice::new("session.signal");
 /// As in PostgreSQL, only so much of a statement is kept.
 const MAX_QUERY_BYTES: usize = 1 << 10;
 /// A statement that has one of these may have a secret after it.
-const BEFORE_SECRETS: [&str; 5] = ["password", "secret", "token", "://", "create connection"];
+const BEFORE_SECRETS: [&str; 6] = ["password", "identified", "secret", "token", "://", "create connection"];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Signal {

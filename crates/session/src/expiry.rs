@@ -57,7 +57,9 @@ async fn keep_sweeping(node: Node, table: Arc<Relation>, turns: Arc<Semaphore>) 
 /// Gives how long it waited for its scan.
 async fn sweep(node: &Node, table: &Arc<Relation>) -> Result<Duration> {
     let start = node.read(None).await?;
-    let scan = table.expired_by(start.time())?.expect("only tables that expire are swept");
+    // Its columns' types can change without a new version, as when an enum gets a label.
+    let Some(table) = start.catalog().by_id(table.id) else { return Ok(Duration::ZERO) };
+    let Some(scan) = table.expired_by(start.time())? else { return Ok(Duration::ZERO) };
     let mut sweep = Sweep::new(node, start, scan)?;
     let mut scan_time = Duration::ZERO;
     loop {

@@ -1,12 +1,14 @@
-//! Adds to a view's error the row that caused it, for a caller who may read every table that the view is made from.
+//! Decides how much of the data an error shows to its caller.
 //!
-//! The row is asked for apart from the read that failed. So no error carries it unless it has passed through here.
+//! A view's error gets the row that caused it, for a caller who may read every table that the view is made from. That row
+//! is asked for apart from the read that failed, so no error carries it unless it has passed through here. Any other caller
+//! gets no message either, since that may quote a value.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use dataflow::{FailingField, FailingRow};
-use sql::{Catalog, Error, Kind, Need, Privilege, Relation};
+use sql::{Catalog, Error, Kind, Need, Privilege, Relation, Rights};
 
 use crate::Frontend;
 use crate::access::Caller;
@@ -15,14 +17,20 @@ use crate::access::Caller;
 const MAX_SEARCH: Duration = Duration::from_secs(5);
 
 impl Frontend {
-    /// Any other error is given back as it is.
+    /// `error`, as `caller` is to see it. Every port passes its statements' errors through here.
     pub async fn with_failing_row(&self, caller: &Caller, error: Error) -> Error {
-        let Some(name) = error.failed_view() else { return error };
         let catalog = self.node.known_catalog();
-        let view = catalog.relations().find(|relation| relation.name == name);
-        let Some(view) = view.filter(|view| self.access.require(caller, to_read_tables(&catalog, view)).is_ok()) else {
-            return error;
+        let may_read = |need: Option<Need>| self.access.require(caller, need.unwrap_or(Rights::Read.into())).is_ok();
+        let Some(name) = error.failed_view() else {
+            let quoted = error.quoted.iter().filter(|lineage| !lineage.is_provisional());
+            let mut needs = quoted.map(|lineage| Some(Need::on(catalog.current(*lineage)?, [Privilege::Select])));
+            return if needs.all(may_read) { error } else { without_values(Error { detail: None, ..error }) };
         };
+        let view = catalog.relations().find(|relation| relation.name == name);
+        if !may_read(view.map(|view| to_read_tables(&catalog, view))) {
+            return without_values(error);
+        }
+        let Some(view) = view else { return error };
         let Ok(Ok(Some(FailingRow { message, fields }))) =
             tokio::time::timeout(MAX_SEARCH, self.node.failing_row(view)).await
         else {
@@ -36,6 +44,11 @@ impl Frontend {
         let fields = Vec::from_iter(fields.iter().map(|field| describe(&catalog, field))).join(", ");
         Error { detail: own.detail.map(|detail| format!("{detail} It has ({fields}).")), ..own }
     }
+}
+
+fn without_values(error: Error) -> Error {
+    Error { message: "an expression fails for a row that this user may not read".to_owned(), ..error }
+        .with_hint("A user with SELECT on the view's tables is told why.")
 }
 
 fn to_read_tables(catalog: &Catalog, view: &Relation) -> Need {

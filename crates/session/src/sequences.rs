@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use repr::RelationId;
-use sql::{Alter, Altered, Catalog, Change, Error, Need, Object, Result, Rights, Sequence, SqlState};
+use sql::{Alter, Altered, Catalog, Change, Error, Need, Object, Result, Sequence, SqlState};
 
 use crate::Frontend;
 use crate::access::Caller;
@@ -188,7 +188,7 @@ impl SessionSequences {
 
 impl sql::Sequences for SessionSequences {
     fn next(&self, object: &Object, count: usize) -> Result<Vec<i64>> {
-        self.require(Need::AnyWrite)?;
+        self.require(Need::Nextval(object.id))?;
         let take_each = |own: &mut Sequence| (0..count).map(|_| Ok(own.take(1, &object.name)?.0)).collect();
         let values = self.change_own(object, take_each)?.map_or_else(|| self.take_shared(object, count), Ok)?;
         if let Some(&last) = values.last() {
@@ -200,10 +200,7 @@ impl sql::Sequences for SessionSequences {
     }
 
     fn set(&self, object: &Object, value: i64, is_called: bool) -> Result<()> {
-        let catalog = self.frontend.node.known_catalog();
-        let is_own =
-            object.id.is_provisional() || catalog.user(&self.caller.lock().name).is_some_and(|it| it.owns(object.id));
-        self.require(if is_own { Rights::None } else { Rights::Write })?;
+        self.require(Need::Setval(object.id))?;
         let name = object.name.clone();
         let set = move |sequence: &mut Sequence| sequence.set(value, is_called, &name);
         self.change_own(object, &set)?.map_or_else(|| self.commit(object, set), Ok)?;

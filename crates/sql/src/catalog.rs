@@ -19,6 +19,7 @@ mod explain;
 mod foreign_key;
 mod lifetime;
 mod name;
+mod needs;
 mod object;
 mod options;
 mod ownership;
@@ -48,6 +49,8 @@ use definition::Definition;
 pub use definition::{ColumnId, Edition, Form, Input};
 pub use foreign_key::Reference;
 pub use name::{PUBLIC, QualifiedName, SearchPath, WrittenName};
+pub use needs::Need;
+pub(crate) use needs::to_insert;
 pub use object::{Body, Object};
 pub(crate) use options::{invalid_option, is_storage_parameter};
 pub use print::Spelling;
@@ -58,7 +61,7 @@ pub use succession::Retirement;
 pub use table::{Constraint, ConstraintKind, Generator, Index, Table, TableColumn};
 pub use temporary::{OUTBOX_PREFIX, TEMPORARY, is_temporary};
 pub use user_type::{Domain, Place, TypeChange};
-pub use users::{Need, Privilege, Rights, User};
+pub use users::{Privilege, Rights, User};
 
 use crate::budget::{self, Planning};
 use crate::lowering::Offer;
@@ -186,6 +189,11 @@ impl Catalog {
         self.edition
     }
 
+    /// Whether no relation or other object has ever been created in it.
+    pub fn is_unused(&self) -> bool {
+        self.next_id == RelationId::FIRST
+    }
+
     /// The rules under which a relation was defined.
     pub fn edition_of(&self, id: RelationId) -> Option<Edition> {
         self.definitions.get(&id).map(|definition| definition.edition)
@@ -201,9 +209,10 @@ impl Catalog {
         self.relations.values().filter(|relation| self.definitions.get(&relation.id).is_some_and(|it| it.is_visible()))
     }
 
-    /// By its [`Relation::name`], which may also start with `public.`.
+    /// By its [`Relation::name`], which may also start with `public.`. What is temporary is found only along a path.
     pub fn relation(&self, name: &str) -> Result<&Arc<Relation>> {
         let id = self.ids.get(name).or_else(|| self.ids.get(name.strip_prefix("public.")?));
+        let id = id.filter(|id| !is_temporary(&self.definitions[id].name.schema));
         self.planned(*id.ok_or_else(|| no_relation(name))?)
     }
 
@@ -299,7 +308,7 @@ impl Catalog {
         let (mut definition, path) = (self.draft(name, form, statement)?, &statement.path);
         if self.is_taken(&definition.name) {
             return match (if_exists, self.holder_of(&definition.name)) {
-                (IfExists::Replace, Some(old)) => {
+                (IfExists::Replace, Some(old)) if old.name == definition.name => {
                     self.replace(old, definition, path, &statement.tag.trim_start_matches("CREATE ").to_lowercase())
                 }
                 _ => Altered::skipped_if(if_exists == IfExists::Skip, already_exists(&definition.name)),

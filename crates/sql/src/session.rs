@@ -46,8 +46,8 @@ use crate::logical_plan::{Counts, Origin, Tree};
 use crate::scalar::{Scalar, build};
 use crate::statement::write_in;
 use crate::{
-    Catalog, Error, Kind, Moment, Need, Privilege, Relation, Result, Scan, SearchPath, Source, SqlState, SqlType,
-    Statement, Verb, Write, Zone, ast, types,
+    Catalog, Error, Kind, Moment, Need, Relation, Result, Scan, SearchPath, Source, SqlState, SqlType, Statement, Verb,
+    Write, Zone, ast, types,
 };
 use execute::Executor;
 pub use lookup::{Lookup, LookupTarget};
@@ -91,9 +91,11 @@ pub struct Prepared {
     reads: Vec<Arc<Relation>>,
     /// The relations that it names, plain views among them. What those are made from is older, and outlives them.
     named: Vec<Arc<Relation>>,
+    /// The lineages of what it reads only through views.
+    behind_views: Vec<repr::RelationId>,
     target: Option<Arc<Relation>>,
     alike_in: repr::Versions,
-    need: OnceLock<Need>,
+    need: Need,
     verdict: OnceLock<lookup::Verdict>,
     template: OnceLock<Option<template::Template>>,
     size_bytes: usize,
@@ -230,9 +232,19 @@ impl Session {
             } => Some((relation.id, relation.clone())),
             _ => None,
         });
+        let reads = Vec::from_iter(BTreeMap::from_iter(reads).into_values());
+        let mut named = Vec::from_iter(binder.named.iter().filter_map(|id| catalog.by_id(*id)).cloned());
+        let privileges = &binder.effects.privileges;
+        let writes = target.iter().flat_map(|table| privileges.iter().map(|privilege| (*privilege, table.clone())));
+        let need = Need::of_statement(catalog, &named, binder.effects.locks_rows, writes);
+        let unnamed = reads.iter().filter(|relation| !binder.named.contains(&relation.id));
+        let (own, behind_views): (Vec<_>, Vec<_>) =
+            unnamed.partition(|it| target.as_ref().is_some_and(|table| table.id == it.id));
+        named.extend(own.into_iter().cloned());
         Ok(Prepared {
-            reads: BTreeMap::from_iter(reads).into_values().collect(),
-            named: binder.named.iter().filter_map(|id| catalog.by_id(*id)).cloned().collect(),
+            behind_views: behind_views.iter().map(|relation| relation.lineage).collect(),
+            reads,
+            named,
             alike_in: binder.gate.alike,
             uses_now: binder.asked_for_time,
             draws_constants: binder.drawn_constants > 0,
@@ -249,7 +261,7 @@ impl Session {
             columns: bound.schema(),
             bound,
             target,
-            need: OnceLock::new(),
+            need,
             verdict: OnceLock::new(),
             template: OnceLock::new(),
             size_bytes: 0,
@@ -386,23 +398,9 @@ impl Prepared {
         !self.effects.fails_if_locked
     }
 
-    /// What its user must have been granted. To read a view takes nothing on what that is made from.
+    /// What its user must have been granted.
     pub fn need(&self) -> Need {
-        self.need.get_or_init(|| self.find_need()).clone()
-    }
-
-    fn find_need(&self) -> Need {
-        let is_target = |relation: &Relation| self.target.as_ref().is_some_and(|table| table.id == relation.id);
-        let read = self.named.iter().filter(|relation| !is_target(relation));
-        let mut needs = Vec::from_iter(read.clone().map(|relation| (Privilege::Select, relation.clone())));
-        if self.locks_rows() {
-            needs.extend(read.map(|relation| (Privilege::Update, relation.clone())));
-        }
-        if let (Statement::Write(write), Some(table)) = (&self.statement, &self.target) {
-            let privileges = write.privileges(table, self.named.iter().any(|relation| is_target(relation)));
-            needs.extend(privileges.into_iter().map(|privilege| (privilege, table.clone())));
-        }
-        Need::Each(needs)
+        self.need.clone()
     }
 
     /// The table that it writes.
@@ -451,16 +449,19 @@ impl Prepared {
         {
             return self.literal_batch(&rows);
         }
+        let behind_views = self.behind_views.clone();
+        let mark = move |error: Error| error.may_quote(&behind_views);
         let counts = match &source {
             Some(source) => {
-                Box::pin(narrow::joins(&self.catalog, &**source, &mut bound.tree)).await?;
+                Box::pin(narrow::joins(&self.catalog, &**source, &mut bound.tree)).await.map_err(&mark)?;
                 let probes = Planning::Statement.run(|| negative::probes(&self.catalog, &bound))?;
-                negative::counts(&**source, probes).await?
+                negative::counts(&**source, probes).await.map_err(&mark)?
             }
             None => Counts::Positive,
         };
         let plan = Planning::Statement.run(|| Executor::new(&self.catalog, &self.state, source, counts).plan(bound))?;
-        let batches = run_plan(&plan, &self.state).await?;
+        let mark = move |error| mark(Error::from(error));
+        let batches = run_plan(&plan, &self.state).await.map_err(&mark)?.map_err(mark);
         let promised = move |batch: RecordBatch| {
             let columns = batch.columns().iter().zip(schema.fields()).map(|(array, field)| as_promised(array, field));
             let rows = RecordBatchOptions::new().with_row_count(Some(batch.num_rows()));

@@ -172,10 +172,9 @@ pub fn describe(error: &tokio_postgres::Error) -> Error {
     // These would tell our own client that its connection to us has failed.
     let code = said.code().code().as_bytes().try_into().ok().filter(|code: &&[u8; 5]| !code.starts_with(b"57P"));
     Error {
-        sqlstate: code.map_or(CONNECTION_FAILURE, SqlState::new),
-        message: format!("PostgreSQL: {}", said.message()),
         detail: said.detail().map(str::to_owned),
         hint: said.hint().map(str::to_owned),
+        ..Error::new(code.map_or(CONNECTION_FAILURE, SqlState::new), format!("PostgreSQL: {}", said.message()))
     }
 }
 

@@ -62,8 +62,10 @@ impl Connection {
         let catalog = self.interrupt.guard(&mut self.wire, self.transaction.catalog()).await?;
         let relations = names.iter().map(|name| catalog.relation_on(name, self.session.path()).cloned());
         let relations = relations.collect::<Result<Vec<_>>>()?;
-        let privilege = if excludes_writers { Privilege::Update } else { Privilege::Select };
-        self.require(Need::Each(relations.iter().map(|relation| (privilege, relation.clone())).collect()))?;
+        self.require(match excludes_writers {
+            true => Need::to_lock(&catalog, &relations),
+            false => Need::Each(relations.iter().map(|relation| (Privilege::Select, relation.clone())).collect()),
+        })?;
         let if_locked = if waits { IfLocked::Wait } else { IfLocked::Fail };
         let locking =
             self.transaction.lock_tables(&catalog, if excludes_writers { &relations } else { &[] }, if_locked);

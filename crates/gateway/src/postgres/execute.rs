@@ -12,7 +12,6 @@ use bytes::BufMut;
 use datafusion::common::ScalarValue;
 use datafusion::execution::memory_pool::MemoryReservation;
 use futures::StreamExt;
-use futures::stream::BoxStream;
 use node::{Reading, Start};
 use pgwire::messages::copy::{CopyDone, CopyInResponse, CopyOutResponse};
 use session::introspection::{self, Context};
@@ -298,7 +297,7 @@ impl Connection {
         self.require(plan.need())?;
         let rows = replaced::answer(&self.frontend.node, &plan, plan.query(source, parameters));
         let rows = self.interrupt.guard(&mut self.wire, rows).await?;
-        Ok(Rows::new(plan.schema(), self.while_allowed(&plan, rows)))
+        Ok(self.while_allowed(&plan, Rows::new(plan.schema(), rows)))
     }
 
     async fn lock_for_update(
@@ -313,15 +312,9 @@ impl Connection {
     }
 
     /// Ends `answer` with an error once its user may no longer read.
-    fn while_allowed<T: 'static>(
-        &self,
-        plan: &Prepared,
-        answer: BoxStream<'static, Result<T>>,
-    ) -> BoxStream<'static, Result<T>> {
-        let frontend = self.frontend.clone();
-        let caller = self.caller.clone();
-        let need = plan.need();
-        answer.map(move |item| frontend.access.require(&caller, need.clone()).and(item)).boxed()
+    fn while_allowed(&self, plan: &Prepared, answer: Rows) -> Rows {
+        let (frontend, caller, need) = (self.frontend.clone(), self.caller.clone(), plan.need());
+        answer.while_allowed(move || frontend.access.require(&caller, need.clone()))
     }
 
     async fn subscribe(
@@ -354,7 +347,7 @@ impl Connection {
         };
         let changes = self.frontend.node.subscribe(request);
         let changes = self.interrupt.guard(&mut self.wire, changes).await?;
-        Ok(Rows::subscription(&columns, self.while_allowed(&plan, changes)))
+        Ok(self.while_allowed(&plan, Rows::subscription(&columns, changes)))
     }
 
     pub async fn begin_change(&mut self, need: impl Into<Need>) -> Result<()> {

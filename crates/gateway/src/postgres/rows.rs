@@ -32,7 +32,9 @@ pub struct Rows {
     /// Whether that batch is a subscription's word that a time is complete.
     completes_time: bool,
     /// Rows were lost with it, so a cursor that outlives it by a savepoint must not go on.
-    failure: Option<Error>,
+    failure: Option<Box<Error>>,
+    /// Fails once the rows' user may no longer read them. A cursor may have had them at hand for any time.
+    check_rights: Option<Box<dyn Fn() -> Result<()> + Send + Sync>>,
     pub lifetime: Lifetime,
 }
 
@@ -74,6 +76,7 @@ impl Rows {
             unsent: 0..0,
             completes_time: false,
             failure: None,
+            check_rights: None,
             lifetime: Lifetime::Transaction,
         }
     }
@@ -103,6 +106,15 @@ impl Rows {
         });
         let cut_short = stream::iter([Err(Error::new(node::UNAVAILABLE, "the node is stopping"))]);
         Self { kind: Kind::Subscription, ..Self::new(schema, batches.try_flatten().chain(cut_short).boxed()) }
+    }
+
+    /// The same rows, which end with an error once `check_rights` fails.
+    pub fn while_allowed(self, check_rights: impl Fn() -> Result<()> + Send + Sync + 'static) -> Self {
+        Self { check_rights: Some(Box::new(check_rights)), ..self }
+    }
+
+    fn check_rights(&self) -> Result<()> {
+        self.check_rights.as_ref().map_or(Ok(()), |check| check())
     }
 
     /// The same rows, once the first has come.
@@ -156,9 +168,9 @@ impl Rows {
 
     /// Says whether there was one.
     async fn next_batch(&mut self, zone: &Zone) -> Result<bool> {
-        self.failure.clone().map_or(Ok(()), Err)?;
         self.columns.clear();
-        let Some(batch) = self.batches.try_next().await? else { return Ok(false) };
+        let Some(batch) = self.batches.next().await else { return Ok(false) };
+        let batch = self.check_rights().and(batch)?;
         self.load(&batch, zone).map(|()| true)
     }
 
@@ -169,8 +181,23 @@ impl Rows {
         Ok(())
     }
 
-    /// Sends rows until there are no more or `limit` is reached, and returns how many.
+    /// Sends rows until there are no more or `limit` is reached, and returns how many. After an error it sends none again.
     pub async fn send(
+        &mut self,
+        wire: &mut Wire,
+        interrupt: &mut Interrupt,
+        layout: Layout<'_>,
+        zone: &Zone,
+        limit: Option<u64>,
+    ) -> Result<u64> {
+        self.failure.as_deref().cloned().map_or(Ok(()), Err)?;
+        self.check_rights()?;
+        self.put_rows(wire, interrupt, layout, zone, limit)
+            .await
+            .inspect_err(|error| self.failure = Some(error.clone().into()))
+    }
+
+    async fn put_rows(
         &mut self,
         wire: &mut Wire,
         interrupt: &mut Interrupt,
@@ -192,11 +219,10 @@ impl Rows {
                         self.next_batch(zone).await
                     }
                 };
-                match interrupt.guard(wire, next).await {
-                    Ok(true) => continue,
-                    Ok(false) => break,
-                    Err(error) => return Err(self.failure.insert(error).clone()),
+                if interrupt.guard(wire, next).await? {
+                    continue;
                 }
+                break;
             };
             match layout {
                 Layout::Copy(dialect) => {

@@ -1,6 +1,7 @@
 //! What the binder notes of a statement's effects, beside the rows that it computes.
 
 use super::Bound;
+use crate::Privilege;
 use crate::logical_plan::Tree;
 use crate::scalar::{Column, Scalar};
 
@@ -15,6 +16,8 @@ pub struct Effects {
     /// Whether that has `NOWAIT`.
     pub fails_if_locked: bool,
     pub uses_sequences: bool,
+    /// What a write needs on its own table, beside `SELECT`.
+    pub privileges: Vec<Privilege>,
     pub row_change: Option<RowChange>,
     pub plain_insert: Option<PlainInsert>,
 }

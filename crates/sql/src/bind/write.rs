@@ -9,11 +9,12 @@ use super::query::{QueryClauses, rows_of};
 use super::scope::{Scope, name_all};
 use super::select::Selection;
 use super::{Binder, Bound, RowChange, alias_name, column_name, last_name, refuse, refuse_foreign, syntax};
+use crate::catalog::to_insert;
 use crate::kernel::Kernel;
-use crate::logical_plan::{Branch, Dependent, JoinKind, Top, Tree};
-use crate::scalar::{Column, Scalar, build};
+use crate::logical_plan::{Branch, Dependent, JoinKind, Origin, Top, Tree};
+use crate::scalar::{Column, Columns, Scalar, build};
 use crate::statement::identifier;
-use crate::{DIFF, Error, Relation, Result, SqlState, ast, types};
+use crate::{DIFF, Error, Privilege, Relation, Result, SqlState, ast, types};
 
 pub struct BoundWrite {
     pub table: Arc<Relation>,
@@ -196,6 +197,9 @@ impl Binder<'_> {
         let name = alias.map_or_else(|| Ok(table.qualified.name.clone()), alias_name)?;
         let rows = self.present(Selection { tree, outputs: row, order })?;
         let names_diff = targets.contains(&table.schema.fields().len());
+        self.effects.privileges = to_insert(&table, names_diff);
+        let updates = on_conflict.is_some_and(|clause| clause.action != ast::OnConflictAction::DoNothing);
+        self.effects.privileges.extend(updates.then_some(Privilege::Update));
         self.effects.needs_new_keys =
             on_conflict.is_none() && (table.refuses_duplicates && !names_diff || generates_key);
         if let Some(values) = values.as_ref().filter(|_| on_conflict.is_none() && returning.is_empty() && !names_diff) {
@@ -223,6 +227,7 @@ impl Binder<'_> {
         if items.is_empty() {
             return Ok(BoundWrite { table, rows });
         }
+        self.named.insert(table.id);
         let names = table.schema.fields().iter().map(|field| field.name().clone());
         let columns = rows.columns().split_off(first);
         let names = name_all(Some(name), None, names.zip(columns.clone()).collect())?;
@@ -284,7 +289,8 @@ impl Binder<'_> {
             return Err(Error::unsupported(format!("changing {target}")));
         };
         let table = self.table(name)?;
-        let Bound { tree, outputs, .. } = self.relation(&table)?;
+        self.effects.privileges = vec![if assignments.is_some() { Privilege::Update } else { Privilege::Delete }];
+        let Bound { tree, outputs, .. } = self.get(Origin::Relation(table.clone()), &table.schema);
         let old: Vec<_> = outputs.iter().map(|(_, column)| column.clone()).collect();
         refuse_foreign(&[alias.as_ref().is_some_and(|alias| !alias.columns.is_empty())])?;
         let own_names = name_all(Some(last_name(name)), alias.as_ref(), outputs)?;
@@ -301,14 +307,22 @@ impl Binder<'_> {
             let new = assignments.map(|assignments| binder.updated(&table, &old, assignments)).transpose()?;
             binder.note_change(&table, &tree, &old, new.as_deref());
             let subqueries = std::mem::take(&mut binder.scope().subqueries);
+            let tree = binder.attach(tree, subqueries)?;
+            binder.note_looks_at(&table, &old, tree.all_scalars());
             let outputs =
                 old.iter().map(Column::scalar).chain(new.into_iter().flatten()).map(|value| (String::new(), value));
-            let selection =
-                Selection { tree: binder.attach(tree, subqueries)?, outputs: outputs.collect(), order: Vec::new() };
-            binder.present(selection)
+            binder.present(Selection { tree, outputs: outputs.collect(), order: Vec::new() })
         })?;
         let name = alias.as_ref().map_or_else(|| last_name(name), |alias| identifier(&alias.name));
         self.returning(table, name, rows, if assignments.is_some() { old.len() } else { 0 }, returning)
+    }
+
+    /// A write reads its own table, and so needs `SELECT` on it, if any of its `values` uses a column of the `old` row.
+    fn note_looks_at<'v>(&mut self, table: &Relation, old: &[Column], mut values: impl Iterator<Item = &'v Scalar>) {
+        let old = Columns::from_iter(old.iter().cloned());
+        if values.any(|value| !value.columns().is_disjoint(&old)) {
+            self.named.insert(table.id);
+        }
     }
 
     fn note_change(&mut self, table: &Relation, matched: &Tree, old: &[Column], new: Option<&[Scalar]>) {
@@ -382,6 +396,7 @@ impl Binder<'_> {
                 }
             }
         }
+        self.note_looks_at(table, old, new.iter().flatten());
         require_uncomputed(table, &new)?;
         let mut new = Vec::from_iter(new.into_iter().zip(old).map(|(new, old)| new.unwrap_or_else(|| old.scalar())));
         compute_generated(table, &mut new);

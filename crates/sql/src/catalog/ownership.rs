@@ -1,7 +1,7 @@
 //! What a user who is no administrator may do to the catalog.
 //!
 //! It may create in the schemas on which it has `CREATE`, and owns what it creates. Only that can it alter, replace, index
-//! or drop. A view takes `SELECT` on all that it names, so it shows nothing that its creator could not read then.
+//! or drop. A view takes `SELECT` on all that it names.
 
 use std::collections::BTreeSet;
 
@@ -93,7 +93,7 @@ impl Catalog {
             Command::Type { name, change: super::TypeChange::AddLabel { .. } } => owns("type", name),
             Command::CreateSchema { name, if_not_exists: true } if self.has_schema(name) => Ok(()),
             Command::Type { .. } | Command::Refresh(_) | Command::Nothing => Ok(()),
-            _ => user.check(&Need::Rights(Rights::Administer)),
+            _ => self.check_need(user, &Need::Rights(Rights::Administer)),
         }
     }
 

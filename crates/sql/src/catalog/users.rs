@@ -1,19 +1,18 @@
-//! Users, what has been granted to them, and what a statement needs.
+//! Users, and what has been granted to them.
 //!
 //! A user can do nothing with data until it is granted that, and a `REVOKE` leaves only what other grants gave. A grant
 //! on a relation names its lineage, so it does not pass to a later relation of the same name.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::{ControlFlow, Not};
+use std::ops::Not;
 use std::sync::Arc;
 
 use repr::RelationId;
 use serde::{Deserialize, Serialize};
 
-use super::{Altered, Catalog, Definition, Kind, Relation, SearchPath, wrong_kind};
-use crate::statement::{Objects, write_in};
-use crate::visit::visit_expressions;
-use crate::{DIFF, Error, Result, SqlState, UserAction, UserChange, Write, ast, identifier, quote_identifier};
+use super::{Altered, Catalog, Definition, Kind, Relation, SEQUENCE, SearchPath, wrong_kind};
+use crate::statement::Objects;
+use crate::{Error, Result, SqlState, UserAction, UserChange, quote_identifier};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct User {
@@ -42,7 +41,7 @@ pub enum Rights {
     Administer,
 }
 
-/// A right on one relation. On a schema, the first four are what its new relations are granted.
+/// A right on one relation. On a schema, the first four are what its new relations are granted. On a sequence, `Insert` is `USAGE`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Privilege {
     Select,
@@ -55,107 +54,7 @@ pub enum Privilege {
     Own,
 }
 
-/// What a user must have been granted.
-#[derive(Clone)]
-pub enum Need {
-    Rights(Rights),
-    /// Each of these, or the rights that cover it.
-    Each(Vec<(Privilege, Arc<Relation>)>),
-    /// Any way to write to each of the tables with these lineages.
-    AnyWriteTo(Vec<RelationId>),
-    /// Any way to write to any table.
-    AnyWrite,
-    /// Any way to change the catalog. [`Catalog::alter`] checks the rest.
-    AnyCreate,
-}
-
-impl From<Rights> for Need {
-    fn from(rights: Rights) -> Self {
-        Self::Rights(rights)
-    }
-}
-
-impl Need {
-    /// That of a `COPY` into `table`, which may give rows their counts.
-    pub fn to_copy(table: &Arc<Relation>, is_signed: bool) -> Self {
-        Self::on(table, to_insert(table, is_signed))
-    }
-
-    /// That of a stream of updates, which always replaces by key.
-    pub fn to_stream(table: &Arc<Relation>, is_signed: bool) -> Self {
-        let replacing = (table.kind == Kind::UpsertTable).then_some(Privilege::Update);
-        Self::on(table, to_insert(table, is_signed).into_iter().chain(replacing))
-    }
-
-    pub fn on(relation: &Arc<Relation>, privileges: impl IntoIterator<Item = Privilege>) -> Self {
-        Self::Each(privileges.into_iter().map(|privilege| (privilege, relation.clone())).collect())
-    }
-}
-
-/// To insert rows that may replace or retract others takes the privileges for that too.
-fn to_insert(table: &Relation, is_signed: bool) -> Vec<Privilege> {
-    let mut privileges = vec![Privilege::Insert];
-    let replaces = table.kind == Kind::UpsertTable && (is_signed || !table.refuses_duplicates);
-    privileges.extend(replaces.then_some(Privilege::Update));
-    privileges.extend(is_signed.then_some(Privilege::Delete));
-    privileges
-}
-
-impl Write {
-    /// What it needs on its own `table`, which it `scans` or does not.
-    pub(crate) fn privileges(&self, table: &Relation, scans: bool) -> Vec<Privilege> {
-        let inner = if let ast::Statement::Query(query) = &*self.ast { write_in(query) } else { None };
-        let (mut privileges, sees_rows) = match inner.unwrap_or(&self.ast) {
-            ast::Statement::Insert(insert) => {
-                let mut names = insert.columns.iter().filter_map(|name| name.0.last()?.as_ident());
-                let mut privileges = to_insert(table, names.any(|name| identifier(name) == DIFF));
-                let updates = matches!(&insert.on, Some(ast::OnInsert::OnConflict(clause))
-                    if clause.action != ast::OnConflictAction::DoNothing);
-                privileges.extend(updates.then_some(Privilege::Update));
-                (privileges, scans || insert.returning.is_some())
-            }
-            ast::Statement::Update(update) => (vec![Privilege::Update], update.returning.is_some() || self.uses_rows()),
-            ast::Statement::Delete(delete) => (vec![Privilege::Delete], delete.returning.is_some() || self.uses_rows()),
-            _ => (vec![Privilege::Delete], false),
-        };
-        privileges.extend(sees_rows.then_some(Privilege::Select));
-        privileges
-    }
-
-    /// Whether any of its expressions names a column, or has a subquery.
-    fn uses_rows(&self) -> bool {
-        use ast::Expr::{CompoundIdentifier, Exists, Identifier, InSubquery, Subquery};
-        let found = visit_expressions(&*self.ast, |expression| match expression {
-            Identifier(_) | CompoundIdentifier(_) | Subquery(_) | Exists { .. } | InSubquery { .. } => {
-                ControlFlow::Break(())
-            }
-            _ => ControlFlow::Continue(()),
-        });
-        found.is_break()
-    }
-}
-
 impl User {
-    /// Fails unless the user has been granted what is needed.
-    pub fn check(&self, need: &Need) -> Result<()> {
-        let writes = |held: &BTreeSet<Privilege>| held.last() > Some(&Privilege::Select);
-        // Only the transaction that creates a relation knows its provisional id, and its commit checks that it may.
-        let may_write = |id: &RelationId| id.is_provisional() || self.privileges.get(id).is_some_and(writes);
-        let lacked = match need {
-            Need::Rights(rights) => (self.rights < *rights).then(|| format!("{rights:?}").to_uppercase()),
-            Need::AnyCreate => {
-                let creates = self.privileges.values().any(|held| held.last() >= Some(&Privilege::Create));
-                (self.rights < Rights::Administer && !creates).then(|| "ADMINISTER".to_owned())
-            }
-            _ if self.rights >= Rights::Write => None,
-            Need::Each(needs) => return self.check_each(needs.iter().filter(|(_, on)| !on.lineage.is_provisional())),
-            Need::AnyWriteTo(tables) if tables.iter().all(may_write) => None,
-            Need::AnyWrite if self.privileges.values().any(writes) => None,
-            Need::AnyWriteTo(_) | Need::AnyWrite => Some("WRITE".to_owned()),
-        };
-        self.refuse(lacked)
-    }
-
     pub(super) fn check_each<'a>(&self, needs: impl IntoIterator<Item = &'a (Privilege, Arc<Relation>)>) -> Result<()> {
         let lacked = needs.into_iter().find(|(privilege, on)| !self.has(*privilege, on.lineage));
         let spelled = |(privilege, on): &(Privilege, Arc<Relation>)| {
@@ -170,7 +69,7 @@ impl User {
         self.privileges.get(&id).is_some_and(|held| held.contains(&Privilege::Own))
     }
 
-    fn refuse(&self, lacked: Option<String>) -> Result<()> {
+    pub(super) fn refuse(&self, lacked: Option<String>) -> Result<()> {
         let Some(lacked) = lacked else { return Ok(()) };
         let message = format!("permission denied: user \"{}\" lacks {lacked}", self.name);
         Err(Error::new(SqlState::INSUFFICIENT_PRIVILEGE, message)
@@ -220,6 +119,10 @@ impl Catalog {
         let UserChange { name, action, .. } = change;
         let error = |code, what| Error::new(SqlState::new(code), format!("user \"{name}\" {what}"));
         let altered = |catalog| Ok(Altered { catalog, created: None, notices: Vec::new() });
+        if let UserAction::CloseSchemas(schemas) = action {
+            self.users().try_for_each(|user| self.check_is_shut_out(user, schemas))?;
+            return altered(None);
+        }
         let mut user = match (action, self.user(name)) {
             (UserAction::Create(_), None) => User { name: name.clone(), ..User::default() },
             (UserAction::Create(_), Some(_)) => return Err(error(b"42710", "already exists")),
@@ -240,18 +143,30 @@ impl Catalog {
             UserAction::RevokeOn(privileges, objects) => {
                 for id in self.granted_on(objects, &change.path)? {
                     user.privileges.entry(id).or_default().retain(|held| !privileges.contains(held));
-                    if user.owns(id) && self.object(id).is_none() {
+                    let is_schema = matches!(objects, Objects::Schema(_));
+                    if user.owns(id) && !is_schema {
                         return Err(error(b"0LP01", "owns the relation, and would keep all rights on it"));
                     }
-                    if !matches!(objects, Objects::Schema(_))
-                        && privileges.iter().any(|privilege| user.has(*privilege, id))
-                    {
+                    if !is_schema && privileges.iter().any(|privilege| user.has(*privilege, id)) {
                         return Err(error(b"0LP01", "has rights on all tables, and would keep them")
                             .with_hint("First REVOKE READ or WRITE, and grant what it should keep."));
+                    }
+                    let is_sequence = !is_schema && self.object(id).is_some();
+                    if is_sequence && privileges.contains(&Privilege::Insert) && self.may_draw(&user, id) {
+                        return Err(error(b"0LP01", "would still be able to call nextval")
+                            .with_hint("REVOKE ALL, after the rights to write the tables that use the sequence."));
                     }
                 }
                 user.privileges.retain(|_, held| !held.is_empty());
             }
+            UserAction::RevokeUsage(privileges, schemas) => {
+                for schema in schemas {
+                    user.privileges.entry(self.schema_id(schema)?).or_default().retain(|it| !privileges.contains(it));
+                }
+                user.privileges.retain(|_, held| !held.is_empty());
+                self.check_is_shut_out(&user, schemas)?;
+            }
+            UserAction::CloseSchemas(_) => unreachable!("it names no user"),
             UserAction::Drop { .. } => {
                 let mut catalog = self.clone();
                 catalog.users.remove(name.as_str());
@@ -262,11 +177,34 @@ impl Catalog {
         altered(Some(self.with_user(user)))
     }
 
+    /// `USAGE` is not kept, so it can be revoked only from a user who has nothing in `schemas` without it.
+    fn check_is_shut_out(&self, user: &User, schemas: &[String]) -> Result<()> {
+        let relations = self.relations().map(|it| (it.lineage, &it.qualified.schema));
+        let mut contents = relations.chain(self.objects().map(|it| (it.id, &it.name.schema)));
+        let is_open = |id| user.rights > Rights::None || user.privileges.contains_key(&id);
+        let Some((_, schema)) = contents.find(|(id, schema)| schemas.contains(schema) && is_open(*id)) else {
+            return Ok(());
+        };
+        let message = format!("user \"{}\" has rights on what is in schema {schema}, and would keep them", user.name);
+        Err(Error::new(SqlState::new(b"0LP01"), message)
+            .with_hint("USAGE is not checked. First REVOKE READ, and ALL ON ALL TABLES IN SCHEMA."))
+    }
+
     /// The lineages of `objects`.
     fn granted_on(&self, objects: &Objects, path: &SearchPath) -> Result<Vec<RelationId>> {
         let is_index = |relation: &Definition| matches!(relation.kind, Kind::Index { .. });
         match objects {
-            Objects::AllIn(schema) if !self.has_schema(schema) => Err(super::object::no_schema(schema)),
+            Objects::AllIn(schema) | Objects::AllSequencesIn(schema) if !self.has_schema(schema) => {
+                Err(super::object::no_schema(schema))
+            }
+            Objects::AllSequencesIn(schema) => Ok(self
+                .objects()
+                .filter(|it| it.name.schema == *schema && it.sequence().is_some())
+                .map(|it| it.id)
+                .collect()),
+            Objects::Sequences(names) => {
+                names.iter().map(|name| Ok(self.object_named(SEQUENCE, name, path)?.id)).collect()
+            }
             Objects::AllIn(schema) => {
                 let all = self.ids.values().map(|id| &self.definitions[id]);
                 Ok(all.filter(|it| it.name.schema == *schema && !is_index(it)).map(|it| it.lineage()).collect())

@@ -29,6 +29,10 @@ pub enum UserAction {
     Limit(Rights),
     GrantOn(Vec<Privilege>, Objects),
     RevokeOn(Vec<Privilege>, Objects),
+    /// Revokes `USAGE` on some schemas, and these privileges with it.
+    RevokeUsage(Vec<Privilege>, Vec<String>),
+    /// Revokes `USAGE` on some schemas from `PUBLIC`.
+    CloseSchemas(Vec<String>),
     Drop {
         if_exists: bool,
     },
@@ -42,6 +46,8 @@ pub enum Objects {
     AllIn(String),
     /// The schemas themselves.
     Schema(Vec<String>),
+    Sequences(Vec<WrittenName>),
+    AllSequencesIn(String),
 }
 
 #[derive(Clone, PartialEq, Eq)]
@@ -74,7 +80,10 @@ pub(super) fn why_needless(tokens: &[TokenWithSpan]) -> Option<Option<&'static s
     let has = |words: &str| tokens.windows(words.split(' ').count()).any(|some| spells(some, words));
     let ends_with = |words| tokens.last_chunk::<2>().is_some_and(|end| spells(end, words));
     if is_word(tokens.first()?, "revoke") {
-        return (has("on") && ends_with("from public")).then_some(None);
+        // In PostgreSQL, `PUBLIC` starts with `USAGE` on no other schema than `public`.
+        let closes_public =
+            matches!(grant_on_relations(tokens), Some(Ok(UserChange { action: UserAction::CloseSchemas(_), .. })));
+        return (has("on") && ends_with("from public") && !closes_public).then_some(None);
     }
     if !is_word(&tokens[0], "grant") {
         return None;
@@ -82,7 +91,6 @@ pub(super) fn why_needless(tokens: &[TokenWithSpan]) -> Option<Option<&'static s
     let needless = [
         (has("on") && ends_with("to public"), "GRANT ... TO PUBLIC has no effect: grant to each user"),
         (has("grant usage on schema"), "USAGE has no effect: any user can name what is in any schema"),
-        (has("on sequence") || has("on all sequences"), "GRANT on a sequence has no effect: any writer can use it"),
     ];
     needless.into_iter().find(|(applies, _)| *applies).map(|(_, why)| Some(why))
 }
@@ -176,55 +184,65 @@ fn grant_on_relations(tokens: &[TokenWithSpan]) -> Option<Result<UserChange>> {
     let grants = is_word(verb, "grant") && is_word(direction, "to");
     let revokes = is_word(verb, "revoke") && is_word(direction, "from");
     let on = middle.iter().position(|token| is_word(token, "on")).filter(|_| grants || revokes)?;
-    let all = [("select", Select), ("insert", Insert), ("update", Update), ("delete", Delete)];
-    let is_on_schema = middle.len() > on + 2 && is_word(&middle[on + 1], "schema");
-    let privileges = match &middle[..on] {
-        list if is_on_schema => {
-            let is_known = |item| ["create", "all", "all privileges"].iter().any(|words| spells(item, words));
-            let is_valid = split(list, Token::Comma).all(|item| is_known(item) || grants && spells(item, "usage"));
-            (is_valid && split(list, Token::Comma).any(is_known)).then(|| vec![Privilege::Create])?
+    let name = identifier(&only_name(std::slice::from_ref(user))?);
+    let objects = match objects(&middle[on + 1..])? {
+        Ok(objects) => objects,
+        Err(error) => return Some(Err(error)),
+    };
+    // `USAGE` on a schema is not kept.
+    let all: &[_] = match objects {
+        Objects::Schema(_) => &[("create", Some(Privilege::Create)), ("usage", None)],
+        Objects::Sequences(_) | Objects::AllSequencesIn(_) => {
+            &[("select", Some(Select)), ("usage", Some(Insert)), ("update", Some(Update))]
         }
-        list if spells(list, "all") || spells(list, "all privileges") => all.map(|(_, privilege)| privilege).into(),
-        list => {
-            let named = |item| all.iter().find(|(word, _)| spells(item, word)).map(|(_, privilege)| *privilege);
-            split(list, Token::Comma).map(named).collect::<Option<_>>()?
+        Objects::Named(_) | Objects::AllIn(_) => {
+            &[("select", Some(Select)), ("insert", Some(Insert)), ("update", Some(Update)), ("delete", Some(Delete))]
         }
     };
-    let name = identifier(&only_name(std::slice::from_ref(user))?);
-    Some(objects(&middle[on + 1..])?.map(|objects| match grants {
-        true => UserChange {
-            tag: "GRANT",
-            name,
-            action: UserAction::GrantOn(privileges, objects),
-            path: SearchPath::DEFAULT,
-        },
-        false => UserChange {
-            tag: "REVOKE",
-            name,
-            action: UserAction::RevokeOn(privileges, objects),
-            path: SearchPath::DEFAULT,
-        },
-    }))
+    let listed = match &middle[..on] {
+        list if spells(list, "all") || spells(list, "all privileges") => all.iter().map(|(_, it)| *it).collect(),
+        list => {
+            let named = |item| all.iter().find(|(word, _)| spells(item, word)).map(|(_, privilege)| *privilege);
+            split(list, Token::Comma).map(named).collect::<Option<Vec<_>>>()?
+        }
+    };
+    let privileges = Vec::from_iter(listed.iter().flatten().copied());
+    let action = match objects {
+        _ if grants => UserAction::GrantOn(privileges, objects),
+        Objects::Schema(schemas) if listed.contains(&None) && name != "public" => {
+            UserAction::RevokeUsage(privileges, schemas)
+        }
+        Objects::Schema(schemas) if listed.contains(&None) && schemas.iter().any(|it| it == crate::PUBLIC) => {
+            UserAction::CloseSchemas(vec![crate::PUBLIC.to_owned()])
+        }
+        _ => UserAction::RevokeOn(privileges, objects),
+    };
+    Some(Ok(UserChange { tag: if grants { "GRANT" } else { "REVOKE" }, name, action, path: SearchPath::DEFAULT }))
 }
 
 fn objects(tokens: &[TokenWithSpan]) -> Option<Result<Objects>> {
-    let list = match tokens {
+    let (list, named): (_, fn(_) -> _) = match tokens {
         [words @ .., schema] if spells(words, "all tables in schema") => {
             let schema = identifier(&only_name(std::slice::from_ref(schema))?);
             return Some(Ok(Objects::AllIn(schema)));
+        }
+        [words @ .., schema] if spells(words, "all sequences in schema") => {
+            let schema = identifier(&only_name(std::slice::from_ref(schema))?);
+            return Some(Ok(Objects::AllSequencesIn(schema)));
         }
         [noun, list @ ..] if is_word(noun, "schema") && !list.is_empty() => {
             let names = split(list, Token::Comma).map(|name| Some(identifier(&only_name(name)?)));
             return Some(Ok(Objects::Schema(names.collect::<Option<_>>()?)));
         }
-        [noun, list @ ..] if is_word(noun, "table") => list,
-        list => list,
+        [noun, list @ ..] if is_word(noun, "sequence") && !list.is_empty() => (list, Objects::Sequences),
+        [noun, list @ ..] if is_word(noun, "table") => (list, Objects::Named),
+        list => (list, Objects::Named),
     };
     let name = |item| {
         let parts = split(item, Token::Period).map(only_name).collect::<Option<Vec<_>>>()?;
         Some(WrittenName::of(&parts.into()))
     };
-    Some(split(list, Token::Comma).map(name).collect::<Option<Result<_>>>()?.map(Objects::Named))
+    Some(split(list, Token::Comma).map(name).collect::<Option<Result<_>>>()?.map(named))
 }
 
 fn spells(tokens: &[TokenWithSpan], words: &str) -> bool {

@@ -1,0 +1,186 @@
+//! What a request needs, and whether a user has that.
+//!
+//! A statement's needs come from what the binder has bound, by id. They are judged against the latest catalog each time,
+//! so nothing that a user has made, such as a view or a column's default, keeps a right that was taken away.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use repr::RelationId;
+
+use super::{Catalog, Form, Kind, Privilege, Relation, Rights, User};
+use crate::{Error, Result, SqlState};
+
+/// What a user must have been granted.
+#[derive(Clone)]
+pub enum Need {
+    Rights(Rights),
+    /// Each of these, or the rights that cover it.
+    Each(Vec<(Privilege, Arc<Relation>)>),
+    Statement(Arc<StatementNeed>),
+    /// Any way to write to each of the tables with these lineages.
+    AnyWriteTo(Vec<RelationId>),
+    /// Any way to write to any table.
+    AnyWrite,
+    /// Any way to change the catalog. [`Catalog::alter`] checks the rest.
+    AnyCreate,
+    /// To call `nextval` of this sequence.
+    Nextval(RelationId),
+    /// To call `setval` of this sequence.
+    Setval(RelationId),
+}
+
+pub struct StatementNeed {
+    /// What the statement's own user needs.
+    each: Vec<(Privilege, Arc<Relation>)>,
+    /// Each view that it reads, however deep, with what that names. As in PostgreSQL, the view's owner needs `SELECT` on those.
+    views: Vec<(Arc<Relation>, Vec<Arc<Relation>>)>,
+}
+
+impl From<Rights> for Need {
+    fn from(rights: Rights) -> Self {
+        Self::Rights(rights)
+    }
+}
+
+impl Need {
+    /// That of a `COPY` into `table`, which may give rows their counts.
+    pub fn to_copy(table: &Arc<Relation>, is_signed: bool) -> Self {
+        Self::on(table, to_insert(table, is_signed))
+    }
+
+    /// That of a stream of updates, which always replaces by key.
+    pub fn to_stream(table: &Arc<Relation>, is_signed: bool) -> Self {
+        let replacing = (table.kind == Kind::UpsertTable).then_some(Privilege::Update);
+        Self::on(table, to_insert(table, is_signed).into_iter().chain(replacing))
+    }
+
+    /// To keep other writers out of `relations`. A view is locked by its tables.
+    pub fn to_lock(catalog: &Catalog, relations: &[Arc<Relation>]) -> Self {
+        Self::Each(to_lock(catalog, relations).collect())
+    }
+
+    pub fn on(relation: &Arc<Relation>, privileges: impl IntoIterator<Item = Privilege>) -> Self {
+        Self::Each(privileges.into_iter().map(|privilege| (privilege, relation.clone())).collect())
+    }
+
+    /// That of a statement which reads `selected`, perhaps `locks` them, and does `writes` to a table.
+    pub(crate) fn of_statement(
+        catalog: &Catalog,
+        selected: &[Arc<Relation>],
+        locks: bool,
+        writes: impl IntoIterator<Item = (Privilege, Arc<Relation>)>,
+    ) -> Self {
+        let mut each = Vec::from_iter(selected.iter().map(|relation| (Privilege::Select, relation.clone())));
+        each.extend(to_lock(catalog, if locks { selected } else { &[] }).chain(writes));
+        let inputs = |view: &Relation| view.depends_on.iter().filter_map(|id| catalog.by_id(*id)).cloned().collect();
+        let views = catalog.with_all_inputs(selected).into_values().filter(|relation| relation.form == Form::View);
+        let views = views.map(|view| (view.clone(), inputs(view))).collect();
+        Self::Statement(Arc::new(StatementNeed { each, views }))
+    }
+}
+
+/// To insert rows that may replace or retract others takes the privileges for that too.
+pub(crate) fn to_insert(table: &Relation, is_signed: bool) -> Vec<Privilege> {
+    let mut privileges = vec![Privilege::Insert];
+    let replaces = table.kind == Kind::UpsertTable && (is_signed || !table.refuses_duplicates);
+    privileges.extend(replaces.then_some(Privilege::Update));
+    privileges.extend(is_signed.then_some(Privilege::Delete));
+    privileges
+}
+
+fn to_lock<'a>(
+    catalog: &'a Catalog,
+    relations: &'a [Arc<Relation>],
+) -> impl Iterator<Item = (Privilege, Arc<Relation>)> {
+    let tables = catalog.with_all_inputs(relations).into_values().filter(|relation| relation.is_table());
+    tables.map(|table| (Privilege::Update, table.clone()))
+}
+
+impl Catalog {
+    /// `relations`, and all that they are made from.
+    pub fn with_all_inputs<'a>(
+        &'a self,
+        relations: impl IntoIterator<Item = &'a Arc<Relation>>,
+    ) -> BTreeMap<RelationId, &'a Arc<Relation>> {
+        let (mut seen, mut unvisited) = (BTreeMap::new(), Vec::from_iter(relations));
+        while let Some(relation) = unvisited.pop() {
+            if seen.insert(relation.id, relation).is_none() && !relation.is_table() {
+                unvisited.extend(relation.depends_on.iter().filter_map(|&id| self.by_id(id)));
+            }
+        }
+        seen
+    }
+
+    /// Fails unless `user` has been granted what is needed.
+    pub fn check_need(&self, user: &User, need: &Need) -> Result<()> {
+        let writes = |id: &RelationId| {
+            let is_table = || self.object(*id).is_none_or(|object| object.sequence().is_none());
+            user.privileges.get(id).is_some_and(|held| held.last() > Some(&Privilege::Select)) && is_table()
+        };
+        // Only the transaction that creates a relation knows its provisional id, and its commit checks that it may.
+        let is_lasting = |(_, on): &&(Privilege, Arc<Relation>)| !on.lineage.is_provisional();
+        let on_sequence =
+            |privilege, id| self.object(id).map(|it| format!("{privilege} ON SEQUENCE {}", it.name.sql()));
+        let lacked = match need {
+            Need::Rights(rights) => (user.rights < *rights).then(|| format!("{rights:?}").to_uppercase()),
+            Need::AnyCreate => {
+                let creates = user.privileges.values().any(|held| held.last() >= Some(&Privilege::Create));
+                (user.rights < Rights::Administer && !creates).then(|| "ADMINISTER".to_owned())
+            }
+            _ if user.rights >= Rights::Write => None,
+            Need::Each(needs) => return user.check_each(needs.iter().filter(is_lasting)),
+            Need::Statement(need) => {
+                user.check_each(need.each.iter().filter(is_lasting))?;
+                let views = if user.rights < Rights::Read { &need.views[..] } else { &[] };
+                return views.iter().try_for_each(|(view, inputs)| self.check_owner_reads(user, view, inputs));
+            }
+            Need::AnyWriteTo(tables) if tables.iter().all(|id| id.is_provisional() || writes(id)) => None,
+            Need::AnyWrite if user.privileges.keys().any(writes) => None,
+            Need::AnyWriteTo(_) | Need::AnyWrite => Some("WRITE".to_owned()),
+            Need::Nextval(sequence) if self.may_draw(user, *sequence) => None,
+            Need::Nextval(sequence) => on_sequence("USAGE", *sequence),
+            Need::Setval(sequence) if user.has(Privilege::Update, *sequence) => None,
+            Need::Setval(sequence) => on_sequence("UPDATE", *sequence),
+        };
+        user.refuse(lacked)
+    }
+
+    /// What an administrator has made has none.
+    fn owner_of(&self, lineage: RelationId) -> Option<&User> {
+        self.users().find(|user| user.owns(lineage))
+    }
+
+    fn check_owner_reads(&self, reader: &User, view: &Relation, inputs: &[Arc<Relation>]) -> Result<()> {
+        let Some(owner) = self.owner_of(view.lineage).or(view.lineage.is_provisional().then_some(reader)) else {
+            return Ok(());
+        };
+        let is_closed = |it: &&Arc<Relation>| !it.lineage.is_provisional() && !owner.has(Privilege::Select, it.lineage);
+        let Some(input) = inputs.iter().find(is_closed) else { return Ok(()) };
+        let message = format!(
+            "permission denied: \"{}\" reads \"{}\", on which its owner \"{}\" lacks SELECT",
+            view.name, input.name, owner.name
+        );
+        Err(Error::new(SqlState::INSUFFICIENT_PRIVILEGE, message))
+    }
+
+    /// Whoever may insert into a table or update it may use the sequences of its defaults, if the table's owner may.
+    pub(super) fn may_draw(&self, user: &User, sequence: RelationId) -> bool {
+        let writes = |user: &User, id| user.has(Privilege::Insert, id) || user.has(Privilege::Update, id);
+        let lends = |table: &Arc<Relation>| {
+            table.is_table()
+                && self.draws_from(table, sequence)
+                && writes(user, table.lineage)
+                && !user.owns(table.lineage)
+                && self.owner_of(table.lineage).is_none_or(|owner| writes(owner, sequence))
+        };
+        let owning_table = self.object(sequence).and_then(|object| self.current(object.owner?));
+        writes(user, sequence) || owning_table.into_iter().chain(self.relations()).any(lends)
+    }
+
+    /// Itself, or through a domain's default.
+    fn draws_from(&self, table: &Relation, sequence: RelationId) -> bool {
+        let leads_to_it = |id| id == sequence || self.object(id).is_some_and(|it| it.depends_on.contains(&sequence));
+        table.depends_on.iter().copied().any(leads_to_it)
+    }
+}
