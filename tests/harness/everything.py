@@ -69,7 +69,7 @@ class FullAudit(Audit):
 
     def add_sinks(self):
         self.upstream.sql("CREATE DATABASE destination")
-        url = self.upstream.url.removesuffix("postgres") + "destination"
+        url = self.upstream.url_of("destination")
         with psycopg.connect(url) as connection:
             connection.execute(sinks.DESTINATION)
         self.topics = {relation: self.broker.topic(partitions=3) for relation in sinks.INTO_KAFKA}

@@ -40,7 +40,7 @@ class Upstream:
         self.host, self.ports, self.process = host, Ports(1), None
         self.folder = Path(tempfile.mkdtemp(prefix="upstream-"))
         self.folder.chmod(0o777)
-        self.url = f"postgresql://postgres:{PASSWORD}@{host}:{self.ports.first}/postgres"
+        self.url = self.url_of("postgres")
         self.settings = {"wal_level": "logical", "fsync": "off", "timezone": "UTC", "max_wal_size": "256MB"} | settings
         self.settings |= {"listen_addresses": host, "port": self.ports.first, "unix_socket_directories": ""}
         (self.folder / "password").write_text(PASSWORD)
@@ -49,6 +49,10 @@ class Upstream:
         with open(self.folder / "data/pg_hba.conf", "a") as rules:
             rules.write("host all all samenet scram-sha-256\n")
         self.start()
+
+    def url_of(self, database):
+        url = f"postgresql://postgres:{PASSWORD}@{self.host}:{self.ports.first}/{database}"
+        return url if self.host == HOST else url + "?sslmode=disable"
 
     def _spawn(self, program, *arguments):
         with open(self.folder / "log", "a") as log:

@@ -1,6 +1,7 @@
 //! PostgreSQL: how to reach it, and the source that follows it.
 
 mod connect;
+mod connection_string;
 pub mod source;
 
 pub use connect::{connect, describe, password_in};

@@ -5,11 +5,11 @@
 //! saw last. Each position carries a fingerprint of that commit.
 
 use node::Position;
-use pgwire_replication::{Lsn, ReplicationClient};
-use sql::Result;
+use pgwire_replication::Lsn;
+use sql::{Error, Result, SqlState};
 
+use super::replication::Replication;
 use super::upstream::{in_time, lsn};
-use crate::postgres::connect::describe_replication;
 
 const ANY_TIMELINE: &str = "any";
 
@@ -40,9 +40,11 @@ pub fn position(at: Lsn, last: Option<Commit>) -> Position {
 }
 
 /// Names a server's history, as a source's notes keep it: its system identifier and its timeline. Also gives the end of its log.
-pub async fn identify(replication: &mut ReplicationClient) -> Result<(String, Lsn)> {
-    let system = in_time(async { replication.identify_system().await.map_err(describe_replication) }).await?;
-    Ok((format!("{} {}", system.system_id, system.timeline), system.xlogpos))
+pub async fn identify(replication: &mut Replication) -> Result<(String, Lsn)> {
+    let [system, timeline, end, ..] = &in_time(replication.command("IDENTIFY_SYSTEM")).await?[..] else {
+        return Err(Error::new(SqlState::PROTOCOL_VIOLATION, "PostgreSQL has not identified itself"));
+    };
+    Ok((format!("{system} {timeline}"), lsn(end)?))
 }
 
 /// What to remember of the history called `now`. A standby's timeline may change while we read from it.
@@ -54,18 +56,18 @@ pub fn to_remember(now: &str, is_standby: bool) -> String {
 }
 
 /// Whether the history called `now` has all of the one called `known`, up to `position`.
-pub async fn continues(replication: &mut ReplicationClient, known: &str, now: &str, position: Lsn) -> Result<bool> {
+pub async fn continues(replication: &mut Replication, known: &str, now: &str, position: Lsn) -> Result<bool> {
     let (Some((old_system, old_timeline)), Some((system, timeline))) = (known.split_once(' '), now.split_once(' '))
     else {
         return Ok(false);
     };
-    let timeline = match timeline.parse() {
+    let timeline = match timeline.parse::<u32>() {
         _ if old_timeline == ANY_TIMELINE => return Ok(system == old_system),
         Ok(timeline @ 2..) if known != now && system == old_system => timeline,
         _ => return Ok(known == now),
     };
-    let history = in_time(async { replication.timeline_history(timeline).await.map_err(describe_replication) }).await?;
-    let lines = String::from_utf8_lossy(&history.content);
+    let history = in_time(replication.command(&format!("TIMELINE_HISTORY {timeline}"))).await?;
+    let lines = history.get(1).map_or("", String::as_str);
     let left_at =
         lines.lines().find_map(|line| line.strip_prefix(old_timeline)?.strip_prefix('\t')?.split('\t').next());
     Ok(left_at.map(lsn).transpose()?.is_some_and(|left_at| left_at >= position))

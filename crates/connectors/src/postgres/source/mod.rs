@@ -4,6 +4,7 @@
 //! every write ends at a commit and carries the position. So at every time they equal the upstream at one of its commits.
 
 mod changes;
+mod events;
 mod history;
 mod pgoutput;
 mod replication;
@@ -56,8 +57,7 @@ pub async fn check(new: &New) -> Result<Checked> {
     let upstream = Upstream::connect(&server, options).await?;
     upstream.check_settings(if new.existing.is_some() { 0 } else { 2 }).await?;
     upstream.check_publication().await??;
-    let mut replication = Replication::connect(server.for_replication("", "")).await?;
-    history::identify(&mut replication.0).await.map_err(|error| {
+    Replication::connect(&server).await.map_err(|error| {
         error.with_hint("The user needs ALTER ROLE ... REPLICATION, and max_wal_senders must leave room for it.")
     })?;
     let tables = upstream.published().await?;

@@ -1,9 +1,39 @@
-//! Reads the messages of `pgoutput`, version 1, that are about tables. Values are text, and are borrowed from the message.
+//! Reads the messages of `pgoutput`, version 1. Values are text, and are borrowed from the message.
 
+use bytes::Bytes;
+use pgwire_replication::Lsn;
 use sql::{Error, Result, SqlState};
 
 /// PostgreSQL's id of a table or a type.
 pub type Oid = u32;
+/// PostgreSQL's id of a transaction. It wraps around.
+pub type Xid = u32;
+
+pub enum Event {
+    /// Of a transaction whose commit's record starts at `commit`.
+    Begin {
+        commit: Lsn,
+        time_micros: i64,
+        xid: Xid,
+    },
+    /// A [`Message`], not yet parsed.
+    Data(Bytes),
+    Commit {
+        end: Lsn,
+        time_micros: i64,
+    },
+    /// The server has read its log up to here.
+    Reached(Lsn),
+}
+
+impl Event {
+    pub fn parse(bytes: Bytes) -> Result<Self> {
+        match bytes.first() {
+            Some(b'B' | b'C') => Rest(&bytes).boundary().ok_or_else(|| unreadable(&bytes)),
+            _ => Ok(Self::Data(bytes)),
+        }
+    }
+}
 
 #[derive(Debug, PartialEq)]
 pub enum Message<'a> {
@@ -11,7 +41,7 @@ pub enum Message<'a> {
     Relation(Layout),
     Change(Oid, Change<'a>),
     Truncate(Vec<Oid>),
-    /// Names an origin or a type.
+    /// Names an origin or a type, or is an application's own.
     Other,
 }
 
@@ -51,15 +81,29 @@ pub enum Value<'a> {
 
 pub fn parse(bytes: &[u8]) -> Result<Message<'_>> {
     let mut rest = Rest(bytes);
-    rest.message().filter(|_| rest.0.is_empty()).ok_or_else(|| {
-        let kind = bytes.first().map_or('?', |&kind| char::from(kind));
-        Error::new(SqlState::PROTOCOL_VIOLATION, format!("PostgreSQL has sent a message {kind:?} that can't be read"))
-    })
+    rest.message().filter(|_| rest.0.is_empty()).ok_or_else(|| unreadable(bytes))
+}
+
+fn unreadable(message: &[u8]) -> Error {
+    let kind = message.first().map_or('?', |&kind| char::from(kind));
+    Error::new(SqlState::PROTOCOL_VIOLATION, format!("PostgreSQL has sent a message {kind:?} that can't be read"))
 }
 
 struct Rest<'a>(&'a [u8]);
 
 impl<'a> Rest<'a> {
+    fn boundary(&mut self) -> Option<Event> {
+        if self.byte()? == b'B' {
+            return Some(Event::Begin {
+                commit: Lsn(self.long()?),
+                time_micros: self.long()? as i64,
+                xid: self.number()?,
+            });
+        }
+        let (_flags, _start) = (self.byte()?, self.long()?);
+        Some(Event::Commit { end: Lsn(self.long()?), time_micros: self.long()? as i64 })
+    }
+
     fn message(&mut self) -> Option<Message<'a>> {
         Some(match self.byte()? {
             b'R' => Message::Relation(self.layout()?),
@@ -69,7 +113,7 @@ impl<'a> Rest<'a> {
                 let _options = self.byte()?;
                 Message::Truncate((0..count).map(|_| self.number()).collect::<Option<_>>()?)
             }
-            b'O' | b'Y' => {
+            b'M' | b'O' | b'Y' => {
                 self.0 = &[];
                 Message::Other
             }
@@ -132,6 +176,10 @@ impl<'a> Rest<'a> {
 
     fn count(&mut self) -> Option<usize> {
         Some(u16::from_be_bytes(self.0.split_off(..2)?.try_into().ok()?).into())
+    }
+
+    fn long(&mut self) -> Option<u64> {
+        Some(u64::from_be_bytes(self.0.split_off(..8)?.try_into().ok()?))
     }
 
     fn number(&mut self) -> Option<u32> {

@@ -1,130 +1,164 @@
-//! A connection for replication, and the log's events from one that has been started.
+//! A connection for replication: its commands, and the messages of the log once that has been started.
 //!
-//! PostgreSQL sends each change by itself. A reader that sleeps on the socket is woken for each, which costs the sender several
-//! times what decoding does. So the log is read on a thread that naps whenever it has read all that there is, and that passes
-//! the events on in batches. See journal 721.
+//! The libraries frame the messages and prove the password. Their own clients would not do: one can't ask for replication, and the
+//! other opens a socket with no deadline, and reads ahead by a count of messages of any size.
 
-use std::time::Duration;
+use std::time::SystemTime;
 
-use futures::FutureExt;
-use pgwire_replication::{Lsn, ReplicationClient, ReplicationConfig, ReplicationEvent};
-use sql::{Error, Result};
-use tokio::sync::{mpsc, watch};
+use bytes::{Buf, Bytes, BytesMut};
+use pgwire_replication::Lsn;
+use pgwire_replication::protocol::framing::{self, BackendMessage, MessageReader};
+use pgwire_replication::protocol::messages::auth;
+use pgwire_replication::protocol::{self, ErrorFields, ReplicationCopyData};
+use postgres_protocol::authentication::md5_hash;
+use postgres_protocol::authentication::sasl::{ChannelBinding, SCRAM_SHA_256, ScramSha256};
+use postgres_protocol::message::frontend;
+use sql::{Error, Result, quote_identifier};
+use tokio::io::{AsyncWriteExt, BufReader};
+use tokio_postgres::Config;
 
-use crate::postgres::connect::{CONNECTION_FAILURE, describe_replication};
+use crate::postgres::connect::{CONNECTION_FAILURE, LIFT_TIME_LIMITS, Server, Socket, server_error};
 
-const NAP: Duration = Duration::from_millis(1);
-/// A batch ends with the event that takes it to this size.
-const BATCH_BYTES: usize = 64 << 10;
-/// The library's queue of events and ours of batches are bounded by counts, and any place may hold a large row.
-const MEMORY_BYTES_A_PLACE: u64 = 8 << 20;
-const MAX_PLACES: u64 = 512;
+const PROTOCOL_VERSION: i32 = 3 << 16;
+const READ_BYTES: usize = 128 << 10;
+/// The path decides how the name of a table or a type is printed, which must be as in the snapshot.
+const SETTINGS: &str = "-c search_path=pg_catalog -c lock_timeout=0";
+/// A database without an encoding may hold any bytes. If the server checked them, one value would end the log for all tables.
+pub const TAKE_ANY_BYTES: &str =
+    "SELECT set_config('client_encoding', 'SQL_ASCII', false) WHERE getdatabaseencoding() = 'SQL_ASCII'";
 
-/// It takes commands. Dropping it closes it at once.
-pub struct Replication(pub ReplicationClient);
+/// Dropping it closes it at once.
+pub struct Replication {
+    socket: BufReader<Box<dyn Socket>>,
+    reader: MessageReader,
+}
 
 impl Replication {
-    pub async fn connect(config: ReplicationConfig) -> Result<Self> {
-        ReplicationClient::connect_gated(config).await.map(Self).map_err(describe_replication)
+    pub async fn connect(server: &Server) -> Result<Self> {
+        server.connect_with(|socket| Self::sign_in(socket, &server.config)).await
     }
 
-    /// The next event, with those that have arrived behind it. None is lost if this is cancelled.
-    async fn next_batch(&mut self) -> Result<Vec<ReplicationEvent>> {
-        let mut batch = Vec::new();
-        let mut size_bytes = 0;
-        let mut next = Some(self.0.recv().await);
-        while let Some(event) = next {
-            let event = event.map_err(describe_replication)?.ok_or_else(ended)?;
-            size_bytes += size_of_val(&event);
-            if let ReplicationEvent::XLogData { data, .. } | ReplicationEvent::Message { content: data, .. } = &event {
-                size_bytes += data.len();
-            }
-            batch.push(event);
-            next = (size_bytes < BATCH_BYTES).then(|| self.0.recv().now_or_never()).flatten();
-        }
-        Ok(batch)
-    }
-}
-
-impl Drop for Replication {
-    fn drop(&mut self) {
-        self.0.abort();
-    }
-}
-
-/// Dropping it ends its thread, and closes its connection.
-pub struct Events {
-    batch: std::vec::IntoIter<ReplicationEvent>,
-    batches: mpsc::Receiver<Result<Vec<ReplicationEvent>>>,
-    confirmed: watch::Sender<Lsn>,
-}
-
-impl Events {
-    /// Returns once the server has begun to send. The node has `memory_bytes`.
-    pub async fn start(config: ReplicationConfig, memory_bytes: u64) -> Result<Self> {
-        let places = (memory_bytes / MEMORY_BYTES_A_PLACE).clamp(1, MAX_PLACES) as usize;
-        let (sender, mut batches) = mpsc::channel(places);
-        let (confirmed, confirmations) = watch::channel(Lsn::ZERO);
-        let read = move || {
-            let mut runtime = tokio::runtime::Builder::new_current_thread();
-            let runtime = runtime.enable_all().on_thread_park(|| std::thread::sleep(NAP)).build();
-            let batches = sender.clone();
-            let work = async move {
-                tokio::select! {
-                    outcome = pass_on(config.with_buffer_size(places), &batches, confirmations) => outcome,
-                    () = batches.closed() => Ok(()),
-                }
-            };
-            // Only a task that is ready keeps the thread from napping. The future that it blocks on would not.
-            let outcome =
-                runtime.map_err(Error::internal).and_then(|it| it.block_on(it.spawn(work)).map_err(Error::internal)?);
-            if let Err(error) = outcome {
-                _ = sender.blocking_send(Err(error));
-            }
-        };
-        std::thread::Builder::new().name("replication".to_owned()).spawn(read).map_err(Error::internal)?;
-        let batch = batches.recv().await.ok_or_else(ended)??.into_iter();
-        Ok(Self { batch, batches, confirmed })
+    async fn sign_in(socket: Box<dyn Socket>, config: &Config) -> Result<Self> {
+        let mut this = Self { socket: BufReader::with_capacity(READ_BYTES, socket), reader: MessageReader::new() };
+        let user = config.get_user().unwrap_or_default();
+        let options = format!("{} {SETTINGS}", config.get_options().unwrap_or_default());
+        let parameters = [
+            ("user", user),
+            ("database", config.get_dbname().unwrap_or(user)),
+            ("replication", "database"),
+            ("client_encoding", "UTF8"),
+            ("application_name", config.get_application_name().unwrap_or_default()),
+            ("options", &options),
+        ];
+        framing::write_startup_message(&mut this.socket, PROTOCOL_VERSION, &parameters).await.map_err(failed)?;
+        this.authenticate(user, config.get_password().unwrap_or_default()).await?;
+        this.answer().await?;
+        this.command(&format!("{LIFT_TIME_LIMITS}; {TAKE_ANY_BYTES}")).await?;
+        Ok(this)
     }
 
-    /// No event is lost if this is cancelled.
-    pub async fn next(&mut self) -> Result<ReplicationEvent> {
+    async fn authenticate(&mut self, user: &str, password: &[u8]) -> Result<()> {
+        // Until the server has proved that it knows the password too.
+        let mut scram: Option<ScramSha256> = None;
         loop {
-            if let Some(event) = self.batch.next() {
-                return Ok(event);
+            let request = self.receive().await?;
+            if !request.is_auth_request() {
+                continue;
             }
-            self.batch = self.batches.recv().await.ok_or_else(ended)??.into_iter();
+            let (method, data) = protocol::parse_auth_request(&request.payload).map_err(failed)?;
+            let mut reply = BytesMut::new();
+            let written = match (method, &mut scram) {
+                (auth::OK, None) => return Ok(()),
+                (auth::CLEARTEXT_PASSWORD, None) => frontend::password_message(password, &mut reply),
+                (auth::MD5_PASSWORD, None) => {
+                    let hash = md5_hash(user.as_bytes(), password, data.try_into().map_err(failed)?);
+                    frontend::password_message(hash.as_bytes(), &mut reply)
+                }
+                (auth::SASL, None) => {
+                    let begun = scram.insert(ScramSha256::new(password, ChannelBinding::unsupported()));
+                    frontend::sasl_initial_response(SCRAM_SHA_256, begun.message(), &mut reply)
+                }
+                (auth::SASL_CONTINUE, Some(begun)) => {
+                    begun.update(data).and_then(|()| frontend::sasl_response(begun.message(), &mut reply))
+                }
+                (auth::SASL_FINAL, Some(begun)) => begun.finish(data).map(|()| scram = None),
+                _ => return Err(failed("the server asks for a way of signing in that is not supported")),
+            };
+            written.map_err(failed)?;
+            self.socket.write_all(&reply).await.map_err(failed)?;
+            self.socket.flush().await.map_err(failed)?;
         }
     }
 
-    /// Lets the slot move up to `position`.
-    pub fn confirm(&self, position: Lsn) {
-        self.confirmed.send_if_modified(|known| std::mem::replace(known, position) != position);
+    /// Gives the values of its last row, in which NULL is empty. After an error the connection must be dropped.
+    pub async fn command(&mut self, command: &str) -> Result<Vec<String>> {
+        framing::write_query(&mut self.socket, command).await.map_err(failed)?;
+        self.answer().await
     }
-}
 
-/// Its first batch is empty.
-async fn pass_on(
-    config: ReplicationConfig,
-    batches: &mpsc::Sender<Result<Vec<ReplicationEvent>>>,
-    mut confirmed: watch::Receiver<Lsn>,
-) -> Result<()> {
-    let mut replication = Replication::connect(config).await?;
-    replication.0.start().await.map_err(describe_replication)?;
-    replication.0.wait_started().await.map_err(describe_replication)?;
-    let mut batch = Vec::new();
-    while batches.send(Ok(batch)).await.is_ok() {
-        batch = loop {
-            tokio::select! {
-                biased;
-                Ok(()) = confirmed.changed() => replication.0.update_applied_lsn(*confirmed.borrow()),
-                batch = replication.next_batch() => break batch?,
+    async fn answer(&mut self) -> Result<Vec<String>> {
+        let mut row = Vec::new();
+        loop {
+            match self.receive().await? {
+                end if end.is_ready_for_query() || end.is_copy_both_response() => return Ok(row),
+                BackendMessage { tag: b'D', payload } => {
+                    row = values(payload).ok_or_else(|| failed("a row is cut short"))?;
+                }
+                _ => {}
             }
-        };
+        }
     }
-    Ok(())
+
+    /// Has the server send the transactions that commit from `start` on.
+    pub async fn start(&mut self, slot: &str, publication: &str, start: Lsn) -> Result<()> {
+        let names = quote_identifier(publication).replace('\'', "''");
+        let options = format!("proto_version '1', publication_names '{names}'");
+        self.command(&format!("START_REPLICATION SLOT {slot} LOGICAL {start} ({options}, messages 'true')")).await?;
+        Ok(())
+    }
+
+    /// Nothing is lost if this is cancelled.
+    pub async fn next(&mut self) -> Result<ReplicationCopyData> {
+        loop {
+            match self.receive().await? {
+                BackendMessage { tag: b'd', payload } => return protocol::parse_copy_data(payload).map_err(failed),
+                BackendMessage { tag: b'c' | b'C', .. } => return Err(ended()),
+                _ => {}
+            }
+        }
+    }
+
+    /// Lets the slot move up to `position`, and shows the server that we are alive.
+    pub async fn confirm(&mut self, position: Lsn) -> Result<()> {
+        let now =
+            protocol::unix_to_pg_timestamp(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as i64);
+        let status = protocol::encode_standby_status_update(position, now, true);
+        framing::write_copy_data(&mut self.socket, &status).await.map_err(failed)
+    }
+
+    async fn receive(&mut self) -> Result<BackendMessage> {
+        let message = self.reader.read(&mut self.socket).await.map_err(failed)?;
+        if !message.is_error() {
+            return Ok(message);
+        }
+        let ErrorFields { code, message, detail, hint, .. } = ErrorFields::parse(&message.payload);
+        Err(server_error(&code.unwrap_or_default(), &message.unwrap_or_default(), detail.as_deref(), hint.as_deref()))
+    }
 }
 
-fn ended() -> Error {
+fn values(mut row: Bytes) -> Option<Vec<String>> {
+    let count = row.try_get_u16().ok()?;
+    let value = |_| {
+        let length = usize::try_from(row.try_get_i32().ok()?).unwrap_or(0);
+        (length <= row.len()).then(|| String::from_utf8_lossy(&row.split_to(length)).into_owned())
+    };
+    (0..count).map(value).collect()
+}
+
+fn failed(why: impl std::fmt::Display) -> Error {
+    Error::new(CONNECTION_FAILURE, format!("PostgreSQL's replication: {why}"))
+}
+
+pub fn ended() -> Error {
     Error::new(CONNECTION_FAILURE, "PostgreSQL has ended the replication")
 }

@@ -1,25 +1,22 @@
 //! Opens the log at a source's position, and makes sure that nothing is missing before it, or different.
 
 use node::Position;
-use pgwire_replication::{Lsn, ReplicationEvent};
-use sql::{Error, QualifiedName, Result, quote_identifier};
+use pgwire_replication::Lsn;
+use sql::{Error, QualifiedName, Result};
 
+use super::events::{Events, Request};
 use super::history::{self, Commit};
-use super::pgoutput::{self, Layout, Message};
-use super::replication::Events;
+use super::pgoutput::{self, Event, Layout, Message};
 use super::upstream::{NOT_READY, Upstream, in_time, slot_name};
 use super::{HISTORY, Replication};
 use crate::postgres::connect::Server;
 use crate::task::{Failure, Task};
 
-/// How often the slot is confirmed, at most.
-const FEEDBACK_PERIOD: std::time::Duration = std::time::Duration::from_millis(500);
-
 /// The log from a position on.
 pub struct Log {
     pub events: Events,
     /// Its first event, if that has been read.
-    pub first: Option<ReplicationEvent>,
+    pub first: Option<Event>,
     /// Those that were announced before the position, oldest first.
     pub layouts: Vec<Layout>,
 }
@@ -27,12 +24,12 @@ pub struct Log {
 pub async fn open(task: &Task, server: &Server, upstream: &Upstream, position: Position) -> Result<Log, Failure> {
     let (slot, at) = (slot_name(task.connector.id), Lsn(position.offset));
     let is_standby = upstream.is_standby().await?;
-    let mut probe = Replication::connect(server.for_replication("", "")).await?;
-    let (history, end) = history::identify(&mut probe.0).await?;
+    let mut probe = Replication::connect(server).await?;
+    let (history, end) = history::identify(&mut probe).await?;
     let known = task.current(&task.node.known_catalog())?.notes.get(HISTORY).cloned().unwrap_or_default();
     if end < at && is_standby {
         return Err(Error::new(NOT_READY, format!("the PostgreSQL standby has yet to reach the position {at}")).into());
-    } else if end < at || !history::continues(&mut probe.0, &known, &history, at).await? {
+    } else if end < at || !history::continues(&mut probe, &known, &history, at).await? {
         return Err(restored(task));
     }
     drop(probe);
@@ -52,14 +49,12 @@ pub async fn open(task: &Task, server: &Server, upstream: &Upstream, position: P
         _ => return Err(lost(task, format!("the replication slot {slot} is gone"))),
     };
     let last = Commit::before(position);
-    let config = server.for_replication(&slot, &quote_identifier(&upstream.publication));
-    let config = config.with_start_lsn(if last.is_some() { confirmed } else { at }).with_ack_lsn(confirmed);
-    let config = config.with_status_interval(FEEDBACK_PERIOD);
-    let events = in_time(Events::start(config, task.node.memory().limit_bytes())).await?;
+    let request = Request { server: server.clone(), slot, publication: upstream.publication.clone(), start: confirmed };
+    let events = in_time(Events::start(request, task.node.memory().limit_bytes())).await?;
     let mut log = Log { events, first: None, layouts: Vec::new() };
-    if let Some(last) = last.filter(|_| confirmed < at) {
+    if confirmed < at {
         let replayed = log.skip_to(at).await?;
-        if replayed.map_or(confirmed < last.end, |replayed| replayed != last) {
+        if last.is_some_and(|last| replayed.map_or(confirmed < last.end, |replayed| replayed != last)) {
             return Err(restored(task));
         }
     }
@@ -82,21 +77,21 @@ impl Log {
         let mut is_in_transaction = false;
         loop {
             match self.events.next().await? {
-                begin @ ReplicationEvent::Begin { final_lsn, .. } if final_lsn >= position => {
+                begin @ Event::Begin { commit, .. } if commit >= position => {
                     self.first = Some(begin);
                     return Ok(last);
                 }
-                ReplicationEvent::Begin { .. } => is_in_transaction = true,
-                ReplicationEvent::KeepAlive { wal_end, .. } if wal_end >= position && !is_in_transaction => {
+                Event::Begin { .. } => is_in_transaction = true,
+                Event::Reached(end) if end >= position && !is_in_transaction => {
                     return Ok(last);
                 }
-                ReplicationEvent::Commit { end_lsn, commit_time_micros, .. } => {
-                    (last, is_in_transaction) = (Some(Commit::new(end_lsn, commit_time_micros)), false);
-                    if end_lsn >= position {
+                Event::Commit { end, time_micros, .. } => {
+                    (last, is_in_transaction) = (Some(Commit::new(end, time_micros)), false);
+                    if end >= position {
                         return Ok(last);
                     }
                 }
-                ReplicationEvent::XLogData { data, .. } => {
+                Event::Data(data) => {
                     if let Message::Relation(layout) = pgoutput::parse(&data)? {
                         self.layouts.push(layout);
                     }

@@ -23,7 +23,7 @@ use super::shape::Shape;
 use super::tables::{Followed, is_about_a_value};
 use super::upstream::{Upstream, lsn, slot_name};
 use super::{HISTORY, Replication, history, snapshot_connections, stage_part};
-use crate::postgres::connect::{Server, describe, describe_replication};
+use crate::postgres::connect::{Server, describe};
 use crate::task::{Failure, Progress, Task, changed_to};
 
 /// A table is cut into pieces of so many pages, which is 16 MiB.
@@ -138,13 +138,13 @@ async fn keep_log(upstream: &Upstream, slot: &str) -> Result<()> {
 /// Begins a transaction on each connection, all with one snapshot. Gives its place in the log, and the name of that log.
 async fn share_snapshot(server: &Server, connections: &[Upstream]) -> Result<(Lsn, String)> {
     let is_standby = connections[0].is_standby().await?;
-    let mut replication = Replication::connect(server.for_replication("", "")).await?;
-    let (history, _) = history::identify(&mut replication.0).await?;
+    let mut replication = Replication::connect(server).await?;
+    let (history, _) = history::identify(&mut replication).await?;
     let slot = format!("deltrie_snapshot_{:016x}", rand::random::<u64>());
     let create = format!("CREATE_REPLICATION_SLOT {slot} TEMPORARY LOGICAL pgoutput (SNAPSHOT 'export')");
-    let answer = replication.0.simple_query(&create).await.map_err(describe_replication)?;
+    let answer = replication.command(&create).await?;
     let text = |column: usize| {
-        let text = answer.first().and_then(|row| str::from_utf8(row.get(column)?.as_ref()?).ok());
+        let text = answer.get(column).filter(|text| !text.is_empty());
         text.ok_or_else(|| Error::new(SqlState::PROTOCOL_VIOLATION, "PostgreSQL has exported no snapshot"))
     };
     let begin = format!(

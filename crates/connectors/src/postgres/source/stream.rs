@@ -13,16 +13,16 @@ use std::time::{Duration, SystemTime};
 
 use arrow::array::RecordBatch;
 use node::{PositionWriter, StagedWrite};
-use pgwire_replication::{Lsn, ReplicationEvent};
+use pgwire_replication::Lsn;
 use sql::{Error, Relation, Result, SqlState};
 use tokio::task::block_in_place;
 use tokio::time::{Instant, sleep_until};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::changes::TableChanges;
+use super::events::Events;
 use super::history::{self, Commit};
-use super::pgoutput::{self, Layout, Message, Oid};
-use super::replication::Events;
+use super::pgoutput::{self, Event, Layout, Message, Oid};
 use super::review::{self, Verdict};
 use super::tables::{Followed, is_about_a_value};
 use super::upstream::{Upstream, slot_name};
@@ -138,7 +138,7 @@ pub async fn follow(task: &Task, server: &Server, writer: &mut PositionWriter) -
 }
 
 impl Stream<'_> {
-    async fn run(&mut self, first: Option<ReplicationEvent>) -> Result<std::convert::Infallible, End> {
+    async fn run(&mut self, first: Option<Event>) -> Result<std::convert::Infallible, End> {
         self.review().await?;
         if let Some(first) = first {
             self.take(first).await?;
@@ -152,22 +152,22 @@ impl Stream<'_> {
         }
     }
 
-    async fn take(&mut self, event: ReplicationEvent) -> Result<(), End> {
+    async fn take(&mut self, event: Event) -> Result<(), End> {
         match event {
-            ReplicationEvent::XLogData { data, .. } => return self.take_message(pgoutput::parse(&data)?).await,
-            ReplicationEvent::Begin { final_lsn, commit_time_micros, .. } => {
-                self.open_transaction = Some(final_lsn);
-                let since_epoch = EPOCH + Duration::from_micros(commit_time_micros.max(0) as u64);
+            Event::Data(data) => return self.take_message(pgoutput::parse(&data)?).await,
+            Event::Begin { commit, time_micros, .. } => {
+                self.open_transaction = Some(commit);
+                let since_epoch = EPOCH + Duration::from_micros(time_micros.max(0) as u64);
                 self.unsent_since.get_or_insert(SystemTime::UNIX_EPOCH + since_epoch);
                 return Ok(());
             }
-            ReplicationEvent::Commit { end_lsn, commit_time_micros, .. } => {
-                (self.open_transaction, self.received) = (None, end_lsn);
-                self.last_commit = Some(Commit::new(end_lsn, commit_time_micros));
+            Event::Commit { end, time_micros, .. } => {
+                (self.open_transaction, self.received) = (None, end);
+                self.last_commit = Some(Commit::new(end, time_micros));
                 self.next_turn = self.next_turn.min(self.last_turn + WRITE_SPACING);
             }
-            ReplicationEvent::KeepAlive { wal_end, .. } if self.open_transaction.is_none() => {
-                self.received = self.received.max(wal_end);
+            Event::Reached(end) if self.open_transaction.is_none() => {
+                self.received = self.received.max(end);
             }
             _ => {}
         }

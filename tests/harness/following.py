@@ -1,0 +1,61 @@
+"""The source `shop`, which follows the publication `p` of an upstream that has a table of marks."""
+
+import contextlib
+
+import psycopg
+
+from .cluster import eventually
+
+# It is stored apart from its row, and so is not sent again by an update that leaves it alone.
+LARGE = "(SELECT string_agg(md5(i || '{}'), '') FROM generate_series(1, 300) i)"
+
+
+class Following:
+    def __init__(self, node, upstream):
+        self.node, self.upstream = node, upstream
+
+    def publish(self, setup, published="FOR TABLE marks, t"):
+        self.upstream.sql(f"CREATE TABLE marks (id serial PRIMARY KEY, note text); {setup}")
+        self.upstream.sql(f"CREATE PUBLICATION p {published}")
+
+    def statement(self, options=""):
+        return f"CREATE SOURCE shop FROM POSTGRES (connection = '{self.upstream.url}', publication = 'p'{options})"
+
+    def create(self, *arguments):
+        self.publish(*arguments)
+        self.node.sql(self.statement())
+        return self
+
+    def state(self):
+        """With its error."""
+        return self.node.sql("SELECT state, error FROM system.sources WHERE name = 'shop'")[0]
+
+    def catch_up(self, seconds=60):
+        """Waits until the source has passed a commit that is made now, or has stopped."""
+        [(mark,)] = self.upstream.sql("INSERT INTO public.marks DEFAULT VALUES RETURNING id")
+        query = f"SELECT id FROM shop.marks WHERE id = {mark}"
+        try:
+            eventually(lambda: self.node.sql(query) or self.state()[0] == "stopped", seconds)
+        except AssertionError as error:
+            raise AssertionError(f"the source has not caught up: {self.state()}") from error
+
+    def check_equal(self, query="SELECT * FROM {} ORDER BY 1"):
+        self.catch_up()
+        assert self.node.sql(query.format("shop.t")) == self.upstream.sql(query.format("t")), self.state()
+
+    def why_stopped(self):
+        """Why the table `t` has stopped, while the source goes on."""
+        self.catch_up()
+        try:
+            rows = self.node.sql("SELECT * FROM shop.t")
+        except psycopg.errors.ObjectNotInPrerequisiteState as error:
+            return str(error)
+        raise AssertionError(f"the table has not stopped, and has {rows}")
+
+    @contextlib.contextmanager
+    def paused(self):
+        self.node.sql("ALTER SOURCE shop PAUSE")
+        ours = "SELECT 1 FROM pg_stat_activity WHERE application_name = 'deltrie' AND datname = current_database()"
+        eventually(lambda: not self.upstream.sql(ours))
+        yield
+        self.node.sql("ALTER SOURCE shop RESUME")
