@@ -2,7 +2,9 @@
 
 mod decode;
 mod encode;
+mod inquiry;
 mod messages;
+mod native;
 mod progress;
 pub mod sink;
 pub mod source;
@@ -17,6 +19,7 @@ use rdkafka::client::Client;
 use rdkafka::config::{FromClientConfigAndContext, RDKafkaLogLevel};
 use rdkafka::consumer::{BaseConsumer, ConsumerContext};
 use rdkafka::error::{KafkaError, RDKafkaErrorCode};
+use rdkafka::metadata::Metadata;
 use rdkafka::producer::{DeliveryResult, ProducerContext};
 use rdkafka::{ClientConfig, ClientContext};
 use sql::{Error, Result, SqlState};
@@ -155,6 +158,11 @@ impl Topic {
 
     /// How many partitions it has. `poll` lets the client hear the library's complaints.
     fn partitions(&self, client: &Client<Context>, poll: impl Fn()) -> Result<i32> {
+        Ok(self.metadata(client, poll)?.topics()[0].partitions().len() as i32)
+    }
+
+    /// It has this topic, with at least one partition.
+    fn metadata(&self, client: &Client<Context>, poll: impl Fn()) -> Result<Metadata> {
         let began = Instant::now();
         let metadata = loop {
             let wait = FIRST_WAIT.max(began.elapsed());
@@ -170,9 +178,7 @@ impl Topic {
         };
         let topic = metadata.topics().first();
         match topic.and_then(|topic| topic.error()).map(RDKafkaErrorCode::from) {
-            None if topic.is_some_and(|topic| !topic.partitions().is_empty()) => {
-                Ok(topic.map_or(0, |topic| topic.partitions().len() as i32))
-            }
+            None if topic.is_some_and(|topic| !topic.partitions().is_empty()) => Ok(metadata),
             None | Some(RDKafkaErrorCode::UnknownTopicOrPartition | RDKafkaErrorCode::UnknownTopic) => {
                 Err(Error::new(UNDEFINED_TOPIC, format!("topic \"{}\" does not exist", self.name))
                     .with_hint("Create it first, or correct the option topic."))
@@ -185,6 +191,7 @@ impl Topic {
         let cause = self.context.complaint.lock().take().map_or_else(String::new, |cause| format!("; {cause}"));
         let hint = match error.rdkafka_error_code() {
             Some(RDKafkaErrorCode::MessageSizeTooLarge) => "Raise the topic's max.message.bytes.",
+            Some(RDKafkaErrorCode::TopicAuthorizationFailed) => "Give the user the right to use this topic.",
             _ => {
                 "Check the options brokers, tls, user and password, the user's rights, and that every node can reach the addresses that the brokers advertise."
             }

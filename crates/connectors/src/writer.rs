@@ -7,7 +7,7 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, AsArray, BinaryArray, Int64Array, RecordBatch, StringArray};
 use arrow::datatypes::Int64Type;
 use futures::TryStreamExt;
-use node::{Node, Position, PositionWriter};
+use node::{Node, Position, PositionWriter, Time};
 use sql::{Error, Relation, Result, Scan, Source};
 
 use crate::statements::position_name;
@@ -65,20 +65,15 @@ impl Task {
 }
 
 impl Writer {
-    /// The last that is known to have committed.
-    pub fn position(&self) -> Option<u64> {
-        self.positions.committed().map(|(position, _)| position.offset)
-    }
-
-    /// The same, after taking the answers that have come. Fails if a write has, or another writer has taken over.
-    pub fn committed(&mut self) -> Result<Option<u64>> {
-        self.positions.take_answers().map(|()| self.position())
+    /// The last position that is known to have committed, and when. Fails if a write has, or another writer has taken over.
+    pub fn committed(&mut self) -> Result<Option<(Position, Time)>> {
+        self.positions.take_answers().map(|()| self.positions.committed())
     }
 
     /// Queues signed batches, which may be none, with the `position` after them. It waits only while the cluster is busy.
     pub async fn send(
         &mut self,
-        position: u64,
+        position: Position,
         mut rows: Vec<(Arc<Relation>, RecordBatch)>,
         rejected: Vec<Rejected>,
     ) -> Result<()> {
@@ -87,7 +82,7 @@ impl Writer {
             let (source, index) = self.task;
             self.node.tasks().update(source, index, |report| report.status.rejected_records += rejected.len() as u64);
         }
-        self.positions.send(Position { offset: position, fingerprint: 0 }, &rows).await
+        self.positions.send(position, &rows).await
     }
 
     /// Waits until all that was sent has committed.

@@ -6,6 +6,8 @@ use std::ops::Range;
 pub struct Message<'a> {
     pub partition: i32,
     pub offset: i64,
+    /// That of the leader which first took it.
+    pub epoch: Option<u32>,
     pub time_ms: Option<i64>,
     pub key: Option<&'a [u8]>,
     pub value: Option<&'a [u8]>,
@@ -20,30 +22,35 @@ pub struct Messages {
 struct Entry {
     partition: i32,
     offset: i64,
+    epoch: Option<u32>,
     time_ms: Option<i64>,
     key: Option<Range<usize>>,
     value: Option<Range<usize>>,
 }
 
 impl Messages {
-    pub fn push(&mut self, Message { partition, offset, time_ms, key, value }: Message) {
+    pub fn push(&mut self, Message { partition, offset, epoch, time_ms, key, value }: Message) {
         let mut copy = |part: &[u8]| {
             self.bytes.extend_from_slice(part);
             self.bytes.len() - part.len()..self.bytes.len()
         };
         let key = key.map(&mut copy);
         let value = value.map(&mut copy);
-        self.entries.push(Entry { partition, offset, time_ms, key, value });
+        self.entries.push(Entry { partition, offset, epoch, time_ms, key, value });
     }
 
     pub fn get(&self, index: usize) -> Message<'_> {
-        let &Entry { partition, offset, time_ms, ref key, ref value } = &self.entries[index];
+        let &Entry { partition, offset, epoch, time_ms, ref key, ref value } = &self.entries[index];
         let part = |range: &Option<Range<usize>>| range.clone().map(|range| &self.bytes[range]);
-        Message { partition, offset, time_ms, key: part(key), value: part(value) }
+        Message { partition, offset, epoch, time_ms, key: part(key), value: part(value) }
     }
 
     pub fn iter(&self) -> impl Iterator<Item = Message<'_>> {
         (0..self.len()).map(|index| self.get(index))
+    }
+
+    pub fn last(&self) -> Option<Message<'_>> {
+        Some(self.get(self.len().checked_sub(1)?))
     }
 
     pub fn len(&self) -> usize {

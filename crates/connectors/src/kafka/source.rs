@@ -1,69 +1,51 @@
 //! Reads a topic into a table, each committed message once.
 //!
-//! A partition's next offset commits with its rows, so at every time the table has a prefix of each partition. The
-//! brokers keep nothing for us. Partitions are dealt out to the source's tasks in turn, new ones too.
+//! A partition's place commits with its rows, so at every time the table has a prefix of each partition. The brokers keep
+//! nothing for us. Partitions are dealt out to the source's tasks in turn, new ones too.
 
+mod check;
+mod compaction;
+mod partition;
+mod place;
 mod reader;
 mod settings;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use futures::FutureExt;
-use sql::{Error, Relation, Result, SqlState};
+use rdkafka::Offset;
+use sql::{Catalog, Connector, Error, Relation, Result, SqlState};
 
+pub use self::check::check;
+use self::compaction::is_older;
+use self::partition::Partition;
 use self::reader::{Reader, Stretch};
 use self::settings::Settings;
-use super::Envelope;
 use super::decode::{Decoded, Decoder, Metadata, computing};
+use super::inquiry::{Inquiry, Origin};
 use super::messages::Messages;
-use crate::kinds::{Checked, New};
+use super::thread::OnThread;
+use super::{Envelope, UNREACHABLE};
 use crate::task::{Failure, Progress, Task};
-use crate::writer::{Rejected, Writer};
+use crate::writer::Rejected;
 
-/// The note of how many partitions there were when the source was made. Later ones are read from offset zero.
-const FIRST_PARTITIONS: &str = "partitions";
-const MAX_TASKS_A_NODE: usize = 4;
 const SURVEY_SPACING: Duration = Duration::from_secs(1);
 /// If a survey takes longer, the source no longer claims to be up to date.
 const MAX_SURVEY_WAIT: Duration = Duration::from_secs(2);
 const MAX_UNREACHED_SURVEYS: usize = 4096;
+/// How often a topic's settings are looked at.
+const SETTINGS_SPACING: Duration = Duration::from_secs(60);
 
-pub async fn check(new: &New) -> Result<Checked> {
-    let table = new.table.as_ref().ok_or_else(|| Error::internal("a Kafka source has a table"))?;
-    let settings = Settings::of(&new.options, table)?;
-    let reader = Reader::new(settings.topic)?;
-    let partitions = reader.first_count().await?;
-    // This is the first request to an address that a broker advertises.
-    reader.offsets(0).await?;
-    if let Some(registry) = &settings.registry {
-        registry.check().await?;
-    }
-    let nodes = new.node.member_incarnations().len().max(1);
-    let tasks = (partitions as usize).clamp(nodes.min(MAX_TASKS_A_NODE), nodes * MAX_TASKS_A_NODE);
-    let mut notes = BTreeMap::from([super::topic_note(new)?]);
-    notes.extend(new.existing.is_none().then(|| (FIRST_PARTITIONS.to_owned(), partitions.to_string())));
-    Ok(Checked { tasks: tasks as u32, notes, ..Checked::default() })
-}
+/// By partition.
+type Offsets = BTreeMap<i32, i64>;
 
 pub async fn run(task: &Task) -> Result<Infallible, Failure> {
-    let table = task.table()?;
-    let settings = Settings::of(&task.options, &table)?;
-    let mut source = Source {
-        reader: Reader::new(settings.topic.clone())?,
-        decoder: Decoder::new(table.clone(), settings.rules.clone()),
-        partitions: BTreeMap::new(),
-        unreached: VecDeque::new(),
-        has_advanced: false,
-        task,
-        table,
-        settings,
-    };
-    source.open_partitions(source.reader.first_count().await?).await?;
+    let mut source = Source::start(task).await?;
     let mut reading = source.reader.read();
-    let mut surveying = Some(source.reader.survey().boxed());
+    let mut surveying = Some(source.survey().boxed());
     let mut surveyed = SystemTime::now();
     let mut knows_ends = false;
     loop {
@@ -76,18 +58,15 @@ pub async fn run(task: &Task) -> Result<Infallible, Failure> {
         }
         let waited = |since: SystemTime| since.elapsed().unwrap_or(Duration::MAX);
         if let Some(survey) = surveying.as_mut().and_then(FutureExt::now_or_never) {
-            let (count, ends) = survey?;
             surveying = None;
             knows_ends = true;
-            source.open_partitions(count).await?;
-            source.unreached.truncate(MAX_UNREACHED_SURVEYS);
-            source.unreached.push_back((surveyed, ends));
+            source.take(survey?, surveyed).await?;
         } else if surveying.is_none() && waited(surveyed) >= SURVEY_SPACING {
-            surveying = Some(source.reader.survey().boxed());
             surveyed = SystemTime::now();
+            surveying = Some(source.survey().boxed());
         }
         let is_in_doubt = !knows_ends || surveying.is_some() && waited(surveyed) > MAX_SURVEY_WAIT;
-        source.report(records, is_in_doubt.then_some(surveyed))?;
+        source.report(records, is_in_doubt.then_some(surveyed)).await?;
     }
 }
 
@@ -95,120 +74,219 @@ struct Source<'a> {
     task: &'a Task,
     table: Arc<Relation>,
     settings: Settings,
-    reader: Reader,
     decoder: Decoder,
+    origin: Origin,
+    asking: OnThread<Arc<Inquiry>>,
+    reader: Reader,
     partitions: BTreeMap<i32, Partition>,
     /// Where the partitions ended at some moments, oldest first, if the table may lack any of that.
-    unreached: VecDeque<(SystemTime, BTreeMap<i32, i64>)>,
+    unreached: VecDeque<(SystemTime, Offsets)>,
+    /// How long compaction keeps a deletion, if that matters, and when that was last asked.
+    tombstone_life: Option<Duration>,
+    settings_asked: Instant,
     /// Whether this attempt has read anything, or found that there is nothing to read.
     has_advanced: bool,
 }
 
-struct Partition {
-    writer: Writer,
-    /// All before it has been sent.
-    next_offset: i64,
+/// What the brokers say of the topic.
+struct Survey {
+    origin: Origin,
+    partitions: i32,
+    /// Of those that are being read.
+    ends: Offsets,
+    /// How far they had been read before.
+    read: Offsets,
+    /// If it was asked for.
+    tombstone_life: Option<Option<Duration>>,
 }
 
-/// A writer's position counts from one.
-fn position_before(offset: i64) -> u64 {
-    offset.unsigned_abs() + 1
+/// For a topic that is no longer the one that was read.
+fn start_over(error: Error) -> Failure {
+    Failure::Stop(error.with_hint("What was read is no longer a part of it. Drop the source, and create it again."))
 }
 
-fn offset_at(position: u64) -> i64 {
-    position.cast_signed() - 1
-}
+impl<'a> Source<'a> {
+    async fn start(task: &'a Task) -> Result<Self, Failure> {
+        let table = task.table()?;
+        let settings = Settings::of(&task.options, &table)?;
+        let inquiry = Arc::new(Inquiry::new(settings.topic.clone())?);
+        let asking = OnThread::new("kafka-ask", inquiry.clone())?;
+        let has_deletions = settings.rules.envelope != Envelope::None;
+        let ask = move |it: &mut Arc<Inquiry>| {
+            Ok((it.origin()?, it.partitions()?, if has_deletions { it.tombstone_life()? } else { None }))
+        };
+        let (origin, count, tombstone_life) = asking.call(ask).await?;
+        let noted = Origin::noted(&task.connector.notes);
+        noted.check(&origin, &settings.topic.name).map_err(start_over)?;
+        let mut source = Self {
+            reader: Reader::new(inquiry, origin.clone(), task.node.memory().limit_bytes())?,
+            decoder: Decoder::new(table.clone(), settings.rules.clone()),
+            partitions: BTreeMap::new(),
+            unreached: VecDeque::new(),
+            settings_asked: Instant::now(),
+            has_advanced: false,
+            task,
+            table,
+            settings,
+            origin,
+            asking,
+            tombstone_life,
+        };
+        source.open_partitions(count).await?;
+        if source.origin.notes().any(|(note, _)| !task.connector.notes.contains_key(&note)) {
+            let note = |_: &mut Catalog, connector: &mut Connector| {
+                Origin::noted(&connector.notes).check(&source.origin, &source.settings.topic.name)?;
+                connector.notes.extend(source.origin.notes());
+                Ok(())
+            };
+            task.alter(note).await?;
+        }
+        Ok(source)
+    }
 
-impl Source<'_> {
     /// Begins to read those of this task's partitions that it does not read yet. The topic has `count`.
     async fn open_partitions(&mut self, count: i32) -> Result<(), Failure> {
         let all = (self.task.index as i32..count).step_by(self.task.connector.tasks as usize);
         let new = Vec::from_iter(all.filter(|partition| !self.partitions.contains_key(partition)));
-        let opened = futures::future::try_join_all(new.iter().map(|&partition| self.open(partition))).await?;
+        let open = |&number: &i32| Partition::open(self.task, &self.settings, &self.asking, &self.reader, number);
+        let opened = futures::future::try_join_all(new.iter().map(open)).await?;
         self.partitions.extend(new.into_iter().zip(opened));
         Ok(())
     }
 
-    async fn open(&self, partition: i32) -> Result<Partition, Failure> {
-        let mut writer = self.task.writer(partition.unsigned_abs()).await?;
-        let kept = self.reader.offsets(partition).await?;
-        let first_partitions = self.task.connector.notes.get(FIRST_PARTITIONS).and_then(|count| count.parse().ok());
-        let start = if first_partitions.is_none_or(|count| partition < count) { kept.start } else { 0 };
-        let wanted = writer.position().map_or(start, offset_at);
-        let place = format!("partition {partition} of topic \"{}\"", self.settings.topic.name);
-        if wanted > kept.end {
-            let message = format!("{place} ends at offset {}, but was read up to {wanted}", kept.end);
-            return Err(Failure::Stop(Error::new(SqlState::DATA_CORRUPTED, message).with_hint(
-                "The topic has lost messages, or has been created again. Drop the source, and create it again.",
-            )));
+    fn survey(&mut self) -> impl Future<Output = Result<Survey>> + use<> {
+        let read = Offsets::from_iter(self.partitions.iter().map(|(&number, it)| (number, it.next_offset())));
+        let asks_settings =
+            self.settings.rules.envelope != Envelope::None && self.settings_asked.elapsed() > SETTINGS_SPACING;
+        if asks_settings {
+            self.settings_asked = Instant::now();
         }
-        let mut gaps = Vec::new();
-        if wanted < kept.start {
-            let reason =
-                format!("offsets {wanted} to {} of {place} were deleted before they were read", kept.start - 1);
-            if self.settings.stops_on_gap {
-                return Err(Failure::Stop(Error::new(SqlState::SNAPSHOT_TOO_OLD, reason).with_hint(
-                    "Raise the topic's retention. To go on without them, SET (on_gap = 'skip') and RESUME the source.",
-                )));
-            }
-            gaps.push(Rejected { position: format!("{partition}:{wanted}"), bytes: Vec::new(), reason });
-        }
-        let next_offset = wanted.max(kept.start);
-        // Even the start is saved, so that a gap before the first message is noticed.
-        if writer.position() != Some(position_before(next_offset)) {
-            writer.send(position_before(next_offset), Vec::new(), gaps).await?;
-        }
-        self.reader.add(partition, next_offset).await?;
-        Ok(Partition { writer, next_offset })
+        self.asking.call(move |inquiry| {
+            Ok(Survey {
+                partitions: inquiry.partitions()?,
+                ends: inquiry.offsets(&Vec::from_iter(read.keys().copied()), Offset::End)?,
+                origin: inquiry.origin()?,
+                tombstone_life: asks_settings.then(|| inquiry.tombstone_life()).transpose()?,
+                read,
+            })
+        })
     }
 
-    async fn write(&mut self, number: i32, Stretch { mut messages, mut next_offset }: Stretch) -> Result<(), Failure> {
-        if self.partitions.get(&number).is_none_or(|partition| next_offset <= partition.next_offset) {
+    async fn take(&mut self, survey: Survey, began: SystemTime) -> Result<(), Failure> {
+        let name = &self.settings.topic.name;
+        self.origin.check(&survey.origin, name).map_err(start_over)?;
+        // Opening it again shows whether that lasts.
+        if let Some((number, _)) = survey.ends.iter().find(|(number, end)| survey.read.get(number) > Some(end)) {
+            let message = format!("partition {number} of topic \"{name}\" has become shorter");
+            return Err(Error::new(UNREACHABLE, message).into());
+        }
+        self.tombstone_life = survey.tombstone_life.unwrap_or(self.tombstone_life);
+        self.unreached.truncate(MAX_UNREACHED_SURVEYS);
+        self.unreached.push_back((began, survey.ends));
+        self.open_partitions(survey.partitions).await
+    }
+
+    async fn write(&mut self, number: i32, stretch: Stretch) -> Result<(), Failure> {
+        if self.partitions.get(&number).is_none_or(|partition| stretch.next_offset <= partition.next_offset()) {
             return Ok(());
         }
-        let Decoded { mut signed, mut rejected } = self.decode(&messages).await?;
+        let gap = self.compacted_gap(number, &stretch)?;
+        let Stretch { mut messages, mut next_offset } = stretch;
+        let mut decoded = self.decode(&messages).await?;
+        // An enum may have gained a label, which this node has yet to hear of.
+        if !decoded.rejected.is_empty() && self.follow_table(&*self.task.node.catalog().await?)? {
+            decoded = self.decode(&messages).await?;
+        }
         let mut stop = None;
-        if let Some((index, reason)) = self.settings.stops_on_error.then(|| rejected.pop_first()).flatten() {
+        while let Some((index, reason)) = self.settings.stops_on_error.then(|| decoded.rejected.pop_first()).flatten() {
             next_offset = messages.get(index).offset;
             messages.truncate(index);
-            Decoded { signed, rejected } = self.decode(&messages).await?;
+            decoded = self.decode(&messages).await?;
             let message = format!("the message at offset {next_offset} of partition {number} can't be read: {reason}");
             stop = Some(Error::new(SqlState::DATA_EXCEPTION, message));
         }
+        let Decoded { signed, rejected } = decoded;
         let partition = self.partitions.get_mut(&number).expect("only open partitions are read");
-        if next_offset > partition.next_offset {
+        if next_offset > partition.next_offset() {
             let rejected = rejected.into_iter().map(|(index, reason)| {
                 let message = messages.get(index);
                 let bytes = message.value.or(message.key).unwrap_or_default().to_vec();
                 Rejected { position: format!("{number}:{}", message.offset), bytes, reason }
             });
             let rows = Vec::from_iter((signed.num_rows() > 0).then(|| (self.table.clone(), signed)));
-            partition.writer.send(position_before(next_offset), rows, rejected.collect()).await?;
-            partition.next_offset = next_offset;
+            partition.send(messages.last(), next_offset, rows, gap.into_iter().chain(rejected).collect()).await?;
         }
         let Some(error) = stop else { return Ok(()) };
-        partition.writer.flush().await?;
+        partition.flush().await?;
         Err(Failure::Stop(error.with_hint("To go on without it, SET (on_error = 'skip') and RESUME the source.")))
     }
 
+    /// Stops the source, or gives what to record, if `stretch` lacks an offset that may have held a deletion.
+    fn compacted_gap(&mut self, number: i32, stretch: &Stretch) -> Result<Option<Rejected>, Failure> {
+        let partition = self.partitions.get_mut(&number).expect("only open partitions are read");
+        let Some(life) = self.tombstone_life.filter(|life| partition.has_been_behind_for(*life)) else {
+            return Ok(None);
+        };
+        let offsets = stretch.messages.iter().map(|message| message.offset).chain([stretch.next_offset]);
+        let Some((missing, _)) = (partition.next_offset()..).zip(offsets).find(|(due, offset)| due != offset) else {
+            return Ok(None);
+        };
+        let was_unwritten = |ends: &Offsets| ends.get(&number).is_some_and(|end| *end <= missing);
+        if self.unreached.iter().any(|(when, ends)| !is_older(*when, life) && was_unwritten(ends)) {
+            return Ok(None);
+        }
+        let reason = format!(
+            "compaction may have removed deletions from offset {missing} of partition {number} of topic \"{}\" on, since \
+            the source has been behind for more than delete.retention.ms, which is {}",
+            self.settings.topic.name,
+            life.as_millis()
+        );
+        if self.settings.stops_on_gap {
+            return Err(Failure::Stop(Error::new(SqlState::SNAPSHOT_TOO_OLD, reason).with_hint(
+                "Drop the source, and create it again. To go on, perhaps with rows that were deleted, SET (on_gap = 'skip') \
+                and RESUME it.",
+            )));
+        }
+        partition.was_complete_at(SystemTime::now());
+        Ok(Some(Rejected { position: format!("{number}:{missing}"), bytes: Vec::new(), reason }))
+    }
+
+    /// Takes the table as `catalog` has it. Says whether it has changed.
+    fn follow_table(&mut self, catalog: &Catalog) -> Result<bool> {
+        let Some(table) = catalog.current(self.table.lineage).filter(|it| !Arc::ptr_eq(it, &self.table)) else {
+            return Ok(false);
+        };
+        self.settings.rules = Settings::of(&self.task.options, table)?.rules;
+        self.decoder = Decoder::new(table.clone(), self.settings.rules.clone());
+        self.table = table.clone();
+        Ok(true)
+    }
+
     async fn decode(&mut self, messages: &Messages) -> Result<Decoded> {
-        let Settings { registry, rules, .. } = &mut self.settings;
-        let Some(registry) = registry else {
+        self.follow_table(&self.task.node.known_catalog())?;
+        let Some(registry) = &mut self.settings.registry else {
             return computing(messages.len(), || self.decoder.decode(messages, BTreeMap::new()));
         };
+        let rules = &self.settings.rules;
         let reads_keys = rules.envelope != Envelope::None || rules.metadata.iter().any(|(it, _)| *it == Metadata::Key);
         let (in_json, rejected) = registry.translate(messages, reads_keys).await?;
         computing(messages.len(), || self.decoder.decode(&in_json, rejected))
     }
 
     /// Nothing is known of the topic from `in_doubt_since` on.
-    fn report(&mut self, records: u64, in_doubt_since: Option<SystemTime>) -> Result<()> {
+    async fn report(&mut self, records: u64, in_doubt_since: Option<SystemTime>) -> Result<()> {
         let mut saved = BTreeMap::new();
         for (&number, partition) in &mut self.partitions {
-            saved.insert(number, partition.writer.committed()?.map_or(0, offset_at));
+            saved.insert(number, partition.saved_offset()?);
         }
-        let is_reached = |ends: &BTreeMap<i32, i64>| ends.iter().all(|(number, end)| saved.get(number) >= Some(end));
-        while self.unreached.pop_front_if(|(_, ends)| is_reached(ends)).is_some() {}
+        let is_reached = |ends: &Offsets| ends.iter().all(|(number, end)| saved.get(number) >= Some(end));
+        while let Some((when, ends)) = self.unreached.pop_front_if(|(_, ends)| is_reached(ends)) {
+            let surveyed = self.partitions.iter_mut().filter(|(number, _)| ends.contains_key(number));
+            surveyed.for_each(|(_, partition)| partition.was_complete_at(when));
+        }
+        for partition in self.partitions.values_mut() {
+            partition.save_horizon(self.tombstone_life).await?;
+        }
         let position = Vec::from_iter(saved.iter().map(|(number, offset)| format!("{number}:{offset}"))).join(" ");
         let behind_since = self.unreached.front().map(|(when, _)| *when).or(in_doubt_since);
         // Until then the error and the lag of the last attempt stand.

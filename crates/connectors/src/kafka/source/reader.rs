@@ -1,18 +1,23 @@
-//! One consumer, which reads some partitions of a topic from given offsets, and finds where they end.
+//! One consumer, which reads some partitions of a topic from given places.
+//!
+//! It gives only messages of the topic that it was told of, and of the log that each place is in. Otherwise it stops the source.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use rdkafka::consumer::{BaseConsumer, Consumer};
 use rdkafka::error::KafkaError;
 use rdkafka::{Message as _, Offset, TopicPartitionList};
-use sql::Result;
+use sql::{Error, Result, SqlState};
 
+use super::place::{Landmark, Place};
+use super::start_over;
+use crate::kafka::inquiry::{Inquiry, Origin};
 use crate::kafka::messages::{Message, Messages};
 use crate::kafka::thread::OnThread;
-use crate::kafka::{Context, TIMEOUT, Topic, is_harmless};
+use crate::kafka::{Context, TIMEOUT, is_harmless, native};
+use crate::task::Failure;
 
 const MAX_READ_MESSAGES: usize = 32 << 10;
 /// Larger reads leave the cache before they are decoded, and take fresh pages.
@@ -21,131 +26,188 @@ const MAX_READ_BYTES: usize = 1_000_000;
 const LINGER: Duration = Duration::from_millis(10);
 /// or after this long without any.
 const IDLE_WAIT: Duration = Duration::from_millis(200);
+/// The library decompresses a whole answer at once, and messages may shrink some hundred times. So a fetch asks for this
+/// part of the node's memory. A broker still sends a batch that is larger.
+const FETCHES_IN_MEMORY: u64 = 8192;
+/// More might not cross a slow link before the request's time is up.
+const MAX_FETCH_BYTES: u64 = 1 << 20;
+/// The library would follow a topic's name to a new topic, but takes longer than this to get there.
+const ORIGIN_LASTS: Duration = Duration::from_millis(200);
 
 /// What has been read of one partition.
 #[derive(Default)]
 pub struct Stretch {
     pub messages: Messages,
-    /// Where to go on. It is also past the marks that end transactions, and the messages of those that were aborted.
+    /// As in a [`Place`].
     pub next_offset: i64,
 }
 
-pub struct Reader {
-    fetching: OnThread<Arc<Client>>,
-    /// Requests that may hang don't hold up the messages that have arrived.
-    asking: OnThread<Arc<Client>>,
-}
+pub struct Reader(OnThread<Fetcher>);
 
-struct Client {
-    topic: Topic,
+struct Fetcher {
     consumer: BaseConsumer<Context>,
+    inquiry: Arc<Inquiry>,
+    origin: Origin,
+    origin_checked: Option<Instant>,
+    /// Where each partition was resumed, until it has given a message after that.
+    resumed: BTreeMap<i32, Place>,
 }
 
 impl Reader {
-    pub fn new(topic: Topic) -> Result<Self> {
-        let consumer = topic.consumer(&[
+    pub fn new(inquiry: Arc<Inquiry>, origin: Origin, memory_bytes: u64) -> Result<Self> {
+        let fetch_bytes = (memory_bytes / FETCHES_IN_MEMORY).clamp(1 << 10, MAX_FETCH_BYTES).to_string();
+        let consumer = inquiry.topic.consumer(&[
             ("queued.max.messages.kbytes", "8192"),
-            ("fetch.max.bytes", "8388608"),
+            ("fetch.max.bytes", &fetch_bytes),
+            ("message.max.bytes", &fetch_bytes),
             // By default a full queue stops fetching for a second.
             ("fetch.queue.backoff.ms", "5"),
+            // A leader that hangs does not say that it has been replaced.
+            ("topic.metadata.refresh.interval.ms", "5000"),
+            ("metadata.max.age.ms", "900000"),
         ])?;
-        let client = Arc::new(Client { topic, consumer });
-        Ok(Self {
-            fetching: OnThread::new("kafka-fetch", client.clone())?,
-            asking: OnThread::new("kafka-ask", client)?,
+        let fetcher = Fetcher { consumer, inquiry, origin, origin_checked: None, resumed: BTreeMap::new() };
+        OnThread::new("kafka-fetch", fetcher).map(Self)
+    }
+
+    /// Begins to read a partition whose log starts at `first_offset`.
+    pub fn add(&self, partition: i32, place: Place, first_offset: i64) -> impl Future<Output = Result<()>> + use<> {
+        self.0.call(move |fetcher| {
+            let place = Place { last: place.last.filter(|last| last.offset + 1 >= first_offset), ..place };
+            let from = place.last.map_or(place.next_offset, |last| last.offset.max(first_offset));
+            fetcher.resumed.insert(partition, place);
+            let (topic, mut added) = (&fetcher.inquiry.topic, TopicPartitionList::new());
+            let listed = added.add_partition_offset(&topic.name, partition, Offset::Offset(from));
+            listed.and_then(|()| fetcher.consumer.incremental_assign(&added)).map_err(|error| topic.failure(error))
         })
-    }
-
-    /// How many partitions the topic has. Only for a reader that reads none yet.
-    pub async fn first_count(&self) -> Result<i32> {
-        self.asking.call(|client| client.topic.partitions(client.consumer.client(), || client.hear_complaints())).await
-    }
-
-    /// The offsets that a partition has.
-    pub async fn offsets(&self, partition: i32) -> Result<Range<i64>> {
-        let ask = move |client: &mut Arc<Client>| {
-            let offsets = client.consumer.fetch_watermarks(&client.topic.name, partition, TIMEOUT);
-            offsets.map(|(first, end)| first..end).map_err(|error| client.topic.failure(error))
-        };
-        self.asking.call(ask).await
-    }
-
-    /// How many partitions the topic has, and where those that are being read end.
-    pub fn survey(&self) -> impl Future<Output = Result<(i32, BTreeMap<i32, i64>)>> + use<> {
-        self.asking.call(|client| {
-            let Client { topic, consumer } = &**client;
-            let count = topic.partitions(consumer.client(), || {})?;
-            let ends = consumer.assignment().and_then(|mut wanted| {
-                if wanted.count() == 0 {
-                    return Ok(wanted);
-                }
-                wanted.set_all_offsets(Offset::End)?;
-                let ends = consumer.offsets_for_times(wanted, TIMEOUT)?;
-                ends.elements().iter().try_for_each(|end| end.error())?;
-                Ok(ends)
-            });
-            Ok((count, offsets_in(&ends.map_err(|error| topic.failure(error))?).collect()))
-        })
-    }
-
-    pub async fn add(&self, partition: i32, offset: i64) -> Result<()> {
-        let add = move |client: &mut Arc<Client>| {
-            let mut added = TopicPartitionList::new();
-            let listed = added.add_partition_offset(&client.topic.name, partition, Offset::Offset(offset));
-            listed
-                .and_then(|()| client.consumer.incremental_assign(&added))
-                .map_err(|error| client.topic.failure(error))
-        };
-        self.asking.call(add).await
     }
 
     /// The next messages, by partition. It begins at once, and ends soon even if there are none.
-    pub fn read(&self) -> impl Future<Output = Result<BTreeMap<i32, Stretch>>> + use<> {
-        self.fetching.call(|client| client.read().map_err(|error| client.topic.failure(error)))
+    pub fn read(&self) -> impl Future<Output = Result<BTreeMap<i32, Stretch>, Failure>> + use<> {
+        let reading = self.0.call(|fetcher| Ok(fetcher.read()));
+        async { reading.await? }
     }
 }
 
-impl Client {
-    fn hear_complaints(&self) {
-        while self.consumer.poll(Duration::from_millis(10)).is_some() {}
-    }
-
-    fn read(&self) -> Result<BTreeMap<i32, Stretch>, KafkaError> {
+impl Fetcher {
+    fn read(&mut self) -> Result<BTreeMap<i32, Stretch>, Failure> {
+        let topic = &self.inquiry.topic;
+        let failure = |error: KafkaError| topic.failure(error);
         let mut stretches = BTreeMap::<i32, Stretch>::new();
         let mut deadline = Instant::now() + IDLE_WAIT;
-        let mut count = 0;
-        let mut size_bytes = 0;
+        let (mut count, mut size_bytes, mut broker) = (0, 0, None);
         while count < MAX_READ_MESSAGES && size_bytes < MAX_READ_BYTES {
             // Messages that have arrived already are taken even after the deadline, so a backlog fills each read.
             let wait = || self.consumer.poll(deadline.checked_duration_since(Instant::now())?);
-            let message = match self.consumer.poll(Duration::ZERO).or_else(wait) {
+            let fetched = match self.consumer.poll(Duration::ZERO).or_else(wait) {
                 None => break,
                 Some(Ok(message)) => message,
                 Some(Err(error)) if is_harmless(&error) => continue,
-                Some(Err(error)) => return Err(error),
+                Some(Err(error)) => return Err(failure(error).into()),
             };
+            let message = Message {
+                partition: fetched.partition(),
+                offset: fetched.offset(),
+                epoch: native::leader_epoch(&fetched),
+                time_ms: fetched.timestamp().to_millis(),
+                key: fetched.key(),
+                value: fetched.payload(),
+            };
+            if let Some(place) = self.resumed.get_mut(&message.partition) {
+                match judge(*place, message) {
+                    Resumption::Found => {
+                        place.last = None;
+                        continue;
+                    }
+                    Resumption::GoesOn => _ = self.resumed.remove(&message.partition),
+                    Resumption::AskLeader { end, epoch } => {
+                        place.last = None;
+                        let wanted = native::position_in_epoch(&topic.name, message.partition, end, epoch);
+                        let sought = wanted.and_then(|wanted| self.consumer.seek_partitions(wanted, TIMEOUT));
+                        sought.and_then(|it| it.elements()[0].error()).map_err(failure)?;
+                        continue;
+                    }
+                    Resumption::OtherLog => {
+                        let (partition, name) = (message.partition, &topic.name);
+                        let message = format!(
+                            "partition {partition} of topic \"{name}\" has lost messages that were read, and others have their offsets"
+                        );
+                        return Err(start_over(Error::new(SqlState::DATA_CORRUPTED, message)));
+                    }
+                }
+            }
             if count == 0 {
                 deadline = Instant::now() + LINGER;
             }
-            let (partition, offset) = (message.partition(), message.offset());
-            let time_ms = message.timestamp().to_millis();
-            let stretch = stretches.entry(partition).or_default();
-            stretch.messages.push(Message { partition, offset, time_ms, key: message.key(), value: message.payload() });
-            stretch.next_offset = offset + 1;
+            let stretch = stretches.entry(message.partition).or_default();
+            stretch.messages.push(message);
+            stretch.next_offset = message.offset + 1;
+            broker = Some(native::broker_of(&fetched));
             count += 1;
-            size_bytes += message.key_len() + message.payload_len();
+            size_bytes += fetched.key_len() + fetched.payload_len();
         }
-        for (partition, offset) in offsets_in(&self.consumer.position()?) {
-            let stretch = stretches.entry(partition).or_default();
-            stretch.next_offset = stretch.next_offset.max(offset);
+        for entry in self.consumer.position().map_err(failure)?.elements() {
+            if let Offset::Offset(offset) = entry.offset() {
+                let stretch = stretches.entry(entry.partition()).or_default();
+                stretch.next_offset = stretch.next_offset.max(offset);
+            }
+        }
+        if let Some(broker) = broker.filter(|_| self.origin_checked.is_none_or(|when| when.elapsed() > ORIGIN_LASTS)) {
+            self.origin_checked = Some(Instant::now());
+            self.origin.check(&self.inquiry.origin_at(broker)?, &topic.name).map_err(start_over)?;
         }
         Ok(stretches)
     }
 }
 
-fn offsets_in(list: &TopicPartitionList) -> impl Iterator<Item = (i32, i64)> {
-    list.elements().into_iter().filter_map(|entry| match entry.offset() {
-        Offset::Offset(offset) => Some((entry.partition(), offset)),
-        _ => None,
-    })
+/// What a message shows of a partition that is read again from the last message before a place.
+#[derive(Debug, PartialEq, Eq)]
+enum Resumption {
+    /// It is that message.
+    Found,
+    /// It is the next.
+    GoesOn,
+    /// That message is gone, and the leader has changed since. Only the leader knows whether it was compacted away, or cut
+    /// off with the `end` of its `epoch`.
+    AskLeader {
+        end: i64,
+        epoch: u32,
+    },
+    OtherLog,
+}
+
+fn judge(place: Place, message: Message) -> Resumption {
+    match place.last {
+        Some(last) if last == Landmark::of(message) => Resumption::Found,
+        _ if message.offset < place.next_offset => Resumption::OtherLog,
+        Some(Landmark { offset, epoch: Some(epoch), .. }) => match message.epoch {
+            Some(next) if next < epoch => Resumption::OtherLog,
+            Some(next) if next > epoch => Resumption::AskLeader { end: offset + 1, epoch },
+            _ => Resumption::GoesOn,
+        },
+        _ => Resumption::GoesOn,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_partition_goes_on_only_in_the_log_that_was_read() {
+        let message =
+            |offset, epoch, value| Message { offset, epoch: Some(epoch), value: Some(value), ..Message::default() };
+        let place = Place { next_offset: 12, last: Some(Landmark::of(message(9, 3, b"a"))) };
+        for (next, expected) in [
+            (message(9, 3, b"a"), Resumption::Found),
+            (message(9, 3, b"b"), Resumption::OtherLog),
+            (message(9, 4, b"a"), Resumption::OtherLog),
+            (message(11, 3, b"b"), Resumption::OtherLog),
+            (message(12, 2, b"b"), Resumption::OtherLog),
+            (message(12, 3, b"b"), Resumption::GoesOn),
+            (message(12, 4, b"b"), Resumption::AskLeader { end: 10, epoch: 3 }),
+        ] {
+            assert_eq!(judge(place, next), expected, "{next:?}");
+        }
+    }
 }

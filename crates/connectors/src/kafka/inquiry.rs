@@ -1,0 +1,191 @@
+//! Asks the brokers about a topic: which one it is, where its partitions begin and end, and what compaction keeps.
+//!
+//! An error is never taken for an offset. The questions have connections of their own, so that none waits behind a fetch. All calls block.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use rdkafka::consumer::{BaseConsumer, Consumer};
+use rdkafka::error::{KafkaError, KafkaResult, RDKafkaErrorCode};
+use rdkafka::metadata::Metadata;
+use rdkafka::{Offset, TopicPartitionList};
+use sql::{Error, Result, SqlState};
+
+use super::{Context, FIRST_WAIT, TIMEOUT, Topic, UNDEFINED_TOPIC, is_harmless, native};
+
+const CLUSTER_NOTE: &str = "cluster_id";
+const TOPIC_NOTE: &str = "topic_id";
+const RETRY_PAUSE: Duration = Duration::from_millis(100);
+/// Kafka's own default for `delete.retention.ms`.
+const USUAL_TOMBSTONE_LIFE: Duration = Duration::from_secs(24 * 60 * 60);
+
+/// What offsets are offsets in. Old brokers give neither id, and a connector of an earlier release has noted none.
+#[derive(Clone, Default, PartialEq, Eq)]
+pub struct Origin {
+    cluster_id: Option<String>,
+    topic_id: Option<String>,
+}
+
+impl Origin {
+    /// As a connector's notes have it.
+    pub fn noted(notes: &BTreeMap<String, String>) -> Self {
+        Self { cluster_id: notes.get(CLUSTER_NOTE).cloned(), topic_id: notes.get(TOPIC_NOTE).cloned() }
+    }
+
+    pub fn notes(&self) -> impl Iterator<Item = (String, String)> {
+        let ids = [(CLUSTER_NOTE, &self.cluster_id), (TOPIC_NOTE, &self.topic_id)];
+        ids.into_iter().filter_map(|(note, id)| Some((note.to_owned(), id.clone()?)))
+    }
+
+    /// Fails if what the brokers `now` have under the name `topic` is known to be another. The caller adds a hint.
+    pub fn check(&self, now: &Self, topic: &str) -> Result<()> {
+        let differ = |old: &Option<String>, new: &Option<String>| old.is_some() && new.is_some() && old != new;
+        let message = if differ(&self.cluster_id, &now.cluster_id) {
+            format!("the brokers belong to another Kafka cluster than before, so topic \"{topic}\" is another too")
+        } else if differ(&self.topic_id, &now.topic_id) {
+            format!("topic \"{topic}\" has been deleted and created again")
+        } else {
+            return Ok(());
+        };
+        Err(Error::new(SqlState::DATA_CORRUPTED, message))
+    }
+}
+
+pub struct Inquiry {
+    pub topic: Topic,
+    consumer: BaseConsumer<Context>,
+}
+
+impl Inquiry {
+    pub fn new(topic: Topic) -> Result<Self> {
+        // A partition's end is thus past the messages that an open transaction holds back.
+        let consumer = topic.consumer(&[("isolation.level", "read_uncommitted"), ("enable.partition.eof", "true")])?;
+        Ok(Self { topic, consumer })
+    }
+
+    pub fn partitions(&self) -> Result<i32> {
+        Ok(self.metadata()?.topics()[0].partitions().len() as i32)
+    }
+
+    pub fn origin(&self) -> Result<Origin> {
+        self.origin_at(answering_broker(&self.metadata()?))
+    }
+
+    /// As one broker knows it.
+    pub fn origin_at(&self, broker: i32) -> Result<Origin> {
+        let client = self.consumer.client();
+        let described = self.patiently(|wait| native::describe(client, broker, &self.topic.name, wait))?;
+        Ok(Origin { cluster_id: client.fetch_cluster_id(Duration::ZERO), topic_id: described.id })
+    }
+
+    /// The offset at which each of `partitions` has its `edge`, which is [`Offset::Beginning`] or [`Offset::End`].
+    ///
+    /// The library's `fetch_watermarks` won't do: if the leader changes between its two requests, it gives the end for both.
+    pub fn offsets(&self, partitions: &[i32], edge: Offset) -> Result<BTreeMap<i32, i64>> {
+        if partitions.is_empty() {
+            return Ok(BTreeMap::new());
+        }
+        self.patiently(|wait| {
+            let mut wanted = TopicPartitionList::new();
+            partitions.iter().try_for_each(|&number| wanted.add_partition_offset(&self.topic.name, number, edge))?;
+            let found = self.consumer.offsets_for_times(wanted, wait)?;
+            let offsets = found.elements().into_iter().map(|it| match it.error().map(|()| it.offset())? {
+                Offset::Offset(offset) => Ok((it.partition(), offset)),
+                _ => Err(KafkaError::OffsetFetch(RDKafkaErrorCode::OffsetNotAvailable)),
+            });
+            offsets.collect()
+        })
+    }
+
+    /// Fails unless all brokers name the same leader. One that is cut off from the controller goes on answering as the
+    /// leader, from a log that has stopped growing.
+    pub fn require_agreed_leader(&self, partition: i32) -> Result<()> {
+        let metadata = self.metadata()?;
+        let leader = metadata.topics()[0].partitions().iter().find(|it| it.id() == partition).map(|it| it.leader());
+        for broker in metadata.brokers() {
+            let describe = |wait| native::describe(self.consumer.client(), broker.id(), &self.topic.name, wait);
+            if self.patiently(describe)?.leaders.get(&partition) != leader.as_ref() {
+                let hint = format!("The brokers disagree on which of them leads partition {partition}.");
+                let error = KafkaError::MetadataFetch(RDKafkaErrorCode::LeaderNotAvailable);
+                return Err(self.topic.failure(error).with_hint(hint));
+            }
+        }
+        Ok(())
+    }
+
+    /// How long compaction keeps a deletion. `None` if the topic is not compacted. One whose settings we may not see is
+    /// taken to be compacted as usual.
+    pub fn tombstone_life(&self) -> Result<Option<Duration>> {
+        use RDKafkaErrorCode::{TopicAuthorizationFailed, UnsupportedFeature};
+        let broker = answering_broker(&self.metadata()?);
+        let settings =
+            self.patiently(|wait| match native::settings(self.consumer.client(), broker, &self.topic.name, wait) {
+                Err(KafkaError::AdminOp(TopicAuthorizationFailed | UnsupportedFeature)) => Ok(BTreeMap::new()),
+                outcome => outcome,
+            })?;
+        let life_ms = settings.get("delete.retention.ms").and_then(|ms| ms.parse().ok());
+        let is_compacted = settings.get("cleanup.policy").is_none_or(|policy| policy.contains("compact"));
+        Ok(is_compacted.then(|| life_ms.map_or(USUAL_TOMBSTONE_LIFE, Duration::from_millis)))
+    }
+
+    /// Fails unless messages can be fetched. All else here needs only the right to describe the topic.
+    pub fn require_readable(&self) -> Result<()> {
+        let fetch = || {
+            let mut wanted = TopicPartitionList::new();
+            wanted.add_partition_offset(&self.topic.name, 0, Offset::End)?;
+            self.consumer.assign(&wanted)?;
+            let began = Instant::now();
+            while began.elapsed() < TIMEOUT {
+                match self.consumer.poll(RETRY_PAUSE) {
+                    Some(Ok(_) | Err(KafkaError::PartitionEOF(_))) => return self.consumer.unassign(),
+                    Some(Err(error)) if !is_harmless(&error) => return Err(error),
+                    _ => {}
+                }
+            }
+            Err(KafkaError::NoMessageReceived)
+        };
+        fetch().map_err(|error| self.topic.failure(error))
+    }
+
+    /// A topic that has just been created takes a moment to be known to every broker.
+    fn metadata(&self) -> Result<Metadata> {
+        let began = Instant::now();
+        loop {
+            self.hear_complaints(Duration::ZERO);
+            match self.topic.metadata(self.consumer.client(), || self.hear_complaints(RETRY_PAUSE / 10)) {
+                Err(error) if error.sqlstate == UNDEFINED_TOPIC && began.elapsed() < FIRST_WAIT => {
+                    std::thread::sleep(RETRY_PAUSE);
+                }
+                outcome => return outcome,
+            }
+        }
+    }
+
+    fn hear_complaints(&self, wait: Duration) {
+        while self.consumer.poll(wait).is_some() {}
+    }
+
+    /// Leaders move, and a new partition has none at first. So `request` is made again until its time is up.
+    fn patiently<T>(&self, request: impl Fn(Duration) -> KafkaResult<T>) -> Result<T> {
+        let began = Instant::now();
+        loop {
+            let error = match request(TIMEOUT.saturating_sub(began.elapsed()).max(FIRST_WAIT)) {
+                Ok(answer) => return Ok(answer),
+                Err(error) => error,
+            };
+            if began.elapsed() >= TIMEOUT {
+                self.hear_complaints(Duration::ZERO);
+                return Err(self.topic.failure(error));
+            }
+            std::thread::sleep(RETRY_PAUSE);
+            self.metadata()?;
+        }
+    }
+}
+
+/// The one that gave `metadata`, and so is alive. A connection to an address in `brokers` has no broker's id.
+fn answering_broker(metadata: &Metadata) -> i32 {
+    let leaders = metadata.topics()[0].partitions().iter().map(|partition| partition.leader());
+    let all = [metadata.orig_broker_id()].into_iter().chain(leaders).chain(metadata.brokers().iter().map(|it| it.id()));
+    all.into_iter().find(|id| *id >= 0).unwrap_or_default()
+}
