@@ -57,7 +57,7 @@ def test_json_is_matched_by_name_and_what_cannot_be_read_is_kept_with_its_reason
     columns = "n INT NOT NULL, price DECIMAL(30, 2), userid TEXT, at TIMESTAMPTZ, tags TEXT[], doc JSONB"
     node.sql(f"""
         CREATE SOURCE s ({columns}, k TEXT, p INT, o BIGINT, t TIMESTAMPTZ) FROM KAFKA ({topic.options}, format = 'json',
-            key_column = 'k', partition_column = 'p', offset_column = 'o', time_column = 't')""")
+            key_column = 'k', partition_column = 'p', offset_column = 'o', time_column = 't', on_error = 'skip')""")
     sent = datetime.datetime.fromtimestamp(1_700_000_000.123, UTC)
     at = datetime.datetime(2024, 2, 29, 9, 30, tzinfo=UTC)
     first = (1, Decimal("12345678901234567890.12"), "é\n", None, None, None, "k", 0, 0, sent)
@@ -74,7 +74,8 @@ def test_json_is_matched_by_name_and_what_cannot_be_read_is_kept_with_its_reason
 def test_csv_tells_null_from_empty_text(node, broker):
     topic = broker.topic()
     topic.send('1;"a;""b""\nc"\r\n', '2;""', "3;", "4", "5;a\n6;b", '7;"open')
-    node.sql(f"CREATE SOURCE s (n INT, t TEXT) FROM KAFKA ({topic.options}, format = 'csv', delimiter = ';')")
+    options = f"{topic.options}, format = 'csv', delimiter = ';', on_error = 'skip'"
+    node.sql(f"CREATE SOURCE s (n INT, t TEXT) FROM KAFKA ({options})")
     expect_rows(node, "SELECT * FROM s ORDER BY n", [(1, 'a;"b"\nc'), (2, ""), (3, None)])
     assert node.sql("SELECT count(*) FROM system.rejected_records") == [(3,)]
 
@@ -137,7 +138,7 @@ def test_debeziums_odd_values_arrive_exactly_and_its_placeholders_never_do(node,
 
 def test_only_a_schema_that_the_registry_lacks_for_now_rejects_a_message(node, broker):
     topic, schema = broker.topic(), {"type": "record", "name": "r", "fields": [{"name": "n", "type": "int"}]}
-    create = f"CREATE SOURCE s (n INT) FROM KAFKA ({topic.options}, format = 'avro', registry = '{{}}')"
+    create = f"CREATE SOURCE s (n INT) FROM KAFKA ({topic.options}, format = 'avro', registry = '{{}}', on_error = 'skip')"
     with contextlib.closing(Registry()) as registry:
         with pytest.raises(psycopg.Error, match="not a schema registry"):
             node.sql(create.format(f"{registry.url}/wrong"))
@@ -176,7 +177,7 @@ def test_avros_logical_types_arrive_exactly_or_not_at_all(node, broker):
             fields = [{"name": "id", "type": "int"}, {"name": f"v{n}", "type": schema}]
             cases[n] += (registry.encode({"type": "record", "name": "r", "fields": fields}, {"id": n, f"v{n}": value}),)
         topic.send(*(message for *_, message in cases))
-        options = f"{topic.options}, format = 'avro', registry = '{registry.url}'"
+        options = f"{topic.options}, format = 'avro', registry = '{registry.url}', on_error = 'skip'"
         node.sql(f"CREATE SOURCE s (id INT, {columns}) FROM KAFKA ({options})")
         expect_rows(node, f"SELECT position LIKE '0:{len(cases)}' FROM system.sources", [(True,)])
     rows = node.sql(f"SELECT id, concat({', '.join(f'v{n}::TEXT' for n in range(len(cases)))}) FROM s ORDER BY id")
@@ -265,7 +266,7 @@ def test_every_damaged_message_gives_a_row_or_is_rejected(node, broker, format):
             ),
             "debezium": (
                 json.dumps({"op": "c", "after": event["after"]}).encode(),
-                ", envelope = 'debezium', on_error = 'skip'",
+                ", envelope = 'debezium'",
             ),
         }[format]
         draw, messages = random.Random(format), [whole]
@@ -284,9 +285,8 @@ def test_every_damaged_message_gives_a_row_or_is_rejected(node, broker, format):
             .removeprefix("CREATE TABLE orders")
             .replace(" PRIMARY KEY", "")
         )
-        node.sql(
-            f"CREATE SOURCE s {columns}, o BIGINT PRIMARY KEY) FROM KAFKA ({topic.options}, offset_column = 'o' {options})"
-        )
+        options = f"{topic.options}, offset_column = 'o', on_error = 'skip' {options}"
+        node.sql(f"CREATE SOURCE s {columns}, o BIGINT PRIMARY KEY) FROM KAFKA ({options})")
         expect_rows(node, "SELECT position FROM system.sources", [("0:901",)])
     kept = [offset for (offset,) in node.sql("SELECT o FROM s")]
     rejected = [int(position[2:]) for (position,) in node.sql("SELECT position FROM system.rejected_records")]

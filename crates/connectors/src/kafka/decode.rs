@@ -1,37 +1,36 @@
-//! Turns messages into a signed batch of their table. A message gives one row, or none, or is rejected with a reason.
+//! Turns messages into a signed batch of their table. A message takes effect wholly, or is rejected with a reason.
 //!
 //! Each format yields text for each column, which the table converts and checks as it does a file's. What becomes of a
 //! message does not depend on those that it is read with.
 
 pub mod avro;
+mod columns;
 mod debezium;
+mod rows;
 mod spelling;
 
 use std::borrow::Cow;
-use std::collections::{BTreeMap, HashMap};
-use std::ops::Range;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, Int64Array, RecordBatch, StringBuilder};
-use arrow::compute::concat_batches;
-use sql::{DIFF, Relation, Result, Rounding, SqlType};
+use arrow::array::RecordBatch;
+use node::Time;
+use sql::{Error, Relation, Result, Rounding, SqlState, SqlType};
 
+use self::avro::{Registry, Role};
+use self::columns::Columns;
+use self::rows::{Cell, Row, Rows};
 pub use self::spelling::Decimals;
 use self::spelling::Spelling;
 use super::Envelope;
 use super::messages::{Message, Messages};
 use crate::format::csv::{Dialect, Record, value};
-use crate::format::json::{Key, Object};
-use crate::format::position_of;
+use crate::format::json::Object;
 
-/// Keys that are made up for each message must not fill memory.
-const MAX_REMEMBERED_KEYS: usize = 4096;
 const MAX_BRIEF_MESSAGES: usize = 1024;
 
 /// Why a message is rejected.
 type Reason = String;
-/// The text of each column.
-type Row<'a> = [Option<Cow<'a, str>>];
 
 /// Avro is translated to JSON first.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -74,189 +73,181 @@ pub struct Decoder {
     record: Record,
 }
 
-/// Finds a table's columns in messages.
-struct Columns {
-    table: Arc<Relation>,
-    /// Those that a message's value fills.
-    of_value: Vec<usize>,
-    primary_key: Vec<usize>,
-    /// The column of each JSON key so far, if it has one.
-    positions: HashMap<String, Option<usize>>,
+impl Rules {
+    /// Refuses columns that this envelope could not fill rightly.
+    pub fn check_columns(&self, table: &Relation) -> Result<()> {
+        if self.envelope != Envelope::None && has_generated_key(table) {
+            return Err(Error::new(SqlState::INVALID_DEFINITION, "this envelope can't have a generated primary key")
+                .with_hint(
+                    "A deletion has nothing to compute it from. A plain column is filled from the message's key.",
+                ));
+        }
+        if self.envelope == Envelope::Debezium { debezium::check_columns(table) } else { Ok(()) }
+    }
+}
+
+fn has_generated_key(table: &Relation) -> bool {
+    table.layout.iter().flat_map(|layout| &layout.key).any(|&column| table.is_generated(column))
 }
 
 impl Decoder {
     pub fn new(table: Arc<Relation>, rules: Rules) -> Self {
-        let is_metadata = |column: &usize| rules.metadata.iter().any(|(_, position)| position == column);
-        let types = table.schema.fields().iter().map(|field| SqlType::of_field(field));
+        let columns = Columns::new(table, &rules);
         Self {
-            spellings: types.map(|to| Spelling::plain(&to)).collect(),
-            debezium: debezium::Schemas::new(&table, rules.decimals),
+            spellings: columns.types.iter().map(Spelling::plain).collect(),
+            debezium: debezium::Schemas::new(&columns.table, rules.decimals),
             record: Record::default(),
-            columns: Columns {
-                of_value: (0..table.schema.fields().len()).filter(|column| !is_metadata(column)).collect(),
-                primary_key: table.layout.iter().flat_map(|layout| layout.key.clone()).collect(),
-                positions: HashMap::new(),
-                table,
-            },
+            columns,
             rules,
         }
     }
 
-    /// Passes over the messages that have been `rejected` already.
-    pub fn decode(&mut self, messages: &Messages, mut rejected: BTreeMap<usize, Reason>) -> Result<Decoded> {
-        let table = self.columns.table.clone();
-        let mut row = vec![None; table.schema.fields().len()];
-        let mut texts = Vec::from_iter(row.iter().map(|_| StringBuilder::with_capacity(messages.len(), 0)));
-        let mut diffs = Vec::with_capacity(messages.len());
-        let mut origins = Vec::with_capacity(messages.len());
-        for (index, message) in messages.iter().enumerate() {
-            if rejected.contains_key(&index) {
-                continue;
-            }
-            match self.read(message, &mut row) {
-                Ok(Some(diff)) => {
-                    texts.iter_mut().zip(&mut row).for_each(|(texts, text)| texts.append_option(text.take()));
-                    diffs.push(diff);
-                    origins.push(index);
-                }
-                outcome => {
-                    row.fill(None);
-                    rejected.extend(outcome.err().map(|reason| (index, reason)));
-                }
-            }
+    /// With a `registry`, the messages are in Avro. `now` is for the columns' defaults.
+    pub async fn decode(
+        &mut self,
+        messages: &Messages,
+        mut registry: Option<&mut Registry>,
+        now: Time,
+    ) -> Result<Decoded> {
+        if let Some(registry) = &mut registry {
+            let parts = messages.iter().flat_map(|it| [it.value, it.key.filter(|_| self.reads_keys())]);
+            let parts = Vec::from_iter(parts.flatten());
+            registry.learn(&parts).await?;
         }
-        let names = table.schema.fields().iter().map(|field| field.name().as_str()).chain([DIFF]);
-        let texts = texts.iter_mut().map(|texts| Arc::new(texts.finish()) as ArrayRef);
-        let rows = RecordBatch::try_from_iter(names.zip(texts.chain([Arc::new(Int64Array::from(diffs)) as _])))?;
-        let mut parts = Vec::new();
-        self.import(&rows, 0..rows.num_rows(), &mut parts, &mut |row, why| _ = rejected.insert(origins[row], why));
-        let signed = match <[_; 1]>::try_from(parts) {
-            Ok([whole]) => whole,
-            Err(parts) => concat_batches(&table.signed_schema(), &parts)?,
-        };
-        Ok(Decoded { signed, rejected })
+        computing(messages.len(), || {
+            let mut rows = Rows::new(self.columns.table.clone(), messages.len());
+            let mut rejected = BTreeMap::new();
+            for (index, message) in messages.iter().enumerate() {
+                let push = |row: &Row, diff| rows.push(index, row, diff);
+                let outcome = match &registry {
+                    Some(registry) => self.read_avro(registry, message, push),
+                    None => self.read(message, message.key, push),
+                };
+                rejected.extend(outcome.err().map(|reason| (index, reason)));
+            }
+            rows.convert(rejected, now, self.rules.rounding)
+        })
     }
 
-    /// Converts some of `rows`. Halving finds the few among many that the table refuses.
-    fn import(
-        &self,
-        rows: &RecordBatch,
-        some: Range<usize>,
-        parts: &mut Vec<RecordBatch>,
-        reject: &mut impl FnMut(usize, Reason),
-    ) {
-        if some.is_empty() {
-            return;
+    fn reads_keys(&self) -> bool {
+        self.rules.envelope != Envelope::None || self.rules.metadata.iter().any(|(it, _)| *it == Metadata::Key)
+    }
+
+    /// Its key need not be in Avro.
+    fn read_avro(&mut self, registry: &Registry, message: Message, push: impl FnMut(&Row, i64)) -> Result<(), Reason> {
+        let role = if self.rules.envelope == Envelope::Debezium { Role::Event } else { Role::Row };
+        let mut value = None;
+        if let Some(avro) = message.value.filter(|value| !value.is_empty()) {
+            let json = registry.translate(avro, role, &mut self.columns)?;
+            value = Some(json.ok_or("it does not start with a zero and the number of its schema")?);
         }
-        match self.columns.table.import(&rows.slice(some.start, some.len()), 0, None, self.rules.rounding) {
-            Ok(signed) => parts.push(signed),
-            Err(error) if some.len() == 1 => reject(some.start, error.message.replacen("row 0", "the message", 1)),
-            Err(_) => {
-                let middle = some.start + some.len() / 2;
-                self.import(rows, some.start..middle, parts, reject);
-                self.import(rows, middle..some.end, parts, reject);
+        let message = Message { value: value.as_deref().filter(|json| *json != "null").map(str::as_bytes), ..message };
+        let key = message.key.filter(|_| self.reads_keys()).unwrap_or_default();
+        match registry.translate(key, Role::Row, &mut self.columns)?.as_deref() {
+            None => self.read(message, message.key, push),
+            Some("null") => self.read(Message { key: None, ..message }, None, push),
+            // For `key_column`, a string is as one that was sent as plain text.
+            Some(json) => {
+                self.read(Message { key: Some(unquoted(json).as_bytes()), ..message }, Some(json.as_bytes()), push)
             }
         }
     }
 
-    /// Fills `row`, and gives its count. A message that says nothing has none.
-    fn read<'a>(&mut self, message: Message<'a>, row: &mut Row<'a>) -> Result<Option<i64>, Reason> {
-        let diff = match (self.rules.envelope, message.value.filter(|value| !value.is_empty())) {
-            (Envelope::None, None) => return Err("its value is empty, which needs envelope = 'upsert'".into()),
-            (_, None) => -1,
-            (Envelope::Debezium, Some(value)) => self.debezium.read_change(utf8(value)?, &mut self.columns, row)?,
-            (_, Some(value)) => {
-                let text = utf8(value)?;
-                match self.rules.syntax {
-                    Syntax::Json => self.columns.fill(row, object(text)?, &self.spellings)?,
-                    Syntax::Csv { delimiter } => split(&mut self.record, text, delimiter, &self.columns.of_value, row)?,
-                }
-                1
+    /// Gives `push` the message's rows with their counts, unless it fails. `key` is for what they lack of the primary key.
+    fn read<'a>(
+        &mut self,
+        message: Message<'a>,
+        key: Option<&'a [u8]>,
+        mut push: impl FnMut(&Row, i64),
+    ) -> Result<(), Reason> {
+        let (envelope, value) = (self.rules.envelope, message.value.filter(|value| !value.is_empty()));
+        let mut row = self.columns.empty_row();
+        let (diff, mut replaced) = match (envelope, value.map(utf8).transpose()?, self.rules.syntax) {
+            (Envelope::None, None, _) => return Err("its value is empty, which needs envelope = 'upsert'".into()),
+            (_, None, _) => (-1, None),
+            (Envelope::Debezium, Some(text), _) => self.debezium.read_change(text, &mut self.columns, &mut row)?,
+            (_, Some(text), Syntax::Json) => {
+                self.columns.fill(&mut row, &object(text)?, &self.spellings).map(|()| (1, None))?
+            }
+            (_, Some(text), Syntax::Csv { delimiter }) => {
+                split(&mut self.record, text, delimiter, &self.columns.of_value, &mut row).map(|()| (1, None))?
             }
         };
         for &(metadata, column) in &self.rules.metadata {
-            row[column] = metadata.text(message, self.columns.table.schema.field(column))?;
+            row[column] = metadata.text(message, &self.columns.types[column])?.into();
         }
-        if self.rules.envelope == Envelope::None || self.columns.has_key(row) {
-            return Ok(Some(diff));
+        if diff < 0 && has_generated_key(&self.columns.table) {
+            return Err("it deletes a row, but the primary key is generated".into());
         }
-        match message.key {
-            Some(key) => self.read_key(utf8(key)?, row)?,
-            // Debezium follows the deletion of a row that has no key with a tombstone that has none either.
-            None if self.rules.envelope == Envelope::Debezium && message.value.is_none() => return Ok(None),
-            None => return Err("it has no key, and its value lacks the primary key".into()),
+        if envelope != Envelope::None && !self.columns.has_key(&row) {
+            if let Some(key) = key {
+                self.read_key(utf8(key)?, &mut row)?;
+            }
+            // Debezium follows each deletion with a tombstone, even if messages are not keyed by the primary key.
+            if envelope == Envelope::Debezium && value.is_none() && !self.columns.has_key(&row) {
+                return Ok(());
+            }
+            key.ok_or("it has no key, and its value lacks the primary key")?;
         }
-        Ok(Some(diff))
+        if let Some(old) = &mut replaced {
+            for &column in &self.columns.primary_key {
+                if old[column].text().is_none() {
+                    old[column] = row[column].clone();
+                }
+            }
+            if self.columns.primary_key.iter().any(|&column| old[column] != row[column]) {
+                push(old, -1);
+            }
+        }
+        push(&row, diff);
+        Ok(())
     }
 
-    /// Fills the primary key from a message's key. A key of one column may be just its text.
+    /// Fills what `row` lacks of the primary key from a message's key. A key of one column may be just its text.
     fn read_key<'a>(&mut self, key: &'a str, row: &mut Row<'a>) -> Result<(), Reason> {
-        let mut found = vec![None; row.len()];
         let columns = &mut self.columns;
+        let mut found = columns.empty_row();
+        let is_object = key.trim_start().strip_prefix('{').is_some_and(|rest| rest.trim_start().starts_with('"'));
         match (self.rules.syntax, &columns.primary_key[..]) {
-            (Syntax::Csv { .. }, &[only]) => found[only] = Some(key.into()),
-            (Syntax::Csv { delimiter }, all) => split(&mut self.record, key, delimiter, all, &mut found)?,
-            (Syntax::Json, &[only]) if !key.starts_with('{') => {
-                let string = key.starts_with('"').then(|| serde_json::from_str::<String>(key).ok()).flatten();
-                found[only] = Some(string.map_or(key.into(), Cow::Owned));
+            (Syntax::Csv { .. }, &[only]) if !key.starts_with('"') => {
+                found[only] = Cell::Text(key.trim_end_matches(['\r', '\n']).into());
             }
+            (Syntax::Csv { delimiter }, all) => split(&mut self.record, key, delimiter, all, &mut found)?,
+            (Syntax::Json, &[only]) if !is_object => found[only] = Cell::Text(unquoted(key)),
             _ if self.rules.envelope == Envelope::Debezium => self.debezium.read_key(key, columns, &mut found)?,
-            _ => columns.fill(&mut found, object(key)?, &self.spellings)?,
+            _ => columns.fill(&mut found, &object(key)?, &self.spellings)?,
         }
         for &column in &columns.primary_key {
-            row[column] = row[column].take().or(found[column].take());
+            // No default makes up a key.
+            if row[column].text().is_none() {
+                row[column] =
+                    if found[column] == Cell::Absent { Cell::Null } else { std::mem::take(&mut found[column]) };
+            }
         }
         Ok(())
-    }
-}
-
-impl Columns {
-    fn has_key(&self, row: &Row) -> bool {
-        self.primary_key.iter().all(|&column| row[column].is_some())
-    }
-
-    /// Of a key that comes twice, the last value counts.
-    fn fill<'a>(&mut self, row: &mut Row<'a>, object: Object<'a>, spellings: &[Spelling]) -> Result<(), Reason> {
-        for (index, (Key(key), value)) in object.0.into_iter().enumerate() {
-            let Some(column) = self.position(&key, index) else { continue };
-            row[column] = spellings[column].text(value).map_err(|why| format!("column \"{key}\" has {why}"))?;
-        }
-        Ok(())
-    }
-
-    /// Keys usually come in the table's order, so the key's `index` in its object is tried first.
-    fn position(&mut self, key: &str, index: usize) -> Option<usize> {
-        let schema = &self.table.schema;
-        if let Some(&column) = self.of_value.get(index).filter(|&&column| schema.field(column).name() == key) {
-            return Some(column);
-        }
-        if let Some(position) = self.positions.get(key) {
-            return *position;
-        }
-        let position = position_of(schema, key).filter(|column| self.of_value.contains(column));
-        if self.positions.len() < MAX_REMEMBERED_KEYS && key.len() < usize::from(u8::MAX) {
-            self.positions.insert(key.to_owned(), position);
-        }
-        position
     }
 }
 
 impl Metadata {
-    fn text<'a>(self, message: Message<'a>, column: &arrow::datatypes::Field) -> Result<Option<Cow<'a, str>>, Reason> {
-        let to = || SqlType::of_field(column);
+    fn text<'a>(self, message: Message<'a>, to: &SqlType) -> Result<Option<Cow<'a, str>>, Reason> {
         Ok(match self {
-            Self::Key if to() == SqlType::Bytea => message.key.map(|key| spelling::hex(key).into()),
+            Self::Key if *to == SqlType::Bytea => message.key.map(|key| spelling::hex(key).into()),
             Self::Key => message.key.map(utf8).transpose()?.map(Cow::Borrowed),
             Self::Partition => Some(message.partition.to_string().into()),
             Self::Offset => Some(message.offset.to_string().into()),
-            Self::Time if to().is_integer() => message.time_ms.map(|ms| ms.to_string().into()),
+            Self::Time if to.is_integer() => message.time_ms.map(|ms| ms.to_string().into()),
             Self::Time => message.time_ms.map(|ms| spelling::timestamp(ms.saturating_mul(1000)).into()),
         })
     }
 }
 
+/// The text of a key, which may be a string of JSON.
+fn unquoted(key: &str) -> Cow<'_, str> {
+    key.starts_with('"').then(|| serde_json::from_str(key).ok()).flatten().map_or(key.into(), Cow::Owned)
+}
+
 /// Runs `work` on so many messages. If that may take long, the runtime's other tasks move to another thread meanwhile.
-pub fn computing<T>(messages: usize, work: impl FnOnce() -> T) -> T {
+fn computing<T>(messages: usize, work: impl FnOnce() -> T) -> T {
     if messages <= MAX_BRIEF_MESSAGES { work() } else { tokio::task::block_in_place(work) }
 }
 
@@ -286,7 +277,7 @@ fn split<'a>(
         return Err(format!("it has {} fields, and should have {}", record.fields.len(), columns.len()));
     }
     for (field, &column) in record.fields.iter().zip(columns) {
-        row[column] = (field.is_quoted || !field.span.is_empty()).then(|| value(text, field));
+        row[column] = (field.is_quoted || !field.span.is_empty()).then(|| value(text, field)).into();
     }
     Ok(())
 }

@@ -24,7 +24,7 @@ use self::compaction::is_older;
 use self::partition::Partition;
 use self::reader::{Reader, Stretch};
 use self::settings::Settings;
-use super::decode::{Decoded, Decoder, Metadata, computing};
+use super::decode::{Decoded, Decoder};
 use super::inquiry::{Inquiry, Origin};
 use super::messages::Messages;
 use super::thread::OnThread;
@@ -264,13 +264,7 @@ impl<'a> Source<'a> {
 
     async fn decode(&mut self, messages: &Messages) -> Result<Decoded> {
         self.follow_table(&self.task.node.known_catalog())?;
-        let Some(registry) = &mut self.settings.registry else {
-            return computing(messages.len(), || self.decoder.decode(messages, BTreeMap::new()));
-        };
-        let rules = &self.settings.rules;
-        let reads_keys = rules.envelope != Envelope::None || rules.metadata.iter().any(|(it, _)| *it == Metadata::Key);
-        let (in_json, rejected) = registry.translate(messages, reads_keys).await?;
-        computing(messages.len(), || self.decoder.decode(&in_json, rejected))
+        self.decoder.decode(messages, self.settings.registry.as_mut(), self.task.node.known_time()).await
     }
 
     /// Nothing is known of the topic from `in_doubt_since` on.

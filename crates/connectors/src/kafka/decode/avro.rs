@@ -1,286 +1,248 @@
-//! Translates Avro in Confluent's framing to JSON, each message by the schema that it was written with.
+//! Translates a value in Avro to JSON, by the schema that it was written with.
 //!
-//! Nothing is lost on the way: a number keeps its digits, and bytes, dates and times are text as SQL writes them. A
-//! registry that can't be reached is an error of the source. Only a schema that it does not know rejects a message.
+//! Nothing is lost or judged on the way: a number keeps its digits, and bytes, dates and times are text as SQL writes them.
+//! Only its column decides whether a value fits, so a field that has no column can't reject its message.
 
-use std::collections::{BTreeMap, HashMap};
-use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::sync::Arc;
-use std::time::Duration;
+mod registry;
+mod schema;
 
-use arrow::array::{Array, ArrayRef, AsArray, StringArray, UnionArray, make_array};
-use arrow::datatypes::{DataType, FieldRef};
-use arrow::error::ArrowError;
-use arrow::json::writer::{Encoder, EncoderFactory, EncoderOptions, NullableEncoder, make_encoder};
-use arrow_avro::reader::ReaderBuilder;
-use arrow_avro::schema::{AvroSchema, Fingerprint, FingerprintAlgorithm, SchemaStore};
-use reqwest::{StatusCode, Url};
-use sql::{Error, Result, SqlState, SqlType};
+use std::fmt::{self, Write};
 
-use super::{Reason, computing};
-use crate::kafka::messages::{Message, Messages};
-use crate::kafka::{TIMEOUT, UNREACHABLE};
+use arrow::datatypes::IntervalMonthDayNano;
+use sql::{SqlType, Zone, print};
 
-/// Bytes that are not Avro can name any number of schemas.
-const MAX_REMEMBERED_SCHEMAS: usize = 10_000;
-const SCHEMA_NOT_FOUND: u32 = 40403;
+pub use self::registry::Registry;
+use self::schema::{Content, Schema, Type};
+use super::Reason;
+use super::columns::Columns;
+use super::spelling::{Unit, decimal};
 
-/// A client of a schema registry.
-pub struct Registry {
-    url: Url,
-    /// A user and a password.
-    login: Option<(String, Option<String>)>,
-    client: reqwest::Client,
-    schemas: HashMap<u32, Result<SchemaStore, Reason>>,
+/// A null takes no bytes, so a short message could have an array of any length. Its JSON may be this many times as long,
+const MAX_GROWTH: usize = 1024;
+/// within these bounds.
+const JSON_BYTES: (usize, usize) = (1 << 20, 64 << 20);
+const MAX_DEPTH: usize = 200;
+const TOO_SHORT: &str = "it is too short";
+
+/// What becomes of a value.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Role {
+    /// One of Debezium's, which has rows in it.
+    Event,
+    Row,
+    /// A number of any type but the next.
+    Number,
+    Double,
+    Other,
 }
 
-impl Registry {
-    pub fn new(url: &str, login: Option<(&str, Option<&str>)>) -> Result<Self> {
-        let url = Url::parse(url).ok().filter(|url| ["http", "https"].contains(&url.scheme())).ok_or_else(|| {
-            Error::new(SqlState::INVALID_PARAMETER_VALUE, "the option registry is not a URL")
-                .with_hint("It looks like https://host:8081.")
-        })?;
-        if url.password().is_some() {
-            return Err(Error::new(SqlState::INVALID_PARAMETER_VALUE, "the option registry has a password")
-                .with_hint("Give it as registry_user and registry_password, which keeps it secret."));
-        }
-        let login = login.map(|(user, password)| (user.to_owned(), password.map(str::to_owned)));
-        let client = reqwest::Client::builder().timeout(TIMEOUT).pool_idle_timeout(Duration::from_secs(5));
-        Ok(Self { url, login, client: client.build().map_err(failure)?, schemas: HashMap::new() })
-    }
+struct Translation<'a> {
+    schema: &'a Schema,
+    columns: &'a mut Columns,
+    rest: &'a [u8],
+    json: String,
+    max_bytes: usize,
+}
 
-    /// Fails unless the registry answers, and lets us in.
-    pub async fn check(&self) -> Result<()> {
-        self.get("schemas/ids/1").await.map(drop)
-    }
+fn to_json(schema: &Schema, avro: &[u8], role: Role, columns: &mut Columns) -> Result<String, Reason> {
+    let max_bytes = avro.len().saturating_mul(MAX_GROWTH).clamp(JSON_BYTES.0, JSON_BYTES.1);
+    let json = String::with_capacity(4 * avro.len());
+    let mut translation = Translation { schema, columns, rest: avro, json, max_bytes };
+    translation.value(schema.root, role, 0)?;
+    if translation.rest.is_empty() { Ok(translation.json) } else { Err("it is too long".into()) }
+}
 
-    /// `None` if the registry says that it has no such schema.
-    async fn get(&self, path: &str) -> Result<Option<serde_json::Value>> {
-        let mut url = self.url.clone();
-        url.set_path(&format!("{}/{path}", self.url.path().trim_end_matches('/')));
-        let mut request = self.client.get(url);
-        if let Some((user, password)) = &self.login {
-            request = request.basic_auth(user, password.as_ref());
+impl<'a> Translation<'a> {
+    fn value(&mut self, of_type: usize, role: Role, depth: usize) -> Result<(), Reason> {
+        if depth > MAX_DEPTH || self.json.len() > self.max_bytes {
+            return Err("it has too many values, or they are nested too deeply".into());
         }
-        let mut response = request.send().await.map_err(failure)?;
-        let is_absent = response.status() == StatusCode::NOT_FOUND;
-        if !is_absent {
-            response = response.error_for_status().map_err(failure)?;
-        }
-        let body: serde_json::Value =
-            serde_json::from_slice(&response.bytes().await.map_err(failure)?).unwrap_or_default();
-        // A wrong path is not found either, and must not have every message rejected.
-        match is_absent {
-            true if body["error_code"] == SCHEMA_NOT_FOUND => Ok(None),
-            false if body["schema"].is_string() => Ok(Some(body)),
-            _ => Err(Error::new(UNREACHABLE, "what answers at the option registry is not a schema registry")
-                .with_hint("Check its port and its path.")),
-        }
-    }
-
-    async fn learn(&mut self, id: u32) -> Result<()> {
-        if self.schemas.contains_key(&id) {
-            return Ok(());
-        }
-        let store = match self.get(&format!("schemas/ids/{id}")).await? {
-            Some(answer) => match (answer["schemaType"].as_str(), answer["schema"].as_str()) {
-                (None | Some("AVRO"), Some(schema)) => store_of(id, schema).map_err(|error| error.to_string()),
-                _ => Err(format!("its schema, number {id}, is not one of Avro's")),
+        match &self.schema.types[of_type] {
+            Type::Null => self.json.push_str("null"),
+            Type::Boolean => match self.fixed()? {
+                [0] => self.json.push_str("false"),
+                [1] => self.json.push_str("true"),
+                _ => return Err("it has a boolean that is neither true nor false".into()),
             },
-            None => Err(format!("the registry has no schema number {id}")),
-        };
-        if self.schemas.len() >= MAX_REMEMBERED_SCHEMAS {
-            self.schemas.clear();
+            Type::Integer => self.integer().map(|number| _ = write!(self.json, "{number}"))?,
+            Type::Float => match f32::from_le_bytes(self.fixed()?) {
+                real if role == Role::Double => self.float(real.into(), role, |it| print::double(it, real.into())),
+                real => self.float(real.into(), role, |json| print::real(json, real)),
+            },
+            Type::Double => {
+                let double = f64::from_le_bytes(self.fixed()?);
+                self.float(double, role, |json| print::double(json, double));
+            }
+            Type::String => self.string()?,
+            &Type::Bytes(length, content) => self.bytes(length, content)?,
+            Type::Date => {
+                let days = self.integer()?.try_into().map_err(|_| "it has an int of more than 32 bits")?;
+                self.quoted(|json| print::date(json, days));
+            }
+            &Type::Time(unit) => self.integer().map(|count| self.quoted(|json| time(json, count, unit)))?,
+            &Type::Timestamp { unit, is_local } => {
+                self.integer().map(|count| self.quoted(|json| timestamp(json, count, unit, is_local)))?;
+            }
+            Type::Enum(symbols) => self.one_of(symbols).map(|symbol| self.put_string(symbol))?,
+            Type::Union(variants) => self.one_of(variants).and_then(|&it| self.value(it, role, depth + 1))?,
+            &Type::Array(items) => self.blocks(['[', ']'], |it| it.value(items, role, depth + 1))?,
+            &Type::Map(values) => self.blocks(['{', '}'], |it| {
+                let key = it.text()?;
+                it.entry(key, 0, values, role, depth)
+            })?,
+            Type::Record(fields) => {
+                self.json.push('{');
+                for (index, (name, of_type)) in fields.iter().enumerate() {
+                    self.json.extend((index > 0).then_some(','));
+                    self.entry(name, index, *of_type, role, depth)?;
+                }
+                self.json.push('}');
+            }
         }
-        self.schemas.insert(id, store);
         Ok(())
     }
 
-    /// The same messages in JSON, and those of them that are rejected. A key is left alone unless it `is_read`, and is Avro.
-    pub async fn translate(
-        &mut self,
-        messages: &Messages,
-        is_read: bool,
-    ) -> Result<(Messages, BTreeMap<usize, Reason>)> {
-        // A number that was unknown may have been given to a schema since.
-        self.schemas.retain(|_, store| store.is_ok());
-        let mut rejected = BTreeMap::new();
-        let values = Vec::from_iter(messages.iter().map(|message| message.value.filter(|value| !value.is_empty())));
-        for (index, value) in values.iter().enumerate() {
-            if value.is_some_and(|value| schema_id(value).is_none()) {
-                rejected.insert(index, "it does not start with a zero and the number of its schema".into());
-            }
-        }
-        let values = self.translate_parts(&values, &mut rejected).await?;
-        let keys = Vec::from_iter(messages.iter().map(|message| message.key.filter(|_| is_read)));
-        let mut keys = self.translate_parts(&keys, &mut rejected).await?;
-        // A key that is just a string is then as one that was sent as plain text.
-        for key in keys.iter_mut().flatten().filter(|key| key.starts_with(b"\"")) {
-            *key = serde_json::from_slice::<String>(key).map_err(Error::internal)?.into_bytes();
-        }
-        let mut translated = Messages::default();
-        for ((message, key), value) in messages.iter().zip(&keys).zip(&values) {
-            translated.push(Message { key: key.as_deref().or(message.key), value: value.as_deref(), ..message });
-        }
-        Ok((translated, rejected))
-    }
-
-    async fn translate_parts(
-        &mut self,
-        parts: &[Option<&[u8]>],
-        rejected: &mut BTreeMap<usize, Reason>,
-    ) -> Result<Vec<Option<Vec<u8>>>> {
-        let mut by_schema = BTreeMap::<u32, Vec<(usize, &[u8])>>::new();
-        for (index, part) in parts.iter().enumerate() {
-            if let Some((id, bytes)) = part.and_then(|bytes| Some((schema_id(bytes)?, bytes))) {
-                by_schema.entry(id).or_default().push((index, bytes));
-            }
-        }
-        let mut translated = vec![None; parts.len()];
-        for (id, group) in by_schema {
-            self.learn(id).await?;
-            match &self.schemas[&id] {
-                Ok(store) => computing(group.len(), || translate_group(store, &group, &mut translated, rejected)),
-                Err(reason) => rejected.extend(group.iter().map(|(index, _)| (*index, reason.clone()))),
-            }
-        }
-        Ok(translated)
-    }
-}
-
-fn failure(error: reqwest::Error) -> Error {
-    let error = error.without_url();
-    let cause = std::iter::successors(Some(&error as &dyn std::error::Error), |error| error.source()).last();
-    Error::new(UNREACHABLE, format!("the schema registry failed: {}", cause.unwrap_or(&error)))
-        .with_hint("Check the options registry, registry_user and registry_password.")
-}
-
-fn schema_id(bytes: &[u8]) -> Option<u32> {
-    Some(u32::from_be_bytes(*bytes.strip_prefix(&[0])?.first_chunk()?))
-}
-
-/// Only records can be decoded. One with a single field has the same bytes as that field, whatever its type.
-fn store_of(id: u32, schema: &str) -> Result<SchemaStore, ArrowError> {
-    let wrapped = format!(r#"{{"type":"record","name":"DeltrieWrapper","fields":[{{"name":"all","type":{schema}}}]}}"#);
-    let mut store = SchemaStore::new_with_type(FingerprintAlgorithm::Id);
-    store.set(Fingerprint::Id(id), AvroSchema::new(wrapped))?;
-    Ok(store)
-}
-
-/// Halving finds the few among many that are damaged.
-fn translate_group(
-    store: &SchemaStore,
-    group: &[(usize, &[u8])],
-    translated: &mut [Option<Vec<u8>>],
-    rejected: &mut BTreeMap<usize, Reason>,
-) {
-    let mut unfinished = vec![group];
-    while let Some(some) = unfinished.pop() {
-        // A message on which the library panics must not stop the source for ever.
-        let outcome = catch_unwind(AssertUnwindSafe(|| to_json(store, some, translated)));
-        match outcome.unwrap_or_else(|_| Err(ArrowError::ParseError("it is damaged".into()))) {
-            Ok(()) => {}
-            Err(error) if some.len() == 1 => {
-                _ = rejected.insert(some[0].0, format!("it does not fit its schema: {error}"))
-            }
-            Err(_) => unfinished.extend(some.chunks(some.len().div_ceil(2))),
-        }
-    }
-}
-
-/// Puts each of `parts` at its index in `translated`. If one is damaged, the decoder is too, so all fail.
-fn to_json(
-    store: &SchemaStore,
-    parts: &[(usize, &[u8])],
-    translated: &mut [Option<Vec<u8>>],
-) -> Result<(), ArrowError> {
-    let builder = ReaderBuilder::new().with_batch_size(parts.len() + 1).with_writer_schema_store(store.clone());
-    let mut decoder = builder.build_decoder()?;
-    for (_, bytes) in parts {
-        let capacity = decoder.capacity();
-        if decoder.decode(bytes)? < bytes.len() || decoder.capacity() + 1 != capacity {
-            return Err(ArrowError::ParseError("it is too short, or too long".into()));
-        }
-    }
-    let Some(batch) = decoder.flush()? else { return Ok(()) };
-    let options = EncoderOptions::default().with_explicit_nulls(true).with_encoder_factory(Arc::new(Lossless));
-    let mut encoder = make_encoder(&batch.schema_ref().fields()[0], batch.column(0), &options)?;
-    let mut last_bytes = 0;
-    for (row, (index, _)) in parts.iter().enumerate() {
-        if !encoder.is_null(row) {
-            let json = translated[*index].insert(Vec::with_capacity(2 * last_bytes));
-            encoder.encode(row, json);
-            last_bytes = json.len();
-        }
-    }
-    Ok(())
-}
-
-/// Takes over the types that Arrow's JSON would change, or refuse.
-#[derive(Debug)]
-struct Lossless;
-
-impl EncoderFactory for Lossless {
-    fn make_default_encoder<'a>(
-        &self,
-        field: &'a FieldRef,
-        array: &'a dyn Array,
-        options: &'a EncoderOptions,
-    ) -> Result<Option<NullableEncoder<'a>>, ArrowError> {
-        let encoder: Box<dyn Encoder> = match array.data_type() {
-            DataType::Union(fields, _) => {
-                let values = array.as_union();
-                let variants =
-                    fields.iter().map(|(id, field)| Ok((id, make_encoder(field, values.child(id), options)?)));
-                Box::new(Variants { values, encoders: variants.collect::<Result<_, ArrowError>>()? })
-            }
-            DataType::FixedSizeBinary(_) if field.metadata().get("logicalType").is_some_and(|it| it == "uuid") => {
-                Box::new(Printed::new(&make_array(array.to_data()), false)?)
-            }
-            DataType::FixedSizeBinary(_) => {
-                Box::new(Printed::new(&arrow::compute::cast(array, &DataType::Binary)?, false)?)
-            }
-            other if *other == DataType::Binary || other.is_temporal() || other.is_floating() => {
-                Box::new(Printed::new(&make_array(array.to_data()), other.is_floating())?)
-            }
-            _ => return Ok(None),
+    /// The entry at `index` of an object that has the role `outer`.
+    fn entry(&mut self, key: &str, index: usize, of_type: usize, outer: Role, depth: usize) -> Result<(), Reason> {
+        let column = (outer == Role::Row).then(|| self.columns.position(key, index)).flatten();
+        let role = match column.map(|column| &self.columns.types[column]).map(|to| to.item().unwrap_or(to)) {
+            Some(SqlType::Float64) => Role::Double,
+            Some(to) if to.is_numeric() => Role::Number,
+            _ if outer == Role::Event && matches!(key, "before" | "after") => Role::Row,
+            _ => Role::Other,
         };
-        Ok(Some(NullableEncoder::new(encoder, array.logical_nulls())))
+        self.put_string(key);
+        self.json.push(':');
+        self.value(of_type, role, depth + 1)
     }
-}
 
-struct Printed {
-    texts: StringArray,
-    are_numbers: bool,
-}
-
-impl Printed {
-    fn new(values: &ArrayRef, are_numbers: bool) -> Result<Self, ArrowError> {
-        let texts = sql::require_whole_microseconds(values).and_then(|()| sql::convert(values, &SqlType::Text));
-        let texts = texts.map_err(|error| ArrowError::CastError(error.message))?;
-        Ok(Self { texts: texts.as_string().clone(), are_numbers })
+    /// Arrays and maps come in blocks, each after its count of items. A negative count is followed by the block's size.
+    fn blocks(
+        &mut self,
+        [opening, closing]: [char; 2],
+        item: impl Fn(&mut Self) -> Result<(), Reason>,
+    ) -> Result<(), Reason> {
+        self.json.push(opening);
+        let start = self.json.len();
+        while let count @ (..=-1 | 1..) = self.integer()? {
+            if count < 0 {
+                self.integer()?;
+            }
+            for _ in 0..count.unsigned_abs() {
+                self.json.extend((self.json.len() > start).then_some(','));
+                item(self)?;
+            }
+        }
+        self.json.push(closing);
+        Ok(())
     }
-}
 
-impl Encoder for Printed {
-    fn encode(&mut self, row: usize, json: &mut Vec<u8>) {
-        let text = self.texts.value(row);
-        if self.are_numbers && text.ends_with(|last: char| last.is_ascii_digit()) {
-            json.extend_from_slice(text.as_bytes());
+    /// The `shortest` text of a large float ends in zeros that are not its value's.
+    fn float(&mut self, value: f64, role: Role, shortest: impl FnOnce(&mut String) -> fmt::Result) {
+        if !value.is_finite() {
+            self.quoted(shortest);
+        } else if matches!(role, Role::Number | Role::Row) && value.fract() == 0.0 {
+            _ = write!(self.json, "{value:.0}");
         } else {
-            serde_json::to_writer(json, text).expect("a vector takes any text");
+            _ = shortest(&mut self.json);
         }
     }
+
+    fn bytes(&mut self, length: Option<usize>, content: Content) -> Result<(), Reason> {
+        match content {
+            Content::Plain => {
+                let bytes = self.take(length)?;
+                self.quoted(|json| json.write_char('\\').and_then(|()| print::bytes(json, bytes)));
+            }
+            Content::Decimal { scale } => {
+                let digits = decimal(self.take(length)?, scale).map_err(|what| format!("it has {what}"))?;
+                self.json.push_str(&digits);
+            }
+            Content::Uuid => {
+                let it = format!("{:032x}", u128::from_be_bytes(self.fixed()?));
+                self.put_string(&[&it[..8], &it[8..12], &it[12..16], &it[16..20], &it[20..]].join("-"));
+            }
+            Content::Duration => {
+                let [months, days, ms] = [self.fixed()?, self.fixed()?, self.fixed()?].map(u32::from_le_bytes);
+                self.quoted(|json| match (months.try_into(), days.try_into()) {
+                    (Ok(months), Ok(days)) => {
+                        print::interval(json, IntervalMonthDayNano::new(months, days, i64::from(ms) * 1_000_000))
+                    }
+                    _ => write!(json, "{months} months {days} days {ms} milliseconds"),
+                });
+            }
+        }
+        Ok(())
+    }
+
+    fn string(&mut self) -> Result<(), Reason> {
+        self.text().map(|text| self.put_string(text))
+    }
+
+    fn put_string(&mut self, text: &str) {
+        if text.bytes().any(|byte| matches!(byte, ..b' ' | b'"' | b'\\')) {
+            _ = write!(self.json, "{}", serde_json::Value::from(text));
+        } else {
+            self.json.extend(["\"", text, "\""]);
+        }
+    }
+
+    fn quoted(&mut self, print: impl FnOnce(&mut String) -> fmt::Result) {
+        self.json.push('"');
+        _ = print(&mut self.json);
+        self.json.push('"');
+    }
+
+    fn text(&mut self) -> Result<&'a str, Reason> {
+        str::from_utf8(self.take(None)?).map_err(|_| "it has a string that is not UTF-8".into())
+    }
+
+    fn one_of<T>(&mut self, choices: &'a [T]) -> Result<&'a T, Reason> {
+        let index = usize::try_from(self.integer()?).ok();
+        Ok(index.and_then(|index| choices.get(index)).ok_or("it has a variant or a symbol that the schema lacks")?)
+    }
+
+    /// Seven bits to a byte, the lowest first, and of those the first is the sign.
+    fn integer(&mut self) -> Result<i64, Reason> {
+        let mut bits = 0_u64;
+        for shift in (0..u64::BITS).step_by(7) {
+            let [byte] = self.fixed()?;
+            bits |= u64::from(byte & 0x7f) << shift;
+            if byte < 0x80 && bits >> shift == u64::from(byte) {
+                return Ok((bits >> 1).cast_signed() ^ -(bits & 1).cast_signed());
+            }
+        }
+        Err("it has an integer of more than 64 bits".into())
+    }
+
+    fn fixed<const LENGTH: usize>(&mut self) -> Result<[u8; LENGTH], Reason> {
+        let (bytes, rest) = self.rest.split_first_chunk().ok_or(TOO_SHORT)?;
+        self.rest = rest;
+        Ok(*bytes)
+    }
+
+    /// Without a `length`, that comes first.
+    fn take(&mut self, length: Option<usize>) -> Result<&'a [u8], Reason> {
+        let length = if let Some(length) = length { length } else { self.integer()?.try_into().unwrap_or(usize::MAX) };
+        Ok(self.rest.split_off(..length).ok_or(TOO_SHORT)?)
+    }
 }
 
-struct Variants<'a> {
-    values: &'a UnionArray,
-    encoders: BTreeMap<i8, NullableEncoder<'a>>,
+fn time(text: &mut String, count: i64, unit: Unit) -> fmt::Result {
+    match unit.micros(count) {
+        Ok(micros @ 0..) => print::clock(text, micros.unsigned_abs()),
+        _ => write!(text, "{count} (out of range)"),
+    }
 }
 
-impl Encoder for Variants<'_> {
-    fn encode(&mut self, row: usize, json: &mut Vec<u8>) {
-        let encoder = self.encoders.get_mut(&self.values.type_id(row)).expect("a union has each of its types");
-        encoder.encode(self.values.value_offset(row), json);
+fn timestamp(text: &mut String, count: i64, unit: Unit, is_local: bool) -> fmt::Result {
+    match unit.micros(count) {
+        Ok(micros) if is_local => print::timestamp(text, micros),
+        Ok(micros) => print::instant(text, micros, &Zone::default()),
+        Err(_) if unit == Unit::Nanos => {
+            print::timestamp(text, count.div_euclid(1_000_000_000) * 1_000_000)?;
+            write!(text, ".{:09}{}", count.rem_euclid(1_000_000_000), if is_local { "" } else { "+00" })
+        }
+        Err(_) => write!(text, "{count} (out of range)"),
     }
 }

@@ -6,10 +6,12 @@
 use std::collections::HashMap;
 
 use serde::Deserialize;
-use sql::{Relation, SqlType};
+use sql::{Error, Relation, SqlType};
 
+use super::columns::Columns;
+use super::rows::{Cell, Row};
 use super::spelling::{Decimals, Spelling, Unit};
-use super::{Columns, Reason, Row, object};
+use super::{Reason, object};
 use crate::format::json::{Key, Object};
 use crate::format::position_of;
 
@@ -23,12 +25,20 @@ const PLACEHOLDERS: [&str; 6] = [
     "95,95,100,101,98,101,122,105,117,109,95,117,110,97,118,97,105,108,97,98,108,101,95,118,97,108,117,101",
     "b68a35a7-17ad-35b3-af2a-ae46edb4545a",
 ];
+/// Of the types that are only stored, those that Debezium sends as text.
+const SENT_AS_TEXT: &str =
+    "daterange hstore int4range int8range ltree macaddr macaddr8 numrange timetz tsrange tstzrange tsvector xml";
+/// Debezium's default for `money.fraction.digits`.
+const MONEY_SCALE: i32 = 2;
+/// How `source` starts in the events of a sink of ours, which has values in plain JSON.
+const OWN_SOURCE: &str = r#"{"connector":"deltrie""#;
 /// The key's and the value's, in a few versions.
 const MAX_REMEMBERED_SCHEMAS: usize = 8;
 
 /// How each column is written.
 pub struct Schemas {
     without_schema: Vec<Spelling>,
+    plain: Vec<Spelling>,
     /// By the schema's text.
     recent: Vec<(String, Vec<Spelling>)>,
 }
@@ -45,44 +55,65 @@ struct Schema {
     parameters: HashMap<String, String>,
 }
 
+pub fn check_columns(table: &Relation) -> sql::Result<()> {
+    for field in table.schema.fields() {
+        let to = SqlType::of_field(field);
+        if usual_spelling(to.item().unwrap_or(&to), None, None) == Spelling::Unknown {
+            return Err(Error::unsupported(format!("Debezium's encoding of {to}, for column \"{}\",", field.name()))
+                .with_hint("Leave the column out, or declare it as what Debezium sends: BOOLEAN, BYTEA or JSONB."));
+        }
+    }
+    Ok(())
+}
+
 impl Schemas {
     pub fn new(table: &Relation, decimals: Option<Decimals>) -> Self {
         let columns = table.schema.fields().iter();
         let usual = columns.map(|it| usual_spelling(&SqlType::of_field(it), table.type_modifier(it.name()), decimals));
-        Self { without_schema: usual.collect(), recent: Vec::new() }
+        let plain = table.schema.fields().iter().map(|it| Spelling::plain(&SqlType::of_field(it)));
+        Self { without_schema: usual.collect(), plain: plain.collect(), recent: Vec::new() }
     }
 
-    /// Fills `row`, and gives its count.
-    pub fn read_change<'a>(&mut self, json: &'a str, columns: &mut Columns, row: &mut Row<'a>) -> Result<i64, Reason> {
+    /// Fills `row`, and gives its count. An update may also give the primary key that the row had before.
+    pub fn read_change<'a>(
+        &mut self,
+        json: &'a str,
+        columns: &mut Columns,
+        row: &mut Row<'a>,
+    ) -> Result<(i64, Option<Vec<Cell<'a>>>), Reason> {
         let (event, spellings) = self.open(json, &columns.table)?;
-        let (part, diff) = match event.get("op").map(|op| op.get()) {
-            Some("\"c\"" | "\"r\"" | "\"u\"") => ("after", 1),
-            Some("\"d\"") => ("before", -1),
-            Some("\"t\"") => return Err("it says that the table was truncated, which a source can't follow".into()),
-            _ => return Err("it is not one of Debezium's changes: it has no \"op\" of c, r, u or d".into()),
-        };
-        let values = match event.get(part) {
-            Some(values) => object(values.get())?,
-            None if diff > 0 => return Err("it has no \"after\"".into()),
-            None => return Ok(diff),
-        };
-        for (Key(name), _) in values.0.iter().filter(|(_, value)| is_placeholder(value.get())) {
-            if columns.position(name, 0).is_some_and(|column| diff > 0 || columns.primary_key.contains(&column)) {
+        let mut before = columns.empty_row();
+        let mut fill = |part, row: &mut Row<'a>| {
+            let mut values = match event.get(part) {
+                Some(values) => object(values.get())?,
+                None if part == "after" => return Err("it has no \"after\"".into()),
+                None => return Ok(()),
+            };
+            if part == "before" {
+                values.0.retain(|(Key(name), _)| {
+                    columns.position(name, 0).is_some_and(|it| columns.primary_key.contains(&it))
+                });
+            }
+            let mut lacking = values.0.iter().filter(|(_, value)| is_placeholder(value.get()));
+            if let Some((Key(name), _)) = lacking.find(|(Key(name), _)| columns.position(name, 0).is_some()) {
                 return Err(format!(
                     "it lacks the value of \"{name}\"; set REPLICA IDENTITY FULL on the upstream table"
                 ));
             }
+            columns.fill(row, &values, spellings)
+        };
+        match event.get("op").map(|op| op.get()) {
+            Some("\"c\"" | "\"r\"") => fill("after", row).map(|()| (1, None)),
+            Some("\"u\"") => fill("after", row).and(fill("before", &mut before)).map(|()| (1, Some(before))),
+            Some("\"d\"") => fill("before", row).map(|()| (-1, None)),
+            Some("\"t\"") => Err("it says that the table was truncated, which a source can't follow".into()),
+            _ => Err("it is not one of Debezium's changes: it has no \"op\" of c, r, u or d".into()),
         }
-        columns.fill(row, values, spellings)?;
-        for column in (0..row.len()).filter(|column| diff < 0 && !columns.primary_key.contains(column)) {
-            row[column] = None;
-        }
-        Ok(diff)
     }
 
     pub fn read_key<'a>(&mut self, json: &'a str, columns: &mut Columns, row: &mut Row<'a>) -> Result<(), Reason> {
         let (key, spellings) = self.open(json, &columns.table)?;
-        columns.fill(row, key, spellings)
+        columns.fill(row, &key, spellings)
     }
 
     /// The payload of a key or a value, and how its columns are written.
@@ -90,7 +121,8 @@ impl Schemas {
         let whole = object(json)?;
         let (Some(payload), 1 | 2) = (whole.get("payload").filter(|it| it.get().starts_with('{')), whole.0.len())
         else {
-            return Ok((whole, &self.without_schema));
+            let is_own = whole.get("source").is_some_and(|source| source.get().starts_with(OWN_SOURCE));
+            return Ok((whole, if is_own { &self.plain } else { &self.without_schema }));
         };
         let payload = object(payload.get())?;
         let Some(text) = whole.get("schema").map(|schema| schema.get()) else {
@@ -102,7 +134,10 @@ impl Schemas {
         let schema: Schema = serde_json::from_str(text).map_err(|error| format!("its schema is not valid: {error}"))?;
         let of_row = schema.fields.iter().find(|it| it.field == "after" && it.r#type == "struct").unwrap_or(&schema);
         let mut spellings = self.without_schema.clone();
-        for field in &of_row.fields {
+        // A field with just a column's name comes last, and so counts.
+        let (exact, others): (Vec<_>, Vec<_>) =
+            of_row.fields.iter().partition(|it| table.schema.column_with_name(&it.field).is_some());
+        for field in others.into_iter().chain(exact) {
             if let Some(column) = position_of(&table.schema, &field.field) {
                 spellings[column] = field.spelling(&SqlType::of_field(table.schema.field(column)));
             }
@@ -136,7 +171,7 @@ impl Schema {
             ("MicroTime", ..) => Spelling::Time(Unit::Micros),
             ("NanoTime", ..) => Spelling::Time(Unit::Nanos),
             ("MicroDuration", ..) => Spelling::Duration(Unit::Micros),
-            (.., SqlType::Char) => Spelling::Padded,
+            (.., SqlType::Char | SqlType::Opaque(_)) => usual_spelling(to, None, Some(Decimals::Text)),
             (_, "bytes", _) => Spelling::Bytes,
             (_, "array", SqlType::Array(item)) => {
                 Spelling::Array(self.items.as_ref().map_or(Spelling::Text, |items| items.spelling(item)).into())
@@ -154,6 +189,11 @@ fn usual_spelling(to: &SqlType, type_modifier: Option<i32>, decimals: Option<Dec
         SqlType::Decimal(_, scale) => decimal((*scale).into()),
         // The scale is in the last 11 bits, with its sign.
         SqlType::Numeric => decimal(type_modifier.map_or(0, |modifier| (modifier - 4) << 21 >> 21)),
+        SqlType::Opaque(name) => match &**name {
+            "money" if decimals != Some(Decimals::Text) => decimal(MONEY_SCALE),
+            name if name == "money" || SENT_AS_TEXT.split(' ').any(|known| known == name) => Spelling::Text,
+            _ => Spelling::Unknown,
+        },
         SqlType::Char => Spelling::Padded,
         SqlType::Bytea => Spelling::Bytes,
         SqlType::Date => Spelling::Days,

@@ -57,6 +57,8 @@ pub enum Spelling {
     /// A number, counted from midnight.
     Time(Unit),
     Duration(Unit),
+    /// One that is not understood, so only null can be read.
+    Unknown,
 }
 
 impl Spelling {
@@ -84,6 +86,7 @@ impl Spelling {
     fn respelled(&self, json: &str, text: &str) -> Result<Option<String>, Reason> {
         let count = json.parse::<i64>().ok();
         Ok(Some(match (self, json.as_bytes()[0], count) {
+            (Self::Unknown, ..) => return Err("a value in an encoding that is not understood".into()),
             (Self::Array(items), b'[', _) => items.array(json)?,
             (Self::Padded, b'"', _) => text.trim_end_matches(' ').into(),
             (Self::Bytes, b'"', _) => hex(&bytes_of(text).ok_or("text that is not base64")?),
@@ -126,7 +129,7 @@ impl Spelling {
 }
 
 impl Unit {
-    fn micros(self, count: i64) -> Result<i64, Reason> {
+    pub fn micros(self, count: i64) -> Result<i64, Reason> {
         match self {
             Self::Millis => count.checked_mul(1000).ok_or_else(|| "a time that is out of range".into()),
             Self::Micros => Ok(count),
@@ -163,11 +166,20 @@ fn variable_decimal(json: &str) -> Result<String, Reason> {
     decimal(&bytes, scale)
 }
 
-fn decimal(bytes: &[u8], scale: i32) -> Result<String, Reason> {
+pub fn decimal(bytes: &[u8], scale: i32) -> Result<String, Reason> {
     if !(1..=MAX_DECIMAL_BYTES).contains(&bytes.len()) {
         return Err(format!("a number of {} bytes", bytes.len()));
     }
-    Ok(format!("{}e{}", BigInt::from_signed_bytes_be(bytes), -i64::from(scale)))
+    let unscaled = BigInt::from_signed_bytes_be(bytes);
+    Ok(match usize::try_from(scale) {
+        Ok(0) => unscaled.to_string(),
+        Ok(places @ ..=MAX_DECIMAL_BYTES) => {
+            let digits = format!("{:01$}", unscaled.magnitude(), places + 1);
+            let (whole, fraction) = digits.split_at(digits.len() - places);
+            format!("{}{whole}.{fraction}", if unscaled < BigInt::ZERO { "-" } else { "" })
+        }
+        _ => format!("{unscaled}e{}", -i64::from(scale)),
+    })
 }
 
 pub fn hex(bytes: &[u8]) -> String {

@@ -59,6 +59,7 @@ impl Reader {
         let consumer = inquiry.topic.consumer(&[
             ("queued.max.messages.kbytes", "8192"),
             ("fetch.max.bytes", &fetch_bytes),
+            ("max.partition.fetch.bytes", &fetch_bytes),
             ("message.max.bytes", &fetch_bytes),
             // By default a full queue stops fetching for a second.
             ("fetch.queue.backoff.ms", "5"),

@@ -55,13 +55,13 @@ impl Settings {
             rounding: if options.flag("round")? { Rounding::Allowed } else { Rounding::Refused },
             decimals: decimals.map(|form| if form == "text" { Decimals::Text } else { Decimals::Base64 }),
         };
-        let stops = |option| Ok::<_, Error>(options.one_of(option, &["skip", "stop"])?.map(|what| what == "stop"));
+        let stops = |option| Ok::<_, Error>(options.one_of(option, &["skip", "stop"])? != Some("skip"));
         Ok(Self {
             topic: Topic::of(options)?,
             registry,
             rules,
-            stops_on_error: stops("on_error")?.unwrap_or(envelope != Envelope::None),
-            stops_on_gap: stops("on_gap")?.unwrap_or(true),
+            stops_on_error: stops("on_error")?,
+            stops_on_gap: stops("on_gap")?,
         })
     }
 }

@@ -1,0 +1,111 @@
+//! Finds the schemas of messages in Confluent's framing: a zero, the number of a schema in a registry, and then Avro.
+//!
+//! A registry that can't be reached is an error of the source. Only a schema that it does not know rejects a message.
+
+use std::collections::HashMap;
+use std::time::Duration;
+
+use reqwest::{StatusCode, Url};
+use sql::{Error, Result, SqlState};
+
+use super::schema::Schema;
+use super::{Columns, Reason, Role, to_json};
+use crate::kafka::{TIMEOUT, UNREACHABLE};
+
+/// Bytes that are not Avro can name any number of schemas.
+const MAX_REMEMBERED_SCHEMAS: usize = 10_000;
+const SCHEMA_NOT_FOUND: u32 = 40403;
+
+/// A client of a schema registry.
+pub struct Registry {
+    url: Url,
+    /// A user and a password.
+    login: Option<(String, Option<String>)>,
+    client: reqwest::Client,
+    schemas: HashMap<u32, Result<Schema, Reason>>,
+}
+
+impl Registry {
+    pub fn new(url: &str, login: Option<(&str, Option<&str>)>) -> Result<Self> {
+        let url = Url::parse(url).ok().filter(|url| ["http", "https"].contains(&url.scheme())).ok_or_else(|| {
+            Error::new(SqlState::INVALID_PARAMETER_VALUE, "the option registry is not a URL")
+                .with_hint("It looks like https://host:8081.")
+        })?;
+        if url.password().is_some() {
+            return Err(Error::new(SqlState::INVALID_PARAMETER_VALUE, "the option registry has a password")
+                .with_hint("Give it as registry_user and registry_password, which keeps it secret."));
+        }
+        let login = login.map(|(user, password)| (user.to_owned(), password.map(str::to_owned)));
+        let client = reqwest::Client::builder().timeout(TIMEOUT).pool_idle_timeout(Duration::from_secs(5));
+        Ok(Self { url, login, client: client.build().map_err(failure)?, schemas: HashMap::new() })
+    }
+
+    /// Fails unless the registry answers, and lets us in.
+    pub async fn check(&self) -> Result<()> {
+        self.get("schemas/ids/1").await.map(drop)
+    }
+
+    /// `None` if the registry says that it has no such schema.
+    async fn get(&self, path: &str) -> Result<Option<serde_json::Value>> {
+        let mut url = self.url.clone();
+        url.set_path(&format!("{}/{path}", self.url.path().trim_end_matches('/')));
+        let mut request = self.client.get(url);
+        if let Some((user, password)) = &self.login {
+            request = request.basic_auth(user, password.as_ref());
+        }
+        let mut response = request.send().await.map_err(failure)?;
+        let is_absent = response.status() == StatusCode::NOT_FOUND;
+        if !is_absent {
+            response = response.error_for_status().map_err(failure)?;
+        }
+        let body: serde_json::Value =
+            serde_json::from_slice(&response.bytes().await.map_err(failure)?).unwrap_or_default();
+        // A wrong path is not found either, and must not have every message rejected.
+        match is_absent {
+            true if body["error_code"] == SCHEMA_NOT_FOUND => Ok(None),
+            false if body["schema"].is_string() => Ok(Some(body)),
+            _ => Err(Error::new(UNREACHABLE, "what answers at the option registry is not a schema registry")
+                .with_hint("Check its port and its path.")),
+        }
+    }
+
+    /// Fetches the schemas that these keys and values name.
+    pub async fn learn(&mut self, parts: &[&[u8]]) -> Result<()> {
+        // A number that was unknown may have been given to a schema since.
+        let has_room = self.schemas.len() < MAX_REMEMBERED_SCHEMAS;
+        self.schemas.retain(|_, schema| has_room && schema.is_ok());
+        for part in parts {
+            let Some((id, _)) = unframed(part).filter(|(id, _)| !self.schemas.contains_key(id)) else { continue };
+            let schema = match self.get(&format!("schemas/ids/{id}")).await? {
+                Some(answer) => match (answer["schemaType"].as_str(), answer["schema"].as_str()) {
+                    (None | Some("AVRO"), Some(json)) => {
+                        Schema::parse(json).map_err(|why| format!("its schema, number {id}, can't be used: {why}"))
+                    }
+                    _ => Err(format!("its schema, number {id}, is not one of Avro's")),
+                },
+                None => Err(format!("the registry has no schema number {id}")),
+            };
+            self.schemas.insert(id, schema);
+        }
+        Ok(())
+    }
+
+    /// The JSON of a `part` that has been [learnt](Self::learn). `None` if it lacks the framing.
+    pub fn translate(&self, part: &[u8], role: Role, columns: &mut Columns) -> Result<Option<String>, Reason> {
+        let Some((id, avro)) = unframed(part) else { return Ok(None) };
+        let schema = self.schemas[&id].as_ref()?;
+        to_json(schema, avro, role, columns).map(Some).map_err(|why| format!("it does not fit its schema: {why}"))
+    }
+}
+
+fn failure(error: reqwest::Error) -> Error {
+    let error = error.without_url();
+    let cause = std::iter::successors(Some(&error as &dyn std::error::Error), |error| error.source()).last();
+    Error::new(UNREACHABLE, format!("the schema registry failed: {}", cause.unwrap_or(&error)))
+        .with_hint("Check the options registry, registry_user and registry_password.")
+}
+
+fn unframed(part: &[u8]) -> Option<(u32, &[u8])> {
+    let (id, avro) = part.strip_prefix(&[0])?.split_first_chunk()?;
+    Some((u32::from_be_bytes(*id), avro))
+}

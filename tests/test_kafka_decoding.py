@@ -1,0 +1,162 @@
+"""A Kafka source stores what each message means, or stops before it."""
+
+import contextlib
+import uuid
+
+import psycopg
+import pytest
+from harness import eventually
+from harness.kafka import Registry
+
+
+@pytest.fixture
+def node(cluster):
+    yield cluster[0]
+    cluster[0].sql("DROP SOURCE IF EXISTS s")
+
+
+@pytest.fixture
+def registry():
+    with contextlib.closing(Registry()) as started:
+        yield started
+
+
+@pytest.fixture
+def read(node, broker):
+    """A function that has a new source `s` read some messages, and gives the error at which it stops, if it does."""
+
+    def read(columns, messages, **options):
+        topic = broker.topic()
+        topic.send(*messages)
+        node.sql("DROP SOURCE IF EXISTS s")
+        more = "".join(f", {name} = '{value}'" for name, value in options.items())
+        node.sql(f"CREATE SOURCE s ({columns}) FROM KAFKA ({topic.options}{more})")
+        done = f"SELECT error FROM system.sources WHERE position = '0:{len(messages)}' OR state = 'stopped'"
+        return eventually(lambda: node.sql(done))[0][0]
+
+    return read
+
+
+def record(name="row", **fields):
+    return {"type": "record", "name": name, "fields": [{"name": key, "type": it} for key, it in fields.items()]}
+
+
+def test_a_source_stops_at_a_message_that_it_cannot_read_unless_it_is_told_to_skip(node, read):
+    assert "offset 1 of partition 0" in read("n INT", [{"n": 1}, {"n": "two"}, {"n": 3}])
+    assert node.sql("SELECT * FROM s") == [(1,)]
+
+
+def test_a_running_source_takes_a_label_that_was_added_to_its_enum(node, broker):
+    topic = broker.topic()
+    node.sql("CREATE TYPE status AS ENUM ('new')")
+    node.sql(f"CREATE SOURCE s (status status) FROM KAFKA ({topic.options}, on_error = 'skip')")
+    topic.send({"status": "new"})
+    eventually(lambda: node.sql("SELECT * FROM s"))
+    node.sql("ALTER TYPE status ADD VALUE 'lost'")
+    topic.send({"status": "lost"})
+    eventually(lambda: node.sql("SELECT 1 FROM system.sources WHERE position = '0:2'"))
+    assert node.sql("SELECT * FROM s ORDER BY 1") == [("new",), ("lost",)]
+
+
+def test_a_column_takes_the_key_of_just_its_name_before_any_in_another_case(node, read):
+    messages = [{"id": 1, "ID": "x"}, {"ID": "x", "Id": "y", "id": 2}, {"ID": 3}, {"ID": 4, "Id": 5}]
+    assert 'both "ID" and "Id"' in read("id INT", messages)
+    assert node.sql("SELECT * FROM s ORDER BY id") == [(1,), (2,), (3,)]
+
+
+def test_a_missing_key_takes_its_columns_default_and_messages_keep_their_order(node, read):
+    columns = "id INT PRIMARY KEY, n INT DEFAULT 7, seen TIMESTAMPTZ NOT NULL DEFAULT now()"
+    messages = [{"id": 1, "n": 1}, {"id": 1}, {"id": 2}, {"id": "bad"}, {"id": 2, "n": None}]
+    read(columns, messages, on_error="skip")
+    rows = node.sql("SELECT id, n, now() - seen < '1 hour' FROM s ORDER BY id")
+    assert rows == [(1, 7, True), (2, None, True)]
+    assert "NULL" in read("id INT PRIMARY KEY DEFAULT 1", [({"other": 1}, {"n": 1})], envelope="upsert")
+
+
+def test_a_key_of_one_column_may_be_in_the_format_or_plain_text(node, read):
+    guid = "{3F2504E0-4F89-11D3-9A0C-0305E82C3301}"
+    messages = [(guid, {"n": 1}), ("a", {"n": 2}), (' { "k": "a"}', None)]
+    assert read("k TEXT PRIMARY KEY, n INT", messages, envelope="upsert") is None
+    assert node.sql("SELECT * FROM s") == [(guid, 1)]
+
+
+def test_a_csv_key_deletes_its_row_with_or_without_quotes(node, read):
+    rows = ['"Oak, north",1', '"Elm, south",2', "Ash,3", "Fir,4"]
+    deletions = [('"Oak, north"', None), ("Elm, south", None), ("Ash\r\n", None)]
+    assert read("k TEXT PRIMARY KEY, n INT", rows + deletions, format="csv", envelope="upsert") is None
+    assert node.sql("SELECT * FROM s") == [("Fir", 4)]
+
+
+def test_an_envelope_with_deletions_refuses_a_generated_primary_key(read):
+    with pytest.raises(psycopg.Error, match="generated primary key"):
+        read("n INT, id TEXT GENERATED ALWAYS AS (concat('#', n)) STORED PRIMARY KEY", [], envelope="upsert")
+
+
+def test_a_debezium_update_that_changes_the_primary_key_moves_its_row_or_does_nothing(node, read):
+    def event(op, before, after, n=0):
+        return {"customer": 7}, {"op": op, "before": before and {"id": before}, "after": after and {"id": after, "n": n}}
+
+    moves = [event("c", None, 1), event("u", 1, 2), event("u", 2, 3, "bad")]
+    others = [event("c", None, 4), event("u", None, 4), event("d", 4, None), ({"customer": 7}, None)]
+    read("id INT PRIMARY KEY, n INT", moves + others, envelope="debezium", on_error="skip")
+    assert node.sql("SELECT id FROM s") == [(2,)]
+    assert node.sql("SELECT position FROM system.rejected_records") == [("0:2",)]
+
+
+def test_debeziums_money_is_decoded_and_its_bits_are_refused(node, read):
+    event = {"op": "c", "after": {"id": 1, "price": "BNI=", "flags": "BQ=="}}
+    assert read("id INT PRIMARY KEY, price MONEY", [event], envelope="debezium") is None
+    assert node.sql("SELECT price::TEXT FROM s") == [("12.34",)]
+    with pytest.raises(psycopg.errors.FeatureNotSupported, match="flags"):
+        read("id INT PRIMARY KEY, flags BIT(8)", [event], envelope="debezium")
+
+
+def test_a_json_string_stays_one_from_a_debezium_sink_to_a_source(node, broker):
+    topic, columns = broker.topic(), "(id INT PRIMARY KEY, doc JSONB, raw BYTEA, price NUMERIC, at TIMESTAMP(3))"
+    node.sql(f"""CREATE TABLE t {columns}; INSERT INTO t VALUES (1, '"12"', 'ab', 1.50, '2024-02-29 01:02:03.4')""")
+    node.sql(f"CREATE SINK out FROM t INTO KAFKA ({topic.options}, envelope = 'debezium')")
+    node.sql(f"CREATE SOURCE s {columns} FROM KAFKA ({topic.options}, envelope = 'debezium')")
+    assert eventually(lambda: node.sql("SELECT * FROM s")) == node.sql("SELECT * FROM t")
+
+
+def test_avros_numbers_and_uuids_keep_their_values(node, read, registry):
+    token = str(uuid.UUID(int=5))
+    tokens = {"type": "array", "items": {"type": "string", "logicalType": "uuid"}}
+    cases = {
+        "cut": ("NUMERIC", {"type": "bytes"}, (1234567).to_bytes(3), "12345.67"),
+        "whole": ("BIGINT", "float", 2.0**31, str(2**31)),
+        "wholes": ("NUMERIC[]", {"type": "array", "items": "double"}, [2.0**70, 0.1], f"{{{2**70},0.1}}"),
+        "wide": ("FLOAT8", "float", 0.1, "0.10000000149011612"),
+        "large": ("REAL", "float", 1e30, "1e+30"),
+        "tokens": ("UUID[]", tokens, [token], f"{{{token}}}"),
+        "doc": ("JSONB", {"type": "map", "values": tokens}, {'"': [token]}, f'{{"\\"": ["{token}"]}}'),
+    }
+    schema = record(**{name: it[1] for name, it in cases.items()})
+    message = registry.encode(schema, {name: it[2] for name, it in cases.items()})
+    # Nothing in Avro's encoding keeps a decimal to its precision.
+    cases["cut"][1].update(logicalType="decimal", precision=5, scale=2)
+    columns = ", ".join(f"{name} {it[0]}" for name, it in cases.items())
+    assert read(columns, [message], format="avro", registry=registry.url) is None
+    assert node.sql(f"SELECT {'::TEXT, '.join(cases)}::TEXT FROM s") == [tuple(it[3] for it in cases.values())]
+
+
+def test_an_avro_field_that_no_column_takes_does_not_reject_its_message(node, read, registry):
+    spares = [
+        ("null", None),
+        (record("mark"), {}),
+        (["null", "row"], {"id": 9, "spare": None}),
+        (record("far.pair", a=record("half", n="int"), b="far.half", c="half"), dict.fromkeys("abc", {"n": -1})),
+        ({"type": "long", "logicalType": "timestamp-nanos"}, 1),
+        ({"type": "long", "logicalType": "timestamp-millis"}, -(2**63)),
+    ]
+    messages = [registry.encode(record(id="int", spare=kind), {"id": 1, "spare": value}) for kind, value in spares]
+    assert read("id INT", messages, format="avro", registry=registry.url) is None
+    assert node.sql("SELECT * FROM s") == [(1,)] * len(spares)
+
+
+def test_a_short_avro_message_cannot_stand_for_endless_values(node, read, registry):
+    nulls = registry.encode(record(spare={"type": "array", "items": "null"}), {"spare": []})
+    chain = registry.encode(record(spare=["null", "row"]), {"spare": None})
+    messages = [nulls[:5] + b"\xfe" * 8 + b"\x7f\0", chain[:5] + b"\2" * 500_000 + b"\0", nulls[:5] + b"\3\0\0"]
+    read("id INT", messages, format="avro", registry=registry.url, on_error="skip")
+    assert node.sql("SELECT position FROM system.rejected_records ORDER BY 1") == [("0:0",), ("0:1",)]
