@@ -162,6 +162,15 @@ def test_pg_dump_carries_a_database_from_postgres_to_deltrie_and_back(node, vers
             assert goes_on_numbering(database)
 
 
+@pytest.mark.parametrize("version", [15, 18])
+def test_pg_dump_can_choose_its_tables(node, version):
+    node.sql("CREATE TABLE t (town TEXT); INSERT INTO t VALUES ('Leeds')")
+    node.sql("CREATE SCHEMA far; CREATE TABLE far.other (town TEXT); INSERT INTO far.other VALUES ('York')")
+    for choice in ["--table=t", "--exclude-table=far.*", "--exclude-table-data=far.other", "--exclude-schema=far"]:
+        script = run(node, program("pg_dump", version), choice)
+        assert "Leeds" in script and "York" not in script
+
+
 def test_pg_dump_keeps_deltries_options_and_follows_renames(node):
     node.sql("""
         CREATE TABLE t (k INT PRIMARY KEY, v TEXT) WITH (on_conflict = 'replace', retain = '1 minute');

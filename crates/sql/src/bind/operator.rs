@@ -1,7 +1,7 @@
 //! Operators, and the tests that SQL spells with keywords.
 
 use datafusion::logical_expr::Operator;
-use repr::SqlType;
+use repr::{SqlType, Version};
 
 use super::array::is_written_out;
 use super::call::args_of;
@@ -278,6 +278,11 @@ impl Binder<'_> {
         array: &ast::Expr,
         all: bool,
     ) -> Result<Scalar> {
+        if let ast::BinaryOperator::PGCustomBinaryOperator(name) = op {
+            let named = named_operator(name).filter(|it| comparison(it).is_some() && self.gate.has(Version::SECOND));
+            let named = named.ok_or_else(|| Error::unsupported(format!("{op} with ANY or ALL")))?;
+            return self.quantified(value, &named, array, all);
+        }
         let value = self.expr(value)?;
         if !is_written_out(array) {
             return self.quantified_by_value(value, op, array, all);

@@ -55,6 +55,36 @@ fn is_at_compound_query(parser: &Parser) -> bool {
     after.nth(1).is_some_and(|token| is_among(token, &[UNION, INTERSECT, EXCEPT, ORDER, LIMIT, OFFSET, FETCH]))
 }
 
+/// Such as `OPERATOR(pg_catalog.=) ANY`, which pg_dump sends. The parser itself takes only a bare operator there.
+fn parse_quantified_operator(parser: &mut Parser) -> Result<(BinaryOperator, Keyword), ParserError> {
+    parser.expect_keyword(Keyword::OPERATOR)?;
+    parser.expect_token(&Token::LParen)?;
+    let mut name = vec![parser.next_token().to_string()];
+    if parser.consume_token(&Token::Period) {
+        name.push(parser.next_token().to_string());
+    }
+    parser.expect_token(&Token::RParen)?;
+    let op = BinaryOperator::PGCustomBinaryOperator(name);
+    Ok((op, parser.expect_one_of_keywords(&[Keyword::ALL, Keyword::ANY, Keyword::SOME])?))
+}
+
+fn parse_quantified(
+    parser: &mut Parser,
+    left: Box<Expr>,
+    compare_op: BinaryOperator,
+    quantifier: Keyword,
+) -> Result<Expr, ParserError> {
+    let right = match parser.parse_prefix()? {
+        Expr::Nested(array) => array,
+        query @ Expr::Subquery(_) => query.into(),
+        _ => return parser.expected("an array or a query in parentheses", parser.peek_token()),
+    };
+    Ok(match quantifier {
+        Keyword::ALL => Expr::AllOp { left, compare_op, right },
+        _ => Expr::AnyOp { left, compare_op, right, is_some: quantifier == Keyword::SOME },
+    })
+}
+
 /// An operator, and the precedence at which its operand ends. The parser itself reads `-2 ^ 2` as `-(2 ^ 2)`, and
 /// `~1 + 1` as `(~1) + 1`.
 fn prefix_operator(token: &Token) -> Option<(UnaryOperator, Precedence)> {
@@ -244,6 +274,11 @@ impl Dialect for Bounded {
             if parser.peek_keyword(keyword) {
                 return Some(parse_chain(parser, left, keyword, &op, precedence));
             }
+        }
+        if parser.peek_keyword(Keyword::OPERATOR)
+            && let Ok(Some((op, quantifier))) = parser.maybe_parse(parse_quantified_operator)
+        {
+            return Some(parse_quantified(parser, Box::new(left.clone()), op, quantifier));
         }
         let negated = parser.peek_keyword(NOT);
         let is_paren = |ahead| parser.peek_nth_token_ref(usize::from(negated) + ahead).token == Token::LParen;
