@@ -1,6 +1,9 @@
 """The client in `python/`, on real clusters."""
 
 import collections
+import os
+import subprocess
+import sys
 import threading
 import time
 
@@ -9,10 +12,17 @@ import harness
 import pandas as pd
 import pyarrow as pa
 import pytest
+from harness.network import Network, in_namespace
 
 
 def connect(cluster, **options):
     return deltrie.connect(*(node.address for node in cluster.nodes), **options)
+
+
+def run_python(program, prefix=()):
+    environment = os.environ | {"PYTHONPATH": str(harness.ROOT / "python"), "no_proxy": "10.0.0.1,127.0.0.1"}
+    command = [*prefix, sys.executable, "-c", f"import deltrie\n{program}"]
+    return subprocess.run(command, env=environment, capture_output=True, text=True, timeout=120, check=False)
 
 
 def test_rows_go_in_as_people_have_them_and_come_out_as_arrow(cluster):
@@ -74,6 +84,76 @@ def test_a_second_producer_of_one_name_stops_the_first(cluster):
         first.send({"id": [3]})
         first.flush()
     assert client.query("SELECT * FROM t ORDER BY id").to_pydict() == {"id": [1, 2]}
+
+
+def test_a_producer_does_not_take_an_equal_batch_of_a_rival_for_its_own(cluster):
+    cluster[0].sql("CREATE TABLE t (id BIGINT)")
+    first, second = (connect(cluster).producer("t", name="rivals") for _ in range(2))
+    with first:
+        first.send({"id": [1]})
+    with pytest.raises(deltrie.Superseded), second:
+        second.send({"id": [1]})
+        second.send({"id": [2]})
+    assert (second.saved, cluster[0].sql("SELECT * FROM t")) == (0, [(1,)])
+
+
+def test_a_program_that_ends_without_flush_saves_its_batches_or_says_why_not(cluster):
+    cluster[0].sql("CREATE TABLE t (id BIGINT)")
+    start = f"p = deltrie.connect('{cluster[0].address}').producer('t', name='brief')\n"
+    assert run_python(start + "p.send([dict(id=1)])").stderr == ""
+    assert run_python(start + "with p: p.send([dict(id=2)]); exit()").stderr == ""
+    assert "ZeroDivisionError" in run_python(start + "with p: p.send([dict(id=3)]); 1 / 0").stderr
+    assert "INVALID_ARGUMENT" in run_python(start + "p.send([dict(id='four')])").stderr
+    assert cluster[0].sql("SELECT * FROM t ORDER BY id") == [(1,), (2,), (3,)]
+
+
+def test_a_user_without_a_password_does_not_become_the_administrator(cluster):
+    with pytest.raises(deltrie.Error, match="^UNAUTHENTICATED"):
+        connect(cluster, user="depot")
+
+
+def test_a_subscriber_whose_time_is_gone_gets_expired(cluster):
+    cluster[0].sql("CREATE TABLE t (id INT)")
+    for merge in False, True:
+        with pytest.raises(deltrie.Expired):
+            next(connect(cluster).subscribe("SELECT id FROM t", after=1, merge=merge))
+
+
+def test_a_subscriber_that_merges_gets_the_net_changes_of_all_that_has_arrived(cluster, db):
+    db.execute("CREATE TABLE t (id INT PRIMARY KEY, n INT, zero FLOAT8, tags TEXT[], token UUID, span INTERVAL)")
+    db.execute("INSERT INTO t SELECT generate_series(1, 4), 0, 0, '{}', gen_random_uuid(), '1 day'")
+    dashboard = connect(cluster).subscribe("SELECT * FROM t", merge=True)
+    rows = collections.Counter()
+
+    def hear():
+        changes = next(dashboard)
+        for row in changes.rows.to_pylist():
+            count = row.pop("_diff")
+            rows[repr(row)] += count
+        assert changes.rows.num_rows <= 8
+        return changes.time
+
+    hear()
+    changes = ["zero = '-0' WHERE id = 2", "tags = NULL WHERE id = 3", "tags = '{NULL}' WHERE id = 4"]
+    for change in changes + ["n = n + 1 WHERE id = 1"] * 60:
+        db.execute(f"UPDATE t SET {change}")
+        time.sleep(0.03)
+    expected = connect(cluster).query("SELECT * FROM t").to_pylist()
+    times = []
+    while rows != collections.Counter(map(repr, expected)):
+        times.append(hear())
+    assert len(times) < 20
+
+
+@in_namespace
+def test_an_answer_crosses_a_link_on_which_pings_wait_behind_it(start_cluster, request, tmp_path):
+    network = Network()
+    node = start_cluster(network=network, nodes=1, flags=["--insecure", "--copies", 1])[0]
+    node.sql("CREATE TABLE t (id BIGINT); INSERT INTO t SELECT generate_series(1, 400000)")
+    far_away = network.plug_in(9)
+    network.slow_down(9, "2mbit")
+    done = run_python(f"print(len(deltrie.connect('{node.address}', timeout_s=45).query('TABLE t')))", far_away)
+    assert done.stdout.strip() == "400000", done.stderr
 
 
 def test_a_password_and_an_authority_open_a_secure_cluster(start_cluster, tmp_path):

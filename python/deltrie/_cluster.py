@@ -10,7 +10,8 @@ from pathlib import Path
 import pyarrow as pa
 from pyarrow import flight
 
-from ._errors import Unavailable, translated
+from ._errors import Error, Unavailable, translated
+from ._merging import merged
 from ._nodes import Nodes, Settings, encode
 from ._producer import Producer
 from ._subscriber import Changes, follow
@@ -49,7 +50,8 @@ class Cluster:
         With `after`, which is the time of earlier `Changes`, there is no snapshot. With `merge`, a subscriber that is
         behind gets the net changes of several times at once. Times without changes are left out, unless `every_time`.
         """
-        return follow(self._nodes(), sql, after, merge, every_time)
+        times = follow(self._nodes(), sql, after, merge, every_time or merge)
+        return merged(times, after is None, every_time) if merge else times
 
 
 def connect(
@@ -66,6 +68,8 @@ def connect(
     """
     if (password is None) != (authority is None):
         raise ValueError("give both password and authority, or neither: a password is only sent over TLS")
+    if password is None and user != "deltrie":
+        raise Error("UNAUTHENTICATED", f'user "{user}" needs a password')
     login = base64.b64encode(f"{user}:{password}".encode())
     settings = Settings(
         locations=[_location(node, is_secure=authority is not None) for node in nodes or ["127.0.0.1:7400"]],

@@ -34,7 +34,7 @@ class Superseded(Error):
 
 _KINDS = {"UNAVAILABLE": Unavailable, "OUT_OF_RANGE": Expired, "ABORTED": Superseded}
 # A node starts each message with its status. pyarrow may put words before that, and gRPC's details after it.
-_FROM_A_NODE = re.compile(r"(?:(?:Flight|gRPC) [\w ,]+: )?([A-Z_]{7,}): (.*)", re.DOTALL)
+_FROM_A_NODE = re.compile(r"(?:(?:Flight|gRPC) [\w ,-]+: )?([A-Z_]{7,}): (.*)", re.DOTALL)
 _DETAILS = re.compile(r"\.? (?:gRPC client debug context|Detail|Client context): ")
 
 

@@ -2,6 +2,7 @@
 
 import dataclasses
 import json
+import re
 import time
 from collections.abc import Callable
 from typing import Any, TypeVar
@@ -16,12 +17,14 @@ T = TypeVar("T")
 # evicts it. Leaving a node that was only busy costs no more than sending a batch again.
 _GRPC_OPTIONS = [
     ("grpc.keepalive_time_ms", 250),
-    ("grpc.http2.ping_timeout_ms", 1_000),
     ("grpc.http2.max_pings_without_data", 0),
     ("grpc.min_reconnect_backoff_ms", 1_000),
     # Otherwise a new connection would inherit the back-off of one that has failed.
     ("grpc.use_local_subchannel_pool", 1),
 ]
+# Over a slow link a ping waits behind the rows. So each connection that is lost that way in a row is more patient.
+_PING_TIMEOUTS_S = [1, 1, 8, 64]
+_UNANSWERED_PING = re.compile("ping timeout|keepalive", re.IGNORECASE)
 _RETRY_PAUSE_S = 0.1
 
 
@@ -44,6 +47,7 @@ class Nodes:
         self._settings = settings
         self._client: flight.FlightClient | None = None
         self._failing_since: float | None = None
+        self._unanswered_pings = 0
         self.position = first
         self.options = flight.FlightCallOptions(headers=settings.headers)
 
@@ -51,16 +55,19 @@ class Nodes:
         if self._client is None:
             location = self._settings.locations[self.position % len(self._settings.locations)]
             authority = self._settings.authority
-            self._client = flight.FlightClient(location, tls_root_certs=authority, generic_options=_GRPC_OPTIONS)
+            ping_timeout_s = _PING_TIMEOUTS_S[min(self._unanswered_pings, len(_PING_TIMEOUTS_S) - 1)]
+            options = [*_GRPC_OPTIONS, ("grpc.http2.ping_timeout_ms", 1_000 * ping_timeout_s)]
+            self._client = flight.FlightClient(location, tls_root_certs=authority, generic_options=options)
         return self._client
 
     def note_progress(self) -> None:
-        self._failing_since = None
+        self._failing_since, self._unanswered_pings = None, 0
 
     def move_on(self, failure: Error) -> None:
         """Raises `failure` instead if there has been no progress for too long."""
         self.close()
         self.position += 1
+        self._unanswered_pings += bool(_UNANSWERED_PING.search(failure.message))
         if self._failing_since is None:
             self._failing_since = time.monotonic()
         elif time.monotonic() - self._failing_since < self._settings.timeout_s:

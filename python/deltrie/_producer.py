@@ -16,6 +16,7 @@ from typing import Any, Self
 import pyarrow as pa
 from pyarrow import flight
 
+from ._batches import as_batch
 from ._errors import Error, Superseded, Unavailable, translated
 from ._nodes import Nodes, encode
 
@@ -23,10 +24,11 @@ from ._nodes import Nodes, encode
 _MAX_UNANSWERED_BATCHES = 1_000
 _MAX_UNANSWERED_BYTES = 64 << 20
 _EXCUSES_A_STREAM = 4
+_EXIT_POLL_S = 0.1
 
 
 class Producer:
-    """Made by `Cluster.producer`. Leaving a `with` block waits until every batch is saved.
+    """Made by `Cluster.producer`. Leaving a `with` block, or the program, waits until every batch is saved.
 
     After an error it sends nothing more. Batches up to number `saved` have taken effect, and a new producer of the
     same name knows whether any later one has.
@@ -47,6 +49,8 @@ class Producer:
         self._unanswered_bytes = 0
         self._is_closed = self._has_stream_ended = False
         self._error: Exception | None = None
+        self._has_raised = self._is_guarded = False
+        self._last_sent = self.saved
         self._sender = threading.Thread(target=self._run, name=f"deltrie producer {name}", daemon=True)
         self._sender.start()
 
@@ -54,26 +58,29 @@ class Producer:
         """Queues one batch, which takes effect at one time, and returns its number. It waits if many are unanswered.
 
         `rows` are a list of dicts, or anything that `pyarrow.table` takes: an Arrow table or batch, a data frame, or a
-        dict of columns. A column `_diff` gives signed counts. Their memory must not be changed until they are saved.
+        dict of columns. A column `_diff` gives signed counts. They are copied.
         """
-        batch = _as_batch(rows)
+        batch = as_batch(rows)
         with self._changed:
             self._changed.wait_for(lambda: self._error or self._has_room())
-            if self._error:
-                raise self._error
+            self._raise_any_error()
             if self._is_closed:
                 raise ValueError("the producer is closed")
             self._unanswered.append(batch)
             self._unanswered_bytes += batch.nbytes
             self._changed.notify_all()
+            if not self._is_guarded:
+                self._is_guarded = True
+                # Python starts no threads in an `atexit` handler.
+                with contextlib.suppress(RuntimeError):
+                    threading.Thread(target=self._guard_exit, name=self._sender.name, daemon=False).start()
             return self.saved + len(self._unanswered)
 
     def flush(self) -> int | None:
         """Waits until every batch is saved and visible, and returns the time of the last."""
         with self._changed:
             self._changed.wait_for(lambda: self._error or not self._unanswered)
-            if self._error:
-                raise self._error
+            self._raise_any_error()
             return self.time
 
     def close(self) -> None:
@@ -90,14 +97,36 @@ class Producer:
     def __exit__(self, kind: object, error: BaseException | None, trace: object) -> None:
         if error is None:
             self.close()
-        else:
+        elif isinstance(error, KeyboardInterrupt) or error is self._error:
             self._stop()
+        else:
+            try:
+                self.close()
+            except Error as failure:
+                if isinstance(error, SystemExit):
+                    raise
+                error.add_note(f"The producer failed too, after batch {self.saved}: {failure}")
 
-    def _stop(self) -> None:
+    def _raise_any_error(self) -> None:
+        if self._error:
+            self._has_raised = True
+            raise self._error
+
+    def _guard_exit(self) -> None:
+        """Keeps the program from ending with batches unanswered, or with an error that nobody has heard of."""
+        with self._changed:
+            while self._unanswered and not self._has_raised:
+                if not threading.main_thread().is_alive():
+                    self._raise_any_error()
+                self._changed.wait(_EXIT_POLL_S)
+            self._is_guarded = False
+
+    def _stop(self, cause: Error | None = None) -> None:
         with self._changed:
             self._is_closed = True
             if self._unanswered:
-                self._error = self._error or Error("CANCELLED", "the producer was closed with batches unanswered")
+                cause = cause or Error("CANCELLED", "the producer was closed with batches unanswered")
+                self._error = self._error or cause
             self._changed.notify_all()
 
     def _has_room(self) -> bool:
@@ -123,7 +152,7 @@ class Producer:
                     self._nodes.move_on(failure)
         except Exception as error:  # noqa: BLE001 - The caller's thread raises it.
             with self._changed:
-                self._error = error
+                self._error = self._error or error
                 self._changed.notify_all()
         finally:
             self._nodes.close()
@@ -140,13 +169,18 @@ class Producer:
     def _stream(self, schema: pa.Schema) -> None:
         """Sends batches until one has other columns or the producer is closed, and waits for their answers."""
         writer, answers = self._nodes.client().do_put(self._descriptor, schema, self._nodes.options)
-        sent = self.saved
-        listener = threading.Thread(target=self._listen, args=[answers], daemon=True)
+        sent, first_new = self.saved, self._last_sent + 1
+        listener = threading.Thread(target=self._listen, args=[answers, first_new], daemon=True)
         listener.start()
         try:
             while (batch := self._batch_after(sent)) is not None and batch.schema.equals(schema):
                 sent += 1
+                self._last_sent = max(self._last_sent, sent)
                 writer.write_with_metadata(batch, encode({"seq": sent}))
+                if sent == first_new:
+                    # If another producer has used this number, no later batch may take effect.
+                    with self._changed:
+                        self._changed.wait_for(lambda: self.saved == first_new or self._is_over())
             writer.done_writing()
         finally:
             listener.join()
@@ -155,19 +189,23 @@ class Producer:
         if self.saved < sent:
             raise Unavailable("UNAVAILABLE", "a node ended a producer's stream")
 
+    def _is_over(self) -> bool:
+        return self._is_closed or self._has_stream_ended
+
     def _batch_after(self, sent: int) -> pa.RecordBatch | None:
-        def is_over() -> bool:
-            return self._is_closed or self._has_stream_ended
-
         with self._changed:
-            self._changed.wait_for(lambda: is_over() or sent < self.saved + len(self._unanswered))
-            return None if is_over() else self._unanswered[sent - self.saved]
+            self._changed.wait_for(lambda: self._is_over() or sent < self.saved + len(self._unanswered))
+            return None if self._is_over() else self._unanswered[sent - self.saved]
 
-    def _listen(self, answers: flight.FlightMetadataReader) -> None:
+    def _listen(self, answers: flight.FlightMetadataReader, first_new: int) -> None:
+        """Batches from number `first_new` on have never been sent before."""
         # The sender hears of any error too.
         with contextlib.suppress(flight.FlightError, pa.ArrowException, OSError):
             while (answer := answers.read()) is not None:
                 acknowledgement = json.loads(answer.to_pybytes())
+                if acknowledgement["duplicate"] and acknowledgement["seq"] >= first_new:
+                    self._stop(Superseded("ABORTED", f"another producer of this name has saved batch {first_new}"))
+                    break
                 self._nodes.note_progress()
                 with self._changed:
                     self._unanswered_bytes -= self._unanswered.popleft().nbytes
@@ -176,16 +214,3 @@ class Producer:
         with self._changed:
             self._has_stream_ended = True
             self._changed.notify_all()
-
-
-def _as_batch(rows: Any) -> pa.RecordBatch:
-    if isinstance(rows, list):
-        # `from_pylist` would take the columns from the first row alone.
-        rows = {name: [row.get(name) for row in rows] for name in dict.fromkeys(name for row in rows for name in row)}
-    table = pa.table(rows)
-    # A data frame's unnamed index is no column of the table.
-    table = table.drop_columns([name for name in table.column_names if name.startswith("__index_level_")])
-    if table.num_columns == 0:
-        raise ValueError("a batch needs at least one column")
-    columns = [column.chunk(0) if column.num_chunks == 1 else column.combine_chunks() for column in table.columns]
-    return pa.RecordBatch.from_arrays(columns, schema=table.schema.remove_metadata())

@@ -246,7 +246,10 @@ impl Relation {
             // Each item is held to the rules for a column of its type.
             let item = item_type.field(field.name());
             let converted = |items: &ArrayRef| {
-                let source = Field::new("", items.data_type().clone(), true);
+                let source = match source.metadata() == SqlType::Numeric.field("").metadata() {
+                    true => source.clone().with_data_type(items.data_type().clone()),
+                    false => Field::new("", items.data_type().clone(), true),
+                };
                 self.converted(&item, precision, &source, items, conversion).map_err(|error| Error {
                     message: error.message.replacen(", but row ", " in an array, but the batch's item ", 1),
                     ..error
@@ -254,6 +257,13 @@ impl Relation {
             };
             return array::of_lists(array, item_type, converted);
         }
+        // Arrow has no type for numbers that differ in scale, so they come as texts that are marked as a `NUMERIC`.
+        let conversion = match conversion {
+            Conversion::Lossless if SqlType::of_field(source) == SqlType::Numeric && to.is_numeric() => {
+                Conversion::Exact { now: None, rounding: Rounding::Refused }
+            }
+            other => other,
+        };
         let is_convertible = match conversion {
             Conversion::Lossless => types::common(&from, to).is_some() || is_other_form(array.data_type(), to),
             Conversion::AsInsert { .. } => from.is_text() || types::assignable(&from, to),
