@@ -124,32 +124,20 @@ pub fn seal(administrator: &Verifier, owner: &str, secret: &str) -> Result<Strin
 }
 
 fn relations(catalog: &Catalog) -> Vec<backup::Relation> {
-    let describe = |id: RelationId, name: &str| backup::Relation {
-        id: catalog.by_id(id).map_or(id, |relation| relation.lineage).0,
-        oid: catalog.by_id(id).map(|relation| introspection::oid(relation)),
-        table: catalog
-            .by_id(id)
-            .filter(|it| it.is_table())
-            .and_then(|table| Some(table.layout.as_ref()?.arrangement.0)),
-        name: name.to_owned(),
-        sql: catalog.statement_of(id),
-        edition: catalog.edition_of(id).expect("every relation has a definition").number(),
-        noun: None,
+    let describe = |listed: sql::Listed| {
+        let relation = catalog.by_id(listed.id);
+        let id = relation.map_or(listed.id, |relation| relation.lineage);
+        backup::Relation {
+            id: id.0,
+            oid: (relation.is_some() || listed.noun.is_some()).then(|| introspection::oid_of(id)),
+            table: relation.filter(|it| it.is_table()).and_then(|table| Some(table.layout.as_ref()?.arrangement.0)),
+            name: listed.name,
+            sql: listed.sql,
+            edition: listed.edition.number(),
+            noun: listed.noun.map(str::to_owned),
+        }
     };
-    let object = |object: &Arc<sql::Object>| {
-        Some(backup::Relation {
-            id: object.id.0,
-            oid: Some(introspection::oid_of(object.id)),
-            table: None,
-            name: object.name.to_string(),
-            sql: object.body.statement(&object.name)?,
-            edition: sql::Edition::CURRENT.number(),
-            noun: Some(object.body.noun().to_owned()),
-        })
-    };
-    let planned = catalog.relations().map(|relation| describe(relation.id, &relation.name));
-    let set_aside = catalog.set_aside_ids().map(|(id, name)| describe(id, &name));
-    catalog.objects().filter_map(object).chain(planned).chain(set_aside).collect()
+    catalog.listed().into_iter().map(describe).collect()
 }
 
 fn cipher(key: &[u8]) -> LessSafeKey {

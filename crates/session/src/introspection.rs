@@ -21,7 +21,7 @@ use std::sync::Arc;
 
 use sql::ast;
 use sql::visit::{visit_expressions, visit_relations};
-use sql::{Catalog, identifier};
+use sql::{Catalog, SearchPath, WrittenName, identifier};
 
 use crate::monitor::Facts;
 pub use backends::Backends;
@@ -55,7 +55,7 @@ pub struct Context {
     pub session: sql::Session,
 }
 
-pub fn subject(query: &ast::Query, catalog: &Catalog) -> Subject {
+pub fn subject(query: &ast::Query, catalog: &Catalog, path: &SearchPath) -> Subject {
     let of_sequence = |expression: &ast::Expr| match function_name(expression) {
         Some(name) if sql::SEQUENCE_FUNCTIONS.contains(&&*name) => ControlFlow::Break(()),
         _ => ControlFlow::Continue(()),
@@ -71,7 +71,7 @@ pub fn subject(query: &ast::Query, catalog: &Catalog) -> Subject {
     let system_table = visit_relations(query, |name| {
         names_a_relation = true;
         let is_system = match &parts(name)[..] {
-            [table] => table.starts_with("pg_") && catalog.relation(table).is_err(),
+            [table] => table.starts_with("pg_") && catalog.relation_on(&WrittenName::bare(table), path).is_err(),
             [.., schema, _] => schema == "pg_catalog" || schema == "information_schema",
             [] => false,
         };

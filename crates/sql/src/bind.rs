@@ -63,7 +63,7 @@ pub use environment::Environment;
 pub use for_arrow::parameter_for_arrow;
 pub use operator::comparison;
 pub use query::QueryClauses;
-pub use resolve::Mention;
+pub use resolve::{Mention, Names, RowsCall, Site};
 pub use sequence::{SEQUENCE_FUNCTIONS, Sequences};
 pub use write::BoundWrite;
 
@@ -129,6 +129,10 @@ pub struct Binder<'a> {
     /// The relations that the statement names itself.
     pub named: BTreeSet<RelationId>,
     pub names: resolve::Names,
+    /// The tables whose primary keys let it use columns that it does not group by.
+    pub grouped_by_key: BTreeSet<RelationId>,
+    /// If it is asked for: each literal that has been read as an instant, with a text that any zone reads alike.
+    pub instants: Option<BTreeMap<String, String>>,
     /// Those of the session. Without one, their functions can be bound and not evaluated.
     pub sequences: Option<Arc<dyn Sequences>>,
     pub ids: Ids,
@@ -166,6 +170,8 @@ impl<'a> Binder<'a> {
             effects: Effects::default(),
             named: BTreeSet::new(),
             names: resolve::Names::default(),
+            grouped_by_key: BTreeSet::new(),
+            instants: None,
             sequences: None,
             ids: Ids::default(),
             scopes: Vec::new(),

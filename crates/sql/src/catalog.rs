@@ -53,7 +53,7 @@ pub use needs::Need;
 pub(crate) use needs::to_insert;
 pub use object::{Body, Object};
 pub(crate) use options::{invalid_option, is_storage_parameter};
-pub use print::Spelling;
+pub use print::{Listed, Spelling};
 pub(crate) use relation::Rule;
 pub use relation::{Kind, Layout, Relation};
 pub use sequence::{SEQUENCE, Sequence, SequenceOptions};
@@ -289,7 +289,7 @@ impl Catalog {
             Command::CreateAs { .. } | Command::Lock { .. } | Command::Truncate { .. } => {
                 Err(Error::unsupported(format!("here, {}", statement.tag)))
             }
-            Command::Type { name, change } => self.change_type(name, change, &statement.path),
+            Command::Type { name, change } => self.change_type(name, change, statement),
             Command::Drop { noun, names, if_exists, cascade } => {
                 self.drop(noun, names, &statement.path, *if_exists, *cascade)
             }

@@ -25,9 +25,7 @@ pub use ddl::{Action, Alter, ColumnAction, Command, IfExists};
 pub use declare::Declare;
 pub use producer::DropProducer;
 use repr::Time;
-pub(crate) use spelling::{
-    names_column, span_of, spliced, with_column_renamed, with_object_names, with_object_names_by, with_option,
-};
+pub(crate) use spelling::{Calls, names_column, span_of, spliced, with_column_renamed, with_option};
 pub use spelling::{printable, quote_identifier, quote_literal, spelled, with_name};
 use sqlparser::dialect::PostgreSqlDialect;
 use sqlparser::parser::Parser;
@@ -227,7 +225,7 @@ fn parse_one(text: &str, tokens: &[TokenWithSpan]) -> Result<Statement> {
         [first, number, second, ..] if is_word(first, "edition") && is_word(second, "create") => {
             let edition = Edition::numbered(&number.token.to_string())?;
             match parse_one(text, &tokens[2..])? {
-                Statement::Alter(create) => Ok(Statement::Alter(Alter { edition, ..create })),
+                Statement::Alter(create) => Ok(Statement::Alter(Alter { edition, is_restored: true, ..create })),
                 _ => Err(Error::new(SqlState::SYNTAX_ERROR, "only a table, a view or an index has an EDITION")),
             }
         }

@@ -182,7 +182,8 @@ impl Connection {
     async fn introspection<'a>(&mut self, subject: &'a Statement) -> Result<Option<(Context, &'a sql::ast::Query)>> {
         let Statement::Query(sql::Query { query, as_of }) = subject else { return Ok(None) };
         let (frontend, mut facts) = (&self.frontend, None);
-        let catalog = match introspection::subject(query, &*self.transaction.preview(&frontend.node.known_catalog())?) {
+        let known = self.transaction.preview(&frontend.node.known_catalog())?;
+        let catalog = match introspection::subject(query, &known, self.session.path()) {
             introspection::Subject::Data => return Ok(None),
             _ if as_of.is_some() => {
                 return Err(Error::unsupported("AS OF, in a query about the catalog or the connection,"));
@@ -202,7 +203,7 @@ impl Connection {
         self.require(if facts.is_some() { Rights::Read } else { Rights::None })?;
         let catalog = self.transaction.preview(&catalog)?;
         // A table whose name starts with `pg_` may have just been created through another node.
-        if let introspection::Subject::Data = introspection::subject(query, &catalog) {
+        if let introspection::Subject::Data = introspection::subject(query, &catalog, self.session.path()) {
             return Ok(None);
         }
         let settings = self.settings.all().chain(self.transaction_settings());

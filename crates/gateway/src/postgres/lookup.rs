@@ -45,7 +45,8 @@ impl Connection {
 
     async fn may_be_lookup(&mut self, parsed: &Parsed, subject: &Statement) -> Result<bool> {
         let Statement::Query(Query { query, as_of: None }) = subject else { return Ok(false) };
-        let reads_data = matches!(introspection::subject(query, &self.frontend.node.known_catalog()), Subject::Data);
+        let catalog = self.frontend.node.known_catalog();
+        let reads_data = matches!(introspection::subject(query, &catalog, self.session.path()), Subject::Data);
         Ok(reads_data && self.plan(parsed, subject).await?.may_be_lookup())
     }
 }

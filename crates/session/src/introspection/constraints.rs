@@ -50,16 +50,14 @@ pub fn all(context: &Context) -> Vec<Listed<'_>> {
     );
     for object in catalog.objects() {
         let Body::Domain(domain) = &object.body else { continue };
-        all.extend(domain.checks.iter().map(|(name, condition)| Listed {
+        let printed = catalog.printed_domain(object, domain, context.spelling()).checks;
+        all.extend(domain.checks.iter().zip(printed).map(|((name, _), (_, condition))| Listed {
             name,
             schema: &object.name.schema,
             kind: "c",
             domain: oid_of(object.id),
             is_enforced: true,
-            definition: format!(
-                "CHECK ({})",
-                catalog.unbound_expression(&object.name.schema, condition, context.spelling())
-            ),
+            definition: format!("CHECK ({condition})"),
             ..Listed::default()
         }));
     }
@@ -77,7 +75,7 @@ fn listed<'a>(context: &Context, table: &'a Relation, constraint: &'a sql::Const
         schema: &table.qualified.schema,
         table: oid(table),
         columns: numbers(table, &constraint.columns),
-        definition: constraint.sql(),
+        definition: context.catalog.printed_constraint(table, constraint, context.spelling()).sql(),
         ..Listed::default()
     };
     (listed.kind, listed.is_enforced) = match &constraint.kind {
@@ -86,7 +84,6 @@ fn listed<'a>(context: &Context, table: &'a Relation, constraint: &'a sql::Const
         ConstraintKind::Exclude(_) => ("x", false),
         ConstraintKind::Check { condition, is_valid } => {
             listed.columns = numbers(table, &names_in(condition));
-            listed.definition = context.catalog.expression_of(table, &listed.definition, context.spelling());
             ("c", *is_valid)
         }
         ConstraintKind::ForeignKey(_) => {

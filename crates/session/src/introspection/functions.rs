@@ -310,15 +310,10 @@ fn index(context: &Context, class: &Class, arguments: &[Option<String>]) -> Opti
     } else {
         format!("{}.{}", spelled(&on.schema), spelled(&on.name))
     };
-    if let sql::Form::Index(index) = &class.relation.form
-        && text(arguments, 1).is_none_or(|column| column == "0")
+    if text(arguments, 1).is_none_or(|column| column == "0")
+        && let Some(statement) = context.catalog.index_statement(class.relation, &on, context.spelling())
     {
-        let statement = index.statement(&class.name, &on);
-        return Some(context.catalog.unbound_expression(
-            &class.relation.qualified.schema,
-            &statement,
-            context.spelling(),
-        ));
+        return Some(statement);
     }
     match text(arguments, 1).and_then(|number| number.parse::<usize>().ok()?.checked_sub(1)) {
         Some(column) => Some(key_names(class).get(column).cloned().unwrap_or_default()),

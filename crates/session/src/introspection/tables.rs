@@ -9,7 +9,7 @@ use arrow::datatypes::FieldRef;
 use datafusion::catalog::TableProvider;
 use datafusion::datasource::MemTable;
 use pgwire::api::Type;
-use sql::{Body, Catalog, Constraint, ConstraintKind, Edition, Form, Kind, Object, Relation, Result, Rights, SqlType};
+use sql::{Body, Catalog, Constraint, ConstraintKind, Form, Kind, Object, Relation, Result, Rights, SqlType};
 
 use super::references::{built_in_type, words};
 use super::{Context, constraints, library, system};
@@ -96,8 +96,8 @@ impl Class<'_> {
         if self.on.is_some() { "i" } else { kind_of(self.relation) }
     }
 
-    fn options(&self, catalog: &Catalog) -> Option<String> {
-        let mut options = catalog.options_of(self.relation);
+    fn options(&self, context: &Context) -> Option<String> {
+        let mut options = context.catalog.options_of(self.relation, context.spelling());
         // A dump adds the primary key last, and only then can the table have this option.
         options.retain(|(name, _)| if name == "on_conflict" { self.is_primary_key() } else { self.on.is_none() });
         (!options.is_empty())
@@ -150,7 +150,7 @@ fn schema_numbers(catalog: &Catalog) -> impl Fn(&str) -> Option<i32> {
 pub fn named(context: &Context, name: &str) -> Result<Option<Arc<dyn TableProvider>>> {
     let catalog = &context.catalog;
     let columns = match name {
-        "relations" => relations(&classes(catalog), catalog),
+        "relations" => relations(&classes(catalog), context),
         "definitions" => definitions(catalog),
         "schemas" => schema_list(catalog),
         "system_relations" => system_relations(),
@@ -182,8 +182,8 @@ where
     (name, Arc::new(A::from(rows.iter().map(value).collect())), true)
 }
 
-fn relations(classes: &[Class], catalog: &Catalog) -> Vec<Column> {
-    let schema_oid = schema_numbers(catalog);
+fn relations(classes: &[Class], context: &Context) -> Vec<Column> {
+    let schema_oid = schema_numbers(&context.catalog);
     let indexed = BTreeSet::from_iter(classes.iter().filter_map(|index| index.on.map(oid)));
     let has_index = |class: &Class| indexed.contains(&class.oid);
     vec![
@@ -192,7 +192,7 @@ fn relations(classes: &[Class], catalog: &Catalog) -> Vec<Column> {
         column::<StringArray, _, _>("kind", classes, Class::kind),
         column::<Int16Array, _, _>("column_count", classes, |class| class.fields().len() as i16),
         column::<BooleanArray, _, _>("has_index", classes, has_index),
-        column::<StringArray, _, _>("options", classes, |class| class.options(catalog)),
+        column::<StringArray, _, _>("options", classes, |class| class.options(context)),
         column::<StringArray, _, _>("schema_name", classes, |class| class.relation.qualified.schema.clone()),
         column::<Int32Array, _, _>("schema_oid", classes, |class| schema_oid(&class.relation.qualified.schema)),
     ]
@@ -205,25 +205,20 @@ fn schema_list(catalog: &Catalog) -> Vec<Column> {
 
 /// What creates each object and relation, in an order in which that can be done.
 fn definitions(catalog: &Catalog) -> Vec<Column> {
-    let objects = catalog.objects().filter_map(|it| {
-        Some((it.id, oid_of(it.id), it.name.to_string(), it.body.noun(), it.body.statement(&it.name)?))
-    });
-    let relations = catalog.relations().map(|relation| {
-        let kind = if let Kind::Index { .. } = relation.kind { "i" } else { kind_of(relation) };
-        (relation.id, oid(relation), relation.name.clone(), kind, catalog.statement_of(relation.id))
-    });
-    let set_aside =
-        catalog.set_aside_ids().map(|(id, name)| (id, oid_of(id), name, "set aside", catalog.statement_of(id)));
-    let rows = Vec::from_iter(objects.chain(relations).chain(set_aside));
+    let rows = Vec::from_iter((1..).zip(catalog.listed()));
+    let kind = |id, noun: Option<&'static str>| match catalog.by_id(id) {
+        Some(relation) if let Kind::Index { .. } = relation.kind => "i",
+        Some(relation) => kind_of(relation),
+        None => noun.unwrap_or("set aside"),
+    };
+    let number = |id| catalog.by_id(id).map_or(oid_of(id), |relation| oid(relation));
     vec![
-        column::<Int32Array, _, _>("position", &rows, |row| oid_of(row.0)),
-        column::<Int32Array, _, _>("oid", &rows, |row| row.1),
-        column::<StringArray, _, _>("name", &rows, |row| row.2.clone()),
-        column::<StringArray, _, _>("kind", &rows, |row| row.3),
-        column::<StringArray, _, _>("sql", &rows, |row| row.4.clone()),
-        column::<Int16Array, _, _>("edition", &rows, |row| {
-            catalog.edition_of(row.0).unwrap_or(Edition::CURRENT).number()
-        }),
+        column::<Int32Array, _, _>("position", &rows, |(position, _)| *position),
+        column::<Int32Array, _, _>("oid", &rows, |(_, it)| number(it.id)),
+        column::<StringArray, _, _>("name", &rows, |(_, it)| it.name.clone()),
+        column::<StringArray, _, _>("kind", &rows, |(_, it)| kind(it.id, it.noun)),
+        column::<StringArray, _, _>("sql", &rows, |(_, it)| it.sql.clone()),
+        column::<Int16Array, _, _>("edition", &rows, |(_, it)| it.edition.number()),
     ]
 }
 
@@ -284,9 +279,7 @@ fn columns(classes: &[Class], context: &Context) -> Vec<Column> {
         }),
         column::<Int32Array, _, _>("default_oid", &rows, |row| default(row).map(|(oid, _)| *oid)),
         column::<StringArray, _, _>("default_value", &rows, |row| {
-            // A quoted constant is shown with its type, which the table itself may not name.
-            let sql = catalog.expression_of(owners.get(&row.0)?, default(row)?.1, context.spelling());
-            Some(catalog.unbound_expression(sql::PUBLIC, &sql, context.spelling()))
+            default(row).and_then(|_| catalog.default_of(owners.get(&row.0)?, row.1 as usize - 1, context.spelling()))
         }),
         column::<Int32Array, _, _>("domain_oid", &rows, domain),
         column::<StringArray, _, _>("alignment", &rows, |row| layout(row)[0]),
@@ -337,7 +330,7 @@ fn types(context: &Context) -> Vec<Column> {
     let catalog = &*context.catalog;
     let schema_oid = schema_numbers(catalog);
     let rows = Vec::from_iter(created_types(catalog).map(|object| match &object.body {
-        Body::Domain(domain) => (object, Some(domain), catalog.base_of(domain).ok()),
+        Body::Domain(domain) => (object, Some(domain), catalog.base_of(object, domain).ok()),
         _ => (object, None, None),
     }));
     let base = |data_type: &SqlType| declared_type(None, &Arc::new(data_type.field("")), catalog).0.oid() as i32;
@@ -351,7 +344,7 @@ fn types(context: &Context) -> Vec<Column> {
         }),
         column::<BooleanArray, _, _>("not_null", &rows, |row| row.1.is_some_and(|domain| domain.not_null)),
         column::<StringArray, _, _>("default_value", &rows, |row| {
-            Some(catalog.unbound_expression(&row.0.name.schema, row.1?.default.as_ref()?, context.spelling()))
+            catalog.printed_domain(row.0, row.1?, context.spelling()).default
         }),
     ]
 }
@@ -461,6 +454,8 @@ fn dependencies(classes: &[Class], catalog: &Catalog) -> Vec<Column> {
         if !class.relation.is_table() {
             own = ("pg_rewrite", class.oid + 1);
             rows.insert((own, ("pg_class", class.oid), 0, "i"));
+            let keyed = class.relation.grouped_by_key.iter().filter_map(|id| catalog.by_id(*id));
+            rows.extend(keyed.map(|table| (own, ("pg_constraint", oid(table) + 1), 0, "n")));
         }
         // It is not a table that depends on a sequence, but a default, which `views.sql` adds.
         let inputs = class.relation.depends_on.iter().filter_map(end);

@@ -8,11 +8,11 @@ use datafusion::logical_expr::Operator;
 use super::call::function_name;
 use super::function::arguments;
 use super::scope::{Name, Scope, find, name_all, no_column};
-use super::{Binder, Bound, check_size, column_name, last_name, refuse, refuse_foreign};
+use super::{Binder, Bound, RowsCall, Site, check_size, column_name, last_name, refuse, refuse_foreign};
 use crate::functions::Builtin;
 use crate::logical_plan::{Dependent, JoinKind, Order, Origin, Tree, definitions};
 use crate::scalar::{Column, Scalar, build};
-use crate::statement::{parse_query, printable};
+use crate::statement::{parameter_index, parse_query, span_of};
 use crate::{Error, Kind, Relation, Result, SqlState, ast};
 
 /// Planning a join takes time that is cubic in its inputs.
@@ -153,30 +153,32 @@ impl Binder<'_> {
         let mut is_scalar = false;
         let (bound, table, alias) = match factor {
             _ if let Some(Mention { name, alias, args }) = Mention::of(factor)? => match args {
-                None => (self.named(name)?, Some(last_name(name)), alias),
+                None => {
+                    let site = Site::From { name: span_of(name), has_alias: alias.is_some() };
+                    (self.named(name, site)?, Some(last_name(name)), alias)
+                }
                 Some([]) if let Some(rows) = self.rows_of_environment(name)? => (rows, Some(last_name(name)), alias),
                 Some(args) if is_called_for_each_row(&function_name(name)?, args, is_numbered) => {
                     return self.rows_in_from(&function_name(name)?, &arguments(args)?, is_numbered, alias, before);
                 }
                 Some(args) if !is_numbered && self.gives_one_value(&function_name(name)?) => {
-                    let args = Vec::from_iter(arguments(args)?.into_iter().map(|arg| printable(arg).to_string()));
-                    let call = parse_query(&format!("SELECT {name}({})", args.join(", ")))?;
+                    let call = select_call(name, &arguments(args)?)?;
                     let row = self.within(Scope::of(before.to_vec()), |binder| binder.query(&call))?;
                     is_scalar = true;
                     (named_after(row, &last_name(name), alias.as_ref()), Some(last_name(name)), alias)
                 }
                 Some(args) => {
                     refuse(&[(is_numbered, "WITH ORDINALITY here")])?;
-                    let name = function_name(name)?;
+                    let (span, name) = (span_of(name), function_name(name)?);
+                    let table = super::table_function::name_of_rows(&name, args);
+                    let call = RowsCall { function: name.clone(), span, table: alias.is_none().then(|| table.clone()) };
                     let mut bound =
-                        self.within(Scope::of(before.to_vec()), |binder| binder.table_function(&name, args))?;
+                        self.within(Scope::of(before.to_vec()), |binder| binder.table_function(call, args))?;
                     // A one-off query gets a series in its order without a sort, which a long one could not afford.
                     if name == "generate_series" && self.session.is_some() {
                         bound.order.clear();
                     }
                     is_scalar = name == "generate_series";
-                    let windowed = args.first().filter(|_| ["tumble", "hop", "session"].contains(&&*name));
-                    let table = windowed.map_or(name, |rows| rows.to_string().to_lowercase());
                     (named_after(bound, &table, alias.as_ref()), Some(table), alias)
                 }
             },
@@ -211,7 +213,7 @@ impl Binder<'_> {
     }
 
     /// The `WITH` query or the relation called `name`.
-    pub(super) fn named(&mut self, name: &ast::ObjectName) -> Result<Bound> {
+    pub(super) fn named(&mut self, name: &ast::ObjectName, site: Site) -> Result<Bound> {
         if name.0.len() == 1
             && let Some(rows) = self.named_query(&last_name(name))?
         {
@@ -221,7 +223,7 @@ impl Binder<'_> {
             self.catalog_tables.extend(rows.outputs.first().map(|(_, first)| (first.id, name.to_string())));
             return Ok(rows);
         }
-        self.relation_named(name).or_else(|missing| self.state_of_sequence(name).ok_or(missing))
+        self.relation_named(name, site.clone()).or_else(|missing| self.state_of_sequence(name, site).ok_or(missing))
     }
 
     pub fn relation(&mut self, relation: &Arc<Relation>) -> Result<Bound> {
@@ -326,6 +328,21 @@ impl<'a> Mention<'a> {
         ])?;
         Ok(Some(Self { name, alias, args: args.as_ref().map(|list| &list.args[..]) }))
     }
+}
+
+/// `SELECT function(args)`. The parser reads the call, as some have a syntax of their own. `args` keep their places in the text.
+fn select_call(function: &ast::ObjectName, args: &[&ast::Expr]) -> Result<Box<ast::Query>> {
+    let blanks = Vec::from_iter((1..=args.len()).map(|number| format!("${number}")));
+    let mut query = parse_query(&format!("SELECT {function}({})", blanks.join(", ")))?;
+    _ = crate::visit::visit_expressions_mut(&mut query, |part| {
+        if let ast::Expr::Value(ast::ValueWithSpan { value: ast::Value::Placeholder(blank), .. }) = part
+            && let Some(index) = parameter_index(blank)
+        {
+            *part = args[index].clone();
+        }
+        std::ops::ControlFlow::<()>::Continue(())
+    });
+    Ok(query)
 }
 
 /// A series of constants is a table, which may be far longer than what a call can give.

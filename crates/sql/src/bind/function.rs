@@ -13,6 +13,7 @@ use super::table_function::reads_rows;
 use crate::functions::{Builtin, Type};
 use crate::kernel::{Arithmetic, Kernel, Math};
 use crate::scalar::{Op, Scalar, build, builtin, listed};
+use crate::statement::span_of;
 use crate::types::Declared;
 use crate::{Error, Result, SqlState, ast};
 
@@ -34,6 +35,9 @@ impl Binder<'_> {
             (None, "grouping") => self.grouping_bits(call.plain_args()?),
             (None, name @ "coalesce") => {
                 self.without_series("COALESCE", |binder| binder.call_with(name, arguments(call.plain_args()?)?))
+            }
+            (None, name) if let Some(name) = super::SEQUENCE_FUNCTIONS.into_iter().find(|it| *it == name) => {
+                self.sequence_function(name, span_of(&function.name), &arguments(call.plain_args()?)?)
             }
             (None, name) if let Some(builtin) = Builtin::named(name).first() => {
                 let args = self.builtin_arguments(builtin, call.plain_args()?)?;
@@ -85,10 +89,6 @@ impl Binder<'_> {
         name: &str,
         args: impl IntoIterator<Item = &'e ast::Expr>,
     ) -> Result<Scalar> {
-        let args = Vec::from_iter(args);
-        if let Some(result) = self.sequence_function(name, &args)? {
-            return Ok(result);
-        }
         let args = args.into_iter().map(|arg| self.expr(arg)).collect::<Result<_>>()?;
         self.call(name, args)
     }

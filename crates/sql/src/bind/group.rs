@@ -174,7 +174,12 @@ impl Binder<'_> {
             Vec::from_iter(grouping.bits.iter().map(|(column, args)| (column.clone(), build::literal(value(args)))))
         };
         if let [set] = &sets[..] {
-            let determined = &(&determined_by(&keys, &input) & used) & &input.columns();
+            let mut determined = Columns::new();
+            for (table, columns) in determined_by(&keys, &input) {
+                let needed = &(&columns & used) & &input.columns();
+                self.grouped_by_key.extend((!needed.is_empty()).then_some(table));
+                determined.extend(needed);
+            }
             keys.extend(determined.into_iter().map(|column| (column.clone(), column.scalar())));
             return Ok(self.reduce(input, keys, grouping.aggregates.clone()).map(bits(set)));
         }
@@ -255,17 +260,17 @@ fn product(firsts: &[Vec<Scalar>], seconds: &[Vec<Scalar>]) -> Result<Sets> {
     Ok(firsts.iter().flat_map(|first| seconds.iter().map(move |second| [&first[..], second].concat())).collect())
 }
 
-/// The other columns of the tables whose primary keys are among `keys`.
-fn determined_by(keys: &[(Column, Scalar)], input: &Tree) -> Columns {
+/// Each table whose primary key is among `keys`, with its other columns.
+fn determined_by(keys: &[(Column, Scalar)], input: &Tree) -> Vec<(repr::RelationId, Columns)> {
     let is_key = |column: &Column| keys.iter().any(|(key, _)| key == column);
-    let columns = input.operators().into_iter().flat_map(|operator| match operator {
+    let tables = input.operators().into_iter().filter_map(|operator| match operator {
         Tree::Get { origin: Origin::Relation(table), columns }
             if table.kind == Kind::UpsertTable
                 && table.layout.iter().flat_map(|layout| &layout.key).all(|&key| is_key(&columns[key])) =>
         {
-            &columns[..]
+            Some((table.id, columns.iter().filter(|column| !is_key(column)).cloned().collect()))
         }
-        _ => &[],
+        _ => None,
     });
-    columns.filter(|column| !is_key(column)).cloned().collect()
+    tables.collect()
 }

@@ -1,35 +1,92 @@
-//! Finds what the names in a statement stand for: by id within a stored definition, and else along the search path.
+//! Finds what the names of relations, types and sequences stand for: by id within a stored definition, and else along the
+//! search path.
+//!
+//! No other part of the binder looks a name up. Each one that is found is recorded as a [`Mention`], with its place in the
+//! text. A definition saves those as its inputs, and is printed from them.
 
+use std::collections::BTreeSet;
+use std::ops::ControlFlow;
 use std::sync::Arc;
 
+use repr::RelationId;
 use sqlparser::tokenizer::Span;
 
-use super::{Binder, Bound};
-use crate::catalog::Input;
+use super::scope::Scope;
+use super::{Binder, Bound, SEQUENCE_FUNCTIONS};
+use crate::catalog::{Input, SEQUENCE};
 use crate::statement::span_of;
-use crate::{Catalog, Error, Object, Relation, Result, SearchPath, SqlState, WrittenName, ast};
+use crate::{Catalog, Edition, Error, Object, Relation, Result, SearchPath, SqlState, WrittenName, ast};
 
 #[derive(Default)]
 pub struct Names {
     pub path: SearchPath,
     /// Those of the definition that is being bound.
     pub inputs: Arc<[Input]>,
+    /// What an earlier release saved it as depending on, without the name that it wrote for that.
+    pub unnamed: Vec<RelationId>,
     /// What the statement has named itself.
     pub mentions: Vec<Mention>,
+    /// The names of its `WITH` queries, which may hide relations.
+    pub queries: BTreeSet<String>,
+    /// Each name that has more qualifiers than it needs, as `shop.orders` has in `shop.orders.id`, with its last part.
+    pub overqualified: Vec<(Span, String)>,
 }
 
 pub struct Mention {
-    pub span: Span,
+    pub site: Site,
     pub input: Input,
 }
 
+/// Where a name is written, and in what form.
+#[derive(Clone)]
+pub enum Site {
+    /// An item of `FROM`.
+    From {
+        name: Span,
+        has_alias: bool,
+    },
+    /// The first argument of `TUMBLE` or its kin.
+    Windowed(RowsCall),
+    /// The first argument of `signed_rows` or `negative_rows`.
+    Signed(RowsCall),
+    Type(Span),
+    /// A quoted literal that names a sequence.
+    Quoted(Span),
+    /// Any other first argument of the sequence's function whose name is here.
+    Computed(Span),
+    /// In the definition of a domain that the statement uses.
+    Domain,
+}
+
+/// A call of a function in `FROM`.
+#[derive(Clone)]
+pub struct RowsCall {
+    pub function: String,
+    /// That of the function's name.
+    pub span: Span,
+    /// What its rows are called, unless an alias says so.
+    pub table: Option<String>,
+}
+
 impl Names {
-    /// What a definition must keep to be bound in the same way again.
+    /// What a definition must keep to be bound in the same way again. Of two with one name, the first is its own.
     pub fn found(&self) -> Vec<Input> {
-        let mut inputs = Vec::from_iter(self.mentions.iter().map(|mention| mention.input.clone()));
-        inputs.sort_by(|a, b| (a.id, &a.written).cmp(&(b.id, &b.written)));
-        inputs.dedup();
-        inputs
+        let mut mentions = Vec::from_iter(&self.mentions);
+        mentions.sort_by_key(|it| (matches!(it.site, Site::Domain), it.input.id, &it.input.written));
+        let mut seen = BTreeSet::new();
+        let inputs = mentions.into_iter().map(|mention| &mention.input);
+        inputs.filter(|input| seen.insert((input.id, &input.written))).cloned().collect()
+    }
+
+    /// What `written` stood for when the definition was made, among the things that `get` gives.
+    fn saved<T>(&self, written: &WrittenName, get: impl Fn(RelationId) -> Option<T>) -> Option<(T, &Input)> {
+        self.inputs.iter().filter(|input| input.written == *written).find_map(|input| Some((get(input.id)?, input)))
+    }
+
+    /// The one of the [`Self::unnamed`] that `is_called` so. A name that none has any longer stands for the only one there is.
+    fn among_unnamed<T>(&self, get: impl Fn(RelationId) -> Option<T>, is_called: impl Fn(&T) -> bool) -> Option<T> {
+        let mut all = Vec::from_iter(self.unnamed.iter().filter_map(|id| get(*id)));
+        all.iter().position(is_called).or((all.len() == 1).then_some(0)).map(|position| all.swap_remove(position))
     }
 }
 
@@ -37,6 +94,10 @@ impl<'a> Binder<'a> {
     pub fn on_path(mut self, path: &SearchPath) -> Self {
         self.names.path = path.clone();
         self
+    }
+
+    pub fn in_edition(self, edition: Edition) -> Self {
+        Self { edition, ..self }
     }
 
     /// For the expressions of `relation`, whose names stand for `inputs`.
@@ -47,15 +108,64 @@ impl<'a> Binder<'a> {
         binder
     }
 
-    /// The object of the kind `noun` that `name` stands for. A definition that is being bound then depends on it.
-    pub fn object(&mut self, noun: &str, name: &WrittenName) -> Result<&'a Arc<Object>> {
+    /// Runs `bind` on a part of `domain`, whose names mean what they did to its creator.
+    pub fn in_domain<T>(&mut self, domain: &Object, bind: impl FnOnce(&mut Self) -> T) -> T {
+        let around = std::mem::replace(&mut self.names, self.catalog.names_of(domain));
+        let bound = bind(self);
+        let own = std::mem::replace(&mut self.names, around).mentions;
+        self.names.mentions.extend(own.into_iter().map(|mention| Mention { site: Site::Domain, ..mention }));
+        bound
+    }
+
+    /// The sequence that `name` stands for. A definition that is being bound then depends on it.
+    pub(super) fn sequence(&mut self, name: &WrittenName, site: Site) -> Result<&'a Arc<Object>> {
         let catalog = self.catalog;
-        let inputs = self.names.inputs.iter().filter(|input| input.written == *name);
-        let known = inputs.filter_map(|input| catalog.object(input.id)).find(|object| object.body.noun() == noun);
-        let object = known.map_or_else(|| catalog.object_named(noun, name, &self.names.path), Ok)?;
-        let input = Input { written: name.clone(), id: object.id, columns: Vec::new() };
-        self.names.mentions.push(Mention { span: Span::empty(), input });
+        self.object(name, site, |it| it.sequence().is_some(), |path| catalog.object_named(SEQUENCE, name, path))
+    }
+
+    /// The same for an enum or a domain.
+    pub(super) fn user_type(&mut self, name: &WrittenName, site: Site) -> Result<&'a Arc<Object>> {
+        let catalog = self.catalog;
+        self.object(name, site, Object::is_type, |path| catalog.type_named(name, path))
+    }
+
+    fn object(
+        &mut self,
+        name: &WrittenName,
+        site: Site,
+        is_of_kind: impl Fn(&Object) -> bool,
+        find: impl Fn(&SearchPath) -> Result<&'a Arc<Object>>,
+    ) -> Result<&'a Arc<Object>> {
+        let catalog = self.catalog;
+        let of_kind = |id| catalog.object(id).filter(|object| is_of_kind(object));
+        let is_called = |object: &&Arc<Object>| {
+            object.name.name == name.name && name.schema.as_ref().is_none_or(|schema| *schema == object.name.schema)
+        };
+        let on_path = || find(&self.names.path);
+        let object = match self.names.saved(name, of_kind) {
+            Some((object, _)) => object,
+            None => (on_path().ok().filter(|object| self.names.unnamed.contains(&object.id)))
+                // Only a sequence can have been renamed.
+                .or_else(|| self.names.among_unnamed(of_kind, is_called).filter(|it| !it.is_type() || is_called(it)))
+                .map_or_else(on_path, Ok)?,
+        };
+        self.mention(site, name.clone(), object.id, Vec::new());
         Ok(object)
+    }
+
+    /// The sequence that `pg_get_serial_sequence` gives.
+    pub(super) fn sequence_of_column(
+        &mut self,
+        table: &WrittenName,
+        column: &str,
+        site: Site,
+    ) -> Result<Option<&'a Arc<Object>>> {
+        let (catalog, written) = (self.catalog, WrittenName::bare(&format!("the sequence of {table}.{column}")));
+        let sequence = match self.names.saved(&written, |id| catalog.object(id)) {
+            Some((sequence, _)) => Some(sequence),
+            None => catalog.sequence_of(catalog.relation_on(table, &self.names.path)?, column)?,
+        };
+        Ok(sequence.inspect(|sequence| self.mention(site, written, sequence.id, Vec::new())))
     }
 
     /// The table that a write names.
@@ -64,19 +174,79 @@ impl<'a> Binder<'a> {
     }
 
     /// The rows of the relation called `name`, with the columns that the statement knows.
-    pub(super) fn relation_named(&mut self, name: &ast::ObjectName) -> Result<Bound> {
+    pub(super) fn relation_named(&mut self, name: &ast::ObjectName, site: Site) -> Result<Bound> {
         let unknown = |_| Error::new(SqlState::UNDEFINED_TABLE, format!("relation \"{name}\" does not exist"));
         let (catalog, written) = (self.catalog, WrittenName::of(name).map_err(unknown)?);
-        let mut inputs = self.names.inputs.iter().filter(|input| input.written == written);
-        let known = inputs.find_map(|input| Some((catalog.by_id(input.id)?, input.columns.clone())));
-        let (relation, columns) = match known {
-            Some(known) => known,
-            None => catalog.relation_on(&written, &self.names.path).map(|it| (it, it.columns()))?,
+        self.rows_of(&written, site, |names| catalog.relation_on(&written, &names.path), Self::relation)
+    }
+
+    /// As [`Self::relation_named`], for a name as Flight and files have it, and with the rows that `read` gives.
+    pub(super) fn relation_quoted(
+        &mut self,
+        name: &str,
+        site: Site,
+        read: impl FnOnce(&mut Self, &Arc<Relation>) -> Result<Bound>,
+    ) -> Result<Bound> {
+        let (catalog, written) = (self.catalog, WrittenName::bare(name));
+        let find = |names: &Names| {
+            let is_called = |it: &&Arc<Relation>| it.name == name || it.qualified.name == name;
+            let on_path = || catalog.relation_on(&written, &names.path).or_else(|_| catalog.relation(name));
+            names.among_unnamed(|id| catalog.by_id(id), is_called).map_or_else(on_path, Ok)
         };
-        let mut bound = self.relation(relation)?;
+        self.rows_of(&written, site, find, read)
+    }
+
+    /// `find` looks for a name that is not saved. What `read` gives after the relation's own columns is kept.
+    fn rows_of(
+        &mut self,
+        written: &WrittenName,
+        site: Site,
+        find: impl FnOnce(&Names) -> Result<&'a Arc<Relation>>,
+        read: impl FnOnce(&mut Self, &Arc<Relation>) -> Result<Bound>,
+    ) -> Result<Bound> {
+        let catalog = self.catalog;
+        let (relation, columns) = match self.names.saved(written, |id| catalog.by_id(id)) {
+            Some((relation, input)) => (relation, input.columns.clone()),
+            None => find(&self.names).map(|it| (it, it.columns()))?,
+        };
+        let mut bound = read(self, relation)?;
         let seen = |(id, name): &(_, String)| Some((name.clone(), bound.outputs[relation.position_of(*id)?].1.clone()));
-        bound.outputs = columns.iter().filter_map(seen).collect();
-        self.names.mentions.push(Mention { span: span_of(name), input: Input { written, id: relation.id, columns } });
+        let further = bound.outputs.iter().skip(relation.schema.fields().len()).cloned();
+        bound.outputs = columns.iter().filter_map(seen).chain(further).collect();
+        self.mention(site, written.clone(), relation.id, columns);
         Ok(bound)
+    }
+
+    fn mention(&mut self, site: Site, written: WrittenName, id: RelationId, columns: Vec<(crate::ColumnId, String)>) {
+        self.names.mentions.push(Mention { site, input: Input { written, id, columns } });
+    }
+
+    /// Records the names in an `expression` of one table's row, without binding the rest. So it serves for one that can't be
+    /// bound too, as it calls a function of the user's own. A name that stands for nothing is passed over.
+    pub fn survey(&mut self, expression: &ast::Expr) {
+        _ = crate::visit::visit_expressions(expression, |part| {
+            match part {
+                ast::Expr::Cast { data_type, .. } | ast::Expr::TypedString(ast::TypedString { data_type, .. }) => {
+                    _ = self.declared_for_column(data_type);
+                }
+                ast::Expr::Function(call)
+                    if let Ok(clauses) = super::call::CallClauses::of(call)
+                        && SEQUENCE_FUNCTIONS.contains(&&*clauses.name)
+                        && let Ok([first, ..]) = super::function::arguments(clauses.args).as_deref() =>
+                {
+                    _ = self.within(Scope::default(), |binder| Ok(binder.sequence_named(span_of(&call.name), first)));
+                }
+                ast::Expr::CompoundIdentifier(parts) => self.note_overqualified(parts),
+                _ => {}
+            }
+            ControlFlow::<()>::Continue(())
+        });
+    }
+
+    /// The last of `parts` would do for them all.
+    pub(super) fn note_overqualified(&mut self, parts: &[ast::Ident]) {
+        if let [first, .., last] = parts {
+            self.names.overqualified.push((first.span.union(&last.span), crate::identifier(last)));
+        }
     }
 }

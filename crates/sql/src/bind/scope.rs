@@ -112,9 +112,9 @@ impl Binder<'_> {
     }
 
     pub(super) fn column(&mut self, parts: &[ast::Ident]) -> Result<Scalar> {
-        let parts: Vec<_> = parts.iter().map(identifier).collect();
         let (name, qualifiers) = parts.split_last().ok_or_else(|| no_column(""))?;
         let table = (!qualifiers.is_empty()).then(|| self.table_name(qualifiers)).transpose()?;
+        let (name, table) = (&identifier(name), table.as_deref());
         for scope in self.scopes.iter_mut().rev() {
             if let Some(column) = scope.find(table, name)?.map(Column::scalar) {
                 scope.references += 1;
@@ -128,7 +128,7 @@ impl Binder<'_> {
                 return self.table_oid(first, &owner).ok_or_else(|| no_column(name));
             }
             if table.is_some() && scope.names.iter().any(|each| each.table.as_deref() == table) {
-                return Err(no_column(&parts.join(".")));
+                return Err(no_column(&joined(parts)));
             }
         }
         match table {
@@ -138,18 +138,23 @@ impl Binder<'_> {
     }
 
     /// The table that `parts` name, as in `public.t.a` or `t.*`.
-    pub(super) fn table_name<'p>(&self, parts: &'p [String]) -> Result<&'p str> {
-        let is_schema = |schema: &str| {
-            self.catalog.has_schema(schema)
-                || self.environment().is_some()
-                || self.names.inputs.iter().any(|it| it.written.schema.as_deref() == Some(schema))
+    pub(super) fn table_name(&mut self, parts: &[ast::Ident]) -> Result<String> {
+        // The schema of a stored definition's table may have been left and dropped since.
+        let is_stored = !self.names.inputs.is_empty() || crate::budget::is_replaying();
+        let is_schema = |schema: &str| is_stored || self.catalog.has_schema(schema) || self.environment().is_some();
+        let names = Vec::from_iter(parts.iter().map(identifier));
+        let table = match Vec::from_iter(names.iter().map(String::as_str))[..] {
+            [table] => table,
+            [schema, table] | ["deltrie" | "postgres", schema, table] if is_schema(schema) => table,
+            _ => return Err(no_table(&joined(parts))),
         };
-        match Vec::from_iter(parts.iter().map(String::as_str))[..] {
-            [table] => Ok(table),
-            [schema, table] | ["deltrie" | "postgres", schema, table] if is_schema(schema) => Ok(table),
-            _ => Err(no_table(&parts.join("."))),
-        }
+        self.note_overqualified(parts);
+        Ok(table.to_owned())
     }
+}
+
+fn joined(parts: &[ast::Ident]) -> String {
+    Vec::from_iter(parts.iter().map(identifier)).join(".")
 }
 
 fn no_table(table: &str) -> Error {

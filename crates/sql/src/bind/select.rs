@@ -244,8 +244,8 @@ impl Binder<'_> {
             SelectItem::ExprWithAlias { expr, alias } => return Ok(vec![(alias_name(alias)?, self.expr(expr)?)]),
             SelectItem::Wildcard(options) if is_plain(options) => None,
             SelectItem::QualifiedWildcard(ObjectName(table), options) if is_plain(options) => {
-                let parts = Vec::from_iter(table.0.iter().filter_map(|part| part.as_ident()).map(identifier));
-                Some(self.table_name(&parts)?.to_owned())
+                let parts = Vec::from_iter(table.0.iter().filter_map(|part| part.as_ident()).cloned());
+                Some(self.table_name(&parts)?)
             }
             other => return Err(Error::unsupported(other)),
         };

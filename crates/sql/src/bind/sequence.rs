@@ -7,9 +7,9 @@ use std::sync::Arc;
 use arrow::array::{AsArray, Int64Array};
 use arrow::datatypes::{DataType, Int64Type};
 use datafusion::logical_expr::{ColumnarValue, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility};
+use sqlparser::tokenizer::Span;
 
-use super::{Binder, Bound, last_name, refuse};
-use crate::catalog::SEQUENCE;
+use super::{Binder, Bound, Site, last_name, refuse};
 use crate::scalar::{Op, Scalar, build};
 use crate::statement::Cursor;
 use crate::{Error, Object, Result, SqlState, SqlType, WrittenName, ast};
@@ -27,9 +27,8 @@ pub trait Sequences: Send + Sync + std::fmt::Debug {
 }
 
 impl Binder<'_> {
-    /// `None` if `name` is another function's.
-    pub(super) fn sequence_function(&mut self, name: &str, args: &[&ast::Expr]) -> Result<Option<Scalar>> {
-        let Some(name) = SEQUENCE_FUNCTIONS.into_iter().find(|known| *known == name) else { return Ok(None) };
+    /// A call of one of the [`SEQUENCE_FUNCTIONS`], whose `name` is written at `span`.
+    pub(super) fn sequence_function(&mut self, name: &'static str, span: Span, args: &[&ast::Expr]) -> Result<Scalar> {
         let (sequence, rest) = match (name, args) {
             ("lastval", []) => (None, args),
             ("nextval" | "currval", [sequence, rest @ ..]) if rest.is_empty() => (Some(*sequence), rest),
@@ -42,26 +41,26 @@ impl Binder<'_> {
             }
         };
         self.effects.uses_sequences = true;
-        let sequence = sequence.map(|written| self.sequence_named(written)).transpose()?;
+        let sequence = sequence.map(|written| self.sequence_named(span, written)).transpose()?;
         let mut values = Vec::new();
         for (arg, data_type) in rest.iter().zip([SqlType::Int64, SqlType::Boolean]) {
             let value = self.expr(arg)?;
             values.push(self.implicit(value, &data_type)?);
         }
         if matches!(sequence, Some(None)) {
-            return Ok(Some(build::null(&SqlType::Int64)));
+            return Ok(build::null(&SqlType::Int64));
         }
         let signature = Signature::user_defined(Volatility::Volatile);
         let call = Call { name, sequence: sequence.flatten(), sequences: self.sequences.clone(), signature };
         let op = Op::Effect(self.ids.column(name, SqlType::Int64).id, Arc::new(ScalarUDF::new_from_impl(call)));
-        Ok(Some(build::call(op, values, SqlType::Int64)))
+        Ok(build::call(op, values, SqlType::Int64))
     }
 
     /// The one row of the sequence called `name`, if there is one. Its `last_value` is the last that any node has taken.
-    pub(super) fn state_of_sequence(&mut self, name: &ast::ObjectName) -> Option<Bound> {
+    pub(super) fn state_of_sequence(&mut self, name: &ast::ObjectName, site: Site) -> Option<Bound> {
         let name = self.session.and(WrittenName::of(name).ok())?;
         self.catalog.relation_on(&name, &self.names.path).err()?;
-        let (last_value, is_called) = self.object(SEQUENCE, &name).ok()?.sequence()?.state();
+        let (last_value, is_called) = self.sequence(&name, site).ok()?.sequence()?.state();
         self.effects.uses_sequences = true;
         let cells = [build::literal(last_value), build::literal(0_i64), build::boolean(is_called)];
         let row = self.rows(cells.map(|cell| vec![cell]).into());
@@ -69,21 +68,24 @@ impl Binder<'_> {
         Some(Bound { tree: row.tree, outputs, order: Vec::new() })
     }
 
-    /// `None` for NULL.
-    fn sequence_named(&mut self, written: &ast::Expr) -> Result<Option<Arc<Object>>> {
+    /// What is `written` as the first argument of the `function` there. `None` for NULL.
+    pub(super) fn sequence_named(&mut self, function: Span, written: &ast::Expr) -> Result<Option<Arc<Object>>> {
         match written {
-            ast::Expr::Cast { expr, .. } | ast::Expr::Nested(expr) => self.sequence_named(expr),
+            ast::Expr::Cast { expr, .. } | ast::Expr::Nested(expr) => self.sequence_named(function, expr),
             ast::Expr::Function(ast::Function { name, args: ast::FunctionArguments::List(list), .. })
                 if last_name(name) == "pg_get_serial_sequence"
                     && let [Some(table), Some(column)] = Vec::from_iter(list.args.iter().map(plain))[..] =>
             {
                 let Some((table, column)) = self.name_in(table)?.zip(self.name_in(column)?) else { return Ok(None) };
-                let table = self.catalog.relation_on(&parse_name(&table)?, &self.names.path)?;
-                Ok(self.catalog.sequence_of(table, &column)?.cloned())
+                Ok(self.sequence_of_column(&parse_name(&table)?, &column, Site::Computed(function))?.cloned())
             }
             _ => {
                 let Some(name) = self.name_in(written)? else { return Ok(None) };
-                let found = self.object(SEQUENCE, &parse_name(&name)?);
+                let site = match written {
+                    ast::Expr::Value(literal) => Site::Quoted(literal.span),
+                    _ => Site::Computed(function),
+                };
+                let found = self.sequence(&parse_name(&name)?, site);
                 found.map(|it| Some(it.clone())).map_err(|error| Error { sqlstate: SqlState::UNDEFINED_TABLE, ..error })
             }
         }

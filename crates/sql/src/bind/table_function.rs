@@ -5,11 +5,11 @@ use std::ops::ControlFlow;
 use datafusion::catalog::TableFunctionArgs;
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::{Expr, Operator};
-use repr::SqlType;
+use repr::{SqlType, Version};
 
 use super::function::{arguments, no_function};
 use super::scope::{Scope, name_all};
-use super::{Binder, Bound, refuse};
+use super::{Binder, Bound, RowsCall, Site, refuse};
 use crate::kernel::Arithmetic::{Add, Multiply, Subtract};
 use crate::logical_plan::{Branch, Direction, JoinKind, Origin, Tree};
 use crate::scalar::{Scalar, build};
@@ -23,21 +23,27 @@ const MAX_SERIES: usize = 20_000;
 const MAX_HOPS: i64 = 64;
 
 impl Binder<'_> {
-    pub(super) fn table_function(&mut self, name: &str, args: &[ast::FunctionArg]) -> Result<Bound> {
-        let args = arguments(args)?;
-        match (name, &args[..]) {
-            ("tumble", &[rows, time, size]) => return self.windows_of_time(rows, time, size, size),
-            ("hop", &[rows, time, slide, size]) => return self.windows_of_time(rows, time, slide, size),
-            ("session", &[rows, time, gap, ref keys @ ..]) => {
-                let (rows, time) = self.timed_rows(rows, time)?;
-                return self.sessions(rows, time, gap, keys);
+    pub(super) fn table_function(&mut self, call: RowsCall, args: &[ast::FunctionArg]) -> Result<Bound> {
+        let (name, args) = (&call.function.clone(), arguments(args)?);
+        match (name.as_str(), &args[..]) {
+            ("tumble", &[rows, time, size]) => {
+                self.timed_rows(call, rows, time).and_then(|rows| self.windows_of_time(rows, size, size))
             }
-            _ => {}
+            ("hop", &[rows, time, slide, size]) => {
+                self.timed_rows(call, rows, time).and_then(|rows| self.windows_of_time(rows, slide, size))
+            }
+            ("session", &[rows, time, gap, ref keys @ ..]) => {
+                self.timed_rows(call, rows, time).and_then(|(rows, time)| self.sessions(rows, time, gap, keys))
+            }
+            ("negative_rows", [relation]) => self.negative_rows(call, relation),
+            ("signed_rows", [relation]) => self.signed_rows(call, relation),
+            _ => self.function_of_values(name, &args),
         }
-        let args = args.into_iter().map(|arg| self.cell(arg)).collect::<Result<Vec<_>>>()?;
+    }
+
+    fn function_of_values(&mut self, name: &str, args: &[&ast::Expr]) -> Result<Bound> {
+        let args = args.iter().map(|arg| self.cell(arg)).collect::<Result<Vec<_>>>()?;
         match (name, &args[..]) {
-            ("negative_rows", [relation]) => self.negative_rows(relation),
-            ("signed_rows", [relation]) => self.signed_rows(name, relation),
             ("generate_series", [start, stop]) => self.series(start, stop, &build::literal(1)),
             ("generate_series", [start, stop, step]) => self.series(start, stop, step),
             _ => Err(no_function(name, &args)),
@@ -47,7 +53,7 @@ impl Binder<'_> {
     /// A series in a select list, which repeats each row once for each of its values.
     pub(super) fn listed_series(&mut self, args: &[ast::FunctionArg]) -> Result<Scalar> {
         let earlier = self.drawn_constants;
-        let series = self.table_function("generate_series", args)?;
+        let series = self.function_of_values("generate_series", &arguments(args)?)?;
         self.refuse_draws(earlier, || true)?;
         let value = series.outputs[0].1.scalar();
         let scope = self.scope();
@@ -138,22 +144,24 @@ impl Binder<'_> {
     }
 
     /// The first two arguments of a function that puts rows in windows of time.
-    fn timed_rows(&mut self, rows: &ast::Expr, time: &ast::Expr) -> Result<(Bound, Scalar)> {
-        let ast::Expr::Identifier(name) = rows else { return Err(Error::unsupported(format!("windows of {rows}"))) };
-        let rows = self.named(&ast::ObjectName::from(vec![name.clone()]))?;
+    fn timed_rows(&mut self, call: RowsCall, rows: &ast::Expr, time: &ast::Expr) -> Result<(Bound, Scalar)> {
+        let rows = match rows {
+            ast::Expr::Identifier(name) => self.named(&vec![name.clone()].into(), Site::Windowed(call))?,
+            ast::Expr::CompoundIdentifier(parts) if self.gate.has(Version::SECOND) => {
+                self.named(&parts.clone().into(), Site::Windowed(call))?
+            }
+            ast::Expr::Subquery(query) if self.gate.has(Version::SECOND) => {
+                self.within(Scope::default(), |binder| binder.query(query))?
+            }
+            _ => return Err(Error::unsupported(format!("windows of {rows}"))),
+        };
         let time = self.within(Scope::of(name_all(None, None, rows.outputs.clone())?), |binder| binder.cell(time))?;
         Ok((rows, if time.data_type() == SqlType::Date { build::cast(time, &types::TIMESTAMP) } else { time }))
     }
 
     /// RisingWave's `TUMBLE` and `HOP`: each row once for each window that holds its time, with that window's ends.
-    fn windows_of_time(
-        &mut self,
-        rows: &ast::Expr,
-        time: &ast::Expr,
-        slide: &ast::Expr,
-        size: &ast::Expr,
-    ) -> Result<Bound> {
-        let (Bound { mut tree, mut outputs, order }, time) = self.timed_rows(rows, time)?;
+    fn windows_of_time(&mut self, (rows, time): (Bound, Scalar), slide: &ast::Expr, size: &ast::Expr) -> Result<Bound> {
+        let Bound { mut tree, mut outputs, order } = rows;
         let (slide, size) = (self.cell(slide)?, self.cell(size)?);
         let (slide, size) = (self.implicit(slide, &INTERVAL)?, self.implicit(size, &INTERVAL)?);
         let (slide_micros, size_micros) = (self.stride_micros(&slide)?, self.stride_micros(&size)?);
@@ -178,24 +186,33 @@ impl Binder<'_> {
     }
 
     /// Each of a relation's rows once, and then its count.
-    fn signed_rows(&mut self, function: &str, name: &Scalar) -> Result<Bound> {
+    fn signed_rows(&mut self, call: RowsCall, name: &ast::Expr) -> Result<Bound> {
+        let (function, name) = (call.function.clone(), self.cell(name)?);
         let no_name = || Error::new(SqlState::UNDEFINED_FUNCTION, format!("{function}() takes one quoted name"));
-        let (catalog, name) = (self.catalog, name.as_text().ok_or_else(no_name)?);
-        let relation = catalog
-            .relation_on(&crate::WrittenName::bare(name), &self.names.path)
-            .or_else(|_| catalog.relation(name))?;
-        refuse(&[(
-            matches!(relation.kind, Kind::View | Kind::Index { .. }),
-            &format!("{function}() of a plain view or an index"),
-        )])?;
-        self.named.insert(relation.id);
-        Ok(self.get(Origin::Signed(relation.clone()), &relation.signed_schema()))
+        self.relation_quoted(name.as_text().ok_or_else(no_name)?, Site::Signed(call), |binder, relation| {
+            refuse(&[(
+                matches!(relation.kind, Kind::View | Kind::Index { .. }),
+                &format!("{function}() of a plain view or an index"),
+            )])?;
+            binder.named.insert(relation.id);
+            Ok(binder.get(Origin::Signed(relation.clone()), &relation.signed_schema()))
+        })
     }
 
-    fn negative_rows(&mut self, name: &Scalar) -> Result<Bound> {
-        let bound = self.signed_rows("negative_rows", name)?;
+    fn negative_rows(&mut self, call: RowsCall, name: &ast::Expr) -> Result<Bound> {
+        let bound = self.signed_rows(call, name)?;
         let count = bound.columns().pop().ok_or_else(|| Error::internal("signed rows have no count"))?.scalar();
         Ok(Bound { tree: bound.tree.filter(vec![build::test(count, Operator::Lt, build::literal(0_i64))]), ..bound })
+    }
+}
+
+/// What the rows of a call in `FROM` are called, if it has no alias. Windows have the name of their table.
+pub fn name_of_rows(function: &str, args: &[ast::FunctionArg]) -> String {
+    let windowed = args.get(..1).filter(|_| ["tumble", "hop", "session"].contains(&function));
+    match windowed.and_then(|first| arguments(first).ok()?.pop()) {
+        Some(ast::Expr::Identifier(name)) => name.to_string().to_lowercase(),
+        Some(ast::Expr::CompoundIdentifier(parts)) if let Some(name) = parts.last() => crate::identifier(name),
+        _ => function.to_owned(),
     }
 }
 

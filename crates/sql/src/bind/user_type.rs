@@ -1,10 +1,9 @@
 //! The types that statements name, among them those that users have created.
 
-use super::Binder;
-use crate::catalog::{Body, Domain};
-use crate::statement::parse_type;
+use super::{Binder, Site};
+use crate::statement::{parse_type, span_of};
 use crate::types::Declared;
-use crate::{Error, Result, WrittenName, ast};
+use crate::{Error, Object, Result, WrittenName, ast};
 
 impl<'a> Binder<'a> {
     /// The type of a cast, which could not enforce a domain's constraints.
@@ -13,7 +12,7 @@ impl<'a> Binder<'a> {
             return Ok(Declared::Exactly(own));
         }
         match self.declared_for_column(spelled)? {
-            (_, Some(domain)) if domain.has_constraints() => {
+            (_, Some(domain)) if has_constraints(domain) => {
                 Err(Error::unsupported(format!("a cast to the domain {spelled}")))
             }
             (declared, _) => Ok(declared),
@@ -21,27 +20,25 @@ impl<'a> Binder<'a> {
     }
 
     /// Also gives the domain that it is, if it is one.
-    pub fn declared_for_column(&mut self, spelled: &ast::DataType) -> Result<(Declared, Option<&'a Domain>)> {
+    pub fn declared_for_column(&mut self, spelled: &ast::DataType) -> Result<(Declared, Option<&'a Object>)> {
         let mut domain = None;
         let declared = Declared::among(spelled, self.edition, &mut |name| {
-            let name = WrittenName::of(name)?;
-            let Ok(object) = self.object("type", &name).or_else(|_| self.object("domain", &name)) else {
-                return Ok(None);
-            };
-            let Body::Domain(own) = &object.body else { return Ok(object.as_enum().map(Declared::Exactly)) };
-            domain = Some(own);
-            // Its base is named as on the default path.
-            let path = std::mem::take(&mut self.names.path);
-            let base = self.declared(&parse_type(&own.base)?);
-            self.names.path = path;
-            base.map(Some)
+            let (name, site) = (WrittenName::of(name)?, Site::Type(span_of(name)));
+            let Ok(object) = self.user_type(&name, site) else { return Ok(None) };
+            let Some(own) = object.domain() else { return Ok(object.as_enum().map(Declared::Exactly)) };
+            domain = Some(&**object);
+            self.in_domain(object, |binder| binder.declared(&parse_type(&own.base)?)).map(Some)
         })?;
         match (spelled, domain) {
-            (ast::DataType::Array(_), Some(domain)) if domain.has_constraints() => {
+            (ast::DataType::Array(_), Some(domain)) if has_constraints(domain) => {
                 Err(Error::unsupported("an array of a domain that has constraints"))
             }
             (ast::DataType::Array(_), _) => Ok((declared, None)),
             _ => Ok((declared, domain)),
         }
     }
+}
+
+fn has_constraints(object: &Object) -> bool {
+    object.domain().is_some_and(|domain| domain.not_null || !domain.checks.is_empty())
 }

@@ -56,6 +56,7 @@ impl Binder<'_> {
             let outputs = name_all(None, Some(alias), outputs)?.into_iter().map(|name| (name.name, name.column));
             let name = identifier(&alias.name);
             undefined.remove(&name);
+            self.names.queries.insert(name.clone());
             self.with.push(Named { name, rows: Bound { tree, outputs: outputs.collect(), order } });
         }
         Ok(())

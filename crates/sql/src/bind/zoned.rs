@@ -55,18 +55,24 @@ impl Binder<'_> {
         let read = |zone| array::cast(&texts, &SqlType::Text, item_type, zone);
         let held = read(&self.zones.of_literals)?;
         self.asked_for_zone |= *item_type == timestamptz() && held != read(&Zone::default())?;
+        if let Some(instants) = self.instants.as_mut().filter(|_| *item_type == timestamptz()) {
+            instants.insert(text.to_owned(), held.value(0).to_owned());
+        }
         Ok(Scalar::Literal(held.value(0).into(), item_type.clone().array()))
     }
 
     /// A quoted `TIMESTAMPTZ`.
     pub(super) fn instant_literal(&mut self, text: &str) -> Result<Scalar> {
         let in_utc = Evaluator::cast(&text.into(), &timestamptz())?;
-        if self.zones.of_literals.is_utc() {
-            return Ok(build::literal(in_utc));
+        let mut instant = in_utc.clone();
+        if !self.zones.of_literals.is_utc() {
+            let args = vec![build::literal(self.zones.of_literals.name()), build::literal(text)];
+            instant = Evaluator::constant(&build::kernel(Kernel::ZonedText, args, timestamptz()))?;
+            self.asked_for_zone |= instant != in_utc;
         }
-        let args = vec![build::literal(self.zones.of_literals.name()), build::literal(text)];
-        let instant = Evaluator::constant(&build::kernel(Kernel::ZonedText, args, timestamptz()))?;
-        self.asked_for_zone |= instant != in_utc;
+        if let Some(instants) = &mut self.instants {
+            instants.insert(text.to_owned(), Evaluator::cast(&instant, &SqlType::Text)?.to_string());
+        }
         Ok(build::literal(instant))
     }
 

@@ -11,7 +11,7 @@ use repr::RelationId;
 use super::object::UNDEFINED_OBJECT;
 use super::{
     Altered, Catalog, ColumnId, Constraint, ConstraintKind, Definition, Form, Generator, Input, Kind, Notice, Object,
-    QualifiedName, Relation, SEQUENCE, SearchPath, Table, WrittenName, already_exists, wrong_kind,
+    QualifiedName, Relation, SEQUENCE, SearchPath, Spelling, Table, WrittenName, already_exists, wrong_kind,
 };
 use crate::bind::{Binder, refuse};
 use crate::budget::Planning;
@@ -97,13 +97,21 @@ impl Catalog {
         for sequence in self.objects().filter(|object| is_moved && object.owner == Some(old.lineage())) {
             catalog = catalog.replace_object(Object { name: moved(&sequence.name)?, ..Object::clone(sequence) });
         }
-        catalog.redefine(Definition { name: name.clone(), ..old.reprinted() }, &SearchPath::DEFAULT)?;
+        catalog.redefine(Definition { name: name.clone(), ..catalog.in_full(old) }, &SearchPath::DEFAULT)?;
         for index in self.indexes_on(old.id) {
             catalog.redefine(Definition { name: moved(&index.name)?, ..index.reprinted() }, &SearchPath::DEFAULT)?;
         }
         catalog.save_inputs_of_readers(old.id);
         catalog.follow_rename(self)?;
         Ok(catalog)
+    }
+
+    /// A copy of `old` that is about to be changed. A table has its names in full there, and no inputs. So it can be bound on any
+    /// path, and a name that is added to it is looked up anew.
+    fn in_full(&self, old: &Definition) -> Definition {
+        let Some(Form::Table(table)) = &old.form else { return old.reprinted() };
+        let form = Some(Form::Table(Arc::new(self.printed_table(old, table, Spelling::InFull))));
+        Definition { form, inputs: [].into(), ..old.reprinted() }
     }
 
     pub(super) fn indexes_on(&self, on: RelationId) -> impl Iterator<Item = &Arc<Definition>> {
@@ -119,11 +127,12 @@ impl Catalog {
 
     fn alter_table(&self, old: &Relation, actions: &[Action], statement: &Alter) -> Result<Altered> {
         let path = &statement.path;
-        let (table, inputs) = self.respelled(&self.definitions[&old.id]).ok_or_else(|| Error::internal(&old.name))?;
+        let definition = self.in_full(&self.definitions[&old.id]);
+        let Some(Form::Table(before)) = &definition.form else { return Err(Error::internal(&old.name)) };
         let mut draft = Draft {
             catalog: self.clone(),
             old,
-            table,
+            table: Table::clone(before),
             path,
             needs_rewrite: false,
             orphans: BTreeSet::new(),
@@ -135,9 +144,11 @@ impl Catalog {
         let is_new = |constraint: &&Constraint| old.constraints().iter().all(|other| other.name != constraint.name);
         notices.extend(table.constraints.iter().filter(is_new).filter_map(Constraint::warning).map(Notice::Warning));
         catalog.settle_generators(&mut table, &old.qualified, old.lineage, path)?;
-        catalog.settle_zone(old, &mut table, statement)?;
-        let definition =
-            Definition { form: Some(Form::Table(Arc::new(table))), inputs, ..self.definitions[&old.id].reprinted() };
+        let renames_column = actions.iter().any(|action| matches!(action, Action::RenameColumn { .. }));
+        if !renames_column {
+            catalog.settle_zone(old, before, &mut table, statement)?;
+        }
+        let definition = Definition { form: Some(Form::Table(Arc::new(table))), ..definition };
         let mut created = None;
         if needs_rewrite {
             let successor = catalog.succeed(definition, path, false)?;
@@ -149,7 +160,7 @@ impl Catalog {
             }
             catalog.save_inputs_of_readers(old.id);
         }
-        if actions.iter().any(|action| matches!(action, Action::RenameColumn { .. })) {
+        if renames_column {
             catalog.follow_rename(self)?;
         }
         catalog.prune_plan();
@@ -168,34 +179,6 @@ impl Catalog {
             catalog.remove(orphan);
         }
         Ok(Altered { catalog: Some(catalog), created, notices })
-    }
-
-    /// Gives `table` the session's zone, if what the statement adds is read differently there.
-    fn settle_zone(&self, old: &Relation, table: &mut Table, statement: &Alter) -> Result<()> {
-        let Form::Table(before) = &old.form else { return Ok(()) };
-        let asks_for_zone = |table: &Table| {
-            let mut binder =
-                Binder::of_definition(self, old, &old.inputs).in_zone(&statement.zone).on_path(&statement.path);
-            self.bind_table(&mut binder, table).is_ok() && binder.asked_for_zone
-        };
-        let mut added = table.clone();
-        added.options.retain(|option| !before.options.contains(option));
-        added.constraints.retain(|constraint| !before.constraints.contains(constraint));
-        for column in &mut added.columns {
-            column.default.take_if(|default| before.columns.iter().any(|it| it.default.as_ref() == Some(default)));
-        }
-        if statement.zone == old.zone || !(statement.zone.is_utc() || asks_for_zone(&added)) {
-            return Ok(());
-        }
-        if old.zone.is_utc() && !asks_for_zone(before) {
-            table.options.retain(|(name, _)| name != "timezone");
-            table.options.push(("timezone".to_owned(), statement.zone.name().to_owned()));
-            return Ok(());
-        }
-        let mut binder = Binder::of_definition(self, old, &old.inputs).on_path(&statement.path);
-        let differs = !statement.zone.is_utc() || self.bind_table(&mut binder, &added).is_ok() && binder.asked_for_zone;
-        let hint = format!("First SET TIME ZONE '{}'.", old.zone.name());
-        refuse(&[(differs, "an expression in another time zone than its table's")]).map_err(|it| it.with_hint(hint))
     }
 }
 
@@ -309,10 +292,7 @@ impl Draft<'_> {
                 "dropping a column that expires_at or a generated column uses",
             ),
         ])?;
-        self.table.constraints.retain(|constraint| match &constraint.kind {
-            ConstraintKind::Check { condition, .. } => !names_column(condition, name),
-            _ => !constraint.columns.contains(name),
-        });
+        self.table.constraints.retain(|constraint| !constraint.uses(name));
         let is_on_it = |index: &&Arc<Definition>| {
             let Some(Form::Index(index)) = &index.form else { return false };
             index.elements.iter().chain(&index.predicate).any(|element| names_column(element, name))
@@ -365,21 +345,12 @@ impl Draft<'_> {
         let rename = |name: &mut String| *name = if name == old { new.to_owned() } else { std::mem::take(name) };
         let respell = |expression: &mut String| *expression = with_column_renamed(expression, old, new);
         rename(&mut self.table.columns[position].name);
-        self.table.columns.iter_mut().filter_map(|column| column.generated.as_mut()).for_each(respell);
-        for constraint in &mut self.table.constraints {
-            constraint.columns.iter_mut().for_each(rename);
-            if let ConstraintKind::Check { condition, .. } = &mut constraint.kind {
-                respell(condition);
-            }
-        }
+        self.table.rewrite_row_expressions(|expression| with_column_renamed(expression, old, new));
+        self.table.constraints.iter_mut().flat_map(|constraint| &mut constraint.columns).for_each(rename);
         let mut key = self.table.named_key().unwrap_or_default();
         key.iter_mut().for_each(rename);
-        for (name, value) in &mut self.table.options {
-            match name.as_str() {
-                "key" => *value = Vec::from_iter(key.iter().map(|column| spelled(column))).join(", "),
-                "expires_at" => respell(value),
-                _ => {}
-            }
+        for (_, value) in self.table.options.iter_mut().filter(|(name, _)| name == "key") {
+            *value = Vec::from_iter(key.iter().map(|column| spelled(column))).join(", ");
         }
         for definition in self.catalog.definitions.values_mut().filter(|it| it.kind == Kind::Index { on: self.old.id })
         {

@@ -14,7 +14,7 @@ use crate::{Error, Result, SqlState, SqlType, parse_expression};
 pub struct Check {
     name: String,
     /// Of [`Relation::scalar_columns`].
-    condition: Scalar,
+    pub(super) condition: Scalar,
 }
 
 impl Check {
@@ -33,12 +33,17 @@ impl Check {
         spelled: &str,
     ) -> Result<Vec<Self>> {
         let (_, domain) = binder.declared_for_column(&crate::statement::parse_type(spelled)?)?;
-        let bind = |(name, condition): &(String, String)| {
-            let value = ("value".to_owned(), table.scalar_columns().swap_remove(position));
-            let condition = binder.check(&parse_expression(condition)?, &table.qualified.name, vec![value])?;
-            Ok(Self { name: name.clone(), condition })
+        let Some((object, domain)) = domain.and_then(|object| Some((object, object.domain()?))) else {
+            return Ok(Vec::new());
         };
-        domain.iter().flat_map(|domain| &domain.checks).map(bind).collect()
+        binder.in_domain(object, |binder| {
+            let bind = |(name, condition): &(String, String)| {
+                let value = ("value".to_owned(), table.scalar_columns().swap_remove(position));
+                let condition = binder.check(&parse_expression(condition)?, &table.qualified.name, vec![value])?;
+                Ok(Self { name: name.clone(), condition })
+            };
+            domain.checks.iter().map(bind).collect()
+        })
     }
 
     /// The positions of the columns that it uses.

@@ -1,28 +1,26 @@
 //! `CREATE TABLE`, `CREATE [MATERIALIZED] VIEW` and `CREATE INDEX`.
 
+mod expressions;
+
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use arrow::datatypes::{Field, Schema};
-use repr::ArrangementId;
-use repr::SqlType;
+use repr::{ArrangementId, RelationId, SqlType, Version};
 
-use super::check::Check;
-use super::expiry::Expiry;
+pub(super) use self::expressions::Part;
+use self::expressions::survey;
 use super::options::Options;
 use super::print::is_on_default_path;
 use super::table::free_name;
 use super::{
     Catalog, ColumnId, ConstraintKind, Definition, Edition, Form, Index, Input, Kind, Layout, QualifiedName, Relation,
-    Rule, SearchPath, Table, TableColumn, WrittenName,
+    SearchPath, Table, WrittenName,
 };
 use crate::bind::{Binder, Bound, refuse};
-use crate::kernel::Kernel;
 use crate::lowering::{Maintainer, Offer};
-use crate::scalar::{Scalar, build};
-use crate::statement::{identifier, parse_type, parse_view, printable};
-use crate::types::{self, Declared, INTERVAL};
-use crate::{Alter, DIFF, Error, Result, SqlState, Zone, ast, budget, parse_expression};
+use crate::statement::{identifier, parse_view};
+use crate::{Alter, DIFF, Error, Result, SqlState, budget};
 
 /// Subscriptions add columns with these names.
 const RESERVED_NAMES: [&str; 3] = [DIFF, "_time", "_complete"];
@@ -51,14 +49,35 @@ impl Catalog {
         };
         if let Form::Table(table) = &mut form {
             let table = Arc::make_mut(table);
+            let mut alone = table.clone();
+            alone.name_constraints(&qualified.name, |_| false);
             table.name_constraints(&qualified.name, |name| self.names_another_key(&qualified, name));
+            is_as_written &= *table == alone;
             for constraint in &mut table.constraints {
                 is_as_written &= !self.qualify_target(&qualified, constraint, path);
             }
         }
-        let sql = self.text_with_zone(&mut form, statement);
-        let sql = if is_as_written { sql } else { String::new() };
-        Ok(Definition::new(self.id_for(&form), qualified, sql, form, statement.edition))
+        let edition = self.take_edition(&mut form, statement)?;
+        is_as_written &= edition.is_none() || form == Form::View;
+        let sql = if is_as_written { statement.text.clone() } else { String::new() };
+        let mut definition =
+            Definition::new(self.id_for(&form), qualified, sql, form, edition.unwrap_or(statement.edition));
+        self.give_zone(&mut definition, statement);
+        Ok(definition)
+    }
+
+    /// The edition that the `WITH` of `statement` names. It is no part of a table's form.
+    fn take_edition(&self, form: &mut Form, statement: &Alter) -> Result<Option<Edition>> {
+        let options = match form {
+            Form::Table(table) => Arc::make_mut(table).options.extract_if(.., |(name, _)| name == "edition").collect(),
+            Form::View if statement.text.to_ascii_lowercase().contains("edition") => {
+                Options::given(&parse_view(&statement.text)?.options)?
+            }
+            _ => Vec::new(),
+        };
+        let edition = Options::of(&options)?.edition;
+        refuse(&[(edition.is_some() && self.version() < Version::SECOND, "during an upgrade, the option edition")])?;
+        Ok(edition)
     }
 
     /// Whether a key of another table beside `table` is called `name`. In PostgreSQL, their indexes can't share a name.
@@ -83,36 +102,13 @@ impl Catalog {
         path: &SearchPath,
         offers: &[Offer],
     ) -> Result<(Relation, Vec<Offer>)> {
-        let mut relation = Relation {
-            id: definition.id,
-            lineage: definition.lineage(),
-            name: definition.name.to_string(),
-            qualified: definition.name.clone(),
-            kind: Kind::Table,
-            form: definition.form()?,
-            inputs: definition.inputs.clone(),
-            schema: Arc::new(Schema::empty()),
-            column_ids: Vec::new(),
-            for_arrow: None,
-            layout: None,
-            retain: None,
-            refuses_duplicates: false,
-            expiry: None,
-            checks: Vec::new(),
-            warnings: Vec::new(),
-            sql: definition.sql.clone(),
-            zone: Zone::default(),
-            depends_on: Vec::new(),
-            rules: Vec::new(),
-            offers: Vec::new(),
-            alike_in: repr::Versions::ALL,
-        };
+        let mut relation = Relation::unplanned(definition)?;
         self.edition = definition.edition;
         self.pin = definition.pin;
         let accepted = match relation.form.clone() {
             Form::Table(table) => self.define_table(&mut relation, &table, path).map(|()| Vec::new()),
             Form::Index(index) => self.define_index(&mut relation, &index, path).map(|()| Vec::new()),
-            Form::View => self.define_view(&mut relation, path, offers),
+            Form::View => self.define_view(&mut relation, &definition.depends_on, path, offers),
         };
         self.edition = Edition::CURRENT;
         self.pin = None;
@@ -129,65 +125,14 @@ impl Catalog {
         let (options, primary) = (Options::of(&form.options)?, form.primary_key().map(|key| key.columns.clone()));
         table.zone = options.zone.clone().unwrap_or_default();
         let mut binder = Binder::of_definition(self, table, &table.inputs).on_path(path);
-        let mut fields = Vec::new();
-        for column in &form.columns {
-            let (field, rule) = self.define_column(&mut binder, column)?;
-            let in_primary = primary.as_ref().is_some_and(|key| key.contains(field.name()));
-            if in_primary && SqlType::of_field(&field) == INTERVAL {
-                return Err(Error::unsupported("an INTERVAL in a PRIMARY KEY")
-                    .with_hint("'1 month' equals '30 days', but is another value. Use a number, such as of seconds."));
-            }
-            fields.push(if in_primary { field.with_nullable(false) } else { field });
-            table
-                .warnings
-                .extend(rule.default_error.iter().map(|why| format!("{why}, so each write must give a value")));
-            table.rules.push(rule);
+        if options.edition.is_some() {
+            return Err(invalid("a table's edition can't be changed"));
         }
-        (table.schema, table.retain) = (schema(fields)?, options.retain);
-        table.column_ids = form.columns.iter().map(|column| column.id).collect();
-        for (position, column) in form.columns.iter().enumerate() {
-            let checks = Check::of_domain(&mut binder, table, position, &column.data_type)?;
-            table.checks.extend(checks);
-            let Some(written) = &column.generated else { continue };
-            let value = match binder.of_row(&parse_expression(written)?, table, table, position) {
-                Err(why) if lacks_function(&why) => {
-                    let message = format!("generated column \"{}\" can't be computed: {}", column.name, why.message);
-                    table.warnings.push(format!("{message}, so it holds what each write gives it"));
-                    let rule = &mut table.rules[position];
-                    rule.default_error = Some(Error::new(why.sqlstate, message).with_hint("Give the column a value."));
-                    rule.refuses_values = false;
-                    continue;
-                }
-                value => value?,
-            };
-            refuse(&[(
-                value.columns().iter().any(|it| form.columns[it.id].generated.is_some()),
-                "a generated column that uses another",
-            )])?;
-            table.rules[position].generated = Some(value);
-        }
-        for constraint in &mut form.constraints {
-            positions(table, &constraint.columns)?;
-            if let ConstraintKind::Check { condition, is_valid: is_valid @ true } = &mut constraint.kind {
-                let check = match Check::bind(&mut binder, table, &constraint.name, condition) {
-                    Err(why) if lacks_function(&why) || why.message.contains("such as now()") => {
-                        table.warnings.push(format!("CHECK constraint \"{}\" is not enforced: {why}", constraint.name));
-                        *is_valid = false;
-                        continue;
-                    }
-                    check => check?,
-                };
-                constraint.columns = check.columns().iter().map(|&at| table.schema.field(at).name().clone()).collect();
-                table.checks.push(check);
-            }
-        }
+        self.bind_table(&mut binder, table, &mut form)?;
+        table.retain = options.retain;
         table.form = Form::Table(Arc::new(form));
         if primary.is_some() && options.key.is_some() && primary != options.key {
             return Err(invalid("a table with a PRIMARY KEY can have no other key"));
-        }
-        if let Some(expires_at) = &options.expires_at {
-            let columns = table.schema.fields().iter().map(|field| (field.name().clone(), SqlType::of_field(field)));
-            table.expiry = Some(Expiry::bind(&mut binder, expires_at, columns.collect())?);
         }
         table.inputs = binder.names.found().into();
         table.alike_in = binder.gate.alike;
@@ -224,52 +169,14 @@ impl Catalog {
         Ok(())
     }
 
-    pub(super) fn define_column(&self, binder: &mut Binder, column: &TableColumn) -> Result<(Field, Rule)> {
-        let name = &column.name;
-        let (declared, domain) = binder.declared_for_column(&parse_type(&column.data_type)?)?;
-        let not_null = column.not_null || domain.is_some_and(|domain| domain.not_null);
-        let written_default = column.default.as_ref().or_else(|| domain?.default.as_ref());
-        let max_characters = declared.max_characters();
-        let (mut default, mut default_sql, mut default_error) = (None, None, None);
-        if let Some(value) = written_default.map(|default| parse_expression(default)).transpose()? {
-            match Self::bind_default(binder, &value, name, &declared) {
-                Ok(bound) => (default_sql, default) = (shown_default(&value, &bound), Some(bound)),
-                // A table can't be set aside, so this would stop the node.
-                Err(error) if budget::is_replaying() && !lacks_function(&error) => {
-                    let message = format!("the DEFAULT of column \"{name}\" is no longer accepted: {}", error.message);
-                    default_error = Some(Error::new(error.sqlstate, message).with_hint("Give the column a value."));
-                    default_sql = column.default.clone();
-                }
-                Err(error) if lacks_function(&error) => {
-                    let message = format!("the DEFAULT of column \"{name}\" can't be computed: {}", error.message);
-                    default_error = Some(Error::new(error.sqlstate, message).with_hint("Give the column a value."));
-                    default_sql = column.default.clone();
-                }
-                Err(error) => return Err(error),
-            }
-        }
-        let rule = Rule {
-            default,
-            default_sql,
-            default_error,
-            generated: None,
-            refuses_values: column.identity == Some(true) || column.generated.is_some(),
-            max_characters,
-            precision: declared.precision(),
-        };
-        Ok((declared.data_type().field(name).with_nullable(!not_null), rule))
-    }
-
-    fn bind_default(binder: &mut Binder, value: &ast::Expr, column: &str, declared: &Declared) -> Result<Scalar> {
-        let bound = binder.column_default(value, column, &declared.data_type())?;
-        Ok(match declared.precision() {
-            Some(precision) => build::kernel(Kernel::Round(precision), vec![bound], declared.data_type()),
-            None => bound,
-        })
-    }
-
-    /// Gives the offers that the view uses.
-    fn define_view(&mut self, view: &mut Relation, path: &SearchPath, offers: &[Offer]) -> Result<Vec<Offer>> {
+    /// Gives the offers that the view uses. It was saved as one that `depends_on` these, unless it is new.
+    fn define_view(
+        &mut self,
+        view: &mut Relation,
+        depends_on: &[RelationId],
+        path: &SearchPath,
+        offers: &[Offer],
+    ) -> Result<Vec<Offer>> {
         let statement = parse_view(&view.sql)?;
         let options = Options::parse(&statement.options)?;
         if options.replaces.is_some() {
@@ -280,7 +187,12 @@ impl Catalog {
         }
         view.zone = options.zone.clone().unwrap_or_default();
         let mut binder = Binder::of_definition(self, view, &view.inputs).on_path(path);
+        let is_unnamed = |id: &RelationId| view.inputs.iter().all(|input| input.id != *id);
+        binder.names.unnamed =
+            depends_on.iter().copied().filter(is_unnamed).filter(|id| self.by_id(*id).is_some()).collect();
         let bound = binder.plan(&statement.query)?;
+        view.asks_for_zone = binder.asked_for_zone;
+        view.grouped_by_key = binder.grouped_by_key.into_iter().collect();
         view.inputs = binder.names.found().into();
         view.alike_in = binder.gate.alike;
         view.depends_on = binder.named.into_iter().collect();
@@ -349,7 +261,10 @@ impl Catalog {
         let source = on.stored()?;
         (index.kind, index.schema, index.retain) = (Kind::Index { on: on.id }, on.schema.clone(), on.retain);
         index.column_ids.clone_from(&on.column_ids);
-        index.inputs = [Input { written: form.on.clone(), id: on.id, columns: Vec::new() }].into();
+        let mut binder = Binder::of_definition(self, index, &index.inputs).on_path(path);
+        form.elements.iter().chain(&form.predicate).for_each(|sql| survey(&mut binder, sql));
+        let table = Input { written: form.on.clone(), id: on.id, columns: Vec::new() };
+        index.inputs = [table].into_iter().chain(binder.names.found()).collect();
         let Some(key) = key else { return Ok(()) };
         if !Layout::needing_sort_keys(&on.schema, &key).is_empty() {
             let rows = Binder::new(self, None).relation(&on)?;
@@ -372,29 +287,6 @@ impl Catalog {
         index.offers.push(offer);
         Ok(())
     }
-}
-
-/// A quoted constant is shown with its type, as in PostgreSQL. Any other default is shown as it was written.
-fn shown_default(written: &ast::Expr, bound: &Scalar) -> Option<String> {
-    let ast::Expr::Value(literal) = written else { return Some(printable(written).to_string()) };
-    let type_name = match bound.data_type() {
-        _ if literal.value == ast::Value::Null => return None,
-        _ if literal.value.clone().into_string().is_none() => return Some(written.to_string()),
-        SqlType::Time => "time without time zone".to_owned(),
-        types::TIMESTAMP => "timestamp without time zone".to_owned(),
-        SqlType::Timestamp(..) => "timestamp with time zone".to_owned(),
-        SqlType::Decimal(..) | SqlType::Numeric => "numeric".to_owned(),
-        SqlType::Boolean | SqlType::Int32 => return Some(bound.to_string()),
-        other if !other.labels().is_empty() => other.to_string(),
-        other => other.or_plain_text().to_string().to_lowercase(),
-    };
-    Some(format!("{}::{type_name}", printable(written)))
-}
-
-/// Real schemas call functions of their own, and of extensions. That must not keep a table out.
-fn lacks_function(error: &Error) -> bool {
-    [SqlState::FEATURE_NOT_SUPPORTED, SqlState::UNDEFINED_FUNCTION].contains(&error.sqlstate)
-        && error.message.trim_start_matches("the ").starts_with("function ")
 }
 
 fn check_constraints(table: &Table) -> Result<()> {

@@ -51,6 +51,16 @@ impl Catalog {
         meant.map(|meant| constraint.kind = Reference { table: (&meant).into(), ..reference }.as_kind()).is_some()
     }
 
+    /// Adds its target's schema to a constraint of `from`, if the default path would not lead there.
+    pub(super) fn qualify_target_in_full(&self, from: &QualifiedName, constraint: &mut Constraint) {
+        if let Some(reference) = Reference::of(constraint)
+            && let Some(target) = self.referenced(from, &reference)
+            && !super::print::is_on_default_path(&reference.table, &target.qualified)
+        {
+            constraint.kind = Reference { table: (&target.qualified).into(), ..reference }.as_kind();
+        }
+    }
+
     /// Has every foreign key refer to what it did `before` a table was renamed or moved, or a column of it renamed.
     pub(super) fn follow_rename(&mut self, before: &Self) -> Result<()> {
         for old in before.relations() {

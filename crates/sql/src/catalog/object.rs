@@ -49,16 +49,6 @@ impl Body {
             Self::Domain(_) => "domain",
         }
     }
-
-    /// What creates it again in a dump or a backup. `None` if those leave it out.
-    pub fn statement(&self, name: &QualifiedName) -> Option<String> {
-        match self {
-            Self::Sequence(sequence) => Some(sequence.statement(name)),
-            Self::Schema => Some(format!("CREATE SCHEMA {}", name.sql())),
-            Self::Enum(labels) => Some(super::user_type::enum_statement(labels, name)),
-            Self::Domain(domain) => Some(domain.statement(name)),
-        }
-    }
 }
 
 impl Catalog {
@@ -79,6 +69,13 @@ impl Catalog {
             "schema" => no_schema(&name.name),
             _ => Error::new(UNDEFINED_OBJECT, format!("{noun} \"{name}\" does not exist")),
         })
+    }
+
+    /// Enums and domains share their names.
+    pub(crate) fn type_named(&self, name: &WrittenName, path: &SearchPath) -> Result<&Arc<Object>> {
+        let find = |name: QualifiedName| self.objects().find(|object| object.is_type() && object.name == name);
+        let missing = || Error::new(UNDEFINED_OBJECT, format!("type \"{name}\" does not exist"));
+        path.candidates(name).find_map(find).ok_or_else(missing)
     }
 
     pub(super) fn find_object(&self, noun: &str, name: &QualifiedName) -> Option<&Arc<Object>> {

@@ -7,7 +7,7 @@ use datafusion::common::ScalarValue;
 use crate::scalar::{Evaluator, build};
 use crate::statement::identifier;
 use crate::types::INTERVAL;
-use crate::{Error, Result, SqlState, Zone, ast};
+use crate::{Edition, Error, Result, SqlState, Zone, ast};
 
 #[derive(Default)]
 pub struct Options {
@@ -17,6 +17,8 @@ pub struct Options {
     pub replaces: Option<bool>,
     pub expires_at: Option<String>,
     pub zone: Option<Zone>,
+    /// For pg_dump, which can't put `EDITION` before a statement.
+    pub edition: Option<Edition>,
 }
 
 impl Options {
@@ -53,6 +55,7 @@ impl Options {
             let invalid = || invalid_option(&written);
             match name.as_str() {
                 "timezone" if parsed.zone.is_none() => parsed.zone = Some(Zone::parse(&text)?),
+                "edition" if parsed.edition.is_none() => parsed.edition = Some(Edition::numbered(&text)?),
                 "expires_at" if parsed.expires_at.is_none() => parsed.expires_at = Some(text),
                 "key" if parsed.key.is_none() => parsed.key = Some(text.split(',').map(column_name).collect()),
                 "retain" if parsed.retain.is_none() => parsed.retain = Some(duration(&text).ok_or_else(invalid)?),

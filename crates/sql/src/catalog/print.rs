@@ -1,8 +1,11 @@
-//! The statement that would create a relation as it is now, on the default path: for dumps, backups and tools.
+//! The statements that would create the catalog's objects and relations as they are now: for dumps, backups and tools.
 //!
-//! It is the one that was written, with only those names replaced that would no longer mean what they did.
+//! A definition keeps the text that was written. The binder says which names are in that, where, and what each stands for
+//! ([`Mention`]). The printer writes what each is called now in its place. It never looks for a name in a text by itself.
 
-use std::ops::ControlFlow;
+mod edition;
+mod view;
+
 use std::sync::Arc;
 
 use repr::RelationId;
@@ -10,17 +13,14 @@ use sqlparser::tokenizer::Span;
 
 use super::options::Options;
 use super::{
-    Catalog, ConstraintKind, Definition, Edition, Form, Generator, Input, Kind, QualifiedName, Relation, SearchPath,
-    Table, WrittenName,
+    Body, Catalog, Constraint, Definition, Domain, Edition, Form, Generator, Index, Input, Kind, Object, PUBLIC,
+    QualifiedName, Relation, SearchPath, Table, WrittenName,
 };
-use crate::bind::{Binder, Mention};
+use crate::bind::{Binder, Mention, Names, Site};
 use crate::budget::Planning;
-use crate::statement::{
-    parse_type, parse_view, printable, span_of, spelled, spliced, with_name, with_object_names, with_object_names_by,
-};
+use crate::statement::{Calls, parse_type, parse_view, spliced, with_name};
 use crate::types::Declared;
-use crate::visit::visit;
-use crate::{Result, ast};
+use crate::{Result, ast, parse_expression, quote_identifier, quote_literal, spelled};
 
 /// How the names of relations, types and sequences are written.
 #[derive(Clone, Copy)]
@@ -38,6 +38,21 @@ impl Spelling {
         }
     }
 
+    /// A user's type may have a name that the parser knows, or that a built-in type has.
+    pub(super) fn of_type(self, name: &QualifiedName) -> String {
+        let leads_to_it = |sql: &String| {
+            let mut is_looked_up = false;
+            let mut look_up = |found: &ast::ObjectName| {
+                is_looked_up = WrittenName::of(found)?.name == name.name;
+                Ok(None)
+            };
+            _ = parse_type(sql).and_then(|parsed| Declared::among(&parsed, Edition::CURRENT, &mut look_up));
+            is_looked_up
+        };
+        let quoted = || format!("{}.{}", quote_identifier(&name.schema), quote_identifier(&name.name));
+        [self.of(name), Self::InFull.of(name)].into_iter().find(leads_to_it).unwrap_or_else(quoted)
+    }
+
     fn allows(self, written: &WrittenName, name: &QualifiedName) -> bool {
         match self {
             Self::OnDefaultPath => is_on_default_path(written, name),
@@ -46,180 +61,231 @@ impl Spelling {
     }
 }
 
+pub(super) fn is_on_default_path(written: &WrittenName, name: &QualifiedName) -> bool {
+    SearchPath::DEFAULT.candidates(written).any(|candidate| candidate == *name)
+}
+
+/// An object or a relation, as a dump has it.
+pub struct Listed {
+    pub id: RelationId,
+    pub name: String,
+    /// What it is, unless it is a relation.
+    pub noun: Option<&'static str>,
+    /// What creates it, on the default path.
+    pub sql: String,
+    pub edition: Edition,
+}
+
+/// Prints the types and expressions of one table, index or domain.
+struct Printer<'a> {
+    catalog: &'a Catalog,
+    names: Box<dyn Fn() -> Names + 'a>,
+    spelling: Spelling,
+}
+
+impl Printer<'_> {
+    fn expression(&self, sql: &str) -> String {
+        self.print(sql, |binder| parse_expression(sql).map(|parsed| binder.survey(&parsed)))
+    }
+
+    fn data_type(&self, sql: &str) -> String {
+        self.print(sql, |binder| binder.declared_for_column(&parse_type(sql)?).map(drop))
+    }
+
+    fn print(&self, sql: &str, bind: impl FnOnce(&mut Binder) -> Result<()>) -> String {
+        let mut binder = Binder::new(self.catalog, None);
+        binder.names = (self.names)();
+        let printed = Planning::Replay.run(|| {
+            bind(&mut binder)?;
+            Ok(spliced(sql, self.catalog.edits_of_objects(&Calls::of(sql), &binder.names, self.spelling)))
+        });
+        printed.unwrap_or_else(|_| sql.to_owned())
+    }
+}
+
 impl Catalog {
+    /// Every object and relation, in an order in which they can be created. The views that are set aside come last.
+    pub fn listed(&self) -> Vec<Listed> {
+        // Ids don't give that order, as a sequence can move to a newer schema.
+        let mut objects = Vec::from_iter(self.objects());
+        objects.sort_by_key(|object| !matches!(object.body, Body::Schema));
+        let objects = objects.into_iter().map(|it| (it.id, it.name.to_string(), Some(it.body.noun())));
+        let relations = self.relations().map(|it| (it.id, it.name.clone())).chain(self.set_aside_ids());
+        let listed = |(id, name, noun)| {
+            let edition = self.edition_of(id).unwrap_or(Edition::CURRENT);
+            Listed { id, name, noun, sql: self.statement_of(id), edition }
+        };
+        objects.chain(relations.map(|(id, name)| (id, name, None))).map(listed).collect()
+    }
+
+    /// What creates an object or a relation, on the default path.
     pub fn statement_of(&self, id: RelationId) -> String {
+        if let Some(object) = self.object(id) {
+            return self.object_statement(object);
+        }
         let definition = &self.definitions[&id];
-        let name = &definition.name;
-        let text = match (&definition.form, definition.kind) {
-            _ if let Some((mut table, inputs)) = self.respelled(definition) => {
-                let mut is_as_written = !definition.sql.is_empty() && inputs == definition.inputs;
-                for column in &mut table.columns {
-                    let sequence = self.owned_sequence(definition.lineage(), column.id);
-                    column.generator = sequence.map(|it| Generator::Existing((&it.name).into()));
-                    is_as_written &= sequence.is_none();
+        match (&definition.form, definition.kind) {
+            (Some(Form::Table(table)), _) => self.table_statement(definition, table),
+            (Some(Form::Index(index)), Kind::Index { on }) => {
+                let printed = self.printed_index(definition, index, Spelling::OnDefaultPath);
+                if definition.sql.is_empty() || printed != **index {
+                    return printed.statement(&definition.name.name, &self.definitions[&on].name.sql());
                 }
-                return if is_as_written { definition.sql.clone() } else { table.statement(name) };
-            }
-            (Some(Form::Index(index)), Kind::Index { on }) if definition.sql.is_empty() => {
-                index.statement(&name.name, &self.definitions[&on].name.sql())
+                with_name(&definition.sql, &definition.name.name)
             }
             (Some(Form::View), _) => Planning::Replay
                 .run(|| self.view_statement(definition, Spelling::OnDefaultPath))
                 .unwrap_or_else(|_| definition.sql.clone()),
-            _ => with_name(&definition.sql, &name.name),
-        };
-        with_object_names(&text, &self.moved_objects(&definition.inputs, Spelling::OnDefaultPath))
-    }
-
-    /// An expression that is a part of `relation`, with the names that its types and sequences have now.
-    pub fn expression_of(&self, relation: &Relation, sql: &str, spelling: Spelling) -> String {
-        with_object_names(sql, &self.moved_objects(&relation.inputs, spelling))
-    }
-
-    /// An expression whose names are not all bound, such as that of an index or a domain in `schema`. A type or a sequence
-    /// that it names without a schema is taken to be in `public`, or else in that one.
-    pub fn unbound_expression(&self, schema: &str, sql: &str, spelling: Spelling) -> String {
-        let path = SearchPath::DEFAULT.after(schema).after(super::PUBLIC);
-        with_object_names_by(sql, |written| {
-            let is_built_in = parse_type(&written.sql()).is_ok_and(|it| Declared::of(&it, Edition::CURRENT).is_ok());
-            let name =
-                path.candidates(written).find(|name| !is_built_in && self.objects().any(|it| it.name == *name))?;
-            (!spelling.allows(written, &name)).then(|| spelling.of(&name))
-        })
-    }
-
-    /// The objects among `inputs` that would now be written otherwise, with how they would.
-    fn moved_objects<'a>(&self, inputs: &'a [Input], spelling: Spelling) -> Vec<(&'a WrittenName, String)> {
-        let moved = |input: &'a Input| {
-            let name = &self.object(input.id)?.name;
-            (!spelling.allows(&input.written, name)).then(|| (&input.written, spelling.of(name)))
-        };
-        inputs.iter().filter_map(moved).collect()
-    }
-
-    /// A table's form and inputs, with the names that its types and sequences have now.
-    pub(super) fn respelled(&self, definition: &Definition) -> Option<(Table, Arc<[Input]>)> {
-        let Some(Form::Table(table)) = &definition.form else { return None };
-        let (mut table, moved) = (Table::clone(table), self.moved_objects(&definition.inputs, Spelling::OnDefaultPath));
-        let respell = |sql: &mut String| *sql = with_object_names(sql, &moved);
-        for column in &mut table.columns {
-            column.data_type = with_object_names(&format!("::{}", column.data_type), &moved).split_off(2);
-            column.default.iter_mut().chain(&mut column.generated).for_each(respell);
+            _ => with_name(&definition.sql, &definition.name.name),
         }
+    }
+
+    fn object_statement(&self, object: &Object) -> String {
+        match &object.body {
+            Body::Schema => format!("CREATE SCHEMA {}", object.name.sql()),
+            Body::Sequence(sequence) => sequence.statement(&object.name),
+            Body::Enum(labels) => super::user_type::enum_statement(labels, &object.name),
+            Body::Domain(domain) => {
+                self.printed_domain(object, domain, Spelling::OnDefaultPath).statement(&object.name)
+            }
+        }
+    }
+
+    fn table_statement(&self, definition: &Definition, saved: &Table) -> String {
+        let mut table = self.printed_table(definition, saved, Spelling::OnDefaultPath);
         for constraint in &mut table.constraints {
-            if let ConstraintKind::Check { condition, .. } = &mut constraint.kind {
-                respell(condition);
-            }
+            self.qualify_target_in_full(&definition.name, constraint);
         }
-        let current = |input: &Input| match self.object(input.id).map(|object| &object.name) {
-            Some(name) if !is_on_default_path(&input.written, name) => {
-                let schema = Some(name.schema.clone()).filter(|schema| schema != super::PUBLIC);
-                Input { written: WrittenName { schema, name: name.name.clone() }, ..input.clone() }
-            }
-            _ => input.clone(),
+        // What was written may say `SERIAL`, which would make another sequence.
+        let mut has_sequence =
+            definition.inputs.iter().any(|it| self.object(it.id).is_some_and(|it| it.sequence().is_some()));
+        let rules = self.by_id(definition.id).map_or(&[][..], |relation| &relation.rules);
+        for (column, rule) in table.columns.iter_mut().zip(rules) {
+            let owned = self.owned_sequence(definition.lineage(), column.id);
+            has_sequence |= owned.is_some();
+            column.generator = owned.map(|it| Generator::Existing((&it.name).into()));
+            column.generator = column.generator.take().or(column.identity.map(|_| Generator::Disowned));
+            // Any producer can leave out a column whose default is constant.
+            let varies =
+                rule.default.as_ref().is_some_and(|it| (it.uses_now() || it.is_volatile()) && !it.has_effects());
+            column.is_added &= varies && self.version() >= repr::Version::SECOND;
+        }
+        let is_as_written = !definition.sql.is_empty() && !has_sequence && table == *saved;
+        if is_as_written { definition.sql.clone() } else { table.statement(&definition.name) }
+    }
+
+    /// A table's form, with the names that its types and sequences have now.
+    pub(super) fn printed_table(&self, definition: &Definition, table: &Table, spelling: Spelling) -> Table {
+        let (mut table, printer) = (table.clone(), self.printer(&definition.name, &definition.inputs, spelling));
+        for column in &mut table.columns {
+            column.data_type = printer.data_type(&column.data_type);
+            column.default = column.default.as_ref().map(|default| printer.expression(default));
+        }
+        table.rewrite_row_expressions(|sql| printer.expression(sql));
+        table
+    }
+
+    fn printed_index(&self, definition: &Definition, index: &Index, spelling: Spelling) -> Index {
+        let (mut index, printer) = (index.clone(), self.printer(&definition.name, &definition.inputs, spelling));
+        index.elements.iter_mut().chain(&mut index.predicate).for_each(|sql| *sql = printer.expression(sql));
+        index
+    }
+
+    /// What creates `index`, if it is one. `on` is in SQL.
+    pub fn index_statement(&self, index: &Relation, on: &str, spelling: Spelling) -> Option<String> {
+        let Form::Index(form) = &index.form else { return None };
+        Some(self.printed_index(&self.definitions[&index.id], form, spelling).statement(&index.qualified.name, on))
+    }
+
+    /// The `domain` that `object` is, with the names that its types and sequences have now.
+    pub fn printed_domain(&self, object: &Object, domain: &Domain, spelling: Spelling) -> Domain {
+        let printer = Printer { catalog: self, names: Box::new(|| self.names_of(object)), spelling };
+        Domain {
+            base: printer.data_type(&domain.base),
+            default: domain.default.as_ref().map(|default| printer.expression(default)),
+            checks: domain.checks.iter().map(|(name, test)| (name.clone(), printer.expression(test))).collect(),
+            ..domain.clone()
+        }
+    }
+
+    /// A part of a domain that is being created on `path`, with its names in full.
+    pub(super) fn expression_in_full(&self, sql: &str, path: &SearchPath) -> String {
+        let names = Box::new(|| Names { path: path.clone(), ..Names::default() });
+        Printer { catalog: self, names, spelling: Spelling::InFull }.expression(sql)
+    }
+
+    /// The same for its base.
+    pub(super) fn type_on_default_path(&self, sql: &str, path: &SearchPath) -> String {
+        let names = Box::new(|| Names { path: path.clone(), ..Names::default() });
+        Printer { catalog: self, names, spelling: Spelling::OnDefaultPath }.data_type(sql)
+    }
+
+    /// One of the constraints of `table`, with the names that its types and sequences have now.
+    pub fn printed_constraint(&self, table: &Relation, constraint: &Constraint, spelling: Spelling) -> Constraint {
+        let (mut constraint, printer) = (constraint.clone(), self.printer(&table.qualified, &table.inputs, spelling));
+        constraint.rewrite_expressions(|sql| printer.expression(sql));
+        constraint
+    }
+
+    /// What a column of `table` is generated by, or else its default.
+    pub fn default_of(&self, table: &Relation, position: usize, spelling: Spelling) -> Option<String> {
+        let (Form::Table(form), rule) = (&table.form, table.rules.get(position)?) else { return None };
+        let (sql, inputs) = match &form.columns[position].generated {
+            Some(sql) => (sql, &table.inputs),
+            None => (rule.default_sql.as_ref()?, &rule.default_inputs),
         };
-        Some((table, definition.inputs.iter().map(current).collect()))
+        Some(self.printer(&table.qualified, inputs, spelling).expression(sql))
     }
 
-    /// The query of a view, which gives its columns their names.
-    pub fn query_of(&self, view: &Relation, spelling: Spelling) -> Option<Box<ast::Query>> {
-        let text = Planning::Replay.run(|| self.view_statement(&self.definitions[&view.id], spelling)).ok()?;
-        let statement = parse_view(&self.expression_of(view, &text, spelling)).ok()?;
-        if statement.columns.is_empty() {
-            return Some(statement.query);
-        }
-        let names = Vec::from_iter(view.schema.fields().iter().map(|field| spelled(field.name()))).join(", ");
-        let renamed = format!("CREATE VIEW v AS SELECT * FROM ({}) AS renamed ({names})", printable(&statement.query));
-        Some(parse_view(&renamed).ok()?.query)
-    }
-
-    /// The options in the `WITH` of a table or a view.
-    pub fn options_of(&self, relation: &Relation) -> Vec<(String, String)> {
-        match &relation.form {
+    /// The options that a table or a view must be given in `WITH`, to mean what it does.
+    pub fn options_of(&self, relation: &Relation, spelling: Spelling) -> Vec<(String, String)> {
+        let mut options = match &relation.form {
             Form::Table(table) => table.options.clone(),
             // Parsing takes long, and most views have no such word.
             Form::View if relation.sql.to_ascii_lowercase().contains("with") => {
                 parse_view(&relation.sql).and_then(|view| Options::given(&view.options)).unwrap_or_default()
             }
             _ => Vec::new(),
-        }
-    }
-
-    fn view_statement(&self, definition: &Definition, spelling: Spelling) -> Result<String> {
-        let statement = parse_view(&definition.sql)?;
-        let mut edits = Vec::new();
-        if !is_on_default_path(&WrittenName::of(&statement.name)?, &definition.name) {
-            edits.push((span_of(&statement.name), definition.name.sql()));
-        }
-        let is_as_written = |input: &Input| {
-            self.by_id(input.id)
-                .is_none_or(|it| spelling.allows(&input.written, &it.qualified) && input.columns == it.columns())
         };
-        if let Some(view) = self.by_id(definition.id).filter(|_| !definition.inputs.iter().all(is_as_written)) {
-            let (meaning, mentions) = self.meaning(view, &view.inputs)?;
-            let mut factors = Factors::default();
-            _ = visit(&statement.query, &mut factors);
-            for (position, input) in view.inputs.iter().enumerate() {
-                let Some(relation) = self.by_id(input.id) else { continue };
-                let mut current = view.inputs.to_vec();
-                current[position].columns = relation.columns();
-                let sees_the_same = self.meaning(view, &current.into()).is_ok_and(|(other, _)| other == meaning);
-                for Mention { span, .. } in mentions.iter().filter(|it| it.input.written == input.written) {
-                    let has_alias = factors.0.iter().find(|(other, _)| other == span).map(|(_, has)| *has);
-                    let rows = match sees_the_same || has_alias.is_none() {
-                        true if spelling.allows(&input.written, &relation.qualified) => continue,
-                        true => spelling.of(&relation.qualified),
-                        false => as_it_was(input, relation, spelling),
-                    };
-                    let keeps_name = sees_the_same && relation.qualified.name == input.written.name;
-                    edits.push(match has_alias {
-                        Some(false) if !keeps_name => (*span, format!("{rows} AS {}", spelled(&input.written.name))),
-                        _ => (*span, rows),
-                    });
+        let is_idle = |name: &str| match name {
+            "timezone" => relation.kind == Kind::MaterializedView && !relation.asks_for_zone,
+            other => other == "edition",
+        };
+        options.retain(|(name, _)| !is_idle(name));
+        for (_, sql) in options.iter_mut().filter(|(name, _)| name == "expires_at") {
+            *sql = self.printer(&relation.qualified, &relation.inputs, spelling).expression(sql);
+        }
+        let replaces = relation.kind == Kind::UpsertTable && !relation.refuses_duplicates;
+        if replaces && options.iter().all(|(name, _)| name != "on_conflict") {
+            options.push(("on_conflict".to_owned(), "replace".to_owned()));
+        }
+        options.extend(self.needed_edition(relation).map(|it| ("edition".to_owned(), it.number().to_string())));
+        options
+    }
+
+    /// For the relation `name`. Earlier releases saved no inputs for what they did not bind, such as the expression of an
+    /// index. Such a name is taken to be in `public`, or else beside the relation.
+    fn printer<'a>(&'a self, name: &QualifiedName, inputs: &'a Arc<[Input]>, spelling: Spelling) -> Printer<'a> {
+        let path = SearchPath::DEFAULT.after(&name.schema).after(PUBLIC);
+        let names = Box::new(move || Names { path: path.clone(), inputs: inputs.clone(), ..Names::default() });
+        Printer { catalog: self, names, spelling }
+    }
+
+    /// What to write in place of the types and sequences that the binder has found in a text, and of needless qualifiers.
+    fn edits_of_objects(&self, calls: &Calls, names: &Names, spelling: Spelling) -> Vec<(Span, String)> {
+        let edit = |Mention { site, input }: &Mention| {
+            let name = &self.object(input.id)?.name;
+            let (span, new) = match *site {
+                Site::Type(span) => (span, spelling.of_type(name)),
+                Site::Quoted(span) => (span, quote_literal(&spelling.of(name))),
+                Site::Computed(function) => {
+                    (calls.first_argument(function)?, format!("{}::regclass", quote_literal(&spelling.of(name))))
                 }
-            }
-        }
-        Ok(spliced(&definition.sql, edits))
-    }
-
-    /// A text that is the same for two sets of `inputs` only if `view` computes the same from both, and what it names.
-    pub(super) fn meaning(&self, view: &Relation, inputs: &Arc<[Input]>) -> Result<(String, Vec<Mention>)> {
-        let mut binder = Binder::of_definition(self, view, inputs);
-        let bound = binder.query(&parse_view(&view.sql)?.query)?;
-        let ids = |columns: &mut dyn Iterator<Item = &crate::scalar::Column>| Vec::from_iter(columns.map(|it| it.id));
-        let used = Vec::from_iter(bound.tree.all_scalars().flat_map(|scalar| scalar.columns()));
-        let shown = ids(&mut bound.outputs.iter().map(|(_, column)| column).chain(&used));
-        let names = Vec::from_iter(bound.outputs.iter().map(|(name, _)| name));
-        Ok((format!("{shown:?} {names:?} {:?}", bound.tree.lines()), binder.names.mentions))
-    }
-}
-
-pub(super) fn is_on_default_path(written: &WrittenName, name: &QualifiedName) -> bool {
-    SearchPath::DEFAULT.candidates(written).any(|candidate| candidate == *name)
-}
-
-/// A subquery that gives `relation` the columns that `input` knows.
-fn as_it_was(input: &Input, relation: &Relation, spelling: Spelling) -> String {
-    let column = |(id, old): &(super::ColumnId, String)| match relation.schema.field(relation.position_of(*id)?).name()
-    {
-        new if new == old => Some(spelled(new)),
-        new => Some(format!("{} AS {}", spelled(new), spelled(old))),
-    };
-    let columns = Vec::from_iter(input.columns.iter().filter_map(column));
-    format!("(SELECT {} FROM {})", columns.join(", "), spelling.of(&relation.qualified))
-}
-
-/// Where each name in a `FROM` is, and whether it has an alias.
-#[derive(Default)]
-struct Factors(Vec<(Span, bool)>);
-
-impl ast::Visitor for Factors {
-    type Break = ();
-
-    fn pre_visit_table_factor(&mut self, factor: &ast::TableFactor) -> ControlFlow<()> {
-        if let ast::TableFactor::Table { name, alias, .. } = factor {
-            self.0.push((span_of(name), alias.is_some()));
-        }
-        ControlFlow::Continue(())
+                Site::From { .. } | Site::Windowed(_) | Site::Signed(_) | Site::Domain => return None,
+            };
+            (new != input.written.sql()).then_some((span, new))
+        };
+        let shortened = names.overqualified.iter().map(|(span, last)| (*span, spelled(last)));
+        names.mentions.iter().filter_map(edit).chain(shortened).collect()
     }
 }

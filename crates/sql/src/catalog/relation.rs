@@ -60,6 +60,12 @@ pub struct Relation {
     pub(crate) sql: String,
     /// The zone that the statement is read in.
     pub(crate) zone: crate::Zone,
+    /// Whether a view would be planned otherwise in UTC.
+    pub(crate) asks_for_zone: bool,
+    /// Whether it would mean something else in the current edition, once a tool has asked.
+    pub(crate) needs_its_edition: std::sync::OnceLock<bool>,
+    /// The tables whose primary keys let a view use columns that it does not group by.
+    pub grouped_by_key: Vec<RelationId>,
     /// The relations and other objects that it names.
     pub depends_on: Vec<RelationId>,
     /// One for each column of a table.
@@ -76,6 +82,8 @@ pub(crate) struct Rule {
     pub default: Option<Scalar>,
     /// The same in SQL, unless it is just NULL.
     pub default_sql: Option<String>,
+    /// What the names in that stand for. It may be the text of a domain, and not the table's.
+    pub default_inputs: Arc<[Input]>,
     /// Why its default can't be computed, as with a function of the user's own. Writes that need it fail with this.
     pub default_error: Option<Error>,
     /// Its value, of [`Relation::scalar_columns`], if that is always computed.
@@ -150,6 +158,37 @@ impl Layout {
 }
 
 impl Relation {
+    /// With only what `definition` says by itself.
+    pub(super) fn unplanned(definition: &super::Definition) -> Result<Self> {
+        Ok(Self {
+            id: definition.id,
+            lineage: definition.lineage(),
+            name: definition.name.to_string(),
+            qualified: definition.name.clone(),
+            kind: Kind::Table,
+            form: definition.form()?,
+            inputs: definition.inputs.clone(),
+            schema: Arc::new(Schema::empty()),
+            column_ids: Vec::new(),
+            for_arrow: None,
+            layout: None,
+            retain: None,
+            refuses_duplicates: false,
+            expiry: None,
+            checks: Vec::new(),
+            warnings: Vec::new(),
+            sql: definition.sql.clone(),
+            zone: crate::Zone::default(),
+            asks_for_zone: false,
+            needs_its_edition: std::sync::OnceLock::new(),
+            grouped_by_key: Vec::new(),
+            depends_on: Vec::new(),
+            rules: Vec::new(),
+            offers: Vec::new(),
+            alike_in: repr::Versions::ALL,
+        })
+    }
+
     /// The columns as Arrow's clients get them.
     pub fn schema_for_arrow(&self) -> &SchemaRef {
         self.for_arrow.as_ref().unwrap_or(&self.schema)

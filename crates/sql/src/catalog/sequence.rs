@@ -9,7 +9,7 @@ use repr::RelationId;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Altered, Body, Catalog, ColumnId, Generator, Object, QualifiedName, Relation, SearchPath, Table, WrittenName,
+    Altered, Body, Catalog, ColumnId, Form, Generator, Object, QualifiedName, Relation, SearchPath, Table, WrittenName,
 };
 use crate::statement::{parse_type, quote_literal};
 use crate::types::Declared;
@@ -69,7 +69,9 @@ impl Sequence {
         let (min, max) = (options.min.or(Some(None)), options.max.or(Some(None)));
         let mut sequence = blank.with_bounds(&SequenceOptions { min, max, ..options.clone() })?;
         sequence.start = if sequence.increment > 0 { sequence.min } else { sequence.max };
-        sequence.with_position(&SequenceOptions { restart: options.restart.or(Some(None)), ..options.clone() })
+        // A dump has the mark wherever it stood. Out of bounds, it means that all values are used.
+        sequence = sequence.with_position(&SequenceOptions { restart: Some(None), ..options.clone() })?;
+        Ok(Self { next: options.restart.flatten().unwrap_or(sequence.next), ..sequence })
     }
 
     fn with_bounds(mut self, options: &SequenceOptions) -> Result<Self> {
@@ -114,6 +116,12 @@ impl Sequence {
         if !self.has(self.start.into()) || options.restart.is_some() && !is_reachable {
             return Err(invalid(format!("START and RESTART must be from {} to {}", self.min, self.max)));
         }
+        // Beyond the end is no error, as the values before the mark may only have been taken, and not given.
+        let is_before_all = if self.increment > 0 { self.next < self.min.into() } else { self.next > self.max.into() };
+        if is_before_all && (options.min.is_some() || options.max.is_some()) {
+            let message = format!("the next value, {}, would not be from {} to {}", self.next, self.min, self.max);
+            return Err(invalid(message).with_hint("Add RESTART."));
+        }
         Ok(self)
     }
 
@@ -153,6 +161,8 @@ impl Sequence {
         let last = self.next - i128::from(self.increment);
         if self.next != i128::from(self.start) && self.has(last) {
             (last as i64, true)
+        } else if !self.has(self.next) {
+            (if self.increment > 0 { self.max } else { self.min }, true)
         } else {
             (self.next as i64, false)
         }
@@ -219,6 +229,15 @@ impl Catalog {
 
     fn change_owner(&mut self, sequence: RelationId, options: &SequenceOptions, path: &SearchPath) -> Result<()> {
         let Some(owner) = &options.owner else { return Ok(()) };
+        let is_identity = |object: &Arc<Object>| {
+            let table = self.current(object.owner?)?;
+            let Form::Table(form) = &table.form else { return None };
+            form.columns[table.position_of(object.sequence()?.column?)?].identity
+        };
+        if self.object(sequence).and_then(is_identity).is_some() {
+            return Err(Error::unsupported("OWNED BY for the sequence of an identity column")
+                .with_hint("It goes with its column. Use a sequence of your own in a DEFAULT."));
+        }
         let find = |(table, column): &(WrittenName, String)| {
             let table = self.table_on(table, path)?;
             Ok((table.lineage, table.column_ids[table.position(column)?]))
@@ -257,7 +276,7 @@ impl Catalog {
     ) -> Result<()> {
         for column in &mut table.columns {
             let sequence = match column.generator.take() {
-                None => continue,
+                None | Some(Generator::Disowned) => continue,
                 Some(Generator::Existing(name)) => self.object_named(SEQUENCE, &name, path)?.id,
                 Some(Generator::New(options)) => {
                     let in_schema = |own: &str| QualifiedName::new(&name.schema, own);

@@ -58,6 +58,7 @@ impl Catalog {
         under_way::set(None);
         match planned {
             Ok((relation, _)) => {
+                definition.is_bound_by_name |= relation.inputs != definition.inputs;
                 definition.adopt(&relation);
                 self.relations.insert(*id, Arc::new(relation));
             }

@@ -5,7 +5,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::{ColumnId, QualifiedName};
-use crate::statement::{quote_literal, spelled};
+use crate::statement::{Cursor, names_column, quote_literal, spelled};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Table {
@@ -43,6 +43,8 @@ pub struct TableColumn {
 pub enum Generator {
     New(Box<super::SequenceOptions>),
     Existing(super::WrittenName),
+    /// Earlier releases let an identity column give its sequence away, and go on using it.
+    Disowned,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -98,6 +100,14 @@ impl Table {
     /// The columns of the option `key`.
     pub(super) fn named_key(&self) -> Option<Vec<String>> {
         Some(self.option("key")?.split(',').map(super::options::column_name).collect())
+    }
+
+    /// Replaces each expression that may name its columns.
+    pub(super) fn rewrite_row_expressions(&mut self, mut rewrite: impl FnMut(&str) -> String) {
+        let generated = self.columns.iter_mut().filter_map(|column| column.generated.as_mut());
+        let expiry = self.options.iter_mut().filter(|(name, _)| name == "expires_at").map(|(_, sql)| sql);
+        generated.chain(expiry).for_each(|sql| *sql = rewrite(sql));
+        self.constraints.iter_mut().for_each(|constraint| constraint.rewrite_expressions(&mut rewrite));
     }
 
     /// Gives each constraint that has no name the one that PostgreSQL would. `is_held` says which others have.
@@ -157,9 +167,11 @@ impl TableColumn {
         });
         let sequence = match &self.generator {
             Some(Generator::Existing(name)) => format!(" OWNS SEQUENCE {}", name.sql()),
+            Some(Generator::Disowned) => " OWNS NO SEQUENCE".to_owned(),
             _ => String::new(),
         };
-        format!("{} {}{not_null}{default}{generated}{identity}{sequence}", spelled(&self.name), self.data_type)
+        let added = if self.is_added { " ADDED LATER" } else { "" };
+        format!("{} {}{not_null}{default}{generated}{identity}{sequence}{added}", spelled(&self.name), self.data_type)
     }
 }
 
@@ -177,6 +189,27 @@ impl Constraint {
         }
     }
 
+    pub(super) fn rewrite_expressions(&mut self, mut rewrite: impl FnMut(&str) -> String) {
+        match &mut self.kind {
+            ConstraintKind::Check { condition, .. } => *condition = rewrite(condition),
+            ConstraintKind::Exclude(rule) => {
+                *rule =
+                    Cursor::over(rule, |cursor| rewritten_exclusion(cursor, rewrite)).unwrap_or_else(|_| rule.clone());
+            }
+            ConstraintKind::PrimaryKey | ConstraintKind::Unique | ConstraintKind::ForeignKey(_) => {}
+        }
+    }
+
+    pub(super) fn uses(&self, column: &str) -> bool {
+        let mut is_used =
+            self.columns.iter().any(|own| own == column) && !matches!(self.kind, ConstraintKind::Check { .. });
+        self.clone().rewrite_expressions(|sql| {
+            is_used |= names_column(sql, column);
+            sql.to_owned()
+        });
+        is_used
+    }
+
     /// Says so, if it is not enforced.
     pub(super) fn warning(&self) -> Option<String> {
         let name = &self.name;
@@ -190,6 +223,35 @@ impl Constraint {
             ConstraintKind::Exclude(_) => format!("EXCLUDE constraint \"{name}\" is not enforced"),
         })
     }
+}
+
+/// Reads `USING method (element WITH operator, ...) INCLUDE (columns) ... WHERE (predicate) ...`.
+fn rewritten_exclusion(cursor: &mut Cursor, mut rewrite: impl FnMut(&str) -> String) -> crate::Result<String> {
+    let skip = |cursor: &mut Cursor, is_end: &dyn Fn(&Cursor) -> bool| {
+        cursor.written(|cursor| {
+            cursor.skip_until(is_end);
+            Ok(())
+        })
+    };
+    let mut parts = vec![skip(cursor, &|it| it.is_at("("))?];
+    let mut elements = |cursor: &mut Cursor| {
+        let element = |cursor: &mut Cursor| {
+            Ok::<_, crate::Error>(format!("{} {}", rewrite(&cursor.element()?), skip(cursor, &|_| false)?))
+        };
+        let elements = cursor.in_parentheses(|cursor| cursor.list(element))?;
+        Ok::<_, crate::Error>(format!("({})", Vec::from_iter(elements.iter().map(|it| it.trim_end())).join(", ")))
+    };
+    parts.push(elements(cursor)?);
+    if cursor.eat("include") {
+        parts.push(format!("INCLUDE {}", elements(cursor)?));
+    }
+    parts.push(skip(cursor, &|it| it.is_at("where"))?);
+    if cursor.eat("where") {
+        parts.push(format!("WHERE ({})", rewrite(&cursor.in_parentheses(Cursor::expression)?)));
+    }
+    parts.push(cursor.rest());
+    parts.retain(|part| !part.is_empty());
+    Ok(parts.join(" "))
 }
 
 impl Index {

@@ -10,11 +10,12 @@ use repr::{EnumType, RelationId, SqlType};
 use serde::{Deserialize, Serialize};
 
 use super::object::DUPLICATE_OBJECT;
-use super::{Altered, Body, Catalog, Object, QualifiedName, SearchPath, WrittenName};
-use crate::bind::Binder;
+use super::{Altered, Body, Catalog, Input, Object, QualifiedName, SearchPath, Spelling, WrittenName};
+use crate::bind::{Binder, Names};
+use crate::budget::Planning;
 use crate::scalar::Column;
 use crate::statement::{parse_type, quote_literal, spelled};
-use crate::{Error, Result, SqlState, parse_expression};
+use crate::{Alter, Error, Result, SqlState, ast, parse_expression};
 
 const MAX_LABEL_BYTES: usize = 63;
 /// Each field of the type lists them all.
@@ -29,6 +30,9 @@ pub struct Domain {
     pub not_null: bool,
     /// Each one's name, and its condition of `VALUE`.
     pub checks: Vec<(String, String)>,
+    /// What the names in its parts stand for. Earlier releases saved only what it depends on.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub inputs: Option<Arc<[Input]>>,
 }
 
 #[derive(Clone, Debug)]
@@ -52,10 +56,6 @@ pub enum Place {
 }
 
 impl Domain {
-    pub fn has_constraints(&self) -> bool {
-        self.not_null || !self.checks.is_empty()
-    }
-
     pub(super) fn statement(&self, name: &QualifiedName) -> String {
         let mut clauses = vec![format!("CREATE DOMAIN {} AS {}", name.sql(), self.base)];
         clauses.extend(self.default.iter().map(|default| format!("DEFAULT {default}")));
@@ -75,6 +75,10 @@ impl Object {
         matches!(self.body, Body::Enum(_) | Body::Domain(_))
     }
 
+    pub fn domain(&self) -> Option<&Domain> {
+        if let Body::Domain(domain) = &self.body { Some(domain) } else { None }
+    }
+
     pub fn as_enum(&self) -> Option<SqlType> {
         let Body::Enum(labels) = &self.body else { return None };
         Some(SqlType::Enum(Arc::new(EnumType { name: self.name.sql(), labels: labels.clone() })))
@@ -83,21 +87,25 @@ impl Object {
 
 impl Catalog {
     /// The type of a domain's values, and PostgreSQL's modifier for it.
-    pub fn base_of(&self, domain: &Domain) -> Result<(SqlType, Option<i32>)> {
-        let (declared, _) = Binder::new(self, None).declared_for_column(&parse_type(&domain.base)?)?;
+    pub fn base_of(&self, object: &Object, domain: &Domain) -> Result<(SqlType, Option<i32>)> {
+        let base = parse_type(&domain.base)?;
+        let (declared, _) = Binder::new(self, None).in_domain(object, |binder| binder.declared_for_column(&base))?;
         let of_length = || i32::try_from(declared.max_characters()?).ok()?.checked_add(4);
         Ok((declared.data_type(), declared.precision().map(|it| it.type_modifier()).or_else(of_length)))
     }
 
-    pub(super) fn change_type(&self, name: &WrittenName, change: &TypeChange, path: &SearchPath) -> Result<Altered> {
+    pub(super) fn change_type(&self, name: &WrittenName, change: &TypeChange, statement: &Alter) -> Result<Altered> {
+        let path = &statement.path;
         let (depends_on, body) = match change {
             TypeChange::CreateEnum(labels) => (Vec::new(), Body::Enum(checked(labels.clone())?)),
-            TypeChange::CreateDomain(domain) => self.settled_domain(&name.name, domain.clone(), path)?,
+            TypeChange::CreateDomain(domain) => {
+                Planning::Definition.run(|| self.settled_domain(&name.name, domain.clone(), statement))?
+            }
             TypeChange::AddLabel { label, if_not_exists, place } => {
                 return self.add_label(self.object_named("type", name, path)?, label, place, *if_not_exists);
             }
             TypeChange::Nothing => {
-                self.object_named("domain", name, path).or_else(|_| self.object_named("type", name, path))?;
+                self.type_named(name, path)?;
                 return Ok(Altered { catalog: None, created: None, notices: Vec::new() });
             }
         };
@@ -109,28 +117,64 @@ impl Catalog {
         Ok(Altered::creating(catalog, id))
     }
 
-    /// Checks a domain, takes in the one that it is made from, and gives what it depends on.
-    fn settled_domain(&self, name: &str, mut domain: Domain, path: &SearchPath) -> Result<(Vec<RelationId>, Body)> {
-        let mut binder = Binder::new(self, None).on_path(path);
+    /// What the names in the parts of a `domain` stand for.
+    pub(crate) fn names_of(&self, domain: &Object) -> Names {
+        if let Some(inputs) = domain.domain().and_then(|it| it.inputs.clone()) {
+            return Names { inputs, ..Names::default() };
+        }
+        // It has the parts of the domain that it is made from too.
+        let (mut unnamed, mut pending) = (BTreeSet::new(), domain.depends_on.clone());
+        while let Some(id) = pending.pop() {
+            pending.extend(self.object(id).filter(|_| unnamed.insert(id)).iter().flat_map(|it| &it.depends_on));
+        }
+        Names { unnamed: unnamed.into_iter().collect(), ..Names::default() }
+    }
+
+    /// Checks a domain, takes in the one that it is made from, and gives what it depends on. Its parts then mean the same on
+    /// any path and in any zone.
+    fn settled_domain(&self, name: &str, mut domain: Domain, statement: &Alter) -> Result<(Vec<RelationId>, Body)> {
+        let mut binder = Binder::new(self, None).on_path(&statement.path);
         let (declared, parent) = binder.declared_for_column(&parse_type(&domain.base)?)?;
+        let mut depends_on = BTreeSet::from_iter(binder.names.found().iter().map(|input| input.id));
         let data_type = declared.data_type();
+        let settle = |sql: &mut String, bind: &dyn Fn(&mut Binder, &ast::Expr) -> Result<_>| {
+            bind(
+                &mut Binder::new(self, None).on_path(&statement.path).in_zone(&statement.zone),
+                &parse_expression(sql)?,
+            )?;
+            *sql = self.expression_in_full(sql, &statement.path);
+            // One of an earlier release has literals that are read in the zone of each table.
+            if !statement.is_restored {
+                *sql = self.with_offsets(sql, &statement.zone, bind)?;
+            }
+            Ok::<_, Error>(())
+        };
+        let value = [("value".to_owned(), Column::at(0, &data_type))];
         for (number, (own_name, condition)) in domain.checks.iter_mut().enumerate() {
-            binder.check(&parse_expression(condition)?, name, vec![("value".to_owned(), Column::at(0, &data_type))])?;
+            settle(condition, &|binder, condition| binder.check(condition, name, value.to_vec()))?;
             if own_name.is_empty() {
                 *own_name = if number == 0 { format!("{name}_check") } else { format!("{name}_check{number}") };
             }
         }
-        if let Some(default) = &domain.default {
-            binder.column_default(&parse_expression(default)?, name, &data_type)?;
+        if let Some(default) = &mut domain.default {
+            settle(default, &|binder, default| binder.column_default(default, name, &data_type))?;
         }
-        if let Some(parent) = parent.cloned() {
+        domain.base = self.type_on_default_path(&domain.base, &statement.path);
+        if let Some((object, parent)) = parent.and_then(|object| Some((object, object.domain()?))) {
+            let base = self.printed_domain(object, parent, Spelling::OnDefaultPath).base;
+            let parent = self.printed_domain(object, parent, Spelling::InFull);
             let checks = [parent.checks, domain.checks].concat();
             let (default, not_null) = (domain.default.or(parent.default), domain.not_null || parent.not_null);
-            domain = Domain { base: parent.base, default, not_null, checks };
-        } else if data_type.item().unwrap_or(&data_type).as_enum().is_some() {
-            domain.base = data_type.to_string();
+            domain = Domain { base, default, not_null, checks, inputs: None };
         }
-        Ok((binder.names.found().iter().map(|input| input.id).collect(), Body::Domain(domain)))
+        let mut binder = Binder::new(self, None);
+        binder.declared_for_column(&parse_type(&domain.base)?)?;
+        for sql in domain.checks.iter().map(|(_, condition)| condition).chain(&domain.default) {
+            binder.survey(&parse_expression(sql)?);
+        }
+        let inputs = binder.names.found();
+        depends_on.extend(inputs.iter().map(|input| input.id));
+        Ok((depends_on.into_iter().collect(), Body::Domain(Domain { inputs: Some(inputs.into()), ..domain })))
     }
 
     fn add_label(&self, object: &Object, label: &str, place: &Place, if_not_exists: bool) -> Result<Altered> {

@@ -125,6 +125,19 @@ impl<'a> Cursor<'a> {
         self.written(|cursor| Ok(cursor.parser.parse_expr().map(|expression| depth::check_tree(&expression))?))
     }
 
+    /// What an index or an `EXCLUDE` has for a column: a name, a call, or an expression in parentheses.
+    pub fn element(&mut self) -> Result<String> {
+        self.written(|cursor| {
+            if !cursor.is_at("(") {
+                cursor.name()?;
+            }
+            if cursor.is_at("(") {
+                cursor.skip_group();
+            }
+            Ok(())
+        })
+    }
+
     /// An expression that ends where `is_end` first holds outside parentheses, after its first token.
     pub fn expression_until(&mut self, is_end: impl Fn(&Self) -> bool) -> Result<String> {
         let text = self.written(|cursor| {

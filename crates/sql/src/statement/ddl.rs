@@ -50,6 +50,8 @@ pub struct Alter {
     pub user: Option<Arc<str>>,
     /// The current one, unless the statement starts as `EDITION 1 CREATE` does. That is no part of `text`.
     pub(crate) edition: Edition,
+    /// Whether it starts so, as those of dumps and backups do.
+    pub(crate) is_restored: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -131,6 +133,7 @@ impl Alter {
             home: None,
             user: None,
             edition: Edition::CURRENT,
+            is_restored: false,
         }
     }
 

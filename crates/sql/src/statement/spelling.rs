@@ -3,10 +3,10 @@
 //! The parser's own printer does not: it takes two quotes in a row, or a quote after a backslash, for an escaped one.
 
 use sqlparser::dialect::PostgreSqlDialect;
-use sqlparser::tokenizer::{Location, Span, Token, Tokenizer};
+use sqlparser::tokenizer::{Location, Span, Token, TokenWithSpan, Tokenizer};
 
 use super::{identifier, is_word, source_text};
-use crate::{WrittenName, ast};
+use crate::ast;
 
 pub fn quote_identifier(name: &str) -> String {
     format!("\"{}\"", name.replace('"', "\"\""))
@@ -113,51 +113,63 @@ pub fn span_of(name: &ast::ObjectName) -> Span {
     Span::union_iter(name.0.iter().filter_map(|part| part.as_ident()).map(|part| part.span))
 }
 
-/// `text` with others in place of some of its stretches, which are the same or apart.
+/// `text` with others in place of some of its stretches. One that lies within another is left out.
 pub fn spliced(text: &str, mut edits: Vec<(Span, String)>) -> String {
     edits.retain(|(span, _)| *span != Span::empty());
-    edits.sort();
+    edits.sort_by_key(|(span, _)| (span.start, std::cmp::Reverse(span.end)));
     edits.dedup_by_key(|(span, _)| *span);
-    let mut spliced = text.to_owned();
     let offsets = Offsets::of(if edits.is_empty() { "" } else { text });
-    for (span, replacement) in edits.into_iter().rev() {
-        spliced.replace_range(offsets.at(span.start)..offsets.at(span.end), &replacement);
+    let (mut spliced, mut done) = (String::new(), 0);
+    let mut append = |piece: &str| {
+        // What is replaced may have needed no blank beside it, as in `FROM"t"`.
+        let is_of_word = |character: char| character.is_alphanumeric() || "_$'\"".contains(character);
+        spliced.extend((spliced.ends_with(is_of_word) && piece.starts_with(is_of_word)).then_some(' '));
+        spliced.push_str(piece);
+    };
+    for (span, replacement) in edits {
+        let Some(kept) = text.get(done..offsets.at(span.start)) else { continue };
+        append(kept);
+        append(&replacement);
+        done = offsets.at(span.end);
     }
+    append(&text[done..]);
     spliced
 }
 
-/// `text` with other names, in SQL, for some of the types in its casts and the sequences in its calls.
-pub fn with_object_names(text: &str, names: &[(&WrittenName, String)]) -> String {
-    if names.is_empty() {
-        return text.to_owned();
-    }
-    with_object_names_by(text, |written| names.iter().find(|(old, _)| *old == written).map(|(_, new)| new.clone()))
+/// Finds the parentheses of the calls in a text, whose places the parser does not keep.
+pub struct Calls<'a> {
+    text: &'a str,
+    tokens: std::cell::OnceCell<Vec<TokenWithSpan>>,
 }
 
-/// The same, with the names that `rename` gives.
-pub fn with_object_names_by(text: &str, rename: impl Fn(&WrittenName) -> Option<String>) -> String {
-    let tokens = super::tokens::tokenize(text).unwrap_or_default();
-    let new_name = |written: &str| rename(&super::Cursor::over(written, |cursor| cursor.name()).ok()?);
-    let mut edits = Vec::new();
-    for start in 0..tokens.len() {
-        let (before, rest) = (&tokens[start], &tokens[start + 1..]);
-        let length = if rest.get(1).is_some_and(|next| next.token == Token::Period) { 3 } else { 1 };
-        let is_call = is_word(before, "nextval");
-        let is_cast = before.token == Token::DoubleColon
-            || is_word(before, "as")
-                && rest.get(length).is_some_and(|next| matches!(next.token, Token::RParen | Token::LBracket));
-        match rest {
-            [_, literal, ..] if is_call && let Token::SingleQuotedString(written) = &literal.token => {
-                edits.extend(new_name(written).map(|new| (literal.span, quote_literal(&new))));
-            }
-            _ if is_cast && let Some(name) = rest.get(..length) => {
-                let written = String::from_iter(name.iter().map(|part| part.token.to_string()));
-                edits.extend(new_name(&written).map(|new| (name[0].span.union(&name[length - 1].span), new)));
-            }
-            _ => {}
-        }
+impl<'a> Calls<'a> {
+    pub fn of(text: &'a str) -> Self {
+        Self { text, tokens: std::cell::OnceCell::new() }
     }
-    spliced(text, edits)
+
+    /// From the name of the `function` there to its closing parenthesis.
+    pub fn whole(&self, function: Span) -> Option<Span> {
+        self.until(function, &[Token::RParen]).map(|(_, end)| function.union(&end.span))
+    }
+
+    pub fn first_argument(&self, function: Span) -> Option<Span> {
+        let (argument, _) = self.until(function, &[Token::RParen, Token::Comma])?;
+        Some(argument.first()?.span.union(&argument.last()?.span))
+    }
+
+    /// The tokens within the call up to the first of `ends` that is not nested, and that.
+    fn until(&self, function: Span, ends: &[Token]) -> Option<(&[TokenWithSpan], &TokenWithSpan)> {
+        let tokens = self.tokens.get_or_init(|| super::tokens::tokenize(self.text).unwrap_or_default());
+        let within = tokens.get(tokens.partition_point(|token| token.span.start < function.end) + 1..)?;
+        let mut depth = 0;
+        let end = within.iter().position(|TokenWithSpan { token, .. }| {
+            let is_end = depth == 0 && ends.contains(token);
+            depth += i32::from(matches!(token, Token::LParen | Token::LBracket));
+            depth -= i32::from(matches!(token, Token::RParen | Token::RBracket));
+            is_end
+        })?;
+        Some((&within[..end], &within[end]))
+    }
 }
 
 /// Where `expression` names `column`.

@@ -1,6 +1,7 @@
 //! Cuts a text into tokens as PostgreSQL does.
 
-use sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer};
+use sqlparser::keywords::Keyword;
+use sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer, Word};
 
 use super::dialect::Bounded;
 use crate::{Error, Result, SqlState, budget};
@@ -18,8 +19,12 @@ pub fn tokenize(text: &str) -> Result<Vec<TokenWithSpan>> {
     let mut tokenizer = Tokenizer::new(&dialect, text);
     tokenizer.tokenize_with_location_into_buf_with_mapper(&mut written, counted).map_err(syntax_error)?;
     let mut tokens = Vec::<TokenWithSpan>::new();
-    for next in written.into_iter().filter(|token| !matches!(token.token, Token::Whitespace(_))) {
+    for mut next in written.into_iter().filter(|token| !matches!(token.token, Token::Whitespace(_))) {
         budget::step();
+        // The parser would read `SELECT top, ...` as the start of another system's `SELECT TOP 10`.
+        if let Token::Word(Word { keyword: keyword @ Keyword::TOP, .. }) = &mut next.token {
+            *keyword = Keyword::NoKeyword;
+        }
         let Some(last) = tokens.last_mut() else {
             tokens.push(next);
             continue;

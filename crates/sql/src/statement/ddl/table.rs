@@ -13,7 +13,7 @@ use crate::statement::Cursor;
 use crate::{Error, Result, SqlState};
 
 /// The words that start a column's next clause, and so end its `DEFAULT`.
-const COLUMN_CLAUSES: [&str; 11] = [
+const COLUMN_CLAUSES: [&str; 13] = [
     "constraint",
     "not null",
     "null",
@@ -25,6 +25,8 @@ const COLUMN_CLAUSES: [&str; 11] = [
     "collate",
     "generated",
     "owns sequence",
+    "owns no sequence",
+    "added later",
 ];
 const BYTEWISE_COLLATIONS: [&str; 5] = ["C", "POSIX", "default", "ucs_basic", "C.UTF-8"];
 
@@ -180,6 +182,10 @@ pub fn column(cursor: &mut Cursor, table: &mut Table) -> Result<()> {
             has_conflict |= column.generator.replace(Generator::New(options.into())).is_some();
         } else if cursor.eat("owns sequence") {
             column.generator = Some(Generator::Existing(cursor.name()?));
+        } else if cursor.eat("owns no sequence") {
+            column.generator = Some(Generator::Disowned);
+        } else if cursor.eat("added later") {
+            column.is_added = true;
         } else if let Some(constraint) = constraint(cursor, name, Some(&column.name), table)? {
             table.constraints.push(constraint);
         } else {
@@ -316,15 +322,7 @@ pub fn create_index(cursor: &mut Cursor, is_unique: bool) -> Result<Command> {
 
 /// Without its collation, operator class and direction, none of which changes what is equal.
 fn index_element(cursor: &mut Cursor) -> Result<String> {
-    let element = cursor.written(|cursor| {
-        if !cursor.is_at("(") {
-            cursor.name()?;
-        }
-        if cursor.is_at("(") {
-            cursor.skip_group();
-        }
-        Ok(())
-    })?;
+    let element = cursor.element()?;
     if cursor.eat("collate") {
         collation(cursor)?;
     }
