@@ -33,6 +33,12 @@ def rows(db, query):
     return sorted(db.execute(query).fetchall())
 
 
+def one_by_one(execute, script):
+    """A `DROP` waits for others' locks, unless it is sent alone."""
+    for statement in script.split(";"):
+        execute(statement)
+
+
 def tables(db):
     return [name for (name,) in rows(db, "SELECT tablename FROM pg_tables")]
 
@@ -135,7 +141,7 @@ def test_tables_that_wait_to_be_created_have_oids_of_their_own(start_cluster):
 def test_a_commit_never_drops_a_table_that_another_has_made_since(db, other):
     db.execute("CREATE TABLE log (a INTEGER)")
     db.execute("BEGIN; INSERT INTO log VALUES (1); DROP TABLE t")
-    other.execute(REPLACE)
+    one_by_one(other.execute, REPLACE)
     with pytest.raises(errors.SerializationFailure):
         db.execute("COMMIT")
     assert (rows(db, "SELECT * FROM t"), rows(db, "SELECT * FROM log")) == ([("new",)], [])
@@ -210,7 +216,7 @@ def test_a_commit_that_cannot_write_drops_nothing(start_cluster, state):
         if state == b"57014":
             db.cancel()
         else:
-            node.sql("DROP TABLE log; CREATE TABLE log (a INTEGER)")
+            one_by_one(node.sql, "DROP TABLE log; CREATE TABLE log (a INTEGER)")
             other.execute("ROLLBACK")
         assert commit_states(db) == [state]
         assert (tables(db), rows(db, "SELECT * FROM log"), rows(db, "SELECT * FROM t")) == (["log", "t"], [], [(1,)])
@@ -376,7 +382,7 @@ def test_a_transaction_never_goes_on_with_the_successor_of_a_table_that_it_has_u
     outcomes = {}
     for first in firsts:
         db.execute(f"BEGIN {level and 'ISOLATION LEVEL'} {level}; {first}; SAVEPOINT s")
-        other.execute(REBUILD)
+        one_by_one(other.execute, REBUILD)
         db.execute("SELECT * FROM pg_class")
         for second in seconds:
             outcomes[first, second] = db.pgconn.exec_(second.encode()).error_field(DiagnosticField.SQLSTATE)

@@ -4,6 +4,7 @@ import threading
 
 import pytest
 from harness import Producer, deltrie
+from harness.interleaving import Sent
 from psycopg import errors
 
 
@@ -118,3 +119,54 @@ def test_no_value_repeats_through_failures_a_dump_and_a_backup(start_cluster, tm
     assert len(set(given)) == 240
     assert cluster[0].sql("SELECT count(DISTINCT id), count(DISTINCT n) FROM s.t") == [(240, 240)]
     cluster[0].sql("DROP TABLE s.t; DROP SCHEMA s")
+
+
+@pytest.mark.parametrize(
+    "then",
+    [
+        "ALTER SEQUENCE t_id_seq AS BIGINT",
+        "SAVEPOINT s; TRUNCATE t RESTART IDENTITY; INSERT INTO t DEFAULT VALUES; ROLLBACK TO s",
+    ],
+)
+@pytest.mark.parametrize("kind", ["", "TEMPORARY"])
+def test_a_transactions_own_sequence_keeps_its_place(db, kind, then):
+    db.execute(f"BEGIN; CREATE {kind} TABLE t (id SERIAL, name TEXT); INSERT INTO t (name) VALUES ('a'), ('b')")
+    db.execute(f"{then}; COMMIT")
+    assert one(db, "INSERT INTO t (name) VALUES ('c') RETURNING id") == 3
+    db.execute("DROP TABLE t")
+
+
+def test_a_new_sequence_does_not_go_on_from_one_that_was_rolled_back(db):
+    db.execute("BEGIN; SAVEPOINT s; CREATE SEQUENCE first; SELECT nextval('first'); ROLLBACK TO s")
+    db.execute("CREATE SEQUENCE invoices START 1000")
+    assert one(db, "SELECT nextval('invoices')") == 1000
+
+
+def test_a_transaction_draws_from_a_sequence_as_it_has_altered_it(db):
+    db.execute("CREATE SEQUENCE s")
+    db.execute("BEGIN; ALTER SEQUENCE s INCREMENT BY 50")
+    assert [one(db, "SELECT nextval('s')") for _ in range(2)] == [1, 51]
+    db.execute("COMMIT")
+    assert one(db, "SELECT nextval('s')") == 101
+
+
+def test_a_value_from_before_a_restart_is_not_committed_after_it(cluster, db):
+    db.execute("CREATE TABLE t (id SERIAL)")
+    db.execute("BEGIN; INSERT INTO t DEFAULT VALUES")
+    cluster[1].sql("TRUNCATE t RESTART IDENTITY")
+    with pytest.raises(errors.SerializationFailure):
+        db.execute("COMMIT")
+
+
+def test_statements_that_need_one_sequence_wait_for_a_failure_together(start_cluster):
+    cluster = start_cluster()
+    cluster[0].sql("CREATE TABLE t (id BIGSERIAL, n INT)")
+    sessions = [cluster[0].connect() for _ in range(5)]
+    for db in sessions:
+        db.execute("BEGIN; INSERT INTO t VALUES (-1, 0)")
+    sessions[-1].execute("SET statement_timeout = '1s'")
+    cluster[1].kill()
+    cluster[2].kill()
+    *patient, hurried = [Sent(db, "INSERT INTO t (n) VALUES (1)") for db in sessions]
+    assert (hurried.outcome(), patient[0].outcome()) == ("57014", "57P03")
+    assert all(insert.ends_within(10) for insert in patient)

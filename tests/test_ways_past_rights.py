@@ -180,3 +180,10 @@ def test_the_list_of_statements_hides_a_password_in_another_systems_syntax(clust
         failure(other, "CREATE USER bob IDENTIFIED BY 'hunter2'")
         [(query,)] = run(db, f"SELECT query FROM pg_stat_activity WHERE pid = {other.info.backend_pid}")
     assert query == "CREATE USER bob IDENTIFIED ..."
+
+
+@pytest.mark.parametrize("write", ["DELETE FROM own.u WHERE a IN (SELECT a FROM t)", "UPDATE own.u SET a = b FROM t"])
+def test_a_write_locks_no_table_that_its_user_may_only_read(db, ann, write):
+    run(db, "GRANT SELECT ON t TO ann")
+    run(ann, f"CREATE TABLE own.u (a INT); BEGIN; {write}")
+    assert run(db, "SELECT a FROM t FOR UPDATE NOWAIT") == [(1,)]

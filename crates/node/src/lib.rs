@@ -305,7 +305,7 @@ impl Node {
     /// dropped or its lease ends. Read after this returns, then write with the lock. A lock that has been lost makes that
     /// write, or this call, fail with SQLSTATE 40001. If waiting would never end, this fails with 40P01.
     pub async fn lock(&self, lock: &mut Option<Lock>, wanted: LockSet, if_locked: IfLocked) -> Result<()> {
-        self.0.ingest.lock(lock, wanted, if_locked).await
+        self.0.ingest.lock(lock, wanted, if_locked, None).await
     }
 
     /// False if some node's memory or disk is full.

@@ -55,7 +55,7 @@ pub struct Attached<'a> {
 
 impl Frontend {
     /// Makes one change that carries no rows, without waiting for what it creates to be built.
-    pub async fn alter(&self, caller: &Caller, change: &Change) -> Result<Altered> {
+    pub(crate) async fn alter(&self, caller: &Caller, change: &Change) -> Result<Altered> {
         let apply = |catalog: &Catalog| {
             let altered = change.apply(catalog)?;
             let created = altered.created.and_then(|id| altered.catalog.as_ref()?.by_id(id));
@@ -73,7 +73,7 @@ impl Frontend {
     }
 
     /// The part of a lone `statement` that takes long, and can be given up. See [`Self::prepare_rewrite`].
-    pub async fn prepare(
+    pub(crate) async fn prepare(
         &self,
         caller: &Caller,
         statement: &sql::Alter,
@@ -87,7 +87,7 @@ impl Frontend {
     }
 
     /// The rest of it.
-    pub async fn finish(&self, caller: &Caller, statement: &sql::Alter, rewrite: Rewrite) -> Result<Altered> {
+    pub(crate) async fn finish(&self, caller: &Caller, statement: &sql::Alter, rewrite: Rewrite) -> Result<Altered> {
         let mut log =
             Log { caller, proposed: Mutex::new(vec![(statement.tag, statement.subject())]), is_confirmed: false };
         let change =
@@ -98,7 +98,7 @@ impl Frontend {
     }
 
     /// Stages the `wanted` among a transaction's new tables.
-    pub async fn stage(
+    pub(crate) async fn stage(
         &self,
         caller: &Caller,
         deferred: &Deferred,
@@ -117,12 +117,13 @@ impl Frontend {
     }
 
     /// Makes all of a transaction's changes and `writes` at one time and under its `lock`, though the client has left or cancelled.
-    pub async fn alter_all(
+    pub(crate) async fn alter_all(
         &self,
         caller: &Caller,
         deferred: &Deferred,
         staged: &Created,
         writes: Attached<'_>,
+        conditions: &node::Permission,
     ) -> Result<Created> {
         let all_created = Mutex::new(Created::new());
         // A new table's rows come with its creation, which is checked as it is made.
@@ -131,6 +132,7 @@ impl Frontend {
             Vec::from_iter(writes.batches.iter().filter(|(it, _)| !is_new(it)).map(|(table, _)| table.lineage));
         let change = |catalog: &Catalog| {
             self.access.require(caller, Need::AnyWriteTo(written.clone()))?;
+            conditions(catalog)?;
             let Applied { catalog, created: relations, made } =
                 sql::budget::to_its_end(|| deferred.apply(catalog, staged))?;
             // To create waits for memory, but a `DROP` is the way out of a lack of it, and staged tables have theirs.

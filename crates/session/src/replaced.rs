@@ -1,6 +1,6 @@
 //! Statements and transactions that meet another session's replacement of a table or a view.
 //!
-//! A drop waits for nobody, so readers lose the rows that they had yet to read, and writers their table. If the name stands for
+//! A drop waits for no reader, and a lone one for nobody. So readers lose the rows that they had yet to read, and writers their table. If the name stands for
 //! another relation by then, that is a conflict and not a missing table. A query that has given no row, and may take another
 //! time, starts again. A transaction never goes on with the successor of a relation that it has [used](Used).
 
@@ -9,33 +9,34 @@ use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use node::Node;
-use repr::RelationId;
-use sql::{Catalog, Error, Prepared, Relation, Result, RowStream, SqlState};
+use sql::{Catalog, Error, Prepared, QualifiedName, Relation, Result, RowStream, SqlState};
 
 /// How often such a query is started.
 pub const READ_ATTEMPTS: usize = 5;
 
 /// What each name has stood for in one transaction, and how many savepoints it had made when it first used that name.
-#[derive(Default)]
-pub struct Used(BTreeMap<String, (RelationId, u64)>);
+#[derive(Clone, Default)]
+pub struct Used(BTreeMap<QualifiedName, (Arc<Relation>, u64)>);
 
 impl Used {
-    /// Fails if another relation was used under that name. Those that the transaction itself creates don't count.
+    /// Fails if another relation or definition was used under that name. Those that the transaction itself creates don't count.
     pub fn check(&self, relation: &Relation) -> Result<()> {
-        match self.0.get(&relation.name) {
-            Some((id, _)) if *id != relation.id && !relation.id.is_provisional() => Err(conflict(relation)),
+        match self.0.get(&relation.qualified) {
+            Some((used, _)) if !used.is_defined_as(relation) && !relation.id.is_provisional() => {
+                Err(conflict(relation))
+            }
             _ => Ok(()),
         }
     }
 
-    /// Fails if `catalog` has a successor of any of them.
-    pub fn check_all(&self, catalog: &Catalog) -> Result<()> {
-        self.0.keys().filter_map(|name| catalog.relation(name).ok()).try_for_each(|relation| self.check(relation))
+    /// Fails if any of them has been altered, renamed or replaced in the `committed` catalog.
+    pub fn check_all(&self, committed: &Catalog) -> Result<()> {
+        self.0.values().try_for_each(|(used, _)| check_current(committed, used))
     }
 
-    pub fn add(&mut self, relation: &Relation, savepoints_made: u64) -> Result<()> {
-        if !relation.id.is_provisional() && !self.0.contains_key(&relation.name) {
-            self.0.insert(relation.name.clone(), (relation.id, savepoints_made));
+    pub fn add(&mut self, relation: &Arc<Relation>, savepoints_made: u64) -> Result<()> {
+        if !relation.id.is_provisional() && !self.0.contains_key(&relation.qualified) {
+            self.0.insert(relation.qualified.clone(), (relation.clone(), savepoints_made));
         }
         self.check(relation)
     }
@@ -46,16 +47,28 @@ impl Used {
     }
 }
 
-fn conflict(relation: &Relation) -> Error {
-    Error::new(SqlState::SERIALIZATION_FAILURE, format!("another session has replaced \"{}\"", relation.name))
-        .with_hint("Run the transaction again.")
+/// Fails if `relation` has been altered, renamed or replaced in `catalog`.
+pub fn check_current(catalog: &Catalog, relation: &Relation) -> Result<()> {
+    if catalog.has_replaced(relation) { Err(conflict(relation)) } else { Ok(()) }
+}
+
+/// All that `plan` names, reads or writes. One may come several times.
+pub fn relations_of(plan: &Prepared) -> impl Iterator<Item = &Arc<Relation>> {
+    plan.named().iter().chain(plan.reads()).chain(plan.target())
+}
+
+pub fn conflict(relation: &Relation) -> Error {
+    Error::new(
+        SqlState::SERIALIZATION_FAILURE,
+        format!("another session has altered or replaced \"{}\"", relation.name),
+    )
+    .with_hint("Run the transaction again.")
 }
 
 /// `error`, or SQLSTATE 40001 if it comes of the replacement of a relation that `plan` reads or writes.
 pub async fn explain(node: &Node, plan: &Prepared, error: Error) -> Error {
     explain_by(node, error, |latest| {
-        let mut committed =
-            plan.named().iter().chain(plan.reads()).chain(plan.target()).filter(|old| !old.id.is_provisional());
+        let mut committed = relations_of(plan).filter(|old| !old.id.is_provisional());
         let old = committed.find(|old| latest.relation(&old.name).is_ok_and(|new| new.id != old.id));
         old.map_or(Ok(()), |old| Err(conflict(old)))
     })

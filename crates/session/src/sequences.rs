@@ -4,16 +4,17 @@
 //! it stops is skipped. Blocks start at one value, and grow until one lasts for some seconds.
 //!
 //! A sequence that a transaction has created or restarted is that transaction's own until the commit, which saves how far
-//! it has come.
+//! it has come. One that it has only altered stays shared: it draws from the cluster's mark, by its own definition.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::mpsc::RecvTimeoutError;
 use std::time::{Duration, Instant};
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use repr::RelationId;
-use sql::{Alter, Altered, Catalog, Change, Error, Need, Object, Result, Sequence, SqlState};
+use sql::{Altered, Catalog, Change, Deferred, Error, Need, Object, Result, Sequence, SqlState};
 
 use crate::Frontend;
 use crate::access::Caller;
@@ -23,6 +24,8 @@ const BLOCK_TIME: Duration = Duration::from_secs(10);
 const MAX_BLOCK_VALUES: u64 = 1 << 20;
 /// A block has at most one part in this many of all the values, so that failures can't use up a small type.
 const MIN_BLOCKS: u64 = 4096;
+/// How often a statement that waits for values asks whether it is still wanted.
+const WANTED_PERIOD: Duration = Duration::from_millis(50);
 
 /// The values that this node has taken.
 #[derive(Default)]
@@ -31,11 +34,14 @@ pub struct Blocks(Mutex<HashMap<RelationId, Arc<Mutex<Block>>>>);
 #[derive(Default)]
 struct Block {
     epoch: u64,
+    restarts: u64,
     next: i64,
     increment: i64,
     left: u64,
     size: u64,
     taken_at: Option<Instant>,
+    /// When the cluster last could not be asked for more. Those who waited meanwhile share that error.
+    failure: Option<(Instant, Error)>,
 }
 
 impl Block {
@@ -58,6 +64,22 @@ impl Block {
     }
 }
 
+/// The shared sequences that a transaction has drawn from, each with how often it had been restarted by then.
+#[derive(Clone, Default)]
+pub struct Drawn(BTreeMap<RelationId, u64>);
+
+impl Drawn {
+    /// Fails if one has been restarted since, and so will give the same values again.
+    pub fn check(&self, committed: &Catalog) -> Result<()> {
+        let is_restarted = |it: &&Arc<Object>| it.sequence().is_some_and(|sequence| sequence.restarts > self.0[&it.id]);
+        let Some(object) = self.0.keys().filter_map(|id| committed.object(*id)).find(is_restarted) else {
+            return Ok(());
+        };
+        let message = format!("another session has restarted sequence \"{}\"", object.name);
+        Err(Error::new(SqlState::SERIALIZATION_FAILURE, message).with_hint("Run the transaction again."))
+    }
+}
+
 /// One session's use of sequences.
 pub struct SessionSequences {
     frontend: Arc<Frontend>,
@@ -71,8 +93,13 @@ struct State {
     /// For `currval`.
     last_of: HashMap<RelationId, i64>,
     last: Option<i64>,
-    /// The transaction's own, each with the epoch that its statements know.
-    own: HashMap<RelationId, (u64, Sequence)>,
+    /// See [`Deferred::starts`].
+    starts: BTreeMap<RelationId, u64>,
+    /// How far the transaction's own have come from each start. A rollback to a savepoint may bring an earlier start back.
+    own: HashMap<(RelationId, u64), Sequence>,
+    /// Those whose step or bounds the transaction has changed.
+    altered: BTreeSet<RelationId>,
+    drawn: Drawn,
 }
 
 impl std::fmt::Debug for SessionSequences {
@@ -86,15 +113,24 @@ impl SessionSequences {
         Self { frontend: frontend.clone(), caller: caller.into(), is_read_only: false.into(), state: Mutex::default() }
     }
 
-    /// Ends the transaction's own sequences. Gives the changes that save those which `preview` still has.
-    pub(crate) fn take_own(&self, preview: &Catalog) -> Vec<Change> {
-        let saving = |(id, (epoch, used)): (RelationId, (u64, Sequence))| {
-            let object = preview.object(id).filter(|it| it.sequence().is_some_and(|it| it.epoch == epoch))?;
-            Some(Change::Relation(self.caller.lock().signed(Alter::restarting(&object.name, used.next))))
+    /// After the transaction's changes to the catalog have grown or shrunk.
+    pub(crate) fn follow(&self, deferred: &Deferred) {
+        let state = &mut *self.state.lock();
+        (state.starts, state.altered) = (deferred.starts(), deferred.altered_sequences());
+    }
+
+    pub(crate) fn drawn(&self) -> Drawn {
+        self.state.lock().drawn.clone()
+    }
+
+    /// The changes that save those of the transaction's own sequences which `preview` still has.
+    pub(crate) fn saving_own(&self, preview: &Catalog) -> Vec<Change> {
+        let state = self.state.lock();
+        let saving = |(&id, &start)| {
+            let restart = preview.restarting(preview.object(id)?, state.own.get(&(id, start))?.next);
+            Some(Change::Relation(self.caller.lock().signed(restart)))
         };
-        let changes = self.state.lock().own.clone().into_iter().filter_map(saving).collect();
-        self.forget_own();
-        changes
+        state.starts.iter().filter_map(saving).collect()
     }
 
     pub(crate) fn has_own(&self) -> bool {
@@ -102,8 +138,9 @@ impl SessionSequences {
     }
 
     /// A provisional id will stand for another sequence in the next transaction.
-    pub(crate) fn forget_own(&self) {
+    pub(crate) fn end_transaction(&self) {
         let state = &mut *self.state.lock();
+        (state.starts, state.altered, state.drawn) = Default::default();
         if !state.own.is_empty() {
             state.own.clear();
             state.last_of.retain(|id, _| !id.is_provisional());
@@ -120,20 +157,32 @@ impl SessionSequences {
     /// Runs `change` on the transaction's own copy, if it has created or restarted the sequence.
     fn change_own<T>(&self, object: &Object, change: impl FnOnce(&mut Sequence) -> Result<T>) -> Result<Option<T>> {
         let seen = body(object)?;
-        if !object.id.is_provisional()
-            && seen.restarts <= committed(&self.frontend.node.known_catalog(), object)?.restarts
-        {
-            return Ok(None);
-        }
-        let own = &mut self.state.lock().own;
-        own.retain(|id, (epoch, _)| *id != object.id || *epoch == seen.epoch);
-        change(&mut own.entry(object.id).or_insert_with(|| (seen.epoch, seen.clone())).1).map(Some)
+        let state = &mut *self.state.lock();
+        let Some(&start) = state.starts.get(&object.id) else { return Ok(None) };
+        let own = state.own.entry((object.id, start)).or_insert_with(|| seen.clone());
+        change_as(Some(seen), own, change).map(Some)
     }
 
-    /// Commits what `change` makes of the sequence, and waits for that.
+    /// The definition of a shared sequence, if the transaction has given it another.
+    fn altered(&self, object: &Object) -> Result<Option<Sequence>> {
+        if !self.state.lock().altered.contains(&object.id) {
+            return Ok(None);
+        }
+        let catalog = self.frontend.node.known_catalog();
+        let (seen, known) = (body(object)?, committed(&catalog, object)?);
+        // Others would be given values again, even if the transaction were rolled back.
+        if seen.increment.signum() != known.increment.signum() {
+            let what = format!("using sequence \"{}\" in the transaction that reverses it", object.name);
+            return Err(Error::unsupported(what).with_hint("COMMIT first, or add RESTART."));
+        }
+        Ok(Some(Sequence { cycles: seen.cycles && known.cycles, ..seen.clone() }))
+    }
+
+    /// Commits what `change` makes of the sequence, and waits for that while it `is_wanted`.
     fn commit<T: Send + 'static>(
         &self,
         object: &Object,
+        is_wanted: impl Fn() -> Result<()>,
         change: impl Fn(&mut Sequence) -> Result<T> + Send + Sync + 'static,
     ) -> Result<T> {
         let (node, object) = (self.frontend.node.clone(), object.clone());
@@ -149,7 +198,13 @@ impl SessionSequences {
             let altered = node.alter(alter).await;
             _ = reply.send(altered.map(|_| value.into_inner().expect("the change was made")));
         }));
-        match tokio::task::block_in_place(|| outcome.recv()).map_err(Error::internal)? {
+        let wait = || loop {
+            match outcome.recv_timeout(WANTED_PERIOD) {
+                Err(RecvTimeoutError::Timeout) => is_wanted()?,
+                outcome => return outcome.map_err(Error::internal)?,
+            }
+        };
+        match tokio::task::block_in_place(wait) {
             // At worst some values are skipped. The statement itself has written nothing.
             Err(error) if error.sqlstate == SqlState::OUTCOME_UNKNOWN => {
                 Err(Error { sqlstate: node::UNAVAILABLE, ..error })
@@ -160,30 +215,80 @@ impl SessionSequences {
 
     fn take_shared(&self, object: &Object, count: usize) -> Result<Vec<i64>> {
         let catalog = self.frontend.node.known_catalog();
-        let block = {
-            let mut blocks = self.frontend.sequence_blocks.0.lock();
-            if !blocks.contains_key(&object.id) {
-                blocks.retain(|id, _| catalog.object(*id).is_some());
-            }
-            blocks.entry(object.id).or_default().clone()
-        };
-        let mut block = block.try_lock().unwrap_or_else(|| tokio::task::block_in_place(|| block.lock()));
-        let known = committed(&catalog, object)?;
+        let (known, altered) = (committed(&catalog, object)?, self.altered(object)?);
+        // What is taken by a definition that only this transaction has is not for others.
+        let block = if altered.is_some() { Arc::default() } else { self.frontend.sequence_blocks.of(object, &catalog) };
+        let mut block = wait_for(&block)?;
         if block.epoch < known.epoch {
-            *block = Block::default();
+            *block = Block { epoch: known.epoch, ..Block::default() };
         }
         let mut values = Vec::with_capacity(count);
-        block.give(&mut values, count);
         while values.len() < count {
-            let size = block.next_size(known);
-            let (wanted, name) = (size.max((count - values.len()) as u64), object.name.clone());
-            let take = move |it: &mut Sequence| Ok((it.take(wanted, &name)?, it.increment, it.epoch));
-            let ((next, left), increment, epoch) = self.commit(object, take)?;
-            *block = Block { epoch, next, increment, left, size: wanted, taken_at: Some(Instant::now()) };
+            if block.left == 0 {
+                let size = block.next_size(known).max((count - values.len()) as u64);
+                let (name, altered) = (object.name.clone(), altered.clone());
+                let take = move |stored: &mut Sequence| {
+                    let (epoch, restarts) = (stored.epoch, stored.restarts);
+                    change_as(altered.as_ref(), stored, |it| {
+                        let ((next, left), increment) = (it.take(size, &name)?, it.increment);
+                        Ok(Block {
+                            epoch,
+                            restarts,
+                            next,
+                            increment,
+                            left,
+                            size,
+                            taken_at: Some(Instant::now()),
+                            failure: None,
+                        })
+                    })
+                };
+                *block = self.commit(object, sql::budget::check_wanted, take).inspect_err(|error| {
+                    block.failure = (error.sqlstate == node::UNAVAILABLE).then(|| (Instant::now(), error.clone()));
+                })?;
+            }
+            self.state.lock().drawn.0.entry(object.id).or_insert(block.restarts);
             block.give(&mut values, count);
         }
         Ok(values)
     }
+}
+
+impl Blocks {
+    fn of(&self, sequence: &Object, catalog: &Catalog) -> Arc<Mutex<Block>> {
+        let mut blocks = self.0.lock();
+        if !blocks.contains_key(&sequence.id) {
+            blocks.retain(|id, _| catalog.object(*id).is_some());
+        }
+        blocks.entry(sequence.id).or_default().clone()
+    }
+}
+
+/// Waits while another session asks the cluster for values, and fails if that does.
+fn wait_for(block: &Mutex<Block>) -> Result<MutexGuard<'_, Block>> {
+    if let Some(block) = block.try_lock() {
+        return Ok(block);
+    }
+    let began = Instant::now();
+    loop {
+        if let Some(block) = tokio::task::block_in_place(|| block.try_lock_for(WANTED_PERIOD)) {
+            return block.failure.clone().filter(|(at, _)| *at >= began).map_or(Ok(block), |(_, error)| Err(error));
+        }
+        sql::budget::check_wanted()?;
+    }
+}
+
+/// Moves the mark of `sequence` as `change` would if it had that `definition`.
+fn change_as<T>(
+    definition: Option<&Sequence>,
+    sequence: &mut Sequence,
+    change: impl FnOnce(&mut Sequence) -> Result<T>,
+) -> Result<T> {
+    let Some(definition) = definition else { return change(sequence) };
+    let mut redefined = Sequence { next: sequence.next, epoch: sequence.epoch, ..definition.clone() };
+    let outcome = change(&mut redefined);
+    (sequence.next, sequence.epoch) = (redefined.next, redefined.epoch);
+    outcome
 }
 
 impl sql::Sequences for SessionSequences {
@@ -203,7 +308,9 @@ impl sql::Sequences for SessionSequences {
         self.require(Need::Setval(object.id))?;
         let name = object.name.clone();
         let set = move |sequence: &mut Sequence| sequence.set(value, is_called, &name);
-        self.change_own(object, &set)?.map_or_else(|| self.commit(object, set), Ok)?;
+        let (altered, set_own) = (self.altered(object)?, set.clone());
+        let set_shared = move |stored: &mut Sequence| change_as(altered.as_ref(), stored, &set);
+        self.change_own(object, set_own)?.map_or_else(|| self.commit(object, || Ok(()), set_shared), Ok)?;
         self.state.lock().last_of.extend(is_called.then_some((object.id, value)));
         Ok(())
     }

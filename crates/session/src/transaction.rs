@@ -11,6 +11,9 @@
 //! At every level `now()` is the first time that the transaction read.
 //!
 //! Changes to the catalog wait here too, and the transaction sees the catalog as they will leave it.
+//!
+//! What it has written or locked must still have the same name and definition in the tick that commits it. Under `SERIALIZABLE`,
+//! so must what it has read.
 
 mod alter;
 mod change;
@@ -23,20 +26,21 @@ mod validate;
 mod waits;
 mod write_set;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use arrow::array::{Array, RecordBatch};
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
-use node::{Lock, Node, Reading, Time};
+use node::{Lock, LockSet, Node, Reading, Time};
 use repr::RelationId;
-use sql::{Catalog, Change, Deferred, Error, Prepared, Relation, Result, Source, SqlState};
+use sql::{Catalog, Deferred, Error, Need, Prepared, Privilege, Relation, Result, Source, SqlState};
 
 use crate::Frontend;
 use crate::access::Caller;
 use crate::replaced::Used;
 use crate::sequences::SessionSequences;
+pub use alter::{Changed, ReadyChange};
 use change::Fetched;
 use overlay::Overlay;
 use validate::{Checks, ReadSet};
@@ -115,12 +119,19 @@ struct State {
     reads: Arc<ReadSet>,
     /// Whether an `UPDATE` has left a row as it was, which is done to make transactions conflict.
     touched_a_row: bool,
-    /// The tables that it has written, and what it has read unless each statement reads the latest time.
+    /// What it has written or locked, and what it has read unless each statement reads the latest time.
     used: Used,
+    /// Just what it has written or locked.
+    held: Used,
     writes: WriteSet,
     staged: Option<staging::Staged>,
     deferred: Deferred,
     lock: Option<Lock>,
+    /// Whether it has locked anything but the `redefined`.
+    has_locked_rows: bool,
+    /// The tables that it has locked to drop, rename or alter them.
+    redefined: LockSet,
+    read_tables: BTreeSet<RelationId>,
     /// Whether rows under the lock may have changed since `reading`.
     locked_after_snapshot: bool,
     fetched: Fetched,
@@ -144,12 +155,7 @@ impl Transaction {
         Self {
             frontend: frontend.clone(),
             node: frontend.node.clone(),
-            waits: Waits {
-                node: frontend.node.clone(),
-                is_wanted: Box::new(|| Ok(())),
-                lock_timeout: None,
-                claimed: Vec::new(),
-            },
+            waits: Waits { node: frontend.node.clone(), is_wanted: Box::new(|| Ok(())), lock_timeout: None },
             sequences: Arc::new(SessionSequences::new(frontend, caller.clone())),
             caller,
             memory,
@@ -209,22 +215,6 @@ impl Transaction {
     /// Whether to drop what the commit creates would leave nothing of it.
     pub fn only_creates(&self) -> bool {
         self.written_tables().next().is_none() && self.state.deferred.only_creates()
-    }
-
-    /// Keeps `change` for the commit. Gives its notices.
-    pub fn defer(&mut self, latest: &Arc<Catalog>, change: &Change) -> Result<Vec<sql::Notice>> {
-        // What is copied into a new table should not lack the rows since some earlier read.
-        if let Change::Relation(_) = change {
-            self.state.used.check_all(latest)?;
-            self.state.catalog_changed = self.has_fixed_time();
-        }
-        let charged_bytes = self.deferred_bytes();
-        let notices = self.state.deferred.push(latest, change)?;
-        let more_bytes = self.deferred_bytes() - charged_bytes;
-        if more_bytes > 0 {
-            self.memory.try_grow(more_bytes).map_err(|_| out_of_memory().with_hint("Commit in smaller parts."))?;
-        }
-        Ok(notices)
     }
 
     /// What is charged for the changes to the catalog.
@@ -293,8 +283,7 @@ impl Transaction {
 
     pub fn roll_back(&mut self) {
         self.state = State::default();
-        self.sequences.forget_own();
-        self.waits.claimed.clear();
+        self.sequences.end_transaction();
         self.memory.free();
     }
 
@@ -361,6 +350,9 @@ impl Transaction {
         self.state.savepoints.truncate(index + 1);
         self.state.writes.truncate(self.state.savepoints[index].writes_before);
         self.state.deferred.truncate(self.state.savepoints[index].deferred_before);
+        self.sequences.follow(&self.state.deferred);
+        self.state.fetched.clear();
+        self.state.held.roll_back_to(self.state.savepoints[index].number);
         self.state.used.roll_back_to(self.state.savepoints[index].number);
         self.state.staged.iter_mut().for_each(|staged| staged.roll_back_to(self.state.savepoints[index].number));
         self.state.failed = false;
@@ -423,7 +415,10 @@ impl Transaction {
         let latest = self.node.read(None).await?;
         let checks = Checks::new(Some(&self.state.reads), &self.state.writes.all());
         match checks.run(snapshot, &latest, &self.memory).await {
-            Ok(()) => self.state.reading = Some(latest),
+            Ok(()) => {
+                self.state.used.check_all(latest.catalog())?;
+                self.state.reading = Some(latest);
+            }
             Err(error) if error.sqlstate == SqlState::SERIALIZATION_FAILURE => {}
             Err(error) => return Err(error),
         }
@@ -471,7 +466,7 @@ impl Transaction {
             self.state.writes.has(*table) || self.state.staged.iter().any(|it| it.written().any(|id| id == *table))
         };
         let mut views = plan.reads().iter().filter(|relation| !relation.is_table());
-        views.find(|view| tables_under(catalog, [*view]).keys().any(written)).map(Arc::as_ref)
+        views.find(|view| tables_under(catalog, [*view]).any(|table| written(&table.id))).map(Arc::as_ref)
     }
 
     /// What `plan` is to run over: `reading`, with the uncommitted writes laid over it.
@@ -481,32 +476,44 @@ impl Transaction {
             let what = format!("reading view \"{}\" after writing to its tables in the same transaction", view.name);
             return Err(Error::unsupported(what).with_hint("COMMIT first, or read the tables."));
         }
-        let tables = tables_under(reading.catalog(), plan.reads());
-        for relation in plan.named().iter().chain(plan.reads()).chain(tables.values()) {
-            if self.shares_time() {
-                self.note_use(relation)
-            } else {
-                self.state.used.check(&self.as_committed(relation))
-            }?;
+        let tables = Vec::from_iter(tables_under(reading.catalog(), plan.reads()));
+        for relation in plan.named().iter().chain(plan.reads()).chain(tables.iter().copied()) {
+            if self.shares_time() { self.note_read(relation) } else { self.check_use(relation) }?;
         }
         let mut writes = BTreeMap::new();
-        for &table in tables.keys() {
-            writes.extend(self.state.writes.of(table)?.map(|writes| (table, writes)));
+        for table in tables {
+            self.state.read_tables.insert(table.id);
+            writes.extend(self.state.writes.of(table.id)?.map(|writes| (table.id, writes)));
         }
         let reads = self.mode().isolation.repeats_reads().then(|| self.state.reads.clone());
         let now = self.state.now.unwrap_or(reading.time());
         Ok(Arc::new(Overlay::new(reading, now, writes, reads)))
     }
 
+    /// For what is written or locked.
     fn note_use(&mut self, relation: &Arc<Relation>) -> Result<()> {
-        let relation = self.as_committed(relation);
+        self.note_read(relation)?;
+        let relation = self.as_committed(relation).clone();
+        self.state.held.add(&relation, self.state.savepoints_made)
+    }
+
+    fn note_read(&mut self, relation: &Arc<Relation>) -> Result<()> {
+        let relation = self.as_committed(relation).clone();
         self.state.used.add(&relation, self.state.savepoints_made)
     }
 
-    /// `relation` under the name that others know it by, if this transaction has renamed it.
-    fn as_committed(&self, relation: &Arc<Relation>) -> Arc<Relation> {
-        let committed = self.has_deferred().then(|| self.node.known_catalog().by_id(relation.id).cloned());
-        committed.flatten().unwrap_or_else(|| relation.clone())
+    fn check_use(&self, relation: &Arc<Relation>) -> Result<()> {
+        self.state.used.check(self.as_committed(relation))
+    }
+
+    /// `relation` as others know it, if this transaction has renamed or altered it.
+    fn as_committed<'a>(&'a self, relation: &'a Arc<Relation>) -> &'a Arc<Relation> {
+        self.state.deferred.before_changes(relation.id).unwrap_or(relation)
+    }
+
+    /// Whether the user may keep others' writes out of `table`, without writing it itself.
+    fn may_lock(&self, table: &Arc<Relation>) -> bool {
+        self.frontend.access.require(&self.caller, Need::on(table, [Privilege::Update])).is_ok()
     }
 
     /// How much more may be written.
@@ -541,17 +548,20 @@ impl Transaction {
         self.keep(table, signed, false)
     }
 
+    /// After an error, none of the batch is kept.
     fn keep(&mut self, table: &Arc<Relation>, signed: RecordBatch, needs_new_keys: bool) -> Result<()> {
         self.note_use(table)?;
         if kept_bytes(&signed) > self.room_bytes() {
             let message = "a transaction may write at most 1 GiB";
             return Err(Error::new(SqlState::LIMIT_EXCEEDED, message).with_hint(WRITE_IN_PARTS));
         }
-        self.state.deferred.note_write();
+        let writes_before = self.state.writes.len();
         if signed.num_rows() > 0 {
             self.state.writes.push(table, signed, needs_new_keys);
         }
-        self.charge()
+        self.charge().inspect_err(|_| self.state.writes.truncate(writes_before))?;
+        self.state.deferred.note_write();
+        Ok(())
     }
 
     /// Charges for all that waits for the commit. After a failure, the statement must be undone.
@@ -586,13 +596,6 @@ pub fn kept_bytes(batch: &RecordBatch) -> usize {
 fn tables_under<'a>(
     catalog: &'a Catalog,
     relations: impl IntoIterator<Item = &'a Arc<Relation>>,
-) -> BTreeMap<RelationId, Arc<Relation>> {
-    let (mut seen, mut unvisited) = (BTreeMap::new(), relations.into_iter().collect::<Vec<_>>());
-    while let Some(relation) = unvisited.pop() {
-        if seen.insert(relation.id, relation.clone()).is_none() {
-            unvisited.extend(relation.depends_on.iter().filter_map(|&id| catalog.by_id(id)));
-        }
-    }
-    seen.retain(|_, relation| relation.is_table());
-    seen
+) -> impl Iterator<Item = &'a Arc<Relation>> {
+    catalog.with_all_inputs(relations).into_values().filter(|relation| relation.is_table())
 }

@@ -168,14 +168,16 @@ impl Run {
         }
     }
 
-    fn end_slice(&mut self) -> Result<()> {
-        self.slice_began = Instant::now();
-        if self.budget.deadline.is_some_and(|deadline| deadline <= self.slice_began) {
+    fn check_wanted(&self) -> Result<()> {
+        if self.budget.deadline.is_some_and(|deadline| deadline <= Instant::now()) {
             return Err(Error::new(SqlState::QUERY_CANCELED, "canceling statement due to statement timeout"));
         }
-        if let Some(is_wanted) = &self.budget.is_wanted {
-            is_wanted()?;
-        }
+        self.budget.is_wanted.as_ref().map_or(Ok(()), |is_wanted| is_wanted())
+    }
+
+    fn end_slice(&mut self) -> Result<()> {
+        self.slice_began = Instant::now();
+        self.check_wanted()?;
         let Some(resources) = RESOURCES.get() else { return Ok(()) };
         self.turn = None;
         memory::charge_all()?;
@@ -223,6 +225,11 @@ pub fn check() -> Result<()> {
         memory::claim(0)?;
         if run.slice_began.elapsed() < TIME_SLICE { Ok(()) } else { run.end_timed_slice() }
     })
+}
+
+/// As [`check`], for work that only waits, and so needs no turn.
+pub fn check_wanted() -> Result<()> {
+    within_run(|run| run.check_wanted())
 }
 
 /// Runs `work` though it is no longer wanted, because to stop would leave something half done.

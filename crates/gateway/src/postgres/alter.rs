@@ -1,14 +1,12 @@
 //! Changes to the catalog, and the commits that they take part in.
-//!
-//! Every change to the catalog waits for its transaction's commit, so a rollback has nothing to undo. A statement
-//! that is a whole transaction is made directly, on the latest catalog, and so never conflicts with another.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use datafusion::common::ScalarValue;
 use node::{IfLocked, Node};
-use sql::{Alter, Altered, Change, Command, Error, Need, Notice, Privilege, Relation, Result, SqlState, WrittenName};
+use session::transaction::Changed;
+use sql::{Alter, Catalog, Change, Command, Error, Need, Notice, Privilege, Relation, Result, SqlState, WrittenName};
 
 use super::connection::Connection;
 use super::statement::Parsed;
@@ -35,41 +33,24 @@ impl Connection {
         if let Command::CreateAs { .. } = &*statement.command {
             return self.create_as(&statement, parameters).await;
         }
-        let mut is_last = is_last;
-        if statement.may_rewrite() && self.is_alone(is_last) {
-            self.transaction.commit().await?;
-            let preparing = self.frontend.prepare(&self.caller, &statement, &self.session);
-            if let Some(rewrite) = self.interrupt.watch(preparing).await? {
-                let notices = self.frontend.finish(&self.caller, &statement, rewrite).await?.notices;
-                self.tell(&notices);
-                return Ok(statement.tag.into());
-            }
-            // A new column's sequence must be created with its first values, which takes a transaction.
-            let Altered { catalog, created, .. } = self.frontend.node.known_catalog().alter(&statement)?;
-            is_last =
-                !created.zip(catalog).is_some_and(|(id, catalog)| catalog.by_id(id).is_some_and(|it| it.is_table()));
-        }
         self.change_catalog(Change::Relation(statement.clone()), is_last).await.map(|()| statement.tag.into())
-    }
-
-    fn is_alone(&self, is_last: bool) -> bool {
-        is_last && !self.transaction.is_explicit() && !self.transaction.has_changes()
     }
 
     async fn lock_tables(&mut self, names: &[WrittenName], excludes_writers: bool, waits: bool) -> Result<()> {
         self.begin_statement(false)?;
         self.transaction.require_block("LOCK TABLE")?;
-        let catalog = self.interrupt.guard(&mut self.wire, self.transaction.catalog()).await?;
-        let relations = names.iter().map(|name| catalog.relation_on(name, self.session.path()).cloned());
-        let relations = relations.collect::<Result<Vec<_>>>()?;
-        self.require(match excludes_writers {
-            true => Need::to_lock(&catalog, &relations),
-            false => Need::Each(relations.iter().map(|relation| (Privilege::Select, relation.clone())).collect()),
-        })?;
+        let resolve = |catalog: &Catalog| {
+            let relations = names.iter().map(|name| catalog.relation_on(name, self.session.path()).cloned());
+            let relations = relations.collect::<Result<Vec<_>>>()?;
+            let need = match excludes_writers {
+                true => Need::to_lock(catalog, &relations),
+                false => Need::Each(relations.iter().map(|relation| (Privilege::Select, relation.clone())).collect()),
+            };
+            self.frontend.access.require(&self.caller, need)?;
+            Ok(if excludes_writers { relations } else { Vec::new() })
+        };
         let if_locked = if waits { IfLocked::Wait } else { IfLocked::Fail };
-        let locking =
-            self.transaction.lock_tables(&catalog, if excludes_writers { &relations } else { &[] }, if_locked);
-        self.interrupt.guard(&mut self.wire, locking).await
+        self.interrupt.guard(&mut self.wire, self.transaction.lock_tables(resolve, if_locked)).await
     }
 
     async fn truncate(&mut self, deletions: &[(WrittenName, sql::Statement)], restarts: bool) -> Result<()> {
@@ -80,7 +61,7 @@ impl Connection {
             let table = catalog.table_on(name, self.session.path())?.lineage;
             for object in catalog.objects().filter(|object| restarts && object.owner == Some(table)) {
                 let Some(sequence) = object.sequence() else { continue };
-                let restart = self.caller.signed(Alter::restarting(&object.name, sequence.start.into()));
+                let restart = self.caller.signed(catalog.restarting(object, sequence.start.into()));
                 self.change_catalog(Change::Relation(restart), false).await?;
             }
         }
@@ -102,15 +83,15 @@ impl Connection {
     }
 
     pub async fn change_catalog(&mut self, change: Change, is_last: bool) -> Result<()> {
-        if self.is_alone(is_last) {
-            return self.change_at_once(&change).await;
-        }
-        let latest = self.interrupt.guard(&mut self.wire, self.frontend.node.catalog()).await?;
-        self.require(change.rights(&self.caller.name))?;
-        let notices = self.transaction.alter(&latest, &change, &self.session);
-        let notices = self.interrupt.guard(&mut self.wire, notices).await?;
+        let new_verifier = change.new_verifier(&self.caller.name).map(str::to_owned);
+        let preparing = Box::pin(self.transaction.prepare_change(change, &self.session, is_last));
+        let ready = self.interrupt.guard(&mut self.wire, preparing).await?;
+        let Changed { notices, is_committed, created } = Box::pin(self.transaction.finish_change(ready)).await?;
+        self.stay_signed_in(new_verifier.as_deref().filter(|_| is_committed));
         self.tell(&notices);
-        Ok(())
+        let Some(relation) = created else { return Ok(()) };
+        let waited = self.wait_for(&relation).await;
+        self.frontend.settle_build(&relation, &[], waited).await
     }
 
     fn tell(&mut self, notices: &[Notice]) {
@@ -120,17 +101,6 @@ impl Connection {
                 Notice::Warning(text) => self.wire.put_notice("WARNING", text),
             }
         }
-    }
-
-    async fn change_at_once(&mut self, change: &Change) -> Result<()> {
-        // Its locks, if it has any, are let go of before the build.
-        self.transaction.commit().await?;
-        let Altered { catalog, created, notices } = self.frontend.alter(&self.caller, change).await?;
-        self.stay_signed_in(change.new_verifier(&self.caller.name));
-        self.tell(&notices);
-        let Some(relation) = created.and_then(|id| catalog?.by_id(id).cloned()) else { return Ok(()) };
-        let waited = self.wait_for(&relation).await;
-        self.frontend.settle_build(&relation, &[], waited).await
     }
 
     pub async fn commit_if_implicit(&mut self) -> Result<()> {

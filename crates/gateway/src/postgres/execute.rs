@@ -26,8 +26,8 @@ use super::rows::{Layout, Rows, subscription_schema};
 use super::statement::Parsed;
 use super::wire::{Request, violation};
 
-/// How often a lone `UPDATE` or `DELETE` is tried, if failures keep taking its lock away.
-const ATTEMPTS: usize = 3;
+/// How often a lone write is tried, if failures keep taking its lock away, or others keep altering its table.
+const ATTEMPTS: usize = 5;
 /// A `COPY` is charged in steps of this much, and not for each of a driver's one-row messages. The first step
 /// must count as a tiny write, so that a few rows are taken beside a greedy query.
 const COPY_CHARGE_BYTES: usize = 16 << 10;
@@ -309,7 +309,11 @@ impl Connection {
     ) -> Result<()> {
         let plan = self.plan_confirmed(parsed, subject).await?;
         self.require(plan.need())?;
-        self.interrupt.guard(&mut self.wire, self.transaction.lock_for_update(&plan, parameters)).await
+        let plan_again = |catalog: &_| {
+            let plan = parsed.plan(&self.session, catalog, subject)?;
+            self.frontend.access.require(&self.caller, plan.need()).map(|()| plan)
+        };
+        self.interrupt.guard(&mut self.wire, self.transaction.lock_for_update(plan, plan_again, parameters)).await
     }
 
     /// Ends `answer` with an error once its user may no longer read.

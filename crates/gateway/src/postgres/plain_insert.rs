@@ -44,6 +44,10 @@ impl Connection {
         let table = plan.target().expect("an insert has a table");
         let now = self.interrupt.guard(&mut self.wire, self.transaction.time_for(table)).await?;
         let rows = table.settle_zone(rows.clone(), self.session.zone(), now);
-        Ok(rows.and_then(|rows| self.transaction.insert(table, &rows, &self.session, now)).is_ok())
+        match rows.and_then(|rows| self.transaction.insert(table, &rows, &self.session, now)) {
+            // A plan would only wait for the cluster a second time.
+            Err(error) if error.sqlstate == node::UNAVAILABLE => Err(error),
+            outcome => Ok(outcome.is_ok()),
+        }
     }
 }

@@ -179,7 +179,7 @@ impl Admission {
         writes.chain(self.attached.values()).map(|write| write.size_bytes as u64).sum()
     }
 
-    /// Whether any of `table` is locked.
+    /// Whether any of `table` is locked or claimed.
     pub fn is_locked(&self, table: RelationId) -> bool {
         self.locks.touches(table, None) || self.locks.claims.contains_key(&table)
     }
@@ -249,6 +249,7 @@ impl Admission {
         let Some((generation, me)) = self.local_topology else { return Sealed::default() };
         self.locks.expire(tick.time);
         self.locks.claims = catalog.claims().collect();
+        self.locks.holders_pass_all = catalog.version() < repr::Version::SECOND;
         let mut granted = self.follow(tick, me);
 
         let (mut sealed, mut writes, mut held_back) = (Sealed::default(), Vec::new(), Vec::new());
@@ -457,11 +458,12 @@ impl Admission {
                 }
                 Ok(BroadcastCommand::Lock { number, aim, wanted, if_locked }) => {
                     let ticket = Ticket { node: *from, number };
-                    if let Err(denial) = self.locks.request(Request { ticket, aim, wanted, if_locked })
-                        && *from == me
-                    {
-                        self.deny(number, denial);
-                    }
+                    self.request(Request { ticket, aim, wanted, if_locked, claimant: None }, me);
+                }
+                Ok(BroadcastCommand::ClaimantsLock { number, claimant, wanted, extends }) => {
+                    let (ticket, aim) = (Ticket { node: *from, number }, extends.map_or(Aim::NewLock, Aim::Extend));
+                    let request = Request { ticket, aim, wanted, if_locked: IfLocked::Wait, claimant: Some(claimant) };
+                    self.request(request, me);
                 }
                 Ok(BroadcastCommand::Unlock { number }) => {
                     self.locks.release(Ticket { node: *from, number });
@@ -480,6 +482,15 @@ impl Admission {
             }
         }
         granted
+    }
+
+    fn request(&mut self, request: Request, me: NodeId) {
+        let ticket = request.ticket;
+        if let Err(denial) = self.locks.request(request)
+            && ticket.node == me
+        {
+            self.deny(ticket.number, denial);
+        }
     }
 
     /// Whether a write can go now, or must wait for another's lock, or for its claim to be made again.

@@ -78,7 +78,7 @@ mod tests {
 
     /// Asks, and gives the requests that are settled then.
     fn ask(locks: &mut Locks, number: u64, aim: Aim, wanted: LockSet, if_locked: IfLocked) -> Vec<u64> {
-        locks.request(Request { ticket: ticket(number), aim, wanted, if_locked }).unwrap();
+        locks.request(Request { ticket: ticket(number), aim, wanted, if_locked, claimant: None }).unwrap();
         locks.grant(Time(1)).into_iter().map(|(ticket, _)| ticket.number).collect()
     }
 

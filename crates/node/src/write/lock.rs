@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use control::Lease;
 use parking_lot::Mutex;
-use sql::Result;
+use sql::{Result, Staging};
 use tokio::task::JoinSet;
 
 use super::Ingest;
@@ -57,6 +57,16 @@ impl Drop for Sent {
 impl Lock {
     pub fn covers(&self, wanted: &LockSet) -> bool {
         wanted.clone().beyond(&self.held).is_empty()
+    }
+
+    /// Whether it has ended, as of the last tick that this node has seen.
+    pub fn is_lost(&self) -> bool {
+        self.is_pinned.get() == Some(&false) || self.lease().is_err()
+    }
+
+    /// Fails with SQLSTATE 40001 if it [is lost](Self::is_lost).
+    pub fn check(&self) -> Result<()> {
+        if self.is_lost() { Err(lock_lost()) } else { Ok(()) }
     }
 
     pub(super) fn tables(&self) -> impl Iterator<Item = repr::RelationId> {
@@ -124,7 +134,9 @@ impl Ingest {
         lock: &mut Option<Lock>,
         mut wanted: LockSet,
         if_locked: IfLocked,
+        claimant: Option<Staging>,
     ) -> Result<()> {
+        lock.as_ref().map_or(Ok(()), Lock::check)?;
         let mut needs_renewal = false;
         if let Some(Lock { held, granted, .. }) = lock {
             wanted = wanted.beyond(held);
@@ -140,8 +152,15 @@ impl Ingest {
         let asked = Instant::now();
         let latest = Mutex::new(None);
         let delay = || self.admission.lock().delay_of(*latest.lock());
-        let mut request =
-            self.core.patiently_in_queue(self.request_lock(aim, &wanted, if_locked, &latest), delay).await??;
+        let knows_claimants = self.core.progress.borrow().catalog.version() >= repr::Version::SECOND;
+        let command = |number| match claimant.filter(|_| knows_claimants && if_locked == IfLocked::Wait) {
+            Some(claimant) => {
+                let extends = lock.as_ref().map(|lock| lock.number().number);
+                BroadcastCommand::ClaimantsLock { number, claimant, wanted: wanted.clone(), extends }
+            }
+            None => BroadcastCommand::Lock { number, aim, wanted: wanted.clone(), if_locked },
+        };
+        let mut request = self.core.patiently_in_queue(self.request_lock(command, &latest), delay).await??;
         request.needs_release = aim == Aim::NewLock;
         let number = request.number;
         let new = || Lock {
@@ -167,9 +186,7 @@ impl Ingest {
     /// Keeps the number of its `latest` request up to date.
     async fn request_lock(
         self: &Arc<Self>,
-        aim: Aim,
-        wanted: &LockSet,
-        if_locked: IfLocked,
+        command: impl Fn(u64) -> BroadcastCommand,
         latest: &Mutex<Option<u64>>,
     ) -> Result<Sent> {
         loop {
@@ -177,7 +194,7 @@ impl Ingest {
             let broadcast = |number: Number| {
                 *latest.lock() = Some(number.number);
                 sent = Some(Sent { ingest: self.clone(), number, needs_release: true });
-                BroadcastCommand::Lock { number: number.number, aim, wanted: wanted.clone(), if_locked }
+                command(number.number)
             };
             self.core.serving().await?;
             if let Some(((_, granted), sent)) = self.broadcast(Asked::Lock, broadcast).await.zip(sent)

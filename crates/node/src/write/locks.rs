@@ -4,8 +4,9 @@
 //! same locks without a word between them. A lock is granted *after* its tick is sealed. Its holder therefore reads
 //! all that came before, and writes that were held back get a tick between any two locks.
 //!
-//! Nobody waits in a circle. A request from a transaction that holds no lock queues, and can be in no circle. One from
-//! a holder waits only for other holders, and is refused if they wait for it.
+//! Nobody waits in a circle, or for ever. Requests are granted in turn, except that one passes those that wait for its own
+//! transaction, directly or through others. It is refused if the holders of what it wants wait for its transaction. A staged
+//! write's claim on a table counts as a lock in all this.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -13,6 +14,7 @@ use std::time::Duration;
 use control::NodeId;
 use repr::{RelationId, Time};
 use serde::{Deserialize, Serialize};
+use sql::Staging;
 
 use super::lock_set::{Extent, LockSet};
 
@@ -55,9 +57,23 @@ pub struct Request {
     pub aim: Aim,
     pub wanted: LockSet,
     pub if_locked: IfLocked,
+    /// The staged write of its transaction, if that has claimed any table.
+    pub claimant: Option<Staging>,
+}
+
+/// What keeps a request waiting until its transaction ends.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Obstacle {
+    Lock(Ticket),
+    Claim(Staging),
 }
 
 impl Request {
+    /// What its transaction holds.
+    fn holdings(&self) -> impl Iterator<Item = Obstacle> + use<> {
+        self.extends().then(|| Obstacle::Lock(self.lock())).into_iter().chain(self.claimant.map(Obstacle::Claim))
+    }
+
     /// The lock that it would make or extend.
     fn lock(&self) -> Ticket {
         if let Aim::Extend(number) | Aim::Escalate(number) = self.aim {
@@ -116,7 +132,9 @@ pub struct Locks {
     /// Of the waiting requests that have seen another get some of what they want.
     delays: BTreeMap<Ticket, Delay>,
     /// The tables that staged writes have claimed, as the tick's catalog says. No lock on them is granted.
-    pub claims: BTreeMap<RelationId, sql::Staging>,
+    pub claims: BTreeMap<RelationId, Staging>,
+    /// As in [`repr::Version::FIRST`]. All nodes must grant alike.
+    pub holders_pass_all: bool,
 }
 
 impl Locks {
@@ -129,14 +147,48 @@ impl Locks {
     }
 
     fn waits_for_itself(&self, request: &Request) -> bool {
-        let mut awaited = BTreeSet::new();
-        let mut waiters = Vec::from_iter(request.extends().then_some(request));
-        while let Some(waiter) = waiters.pop() {
-            for lock in self.in_the_way(waiter).filter(|lock| awaited.insert(*lock)) {
-                waiters.extend(self.waiting.iter().filter(|next| next.lock() == lock));
-            }
+        self.any_waits_for(vec![request], request, &self.waiting, |_| &[])
+    }
+
+    /// Whether one of `waiters` waits for the transaction of `request`, directly or through others in the `queue`.
+    /// `ahead_of` gives the requests that one of those may not pass.
+    fn any_waits_for<'a>(
+        &self,
+        mut waiters: Vec<&'a Request>,
+        request: &Request,
+        queue: &'a [Request],
+        ahead_of: impl Fn(&Request) -> &'a [Request],
+    ) -> bool {
+        if request.holdings().next().is_none() {
+            return false;
         }
-        awaited.contains(&request.lock())
+        let (mut obstacles, mut followed) = (BTreeSet::new(), BTreeSet::new());
+        while let Some(waiter) = waiters.pop() {
+            if !followed.insert(waiter.ticket) {
+                continue;
+            }
+            let claims = waiter.wanted.tables().filter_map(|table| self.claims.get(&table).copied());
+            let claims = claims.filter(|claim| Some(*claim) != waiter.claimant).map(Obstacle::Claim);
+            obstacles.extend(self.in_the_way(waiter).map(Obstacle::Lock).chain(claims));
+            if request.holdings().any(|held| obstacles.contains(&held)) {
+                return true;
+            }
+            let of_holders = queue.iter().filter(|next| next.holdings().any(|held| obstacles.contains(&held)));
+            let ahead = ahead_of(waiter).iter().filter(|next| next.wanted.overlaps(&waiter.wanted));
+            waiters.extend(of_holders.chain(ahead).filter(|next| !followed.contains(&next.ticket)));
+        }
+        false
+    }
+
+    /// Whether `request` may go before those of the `queue` that are `ahead` of it, and want some of the same.
+    fn may_pass(&self, request: &Request, ahead: &[&Request], queue: &[Request]) -> bool {
+        if self.holders_pass_all {
+            return request.extends();
+        }
+        let ahead_of = |it: &Request| &queue[..queue.iter().position(|other| other.ticket == it.ticket).unwrap_or(0)];
+        let mut rivals = ahead.iter().filter(|rival| rival.wanted.overlaps(&request.wanted));
+        request.holdings().next().is_some()
+            && rivals.all(|rival| self.any_waits_for(vec![rival], request, queue, ahead_of))
     }
 
     /// The other locks that have some of what `request` wants. One may come several times.
@@ -174,27 +226,28 @@ impl Locks {
         Vec::from_iter(ended).into_iter().for_each(|ticket| self.release(ticket));
     }
 
-    /// Grants each request that shares nothing with another's lock, nor with an earlier request unless it is a holder's.
+    /// Grants each request that shares nothing with another's lock, nor with an earlier request that it may not pass.
     /// Returns those that wait no longer.
     pub fn grant(&mut self, now: Time) -> Vec<(Ticket, Result<(), Denial>)> {
         let mut settled = Vec::new();
-        let mut awaited = LockSet::default();
+        let (mut ahead, mut awaited) = (Vec::new(), LockSet::default());
         let mut granted = LockSet::default();
         let mut escalating = Vec::new();
-        for request in std::mem::take(&mut self.waiting) {
-            let extends = request.extends();
-            if extends && !self.is_held(request.lock()) {
+        let mut queue = std::mem::take(&mut self.waiting);
+        for request in &queue {
+            if request.extends() && !self.is_held(request.lock()) {
                 settled.push((request.ticket, Err(Denial::Lost)));
             } else if request.wanted.tables().any(|table| self.claims.contains_key(&table)) {
                 // It keeps no later request back, since that may be the claimant's.
-                match request.if_locked {
-                    IfLocked::Wait => self.waiting.push(request),
-                    IfLocked::Fail => settled.push((request.ticket, Err(Denial::Locked))),
+                if request.if_locked == IfLocked::Fail {
+                    settled.push((request.ticket, Err(Denial::Locked)));
                 }
             } else if request.wanted.tables().any(|table| self.is_escalated(table, Some(request.lock()))) {
                 awaited.extend(&request.wanted);
-                self.waiting.push(request);
-            } else if self.in_the_way(&request).next().is_none() && (extends || !request.wanted.overlaps(&awaited)) {
+                ahead.push(request);
+            } else if self.in_the_way(request).next().is_none()
+                && (!request.wanted.overlaps(&awaited) || self.may_pass(request, &ahead, &queue))
+            {
                 if request.aim != Aim::Turn {
                     self.hold(request.lock(), &request.wanted, now);
                     granted.extend(&request.wanted);
@@ -207,9 +260,12 @@ impl Locks {
                 settled.push((request.ticket, Err(Denial::Locked)));
             } else {
                 awaited.extend(&request.wanted);
-                self.waiting.push(request);
+                ahead.push(request);
             }
         }
+        let ended = BTreeSet::from_iter(settled.iter().map(|(ticket, _)| *ticket));
+        queue.retain(|request| !ended.contains(&request.ticket));
+        self.waiting = queue;
         for (table, request) in escalating.into_iter().filter(|(table, _)| !awaited.0.contains_key(table)) {
             let holders = self.by_table.get_mut(&table).expect("it has just been locked");
             if holders.all.len() == 1 && holders.of_table.is_none() {
@@ -342,7 +398,7 @@ mod tests {
 
     impl Locks {
         fn ask(&mut self, number: u64, aim: Aim, wanted: LockSet) -> Result<(), Denial> {
-            self.request(Request { ticket: ticket(number), aim, wanted, if_locked: IfLocked::Wait })
+            self.request(Request { ticket: ticket(number), aim, wanted, if_locked: IfLocked::Wait, claimant: None })
         }
 
         fn granted(&mut self, now: u64) -> Vec<u64> {
@@ -418,6 +474,48 @@ mod tests {
             assert_eq!(locks.ask(4, Extend(2), first), Err(Denial::Deadlock));
             locks.release(ticket(2));
             assert_eq!(locks.granted(2), [3]);
+        }
+    }
+
+    #[test]
+    fn a_holder_waits_its_turn_behind_a_request_that_does_not_wait_for_it() {
+        let mut locks = Locks::default();
+        locks.ask(1, NewLock, keys(&[1])).unwrap();
+        locks.ask(2, NewLock, tables(&[B])).unwrap();
+        locks.ask(3, NewLock, tables(&[A])).unwrap();
+        locks.ask(4, Extend(2), keys(&[2])).unwrap();
+        assert_eq!(locks.granted(1), [1, 2]);
+        locks.release(ticket(1));
+        assert_eq!(locks.granted(2), [3]);
+        locks.release(ticket(3));
+        assert_eq!(locks.granted(3), [4]);
+    }
+
+    #[test]
+    fn a_holder_leaves_its_turn_once_those_ahead_come_to_wait_for_it_through_another() {
+        let mut locks = Locks::default();
+        locks.ask(1, NewLock, keys(&[1])).unwrap();
+        locks.ask(2, NewLock, tables(&[B])).unwrap();
+        locks.ask(3, NewLock, tables(&[A])).unwrap();
+        locks.ask(4, Extend(2), keys(&[2])).unwrap();
+        assert_eq!(locks.granted(1), [1, 2]);
+        locks.ask(5, Extend(1), tables(&[B])).unwrap();
+        assert_eq!(locks.granted(2), [4]);
+    }
+
+    #[test]
+    fn a_circle_through_a_claim_is_refused_whichever_request_closes_it() {
+        let writer = Staging { process: 1, number: 1 };
+        for claimant_is_last in [false, true] {
+            let mut locks = Locks { claims: [(B, writer)].into(), ..Locks::default() };
+            locks.ask(1, NewLock, keys(&[1])).unwrap();
+            locks.granted(1);
+            let mut requests = [(2, NewLock, keys(&[1]), Some(writer)), (3, Extend(1), tables(&[B]), None)];
+            requests.rotate_left(claimant_is_last.into());
+            let outcomes = requests.map(|(number, aim, wanted, claimant)| {
+                locks.request(Request { ticket: ticket(number), aim, wanted, if_locked: IfLocked::Wait, claimant })
+            });
+            assert_eq!(outcomes, [Ok(()), Err(Denial::Deadlock)]);
         }
     }
 

@@ -134,9 +134,13 @@ impl Write {
         if let Author::Producer { claim, .. } = &self.author { Some(&claim.producer) } else { None }
     }
 
-    /// Has a producer's batch go to the successor of a table that was altered while it waited.
+    /// Has a producer's batch go to the successor of a table that was altered while it waited. If the table was renamed and
+    /// another has its name, the producer must connect again, and so write to that one.
     pub fn follow_versions(&mut self, catalog: &sql::Catalog, now: Time) -> Result<()> {
         let is_producers = self.producer().is_some();
+        if is_producers && let Some(part) = self.parts.iter().find(|part| catalog.has_given_away_name_of(&part.table)) {
+            return Err(crate::errors::unavailable(format!("another table is now called \"{}\"", part.table.name)));
+        }
         for part in self.parts.iter_mut().filter(|part| is_producers && catalog.retirement(part.table.id).is_some()) {
             let Some(current) = catalog.current(part.table.lineage) else { continue };
             if part.presorted.is_some() {

@@ -55,6 +55,8 @@ pub struct StagedWrite {
     node: Node,
     writer: Arc<Writer>,
     tables: Vec<RelationId>,
+    /// Set while a claim has been asked for, and is not known to have committed.
+    is_claiming: bool,
     permission: Permission,
 }
 
@@ -84,11 +86,23 @@ impl StagedWrite {
         let mut all = writers.all.lock();
         all.retain(|earlier| earlier.strong_count() > 0);
         all.push(Arc::downgrade(&writer));
-        Self { node: node.clone(), writer, tables: Vec::new(), permission }
+        Self { node: node.clone(), writer, tables: Vec::new(), is_claiming: false, permission }
     }
 
     pub fn tables(&self) -> &[RelationId] {
         &self.tables
+    }
+
+    /// As [`Node::lock`], for the transaction that this is part of. What it has claimed needs no lock.
+    pub async fn lock(&self, lock: &mut Option<Lock>, mut wanted: LockSet, if_locked: IfLocked) -> Result<()> {
+        self.tables.iter().for_each(|&table| wanted.remove_table(table));
+        let claimant = (self.is_claiming || !self.tables.is_empty()).then_some(self.writer.id);
+        self.node.0.ingest.lock(lock, wanted, if_locked, claimant).await
+    }
+
+    /// Completes a [claim](Self::claim) that failed or was given up, and yet may have committed. `lock` is the same.
+    pub async fn finish_claim(&mut self, lock: &mut Option<Lock>) -> Result<()> {
+        if self.is_claiming { self.claim(&[], lock).await } else { Ok(()) }
     }
 
     /// Claims more `tables`, and all that `lock` has any of. The claims then take that lock's place.
@@ -98,10 +112,12 @@ impl StagedWrite {
         if !new.is_empty() {
             let mut wanted = LockSet::default();
             new.iter().for_each(|&table| wanted.add_table(table));
-            self.node.lock(lock, wanted, IfLocked::Wait).await?;
+            self.lock(lock, wanted, IfLocked::Wait).await?;
+            self.is_claiming = true;
             let claim = |catalog: &Catalog| catalog.pass_claims(&new, None, Some(self.writer.id)).map(changed_to);
             self.node.alter_and_write(&[], lock.as_ref(), claim).await.map_err(nothing_applied)?;
             self.tables.extend(new);
+            self.is_claiming = false;
         }
         *lock = None;
         Ok(())
@@ -195,6 +211,10 @@ impl StagedWrite {
         lock: Option<&Lock>,
         change: impl Fn(&Catalog) -> Result<Altered> + Send + Sync,
     ) -> Result<(Altered, Time)> {
+        // Rows that went into a span which this does not close would be rolled back with it.
+        if self.is_claiming {
+            return Err(Error::internal("a staged write is published before its claim is finished"));
+        }
         self.set_idle(false);
         let ingest = &self.node.0.ingest;
         let (mut write, refusal) = ingest.prepare(parts_of(batches), author, self.while_claimed()).await?;

@@ -1,6 +1,7 @@
 //! Works out what a statement changes, under a lock on all that it reads.
 //!
-//! One that names its primary keys locks only those. Any other locks its tables.
+//! One that names its primary keys locks only those. Any other locks its tables, but for those that its user may only read.
+//! After the wait for a lock, its names are resolved again.
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
@@ -11,7 +12,7 @@ use futures::future::OptionFuture;
 use futures::{StreamExt, TryStreamExt};
 use node::{IfLocked, LockSet};
 use repr::RelationId;
-use sql::{Catalog, Changes, Error, KeyedWrite, Prepared, Reach, Result, Scan, Source, SqlState};
+use sql::{Catalog, Changes, Error, KeyedWrite, Prepared, Reach, Relation, Result, Scan, Source};
 
 use super::overlay::diffs;
 use super::validate::check_scan;
@@ -46,12 +47,13 @@ impl Transaction {
         plan_again: impl Fn(&Arc<Catalog>) -> Result<Arc<Prepared>>,
         parameters: &[ScalarValue],
     ) -> Result<(u64, Vec<RecordBatch>)> {
-        let table = &plan.target().cloned().ok_or_else(|| Error::internal("a write has no table"))?;
-        self.note_use(table)?;
+        plan.target().map_or(Ok(()), |table| self.check_use(table))?;
         let changes = match self.work_out(&mut plan, reach, plan_again, parameters).await {
             Ok(changes) => changes,
             Err(error) => return Err(Box::pin(replaced::explain(&self.node, &plan, error)).await),
         };
+        let table = plan.target().ok_or_else(|| Error::internal("a write has no table"))?;
+        self.note_use(table)?;
         if self.mode().isolation == Isolation::RepeatableRead && !self.state.touched_a_row {
             self.state.touched_a_row = changes.leaves_a_row_unchanged()?;
         }
@@ -70,32 +72,61 @@ impl Transaction {
         if !plan.needs_lock() && !plan.needs_source() {
             return plan.write(None, parameters, self.room_bytes()).await;
         }
-        if let Some(reach) = &reach {
-            Box::pin(self.lock(reach, plan)).await?;
-        }
+        let reach = Box::pin(self.lock_for(plan, reach, &plan_again, parameters)).await?;
         // The other levels must note what is read, which a plan's scans do.
         if let Some(Reach::OneKey(write)) = reach.filter(|_| !self.mode().isolation.repeats_reads())
             && let Some(changes) = self.change_by_key(&write).await?
         {
             // Its rights may have ended meanwhile.
-            return plan_again(&self.preview(&self.node.known_catalog())?).map(|_| changes);
+            let latest = plan_again(&self.preview(&self.node.known_catalog())?)?;
+            return check_same_target(plan, &latest).map(|()| changes);
         }
         let reading = Box::pin(self.reading()).await?;
         let latest = self.plan_at(&reading, &plan_again)?;
-        if latest.target().map(|table| table.id) != plan.target().map(|table| table.id) {
-            return Err(Error::new(SqlState::SERIALIZATION_FAILURE, "the table was replaced during the statement"));
-        }
+        check_same_target(plan, &latest)?;
         let source = self.source(reading, &latest)?;
         *plan = latest;
         Box::pin(self.write_or_stage(plan, source, plan_again, parameters)).await
     }
 
     /// Before a query that has `FOR UPDATE` takes its time.
-    pub async fn lock_for_update(&mut self, plan: &Prepared, parameters: &[ScalarValue]) -> Result<()> {
+    pub async fn lock_for_update(
+        &mut self,
+        mut plan: Arc<Prepared>,
+        plan_again: impl Fn(&Arc<Catalog>) -> Result<Arc<Prepared>>,
+        parameters: &[ScalarValue],
+    ) -> Result<()> {
         self.check_writable()?;
-        plan.reads().iter().try_for_each(|relation| self.note_use(relation))?;
-        let Some(reach) = self.reach(plan, parameters).await? else { return Ok(()) };
-        self.lock(&reach, plan).await
+        let reach = self.reach(&plan, parameters).await?;
+        self.lock_for(&mut plan, reach, plan_again, parameters).await.map(drop)
+    }
+
+    /// Locks the `reach` of `plan`. If its names have come to mean something else meanwhile, it is planned and locked again.
+    /// Gives the last reach.
+    async fn lock_for(
+        &mut self,
+        plan: &mut Arc<Prepared>,
+        mut reach: Option<Reach>,
+        plan_again: impl Fn(&Arc<Catalog>) -> Result<Arc<Prepared>>,
+        parameters: &[ScalarValue],
+    ) -> Result<Option<Reach>> {
+        while let Some(wanted) = &reach {
+            self.lock(wanted, plan).await?;
+            let catalog = self.preview(&self.node.known_catalog())?;
+            let Some(outdated) = replaced::relations_of(plan).find(|relation| !catalog.still_has(relation)) else {
+                let tables = tables_under(&catalog, plan.reads());
+                replaced::relations_of(plan).chain(tables).try_for_each(|relation| self.note_use(relation))?;
+                break;
+            };
+            let latest = plan_again(&catalog)?;
+            // The client may have been told what the answer's columns are.
+            if latest.schema() != plan.schema() {
+                return Err(replaced::conflict(outdated));
+            }
+            *plan = latest;
+            reach = self.reach(plan, parameters).await?;
+        }
+        Ok(reach)
     }
 
     async fn lock(&mut self, reach: &Reach, plan: &Prepared) -> Result<()> {
@@ -103,16 +134,18 @@ impl Transaction {
         match reach {
             Reach::OneKey(write) => wanted.add_keys(write.table(), write.key()),
             Reach::Scans(scans) => {
-                scans.iter().for_each(|scan| add_scan(&mut wanted, scan, &self.node.known_catalog()))
+                let catalog = self.preview(&self.node.known_catalog())?;
+                let is_target = |table: &Relation| plan.target().is_some_and(|target| target.id == table.id);
+                let may_lock = |table: &Arc<Relation>| is_target(table) || self.may_lock(table);
+                scans.iter().for_each(|scan| add_scan(&mut wanted, scan, &catalog, may_lock));
             }
         }
         let if_locked = if plan.waits_for_locks() { IfLocked::Wait } else { IfLocked::Fail };
-        self.waits.lock(&mut self.state.lock, wanted, if_locked).await?;
+        self.waits.lock(&mut self.state, wanted, if_locked).await?;
         if !self.has_fixed_time() {
             self.state.reading = None;
         } else if let (Some(snapshot), Reach::Scans(scans)) = (&self.state.reading, reach) {
             // The snapshot's rows would not be those that are locked.
-            self.state.locked_after_snapshot = true;
             let latest = Box::pin(self.node.read(None)).await?;
             for scan in scans.iter().filter(|scan| !scan.relation().id.is_provisional()) {
                 check_scan(snapshot, &latest, &Arc::new(scan.whole_rows()?)).await?;
@@ -158,8 +191,9 @@ impl Transaction {
                 by_table.entry(write.table().id).or_default().push(write);
             }
         }
-        self.waits.lock(&mut self.state.lock, wanted, IfLocked::Wait).await?;
-        let point = self.node.read_point().await;
+        self.waits.lock(&mut self.state, wanted, IfLocked::Wait).await?;
+        // The short path shows only what is committed.
+        let point = if self.state.staged.is_none() { self.node.read_point().await } else { None };
         point.iter().for_each(|point| self.note_lookup(point.time));
         let mut fetched_bytes = 0;
         by_table.retain(|table, _| !table.is_provisional());
@@ -187,11 +221,21 @@ impl Transaction {
     }
 }
 
-/// Adds to `set` what must be locked for the rows of `scan` to stay as they are.
-pub fn add_scan(set: &mut LockSet, scan: &Scan, catalog: &Catalog) {
-    match scan.keys().filter(|_| scan.relation().is_table() && !scan.uses_index()) {
-        Some(keys) => set.add_keys(scan.relation(), keys),
-        None => tables_under(catalog, [scan.relation()]).into_keys().for_each(|table| set.add_table(table)),
+/// Fails unless the `latest` plan of a statement writes to the table that `plan` does.
+pub fn check_same_target(plan: &Prepared, latest: &Prepared) -> Result<()> {
+    match plan.target().zip(latest.target()) {
+        Some((table, now)) if table.id != now.id => Err(replaced::conflict(table)),
+        _ => Ok(()),
+    }
+}
+
+/// Adds to `set` what must be locked for the rows of `scan` to stay as they are, in the tables that one `may_lock`.
+pub fn add_scan(set: &mut LockSet, scan: &Scan, catalog: &Catalog, may_lock: impl Fn(&Arc<Relation>) -> bool) {
+    for table in tables_under(catalog, [scan.relation()]).filter(|table| may_lock(table)) {
+        match scan.keys().filter(|_| scan.relation().is_table() && !scan.uses_index()) {
+            Some(keys) => set.add_keys(table, keys),
+            None => set.add_table(table.id),
+        }
     }
 }
 

@@ -8,8 +8,8 @@ use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use datafusion::execution::memory_pool::MemoryReservation;
-use node::{IfLocked, Lock, LockSet};
-use sql::{Altered, Created, Error, KeyedWrite, Need, Prepared, Relation, Result, SqlState, Staging};
+use node::{IfLocked, Lock, LockSet, Permission};
+use sql::{Altered, Catalog, Created, Error, KeyedWrite, Need, Prepared, Relation, Result, SqlState, Staging};
 
 use super::unique::refuse_stored;
 use super::validate::{Checks, conflict};
@@ -26,13 +26,21 @@ impl Transaction {
 
     /// As [`Self::commit`]. Gives the relations that had waited to be created, which may not be built yet.
     pub async fn commit_and_list(&mut self) -> Result<Vec<Arc<Relation>>> {
-        let used = std::mem::take(&mut self.state.used);
-        let outcome = self.try_commit().await;
-        self.waits.claimed.clear();
+        let conditions = self.conditions();
+        let outcome = self.try_commit(&conditions).await;
+        self.roll_back();
         match outcome {
-            Err(error) => Err(Box::pin(replaced::explain_by(&self.node, error, |latest| used.check_all(latest))).await),
+            Err(error) => Err(Box::pin(replaced::explain_by(&self.node, error, |latest| conditions(latest))).await),
             created => created,
         }
+    }
+
+    /// What must be true of the catalog in the tick that commits the transaction.
+    fn conditions(&mut self) -> Permission {
+        let counts_reads = self.mode().isolation == Isolation::Serializable;
+        let used = std::mem::take(if counts_reads { &mut self.state.used } else { &mut self.state.held });
+        let drawn = self.sequences.drawn();
+        Arc::new(move |catalog| used.check_all(catalog).and_then(|()| drawn.check(catalog)))
     }
 
     /// Runs and commits `write`, which is all of a [blank](Self::is_blank) transaction, in one tick and with no lock.
@@ -44,23 +52,20 @@ impl Transaction {
     ) -> Result<Option<(u64, Vec<RecordBatch>)>> {
         assert!(self.is_blank(), "a write by key commits alone");
         let is_held_back = || self.node.is_locked(write.table().id);
-        match self
-            .waits
-            .write(self.caller.permission(plan.need()), is_held_back, |permission| {
-                self.node.write_by_key(write, permission)
-            })
-            .await
-        {
+        let table = write.table().clone();
+        let is_current = Arc::new(move |catalog: &Catalog| replaced::check_current(catalog, &table));
+        let is_allowed = both(self.caller.permission(plan.need()), is_current);
+        match self.waits.write(is_allowed, is_held_back, |permission| self.node.write_by_key(write, permission)).await {
             Ok(changes) => Ok(changes.inspect(|_| self.roll_back()).map(|changes| (changes.rows, changes.returned))),
             Err(error) => Err(Box::pin(replaced::explain(&self.node, plan, error)).await),
         }
     }
 
-    async fn try_commit(&mut self) -> Result<Vec<Arc<Relation>>> {
+    async fn try_commit(&mut self, conditions: &Permission) -> Result<Vec<Arc<Relation>>> {
         if self.sequences.has_own() {
             let latest = self.node.known_catalog();
             let preview = self.preview(&latest)?;
-            for change in self.sequences.take_own(&preview) {
+            for change in self.sequences.saving_own(&preview) {
                 self.state.deferred.push(&latest, &change)?;
             }
         }
@@ -69,6 +74,10 @@ impl Transaction {
         let mut state = std::mem::take(&mut self.state);
         let memory = self.memory.take();
         if !has_changes {
+            if let Some(lock) = state.lock.as_ref().filter(|_| state.explicit && state.relies_on_lock()) {
+                conditions(&*self.node.catalog().await?)?;
+                lock.check()?;
+            }
             return Ok(Vec::new());
         }
         // Rights are checked by the node's catalog, which must know all that was confirmed before this request.
@@ -76,11 +85,12 @@ impl Transaction {
             self.node.catalog().await?;
         }
         if let Some(staged) = &mut state.staged {
+            Box::pin(staged.write.finish_claim(&mut state.lock)).await?;
             Box::pin(staged.settle()).await?;
         }
-        let mut writes = state.writes.all();
-        writes.retain(|(table, _)| !state.deferred.drops(table.id));
-        let writes = coalesced(writes)?;
+        self.waits.regain_lock(&mut state).await?;
+        // Writes to a table that is dropped or rewritten are checked too, since its rows may have been copied.
+        let mut writes = coalesced(state.writes.all())?;
         // To create conflicts with no write.
         if isolation.repeats_reads()
             && (!writes.is_empty() || state.staged.is_some() || state.deferred.drops_anything())
@@ -93,13 +103,16 @@ impl Transaction {
             Box::pin(self.claim_keys(&mut state)).await?;
         }
         state.writes = WriteSet::default();
+        writes.retain(|(table, _)| !state.deferred.drops(table.id));
         if state.deferred.is_empty() {
-            return self.save(&mut state, writes, owners_check_keys).await.map(|()| Vec::new());
+            return self.save(&mut state, writes, owners_check_keys, conditions).await.map(|()| Vec::new());
         }
-        Box::pin(self.save_and_alter(&mut state, writes)).await.map(|created| created.into_values().collect())
+        Box::pin(self.save_and_alter(&mut state, writes, conditions))
+            .await
+            .map(|created| created.into_values().collect())
     }
 
-    async fn save_and_alter(&self, state: &mut State, mut writes: Writes) -> Result<Created> {
+    async fn save_and_alter(&self, state: &mut State, mut writes: Writes, conditions: &Permission) -> Result<Created> {
         // Once this is dropped, the tables that are still staged are swept up.
         let staging = self.frontend.stagings.begin(&self.node);
         let staged = self.stage(state, &mut writes, *staging).await?;
@@ -109,7 +122,7 @@ impl Transaction {
                 lock: state.lock.as_ref(),
                 staged: state.staged.as_ref().map(|it| &it.write),
             };
-            self.frontend.alter_all(&self.caller, &state.deferred, &staged, writes).await
+            self.frontend.alter_all(&self.caller, &state.deferred, &staged, writes, conditions).await
         };
         match alter(state).await {
             Err(error) if error.sqlstate == node::NEEDS_LOCK => {
@@ -146,12 +159,21 @@ impl Transaction {
         let Some(snapshot) = state.reading.take() else { return Ok(()) };
         let reads = (isolation == Isolation::Serializable || state.touched_a_row).then_some(&*state.reads);
         let checks = Checks::new(reads, writes);
-        let wanted = checks.lock_set(snapshot.catalog());
+        let wanted = checks.lock_set(snapshot.catalog(), |_| true);
         let is_unchanged = |lock: &Lock| lock.covers(&wanted) && !state.locked_after_snapshot;
         if wanted.is_empty() || state.lock.as_ref().is_some_and(is_unchanged) {
             return Ok(());
         }
-        match self.waits.lock(&mut state.lock, wanted, IfLocked::Wait).await {
+        // What the user may only read is locked last, so that it never waits for anything while it has that.
+        let mut writable = checks.lock_set(snapshot.catalog(), |table| self.may_lock(table));
+        let locking = async {
+            if writable != wanted {
+                writes.iter().for_each(|(table, signed)| writable.add_rows(table, signed));
+                self.waits.lock(state, writable, IfLocked::Wait).await?;
+            }
+            self.waits.lock(state, wanted, IfLocked::Wait).await
+        };
+        match locking.await {
             Err(error) if error.sqlstate == node::DEADLOCK => {
                 return Err(conflict("concurrent update", error.detail.unwrap_or_default()));
             }
@@ -163,7 +185,7 @@ impl Transaction {
     /// Locks the keys that must be new, and fails if one is stored.
     async fn claim_keys(&self, state: &mut State) -> Result<()> {
         let mut claims = state.writes.all_claims()?;
-        claims.retain(|(table, _)| !table.id.is_provisional() && !state.deferred.drops(table.id));
+        claims.retain(|(table, _)| !table.id.is_provisional());
         if claims.is_empty() {
             return Ok(());
         }
@@ -175,26 +197,39 @@ impl Transaction {
         refuse_stored(&latest, claims).await
     }
 
-    async fn save(&self, state: &mut State, mut writes: Writes, owners_check_keys: bool) -> Result<()> {
+    async fn save(
+        &self,
+        state: &mut State,
+        mut writes: Writes,
+        owners_check_keys: bool,
+        conditions: &Permission,
+    ) -> Result<()> {
         if writes.is_empty() && state.staged.is_none() {
             return Ok(());
         }
         if self.node.is_long_write(&writes) {
             Box::pin(self.stage_at_commit(state, std::mem::take(&mut writes), owners_check_keys)).await?;
         }
-        match self.send(&writes, state, owners_check_keys).await {
+        match self.send(&writes, state, owners_check_keys, conditions).await {
             Err(error) if error.sqlstate == node::NEEDS_LOCK => {
                 Box::pin(self.lock_written(state, &writes)).await?;
-                self.send(&writes, state, owners_check_keys).await
+                self.send(&writes, state, owners_check_keys, conditions).await
             }
             outcome => outcome,
         }
     }
 
-    async fn send(&self, writes: &Writes, state: &State, owners_check_keys: bool) -> Result<()> {
+    async fn send(
+        &self,
+        writes: &Writes,
+        state: &State,
+        owners_check_keys: bool,
+        conditions: &Permission,
+    ) -> Result<()> {
         let lock = state.lock.as_ref();
         let is_allowed =
             self.caller.permission(Need::AnyWriteTo(writes.iter().map(|(table, _)| table.lineage).collect()));
+        let is_allowed = both(is_allowed, conditions.clone());
         if let Some(staged) = &state.staged {
             let unchanged =
                 |latest: &_| is_allowed(latest).map(|()| Altered { catalog: None, created: None, notices: Vec::new() });
@@ -215,8 +250,12 @@ impl Transaction {
     async fn lock_written(&self, state: &mut State, writes: &Writes) -> Result<()> {
         let mut wanted = LockSet::default();
         writes.iter().for_each(|(table, signed)| wanted.add_rows(table, signed));
-        self.waits.lock(&mut state.lock, wanted, IfLocked::Wait).await
+        self.waits.lock(state, wanted, IfLocked::Wait).await
     }
+}
+
+fn both(first: Permission, second: Permission) -> Permission {
+    Arc::new(move |catalog| first(catalog).and_then(|()| second(catalog)))
 }
 
 /// The error of a commit that is in `doubt` only about its staged tables.

@@ -11,8 +11,9 @@ use datafusion::common::ScalarValue;
 use futures::TryStreamExt;
 use node::{IfLocked, LockSet, Reading, Signs, StagedWrite, Time};
 use repr::RelationId;
-use sql::{Catalog, Changes, Error, Kind, Need, Prepared, Result, Scan, Source, SqlState, Verb};
+use sql::{Catalog, Changes, Kind, Need, Prepared, Result, Scan, Source, SqlState, Verb};
 
+use super::change::check_same_target;
 use super::validate::check_scan;
 use super::write_set::Writes;
 use super::{State, Transaction};
@@ -103,9 +104,7 @@ impl Transaction {
         self.claim(plan).await?;
         let reading = self.reading().await?;
         let latest = self.plan_at(&reading, plan_again)?;
-        if latest.target().map(|table| table.id) != plan.target().map(|table| table.id) {
-            return Err(Error::new(SqlState::SERIALIZATION_FAILURE, "the table was replaced during the statement"));
-        }
+        check_same_target(plan, &latest)?;
         *plan = latest;
         let changes = self.stage_removal(plan, reading, parameters).await;
         self.staged().write.set_idle(true);
@@ -120,7 +119,7 @@ impl Transaction {
         writes.iter().for_each(|(table, _)| wanted.add_table(table.id));
         let tables = Vec::from_iter(wanted.tables());
         // The claim would wait for this lock too, but could not be cancelled.
-        self.waits.lock(&mut state.lock, wanted, IfLocked::Wait).await?;
+        self.waits.lock(state, wanted, IfLocked::Wait).await?;
         let staged = &mut state.staged.get_or_insert_with(|| Staged::new(&self.node, permission.clone())).write;
         staged.set_permission(permission);
         staged.set_idle(false);
@@ -141,12 +140,15 @@ impl Transaction {
     async fn claim(&mut self, plan: &Prepared) -> Result<()> {
         let table = plan.target().expect("a deletion has a table");
         let permission = self.caller.permission(plan.need());
+        self.note_use(table)?;
+        let mut wanted = LockSet::default();
+        wanted.add_table(table.id);
+        self.waits.lock(&mut self.state, wanted, IfLocked::Wait).await?;
         let staged = self.state.staged.get_or_insert_with(|| Staged::new(&self.node, permission.clone()));
         staged.settle().await?;
         staged.write.set_permission(permission);
         staged.write.set_idle(false);
         staged.write.claim(&[table.id], &mut self.state.lock).await?;
-        self.waits.claimed = staged.write.tables().to_vec();
         self.state.fetched.clear();
 
         let latest = self.node.read(None).await?;

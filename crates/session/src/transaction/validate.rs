@@ -14,7 +14,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use node::{LockSet, Reading};
 use parking_lot::Mutex;
 use repr::RelationId;
-use sql::{Catalog, Error, Identity, Kind, Relation, Result, Scan, Source, SqlState};
+use sql::{Catalog, Error, Identity, Kind, Relation, Result, Scan, SignedStream, Source, SqlState};
 
 use super::change::add_scan;
 use super::overlay::diffs;
@@ -64,10 +64,10 @@ impl Checks {
         checks
     }
 
-    /// What must be locked for the outcome to stay true.
-    pub fn lock_set(&self, catalog: &Catalog) -> LockSet {
+    /// What must be locked for the outcome to stay true, but for what was read of tables that one may not lock.
+    pub fn lock_set(&self, catalog: &Catalog, may_lock: impl Fn(&Arc<Relation>) -> bool) -> LockSet {
         let mut set = LockSet::default();
-        self.scans.iter().for_each(|scan| add_scan(&mut set, scan, catalog));
+        self.scans.iter().for_each(|scan| add_scan(&mut set, scan, catalog, &may_lock));
         for (table, batches) in self.writes.values() {
             batches.iter().for_each(|signed| set.add_rows(table, signed));
         }
@@ -104,7 +104,7 @@ async fn check_writes(
     let identities = identity.of_all(batches, memory)?;
     let rows = identities.iter().zip(batches).flat_map(|(rows, batch)| rows.iter().zip(diffs(batch)));
     let written: HashSet<_> = rows.filter(|(_, diff)| overwrites(table, **diff)).map(|(row, _)| row.data()).collect();
-    let mut changes = snapshot.changes_until(latest, Arc::new(Scan::near(table, batches)?));
+    let mut changes = changes_between(snapshot, latest, Arc::new(Scan::near(table, batches)?))?;
     while let Some(batch) = changes.try_next().await.map_err(unchecked)? {
         let changed = identity.of(&batch)?;
         if changed.iter().zip(diffs(&batch)).any(|(row, &diff)| overwrites(table, diff) && written.contains(row.data()))
@@ -117,7 +117,7 @@ async fn check_writes(
 }
 
 pub async fn check_scan(snapshot: &Reading, latest: &Reading, scan: &Arc<Scan>) -> Result<()> {
-    let mut changes = snapshot.changes_until(latest, scan.clone());
+    let mut changes = changes_between(snapshot, latest, scan.clone())?;
     while let Some(batch) = changes.try_next().await.map_err(unchecked)? {
         if batch.num_rows() > 0 {
             let detail = format!("Another write has changed what this one read of \"{}\".", scan.relation().name);
@@ -125,6 +125,14 @@ pub async fn check_scan(snapshot: &Reading, latest: &Reading, scan: &Arc<Scan>) 
         }
     }
     Ok(())
+}
+
+/// Fails if the relation has got a successor, since all later changes are that one's.
+fn changes_between(snapshot: &Reading, latest: &Reading, scan: Arc<Scan>) -> Result<SignedStream> {
+    match latest.catalog().retirement(scan.relation().id) {
+        Some(_) => Err(crate::replaced::conflict(scan.relation())),
+        None => Ok(snapshot.changes_until(latest, scan)),
+    }
 }
 
 /// The changes can't be read: the snapshot has lapsed, a relation is gone, or a new row makes a scan fail.

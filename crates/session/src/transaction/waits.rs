@@ -1,4 +1,6 @@
 //! Waits for others' locks, until the statement is cancelled or times out. A wait that ends so has had no effect.
+//!
+//! A transaction fails once it has lost a lock that it [relies on](State::relies_on_lock). Any other lock is taken again.
 
 use std::convert::Infallible;
 use std::sync::{Arc, OnceLock};
@@ -6,6 +8,9 @@ use std::time::Duration;
 
 use node::{IfLocked, Lock, LockSet, Node};
 use sql::{Error, Result, SqlState};
+
+use super::State;
+use super::staging::Staged;
 
 /// How often a statement that waits for a lock asks whether it is still wanted.
 const WANTED_PERIOD: Duration = Duration::from_millis(50);
@@ -17,20 +22,61 @@ pub struct Waits {
     pub is_wanted: Box<dyn Fn() -> Result<()> + Send + Sync>,
     /// The longest that it may wait for any one lock.
     pub lock_timeout: Option<Duration>,
-    /// The tables that the transaction has claimed for a staged write. They need no lock.
-    pub claimed: Vec<repr::RelationId>,
+}
+
+impl State {
+    /// Whether others must have stayed out ever since it locked. To drop or rename a table unread means the same at any time.
+    pub(super) fn relies_on_lock(&self) -> bool {
+        self.has_locked_rows || self.redefined.tables().any(|table| self.read_tables.contains(&table))
+    }
 }
 
 impl Waits {
-    pub async fn lock(&self, lock: &mut Option<Lock>, mut wanted: LockSet, if_locked: IfLocked) -> Result<()> {
-        self.claimed.iter().for_each(|&table| wanted.remove_table(table));
+    pub(super) async fn lock(&self, state: &mut State, wanted: LockSet, if_locked: IfLocked) -> Result<()> {
+        let locks_rows = !wanted.is_empty();
+        self.extend(state, wanted, if_locked).await?;
+        state.has_locked_rows |= locks_rows;
+        Ok(())
+    }
+
+    /// Locks `tables` that the transaction drops, renames or alters.
+    pub(super) async fn lock_definitions(&self, state: &mut State, tables: LockSet) -> Result<()> {
+        self.extend(state, tables.clone(), IfLocked::Wait).await?;
+        tables.tables().for_each(|table| state.redefined.add_table(table));
+        Ok(())
+    }
+
+    async fn extend(&self, state: &mut State, wanted: LockSet, if_locked: IfLocked) -> Result<()> {
+        self.regain_lock(state).await?;
+        state.locked_after_snapshot |= state.reading.is_some();
+        self.lock_in_time(&state.staged, &mut state.lock, wanted, if_locked).await
+    }
+
+    /// Takes the transaction's lock again, if that is lost and nothing relies on it.
+    pub(super) async fn regain_lock(&self, state: &mut State) -> Result<()> {
+        if !state.relies_on_lock() && state.lock.as_ref().is_some_and(Lock::is_lost) {
+            let mut again = None;
+            Box::pin(self.lock_in_time(&state.staged, &mut again, state.redefined.clone(), IfLocked::Wait)).await?;
+            state.lock = again;
+            state.locked_after_snapshot |= state.reading.is_some();
+        }
+        Ok(())
+    }
+
+    async fn lock_in_time(
+        &self,
+        staged: &Option<Staged>,
+        lock: &mut Option<Lock>,
+        wanted: LockSet,
+        if_locked: IfLocked,
+    ) -> Result<()> {
         let Some(limit) = self.lock_timeout.filter(|_| if_locked == IfLocked::Wait) else {
-            return self.lock_while_wanted(lock, wanted, if_locked).await;
+            return self.lock_while_wanted(staged, lock, wanted, if_locked).await;
         };
         // Even a free lock takes a tick to get, so the clock starts only once another is known to be in the way.
-        match self.lock_while_wanted(lock, wanted.clone(), IfLocked::Fail).await {
+        match self.lock_while_wanted(staged, lock, wanted.clone(), IfLocked::Fail).await {
             Err(error) if error.sqlstate == LOCK_NOT_AVAILABLE => {
-                tokio::time::timeout(limit, self.lock_while_wanted(lock, wanted, if_locked))
+                tokio::time::timeout(limit, self.lock_while_wanted(staged, lock, wanted, if_locked))
                     .await
                     .map_err(|_| timed_out())?
             }
@@ -38,10 +84,22 @@ impl Waits {
         }
     }
 
-    async fn lock_while_wanted(&self, lock: &mut Option<Lock>, wanted: LockSet, if_locked: IfLocked) -> Result<()> {
+    async fn lock_while_wanted(
+        &self,
+        staged: &Option<Staged>,
+        lock: &mut Option<Lock>,
+        wanted: LockSet,
+        if_locked: IfLocked,
+    ) -> Result<()> {
+        let locked = async {
+            match staged {
+                Some(staged) => staged.write.lock(lock, wanted, if_locked).await,
+                None => self.node.lock(lock, wanted, if_locked).await,
+            }
+        };
         tokio::select! {
             biased;
-            locked = self.node.lock(lock, wanted, if_locked) => locked,
+            locked = locked => locked,
             error = self.unwanted(|| true) => Err(error),
         }
     }

@@ -1,31 +1,38 @@
 //! The changes to the catalog that a transaction keeps until its commit.
 //!
-//! They are kept as statements, and run again on whatever catalog the transaction meets. That never drops a table but
-//! those that the statements first dropped. Until the commit, what they create has a provisional id, which no node knows.
+//! They are kept as statements, and run again on whatever catalog the transaction meets. That fails unless each has the
+//! [footprint](Footprint) that it first had. Until the commit, what they create has a provisional id, which no node knows.
+//! Each statement has its own range of those, so an id stands for one thing throughout its transaction.
 //!
 //! A tick can write only to tables that the workers have. So a new table that has rows is *staged* first: created empty,
 //! where no statement can see it. It gets its rows and its name in the tick that makes the rest of the changes.
 
+mod footprint;
+
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 
 use repr::RelationId;
 use serde::{Deserialize, Serialize};
 
-use super::{Altered, Catalog, Definition, Notice, Relation, Rights, SearchPath};
+use super::{Altered, Catalog, Definition, Notice, Object, Relation, Rights, SearchPath};
 use crate::statement::{Command, IfExists};
 use crate::{Alter, Error, Result, SqlState, UserAction, UserChange, budget};
+use footprint::Footprint;
 
 /// Enough to drop all that a catalog can hold, and create it again.
 const MAX_STEPS: usize = 30_000;
 /// Every writer waits while the nodes plan and start all that a commit creates. This is about a second of that.
 const MAX_EFFORT: usize = 4_000_000;
+/// For the successors of views and indexes that others create before the commit.
+const SPARE_IDS: u64 = 64;
 
 /// Relations that have been created, by their provisional ids.
 pub type Created = BTreeMap<RelationId, Arc<Relation>>;
 
 /// The commit that a table was staged for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Staging {
     /// The incarnation of the node that runs it.
     pub process: u64,
@@ -40,13 +47,41 @@ pub struct Deferred {
     previewed: Option<(Arc<Catalog>, Arc<Catalog>)>,
     /// Until the transaction writes rows, nothing rests on its `IF NOT EXISTS` having found a name free.
     has_written: bool,
+    /// How many provisional ids have been given. A rollback to a savepoint takes none back.
+    ids_given: u64,
 }
 
 struct Step {
     change: Change,
     created: Option<RelationId>,
-    dropped: Vec<RelationId>,
+    /// Its provisional ids.
+    ids: Range<RelationId>,
+    footprint: Footprint,
     size_bytes: usize,
+}
+
+/// A change that has been tried, and can be [kept](Deferred::keep) if nothing else has been since.
+pub struct Tried {
+    pub notices: Vec<Notice>,
+    committed: Arc<Catalog>,
+    /// With the preview after it. `None` if it does nothing.
+    step: Option<(Step, Catalog)>,
+}
+
+impl Tried {
+    /// The committed tables that it drops, renames or alters.
+    pub fn tables(&self) -> impl Iterator<Item = &Arc<Relation>> {
+        self.step.iter().flat_map(|(step, _)| step.footprint.tables())
+    }
+
+    /// The table that it creates, which may be another's successor.
+    pub fn new_table(&self) -> Option<&Arc<Relation>> {
+        self.step.as_ref()?.0.footprint.new_table.as_ref()
+    }
+
+    pub fn drops(&self, id: RelationId) -> bool {
+        self.step.iter().any(|(step, _)| step.footprint.dropped.contains(&id))
+    }
 }
 
 /// What the changes come to, on one catalog.
@@ -131,17 +166,28 @@ impl Deferred {
         self.changes().map(|change| change.rights(user)).max().unwrap_or(Rights::None)
     }
 
-    /// What the change after the first `len` has created, if there is one.
-    pub fn created_since(&self, len: usize) -> Option<RelationId> {
-        self.steps.get(len)?.created
-    }
-
     pub fn drops(&self, id: RelationId) -> bool {
-        self.steps.iter().any(|step| step.dropped.contains(&id))
+        self.steps.iter().any(|step| step.footprint.dropped.contains(&id))
     }
 
     pub fn drops_anything(&self) -> bool {
-        self.steps.iter().any(|step| !step.dropped.is_empty())
+        self.steps.iter().any(|step| !step.footprint.dropped.is_empty())
+    }
+
+    /// A relation that the changes drop, rename or alter, as they found it committed.
+    pub fn before_changes(&self, id: RelationId) -> Option<&Arc<Relation>> {
+        self.steps.iter().flat_map(|step| &step.footprint.relations).find(|relation| relation.id == id)
+    }
+
+    /// The sequences whose position a change has set, as `CREATE` and `RESTART` do. Each comes with a number for the last such
+    /// change, which no other change in the transaction ever has.
+    pub fn starts(&self) -> BTreeMap<RelationId, u64> {
+        self.steps.iter().flat_map(|step| step.footprint.started.iter().map(|id| (*id, step.ids.start.0))).collect()
+    }
+
+    /// The sequences whose step or bounds the changes alter.
+    pub fn altered_sequences(&self) -> BTreeSet<RelationId> {
+        self.steps.iter().flat_map(|step| &step.footprint.altered).copied().collect()
     }
 
     /// Whatever others do before the commit. So `OR REPLACE` does not count, even if its name is free now.
@@ -151,19 +197,36 @@ impl Deferred {
 
     /// Adds `change`, unless it fails or does nothing. Gives its notices.
     pub fn push(&mut self, committed: &Arc<Catalog>, change: &Change) -> Result<Vec<Notice>> {
+        self.try_out(committed, change).map(|tried| self.keep(tried))
+    }
+
+    /// Works out what `change` would do after those that are kept.
+    pub fn try_out(&mut self, committed: &Arc<Catalog>, change: &Change) -> Result<Tried> {
         if self.len() == MAX_STEPS {
             let message = format!("a transaction may make at most {MAX_STEPS} changes to the catalog");
             return Err(Error::new(SqlState::LIMIT_EXCEEDED, message));
         }
-        let before = if self.is_empty() { Arc::new(provisional(committed)) } else { self.preview(committed)? };
+        let first_id = RelationId(RelationId::FIRST_PROVISIONAL.0 + self.ids_given);
+        let before = Catalog { next_id: first_id, ..Catalog::clone(&*self.preview(committed)?) };
         let Altered { catalog, created, notices } = change.apply(&before)?;
-        let Some(after) = catalog else { return Ok(notices) };
+        let Some(after) = catalog else { return Ok(Tried { notices, committed: committed.clone(), step: None }) };
         check_effort(&after)?;
         let (change, heap_bytes) = budget::measured(|| change.clone());
-        let size_bytes = size_of::<Step>() + heap_bytes;
-        self.steps.push(Step { change, created, dropped: dropped(&before, &after), size_bytes });
-        self.previewed = Some((committed.clone(), Arc::new(after)));
-        Ok(notices)
+        let footprint = Footprint::of(committed, &before, &after, created);
+        let has_successor = footprint.dropped.iter().any(|id| after.retirement(*id).is_some());
+        let ids = first_id..RelationId(after.next_id.0 + if has_successor { SPARE_IDS } else { 1 });
+        let step = Step { change, created, ids, footprint, size_bytes: size_of::<Step>() + heap_bytes };
+        Ok(Tried { notices, committed: committed.clone(), step: Some((step, after)) })
+    }
+
+    /// Gives its notices.
+    pub fn keep(&mut self, Tried { notices, committed, step }: Tried) -> Vec<Notice> {
+        if let Some((step, after)) = step {
+            self.ids_given = step.ids.end.0 - RelationId::FIRST_PROVISIONAL.0;
+            self.steps.push(step);
+            self.previewed = Some((committed, Arc::new(after)));
+        }
+        notices
     }
 
     /// `committed` as the transaction sees it.
@@ -200,7 +263,12 @@ impl Deferred {
         let mut catalog = base.clone();
         let mut ids = BTreeMap::new();
         let mut made = Vec::new();
+        let is_preview = base.next_id.is_provisional();
         for step in &self.steps {
+            step.footprint.check_base(base)?;
+            if is_preview {
+                catalog.next_id = step.ids.start;
+            }
             let altered = match (step.created.and_then(|id| staged.get(&id)), &step.change) {
                 (Some(table), change) => catalog.publish(table, |catalog| change.apply(catalog)),
                 (_, change) => change.apply(&catalog),
@@ -209,19 +277,14 @@ impl Deferred {
                 SqlState::QUERY_CANCELED | SqlState::OUT_OF_MEMORY | SqlState::INSUFFICIENT_PRIVILEGE => error,
                 _ => conflict(error.message),
             })?;
-            if altered.created.is_none() && step.created.is_some() {
-                if self.has_written {
-                    return Err(conflict("A name that was free has been taken.".to_owned()));
-                }
-                // Later steps keep their provisional ids.
-                catalog.next_id.0 += u64::from(catalog.next_id.is_provisional());
+            if altered.created.is_none() && step.created.is_some() && self.has_written {
+                return Err(conflict("A name that was free has been taken.".to_owned()));
             }
             let Some(after) = altered.catalog else { continue };
-            let unseen = dropped(&catalog, &after).into_iter().filter(|id| !step.dropped.contains(id));
-            let mut unseen = unseen.filter_map(|id| base.definitions.get(&id));
-            if let Some(table) = unseen.find(|unseen| unseen.is_table()) {
-                return Err(conflict(format!("\"{}\" is not the table that this transaction dropped", table.name)));
+            if is_preview && after.next_id > step.ids.end {
+                return Err(conflict("Views or indexes have been created on what it alters.".to_owned()));
             }
+            step.footprint.check_covers(&Footprint::of(base, &catalog, &after, altered.created))?;
             ids.extend(step.created.zip(altered.created));
             made.push(&step.change);
             catalog = after;
@@ -232,6 +295,14 @@ impl Deferred {
 }
 
 impl Catalog {
+    /// The statement that has `sequence` go on with `next`, even if it is a temporary one.
+    pub fn restarting(&self, sequence: &Object, next: i128) -> Alter {
+        let mut statement = Alter::restarting(&sequence.name, next);
+        let schema = self.schemas().find(|(_, name)| *name == sequence.name.schema && super::is_temporary(name));
+        statement.path.temporary = schema.map(|(id, name)| (id, name.into()));
+        statement
+    }
+
     /// This catalog, for statements that must see uncommitted writes to `tables` in the views of them too.
     pub fn after_writes_to(&self, tables: impl IntoIterator<Item = RelationId>) -> Self {
         let mut outdated = BTreeSet::from_iter(tables);
@@ -318,13 +389,11 @@ fn provisional(committed: &Catalog) -> Catalog {
     Catalog { next_id: RelationId::FIRST_PROVISIONAL, ..committed.clone() }
 }
 
-fn dropped(before: &Catalog, after: &Catalog) -> Vec<RelationId> {
-    let is_gone = |id: &RelationId| after.definitions.get(id).is_none_or(|it| it.retirement.is_some());
-    before.definitions.values().filter(|it| it.retirement.is_none()).map(|it| it.id).filter(is_gone).collect()
-}
-
 fn conflict(detail: String) -> Error {
-    Error::new(SqlState::SERIALIZATION_FAILURE, "another session has changed what this transaction drops or creates")
-        .with_detail(detail)
-        .with_hint("Run the transaction again.")
+    Error::new(
+        SqlState::SERIALIZATION_FAILURE,
+        "another session has changed what this transaction creates, alters or drops",
+    )
+    .with_detail(detail)
+    .with_hint("Run the transaction again.")
 }

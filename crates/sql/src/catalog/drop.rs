@@ -63,7 +63,11 @@ impl Catalog {
     /// Drops `relation`, whose build has failed, unless that has been done. Fails if another has made a view of it.
     /// One that has been set aside stays, for the status to name it.
     pub fn undo(&self, relation: &Relation) -> Result<Altered> {
-        self.drop_ids(self.by_id(relation.id).map(|relation| relation.id).into_iter().collect(), false)
+        // It has a successor if one of its tables has been altered. One with another query is somebody else's.
+        let mut versions = self.versions_since(relation.lineage, repr::Time::MIN);
+        let is_replaced = versions.any(|it| self.retirement(it.id).is_some_and(|end| end.has_other_query));
+        let current = self.current(relation.lineage).filter(|_| !is_replaced);
+        self.drop_ids(current.map(|current| current.id).into_iter().collect(), false)
     }
 
     /// Drops relations and objects, with their indexes and all that they own.

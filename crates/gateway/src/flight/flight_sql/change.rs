@@ -10,7 +10,7 @@ use futures::stream::BoxStream;
 use futures::{Stream, TryStreamExt};
 
 use session::transaction::Transaction;
-use sql::{Altered, Change, Error, Need, Result, Rounding, SqlState, SqlType, Statement};
+use sql::{Change, Error, Need, Result, Rounding, SqlState, SqlType, Statement};
 
 use super::{Call, listing, only_statement, types};
 
@@ -46,13 +46,13 @@ impl Call {
             return Err(Error::unsupported("this statement, in Flight SQL,").with_hint(hint));
         };
         self.frontend.access.require(&self.caller, Need::AnyCreate)?;
-        let alter = &self.caller.signed(alter.clone());
-        if let Some(rewrite) = self.frontend.prepare(&self.caller, alter, &self.frontend.session).await? {
-            return self.frontend.finish(&self.caller, alter, rewrite).await.map(drop);
-        }
-        let Altered { catalog, created, .. } =
-            self.frontend.alter(&self.caller, &Change::Relation(alter.clone())).await?;
-        match created.and_then(|id| catalog?.by_id(id).cloned()) {
+        let mut transaction = Transaction::new(&self.frontend, self.caller.clone());
+        let session = transaction.session();
+        let change = Change::Relation(self.caller.signed(alter.within(session.zone(), session.path())));
+        let ready = Box::pin(transaction.prepare_change(change, &session, true)).await?;
+        let created = Box::pin(transaction.finish_change(ready)).await?.created;
+        transaction.commit().await?;
+        match created {
             Some(relation) => {
                 self.frontend.settle_build(&relation, &[], self.frontend.node.built(&relation).await).await
             }
@@ -90,7 +90,7 @@ impl Call {
         // others had written to it.
         let (mut transaction, mut rows) = (Transaction::new(&self.frontend, self.caller.clone()), 0);
         if let Some(Statement::Alter(create)) = &creation {
-            transaction.defer(&catalog, &Change::Relation(self.caller.signed(create.clone())))?;
+            transaction.defer_creation(&catalog, &Change::Relation(self.caller.signed(create.clone())))?;
         }
         let table = transaction.preview(&catalog)?.table(name)?.clone();
         let now = transaction.time_for(&table).await?;

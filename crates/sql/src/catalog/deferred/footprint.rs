@@ -1,0 +1,124 @@
+//! What one change to the catalog has touched, and whether a relation is still as somebody saw it.
+//!
+//! A transaction's statement is run again by its names. Its rows were read and written for what those names first stood for, so
+//! it must not come to touch anything else.
+
+use std::sync::Arc;
+
+use repr::RelationId;
+
+use super::conflict;
+use crate::Result;
+use crate::catalog::{Catalog, Definition, Object, Relation, Sequence};
+
+pub(super) struct Footprint {
+    /// The committed relations that it drops, renames or alters, as they are committed.
+    pub relations: Vec<Arc<Relation>>,
+    /// The lineages of those that it renames.
+    renamed: Vec<RelationId>,
+    /// The relations that it drops or gives a successor, committed or not.
+    pub dropped: Vec<RelationId>,
+    /// The other committed objects that it alters.
+    objects: Vec<Arc<Object>>,
+    /// The sequences that it creates or restarts.
+    pub started: Vec<RelationId>,
+    /// Those whose step or bounds it changes.
+    pub altered: Vec<RelationId>,
+    pub new_table: Option<Arc<Relation>>,
+}
+
+impl Footprint {
+    /// That of the change from `before` to `after`, in a transaction that builds on `committed`.
+    pub fn of(committed: &Catalog, before: &Catalog, after: &Catalog, created: Option<RelationId>) -> Self {
+        let (mut relations, mut renamed, mut dropped) = (Vec::new(), Vec::new(), Vec::new());
+        for old in before.definitions.values().filter(|it| it.is_visible()) {
+            let new = after.definitions.get(&old.id).filter(|it| it.is_visible());
+            if new.is_some_and(|new| Arc::ptr_eq(old, new) || new.name == old.name && new.form == old.form) {
+                continue;
+            }
+            dropped.extend(new.is_none().then_some(old.id));
+            if let Some(relation) = committed.visible(old.id).and_then(|it| committed.by_id(it.id)) {
+                renamed.extend(new.filter(|new| new.name != old.name).map(|_| relation.lineage));
+                relations.push(relation.clone());
+            }
+        }
+        let (mut objects, mut started, mut altered) = (Vec::new(), Vec::new(), Vec::new());
+        for new in after.objects().filter(|new| before.object(new.id).is_none_or(|old| !Arc::ptr_eq(old, new))) {
+            objects.extend(committed.object(new.id).cloned());
+            let old = before.object(new.id).and_then(|old| old.sequence());
+            let rule = |it: &Sequence| (it.increment, it.min, it.max);
+            altered.extend(old.zip(new.sequence()).filter(|(old, new)| rule(old) != rule(new)).map(|_| new.id));
+            started
+                .extend(new.sequence().filter(|it| old.is_none_or(|old| old.restarts != it.restarts)).map(|_| new.id));
+        }
+        let new_table = created.and_then(|id| after.by_id(id)).filter(|new| new.is_table()).cloned();
+        Self { relations, renamed, dropped, objects, started, altered, new_table }
+    }
+
+    pub fn tables(&self) -> impl Iterator<Item = &Arc<Relation>> {
+        self.relations.iter().filter(|relation| relation.is_table())
+    }
+
+    /// Fails if another has altered or replaced one of its tables.
+    pub fn check_base(&self, committed: &Catalog) -> Result<()> {
+        match self.tables().find(|table| committed.has_replaced(table)) {
+            Some(table) => Err(conflict(format!("\"{}\" has been altered or replaced.", table.name))),
+            None => Ok(()),
+        }
+    }
+
+    /// Fails if running the change `again` has touched more than this. Only views that follow or go along may be added.
+    pub fn check_covers(&self, again: &Self) -> Result<()> {
+        let is_foreign = |it: &&Arc<Relation>| match it.is_table() {
+            true => self.tables().all(|own| own.id != it.id),
+            false => again.renamed.contains(&it.lineage) && !self.renamed.contains(&it.lineage),
+        };
+        let relation = again.relations.iter().find(is_foreign).map(|it| it.name.clone());
+        let object = again.objects.iter().find(|it| self.objects.iter().all(|own| own.id != it.id));
+        if let Some(name) = relation.or(object.map(|it| it.name.to_string())) {
+            return Err(conflict(format!("\"{name}\" is not the one that this transaction changed.")));
+        }
+        match self.new_table.as_ref().zip(again.new_table.as_ref()) {
+            Some((first, now)) if !first.stores_rows_as(now) => {
+                Err(conflict(format!("\"{}\" would now have other columns.", now.name)))
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+impl Catalog {
+    fn visible(&self, id: RelationId) -> Option<&Arc<Definition>> {
+        self.definitions.get(&id).filter(|it| it.is_visible())
+    }
+
+    /// Whether `relation`, of another catalog, is the current version here, with the same name and definition.
+    pub fn still_has(&self, relation: &Relation) -> bool {
+        self.visible(relation.id).is_some() && self.by_id(relation.id).is_some_and(|own| own.is_defined_as(relation))
+    }
+
+    /// Whether `relation` has been renamed or altered, or another has taken its name. Merely to be dropped is neither.
+    pub fn has_replaced(&self, relation: &Relation) -> bool {
+        !self.still_has(relation)
+            && (self.current(relation.lineage).is_some() || self.holder_of(&relation.qualified).is_some())
+    }
+
+    /// Whether `relation` lives on under another name, and its own has gone to another.
+    pub fn has_given_away_name_of(&self, relation: &Relation) -> bool {
+        self.visible(relation.id).is_none_or(|own| own.name != relation.qualified)
+            && self.holder_of(&relation.qualified).is_some_and(|holder| holder.lineage() != relation.lineage)
+            && self.current(relation.lineage).is_some()
+    }
+}
+
+impl Relation {
+    /// Whether it is the same version as `other`, with the same name and definition.
+    pub fn is_defined_as(&self, other: &Self) -> bool {
+        std::ptr::eq(self, other) || self.id == other.id && self.qualified == other.qualified && self.form == other.form
+    }
+
+    fn stores_rows_as(&self, other: &Self) -> bool {
+        let types = |table: &Self| Vec::from_iter(table.schema.fields().iter().map(|it| it.data_type().clone()));
+        self.kind == other.kind && self.column_ids == other.column_ids && types(self) == types(other)
+    }
+}
