@@ -59,3 +59,9 @@ class Following:
         eventually(lambda: not self.upstream.sql(ours))
         yield
         self.node.sql("ALTER SOURCE shop RESUME")
+
+
+def reloads(cluster, source="shop"):
+    """What the nodes have logged about the snapshots that a source has taken by itself."""
+    lines = [line for node in cluster.nodes for line in node.log().splitlines()]
+    return [line for line in lines if f'takes a new snapshot source="{source}"' in line]

@@ -5,7 +5,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 
 use node::Node;
-use sql::{Connector, ConnectorObject, Relation, Result, System};
+use sql::{Connector, ConnectorObject, Relation, Result, System, Zone};
 
 use crate::options::Options;
 use crate::task::{Failure, Task};
@@ -22,6 +22,8 @@ pub struct New {
     pub from: Option<Arc<Relation>>,
     /// That of a source with a list of columns.
     pub table: Option<Arc<Relation>>,
+    /// That of the session that runs the statement.
+    pub zone: Zone,
     /// What it was so far, if it exists.
     pub existing: Option<Arc<Connector>>,
 }

@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use node::{Node, POSITION_SUFFIX};
 use repr::RelationId;
@@ -12,8 +12,8 @@ use session::Frontend;
 use session::access::Caller;
 use sql::{
     Altered, Catalog, Connector, ConnectorAction, ConnectorChange, ConnectorDefinition, ConnectorObject, Error,
-    OptionValue, Result, Rights, Role, SearchPath, Source, SqlState, Statement, System, WrittenName, quote_identifier,
-    quote_literal,
+    OptionValue, Result, Rights, Role, SearchPath, Source, SqlState, Statement, System, WrittenName, Zone,
+    quote_identifier, quote_literal,
 };
 
 use crate::kinds::{self, Checked, New};
@@ -27,6 +27,9 @@ const TABLE_OPTIONS: [&str; 3] = ["expires_at", "key", "retain"];
 /// It has a table of rejected records for each source that can reject any.
 const REJECTED_SCHEMA: &str = "rejected_records";
 const WAIT_STEP: Duration = Duration::from_millis(20);
+const STATUS_PERIOD: Duration = Duration::from_secs(1);
+/// A statement stops waiting for a snapshot once the source has spent so long between attempts that failed.
+const MAX_RETRYING: Duration = Duration::from_secs(15);
 
 /// Gives the notices for the client.
 pub async fn execute(
@@ -34,10 +37,11 @@ pub async fn execute(
     caller: Caller,
     change: ConnectorChange,
     path: SearchPath,
+    zone: Zone,
 ) -> Result<Vec<String>> {
     let ConnectorChange { object, name, action } = &change;
     let statement =
-        Execution { frontend: &frontend, caller: &caller, change: &change, object: *object, name, path: &path };
+        Execution { frontend: &frontend, caller: &caller, change: &change, object: *object, name, path: &path, zone };
     let catalog = frontend.node.catalog().await?;
     match (action, statement.check_exists(&catalog)) {
         (
@@ -76,6 +80,7 @@ struct Execution<'a> {
     object: ConnectorObject,
     name: &'a str,
     path: &'a SearchPath,
+    zone: Zone,
 }
 
 impl Execution<'_> {
@@ -121,7 +126,7 @@ impl Execution<'_> {
         let draft = self.with_new(catalog, id, definition, &Checked::default())?;
         let checked = self.check(&draft, draft.connector(self.object, self.name)?, None).await?;
         self.commit(|catalog| self.with_new(catalog, id, definition, &checked)).await?;
-        let outcome = loaded(&self.frontend.node, id).await;
+        let outcome = loaded(self.frontend, id).await;
         if outcome.is_err() {
             let catalog = self.frontend.node.catalog().await?;
             if let Some(source) = catalog.connector_by_id(id).filter(|source| source.failure.is_some()) {
@@ -193,6 +198,7 @@ impl Execution<'_> {
             options: Options::resolve(&connector.options, catalog)?,
             from: if let Role::Sink { from } = &connector.role { relation(from) } else { None },
             table: connector.tables().first().and_then(relation),
+            zone: self.zone.clone(),
             existing: existing.cloned(),
         };
         kinds::check(&new).await.map_err(|error| new.options.scrub(error))
@@ -227,7 +233,7 @@ impl Execution<'_> {
             })
         };
         self.commit(start_over).await?;
-        let mut notices = loaded(&self.frontend.node, id).await?;
+        let mut notices = loaded(self.frontend, id).await?;
         if source.is_from_backup {
             notices.extend(kinds::remove(source, Ok(Options::default())).await.err().map(|left| left.in_full()));
             _ = erase_positions(&self.frontend.node, source.id, |_| true).await;
@@ -328,12 +334,13 @@ fn take_table_options(options: &mut BTreeMap<String, OptionValue>) -> Result<Str
     Ok(if taken.is_empty() { String::new() } else { format!(" WITH ({})", taken.join(", ")) })
 }
 
-/// Waits until a source has its snapshot. Fails if it stops first. Gives why any of its tables has stopped.
-async fn loaded(node: &Node, id: u64) -> Result<Vec<String>> {
+/// Waits until a source has its snapshot. Fails if it stops first, or keeps failing. Gives why any of its tables has stopped.
+async fn loaded(frontend: &Frontend, id: u64) -> Result<Vec<String>> {
+    let (mut last_look, mut retrying) = (Instant::now(), Duration::ZERO);
     let canceled =
         |how| Error::new(SqlState::QUERY_CANCELED, format!("the source was {how} before it had its snapshot"));
     loop {
-        match node.known_catalog().connector_by_id(id) {
+        match frontend.node.known_catalog().connector_by_id(id) {
             None => return Err(canceled("dropped")),
             Some(source) if !source.is_loading => {
                 return Ok(source
@@ -345,6 +352,17 @@ async fn loaded(node: &Node, id: u64) -> Result<Vec<String>> {
             }
             Some(source) if source.is_paused => {
                 return Err(source.failure.clone().unwrap_or_else(|| canceled("paused")));
+            }
+            Some(source) if last_look.elapsed() >= STATUS_PERIOD => {
+                last_look = Instant::now();
+                let mut rows = frontend.monitor.facts().await.sources.into_iter();
+                let Some(row) = rows.find(|row| row.name == source.name && row.state == "retrying") else { continue };
+                retrying += STATUS_PERIOD;
+                if retrying >= MAX_RETRYING {
+                    let message = format!("the source's snapshot keeps failing: {}", row.error.unwrap_or_default());
+                    return Err(Error::new(SqlState::new(b"55000"), message)
+                        .with_hint("The source exists, and goes on trying. system.sources shows how it fares."));
+                }
             }
             Some(_) => tokio::time::sleep(WAIT_STEP).await,
         }

@@ -48,11 +48,17 @@ pub struct Progress {
 impl Task {
     pub fn report(&self, progress: Progress) {
         self.has_reported.store(true, Relaxed);
+        self.node.tasks().update(self.connector.id, self.index, |report| report.status.error = None);
+        self.report_attempt(progress);
+    }
+
+    /// The same for an attempt that has yet to get further than the last one, whose error therefore stays on show.
+    pub fn report_attempt(&self, progress: Progress) {
         self.node.tasks().update(self.connector.id, self.index, |report| {
-            progress.state.clone_into(&mut report.status.state);
+            let is_retrying = progress.state == "running" && report.status.error.is_some();
+            if is_retrying { "retrying" } else { progress.state }.clone_into(&mut report.status.state);
             report.status.position = progress.position;
             report.status.records += progress.records;
-            report.status.error = None;
             report.behind_since = progress.behind_since;
         });
     }

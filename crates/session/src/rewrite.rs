@@ -4,6 +4,8 @@
 //! since, until few are left. Writers wait only for the last of those, and for the switch, which is one change to the
 //! catalog. After any failure the staged versions are swept up, and nothing has changed.
 
+mod successors;
+
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -17,6 +19,7 @@ use sql::{
     Alter, Altered, Carrier, Catalog, Error, Relation, Result, Scan, Session, SignedStream, Source, SqlState, Staging,
 };
 
+pub use self::successors::{Filling, Successors};
 use crate::Frontend;
 use crate::transaction::kept_bytes;
 

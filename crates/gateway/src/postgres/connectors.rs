@@ -15,6 +15,7 @@ impl Connection {
             self.caller.clone(),
             change.clone(),
             self.session.path().clone(),
+            self.session.zone().clone(),
         );
         let execution = AbortOnDropHandle::new(self.frontend.sql_runtime.spawn(execution));
         let outcome = async { execution.await.map_err(Error::internal)? };

@@ -2,7 +2,7 @@
 //!
 //! Tables are left out. An arrangement that several need counts for each of them.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use node::WorkerStatus;
 use serde::Serialize;
@@ -55,12 +55,23 @@ impl View {
                 ..Self::default()
             });
         }
+        // The tables that their sources have stopped, and all that is made from them. Inputs are older than their readers.
+        let mut stopped = HashSet::new();
+        for relation in catalog.relations() {
+            let is_stopped = catalog.connectors().any(|source| source.why_stopped(relation.lineage).is_some());
+            if is_stopped || relation.depends_on.iter().any(|input| stopped.contains(input)) {
+                stopped.insert(relation.id);
+            }
+        }
         let plan = catalog.plan();
         let describe = |relation: &sql::Relation| {
             let mut needed = plan.upstream(relation.layout.as_ref()?.arrangement);
             needed.retain(|id| plan.arrangement(*id).is_some_and(|it| it.stage > 0));
             let mut view = Self { name: relation.name.clone(), kind: relation.kind.noun(), ..Self::default() };
             needed.iter().filter_map(|id| by_arrangement.get(id.to_string().as_str())).for_each(|part| view.add(part));
+            if stopped.contains(&relation.id) {
+                view.state = State::Failed;
+            }
             Some(Self { lag_ms: (view.state != State::Building).then_some(view.lag_ms.unwrap_or(0)), ..view })
         };
         catalog.relations().filter(|relation| !relation.is_table()).filter_map(|relation| describe(relation)).collect()

@@ -1,9 +1,12 @@
 //! Turns one table's changes in the log into rows of ours.
 //!
 //! With a key, a change is an upsert or a deletion by that key. Without, it is a retraction of the whole old row and an
-//! insertion of the new. A change that can't be applied exactly is refused, with the reason, and its table must then stop.
+//! insertion of the new. A change that can't be applied exactly is refused, with the reason.
 
-use super::pgoutput::{Change, Layout, Value};
+use std::collections::HashSet;
+
+use super::drift::Loss;
+use super::pgoutput::{Change, Layout, Oid, Value, Xid};
 use super::rows::Rows;
 use super::tables::Followed;
 
@@ -15,12 +18,24 @@ pub struct TableChanges {
     sent_columns: Option<usize>,
     /// Whether the log names a row by exactly our key.
     sends_our_key: bool,
+    /// Its partitions that name their rows in a way that does not tell ours apart.
+    odd_partitions: HashSet<Oid>,
+    has_loose_key: bool,
 }
 
 impl TableChanges {
     pub fn new(table: Followed) -> Self {
         let rows = Rows::new(&table.relation);
-        Self { key: table.shape.key(), table, rows, sent_columns: None, sends_our_key: false }
+        let (key, has_loose_key) = (table.shape.key(), table.shape.has_loose_key());
+        Self {
+            table,
+            rows,
+            key,
+            sent_columns: None,
+            sends_our_key: false,
+            odd_partitions: HashSet::new(),
+            has_loose_key,
+        }
     }
 
     pub fn knows_layout(&self) -> bool {
@@ -32,14 +47,14 @@ impl TableChanges {
     }
 
     /// Our shape must be at least as recent as `layout`. Columns that were added since are then the last of ours.
-    pub fn set_layout(&mut self, layout: &Layout) -> Result<(), String> {
+    pub fn set_layout(&mut self, layout: &Layout) -> Result<(), Loss> {
         let ours = &self.table.shape.columns;
         for (position, sent) in layout.columns.iter().enumerate() {
             let is_same = |ours: &super::shape::Column| {
                 (&ours.name, ours.type_oid, ours.modifier) == (&sent.name, sent.type_oid, sent.modifier)
             };
             if !ours.get(position).is_some_and(is_same) {
-                return Err(format!("its column \"{}\" was changed", sent.name));
+                return Err(self.reload(&format!("a column \"{}\" that it no longer has", sent.name)));
             }
         }
         let sent_key = Vec::from_iter((0..layout.columns.len()).filter(|&column| layout.columns[column].is_key));
@@ -48,17 +63,63 @@ impl TableChanges {
         Ok(())
     }
 
-    pub fn push(&mut self, change: &Change) -> Result<(), String> {
+    /// The log has a change of this table from `partition`. Which old values that has is up to the partition.
+    pub fn set_partition(&mut self, partition: &Layout) -> Result<(), Loss> {
+        let shape = &self.table.shape;
+        if !shape.files.iter().any(|(leaf, _)| *leaf == partition.table) {
+            return Err(self.reload("a partition that it no longer has"));
+        }
+        let sent_key = HashSet::<_>::from_iter(partition.columns.iter().filter(|it| it.is_key).map(|it| &it.name));
+        let our_key = HashSet::from_iter(self.key.iter().map(|&column| &shape.columns[column].name));
+        // Without an identity it takes only insertions.
+        if partition.sends_whole_rows || sent_key.is_empty() || sent_key == our_key {
+            self.odd_partitions.remove(&partition.table);
+        } else {
+            self.odd_partitions.insert(partition.table);
+        }
+        Ok(())
+    }
+
+    /// The log has a label by the name that it then had. `is_later` says whether a transaction began no earlier than the one that
+    /// made `change`. A name that such a one gave may have been another label's, and one that it took away is unknown to us.
+    pub fn check_labels(&self, change: &Change, is_later: impl Fn(Xid) -> bool) -> Result<(), Loss> {
+        for (position, column) in self.table.shape.columns.iter().enumerate() {
+            let Some(known) = column.enum_type.as_ref().filter(|it| it.versions.iter().any(|xid| is_later(*xid)))
+            else {
+                continue;
+            };
+            let is_older = |name: &[u8]| {
+                known.labels.iter().zip(&known.versions).any(|((_, it), xid)| it.as_bytes() == name && !is_later(*xid))
+            };
+            for row in change.old.iter().chain(&change.new) {
+                let Some(Value::Text(text)) = row.get(position) else { continue };
+                // A label with one of these marks in it may count as unknown, which costs a snapshot.
+                let mut names = text.split(|byte| known.is_array && b"{,}\"".contains(byte));
+                if !names.all(|name| known.is_array && matches!(name, b"" | b"NULL") || is_older(name)) {
+                    return Err(self.reload("a label that may have been renamed since"));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn reload(&self, what: &str) -> Loss {
+        Loss::Reload(format!("the log has a change of {} with {what}", self.table.shape.sql_name()))
+    }
+
+    pub fn push(&mut self, change: &Change) -> Result<(), Loss> {
         let Change { old, old_is_whole, new, is_insertion } = change;
         let (old, new) = (old.as_deref(), new.as_deref());
         if old.into_iter().chain(new).any(|row| Some(row.len()) != self.sent_columns) {
-            return Err("a change has other columns than were announced".to_owned());
+            return Err(Loss::Stop("a change has other columns than were announced".to_owned()));
         }
         let is_keyed = !self.key.is_empty();
         let is_whole =
             *old_is_whole && (is_keyed || self.table.shape.sends_whole_rows || !self.table.shape.is_partitioned);
         if !(*is_insertion || is_whole || is_keyed && self.sends_our_key) {
-            return Err("its replica identity is neither its key nor FULL".to_owned());
+            return Err(Loss::Stop("its replica identity is neither its key nor FULL".to_owned()));
+        } else if !is_insertion && !self.odd_partitions.is_empty() {
+            return Err(Loss::Stop("the replica identity of a partition is neither its key nor FULL".to_owned()));
         }
         let differs = |old: &[Value], new: &[Value], column: usize| {
             new.get(column) != Some(&Value::Unchanged) && old.get(column) != new.get(column)
@@ -70,10 +131,14 @@ impl TableChanges {
         if let Some(old) = removed {
             self.push_row(old, None, -1, false)?;
         }
-        new.map_or(Ok(()), |new| self.push_row(new, old, 1, removed.is_some()))
+        let Some(new) = new else { return Ok(()) };
+        if self.has_loose_key && (*is_insertion || removed.is_some()) {
+            self.rows.expect_new_key();
+        }
+        self.push_row(new, old, 1, removed.is_some())
     }
 
-    fn push_row(&mut self, row: &[Value], old: Option<&[Value]>, diff: i64, has_moved: bool) -> Result<(), String> {
+    fn push_row(&mut self, row: &[Value], old: Option<&[Value]>, diff: i64, has_moved: bool) -> Result<(), Loss> {
         let is_keyed = !self.key.is_empty();
         for (position, column) in self.table.shape.columns.iter().enumerate() {
             let value = match row.get(position) {
@@ -88,7 +153,9 @@ impl TableChanges {
                 Value::Unchanged if is_keyed && !self.key.contains(&position) => {
                     self.rows.push_gap(position, has_moved)
                 }
-                Value::Unchanged => return Err(format!("a change lacks the value of its column \"{}\"", column.name)),
+                Value::Unchanged => {
+                    return Err(Loss::Stop(format!("a change lacks the value of its column \"{}\"", column.name)));
+                }
             }
         }
         self.rows.end_row(diff);

@@ -2,7 +2,8 @@
 //!
 //! A restore from an archive, or a promotion, begins a new timeline, and says where. A copy of the disk that is put back does
 //! not. But its slot has gone back too, so the log from there to our position is read again, and must end in the commit that we
-//! saw last. Each position carries a fingerprint of that commit.
+//! saw last. Each position carries a fingerprint of that commit. After a snapshot, or if that commit is far back, it names instead
+//! a place since which there has been none.
 
 use node::Position;
 use pgwire_replication::Lsn;
@@ -12,6 +13,8 @@ use super::replication::Replication;
 use super::upstream::{in_time, lsn};
 
 const ANY_TIMELINE: &str = "any";
+/// In place of a time, which always has its highest bit set.
+const NO_COMMIT: u32 = 1;
 
 /// The end of a commit's record, and the low bits of its time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -22,21 +25,31 @@ pub struct Commit {
 
 impl Commit {
     pub fn new(end: Lsn, time_micros: i64) -> Self {
-        // The highest bit keeps a fingerprint from being zero.
         Self { end, time: time_micros as u32 | 1 << 31 }
     }
 
-    /// The last commit before `position`, if that is known.
-    pub fn before(position: Position) -> Option<Self> {
-        let end = position.offset.checked_sub(position.fingerprint >> 32).filter(|_| position.fingerprint != 0)?;
-        Some(Self { end: Lsn(end), time: position.fingerprint as u32 })
+    /// Stands for whatever came before `end`.
+    pub fn any_before(end: Lsn) -> Self {
+        Self { end, time: NO_COMMIT }
+    }
+
+    pub fn is_known(self) -> bool {
+        self.time != NO_COMMIT
+    }
+
+    /// The last commit before `position`.
+    pub fn before(position: Position) -> Self {
+        match position.offset.checked_sub(position.fingerprint >> 32) {
+            Some(end) if position.fingerprint != 0 => Self { end: Lsn(end), time: position.fingerprint as u32 },
+            _ => Self::any_before(Lsn(position.offset)),
+        }
     }
 }
 
-pub fn position(at: Lsn, last: Option<Commit>) -> Position {
-    let fingerprint =
-        |last: Commit| Some(u64::from(u32::try_from(at.0 - last.end.0).ok()?) << 32 | u64::from(last.time));
-    Position { offset: at.0, fingerprint: last.and_then(fingerprint).unwrap_or(0) }
+pub fn position(at: Lsn, last: Commit) -> Position {
+    let (distance, time) =
+        u32::try_from(at.0 - last.end.0).map_or((u32::MAX, NO_COMMIT), |distance| (distance, last.time));
+    Position { offset: at.0, fingerprint: u64::from(distance) << 32 | u64::from(time) }
 }
 
 /// Names a server's history, as a source's notes keep it: its system identifier and its timeline. Also gives the end of its log.
@@ -71,4 +84,16 @@ pub async fn continues(replication: &mut Replication, known: &str, now: &str, po
     let left_at =
         lines.lines().find_map(|line| line.strip_prefix(old_timeline)?.strip_prefix('\t')?.split('\t').next());
     Ok(left_at.map(lsn).transpose()?.is_some_and(|left_at| left_at >= position))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_position_far_from_its_last_commit_still_says_that_there_has_been_none_for_long() {
+        let last = Commit::new(Lsn(100), 7);
+        assert_eq!(Commit::before(position(Lsn(1 << 32), last)), last);
+        assert_eq!(Commit::before(position(Lsn(3 << 32), last)), Commit::any_before(Lsn((2 << 32) + 1)));
+    }
 }

@@ -4,8 +4,11 @@
 //! every write ends at a commit and carries the position. So at every time they equal the upstream at one of its commits.
 
 mod changes;
+mod drift;
 mod events;
+mod gaps;
 mod history;
+mod layouts;
 mod pgoutput;
 mod replication;
 mod resume;
@@ -16,14 +19,13 @@ mod snapshot;
 mod stream;
 mod tables;
 mod upstream;
+mod widen;
 
 use std::convert::Infallible;
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use arrow::array::RecordBatch;
-use node::{PositionWriter, StagedWrite};
-use sql::{Catalog, Connector, Error, Relation, Result, SqlState, Unreadable, quote_identifier};
+use node::PositionWriter;
+use sql::{Catalog, Connector, Error, Result, SqlState, Unreadable, quote_identifier};
 
 use super::connect::Server;
 use crate::kinds::{Checked, New};
@@ -38,8 +40,6 @@ use upstream::{NOT_READY, Upstream, slot_name};
 const HISTORY: &str = "history";
 const DEFAULT_SNAPSHOT_CONNECTIONS: usize = 4;
 const MAX_SNAPSHOT_CONNECTIONS: usize = 64;
-/// A task that has just been paused may take so long to end, and could still create the slot.
-const TASK_END_TIME: Duration = Duration::from_millis(300);
 const MAX_WAIT_FOR_MEMORY: Duration = Duration::from_secs(60);
 const MEMORY_WAIT_STEP: Duration = Duration::from_millis(100);
 
@@ -66,11 +66,14 @@ pub async fn check(new: &New) -> Result<Checked> {
         let empty = Error::new(NOT_READY, format!("publication {name} has no tables"));
         return Err(empty.with_hint(format!("Run ALTER PUBLICATION {name} ADD TABLE ... there.")));
     }
-    let mut any_expires = false;
+    let (mut trial, mut any_expires) = (Catalog::default(), false);
     for (shape, filter) in tables {
         let name = shape.sql_name();
         let about = |error: Error| Error { message: format!("cannot follow {name}: {error}"), ..error };
-        any_expires |= tables::create_table(&mut Catalog::default(), "public", &shape, expires_at)?.expiry.is_some();
+        if new.existing.is_none() {
+            shape.flaw().map_or(Ok(()), |why| Err(about(Error::new(NOT_READY, why))))?;
+            any_expires |= tables::create_table(&mut trial, "public", &shape, expires_at, &new.zone)?.expiry.is_some();
+        }
         upstream.execute(&format!("{} LIMIT 0", snapshot::select(&shape, filter.as_deref()))).await.map_err(
             |error| {
                 about(error).with_hint(
@@ -79,10 +82,12 @@ pub async fn check(new: &New) -> Result<Checked> {
             },
         )?;
     }
-    if expires_at.is_some() && !any_expires {
+    if expires_at.is_none() || new.existing.is_some() {
+        return Ok(Checked::default());
+    } else if !any_expires {
         return Err(Error::new(SqlState::UNDEFINED_COLUMN, "no published table has the columns that expires_at names"));
     }
-    Ok(Checked::default())
+    Ok(Checked { notes: [(tables::ZONE.to_owned(), new.zone.name().to_owned())].into(), ..Checked::default() })
 }
 
 pub async fn run(task: &Task) -> Result<Infallible, Failure> {
@@ -123,7 +128,7 @@ pub async fn remove(source: &Connector, options: Result<Options>) -> Result<()> 
         }
         let options = options?;
         let upstream = Upstream::connect(&Server::of(&options)?, &options).await?;
-        tokio::time::sleep(TASK_END_TIME).await;
+        upstream.fence(source.id).await?;
         upstream.drop_slot(&slot).await
     };
     removed.await.map_err(|why| {
@@ -141,10 +146,10 @@ fn snapshot_connections(options: &Options) -> Result<usize> {
 }
 
 /// Stages a part, waiting a while if memory is full. Giving up would throw away all the parts before it.
-async fn stage_part(staged: &StagedWrite, part: Vec<(Arc<Relation>, RecordBatch)>) -> Result<()> {
+async fn stage_part<F: Future<Output = Result<()>>>(write: impl Fn() -> F) -> Result<()> {
     let deadline = Instant::now() + MAX_WAIT_FOR_MEMORY;
     loop {
-        match staged.write(part.clone()).await {
+        match write().await {
             Err(full) if full.sqlstate == SqlState::OUT_OF_MEMORY && Instant::now() < deadline => {
                 tokio::time::sleep(MEMORY_WAIT_STEP).await;
             }

@@ -49,6 +49,8 @@ pub enum Message<'a> {
 #[derive(Clone, Debug, PartialEq)]
 pub struct Layout {
     pub table: Oid,
+    /// Whether its replica identity is `FULL`.
+    pub sends_whole_rows: bool,
     pub columns: Vec<SentColumn>,
 }
 
@@ -123,13 +125,17 @@ impl<'a> Rest<'a> {
 
     fn layout(&mut self) -> Option<Layout> {
         let table = self.number()?;
-        let (_schema, _name, _identity) = (self.string()?, self.string()?, self.byte()?);
+        let (_schema, _name, identity) = (self.string()?, self.string()?, self.byte()?);
         let count = self.count()?;
         let column = |_| {
             let is_key = self.byte()? & 1 != 0;
             Some(SentColumn { is_key, name: self.string()?, type_oid: self.number()?, modifier: self.number()? as i32 })
         };
-        Some(Layout { table, columns: (0..count).map(column).collect::<Option<_>>()? })
+        Some(Layout {
+            table,
+            sends_whole_rows: identity == b'f',
+            columns: (0..count).map(column).collect::<Option<_>>()?,
+        })
     }
 
     fn change(&mut self, kind: u8) -> Option<Change<'a>> {
@@ -167,7 +173,7 @@ impl<'a> Rest<'a> {
     fn string(&mut self) -> Option<String> {
         let text = self.0.split_off(..memchr::memchr(0, self.0)?)?;
         self.byte()?;
-        String::from_utf8(text.to_vec()).ok()
+        Some(String::from_utf8_lossy(text).into_owned())
     }
 
     fn byte(&mut self) -> Option<u8> {

@@ -1,14 +1,17 @@
 //! Opens the log at a source's position, and makes sure that nothing is missing before it, or different.
 
-use node::Position;
+use std::collections::HashMap;
+
+use node::{Position, PositionWriter};
 use pgwire_replication::Lsn;
 use sql::{Error, QualifiedName, Result};
 
 use super::events::{Events, Request};
 use super::history::{self, Commit};
-use super::pgoutput::{self, Event, Layout, Message};
+use super::layouts::Layouts;
+use super::pgoutput::{self, Event, Message, Oid};
 use super::upstream::{NOT_READY, Upstream, in_time, slot_name};
-use super::{HISTORY, Replication};
+use super::{HISTORY, Replication, review};
 use crate::postgres::connect::Server;
 use crate::task::{Failure, Task};
 
@@ -17,11 +20,19 @@ pub struct Log {
     pub events: Events,
     /// Its first event, if that has been read.
     pub first: Option<Event>,
-    /// Those that were announced before the position, oldest first.
-    pub layouts: Vec<Layout>,
+    /// Those that were announced before the position.
+    pub layouts: Layouts,
+    /// The partitions among them, each with its published root.
+    pub roots: HashMap<Oid, Oid>,
 }
 
-pub async fn open(task: &Task, server: &Server, upstream: &Upstream, position: Position) -> Result<Log, Failure> {
+pub async fn open(
+    task: &Task,
+    server: &Server,
+    upstream: &Upstream,
+    writer: &PositionWriter,
+    position: Position,
+) -> Result<Log, Failure> {
     let (slot, at) = (slot_name(task.connector.id), Lsn(position.offset));
     let is_standby = upstream.is_standby().await?;
     let mut probe = Replication::connect(server).await?;
@@ -51,12 +62,17 @@ pub async fn open(task: &Task, server: &Server, upstream: &Upstream, position: P
     let last = Commit::before(position);
     let request = Request { server: server.clone(), slot, publication: upstream.publication.clone(), start: confirmed };
     let events = in_time(Events::start(request, task.node.memory().limit_bytes())).await?;
-    let mut log = Log { events, first: None, layouts: Vec::new() };
-    if confirmed < at {
-        let replayed = log.skip_to(at).await?;
-        if last.is_some_and(|last| replayed.map_or(confirmed < last.end, |replayed| replayed != last)) {
-            return Err(restored(task));
-        }
+    let mut log = Log { events, first: None, layouts: Layouts::default(), roots: HashMap::new() };
+    let replayed = if confirmed < at { log.skip_to(at).await } else { Ok(None) };
+    // The slot was confirmed only to places in our log, so the server has that log at least so far.
+    let is_ours = match replayed {
+        Ok(Some(replayed)) if last.is_known() || replayed.end > last.end => Some(replayed == last),
+        Ok(None) if last.is_known() || confirmed >= last.end => Some(confirmed >= last.end),
+        Ok(_) => None,
+        Err(error) => return Err(review::pass_over(task, writer, error).await.into()),
+    };
+    if is_ours == Some(false) {
+        return Err(restored(task));
     }
     let history = history::to_remember(&history, is_standby);
     if history != known || task.connector.is_from_backup {
@@ -66,6 +82,11 @@ pub async fn open(task: &Task, server: &Server, upstream: &Upstream, position: P
             Ok(())
         };
         task.alter(adopt).await?;
+    }
+    if is_ours.is_none() {
+        return Err(review::reload(task, writer, "nothing shows that the log is still the one that was read")
+            .await
+            .into());
     }
     Ok(log)
 }
@@ -91,11 +112,12 @@ impl Log {
                         return Ok(last);
                     }
                 }
-                Event::Data(data) => {
-                    if let Message::Relation(layout) = pgoutput::parse(&data)? {
-                        self.layouts.push(layout);
-                    }
-                }
+                Event::Data(data) => match pgoutput::parse(&data)? {
+                    Message::Relation(layout) => self.layouts.announce(layout),
+                    Message::Change(table, _) => self.roots.extend(self.layouts.note_change(table).zip(Some(table))),
+                    Message::Truncate(_) => self.layouts.note_truncation(),
+                    Message::Other => {}
+                },
                 _ => {}
             }
         }

@@ -1,14 +1,18 @@
-//! What an upstream table is like, and what a change to that means for our copy.
+//! What an upstream table is like.
 //!
 //! The log says nothing of DDL, though much of it changes rows. So each table's shape is kept, and compared with the
 //! upstream's catalog before our tables pass any place in the log that is newer than the last comparison.
+//!
+//! Shapes are stored, and are read by both releases during an upgrade. So a field keeps its meaning, and a new one may be absent.
+
+use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use session::pg_types;
 use sql::{Catalog, QualifiedName, SqlType, quote_identifier};
 use tokio_postgres::types::Type;
 
-use super::pgoutput::Oid;
+use super::pgoutput::{Oid, Xid};
 use crate::statements::apply;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -23,33 +27,53 @@ pub struct Shape {
     pub files: Vec<(Oid, Oid)>,
     /// Something that `SET UNLOGGED` replaces: the table of its large values, which `TRUNCATE` and `VACUUM FULL` keep, or else its
     /// own file. It is left out if the publication names this table, since that can't be made unlogged.
-    storage: Option<Oid>,
+    pub storage: Option<Oid>,
     /// It differs once the publication has been altered, a partition attached, or the primary key made again. Just before, rows
     /// may have changed unpublished, or have shared a key.
-    version: String,
+    pub version: String,
     /// It differs once the table has left the publication, even if it has come back.
-    membership: String,
+    pub membership: String,
     /// The numbers of the columns by which changes name their rows.
     key: Vec<i16>,
     /// Those that are published.
     pub columns: Vec<Column>,
+    pub traces: Option<Traces>,
+}
+
+/// What else DDL leaves in the catalog, even if it has been undone.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Traces {
+    /// Digests of the catalog's rows that the table depends on, by what they are about.
+    pub facts: BTreeMap<String, i64>,
+    /// How many columns it has ever had.
+    pub column_count: i16,
+    /// It changes with any `ALTER` of any column, published or not.
+    pub column_versions: i64,
+    /// The table of its large values, or zero.
+    pub toast: Oid,
+    /// Whether the publication gives a partition's changes as its root's.
+    pub is_via_root: bool,
+    /// One that is unlogged or foreign.
+    pub unlogged_partition: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Column {
-    number: i16,
+    pub number: i16,
     pub name: String,
     pub type_oid: Oid,
     pub modifier: i32,
     /// The type itself, or what a domain is over.
-    base_oid: Oid,
+    pub base_oid: Oid,
     /// That type in SQL, if its id does not say all.
-    declared: Option<String>,
+    pub declared: Option<String>,
     pub enum_type: Option<Enum>,
     /// It changes with any `ALTER` of the column.
-    version: String,
+    pub version: String,
     /// Its value in the rows that are older than it, until the table is rewritten.
     pub missing: Option<String>,
+    /// A digest of its row in the catalog, and of all within its type that decides how a value is printed, except `enum_type`.
+    pub facts: Option<i64>,
 }
 
 /// The type of a column, or of its items.
@@ -57,22 +81,12 @@ pub struct Column {
 pub struct Enum {
     /// Ours for it.
     pub name: String,
-    is_array: bool,
+    pub is_array: bool,
     /// In their order, with their ids.
     pub labels: Vec<(Oid, String)>,
-}
-
-/// How a table's shape has changed.
-#[derive(Debug, PartialEq)]
-pub enum Drift {
-    /// In no way that touches its rows.
-    Harmless,
-    /// It has more columns, or its enums more labels. The rows that it had may have been `rewritten` too.
-    Widened { rewritten: bool },
-    /// Its rows may have changed with nothing in the log.
-    Rewritten,
-    /// So that our table no longer fits it, for this reason.
-    Broken(String),
+    /// For each, the transaction that gave it its name.
+    #[serde(default)]
+    pub versions: Vec<Xid>,
 }
 
 impl Shape {
@@ -97,39 +111,15 @@ impl Shape {
         format!("({})", items.join(", "))
     }
 
-    /// From this shape to a `later` one of the same table, in the same database.
-    pub fn drift(&self, later: &Self) -> Drift {
-        let renumbered = self.columns.iter().zip(&later.columns).find(|(old, new)| old.number != new.number);
-        if (&self.schema, &self.name) != (&later.schema, &later.name) {
-            return Drift::Broken(format!("it was renamed to {}", later.sql_name()));
-        } else if self.membership != later.membership {
-            return Drift::Broken("it was taken out of the publication, or is published in another way".to_owned());
-        } else if let Some((old, _)) = renumbered {
-            return Drift::Broken(format!("its column \"{}\" was dropped", old.name));
-        } else if let Some(misfit) = self.misfit(later) {
-            return Drift::Broken(misfit);
-        }
-        let pairs = || self.columns.iter().zip(&later.columns);
-        if let Some((old, _)) = pairs().find(|(old, new)| (old.type_oid, old.modifier) != (new.type_oid, new.modifier))
-        {
-            return Drift::Broken(format!("the type of its column \"{}\" was changed", old.name));
-        }
-        let is_altered =
-            later.columns.len() > self.columns.len() || pairs().any(|(old, new)| old.version != new.version);
-        // A TRUNCATE also makes a new file, and is in the log, unless it is of one partition.
-        let rewritten = self.files != later.files && (is_altered || self.is_partitioned)
-            || self.version != later.version
-            || self.storage.is_some() && self.storage != later.storage
-            || pairs().any(|(old, new)| old.labels().any(|label| !new.labels().any(|it| it == label)));
-        match rewritten {
-            _ if later.columns.len() > self.columns.len()
-                || pairs().any(|(old, new)| old.enum_type != new.enum_type) =>
-            {
-                Drift::Widened { rewritten }
-            }
-            true => Drift::Rewritten,
-            false => Drift::Harmless,
-        }
+    /// Whether two keys that differ upstream can be equal here. How `citext` folds case depends on the upstream's locale.
+    pub fn has_loose_key(&self) -> bool {
+        self.key().iter().any(|&position| self.columns[position].declared.as_deref() == Some("citext"))
+    }
+
+    /// Why no table can follow it.
+    pub fn flaw(&self) -> Option<String> {
+        let partition = self.traces.as_ref()?.unlogged_partition.as_ref()?;
+        Some(format!("its partition \"{partition}\" is unlogged or foreign, so the log lacks its changes"))
     }
 
     /// Why a table that was made for this shape can't hold the rows of `other`, even with more columns.
@@ -137,13 +127,14 @@ impl Shape {
         for (position, old) in self.columns.iter().enumerate() {
             match other.columns.get(position).filter(|new| new.name == old.name) {
                 None => return Some(format!("its column \"{}\" was dropped or renamed", old.name)),
-                Some(new) if new.portable_type() != old.portable_type() => {
+                Some(new) if !old.can_hold(new) => {
                     return Some(format!("the type of its column \"{}\" was changed", old.name));
                 }
                 Some(_) => {}
             }
         }
-        (self.key() != other.key()).then(|| "its primary key or its replica identity was changed".to_owned())
+        let of_key = || "its primary key or its replica identity was changed".to_owned();
+        other.flaw().or_else(|| (self.key() != other.key()).then(of_key))
     }
 }
 
@@ -158,8 +149,17 @@ impl Column {
         )
     }
 
-    fn labels(&self) -> impl Iterator<Item = &(Oid, String)> {
-        self.enum_type.iter().flat_map(|it| &it.labels)
+    pub fn labels(&self) -> &[(Oid, String)] {
+        self.enum_type.as_ref().map_or(&[], |it| &it.labels)
+    }
+
+    /// Whether the column that we made for this one can hold the values of `other`. A shape without facts is of a release that
+    /// made text of some domains.
+    fn can_hold(&self, other: &Self) -> bool {
+        self.portable_type() == other.portable_type()
+            || self.facts.is_none()
+                && (self.type_oid, self.modifier) == (other.type_oid, other.modifier)
+                && other.enum_type.is_none()
     }
 
     /// All that decides our type for it. The ids of types that are not built in differ between databases.
@@ -173,7 +173,11 @@ impl Column {
         let ours = Type::from_oid(self.base_oid).and_then(|known| pg_types::sql_type(&known));
         let declared = self.declared.clone().filter(|name| ours.is_some() || name == "citext");
         // A plain CHAR has the length 1.
-        let plain = ours.filter(|ours| *ours.item().unwrap_or(ours) != SqlType::Char).map(|ours| ours.to_string());
+        let plain = ours.map(|ours| match ours.item() {
+            None if ours == SqlType::Char => "bpchar".to_owned(),
+            Some(SqlType::Char) => "bpchar[]".to_owned(),
+            _ => ours.to_string(),
+        });
         let is_accepted = |name: &String| {
             let statement = format!("CREATE TABLE t (c {name}{})", if is_key { " PRIMARY KEY" } else { "" });
             apply(&mut Catalog::default(), &statement).is_ok()

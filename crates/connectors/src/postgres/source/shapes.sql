@@ -1,5 +1,53 @@
 -- Describes the tables $2 as the publication $1 has them: one `Shape` each, as JSON.
 -- It reads only the catalog's own tables, so it waits for no lock that a statement holds on any of them.
+-- Facts are whole rows of the catalog, less the fields that are known to have no bearing on the rows or the log.
+WITH RECURSIVE within (type, oid, modifier, path) AS (
+    -- Each type that a column has, and all the types in it. The path has a letter for each domain, array or other step.
+    SELECT DISTINCT atttypid, atttypid, -1, '' FROM pg_attribute WHERE attrelid = ANY ($2) AND attnum > 0
+    UNION
+    SELECT type, part.oid, greatest(modifier, t.typtypmod), path || part.step
+    FROM within, LATERAL (SELECT * FROM pg_type WHERE oid = within.oid OFFSET 0) t, LATERAL (
+        SELECT t.typbasetype, 'd'
+        UNION ALL SELECT t.typelem, 'a'
+        UNION ALL SELECT atttypid, 'o' FROM pg_attribute WHERE attrelid = t.typrelid AND attnum > 0
+        UNION ALL SELECT rngsubtype, 'o' FROM pg_range WHERE t.oid IN (rngtypid, rngmultitypid)
+    ) part (oid, step)
+    WHERE part.oid <> 0
+), enum_names AS MATERIALIZED (
+    -- Ours for each. Of several that would get one name, the oldest does.
+    SELECT t.oid, CASE WHEN t.oid = min(t.oid) OVER (PARTITION BY joined) THEN joined ELSE joined || '_' || t.oid END AS name
+    FROM pg_type t JOIN pg_namespace n ON n.oid = t.typnamespace,
+        LATERAL (SELECT CASE WHEN nspname = 'public' THEN typname::text ELSE nspname || '_' || typname END::name) _ (joined)
+    WHERE typtype = 'e'
+), types AS MATERIALIZED (
+    SELECT type,
+        max(t.oid) FILTER (WHERE is_base) AS oid,
+        max(modifier) FILTER (WHERE is_base) AS modifier,
+        max(t.typname::text) FILTER (WHERE is_base) AS name,
+        json_agg(json_build_object(
+            'name', (SELECT name FROM enum_names WHERE oid = t.oid),
+            'is_array', NOT is_base,
+            'labels', coalesce(enum.labels, '[]'),
+            'versions', coalesce(enum.versions, '[]')
+        )) FILTER (WHERE is_our_enum) -> 0 AS enum_type,
+        string_agg(concat(
+            t.oid,
+            CASE WHEN NOT is_our_enum THEN concat(enum.labels, enum.versions) END,
+            CASE WHEN t.oid = 'money'::regtype THEN current_setting('lc_monetary') END,
+            (SELECT array_agg((atttypid, atttypmod) ORDER BY attnum) FROM pg_attribute WHERE attrelid = t.typrelid AND attnum > 0)
+        ), ' ' ORDER BY t.oid, path) AS facts
+    FROM within
+    CROSS JOIN LATERAL (SELECT * FROM pg_type WHERE oid = within.oid OFFSET 0) t
+    CROSS JOIN LATERAL (
+        SELECT t.typtype <> 'd' AND path ~ '^d*$' AS is_base, t.typtype = 'e' AND path ~ '^d*a?$' AS is_our_enum
+    ) role
+    CROSS JOIN LATERAL (
+        SELECT json_agg(json_build_array(oid::int8, enumlabel) ORDER BY enumsortorder) AS labels,
+            json_agg(xmin::text::int8 ORDER BY enumsortorder) AS versions
+        FROM pg_enum WHERE enumtypid = t.oid
+    ) enum
+    GROUP BY type
+)
 SELECT json_build_object(
     'oid', c.oid::int8,
     'schema', n.nspname,
@@ -13,13 +61,30 @@ SELECT json_build_object(
     'membership', concat_ws(' ', p.oid, p.pubviaroot, c.relpersistence, family.entries),
     'key', coalesce((
         SELECT json_agg(k.number ORDER BY k.position)
-        FROM (
-            SELECT * FROM pg_index
-            WHERE indrelid = c.oid AND indimmediate AND (indisprimary OR indisreplident AND c.relreplident = 'i')
-            ORDER BY indisreplident AND c.relreplident = 'i' DESC LIMIT 1
-        ) i, unnest(i.indkey::int2[]) WITH ORDINALITY k (number, position)
-        WHERE k.position <= i.indnkeyatts
+        FROM unnest(key.indkey::int2[]) WITH ORDINALITY k (number, position) WHERE k.position <= key.indnkeyatts
     ), '[]'),
+    'traces', json_build_object(
+        'facts', json_build_object(
+            'its kind or its bounds', hashtextextended((to_jsonb(c) - '{
+                relpages, reltuples, relallvisible, relallfrozen, relfrozenxid, relminmxid, relhasindex, relchecks,
+                relhasrules, relhastriggers, relhassubclass, relrowsecurity, relforcerowsecurity, relacl, relowner,
+                reloptions, reltablespace, relreplident, relfilenode, reltoastrelid, relnatts
+            }'::text[])::text, 0),
+            'its schema', hashtextextended(concat(family.moves), 0),
+            -- A constraint outlasts REINDEX CONCURRENTLY.
+            'the index of its key', coalesce((
+                SELECT min(oid) FROM pg_constraint WHERE conrelid = c.oid AND conindid = key.indexrelid AND contype <> 'f'
+            ), key.indexrelid, 0)::int8
+        ),
+        'column_count', c.relnatts,
+        'column_versions', (
+            SELECT hashtextextended(concat(array_agg(xmin ORDER BY attnum)), 0)
+            FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0
+        ),
+        'toast', c.reltoastrelid::int8,
+        'is_via_root', p.pubviaroot,
+        'unlogged_partition', CASE WHEN c.relkind = 'p' THEN leaves.unlogged END
+    ),
     'columns', coalesce((
         SELECT json_agg(json_build_object(
             'number', a.attnum,
@@ -28,21 +93,14 @@ SELECT json_build_object(
             'modifier', a.atttypmod,
             'base_oid', base.oid::int8,
             'declared', CASE
-                WHEN base.modifier >= 0 THEN format_type(base.oid, base.modifier)
-                WHEN t.typname = 'citext' THEN 'citext'
+                WHEN greatest(a.atttypmod, base.modifier) >= 0 THEN format_type(base.oid, greatest(a.atttypmod, base.modifier))
+                WHEN base.name = 'citext' THEN 'citext'
             END,
-            'enum_type', (
-                SELECT json_build_object(
-                    'name', CASE WHEN nspname = 'public' THEN e.typname ELSE nspname || '_' || e.typname END,
-                    'is_array', e.oid <> base.oid,
-                    'labels', coalesce((
-                        SELECT json_agg(json_build_array(oid::int8, enumlabel) ORDER BY enumsortorder)
-                        FROM pg_enum WHERE enumtypid = e.oid
-                    ), '[]')
-                )
-                FROM pg_type e JOIN pg_namespace ON pg_namespace.oid = e.typnamespace
-                WHERE e.oid IN (base.oid, t.typelem) AND e.typtype = 'e'
-            ),
+            'enum_type', base.enum_type,
+            'facts', hashtextextended(base.facts || (to_jsonb(a) - '{
+                attnotnull, atthasdef, attidentity, attstattarget, attstorage, attcompression, attacl, attoptions,
+                attislocal, attinhcount, atthasmissing, attmissingval
+            }'::text[])::text, 0),
             'version', a.xmin::text,
             -- A partitioned table leaves this to its partitions. A CHAR loses its padding, as it does in a row.
             'missing', (
@@ -51,10 +109,7 @@ SELECT json_build_object(
             )
         ) ORDER BY a.attnum)
         FROM pg_attribute a
-        JOIN pg_type t ON t.oid = a.atttypid
-        CROSS JOIN LATERAL (
-            SELECT coalesce(nullif(t.typbasetype, 0), t.oid) AS oid, greatest(a.atttypmod, t.typtypmod) AS modifier
-        ) base
+        JOIN types base ON base.type = a.atttypid
         WHERE a.attrelid = c.oid AND a.attnum > 0 AND NOT a.attisdropped AND coalesce(
             a.attnum = ANY (own.prattrs::int2[]),
             a.attgenerated = '' OR a.attgenerated = 's' AND to_jsonb(p) ->> 'pubgencols' = 's'
@@ -65,6 +120,11 @@ FROM pg_class c
 JOIN pg_namespace n ON n.oid = c.relnamespace
 JOIN pg_publication p ON p.pubname = $1
 LEFT JOIN pg_publication_rel own ON own.prpubid = p.oid AND own.prrelid = c.oid
+LEFT JOIN LATERAL (
+    SELECT * FROM pg_index
+    WHERE indrelid = c.oid AND indimmediate AND indisvalid AND (indisprimary OR indisreplident AND c.relreplident = 'i')
+    ORDER BY indisreplident AND c.relreplident = 'i' DESC LIMIT 1
+) key ON true
 CROSS JOIN LATERAL (
     WITH RECURSIVE below (oid, kind, links) AS (
         SELECT c.oid, c.relkind, ''
@@ -74,9 +134,10 @@ CROSS JOIN LATERAL (
         WHERE below.kind = 'p'
     )
     SELECT coalesce(bool_and(relreplident = 'f'), false) AS are_full, min(oid) AS oldest,
+        min(relname::text) FILTER (WHERE kind <> 'r' OR relpersistence <> 'p') AS unlogged,
         string_agg(links, ',' ORDER BY oid) AS links,
         coalesce(json_agg(json_build_array(oid::int8, relfilenode::int8) ORDER BY oid), '[]') AS files
-    FROM below JOIN pg_class USING (oid) WHERE kind = 'r'
+    FROM below JOIN pg_class USING (oid) WHERE kind <> 'p'
 ) leaves
 CROSS JOIN LATERAL (
     WITH RECURSIVE above (oid, link) AS (
@@ -85,7 +146,11 @@ CROSS JOIN LATERAL (
         SELECT inhparent, pg_inherits.xmin::text FROM above JOIN pg_inherits ON inhrelid = above.oid WHERE c.relispartition
     )
     SELECT string_agg(concat_ws('/', r.oid, s.oid), ',' ORDER BY above.oid) AS entries,
-        string_agg(link, ',' ORDER BY above.oid) AS links
+        string_agg(link, ',' ORDER BY above.oid) AS links,
+        array_agg((
+            SELECT xmin FROM pg_depend
+            WHERE classid = 'pg_class'::regclass AND objid = above.oid AND refclassid::int8 = 'pg_namespace'::regclass::int8
+        ) ORDER BY above.oid) AS moves
     FROM above JOIN pg_class ancestor USING (oid)
     LEFT JOIN LATERAL (SELECT oid FROM pg_publication_rel WHERE prpubid = p.oid AND prrelid = above.oid) r ON true
     LEFT JOIN LATERAL (

@@ -1,10 +1,10 @@
 //! Copies the publication's tables as of one place in the log, over several connections, and publishes them at one time.
 //!
-//! A temporary slot gives that place, with a snapshot that has exactly the commits before it. The source's own slot is older, so
-//! it has all those after it. The rows are a staged write: after a failure they are rolled back, and the next attempt takes a new
-//! snapshot without having to touch the slot.
+//! A temporary slot gives that place, with a snapshot that has exactly the commits before it. The source's own slot is older, and
+//! is moved up to that place. The rows are a staged write: after a failure they are rolled back, and the next attempt takes a new
+//! snapshot.
 
-use std::collections::VecDeque;
+use std::collections::{HashMap, VecDeque};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, SystemTime};
@@ -14,17 +14,21 @@ use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt};
 use node::{PositionWriter, StagedWrite};
 use pgwire_replication::Lsn;
+use session::rewrite::Filling;
 use sql::{Catalog, Connector, Error, Result, SqlState, Unreadable, quote_identifier, quote_literal};
 use tokio::sync::mpsc;
 use tokio::task::{JoinSet, block_in_place};
 
+use super::drift::Drift;
+use super::history::Commit;
 use super::rows::Rows;
-use super::shape::Shape;
-use super::tables::{Followed, is_about_a_value};
+use super::shape::{Column, Shape};
+use super::tables::{Followed, KEYS_CLASH, add_enums, is_about_a_value};
 use super::upstream::{Upstream, lsn, slot_name};
+use super::widen::Widening;
 use super::{HISTORY, Replication, history, snapshot_connections, stage_part};
 use crate::postgres::connect::{Server, describe};
-use crate::task::{Failure, Progress, Task, changed_to};
+use crate::task::{Failure, Progress, Task};
 
 /// A table is cut into pieces of so many pages, which is 16 MiB.
 const PAGES_A_PIECE: i64 = 2048;
@@ -56,7 +60,7 @@ pub async fn take(task: &Task, server: &Server, writer: &mut PositionWriter) -> 
         };
         if !matches!(outcome, Ok(Err(_))) {
             let records = rows - std::mem::replace(&mut reported, rows);
-            task.report(Progress { state: "snapshotting", position, behind_since, records });
+            task.report_attempt(Progress { state: "snapshotting", position, behind_since, records });
         }
         if let Ok(outcome) = outcome {
             return outcome;
@@ -78,29 +82,29 @@ async fn copy_all(
         let unsure = Error::new(SqlState::new(b"55000"), "the source was in a backup before it had its snapshot");
         return Err(Failure::Stop(unsure.with_hint("ALTER SOURCE ... RELOAD takes one, with a slot of its own.")));
     }
-    keep_log(first, &slot_name(task.connector.id)).await?;
+    // It is in no transaction, and so sees the catalog as it is now.
+    let outside = Upstream::connect(server, &task.options).await?;
+    outside.fence(task.connector.id).await?;
+    writer.confirm_claim().await?;
+    task.current(&*task.node.catalog().await?)?;
+    let slot = slot_name(task.connector.id);
+    keep_log(&outside, &slot).await?;
     let (start, history) = share_snapshot(server, &connections).await?;
     let published = first.published().await?;
     lock(&connections, &published).await?;
+    check_unchanged(&outside, &published, |old, new| {
+        old.files == new.files && !matches!(old.drift(new), Drift::Lost(_))
+    })
+    .await?;
 
     task.alter(|catalog, source| prepare_tables(catalog, source, &published)).await?;
-    let running = || {
-        let catalog = task.node.known_catalog();
-        Followed::running(&catalog, task.current(&catalog)?)
+    let widened = |table: Followed| {
+        let (shape, _) = same_name(&published, &table)?;
+        (shape.columns.len() > table.shape.columns.len()).then(|| (table, shape.clone()))
     };
-    for table in running()? {
-        let Some((shape, _)) = same_name(&published, &table).filter(|(shape, _)| shape.columns != table.shape.columns)
-        else {
-            continue;
-        };
-        let lacks_values = |source: &mut Connector| {
-            if shape.columns.len() > table.shape.columns.len() {
-                source.unreadable.insert(table.relation.lineage, Unreadable::Loading);
-            }
-        };
-        table.widen(task, shape, lacks_values).await?;
-    }
-    let mut tables = running()?;
+    let widened = Followed::running(task)?.into_iter().filter_map(widened).collect();
+    let widening = Widening::begin(task, widened, Filling::Empty).await?;
+    let mut tables = widening.running(task)?;
     let mut pieces = VecDeque::new();
     for (position, table) in tables.iter_mut().enumerate() {
         let (shape, filter) =
@@ -114,14 +118,21 @@ async fn copy_all(
     let staged = task.node.stage(&ids, task.permission()).await?;
     try_join_all(tables.iter().map(|table| staged.truncate(&table.relation))).await?;
     let refusals = copy_pieces(connections, pieces, &tables, &staged, counts).await?;
-    let note = |catalog: &Catalog| {
-        let mut source = Connector::clone(task.current(catalog)?);
-        source.notes.insert(HISTORY.to_owned(), history.clone());
-        tables.iter().try_for_each(|table| table.save(&mut source))?;
-        refusals.iter().for_each(|(table, why)| tables[*table].stop(&mut source, &why.message));
-        catalog.with_connector(source).map(changed_to)
+    // No lock keeps a type from being altered, and values are printed by the catalog as it is, not as it was.
+    let prints_alike = |(old, new): (&Column, &Column)| {
+        let enums = old.enum_type.as_ref().zip(new.enum_type.as_ref());
+        old.version != new.version || old.facts == new.facts && enums.is_none_or(|(old, new)| old.is_untouched_in(new))
     };
-    Ok(writer.publish(history::position(start, None), &staged, note).await?)
+    check_unchanged(&outside, &published, |old, new| old.columns.iter().zip(&new.columns).all(prints_alike)).await?;
+    // After a crash the slot may be back where it is now. Unless we know what lies between, that costs another snapshot.
+    let quiet_since = outside.quiet_since(&slot, start).await.ok().flatten().unwrap_or(start);
+    outside.advance_slot(&slot, start).await?;
+    let note = |source: &mut Connector| {
+        source.notes.insert(HISTORY.to_owned(), history.clone());
+        refusals.iter().for_each(|(table, why)| tables[*table].stop(source, &why.message));
+        tables.iter().try_for_each(|table| table.save(source))
+    };
+    Ok(widening.publish(task, writer, history::position(start, Commit::any_before(quiet_since)), &staged, note).await?)
 }
 
 /// Makes sure that the source's slot keeps the log from now on.
@@ -155,18 +166,24 @@ async fn share_snapshot(server: &Server, connections: &[Upstream]) -> Result<(Ls
     Ok((lsn(text(1)?)?, history::to_remember(&history, is_standby)))
 }
 
-/// Keeps DDL off the tables. One that was rewritten or truncated since the snapshot would look empty in it.
+/// Keeps most DDL off the tables. One that has been rewritten, truncated or detached since the snapshot looks empty in it.
 async fn lock(connections: &[Upstream], published: &[(Shape, Option<String>)]) -> Result<()> {
     let read_nothing = |(shape, _): &(Shape, _)| format!("{} LIMIT 0;", select(shape, None));
     let statements = String::from_iter(published.iter().map(read_nothing));
-    try_join_all(connections.iter().map(|connection| connection.execute(&statements))).await?;
-    let files = published.iter().flat_map(|(shape, _)| &shape.files).map(|(table, file)| format!("[{table},{file}]"));
-    let query = "SELECT FROM json_array_elements($1::json) pair \
-        WHERE pg_relation_filenode((pair ->> 0)::oid) IS DISTINCT FROM (pair ->> 1)::oid";
-    if connections[0].ask(query, &format!("[{}]", Vec::from_iter(files).join(","))).await?.is_empty() {
-        return Ok(());
-    }
-    Err(Error::new(SqlState::SERIALIZATION_FAILURE, "a table was rewritten just as the snapshot began"))
+    try_join_all(connections.iter().map(|connection| connection.execute(&statements))).await.map(drop)
+}
+
+/// Fails unless each table's shape in the snapshot `is_as_good` as the one that it has now.
+async fn check_unchanged(
+    outside: &Upstream,
+    published: &[(Shape, Option<String>)],
+    is_as_good: impl Fn(&Shape, &Shape) -> bool,
+) -> Result<()> {
+    let now = outside.shapes(&Vec::from_iter(published.iter().map(|(shape, _)| shape.oid))).await?;
+    let now = HashMap::<_, _>::from_iter(now.iter().map(|shape| (shape.oid, shape)));
+    let is_changed = |old: &&Shape| !now.get(&old.oid).is_some_and(|new| old == new || is_as_good(old, new));
+    let Some(changed) = published.iter().map(|(shape, _)| shape).find(is_changed) else { return Ok(()) };
+    Err(Error::new(SqlState::SERIALIZATION_FAILURE, format!("{} was altered during the snapshot", changed.sql_name())))
 }
 
 /// By name, since a database that was restored from a dump has other ids.
@@ -179,7 +196,10 @@ fn prepare_tables(catalog: &mut Catalog, source: &mut Connector, published: &[(S
     let existing = Followed::all(catalog, source)?;
     for table in &existing {
         let gone = || Some("it is not in the publication".to_owned());
-        match same_name(published, table).map_or_else(gone, |(shape, _)| table.shape.misfit(shape)) {
+        let misfit = |(shape, _): &(Shape, _)| {
+            table.shape.misfit(shape).or_else(|| Some(add_enums(catalog, &source.name, shape).err()?.message))
+        };
+        match same_name(published, table).map_or_else(gone, misfit) {
             Some(why) => table.stop(source, &why),
             None if source.why_stopped(table.relation.lineage).is_some() => {
                 source.unreadable.insert(table.relation.lineage, Unreadable::Loading);
@@ -206,7 +226,9 @@ async fn cut(upstream: &Upstream, shape: &Shape, filter: Option<&str>) -> Result
         FROM unnest(string_to_array($1, ',')::oid[]) id";
     let leaves = Vec::from_iter(shape.files.iter().map(|(table, _)| table.to_string())).join(",");
     let pages: i64 = upstream.ask(query, &leaves).await?.first().map_or(0, |row| row.get(0));
-    let all = select(shape, filter);
+    // A partition that is attached meanwhile would be read too.
+    let own = if shape.is_partitioned { format!(" AND tableoid = ANY ('{{{leaves}}}')") } else { String::new() };
+    let all = select(shape, filter) + &own;
     let copy = |first: i64| {
         let end = first + PAGES_A_PIECE;
         let before_end = if end < pages { format!(" AND ctid < '({end},0)'") } else { String::new() };
@@ -240,8 +262,19 @@ async fn copy_pieces(
         Ok(())
     };
     let write = |(table, rows): Part| async move {
-        match rows {
-            Ok(rows) => stage_part(staged, vec![(tables[table].relation.clone(), rows)]).await.map(|()| None),
+        let Followed { relation, shape } = &tables[table];
+        let written = async {
+            let part = vec![(relation.clone(), rows?)];
+            if !shape.has_loose_key() {
+                return stage_part(|| staged.write(part.clone())).await;
+            }
+            stage_part(|| staged.insert(part.clone())).await.map_err(|error| match error.sqlstate.as_str() {
+                "23505" => Error::new(error.sqlstate, KEYS_CLASH),
+                _ => error,
+            })
+        };
+        match written.await {
+            Ok(()) => Ok(None),
             Err(error) if is_about_a_value(&error) => Ok(Some((table, error))),
             Err(error) => Err(error),
         }
@@ -265,21 +298,34 @@ impl Reader {
     /// Copies pieces until none is left.
     async fn read(self, upstream: Upstream) -> Result<()> {
         // Otherwise a table with a stale estimate may be scanned whole for each of its pieces.
-        upstream.execute("SET LOCAL enable_seqscan = off; SET LOCAL max_parallel_workers_per_gather = 0").await?;
+        upstream
+            .execute("SET LOCAL enable_seqscan = off; SET LOCAL max_parallel_workers_per_gather = 0; SAVEPOINT s")
+            .await?;
         let next = || self.pieces.lock().ok()?.pop_front();
         while let Some((table, copy)) = next() {
-            let mut rows = Rows::new(&self.tables[table].relation);
-            let mut lines = std::pin::pin!(upstream.client.copy_out(&copy).await.map_err(|error| describe(&error))?);
-            while let Some(line) = lines.try_next().await.map_err(|error| describe(&error))? {
-                rows.push_copied(&line)?;
-                if rows.size_bytes() >= self.part_bytes {
-                    self.send(table, &mut rows).await?;
+            match self.copy(&upstream, table, &copy).await {
+                // The server can't print a value, for example in UTF-8.
+                Err(error) if error.sqlstate.as_str().starts_with("22") => {
+                    upstream.execute("ROLLBACK TO s").await?;
+                    self.parts.send((table, Err(error))).await.map_err(Error::internal)?;
                 }
+                outcome => outcome?,
             }
-            self.send(table, &mut rows).await?;
             self.counts.pieces_read.fetch_add(1, Relaxed);
         }
         Ok(())
+    }
+
+    async fn copy(&self, upstream: &Upstream, table: usize, statement: &str) -> Result<()> {
+        let mut rows = Rows::new(&self.tables[table].relation);
+        let mut lines = std::pin::pin!(upstream.client.copy_out(statement).await.map_err(|error| describe(&error))?);
+        while let Some(line) = lines.try_next().await.map_err(|error| describe(&error))? {
+            rows.push_copied(&line)?;
+            if rows.size_bytes() >= self.part_bytes {
+                self.send(table, &mut rows).await?;
+            }
+        }
+        self.send(table, &mut rows).await
     }
 
     async fn send(&self, table: usize, rows: &mut Rows) -> Result<()> {
@@ -287,7 +333,7 @@ impl Reader {
             return Ok(());
         }
         self.counts.rows.fetch_add(rows.len() as u64, Relaxed);
-        let batch = block_in_place(|| rows.take()).map(|(batch, _)| batch);
+        let batch = block_in_place(|| rows.take()).map(|taken| taken.signed);
         self.parts.send((table, batch)).await.map_err(Error::internal)
     }
 }

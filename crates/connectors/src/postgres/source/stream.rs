@@ -4,31 +4,35 @@
 //! table, goes out in parts as a staged write, and is published at its commit. Only a position that has committed here is
 //! confirmed to the slot. While our tables are idle, the position alone is written, so the slot still advances.
 //!
-//! No position is written before a [review](super::review) of the upstream's catalog that began after it. So no reader sees a
-//! table as it was before some DDL, beside a commit that came after that.
+//! No position is written before a [review](super::review) of the upstream's catalog that began after it, and that could see every
+//! transaction that we have received. So no reader sees a table as it was before some DDL, beside a commit that came after that.
 
 use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use arrow::array::RecordBatch;
-use node::{PositionWriter, StagedWrite};
+use node::{PositionWriter, Reading, StagedWrite};
 use pgwire_replication::Lsn;
+use session::rewrite::Filling;
 use sql::{Error, Relation, Result, SqlState};
 use tokio::task::block_in_place;
 use tokio::time::{Instant, sleep_until};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::changes::TableChanges;
+use super::drift::Loss;
 use super::events::Events;
+use super::gaps::{Unfilled, bytes_of};
 use super::history::{self, Commit};
-use super::pgoutput::{self, Event, Layout, Message, Oid};
-use super::review::{self, Verdict};
-use super::tables::{Followed, is_about_a_value};
-use super::upstream::{Upstream, slot_name};
-use super::{resume, rows, stage_part};
+use super::layouts::Layouts;
+use super::pgoutput::{self, Change, Event, Message, Oid, Xid};
+use super::tables::{Followed, KEYS_CLASH, is_about_a_value};
+use super::upstream::{Horizon, Upstream, slot_name};
+use super::widen::Widening;
+use super::{resume, review, stage_part};
 use crate::postgres::connect::{CONNECTION_FAILURE, Server};
-use crate::task::{Failure, Progress, Task, changed_to};
+use crate::task::{Failure, Progress, Task};
 
 /// The least time between two writes that are not full.
 const WRITE_SPACING: Duration = Duration::from_millis(10);
@@ -40,18 +44,18 @@ const REST_A_REVIEW_TIME: u32 = 4;
 const IDLE_REST_A_REVIEW_TIME: u32 = 20;
 /// However slow the last review was, the next for a write's sake waits no longer. An idle one waits at least so long.
 const REVIEW_SPACING: Duration = Duration::from_secs(1);
-/// A commit is in the log a moment before others can see it, or longer if it waits for a standby.
-const MAX_WAIT_FOR_CATALOG: Duration = Duration::from_secs(5);
 /// A write is full at this share of a staged write's part, and a transaction is staged once it passes a whole one.
 const WRITES_A_PART: usize = 4;
 /// From 1970 to 2000, where PostgreSQL's times begin.
 const EPOCH: Duration = Duration::from_secs(946_684_800);
 
+type Batches = Vec<(Arc<Relation>, RecordBatch)>;
+
 /// Why a stream ends.
 enum End {
     Failed(Failure),
-    /// A table has other columns now, so it begins again at the committed position.
-    Widen(Vec<review::Widening>),
+    /// A table has more columns or labels now, so it begins again at the committed position.
+    Widened,
 }
 
 impl<E: Into<Failure>> From<E> for End {
@@ -66,13 +70,20 @@ struct Stream<'a> {
     events: Events,
     writer: &'a mut PositionWriter,
     tables: HashMap<Oid, TableChanges>,
-    layouts: HashMap<Oid, Layout>,
+    layouts: Layouts,
+    /// While it is pending, all rows are staged. It is published once the log has been received up to `widened_by`.
+    widening: Widening,
+    widened_by: Lsn,
     part_bytes: usize,
     /// Every transaction that committed before this has been received.
     received: Lsn,
-    last_commit: Option<Commit>,
-    /// Where the commit is of the transaction that is being received.
-    open_transaction: Option<Lsn>,
+    last_commit: Commit,
+    /// Where this stream began.
+    start: Lsn,
+    /// The transaction that is being received.
+    open_transaction: Option<Xid>,
+    /// Those that have been received, or begun to be, and that the last review could not see.
+    unreviewed: Vec<Xid>,
     staged: Option<Arc<StagedWrite>>,
     /// Its last part, which is written while the next is received.
     part_under_way: Option<AbortOnDropHandle<Result<()>>>,
@@ -89,30 +100,43 @@ struct Stream<'a> {
     next_turn: Instant,
     /// When the last review ended, and how long it took.
     last_review: (Instant, Duration),
-    /// Where the log ended just before the last review.
-    reviewed: Lsn,
+    /// That of the last review.
+    reviewed: Horizon,
     /// An end of the log that has not been received yet, and when it was seen.
     unreached: Option<(Lsn, SystemTime)>,
 }
 
-/// Returns once tables have been given new columns, and is then to be called again.
+/// Returns once a table has gained a column or a label, and is then to be called again.
 pub async fn follow(task: &Task, server: &Server, writer: &mut PositionWriter) -> Result<(), Failure> {
     let (position, _) = writer.committed().ok_or_else(|| Error::internal("a source has no position"))?;
     let upstream = Upstream::connect(server, &task.options).await?;
-    let log = resume::open(task, server, &upstream, position).await?;
-    let catalog = task.node.known_catalog();
-    let tables = Followed::running(&catalog, task.current(&catalog)?)?;
+    let reviewed = upstream.check_publication().await?.map_err(Failure::Stop)?;
+    let log = resume::open(task, server, &upstream, writer, position).await?;
+    let widening = widen(task, &upstream, writer).await?;
+    let widened_by = if widening.is_pending() { upstream.end_of_visible_commits().await? } else { Lsn::ZERO };
+    let tables = widening.running(task)?.into_iter().map(|table| (table.shape.oid, TableChanges::new(table)));
+    let mut tables = HashMap::from_iter(tables);
+    for (&partition, root) in &log.roots {
+        if let Some((table, layout)) = tables.get_mut(root).zip(log.layouts.of(partition)) {
+            // One that is gone had its changes before the snapshot.
+            _ = TableChanges::set_partition(table, layout);
+        }
+    }
     let mut stream = Stream {
         task,
         upstream,
         events: log.events,
         writer,
-        tables: tables.into_iter().map(|table| (table.shape.oid, TableChanges::new(table))).collect(),
-        layouts: log.layouts.into_iter().map(|layout| (layout.table, layout)).collect(),
+        tables,
+        layouts: log.layouts,
+        widening,
+        widened_by,
         part_bytes: StagedWrite::new(&task.node, task.permission()).part_bytes(),
         received: Lsn(position.offset),
         last_commit: Commit::before(position),
+        start: Lsn(position.offset),
         open_transaction: None,
+        unreviewed: Vec::new(),
         staged: None,
         part_under_way: None,
         unwritten_bytes: 0,
@@ -123,18 +147,24 @@ pub async fn follow(task: &Task, server: &Server, writer: &mut PositionWriter) -
         last_turn: Instant::now(),
         next_turn: Instant::now(),
         last_review: (Instant::now(), Duration::ZERO),
-        reviewed: Lsn::ZERO,
+        reviewed,
         unreached: None,
     };
     let Err(end) = stream.run(log.first).await;
     drop(stream);
     match end {
         End::Failed(failure) => Err(failure),
-        End::Widen(widenings) => {
-            writer.flush().await?;
-            Ok(review::widen(task, widenings).await?)
-        }
+        End::Widened => Ok(writer.flush().await?),
     }
+}
+
+async fn widen(task: &Task, upstream: &Upstream, writer: &PositionWriter) -> Result<Widening> {
+    let known = Followed::running(task)?;
+    let widened = review::compare(task, upstream, writer, &Vec::from_iter(&known)).await?.widened;
+    writer.confirm_claim().await?;
+    let with_shape =
+        |table: Followed| widened.iter().find(|it| it.oid == table.shape.oid).map(|it| (table, it.clone()));
+    Widening::begin(task, known.into_iter().filter_map(with_shape).collect(), Filling::Carried).await
 }
 
 impl Stream<'_> {
@@ -146,7 +176,10 @@ impl Stream<'_> {
         loop {
             tokio::select! {
                 biased;
-                event = self.events.next() => self.take(event?).await?,
+                event = self.events.next() => match event {
+                    Ok(event) => self.take(event).await?,
+                    Err(error) => return Err(review::pass_over(self.task, self.writer, error).await.into()),
+                },
                 () = sleep_until(self.next_turn) => self.turn().await?,
             }
         }
@@ -155,15 +188,18 @@ impl Stream<'_> {
     async fn take(&mut self, event: Event) -> Result<(), End> {
         match event {
             Event::Data(data) => return self.take_message(pgoutput::parse(&data)?).await,
-            Event::Begin { commit, time_micros, .. } => {
-                self.open_transaction = Some(commit);
+            Event::Begin { commit, time_micros, xid } => {
+                self.open_transaction = Some(xid);
+                if commit >= self.reviewed.log_end || !self.reviewed.has_ended(xid) {
+                    self.unreviewed.push(xid);
+                }
                 let since_epoch = EPOCH + Duration::from_micros(time_micros.max(0) as u64);
                 self.unsent_since.get_or_insert(SystemTime::UNIX_EPOCH + since_epoch);
                 return Ok(());
             }
             Event::Commit { end, time_micros, .. } => {
                 (self.open_transaction, self.received) = (None, end);
-                self.last_commit = Some(Commit::new(end, time_micros));
+                self.last_commit = Commit::new(end, time_micros);
                 self.next_turn = self.next_turn.min(self.last_turn + WRITE_SPACING);
             }
             Event::Reached(end) if self.open_transaction.is_none() => {
@@ -176,30 +212,38 @@ impl Stream<'_> {
 
     async fn take_message(&mut self, message: Message<'_>) -> Result<(), End> {
         match message {
-            Message::Change(oid, change) => {
-                if self.tables.get(&oid).is_some_and(|table| !table.knows_layout()) {
-                    Box::pin(self.check_layout(oid)).await?;
-                }
-                let Some(table) = self.tables.get_mut(&oid) else { return Ok(()) };
-                let bytes_before = table.rows.size_bytes();
-                let outcome = table.push(&change);
-                self.unwritten_bytes += table.rows.size_bytes() - bytes_before;
-                self.unsent_rows += 1;
-                if let Err(why) = outcome {
-                    Box::pin(self.stop_table(oid, &why)).await?;
-                }
-                if self.unwritten_bytes >= self.part_bytes {
-                    Box::pin(self.stage_rows()).await?;
-                }
-            }
+            Message::Change(oid, change) => return self.take_change(oid, &change).await,
             Message::Relation(layout) => {
                 self.tables.get_mut(&layout.table).into_iter().for_each(TableChanges::forget_layout);
-                self.layouts.insert(layout.table, layout);
+                self.layouts.announce(layout);
             }
-            Message::Truncate(oids) if oids.iter().any(|oid| self.tables.contains_key(oid)) => {
-                Box::pin(self.truncate(&oids)).await?;
+            Message::Truncate(oids) => {
+                self.layouts.note_truncation();
+                if oids.iter().any(|oid| self.tables.contains_key(oid)) {
+                    Box::pin(self.truncate(&oids)).await?;
+                }
             }
-            Message::Truncate(_) | Message::Other => {}
+            Message::Other => {}
+        }
+        Ok(())
+    }
+
+    async fn take_change(&mut self, oid: Oid, change: &Change<'_>) -> Result<(), End> {
+        let partition = self.layouts.note_change(oid);
+        if partition.is_some() || self.tables.get(&oid).is_some_and(|table| !table.knows_layout()) {
+            Box::pin(self.check_layout(oid, partition)).await?;
+        }
+        let (Some(table), Some(open)) = (self.tables.get_mut(&oid), self.open_transaction) else { return Ok(()) };
+        let bytes_before = table.rows.size_bytes();
+        let outcome =
+            table.check_labels(change, |xid| self.reviewed.is_since(open, xid)).and_then(|()| table.push(change));
+        self.unwritten_bytes += table.rows.size_bytes() - bytes_before;
+        self.unsent_rows += 1;
+        if let Err(loss) = outcome {
+            Box::pin(self.lose(oid, loss)).await?;
+        }
+        if self.unwritten_bytes >= self.part_bytes {
+            Box::pin(self.stage_rows()).await?;
         }
         Ok(())
     }
@@ -207,14 +251,19 @@ impl Stream<'_> {
     /// Does what is due. Within a transaction, nothing is sent.
     async fn turn(&mut self) -> Result<(), End> {
         let is_due = self.unsent_since.is_some() || self.sent.1.elapsed() >= IDLE_WRITE_SPACING;
-        let has_write = self.open_transaction.is_none() && self.received > self.sent.0 && is_due;
+        let is_due = if self.widening.is_pending() {
+            self.received >= self.widened_by
+        } else {
+            self.received > self.sent.0 && is_due
+        };
+        let has_write = self.open_transaction.is_none() && is_due;
         let (rest, review_time) = (self.last_review.0.elapsed(), self.last_review.1);
         let has_rested = rest >= REVIEW_SPACING.min(REST_A_REVIEW_TIME * review_time);
-        let write_needs_it = has_write && self.received > self.reviewed && (has_rested || self.is_full());
+        let write_needs_it = has_write && !self.is_reviewed() && (has_rested || self.is_full());
         if write_needs_it || rest >= REVIEW_SPACING.max(IDLE_REST_A_REVIEW_TIME * review_time) {
             self.review().await?;
         }
-        if has_write && self.received <= self.reviewed {
+        if has_write && self.is_reviewed() {
             self.send().await?;
         }
         self.confirm_and_report()?;
@@ -224,20 +273,23 @@ impl Stream<'_> {
         Ok(())
     }
 
+    fn is_reviewed(&self) -> bool {
+        self.received <= self.reviewed.log_end && self.unreviewed.is_empty()
+    }
+
     fn is_full(&self) -> bool {
         self.staged.is_some() || self.unwritten_bytes >= self.part_bytes / WRITES_A_PART
     }
 
     async fn send(&mut self) -> Result<(), End> {
         let position = history::position(self.received, self.last_commit);
-        if self.staged.is_some() {
-            self.stage_rows().await?;
+        let batches = self.take_batches().await?;
+        if self.staged.is_some() || self.widening.is_pending() {
+            let staged = self.stage(batches).await?;
             self.finish_part().await?;
-        }
-        if let Some(staged) = self.staged.take() {
-            self.writer.publish(position, &staged, |catalog| Ok(changed_to(catalog.clone()))).await?;
+            self.staged = None;
+            std::mem::take(&mut self.widening).publish(self.task, self.writer, position, &staged, |_| Ok(())).await?;
         } else {
-            let batches = self.take_batches().await?;
             self.writer.send(position, &batches).await?;
         }
         self.sent = (self.received, Instant::now());
@@ -257,24 +309,36 @@ impl Stream<'_> {
         self.unreached.take_if(|(end, _)| *end <= self.received);
         let waiting = [self.in_flight.front().map(|it| it.1), self.unsent_since, self.unreached.map(|it| it.1)];
         let behind_since = waiting.into_iter().flatten().min();
-        self.task.report(Progress { state: "running", position: committed.to_string(), behind_since, records });
+        let progress = Progress { state: "running", position: committed.to_string(), behind_since, records };
+        if committed > self.start || behind_since.is_none() {
+            self.task.report(progress);
+        } else {
+            self.task.report_attempt(progress);
+        }
         Ok(())
     }
 
-    /// Moves the unwritten rows into a staged write, which it begins if there is none.
-    async fn stage_rows(&mut self) -> Result<(), End> {
-        if self.staged.is_none() {
+    async fn stage_rows(&mut self) -> Result<Arc<StagedWrite>, End> {
+        let batches = self.take_batches().await?;
+        Ok(self.stage(batches).await?)
+    }
+
+    /// Adds `batches` to the staged write, which it begins if there is none.
+    async fn stage(&mut self, batches: Batches) -> Result<Arc<StagedWrite>> {
+        let staged = if let Some(staged) = &self.staged {
+            staged.clone()
+        } else {
             self.writer.flush().await?;
             let tables = Vec::from_iter(self.tables.values().map(|table| table.table.relation.id));
-            self.staged = Some(Arc::new(self.task.node.stage(&tables, self.task.permission()).await?));
-        }
-        let batches = self.take_batches().await?;
+            self.staged.insert(Arc::new(self.task.node.stage(&tables, self.task.permission()).await?)).clone()
+        };
         self.finish_part().await?;
-        if let Some(staged) = self.staged.clone().filter(|_| !batches.is_empty()) {
-            let write = tokio::spawn(async move { stage_part(&staged, batches).await });
+        if !batches.is_empty() {
+            let staged = staged.clone();
+            let write = tokio::spawn(async move { stage_part(|| staged.write(batches.clone())).await });
             self.part_under_way = Some(AbortOnDropHandle::new(write));
         }
-        Ok(self.confirm_and_report()?)
+        self.confirm_and_report().map(|()| staged)
     }
 
     async fn finish_part(&mut self) -> Result<()> {
@@ -283,32 +347,29 @@ impl Stream<'_> {
     }
 
     async fn truncate(&mut self, oids: &[Oid]) -> Result<(), End> {
-        self.stage_rows().await?;
+        let staged = self.stage_rows().await?;
         self.finish_part().await?;
-        let staged = self.staged.as_ref().ok_or_else(|| Error::internal("nothing is staged"))?;
         for table in oids.iter().filter_map(|oid| self.tables.get(oid)) {
             staged.truncate(&table.table.relation).await?;
         }
         Ok(())
     }
 
-    /// The unwritten rows, as signed batches. A table with a value that it can't hold is stopped.
-    async fn take_batches(&mut self) -> Result<Vec<(Arc<Relation>, RecordBatch)>, End> {
+    /// The unwritten rows, as signed batches. If their large values outgrow a part, the first are staged instead. A table with a
+    /// value that it can't hold is stopped.
+    async fn take_batches(&mut self) -> Result<Batches, End> {
         let changed = self.tables.iter_mut().filter(|(_, table)| table.rows.len() > 0);
-        let take = || Vec::from_iter(changed.map(|(&oid, it)| (oid, it.table.relation.clone(), it.rows.take())));
+        let take = || Vec::from_iter(changed.map(|(&oid, it)| (oid, it.rows.take())));
         let is_large = std::mem::take(&mut self.unwritten_bytes) >= self.part_bytes / WRITES_A_PART;
         let mut batches = Vec::new();
-        for (oid, table, taken) in if is_large { block_in_place(take) } else { take() } {
+        for (oid, taken) in if is_large { block_in_place(take) } else { take() } {
             match taken {
-                Ok((signed, gaps)) if gaps.is_empty() => batches.push((table, signed)),
-                Ok((signed, gaps)) => {
-                    let filled = self.fill(&table, &signed, &gaps).await?;
-                    batches.push((table, filled));
-                }
+                Ok(rows) if rows.gaps.is_empty() && rows.new_keys.is_empty() => batches.push((rows.table, rows.signed)),
+                Ok(rows) => self.fill(oid, rows, &mut batches).await?,
                 Err(error) if is_about_a_value(&error) => {
                     // It may be an enum's new label.
                     self.review().await?;
-                    self.stop_table(oid, &error.message).await?;
+                    self.lose(oid, Loss::Stop(error.message)).await?;
                 }
                 Err(error) => return Err(error.into()),
             }
@@ -316,73 +377,93 @@ impl Stream<'_> {
         Ok(batches)
     }
 
-    async fn fill(&mut self, table: &Arc<Relation>, signed: &RecordBatch, gaps: &[rows::Gap]) -> Result<RecordBatch> {
-        self.writer.flush().await?;
-        self.finish_part().await?;
-        let before = match &self.staged {
-            Some(staged) => Arc::new(staged.read().await?),
-            None => self.task.node.read(None).await?,
-        };
-        if let Some(filled) = rows::fill(table, signed, gaps, &before).await? {
-            return Ok(filled);
+    /// Adds `rows` to `batches`, once they have been compared with what our table has.
+    async fn fill(&mut self, oid: Oid, mut rows: Unfilled, batches: &mut Batches) -> Result<()> {
+        let mut before = self.read_written().await?;
+        if !rows.new_keys.is_empty() && rows.has_clash(&before).await? {
+            return self.lose(oid, Loss::Stop(KEYS_CLASH.to_owned())).await;
         }
-        // A filter of rows can let in an update of a row that we never had.
-        self.writer.confirm_claim().await?;
-        Err(review::reload(self.task, &format!("an update of \"{}\" lacks a large value", table.name)).await)
+        loop {
+            let Some(filled) = rows.take_filled(&before, self.part_bytes).await? else {
+                // A filter of rows can let in an update of a row that we never had.
+                let why = format!("an update of \"{}\" lacks a large value", rows.table.name);
+                return self.lose(oid, Loss::Reload(why)).await;
+            };
+            batches.push((rows.table.clone(), filled));
+            let is_last = rows.signed.num_rows() == 0;
+            if !is_last || batches.iter().map(|(_, batch)| bytes_of(batch.columns())).sum::<usize>() > self.part_bytes {
+                self.stage(std::mem::take(batches)).await?;
+            }
+            if is_last {
+                return Ok(());
+            }
+            before = self.read_written().await?;
+        }
     }
 
-    /// Before a table's first change in a layout, which may be the first after an `ALTER`.
-    async fn check_layout(&mut self, oid: Oid) -> Result<(), End> {
+    /// Our tables with all that has been sent or staged.
+    async fn read_written(&mut self) -> Result<Arc<Reading>> {
+        self.writer.flush().await?;
+        self.finish_part().await?;
+        match &self.staged {
+            Some(staged) => staged.read().await.map(Arc::new),
+            None => self.task.node.read(None).await,
+        }
+    }
+
+    /// Before the first change in a layout of a table or of its `partition`, which may be the first after an `ALTER`.
+    async fn check_layout(&mut self, oid: Oid, partition: Option<Oid>) -> Result<(), End> {
+        if !self.unreviewed.is_empty() {
+            self.review().await?;
+        }
+        if let Some(own) = partition.and_then(|partition| self.tables.get(&partition)) {
+            let why = format!("{} has been a partition for a while", own.table.shape.sql_name());
+            self.lose(oid, Loss::Reload(why)).await?;
+        }
+        let Some(table) = self.tables.get_mut(&oid) else { return Ok(()) };
         let unannounced = || Error::new(SqlState::PROTOCOL_VIOLATION, "PostgreSQL has sent a change before its table");
-        let layout = self.layouts.get(&oid).cloned().ok_or_else(unannounced)?;
-        let deadline = Instant::now() + MAX_WAIT_FOR_CATALOG;
-        if self.open_transaction >= Some(self.reviewed) {
-            self.review().await?;
+        let mut outcome = table.set_layout(self.layouts.of(oid).ok_or_else(unannounced)?);
+        if let Some(layout) = partition.and_then(|partition| self.layouts.of(partition)) {
+            outcome = outcome.and(table.set_partition(layout));
         }
-        while let Some(Err(why)) = self.tables.get_mut(&oid).map(|table| table.set_layout(&layout)) {
-            if Instant::now() >= deadline {
-                return Ok(self.stop_table(oid, &why).await?);
-            }
-            tokio::time::sleep(IDLE_TURN_SPACING).await;
-            self.review().await?;
-        }
-        Ok(())
+        let Err(loss) = outcome else { return Ok(()) };
+        Ok(self.lose(oid, loss).await?)
     }
 
     /// Compares the upstream's catalog with what we know of it.
     async fn review(&mut self) -> Result<(), End> {
         let began = Instant::now();
-        self.reviewed = self.upstream.check_publication().await?.map_err(Failure::Stop)?;
+        self.reviewed = self.upstream.horizon_after(&self.unreviewed).await?.map_err(Failure::Stop)?;
+        self.unreviewed.clear();
         let known = Vec::from_iter(self.tables.values().map(|table| &table.table));
-        let verdicts = review::judge(&self.upstream, &known).await?;
+        let findings = review::compare(self.task, &self.upstream, self.writer, &known).await?;
         // A connection that is cut in silence would otherwise pass for an idle one.
         if self.unreached.is_some_and(|(_, seen)| seen.elapsed().is_ok_and(|wait| wait >= REVIEW_SPACING))
             && !self.upstream.slot(&slot_name(self.task.connector.id)).await?.is_some_and(|slot| slot.is_active)
         {
             return Err(Error::new(CONNECTION_FAILURE, "PostgreSQL has ended the replication").into());
         }
-        self.unreached.get_or_insert((self.reviewed, SystemTime::now()));
+        self.unreached.get_or_insert((self.reviewed.log_end, SystemTime::now()));
         self.last_review = (Instant::now(), began.elapsed());
-        if verdicts.is_empty() {
-            return Ok(());
+        if !findings.widened.is_empty() {
+            return Err(End::Widened);
         }
-        self.writer.confirm_claim().await?;
-        let widenings = review::carry_out(self.task, &verdicts).await?;
-        if !widenings.is_empty() {
-            return Err(End::Widen(widenings));
-        }
-        for (table, verdict) in verdicts {
-            match (self.tables.get_mut(&table.shape.oid), verdict) {
-                (Some(known), Verdict::Note(shape)) => known.table.shape = shape,
-                _ => _ = self.tables.remove(&table.shape.oid),
-            }
+        findings.stopped.iter().for_each(|oid| _ = self.tables.remove(oid));
+        for shape in findings.harmless {
+            self.tables.entry(shape.oid).and_modify(|known| known.table.shape = shape);
         }
         Ok(())
     }
 
     /// No later position is written until this has committed, so no reader sees the table fall behind the others.
-    async fn stop_table(&mut self, oid: Oid, why: &str) -> Result<()> {
-        let Some(TableChanges { table, .. }) = self.tables.remove(&oid) else { return Ok(()) };
-        table.stop_for(self.task, why).await
+    async fn lose(&mut self, oid: Oid, loss: Loss) -> Result<()> {
+        match (loss, self.tables.remove(&oid)) {
+            (Loss::Reload(why), _) => Err(review::reload(self.task, self.writer, &why).await),
+            (Loss::Stop(why), Some(TableChanges { table, .. })) => {
+                self.writer.confirm_claim().await?;
+                table.stop_for(self.task, &why).await
+            }
+            (Loss::Stop(_), None) => Ok(()),
+        }
     }
 }

@@ -3,16 +3,19 @@
 use std::sync::Arc;
 
 use sql::{
-    Altered, Body, Catalog, Connector, Error, OptionValue, QualifiedName, Relation, Result, Role, SearchPath, SqlState,
-    Unreadable, quote_literal,
+    Body, Catalog, Connector, Error, OptionValue, QualifiedName, Relation, Result, Role, SearchPath, SqlState,
+    Unreadable, Zone, quote_literal,
 };
 
-use super::shape::{Column, Shape};
+use super::shape::{Enum, Shape};
 use crate::options::invalid;
 use crate::statements::{apply, parse_change};
 use crate::task::Task;
 
 pub const EXPIRES_AT: &str = "expires_at";
+/// The note with the zone in which `expires_at` was written. It is UTC if there is none.
+pub const ZONE: &str = "timezone";
+pub const KEYS_CLASH: &str = "two of its citext keys differ upstream, but have the same lower case here";
 const NOTE_PREFIX: &str = "table ";
 const TABLE_STOPPED: SqlState = SqlState::new(b"55000");
 
@@ -33,7 +36,9 @@ impl Followed {
     }
 
     /// Those that have not.
-    pub fn running(catalog: &Catalog, source: &Connector) -> Result<Vec<Self>> {
+    pub fn running(task: &Task) -> Result<Vec<Self>> {
+        let catalog = &task.node.known_catalog();
+        let source = task.current(catalog)?;
         let mut tables = Self::all(catalog, source)?;
         tables.retain(|table| source.why_stopped(table.relation.lineage).is_none());
         Ok(tables)
@@ -41,54 +46,13 @@ impl Followed {
 
     /// Adds a table for `shape` to `source`.
     pub fn create(catalog: &mut Catalog, source: &mut Connector, shape: &Shape) -> Result<()> {
-        let relation = &create_table(catalog, &source.name, shape, expires_at(source)?)?;
+        let zone = source.notes.get(ZONE).map(|name| Zone::parse(name)).transpose()?.unwrap_or_default();
+        let relation = create_table(catalog, &source.name, shape, expires_at(source)?, &zone)?;
         source.role = Role::Source { tables: [source.tables(), &[relation.lineage]].concat() };
         source.unreadable.insert(relation.lineage, Unreadable::Loading);
-        Self { relation: relation.clone(), shape: shape.clone() }.save(source)
-    }
-
-    /// Gives our table the columns that `shape` has after its own, with their values in its rows, and `shape` as its own.
-    /// No write of the source may be under way. `also` changes the source at the same time. A table that can't have them stops.
-    pub async fn widen(&self, task: &Task, shape: &Shape, also: impl Fn(&mut Connector) + Send + Sync) -> Result<()> {
-        match self.try_to_widen(task, shape, also).await {
-            Err(error) if is_about_a_value(&error) => self.stop_for(task, &error.message).await,
-            outcome => outcome,
-        }
-    }
-
-    async fn try_to_widen(
-        &self,
-        task: &Task,
-        shape: &Shape,
-        also: impl Fn(&mut Connector) + Send + Sync,
-    ) -> Result<()> {
-        let widened = Self { relation: self.relation.clone(), shape: shape.clone() };
-        let note = |source: &mut Connector| widened.save(source).map(|()| also(source));
-        let added = &shape.columns[self.shape.columns.len()..];
-        let schema = &task.connector.name;
-        task.alter(|catalog, source| {
-            add_enums(catalog, schema, shape)?;
-            if added.is_empty() { note(source) } else { Ok(()) }
-        })
-        .await?;
-        if added.is_empty() {
-            return Ok(());
-        }
-        let add = |column: &Column| {
-            let default = column.missing.as_deref().map_or_else(|| "NULL".to_owned(), quote_literal);
-            format!("ADD COLUMN {} DEFAULT {default}", column.definition(schema, false))
-        };
-        let actions = Vec::from_iter(added.iter().map(add)).join(", ");
-        let statement = parse_change(&format!("ALTER TABLE {} {actions}", self.relation.qualified.sql()))?;
-        let change = |catalog: &Catalog| {
-            let mut source = Connector::clone(task.current(catalog)?);
-            note(&mut source)?;
-            let altered = catalog.without_connector(source.id).alter(&statement)?;
-            Ok(Altered { catalog: altered.catalog.map(|it| it.with_connector(source)).transpose()?, ..altered })
-        };
-        let frontend = &task.frontend;
-        let rewrite = frontend.prepare_rewrite(&statement, change, &frontend.session, task.permission()).await?;
-        frontend.switch(rewrite.ok_or_else(|| Error::internal("a table was not rewritten"))?, change).await.map(drop)
+        let table = Self { relation, shape: shape.clone() };
+        shape.flaw().iter().for_each(|why| table.stop(source, why));
+        table.save(source)
     }
 
     pub fn save(&self, source: &mut Connector) -> Result<()> {
@@ -133,13 +97,19 @@ pub fn create_table(
     schema: &str,
     shape: &Shape,
     expires_at: Option<&str>,
+    zone: &Zone,
 ) -> Result<Arc<Relation>> {
     let names = [shape.name.clone(), format!("{}_{}", shape.schema, shape.name)];
     let [plain, prefixed] = names.map(|name| QualifiedName::new(schema, &name));
     let name = if catalog.relation(&plain.to_string()).is_err() { plain } else { prefixed };
     let statement = format!("CREATE TABLE {} {}", name.sql(), shape.definition(schema));
     let expiring = expires_at.map(|text| format!("{statement} WITH ({EXPIRES_AT} = {})", quote_literal(text)));
-    let create = |catalog: &mut Catalog| match expiring.map(|expiring| apply(catalog, &expiring)) {
+    let in_zone = |catalog: &mut Catalog, statement: &str| {
+        let altered = catalog.alter(&parse_change(statement)?.within(zone, &SearchPath::DEFAULT))?;
+        altered.catalog.into_iter().for_each(|changed| *catalog = changed);
+        Ok::<_, Error>(altered.created)
+    };
+    let create = |catalog: &mut Catalog| match expiring.map(|expiring| in_zone(catalog, &expiring)) {
         Some(Err(error)) if error.sqlstate == SqlState::UNDEFINED_COLUMN => apply(catalog, &statement),
         Some(outcome) => outcome,
         None => apply(catalog, &statement),
@@ -152,20 +122,29 @@ pub fn create_table(
 }
 
 /// Gives `schema` the enums that `shape` uses, with all their labels in the upstream's order.
-fn add_enums(catalog: &mut Catalog, schema: &str, shape: &Shape) -> Result<()> {
-    for upstream in shape.columns.iter().filter_map(|column| column.enum_type.as_ref()) {
-        let name = QualifiedName::new(schema, &upstream.name);
-        let labels = Vec::from_iter(upstream.labels.iter().map(|(_, label)| quote_literal(label)));
-        let Ok(ours) = catalog.object_named("type", &(&name).into(), &SearchPath::DEFAULT) else {
-            apply(catalog, &format!("CREATE TYPE {} AS ENUM ({})", name.sql(), labels.join(", ")))?;
-            continue;
-        };
-        let known = if let Body::Enum(known) = &ours.body { known.clone() } else { Vec::new() };
-        // From the last, so that the one after each is there already.
-        for (position, _) in upstream.labels.iter().enumerate().rev().filter(|(_, (_, label))| !known.contains(label)) {
-            let place = labels.get(position + 1).map_or_else(String::new, |next| format!(" BEFORE {next}"));
-            apply(catalog, &format!("ALTER TYPE {} ADD VALUE {}{place}", name.sql(), labels[position]))?;
-        }
+pub fn add_enums(catalog: &mut Catalog, schema: &str, shape: &Shape) -> Result<()> {
+    let mut enums = shape.columns.iter().filter_map(|column| column.enum_type.as_ref());
+    enums.try_for_each(|upstream| add_enum(catalog, &QualifiedName::new(schema, &upstream.name), upstream))
+}
+
+/// While a type is in use it can only gain labels.
+fn add_enum(catalog: &mut Catalog, name: &QualifiedName, upstream: &Enum) -> Result<()> {
+    let labels = Vec::from_iter(upstream.labels.iter().map(|(_, label)| label.clone()));
+    let quoted = Vec::from_iter(labels.iter().map(|label| quote_literal(label)));
+    let known = match catalog.object_named("type", &name.into(), &SearchPath::DEFAULT).map(|ours| ours.body.clone()) {
+        Ok(Body::Enum(known)) if known == labels => return Ok(()),
+        Ok(Body::Enum(known)) if apply(catalog, &format!("DROP TYPE {}", name.sql())).is_err() => known,
+        _ => return apply(catalog, &format!("CREATE TYPE {} AS ENUM ({})", name.sql(), quoted.join(", "))).map(drop),
+    };
+    if !known.iter().filter(|it| labels.contains(it)).eq(labels.iter().filter(|it| known.contains(it))) {
+        let message =
+            format!("the labels of {} are in another order upstream, so all that uses it must be dropped", name.sql());
+        return Err(Error::new(SqlState::INVALID_DEFINITION, message));
+    }
+    // From the last, so that the one after each is there already.
+    for position in (0..labels.len()).rev().filter(|&position| !known.contains(&labels[position])) {
+        let place = quoted.get(position + 1).map_or_else(String::new, |next| format!(" BEFORE {next}"));
+        apply(catalog, &format!("ALTER TYPE {} ADD VALUE {}{place}", name.sql(), quoted[position]))?;
     }
     Ok(())
 }
@@ -177,5 +156,5 @@ fn note_name(table: &Relation) -> String {
 /// Whether `error`, from making a batch or a column, is about a value or a name, and so would come again.
 pub fn is_about_a_value(error: &Error) -> bool {
     let is_of_class = |class: &&str| error.sqlstate.as_str().starts_with(class);
-    ["0A", "22", "23", "54", "42P16"].iter().any(is_of_class)
+    ["0A", "22", "23", "42", "54"].iter().any(is_of_class)
 }

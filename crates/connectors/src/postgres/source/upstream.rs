@@ -3,7 +3,7 @@
 //! A source has one slot, named after its id, for as long as it exists. The slot is never confirmed past our position, so one
 //! that is ahead of it, or gone, means that changes are lost.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use pgwire_replication::Lsn;
 use sql::{Error, Result, SqlState};
@@ -11,7 +11,7 @@ use tokio::sync::OnceCell;
 use tokio_postgres::types::{ToSql, Type};
 use tokio_postgres::{Client, Row, Statement};
 
-use super::pgoutput::Oid;
+use super::pgoutput::{Oid, Xid};
 use super::shape::Shape;
 use crate::options::Options;
 use crate::postgres::connect::{CONNECTION_FAILURE, Server};
@@ -21,6 +21,8 @@ pub const NOT_READY: SqlState = SqlState::new(b"55000");
 const MIN_VERSION: i32 = 150_000;
 /// For a question about the catalog.
 const ANSWER_TIME_LIMIT: Duration = Duration::from_secs(30);
+const MAX_PEEKED_BYTES: u64 = 16 << 20;
+const POLL_PERIOD: Duration = Duration::from_millis(5);
 const RELEASE_TIME_LIMIT_MS: u32 = 5_000;
 
 pub struct Upstream {
@@ -38,6 +40,27 @@ pub struct Slot {
     pub is_active: bool,
 }
 
+/// How far the upstream had come just before a look at its catalog.
+pub struct Horizon {
+    /// How far its log had been written.
+    pub log_end: Lsn,
+    /// No transaction from this one on had ended.
+    first_unended: Xid,
+    /// Nor had these. One whose commit is in the log counts until others can see it, which may wait for a standby.
+    unended: Vec<Xid>,
+}
+
+impl Horizon {
+    pub fn has_ended(&self, xid: Xid) -> bool {
+        (xid.wrapping_sub(self.first_unended) as i32) < 0 && !self.unended.contains(&xid)
+    }
+
+    /// Whether `xid` is `first` or began after it, and before the horizon. Very old ids have wrapped around.
+    pub fn is_since(&self, first: Xid, xid: Xid) -> bool {
+        xid.wrapping_sub(first) < self.first_unended.wrapping_sub(first) && self.has_ended(first)
+    }
+}
+
 pub fn slot_name(source: u64) -> String {
     format!("deltrie_{source:016x}")
 }
@@ -50,11 +73,7 @@ impl Upstream {
             shapes: OnceCell::new(),
         };
         // Row security then refuses a snapshot, instead of hiding rows that the log would show.
-        upstream.execute("SET search_path = pg_catalog; SET row_security = off; SET jit = off; SET plan_cache_mode = force_generic_plan").await?;
-        let limits = "'lock_timeout', 'idle_session_timeout', 'transaction_timeout'";
-        upstream
-            .execute(&format!("SELECT set_config(name, '0', false) FROM pg_settings WHERE name IN ({limits})"))
-            .await?;
+        upstream.execute("SET search_path = pg_catalog; SET row_security = off; SET lock_timeout = 0; SET jit = off; SET plan_cache_mode = force_generic_plan").await?;
         Ok(upstream)
     }
 
@@ -93,14 +112,19 @@ impl Upstream {
         Err(Error::new(NOT_READY, format!("the PostgreSQL server can't be a source: {problem}")).with_hint(hint))
     }
 
-    /// Gives how far the log has been written. The inner error says why the publication can't be followed.
-    pub async fn check_publication(&self) -> Result<Result<Lsn>> {
+    /// The inner error says why the publication can't be followed.
+    pub async fn check_publication(&self) -> Result<Result<Horizon>> {
         let query = "SELECT (SELECT pubinsert AND pubupdate AND pubdelete AND pubtruncate FROM pg_publication WHERE pubname = $1), \
-            (CASE WHEN pg_is_in_recovery() THEN pg_last_wal_replay_lsn() ELSE pg_current_wal_flush_lsn() END)::text";
+            (CASE WHEN pg_is_in_recovery() THEN pg_last_wal_replay_lsn() ELSE pg_current_wal_flush_lsn() END)::text, \
+            pg_snapshot_xmax(pg_current_snapshot())::xid::text::oid, \
+            ARRAY(SELECT pg_snapshot_xip(pg_current_snapshot())::xid::text::oid), \
+            CASE WHEN NOT pg_is_in_recovery() THEN current_setting('synchronous_standby_names') ELSE '' END, \
+            current_setting('application_name')";
         let row = self.ask_for_one(query, &self.publication).await?;
+        check_is_no_standby(row.get(4), row.get(5))?;
         let name = sql::quote_identifier(&self.publication);
         Ok(match row.get(0) {
-            Some(true) => Ok(lsn(row.get(1))?),
+            Some(true) => Ok(Horizon { log_end: lsn(row.get(1))?, first_unended: row.get(2), unended: row.get(3) }),
             Some(false) => Err(Error::new(NOT_READY, format!("publication {name} leaves out some kinds of changes"))
                 .with_hint(format!(
                     "Run ALTER PUBLICATION {name} SET (publish = 'insert, update, delete, truncate') there."
@@ -112,6 +136,55 @@ impl Upstream {
                     )))
             }
         })
+    }
+
+    /// The same, once others can see all of the `committed` transactions.
+    pub async fn horizon_after(&self, committed: &[Xid]) -> Result<Result<Horizon>> {
+        let began = Instant::now();
+        loop {
+            match self.check_publication().await? {
+                Ok(horizon) if !committed.iter().all(|xid| horizon.has_ended(*xid)) => {}
+                outcome => return Ok(outcome),
+            }
+            if began.elapsed() >= ANSWER_TIME_LIMIT {
+                return Err(Error::new(NOT_READY, "a commit is in PostgreSQL's log, but can't be seen there yet")
+                    .with_hint("It probably waits for a synchronous standby."));
+            }
+            tokio::time::sleep(POLL_PERIOD.max(began.elapsed() / 16)).await;
+        }
+    }
+
+    /// Gives a place in the log that is after every commit that can be seen now. With `synchronous_commit` off, one is written
+    /// to the log within three times `wal_writer_delay`.
+    pub async fn end_of_visible_commits(&self) -> Result<Lsn> {
+        let query = "SELECT CASE WHEN pg_is_in_recovery() THEN array_fill(pg_last_wal_replay_lsn(), '{2}') \
+                ELSE ARRAY[pg_current_wal_flush_lsn(), pg_current_wal_insert_lsn()] END::text[], \
+            extract(epoch FROM current_setting('wal_writer_delay')::interval)::float8";
+        let (began, mut inserted) = (Instant::now(), None);
+        loop {
+            let row = self.ask_for_one(query, "").await?;
+            let ends: Vec<&str> = row.get(0);
+            let flushed = lsn(ends[0])?;
+            if flushed >= *inserted.get_or_insert(lsn(ends[1])?)
+                || began.elapsed().as_secs_f64() > 3.0 * row.get::<_, f64>(1)
+            {
+                return Ok(flushed);
+            }
+            tokio::time::sleep(POLL_PERIOD).await;
+        }
+    }
+
+    /// Ends the other connections that have called this for `source`. A node that was frozen could otherwise create, move or drop
+    /// its slot long after it was replaced, or after the source was dropped.
+    pub async fn fence(&self, source: u64) -> Result<()> {
+        let (high, low) = ((source >> 32) as u32, source as u32);
+        let query = format!(
+            "SELECT pg_advisory_lock_shared({}), (SELECT count(pg_terminate_backend(pid, {RELEASE_TIME_LIMIT_MS})) \
+                FROM pg_locks JOIN pg_stat_activity USING (pid) WHERE locktype = 'advisory' AND classid = {high} AND objid = {low} \
+                AND pid <> pg_backend_pid() AND pg_has_role(usesysid, 'USAGE'))",
+            source.cast_signed()
+        );
+        self.ask(&query, "").await.map(drop)
     }
 
     pub async fn is_standby(&self) -> Result<bool> {
@@ -168,7 +241,27 @@ impl Upstream {
     pub async fn create_slot(&self, name: &str) -> Result<()> {
         let query = "SELECT current_setting('server_version_num')::int >= 170000 AND NOT pg_is_in_recovery()";
         let failover = if self.ask_for_one(query, "").await?.get(0) { ", failover => true" } else { "" };
+        // Names are the whole server's, and the source may have followed another of its databases.
+        let stale = "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots \
+            WHERE slot_name = $1 AND database <> current_database()";
+        self.ask(stale, name).await?;
         self.execute(&format!("SELECT pg_create_logical_replication_slot('{name}', 'pgoutput'{failover})")).await
+    }
+
+    /// Where the slot is, if that is shortly before `position`, and no published transaction has committed between them.
+    pub async fn quiet_since(&self, name: &str, position: Lsn) -> Result<Option<Lsn>> {
+        let query = format!(
+            "SELECT confirmed_flush_lsn::text FROM pg_replication_slots WHERE CASE \
+                WHEN slot_name = '{name}' AND '{position}' - restart_lsn < {MAX_PEEKED_BYTES} THEN NOT EXISTS (\
+                SELECT FROM pg_logical_slot_peek_binary_changes(\
+                    slot_name, '{position}', 1, 'proto_version', '1', 'publication_names', quote_ident($1))) END"
+        );
+        self.ask(&query, &self.publication).await?.first().map(|row| lsn(row.get(0))).transpose()
+    }
+
+    /// Passes over the log before `position`, without decoding it.
+    pub async fn advance_slot(&self, name: &str, position: Lsn) -> Result<()> {
+        self.execute(&format!("SELECT pg_replication_slot_advance('{name}', '{position}')")).await
     }
 
     pub async fn drop_slot(&self, name: &str) -> Result<()> {
@@ -176,6 +269,17 @@ impl Upstream {
         let query = "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name = $1";
         self.ask(query, name).await.map(drop)
     }
+}
+
+/// A commit that we have confirmed would count as safe on a standby, and we would wait to see a commit that waits for us.
+fn check_is_no_standby(standbys: &str, application: &str) -> Result<()> {
+    let mut names =
+        standbys.split([',', '(', ')']).map(|name| name.trim().trim_matches('"')).filter(|it| !it.is_empty());
+    if !names.any(|name| name == "*" || name.eq_ignore_ascii_case(application)) {
+        return Ok(());
+    }
+    Err(Error::new(NOT_READY, "PostgreSQL would count the source as one of its synchronous standbys")
+        .with_hint("List the real standbys in synchronous_standby_names by name, and not as * or by the source's application_name."))
 }
 
 pub async fn in_time<T>(answer: impl Future<Output = Result<T>>) -> Result<T> {

@@ -1,0 +1,134 @@
+//! What a change of a table's shape means for our copy.
+//!
+//! Two shapes may be days apart, and all that was done and undone between them counts. So a difference has the table copied again
+//! unless a rule here shows that the log has all that happened to its rows. A fact without a rule is never passed over.
+
+use super::shape::{Column, Enum, Shape};
+
+#[derive(Debug, PartialEq)]
+pub enum Drift {
+    /// The log has all that has happened to its rows.
+    Harmless,
+    /// The same, but it has more columns, or its enums more labels.
+    Widened,
+    Lost(Loss),
+}
+
+/// Why the log alone does not keep our table right.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Loss {
+    /// A new snapshot mends it.
+    Reload(String),
+    /// Our table no longer fits.
+    Stop(String),
+}
+
+impl Shape {
+    /// From this shape to a `later` one of the same table, in the same database.
+    pub fn drift(&self, later: &Self) -> Drift {
+        if let Some(why) = self.breakage(later) {
+            return Drift::Lost(Loss::Stop(why));
+        }
+        let explained = self.with_harmless_changes(later);
+        if explained != *later {
+            let (name, what) = (self.sql_name(), explained.difference(later));
+            return Drift::Lost(Loss::Reload(format!(
+                "{name} was altered in a way that the log does not show ({what})"
+            )));
+        }
+        let has_new_labels = self.columns.iter().zip(&later.columns).any(|(old, new)| old.labels() != new.labels());
+        if has_new_labels || later.columns.len() > self.columns.len() { Drift::Widened } else { Drift::Harmless }
+    }
+
+    fn breakage(&self, later: &Self) -> Option<String> {
+        let pairs = || self.columns.iter().zip(&later.columns);
+        if (&self.schema, &self.name) != (&later.schema, &later.name) {
+            return Some(format!("it was renamed to {}", later.sql_name()));
+        } else if self.membership != later.membership {
+            return Some("it was taken out of the publication, or is published in another way".to_owned());
+        } else if let Some((old, _)) = pairs().find(|(old, new)| old.number < new.number) {
+            return Some(format!("its column \"{}\" was dropped", old.name));
+        }
+        self.misfit(later).or_else(|| {
+            let (old, _) = pairs().find(|(old, new)| (old.type_oid, old.modifier) != (new.type_oid, new.modifier))?;
+            Some(format!("the type of its column \"{}\" was changed", old.name))
+        })
+    }
+
+    /// This shape, with those of the differences in `later` that are proved harmless.
+    fn with_harmless_changes(&self, later: &Self) -> Self {
+        let mut shape = self.clone();
+        // Each change in the log says which columns of its old row it has.
+        shape.sends_whole_rows = later.sends_whole_rows;
+        for (column, new) in shape.columns.iter_mut().zip(&later.columns) {
+            column.take_harmless_changes(new);
+        }
+        let Some(now) = &later.traces else { return shape };
+        let before = self.traces.as_ref().unwrap_or(now);
+        let traces = shape.traces.insert(before.clone());
+
+        // Rows are rewritten only into a new file. `TRUNCATE`, which is in the log unless it is of one partition, and
+        // `VACUUM FULL` make one too. But they keep the table of large values, which `ALTER` replaces. Without that proof,
+        // no column may have been altered, and the table must be one that can't have been unlogged. Either way the older
+        // rows' value of a new column is no longer in the catalog.
+        let keeps_rows = self.files == later.files
+            || !self.is_partitioned
+                && before.column_count == now.column_count
+                && self.columns.len() == later.columns.len()
+                && self.traces.is_some()
+                && (before.toast != 0 && before.toast == now.toast
+                    || self.storage.is_none() && before.column_versions == now.column_versions);
+        if !keeps_rows {
+            return shape;
+        }
+        (shape.files, shape.storage, traces.toast) = (later.files.clone(), later.storage, now.toast);
+
+        // Becoming a partition, whose changes would have been published as its root's, alters every column.
+        if !now.is_via_root || self.columns.iter().zip(&later.columns).any(|(old, new)| old.version == new.version) {
+            traces.column_versions = now.column_versions;
+        }
+        // The log names a column by its place. If none has come and gone, then each new place has meant only one column.
+        let added = &later.columns[self.columns.len()..];
+        let last_known = if self.traces.is_some() { before.column_count } else { self.columns.len() as i16 };
+        if added.iter().map(|column| column.number).eq(last_known + 1..=now.column_count) {
+            shape.columns.extend_from_slice(added);
+            traces.column_count = now.column_count;
+        }
+        shape
+    }
+
+    /// Names what differs in `other`.
+    fn difference<'a>(&self, other: &'a Self) -> &'a str {
+        let (Some(ours), Some(theirs)) = (&self.traces, &other.traces) else { return "its definition" };
+        match theirs.facts.iter().find(|(name, fact)| ours.facts.get(*name) != Some(fact)) {
+            Some((name, _)) => name,
+            None if self.files != other.files => "its rows may have been rewritten",
+            None if self.version != other.version => "its publication, its partitions or its primary key",
+            None => "its columns or their types",
+        }
+    }
+}
+
+impl Column {
+    fn take_harmless_changes(&mut self, later: &Self) {
+        // The first matters only beside a new file. The others follow from the column's type and its facts.
+        (self.version, self.missing) = (later.version.clone(), later.missing.clone());
+        (self.base_oid, self.declared) = (later.base_oid, later.declared.clone());
+        self.facts = self.facts.or(later.facts);
+        if let (Some(known), Some(later)) = (&mut self.enum_type, &later.enum_type)
+            && known.is_untouched_in(later)
+        {
+            known.clone_from(later);
+        }
+    }
+}
+
+impl Enum {
+    /// Whether `later` has at most gained labels.
+    pub fn is_untouched_in(&self, later: &Self) -> bool {
+        let mut rest = later.labels.iter().zip(&later.versions);
+        self.labels.iter().enumerate().all(|(position, label)| {
+            rest.any(|(same, version)| same == label && self.versions.get(position).is_none_or(|it| it == version))
+        })
+    }
+}
