@@ -2,8 +2,9 @@
 
 use std::sync::Arc;
 
-use super::Session;
-use crate::{Alter, Catalog, Command, Error, Result, SqlState, SqlType, Statement, parse, spelled};
+use super::{Prepared, Session};
+use crate::logical_plan::{Origin, Tree};
+use crate::{Alter, Catalog, Command, Error, Result, SqlState, SqlType, Statement, ast, parse, spelled};
 
 impl Session {
     /// The `INSERT` is bound once the table is there, and must not take it for one further along the path.
@@ -32,13 +33,17 @@ impl Session {
         let Some(parsed @ Statement::Query(crate::Query { as_of: None, .. })) = parse(query)?.pop() else {
             return Err(Error::unsupported("CREATE TABLE AS of anything but a query of the latest time"));
         };
-        let schema = self.prepare(catalog, &parsed, &[])?.schema();
+        let prepared = self.prepare(catalog, &parsed, &[])?;
+        let schema = prepared.schema();
         if columns.len() > schema.fields().len() {
             return Err(Error::new(SqlState::SYNTAX_ERROR, "too many column names were specified"));
         }
         let column = |(position, field): (usize, &arrow::datatypes::FieldRef)| {
-            let data_type =
-                Some(SqlType::of_field(field)).filter(|own| *own != SqlType::Unknown).unwrap_or(SqlType::Text);
+            let data_type = match SqlType::of_field(field) {
+                SqlType::Unknown => SqlType::Text,
+                own if prepared.has_declared_type(position) => own,
+                own => without_scale(own),
+            };
             format!("{} {data_type}", spelled(columns.get(position).unwrap_or(field.name())))
         };
         let columns = Vec::from_iter(schema.fields().iter().enumerate().map(column)).join(", ");
@@ -53,5 +58,47 @@ impl Session {
         let insert =
             has_data.then(|| parse(&format!("INSERT INTO {name} SELECT * FROM ({query}) AS rows"))).transpose()?;
         Ok((create.within(self.zone(), self.path()), insert.and_then(|mut statements| statements.pop())))
+    }
+}
+
+impl Prepared {
+    /// Whether an output is a table's column or a cast. Any other has only the precision that its own values need.
+    fn has_declared_type(&self, position: usize) -> bool {
+        let mut column = &self.bound.outputs[position].1;
+        for operator in self.bound.tree.operators() {
+            match operator {
+                Tree::Map { computed, .. } => {
+                    for (defined, value) in computed.iter().rev() {
+                        column = value.as_column().filter(|_| defined == column).unwrap_or(column);
+                    }
+                }
+                Tree::Get { origin: Origin::Relation(table), columns } if table.is_table() && columns.contains(column) => {
+                    return true;
+                }
+                _ => {}
+            }
+        }
+        self.is_cast(position)
+    }
+
+    fn is_cast(&self, position: usize) -> bool {
+        let Statement::Query(query) = &self.statement else { return false };
+        let ast::SetExpr::Select(select) = &*query.query.body else { return false };
+        let name = &self.bound.outputs[position].0;
+        let is_in_place = |at| at == position && select.projection.len() == self.bound.outputs.len();
+        select.projection.iter().enumerate().any(|(at, item)| match item {
+            ast::SelectItem::ExprWithAlias { expr: ast::Expr::Cast { .. }, alias } => crate::identifier(alias) == *name,
+            ast::SelectItem::UnnamedExpr(ast::Expr::Cast { .. }) => is_in_place(at),
+            _ => false,
+        })
+    }
+}
+
+/// A type that rounds no later value.
+fn without_scale(own: SqlType) -> SqlType {
+    match own {
+        SqlType::Decimal(..) | SqlType::WideDecimal(..) => SqlType::Numeric,
+        SqlType::Array(item) => without_scale(SqlType::clone(&item)).array(),
+        own => own,
     }
 }
