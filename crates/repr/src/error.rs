@@ -116,7 +116,7 @@ impl Error {
 
     /// Notes that it came from computing with the rows of these relations. Only an error about a value can quote one.
     pub fn may_quote(mut self, lineages: &[crate::RelationId]) -> Self {
-        if !["08", "40", "53", "55", "57", "58"].iter().any(|class| self.sqlstate.as_str().starts_with(class)) {
+        if !["08", "40", "53", "54", "55", "57", "58"].iter().any(|class| self.sqlstate.as_str().starts_with(class)) {
             self.quoted.extend(lineages);
         }
         self

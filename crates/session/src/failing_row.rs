@@ -47,8 +47,8 @@ impl Frontend {
 }
 
 fn without_values(error: Error) -> Error {
-    Error { message: "an expression fails for a row that this user may not read".to_owned(), ..error }
-        .with_hint("A user with SELECT on the view's tables is told why.")
+    Error { message: "an expression or a constraint fails for a row that this user may not read".to_owned(), ..error }
+        .with_hint("A user with SELECT on the tables that it reads is told why.")
 }
 
 fn to_read_tables(catalog: &Catalog, view: &Relation) -> Need {

@@ -91,8 +91,8 @@ pub struct Prepared {
     reads: Vec<Arc<Relation>>,
     /// The relations that it names, plain views among them. What those are made from is older, and outlives them.
     named: Vec<Arc<Relation>>,
-    /// The lineages of what it reads only through views.
-    behind_views: Vec<repr::RelationId>,
+    /// The lineages of what it reads with no need for `SELECT`: through views, or to change it.
+    unnamed_reads: Vec<repr::RelationId>,
     target: Option<Arc<Relation>>,
     alike_in: repr::Versions,
     need: Need,
@@ -238,11 +238,10 @@ impl Session {
         let writes = target.iter().flat_map(|table| privileges.iter().map(|privilege| (*privilege, table.clone())));
         let need = Need::of_statement(catalog, &named, binder.effects.locks_rows, writes);
         let unnamed = reads.iter().filter(|relation| !binder.named.contains(&relation.id));
-        let (own, behind_views): (Vec<_>, Vec<_>) =
-            unnamed.partition(|it| target.as_ref().is_some_and(|table| table.id == it.id));
-        named.extend(own.into_iter().cloned());
+        let unnamed_reads = unnamed.clone().map(|relation| relation.lineage).collect();
+        named.extend(unnamed.filter(|it| target.as_ref().is_some_and(|table| table.id == it.id)).cloned());
         Ok(Prepared {
-            behind_views: behind_views.iter().map(|relation| relation.lineage).collect(),
+            unnamed_reads,
             reads,
             named,
             alike_in: binder.gate.alike,
@@ -449,8 +448,8 @@ impl Prepared {
         {
             return self.literal_batch(&rows);
         }
-        let behind_views = self.behind_views.clone();
-        let mark = move |error: Error| error.may_quote(&behind_views);
+        let unnamed_reads = self.unnamed_reads.clone();
+        let mark = move |error: Error| error.may_quote(&unnamed_reads);
         let counts = match &source {
             Some(source) => {
                 Box::pin(narrow::joins(&self.catalog, &**source, &mut bound.tree)).await.map_err(&mark)?;
@@ -490,7 +489,8 @@ impl Prepared {
         parameters: &[ScalarValue],
         limit_bytes: usize,
     ) -> Result<Changes> {
-        budget::metered(self.changes(source, parameters, limit_bytes)).await
+        let changes = budget::metered(self.changes(source, parameters, limit_bytes)).await;
+        changes.map_err(|error| error.may_quote(&self.unnamed_reads))
     }
 
     async fn changes(

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use repr::RelationId;
+use repr::{RelationId, Version};
 
 use super::{Catalog, Form, Kind, Privilege, Relation, Rights, User};
 use crate::{Error, Result, SqlState};
@@ -73,9 +73,8 @@ impl Need {
     ) -> Self {
         let mut each = Vec::from_iter(selected.iter().map(|relation| (Privilege::Select, relation.clone())));
         each.extend(to_lock(catalog, if locks { selected } else { &[] }).chain(writes));
-        let inputs = |view: &Relation| view.depends_on.iter().filter_map(|id| catalog.by_id(*id)).cloned().collect();
         let views = catalog.with_all_inputs(selected).into_values().filter(|relation| relation.form == Form::View);
-        let views = views.map(|view| (view.clone(), inputs(view))).collect();
+        let views = views.map(|view| (view.clone(), catalog.inputs_of(view))).collect();
         Self::Statement(Arc::new(StatementNeed { each, views }))
     }
 }
@@ -138,6 +137,8 @@ impl Catalog {
             Need::AnyWriteTo(tables) if tables.iter().all(|id| id.is_provisional() || writes(id)) => None,
             Need::AnyWrite if user.privileges.keys().any(writes) => None,
             Need::AnyWriteTo(_) | Need::AnyWrite => Some("WRITE".to_owned()),
+            // The first version keeps no grants on sequences.
+            Need::Nextval(_) if self.version() < Version::SECOND && user.privileges.keys().any(writes) => None,
             Need::Nextval(sequence) if self.may_draw(user, *sequence) => None,
             Need::Nextval(sequence) => on_sequence("USAGE", *sequence),
             Need::Setval(sequence) if user.has(Privilege::Update, *sequence) => None,
@@ -149,6 +150,22 @@ impl Catalog {
     /// What an administrator has made has none.
     fn owner_of(&self, lineage: RelationId) -> Option<&User> {
         self.users().find(|user| user.owns(lineage))
+    }
+
+    /// A view with no owner may read anything. So a user can't go while one of its views reads what it may not.
+    pub(super) fn check_leaves_nothing_closed(&self, user: &User) -> Result<()> {
+        for view in self.relations().filter(|relation| relation.form == Form::View && user.owns(relation.lineage)) {
+            self.check_owner_reads(user, view, &self.inputs_of(view)).map_err(|closed| {
+                Error::new(SqlState::DEPENDENT_OBJECTS, format!("user \"{}\" can't be dropped", user.name))
+                    .with_detail(closed.message)
+                    .with_hint("First drop that view, or grant what it needs.")
+            })?;
+        }
+        Ok(())
+    }
+
+    fn inputs_of(&self, view: &Relation) -> Vec<Arc<Relation>> {
+        view.depends_on.iter().filter_map(|id| self.by_id(*id)).cloned().collect()
     }
 
     fn check_owner_reads(&self, reader: &User, view: &Relation, inputs: &[Arc<Relation>]) -> Result<()> {
@@ -164,7 +181,7 @@ impl Catalog {
         Err(Error::new(SqlState::INSUFFICIENT_PRIVILEGE, message))
     }
 
-    /// Whoever may insert into a table or update it may use the sequences of its defaults, if the table's owner may.
+    /// Whoever may insert into a table or update it may use its own sequences, and those of its defaults that its owner may.
     pub(super) fn may_draw(&self, user: &User, sequence: RelationId) -> bool {
         let writes = |user: &User, id| user.has(Privilege::Insert, id) || user.has(Privilege::Update, id);
         let lends = |table: &Arc<Relation>| {
@@ -174,8 +191,8 @@ impl Catalog {
                 && !user.owns(table.lineage)
                 && self.owner_of(table.lineage).is_none_or(|owner| writes(owner, sequence))
         };
-        let owning_table = self.object(sequence).and_then(|object| self.current(object.owner?));
-        writes(user, sequence) || owning_table.into_iter().chain(self.relations()).any(lends)
+        let owning_table = self.object(sequence).and_then(|object| object.owner);
+        writes(user, sequence) || owning_table.is_some_and(|table| writes(user, table)) || self.relations().any(lends)
     }
 
     /// Itself, or through a domain's default.

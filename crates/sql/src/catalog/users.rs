@@ -168,6 +168,7 @@ impl Catalog {
             }
             UserAction::CloseSchemas(_) => unreachable!("it names no user"),
             UserAction::Drop { .. } => {
+                self.check_leaves_nothing_closed(&user)?;
                 let mut catalog = self.clone();
                 catalog.users.remove(name.as_str());
                 catalog.has_dropped_a_user = true;
