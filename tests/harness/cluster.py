@@ -15,7 +15,6 @@ import signal
 import socket
 import ssl
 import subprocess
-import tempfile
 import threading
 import time
 import urllib.request
@@ -81,7 +80,7 @@ class Ports:
 
     def _claim(self, ports):
         for port in ports[:: self.BLOCK]:
-            self._locks.append(open(Path(tempfile.gettempdir()) / f"deltrie-test-ports-{os.getuid()}-{port}", "w"))
+            self._locks.append(open(Path("/tmp") / f"deltrie-test-ports-{os.getuid()}-{port}", "w"))
             fcntl.flock(self._locks[-1], fcntl.LOCK_EX | fcntl.LOCK_NB)
         for port in ports:
             socket.create_server((HOST, port)).close()
