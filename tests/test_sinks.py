@@ -146,7 +146,7 @@ def test_a_table_follows_its_view_with_null_keys_and_odd_text_and_is_mended_if_a
     )
     postgres.sql('INSERT INTO out."T" (n) VALUES (99)')
     node.sql(
-        f"""CREATE SINK s FROM v INTO POSTGRES (connection = '{postgres.url}', table = 'out."T"', key = 'a, B b')"""
+        f"""CREATE SINK s FROM v INTO POSTGRES (connection = '{postgres.url}', table = 'out."T"', key = 'a, B b', replace = true)"""
     )
 
     def check():
@@ -259,8 +259,8 @@ def test_a_newer_sink_takes_over_a_destination_and_the_older_stops(start_cluster
     node.sql("INSERT INTO old VALUES (1); INSERT INTO new VALUES (2)")
     postgres.sql("CREATE TABLE t (n INT)")
     for table in ("old", "new"):
-        node.sql(f"CREATE SINK {table}_k FROM {table} INTO KAFKA ({topic.options}, format = 'json')")
-        node.sql(f"CREATE SINK {table}_p FROM {table} INTO POSTGRES (connection = '{postgres.url}', table = 't')")
+        node.sql(f"CREATE SINK {table}_k FROM {table} INTO KAFKA ({topic.options}, format = 'json', replace = true)")
+        node.sql(f"CREATE SINK {table}_p FROM {table} INTO POSTGRES (connection = '{postgres.url}', table = 't', replace = true)")
         wait_delivered(node, sinks=2)
     stopped = "SELECT name FROM system.sinks WHERE state = 'stopped' AND error LIKE '%newer sink%' ORDER BY name"
     eventually(lambda: node.sql(stopped) == [("old_k",), ("old_p",)])

@@ -21,7 +21,7 @@ use rdkafka::consumer::{BaseConsumer, ConsumerContext};
 use rdkafka::error::{KafkaError, RDKafkaErrorCode};
 use rdkafka::metadata::Metadata;
 use rdkafka::producer::{DeliveryResult, ProducerContext};
-use rdkafka::{ClientConfig, ClientContext};
+use rdkafka::{ClientConfig, ClientContext, Message};
 use sql::{Error, Result, SqlState};
 
 use crate::kinds::New;
@@ -34,6 +34,8 @@ const FIRST_WAIT: Duration = Duration::from_secs(1);
 const UNREACHABLE: SqlState = SqlState::new(b"08006");
 const UNDEFINED_TOPIC: SqlState = SqlState::new(b"42704");
 const MAX_TOPIC_BYTES: usize = 249;
+/// Marks a message whose sender wants to know its offset.
+const WATCHED: usize = 1;
 
 /// The options of sources and sinks alike.
 const OPTIONS: [&str; 13] = [
@@ -84,6 +86,14 @@ struct Context {
     complaint: Arc<Mutex<Option<String>>>,
     /// Whether every broker has been tried in vain.
     are_all_down: Arc<AtomicBool>,
+    reports: Arc<Mutex<Reports>>,
+}
+
+/// What has become of the messages that were sent.
+#[derive(Default)]
+struct Reports {
+    failure: Option<KafkaError>,
+    first_watched_offset: Option<i64>,
 }
 
 impl Topic {
@@ -233,12 +243,15 @@ impl ClientContext for Context {
 impl ConsumerContext for Context {}
 
 impl ProducerContext for Context {
-    type DeliveryOpaque = ();
+    type DeliveryOpaque = usize;
 
-    /// A message that is not delivered also makes its transaction fail.
-    fn delivery(&self, outcome: &DeliveryResult, (): ()) {
-        if let Err((error, _)) = outcome {
-            self.complaint.lock().get_or_insert_with(|| error.to_string());
+    fn delivery(&self, outcome: &DeliveryResult, mark: usize) {
+        match outcome {
+            Ok(message) if mark == WATCHED => {
+                _ = self.reports.lock().first_watched_offset.get_or_insert(message.offset())
+            }
+            Ok(_) => {}
+            Err((error, _)) => _ = self.reports.lock().failure.get_or_insert_with(|| error.clone()),
         }
     }
 }

@@ -4,6 +4,7 @@
 //! the one before it, and then goes on from that time. The cluster keeps all changes after a time that the destination has
 //! confirmed, as history or in an [`outbox`]. So nothing is skipped however long either side is down. A quota bounds that backlog.
 
+mod census;
 mod columns;
 pub(crate) mod outbox;
 pub(crate) mod pairs;
@@ -11,21 +12,23 @@ pub mod postgres;
 mod quota;
 
 use std::convert::Infallible;
-use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use arrow::array::{AsArray, RecordBatch};
 use arrow::datatypes::Int64Type;
 use futures::TryStreamExt;
 use node::{Change, Start, Time};
-use sql::{Error, Result, Role, Scan, SqlState};
+use sql::{Error, Result, Role, SqlState, System};
 
 pub(crate) use self::columns::Columns;
 use self::outbox::Feed;
 pub use self::quota::watch_quotas;
 pub(crate) use self::quota::{OPTION as QUOTA_OPTION, quota_note};
+use crate::options::Options;
 use crate::task::{Failure, Progress, Task};
 
+/// Lets a sink take a destination that has rows, or is another's. It holds for the statement that has it, and is not kept.
+pub(crate) const REPLACE_OPTION: &str = "replace";
 /// An idle sink commits its time this often, so that the history before it can go.
 const HEARTBEAT: Duration = Duration::from_secs(1);
 /// Times that are waiting join a transaction until it is this old.
@@ -76,6 +79,8 @@ pub(crate) struct Delivered {
 
 /// The destination does not have the rows that it was given.
 pub(crate) const DIVERGED: SqlState = SqlState::DATA_CORRUPTED;
+const NOT_UNIQUE: SqlState = SqlState::CARDINALITY_VIOLATION;
+const OWED: SqlState = SqlState::DATA_EXCEPTION;
 
 pub(crate) async fn run<D: Destination>(task: &Task) -> Result<Infallible, Failure> {
     let Role::Sink { from } = task.connector.role else { return Err(Error::internal("it is no sink").into()) };
@@ -85,6 +90,8 @@ pub(crate) async fn run<D: Destination>(task: &Task) -> Result<Infallible, Failu
     let columns = Columns::of(&task.connector, relation).map_err(Failure::Stop)?;
     let created = task.connector.created.ok_or_else(|| Error::internal("the sink has not been committed"))?;
     let sink = Identity { id: task.connector.id, created };
+    note_if_missing(task, vec![columns.primary_key_note()]).await?;
+    let checked_key = checked_key(task.connector.system, &task.options, &columns)?;
     let mut has_started_over = false;
     loop {
         let held = task.node.sink_position(sink.id).unwrap_or(created);
@@ -92,42 +99,90 @@ pub(crate) async fn run<D: Destination>(task: &Task) -> Result<Infallible, Failu
             return Err(Failure::Stop(quota::exceeded()));
         }
         let (destination, delivered) = D::open(task, &columns, sink).await?;
-        let start = match start_of::<D>(sink, held, delivered).map_err(Failure::Stop)? {
+        let start = match start_of::<D>(sink, held, delivered)? {
             Start::SnapshotAt(_) if has_started_over => Start::Snapshot,
             Start::After(_) if has_started_over && D::CAN_START_OVER => Start::Snapshot,
             start => start,
         };
+        let feed = Feed {
+            node: task.node.clone(),
+            sink: sink.id,
+            scan: columns.scan.clone(),
+            merge: destination.merges(),
+            checked_key: checked_key.clone(),
+        };
         let mut delivery = Delivery { task, destination, committed: None, has_read: false };
-        let Err(error) = delivery.follow(&columns.scan, start).await;
+        let Err(error) = delivery.follow(&feed, start).await;
+        let has_bad_rows = [NOT_UNIQUE, OWED].contains(&error.sqlstate);
+        if has_bad_rows && delivery.committed.is_some() && !feed.merge {
+            let hint = "Mend the rows, and then let the sink pass over that time: ALTER SINK ... SET (merge = true), and RESUME.";
+            return Err(Failure::Stop(error.with_hint(hint)));
+        }
         let is_lost = [node::OUT_OF_RANGE, DIVERGED].contains(&error.sqlstate);
         // Any later snapshot will do, if the view can't be read at the first.
         let is_passing = [node::UNAVAILABLE, SqlState::OUT_OF_MEMORY].contains(&error.sqlstate);
-        let is_unreadable = matches!(start, Start::SnapshotAt(_)) && !delivery.has_read && !is_passing;
+        let is_unreadable =
+            matches!(start, Start::SnapshotAt(_)) && (has_bad_rows || !delivery.has_read && !is_passing);
         if std::mem::replace(&mut has_started_over, true) || !(is_lost && D::CAN_START_OVER || is_unreadable) {
             return Err(error.into());
         }
     }
 }
 
+/// Gives a sink of an earlier release the `notes` that a new one gets when it is created.
+pub(crate) async fn note_if_missing(task: &Task, mut notes: Vec<(String, String)>) -> Result<()> {
+    notes.retain(|(name, _)| !task.connector.notes.contains_key(name));
+    let add = |_: &mut _, sink: &mut sql::Connector| {
+        notes.iter().for_each(|(name, value)| _ = sink.notes.entry(name.clone()).or_insert_with(|| value.clone()));
+        Ok(())
+    };
+    if notes.is_empty() { Ok(()) } else { task.alter(add).await }
+}
+
+/// The key that must be seen to tell all rows apart, where the destination would not notice.
+fn checked_key(system: System, options: &Options, columns: &Columns) -> Result<Option<Vec<usize>>> {
+    match system {
+        System::Postgres => Ok(None),
+        System::Kafka => crate::kafka::sink::unique_key(options, columns),
+    }
+}
+
 /// `held` is a time that the destination has once confirmed, unless it is that of the sink's creation.
-fn start_of<D: Destination>(sink: Identity, held: Time, delivered: Option<Delivered>) -> Result<Start> {
-    let refusal = |message: &str, hint: &str| Err(Error::new(node::OUT_OF_SEQUENCE, message).with_hint(hint));
+fn start_of<D: Destination>(sink: Identity, held: Time, delivered: Option<Delivered>) -> Result<Start, Failure> {
+    let error = |message: &str, hint: &str| Error::new(node::OUT_OF_SEQUENCE, message).with_hint(hint);
+    let has_forgotten = |time| !D::CAN_START_OVER && held > sink.created.max(time);
+    // A copy that is behind may have answered, so it is asked again.
+    let forgotten = Failure::Retry(error(
+        "the destination has lost the record of what it was given",
+        "If this lasts, create the sink again, with a new topic.",
+    ));
     match delivered {
-        Some(delivered) if delivered.sink == sink => Ok(Start::After(delivered.time)),
-        Some(delivered) if delivered.sink.created > sink.created => {
-            refusal("a newer sink has taken over the destination", "Drop this one.")
+        Some(Delivered { sink: owner, time }) if owner == sink => {
+            if has_forgotten(time) {
+                Err(forgotten)
+            } else {
+                Ok(Start::After(time))
+            }
         }
-        _ if D::CAN_START_OVER => Ok(Start::Snapshot),
-        Some(delivered) if delivered.sink.id == sink.id => refusal(
+        Some(delivered) if delivered.sink.created > sink.created => {
+            Err(Failure::Stop(error("a newer sink has taken over the destination", "Drop this one.")))
+        }
+        Some(delivered) if delivered.sink.id == sink.id => Err(Failure::Stop(error(
             "the sink has been restored from a backup, and its destination has the changes of the original",
             "Create it again, with a new topic.",
-        ),
-        _ if held > sink.created => refusal(
-            "the destination has lost the record of what it was given",
-            "Create the sink again, with a new topic.",
-        ),
-        _ => Ok(Start::SnapshotAt(sink.created)),
+        ))),
+        Some(_) => Err(Failure::Stop(occupied("another sink has written to the destination"))),
+        None if D::CAN_START_OVER => Ok(Start::Snapshot),
+        None if has_forgotten(Time::MIN) => Err(forgotten),
+        None => Ok(Start::SnapshotAt(sink.created)),
     }
+}
+
+/// The error for a destination that the sink has not been told to replace.
+pub(crate) fn occupied(message: impl Into<String>) -> Error {
+    Error::new(SqlState::new(b"55006"), message).with_hint(
+        "Choose another destination. Or give the option replace = true, in CREATE SINK or ALTER SINK ... SET, to overwrite this one.",
+    )
 }
 
 struct Delivery<'a, D> {
@@ -139,10 +194,8 @@ struct Delivery<'a, D> {
 }
 
 impl<D: Destination> Delivery<'_, D> {
-    async fn follow(&mut self, scan: &Arc<Scan>, start: Start) -> Result<Infallible> {
+    async fn follow(&mut self, feed: &Feed, start: Start) -> Result<Infallible> {
         let Task { node, connector, .. } = self.task;
-        let feed =
-            Feed { node: node.clone(), sink: connector.id, scan: scan.clone(), merge: self.destination.merges() };
         if let Start::After(time) = start {
             self.committed = Some(time);
             self.report(Some(time), 0);
@@ -169,6 +222,8 @@ impl<D: Destination> Delivery<'_, D> {
             };
             if is_due || step.is_snapshot {
                 self.report(Some(unsaved.take().map_or(time, |(_, oldest)| oldest)), 0);
+                // What was written after a DROP or a PAUSE had returned is never delivered.
+                self.task.current(&*node.catalog().await?)?;
                 let mut commit = Box::pin(self.destination.commit(time));
                 // One that has started over past its quota has no other hold.
                 let patience = if D::CAN_START_OVER { Duration::MAX } else { SLOW_COMMIT };
@@ -213,13 +268,13 @@ pub(crate) fn diffs(rows: &RecordBatch) -> &[i64] {
     rows.column(rows.num_columns() - 1).as_primitive::<Int64Type>().values()
 }
 
-/// A snapshot by key has no way to say that a row is owed.
-pub(crate) fn check_positive(step: Step, rows: &RecordBatch) -> Result<()> {
-    if step.is_snapshot && diffs(rows).iter().any(|diff| *diff < 0) {
-        return Err(Error::new(SqlState::DATA_EXCEPTION, "the sink's relation has a row with a negative count")
-            .with_hint(
-                "Insert the row that was retracted, or sink a view that passes over it, such as SELECT DISTINCT.",
-            ));
-    }
-    Ok(())
+/// A destination that keeps rows by key has no way to say that a row is owed.
+fn owed() -> Error {
+    Error::new(OWED, "the sink's relation has a row with a negative count")
+        .with_hint("Insert the row that was retracted, or sink a view that passes over it, such as SELECT DISTINCT.")
+}
+
+fn not_unique(key: &str) -> Error {
+    Error::new(NOT_UNIQUE, format!("the sink's key is not unique: several rows have {key:.200}"))
+        .with_hint("Create the sink with a key that tells all rows apart.")
 }

@@ -18,6 +18,7 @@ use sql::{
 
 use crate::kinds::{self, Checked, New};
 use crate::options::{Options, invalid};
+use crate::sink::REPLACE_OPTION;
 use crate::task::changed_to;
 use crate::writer::REJECTED_COLUMNS;
 
@@ -125,7 +126,9 @@ impl Execution<'_> {
         let id = rand::random();
         let draft = self.with_new(catalog, id, definition, &Checked::default())?;
         let checked = self.check(&draft, draft.connector(self.object, self.name)?, None).await?;
-        self.commit(|catalog| self.with_new(catalog, id, definition, &checked)).await?;
+        let mut kept = definition.clone();
+        kept.options.remove(REPLACE_OPTION);
+        self.commit(|catalog| self.with_new(catalog, id, &kept, &checked)).await?;
         let outcome = loaded(self.frontend, id).await;
         if outcome.is_err() {
             let catalog = self.frontend.node.catalog().await?;
@@ -211,6 +214,7 @@ impl Execution<'_> {
         let Checked { tasks, notes, notices } = self.check(catalog, &draft, Some(existing)).await?;
         let set = |connector: &mut Connector| {
             connector.options.extend(options.clone());
+            connector.options.remove(REPLACE_OPTION);
             connector.notes.extend(notes.clone());
             connector.tasks = tasks.max(1);
         };

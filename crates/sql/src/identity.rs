@@ -5,13 +5,14 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, Int64Array, RecordBatch};
 use arrow::compute::{filter, is_not_null};
+use arrow::datatypes::SchemaRef;
 use arrow::row::{RowConverter, Rows, SortField};
 use arrow::util::display::array_value_to_string;
 use datafusion::execution::memory_pool::MemoryReservation;
 use futures::TryStreamExt;
 
 use crate::kernel::printed::sort_keys;
-use crate::{Error, Kind, Relation, Result, Scan, Source, SqlState, SqlType};
+use crate::{Error, Kind, Layout, Relation, Result, Scan, Source, SqlState, SqlType};
 
 const UNIQUE_VIOLATION: SqlState = SqlState::new(b"23505");
 /// What an entry in a set of identities takes beside its bytes: an offset, and its slot in a table that doubles.
@@ -23,7 +24,7 @@ const MAX_SHOWN_CHARACTERS: usize = 100;
 pub struct Identity {
     columns: Vec<usize>,
     sort_keyed: Vec<usize>,
-    schema: arrow::datatypes::SchemaRef,
+    schema: SchemaRef,
     converter: RowConverter,
 }
 
@@ -31,22 +32,37 @@ impl Identity {
     pub fn new(table: &Relation) -> Result<Self> {
         let by_key = table.layout.as_ref().filter(|_| table.kind == Kind::UpsertTable);
         let columns = by_key.map_or_else(|| (0..table.schema.fields().len()).collect(), |layout| layout.key.clone());
-        let sort_keyed = by_key.map(|layout| layout.sort_keyed.clone()).unwrap_or_default();
+        Self::with_sort_keys(&table.schema, columns, by_key.map(|layout| layout.sort_keyed.clone()).unwrap_or_default())
+    }
+
+    /// As if the columns of `schema` at `key` were a primary key.
+    pub fn by_key(schema: &SchemaRef, key: &[usize]) -> Result<Self> {
+        Self::with_sort_keys(schema, key.to_vec(), Layout::needing_sort_keys(schema, key))
+    }
+
+    /// As if those at `columns` were a table without one.
+    pub fn by_values(schema: &SchemaRef, columns: Vec<usize>) -> Result<Self> {
+        Self::with_sort_keys(schema, columns, Vec::new())
+    }
+
+    fn with_sort_keys(schema: &SchemaRef, columns: Vec<usize>, sort_keyed: Vec<usize>) -> Result<Self> {
         let field = |column: &usize| match sort_keyed.contains(column) {
             true => SortField::new(SqlType::Bytea.arrow()),
-            false => SortField::new(table.schema.field(*column).data_type().clone()),
+            false => SortField::new(schema.field(*column).data_type().clone()),
         };
         let converter = RowConverter::new(columns.iter().map(field).collect())?;
-        Ok(Self { converter, columns, sort_keyed, schema: table.schema.clone() })
+        Ok(Self { converter, columns, sort_keyed, schema: schema.clone() })
+    }
+
+    /// Bytes to compare in place of a `column` of `rows`, if its equal values can be spelled differently. They are stored, so
+    /// no release changes them.
+    pub fn sort_keys(&self, rows: &RecordBatch, column: usize) -> Option<ArrayRef> {
+        let field = self.sort_keyed.contains(&column).then(|| self.schema.field(column))?;
+        Some(sort_keys(rows.column(column), &SqlType::of_field(field)))
     }
 
     pub fn of(&self, rows: &RecordBatch) -> Result<Rows> {
-        let compared = |column: &usize| match rows.column(*column) {
-            values if self.sort_keyed.contains(column) => {
-                sort_keys(values, &SqlType::of_field(self.schema.field(*column)))
-            }
-            values => values.clone(),
-        };
+        let compared = |&column: &usize| self.sort_keys(rows, column).unwrap_or_else(|| rows.column(column).clone());
         Ok(self.converter.convert_columns(&Vec::from_iter(self.columns.iter().map(compared)))?)
     }
 

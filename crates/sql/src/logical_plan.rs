@@ -12,6 +12,7 @@ mod draw;
 mod join_order;
 mod lineage;
 mod pushdown;
+mod unique;
 mod walk;
 mod weigh;
 mod witness;

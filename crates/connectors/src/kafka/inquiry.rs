@@ -113,16 +113,25 @@ impl Inquiry {
         Ok(())
     }
 
+    /// Of its partitions, on the brokers' disks.
+    pub fn copies(&self) -> Result<i32> {
+        Ok(self.metadata()?.topics()[0].partitions().iter().map(|it| it.replicas().len()).fold(1, usize::max) as i32)
+    }
+
+    /// None, if we may not see them.
+    pub fn settings(&self) -> Result<BTreeMap<String, String>> {
+        use RDKafkaErrorCode::{TopicAuthorizationFailed, UnsupportedFeature};
+        let broker = answering_broker(&self.metadata()?);
+        self.patiently(|wait| match native::settings(self.consumer.client(), broker, &self.topic.name, wait) {
+            Err(KafkaError::AdminOp(TopicAuthorizationFailed | UnsupportedFeature)) => Ok(BTreeMap::new()),
+            outcome => outcome,
+        })
+    }
+
     /// How long compaction keeps a deletion. `None` if the topic is not compacted. One whose settings we may not see is
     /// taken to be compacted as usual.
     pub fn tombstone_life(&self) -> Result<Option<Duration>> {
-        use RDKafkaErrorCode::{TopicAuthorizationFailed, UnsupportedFeature};
-        let broker = answering_broker(&self.metadata()?);
-        let settings =
-            self.patiently(|wait| match native::settings(self.consumer.client(), broker, &self.topic.name, wait) {
-                Err(KafkaError::AdminOp(TopicAuthorizationFailed | UnsupportedFeature)) => Ok(BTreeMap::new()),
-                outcome => outcome,
-            })?;
+        let settings = self.settings()?;
         let life_ms = settings.get("delete.retention.ms").and_then(|ms| ms.parse().ok());
         let is_compacted = settings.get("cleanup.policy").is_none_or(|policy| policy.contains("compact"));
         Ok(is_compacted.then(|| life_ms.map_or(USUAL_TOMBSTONE_LIFE, Duration::from_millis)))

@@ -44,6 +44,32 @@ pub fn broker_of(message: &BorrowedMessage) -> i32 {
     unsafe { c::rd_kafka_message_broker_id(message.ptr()) }
 }
 
+/// The one among `count` that Java's clients choose for `key`.
+pub fn partition_of(key: &[u8], count: i32) -> i32 {
+    use std::ptr::{null, null_mut};
+    // SAFETY: It reads only the key, and divides by the count.
+    unsafe {
+        c::rd_kafka_msg_partitioner_murmur2(
+            null(),
+            key.as_ptr().cast(),
+            key.len(),
+            count.max(1),
+            null_mut(),
+            null_mut(),
+        )
+    }
+}
+
+/// Where a partition ended, by the broker that answered the last fetch.
+pub fn fetched_end(client: &Client<Context>, topic: &str, partition: i32) -> KafkaResult<i64> {
+    let (name, mut end) = (CString::new(topic)?, 0);
+    // SAFETY: The client and the name are alive.
+    succeeded(unsafe {
+        c::rd_kafka_get_watermark_offsets(client.native_ptr(), name.as_ptr(), partition, &mut 0, &mut end)
+    })?;
+    Ok(end)
+}
+
 /// A seek to this has the partition's leader confirm that its log of `epoch` reaches up to `offset`.
 pub fn position_in_epoch(topic: &str, partition: i32, offset: i64, epoch: u32) -> KafkaResult<TopicPartitionList> {
     let mut list = TopicPartitionList::new();

@@ -2,6 +2,7 @@
 //!
 //! Its last committed message says where the sink goes on. It is compacted, so that this one is never deleted.
 
+use std::collections::BTreeMap;
 use std::time::Instant;
 
 use node::Time;
@@ -12,7 +13,8 @@ use rdkafka::{Message, Offset, TopicPartitionList};
 use serde::{Deserialize, Serialize};
 use sql::{Error, Result, SqlState};
 
-use super::{Context, TIMEOUT, Topic};
+use super::inquiry::Inquiry;
+use super::{Context, TIMEOUT, Topic, native};
 use crate::sink::{Delivered, Identity};
 
 pub const SUFFIX: &str = "-progress";
@@ -30,17 +32,28 @@ pub struct Entry {
     /// In hexadecimal, since some readers of JSON round long numbers.
     pub sink: String,
     pub created: u64,
+    /// The sink's messages so far. The first release did not count them.
+    #[serde(default)]
+    pub total: u64,
+}
+
+/// How the topic ends.
+pub struct End {
+    /// What its last committed message says, with its total.
+    pub last: Option<(Delivered, u64)>,
+    /// That of the next message.
+    pub offset: i64,
 }
 
 impl Entry {
-    pub fn new(sink: Identity, time: Time, messages: u64) -> Self {
-        Self { time: time.0, messages, sink: format!("{:016x}", sink.id), created: sink.created.0 }
+    pub fn new(sink: Identity, time: Time, messages: u64, total: u64) -> Self {
+        Self { time: time.0, messages, sink: format!("{:016x}", sink.id), created: sink.created.0, total }
     }
 
-    fn read(json: &[u8]) -> Option<Delivered> {
-        let Self { time, sink, created, .. } = serde_json::from_slice(json).ok()?;
+    fn read(json: &[u8]) -> Option<(Delivered, u64)> {
+        let Self { time, sink, created, total, .. } = serde_json::from_slice(json).ok()?;
         let sink = Identity { id: u64::from_str_radix(&sink, 16).ok()?, created: Time(created) };
-        Some(Delivered { sink, time: Time(time) })
+        Some((Delivered { sink, time: Time(time) }, total))
     }
 }
 
@@ -48,16 +61,17 @@ pub fn topic_of(data: &Topic) -> Topic {
     Topic { name: format!("{}{SUFFIX}", data.name), ..data.clone() }
 }
 
-/// Creates it, unless it exists. It blocks.
-pub fn create(topic: &Topic) -> Result<()> {
+/// Creates it, unless it exists, as safe as the data's topic is by its `copies` and `settings`. It blocks.
+pub fn create(topic: &Topic, copies: i32, settings: &BTreeMap<String, String>) -> Result<()> {
     let consumer = topic.consumer(&[])?;
     if topic.partitions(consumer.client(), || {}).is_ok() {
         return Ok(());
     }
     let admin: AdminClient<Context> = topic.client(&[])?;
-    // The brokers choose the number of replicas.
-    let new = NewTopic::new(&topic.name, 1, TopicReplication::Fixed(-1));
+    let new = NewTopic::new(&topic.name, 1, TopicReplication::Fixed(copies));
     let new = new.set("cleanup.policy", "compact").set("min.compaction.lag.ms", KEPT_MS);
+    let shared = ["min.insync.replicas", "unclean.leader.election.enable"].map(|name| settings.get_key_value(name));
+    let new = shared.into_iter().flatten().fold(new, |new, (name, value)| new.set(name, value));
     let options = AdminOptions::new().request_timeout(Some(TIMEOUT)).operation_timeout(Some(TIMEOUT));
     let outcomes = futures::executor::block_on(admin.create_topics([&new], &options));
     if let Some(Err((_, code))) = outcomes.map_err(|error| topic.failure(error))?.pop()
@@ -75,22 +89,25 @@ pub fn create(topic: &Topic) -> Result<()> {
     Ok(())
 }
 
-/// What its last committed message says. It blocks.
-pub fn last(topic: &Topic) -> Result<Option<Delivered>> {
-    let json = last_message(
-        topic,
-        &topic.consumer(&[("enable.partition.eof", "true"), ("fetch.message.max.bytes", "16777216")])?,
-    );
+/// It blocks.
+pub fn read_end(topic: &Topic) -> Result<End> {
+    let inquiry = Inquiry::new(topic.clone())?;
+    let offset_at = |edge| inquiry.offsets(&[PARTITION], edge).map(|offsets| offsets[&PARTITION]);
+    let offsets = offset_at(Offset::Beginning)?..offset_at(Offset::End)?;
+    let consumer = topic.consumer(&[("enable.partition.eof", "true"), ("fetch.message.max.bytes", "16777216")])?;
+    let (json, offset) = last_message(topic, &consumer, offsets).map_err(|error| topic.failure(error))?;
     let foreign =
         || Error::new(SqlState::DATA_CORRUPTED, format!("topic \"{}\" ends in no sink's message", topic.name));
-    json.map_err(|error| topic.failure(error))?.map(|json| Entry::read(&json).ok_or_else(foreign)).transpose()
+    Ok(End { last: json.map(|json| Entry::read(&json).ok_or_else(foreign)).transpose()?, offset })
 }
 
+/// Also gives how far it has read.
 fn last_message(
     topic: &Topic,
     consumer: &rdkafka::consumer::BaseConsumer<Context>,
-) -> Result<Option<Vec<u8>>, KafkaError> {
-    let (first, end) = consumer.fetch_watermarks(&topic.name, PARTITION, TIMEOUT)?;
+    std::ops::Range { start: first, end }: std::ops::Range<i64>,
+) -> Result<(Option<Vec<u8>>, i64), KafkaError> {
+    let mut read_to = end;
     let mut start = end;
     let mut last = None;
     while last.is_none() && start > first {
@@ -105,12 +122,15 @@ fn last_message(
                     last = Some(message.payload().unwrap_or_default().to_vec());
                     heard = Instant::now();
                 }
-                Some(Err(KafkaError::PartitionEOF(_))) => break,
+                Some(Err(KafkaError::PartitionEOF(_))) => {
+                    read_to = native::fetched_end(consumer.client(), &topic.name, PARTITION)?.min(end);
+                    break;
+                }
                 Some(Err(error)) if !super::is_harmless(&error) => return Err(error),
                 _ if heard.elapsed() < TIMEOUT => {}
                 _ => return Err(KafkaError::NoMessageReceived),
             }
         }
     }
-    Ok(last)
+    Ok((last, read_to))
 }

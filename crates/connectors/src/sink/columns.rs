@@ -1,58 +1,74 @@
 //! The columns that a sink writes: those that its relation had when the sink was created, under the names that they had.
 //!
-//! A retraction thus always has the shape of the row that it cancels, whatever columns are added or renamed.
+//! A retraction thus always has the shape of the row that it cancels, whatever columns are added or renamed. The primary key
+//! that it goes by is also the one of that moment.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use arrow::datatypes::Schema;
-use sql::{ColumnId, Connector, Error, Kind, Relation, Result, Scan, SqlState};
+use sql::{Connector, Error, Kind, Relation, Result, Scan, SqlState};
 
 use crate::format::position_of;
 use crate::kinds::New;
 use crate::options::{Options, invalid};
 
-const NOTE: &str = "columns";
+/// Its positions among the columns, or null.
+const PRIMARY_KEY_NOTE: &str = "primary_key";
 
 pub struct Columns {
     pub scan: Arc<Scan>,
     /// Without the count.
     pub schema: Schema,
+    /// The length or precision that each has beyond its type.
+    pub modifiers: Vec<Option<i32>>,
     primary_key: Option<Vec<usize>>,
 }
 
 impl Columns {
     /// Also gives what the catalog is to keep of them.
-    pub fn of_new(new: &New) -> Result<(Self, (String, String))> {
+    pub fn of_new(new: &New) -> Result<(Self, Vec<(String, String)>)> {
         let relation = new.from.as_ref().ok_or_else(|| Error::internal("a sink has a relation"))?;
-        let known = new.existing.as_ref().and_then(|sink| sink.notes.get(NOTE)).cloned();
-        let note = known.map_or_else(|| serde_json::to_string(&relation.columns()).map_err(Error::internal), Ok)?;
-        let is_from_backup = new.existing.as_ref().is_some_and(|sink| sink.is_from_backup);
-        Ok((Self::find(&note, is_from_backup, relation)?, (NOTE.to_owned(), note)))
+        if let Some(sink) = &new.existing {
+            return Ok((Self::of(sink, relation)?, Vec::new()));
+        }
+        let all = relation.columns();
+        let columns = Self::at(relation, &Vec::from_iter(all.iter().map(|(_, name)| name.clone()).enumerate()))?;
+        let notes = vec![Connector::columns_note(&all), columns.primary_key_note()];
+        Ok((columns, notes))
     }
 
     pub fn of(sink: &Connector, relation: &Arc<Relation>) -> Result<Self> {
-        Self::find(sink.notes.get(NOTE).map_or("", String::as_str), sink.is_from_backup, relation)
-    }
-
-    /// A restore gives columns new ids, so after one they go by name.
-    fn find(note: &str, is_from_backup: bool, relation: &Arc<Relation>) -> Result<Self> {
-        let wanted: Vec<(ColumnId, String)> = serde_json::from_str(note).map_err(Error::internal)?;
-        let position = |(id, name): (ColumnId, String)| {
-            let position = if is_from_backup { relation.schema.index_of(&name).ok() } else { relation.position_of(id) };
+        let present = |(position, name): (Option<usize>, String)| {
             let message = || format!("the sink's column \"{name}\" is gone from \"{}\"", relation.name);
             let gone = || Error::new(SqlState::UNDEFINED_COLUMN, message()).with_hint("Create the sink again.");
             Ok((position.ok_or_else(gone)?, name))
         };
-        let columns = wanted.into_iter().map(position).collect::<Result<Vec<_>>>()?;
-        let scan = Arc::new(Scan::of_columns(relation, &columns)?);
+        let found = sink.columns_in(relation)?.into_iter().map(present).collect::<Result<Vec<_>>>()?;
+        let mut columns = Self::at(relation, &found)?;
+        if let Some(note) = sink.notes.get(PRIMARY_KEY_NOTE) {
+            columns.primary_key = serde_json::from_str(note).map_err(Error::internal)?;
+        }
+        Ok(columns)
+    }
+
+    fn at(relation: &Arc<Relation>, columns: &[(usize, String)]) -> Result<Self> {
+        let scan = Arc::new(Scan::of_columns(relation, columns)?);
         let among_own = |column: &usize| columns.iter().position(|(position, _)| position == column);
         let primary = relation.layout.as_ref().filter(|_| relation.kind == Kind::UpsertTable);
         Ok(Self {
             schema: scan.schema().project(&Vec::from_iter(0..columns.len()))?,
+            modifiers: columns
+                .iter()
+                .map(|(at, _)| relation.type_modifier(relation.schema.field(*at).name()))
+                .collect(),
             primary_key: primary.and_then(|layout| layout.key.iter().map(among_own).collect()),
             scan,
         })
+    }
+
+    pub fn primary_key_note(&self) -> (String, String) {
+        (PRIMARY_KEY_NOTE.to_owned(), serde_json::json!(self.primary_key).to_string())
     }
 
     /// Those that the option `key` names.

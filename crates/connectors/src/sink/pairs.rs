@@ -81,14 +81,15 @@ impl Pairs {
 
     /// Fails if a key has two rows.
     pub fn check_unique(self) -> Result<()> {
-        self.into_groups().try_for_each(|group| group?.pairs().map(drop))
+        self.groups().try_for_each(|group| group?.pairs().map(drop))
     }
 
-    pub fn into_groups(self) -> impl Iterator<Item = Result<Group>> {
+    pub fn groups(&self) -> impl Iterator<Item = Result<Group>> {
         let Self { parts, file, .. } = self;
-        let parts = parts.into_iter().filter(|part| !part.resident.is_empty() || !part.spilled.is_empty());
-        parts.map(move |Part { resident: mut bytes, spilled }| {
-            for (start, length) in spilled {
+        let parts = parts.iter().filter(|part| !part.resident.is_empty() || !part.spilled.is_empty());
+        parts.map(move |Part { resident, spilled }| {
+            let mut bytes = resident.clone();
+            for &(start, length) in spilled {
                 let end = bytes.len();
                 bytes.resize(end + length, 0);
                 let file = file.as_ref().expect("it was written");
@@ -120,9 +121,7 @@ impl Group {
 }
 
 fn not_unique(key: &[u8]) -> Error {
-    let key = String::from_utf8_lossy(key);
-    Error::new(SqlState::CARDINALITY_VIOLATION, format!("the sink's key is not unique: several rows have {key:.200}"))
-        .with_hint("Create the sink with a key that tells all rows apart.")
+    super::not_unique(&String::from_utf8_lossy(key))
 }
 
 fn file_error(error: std::io::Error) -> Error {
@@ -144,7 +143,7 @@ mod tests {
         pairs.spill().unwrap();
         (2000..3000).for_each(|number| pairs.push(&key(number), b"new", 1).unwrap());
         let mut found = Vec::new();
-        for group in pairs.into_groups() {
+        for group in pairs.groups() {
             for Pair { key, before, after } in group.unwrap().pairs().unwrap() {
                 let number: u32 = str::from_utf8(key).unwrap().parse().unwrap();
                 assert_eq!(before, (number < 2000).then_some(&b"old"[..]));

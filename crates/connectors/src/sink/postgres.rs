@@ -5,18 +5,22 @@
 //!
 //! Each change must find the row that it replaces. If one doesn't, the table is filled again from a snapshot.
 
+mod owner;
 mod statements;
+mod target;
 
 use arrow::array::{Array, AsArray, RecordBatch, StringArray};
 use bytes::Bytes;
 use futures::SinkExt;
 use node::Time;
-use sql::{Error, Result, SqlState, SqlType};
+use sql::{Connector, Error, Result, SqlState, SqlType};
 use tokio_postgres::{Client, CopyInSink, SimpleQueryMessage};
 
-use self::statements::Statements;
+use self::owner::Ownership;
+use self::statements::{KINDS, Kind, Statements, Updating};
+use self::target::Target;
 use super::pairs::{Pair, Pairs};
-use super::{Columns, DIVERGED, Delivered, Destination, Identity, QUOTA_OPTION, Step, check_positive, diffs};
+use super::{Columns, DIVERGED, Delivered, Destination, Identity, QUOTA_OPTION, REPLACE_OPTION, Step, diffs, owed};
 use crate::kinds::{Checked, New};
 use crate::options::Options;
 use crate::postgres::{connect, describe};
@@ -25,9 +29,13 @@ use crate::task::Task;
 const NULL: &[u8] = b"\\N";
 /// Rows are sent in pieces of about this size.
 const PIECE_BYTES: usize = 256 << 10;
+/// Those of `UNIQUE` and of `EXCLUDE`.
+const CLASHES: [SqlState; 2] = [SqlState::new(b"23505"), SqlState::new(b"23P01")];
 
 pub(crate) struct Table {
     client: Client,
+    target: Target,
+    ownership: Ownership,
     statements: Statements,
     key: Vec<usize>,
     width: usize,
@@ -39,23 +47,48 @@ pub(crate) struct Table {
 
 /// Tries every statement, on no rows, so that a missing column or right is found now.
 pub async fn check(new: &New) -> Result<Checked> {
-    let (columns, columns_note) = Columns::of_new(new)?;
-    let notes = [super::quota_note(&new.options)?, columns_note].into();
+    let (columns, mut notes) = Columns::of_new(new)?;
+    notes.push(super::quota_note(&new.options)?);
     let table = Table::connect(&new.options, &columns).await?;
-    let trial = format!("BEGIN; {}; {}; ROLLBACK", table.statements.apply(false), table.statements.try_progress());
-    table.run(&trial).await?;
-    Ok(Checked { tasks: 1, notes, ..Checked::default() })
+    let Table { client, target, ownership, statements, .. } = &table;
+    let changes = KINDS.map(|kind| statements.apply(kind, false, Updating::InPlace)).join("; ");
+    table.run(&format!("BEGIN; {changes}; {}", ownership.trial())).await?;
+    table.copy(&statements.copy_rows()).await?.as_mut().finish().await.map_err(|error| describe(&error))?;
+    table.run("ROLLBACK").await?;
+    let owner = ownership.owner(client).await?;
+    if new.existing.as_ref().zip(owner.as_ref()).is_none_or(|(sink, owner)| sink.id != owner.sink.id) {
+        target.check_types(&columns)?;
+        if new.options.flag(REPLACE_OPTION)? {
+            notes.push((Connector::REPLACES_NOTE.into(), target.identity.clone()));
+        } else {
+            ownership.check_free(client, owner.as_ref(), &*new.node.catalog().await?).await?;
+        }
+    }
+    Ok(Checked { tasks: 1, notes: notes.into_iter().collect(), ..Checked::default() })
 }
 
 impl Table {
     async fn connect(options: &Options, columns: &Columns) -> Result<Self> {
-        options.allow(&["connection", "table", "key", QUOTA_OPTION])?;
+        options.allow(&["connection", "table", "key", QUOTA_OPTION, REPLACE_OPTION])?;
         let key = columns.unique_key(options)?;
         let name = options.require("table")?;
         let client = connect(options).await?;
-        let statements = Statements::prepare(&client, name, columns, &key).await?;
+        let target = Target::find(&client, name).await?;
+        let statements = Statements::new(&target, columns, &key);
+        client.batch_execute(&statements.prepare()).await.map_err(|error| describe(&error))?;
+        let ownership = Ownership::prepare(&client, &target).await?;
         let width = columns.schema.fields().len();
-        Ok(Self { client, statements, key, width, in_transaction: false, pairs: None, snapshot: None })
+        Ok(Self {
+            client,
+            target,
+            ownership,
+            statements,
+            key,
+            width,
+            in_transaction: false,
+            pairs: None,
+            snapshot: None,
+        })
     }
 
     /// How many rows each of some statements has changed.
@@ -68,10 +101,10 @@ impl Table {
     /// Notes `time` in the open transaction, or in a new one, unless this writer has been replaced.
     async fn advance(&mut self, time: Time) -> Result<()> {
         let begin = if std::mem::replace(&mut self.in_transaction, true) { "" } else { "BEGIN; " };
-        if self.run(&format!("{begin}{}", self.statements.advance(time))).await?.last() != Some(&1) {
+        if self.run(&format!("{begin}{}", self.ownership.advance(time))).await?.last() != Some(&1) {
             return Err(Error::new(
                 node::SUPERSEDED,
-                "another writer has taken over the table, or it has been replaced",
+                "another writer has taken over the table, or it has been replaced or rewritten",
             ));
         }
         Ok(())
@@ -93,22 +126,20 @@ impl Table {
     async fn apply(&mut self, time: Time, pairs: Pairs) -> Result<()> {
         self.advance(time).await?;
         let mut copy = self.copy(Statements::COPY_CHANGES).await?;
-        let no_row = vec![NULL; self.width].join(&b'\t');
-        // Of deletes, updates and inserts.
-        let mut expected = [0; 3];
+        let mut expected = [0; KINDS.len()];
         let mut has_null_keys = false;
         let mut lines = Vec::new();
-        for group in pairs.into_groups() {
+        for group in pairs.groups() {
             for Pair { key, before, after } in group?.pairs()? {
-                let kind = usize::from(after.is_some()) + usize::from(before.is_none());
-                expected[kind] += 1;
                 has_null_keys |= key.split(|byte| *byte == b'\t').any(|field| field == NULL);
-                lines.push(statements::KINDS[kind]);
-                for row in [before, after] {
-                    lines.push(b'\t');
-                    lines.extend_from_slice(row.unwrap_or(&no_row));
+                let old = before.map(|row| (if after.is_some() { Kind::BeforeUpdate } else { Kind::Deleted }, row));
+                let new = after.map(|row| (if before.is_some() { Kind::AfterUpdate } else { Kind::Inserted }, row));
+                for (kind, row) in old.into_iter().chain(new) {
+                    expected[kind as usize] += 1;
+                    lines.extend([b'0' + kind as u8, b'\t']);
+                    lines.extend_from_slice(row);
+                    lines.push(b'\n');
                 }
-                lines.push(b'\n');
             }
             if lines.len() >= PIECE_BYTES {
                 copy.send(std::mem::take(&mut lines).into()).await.map_err(|error| describe(&error))?;
@@ -116,15 +147,31 @@ impl Table {
         }
         copy.send(lines.into()).await.map_err(|error| describe(&error))?;
         copy.as_mut().finish().await.map_err(|error| describe(&error))?;
-        let mut changed = [0; 3];
-        for (index, rows) in self.run(&self.statements.apply(has_null_keys)).await?.into_iter().take(6).enumerate() {
-            changed[index % 3] += rows;
-        }
-        if changed != expected {
+        let changed = match self.apply_copied(has_null_keys, Updating::InPlace).await {
+            Err(error) if CLASHES.contains(&error.sqlstate) => {
+                self.run("ROLLBACK TO changes; RELEASE changes").await?;
+                if self.target.cascades(&self.client).await? {
+                    return Err(error.with_hint("If rows only exchange their values, make the constraint DEFERRABLE."));
+                }
+                self.apply_copied(has_null_keys, Updating::Afresh).await
+            }
+            outcome => outcome,
+        };
+        if changed? != expected {
             return Err(Error::new(DIVERGED, "the table does not have the rows that the sink has written")
                 .with_hint("The sink's key must be unique, and nothing else may change the table."));
         }
         Ok(())
+    }
+
+    /// Gives how many changes of each kind have found the table as it should be.
+    async fn apply_copied(&self, has_null_keys: bool, updating: Updating) -> Result<Vec<u64>> {
+        let passes = &[false, true][..=usize::from(has_null_keys)];
+        let of_kind = |kind| passes.iter().map(move |&with_nulls| self.statements.apply(kind, with_nulls, updating));
+        let changes = Vec::from_iter(KINDS.into_iter().flat_map(of_kind)).join("; ");
+        let counts =
+            self.run(&format!("SAVEPOINT changes; {changes}; {}; RELEASE changes", Statements::FORGET_CHANGES)).await?;
+        Ok(counts[1..].chunks(passes.len()).take(KINDS.len()).map(|counts| counts.iter().sum()).collect())
     }
 }
 
@@ -133,7 +180,16 @@ impl Destination for Table {
 
     async fn open(task: &Task, columns: &Columns, sink: Identity) -> Result<(Self, Option<Delivered>)> {
         let table = Self::connect(&task.options, columns).await?;
-        let delivered = table.statements.take_over(&table.client, &task.connector.name, sink).await?;
+        let Self { client, target, ownership, .. } = &table;
+        let owner = ownership.owner(client).await?;
+        if let Some(newer) = owner.as_ref().filter(|owner| owner.sink.created > sink.created) {
+            return Ok((table, Some(newer.delivered())));
+        }
+        let replaces = task.connector.notes.get(Connector::REPLACES_NOTE) == Some(&target.identity);
+        if !replaces && owner.as_ref().is_none_or(|owner| owner.sink.id != sink.id) {
+            ownership.check_free(client, owner.as_ref(), &*task.node.catalog().await?).await?;
+        }
+        let delivered = ownership.take(client, &task.connector.name, sink, owner.as_ref()).await?;
         Ok((table, delivered))
     }
 
@@ -142,7 +198,9 @@ impl Destination for Table {
     }
 
     async fn write(&mut self, step: Step, rows: RecordBatch) -> Result<()> {
-        check_positive(step, &rows)?;
+        if step.is_snapshot && diffs(&rows).iter().any(|diff| *diff < 0) {
+            return Err(owed());
+        }
         let texts = rows.columns()[..self.width].iter().map(|column| sql::convert(column, &SqlType::Text));
         let texts = Vec::from_iter(texts.collect::<Result<Vec<_>>>()?.iter().map(|texts| texts.as_string().clone()));
         let pairs = self.pairs.get_or_insert_default();
@@ -207,9 +265,4 @@ fn put_fields<'a>(columns: impl IntoIterator<Item = &'a StringArray>, row: usize
             }
         }
     }
-}
-
-fn no_such_table(name: &str) -> Error {
-    Error::new(SqlState::UNDEFINED_TABLE, format!("PostgreSQL has no table \"{name}\""))
-        .with_hint("Create it there first, with the columns of the sink's relation and a primary key on its key.")
 }

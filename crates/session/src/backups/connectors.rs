@@ -57,7 +57,7 @@ impl SealedConnectors {
             sealed.secrets.insert(name.to_owned(), frontend.seal(name, value)?);
         }
         for connector in catalog.connectors() {
-            let mut connector = Connector::clone(connector);
+            let mut connector = connector.for_backup(catalog)?;
             for (name, value) in &mut connector.options {
                 if let OptionValue::Text(text) = value {
                     let is_sealed = sql::is_sensitive_option(name, text);

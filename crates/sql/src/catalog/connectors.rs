@@ -10,13 +10,17 @@ use std::sync::Arc;
 use repr::{RelationId, Time};
 use serde::{Deserialize, Serialize};
 
-use super::{Catalog, Notice, Relation};
+use super::{Catalog, ColumnId, Notice, Relation};
 use crate::{ConnectorObject, Error, Result, SqlState};
 
 /// Of each kind. Every node goes through them several times a second.
 const MAX_OBJECTS: usize = 1_000;
 const UNDEFINED_OBJECT: SqlState = SqlState::new(b"42704");
 const NOT_READY: SqlState = SqlState::new(b"55000");
+/// The note that has the id and the name of each of a sink's columns.
+const COLUMNS_NOTE: &str = "columns";
+/// The note that says that those ids are the ones that a restore gives. The first backups lack it.
+const RENUMBERED_NOTE: &str = "renumbered";
 
 /// A source or a sink.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -36,7 +40,7 @@ pub struct Connector {
     pub is_from_backup: bool,
     /// The tick that created it, once that has committed.
     pub created: Option<Time>,
-    /// What its tasks must remember. It means nothing to this crate.
+    /// What its tasks must remember. Only a sink's columns mean something to this crate.
     pub notes: BTreeMap<String, String>,
     /// How many times a source has started over with a new snapshot.
     pub reloads: u32,
@@ -99,6 +103,9 @@ impl fmt::Debug for Secret {
 }
 
 impl Connector {
+    /// The note that names what a sink has been told to replace. Its copy in a backup has not been told so.
+    pub const REPLACES_NOTE: &str = "replaces";
+
     pub fn object(&self) -> ConnectorObject {
         match self.role {
             Role::Source { .. } => ConnectorObject::Source,
@@ -118,6 +125,43 @@ impl Connector {
     /// Why `table` no longer follows its upstream.
     pub fn why_stopped(&self, table: RelationId) -> Option<&Error> {
         if let Unreadable::Stopped(why) = self.unreadable.get(&table)? { Some(why) } else { None }
+    }
+
+    /// The note that gives a sink these `columns`.
+    pub fn columns_note(columns: &[(ColumnId, String)]) -> (String, String) {
+        (COLUMNS_NOTE.to_owned(), serde_json::json!(columns).to_string())
+    }
+
+    /// Where a version of a sink's `relation` has each of the sink's columns, unless that is gone, and what the sink calls it.
+    pub fn columns_in(&self, relation: &Relation) -> Result<Vec<(Option<usize>, String)>> {
+        let note = self.notes.get(COLUMNS_NOTE).map_or("", String::as_str);
+        let columns: Vec<(ColumnId, String)> = serde_json::from_str(note).map_err(Error::internal)?;
+        let has_ids = !self.is_from_backup || self.notes.contains_key(RENUMBERED_NOTE);
+        let find = |(id, name): (ColumnId, String)| {
+            let position = match relation.schema.index_of(&name).ok() {
+                // A view's ids are only positions.
+                by_name if !relation.is_table() => by_name,
+                _ if has_ids => relation.position_of(id),
+                // A column never moves to the right, so one that stands there has only taken the name.
+                by_name => by_name.filter(|position| *position <= id.0 as usize),
+            };
+            (position, name)
+        };
+        Ok(columns.into_iter().map(find).collect())
+    }
+
+    /// As a backup of `catalog` is to keep it. A restored column's id is its position.
+    pub fn for_backup(&self, catalog: &Catalog) -> Result<Self> {
+        let mut kept = self.clone();
+        if let Role::Sink { from } = self.role
+            && let Some(relation) = catalog.current(from)
+        {
+            let new_id = |position: Option<usize>| ColumnId(position.map_or(u32::MAX, |position| position as u32));
+            let columns = self.columns_in(relation)?.into_iter().map(|(position, name)| (new_id(position), name));
+            kept.notes.extend([Self::columns_note(&Vec::from_iter(columns)), (RENUMBERED_NOTE.into(), String::new())]);
+        }
+        kept.notes.remove(Self::REPLACES_NOTE);
+        Ok(kept)
     }
 }
 

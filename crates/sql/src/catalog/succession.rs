@@ -109,7 +109,8 @@ impl Catalog {
             return Err(super::wrong_kind(&old.name.to_string(), noun));
         }
         let (catalog, id) = self.succeed(Definition { id: old.id, kind: old.kind, ..new }, path, true)?;
-        let has_readers = self.definitions.values().any(|it| it.is_visible() && it.depends_on.contains(&old.id));
+        let has_readers = self.definitions.values().any(|it| it.is_visible() && it.depends_on.contains(&old.id))
+            || self.connectors().any(|it| it.role == super::Role::Sink { from: old.lineage() });
         if let Some((before, after)) = self.by_id(old.id).zip(catalog.by_id(id)).filter(|_| has_readers)
             && let Some(lost) = (0..before.column_ids.len()).find(|&at| after.counterpart(before, at).is_none())
         {

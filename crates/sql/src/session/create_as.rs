@@ -72,7 +72,9 @@ impl Prepared {
                         column = value.as_column().filter(|_| defined == column).unwrap_or(column);
                     }
                 }
-                Tree::Get { origin: Origin::Relation(table), columns } if table.is_table() && columns.contains(column) => {
+                Tree::Get { origin: Origin::Relation(table), columns }
+                    if table.is_table() && columns.contains(column) =>
+                {
                     return true;
                 }
                 _ => {}

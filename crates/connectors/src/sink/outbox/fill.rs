@@ -18,7 +18,7 @@ use sql::{DIFF, Error, Result, Role, System};
 
 use super::{EXTENT_NUMBER, Extent, Feed, Outbox, Piece, gone};
 use crate::options::Options;
-use crate::sink::Columns;
+use crate::sink::{Columns, checked_key};
 use crate::statements::position_name;
 
 const REVIEW_SPACING: Duration = Duration::from_millis(500);
@@ -82,10 +82,13 @@ async fn heavy_feed(node: &Node, sink: u64) -> Option<Feed> {
     let catalog = node.known_catalog();
     let connector = catalog.connector_by_id(sink).filter(|_| is_behind(node, sink))?;
     let Role::Sink { from } = connector.role else { return None };
-    let scan = Columns::of(connector, catalog.current(from)?).ok()?.scan;
+    let columns = Columns::of(connector, catalog.current(from)?).ok()?;
+    let options = Options::resolve(&connector.options, &catalog).ok()?;
+    let checked_key = checked_key(connector.system, &options, &columns).ok()?;
+    let scan = columns.scan;
     let history_bytes = node.history_bytes(&scan, node.sink_hold(sink)?).await;
     let is_heavy = history_bytes > MAX_LIGHT_HISTORY_BYTES.min(node.memory().limit_bytes() / LIGHT_HISTORY_SHARE);
-    is_heavy.then(|| Feed { node: node.clone(), sink, scan, merge: false })
+    is_heavy.then(|| Feed { node: node.clone(), sink, scan, merge: false, checked_key })
 }
 
 /// After any error it must be dropped.

@@ -9,6 +9,7 @@ use node::{Change, Node, Start, Subscribe, Time};
 use sql::{Result, Scan};
 
 use super::{Outbox, Piece, gone};
+use crate::sink::census;
 
 /// So many pieces are fetched at once.
 const READ_PIECES: i64 = 8;
@@ -26,6 +27,8 @@ pub struct Feed {
     pub sink: u64,
     pub scan: Arc<Scan>,
     pub merge: bool,
+    /// It fails rather than complete a time at which these columns do not tell all rows apart.
+    pub checked_key: Option<Vec<usize>>,
 }
 
 impl Feed {
@@ -62,7 +65,15 @@ impl Feed {
         changes.boxed()
     }
 
+    /// The outbox is filled from this too, so it has only times that have been checked.
     pub(super) fn subscribe(&self, start: Start) -> Changes {
+        match self.checked_key.clone() {
+            Some(key) => census::checked(self.clone(), key, start),
+            None => self.unchecked(start),
+        }
+    }
+
+    pub fn unchecked(&self, start: Start) -> Changes {
         let Self { node, scan, merge, .. } = self.clone();
         let request = Subscribe { named: vec![scan.relation().clone()], scan, merge, contact: None, start };
         stream::once(async move { node.subscribe(request).await }).try_flatten().boxed()

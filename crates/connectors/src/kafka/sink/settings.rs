@@ -1,0 +1,52 @@
+//! What a Kafka sink's options say.
+
+use sql::{Connector, Result};
+
+use crate::kafka::{Envelope, MAX_TOPIC_BYTES, OPTIONS, Topic, progress};
+use crate::options::{Options, invalid};
+use crate::sink::{Columns, QUOTA_OPTION, REPLACE_OPTION};
+
+pub const PARTITIONS_NOTE: &str = "partitions";
+/// A snapshot is one transaction. By default brokers allow up to a quarter of an hour.
+const DEFAULT_TRANSACTION_SECONDS: u32 = 600;
+
+pub struct Settings {
+    pub(super) topic: Topic,
+    pub(super) envelope: Envelope,
+    /// Empty if messages have none.
+    pub key: Vec<usize>,
+    /// How many the topic had when the sink was created. Keys stay among those, so that none ever moves.
+    pub partitions: Option<i32>,
+    pub merges: bool,
+    pub transaction_seconds: u32,
+}
+
+impl Settings {
+    pub fn of(options: &Options, columns: &Columns) -> Result<Self> {
+        options
+            .allow(&[&OPTIONS[..], &["key", "merge", "transaction_seconds", QUOTA_OPTION, REPLACE_OPTION]].concat())?;
+        options.one_of("format", &["json"])?;
+        let envelope = Envelope::of(options)?;
+        let key = match envelope {
+            Envelope::None => columns.named_key(options)?.unwrap_or_default(),
+            Envelope::Upsert | Envelope::Debezium => columns.unique_key(options)?,
+        };
+        let topic = Topic::of(options)?;
+        if topic.name.len() + progress::SUFFIX.len() > MAX_TOPIC_BYTES {
+            return Err(invalid(format!("the topic's name is too long to take \"{}\"", progress::SUFFIX)));
+        }
+        let seconds = options.get("transaction_seconds").map(str::parse::<u32>).transpose();
+        let seconds = seconds.map_err(|_| invalid("the option transaction_seconds must be a whole number"))?;
+        let transaction_seconds = seconds.unwrap_or(DEFAULT_TRANSACTION_SECONDS);
+        Ok(Self { topic, envelope, key, partitions: None, merges: options.flag("merge")?, transaction_seconds })
+    }
+
+    pub fn with_notes_of(self, sink: &Connector) -> Self {
+        Self { partitions: sink.notes.get(PARTITIONS_NOTE).and_then(|count| count.parse().ok()), ..self }
+    }
+}
+
+/// The key by which consumers keep rows, if the envelope has them do so.
+pub fn unique_key(options: &Options, columns: &Columns) -> Result<Option<Vec<usize>>> {
+    Settings::of(options, columns).map(|it| (it.envelope != Envelope::None).then_some(it.key))
+}

@@ -1,0 +1,326 @@
+//! One producer of a Kafka sink, and its open transaction. All calls block.
+
+use std::time::{Duration, Instant};
+
+use arrow::array::{Array, AsArray, RecordBatch};
+use node::Time;
+use rdkafka::Offset;
+use rdkafka::error::{KafkaError, RDKafkaErrorCode};
+use rdkafka::message::{Header, OwnedHeaders};
+use rdkafka::producer::{BaseProducer, BaseRecord, Producer};
+use sql::{Error, Result};
+
+use super::settings::Settings;
+use crate::kafka::encode::{Objects, put_event};
+use crate::kafka::inquiry::{Inquiry, Origin};
+use crate::kafka::progress::{self, Entry};
+use crate::kafka::{Context, Envelope, FIRST_WAIT, TIMEOUT, Topic, UNREACHABLE, WATCHED, native};
+use crate::options::invalid;
+use crate::sink::pairs::{Pair, Pairs};
+use crate::sink::{DIVERGED, Delivered, Identity, Step, diffs};
+
+/// After so long with no message delivered, the transaction is given up.
+const MAX_STALL: Duration = Duration::from_secs(20);
+const POLL_WAIT: Duration = Duration::from_millis(1);
+/// How often it makes sure that the topic is still the same.
+const REVIEW_SPACING: Duration = Duration::from_secs(1);
+/// The library then chooses.
+const ANY_PARTITION: i32 = -1;
+const MAX_BATCH_BYTES: u64 = 1_000_000;
+
+pub struct Writer {
+    settings: Settings,
+    inquiry: Inquiry,
+    pub origin: Origin,
+    pub partitions: i32,
+    last_review: Instant,
+    progress: Topic,
+    /// Where the progress topic was seen to end, until a commit has proved that.
+    assumed_end: Option<i64>,
+    /// How many messages the sink has sent before the time that is being written.
+    total: u64,
+    producer: BaseProducer<Context>,
+    in_transaction: bool,
+    /// Of the time that is being written: how many messages it has so far,
+    messages: u64,
+    /// and the changes that wait for others of their key.
+    pairs: Option<Pairs>,
+    /// The last time that the progress topic has been sent.
+    noted: Option<Time>,
+    value: Vec<u8>,
+}
+
+impl Writer {
+    /// Creates the progress topic, unless that exists.
+    pub fn new(settings: Settings) -> Result<Self> {
+        let inquiry = Inquiry::new(settings.topic.clone())?;
+        // Brokers that create topics on demand do so only for a producer.
+        let asking: BaseProducer<Context> = settings.topic.client(&[])?;
+        let partitions = settings.topic.partitions(asking.client(), || asking.poll(50 * POLL_WAIT));
+        let partitions = partitions
+            .or_else(|error| if error.sqlstate == UNREACHABLE { Err(error) } else { inquiry.partitions() })?;
+        let of_topic = inquiry.settings()?;
+        if settings.key.is_empty() && of_topic.get("cleanup.policy").is_some_and(|policy| policy.contains("compact")) {
+            return Err(invalid(format!(
+                "topic \"{}\" is compacted, so the sink needs the option key",
+                settings.topic.name
+            )));
+        }
+        // Compression can also make a batch larger.
+        let batch_bytes = of_topic.get("max.message.bytes").and_then(|bytes| bytes.parse::<u64>().ok());
+        let batch_bytes = batch_bytes.map_or(MAX_BATCH_BYTES, |bytes| (bytes * 9 / 10).clamp(1, MAX_BATCH_BYTES));
+        let progress = progress::topic_of(&settings.topic);
+        progress::create(&progress, inquiry.copies()?, &of_topic)?;
+        let producer = settings.topic.client(&[
+            ("transactional.id", &format!("deltrie-{}", settings.topic.name)),
+            ("transaction.timeout.ms", &(u64::from(settings.transaction_seconds) * 1000).to_string()),
+            // As Java's clients do, so that a key has the same partition in other topics.
+            ("partitioner", "murmur2_random"),
+            ("compression.type", "lz4"),
+            ("linger.ms", "2"),
+            ("queue.buffering.max.kbytes", "32768"),
+            // The topic decides how large one may be.
+            ("message.max.bytes", "33000000"),
+            ("batch.size", &batch_bytes.to_string()),
+        ])?;
+        Ok(Self {
+            origin: inquiry.origin()?,
+            inquiry,
+            partitions,
+            last_review: Instant::now(),
+            progress,
+            assumed_end: None,
+            total: 0,
+            settings,
+            producer,
+            in_transaction: false,
+            messages: 0,
+            pairs: None,
+            noted: None,
+            value: Vec::new(),
+        })
+    }
+
+    pub fn last_commit(&self) -> Result<Option<Delivered>> {
+        Ok(progress::read_end(&self.progress)?.last.map(|(delivered, _)| delivered))
+    }
+
+    /// Takes up the transactional id, and fails if the brokers would never grant that.
+    pub fn check_transactions(&self) -> Result<()> {
+        match self.producer.init_transactions(TIMEOUT) {
+            Err(KafkaError::Transaction(error)) if error.is_retriable() => Ok(()),
+            outcome => outcome.map_err(|error| self.failure(error)),
+        }
+    }
+
+    /// Gives what has been committed. If that is another sink's, this one may not write.
+    pub fn take_over(&mut self, sink: Identity, replaces: bool) -> Result<Option<Delivered>> {
+        let may_follow =
+            |other: Identity| other == sink || replaces && other.id != sink.id && other.created < sink.created;
+        // The other is not even fenced.
+        if let Some(other) = self.last_commit()?.filter(|last| !may_follow(last.sink)) {
+            return Ok(Some(other));
+        }
+        self.producer.init_transactions(TIMEOUT).map_err(|error| self.failure(error))?;
+        let end = progress::read_end(&self.progress)?;
+        self.assumed_end = Some(end.offset);
+        match end.last {
+            Some((own, total)) if own.sink == sink => {
+                self.total = total;
+                self.check_length().map(|()| Some(own).filter(|own| own.time != Time::MIN))
+            }
+            // It must learn at once that it is to stop, or it would fence this one in every long snapshot.
+            Some((older, _)) if may_follow(older.sink) => self.commit(sink, Time::MIN).map(|()| None),
+            other => Ok(other.map(|(delivered, _)| delivered)),
+        }
+    }
+
+    /// Not all brokers tell a topic from an earlier one of its name.
+    fn check_length(&self) -> Result<()> {
+        let ends = self.inquiry.offsets(&Vec::from_iter(0..self.partitions), Offset::End)?;
+        if ends.into_values().map(i64::cast_unsigned).sum::<u64>() >= self.total {
+            return Ok(());
+        }
+        let message =
+            format!("topic \"{}\" has fewer offsets than the sink has sent messages", self.settings.topic.name);
+        Err(for_good(Error::new(DIVERGED, message)))
+    }
+
+    pub fn write(&mut self, step: Step, rows: &RecordBatch) -> Result<()> {
+        let objects = Objects::new(rows)?;
+        let partitions = self.partitions_of(rows, &objects)?;
+        let has_key = !self.settings.key.is_empty();
+        let mut key = Vec::new();
+        let mut json = Vec::new();
+        for (row, (&diff, partition)) in diffs(rows).iter().zip(partitions).enumerate() {
+            key.clear();
+            json.clear();
+            objects.put_some(self.settings.key.iter().copied(), row, &mut key);
+            if self.settings.envelope == Envelope::None {
+                objects.put_change(step.time, diff, row, &mut json);
+                self.send_change(partition, has_key.then_some(&key), Some(&json), None)?;
+                continue;
+            }
+            objects.put_row(row, &mut json);
+            key.extend(partition.to_le_bytes());
+            if step.is_snapshot {
+                self.send_pair(step, &Pair { key: &key, before: None, after: Some(&json) })?;
+            } else {
+                self.pairs.get_or_insert_default().push(&key, &json, diff)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Each row's. It is the one that Java's clients choose for its key, except that all spellings of a key share one.
+    fn partitions_of(&self, rows: &RecordBatch, objects: &Objects) -> Result<Vec<i32>> {
+        let Settings { key, partitions, .. } = &self.settings;
+        let Some(count) = partitions.filter(|_| !key.is_empty()) else {
+            return Ok(vec![ANY_PARTITION; rows.num_rows()]);
+        };
+        let identity = sql::Identity::by_key(rows.schema_ref(), key)?;
+        let sort_keys = Vec::from_iter(key.iter().map(|&column| (column, identity.sort_keys(rows, column))));
+        let mut bytes = Vec::new();
+        let of_row = |row| {
+            bytes.clear();
+            objects.put_some(sort_keys.iter().filter(|it| it.1.is_none()).map(|it| it.0), row, &mut bytes);
+            for values in sort_keys.iter().filter_map(|it| it.1.as_ref()).filter(|values| values.is_valid(row)) {
+                bytes.extend_from_slice(values.as_binary::<i32>().value(row));
+            }
+            native::partition_of(&bytes, count)
+        };
+        Ok((0..rows.num_rows()).map(of_row).collect())
+    }
+
+    pub fn end_time(&mut self, sink: Identity, step: Step) -> Result<()> {
+        if let Some(pairs) = self.pairs.take() {
+            // Deletions go first, since a consumer may take a key and its new spelling for one.
+            for deletions in [true, false] {
+                for group in pairs.groups() {
+                    let group = group?;
+                    let mut chosen = group.pairs()?.filter(|pair| pair.after.is_none() == deletions);
+                    chosen.try_for_each(|pair| self.send_pair(step, &pair))?;
+                }
+            }
+        }
+        if self.messages > 0 { self.note(sink, step.time) } else { Ok(()) }
+    }
+
+    pub fn commit(&mut self, sink: Identity, time: Time) -> Result<()> {
+        if self.noted != Some(time) {
+            self.note(sink, time)?;
+        }
+        // The library's own wait takes a tenth of a second at least.
+        self.wait_until(|writer| writer.producer.in_flight_count() == 0)?;
+        let reports = std::mem::take(&mut *self.producer.context().reports.lock());
+        if let Some(error) = reports.failure {
+            return Err(self.failure(error));
+        }
+        // A broker that has lost its leadership may still be read, but takes no message.
+        if self.assumed_end.take().is_some_and(|end| reports.first_watched_offset != Some(end)) {
+            let message = format!("a broker has answered from an old copy of topic \"{}\"", self.progress.name);
+            return Err(Error::new(UNREACHABLE, message));
+        }
+        if self.last_review.elapsed() >= REVIEW_SPACING {
+            self.origin.check(&self.inquiry.origin()?, &self.settings.topic.name).map_err(for_good)?;
+            self.last_review = Instant::now();
+        }
+        self.in_transaction = false;
+        self.producer.commit_transaction(TIMEOUT).map_err(|error| self.failure(error))
+    }
+
+    fn note(&mut self, sink: Identity, time: Time) -> Result<()> {
+        self.total += self.messages;
+        let entry = Entry::new(sink, time, std::mem::take(&mut self.messages), self.total);
+        let json = serde_json::to_vec(&entry).map_err(Error::internal)?;
+        self.noted = Some(time);
+        self.begin()?;
+        let record = BaseRecord::with_opaque_to(&self.progress.name, WATCHED).partition(progress::PARTITION);
+        self.send(record.key(progress::KEY.as_bytes()).payload(&json[..]))
+    }
+
+    /// The key of `pair` ends in its partition.
+    fn send_pair(&mut self, step: Step, pair: &Pair) -> Result<()> {
+        let (key, partition) = pair.key.split_last_chunk().expect("it has been added");
+        let partition = i32::from_le_bytes(*partition);
+        if self.settings.envelope == Envelope::Upsert {
+            let time = Header { key: "time", value: Some(&step.time.to_string()) };
+            return self.send_change(
+                partition,
+                Some(key),
+                pair.after,
+                Some(OwnedHeaders::new_with_capacity(1).insert(time)),
+            );
+        }
+        let mut json = std::mem::take(&mut self.value);
+        json.clear();
+        put_event(pair, step.time, step.is_snapshot, &mut json);
+        self.send_change(partition, Some(key), Some(&json), None)?;
+        self.value = json;
+        Ok(())
+    }
+
+    fn send_change(
+        &mut self,
+        partition: i32,
+        key: Option<&[u8]>,
+        payload: Option<&[u8]>,
+        headers: Option<OwnedHeaders>,
+    ) -> Result<()> {
+        self.begin()?;
+        self.messages += 1;
+        let record = BaseRecord::with_opaque_to(&self.settings.topic.name, 0).partition(partition);
+        self.send(BaseRecord { key, payload, headers, ..record })
+    }
+
+    fn begin(&mut self) -> Result<()> {
+        if std::mem::replace(&mut self.in_transaction, true) {
+            return Ok(());
+        }
+        self.producer.begin_transaction().map_err(|error| self.failure(error))
+    }
+
+    fn send(&self, mut record: BaseRecord<[u8], [u8], usize>) -> Result<()> {
+        loop {
+            record = match self.producer.send(record) {
+                Ok(()) => return Ok(()),
+                Err((KafkaError::MessageProduction(RDKafkaErrorCode::QueueFull), record)) => record,
+                Err((error, _)) => return Err(self.failure(error)),
+            };
+            let queued = self.producer.in_flight_count();
+            self.wait_until(|writer| writer.producer.in_flight_count() < queued.max(1))?;
+        }
+    }
+
+    fn wait_until(&self, is_done: impl Fn(&Self) -> bool) -> Result<()> {
+        let began = Instant::now();
+        while !is_done(self) {
+            if began.elapsed() > MAX_STALL {
+                return Err(self.failure(KafkaError::Flush(RDKafkaErrorCode::OperationTimedOut)));
+            }
+            self.producer.poll(POLL_WAIT);
+        }
+        Ok(())
+    }
+
+    fn failure(&self, error: KafkaError) -> Error {
+        self.producer.poll(10 * POLL_WAIT);
+        let cause = self.producer.context().reports.lock().failure.take();
+        self.settings.topic.failure(cause.unwrap_or(error))
+    }
+}
+
+/// Until it timed out, an open transaction would keep consumers from all later messages.
+impl Drop for Writer {
+    fn drop(&mut self) {
+        if self.in_transaction {
+            self.producer.purge(rdkafka::producer::PurgeConfig::default().queue());
+            _ = self.producer.flush(FIRST_WAIT).and_then(|()| self.producer.abort_transaction(FIRST_WAIT));
+        }
+    }
+}
+
+/// For a topic that no longer has what it was given.
+pub fn for_good(error: Error) -> Error {
+    error.with_hint("Create the sink again, with a new topic or with replace = true.")
+}

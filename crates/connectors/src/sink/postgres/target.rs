@@ -1,0 +1,124 @@
+//! What PostgreSQL's catalog says of a sink's table, and whether its columns would keep the sink's values as they are.
+
+use sql::{Error, Result, SqlState, SqlType};
+use tokio_postgres::Client;
+use tokio_postgres::types::{Oid, Type};
+
+use crate::postgres::describe;
+use crate::sink::Columns;
+
+const FIND_TABLE: &str = "
+    SELECT c.oid, format('%I.%I', nspname, relname), format('%I.deltrie_sinks', nspname),
+        format('%s.%s', current_database(), c.oid), pg_relation_filenode(c.oid)
+    FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE c.oid = to_regclass($1)";
+/// It looks through domains and arrays.
+const FIND_COLUMNS: &str = "
+    WITH RECURSIVE beneath AS (
+        SELECT attname::text, attgenerated <> '' AS is_generated, format_type(atttypid, atttypmod) AS declared,
+            atttypid AS type, atttypmod AS modifier, 0 AS depth
+        FROM pg_attribute WHERE attrelid = $1 AND attnum > 0 AND NOT attisdropped
+      UNION ALL
+        SELECT attname, is_generated, declared, CASE typtype WHEN 'd' THEN typbasetype ELSE typelem END,
+            greatest(modifier, typtypmod), depth + 1
+        FROM beneath JOIN pg_type ON oid = type WHERE typtype = 'd' OR typcategory = 'A')
+    SELECT DISTINCT ON (attname) * FROM beneath ORDER BY attname, depth DESC";
+/// The digits of a second that our times have.
+const MAX_PRECISION: i32 = 6;
+
+pub struct Target {
+    /// These two are quoted.
+    pub table: String,
+    pub progress: String,
+    /// Tells it from another table of its name.
+    pub identity: String,
+    /// `TRUNCATE` gives it another. A partitioned table has none.
+    pub file: Option<Oid>,
+    pub columns: Vec<Column>,
+}
+
+pub struct Column {
+    pub name: String,
+    pub is_generated: bool,
+    declared: String,
+    /// `None` for a type that is not built in.
+    base: Option<Type>,
+    modifier: Option<i32>,
+}
+
+impl Target {
+    pub async fn find(client: &Client, name: &str) -> Result<Self> {
+        let found = client.query_opt(FIND_TABLE, &[&name]).await.map_err(|error| describe(&error))?;
+        let found = found.ok_or_else(|| {
+            Error::new(SqlState::UNDEFINED_TABLE, format!("PostgreSQL has no table \"{name}\"")).with_hint(
+                "Create it there first, with the columns of the sink's relation and a primary key on its key.",
+            )
+        })?;
+        let columns = client.query(FIND_COLUMNS, &[&found.get::<_, Oid>(0)]).await.map_err(|error| describe(&error))?;
+        let columns = columns.iter().map(|row| Column {
+            name: row.get(0),
+            is_generated: row.get(1),
+            declared: row.get(2),
+            base: Type::from_oid(row.get(3)),
+            modifier: Some(row.get(4)).filter(|modifier| *modifier >= 0),
+        });
+        Ok(Self {
+            table: found.get(1),
+            progress: found.get(2),
+            identity: found.get(3),
+            file: found.get(4),
+            columns: columns.collect(),
+        })
+    }
+
+    /// Whether deleting one of its rows would now change other rows, by a foreign key.
+    pub async fn cascades(&self, client: &Client) -> Result<bool> {
+        let query = "SELECT EXISTS (SELECT FROM pg_constraint WHERE confdeltype IN ('c', 'n', 'd')
+            AND confrelid IN (SELECT to_regclass($1) UNION SELECT relid FROM pg_partition_tree(to_regclass($1))))";
+        Ok(client.query_one(query, &[&self.table]).await.map_err(|error| describe(&error))?.get(0))
+    }
+
+    /// Fails if a column would round or cut a value in silence. One that is too small for a value says so by itself.
+    pub fn check_types(&self, columns: &Columns) -> Result<()> {
+        for (field, modifier) in columns.schema.fields().iter().zip(&columns.modifiers) {
+            let ours = SqlType::of_field(field);
+            let theirs = self.columns.iter().find(|column| column.name == *field.name());
+            if let Some(Column { name, declared, .. }) = theirs.filter(|it| !it.keeps(&ours, *modifier)) {
+                let message =
+                    format!("column \"{name}\" of {} is {declared}, and would round or cut {ours}", self.table);
+                return Err(Error::new(SqlState::DATATYPE_MISMATCH, message)
+                    .with_hint("Give it the type that it has here, or sink a view that casts the column."));
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Column {
+    fn keeps(&self, ours: &SqlType, our_modifier: Option<i32>) -> bool {
+        let ours = ours.item().unwrap_or(ours);
+        let (digits, scale) = match *ours {
+            SqlType::Int16 => (5, 0),
+            SqlType::Int32 => (10, 0),
+            SqlType::Int64 => (19, 0),
+            SqlType::Decimal(digits, scale) | SqlType::WideDecimal(digits, scale) => (digits, scale.into()),
+            _ => (u8::MAX, i32::MAX),
+        };
+        let is_timestamp = matches!(ours, SqlType::Timestamp(_));
+        let Some(base) = &self.base else { return true };
+        match (base, self.modifier) {
+            (&Type::FLOAT4, _) => *ours == SqlType::Float32 || digits <= 6,
+            (&Type::FLOAT8, _) => matches!(ours, SqlType::Float32 | SqlType::Float64) || digits <= 15,
+            // The scale is in the lowest eleven bits, with a sign.
+            (&Type::NUMERIC, Some(modifier)) => scale <= ((modifier - 4) << 21) >> 21,
+            (&Type::MONEY, _) => scale <= 2,
+            (&Type::INT2 | &Type::INT4 | &Type::INT8, _) => scale <= 0 || scale == i32::MAX,
+            (&Type::DATE | &Type::TIME | &Type::TIMETZ, _) if is_timestamp => false,
+            (&Type::TIMESTAMP | &Type::TIMESTAMPTZ | &Type::TIME | &Type::TIMETZ, Some(precision)) => {
+                *ours == SqlType::Date || our_modifier.unwrap_or(MAX_PRECISION) <= precision
+            }
+            (&Type::INTERVAL, Some(_)) => self.modifier == our_modifier,
+            (&Type::NAME | &Type::CHAR, _) => false,
+            _ => true,
+        }
+    }
+}

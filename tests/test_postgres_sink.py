@@ -1,0 +1,205 @@
+"""A sink into PostgreSQL keeps its columns, destroys nothing that it was not told to, and refuses what it can't deliver."""
+
+import contextlib
+import time
+
+import psycopg
+import pytest
+from harness import deltrie, eventually
+from harness.upstream import PASSWORD, Upstream
+from test_sinks import failure, wait_delivered
+
+
+@pytest.fixture
+def server():
+    with contextlib.closing(Upstream()) as started:
+        yield started
+
+
+@pytest.fixture
+def node(start_cluster):
+    return start_cluster(workers=1)[0]
+
+
+def create(node, server, options="", name="s", relation="t", user="postgres"):
+    url = server.url.replace("//postgres:", f"//{user}:")
+    node.sql(f"CREATE SINK {name} FROM {relation} INTO POSTGRES (connection = '{url}', table = 't'{options})")
+
+
+def delivered(node, server, columns="*"):
+    wait_delivered(node)
+    return server.sql(f"SELECT {columns} FROM t ORDER BY 1")
+
+
+def resumed_from_backup(start_cluster, node, server, folder):
+    restored = start_cluster("restored", workers=1)[0]
+    for command, at in [("backup", node), ("restore", restored)]:
+        done = deltrie(command, folder / "backup", "--at", at.address)
+        assert done.returncode == 0, done.stderr
+    node.sql("DROP SINK s")
+    restored.sql(f"ALTER SINK s SET (connection = '{server.url}')")
+    restored.sql("ALTER SINK s RESUME")
+    return restored
+
+
+def test_it_deletes_rows_or_takes_anothers_table_only_if_it_is_told_to(node, server):
+    node.sql("CREATE TABLE t (id INT PRIMARY KEY); INSERT INTO t VALUES (1)")
+    server.sql("CREATE TABLE t AS SELECT 7 AS id; CREATE TABLE other AS SELECT 8 AS id")
+    with pytest.raises(psycopg.errors.ObjectInUse, match="has rows"):
+        create(node, server)
+    create(node, server, ", replace = true")
+    assert delivered(node, server) == [(1,)]
+    with pytest.raises(psycopg.errors.ObjectInUse, match='belongs to sink "s"'):
+        create(node, server, name="second")
+    with pytest.raises(psycopg.errors.ObjectInUse, match="has rows"):
+        node.sql("ALTER SINK s SET (table = 'other')")
+
+    server.sql("DROP TABLE t; ALTER TABLE other RENAME TO t")
+    eventually(lambda: "has rows" in failure(node))
+    assert server.sql("SELECT * FROM t") == [(8,)]
+    node.sql("ALTER SINK s SET (replace = true)")
+    assert delivered(node, server) == [(1,)]
+
+
+def test_a_column_that_would_round_or_cut_is_refused(node, server):
+    server.sql("CREATE DOMAIN cents AS NUMERIC(12, 2)")
+    for ours, theirs in [
+        ("DECIMAL(9, 3)", "NUMERIC(12, 2)"),
+        ("NUMERIC", "cents"),
+        ("FLOAT8[]", "FLOAT4[]"),
+        ("BIGINT", "FLOAT8"),
+        ("TIMESTAMPTZ", "TIMESTAMPTZ(0)"),
+        ("TIMESTAMP", "DATE"),
+        ("TEXT", "NAME"),
+    ]:
+        for side, column in [(node, ours), (server, theirs)]:
+            side.sql(f"DROP TABLE IF EXISTS t; CREATE TABLE t (id INT PRIMARY KEY, v {column})")
+        with pytest.raises(psycopg.errors.DatatypeMismatch, match="would round or cut"):
+            create(node, server)
+
+
+def test_columns_with_lengths_and_scales_are_updated_in_place(node, server):
+    node.sql("CREATE TABLE t (id INT PRIMARY KEY, n INT, code CHAR(4), price BIGINT, at TIMESTAMP(0))")
+    server.sql("CREATE TABLE t (id INT, n INT, code CHAR(4), price NUMERIC(12, 2), at TIMESTAMP(0), arrival SERIAL)")
+    node.sql("INSERT INTO t VALUES (1, 0, 'ab', 12, now())")
+    create(node, server)
+    wait_delivered(node)
+    node.sql("UPDATE t SET n = 1")
+    assert delivered(node, server, "n, arrival") == [(1, 1)]
+
+
+def test_a_row_that_fills_most_of_a_page_is_updated(node, server):
+    for side in (node, server):
+        side.sql(f"CREATE TABLE t (id INT PRIMARY KEY, {', '.join(f'c{n} BIGINT DEFAULT 1' for n in range(600))})")
+    node.sql("INSERT INTO t (id) VALUES (1)")
+    create(node, server)
+    wait_delivered(node)
+    node.sql("UPDATE t SET c0 = 2")
+    assert delivered(node, server, "c0") == [(2,)]
+
+
+def test_two_rows_swap_a_unique_value_unless_that_would_delete_other_rows(node, server):
+    node.sql("CREATE TABLE t (id INT PRIMARY KEY, place INT); INSERT INTO t VALUES (1, 1), (2, 2)")
+    server.sql("CREATE TABLE t (id INT PRIMARY KEY, place INT UNIQUE, remark TEXT)")
+    create(node, server)
+    wait_delivered(node)
+    server.sql("UPDATE t SET remark = 'kept'")
+    node.sql("UPDATE t SET place = 3 - place")
+    assert delivered(node, server) == [(1, 2, "kept"), (2, 1, "kept")]
+
+    server.sql("CREATE TABLE child (id INT REFERENCES t ON DELETE CASCADE); INSERT INTO child VALUES (1)")
+    node.sql("UPDATE t SET place = 3 - place")
+    assert "DEFERRABLE" in failure(node)
+    assert server.sql("SELECT * FROM child") == [(1,)]
+
+
+@pytest.mark.parametrize("statement", ["DROP SINK s", "ALTER SINK s PAUSE"])
+def test_nothing_is_delivered_that_was_written_after_it_was_dropped_or_paused(node, server, statement):
+    for side in (node, server):
+        side.sql("CREATE TABLE t (id INT PRIMARY KEY)")
+    # A node ends its tasks ten times a second, and the rounds meet that at different moments.
+    for round in range(20):
+        create(node, server)
+        wait_delivered(node)
+        time.sleep(round / 200)
+        with node.connect() as connection:
+            connection.execute(statement)
+            connection.execute("INSERT INTO t VALUES (1)")
+        eventually(lambda: not server.sql("SELECT pid FROM pg_stat_activity WHERE application_name ^@ 'deltrie sink'"))
+        assert server.sql("SELECT * FROM t") == []
+        node.sql("DROP SINK IF EXISTS s")
+        node.sql("DELETE FROM t")
+
+
+@pytest.mark.parametrize("how", ["crash", "truncate"])
+def test_a_table_that_has_been_emptied_is_filled_again(node, server, how):
+    node.sql("CREATE TABLE t (id INT PRIMARY KEY); INSERT INTO t VALUES (1)")
+    server.sql("CREATE UNLOGGED TABLE t (id INT PRIMARY KEY)")
+    create(node, server)
+    wait_delivered(node)
+    if how == "crash":
+        server.crash()
+        server.start()
+    else:
+        server.sql("TRUNCATE t")
+    node.sql("INSERT INTO t VALUES (2)")
+    assert delivered(node, server) == [(1,), (2,)]
+
+
+def test_a_view_with_a_sink_keeps_its_columns_in_their_places(node, server):
+    node.sql("CREATE TABLE items (id INT PRIMARY KEY, price INT, cost INT); INSERT INTO items VALUES (1, 10, 7)")
+    node.sql("CREATE MATERIALIZED VIEW t AS SELECT id, price, cost FROM items")
+    server.sql("CREATE TABLE t (id INT PRIMARY KEY, price INT, cost INT)")
+    create(node, server, ", key = 'id'")
+    with pytest.raises(psycopg.Error, match='must keep column "price"'):
+        node.sql("CREATE OR REPLACE MATERIALIZED VIEW t AS SELECT id, cost, price FROM items WHERE id > 0")
+    assert delivered(node, server) == [(1, 10, 7)]
+
+
+def test_out_of_a_backup_it_has_the_same_columns(start_cluster, node, server, tmp_path):
+    node.sql("CREATE TABLE t (gone INT, id INT PRIMARY KEY, price INT)")
+    node.sql("ALTER TABLE t DROP gone")
+    server.sql("CREATE TABLE t (id INT PRIMARY KEY, price INT)")
+    create(node, server)
+    wait_delivered(node)
+    node.sql("ALTER TABLE t RENAME price TO old_price; ALTER TABLE t ADD price INT DEFAULT 999")
+    restored = resumed_from_backup(start_cluster, node, server, tmp_path)
+    restored.sql("INSERT INTO t VALUES (1, 10)")
+    assert delivered(restored, server) == [(1, 10)]
+
+
+def test_out_of_a_backup_one_that_was_replaced_does_not_take_its_table_back(start_cluster, node, server, tmp_path):
+    server.sql("CREATE TABLE t (id INT PRIMARY KEY)")
+    for value, name in enumerate(["older", "s"]):
+        node.sql(f"CREATE TABLE {name} (id INT PRIMARY KEY); INSERT INTO {name} VALUES ({value})")
+        create(node, server, ", replace = true", name, name)
+        wait_delivered(node)
+    restored = resumed_from_backup(start_cluster, node, server, tmp_path)
+    with pytest.raises(psycopg.errors.ObjectInUse, match='belongs to sink "s"'):
+        restored.sql(f"ALTER SINK older SET (connection = '{server.url}')")
+    assert delivered(restored, server) == [(1,)]
+
+
+def test_a_table_with_row_security_is_refused(node, server):
+    node.sql("CREATE TABLE t (id INT PRIMARY KEY)")
+    server.sql(f"CREATE USER app PASSWORD '{PASSWORD}'; GRANT ALL ON SCHEMA public TO app; CREATE TABLE t (id INT)")
+    server.sql("GRANT ALL ON t TO app; CREATE POLICY open ON t USING (true); ALTER TABLE t ENABLE ROW LEVEL SECURITY")
+    with pytest.raises(psycopg.Error, match="row-level security"):
+        create(node, server, user="app")
+
+
+def test_a_new_writer_ends_a_hung_one_whose_user_takes_another_role(start_cluster, server):
+    cluster = start_cluster(workers=1)
+    server.sql(f"CREATE ROLE owner; CREATE USER app PASSWORD '{PASSWORD}' IN ROLE owner; ALTER ROLE app SET role = owner")
+    server.sql("GRANT ALL ON SCHEMA public TO owner; CREATE TABLE t (id INT); ALTER TABLE t OWNER TO owner")
+    cluster[0].sql("CREATE TABLE t (id INT PRIMARY KEY)")
+    create(cluster[0], server, user="app")
+    wait_delivered(cluster[0])
+    [(address,)] = cluster[0].sql("SELECT nodes FROM system.sinks")
+    writer, other, _ = sorted(cluster.nodes, key=lambda node: node.address != address)
+    with server.connect(autocommit=False) as locker:
+        locker.execute("LOCK TABLE t IN SHARE MODE")
+        other.sql("INSERT INTO t VALUES (1)")
+        eventually(lambda: server.sql("SELECT pid FROM pg_locks WHERE NOT granted"))
+        writer.pause()
+    eventually(lambda: server.sql("SELECT * FROM t") == [(1,)], 60)
