@@ -20,7 +20,7 @@ use crate::{Error, Result, Scan, parse_expression};
 pub struct Expiry {
     pub sql: String,
     /// Of `columns`, as a `TIMESTAMPTZ`.
-    instant: Scalar,
+    pub(super) instant: Scalar,
     columns: Vec<Column>,
 }
 
