@@ -29,11 +29,16 @@ impl SentHash {
     /// For a batch that was made in this process.
     pub(super) const NONE: Self = Self(u32::MAX);
 
+    /// A column with this key in its field's metadata does not count. `deltrie load` so marks those that it fills in itself.
+    pub const LEFT_OUT: &str = "deltrie:filled";
+
     /// It may allocate [`sql::decoding_bytes`].
     pub fn of(table: &sql::Relation, batch: &RecordBatch) -> Self {
         let mut hasher = Digest::new(CrcAlgorithm::Crc32Iscsi);
         hasher.update([table.lineage.0, batch.num_rows() as u64].map(u64::to_le_bytes).as_flattened());
-        let mut columns = Vec::from_iter(batch.schema_ref().fields().iter().map(|it| it.name()).zip(batch.columns()));
+        let columns = batch.schema_ref().fields().iter().zip(batch.columns());
+        let counted = columns.filter(|(field, _)| !field.metadata().contains_key(Self::LEFT_OUT));
+        let mut columns = Vec::from_iter(counted.map(|(field, column)| (field.name(), column)));
         columns.retain(|(name, column)| *name != sql::DIFF || !are_all_one(column));
         columns.sort_by_key(|(name, _)| *name);
         for (name, column) in columns {
