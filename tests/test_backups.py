@@ -251,7 +251,7 @@ def test_a_restore_that_is_killed_with_a_node_can_be_run_again(start_cluster, tm
     assert holds(new[1], rows)
 
 
-def test_damage_is_refused_before_anything_changes_and_a_verifying_backup_mends_it(start_cluster, tmp_path):
+def test_damage_is_refused_before_anything_changes_and_the_next_backup_mends_it(start_cluster, tmp_path):
     old, new = start_cluster("old", nodes=2, workers=1)[0], start_cluster("new", nodes=2)[0]
     folder = tmp_path / "b"
     first = put(old, notes(range(ROWS)))
@@ -282,7 +282,7 @@ def test_damage_is_refused_before_anything_changes_and_a_verifying_backup_mends_
     assert holds(new, first)
     new.sql("DROP TABLE notes")
     flip(max(earlier, key=earlier.get))
-    run("backup", folder, old, "--verify")
+    run("backup", folder, old)
     run("restore", folder, new)
     assert holds(new, second)
 

@@ -350,3 +350,19 @@ def test_a_dump_of_the_first_edition_keeps_its_meaning_through_a_restore_and_ano
         t.node.sql("INSERT INTO t VALUES (1, 0.00000000000000019)")
         assert t.rows() == [(1, Decimal("2e-16"))]
         t.node.sql("DROP TABLE t, recent CASCADE")
+
+
+@pytest.mark.parametrize("type", ["NUMERIC", "NUMERIC(40, 0)"])
+def test_a_number_that_is_held_as_text_is_read_as_other_numbers_are(t, type):
+    t.create(f"id INT, euros {type}")
+    file = t.file("prices.csv", 'id;euros\n1;""\n2;12.000\n')
+    assert "--decimal-mark" in t.refusal(file)
+    t.load(file, "--decimal-mark", "point")
+    assert t.rows() == [(1, None), (2, 12)]
+
+
+def test_a_table_can_be_loaded_though_a_schema_has_its_name(t):
+    t.node.sql("CREATE SCHEMA t")
+    t.create("id INT")
+    t.load(t.file("a.csv", "id\n1\n"))
+    assert t.rows() == [(1,)]

@@ -18,6 +18,7 @@ from harness import BINARY, Producer, deltrie, expect_status, read
 FORMATS = ["csv", "jsonl", "parquet"]
 PIECES = ["a", "B", " ", '"', '""', "'", "''", "\\", ",", "\n", "\r", "\t", ".", "\\.", "/", "é", "😀", "\ufeff", "null"]
 PIECES += ["arrow:", ";", "--", "$1", "{}", "x" * 300]
+GIVE_UP = 'DROP PRODUCER "deltrie load: restore"'
 
 
 def run(node, *arguments):
@@ -309,9 +310,13 @@ def test_a_restore_says_where_a_refused_statement_is_and_goes_on_once_that_is_co
     manifest = json.dumps({"format": 1, "time": 1, "relations": tables})
     (tmp_path / "dump.json").write_text(manifest)
     assert "cannot create u by its statement in dump.json" in refusal(cluster[0], "load", tmp_path)
+    assert cluster[0].sql("SELECT t.a, u.a FROM t, u") == [(1, 1)]
     (tmp_path / "dump.json").write_text(manifest.replace("2024-01-01", "2 days"))
+    assert "drop it first" in refusal(cluster[0], "load", tmp_path)
+    cluster[0].sql("DROP TABLE u")
     run(cluster[0], "load", tmp_path)
     assert cluster[0].sql("SELECT t.a, u.a FROM t, u") == [(1, 1)]
+    assert cluster[0].sql("INSERT INTO u (a) VALUES (2) RETURNING wait::text") == [("2 days",)]
 
 
 def test_a_restore_brings_back_each_producers_last_number(start_cluster, tmp_path):
@@ -403,6 +408,7 @@ def test_a_producer_cannot_skip_the_batches_that_a_restore_has_not_brought(clust
     node.sql("DROP TABLE t")
     if is_given_up:
         node.sql(f'DROP PRODUCER "{name}"')
+        node.sql(GIVE_UP)
         node.sql(table["sql"])
     else:
         (tmp_path / "t.csv").write_text("n\n1\n2\n")
@@ -467,6 +473,7 @@ def test_a_producer_that_waits_for_a_restore_keeps_its_own_record(cluster, tmp_p
 
     if is_given_up:
         node.sql(f'DROP PRODUCER "{name}"')
+        node.sql(GIVE_UP)
     else:
         write_dump(tmp_path, {name: 1}, t=[1])
         run(node, "load", tmp_path)

@@ -20,14 +20,14 @@ use serde::{Deserialize, Serialize};
 
 pub use address::{Address, Bucket};
 pub use location::{Location, Object};
-pub use manifest::{Manifest, PIECE_BYTES, Piece, Relation};
+pub use manifest::{Manifest, PIECE_BYTES, Piece, Relation, Unproved};
 pub use sum::{Term, sum};
 
 /// What `deltrie backup` asks of a node.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Request {
     pub address: Address,
-    /// Whether a piece that is there already is read, and not only weighed, before it is relied on.
+    /// Always set. Without it, a node of the first version trusts a piece that is there already by its size.
     pub verify: bool,
 }
 
@@ -37,6 +37,15 @@ pub enum Report {
     Progress(Progress),
     /// Every piece is stored. The asker is to store this.
     Done(Manifest),
+}
+
+/// What a node says of its catalog to `deltrie dump`.
+#[derive(Serialize, Deserialize)]
+pub struct Proof {
+    /// Each with its name, and its noun if it is no relation.
+    pub unproved: Vec<(String, Option<String>, Unproved)>,
+    /// What the catalog has that no dump holds, in words.
+    pub lacks: Vec<String>,
 }
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]

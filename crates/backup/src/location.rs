@@ -5,7 +5,7 @@ use std::io::{self, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::sync::Arc;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use bytes::Bytes;
 use futures::TryStreamExt;
 use object_store::local::LocalFileSystem;
@@ -77,10 +77,10 @@ impl Location {
         Ok(Self { address: Arc::new(address.clone()), store })
     }
 
-    /// Whether `object` is here, going by its size, or with `verify` by its bytes.
-    pub async fn has(&self, object: &Object, verify: bool) -> Result<bool> {
+    /// Whether `object` is here, and whole.
+    pub async fn has(&self, object: &Object) -> Result<bool> {
         let has_its_size = self.size_bytes(&object.name).await? == Some(object.size_bytes());
-        Ok(has_its_size && (!verify || self.get_unverified(&object.name).await? == object.bytes))
+        Ok(has_its_size && self.get_unverified(&object.name).await.is_ok_and(|bytes| bytes == object.bytes))
     }
 
     pub async fn put(&self, Object { name, bytes }: Object) -> Result<()> {
@@ -96,9 +96,11 @@ impl Location {
     }
 
     pub(crate) async fn get(&self, name: &str) -> Result<Bytes> {
-        let bytes = self.get_unverified(name).await?;
-        ensure!(name.ends_with(&suffix(&bytes)), "{name} in {} is damaged", self.address);
-        Ok(bytes)
+        self.get_unless_damaged(name).await?.with_context(|| format!("{name} in {} is damaged", self.address))
+    }
+
+    pub(crate) async fn get_unless_damaged(&self, name: &str) -> Result<Option<Bytes>> {
+        Ok(Some(self.get_unverified(name).await?).filter(|bytes| name.ends_with(&suffix(bytes))))
     }
 
     pub(crate) async fn list(&self, folder: &str) -> Result<Vec<ObjectMeta>> {

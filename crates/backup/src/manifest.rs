@@ -17,7 +17,11 @@ const MANIFESTS: &str = "manifests";
 #[derive(Serialize, Deserialize)]
 pub struct Manifest {
     pub format: u32,
+    /// That of its rows, unless a backup in the same place has a later one. It is then just after that.
     pub time: u64,
+    /// The id of the cluster that it is of. The first backups don't say.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub cluster: Option<String>,
     /// In the order of their creation.
     pub relations: Vec<Relation>,
     /// As the catalog saves them, but with their verifiers sealed.
@@ -46,6 +50,17 @@ pub struct Relation {
     /// What it is, if it is no relation, such as `schema`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub noun: Option<String>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unproved: Option<Unproved>,
+}
+
+/// Says that a definition's statement would not make the same thing again.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct Unproved {
+    pub why: String,
+    /// For a table: a statement of the current edition that makes one with just its columns and its key.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub bare: Option<String>,
 }
 
 /// Some consecutive chunks of a sorted batch.
@@ -98,13 +113,16 @@ impl Manifest {
         location.put(Object::new(&format!("{MANIFESTS}/{}", self.time), serde_json::to_vec(self)?)).await
     }
 
+    /// The time of the latest backup, and its manifest unless that is damaged.
+    pub async fn latest(location: &Location) -> Result<Option<(u64, Option<Self>)>> {
+        let Some((time, name)) = names(location).await?.pop_last() else { return Ok(None) };
+        let bytes = location.get_unless_damaged(name.as_ref()).await?;
+        Ok(Some((time, bytes.map(|bytes| Self::decode(&bytes)).transpose()?)))
+    }
+
     /// The backup of `time`, or else the latest.
     pub async fn load(location: &Location, time: Option<u64>) -> Result<Self> {
-        let mut names = BTreeMap::new();
-        for object in location.list(MANIFESTS).await? {
-            let time = object.location.filename().and_then(|name| name.split_once('-')?.0.parse::<u64>().ok());
-            names.extend(time.map(|time| (time, object.location)));
-        }
+        let names = names(location).await?;
         let address = &location.address;
         let latest = names.keys().next_back().with_context(|| format!("{address} has no backup that was finished"))?;
         let choices = || {
@@ -131,4 +149,12 @@ impl Manifest {
         );
         Ok(serde_json::from_slice(bytes)?)
     }
+}
+
+/// Those of the manifests, by their times.
+async fn names(location: &Location) -> Result<BTreeMap<u64, object_store::path::Path>> {
+    let with_time = |object: object_store::ObjectMeta| {
+        Some((object.location.filename()?.split_once('-')?.0.parse().ok()?, object.location))
+    };
+    Ok(location.list(MANIFESTS).await?.into_iter().filter_map(with_time).collect())
 }

@@ -175,6 +175,10 @@ impl Service {
             let caller = self.caller(request.extensions(), Rights::Administer)?;
             return answers(backups::back_up(self.frontend.clone(), caller, &request.get_ref().body).map_err(status)?);
         }
+        if request.get_ref().r#type == "prove definitions" {
+            let caller = self.caller(request.extensions(), Rights::Read)?;
+            return answers(backups::prove_definitions(self.frontend.clone(), caller));
+        }
         if request.get_ref().r#type == "restore users" {
             let caller = self.caller(request.extensions(), Rights::Administer)?;
             let body =

@@ -58,6 +58,7 @@ impl OldCatalog {
                 sql,
                 edition: Edition::First.number(),
                 noun: None,
+                unproved: None,
             });
             catalog.tables.extend(table.map(|table| (id, table)));
         }

@@ -40,17 +40,32 @@ pub struct OldCluster {
 
 impl OldCluster {
     /// Reads and verifies every file. Unless `accept_loss`, it fails if later commits could be in what is missing.
-    pub fn open(paths: &[PathBuf], accept_loss: bool) -> Result<Self> {
+    /// With `keep_last_writes`, those count as committed that a lone consensus log may have lost.
+    pub fn open(paths: &[PathBuf], accept_loss: bool, keep_last_writes: bool) -> Result<Self> {
         let folders = folder::open_all(paths)?;
         let logs = folders.iter().filter_map(|folder| folder.log.as_ref());
         let latest = logs.max_by_key(|log| log.last()).context("no folder has a consensus log that can be read")?;
-        let ledger = latest.replay()?;
+        let mut ledger = latest.replay()?;
         let files = folders.iter().map(OldFolder::table_files).collect::<Result<Vec<_>>>()?;
         let files = Vec::from_iter(files.into_iter().flatten());
         if !accept_loss {
             require_latest(&folders, latest, &ledger, &files).map_err(|error| {
                 anyhow!("{error}. If that can't be mended, --accept-loss goes on, perhaps without the last writes")
             })?;
+        }
+        // A log that has lost its last commits looks just like one that a crash tore before they were made.
+        let later = files.iter().flat_map(|file| file.uncommitted_times(&ledger));
+        let last_write = later.filter_map(|(time, has_rows)| has_rows.then_some(time)).max();
+        if let Some(time) = last_write.filter(|_| latest.voters().len() == 1) {
+            ensure!(
+                keep_last_writes || accept_loss,
+                "the tables have writes that the only consensus log does not. Either the node stopped before it had \
+                 acknowledged them, or the log has lost its end. --keep-last-writes takes them in, and --accept-loss \
+                 leaves them out"
+            );
+            if keep_last_writes {
+                ledger.committed = time;
+            }
         }
         let holdings = files.iter().map(|file| file.holdings(&ledger)).collect();
         let catalog = OldCatalog::decode(&ledger.catalog)?;
@@ -105,7 +120,7 @@ fn require_latest(folders: &[OldFolder], log: &raft_log::RaftLog, ledger: &Ledge
     );
 
     let last_generation = files.iter().map(TableFile::generation).max().unwrap_or_default();
-    let later = files.iter().flat_map(|file| file.uncommitted_times(ledger));
+    let later = files.iter().flat_map(|file| file.uncommitted_times(ledger)).map(|(time, _)| time);
     ensure!(
         last_generation <= ledger.generation
             && files.iter().all(|file| file.committed() <= ledger.committed)

@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use dataflow::SpineId;
-use repr::{Generation, HashRange, HashRanges, Time};
+use repr::{Generation, HashRange, HashRanges, RelationId, Time};
 use serde::Deserialize;
 use store::record::{Extent, Record, RecordFile, Source};
 use store::{Extract, Holding};
@@ -29,6 +29,8 @@ pub struct TableFile {
 struct LoggedTick {
     offset: u64,
     head: TickSpan,
+    /// Whether it has changed a table of the users.
+    has_rows: bool,
 }
 
 type TickHead = (TickSpan, Vec<TickPart>);
@@ -89,7 +91,9 @@ impl TableFile {
             self.is_damaged |= offset != end || !is_sound;
             end = record.end;
             if is_sound {
-                self.ticks.push(LoggedTick { offset, head: record.head.0 });
+                let (head, parts) = record.head;
+                let has_rows = parts.iter().any(|part| part.spine.table().0 >= RelationId::FIRST.0);
+                self.ticks.push(LoggedTick { offset, head, has_rows });
             }
         }
         self.is_damaged |= end != source.bytes;
@@ -127,10 +131,10 @@ impl TableFile {
         of_snapshot.or(self.ticks.first().map(|tick| tick.head.committed)).unwrap_or_default()
     }
 
-    /// Those of its ticks that were open in the last generation.
-    pub fn uncommitted_times(&self, ledger: &Ledger) -> impl Iterator<Item = Time> {
-        let latest = self.ticks.iter().map(|tick| &tick.head).filter(|head| head.generation == ledger.generation);
-        latest.map(|head| head.time).filter(|&time| time > ledger.committed)
+    /// Those of its ticks that were open in the last generation, each with whether it has rows.
+    pub fn uncommitted_times(&self, ledger: &Ledger) -> impl Iterator<Item = (Time, bool)> {
+        let latest = self.ticks.iter().filter(|tick| tick.head.generation == ledger.generation);
+        latest.map(|tick| (tick.head.time, tick.has_rows)).filter(|&(time, _)| time > ledger.committed)
     }
 
     /// What it has of the ticks that committed.

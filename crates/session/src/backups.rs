@@ -9,14 +9,14 @@ mod connectors;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use backup::{Manifest, Report, Request};
+use backup::{Manifest, Proof, Report, Request, Unproved};
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD as BASE64;
 use futures::Stream;
 use repr::RelationId;
 use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use serde::Deserialize;
-use sql::{Altered, Catalog, Error, Result, Rights, User};
+use sql::{Altered, Catalog, ConnectorObject, Error, Result, Rights, User};
 
 use crate::access::{ADMINISTRATOR, Caller, Verifier};
 use crate::{Frontend, introspection};
@@ -44,24 +44,46 @@ impl Frontend {
                 yield Report::Progress(progress);
             }
             let time = backup.time.0;
-            let relations = relations(&backup.catalog.as_seen_on(&sql::SearchPath::DEFAULT));
+            let (catalog, cluster) = (backup.catalog.as_seen_on(&sql::SearchPath::DEFAULT), backup.cluster.clone());
+            let mut relations = relations(&catalog);
             let users = self.sealed_users(&backup.catalog)?;
             let connectors = connectors::SealedConnectors::of(&backup.catalog, &self)?;
             let (pieces, producers) = backup.finish().await?;
-            yield Report::Done(Manifest { format: Manifest::FORMAT, time, relations, users, connectors, producers, pieces });
+            for (name, noun, unproved) in unproved(catalog).await? {
+                let relation = relations.iter_mut().find(|it| it.name == name && it.noun == noun);
+                relation.ok_or_else(|| Error::internal("a definition is not in its backup"))?.unproved = Some(unproved);
+            }
+            let format = Manifest::FORMAT;
+            yield Report::Done(Manifest { format, time, cluster, relations, users, connectors, producers, pieces });
         }
     }
 
-    /// Adds those of the users that the cluster lacks, all at once. Names those whose passwords it could not unseal.
+    /// What a dump of the cluster would not bring back.
+    pub async fn prove_definitions(&self, caller: &Caller) -> Result<Proof> {
+        self.access.require(caller, Rights::Read)?;
+        let catalog = self.node.catalog().await?.as_seen_on(&sql::SearchPath::DEFAULT);
+        let has = |object| catalog.connectors().any(|connector| connector.object() == object);
+        let lacks = [
+            (catalog.users().any(|user| user.name != ADMINISTRATOR), "users and their rights"),
+            (has(ConnectorObject::Source), "sources, whose tables it has as ordinary ones"),
+            (has(ConnectorObject::Sink), "sinks"),
+            (catalog.secrets().next().is_some(), "secrets"),
+        ];
+        let lacks = lacks.iter().filter(|(has_any, _)| *has_any).map(|(_, what)| what.to_string()).collect();
+        Ok(Proof { unproved: unproved(catalog).await?, lacks })
+    }
+
+    /// Adds the users and the grants that the cluster lacks, all at once. A user who exists keeps their password. Names the
+    /// others whose passwords it could not unseal.
     pub async fn restore_users(&self, caller: &Caller, sealed: SealedUsers) -> Result<Vec<String>> {
         self.access.require(caller, Rights::Administer)?;
         let SealedUsers { mut users, relations, objects } = sealed;
         let known = self.node.catalog().await?;
-        users.retain(|user| user.name != ADMINISTRATOR && known.user(&user.name).is_none());
+        users.retain(|user| user.name != ADMINISTRATOR);
         let mut locked_out = Vec::new();
         for user in &mut users {
             user.verifier = self.unseal(&user.name, &user.verifier).unwrap_or_else(|| {
-                locked_out.push(user.name.clone());
+                locked_out.extend(known.user(&user.name).is_none().then(|| user.name.clone()));
                 Verifier::of_no_password().to_string()
             });
         }
@@ -75,9 +97,17 @@ impl Frontend {
                 None => Some(catalog.relation(relations.get(old)?).ok()?.lineage),
             };
             let mut changed = None;
-            for user in users.iter().filter(|user| catalog.user(&user.name).is_none()) {
-                let privileges = user.privileges.iter().filter_map(|(id, held)| Some((new_id(id)?, held.clone())));
-                let user = User { privileges: privileges.collect(), ..user.clone() };
+            for saved in &users {
+                let mut user = match catalog.user(&saved.name) {
+                    Some(own) if own.rights >= saved.rights => User::clone(own),
+                    Some(own) => {
+                        User { verifier: own.verifier.clone(), privileges: own.privileges.clone(), ..saved.clone() }
+                    }
+                    None => User { privileges: BTreeMap::new(), ..saved.clone() },
+                };
+                for (id, held) in saved.privileges.iter().filter_map(|(id, held)| Some((new_id(id)?, held))) {
+                    user.privileges.entry(id).or_default().extend(held);
+                }
                 changed = Some(changed.as_ref().unwrap_or(catalog).with_user(user));
             }
             Ok(Altered { catalog: changed, created: None, notices: Vec::new() })
@@ -135,9 +165,16 @@ fn relations(catalog: &Catalog) -> Vec<backup::Relation> {
             sql: listed.sql,
             edition: listed.edition.number(),
             noun: listed.noun.map(str::to_owned),
+            unproved: None,
         }
     };
     catalog.listed().into_iter().map(describe).collect()
+}
+
+/// It plans the whole catalog again, so it has a thread of its own.
+async fn unproved(catalog: Arc<Catalog>) -> Result<Vec<(String, Option<String>, Unproved)>> {
+    let all = host::spawn_blocking(move || catalog.unproved()).await.map_err(Error::internal)?.into_iter();
+    Ok(all.map(|it| (it.name, it.noun.map(str::to_owned), Unproved { why: it.why, bare: it.bare })).collect())
 }
 
 fn cipher(key: &[u8]) -> LessSafeKey {

@@ -2,19 +2,21 @@
 //!
 //! After a failure it asks again, of another node. That attempt is of a later time, and sends only what is still lacking.
 
+mod descent;
 pub mod migrate;
 pub mod restore;
 pub(super) mod rows;
 
 use std::time::Duration;
 
-use anyhow::{Result, anyhow, bail};
+use anyhow::{Result, anyhow, bail, ensure};
 use backup::{Address, Bucket, Location, Manifest, Progress, Report, Request};
 use client::{Client, Failure};
 use futures::TryStreamExt;
 use indicatif::{HumanBytes, ProgressBar};
 
-use super::progress_bar;
+use super::restore::require_none_under_way;
+use super::{progress_bar, require_proved};
 use crate::local_paths::refuse_url;
 use crate::output::{remark, say};
 use crate::remote::Remote;
@@ -26,19 +28,22 @@ const RETRY_PAUSE: Duration = Duration::from_secs(1);
 pub struct Arguments {
     /// A folder that all nodes and this machine share, or s3://bucket/path. Earlier backups there are kept and built on
     location: String,
-    /// Read what earlier backups stored before relying on it, and send again what is damaged
-    #[arg(long)]
+    /// Every backup does this. To refuse the flag would stop scheduled ones
+    #[arg(long, hide = true)]
     verify: bool,
     #[command(flatten)]
     remote: Remote,
 }
 
-pub async fn run(Arguments { location, verify, remote }: Arguments) -> Result<()> {
+pub async fn run(Arguments { location, verify: _, remote }: Arguments) -> Result<()> {
     let address = address(&location)?;
     let mut client = remote.cluster().await?.client(0);
     restore::require_administer(&mut client).await?;
+    require_none_under_way(&mut client).await?;
     let location = Location::create(&address).await?;
-    let request = serde_json::to_string(&Request { address: address.clone(), verify })?;
+    // Whatever is there by now is older than this backup.
+    let latest = Manifest::latest(&location).await?;
+    let request = serde_json::to_string(&Request { address: address.clone(), verify: true })?;
     let bar = progress_bar("{wide_bar} {bytes} of {total_bytes}, {msg}  {elapsed}");
     let mut sent_bytes = 0;
     for attempts in 1.. {
@@ -46,8 +51,17 @@ pub async fn run(Arguments { location, verify, remote }: Arguments) -> Result<()
         let outcome = attempt(&mut client, &request, &mut progress, &bar).await;
         sent_bytes += progress.sent_bytes;
         match outcome {
-            Ok(manifest) => {
+            Ok(mut manifest) => {
                 bar.finish_and_clear();
+                if let Some((time, latest)) = &latest {
+                    ensure!(
+                        latest.as_ref().is_none_or(|latest| descent::follows(&manifest, latest)),
+                        "no backup was made: the latest in {address}, of time {time}, is of another cluster, and this \
+                         one would pass for its successor. Restore that first, or back up to another place"
+                    );
+                    // A cluster's time can be ahead of the clocks, and that of its restored copy is not.
+                    manifest.time = manifest.time.max(time.saturating_add(1));
+                }
                 manifest.store(&location).await?;
                 say!("Backed up time {} to {address}", manifest.time);
                 say!(
@@ -55,7 +69,7 @@ pub async fn run(Arguments { location, verify, remote }: Arguments) -> Result<()
                     HumanBytes(progress.total_bytes),
                     HumanBytes(sent_bytes)
                 );
-                break;
+                return require_proved(manifest.relations.iter().map(restore::definition).collect(), "backup");
             }
             Err(failure) if attempts == MAX_ATTEMPTS || matches!(failure, Failure::Fatal(_)) => {
                 bail!("no backup was made: {failure}")
@@ -65,7 +79,7 @@ pub async fn run(Arguments { location, verify, remote }: Arguments) -> Result<()
         client.move_on().await;
         tokio::time::sleep(RETRY_PAUSE).await;
     }
-    Ok(())
+    unreachable!("the last attempt returns")
 }
 
 async fn attempt(

@@ -18,9 +18,11 @@ use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
 
 use super::digest::checksum;
+use super::restore::require_none_under_way;
 use super::write::{Draft, Writer};
 use super::{
-    Definition, Format, Manifest, counted, created_name, definitions, progress_bar, separate_loads, signed_rows,
+    Definition, Format, Manifest, counted, created_name, definitions, progress_bar, require_proved, separate_loads,
+    signed_rows,
 };
 use crate::output::{remark, say};
 use crate::remote::Remote;
@@ -83,8 +85,11 @@ async fn dump_one(cluster: &Cluster, name: &str, path: &Path, format: Format, ba
     let mut client = cluster.client(0);
     let found = definitions(&mut client).await?.into_iter().find(|it| it.name == name && it.noun.is_none());
     let is_table = found.as_ref().is_some_and(|it| it.is_table);
-    let in_sql =
-        found.and_then(|it| created_name(&it.sql)).unwrap_or_else(|| sql::QualifiedName::new(sql::PUBLIC, name)).sql();
+    let qualified = found.and_then(|it| match &sql::parse(&it.statement()).ok()?[..] {
+        [sql::Statement::Alter(statement)] => created_name(statement),
+        _ => None,
+    });
+    let in_sql = qualified.unwrap_or_else(|| sql::QualifiedName::new(sql::PUBLIC, name)).sql();
     // The counts are looked at as of the time that is written, since plain rows would leave out one that became negative.
     let held = if is_table { Some(hold_time(&client).await?) } else { None };
     let mut sql = format!("SELECT * FROM {in_sql}");
@@ -115,7 +120,9 @@ async fn dump_all(cluster: &Cluster, dir: &Path, format: Format, bar: &ProgressB
     let draft = Draft::new(&dir.join(Manifest::FILE))?;
     ensure!(draft.claim_folder()?, "{} is not empty; a dump needs a folder of its own", dir.display());
     let mut client = cluster.client(0);
+    require_none_under_way(&mut client).await?;
     let before = definitions(&mut client).await?;
+    let proof = prove(&mut client).await;
     let (holder, time) = hold_time(&client).await?;
 
     let dump = async |(index, mut relation): (usize, Definition)| {
@@ -152,11 +159,17 @@ async fn dump_all(cluster: &Cluster, dir: &Path, format: Format, bar: &ProgressB
     let tables_are_the_same = before.iter().filter(|it| it.is_table).eq(after.iter().filter(|it| it.is_table));
     ensure!(tables_are_the_same, "a table was created or dropped during the dump; start again");
 
-    // These have passed all the values that the rows have.
-    for sequence in relations.iter_mut().filter(|it| it.noun.as_deref() == Some("sequence")) {
-        let later = after.iter().find(|it| it.oid == sequence.oid && it.name == sequence.name);
-        sequence.sql =
-            later.with_context(|| format!("{} was changed during the dump; start again", sequence.name))?.sql.clone();
+    // By now, sequences have passed all the values that the rows have, and enums have all their labels.
+    for object in relations.iter_mut().filter(|it| matches!(it.noun.as_deref(), Some("sequence" | "type"))) {
+        let later = after.iter().find(|it| it.oid == object.oid && it.name == object.name);
+        object.sql =
+            later.with_context(|| format!("{} was changed during the dump; start again", object.name))?.sql.clone();
+    }
+    let lacks = proof.as_ref().map_or_else(|_| Vec::new(), |proof| proof.lacks.clone());
+    for (name, noun, unproved) in proof.iter().flat_map(|proof| &proof.unproved) {
+        if let Some(relation) = relations.iter_mut().find(|it| it.name == *name && it.noun == *noun) {
+            relation.unproved = Some(unproved.clone());
+        }
     }
     separate_loads(&mut producers, &mut relations);
 
@@ -164,9 +177,23 @@ async fn dump_all(cluster: &Cluster, dir: &Path, format: Format, bar: &ProgressB
     for file in relations.iter().flat_map(|relation| &relation.files) {
         checksums.insert(file.clone(), checksum(&dir.join(file))?);
     }
-    let manifest = Manifest { format: Manifest::FORMAT, time, relations, checksums, producers: Some(producers) };
+    let manifest = Manifest { format: Manifest::FORMAT, time, relations, checksums, producers: Some(producers), lacks };
     serde_json::to_writer_pretty(draft.file(), &manifest)?;
-    draft.publish().map(|()| time)
+    draft.publish()?;
+    bar.finish_and_clear();
+    report_lacks(&manifest.lacks);
+    require_proved(manifest.relations, "dump")?;
+    proof.map(|_| time).context("the dump is saved, but the cluster could not prove its definitions")
+}
+
+async fn prove(client: &mut Client) -> Result<backup::Proof> {
+    Ok(serde_json::from_value(client.act_anywhere("prove definitions", ().into()).await?.pop().unwrap_or_default())?)
+}
+
+pub(super) fn report_lacks(lacks: &[String]) {
+    if !lacks.is_empty() {
+        remark!("The dump lacks the cluster's {}. deltrie backup keeps those", lacks.join(", "));
+    }
 }
 
 /// Makes `dir` and any folders above it, and has `sync` save each one's name in its parent.

@@ -1,103 +1,202 @@
 //! How the cluster knows a file again, so that its rows are loaded once, and another file's are not passed over.
 //!
-//! A file is known by its table, its label, its own name and the values of its first row, among which are those of its
-//! partition. So it stays the same file when it is moved, saved by another program, or corrected further on.
+//! A file is known by its name, its partition, its label and its bytes, on which no change to its table has any bearing.
+//! One with other bytes goes on with an earlier load if it has that file's name and the values of its first row, as after
+//! a correction further on. One that only resembles an earlier file is refused, since nobody can tell whether it is new.
+//!
+//! All this is kept in *marks*: producers whose numbers are set once. A restore brings each back with the number
+//! [`RESTORED`].
 
-use std::collections::HashMap;
-use std::path::{Path, PathBuf};
+mod earlier;
+mod likeness;
+mod stops;
 
-use anyhow::Result;
-use arrow::array::RecordBatch;
+use std::collections::{BTreeMap, HashMap, HashSet};
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+use arrow::array::{Array, ArrayRef, RecordBatch};
+use arrow::datatypes::DataType;
 use bytes::BytesMut;
-use client::Cluster;
+use client::{Client, Cluster};
 use gateway::text::{Column, Dialect};
-use xxhash_rust::xxh3::xxh3_128;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
+use self::earlier::EarlierLoads;
+pub use self::likeness::Likeness;
+pub use self::stops::Stops;
 use super::Definition;
+use super::digest::checksum;
 use super::folders::Input;
-use super::send::{first_producer, has_begun};
+use super::read;
+use super::restore::set_numbers;
+use super::send::{CHANGED, first_producer};
 
-/// Names the loads of one run.
-pub struct Names<'a> {
-    table: &'a Definition,
-    label: &'a str,
-    /// The files so far that have each hash.
-    files: HashMap<u128, Vec<PathBuf>>,
+const RESTORED: u64 = 1;
+
+/// One of a run's files.
+pub struct File {
+    pub input: Input,
+    /// A hash of its label, its partition and its bytes.
+    content: u128,
+    /// How many files before it in the run have that and its name. Two files of one run are two loads.
+    twins: usize,
+    /// The number of its load, if these very bytes have been given one.
+    load: Option<u64>,
 }
 
-impl<'a> Names<'a> {
-    pub fn new(table: &'a Definition, label: &'a str) -> Self {
-        Self { table, label, files: HashMap::new() }
+/// A file's first row.
+pub struct FirstRow {
+    /// As the file spells it.
+    pub spelled: RecordBatch,
+    /// As the table takes it, with every column.
+    pub signed: RecordBatch,
+    /// The columns that are the file's own, or its partition's.
+    pub given: Vec<String>,
+    /// Whether any other column has a random default.
+    pub is_partly_random: bool,
+}
+
+/// The name under which a file's rows are sent.
+pub struct Load {
+    pub name: String,
+    /// An earlier release's has none.
+    number: Option<u64>,
+}
+
+/// The loads of one run.
+pub struct Loads<'a> {
+    client: Client,
+    table: &'a Definition,
+    pub label: &'a str,
+    /// Those that belong to this run's files.
+    taken: HashSet<String>,
+    earlier: EarlierLoads,
+}
+
+impl<'a> Loads<'a> {
+    /// Reads every file once, and finds those that the cluster knows.
+    pub async fn of(
+        cluster: &Cluster,
+        table: &'a Definition,
+        label: &'a str,
+        inputs: Vec<Input>,
+    ) -> Result<(Self, Vec<File>)> {
+        let (taken, earlier) = Default::default();
+        let mut loads = Self { client: cluster.client(0), table, label, taken, earlier };
+        let mut twins = HashMap::<_, Vec<PathBuf>>::new();
+        let mut files = Vec::new();
+        for input in inputs {
+            let bytes = read::require_plain(&input.path).and_then(|()| checksum(&input.path));
+            let bytes = bytes.with_context(|| format!("cannot load {}", input.path.display()))?;
+            let content = xxh3_128(&serde_json::to_vec(&(label, partition(&input), bytes))?);
+            let real_path = input.path.canonicalize()?;
+            let alike = twins.entry((content, input.path.file_name().map(ToOwned::to_owned))).or_default();
+            let twins = alike.iter().take_while(|other| **other != real_path).count();
+            alike.extend((twins == alike.len()).then_some(real_path));
+            let mut file = File { input, content, twins, load: None };
+            file.load = loads.client.last_batch(&loads.mark_of("file", &file)).await?.map(|(number, _)| number);
+            loads.taken.extend(file.load.map(|number| loads.name_of(number)));
+            files.push(file);
+        }
+        Ok((loads, files))
     }
 
-    /// `first_row` is as the table will hold it, and `spelled_row` as the file has it.
-    pub async fn of(
-        &mut self,
-        cluster: &Cluster,
-        path: &Path,
-        first_row: &RecordBatch,
-        spelled_row: &RecordBatch,
-    ) -> Result<String> {
-        let hash = self.hash(path, first_row)?;
-        // Two files of one run are two loads, however alike they are.
-        let alike = self.files.entry(hash).or_default();
-        let real_path = path.canonicalize()?;
-        let earlier = alike.iter().take_while(|other| **other != real_path).count();
-        if earlier == alike.len() {
-            alike.push(real_path);
+    /// If all of the file has been loaded: how many rows it has, unless it came with a restore, and since when that is known.
+    pub async fn finished(&mut self, file: &File) -> Result<Option<(Option<u64>, u64)>> {
+        let mark = self.client.last_batch(&self.mark_of("done", file)).await?;
+        Ok(mark.map(|(number, time)| (number.checked_sub(RESTORED + 1), time)))
+    }
+
+    pub async fn finish(&mut self, file: &File, rows: u64) -> Result<()> {
+        let mark = [(self.mark_of("done", file), rows + RESTORED + 1)].into();
+        set_numbers(&mut self.client, &mark, true).await.map(drop)
+    }
+
+    /// The load that the file is to begin or to go on with.
+    pub async fn load_of(&mut self, file: &File, first: &FirstRow) -> Result<Load> {
+        if let Some(number) = file.load {
+            ensure!(number != RESTORED, CHANGED);
+            return Ok(Load { name: self.name_of(number), number: Some(number) });
         }
-        // The first release knew a file by its spelling, and clusters and dumps remember its loads.
-        if earlier == 0
-            && let Ok(hash) = self.hash(path, spelled_row)
+        let is_own = |name: &str| name == sql::DIFF || first.given.iter().any(|given| given == name);
+        let key = format!("{:?} {:?} {:?}", file.input.path.file_name(), self.label, values(&first.signed, is_own)?);
+        let numbers = (0u64..).map(|index| xxh3_64(format!("{key} {index}").as_bytes()) >> 1 | (RESTORED + 1));
+        let mut loads = numbers.map(|number| Load { name: self.name_of(number), number: Some(number) });
+        let mut load = loads.find(|load| !self.taken.contains(&load.name)).expect("numbers never run out");
+        if self.began_at(&load.name).await?.is_none()
+            && let Some(name) = self.earlier_load_of(file, first).await?
         {
-            let name = self.table.load_name(&format!("{hash:032x}"));
-            if has_begun(cluster, &name).await? {
-                return Ok(name);
+            load = Load { name, number: None };
+        }
+        self.taken.insert(load.name.clone());
+        Ok(load)
+    }
+
+    /// Marks the file as that of `load`. If it is new, it must not resemble one that was loaded after `emptied`.
+    pub async fn begin(
+        &mut self,
+        file: &File,
+        load: &Load,
+        likenesses: Vec<Likeness>,
+        emptied: Option<u64>,
+    ) -> Result<()> {
+        let is_new = self.began_at(&load.name).await?.is_none();
+        let mut marks = BTreeMap::from_iter(load.number.map(|number| (self.mark_of("file", file), number)));
+        let own = load.number.unwrap_or(RESTORED);
+        for Likeness { series, complaint } in likenesses {
+            for index in 0u64.. {
+                let mark = first_producer(&self.table.load_name(&format!("{series} {index}")));
+                let Some((number, marked_at)) = self.client.last_batch(&mark).await? else {
+                    marks.insert(mark, own);
+                    break;
+                };
+                let other = self.name_of(number);
+                if is_new && !self.taken.contains(&other) {
+                    let loaded_at = if number == RESTORED { Some(marked_at) } else { self.began_at(&other).await? };
+                    ensure!(
+                        loaded_at <= emptied,
+                        "{complaint}. If it is that file, its rows would be doubled. To load it even so, give it a --label"
+                    );
+                }
+                if number == own {
+                    break;
+                }
             }
         }
-        Ok(self.table.load_name(&format!("{hash:032x}.{earlier}")))
+        set_numbers(&mut self.client, &marks, true).await.map(drop)
     }
 
-    fn hash(&self, path: &Path, row: &RecordBatch) -> Result<u128> {
-        let mut text = BytesMut::from(format!("{:?} {:?}", path.file_name(), self.label).as_str());
-        let columns = row.columns().iter().map(Column::new).collect::<Result<Vec<_>, _>>()?;
-        Dialect::csv().put_row(&columns, 0, 0, &mut BytesMut::new(), &mut text);
-        Ok(xxh3_128(&text))
+    /// The time of the last batch of a load's first producer, if it has begun.
+    pub async fn began_at(&mut self, load: &str) -> Result<Option<u64>> {
+        Ok(self.client.last_batch(&first_producer(load)).await?.map(|(_, time)| time))
+    }
+
+    fn name_of(&self, number: u64) -> String {
+        self.table.load_name(&format!("{number:016x}"))
+    }
+
+    fn mark_of(&self, kind: &str, file: &File) -> String {
+        let key = format!("{:?} {:032x} {}", file.input.path.file_name(), file.content, file.twins);
+        first_producer(&self.table.load_name(&format!("{kind} {:032x}", xxh3_128(key.as_bytes()))))
     }
 }
 
-/// Whether a file of some name waits to be corrected. A correction may change its first row, and so hide which file it is.
-///
-/// The cluster holds a series of marks, each a producer. Odd ones say that a load stopped, and even ones that one ended.
-pub struct Stops {
-    series: String,
-    marks: u64,
+/// What its folders say of a file's rows.
+fn partition(input: &Input) -> Vec<(&String, &Option<String>)> {
+    input.partitions.iter().map(|partition| (&partition.column, &partition.value)).collect()
 }
 
-impl Stops {
-    pub async fn of(cluster: &Cluster, names: &Names<'_>, input: &Input) -> Result<Self> {
-        let values = Vec::from_iter(input.partitions.iter().map(|partition| &partition.value));
-        let file = serde_json::to_vec(&(input.path.file_name(), names.label, values))?;
-        let mut stops = Self { series: format!("stop {} {:032x}", names.table.oid, xxh3_128(&file)), marks: 0 };
-        while has_begun(cluster, &stops.next_mark()).await? {
-            stops.marks += 1;
-        }
-        Ok(stops)
-    }
-
-    pub fn is_open(&self) -> bool {
-        self.marks % 2 == 1
-    }
-
-    pub async fn set_open(self, cluster: &Cluster, is_open: bool) -> Result<()> {
-        if is_open != self.is_open() {
-            let mark = first_producer(&self.next_mark());
-            cluster.client(0).restore_producers(&[(mark.as_str(), 1)].into(), true).await?;
-        }
-        Ok(())
-    }
-
-    fn next_mark(&self) -> String {
-        format!("{} {}", self.series, self.marks)
-    }
+/// A hash of the text of each wanted column, by its name. Those with only NULLs are left out, as if they were not there.
+fn values(rows: &RecordBatch, is_wanted: impl Fn(&str) -> bool) -> Result<BTreeMap<&str, u128>> {
+    let columns = rows.schema_ref().fields().iter().map(|field| field.name().as_str()).zip(rows.columns());
+    let wanted = columns.filter(|(name, column)| is_wanted(name) && column.logical_null_count() < column.len());
+    let hash = |(name, column): (_, &ArrayRef)| {
+        // A file can have types that no table has.
+        let as_text = |_| anyhow::Ok(Column::new(&arrow::compute::cast(column, &DataType::Utf8)?)?);
+        let (columns, mut text) = ([Column::new(column).or_else(as_text)?], BytesMut::new());
+        (0..rows.num_rows()).for_each(|row| Dialect::csv().put_row(&columns, row, 0, &mut BytesMut::new(), &mut text));
+        Ok((name, xxh3_128(&text)))
+    };
+    wanted.map(hash).collect()
 }

@@ -8,14 +8,15 @@ use anyhow::{Context, Result, bail, ensure};
 use arrow::array::{AsArray, RecordBatch};
 use arrow::datatypes::Int64Type;
 use client::Cluster;
+use connectors::format::position_of;
 
 use super::fit::Fitter;
-use super::folders::{self, Input};
-use super::identity::{Names, Stops};
+use super::folders;
+use super::identity::{File, FirstRow, Likeness, Loads, Stops};
 use super::options::Options;
 use super::refills::Refills;
-use super::send::{self, Tally, first_producer, has_begun, send, stopped};
-use super::{Definition, Format, Manifest, definitions, is_empty, read, report_loaded, restore};
+use super::send::{self, Tally, send, stopped};
+use super::{Definition, Format, Manifest, current_time, definitions, is_empty, read, report_loaded, restore};
 use crate::output::remark;
 use crate::remote::Remote;
 
@@ -53,20 +54,20 @@ pub async fn run(Arguments { paths, table, format, label, options, remote }: Arg
     let cluster = remote.cluster().await?;
     let Some(name) = table else {
         let [dir] = &paths[..] else { bail!("only one dump can be restored at a time") };
-        return restore::run(&cluster, dir, &label).await;
+        return restore::dump::run(&cluster, dir, &label).await;
     };
     let known = definitions(&mut cluster.client(0)).await?;
-    let table = known.iter().find(|it| it.name == name);
+    let table = known.iter().find(|it| it.name == name && it.noun.is_none());
     let table = table.with_context(|| format!("there is no table \"{name}\"; create it first"))?;
     ensure!(table.is_table, "\"{name}\" is a view or an index; load the table that it is made from");
-    let inputs = folders::inputs(&paths, format)?;
-    let mut names = Names::new(table, &label);
+    let (mut loads, files) = Loads::of(&cluster, table, &label, folders::inputs(&paths, format)?).await?;
     // A table that is slow to read can still be loaded, and rows that are passed over are reported in any case.
-    let emptied = if inputs.len() > 1 { time_if_empty(&cluster, &name).await.unwrap_or(None) } else { None };
-    for input in inputs {
-        let tally = load(&cluster, table, &input, &options, &mut names, emptied).await;
-        let tally = tally.with_context(|| format!("cannot load {}", input.path.display()))?;
-        report_loaded(&tally, input.path.display(), &name);
+    let emptied = time_if_empty(&cluster, &name).await.unwrap_or(None);
+    for file in files {
+        let path = file.input.path.display();
+        let tally = load(&cluster, table, &file, &options, &mut loads, emptied).await;
+        let tally = tally.with_context(|| format!("cannot load {path}"))?;
+        report_loaded(&tally, path, &name);
         if tally.before > 0 {
             remark!("Those are not added again, even if they were deleted since. A new --label loads the whole file.");
         }
@@ -76,8 +77,7 @@ pub async fn run(Arguments { paths, table, format, label, options, remote }: Arg
 
 /// If the table is empty, a time such that nothing is left of what was loaded up to it.
 async fn time_if_empty(cluster: &Cluster, table: &str) -> Result<Option<u64>> {
-    let time = cluster.client(0).execute_anywhere("SELECT current_tick()").await?;
-    let time = time.concat().concat().parse().context("the cluster gave no time")?;
+    let time = current_time(&mut cluster.client(0)).await?;
     Ok(is_empty(cluster, table).await?.then_some(time))
 }
 
@@ -85,46 +85,62 @@ async fn time_if_empty(cluster: &Cluster, table: &str) -> Result<Option<u64>> {
 async fn load(
     cluster: &Cluster,
     definition: &Definition,
-    input: &Input,
+    file: &File,
     options: &Options,
-    names: &mut Names<'_>,
+    loads: &mut Loads<'_>,
     emptied: Option<u64>,
 ) -> Result<Tally> {
-    let table = definition.table()?;
-    let mut parts = read::parts(&input.path, input.format, &input.partitions, &table, options)?;
+    let (table, input) = (definition.table()?, &file.input);
+    let open = |options| read::parts(&input.path, input.format, &input.partitions, &table, options);
+    // Finishing a load whose rows are gone would report success for them.
+    let require_rows = async |loaded_at: u64| {
+        let advice = "To load all of it again, give it a --label, and leave out the files that are in";
+        // The file itself may have removed them.
+        let retracts = || matches!(open(options).map(|mut parts| parts.next()), Ok(Some(Ok(it))) if retracts(&it.rows));
+        if (emptied >= Some(loaded_at) || is_empty(cluster, &table.name).await?) && !retracts() {
+            bail!("it was loaded before, but \"{}\" has been emptied since. {advice}", table.name);
+        }
+        ensure!(
+            !Refills::of(&mut cluster.client(0), definition).await?.any_after(loaded_at),
+            "it was loaded before \"{}\" was emptied for a restore, which may not have brought it back. {advice}",
+            table.name
+        );
+        Ok(())
+    };
+    if let Some((rows, loaded_at)) = loads.finished(file).await? {
+        require_rows(loaded_at).await?;
+        return Ok(Tally { before: rows.context(send::CHANGED)?, ..Tally::default() });
+    }
+    let mut parts = open(options)?;
     let mut fitter = Fitter::new(&input.path, &table, options, input.partitions.clone());
     let refused = |error| stopped(error, 0);
     let Some(first) = parts.next().transpose().map_err(refused)? else { return Ok(Tally::default()) };
-    let spelled_row = first.rows.slice(0, 1);
+    let spelled = first.rows.slice(0, 1);
     let first = fitter.fit(first).map_err(refused)?;
-    let first_row = send::signed(&table, &first.rows.slice(0, 1), 0, Some(node::Time(0)), options.rounding());
-    let name = names.of(cluster, &input.path, &first_row.map_err(refused)?, &spelled_row).await?;
-    let stops = Stops::of(cluster, names, input).await?;
-    let mut client = cluster.client(0);
-    // Finishing a load whose rows are gone would report success for them.
-    if let Some((_, loaded_at)) = client.last_batch(&first_producer(&name)).await? {
-        let advice = "To load all of it again, give it a --label, and leave out the files that are in";
-        // The file itself may have removed them.
-        if !retracts(&first.rows) && (emptied >= Some(loaded_at) || is_empty(cluster, &table.name).await?) {
-            bail!("it was loaded before, but \"{}\" has been emptied since. {advice}", table.name);
-        }
-        if Refills::of(&mut client, definition).await?.any_after(loaded_at) {
-            bail!(
-                "it was loaded before \"{}\" was emptied for a restore, which may not have brought it back. {advice}",
-                table.name
-            );
-        }
+    let signed = || send::signed(&table, &first.rows.slice(0, 1), 0, Some(node::Time(0)), options.rounding());
+    let given = Vec::from_iter(first.rows.schema_ref().fields().iter().map(|field| field.name().clone()));
+    let (signed, again) = (signed().map_err(refused)?, signed().map_err(refused)?);
+    let first_row = FirstRow { spelled, is_partly_random: signed != again, signed, given };
+    let load = loads.load_of(file, &first_row).await?;
+    let stops = Stops::of(cluster, definition, loads.label, input).await?;
+    if let Some(loaded_at) = loads.began_at(&load.name).await? {
+        require_rows(loaded_at).await?;
     } else if stops.is_open() && !is_empty(cluster, &table.name).await? {
         bail!(
             "a load of a file with this name stopped half way, and this one has another first row. If it is that \
              file, its first rows would be doubled. To load all of it even so, give it a --label"
         );
     }
+    let likenesses = Likeness::all_of(input, &table, &first_row.given, options, loads.label)?;
+    loads.begin(file, &load, likenesses, emptied).await?;
     let parts = Box::new(std::iter::once(Ok(first)).chain(fitter.fit_all(parts)));
-    let outcome = send(cluster, &name, definition, parts, options.rounding(), None).await;
+    let outcome = send(cluster, &load.name, definition, parts, Some(&first_row.given), options.rounding(), None).await;
     match &outcome {
-        Ok(_) => stops.set_open(cluster, false).await?,
-        Err(error) if error.is::<send::Stopped>() && has_begun(cluster, &name).await? => {
+        Ok(tally) => {
+            stops.set_open(cluster, false).await?;
+            loads.finish(file, tally.before + tally.now).await?;
+        }
+        Err(error) if error.is::<send::Stopped>() && loads.began_at(&load.name).await?.is_some() => {
             stops.set_open(cluster, true).await?;
         }
         Err(_) => {}
@@ -133,6 +149,7 @@ async fn load(
 }
 
 fn retracts(rows: &RecordBatch) -> bool {
-    let counts = rows.column_by_name(sql::DIFF).and_then(|counts| sql::convert(counts, &sql::SqlType::Int64).ok());
+    let counts = position_of(rows.schema_ref(), sql::DIFF)
+        .and_then(|at| sql::convert(rows.column(at), &sql::SqlType::Int64).ok());
     counts.is_some_and(|counts| counts.as_primitive::<Int64Type>().iter().flatten().any(|count| count < 0))
 }

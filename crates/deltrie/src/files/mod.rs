@@ -22,7 +22,7 @@ use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::{Arc, LazyLock};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use arrow::array::RecordBatch;
 use client::{Client, Cluster};
 use indicatif::{HumanCount, MultiProgress, ProgressBar, ProgressStyle};
@@ -30,7 +30,7 @@ use serde::{Deserialize, Serialize};
 use sql::{Catalog, Relation, Statement};
 pub use write::Draft;
 
-use crate::output::say;
+use crate::output::{remark, say};
 
 const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 
@@ -73,6 +73,9 @@ struct Manifest {
     checksums: BTreeMap<String, String>,
     /// Each producer's last number at `time`, but for those of loads. Older dumps don't say.
     producers: Option<BTreeMap<String, u64>>,
+    /// What the cluster had that no dump holds, in words.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    lacks: Vec<String>,
 }
 
 impl Manifest {
@@ -107,6 +110,9 @@ struct Definition {
     /// In a dump, the identities of the files that had been loaded into a table, wholly or in part.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     loaded: Vec<String>,
+    /// Set if `sql` would not make the same thing again. A restore then does not run it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    unproved: Option<::backup::Unproved>,
 }
 
 /// A catalog with all that tables may name.
@@ -119,15 +125,13 @@ impl PartialEq for Surroundings {
     }
 }
 
-/// Gives each table the objects among `definitions`.
-fn surround(definitions: &mut [Definition]) -> Result<()> {
-    let mut catalog = Catalog::default();
-    for object in definitions.iter().filter(|definition| definition.precedes_tables()) {
-        catalog = object.added_to(&catalog).with_context(|| format!("cannot make sense of {}", object.name))?;
-    }
-    let surroundings = Surroundings(Arc::new(catalog));
+/// Gives each table the objects among `definitions`. One that fails troubles only the tables that name it.
+fn surround(definitions: &mut [Definition]) {
+    let mut objects = Vec::from_iter(definitions.iter().filter(|definition| definition.precedes_tables()));
+    objects.sort_by_key(|object| object.rank());
+    let add = |catalog: Catalog, object: &Definition| object.added_to(&catalog).unwrap_or(catalog);
+    let surroundings = Surroundings(Arc::new(objects.into_iter().fold(Catalog::default(), add)));
     definitions.iter_mut().for_each(|definition| definition.surroundings = surroundings.clone());
-    Ok(())
 }
 
 fn first_edition() -> i16 {
@@ -159,6 +163,17 @@ impl Definition {
         matches!(self.noun.as_deref(), Some("schema" | "type" | "domain" | "sequence"))
     }
 
+    /// Each thing depends only on those of a lower rank, and on older ones of its own.
+    fn rank(&self) -> u8 {
+        match self.noun.as_deref() {
+            Some("schema") => 0,
+            Some("type" | "sequence") => 1,
+            Some("domain") => 2,
+            _ if self.is_table => 3,
+            _ => 4,
+        }
+    }
+
     /// A catalog with no relation but this table.
     fn catalog(&self) -> Result<Catalog> {
         self.added_to(&self.surroundings.0)
@@ -188,17 +203,36 @@ async fn definitions(client: &mut Client) -> Result<Vec<Definition>> {
             edition,
             files: Vec::new(),
             loaded: Vec::new(),
+            unproved: None,
         })
     };
     let rows = client.execute_anywhere(query).await.context("cannot list the tables")?;
     let all = rows.into_iter().map(definition).collect::<Option<Vec<_>>>();
     let mut all = all.context("the cluster's catalog has other columns")?;
-    surround(&mut all).map(|()| all)
+    surround(&mut all);
+    Ok(all)
 }
 
-/// The name of the relation that `sql` creates, if it does only that.
-fn created_name(sql: &str) -> Option<sql::QualifiedName> {
-    let [Statement::Alter(statement)] = &sql::parse(sql).ok()?[..] else { return None };
+/// Fails, and names them, if a restore of the `noun` that has just been saved would not bring some `definitions` back as they are.
+fn require_proved(definitions: Vec<Definition>, noun: &str) -> Result<()> {
+    let mut names = Vec::new();
+    for step in restore::plan::plan(definitions, None) {
+        if let Some(flaw) = step.flaw {
+            remark!("{} can't be restored as it is: {}\n{};", step.definition.name, flaw.why, flaw.statement);
+            names.push(step.definition.name);
+        }
+    }
+    ensure!(
+        names.is_empty(),
+        "the {noun} is saved, with every table's rows, but it can't restore the definition of {}. That is a bug in \
+         Deltrie. Meanwhile, define what is named in another way",
+        names.join(", ")
+    );
+    Ok(())
+}
+
+/// The name of the relation that `statement` creates, if any.
+fn created_name(statement: &sql::Alter) -> Option<sql::QualifiedName> {
     let sql::Command::Create { name: Some(name), form, .. } = &*statement.command else { return None };
     let schema = if let sql::Form::Index(index) = form { &index.on.schema } else { &name.schema };
     Some(sql::QualifiedName::new(schema.as_deref().unwrap_or(sql::PUBLIC), &name.name))
@@ -217,6 +251,11 @@ fn separate_loads(producers: &mut BTreeMap<String, u64>, relations: &mut [Defini
 /// What to select from for each of a table's rows once, with its count. `SELECT` would repeat it, or pass over it.
 fn signed_rows(table: &str) -> String {
     format!("signed_rows({})", sql::quote_literal(table))
+}
+
+async fn current_time(client: &mut Client) -> Result<u64> {
+    let time = client.execute_anywhere("SELECT current_tick()").await?;
+    time.concat().concat().parse().context("the cluster gave no time")
 }
 
 /// Whether a table has no rows, of either sign.

@@ -9,7 +9,7 @@ pub struct Options {
     pub ignore: Vec<String>,
     /// Round a number that has more digits than its column keeps, and don't refuse it
     #[arg(long, requires = "table")]
-    round: bool,
+    pub round: bool,
     /// How to read a date that ends in its year, such as 01/02/2024
     #[arg(long, value_enum, requires = "table")]
     pub date_order: Option<DateOrder>,
@@ -22,6 +22,9 @@ pub struct Options {
     /// What to do with the rows of a CSV file in which every field is empty
     #[arg(long, value_enum, requires = "table")]
     pub empty_rows: Option<EmptyRows>,
+    /// Whether to read without remarks, as the file will be read again.
+    #[arg(skip)]
+    pub is_quiet: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]

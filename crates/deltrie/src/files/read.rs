@@ -42,7 +42,7 @@ pub fn parts(
     table: &Relation,
     options: &Options,
 ) -> Result<Parts> {
-    ensure!(path.metadata()?.is_file(), "it is not a plain file, which resuming needs; a pipe can go to COPY");
+    require_plain(path)?;
     let file = File::open(path)?;
     match format {
         Format::Csv => with_shares(file.try_clone()?, csv::batches(Text::new(file)?, path, table, options)?),
@@ -51,6 +51,11 @@ pub fn parts(
         }
         Format::Parquet => parquet::parts(file),
     }
+}
+
+pub fn require_plain(path: &Path) -> Result<()> {
+    ensure!(path.metadata()?.is_file(), "it is not a plain file, which resuming needs; a pipe can go to COPY");
+    Ok(())
 }
 
 /// `file` shares its position with the one that `batches` reads.

@@ -1,31 +1,33 @@
 //! Restores a dump or a backup. It succeeds only once each table has been read back, and found to hold exactly its rows.
 //! That leaves out the tables whose rows expire.
 //!
-//! What the cluster remembers of earlier runs only keeps rows from being doubled. It is never taken as proof that they
-//! are still there.
+//! From before it creates anything until it has brought all that it can, it holds back the producer [`MARK`]. No dump
+//! or backup is made of a time at which a producer is held back, so half a restore never passes for a whole cluster.
+//! What fails by itself is named, and keeps nothing else from being restored.
+
+pub mod dump;
+mod numbers;
+pub mod plan;
+mod source;
+mod tables;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::path::Path;
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
-use client::{Client, Cluster, Failure};
-use futures::future::try_join_all;
-use sql::{Alter, Statement};
-use xxhash_rust::xxh3::xxh3_128;
+use anyhow::{Context, Result, bail, ensure};
+use client::{Client, Cluster, Failure, OutOfSequence};
 
-use super::backup::rows::Tables;
-use super::digest::{Digest, checksum};
-use super::fit::Fitter;
-use super::options::Options;
-use super::read::{self, Parts};
+pub use self::numbers::set_numbers;
+use self::numbers::{PRODUCERS_FAILED, check_numbers, hold_back, spelled};
+use self::plan::{Flaw, Step, plan};
+pub use self::source::Source;
+use self::tables::{Changed, Restore, Rows, has_foreign_rows};
 use super::refills::Refills;
-use super::send::{Tally, first_producer, has_begun, send};
-use super::{Definition, Format, Manifest, created_name, definitions, is_empty, report_loaded, signed_rows, surround};
+use super::send::{Stopped, first_producer};
+use super::{Definition, definitions};
 use crate::output::{remark, say};
 
-/// Reading a table back starts over if a node fails. After this many tries, running the command again does the same.
-const MAX_READS: usize = 5;
-const PRODUCERS_FAILED: &str = "cannot restore the producers";
+/// It is the same producer for every user, and sends no batches.
+const MARK: &str = "deltrie load: restore";
 
 /// What is to be restored.
 pub struct Contents<'a> {
@@ -37,133 +39,42 @@ pub struct Contents<'a> {
     pub source: Source<'a>,
 }
 
-/// Where the rows come from.
-pub enum Source<'a> {
-    Dump(&'a Path),
-    Backup(Tables),
-}
-
-impl Source<'_> {
-    fn noun(&self) -> &'static str {
-        match self {
-            Self::Dump(_) => "dump",
-            Self::Backup(_) => "backup",
-        }
-    }
-
-    fn manifest(&self) -> &'static str {
-        match self {
-            Self::Dump(_) => Manifest::FILE,
-            Self::Backup(_) => "the backup's manifest",
-        }
-    }
-
-    /// How many [`Self::streams`] gives.
-    fn stream_count(&self, table: &Definition) -> usize {
-        match self {
-            Self::Dump(_) => 1,
-            Self::Backup(tables) => tables.stream_count(table),
-        }
-    }
-
-    /// A table's rows, in streams that can be sent side by side.
-    fn streams(&self, definition: &Definition) -> Result<Vec<Parts>> {
-        let dir = match self {
-            Self::Dump(dir) => dir,
-            Self::Backup(tables) => return tables.streams(definition),
-        };
-        let table = definition.table()?;
-        let options = Options::of_dump();
-        let mut parts: Parts = Box::new(std::iter::empty());
-        for path in definition.files.iter().map(|file| dir.join(file)) {
-            let more = read::parts(&path, Format::of(&path)?, &[], &table, &options);
-            let more = more.map(|more| Fitter::new(&path, &table, &options, Vec::new()).fit_all(more));
-            parts = Box::new(parts.chain(more.with_context(|| format!("cannot read {}", path.display()))?));
-        }
-        Ok(vec![parts])
-    }
-}
-
-struct Restore<'a> {
-    cluster: &'a Cluster,
-    source: &'a Source<'a>,
-    identity: u128,
-}
-
-/// How a table's rows are sent.
-struct Load {
-    /// A new one if the table is empty, and else that of the last attempt.
-    name: String,
-    rows: Rows,
-}
-
-/// What a table holds already.
-#[derive(PartialEq)]
-enum Rows {
-    None,
-    /// Some rows, since an attempt to restore this dump.
-    Begun,
-    Foreign,
-}
-
-/// Restores the dump in `dir`.
-pub async fn run(cluster: &Cluster, dir: &Path, label: &str) -> Result<()> {
-    let Manifest { relations, time, checksums, producers, .. } = manifest(dir)?;
-    for file in relations.iter().flat_map(|relation| &relation.files).chain(checksums.keys()) {
-        let path = dir.join(file);
-        let real = path.canonicalize().with_context(|| format!("cannot read {}", path.display()))?;
-        ensure!(
-            real.starts_with(dir.canonicalize()?),
-            "{} is outside the dump, so nothing was restored",
-            path.display()
-        );
-    }
-    for (file, expected) in &checksums {
-        let path = dir.join(file);
-        ensure!(
-            checksum(&path)? == *expected,
-            "{} is not as it was dumped, so nothing was restored. If it was edited on purpose, load it with --table",
-            path.display()
-        );
-    }
-    if producers.is_none() {
-        remark!("This dump has no producers' numbers, so producers must not send again what it holds");
-    }
-    let identity = xxh3_128(format!("{time} {checksums:?} {label:?}").as_bytes());
-    let numbers = producers.unwrap_or_default();
-    restore(cluster, Contents { relations, numbers, identity, source: Source::Dump(dir) }).await?;
-    say!("Restored the dump of time {time}.");
-    Ok(())
+/// A restore that has been through all the definitions and rows.
+pub struct Restored {
+    /// Set unless an earlier run has finished, and has left nothing to do.
+    pub is_under_way: bool,
+    /// A producer that exists once a run has brought everything.
+    finished: String,
+    /// One that exists once a run has brought all but what is `flawed`.
+    ended_flawed: String,
+    /// What another run may yet bring.
+    missing: Vec<String>,
+    /// What no run will bring as it was.
+    flawed: Vec<String>,
 }
 
 /// Views and indexes come last, since building one is quicker than keeping it up to date through the load.
-/// Names those of a backup that could not be created.
-pub async fn restore(cluster: &Cluster, contents: Contents<'_>) -> Result<Vec<String>> {
-    let Contents { mut relations, numbers, identity, ref source } = contents;
+pub async fn restore(cluster: &Cluster, contents: Contents<'_>) -> Result<Restored> {
+    let Contents { relations, numbers, identity, ref source } = contents;
     let noun = source.noun();
-    for Definition { name, .. } in relations.extract_if(.., |relation| relation.is_set_aside) {
+    for Definition { name, .. } in relations.iter().filter(|relation| relation.is_set_aside) {
         remark!("{name} was set aside, so it is not created. Its statement is in {}", source.manifest());
     }
-    // Whoever made the dump may have fewer rights than whoever restores it.
-    for relation in &mut relations {
-        // Older dumps may have an index whose statement leaves its name to chance.
-        relation.sql = sql::with_name(&relation.sql, &relation.name);
-        check_statement(relation, source)
-            .with_context(|| format!("cannot restore {}, so nothing was restored", relation.name))?;
-    }
-    surround(&mut relations)?;
+    let steps = plan(relations, Some(source));
     let restore = Restore { cluster, source, identity };
     let mut client = cluster.client(0);
     let present = definitions(&mut client).await?;
-    let existing = |relation: &Definition| present.iter().find(|other| other.is_same(relation));
-    for relation in &relations {
-        let name = &relation.name;
+    let existing = |step: &Step| present.iter().find(|other| other.is_same(&step.definition));
+    for step in &steps {
+        // The user may have made by hand what an earlier run could not.
+        let may_differ = step.flaw.is_some() && !(step.definition.is_table && step.is_run);
         ensure!(
-            existing(relation).is_none_or(|existing| existing.sql == relation.sql && !existing.is_set_aside),
-            "the cluster has another \"{name}\" than the {noun} has, so nothing was restored; drop it first"
+            may_differ || existing(step).is_none_or(|existing| step.has_made(existing)),
+            "the cluster has another \"{}\" than the {noun} has, so nothing was restored; drop it first",
+            step.definition.name
         );
     }
-    let tables = Vec::from_iter(relations.iter().filter(|relation| relation.is_table));
+    let tables = Vec::from_iter(steps.iter().filter(|step| step.definition.is_table && step.is_run));
     let only_asking = numbers.keys().map(|name| (name.clone(), 0)).collect();
     let found = set_numbers(&mut client, &only_asking, false).await.context(PRODUCERS_FAILED)?;
     let is_known = |(name, _): &(String, u64)| found.get(name).is_some_and(|(last, _)| *last > 0);
@@ -173,21 +84,21 @@ pub async fn restore(cluster: &Cluster, contents: Contents<'_>) -> Result<Vec<St
     let mut foreign_rows = None;
     let mut refills = Vec::new();
     let mut was_replaced = false;
-    for &table in &tables {
-        let Some(existing) = existing(table) else {
-            empty.push(table);
+    for &step in &tables {
+        let Some(existing) = existing(step) else {
+            empty.push(step);
             continue;
         };
         let load = restore.load_of(existing).await?;
         if load.rows == Rows::Foreign {
-            foreign_rows.get_or_insert(&table.name);
+            foreign_rows.get_or_insert(&existing.name);
         }
         was_replaced |= Refills::of(&mut client, existing).await?.have_replaced(&load.name);
         if load.rows == Rows::None {
             refills.push((existing, load.name.clone()));
-            empty.push(table);
+            empty.push(step);
         } else {
-            begun.push(table);
+            begun.push(step);
         }
         loads.insert(load.name);
     }
@@ -196,8 +107,17 @@ pub async fn restore(cluster: &Cluster, contents: Contents<'_>) -> Result<Vec<St
     if was_read_back {
         set_numbers(&mut client, &known, true).await.context(PRODUCERS_FAILED)?;
     }
-    if let Some(table) = foreign_rows {
-        return Err(has_foreign_rows(table, source));
+    let mut restored = Restored {
+        is_under_way: is_under_way(&mut client).await?,
+        finished: first_producer(&format!("finished {identity:032x}")),
+        ended_flawed: first_producer(&format!("flawed {identity:032x}")),
+        missing: Vec::new(),
+        flawed: Vec::new(),
+    };
+    // Producers go on once the tables are in. What they write must not keep an interrupted restore from its views and users.
+    let tables_are_in_use = was_read_back && (restored.is_under_way || restored.awaits_mending(&mut client).await?);
+    if let Some(table) = foreign_rows.filter(|_| !tables_are_in_use) {
+        bail!(has_foreign_rows(table, source));
     }
     // Before any is given a number, since one that a refused restore had given it would skip batches that are not here.
     check_numbers(&numbers, &found).context(PRODUCERS_FAILED)?;
@@ -215,207 +135,137 @@ pub async fn restore(cluster: &Cluster, contents: Contents<'_>) -> Result<Vec<St
     if !was_read_back {
         hold_back(&mut client, &unknown).await?;
     }
-    let create = async |client: &mut Client, relation: &Definition| {
-        if existing(relation).is_some() {
-            return Ok(());
+    let mut read_back = BTreeSet::new();
+    let mut fill = async |client: &mut Client, step: &Step, oid: &str, restored: &mut Restored| {
+        let table = Definition { oid: oid.to_owned(), ..step.definition.clone() };
+        match restore.table(client, &table, was_read_back).await {
+            Ok(load) => _ = read_back.insert(load),
+            Err(error) if error.is::<Changed>() && tables_are_in_use => {
+                remark!(
+                    "{} does not hold what the {noun} holds, as it was written to after it was restored",
+                    table.name
+                );
+                restored.flawed.push(table.name);
+            }
+            Err(error) if error.is::<Stopped>() => {
+                remark!("{error:#}");
+                restored.missing.push(table.name);
+            }
+            Err(error) => return Err(error),
         }
-        say!("Creating {}", relation.name);
-        let creating = async { client.session().await?.execute_unless_silent(&relation.statement()).await };
-        let failed = || format!("cannot create {} by its statement in {}", relation.name, source.manifest());
-        creating.await.map(drop).with_context(failed)
+        Ok(())
     };
     // Tables with rows come first. If one has changed, this run must fail before it stops producers that are at work.
-    let mut read_back = BTreeSet::new();
-    for relation in &begun {
-        read_back.insert(restore.table(&mut client, relation).await?);
+    for (step, existing) in begun.iter().filter_map(|step| Some((step, existing(step)?))) {
+        fill(&mut client, step, &existing.oid, &mut restored).await?;
+    }
+    let lacks_any = steps.iter().any(|step| step.is_run && existing(step).is_none());
+    if !was_read_back || lacks_any || client.last_saved(&restored.finished).await? == 0 {
+        let mark = [(MARK.to_owned(), 1)].into();
+        set_numbers(&mut client, &mark, false).await.context("cannot record that the restore has begun")?;
+        restored.is_under_way = true;
     }
     if !was_read_back && !empty.is_empty() {
         hold_back(&mut client, &known).await?;
     }
-    for object in relations.iter().filter(|relation| relation.precedes_tables()) {
-        create(&mut client, object).await?;
+    let (early, late): (Vec<_>, Vec<_>) =
+        steps.iter().partition(|step| step.definition.is_table || step.definition.precedes_tables());
+    for step in early {
+        restored.create(&client, step, existing(step).is_some(), source).await;
     }
-    for relation in &empty {
-        create(&mut client, relation).await?;
-        read_back.insert(restore.table(&mut client, relation).await?);
-    }
-    set_numbers(&mut client, &[(restore.receipt(&read_back), 1)].into(), true).await.context(PRODUCERS_FAILED)?;
-    set_numbers(&mut client, &numbers, true).await.context(PRODUCERS_FAILED)?;
-    let mut left_out = Vec::new();
-    for relation in relations.iter().filter(|relation| !relation.is_table && !relation.precedes_tables()) {
-        match (create(&mut client, relation).await, source) {
-            // Unlike a dump's, its statement can't be corrected, so it must not keep the rest from being restored.
-            (Err(error), Source::Backup(_)) => {
-                remark!("{error:#}\n{};", relation.statement());
-                left_out.push(relation.name.clone());
-            }
-            (outcome, _) => outcome?,
+    let created = definitions(&mut client).await?;
+    for step in empty {
+        if !restored.missing.contains(&step.definition.name) {
+            let table = created.iter().find(|it| it.is_same(&step.definition));
+            let table = table.with_context(|| format!("{} has just been dropped", step.definition.name))?;
+            fill(&mut client, step, &table.oid, &mut restored).await?;
         }
     }
-    Ok(left_out)
+    if restored.missing.is_empty() {
+        let receipt = restore.receipt(if was_read_back { &loads } else { &read_back });
+        set_numbers(&mut client, &[(receipt, 1)].into(), true).await.context(PRODUCERS_FAILED)?;
+        set_numbers(&mut client, &numbers, true).await.context(PRODUCERS_FAILED)?;
+    }
+    for step in late {
+        restored.create(&client, step, existing(step).is_some(), source).await;
+    }
+    Ok(restored)
 }
 
-impl Restore<'_> {
-    /// A producer that exists once these very loads have been read back. From then on others may change the tables, so a
-    /// later run must let the dump's producers go on, and hold none back, whatever it then finds in them. That ends
-    /// when another load sets out to refill one of the tables.
-    fn receipt(&self, loads: &BTreeSet<String>) -> String {
-        first_producer(&format!("restored {:032x}", xxh3_128(format!("{} {loads:?}", self.identity).as_bytes())))
+impl Restored {
+    async fn awaits_mending(&self, client: &mut Client) -> Result<bool> {
+        Ok(client.last_saved(&self.ended_flawed).await? > 0 && client.last_saved(&self.finished).await? == 0)
     }
 
-    /// Gives the name of the load that it has read back.
-    async fn table(&self, client: &mut Client, relation: &Definition) -> Result<String> {
-        let created = definitions(client).await?.into_iter().find(|it| it.is_same(relation));
-        let created = created.with_context(|| format!("{} has just been dropped", relation.name))?;
-        let loads = relation.loaded.iter().map(|identity| (first_producer(&created.load_name(identity)), 1));
-        set_numbers(client, &loads.collect(), true).await.context("cannot restore which files were loaded")?;
-        self.fill(&created, relation).await.with_context(|| format!("cannot restore {}", relation.name))
-    }
-
-    async fn load_of(&self, table: &Definition) -> Result<Load> {
-        let name = |attempt: u64| format!("restore {} {:032x} {attempt}", table.oid, self.identity);
-        loop {
-            let mut attempts = 0;
-            while self.has_begun(table, &name(attempts)).await? {
-                attempts += 1;
+    /// Takes a step, unless what it creates `exists`, and notes how that falls short.
+    async fn create(&mut self, client: &Client, step: &Step, exists: bool, source: &Source<'_>) {
+        let Step { definition, is_run, flaw, .. } = step;
+        let name = &definition.name;
+        let mut outcome = Ok(());
+        if *is_run && !exists {
+            say!("Creating {name}");
+            let creating = async { client.session().await?.execute_unless_silent(&definition.statement()).await };
+            outcome = creating.await.map(drop);
+        }
+        let failed = format!("cannot create {name} by its statement in {}", source.manifest());
+        let is_salvaged = *is_run && (definition.is_table || definition.noun.is_some());
+        match (outcome, flaw) {
+            (Ok(()), None) => {}
+            (Ok(()), Some(Flaw { why, statement, lacks })) if is_salvaged => {
+                remark!("{failed}: {why}. It is restored without {}\n{statement};", lacks.join(", "));
+                self.flawed.push(name.clone());
             }
-            if is_empty(self.cluster, &table.name).await? {
-                return Ok(Load { name: name(attempts), rows: Rows::None });
+            (Ok(()), Some(_)) if *is_run || exists && !definition.is_table => {}
+            (_, Some(Flaw { why, statement, .. })) if !is_salvaged => {
+                remark!("{failed}: {why}\n{statement};");
+                // Its producers must not go on without its rows.
+                (if definition.is_table { &mut self.missing } else { &mut self.flawed }).push(name.clone());
             }
-            // The first batch of a run that was killed may have arrived only now.
-            if !self.has_begun(table, &name(attempts)).await? {
-                let rows = if attempts == 0 { Rows::Foreign } else { Rows::Begun };
-                return Ok(Load { name: name(attempts.saturating_sub(1)), rows });
+            (outcome, _) => {
+                outcome.err().inspect(|error| remark!("{failed}: {error:#}\n{};", definition.statement()));
+                self.missing.push(name.clone());
             }
         }
     }
 
-    async fn has_begun(&self, table: &Definition, load: &str) -> Result<bool> {
-        for stream in 0..self.source.stream_count(table) {
-            if has_begun(self.cluster, &stream_name(load, stream)).await? {
-                return Ok(true);
-            }
-        }
-        Ok(false)
-    }
-
-    /// `table` is as the cluster has it, and `saved` as the source does.
-    async fn fill(&self, table: &Definition, saved: &Definition) -> Result<String> {
-        let streams = self.source.streams(saved)?;
-        let Load { name, rows } = self.load_of(table).await?;
-        ensure!(rows != Rows::Foreign, has_foreign_rows(&table.name, self.source));
-        let rounding = Options::of_dump().rounding();
-        let send = async |(stream, parts)| {
-            let cluster = self.cluster.starting_at(stream);
-            send(&cluster, &stream_name(&name, stream), table, parts, rounding, Some(Digest::default())).await
-        };
-        let tallies = try_join_all(streams.into_iter().enumerate().map(send)).await?;
-        let tally = tallies.into_iter().reduce(Tally::plus).expect("a table has a stream");
-        // The cluster may be retracting some rows already.
-        let expires = table.table()?.expiry.is_some();
+    /// Ends the restore, unless another run could bring more. Fails unless all is as it was.
+    pub async fn finish(self, client: &mut Client) -> Result<()> {
         ensure!(
-            expires || tally.digest == Some(self.read_back(&table.name).await?),
-            "it does not hold what the {} holds, as its rows have been changed since they were first loaded; \
-             drop it first",
-            self.source.noun()
+            self.missing.is_empty(),
+            "all is restored but {}. Run this again. Until it has ended, dumps and backups are refused. To give it up, \
+             DROP PRODUCER {}",
+            [self.missing, self.flawed].concat().join(", "),
+            spelled(MARK)
         );
-        match self.source {
-            Source::Dump(dir) => report_loaded(&tally, dir.display(), &table.name),
-            Source::Backup(_) => report_loaded(&tally, "the backup", &table.name),
+        if self.is_under_way {
+            let outcome = if self.flawed.is_empty() { self.finished } else { self.ended_flawed };
+            let marks = [(outcome, 1), (MARK.to_owned(), 1)].into();
+            set_numbers(client, &marks, true).await.context("cannot record that the restore has ended")?;
         }
-        Ok(name)
-    }
-
-    async fn read_back(&self, table: &str) -> Result<Digest> {
-        let mut client = self.cluster.client(0);
-        for attempt in 1..=MAX_READS {
-            let mut digest = Digest::default();
-            match client.query(&format!("SELECT * FROM {}", signed_rows(table)), None, |rows| digest.add(&rows)).await {
-                Ok(()) => return Ok(digest),
-                Err(Failure::Refused(_) | Failure::Broken(_)) if attempt < MAX_READS => client.move_on().await,
-                Err(failure) => bail!("its rows are loaded, but cannot be read back: {failure}. Run this again"),
-            }
-        }
-        unreachable!("the last attempt returns")
+        ensure!(
+            self.flawed.is_empty(),
+            "all is restored but for what is said above of {}. Mend that yourself; then another run brings the grants \
+             on what you have created",
+            self.flawed.join(", ")
+        );
+        Ok(())
     }
 }
 
-fn stream_name(load: &str, stream: usize) -> String {
-    if stream == 0 { load.to_owned() } else { format!("{load}.{stream}") }
+/// Whether a restore has begun, and has neither ended nor been given up.
+pub async fn is_under_way(client: &mut Client) -> Result<bool> {
+    match client.last_saved(MARK).await {
+        Err(error) if matches!(error.downcast_ref(), Some(Failure::Fatal(it)) if it.is::<OutOfSequence>()) => Ok(true),
+        outcome => outcome.map(|_| false),
+    }
 }
 
-fn has_foreign_rows(table: &str, source: &Source) -> anyhow::Error {
-    anyhow!("\"{table}\" already has rows that are not from this {}; drop it first", source.noun())
-}
-
-/// Those that have no number get the dump's.
-async fn hold_back(client: &mut Client, numbers: &BTreeMap<String, u64>) -> Result<()> {
-    let found = set_numbers(client, numbers, false).await;
-    found.and_then(|found| check_numbers(numbers, &found)).context(PRODUCERS_FAILED)
-}
-
-/// A producer may be ahead of the dump only by batches that this cluster has applied itself.
-fn check_numbers(dumped: &BTreeMap<String, u64>, present: &BTreeMap<String, (u64, bool)>) -> Result<()> {
-    let is_in_the_way = |name: &&String| {
-        let (last, is_restored) = present.get(*name).copied().unwrap_or_default();
-        (1..dumped[*name]).contains(&last) || is_restored && last > dumped[*name]
-    };
-    let drops =
-        Vec::from_iter(dumped.keys().filter(is_in_the_way).map(|name| format!("DROP PRODUCER {};", spelled(name))));
+/// Fails while a restore is under way. Nodes refuse too, but only once the work is done.
+pub async fn require_none_under_way(client: &mut Client) -> Result<()> {
     ensure!(
-        drops.is_empty(),
-        "some have other numbers here, and would double or skip batches, so no rows were restored. First run {}",
-        drops.join("\n")
+        !is_under_way(client).await?,
+        "a restore into this cluster has not finished. Let it finish, or run it again. To give it up, DROP PRODUCER {}",
+        spelled(MARK)
     );
     Ok(())
-}
-
-/// As `DROP PRODUCER` names it.
-fn spelled(producer: &str) -> String {
-    match producer.split_once('\t') {
-        Some((name, user)) => format!("{} FOR USER {}", sql::quote_identifier(name), sql::quote_identifier(user)),
-        None => sql::quote_identifier(producer).to_string(),
-    }
-}
-
-/// As [`Client::restore_producers`], for any number of them.
-async fn set_numbers(
-    client: &mut Client,
-    numbers: &BTreeMap<String, u64>,
-    has_rows: bool,
-) -> Result<BTreeMap<String, (u64, bool)>> {
-    let all = Vec::from_iter(numbers.iter().map(|(name, seq)| (name.as_str(), *seq)));
-    let mut present = BTreeMap::new();
-    for some in all.chunks(gateway::MAX_PRODUCERS_A_CALL) {
-        present.extend(client.restore_producers(&some.iter().copied().collect(), has_rows).await?);
-    }
-    Ok(present)
-}
-
-fn check_statement(relation: &Definition, source: &Source) -> Result<()> {
-    let creates_it = |statement: &Alter| match &relation.noun {
-        Some(noun) => statement.tag == format!("CREATE {}", noun.to_uppercase()),
-        None => {
-            created_name(&relation.sql).is_some_and(|name| name.to_string() == relation.name)
-                && relation.is_table == (statement.tag == "CREATE TABLE")
-        }
-    };
-    match &sql::parse(&relation.sql)?[..] {
-        [Statement::Alter(statement)] if creates_it(statement) => Ok(()),
-        _ => bail!("its definition in {} does something other than create it", source.manifest()),
-    }
-}
-
-fn manifest(dir: &Path) -> Result<Manifest> {
-    let path = dir.join(Manifest::FILE);
-    ensure!(path.exists(), "{} is not a whole dump, as it has no {}", dir.display(), Manifest::FILE);
-    let bytes = std::fs::read(&path).with_context(|| format!("cannot read {}", path.display()))?;
-    let json: serde_json::Value =
-        serde_json::from_slice(&bytes).with_context(|| format!("{} is damaged", path.display()))?;
-    let (found, known) = (&json["format"], Manifest::FORMAT);
-    ensure!(
-        (1..=known).any(|format| *found == format),
-        "the dump has format {found}, and this version reads 1 to {known}; use the one that wrote it"
-    );
-    serde_json::from_value(json).with_context(|| format!("{} is damaged", path.display()))
 }

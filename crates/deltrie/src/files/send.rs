@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use arrow::array::RecordBatch;
-use arrow::datatypes::Schema;
+use arrow::datatypes::{Schema, SchemaRef};
 use client::{Acknowledgements, Cluster, Failure, OutOfSequence, Producer};
 use indicatif::{HumanCount, ProgressBar};
 use sql::{Relation, Rounding};
@@ -27,7 +27,7 @@ const MAX_PRODUCER_BATCHES: u64 = 1_000;
 /// Well under what a node accepts, so that even a small one has room for it.
 const MAX_BATCH_BYTES: usize = 16 << 20;
 
-const CHANGED: &str = "a file with this name and this first row was loaded before, but went on differently, \
+pub const CHANGED: &str = "a file with this name and this first row was loaded before, but went on differently, \
      or came in with a restore and can't be compared. To load all of this one as well, give it a --label";
 
 /// What has been sent.
@@ -68,12 +68,14 @@ fn producer_name(load: &str, part: impl Display) -> String {
     format!("{}{load} {part}", node::SHARED_PRODUCER_PREFIX)
 }
 
-/// Sends `parts` under the name `load`, and adds them to `digest` if there is one.
+/// Sends `parts` under the name `load`, and adds them to `digest` if there is one. If only some columns are `given`, the
+/// others may get other values in each run, and say nothing of whether two batches are the same.
 pub async fn send(
     cluster: &Cluster,
     load: &str,
     definition: &Definition,
     parts: Parts,
+    given: Option<&[String]>,
     rounding: Rounding,
     digest: Option<Digest>,
 ) -> Result<Tally> {
@@ -89,7 +91,16 @@ pub async fn send(
         converted: VecDeque::new(),
         tally: Tally { digest, ..Tally::default() },
     };
-    let outcome = send_batches(cluster, load, oid, batches, &bar).await;
+    let schema = table.signed_schema();
+    let fields = schema.fields().iter().map(|field| {
+        let mut field = field.as_ref().clone();
+        if field.name() != sql::DIFF && given.is_some_and(|given| !given.contains(field.name())) {
+            field.metadata_mut().insert(node::SentHash::LEFT_OUT.to_owned(), String::new());
+        }
+        field
+    });
+    let schema = Arc::new(Schema::new(Vec::from_iter(fields)));
+    let outcome = send_batches(cluster, load, oid, &schema, batches, &bar).await;
     bar.finish_and_clear();
     outcome
 }
@@ -126,6 +137,7 @@ async fn send_batches(
     cluster: &Cluster,
     load: &str,
     oid: i32,
+    schema: &SchemaRef,
     mut batches: Batches,
     bar: &ProgressBar,
 ) -> Result<Tally> {
@@ -133,8 +145,7 @@ async fn send_batches(
         let name = producer_name(load, index);
         let mut client = cluster.client(0);
         let saved = client.last_saved(&name).await?;
-        let table = &batches.table;
-        let producer = Producer::new(client, name, &table.name, &table.signed_schema(), Progress(bar.clone()));
+        let producer = Producer::new(client, name, &batches.table.name, schema, Progress(bar.clone()));
 
         let (output, input) = mpsc::channel(2);
         let feeding = tokio::task::spawn_blocking(move || batches.feed(saved, &output).map(|sent| (batches, sent)));

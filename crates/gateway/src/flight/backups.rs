@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use futures::stream::BoxStream;
-use futures::{StreamExt, TryStreamExt};
+use futures::{StreamExt, TryStreamExt, stream};
 use serde_json::{Value, json};
 use session::Frontend;
 use session::access::Caller;
@@ -20,6 +20,12 @@ pub fn back_up(
     Ok(reports
         .map_ok(|report| arrow_flight::Result::new(serde_json::to_vec(&report).expect("a report is JSON")))
         .boxed())
+}
+
+/// The answer's stream opens at once, since a large catalog takes longer than a client waits for that.
+pub fn prove_definitions(frontend: Arc<Frontend>, caller: Caller) -> BoxStream<'static, Result<arrow_flight::Result>> {
+    let proof = async move { frontend.prove_definitions(&caller).await };
+    stream::once(proof).map_ok(|proof| arrow_flight::Result::new(json!(proof).to_string())).boxed()
 }
 
 pub async fn restore_connectors(frontend: &Frontend, caller: &Caller, body: &[u8]) -> Result<Value> {

@@ -24,6 +24,7 @@ use crate::errors::unavailable;
 /// An attempt that is under way. Dropping it stops the owners.
 pub struct Backup {
     pub time: Time,
+    pub cluster: Option<String>,
     /// As of `time`.
     pub catalog: Arc<Catalog>,
     uploads: BoxStream<'static, Result<Uploaded>>,
@@ -62,7 +63,8 @@ impl Backup {
             ask(node.0.network.clone(), topology.member(owner).address.clone(), upload)
         }));
         let uploads = uploads.boxed();
-        Ok(Self { time, catalog, uploads, producers, progress: Progress::default(), pieces: Vec::new() })
+        let cluster = node.0.network.cluster().map(|id| format!("{:032x}", id.0));
+        Ok(Self { time, cluster, catalog, uploads, producers, progress: Progress::default(), pieces: Vec::new() })
     }
 
     /// How far the owners have come, at least once a second, until they are done.

@@ -81,7 +81,7 @@ pub fn serve(core: &Arc<Replication>) {
 }
 
 fn upload(core: Arc<Replication>, upload: Upload) -> BoxStream<'static, Result<Uploaded>> {
-    let Upload { request: backup::Request { address, verify }, checkpoint, tables, shards } = upload;
+    let Upload { request: backup::Request { address, .. }, checkpoint, tables, shards } = upload;
     let items = async_stream::try_stream! {
         let saved = core.until(|progress| progress.checkpoints.saved >= checkpoint);
         timeout(TIMEOUT, saved).await.map_err(|_| unavailable("a node has not heard of the backup's checkpoint"))?;
@@ -119,7 +119,7 @@ fn upload(core: Arc<Replication>, upload: Upload) -> BoxStream<'static, Result<U
                 Err(present) => pieces.extend(present),
             }
         }
-        let send = |piece| send(core.clone(), location.clone(), piece, verify);
+        let send = |piece| send(core.clone(), location.clone(), piece);
         for await uploaded in stream::iter(pieces).map(send).buffer_unordered(PIECES_AT_ONCE_A_WORKER * core.workers.count()) {
             yield uploaded?;
         }
@@ -194,13 +194,13 @@ pub(super) async fn wait_for_room(core: &Replication, size_bytes: u64) -> Result
     core.memory.wait_for(2 * size_bytes as usize, Mark::Full, "a backup").await
 }
 
-async fn send(core: Arc<Replication>, location: Location, piece: UnreadPiece, verify: bool) -> Result<Uploaded> {
+async fn send(core: Arc<Replication>, location: Location, piece: UnreadPiece) -> Result<Uploaded> {
     let UnreadPiece { snapshot, spine, shard, key_hashes, size_bytes, .. } = piece;
     wait_for_room(&core, size_bytes).await?;
     let object = blocking(move || piece.read().map(|chunks| Object::of_chunks(snapshot.0, &chunks))).await?;
     let piece = object.as_piece(spine, shard, key_hashes);
     let mut progress = Progress::default();
-    if location.has(&object, verify).await.map_err(|error| failed(&core, error))? {
+    if location.has(&object).await.map_err(|error| failed(&core, error))? {
         progress.found_bytes = size_bytes;
     } else {
         location.put(object).await.map_err(|error| failed(&core, error))?;

@@ -37,18 +37,27 @@ pub struct Arguments {
     /// Go on though some nodes' folders or consensus logs are gone for good. The last writes may have been only there
     #[arg(long)]
     accept_loss: bool,
+    /// Take in the last writes of a lone node, of which it is unknown whether they were acknowledged
+    #[arg(long, conflicts_with = "accept_loss")]
+    keep_last_writes: bool,
 }
 
-pub async fn run(Arguments { folders, to, credentials, rejects, accept_loss }: Arguments) -> Result<()> {
+pub async fn run(
+    Arguments { folders, to, credentials, rejects, accept_loss, keep_last_writes }: Arguments,
+) -> Result<()> {
     let address = super::address(&to)?;
     let credentials = credentials.as_deref().map(Credentials::load).transpose()?;
-    let old = OldCluster::open(&folders, accept_loss)?;
+    let old = OldCluster::open(&folders, accept_loss, keep_last_writes)?;
     if let Address::Folder(path) = &address {
         require_outside(path, &folders)?;
     }
     rejects.iter().try_for_each(|path| require_outside(path, &folders))?;
     let mut rejects = Rejects { path: rejects, file: None, rows: 0 };
     let location = Location::create(&address).await?;
+    ensure!(
+        Manifest::latest(&location).await?.is_none_or(|(time, _)| time <= old.time().0),
+        "{address} has a later backup, which a restore would take for this one. Name another place"
+    );
 
     let mut producers = BTreeMap::new();
     let mut pieces = Vec::new();
@@ -72,7 +81,16 @@ pub async fn run(Arguments { folders, to, credentials, rejects, accept_loss }: A
         remark!("Without --credentials the backup holds no passwords, so its users will need new ones");
     }
     let relations = old.catalog.relations;
-    let manifest = Manifest { format: Manifest::FORMAT, time, relations, users, connectors: None, producers, pieces };
+    let manifest = Manifest {
+        format: Manifest::FORMAT,
+        time,
+        relations,
+        users,
+        connectors: None,
+        producers,
+        pieces,
+        cluster: None,
+    };
     manifest.store(&location).await?;
     say!("Backed up time {time} to {address}. Start a new cluster, and give it that with deltrie restore.");
     Ok(())

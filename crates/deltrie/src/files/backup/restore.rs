@@ -2,15 +2,16 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, bail};
 use backup::{Location, Manifest, Piece};
 use client::Client;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde_json::{Value, json};
 use xxhash_rust::xxh3::xxh3_128;
 
+use super::descent::ancestors;
 use super::rows::Tables;
-use crate::files::restore::{Contents, Source, restore};
+use crate::files::restore::{Contents, Source, restore, set_numbers};
 use crate::files::{Definition, definitions, progress_bar, separate_loads};
 use crate::output::{remark, say};
 use crate::remote::Remote;
@@ -34,6 +35,7 @@ pub async fn run(Arguments { location, time, remote }: Arguments) -> Result<()> 
     let location = location.with_context(|| format!("{address} has no backups. A dump is restored by deltrie load"))?;
     let manifest = Manifest::load(&location, time).await?;
     let identity = xxh3_128(&serde_json::to_vec(&manifest)?);
+    let ancestors = ancestors(&manifest).map(|name| (name, 1)).collect();
     let Manifest { time, relations, users, connectors, mut producers, pieces, .. } = manifest;
 
     let cluster = remote.cluster().await?;
@@ -48,7 +50,24 @@ pub async fn run(Arguments { location, time, remote }: Arguments) -> Result<()> 
     let mut definitions = Vec::from_iter(relations.iter().map(definition));
     separate_loads(&mut producers, &mut definitions);
     let source = Source::Backup(Tables::new(location, &relations, pieces));
-    let left_out = restore(&cluster, Contents { relations: definitions, numbers: producers, identity, source }).await?;
+    let restored = restore(&cluster, Contents { relations: definitions, numbers: producers, identity, source }).await?;
+    // A run that follows a finished one must not bring back what has been revoked or dropped since.
+    if restored.is_under_way {
+        restore_the_rest(&mut client, &relations, &users, connectors).await?;
+        set_numbers(&mut client, &ancestors, true).await.context("cannot record whose backup this was")?;
+    }
+    restored.finish(&mut client).await?;
+    say!("Restored the backup of time {time}.");
+    Ok(())
+}
+
+/// Adds the sources, sinks, secrets, users and grants that the cluster lacks.
+async fn restore_the_rest(
+    client: &mut Client,
+    relations: &[backup::Relation],
+    users: &[Value],
+    connectors: Option<Value>,
+) -> Result<()> {
     let names: BTreeMap<_, _> =
         relations.iter().filter(|it| it.noun.is_none()).map(|relation| (relation.id, relation.name.as_str())).collect();
     if let Some(sealed) = connectors {
@@ -57,18 +76,12 @@ pub async fn run(Arguments { location, time, remote }: Arguments) -> Result<()> 
         serde_json::from_value::<Vec<String>>(remarks)?.iter().for_each(|line| remark!("{line}"));
     }
     let objects = relations.iter().filter_map(|it| Some((it.id, (it.noun.as_deref()?, it.name.as_str())))).collect();
-    for user in restore_users(&mut client, &users, names, objects).await.context("cannot restore the users")? {
+    for user in restore_users(client, users, names, objects).await.context("cannot restore the users")? {
         let user = sql::quote_identifier(&user);
         remark!(
             "{user} needs a new password, as the backup has none for these credentials: ALTER USER {user} PASSWORD '...'"
         );
     }
-    ensure!(
-        left_out.is_empty(),
-        "all is restored but {}. Run this again, or create them yourself",
-        left_out.join(", ")
-    );
-    say!("Restored the backup of time {time}.");
     Ok(())
 }
 
@@ -99,7 +112,7 @@ async fn check(location: &Location, pieces: &[Piece]) -> Result<()> {
     outcome
 }
 
-fn definition(relation: &backup::Relation) -> Definition {
+pub(super) fn definition(relation: &backup::Relation) -> Definition {
     Definition {
         oid: relation.oid.unwrap_or_default().to_string(),
         name: relation.name.clone(),
@@ -111,5 +124,6 @@ fn definition(relation: &backup::Relation) -> Definition {
         edition: relation.edition,
         files: Vec::new(),
         loaded: Vec::new(),
+        unproved: relation.unproved.clone(),
     }
 }

@@ -7,10 +7,10 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use arrow::array::RecordBatch;
-use arrow::datatypes::{DataType, Schema};
+use arrow::datatypes::{Field, Schema};
 use connectors::format::csv::{Dialect, Record, value};
 use connectors::format::position_of;
-use sql::Relation;
+use sql::{Relation, SqlType};
 
 use super::{Text, TextBatch};
 use crate::files::folders::is_tsv;
@@ -30,18 +30,19 @@ pub(super) fn batches(
 ) -> Result<impl Iterator<Item = Result<RecordBatch>> + use<>> {
     let columns = table.signed_schema();
     let Header { dialect, names, .. } = Header::take(&mut text, path, table, options)?;
-    let types = Vec::from_iter(names.iter().map(|name| Some(columns.field(position_of(&columns, name)?).data_type())));
-    let batch = TextBatch::new(names.iter().map(String::as_str).zip(types.iter().copied()));
+    let fields = Vec::from_iter(names.iter().map(|name| Some(columns.field(position_of(&columns, name)?))));
+    let batch = TextBatch::new(names.iter().map(String::as_str).zip(fields.iter().map(|it| it.map(Field::data_type))));
+    let types = fields.iter().map(|field| field.map(SqlType::of_field));
     // Semicolons part the fields where a comma is the decimal mark, and there a point parts thousands.
-    let may_part_thousands = |to: &DataType| match dialect.delimiter {
+    let may_part_thousands = |to: &SqlType| match dialect.delimiter {
         _ if options.decimal_mark.is_some() => false,
         b',' => false,
         b';' => to.is_numeric(),
         _ => to.is_integer(),
     };
-    let column = |(name, to): (String, Option<&DataType>)| Column {
-        is_text: to == Some(&DataType::Utf8),
-        may_part_thousands: !options.ignores(&name) && to.is_some_and(may_part_thousands),
+    let column = |(name, to): (String, Option<SqlType>)| Column {
+        can_be_empty: to.as_ref().is_some_and(|to| to.is_text() || matches!(to, SqlType::Enum(_) | SqlType::Opaque(_))),
+        may_part_thousands: !options.ignores(&name) && to.as_ref().is_some_and(may_part_thousands),
         name,
     };
     let mut reader = Reader {
@@ -54,8 +55,8 @@ pub(super) fn batches(
         batch,
         rows: 0,
         undecided_rows: 0,
-        has_remarked_on_nulls: false,
-        has_remarked_on_spaces: false,
+        has_remarked_on_nulls: options.is_quiet,
+        has_remarked_on_spaces: options.is_quiet,
     };
     Ok(std::iter::from_fn(move || reader.next_batch().transpose()))
 }
@@ -144,7 +145,8 @@ fn next_line(text: &mut Text) -> Result<&[u8]> {
 
 struct Column {
     name: String,
-    is_text: bool,
+    /// Whether the empty text is a value of its type.
+    can_be_empty: bool,
     may_part_thousands: bool,
 }
 
@@ -229,7 +231,7 @@ impl Reader {
                     self.position(index)
                 );
             }
-            let is_null = value.is_empty() && !(field.is_quoted && column.is_text);
+            let is_null = value.is_empty() && !(field.is_quoted && column.can_be_empty);
             self.batch.push(index, (!is_null).then_some(&value));
         }
         self.batch.rows += 1;

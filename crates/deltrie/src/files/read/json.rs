@@ -86,7 +86,7 @@ impl Reader {
             }
         }
         let batch = self.batch.take()?;
-        if batch.is_none() && self.rows > 0 {
+        if batch.is_none() && self.rows > 0 && !self.options.is_quiet {
             for (position, field) in self.columns.fields().iter().enumerate() {
                 if self.last_given[position] == 0 && self.fallbacks[position].is_none() {
                     remark!("{}: no row has the key \"{}\", so that column is NULL", self.path.display(), field.name());

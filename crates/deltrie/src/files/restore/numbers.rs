@@ -1,0 +1,52 @@
+//! The producers' numbers on their way into a cluster.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Context, Result, ensure};
+use client::Client;
+
+pub const PRODUCERS_FAILED: &str = "cannot restore the producers";
+
+/// Those that have no number get the dump's.
+pub async fn hold_back(client: &mut Client, numbers: &BTreeMap<String, u64>) -> Result<()> {
+    let found = set_numbers(client, numbers, false).await;
+    found.and_then(|found| check_numbers(numbers, &found)).context(PRODUCERS_FAILED)
+}
+
+/// A producer may be ahead of the dump only by batches that this cluster has applied itself.
+pub fn check_numbers(dumped: &BTreeMap<String, u64>, present: &BTreeMap<String, (u64, bool)>) -> Result<()> {
+    let is_in_the_way = |name: &&String| {
+        let (last, is_restored) = present.get(*name).copied().unwrap_or_default();
+        (1..dumped[*name]).contains(&last) || is_restored && last > dumped[*name]
+    };
+    let drops =
+        Vec::from_iter(dumped.keys().filter(is_in_the_way).map(|name| format!("DROP PRODUCER {};", spelled(name))));
+    ensure!(
+        drops.is_empty(),
+        "some have other numbers here, and would double or skip batches, so no rows were restored. First run {}",
+        drops.join("\n")
+    );
+    Ok(())
+}
+
+/// As `DROP PRODUCER` names it.
+pub fn spelled(producer: &str) -> String {
+    match producer.split_once('\t') {
+        Some((name, user)) => format!("{} FOR USER {}", sql::quote_identifier(name), sql::quote_identifier(user)),
+        None => sql::quote_identifier(producer).to_string(),
+    }
+}
+
+/// As [`Client::restore_producers`], for any number of them.
+pub async fn set_numbers(
+    client: &mut Client,
+    numbers: &BTreeMap<String, u64>,
+    has_rows: bool,
+) -> Result<BTreeMap<String, (u64, bool)>> {
+    let all = Vec::from_iter(numbers.iter().map(|(name, seq)| (name.as_str(), *seq)));
+    let mut present = BTreeMap::new();
+    for some in all.chunks(gateway::MAX_PRODUCERS_A_CALL) {
+        present.extend(client.restore_producers(&some.iter().copied().collect(), has_rows).await?);
+    }
+    Ok(present)
+}

@@ -1,0 +1,80 @@
+"""A file's rows are loaded once, whatever has become of the file or its table, and whichever release loaded it."""
+
+import json
+
+import pytest
+from harness import deltrie
+
+
+@pytest.fixture
+def load(cluster):
+    """A function that loads into the table `t`, expects an exit `status`, and gives what was said."""
+
+    def load(*words, status=0):
+        done = deltrie("load", *words, "--table", "t", "--at", cluster[0].address)
+        assert done.returncode == status, done.stdout + done.stderr
+        return done.stdout + done.stderr
+
+    return load
+
+
+def write(path, *lines):
+    path.write_bytes("".join(f"{line}\n" for line in lines).encode())
+    return path
+
+
+def numbers(db):
+    return [n for (n,) in db.execute("SELECT n::int FROM t ORDER BY 1")]
+
+
+def test_a_load_into_a_table_with_a_random_default_is_finished_and_not_doubled(db, load, tmp_path):
+    db.execute("CREATE TABLE t (id UUID PRIMARY KEY DEFAULT gen_random_uuid(), n INT)")
+    rows = range(200_000)
+    assert "rows are in" in load(write(tmp_path / "a.csv", "n", *rows[:-1], "oops"), status=1)
+    for _ in range(2):
+        load(write(tmp_path / "a.csv", "n", *rows))
+        assert numbers(db) == list(rows)
+
+
+@pytest.mark.parametrize("change", ["ADD note TEXT", "DROP shop", "ALTER shop SET DEFAULT 2", "ALTER n TYPE DEC(9, 2)"])
+def test_a_folder_is_not_doubled_after_its_table_was_altered(db, load, tmp_path, change):
+    db.execute("CREATE TABLE t (n INT, shop INT DEFAULT 1)")
+    write(tmp_path / "monday.csv", "n", 1, 2)
+    load(tmp_path)
+    db.execute(f"ALTER TABLE t {change}")
+    write(tmp_path / "tuesday.csv", "n", 3)
+    load(tmp_path)
+    assert numbers(db) == [1, 2, 3]
+
+
+@pytest.mark.parametrize(
+    ("name", "lines"),
+    [("b.csv", range(99)), ("b.csv", [f"{n}\r" for n in range(100)]), ("a.csv", [-1, *range(1, 99)])],
+    ids=["renamed", "renamed, saved again and added to", "first row corrected"],
+)
+def test_a_version_of_a_loaded_file_needs_a_label(db, load, tmp_path, name, lines):
+    db.execute("CREATE TABLE t (n INT)")
+    load(write(tmp_path / "a.csv", "n", *range(99)))
+    assert "--label" in load(write(tmp_path / name, "n", *lines), status=1)
+    assert numbers(db) == list(range(99))
+    load(tmp_path / name, "--label", "again")
+    assert len(numbers(db)) == 99 + len(lines)
+
+
+def test_versions_of_a_file_that_gives_the_primary_key_replace_each_other(db, load, tmp_path):
+    db.execute("CREATE TABLE t (n INT PRIMARY KEY)")
+    for count in (99, 100):
+        load(write(tmp_path / f"{count}.csv", "n", *range(count)))
+    assert numbers(db) == list(range(100))
+
+
+# The identities are from dumps of those releases.
+@pytest.mark.parametrize("identity", ["8966d1d04e638c12c59766669d161fde", "d251df906939aeac1aca7a36fa93c7a2.0"])
+def test_a_file_that_an_earlier_release_loaded_is_known(cluster, db, load, tmp_path, identity):
+    sql = "CREATE TABLE t (id INT, name TEXT, token UUID DEFAULT gen_random_uuid(), added TEXT DEFAULT 'later')"
+    table = {"name": "t", "is_table": True, "sql": sql, "edition": 2, "files": ["t.csv"], "loaded": [identity]}
+    write(tmp_path / "t.csv", "id,name,token", '1,"Robert ""Bob"" Lee",85a5679f-4fe4-4f09-b787-63e9932767bf')
+    write(tmp_path / "dump.json", json.dumps({"format": 3, "time": 1, "relations": [table]}))
+    deltrie("load", tmp_path, "--at", cluster[0].address).check_returncode()
+    assert "loaded before" in load(write(tmp_path / "drivers.csv", "id,name", '1,Robert "Bob" Lee'), status=1)
+    assert db.execute("SELECT id FROM t").fetchall() == [(1,)]

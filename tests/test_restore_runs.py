@@ -1,0 +1,96 @@
+"""A restore can be run again after any step, and neither half of one nor another cluster gives the latest backup."""
+
+import subprocess
+
+import psycopg
+import pytest
+from harness import BINARY, deltrie, eventually
+from harness.faults import preload
+from harness.upstream import Upstream
+from samples import BACKUPS, unpack
+
+
+@pytest.fixture
+def lone(start_cluster):
+    return lambda name: start_cluster(name, nodes=1, workers=1, flags=["--copies", 1])[0]
+
+
+def run(command, place, node):
+    done = deltrie(command, place, "--at", node.address)
+    assert done.returncode == 0, done.stderr
+    return done.stderr
+
+
+def refusal(command, place, node):
+    done = deltrie(command, place, "--at", node.address)
+    assert done.returncode == 1, done.stdout
+    return done.stderr
+
+
+def read_as(node, user, query):
+    with node.connect(user=user, password="word") as connection:
+        return connection.execute(query).fetchall()
+
+
+def test_half_a_restore_is_not_backed_up_and_its_next_run_brings_everything(lone, tmp_path):
+    old, new, place = lone("old"), lone("new"), tmp_path / "backup"
+    old.sql("CREATE TABLE scans AS SELECT 0 AS id")
+    for n in range(60):
+        old.sql(f"CREATE MATERIALIZED VIEW view_{n} AS SELECT id + {n} AS id FROM scans")
+    old.sql("CREATE USER ann PASSWORD 'word'; GRANT SELECT ON view_59 TO ann")
+    run("backup", place, old)
+    with subprocess.Popen([BINARY, "restore", place, "--at", new.address], stdout=subprocess.PIPE, text=True) as first:
+        next(line for line in first.stdout if "view_0" in line)
+        new.kill()
+        first.kill()
+    new.start()
+    eventually(lambda: new.status()["ready"])
+    assert "has not finished" in refusal("backup", place, new)
+    assert "has not finished" in refusal("dump", tmp_path / "dump", new)
+
+    new.sql("CREATE USER ann PASSWORD 'word'")
+    run("restore", place, new)
+    assert read_as(new, "ann", "SELECT * FROM view_59") == [(59,)]
+    new.sql("REVOKE SELECT ON view_59 FROM ann")
+    run("restore", place, new)
+    with pytest.raises(psycopg.errors.InsufficientPrivilege):
+        read_as(new, "ann", "SELECT * FROM view_59")
+    run("backup", place, new)
+    assert "lacks the cluster's users and their rights" in run("dump", tmp_path / "dump", new)
+
+
+def test_a_restore_that_has_brought_a_source_can_be_run_again(lone, tmp_path):
+    old, new = lone("old"), lone("new")
+    with Upstream() as upstream:
+        upstream.sql("CREATE TABLE orders (id INTEGER PRIMARY KEY); INSERT INTO orders VALUES (1)")
+        upstream.sql("CREATE PUBLICATION everything FOR TABLE orders")
+        old.sql(f"CREATE SOURCE shop FROM POSTGRES (connection = '{upstream.url}', publication = 'everything')")
+        run("backup", tmp_path / "backup", old)
+    for _ in range(2):
+        run("restore", tmp_path / "backup", new)
+        assert new.sql("SELECT * FROM shop.orders") == [(1,)]
+
+
+def test_the_backup_of_a_restored_cluster_is_the_latest_though_the_originals_time_was_ahead(lone, tmp_path):
+    first, second, third, place = lone("first"), lone("second"), lone("third"), tmp_path / "backup"
+    preload(first, "early_clock.c")
+    first.restart()
+    eventually(lambda: first.status()["ready"])
+    first.sql("CREATE TABLE scans AS SELECT 1 AS id")
+    assert first.status()["time"] > second.status()["time"] + 3_600_000
+    run("backup", place, first)
+    run("restore", place, second)
+    second.sql("INSERT INTO scans VALUES (2)")
+    run("backup", place, second)
+    assert "of another cluster" in refusal("backup", place, third)
+    run("restore", place, third)
+    assert third.sql("SELECT * FROM scans ORDER BY id") == [(1,), (2,)]
+
+
+def test_a_new_cluster_does_not_hide_a_backup_that_names_no_cluster(lone, tmp_path):
+    unpack(BACKUPS[0], tmp_path)
+    new = lone("new")
+    assert "of another cluster" in refusal("backup", tmp_path / "backup", new)
+    run("restore", tmp_path / "backup", new)
+    new.sql("DROP TABLE kinds, latest CASCADE")
+    run("backup", tmp_path / "backup", new)
