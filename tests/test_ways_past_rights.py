@@ -187,3 +187,13 @@ def test_a_write_locks_no_table_that_its_user_may_only_read(db, ann, write):
     run(db, "GRANT SELECT ON t TO ann")
     run(ann, f"CREATE TABLE own.u (a INT); BEGIN; {write}")
     assert run(db, "SELECT a FROM t FOR UPDATE NOWAIT") == [(1,)]
+
+
+def test_owner_to_does_not_seem_to_take_anything_from_a_user(db, ann):
+    run(ann, "CREATE TABLE own.u (a INT); CREATE SEQUENCE own.s; CREATE TYPE own.e AS ENUM ('a')")
+    for what in ["TABLE own.u", "TABLE own.u ADD b INT,", "SEQUENCE own.s", "TYPE own.e"]:
+        assert failure(db, f"ALTER {what} OWNER TO bob").sqlstate == "0A000"
+        assert failure(db, f"ALTER {what} OWNER TO CURRENT_USER").sqlstate == "0A000"
+        run(db, f"ALTER {what} OWNER TO ann")
+    run(ann, "ALTER TABLE own.u OWNER TO CURRENT_USER")
+    run(db, "ALTER TABLE t OWNER TO bob")

@@ -1,7 +1,8 @@
 //! `ALTER` of a relation or a sequence.
 //!
 //! A change that leaves the stored rows valid as they are rewrites the definition in place. Any other makes a
-//! [successor](super::succession), to which whoever runs the statement must carry the rows.
+//! [successor](super::succession), to which whoever runs the statement must carry the rows. Only this module
+//! interprets the actions: it gives each column the [`Fill`] that its values then come from.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -9,9 +10,10 @@ use std::sync::Arc;
 use repr::RelationId;
 
 use super::object::UNDEFINED_OBJECT;
+use super::table::Fill;
 use super::{
     Altered, Catalog, ColumnId, Constraint, ConstraintKind, Definition, Form, Generator, Input, Kind, Notice, Object,
-    QualifiedName, Relation, SEQUENCE, SearchPath, Spelling, Table, WrittenName, already_exists, wrong_kind,
+    QualifiedName, Relation, SEQUENCE, SearchPath, SequenceOptions, Spelling, Table, TableColumn, WrittenName, already_exists, wrong_kind,
 };
 use crate::bind::{Binder, refuse};
 use crate::budget::Planning;
@@ -44,12 +46,12 @@ impl Catalog {
         let definition = match (self.definition_on(name, path), self.object_named(SEQUENCE, name, path)) {
             (Ok(found), _) if noun == "table" || noun == found.kind.noun() => found,
             (_, Ok(sequence)) if noun == "table" || noun == SEQUENCE => {
-                return self.alter_object(sequence, actions, path);
+                return self.alter_object(sequence, actions, statement);
             }
             (Ok(found), _) => return Err(wrong_kind(&found.name.to_string(), noun)),
             (Err(missing), _) => return Altered::skipped_if(if_exists, missing),
         };
-        if actions.is_empty() {
+        if self.only_keeps_owner(definition.lineage(), actions, statement)? {
             return Ok(Altered::nothing());
         }
         let relation = self.planned(definition.id)?;
@@ -60,6 +62,14 @@ impl Catalog {
             None => Err(Error::unsupported(format!("this change to a {}", relation.kind.noun()))
                 .with_hint("It can be renamed, moved to another schema, or replaced.")),
         }
+    }
+
+    /// Whether `actions` ask nothing but an `OWNER TO` that changes nothing. Fails for any other `OWNER TO`.
+    fn only_keeps_owner(&self, id: RelationId, actions: &[Action], statement: &Alter) -> Result<bool> {
+        actions.iter().try_fold(true, |so_far, action| match action {
+            Action::SetOwner(name) => self.check_keeps_owner(id, name, statement).map(|()| so_far),
+            _ => Ok(false),
+        })
     }
 
     /// `None` unless `actions` rename or move what is called `old`.
@@ -75,11 +85,12 @@ impl Catalog {
         if self.is_taken(&new) { Err(already_exists(&new)) } else { Ok(Some(new)) }
     }
 
-    fn alter_object(&self, object: &Object, actions: &[Action], path: &SearchPath) -> Result<Altered> {
+    fn alter_object(&self, object: &Object, actions: &[Action], statement: &Alter) -> Result<Altered> {
+        let path = &statement.path;
         let catalog = match (self.new_name_of(&object.name, actions)?, actions) {
             (Some(name), _) => Some(self.replace_object(Object { name, ..object.clone() })),
             (_, [Action::Sequence(options)]) => Some(self.alter_sequence(object, options, path)?),
-            (_, []) => None,
+            _ if self.only_keeps_owner(object.id, actions, statement)? => None,
             _ => return Err(wrong_kind(&object.name.to_string(), "table")),
         };
         Ok(Altered { catalog, created: None, notices: Vec::new() })
@@ -138,12 +149,12 @@ impl Catalog {
             orphans: BTreeSet::new(),
             notices: Vec::new(),
         };
-        actions.iter().try_for_each(|action| draft.apply(action))?;
+        draft.table.columns.iter_mut().for_each(|column| column.fill = Some(Fill::Kept));
+        actions.iter().try_for_each(|action| draft.apply(action).and_then(|()| draft.settle_columns()))?;
         let Draft { mut catalog, mut table, needs_rewrite, orphans, mut notices, .. } = draft;
         table.name_constraints(&old.qualified.name, |name| self.names_another_key(&old.qualified, name));
         let is_new = |constraint: &&Constraint| old.constraints().iter().all(|other| other.name != constraint.name);
         notices.extend(table.constraints.iter().filter(is_new).filter_map(Constraint::warning).map(Notice::Warning));
-        catalog.settle_generators(&mut table, &old.qualified, old.lineage, path)?;
         let renames_column = actions.iter().any(|action| matches!(action, Action::RenameColumn { .. }));
         if !renames_column {
             catalog.settle_zone(old, before, &mut table, statement)?;
@@ -194,7 +205,10 @@ impl Draft<'_> {
             Action::AlterColumn(name, action) => self.alter_column(self.column(name)?, action),
             Action::DropConstraint { name, if_exists } => match self.constraint(name) {
                 Ok(position) => {
-                    if self.table.constraints.remove(position).kind == ConstraintKind::PrimaryKey {
+                    let dropped = self.table.constraints.remove(position);
+                    if dropped.kind == ConstraintKind::PrimaryKey {
+                        let key = self.table.columns.iter_mut().filter(|it| dropped.columns.contains(&it.name));
+                        key.for_each(|column| column.not_null = true);
                         self.table.options.retain(|(name, _)| name != "on_conflict");
                         self.needs_rewrite = true;
                     }
@@ -221,8 +235,18 @@ impl Draft<'_> {
                 }
                 Ok(())
             }
+            Action::SetOwner(_) => Ok(()),
             Action::Rename(_) | Action::SetSchema(_) | Action::Sequence(_) => Err(Error::internal("it stands alone")),
         }
+    }
+
+    /// Ends an action. What it has added is filled by the default that it has now, whatever later actions do.
+    fn settle_columns(&mut self) -> Result<()> {
+        self.catalog.settle_generators(&mut self.table, &self.old.qualified, self.old.lineage, self.path)?;
+        for column in &mut self.table.columns {
+            column.fill.get_or_insert_with(|| Fill::Added(column.default.clone()));
+        }
+        Ok(())
     }
 
     fn skip(&mut self, is_allowed: bool, error: Error) -> Result<()> {
@@ -251,7 +275,7 @@ impl Draft<'_> {
             if self.column(&column.name).is_ok() {
                 return self.skip(if_not_exists, self.taken(&column.name));
             }
-            let mut column = super::TableColumn { is_added: true, ..column.clone() };
+            let mut column = TableColumn { is_added: true, ..column.clone() };
             // A producer may leave out a column that has a constant default.
             if column.generated.is_none() && !self.has_default_of_its_type(&column) {
                 column.default.get_or_insert_with(|| "NULL".to_owned());
@@ -273,9 +297,10 @@ impl Draft<'_> {
         Ok(())
     }
 
-    fn has_default_of_its_type(&self, column: &super::TableColumn) -> bool {
+    fn has_default_of_its_type(&self, column: &TableColumn) -> bool {
         let mut binder = Binder::new(&self.catalog, None).on_path(self.path);
-        self.catalog.define_column(&mut binder, column).is_ok_and(|(_, rule)| rule.default.is_some())
+        let bare = TableColumn { default: None, ..column.clone() };
+        self.catalog.define_column(&mut binder, &bare).is_ok_and(|(_, rule)| rule.default.is_some() || rule.default_error.is_some())
     }
 
     fn drop_column(&mut self, position: usize, cascade: bool) -> Result<()> {
@@ -371,6 +396,7 @@ impl Draft<'_> {
             self.catalog.owned_sequence(self.old.lineage, column.id).filter(|_| column.identity.is_some()).cloned();
         let is_in_key = self.table.primary_key().is_some_and(|key| key.columns.contains(name));
         let is_used = matches!(action, ColumnAction::SetType { .. }) && !self.views_of(column.id)?.is_empty();
+        let type_has_default = self.has_default_of_its_type(&column);
         let new = &mut self.table.columns[position];
         match (action, sequence) {
             (
@@ -380,6 +406,7 @@ impl Draft<'_> {
                 return wrong("is an identity column");
             }
             (ColumnAction::SetDefault(_), _) if column.generated.is_some() => return wrong("is a generated column"),
+            (ColumnAction::SetDefault(None), _) if type_has_default => new.default = None,
             // A producer that could leave it out still can.
             (ColumnAction::SetDefault(None), _) => new.default = column.default.and(Some("NULL".to_owned())),
             (ColumnAction::SetDefault(default), _) => new.default.clone_from(default),
@@ -390,10 +417,18 @@ impl Draft<'_> {
                 self.needs_rewrite |= column.not_null != *not_null && !is_in_key;
                 new.not_null = *not_null;
             }
-            (ColumnAction::SetType { data_type, .. }, _) => {
-                refuse(&[(is_used, "changing the type of a column that a view uses")])?;
+            (ColumnAction::SetType { data_type, using }, sequence) => {
+                refuse(&[
+                    (is_used, "changing the type of a column that a view uses"),
+                    (column.fill != Some(Fill::Kept), "giving a column a type twice in one statement"),
+                ])?;
                 new.data_type.clone_from(data_type);
+                new.fill = Some(Fill::Converted(using.clone().unwrap_or_else(|| crate::quote_identifier(name))));
                 self.needs_rewrite = true;
+                if let Some(sequence) = sequence {
+                    let options = SequenceOptions { data_type: Some(data_type.clone()), ..SequenceOptions::default() };
+                    self.catalog = self.catalog.alter_sequence(&sequence, &options, self.path)?;
+                }
             }
             (ColumnAction::AddIdentity { .. }, _) if !(column.not_null || is_in_key) => {
                 return wrong("must first be NOT NULL");

@@ -8,12 +8,11 @@ use arrow::compute::take_record_batch;
 use arrow::datatypes::Int64Type;
 use repr::Time;
 
-use super::{Catalog, Kind, Relation};
-use crate::bind::Binder;
+use super::table::Fill;
+use super::{Catalog, Form, Kind, Relation, TableColumn};
 use crate::budget::Planning;
-use crate::scalar::{Evaluator, Scalar, schema_of};
-use crate::statement::{Action, ColumnAction, Command};
-use crate::{Alter, DIFF, Error, Result, Session, SqlState, parse_expression};
+use crate::scalar::{Evaluator, Scalar, build, schema_of};
+use crate::{Alter, DIFF, Error, Result, SearchPath, Session, SqlState, Zone, parse_expression};
 
 /// Each copy of a row gets its own value of a default such as `nextval`. One batch may stand for this many.
 const MAX_COPIES: usize = 10_000_000;
@@ -22,15 +21,17 @@ const MAX_COPIES: usize = 10_000_000;
 pub struct Carrier {
     pub old: Arc<Relation>,
     pub new: Arc<Relation>,
-    /// The values of the columns that change their type, by their new positions.
-    conversions: BTreeMap<usize, Scalar>,
+    needs_new_keys: bool,
+    is_volatile: bool,
     catalog: Arc<Catalog>,
     session: Session,
+    zone: Zone,
+    path: SearchPath,
     now: Time,
 }
 
 impl Carrier {
-    /// `catalog` has what `new` names.
+    /// `new` is as `statement` has made it on this node, and `catalog` has what that names.
     pub fn new(
         [old, new]: [Arc<Relation>; 2],
         statement: &Alter,
@@ -38,56 +39,67 @@ impl Carrier {
         session: &Session,
         now: Time,
     ) -> Result<Self> {
-        let mut conversions = BTreeMap::new();
-        let Command::Alter { actions, .. } = &*statement.command else { return Err(Error::internal(statement.tag)) };
-        for action in actions {
-            if let Action::AlterColumn(name, ColumnAction::SetType { using, .. }) = action
-                && let Ok(position) = new.position(name)
-            {
-                let written = parse_expression(using.as_ref().unwrap_or(&crate::quote_identifier(name)))?;
-                let mut binder = Binder::new(&catalog, None).in_zone(session.zone()).on_path(session.path());
-                conversions
-                    .insert(position, Planning::Statement.run(|| binder.of_row(&written, &old, &new, position))?);
+        let (session, zone, path) = (session.clone(), statement.zone.clone(), statement.path.clone());
+        let carrier = Self { old, new, needs_new_keys: false, is_volatile: false, catalog, session, zone, path, now };
+        let (old, new, values) = (&carrier.old, &carrier.new, carrier.values()?);
+        let key = |table: &Relation| {
+            Vec::from_iter(table.layout.iter().flat_map(|it| &it.key).map(|&at| table.column_ids[at]))
+        };
+        let is_computed = new.stored()?.key.iter().any(|at| values.contains_key(at) || new.is_generated(*at));
+        let needs_new_keys =
+            new.kind == Kind::UpsertTable && (old.kind == Kind::Table || key(old) != key(new) || is_computed);
+        Ok(Self { needs_new_keys, is_volatile: values.values().flatten().any(Scalar::is_volatile), ..carrier })
+    }
+
+    /// The values of the columns that are not kept, by their new positions. Each call gives draws of its own. A default
+    /// that can't be computed is an error only once a row needs it.
+    fn values(&self) -> Result<BTreeMap<usize, Result<Scalar>>> {
+        let Form::Table(table) = &self.new.form else { return Err(Error::internal(&self.new.name)) };
+        let binder = || self.session.binder(&self.catalog).in_zone(&self.zone).on_path(&self.path);
+        Planning::Statement.run(|| {
+            let mut values = BTreeMap::new();
+            for (position, column) in table.columns.iter().enumerate() {
+                let value = match column.fill.as_ref().ok_or_else(|| Error::internal("nothing fills a column"))? {
+                    Fill::Kept => continue,
+                    Fill::Converted(sql) => {
+                        Ok(binder().of_row(&parse_expression(sql)?, &self.old, &self.new, position)?)
+                    }
+                    Fill::Added(_) if column.generated.is_some() => continue,
+                    Fill::Added(default) => {
+                        let as_added = TableColumn { default: default.clone(), ..column.clone() };
+                        let edition = self.catalog.edition_of(self.new.id).unwrap_or(crate::Edition::CURRENT);
+                        let (_, rule) = self.catalog.define_column(&mut binder().in_edition(edition), &as_added)?;
+                        let default = rule.default.map(|it| it.at_time(&build::instant(self.now)));
+                        default.ok_or_else(|| rule.default_error.unwrap_or_else(|| Error::internal(&column.name)))
+                    }
+                };
+                values.insert(position, value);
             }
-        }
-        Ok(Self { old, new, conversions, catalog, session: session.clone(), now })
+            Ok(values)
+        })
     }
 
     /// Whether rows that the old table tells apart may have one primary key in the new.
     pub fn needs_new_keys(&self) -> bool {
-        let key = |table: &Relation| {
-            Vec::from_iter(table.layout.iter().flat_map(|it| &it.key).map(|&at| table.column_ids[at]))
-        };
-        let is_converted = self.new.layout.iter().flat_map(|it| &it.key).any(|at| self.conversions.contains_key(at));
-        self.new.kind == Kind::UpsertTable
-            && (self.old.kind == Kind::Table || key(&self.old) != key(&self.new) || is_converted)
+        self.needs_new_keys
     }
 
     /// Whether a row may be carried differently each time.
     pub fn is_volatile(&self) -> bool {
-        let is_added = |position: &usize| self.old.position_of(self.new.column_ids[*position]).is_none();
-        (0..self.new.rules.len())
-            .filter(is_added)
-            .any(|at| self.new.rules[at].default.as_ref().is_some_and(Scalar::is_volatile))
+        self.is_volatile
     }
 
     /// `signed` is of the old table.
     pub fn carry(&self, signed: &RecordBatch) -> Result<RecordBatch> {
-        let signed = if self.is_volatile() { &one_by_one(signed)? } else { signed };
+        let signed = if self.is_volatile { &one_by_one(signed)? } else { signed };
         let schema = schema_of(&self.old.scalar_columns());
         let rows = RecordBatch::try_new(schema.clone(), signed.columns()[..schema.fields().len()].to_vec())?;
         let mut columns = self.new.kept_columns(&self.old, signed);
-        for (&position, conversion) in &self.conversions {
-            let name = self.new.schema.field(position).name();
-            columns.insert(name, Planning::Statement.run(|| Evaluator::new(conversion, &schema))?.evaluate(&rows)?);
+        for (position, value) in self.values()? {
+            let evaluator = Planning::Statement.run(|| Evaluator::new(&value?, &schema))?;
+            columns.insert(self.new.schema.field(position).name(), evaluator.evaluate(&rows)?);
         }
-        let rows = self.new.with_defaults(
-            RecordBatch::try_from_iter(columns)?,
-            &self.catalog,
-            &self.session,
-            Some(self.now),
-        )?;
-        self.new.assign(&rows, Some(self.now))
+        self.new.assign(&RecordBatch::try_from_iter(columns)?, Some(self.now))
     }
 }
 

@@ -97,6 +97,17 @@ impl Catalog {
         }
     }
 
+    /// `OWNER TO` does nothing, so it must not seem to take anything from a user.
+    pub(super) fn check_keeps_owner(&self, id: RelationId, name: &str, statement: &Alter) -> Result<()> {
+        let is_caller = ["current_user", "current_role", "session_user"].contains(&name);
+        let name = if is_caller { statement.user.as_deref() } else { Some(name) };
+        match self.users().find(|user| user.owns(id) && Some(&*user.name) != name) {
+            Some(owner) => Err(Error::unsupported(format!("OWNER TO, for what user \"{}\" owns,", owner.name))
+                .with_hint("Have the new owner make a copy, and drop this one. Or drop the user.")),
+            None => Ok(()),
+        }
+    }
+
     /// A column can take over only a sequence of the user's own.
     fn check_generators(&self, user: &User, columns: &[super::TableColumn], statement: &Alter) -> Result<()> {
         for column in columns {

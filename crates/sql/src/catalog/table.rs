@@ -36,6 +36,19 @@ pub struct TableColumn {
     /// Only in a statement. The catalog has the sequence say which column it goes with.
     #[serde(skip)]
     pub generator: Option<Generator>,
+    /// Known only to the node that runs an `ALTER TABLE`, in the version that this makes.
+    #[serde(skip)]
+    pub fill: Option<Fill>,
+}
+
+/// What a column holds in the rows that its table had before an `ALTER TABLE`.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Fill {
+    Kept,
+    /// An expression of the old row, in SQL.
+    Converted(String),
+    /// The default that it was added with. `None` leaves that to its type.
+    Added(Option<String>),
 }
 
 /// The sequence that goes with a column.

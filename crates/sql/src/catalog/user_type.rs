@@ -44,8 +44,7 @@ pub enum TypeChange {
         if_not_exists: bool,
         place: Place,
     },
-    /// A statement that only warns, such as `OWNER TO`.
-    Nothing,
+    SetOwner(String),
 }
 
 #[derive(Clone, Debug)]
@@ -104,9 +103,9 @@ impl Catalog {
             TypeChange::AddLabel { label, if_not_exists, place } => {
                 return self.add_label(self.object_named("type", name, path)?, label, place, *if_not_exists);
             }
-            TypeChange::Nothing => {
-                self.type_named(name, path)?;
-                return Ok(Altered { catalog: None, created: None, notices: Vec::new() });
+            TypeChange::SetOwner(owner) => {
+                self.check_keeps_owner(self.type_named(name, path)?.id, owner, statement)?;
+                return Ok(Altered::nothing());
             }
         };
         let name = self.new_name(name, path)?;
@@ -194,13 +193,17 @@ impl Catalog {
             Place::After(neighbour) => position(neighbour)? + 1,
         };
         let labels = checked([&labels[..index], &[label.to_owned()], &labels[index..]].concat())?;
-        let mut catalog = self.replace_object(Object { body: Body::Enum(labels), ..object.clone() });
+        let extended = Object { body: Body::Enum(labels), ..object.clone() };
+        let (old, new) = object.as_enum().zip(extended.as_enum()).expect("both are enums");
+        let mut catalog = self.replace_object(extended);
         let mut changed = BTreeSet::from([object.id]);
         // A relation depends only on older ones, so one pass finds them all.
         for relation in self.relations.values() {
             if relation.depends_on.iter().any(|id| changed.contains(id)) {
                 changed.extend([relation.id, relation.lineage]);
-                catalog.redefine(self.definitions[&relation.id].as_ref().clone(), &SearchPath::DEFAULT)?;
+                let mut definition = self.definitions[&relation.id].as_ref().clone();
+                definition.accepted.iter_mut().try_for_each(|offer| offer.replace_type(&old, &new))?;
+                catalog.redefine(definition, &SearchPath::DEFAULT)?;
                 let arrangement = |catalog: &Self| Some(catalog.by_id(relation.id)?.layout.as_ref()?.arrangement);
                 if arrangement(&catalog) != arrangement(self) {
                     let construct = format!("a new label while \"{}\" sorts by the enum or casts to it", relation.name);

@@ -14,8 +14,8 @@ use serde::{Deserialize, Serialize};
 use super::Maintainer;
 use super::rows::Rows;
 use super::widening::should_widen;
-use crate::Result;
 use crate::scalar::{Columns, Scalar};
+use crate::{Error, Result, SqlType};
 
 /// Some of an arrangement's rows and columns under another key. Numbers are positions among its columns.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -52,6 +52,14 @@ impl Offer {
     pub fn derive_unfiltered(&self, plan: &mut Plan) -> Result<(ArrangementId, Vec<usize>)> {
         let rows = Rows::stored(plan, self.source)?;
         self.derive(plan, &rows)
+    }
+
+    /// Keeps its filters in step with an enum, whose labels are part of their text.
+    pub(crate) fn replace_type(&mut self, old: &SqlType, new: &SqlType) -> Result<()> {
+        let text = |data_type| serde_json::to_string(data_type).map_err(Error::internal);
+        let (old, new) = (text(old)?, text(new)?);
+        self.filters.iter_mut().for_each(|filter| *filter = filter.replace(&old, &new));
+        Ok(())
     }
 
     fn has(&self, filter: &Scalar) -> bool {

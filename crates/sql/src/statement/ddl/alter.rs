@@ -11,6 +11,7 @@ use crate::{Error, Result, WrittenName};
 pub enum Action {
     Rename(String),
     SetSchema(String),
+    SetOwner(String),
     /// A column with its constraints, or a constraint alone.
     Add {
         what: Table,
@@ -81,15 +82,14 @@ pub fn alter(cursor: &mut Cursor) -> Result<Option<(&'static str, Command)>> {
 fn owner_of_other(cursor: &mut Cursor) -> Option<(&'static str, Command)> {
     let noun = cursor.eat_any(&["schema", "database"])?;
     cursor.name().ok()?;
-    owner(cursor).then(|| (tag("ALTER", noun), Command::Nothing))
+    owner(cursor).map(|_| (tag("ALTER", noun), Command::Nothing))
 }
 
-fn owner(cursor: &mut Cursor) -> bool {
-    let is_there = cursor.eat("owner to") && cursor.word().is_ok();
-    cursor
-        .warnings
-        .extend(is_there.then(|| "OWNER TO has no effect: nothing has an owner, and rights come by GRANT".into()));
-    is_there
+/// The name after `OWNER TO`.
+pub(super) fn owner(cursor: &mut Cursor) -> Option<String> {
+    let name = cursor.eat("owner to").then(|| cursor.word().ok())??;
+    cursor.warnings.push("OWNER TO has no effect: rights come by GRANT".into());
+    Some(name)
 }
 
 /// `None` if it has no effect.
@@ -127,8 +127,8 @@ fn action(cursor: &mut Cursor) -> Result<Option<Action>> {
     } else if cursor.eat("reset") {
         let names = cursor.in_parentheses(|cursor| cursor.list(Cursor::name))?;
         Action::SetOptions(names.into_iter().map(|name| (name.to_string(), None)).collect())
-    } else if owner(cursor) {
-        return Ok(None);
+    } else if let Some(name) = owner(cursor) {
+        Action::SetOwner(name)
     } else if cursor.is_at("attach partition") || cursor.is_at("detach partition") {
         return Err(Error::unsupported("ATTACH or DETACH PARTITION").with_hint(
             "A partition's rows are not seen in its parent. pg_dump --load-via-partition-root puts them there.",

@@ -28,10 +28,8 @@ fn labels(cursor: &mut Cursor) -> Result<Vec<String>> {
 }
 
 fn change(cursor: &mut Cursor, unsupported: &str) -> Result<TypeChange> {
-    if cursor.eat("owner to") {
-        cursor.word()?;
-        cursor.ignore("OWNER TO");
-        return Ok(TypeChange::Nothing);
+    if let Some(name) = super::alter::owner(cursor) {
+        return Ok(TypeChange::SetOwner(name));
     }
     if !cursor.eat("add value") {
         return Err(Error::unsupported(unsupported));
