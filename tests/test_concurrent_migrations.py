@@ -163,6 +163,21 @@ def test_a_table_that_is_rewritten_twice_keeps_its_rows_while_another_drops_its_
     assert rows(db, "SELECT * FROM t") == [(1, 0)]
 
 
+def test_two_rewrites_of_one_table_both_take_effect(cluster, db, other):
+    with contextlib.closing(cluster[0].connect()) as third:
+        db.execute("BEGIN; LOCK TABLE t")
+        both = [waiting(other, "ALTER TABLE t ADD x INT"), waiting(third, "ALTER TABLE t ADD y TEXT DEFAULT 'y'")]
+        db.execute("COMMIT")
+        assert [altering.outcome() for altering in both] == ["ALTER TABLE"] * 2
+    assert rows(db, "SELECT id, x, y FROM t") == [(1, None, "y")]
+
+
+def test_a_truncation_leaves_no_row_that_is_later_than_its_snapshot(db, other):
+    db.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT * FROM t")
+    other.execute("INSERT INTO t VALUES (2, 0)")
+    assert Sent(db, "TRUNCATE t; COMMIT").outcome() == "40001"
+
+
 def test_a_rename_waits_for_a_rewrite(db, other):
     db.execute("ALTER TABLE t ADD COLUMN m INT DEFAULT 20")
     db.execute("BEGIN; ALTER TABLE t DROP COLUMN n")

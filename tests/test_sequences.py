@@ -2,6 +2,7 @@
 
 import threading
 
+import psycopg
 import pytest
 from harness import Producer, deltrie
 from harness.interleaving import Sent
@@ -170,3 +171,41 @@ def test_statements_that_need_one_sequence_wait_for_a_failure_together(start_clu
     *patient, hurried = [Sent(db, "INSERT INTO t (n) VALUES (1)") for db in sessions]
     assert (hurried.outcome(), patient[0].outcome()) == ("57014", "57P03")
     assert all(insert.ends_within(10) for insert in patient)
+
+
+@pytest.mark.parametrize(
+    "script",
+    [
+        "SELECT CASE WHEN count(*) = 0 THEN setval('s', 1, false) END FROM t",
+        "SELECT coalesce(setval('s', max(id) + 5), setval('s', 1, false)) FROM t",
+        "SELECT CASE WHEN EXISTS (SELECT FROM t) THEN 0 ELSE (SELECT setval('s', 1)) END",
+        "SELECT count(*) > 0 OR setval('s', 1) > 0 FROM t",
+        "SELECT setval('s', nextval('s') + 10)",
+        "SELECT n, CASE WHEN n > 10 THEN nextval('s') END FROM t ORDER BY n",
+        "SELECT n, nextval('s') FROM t ORDER BY n DESC LIMIT 2",
+        "SELECT nextval('s'), lastval(), abs(nextval('s')), currval('s') FROM generate_series(1, 3)",
+        "INSERT INTO t (n) SELECT n + 1 FROM t ORDER BY n",
+        "INSERT INTO t (n) SELECT * FROM (SELECT n FROM t ORDER BY n DESC) AS sorted",
+        "WITH sorted AS (SELECT n FROM t ORDER BY n DESC) INSERT INTO t (n) SELECT * FROM sorted",
+        "INSERT INTO t (n) SELECT g FROM generate_series(1, 20000) g ORDER BY md5(g::text)",
+        "INSERT INTO t VALUES (nextval('s'), currval('s')), (nextval('s'), currval('s'))",
+        "INSERT INTO t VALUES (DEFAULT, 1), (100, 2), (DEFAULT, 3), (nextval('s'), 4), (DEFAULT, 5)",
+        "INSERT INTO t (n) VALUES (currval('s'))",
+        "INSERT INTO t (n) VALUES (currval('s')), (currval('s'))",
+        "INSERT INTO t (n) VALUES (1), (2) RETURNING id, currval('s')",
+        "UPDATE t SET n = coalesce(nullif(n, 10), nextval('s'))",
+        "ALTER SEQUENCE s INCREMENT BY 50",
+        "SELECT setval('s', 100, false); ALTER SEQUENCE s INCREMENT BY 50",
+        "BEGIN; ALTER SEQUENCE s INCREMENT BY 50; SELECT nextval('s'); COMMIT",
+        "BEGIN; ALTER SEQUENCE s RESTART; SELECT nextval('s'); ALTER SEQUENCE s INCREMENT BY 50; COMMIT",
+    ],
+)
+def test_sequences_give_the_values_that_they_give_in_postgresql(db, postgres, script):
+    def answers(connection):
+        connection.execute("CREATE TEMP SEQUENCE s; CREATE TEMP TABLE t (id INT DEFAULT nextval('s'), n INT)")
+        connection.execute("INSERT INTO t VALUES (1, 30), (2, 10), (3, 20); SELECT setval('s', 3)")
+        statements = [*script.split(";"), "SELECT * FROM t ORDER BY id, n", "SELECT nextval('s')"]
+        return [cursor.fetchall() for cursor in map(connection.execute, statements) if cursor.description]
+
+    with psycopg.connect(postgres, autocommit=True, options="-c statement_timeout=0") as reference:
+        assert answers(db) == answers(reference)

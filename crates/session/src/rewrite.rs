@@ -38,6 +38,13 @@ pub struct Rewrite {
     claim: Option<StagedWrite>,
 }
 
+impl Rewrite {
+    /// Whether another change to the relation has come first.
+    pub fn is_outdated(&self, catalog: &Catalog) -> bool {
+        catalog.has_replaced(&self.old)
+    }
+}
+
 impl Frontend {
     /// Stages, fills and builds the successors that `change` makes by running `statement`. `None` if it makes none, or
     /// needs a transaction for that.
@@ -140,8 +147,10 @@ impl Frontend {
     ) -> Result<Altered> {
         let Rewrite { staging, old, new, claim } = rewrite;
         // All that it creates has its memory already.
-        let switch =
-            |catalog: &Catalog| Ok(Altered { created: None, ..catalog.switch(&change, &old, &new, *staging)? });
+        let switch = |catalog: &Catalog| {
+            crate::replaced::check_current(catalog, &old)?;
+            Ok(Altered { created: None, ..catalog.switch(&change, &old, &new, *staging)? })
+        };
         let switch = |catalog: &Catalog| sql::budget::to_its_end(|| switch(catalog));
         let switched = match claim {
             Some(claim) => claim.publish_with(&[], None, switch).await.map(|(altered, _)| altered),

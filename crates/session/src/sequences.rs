@@ -127,7 +127,9 @@ impl SessionSequences {
     pub(crate) fn saving_own(&self, preview: &Catalog) -> Vec<Change> {
         let state = self.state.lock();
         let saving = |(&id, &start)| {
-            let restart = preview.restarting(preview.object(id)?, state.own.get(&(id, start))?.next);
+            let object = preview.object(id)?;
+            let own = object.sequence()?.continuing(state.own.get(&(id, start))?);
+            let restart = preview.restarting(object, own.next, own.is_called);
             Some(Change::Relation(self.caller.lock().signed(restart)))
         };
         state.starts.iter().filter_map(saving).collect()
@@ -285,9 +287,9 @@ fn change_as<T>(
     change: impl FnOnce(&mut Sequence) -> Result<T>,
 ) -> Result<T> {
     let Some(definition) = definition else { return change(sequence) };
-    let mut redefined = Sequence { next: sequence.next, epoch: sequence.epoch, ..definition.clone() };
+    let mut redefined = definition.continuing(sequence);
     let outcome = change(&mut redefined);
-    (sequence.next, sequence.epoch) = (redefined.next, redefined.epoch);
+    *sequence = sequence.continuing(&redefined);
     outcome
 }
 

@@ -106,7 +106,7 @@ struct State {
     failed: bool,
     /// `None` while the default holds.
     mode: Option<Mode>,
-    /// Whether the node's catalog is known to be as new as the transaction.
+    /// Whether the node's catalog is known to be as new as the client's request.
     catalog_confirmed: bool,
     reading: Option<Arc<Reading>>,
     /// Whether the statement now running comes in pieces, which must read one time.
@@ -369,7 +369,12 @@ impl Transaction {
         index.ok_or_else(|| Error::new(NO_SUCH_SAVEPOINT, format!("savepoint \"{name}\" does not exist")))
     }
 
-    /// A catalog at least as new as the transaction. Only the first call asks the cluster.
+    /// Before each request of the client, which may have seen others change the catalog or set a sequence since its last.
+    pub fn begin_request(&mut self) {
+        self.state.catalog_confirmed = false;
+    }
+
+    /// A catalog at least as new as the request. Only the first call asks the cluster.
     pub async fn catalog(&mut self) -> Result<Arc<Catalog>> {
         let catalog =
             if self.state.catalog_confirmed { self.node.known_catalog() } else { self.node.catalog().await? };

@@ -21,7 +21,7 @@ mod frame;
 mod from;
 mod function;
 mod group;
-mod guard;
+pub mod guard;
 mod literal;
 mod naming;
 mod number;

@@ -61,7 +61,7 @@ impl Connection {
             let table = catalog.table_on(name, self.session.path())?.lineage;
             for object in catalog.objects().filter(|object| restarts && object.owner == Some(table)) {
                 let Some(sequence) = object.sequence() else { continue };
-                let restart = self.caller.signed(catalog.restarting(object, sequence.start.into()));
+                let restart = self.caller.signed(catalog.restarting(object, sequence.start.into(), false));
                 self.change_catalog(Change::Relation(restart), false).await?;
             }
         }

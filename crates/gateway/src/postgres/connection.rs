@@ -171,6 +171,7 @@ impl Connection {
 
     pub fn begin_request(&mut self) {
         self.interrupt.forget_requests();
+        self.transaction.begin_request();
         node::next_request();
     }
 

@@ -18,6 +18,9 @@ use super::validate::check_scan;
 use super::{Transaction, out_of_memory, tables_under};
 use crate::rewrite::{Rewrite, carry};
 
+/// How often a lone rewrite is begun, if others' changes to its relation keep coming first.
+const REWRITE_ATTEMPTS: usize = 3;
+
 /// A change that has done all its waiting. To drop it gives up what is not yet kept for the commit.
 pub struct ReadyChange(Rest);
 
@@ -49,7 +52,7 @@ impl Transaction {
             // Its locks, if it has any, are let go of before a build.
             self.let_go();
             if let Some(statement) = statement
-                && let Some(rewrite) = self.frontend.prepare(&self.caller, statement, session).await?
+                && let Some(rewrite) = self.prepare_rewrite(statement, session).await?
             {
                 return Ok(ReadyChange(Rest::Switch(statement.clone(), rewrite)));
             }
@@ -84,7 +87,17 @@ impl Transaction {
         Ok(ReadyChange(Rest::Kept(notices)))
     }
 
-    /// The rest of it, which must run to its end.
+    async fn prepare_rewrite(&self, statement: &Alter, session: &Session) -> Result<Option<Rewrite>> {
+        let mut attempt = 1;
+        loop {
+            match self.frontend.prepare(&self.caller, statement, session).await? {
+                Some(it) if it.is_outdated(&self.node.known_catalog()) && attempt < REWRITE_ATTEMPTS => attempt += 1,
+                prepared => return Ok(prepared),
+            }
+        }
+    }
+
+    /// The rest of a change, which must run to its end.
     pub async fn finish_change(&mut self, ready: ReadyChange) -> Result<Changed> {
         let altered = match ready.0 {
             Rest::Kept(notices) => return Ok(Changed { notices, is_committed: false, created: None }),

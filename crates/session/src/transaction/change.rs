@@ -12,7 +12,7 @@ use futures::future::OptionFuture;
 use futures::{StreamExt, TryStreamExt};
 use node::{IfLocked, LockSet};
 use repr::RelationId;
-use sql::{Catalog, Changes, Error, KeyedWrite, Prepared, Reach, Relation, Result, Scan, Source};
+use sql::{Catalog, Changes, Error, KeyedWrite, Prepared, Reach, Relation, Result, Scan, Source, Verb};
 
 use super::overlay::diffs;
 use super::validate::check_scan;
@@ -28,7 +28,9 @@ pub type Fetched = HashMap<(RelationId, Vec<ScalarValue>), Option<RecordBatch>>;
 impl Transaction {
     /// What the write `plan` must lock, if anything.
     pub async fn reach(&mut self, plan: &Prepared, parameters: &[ScalarValue]) -> Result<Option<Reach>> {
-        if !plan.locks_rows() && (!plan.needs_lock() || self.has_fixed_time()) {
+        // `TRUNCATE` must not leave the rows that are later than a snapshot.
+        let goes_by_snapshot = self.has_fixed_time() && plan.verb() != Some(Verb::Truncate);
+        if !plan.locks_rows() && (!plan.needs_lock() || goes_by_snapshot) {
             return Ok(None);
         }
         if plan.uses_now() && self.state.now.is_none() {

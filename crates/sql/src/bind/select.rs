@@ -70,7 +70,7 @@ impl Binder<'_> {
             }
             columns.push((name, column));
         }
-        Ok(Bound { tree: tree.map(computed), outputs: columns, order })
+        Ok(Bound { tree: self.in_order_for(tree, &order, &computed).map(computed), outputs: columns, order })
     }
 
     pub(super) fn select(&mut self, select: &ast::Select, order_by: &[ast::OrderByExpr]) -> Result<Selection> {

@@ -10,7 +10,8 @@ use datafusion::logical_expr::{ColumnarValue, ScalarFunctionArgs, ScalarUDF, Sca
 use sqlparser::tokenizer::Span;
 
 use super::{Binder, Bound, Site, last_name, refuse};
-use crate::scalar::{Op, Scalar, build};
+use crate::logical_plan::{Order, Top, Tree};
+use crate::scalar::{Column, Op, Scalar, build};
 use crate::statement::Cursor;
 use crate::{Error, Object, Result, SqlState, SqlType, WrittenName, ast};
 
@@ -54,6 +55,16 @@ impl Binder<'_> {
         let call = Call { name, sequence: sequence.flatten(), sequences: self.sequences.clone(), signature };
         let op = Op::Effect(self.ids.column(name, SqlType::Int64).id, Arc::new(ScalarUDF::new_from_impl(call)));
         Ok(build::call(op, values, SqlType::Int64))
+    }
+
+    /// Sorts `rows` before their `outputs` are computed, if those use a sequence.
+    pub(super) fn in_order_for(&mut self, rows: Tree, order: &Order, outputs: &[(Column, Scalar)]) -> Tree {
+        if order.is_empty() || !self.effects.uses_sequences || !outputs.iter().any(|(_, it)| it.has_effects()) {
+            return rows;
+        }
+        // Rows are ranked by sorting them.
+        let rank = Some(self.ids.column("rank", SqlType::Int64));
+        Tree::Top { input: Box::new(rows), top: Top { order: order.clone(), rank, ..Top::numbered(&mut self.ids) } }
     }
 
     /// The one row of the sequence called `name`, if there is one. Its `last_value` is the last that any node has taken.
@@ -100,6 +111,22 @@ impl Binder<'_> {
 }
 
 impl Bound {
+    /// Whether what one call gives may depend on another, so that a row must make all its calls before the next makes any.
+    pub fn interleaves_calls(&self) -> bool {
+        let mut sequences = Vec::new();
+        for scalar in self.tree.all_scalars() {
+            scalar.any(&mut |part| {
+                if let Some((Op::Effect(_, function), _)) = part.as_call() {
+                    let call = function.inner().downcast_ref::<Call>();
+                    sequences.push(call.and_then(|call| Some(call.sequence.as_ref()?.id)));
+                }
+                false
+            });
+        }
+        sequences.sort();
+        sequences.windows(2).any(|pair| pair[0].is_none() || pair[0] == pair[1])
+    }
+
     /// Fails if a call has been copied to several places of the plan, where it would give different values.
     pub fn check_effects(&self) -> Result<()> {
         let mut seen = BTreeSet::new();

@@ -180,10 +180,19 @@ impl Binder<'_> {
         for (_, &position) in targets.iter().enumerate().filter(|(index, _)| is_given(*index)) {
             refuse_value(&table, position, overrides)?;
         }
+        // As in PostgreSQL, a single row uses sequences in the order of the table's columns, defaults included.
+        let is_plain = matches!(&tree, Tree::Map { input, .. } if matches!(**input, Tree::Rows { .. }));
+        let only_row = values.as_ref().filter(|rows| rows.len() == 1).map(|rows| rows[0]);
+        let only_row = only_row.filter(|_| is_plain && tree.all_scalars().any(Scalar::has_effects));
+        let tree = if only_row.is_some() { Tree::unit() } else { tree };
         let mut row = Vec::new();
         for position in 0..=table.schema.fields().len() {
             let value = match targets.iter().position(|&target| target == position) {
-                Some(given) => outputs[given].1.clone(),
+                Some(given) => match only_row {
+                    Some(cells) if is_default(&cells[given]) => self.default(&table, position)?,
+                    Some(cells) => self.cell(&cells[given])?,
+                    None => outputs[given].1.clone(),
+                },
                 None => self.default(&table, position)?,
             };
             row.push((String::new(), self.assigned(value, &table, position)?));

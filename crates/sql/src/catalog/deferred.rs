@@ -296,8 +296,8 @@ impl Deferred {
 
 impl Catalog {
     /// The statement that has `sequence` go on with `next`, even if it is a temporary one.
-    pub fn restarting(&self, sequence: &Object, next: i128) -> Alter {
-        let mut statement = Alter::restarting(&sequence.name, next);
+    pub fn restarting(&self, sequence: &Object, next: i128, is_called: bool) -> Alter {
+        let mut statement = Alter::restarting(&sequence.name, next, is_called);
         let schema = self.schemas().find(|(_, name)| *name == sequence.name.schema && super::is_temporary(name));
         statement.path.temporary = schema.map(|(id, name)| (id, name.into()));
         statement

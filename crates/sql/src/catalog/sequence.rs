@@ -28,6 +28,9 @@ pub struct Sequence {
     pub cycles: bool,
     /// It is out of range once all values are used.
     pub next: i128,
+    /// Whether `next` is a step past a value that was taken, and not where a user has put it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_called: bool,
     /// Rises whenever a user changes it, which voids the values that nodes have taken and not yet used.
     pub epoch: u64,
     /// How often `RESTART` has set it.
@@ -47,6 +50,8 @@ pub struct SequenceOptions {
     pub max: Option<Option<i64>>,
     pub start: Option<i64>,
     pub restart: Option<Option<i128>>,
+    /// With `restart`. No statement can say it.
+    pub is_called: bool,
     pub cycles: Option<bool>,
     /// A table and its column.
     pub owner: Option<Option<(WrittenName, String)>>,
@@ -62,6 +67,7 @@ impl Sequence {
             start: 1,
             cycles: false,
             next: 1,
+            is_called: false,
             epoch: 0,
             restarts: 0,
             column: None,
@@ -86,7 +92,8 @@ impl Sequence {
             };
         }
         let largest = largest(self.bits);
-        self.increment = options.increment.unwrap_or(self.increment);
+        let increment = options.increment.unwrap_or(self.increment);
+        (self.next, self.increment) = (self.next_by(increment), increment);
         let (lowest, highest) = if self.increment > 0 { (1, largest) } else { (!largest, -1) };
         let kept = |bound| {
             if bound == old_largest {
@@ -111,6 +118,7 @@ impl Sequence {
     fn with_position(mut self, options: &SequenceOptions) -> Result<Self> {
         self.start = options.start.unwrap_or(self.start);
         self.next = options.restart.map_or(self.next, |value| value.unwrap_or(self.start.into()));
+        self.is_called = options.restart.map_or(self.is_called, |_| options.is_called);
         // One step past the end is where a sequence that has run out stands.
         let is_reachable = self.has(self.next) || self.has(self.next - i128::from(self.increment));
         if !self.has(self.start.into()) || options.restart.is_some() && !is_reachable {
@@ -123,6 +131,16 @@ impl Sequence {
             return Err(invalid(message).with_hint("Add RESTART."));
         }
         Ok(self)
+    }
+
+    /// What it would give next if its step were `increment`.
+    fn next_by(&self, increment: i64) -> i128 {
+        self.next + if self.is_called { i128::from(increment) - i128::from(self.increment) } else { 0 }
+    }
+
+    /// This definition, going on from where `other` stands.
+    pub fn continuing(&self, other: &Self) -> Self {
+        Self { next: other.next_by(self.increment), is_called: other.is_called, epoch: other.epoch, ..self.clone() }
     }
 
     fn has(&self, value: i128) -> bool {
@@ -142,6 +160,7 @@ impl Sequence {
         let left = (i128::from(last) - self.next) / i128::from(self.increment) + 1;
         let (taken, count) = (self.next as i64, left.min(wanted.into()));
         self.next += count * i128::from(self.increment);
+        self.is_called = true;
         Ok((taken, count as u64))
     }
 
@@ -152,6 +171,7 @@ impl Sequence {
             return Err(Error::new(SqlState::NUMERIC_OUT_OF_RANGE, message));
         }
         self.next = i128::from(value) + if is_called { self.increment.into() } else { 0 };
+        self.is_called = is_called;
         self.epoch += 1;
         Ok(())
     }

@@ -1,18 +1,23 @@
-//! Makes each call of `random()` give one value for one row.
+//! Makes each call of `random()` or of a sequence's function give one value for one row.
 //!
 //! Binding copies operands: `abs(x)` is a `CASE` that has `x` three times. So a call becomes a column, just below the
 //! first operator that uses it. A join's conditions are left alone, since no input has their pairs of rows.
+//!
+//! A sequence's functions are called in the order in which they are written, and only for the rows whose evaluation reaches them.
 
 use std::collections::BTreeMap;
 
 use repr::SqlType;
 
 use super::{Ids, Tree};
+use crate::bind::guard::Reach;
 use crate::kernel::Kernel;
-use crate::scalar::{Column, Op, Scalar, build};
+use crate::scalar::{Column, Columns, Op, Scalar, build};
 
 /// The name of a column that holds a draw.
 const DRAWN: &str = "random() drawn";
+/// Each call's guard may be as large as its expression. Among more calls than this, `nextval` has none, and so skips values.
+const MAX_GUARDED_CALLS: usize = 64;
 
 impl Tree {
     pub fn draw_once(&mut self, ids: &mut Ids) {
@@ -47,7 +52,7 @@ impl Tree {
         self.inputs_mut().into_iter().for_each(|input| input.draw(ids, columns));
         // A call that is a column already stays that one.
         if let Self::Map { computed, .. } = self
-            && computed.iter().all(|(column, scalar)| number_of(scalar).is_some() && *column.name == *DRAWN)
+            && computed.iter().all(|(column, scalar)| scalar.is_volatile() && *column.name == *DRAWN)
         {
             return;
         }
@@ -66,12 +71,48 @@ impl Tree {
         for scalar in self.scalars_mut() {
             *scalar = scalar.rewrite(&|part| Some(columns[&number_of(part)?].scalar()));
         }
+        for call in calls.values_mut() {
+            let own = number_of(call);
+            *call = call.rewrite(&|part| Some(columns[&number_of(part).filter(|it| Some(*it) != own)?].scalar()));
+        }
+        let users = Vec::from_iter(self.scalars().into_iter().cloned());
         if let [input] = &mut self.inputs_mut()[..] {
             let drawn = input.columns();
             calls.retain(|column, _| !drawn.contains(column));
-            **input = std::mem::replace(*input, Self::unit()).filter(stable).map(calls.into_iter().collect());
+            let rows = std::mem::replace(*input, Self::unit()).filter(stable);
+            **input = rows.map_in_turn(guarded(calls, users, drawn));
         }
     }
+
+    /// Adds columns that may each use those before them.
+    fn map_in_turn(mut self, columns: Vec<(Column, Scalar)>) -> Self {
+        let (mut layer, mut defined) = (Vec::new(), Columns::new());
+        for (column, scalar) in columns {
+            if scalar.uses_any(&defined) {
+                self = self.map(std::mem::take(&mut layer));
+                defined.clear();
+            }
+            defined.insert(column.clone());
+            layer.push((column, scalar));
+        }
+        self.map(layer)
+    }
+}
+
+/// The `calls` in order, each of which has its effect only for the rows in which one of its `users` reads its column.
+fn guarded(mut calls: BTreeMap<Column, Scalar>, mut users: Vec<Scalar>, mut known: Columns) -> Vec<(Column, Scalar)> {
+    let are_few = calls.len() <= MAX_GUARDED_CALLS;
+    known.extend(calls.keys().cloned());
+    for (column, call) in calls.iter_mut().rev() {
+        known.remove(column);
+        if matches!(call.as_call(), Some((Op::Effect(_, function), _)) if are_few || function.name() != "nextval") {
+            let reach = Reach { columns: &[column.clone()].into(), for_choices: &known, for_connectives: Some(&known) };
+            let guard = build::or(users.iter().map(|user| reach.guard(user)));
+            *call = build::case([(guard, call.clone())], build::null(&column.data_type));
+            users.push(call.clone());
+        }
+    }
+    calls.into_iter().collect()
 }
 
 pub(super) fn number_of(scalar: &Scalar) -> Option<usize> {

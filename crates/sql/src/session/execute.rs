@@ -21,7 +21,7 @@ use datafusion::logical_expr::{self as logical, AggregateUDF, Expr, LogicalPlan,
 use repr::SqlType;
 
 use super::source::{Negative, Scanned};
-use super::stage::Stage;
+use super::stage::{Delivery, Stage};
 use super::summarize::{Grouping, Selection};
 use super::{exact_sum, self_sorting};
 use crate::bind::Bound;
@@ -48,6 +48,8 @@ pub struct Executor<'a> {
     counts: Counts,
     /// Whether it is within an operator to which a view gives negative counts as they are. None is settled there.
     wants_signs: bool,
+    /// See [`Bound::interleaves_calls`].
+    interleaves_calls: bool,
 }
 
 impl<'a> Executor<'a> {
@@ -57,13 +59,15 @@ impl<'a> Executor<'a> {
         source: Option<Arc<dyn Source>>,
         counts: Counts,
     ) -> Self {
-        Self { catalog, state, source, ids: Ids::apart(), counts, wants_signs: false }
+        Self { catalog, state, source, ids: Ids::apart(), counts, wants_signs: false, interleaves_calls: false }
     }
 
     pub fn plan(&mut self, mut bound: Bound) -> Result<LogicalPlan> {
         bound.tree.seed_draws(RandomState::new().hash_one(()));
+        self.interleaves_calls = bound.interleaves_calls();
         let columns = bound.columns();
         let rows = self.settled_in_order(&bound.tree, &columns.iter().cloned().collect(), &bound.order)?;
+        let rows = if self.interleaves_calls { self.delivered(rows, Delivery::Gathered)? } else { rows };
         let rows = self.sort(rows, &bound.order, None)?;
         let outputs = Vec::from_iter(columns.iter().map(|column| (self.scratch(&column.data_type), column.expr())));
         self.project(rows, outputs)
@@ -139,7 +143,7 @@ impl<'a> Executor<'a> {
         let mut outputs = Vec::from_iter(kept.iter().map(|column| (column.clone(), column.expr())));
         outputs.push((count, build::coalesce(sum, build::literal(0_i64)).expr()?));
         let plan = self.project(rows, outputs)?;
-        let rows = table(Arc::new(self.stage(plan, true)?))?;
+        let rows = self.delivered(plan, Delivery::Repeated)?;
         self.keep(rows, needed, &[])
     }
 
@@ -196,7 +200,10 @@ impl<'a> Executor<'a> {
             }
             Tree::Map { input, computed } => {
                 let wanted = computed.iter().filter(|(column, _)| needed.contains(column)).map(|(_, scalar)| scalar);
-                let rows = self.lower(input, &with_used(needed, wanted))?;
+                let mut rows = self.lower(input, &with_used(needed, wanted))?;
+                if self.interleaves_calls && computed.iter().any(|(_, scalar)| scalar.has_effects()) {
+                    rows = self.delivered(rows, Delivery::Singly)?;
+                }
                 return self.keep(rows, needed, computed);
             }
             Tree::Filter { input, predicates } => self.filter(input, predicates, needed)?,
@@ -446,12 +453,16 @@ impl<'a> Executor<'a> {
     }
 
     fn staged(&self, plan: LogicalPlan) -> Result<LogicalPlan> {
-        table(Arc::new(self.stage(plan, false)?))
+        self.delivered(plan, Delivery::Unchanged)
     }
 
-    fn stage(&self, plan: LogicalPlan, repeats: bool) -> Result<StreamingTable> {
+    fn delivered(&self, plan: LogicalPlan, delivery: Delivery) -> Result<LogicalPlan> {
+        table(Arc::new(self.stage(plan, delivery)?))
+    }
+
+    fn stage(&self, plan: LogicalPlan, delivery: Delivery) -> Result<StreamingTable> {
         let schema = plan.schema().inner().clone();
-        Ok(StreamingTable::try_new(schema, vec![Arc::new(Stage { plan, state: self.state.clone(), repeats })])?)
+        Ok(StreamingTable::try_new(schema, vec![Arc::new(Stage { plan, state: self.state.clone(), delivery })])?)
     }
 
     /// The input of a window, sorted through its ties. DataFusion is told so, and finds the partitions by it.
@@ -461,7 +472,7 @@ impl<'a> Executor<'a> {
         let mut seen = Columns::new();
         order.retain(|(key, _)| seen.insert(key.clone()));
         let keys = order.iter().map(|(key, direction)| sort_expr(key.expr(), *direction)).collect();
-        table(Arc::new(self.stage(self.sort(rows, &order, None)?, false)?.with_sort_order(keys)))
+        table(Arc::new(self.stage(self.sort(rows, &order, None)?, Delivery::Unchanged)?.with_sort_order(keys)))
     }
 
     fn sort(&self, rows: LogicalPlan, order: &Order, fetch: Option<usize>) -> Result<LogicalPlan> {

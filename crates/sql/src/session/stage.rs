@@ -9,6 +9,7 @@
 use std::fmt;
 use std::sync::Arc;
 
+use arrow::compute::concat_batches;
 use arrow::datatypes::SchemaRef;
 use datafusion::execution::{SendableRecordBatchStream, SessionState, TaskContext};
 use datafusion::logical_expr::LogicalPlan;
@@ -20,11 +21,24 @@ use tokio::task::unconstrained;
 use super::run_plan;
 use super::source::repeating;
 
+const GATHERED_ROWS: usize = 256;
+
 pub struct Stage {
     pub plan: LogicalPlan,
     pub state: Arc<SessionState>,
-    /// Whether the last column is a count, and each row is given that often.
-    pub repeats: bool,
+    pub delivery: Delivery,
+}
+
+/// How a stage hands on its rows.
+#[derive(Clone, Copy)]
+pub enum Delivery {
+    Unchanged,
+    /// The last column is a count, and each row is given that often.
+    Repeated,
+    /// A row is given only once the operators above have done with the one before.
+    Singly,
+    /// Rows that came singly are put into batches again.
+    Gathered,
 }
 
 impl fmt::Debug for Stage {
@@ -51,7 +65,19 @@ impl PartitionStream for Stage {
         // Each stage spends a unit of the runtime's budget for a poll, so a poll would never reach the bottom of a long
         // chain of them. Within a stage, only time makes the task yield.
         let rows = rows.try_flatten();
-        let mut rows = if self.repeats { repeating(rows.err_into()).err_into().boxed() } else { rows.boxed() };
+        let mut rows = match self.delivery {
+            Delivery::Unchanged => rows.boxed(),
+            Delivery::Repeated => repeating(rows.err_into()).err_into().boxed(),
+            Delivery::Singly => rows
+                .map_ok(|batch| stream::iter((0..batch.num_rows()).map(move |row| Ok(batch.slice(row, 1)))))
+                .try_flatten()
+                .boxed(),
+            Delivery::Gathered => rows
+                .try_chunks(GATHERED_ROWS)
+                .map_err(|error| error.1)
+                .and_then(async |rows| Ok(concat_batches(rows[0].schema_ref(), &rows)?))
+                .boxed(),
+        };
         let rows = stream::poll_fn(move |context| unconstrained(rows.next()).poll_unpin(context));
         Box::pin(RecordBatchStreamAdapter::new(self.schema().clone(), rows))
     }

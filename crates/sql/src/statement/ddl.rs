@@ -138,9 +138,12 @@ impl Alter {
     }
 
     /// Sets a sequence to give `next`.
-    pub fn restarting(sequence: &QualifiedName, next: i128) -> Self {
-        let actions =
-            vec![Action::Sequence(SequenceOptions { restart: Some(Some(next)), ..SequenceOptions::default() })];
+    pub fn restarting(sequence: &QualifiedName, next: i128, is_called: bool) -> Self {
+        let actions = vec![Action::Sequence(SequenceOptions {
+            restart: Some(Some(next)),
+            is_called,
+            ..SequenceOptions::default()
+        })];
         let command = Command::Alter { noun: SEQUENCE, name: sequence.into(), if_exists: false, actions };
         Self::new("ALTER SEQUENCE", command, String::new())
     }
