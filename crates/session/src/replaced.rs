@@ -15,10 +15,18 @@ use sql::{Catalog, Error, Prepared, QualifiedName, Relation, Result, RowStream, 
 pub const READ_ATTEMPTS: usize = 5;
 
 /// What each name has stood for in one transaction, and how many savepoints it had made when it first used that name.
-#[derive(Clone, Default)]
+#[derive(Default)]
 pub struct Used(BTreeMap<QualifiedName, (Arc<Relation>, u64)>);
 
 impl Used {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn relations(&self) -> impl Iterator<Item = &Arc<Relation>> {
+        self.0.values().map(|(relation, _)| relation)
+    }
+
     /// Fails if another relation or definition was used under that name. Those that the transaction itself creates don't count.
     pub fn check(&self, relation: &Relation) -> Result<()> {
         match self.0.get(&relation.qualified) {
@@ -31,7 +39,7 @@ impl Used {
 
     /// Fails if any of them has been altered, renamed or replaced in the `committed` catalog.
     pub fn check_all(&self, committed: &Catalog) -> Result<()> {
-        self.0.values().try_for_each(|(used, _)| check_current(committed, used))
+        self.relations().try_for_each(|used| check_current(committed, used))
     }
 
     pub fn add(&mut self, relation: &Arc<Relation>, savepoints_made: u64) -> Result<()> {

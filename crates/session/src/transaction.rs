@@ -123,6 +123,8 @@ struct State {
     used: Used,
     /// Just what it has written or locked.
     held: Used,
+    /// What it has emptied as of its snapshot. No later row may be left there.
+    truncated: Used,
     writes: WriteSet,
     staged: Option<staging::Staged>,
     deferred: Deferred,
@@ -196,7 +198,8 @@ impl Transaction {
     }
 
     pub fn has_changes(&self) -> bool {
-        !self.state.writes.is_empty() || self.state.staged.is_some() || self.has_deferred()
+        let State { writes, staged, truncated, .. } = &self.state;
+        !writes.is_empty() || staged.is_some() || !truncated.is_empty() || self.has_deferred()
     }
 
     fn written_tables(&self) -> impl Iterator<Item = RelationId> {
@@ -352,8 +355,9 @@ impl Transaction {
         self.state.deferred.truncate(self.state.savepoints[index].deferred_before);
         self.sequences.follow(&self.state.deferred);
         self.state.fetched.clear();
-        self.state.held.roll_back_to(self.state.savepoints[index].number);
-        self.state.used.roll_back_to(self.state.savepoints[index].number);
+        for used in [&mut self.state.used, &mut self.state.held, &mut self.state.truncated] {
+            used.roll_back_to(self.state.savepoints[index].number);
+        }
         self.state.staged.iter_mut().for_each(|staged| staged.roll_back_to(self.state.savepoints[index].number));
         self.state.failed = false;
         self.memory.resize(self.state.writes.size_bytes() + self.deferred_bytes());

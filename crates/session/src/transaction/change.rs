@@ -28,9 +28,7 @@ pub type Fetched = HashMap<(RelationId, Vec<ScalarValue>), Option<RecordBatch>>;
 impl Transaction {
     /// What the write `plan` must lock, if anything.
     pub async fn reach(&mut self, plan: &Prepared, parameters: &[ScalarValue]) -> Result<Option<Reach>> {
-        // `TRUNCATE` must not leave the rows that are later than a snapshot.
-        let goes_by_snapshot = self.has_fixed_time() && plan.verb() != Some(Verb::Truncate);
-        if !plan.locks_rows() && (!plan.needs_lock() || goes_by_snapshot) {
+        if !plan.locks_rows() && (!plan.needs_lock() || self.has_fixed_time()) {
             return Ok(None);
         }
         if plan.uses_now() && self.state.now.is_none() {
@@ -56,6 +54,9 @@ impl Transaction {
         };
         let table = plan.target().ok_or_else(|| Error::internal("a write has no table"))?;
         self.note_use(table)?;
+        if plan.verb() == Some(Verb::Truncate) && self.has_fixed_time() {
+            self.state.truncated.add(&self.as_committed(table).clone(), self.state.savepoints_made)?;
+        }
         if self.mode().isolation == Isolation::RepeatableRead && !self.state.touched_a_row {
             self.state.touched_a_row = changes.leaves_a_row_unchanged()?;
         }

@@ -93,7 +93,10 @@ impl Transaction {
         let mut writes = coalesced(state.writes.all())?;
         // To create conflicts with no write.
         if isolation.repeats_reads()
-            && (!writes.is_empty() || state.staged.is_some() || state.deferred.drops_anything())
+            && (!writes.is_empty()
+                || state.staged.is_some()
+                || !state.truncated.is_empty()
+                || state.deferred.drops_anything())
         {
             Box::pin(self.validate(&mut state, isolation, &writes, &memory)).await?;
         }
@@ -158,7 +161,7 @@ impl Transaction {
     ) -> Result<()> {
         let Some(snapshot) = state.reading.take() else { return Ok(()) };
         let reads = (isolation == Isolation::Serializable || state.touched_a_row).then_some(&*state.reads);
-        let checks = Checks::new(reads, writes);
+        let checks = Checks::new(reads, writes).with_all_of(state.truncated.relations())?;
         let wanted = checks.lock_set(snapshot.catalog(), |_| true);
         let is_unchanged = |lock: &Lock| lock.covers(&wanted) && !state.locked_after_snapshot;
         if wanted.is_empty() || state.lock.as_ref().is_some_and(is_unchanged) {

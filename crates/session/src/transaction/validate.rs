@@ -64,6 +64,13 @@ impl Checks {
         checks
     }
 
+    pub fn with_all_of<'a>(mut self, tables: impl Iterator<Item = &'a Arc<Relation>>) -> Result<Self> {
+        for table in tables {
+            self.scans.push(Arc::new(Scan::everything(table)?));
+        }
+        Ok(self)
+    }
+
     /// What must be locked for the outcome to stay true, but for what was read of tables that one may not lock.
     pub fn lock_set(&self, catalog: &Catalog, may_lock: impl Fn(&Arc<Relation>) -> bool) -> LockSet {
         let mut set = LockSet::default();
