@@ -65,6 +65,29 @@ def test_everyday_changes_cost_no_snapshot(cluster, source, published):
         assert reloads(cluster) == before, change
 
 
+def test_a_column_that_is_added_outside_the_published_list_costs_no_snapshot(cluster, source):
+    before = reloads(cluster)
+    source.create(PLAIN, "FOR TABLE marks, t (id, v)").upstream.sql("ALTER TABLE t ADD other int; UPDATE t SET v = ''")
+    source.check_equal("SELECT id, v FROM {}")
+    assert reloads(cluster) == before
+
+
+@pytest.mark.parametrize(
+    "change",
+    [
+        "ALTER TABLE t ADD n numeric(4, 1) DEFAULT 'NaN'",
+        "ALTER TABLE t ADD n int[] DEFAULT '{{1},{2}}'",
+        "ALTER TABLE t ADD _diff int",
+        "UPDATE t SET v = repeat('x', 70000000)",
+    ],
+)
+def test_a_default_a_name_or_a_row_that_has_no_place_here_stops_only_its_table(source, change):
+    source.create(PLAIN).upstream.sql(change)
+    assert "no longer follows" in source.why_stopped()
+    source.node.sql("ALTER SOURCE shop RELOAD")
+    assert "no longer follows" in source.why_stopped()
+
+
 def test_a_column_that_was_added_twice_has_only_its_own_values(source):
     redo = "ALTER TABLE t DROP discount; ALTER TABLE t ADD discount int DEFAULT 0"
     while_paused(source.create(PLAIN), "ALTER TABLE t ADD discount int; UPDATE t SET discount = 50", redo)

@@ -1,5 +1,7 @@
 """A PostgreSQL source beside large values, errors that last, standbys, and servers or nodes that come back."""
 
+import os
+import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -59,6 +61,33 @@ def test_a_snapshot_that_keeps_failing_ends_its_statement_and_shows_why(source, 
     upstream.sql("SELECT pg_drop_replication_slot('other_1')")
     source.check_equal()
     eventually(lambda: source.state() == ("running", None))
+
+
+def test_a_reload_works_in_another_database_of_the_same_server(source, upstream):
+    with source.create(PLAIN).paused(), upstream.connect(dbname="template1") as connection:
+        connection.execute("CREATE DATABASE other TEMPLATE postgres")
+        upstream.url = upstream.url_of("other")
+        source.node.sql(f"ALTER SOURCE shop SET (connection = '{upstream.url}')")
+        source.node.sql("ALTER SOURCE shop RELOAD")
+    source.check_equal()
+
+
+def test_a_snapshot_starts_again_if_the_servers_processes_freeze(source, upstream):
+    source.create(PLAIN)
+    with upstream.connect(autocommit=False) as writer:
+        writer.execute("INSERT INTO t VALUES (2)")
+        reloading = ThreadPoolExecutor().submit(source.node.sql, "ALTER SOURCE shop RELOAD")
+        eventually(lambda: upstream.sql("SELECT pid FROM pg_locks WHERE NOT granted"))
+        ours = upstream.sql("SELECT pid FROM pg_stat_activity WHERE application_name = 'deltrie'")
+        try:
+            for (pid,) in ours:
+                os.kill(pid, signal.SIGSTOP)
+            eventually(lambda: "has not answered" in (source.state()[1] or ""))
+        finally:
+            for (pid,) in ours:
+                os.kill(pid, signal.SIGCONT)
+    reloading.result()
+    source.check_equal()
 
 
 def test_a_node_that_was_frozen_makes_no_slot_for_a_dropped_source(start_cluster, upstream):

@@ -90,7 +90,8 @@ impl Shape {
         // The log names a column by its place. If none has come and gone, then each new place has meant only one column.
         let added = &later.columns[self.columns.len()..];
         let last_known = if self.traces.is_some() { before.column_count } else { self.columns.len() as i16 };
-        if added.iter().map(|column| column.number).eq(last_known + 1..=now.column_count) {
+        let are_all_new = added.iter().map(|column| column.number).eq(last_known + 1..=now.column_count);
+        if are_all_new || now.has_column_list && added.is_empty() {
             shape.columns.extend_from_slice(added);
             traces.column_count = now.column_count;
         }

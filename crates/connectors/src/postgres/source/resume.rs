@@ -63,7 +63,7 @@ pub async fn open(
     let request = Request { server: server.clone(), slot, publication: upstream.publication.clone(), start: confirmed };
     let events = in_time(Events::start(request, task.node.memory().limit_bytes())).await?;
     let mut log = Log { events, first: None, layouts: Layouts::default(), roots: HashMap::new() };
-    let replayed = if confirmed < at { log.skip_to(at).await } else { Ok(None) };
+    let replayed = if confirmed < at { upstream.while_alive(log.skip_to(at)).await } else { Ok(None) };
     // The slot was confirmed only to places in our log, so the server has that log at least so far.
     let is_ours = match replayed {
         Ok(Some(replayed)) if last.is_known() || replayed.end > last.end => Some(replayed == last),

@@ -51,6 +51,9 @@ pub struct Traces {
     pub column_versions: i64,
     /// The table of its large values, or zero.
     pub toast: Oid,
+    /// Whether the publication lists its columns.
+    #[serde(default)]
+    pub has_column_list: bool,
     /// Whether the publication gives a partition's changes as its root's.
     pub is_via_root: bool,
     /// One that is unlogged or foreign.

@@ -82,6 +82,7 @@ SELECT json_build_object(
             FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0
         ),
         'toast', c.reltoastrelid::int8,
+        'has_column_list', own.prattrs IS NOT NULL,
         'is_via_root', p.pubviaroot,
         'unlogged_partition', CASE WHEN c.relkind = 'p' THEN leaves.unlogged END
     ),

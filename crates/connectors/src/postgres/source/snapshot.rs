@@ -49,7 +49,8 @@ struct Counts {
 
 pub async fn take(task: &Task, server: &Server, writer: &mut PositionWriter) -> Result<(), Failure> {
     let counts = Arc::new(Counts::default());
-    let mut copy = std::pin::pin!(copy_all(task, server, writer, &counts));
+    let probe = Upstream::connect(server, &task.options).await?;
+    let mut copy = std::pin::pin!(probe.while_alive(Box::pin(copy_all(task, server, writer, &counts))));
     let (behind_since, mut reported) = (Some(SystemTime::now()), 0);
     loop {
         let outcome = tokio::time::timeout(REPORT_PERIOD, &mut copy).await;

@@ -22,6 +22,7 @@ const MIN_VERSION: i32 = 150_000;
 /// For a question about the catalog.
 const ANSWER_TIME_LIMIT: Duration = Duration::from_secs(30);
 const MAX_PEEKED_BYTES: u64 = 16 << 20;
+const PROBE_PERIOD: Duration = Duration::from_secs(2);
 const POLL_PERIOD: Duration = Duration::from_millis(5);
 const RELEASE_TIME_LIMIT_MS: u32 = 5_000;
 
@@ -73,13 +74,33 @@ impl Upstream {
             shapes: OnceCell::new(),
         };
         // Row security then refuses a snapshot, instead of hiding rows that the log would show.
-        upstream.execute("SET search_path = pg_catalog; SET row_security = off; SET lock_timeout = 0; SET jit = off; SET plan_cache_mode = force_generic_plan").await?;
+        let settings = "SET search_path = pg_catalog; SET row_security = off; SET lock_timeout = 0; SET jit = off; \
+            SET plan_cache_mode = force_generic_plan";
+        in_time(upstream.execute(settings)).await?;
         Ok(upstream)
     }
 
     /// It may take as long as it likes.
     pub async fn execute(&self, statements: &str) -> Result<()> {
         self.client.batch_execute(statements).await.map_err(|error| describe(&error))
+    }
+
+    /// Waits for `work` on other connections, however long it takes, but only while the server answers on this one. TCP does not
+    /// notice a server that is frozen, or that has vanished behind a proxy.
+    pub async fn while_alive<T, E: From<Error>>(&self, work: impl Future<Output = Result<T, E>>) -> Result<T, E> {
+        let silence = async {
+            loop {
+                tokio::time::sleep(PROBE_PERIOD).await;
+                if let Err(error) = self.ask("SELECT", "").await {
+                    return error;
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            outcome = work => outcome,
+            error = silence => Err(error.into()),
+        }
     }
 
     /// `name` is the one parameter.
