@@ -5,6 +5,7 @@
 
 mod check;
 mod compaction;
+mod epoch;
 mod partition;
 mod place;
 mod reader;
@@ -214,7 +215,9 @@ impl<'a> Source<'a> {
                 Rejected { position: format!("{number}:{}", message.offset), bytes, reason }
             });
             let rows = Vec::from_iter((signed.num_rows() > 0).then(|| (self.table.clone(), signed)));
-            partition.send(messages.last(), next_offset, rows, gap.into_iter().chain(rejected).collect()).await?;
+            partition
+                .send(self.task, messages.last(), next_offset, rows, gap.into_iter().chain(rejected).collect())
+                .await?;
         }
         let Some(error) = stop else { return Ok(()) };
         partition.flush().await?;

@@ -12,7 +12,7 @@ use super::compaction::Horizon;
 use super::place::{Landmark, Place};
 use super::reader::Reader;
 use super::settings::Settings;
-use super::start_over;
+use super::{epoch, start_over};
 use crate::kafka::Envelope;
 use crate::kafka::inquiry::Inquiry;
 use crate::kafka::messages::Message;
@@ -78,7 +78,9 @@ impl Partition {
             Envelope::None => None,
             _ => Some(Horizon::claim(task, number, moved).await?),
         };
-        reader.add(number, place, start).await?;
+        let lacks_landmark = saved == Some(place) && place.last.is_none();
+        let epoch = if lacks_landmark { epoch::saved(task, number).await? } else { None };
+        reader.add(number, place, epoch, start).await?;
         Ok(Self { writer, place, is_unread: saved.is_none() || first == Some(wanted), horizon })
     }
 
@@ -94,11 +96,17 @@ impl Partition {
     /// Queues what has become of the messages before `next_offset`. Of those, `last` is the last.
     pub async fn send(
         &mut self,
+        task: &Task,
         last: Option<Message<'_>>,
         next_offset: i64,
         rows: Vec<(Arc<Relation>, RecordBatch)>,
         rejected: Vec<Rejected>,
     ) -> Result<()> {
+        if let Some(Message { partition, epoch: Some(epoch), .. }) = last
+            && self.place.last.is_none_or(|before| before.epoch.is_some_and(|before| before < epoch))
+        {
+            epoch::save(task, partition, epoch).await?;
+        }
         if std::mem::take(&mut self.is_unread) {
             self.was_complete_at(SystemTime::now());
         }

@@ -50,7 +50,14 @@ struct Fetcher {
     origin: Origin,
     origin_checked: Option<Instant>,
     /// Where each partition was resumed, until it has given a message after that.
-    resumed: BTreeMap<i32, Place>,
+    resumed: BTreeMap<i32, Resumed>,
+}
+
+struct Resumed {
+    place: Place,
+    /// No message before the place is of a later one. It is needed only if the place has no last message.
+    epoch: Option<u32>,
+    is_asking_leader: bool,
 }
 
 impl Reader {
@@ -72,11 +79,17 @@ impl Reader {
     }
 
     /// Begins to read a partition whose log starts at `first_offset`.
-    pub fn add(&self, partition: i32, place: Place, first_offset: i64) -> impl Future<Output = Result<()>> + use<> {
+    pub fn add(
+        &self,
+        partition: i32,
+        place: Place,
+        epoch: Option<u32>,
+        first_offset: i64,
+    ) -> impl Future<Output = Result<()>> + use<> {
         self.0.call(move |fetcher| {
             let place = Place { last: place.last.filter(|last| last.offset + 1 >= first_offset), ..place };
             let from = place.last.map_or(place.next_offset, |last| last.offset.max(first_offset));
-            fetcher.resumed.insert(partition, place);
+            fetcher.resumed.insert(partition, Resumed { place, epoch, is_asking_leader: false });
             let (topic, mut added) = (&fetcher.inquiry.topic, TopicPartitionList::new());
             let listed = added.add_partition_offset(&topic.name, partition, Offset::Offset(from));
             listed.and_then(|()| fetcher.consumer.incremental_assign(&added)).map_err(|error| topic.failure(error))
@@ -104,7 +117,13 @@ impl Fetcher {
                 None => break,
                 Some(Ok(message)) => message,
                 Some(Err(error)) if is_harmless(&error) => continue,
-                Some(Err(error)) => return Err(failure(error).into()),
+                Some(Err(error)) => {
+                    // The library has one code for this, and for an offset that retention has deleted.
+                    let error = failure(error);
+                    let is_cut =
+                        self.resumed.values().any(|it| it.is_asking_leader) && error.message.contains("truncation");
+                    return Err(if is_cut { other_log("a partition", &topic.name) } else { error.into() });
+                }
             };
             let message = Message {
                 partition: fetched.partition(),
@@ -114,26 +133,22 @@ impl Fetcher {
                 key: fetched.key(),
                 value: fetched.payload(),
             };
-            if let Some(place) = self.resumed.get_mut(&message.partition) {
-                match judge(*place, message) {
+            if let Some(resumed) = self.resumed.get_mut(&message.partition) {
+                match judge(resumed.place, resumed.epoch, message) {
                     Resumption::Found => {
-                        place.last = None;
+                        resumed.place.last = None;
                         continue;
                     }
                     Resumption::GoesOn => _ = self.resumed.remove(&message.partition),
                     Resumption::AskLeader { end, epoch } => {
-                        place.last = None;
+                        (resumed.place.last, resumed.epoch, resumed.is_asking_leader) = (None, None, true);
                         let wanted = native::position_in_epoch(&topic.name, message.partition, end, epoch);
                         let sought = wanted.and_then(|wanted| self.consumer.seek_partitions(wanted, TIMEOUT));
                         sought.and_then(|it| it.elements()[0].error()).map_err(failure)?;
                         continue;
                     }
                     Resumption::OtherLog => {
-                        let (partition, name) = (message.partition, &topic.name);
-                        let message = format!(
-                            "partition {partition} of topic \"{name}\" has lost messages that were read, and others have their offsets"
-                        );
-                        return Err(start_over(Error::new(SqlState::DATA_CORRUPTED, message)));
+                        return Err(other_log(&format!("partition {}", message.partition), &topic.name));
                     }
                 }
             }
@@ -161,6 +176,12 @@ impl Fetcher {
     }
 }
 
+fn other_log(partition: &str, topic: &str) -> Failure {
+    let message =
+        format!("{partition} of topic \"{topic}\" has lost messages that were read, and others have their offsets");
+    start_over(Error::new(SqlState::DATA_CORRUPTED, message))
+}
+
 /// What a message shows of a partition that is read again from the last message before a place.
 #[derive(Debug, PartialEq, Eq)]
 enum Resumption {
@@ -177,15 +198,13 @@ enum Resumption {
     OtherLog,
 }
 
-fn judge(place: Place, message: Message) -> Resumption {
-    match place.last {
-        Some(last) if last == Landmark::of(message) => Resumption::Found,
+fn judge(place: Place, epoch: Option<u32>, message: Message) -> Resumption {
+    let (end, epoch) = place.last.map_or((place.next_offset, epoch), |last| (last.offset + 1, last.epoch));
+    match epoch.zip(message.epoch) {
+        _ if place.last == Some(Landmark::of(message)) => Resumption::Found,
         _ if message.offset < place.next_offset => Resumption::OtherLog,
-        Some(Landmark { offset, epoch: Some(epoch), .. }) => match message.epoch {
-            Some(next) if next < epoch => Resumption::OtherLog,
-            Some(next) if next > epoch => Resumption::AskLeader { end: offset + 1, epoch },
-            _ => Resumption::GoesOn,
-        },
+        Some((epoch, next)) if next < epoch && place.last.is_some() => Resumption::OtherLog,
+        Some((epoch, next)) if next > epoch => Resumption::AskLeader { end, epoch },
         _ => Resumption::GoesOn,
     }
 }
@@ -208,7 +227,7 @@ mod tests {
             (message(12, 3, b"b"), Resumption::GoesOn),
             (message(12, 4, b"b"), Resumption::AskLeader { end: 10, epoch: 3 }),
         ] {
-            assert_eq!(judge(place, next), expected, "{next:?}");
+            assert_eq!(judge(place, None, next), expected, "{next:?}");
         }
     }
 }

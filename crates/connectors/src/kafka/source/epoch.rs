@@ -1,0 +1,29 @@
+//! The latest leader's epoch from which a partition has been read, for a source that is restored from a backup.
+//!
+//! A backup keeps positions, but not their fingerprints. So the epoch is saved as the position of a partition that no topic
+//! has, before any message of that epoch is.
+
+use node::{Position, PositionWriter};
+use sql::Result;
+
+use crate::statements::position_name;
+use crate::task::Task;
+
+const EPOCH_BIT: u32 = 1 << 30;
+
+pub async fn saved(task: &Task, partition: i32) -> Result<Option<u32>> {
+    Ok(claim(task, partition).await?.committed().map(|(position, _)| (position.offset - 1) as u32))
+}
+
+pub async fn save(task: &Task, partition: i32, epoch: u32) -> Result<()> {
+    let (mut writer, offset) = (claim(task, partition).await?, u64::from(epoch) + 1);
+    if writer.committed().is_none_or(|(position, _)| position.offset < offset) {
+        writer.send(Position { offset, fingerprint: 0 }, &[]).await?;
+    }
+    writer.flush().await
+}
+
+async fn claim(task: &Task, partition: i32) -> Result<PositionWriter> {
+    let name = position_name(task.connector.id, partition.unsigned_abs() | EPOCH_BIT);
+    task.node.position_writer(&name, task.permission()).await
+}
