@@ -94,7 +94,11 @@ def test_an_envelope_with_deletions_refuses_a_generated_primary_key(read):
 
 def test_a_debezium_update_that_changes_the_primary_key_moves_its_row_or_does_nothing(node, read):
     def event(op, before, after, n=0):
-        return {"customer": 7}, {"op": op, "before": before and {"id": before}, "after": after and {"id": after, "n": n}}
+        return {"customer": 7}, {
+            "op": op,
+            "before": before and {"id": before},
+            "after": after and {"id": after, "n": n},
+        }
 
     moves = [event("c", None, 1), event("u", 1, 2), event("u", 2, 3, "bad")]
     others = [event("c", None, 4), event("u", None, 4), event("d", 4, None), ({"customer": 7}, None)]

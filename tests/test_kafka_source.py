@@ -4,6 +4,7 @@ import contextlib
 import datetime
 import json
 import random
+import subprocess
 import threading
 import time
 import uuid
@@ -12,9 +13,9 @@ from pathlib import Path
 
 import psycopg
 import pytest
-from harness import Ports, eventually
+from confluent_kafka.admin import AdminClient, ScramCredentialInfo, ScramMechanism, UserScramCredentialUpsertion
+from harness import Ports, eventually, require
 from harness.kafka import Broker, Registry
-from harness.kafka_gate import Gate
 from harness.network import Network, in_namespace
 
 DEBEZIUM = Path(__file__).parent / "debezium"
@@ -138,7 +139,9 @@ def test_debeziums_odd_values_arrive_exactly_and_its_placeholders_never_do(node,
 
 def test_only_a_schema_that_the_registry_lacks_for_now_rejects_a_message(node, broker):
     topic, schema = broker.topic(), {"type": "record", "name": "r", "fields": [{"name": "n", "type": "int"}]}
-    create = f"CREATE SOURCE s (n INT) FROM KAFKA ({topic.options}, format = 'avro', registry = '{{}}', on_error = 'skip')"
+    create = (
+        f"CREATE SOURCE s (n INT) FROM KAFKA ({topic.options}, format = 'avro', registry = '{{}}', on_error = 'skip')"
+    )
     with contextlib.closing(Registry()) as registry:
         with pytest.raises(psycopg.Error, match="not a schema registry"):
             node.sql(create.format(f"{registry.url}/wrong"))
@@ -334,18 +337,49 @@ def test_mistakes_fail_at_create_and_say_what_to_do(node, broker, request):
 
 
 def test_tls_and_sasl_are_used_and_a_wrong_password_or_certificate_is_named(node, own_broker, tmp_path):
-    topic = own_broker.topic()
+    topic, admin, port = own_broker.topic(), AdminClient(own_broker.settings), own_broker.ports.first + 2
     topic.send({"n": 1})
-    with contextlib.closing(Gate(tmp_path, own_broker, "reader", "open sesame")) as gate:
-        start = f"CREATE SOURCE s (n INT) FROM KAFKA (brokers = '127.0.0.1:{gate.port}', topic = '{topic.name}', format = 'json', user = 'reader'"
-        with pytest.raises(psycopg.Error, match="Invalid username or password") as refusal:
-            node.sql(f"{start}, password = 'barley', tls_ca = '{gate.certificate}')")
-        assert "barley" not in str(refusal.value)
-        with pytest.raises(psycopg.Error, match="certificate"):
-            node.sql(f"{start}, password = 'open sesame')")
-        node.sql("CREATE SECRET word AS 'open sesame'")
-        node.sql(f"{start}, password = SECRET word, tls_ca = '{gate.certificate}')")
+    scram = UserScramCredentialUpsertion(
+        "reader", ScramCredentialInfo(ScramMechanism.SCRAM_SHA_512, 4096), b"open sesame"
+    )
+    admin.alter_user_scram_credentials([scram])["reader"].result(30)
+    require("openssl")
+    request = "openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=kafka -addext subjectAltName=IP:127.0.0.1"
+    subprocess.run(
+        [*request.split(), "-out", "ca.pem", "-keyout", "key"], cwd=tmp_path, check=True, capture_output=True
+    )
+    certificate, key = ((tmp_path / name).read_text() for name in ["ca.pem", "key"])
+    (tmp_path / "both.pem").write_text(key + certificate)
+    own_broker.stop()
+    own_broker.server.settings["listeners"] += f",SASL_SSL://127.0.0.1:{port}"
+    own_broker.server.settings |= {
+        "listener.security.protocol.map": "CONTROLLER:PLAINTEXT,PLAINTEXT:PLAINTEXT,SASL_SSL:SASL_SSL",
+        "ssl.keystore.type": "PEM",
+        "ssl.keystore.location": tmp_path / "both.pem",
+        "ssl.truststore.type": "PEM",
+        "ssl.truststore.location": tmp_path / "ca.pem",
+        "sasl.enabled.mechanisms": "PLAIN,SCRAM-SHA-512",
+        "listener.name.sasl_ssl.ssl.client.auth": "required",
+        "listener.name.sasl_ssl.plain.sasl.jaas.config": (
+            'org.apache.kafka.common.security.plain.PlainLoginModule required user_reader="open sesame";'
+        ),
+        "listener.name.sasl_ssl.scram-sha-512.sasl.jaas.config": (
+            "org.apache.kafka.common.security.scram.ScramLoginModule required;"
+        ),
+    }
+    own_broker.start()
+    start = f"CREATE SOURCE s (n INT) FROM KAFKA (brokers = '127.0.0.1:{port}', topic = '{topic.name}', user = 'reader'"
+    start += f", tls_certificate = '{certificate}', tls_secret_key = '{key}'"
+    with pytest.raises(psycopg.Error, match="Invalid username or password") as refusal:
+        node.sql(f"{start}, password = 'barley', tls_ca = '{certificate}')")
+    assert "barley" not in str(refusal.value)
+    with pytest.raises(psycopg.Error, match="certificate"):
+        node.sql(f"{start}, password = 'open sesame')")
+    node.sql("CREATE SECRET word AS 'open sesame'")
+    for mechanism in "", ", sasl = 'scram-sha-512'":
+        node.sql(f"{start}, password = SECRET word, tls_ca = '{certificate}'{mechanism})")
         expect_rows(node, "SELECT * FROM s", [(1,)])
+        node.sql("DROP SOURCE s")
     assert "sesame" not in node.log()
 
 
@@ -367,8 +401,7 @@ def test_each_partition_shows_a_growing_prefix_of_what_was_committed_while_nodes
     start_cluster, request, tmp_path, envelope
 ):
     insertion = json.loads(json.loads((DEBEZIUM / "messages.jsonl").read_text().splitlines()[-1])[1])["payload"]
-    # Debezium's are long, and `noida-db` keeps saving all that it has.
-    size = 50 if envelope == "none" else 2
+    size = 50
 
     def message(n):
         return json.dumps({"id": n} if envelope == "none" else insertion | {"after": insertion["after"] | {"id": n}})
@@ -387,7 +420,6 @@ def test_each_partition_shows_a_growing_prefix_of_what_was_committed_while_nodes
 
         def produce():
             while not done.is_set():
-                # `noida-db` loses a producer's later messages once it has aborted.
                 producer = topic.producer(transactional=True)
                 for is_kept in [True] * 5 + [False]:
                     producer.begin_transaction()

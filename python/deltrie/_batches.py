@@ -72,7 +72,9 @@ def _column_of_objects(name: str, values: list[Any]) -> tuple[pa.Field, pa.Array
         return _column(name, array)
     if any(issubclass(kind, datetime.date | datetime.time | datetime.timedelta) for kind in kinds):
         _check_times(name, values)
-    if all(issubclass(kind, datetime.date) for kind in kinds) and any(issubclass(it, datetime.datetime) for it in kinds):
+    if all(issubclass(kind, datetime.date) for kind in kinds) and any(
+        issubclass(it, datetime.datetime) for it in kinds
+    ):
         zone = "UTC" if any(getattr(it, "tzinfo", None) for it in values) else None
         return _column(name, pa.array(map(_as_datetime, values), pa.timestamp("us", zone)))
     if len(kinds) > 1 and len({pa.array([it]).type for it in _one_of_each_kind(values)}) > 1:
@@ -110,7 +112,9 @@ def _plain_numbers(values: list[Any], kinds: set[type]) -> pa.Array | None:
     else:
         of_type = pa.int64() if all(issubclass(kind, numbers.Integral) for kind in kinds) else pa.float64()
         if not kinds <= {int, float}:
-            values = [None if it is None else int(it) if isinstance(it, numbers.Integral) else float(it) for it in values]
+            values = [
+                None if it is None else int(it) if isinstance(it, numbers.Integral) else float(it) for it in values
+            ]
     try:
         return pa.array(values, of_type)
     except (OverflowError, pa.ArrowInvalid):

@@ -18,7 +18,9 @@ from ._subscriber import Changes
 _MIN_ROWS_TO_ADD_UP = 1_000
 
 
-def merged(times: Generator[Changes, None, None], has_snapshot: bool, every_time: bool) -> Generator[Changes, None, None]:
+def merged(
+    times: Generator[Changes, None, None], has_snapshot: bool, every_time: bool
+) -> Generator[Changes, None, None]:
     """`times` must have those without changes too, so that the thread soon sees when it is to end."""
     backlog = _Backlog(times)
     try:

@@ -1,6 +1,6 @@
 """A Kafka broker for tests, and a stand-in for a schema registry.
 
-Tests start `noida-db`, unless DELTRIE_TEST_KAFKA has the address of a broker to use. Those that stop theirs always do.
+Tests start Apache Kafka, unless DELTRIE_TEST_KAFKA has the address of a broker to use. Those that stop theirs always do.
 """
 
 import contextlib
@@ -8,13 +8,8 @@ import http.server
 import io
 import json
 import os
-import signal
-import socket
-import subprocess
-import sys
 import threading
 import uuid
-from pathlib import Path
 
 import confluent_kafka
 import fastavro
@@ -23,62 +18,66 @@ from confluent_kafka import KafkaError, TopicPartition
 from confluent_kafka.admin import AdminClient, NewPartitions, NewTopic
 
 from .cluster import HOST, Ports, eventually
+from .kafka_server import PROMPT, Server
 
 GIVEN = os.environ.get("DELTRIE_TEST_KAFKA")
 
 
 class Broker:
+    """One that is its own controller, unless it is at a given `address`. The last of its three ports is spare."""
+
     def __init__(self, dir, address=None, host=HOST):
-        self.dir, self.address, self.host, self.process = dir, address, host, None
+        self.server = None
         if not address:
-            self.ports = Ports(1)
-            self.address = f"{host}:{self.ports.first}"
-            self.start()
-        self.settings = {"bootstrap.servers": self.address, "log_level": 0}
+            self.ports = Ports(3)
+            address, controller = (f"{host}:{self.ports.first + n}" for n in range(2))
+            settings = {
+                "node.id": 0,
+                "process.roles": "broker,controller",
+                "listeners": f"PLAINTEXT://{address},CONTROLLER://{controller}",
+                "controller.quorum.voters": f"0@{controller}",
+                "controller.listener.names": "CONTROLLER",
+                "transaction.state.log.min.isr": 1,
+            }
+            for internal in "offsets.topic", "transaction.state.log":
+                settings |= {f"{internal}.replication.factor": 1, f"{internal}.num.partitions": 1}
+            self.server = Server(dir, uuid.uuid4().hex[:21] + "A", PROMPT | settings)
+        self.address, self.settings = address, {"bootstrap.servers": address, "log_level": 0}
+        if self.server:
+            with contextlib.ExitStack() as on_failure:
+                on_failure.callback(self.close)
+                self.start()
+                on_failure.pop_all()
 
     def start(self):
-        program = Path(sys.executable).with_name("noida-db")
-        flags = ["--only", "kafka", "--host", self.host, "--kafka-port", self.ports.first, "--data-dir", self.dir]
-        quiet = {"stdout": subprocess.DEVNULL, "stderr": subprocess.DEVNULL}
-        self.process = subprocess.Popen([program, "start", *map(str, flags)], start_new_session=True, **quiet)
-        eventually(self._answers, what="the broker")
+        self.server.start()
+        eventually(self._answers, 120, "the broker")
 
     def _answers(self):
-        with socket.socket() as probe:
-            return probe.connect_ex((self.host, self.ports.first)) == 0
-
-    def _signal(self, number):
-        # The program is a wrapper around the broker.
-        with contextlib.suppress(ProcessLookupError):
-            os.killpg(self.process.pid, number)
+        with contextlib.suppress(confluent_kafka.KafkaException):
+            return AdminClient(self.settings).list_topics(timeout=1).brokers
 
     def pause(self):
-        self._signal(signal.SIGSTOP)
+        self.server.pause()
 
     def resume(self):
-        self._signal(signal.SIGCONT)
+        self.server.resume()
 
     def stop(self):
-        """It saves its messages, which it would lose if it were killed."""
-        self._signal(signal.SIGINT)
-        self.process.wait()
-        eventually(self._has_ended, what="the broker's end")
-
-    def _has_ended(self):
-        states = subprocess.run(["ps", "-o", "state=", "-g", str(self.process.pid)], capture_output=True, check=False)
-        return not states.stdout.replace(b"Z", b"").strip()
+        self.server.stop()
 
     def close(self):
-        if self.process:
-            self._signal(signal.SIGKILL)
-            self.process.wait()
+        if self.server:
+            self.server.kill()
             self.ports.close()
 
-    def topic(self, partitions=1):
+    def topic(self, partitions=1, config=None):
         """Creates a topic with a new name. It keeps its messages, however old their times are."""
         name = f"test-{uuid.uuid4().hex[:12]}"
         admin = AdminClient(self.settings)
-        admin.create_topics([NewTopic(name, partitions, config={"retention.ms": "-1"})])[name].result(30)
+        config = {"retention.ms": "-1"} | (config or {})
+        admin.create_topics([NewTopic(name, partitions, config=config)])[name].result(30)
+        eventually(lambda: name in admin.list_topics(timeout=30).topics, what="the topic")
         return Topic(self, name, partitions)
 
 
@@ -132,9 +131,9 @@ class Topic:
         assert producer.flush(60) == 0
 
     def messages(self):
-        """Every committed message so far. Each partition is read in one fetch, which `noida-db` needs after an abort."""
+        """Every committed message so far."""
         settings = {"group.id": "test", "enable.auto.commit": False, "enable.partition.eof": True}
-        settings |= {"fetch.message.max.bytes": 90_000_000, "fetch.max.bytes": 90_000_000, "fetch.wait.max.ms": 10}
+        settings |= {"fetch.wait.max.ms": 10}
         with contextlib.closing(confluent_kafka.Consumer(self.broker.settings | settings)) as consumer:
             start = confluent_kafka.OFFSET_BEGINNING
             consumer.assign([TopicPartition(self.name, partition, start) for partition in range(self.partitions)])
@@ -193,9 +192,9 @@ class RegistryHandler(http.server.BaseHTTPRequestHandler):
         pass
 
 
-@pytest.fixture
-def broker(tmp_path):
-    with contextlib.closing(Broker(tmp_path / "broker", GIVEN)) as started:
+@pytest.fixture(scope="module")
+def broker(tmp_path_factory):
+    with contextlib.closing(Broker(tmp_path_factory.mktemp("kafka") / "broker", GIVEN)) as started:
         yield started
 
 
