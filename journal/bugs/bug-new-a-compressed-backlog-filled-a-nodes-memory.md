@@ -1,0 +1,15 @@
+# A compressed backlog filled a node's memory
+
+**Found by:** a model that tested Kafka sources from outside.
+
+**Showed as:** 8 MB of Debezium's events under zstd took nodes of 512 MiB to about 1,000. The source's own writes were then refused, so it fetched them again, for ever.
+
+**Cause:** librdkafka unpacks a whole answer at once, and its limits count compressed bytes.
+
+**Fix:** A fetch asks for an 8,192nd of the node's memory. That mends it on Apache Kafka. On `noida-db`, which the tests used, the peak stayed at 1,005 MiB, with a limit for each partition too.
+
+**Still open:** A broker always sends one whole batch, and the library has no limit on what it unpacks in all formats. Producers' default batches hold at most a few megabytes. One of hundreds still passes `--memory`. That needs a client which unpacks as it is read.
+
+**Test:** `test_a_backlog_that_compresses_well_is_read_within_a_small_nodes_memory` in `tests/test_kafka_topics.py`. What is open is in `tests/known_bugs/test_kafka_batches.py`.
+
+**Cost:** With 512 MiB a task gets 64 KiB, or one batch, from a broker in each round trip. The effect on speed was not measured.
