@@ -148,3 +148,17 @@ def test_a_user_creates_only_in_its_schemas_and_changes_only_what_it_owns(start_
         cluster[0].sql("REVOKE CREATE ON SCHEMA work FROM ann")
         with pytest.raises(errors.InsufficientPrivilege):
             ann.execute("CREATE TABLE work.t (n INT)")
+
+
+@pytest.mark.parametrize("newline", ["\n", "\r\n"])
+def test_a_placeholder_of_pg_dump_gives_no_row_until_it_is_replaced(db, newline):
+    placeholder = "-- Name: v\nCREATE VIEW public.v AS\nSELECT\n    NULL::integer AS a,\n    NULL::text AS b;\n"
+    db.execute(placeholder.replace("\n", newline))
+    try:
+        db.execute("CREATE VIEW counted AS SELECT count(*) FROM v")
+        with pytest.raises(errors.ObjectNotInPrerequisiteState, match='"v" is still'):
+            db.execute("SELECT * FROM counted")
+        db.execute("CREATE OR REPLACE VIEW v AS SELECT NULL::integer AS a, NULL::text AS b")
+        assert db.execute("SELECT * FROM counted").fetchall() == [(1,)]
+    finally:
+        db.execute("DROP VIEW v CASCADE")

@@ -13,6 +13,7 @@ mod negative;
 mod pace;
 mod partitioned_join;
 mod pick;
+mod placeholder;
 mod plain_insert;
 mod reach;
 mod removal;
@@ -234,6 +235,7 @@ impl Session {
         });
         let reads = Vec::from_iter(BTreeMap::from_iter(reads).into_values());
         let mut named = Vec::from_iter(binder.named.iter().filter_map(|id| catalog.by_id(*id)).cloned());
+        placeholder::refuse_placeholders(catalog, &named)?;
         let privileges = &binder.effects.privileges;
         let writes = target.iter().flat_map(|table| privileges.iter().map(|privilege| (*privilege, table.clone())));
         let need = Need::of_statement(catalog, &named, binder.effects.locks_rows, writes);
