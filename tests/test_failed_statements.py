@@ -1,18 +1,25 @@
 """A statement that fails or is cancelled leaves its transaction as it found it, and a staged one is part of it."""
 
 import contextlib
+import itertools
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pytest
+from harness.faults import with_slow_disk_switch
 from harness.interleaving import Sent, waiting
 from psycopg import errors
 
 
 @pytest.fixture
-def node(start_cluster):
-    return start_cluster(nodes=1, workers=1, flags=["--copies", 1, "--memory", "512MiB"])[0]
+def cluster(start_cluster):
+    return start_cluster(nodes=1, workers=1, flags=["--copies", 1, "--memory", "512MiB"])
+
+
+@pytest.fixture
+def node(cluster):
+    return cluster[0]
 
 
 @pytest.fixture
@@ -65,3 +72,51 @@ def test_a_deadlock_with_a_staged_deletion_is_found(node, db):
         other.execute("BEGIN; DELETE FROM log WHERE id = 1")
         both = [waiting(db, "DELETE FROM log WHERE id = 1"), Sent(other, "DELETE FROM big WHERE id = 0")]
         assert sorted(sent.outcome() for sent in both) == ["40P01", "DELETE 0"]
+
+
+def times_out(db, statement, milliseconds):
+    """Runs it under a savepoint, and rolls back to that."""
+    db.execute("SAVEPOINT s")
+    outcome = Sent(db, f"SET LOCAL statement_timeout = {milliseconds}; {statement}").outcome()
+    db.execute("ROLLBACK TO s")
+    assert outcome == "57014" or not outcome[0].isdigit(), (statement, outcome)
+    return outcome == "57014"
+
+
+def test_a_commit_keeps_its_rows_after_a_deletion_timed_out_while_it_claimed_their_table(cluster, node, db):
+    """A slow disk stretches the tick of the claim, so that one of the timeouts falls within it."""
+    slow = with_slow_disk_switch(node)
+    node.restart()
+    with contextlib.closing(cluster.wait_ready()[0].connect()) as db:
+        for milliseconds in (700, 1500, 2300, 3100):
+            db.execute(f"BEGIN; LOCK TABLE big; INSERT INTO big VALUES (-{milliseconds})")
+            slow.touch()
+            times_out(db, "DELETE FROM big WHERE id > 0", milliseconds)
+            slow.unlink()
+            db.execute("COMMIT")
+        assert db.execute("SELECT count(*) FROM big").fetchall() == [(2004,)]
+
+
+def test_a_transaction_is_as_it_was_wherever_a_statement_times_out(db):
+    statements = [
+        "INSERT INTO log SELECT generate_series(1000, 3000)",
+        "INSERT INTO log VALUES " + ", ".join(f"({id})" for id in range(1000, 5000)),
+        "INSERT INTO log VALUES (0), (1) ON CONFLICT (id) DO UPDATE SET id = -1",
+        "UPDATE log SET id = -id",
+        "DELETE FROM log WHERE id = 1",
+        "TRUNCATE log RESTART IDENTITY",
+        "ALTER TABLE log ADD COLUMN number SERIAL",
+        "ALTER TABLE log RENAME TO old_log",
+        "CREATE TABLE old_log AS SELECT * FROM log",
+        "DROP TABLE log",
+    ]
+    ids = itertools.count(1)
+    for statement in statements:
+        for attempt, id in enumerate(ids):
+            db.execute(f"BEGIN; INSERT INTO log VALUES ({id})")
+            has_timed_out = times_out(db, statement, attempt + int(1.3**attempt))
+            db.execute("COMMIT")
+            assert db.execute("SELECT * FROM log ORDER BY id").fetchall() == [(n + 1,) for n in range(id)], statement
+            if not has_timed_out:
+                break
+    assert sorted(db.execute("SELECT tablename FROM pg_tables")) == [("big",), ("log",)]
