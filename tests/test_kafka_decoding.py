@@ -149,7 +149,7 @@ def test_an_avro_field_that_no_column_takes_does_not_reject_its_message(node, re
         ("null", None),
         (record("mark"), {}),
         (["null", "row"], {"id": 9, "spare": None}),
-        (record("far.pair", a=record("half", n="int"), b="far.half", c="half"), dict.fromkeys("abc", {"n": -1})),
+        (record("far.pair", a=record("half", n="int"), b="far.half", c="half"), {it: {"n": -1} for it in "abc"}),
         ({"type": "long", "logicalType": "timestamp-nanos"}, 1),
         ({"type": "long", "logicalType": "timestamp-millis"}, -(2**63)),
     ]

@@ -196,8 +196,13 @@ def test_a_change_of_leader_as_a_partition_is_opened_skips_none_of_it(node, clos
         wait_for_leader(link.address, 1)
         time.sleep(0.5)
 
+    def move_back():
+        kafka.brokers[1].process.terminate()
+        wait_for_leader(link.address, 0)
+        time.sleep(0.5)
+
     # The first such request is that of CREATE's check.
-    link.nth, link.before, link.after = 2, move_away, kafka.brokers[1].stop
+    link.nth, link.before, link.after = 2, move_away, move_back
     node.sql(f"CREATE SOURCE s (n INT) FROM KAFKA (brokers = '{link.address}', topic = 't')")
     eventually(lambda: link.has_delayed and node.sql("SELECT 1 FROM system.sources WHERE position = '0:100'"))
     assert numbers(node) == list(range(100))
