@@ -151,6 +151,26 @@ def test_it_takes_anothers_topic_only_if_it_is_told_to_and_never_out_of_a_backup
     assert upserted(node, topic) == [(1, "new")]
 
 
+def test_what_its_backlog_rests_on_is_dropped_only_once_it_has_caught_up(node, kafka):
+    topic = kafka.topic()
+    node.sql("CREATE TABLE old (id INT); CREATE TABLE new (id INT); CREATE MATERIALIZED VIEW t AS SELECT * FROM old")
+    create(node, topic)
+    wait_delivered(node)
+    replace = "CREATE OR REPLACE MATERIALIZED VIEW t AS SELECT * FROM new"
+    with pytest.raises(psycopg.errors.DependentObjectsStillExist, match="sink s"):
+        node.sql(f"{replace}; DROP TABLE old")
+    with paused(node):
+        node.sql("INSERT INTO old VALUES (1)")
+        node.sql(replace)
+        with pytest.raises(psycopg.errors.DependentObjectsStillExist, match="sink s"):
+            node.sql("DROP TABLE old")
+    wait_delivered(node)
+    node.sql("DROP TABLE old")
+    node.sql("INSERT INTO new VALUES (2)")
+    wait_delivered(node)
+    assert [(change["row"]["id"], change["diff"]) for change in topic.values()] == [(1, 1), (1, -1), (2, 1)]
+
+
 def test_what_the_brokers_would_never_take_is_refused(node, kafka):
     node.sql("CREATE TABLE t (id INT)")
     with pytest.raises(psycopg.Error, match="needs the option key"):

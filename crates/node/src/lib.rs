@@ -166,6 +166,9 @@ impl Node {
                 write.ready().await?;
             }
             let (latest, altered) = self.draft_change(&change).await?;
+            if let Some(changed) = &altered.catalog {
+                self.0.serving.spare_backlogs(&latest.catalog, changed).await?;
+            }
             let lease = lock.map(Lock::lease).transpose()?;
             if altered.catalog.is_none() && write.is_none() {
                 return Ok((altered, latest.committed));

@@ -82,7 +82,7 @@ impl KeyedWrite {
             }
         };
         let conditions = conditions.iter().map(|condition| defined(condition, &definitions)).collect::<Option<_>>()?;
-        let program = Some(Program { if_absent, conditions, action, returning }).filter(Program::is_quick)?;
+        let program = Some(Program { if_absent, conditions, action, returning }).filter(|it| it.is_quick(table))?;
         let to_array =
             |value: &Scalar| storable(&value.as_literal().filter(|value| !value.is_null())?.to_array().ok()?).ok();
         Some(Self { table: table.clone(), key: key.iter().map(to_array).collect::<Option<_>>()?, program, schema })

@@ -31,6 +31,9 @@ fn outbox_key(sink: u64) -> u64 {
     durable_key(!sink)
 }
 
+/// A sink that keeps up passes any time within two seconds.
+const MAX_WAIT_FOR_SINKS: std::time::Duration = std::time::Duration::from_secs(8);
+
 /// The latest positions that this node knows of, by [`durable_key`].
 #[derive(Default)]
 pub struct Positions(Mutex<control::Holds>);
@@ -93,6 +96,31 @@ impl Serving {
             catalog.versions_since(from, self.sink_hold(sink.id).unwrap_or(Time::MIN)).last()
         };
         catalog.connectors().filter_map(oldest_version).filter_map(|it| catalog.retirement(it.id)?.time).min()
+    }
+
+    /// Fails if the change from `before` to `after` drops a version that a Kafka sink has yet to read, since that can't start
+    /// over. A sink that runs gets some time to pass it.
+    pub async fn spare_backlogs(&self, before: &Catalog, after: &Catalog) -> sql::Result<()> {
+        let deadline = tokio::time::Instant::now() + MAX_WAIT_FOR_SINKS;
+        for sink in after.connectors().filter(|connector| connector.system == sql::System::Kafka) {
+            let (&Role::Sink { from }, Some(created)) = (&sink.role, sink.created) else { continue };
+            let held = || self.sink_hold(sink.id).unwrap_or(created);
+            let lost =
+                || before.versions_since(from, held()).find(|it| held() != RELEASED && after.by_id(it.id).is_none());
+            while let Some(version) = lost() {
+                if sink.is_paused || before.retirement(version.id).is_none() || tokio::time::Instant::now() >= deadline
+                {
+                    let message = format!(
+                        "cannot drop that, because sink {} has yet to deliver changes of {} that depend on it",
+                        sink.name, version.name
+                    );
+                    let hint = "Commit the other changes, and let the sink catch up with them. Or drop the sink.";
+                    return Err(sql::Error::new(sql::SqlState::DEPENDENT_OBJECTS, message).with_hint(hint));
+                }
+                tokio::time::sleep(MAX_WAIT_FOR_SINKS / 100).await;
+            }
+        }
+        Ok(())
     }
 
     pub fn advance_sink(&self, sink: u64, position: Time) {

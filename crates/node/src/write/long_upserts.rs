@@ -72,7 +72,12 @@ impl Node {
     ) -> Result<Option<Time>> {
         let claimed = self.stage(&[batch.0.id], permission).await;
         deadline::next_request();
-        let Ok(staged) = claimed else { return Ok(None) };
+        let staged = match claimed {
+            Ok(staged) => staged,
+            // An ordinary write would only wait as long again.
+            Err(error) if error.sqlstate == crate::UNAVAILABLE => return Err(error),
+            Err(_) => return Ok(None),
+        };
         let write = async {
             for part in self.parts_of_long_write(&staged, std::slice::from_ref(batch)) {
                 staged.write(part).await?;

@@ -13,7 +13,8 @@ use super::object::UNDEFINED_OBJECT;
 use super::table::Fill;
 use super::{
     Altered, Catalog, ColumnId, Constraint, ConstraintKind, Definition, Form, Generator, Input, Kind, Notice, Object,
-    QualifiedName, Relation, SEQUENCE, SearchPath, SequenceOptions, Spelling, Table, TableColumn, WrittenName, already_exists, wrong_kind,
+    QualifiedName, Relation, SEQUENCE, SearchPath, SequenceOptions, Spelling, Table, TableColumn, WrittenName,
+    already_exists, wrong_kind,
 };
 use crate::bind::{Binder, refuse};
 use crate::budget::Planning;
@@ -300,7 +301,9 @@ impl Draft<'_> {
     fn has_default_of_its_type(&self, column: &TableColumn) -> bool {
         let mut binder = Binder::new(&self.catalog, None).on_path(self.path);
         let bare = TableColumn { default: None, ..column.clone() };
-        self.catalog.define_column(&mut binder, &bare).is_ok_and(|(_, rule)| rule.default.is_some() || rule.default_error.is_some())
+        self.catalog
+            .define_column(&mut binder, &bare)
+            .is_ok_and(|(_, rule)| rule.default.is_some() || rule.default_error.is_some())
     }
 
     fn drop_column(&mut self, position: usize, cascade: bool) -> Result<()> {

@@ -78,3 +78,11 @@ impl Relation {
         Ok(())
     }
 }
+
+impl Relation {
+    /// The conditions of a table's checks, and the values of its generated columns.
+    pub(crate) fn computed_for_each_row(&self) -> impl Iterator<Item = &Scalar> {
+        let generated = self.rules.iter().filter_map(|rule| rule.generated.as_ref());
+        self.checks.iter().map(|check| &check.condition).chain(generated)
+    }
+}

@@ -39,11 +39,7 @@ pub struct Domain {
 pub enum TypeChange {
     CreateEnum(Vec<String>),
     CreateDomain(Domain),
-    AddLabel {
-        label: String,
-        if_not_exists: bool,
-        place: Place,
-    },
+    AddLabel { label: String, if_not_exists: bool, place: Place },
     SetOwner(String),
 }
 

@@ -37,7 +37,7 @@ impl Relation {
                     numeric_bytes(array.as_ref(), precision)
                 }
                 Some(array) if SqlType::of_field(field).is_held_as_printed() => {
-                    let items = array.as_list_opt::<i32>().map_or(0, |lists| lists.values().len());
+                    let items = list_items(array.as_ref()).map_or(0, |items| items.len());
                     let text_bytes = spelled_out_bytes(array.as_ref()).saturating_mul(2);
                     let printed_bytes = text_bytes.saturating_add(items.saturating_mul(MAX_WIDTH_BYTES));
                     transient_bytes = printed_bytes.max(transient_bytes);
@@ -124,10 +124,19 @@ pub fn spelled_out_bytes(array: &dyn Array) -> usize {
             },
             _ => 0,
         },
-        DataType::List(_) => spelled_out_bytes(array.as_list::<i32>().values()),
-        DataType::LargeList(_) => spelled_out_bytes(array.as_list::<i64>().values()),
+        _ if let Some(items) = list_items(array) => spelled_out_bytes(items),
         other if other.is_null() || other.is_primitive() || *other == DataType::Boolean => 0,
         _ => (0..array.len()).map(|row| value_bytes(array, row)).sum(),
+    }
+}
+
+/// Those of all rows, if `array` has lists.
+fn list_items(array: &dyn Array) -> Option<&dyn Array> {
+    match array.data_type() {
+        DataType::List(_) => Some(array.as_list::<i32>().values()),
+        DataType::LargeList(_) => Some(array.as_list::<i64>().values()),
+        DataType::FixedSizeList(..) => Some(array.as_fixed_size_list().values()),
+        _ => None,
     }
 }
 

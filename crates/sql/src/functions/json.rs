@@ -88,12 +88,17 @@ pub(super) fn position(step: &str) -> Option<i64> {
 }
 
 fn at_path(row: Row<'_>) -> Result<Option<Cow<'_, str>>> {
+    const LONG_TEXT_BYTES: usize = 1 << 10;
     let path = match row.data_type(1) {
         SqlType::Array(_) => row.items(1)?,
         _ => (1..row.count()).map(|step| Some(row.text(step).into())).collect(),
     };
     let mut part = row.text(0).trim_ascii();
     for step in path {
+        // Each step goes through all the rest.
+        if part.len() > LONG_TEXT_BYTES {
+            crate::budget::check()?;
+        }
         let inner = match step {
             Some(step) if Kind::of(part) == Kind::Array => position(&step).and_then(|at| scan::element(part, at)),
             Some(key) => scan::field(part, &key, is_binary(row))?,

@@ -48,9 +48,11 @@ pub enum Outcome {
 }
 
 impl Program {
-    pub fn is_quick(&self) -> bool {
+    pub fn is_quick(&self, table: &Relation) -> bool {
         let assignments = if let Action::Set(assignments) = &self.action { &assignments[..] } else { &[] };
-        let mut scalars = assignments.iter().map(|(_, value)| value).chain(&self.conditions).chain(&self.returning);
+        let rules = table.computed_for_each_row().filter(|_| matches!(self.action, Action::Set(_)));
+        let mut scalars =
+            assignments.iter().map(|(_, value)| value).chain(&self.conditions).chain(&self.returning).chain(rules);
         let mut parts = 0;
         let mut bytes = text_bytes(self.if_absent.iter().flatten().map(|value| &value.0));
         let mut is_slow = |part: &Scalar| {

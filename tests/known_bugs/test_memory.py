@@ -1,0 +1,216 @@
+"""Known issues in which work is cut by rows or by time, and not by bytes."""
+
+import contextlib
+import os
+import time
+
+import psycopg
+import pyarrow as pa
+import pytest
+from harness import Producer, eventually
+from harness.known import KnownIssue, certain_known_issue, known_issue
+
+pytestmark = pytest.mark.timeout(900)
+
+MIB = 1 << 20
+PARCELS = "CREATE TABLE t (id BIGINT, customer BIGINT, note TEXT)"
+
+
+@pytest.fixture
+def lone_node(start_cluster):
+    nodes = []
+
+    def start(memory_mib, workers=1):
+        (node,) = start_cluster(nodes=1, workers=workers, flags=["--copies", 1, "--memory", f"{memory_mib}MiB"]).nodes
+        node.expect = None
+        nodes.append(node)
+        return node
+
+    yield start
+    # A test that fails would keep its gigabytes.
+    for node in nodes:
+        node.wipe()
+
+
+def check_peak(node, limit_mib):
+    if (peak_mib := node.peak_memory_bytes() // MIB) > limit_mib:
+        raise KnownIssue(f"the node has taken {peak_mib} MiB")
+
+
+def restart(node):
+    node.restart()
+
+    def is_listening():
+        with contextlib.suppress(psycopg.OperationalError), node.connect():
+            return True
+
+    eventually(is_listening, 300)
+
+
+def answer(node, statement, seconds=0):
+    """The symptom is that the node lacks the memory for it, or is not ready, for so long."""
+    deadline = time.monotonic() + seconds
+    while True:
+        try:
+            return node.sql(statement)
+        except (psycopg.errors.OutOfMemory, psycopg.errors.CannotConnectNow) as error:
+            if time.monotonic() >= deadline:
+                raise KnownIssue from error
+            time.sleep(1)
+
+
+def texts(count, width):
+    offsets = pa.array(range(0, (count + 1) * width, width), pa.int32()).buffers()[1]
+    return pa.StringArray.from_buffers(count, offsets, pa.py_buffer(os.urandom(count * width // 2).hex().encode()))
+
+
+def log_mib(node):
+    total = 0
+    for path in node.dir.glob("tables/*.log"):
+        with contextlib.suppress(FileNotFoundError):
+            total += path.stat().st_size
+    return total // MIB
+
+
+@contextlib.contextmanager
+def known_fullness():
+    try:
+        yield
+    except pa.ArrowException as error:
+        if "a node's memory is full" in str(error):
+            raise KnownIssue from error
+        raise
+
+
+def load(node, batches, until_log_mib=float("inf")):
+    """Streams batches of 2 MB ahead of their acknowledgements, and gives the number of rows."""
+    rows, sent = 2_000, 0
+    with known_fullness(), Producer(node, "t") as producer:
+        while sent < batches and log_mib(node) <= until_log_mib:
+            ids = range(sent * rows, (sent + 1) * rows)
+            sent += 1
+            producer.send(sent, {"id": list(ids), "customer": [id % 40_000 for id in ids], "note": texts(rows, 1024)})
+        for _ in range(sent):
+            producer.ack()
+    return sent * rows
+
+
+@known_issue
+def test_a_node_that_restarts_after_a_large_load_stays_within_its_memory_and_serves(lone_node):
+    node = lone_node(384, workers=4)
+    node.sql(f"{PARCELS}; CREATE INDEX ON t (customer)")
+    rows = load(node, 800, until_log_mib=600)
+    restart(node)
+    time.sleep(20)
+    check_peak(node, 384)
+    answer(node, "INSERT INTO t VALUES (-1, 1, 'one more')", 40)
+    assert answer(node, "SELECT count(*) FROM t WHERE id >= 0", 15) == [(rows,)]
+
+
+@known_issue
+def test_a_view_of_one_row_can_be_read_after_a_restart_that_follows_a_large_load(lone_node):
+    node = lone_node(320, workers=4)
+    node.sql(f"{PARCELS}; CREATE INDEX ON t (customer); CREATE MATERIALIZED VIEW total AS SELECT count(*) FROM t")
+    rows = load(node, 500, until_log_mib=220)
+    restart(node)
+    assert answer(node, "SELECT * FROM total", 60) == [(rows,)]
+
+
+@known_issue
+def test_an_index_can_be_built_on_wide_rows_that_exceed_memory(lone_node):
+    node = lone_node(320, workers=2)
+    node.sql(PARCELS)
+    load(node, 300)
+    time.sleep(5)
+    answer(node, "CREATE INDEX ON t (customer)")
+    assert answer(node, "SELECT count(*) FROM t WHERE customer = 7") == [(15,)]
+
+
+@known_issue
+def test_a_window_view_that_grew_in_small_steps_can_be_read_after_a_restart(lone_node):
+    node, rows = lone_node(320, workers=2), 0
+    node.sql("CREATE TABLE t (id INT PRIMARY KEY, grams INT)")
+    node.sql("""CREATE MATERIALIZED VIEW smoothed AS
+        SELECT id, sum(grams) OVER w AS total, min(grams) OVER w AS least, max(grams) OVER w AS most
+        FROM t WINDOW w AS (ORDER BY id ROWS 2 PRECEDING)""")
+    # How much is replayed depends on when the last checkpoint was.
+    for _ in range(6):
+        for _ in range(50):
+            answer(node, f"INSERT INTO t SELECT i, i % 1000 FROM generate_series({rows}, {rows + 9_999}) i")
+            answer(node, "SELECT count(*) FROM smoothed WHERE id = 0")
+            rows += 10_000
+        restart(node)
+        assert answer(node, "SELECT count(total) FROM smoothed", 20) == [(rows,)]
+
+
+@known_issue
+def test_groups_still_go_to_disk_once_a_nodes_tables_fill_its_memory(lone_node):
+    node, rows = lone_node(320), 600_000
+    node.sql("CREATE TABLE t (id INT PRIMARY KEY, code TEXT, price NUMERIC); CREATE TABLE filler (note TEXT)")
+    for first in range(0, rows, 20_000):
+        node.sql(f"INSERT INTO t SELECT i, md5(i::TEXT), i * 0.01 FROM generate_series({first}, {first + 19_999}) i")
+    for first in range(0, 240_000, 4000):
+        node.sql(f"INSERT INTO filler SELECT repeat(md5(i::TEXT), 30) FROM generate_series({first}, {first + 3999}) i")
+    time.sleep(5)
+    for groups in ["DISTINCT price FROM t", "DISTINCT code, price FROM t", "code FROM t GROUP BY code"] * 8:
+        assert answer(node, f"SELECT count(*) FROM (SELECT {groups}) AS groups") == [(rows,)]
+
+
+@known_issue
+def test_hot_keys_that_cool_together_are_gathered_within_memory(lone_node):
+    node, rows, days = lone_node(320, workers=2), 25_000, 680
+    node.sql("CREATE TABLE t (day BIGINT, id BIGINT, note TEXT) WITH (key = 'day')")
+    ids = pa.array(range(rows))
+    with known_fullness(), Producer(node, "t") as producer:
+        for day in range(days):
+            producer.write(day + 1, {"day": pa.repeat(day, rows), "id": ids, "note": texts(rows, 64)})
+            check_peak(node, 320)
+            # Workers look for hot keys ten times a second.
+            time.sleep(0.1 if day < 130 else 0)
+    # Keys are gathered 10 to 20 s after they cool.
+    time.sleep(25)
+    check_peak(node, 320)
+    assert node.sql("SELECT count(*) FROM t") == [(days * rows,)]
+
+
+@certain_known_issue
+@pytest.mark.parametrize(
+    ("columns", "batch"),
+    [
+        ("body JSONB", lambda: {"body": ["[" + "[0]," * 5_000_000 + "[0]]"]}),
+        ("n BIGINT, line TEXT GENERATED ALWAYS AS (rpad(n::TEXT, 8000)) STORED", lambda: {"n": list(range(100_000))}),
+    ],
+    ids=["document", "generated"],
+)
+def test_a_producers_batch_is_converted_within_memory(lone_node, columns, batch):
+    node = lone_node(512)
+    node.sql(f"CREATE TABLE t ({columns})")
+    with contextlib.suppress(pa.ArrowException), Producer(node, "t") as producer:
+        producer.write(1, batch())
+    check_peak(node, 512)
+
+
+@known_issue
+def test_a_wide_column_is_added_to_narrow_rows_within_memory(lone_node):
+    node = lone_node(512)
+    node.sql("CREATE TABLE t (id INT PRIMARY KEY)")
+    for first in range(0, 1_000_000, 100_000):
+        node.sql(f"INSERT INTO t SELECT * FROM generate_series({first}, {first + 99_999})")
+    with node.connect() as db, contextlib.suppress(psycopg.errors.QueryCanceled, psycopg.errors.OutOfMemory):
+        db.execute("SET statement_timeout = '20s'")
+        try:
+            db.execute(f"ALTER TABLE t ADD note TEXT DEFAULT '{'x' * 2500}'")
+        finally:
+            check_peak(node, 512)
+
+
+@known_issue
+def test_empty_tables_of_a_large_enum_stay_within_memory_and_outlast_a_restart(lone_node):
+    node = lone_node(512)
+    node.sql("CREATE TYPE code AS ENUM (" + ", ".join(f"'{number:040}'" for number in range(5000)) + ")")
+    with contextlib.suppress(psycopg.errors.OutOfMemory, psycopg.errors.ProgramLimitExceeded):
+        for table in range(280):
+            node.sql(f"CREATE TABLE t{table} ({', '.join(f'c{number} code' for number in range(10))})")
+    check_peak(node, 512)
+    restart(node)
+    assert answer(node, "SELECT count(*) FROM t0", 30) == [(0,)]
