@@ -389,3 +389,12 @@ def test_dbeavers_navigator_opens_each_level(browsed):
     assert sorted(constraints) == ["c", "f", "p"] and constraints["c"]["source"] == "(cents >= 0)"
     assert browsed(f"SELECT x.oid, x.* FROM {described('pg_trigger')} WHERE x.tgrelid = %s", orders) == []
     assert browsed(f"SELECT x.oid, x.* FROM {described('pg_proc')} WHERE x.pronamespace = %s", shop["oid"]) == []
+
+
+def test_pg_dump_fails_rather_than_leave_out_a_retraction_that_came_before_its_row(node):
+    node.sql("CREATE TABLE scans (grams INT); INSERT INTO scans (grams, _diff) VALUES (4711, 1), (5, -1)")
+    with pytest.raises(AssertionError, match='"scans" has rows with negative counts'):
+        run(node, program("pg_dump"))
+    run(node, program("pg_dump"), "--schema-only")
+    node.sql("INSERT INTO scans VALUES (5)")
+    assert "4711" in run(node, program("pg_dump"))

@@ -296,6 +296,10 @@ impl Connection {
             },
         };
         self.require(plan.need())?;
+        // By this pg_dump asks for an error, rather than for only some of a table's rows.
+        if let Some(source) = source.as_deref().filter(|_| self.settings.chosen("row_security") == Some("off")) {
+            self.interrupt.guard(&mut self.wire, Box::pin(plan.require_no_negative_rows(source))).await?;
+        }
         let rows = replaced::answer(&self.frontend.node, &plan, plan.query(source, parameters));
         let rows = self.interrupt.guard(&mut self.wire, rows).await?;
         Ok(self.while_allowed(&plan, Rows::new(plan.schema(), rows)))

@@ -13,7 +13,24 @@ use futures::TryStreamExt;
 
 use crate::bind::Bound;
 use crate::logical_plan::Counts;
-use crate::{Catalog, Kind, Relation, Result, Scan, Source};
+use crate::{Catalog, Error, Kind, Prepared, Relation, Result, Scan, Source, SqlState};
+
+impl Prepared {
+    /// Fails if a table that it reads has negative rows.
+    pub async fn require_no_negative_rows(&self, source: &dyn Source) -> Result<()> {
+        for table in self.reads() {
+            if table.kind == Kind::Table
+                && matches!(counts(source, vec![Scan::everything(table)?.only_negative()?]).await?, Counts::Signed)
+            {
+                let message =
+                    format!("table \"{}\" has rows with negative counts, which this would leave out", table.name);
+                let hint = "negative_rows() lists them. deltrie dump and deltrie backup keep them, and pg_dump can't.";
+                return Err(Error::new(SqlState::DATA_EXCEPTION, message).with_hint(hint));
+            }
+        }
+        Ok(())
+    }
+}
 
 /// Scans that all give no row, unless a negative count matters to the answer. They read no more than its own scans.
 pub fn probes(catalog: &Catalog, bound: &Bound) -> Result<Vec<Scan>> {
