@@ -232,7 +232,9 @@ impl Service {
             )));
         }
         let Producer { producer } = from_json("the action's body", &action.body)?;
-        Ok(match node::request(self.frontend.node.last_saved(&caller.producer(&producer)?)).await? {
+        let last =
+            async { self.frontend.node.last_saved(&self.frontend.access.producer(caller, &producer).await?).await };
+        Ok(match node::request(last).await? {
             Some((seq, time)) => json!({ "seq": seq, "time": time.0 }),
             None => json!({ "seq": 0 }),
         })

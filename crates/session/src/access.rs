@@ -201,6 +201,19 @@ impl Access {
         self.administrator.as_ref()
     }
 
+    /// As [`Caller::producer`]. Without credentials, a client that names a user was the administrator until the cluster had
+    /// users, or format 3. Its producer must not then begin again as the user's, and have its batches applied twice.
+    pub async fn producer(&self, caller: &Caller, name: &str) -> Result<String> {
+        let own = caller.producer(name)?;
+        let has_number = async |name| Result::<_>::Ok(self.node.last_number(name).await?.is_some());
+        if self.administrator.is_none() && own != name && !has_number(&own).await? && has_number(name).await? {
+            let message = format!("producer \"{name}\" has saved its batches as user \"{ADMINISTRATOR}\"");
+            let hint = format!("Sign in as {ADMINISTRATOR} to go on with it, or give a new producer another name.");
+            return Err(Error::new(SqlState::INSUFFICIENT_PRIVILEGE, message).with_hint(hint));
+        }
+        Ok(own)
+    }
+
     /// How many wrong passwords and unknown users there have been.
     pub fn refusals(&self) -> u64 {
         self.refusals.load(Relaxed)

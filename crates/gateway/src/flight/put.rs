@@ -144,7 +144,10 @@ async fn take_over(frontend: &Frontend, caller: &Caller, command: &Command) -> R
         };
         frontend.access.require(caller, need.clone()).map(|()| (table, need))
     };
-    let claim = async |need| node.producer(&caller.producer(&command.producer)?, caller.permission(need)).await;
+    let claim = async |need| {
+        let name = frontend.access.producer(caller, &command.producer).await?;
+        node.producer(&name, caller.permission(need)).await
+    };
     // A producer whose node has failed is claimed in the first tick, which also shows whether the catalog was the latest.
     if let Some(Ok((table, need))) = node.catalog_in_recovery(Time::MIN).map(find) {
         let producer = claim(need).await?;
