@@ -10,7 +10,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use object_store::aws::{AmazonS3, AmazonS3Builder};
 use object_store::prefix::PrefixStore;
-use object_store::{RetryConfig, path::Path};
+use object_store::{ClientOptions, RetryConfig, path::Path};
 use serde::{Deserialize, Serialize};
 use url::Url;
 
@@ -52,8 +52,8 @@ impl Bucket {
         })
     }
 
-    /// Sends no request.
-    pub(crate) fn client(&self) -> Result<PrefixStore<AmazonS3>> {
+    /// Sends no request. Each that it will send has this `time_limit`, with its body and its answer.
+    pub(crate) fn client(&self, time_limit: Duration) -> Result<PrefixStore<AmazonS3>> {
         let is_name = |name: &str| {
             name.starts_with(|first: char| first.is_ascii_alphanumeric())
                 && name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-._".contains(&byte))
@@ -67,6 +67,7 @@ impl Bucket {
         );
         let endpoint = self.endpoint()?;
         let mut builder = AmazonS3Builder::new()
+            .with_client_options(ClientOptions::new().with_timeout(time_limit))
             .with_bucket_name(&self.name)
             .with_region(&self.region)
             .with_allow_http(endpoint.scheme() == "http")

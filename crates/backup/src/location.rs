@@ -4,6 +4,7 @@ use std::fs::{File, Permissions};
 use std::io::{self, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
@@ -17,6 +18,9 @@ use crate::Address;
 
 const MARK: &str = "DELTRIE-BACKUP";
 const MARK_TEXT: &str = "The backups here share their files. Keep or delete them all together.\n";
+const INQUIRY_TIME_LIMIT: Duration = Duration::from_secs(30);
+/// All workers move pieces at once, so each may get only a small share of a slow link.
+const TRANSFER_TIME_LIMIT: Duration = Duration::from_secs(20 * 60);
 
 /// Bytes, under a name that ends in their checksum.
 pub struct Object {
@@ -43,6 +47,8 @@ fn suffix(bytes: &[u8]) -> String {
 pub struct Location {
     pub(crate) address: Arc<Address>,
     store: Arc<dyn ObjectStore>,
+    /// The same, for objects' bytes.
+    transfers: Arc<dyn ObjectStore>,
 }
 
 impl Location {
@@ -70,11 +76,14 @@ impl Location {
     }
 
     fn at(address: &Address) -> Result<Self> {
-        let store: Arc<dyn ObjectStore> = match address {
-            Address::Folder(folder) => Arc::new(LocalFileSystem::new_with_prefix(folder)?),
-            Address::S3(bucket) => Arc::new(bucket.client()?),
+        let store = |time_limit| -> Result<Arc<dyn ObjectStore>> {
+            Ok(match address {
+                Address::Folder(folder) => Arc::new(LocalFileSystem::new_with_prefix(folder)?),
+                Address::S3(bucket) => Arc::new(bucket.client(time_limit)?),
+            })
         };
-        Ok(Self { address: Arc::new(address.clone()), store })
+        let (store, transfers) = (store(INQUIRY_TIME_LIMIT)?, store(TRANSFER_TIME_LIMIT)?);
+        Ok(Self { address: Arc::new(address.clone()), store, transfers })
     }
 
     /// Whether `object` is here, and whole.
@@ -91,7 +100,9 @@ impl Location {
                 let path = folder.join(&name);
                 tokio::task::spawn_blocking(move || write_file(&path, &bytes)).await?.with_context(failed)
             }
-            Address::S3(_) => self.store.put(&Path::from(&*name), bytes.into()).await.map(drop).with_context(failed),
+            Address::S3(_) => {
+                self.transfers.put(&Path::from(&*name), bytes.into()).await.map(drop).with_context(failed)
+            }
         }
     }
 
@@ -109,7 +120,7 @@ impl Location {
     }
 
     async fn get_unverified(&self, name: &str) -> Result<Bytes> {
-        let bytes = async { self.store.get(&Path::from(name)).await?.bytes().await };
+        let bytes = async { self.transfers.get(&Path::from(name)).await?.bytes().await };
         bytes.await.map_err(|error| self.unreadable(name, error))
     }
 

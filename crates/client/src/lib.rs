@@ -85,6 +85,7 @@ impl Cluster {
             moved: None,
             flight: None,
             rows_per_s: u64::MAX,
+            ping_time_limit: DEAD_AFTER,
         }
     }
 }
@@ -98,12 +99,18 @@ pub struct Client {
     moved: Option<Instant>,
     flight: Option<FlightServiceClient<Channel>>,
     rows_per_s: u64,
+    ping_time_limit: Duration,
 }
 
 impl Client {
     /// Takes answers no faster than this, which spreads the cluster's work on them over time.
     pub fn paced(self, rows_per_s: u64) -> Self {
         Self { rows_per_s, ..self }
+    }
+
+    /// For sending as much as the link will carry. Pings then wait behind the batches, so a late one shows no failure.
+    pub fn for_bulk(self) -> Self {
+        Self { ping_time_limit: SILENCE, flight: None, ..self }
     }
 
     /// Leaves this node for another, if it can on another host, and one that is not evicted. The clients of one node go to different ones.
@@ -274,7 +281,7 @@ impl Client {
             .with_context(|| format!("{host} is not a host's name"))?
             .connect_timeout(DEAD_AFTER)
             .http2_keep_alive_interval(DEAD_AFTER / 3)
-            .keep_alive_timeout(DEAD_AFTER)
+            .keep_alive_timeout(self.ping_time_limit)
             .initial_stream_window_size(WINDOW_BYTES)
             .initial_connection_window_size(WINDOW_BYTES);
         if let Some(login) = &self.cluster.login {

@@ -143,7 +143,7 @@ async fn send_batches(
 ) -> Result<Tally> {
     for index in 0u64.. {
         let name = producer_name(load, index);
-        let mut client = cluster.client(0);
+        let mut client = cluster.client(0).for_bulk();
         let saved = client.last_saved(&name).await?;
         let producer = Producer::new(client, name, &batches.table.name, schema, Progress(bar.clone()));
 
