@@ -43,6 +43,7 @@ impl Display for Status {
                 writeln!(f, "It last knew of time {time}, in generation {generation}")?;
             }
         }
+        self.troubles.iter().try_for_each(|line| writeln!(f, "{line}"))?;
         let upgraded = self.nodes.iter().filter(|node| node.version > self.version).count();
         if self.ready && upgraded > 0 {
             let nodes = self.nodes.len();

@@ -160,8 +160,15 @@ async fn init(
     Json(json!({ "stage": stage, "ready": status.ready, "waiting": status.waiting })).into_response()
 }
 
-async fn status(State(frontend): State<Arc<Frontend>>) -> Json<node::Status> {
-    Json(frontend.node.status().await)
+async fn status(State(frontend): State<Arc<Frontend>>) -> impl IntoResponse {
+    #[derive(serde::Serialize)]
+    struct Answer {
+        #[serde(flatten)]
+        status: node::Status,
+        troubles: Vec<String>,
+    }
+    let status = frontend.node.status().await;
+    Json(Answer { troubles: frontend.monitor.troubles(&status), status })
 }
 
 async fn metrics(State(frontend): State<Arc<Frontend>>) -> impl IntoResponse {

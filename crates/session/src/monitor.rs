@@ -71,6 +71,25 @@ impl Monitor {
         }
     }
 
+    /// A line for each view that can't be read, and for each source or sink that is not at work.
+    pub fn troubles(&self, status: &Status) -> Vec<String> {
+        let catalog = self.node.known_catalog();
+        let views = View::all(&catalog, status.nodes.iter().flat_map(|node| &node.workers));
+        let failed = views.iter().filter(|view| view.state == views::State::Failed);
+        let failed = failed.map(|View { kind, name, .. }| format!("The {kind} {name} has failed. Reading it says why"));
+        let set_aside = catalog.set_aside().map(|(name, why)| format!("{name} is set aside: {why}"));
+        let mut lines = Vec::from_iter(failed.chain(set_aside));
+        for object in [Source, Sink] {
+            for ConnectorRow { name, state, error, .. } in ConnectorRow::all(object, &catalog, &status.nodes) {
+                if !["starting", "snapshotting", "running"].contains(&state) {
+                    let why = error.map(|error| format!(": {error}")).unwrap_or_default();
+                    lines.push(format!("The {} {name} is {state}{why}", object.noun()));
+                }
+            }
+        }
+        lines
+    }
+
     async fn survey(&self) -> Arc<Survey> {
         let mut surveys = self.survey.subscribe();
         if self.due.lock().take_if(|due| *due <= Instant::now()).is_some() {

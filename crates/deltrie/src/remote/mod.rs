@@ -70,6 +70,8 @@ pub struct Status {
     pub foreign_nodes: Vec<String>,
     #[serde(default)]
     pub stragglers: Vec<Straggler>,
+    #[serde(default)]
+    pub troubles: Vec<String>,
     pub nodes: Vec<NodeStatus>,
 }
 
