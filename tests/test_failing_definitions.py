@@ -27,8 +27,10 @@ def test_a_backup_that_its_own_release_could_not_restore_gives_back_all_its_rows
     with pytest.raises(psycopg.errors.NotNullViolation):
         node.sql("INSERT INTO disowned DEFAULT VALUES")
 
-    node.sql("INSERT INTO boxes VALUES (2, 30)")
-    node.sql('CREATE OR REPLACE VIEW tall AS SELECT "top", height FROM boxes')
+    node.sql("INSERT INTO boxes VALUES (2, 30); INSERT INTO orders DEFAULT VALUES")
+    node.sql("ALTER TABLE shop.casts ALTER id SET DEFAULT nextval('shop.numbers')")
+    node.sql("DROP VIEW IF EXISTS tall")
+    node.sql('CREATE VIEW tall AS SELECT "top", height FROM boxes')
     assert "all is restored but for" in deltrie(*restore).stderr
     node.sql("ALTER USER ann PASSWORD 'word'")
     with node.connect(user="ann", password="word") as ann:

@@ -7,7 +7,7 @@ import shutil
 
 import pytest
 from harness import deltrie
-from samples import ARCHIVES, answers, unpack
+from samples import ARCHIVES, answers, lost_commit, unpack
 from samples.first_cluster import FILE, QUERIES, clerks_producer, events
 
 
@@ -127,3 +127,12 @@ def test_wrong_folders_are_refused(folders, migrate, tmp_path):
     fcntl.flock(lock, fcntl.LOCK_EX)
     migrate(*folders, refusal="its node is still running")
     os.close(lock)
+
+
+@pytest.mark.parametrize(("flag", "rows"), [("--keep-last-writes", [(7,)]), ("--accept-loss", [])])
+def test_writes_that_a_lone_consensus_log_lacks_are_left_to_the_user(migrate, cluster, tmp_path, flag, rows):
+    folder, _ = unpack(lost_commit.ARCHIVE, tmp_path / "old")
+    migrate(folder, refusal="--keep-last-writes")
+    migrate(folder, flag)
+    deltrie("restore", tmp_path / "backup", "--at", cluster[0].address).check_returncode()
+    assert cluster[0].sql("SELECT * FROM scans") == rows

@@ -94,3 +94,24 @@ def test_a_new_cluster_does_not_hide_a_backup_that_names_no_cluster(lone, tmp_pa
     run("restore", tmp_path / "backup", new)
     new.sql("DROP TABLE kinds, latest CASCADE")
     run("backup", tmp_path / "backup", new)
+
+
+def test_a_grant_comes_back_on_its_own_object_though_another_is_spelled_alike(lone, tmp_path):
+    old, new = lone("old"), lone("new")
+    old.sql("CREATE SCHEMA a; CREATE SEQUENCE a.b; CREATE SEQUENCE \"a.b\" START 50; CREATE USER ann PASSWORD 'word'")
+    old.sql('GRANT USAGE ON SEQUENCE "a.b" TO ann')
+    run("backup", tmp_path / "backup", old)
+    for _ in range(2):
+        run("restore", tmp_path / "backup", new)
+    new.sql("ALTER USER ann PASSWORD 'word'")
+    assert read_as(new, "ann", """SELECT nextval('"a.b"')""") == [(50,)]
+    with pytest.raises(psycopg.errors.InsufficientPrivilege):
+        read_as(new, "ann", "SELECT nextval('a.b')")
+
+
+def test_a_restore_does_not_take_a_table_of_another_edition_for_its_own(lone, tmp_path):
+    node, create = lone("node"), "CREATE TABLE parcels (id INTEGER PRIMARY KEY)"
+    node.sql(f"EDITION 1 {create}")
+    run("backup", tmp_path / "backup", node)
+    node.sql(f"DROP TABLE parcels; {create}")
+    assert 'has another "parcels"' in refusal("restore", tmp_path / "backup", node)

@@ -90,11 +90,15 @@ impl Frontend {
         let add = |catalog: &Catalog| {
             self.access.require(caller, Rights::Administer)?;
             let new_id = |old: &RelationId| match objects.get(old) {
-                Some((noun, name)) => {
-                    catalog.objects().find(|it| it.body.noun() == noun && it.name.to_string() == *name).map(|it| it.id)
+                // `a.b` and `"a.b"` are saved under one name, and told apart by the order of their creation.
+                Some(saved @ (noun, name)) => {
+                    let olds = Vec::from_iter(objects.iter().filter(|(_, other)| *other == saved).map(|(id, _)| id));
+                    let news = catalog.objects().filter(|it| it.body.noun() == noun && it.name.to_string() == *name);
+                    let news = Some(Vec::from_iter(news)).filter(|news| news.len() == olds.len())?;
+                    Some(news[olds.iter().position(|id| *id == old)?].id)
                 }
                 None if catalog.schema_id(sql::PUBLIC).is_ok_and(|public| public == *old) => Some(*old),
-                None => Some(catalog.relation(relations.get(old)?).ok()?.lineage),
+                None => lineage_of(catalog, relations.get(old)?),
             };
             let mut changed = None;
             for saved in &users {
@@ -169,6 +173,11 @@ fn relations(catalog: &Catalog) -> Vec<backup::Relation> {
         }
     };
     catalog.listed().into_iter().map(describe).collect()
+}
+
+/// Of the relation with exactly this name. If `"public.a"` was not restored, its grants must not go to `a`.
+fn lineage_of(catalog: &Catalog, name: &str) -> Option<RelationId> {
+    catalog.relation(name).ok().filter(|relation| relation.name == name).map(|relation| relation.lineage)
 }
 
 /// It plans the whole catalog again, so it has a thread of its own.

@@ -64,16 +64,16 @@ pub async fn restore(cluster: &Cluster, contents: Contents<'_>) -> Result<Restor
     let restore = Restore { cluster, source, identity };
     let mut client = cluster.client(0);
     let present = definitions(&mut client).await?;
-    let existing = |step: &Step| present.iter().find(|other| other.is_same(&step.definition));
-    for step in &steps {
+    // Two objects can have one name here, as `a.b` and `"a.b"` do.
+    let existing = |step: &Step| {
+        let namesakes = || present.iter().filter(|other| other.is_same(&step.definition));
+        namesakes().find(|other| step.has_made(other)).or(namesakes().next())
+    };
+    let different = steps.iter().find(|step| {
         // The user may have made by hand what an earlier run could not.
         let may_differ = step.flaw.is_some() && !(step.definition.is_table && step.is_run);
-        ensure!(
-            may_differ || existing(step).is_none_or(|existing| step.has_made(existing)),
-            "the cluster has another \"{}\" than the {noun} has, so nothing was restored; drop it first",
-            step.definition.name
-        );
-    }
+        !may_differ && existing(step).is_some_and(|existing| !step.has_made(existing))
+    });
     let tables = Vec::from_iter(steps.iter().filter(|step| step.definition.is_table && step.is_run));
     let only_asking = numbers.keys().map(|name| (name.clone(), 0)).collect();
     let found = set_numbers(&mut client, &only_asking, false).await.context(PRODUCERS_FAILED)?;
@@ -104,9 +104,6 @@ pub async fn restore(cluster: &Cluster, contents: Contents<'_>) -> Result<Restor
     }
     let was_read_back =
         !was_replaced && loads.len() == tables.len() && client.last_saved(&restore.receipt(&loads)).await? > 0;
-    if was_read_back {
-        set_numbers(&mut client, &known, true).await.context(PRODUCERS_FAILED)?;
-    }
     let mut restored = Restored {
         is_under_way: is_under_way(&mut client).await?,
         finished: first_producer(&format!("finished {identity:032x}")),
@@ -116,6 +113,14 @@ pub async fn restore(cluster: &Cluster, contents: Contents<'_>) -> Result<Restor
     };
     // Producers go on once the tables are in. What they write must not keep an interrupted restore from its views and users.
     let tables_are_in_use = was_read_back && (restored.is_under_way || restored.awaits_mending(&mut client).await?);
+    // What differs then has been mended in the cluster. A dump may as well have been edited itself.
+    if let Some(step) = different.filter(|_| !tables_are_in_use || matches!(source, Source::Dump(_))) {
+        let name = &step.definition.name;
+        bail!("the cluster has another \"{name}\" than the {noun} has, so nothing was restored; drop it first");
+    }
+    if was_read_back {
+        set_numbers(&mut client, &known, true).await.context(PRODUCERS_FAILED)?;
+    }
     if let Some(table) = foreign_rows.filter(|_| !tables_are_in_use) {
         bail!(has_foreign_rows(table, source));
     }

@@ -28,7 +28,7 @@ impl Frontend {
     pub async fn restore_connectors(&self, caller: &Caller, backed_up: ConnectorsToRestore) -> Result<Vec<String>> {
         let add = |catalog: &Catalog| {
             self.access.require(caller, Rights::Administer)?;
-            let new_id = |old| Some(catalog.relation(backed_up.relations.get(&old)?).ok()?.lineage);
+            let new_id = |old| super::lineage_of(catalog, backed_up.relations.get(&old)?);
             let mut changed = catalog.clone();
             let remarks = backed_up.sealed.restore(&mut changed, self, new_id)?;
             Ok(Altered {
