@@ -193,6 +193,27 @@ def test_a_commit_never_renames_a_table_that_another_has_made_since(db, other):
     assert Sent(db, "COMMIT").outcome() == "40001"
 
 
+@pytest.mark.parametrize("kind, body", [("SEQUENCE", ""), ("VIEW", "AS SELECT id FROM t")])
+def test_a_commit_never_drops_a_namesake_of_what_its_drop_named(db, other, kind, body):
+    other.execute(f"CREATE {kind} x {body}")
+    db.execute(f"BEGIN; DROP {kind} x")
+    other.execute(f"ALTER {kind} x RENAME TO old_x; CREATE {kind} x {body}")
+    assert Sent(db, "COMMIT").outcome() == "40001"
+
+
+def test_a_new_tables_rows_are_not_committed_under_another_type_of_the_same_name(db, other):
+    other.execute("CREATE TYPE stage AS ENUM ('new', 'lost')")
+    db.execute("BEGIN; CREATE TABLE u (s stage); INSERT INTO u VALUES ('lost')")
+    other.execute("DROP TYPE stage; CREATE TYPE stage AS ENUM ('new')")
+    assert Sent(db, "COMMIT").outcome() == "40001"
+
+
+def test_a_snapshot_outlasts_a_new_default_in_a_table_that_it_has_only_read(db, other):
+    db.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT * FROM t; CREATE TABLE report (n INT)")
+    other.execute("ALTER TABLE t ALTER n SET DEFAULT 3")
+    assert Sent(db, "CREATE TABLE copied AS SELECT * FROM t; COMMIT").outcome() == "COMMIT"
+
+
 def test_a_cancelled_build_leaves_no_view_though_its_table_was_rewritten_meanwhile(cluster, db, other):
     db.execute("INSERT INTO t SELECT generate_series(2, 30000)")
     costly = "SELECT count(*) FROM t a, t b WHERE md5(a.id || ',' || b.id) = ''"

@@ -187,6 +187,9 @@ def test_a_write_locks_no_table_that_its_user_may_only_read(db, ann, write):
     run(db, "GRANT SELECT ON t TO ann")
     run(ann, f"CREATE TABLE own.u (a INT); BEGIN; {write}")
     assert run(db, "SELECT a FROM t FOR UPDATE NOWAIT") == [(1,)]
+    run(db, "GRANT DELETE ON t TO ann")
+    run(ann, write)
+    assert failure(db, "SELECT a FROM t FOR UPDATE NOWAIT").sqlstate == "55P03"
 
 
 def test_owner_to_does_not_seem_to_take_anything_from_a_user(db, ann):

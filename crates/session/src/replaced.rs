@@ -42,6 +42,14 @@ impl Used {
         self.relations().try_for_each(|used| check_current(committed, used))
     }
 
+    /// The same, but a change that leaves a relation its name and its version does not count.
+    pub fn check_names(&self, committed: &Catalog) -> Result<()> {
+        let is_in_place = |used: &Relation| {
+            committed.current(used.lineage).is_some_and(|now| now.id == used.id && now.qualified == used.qualified)
+        };
+        self.relations().filter(|used| !is_in_place(used)).try_for_each(|used| check_current(committed, used))
+    }
+
     pub fn add(&mut self, relation: &Arc<Relation>, savepoints_made: u64) -> Result<()> {
         if !relation.id.is_provisional() && !self.0.contains_key(&relation.qualified) {
             self.0.insert(relation.qualified.clone(), (relation.clone(), savepoints_made));

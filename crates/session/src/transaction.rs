@@ -34,7 +34,7 @@ use arrow::array::{Array, RecordBatch};
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
 use node::{Lock, LockSet, Node, Reading, Time};
 use repr::RelationId;
-use sql::{Catalog, Deferred, Error, Need, Prepared, Privilege, Relation, Result, Source, SqlState};
+use sql::{Catalog, Deferred, Error, Need, Prepared, Relation, Result, Source, SqlState};
 
 use crate::Frontend;
 use crate::access::Caller;
@@ -425,8 +425,10 @@ impl Transaction {
         let checks = Checks::new(Some(&self.state.reads), &self.state.writes.all());
         match checks.run(snapshot, &latest, &self.memory).await {
             Ok(()) => {
-                self.state.used.check_all(latest.catalog())?;
-                self.state.reading = Some(latest);
+                self.state.used.check_names(latest.catalog())?;
+                if self.state.used.check_all(latest.catalog()).is_ok() {
+                    self.state.reading = Some(latest);
+                }
             }
             Err(error) if error.sqlstate == SqlState::SERIALIZATION_FAILURE => {}
             Err(error) => return Err(error),
@@ -520,9 +522,9 @@ impl Transaction {
         self.state.deferred.before_changes(relation.id).unwrap_or(relation)
     }
 
-    /// Whether the user may keep others' writes out of `table`, without writing it itself.
+    /// Whether the user may keep others' writes out of `table`, as it could by a write of its own.
     fn may_lock(&self, table: &Arc<Relation>) -> bool {
-        self.frontend.access.require(&self.caller, Need::on(table, [Privilege::Update])).is_ok()
+        self.frontend.access.require(&self.caller, Need::AnyWriteTo(vec![table.lineage])).is_ok()
     }
 
     /// How much more may be written.

@@ -65,7 +65,7 @@ impl Transaction {
         let (latest, tried) = loop {
             let latest = self.node.catalog().await?;
             self.frontend.access.require(&self.caller, change.rights(&self.caller.name))?;
-            statement.map_or(Ok(()), |_| self.state.used.check_all(&latest))?;
+            statement.map_or(Ok(()), |_| self.state.used.check_names(&latest))?;
             let tried = self.state.deferred.try_out(&latest, &change)?;
             // Another's table may only have a foreign key that follows a rename.
             let tables = tried.tables().filter(|table| tried.drops(table.id) || self.may_lock(table));

@@ -18,7 +18,7 @@ pub(super) struct Footprint {
     renamed: Vec<RelationId>,
     /// The relations that it drops or gives a successor, committed or not.
     pub dropped: Vec<RelationId>,
-    /// The other committed objects that it alters.
+    /// The other committed objects that it alters or drops.
     objects: Vec<Arc<Object>>,
     /// The sequences that it creates or restarts.
     pub started: Vec<RelationId>,
@@ -51,6 +51,8 @@ impl Footprint {
             started
                 .extend(new.sequence().filter(|it| old.is_none_or(|old| old.restarts != it.restarts)).map(|_| new.id));
         }
+        let gone = before.objects().filter(|old| after.object(old.id).is_none());
+        objects.extend(gone.filter_map(|old| committed.object(old.id).cloned()));
         let new_table = created.and_then(|id| after.by_id(id)).filter(|new| new.is_table()).cloned();
         Self { relations, renamed, dropped, objects, started, altered, new_table }
     }
@@ -71,7 +73,8 @@ impl Footprint {
     pub fn check_covers(&self, again: &Self) -> Result<()> {
         let is_foreign = |it: &&Arc<Relation>| match it.is_table() {
             true => self.tables().all(|own| own.id != it.id),
-            false => again.renamed.contains(&it.lineage) && !self.renamed.contains(&it.lineage),
+            false if again.renamed.contains(&it.lineage) => !self.renamed.contains(&it.lineage),
+            false => self.relations.iter().any(|own| own.qualified == it.qualified && own.lineage != it.lineage),
         };
         let relation = again.relations.iter().find(is_foreign).map(|it| it.name.clone());
         let object = again.objects.iter().find(|it| self.objects.iter().all(|own| own.id != it.id));
@@ -119,6 +122,8 @@ impl Relation {
 
     fn stores_rows_as(&self, other: &Self) -> bool {
         let types = |table: &Self| Vec::from_iter(table.schema.fields().iter().map(|it| it.data_type().clone()));
-        self.kind == other.kind && self.column_ids == other.column_ids && types(self) == types(other)
+        // A type or a domain may have been replaced by another of its name.
+        let has_same_inputs = self.depends_on.iter().all(|id| id.is_provisional() || other.depends_on.contains(id));
+        has_same_inputs && self.kind == other.kind && self.column_ids == other.column_ids && types(self) == types(other)
     }
 }
