@@ -134,6 +134,13 @@ def test_an_unlogged_partition_stops_its_published_root(source):
     assert "unlogged" in source.why_stopped()
 
 
+def test_a_reload_does_not_bring_back_an_unlogged_partition_that_is_a_table_of_its_own(source):
+    setup = "CREATE TABLE root (id int) PARTITION BY LIST (id); CREATE TABLE t PARTITION OF root DEFAULT"
+    source.create(setup, "FOR TABLE marks, root").upstream.sql("ALTER TABLE t SET UNLOGGED")
+    source.node.sql("ALTER SOURCE shop RELOAD")
+    assert "unlogged" in source.why_stopped()
+
+
 def test_a_partition_with_its_own_replica_identity_stops_its_published_root(source):
     identity = "CREATE UNIQUE INDEX own ON t1 (v); ALTER TABLE t1 REPLICA IDENTITY USING INDEX own"
     source.create(f"{PARTITIONED}; {identity}", VIA_ROOT).upstream.sql("UPDATE t SET id = 2")

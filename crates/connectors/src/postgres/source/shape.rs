@@ -56,7 +56,7 @@ pub struct Traces {
     pub has_column_list: bool,
     /// Whether the publication gives a partition's changes as its root's.
     pub is_via_root: bool,
-    /// One that is unlogged or foreign.
+    /// The table itself, or one of its partitions, if that is unlogged or foreign.
     pub unlogged_partition: Option<String>,
 }
 
@@ -122,7 +122,7 @@ impl Shape {
     /// Why no table can follow it.
     pub fn flaw(&self) -> Option<String> {
         let partition = self.traces.as_ref()?.unlogged_partition.as_ref()?;
-        Some(format!("its partition \"{partition}\" is unlogged or foreign, so the log lacks its changes"))
+        Some(format!("the partition \"{partition}\" is unlogged or foreign, so the log lacks its changes"))
     }
 
     /// Why a table that was made for this shape can't hold the rows of `other`, even with more columns.

@@ -84,7 +84,7 @@ SELECT json_build_object(
         'toast', c.reltoastrelid::int8,
         'has_column_list', own.prattrs IS NOT NULL,
         'is_via_root', p.pubviaroot,
-        'unlogged_partition', CASE WHEN c.relkind = 'p' THEN leaves.unlogged END
+        'unlogged_partition', leaves.unlogged
     ),
     'columns', coalesce((
         SELECT json_agg(json_build_object(
