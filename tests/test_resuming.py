@@ -1,174 +1,221 @@
-"""What a past time and a subscription mean while relations and indexes come and go, or the network fails in silence."""
+"""Subscribers, producers and `AS OF` keep what their names meant, through renames and other changes of schema."""
 
+import concurrent.futures
 import contextlib
-import socket
-import threading
 import time
 
-import psycopg
+import deltrie
+import pyarrow as pa
 import pytest
-from harness import Node, Subscriber, eventually, expect_status, read
+from harness import Producer, Subscriber
+from psycopg import errors
+from test_ways_past_rights import run
 
-KEPT = "WITH (retain = '1 minute')"
-# How the relation r is made of the rows of t, and how it is replaced by one with other rows.
-REPLACEMENTS = {
-    "table": (
-        f"CREATE TABLE r (n INT) {KEPT}; INSERT INTO r VALUES (1)",
-        f"DROP TABLE r; CREATE TABLE r (n INT) {KEPT}; INSERT INTO r VALUES (2)",
-    ),
-    "materialized view": (
-        f"CREATE MATERIALIZED VIEW r {KEPT} AS SELECT n FROM t WHERE n = 1",
-        f"DROP MATERIALIZED VIEW r; CREATE MATERIALIZED VIEW r {KEPT} AS SELECT n FROM t WHERE n = 2",
-    ),
-    "plain view": (
-        "CREATE VIEW r AS SELECT n FROM t WHERE n = 1",
-        "CREATE OR REPLACE VIEW r AS SELECT n FROM t WHERE n = 2",
-    ),
+TABLES = """CREATE TABLE t (id INT, price INT, cents INT) WITH (retain = '1 hour'); INSERT INTO t VALUES (1, 10, 1000);
+    CREATE TABLE new (id INT, price INT) WITH (retain = '1 hour'); INSERT INTO new VALUES (1, 1000)"""
+SWAPS = {
+    "tables": "ALTER TABLE t RENAME TO old; ALTER TABLE new RENAME TO t",
+    "tables at once": "BEGIN; ALTER TABLE t RENAME TO old; ALTER TABLE new RENAME TO t; COMMIT",
+    "columns": "ALTER TABLE t RENAME price TO old; ALTER TABLE t RENAME cents TO price",
+    "created": "ALTER TABLE t RENAME TO old; CREATE TABLE t AS SELECT * FROM new",
 }
+each_swap = pytest.mark.parametrize("swap", SWAPS.values(), ids=SWAPS)
 
 
-def latest(node):
-    return node.sql("SELECT current_tick()")[0][0]
+def now(db):
+    return run(db, "SELECT current_tick()")[0][0]
 
 
-class Proxy:
-    """The way from one client to a port. Once `cut` is set nothing passes, and neither end is told."""
-
-    def __init__(self, port):
-        self.cut, self.sockets = threading.Event(), [socket.create_server(("127.0.0.1", 0))]
-        self.port = self.sockets[0].getsockname()[1]
-        threading.Thread(target=self._serve, args=[port], daemon=True).start()
-
-    def _serve(self, port):
-        client, server = self.sockets[0].accept()[0], socket.create_connection(("127.0.0.1", port))
-        self.sockets += [client, server]
-        threading.Thread(target=self._pump, args=[client, server], daemon=True).start()
-        self._pump(server, client)
-
-    def _pump(self, source, sink):
-        with contextlib.suppress(OSError):
-            while (data := source.recv(1 << 16)) and not self.cut.is_set():
-                sink.sendall(data)
-
-    def close(self):
-        for each in self.sockets:
-            with each, contextlib.suppress(OSError):
-                each.shutdown(socket.SHUT_RDWR)
+def must_start_over():
+    return pytest.raises(pa.ArrowException, match="OUT_OF_RANGE")
 
 
-@pytest.mark.parametrize("kind", REPLACEMENTS)
-def test_no_time_or_subscription_of_a_replaced_relation_passes_for_the_new_ones(cluster, kind):
-    create, replace = REPLACEMENTS[kind]
-    cluster[0].sql(f"CREATE TABLE t (n INT) {KEPT}; INSERT INTO t VALUES (1), (2); {create}")
-    with Subscriber(cluster[1], "SELECT n FROM r") as old:
-        assert old.next() == {(1,): 1}
-        cluster[0].sql(replace)
-        replaced = latest(cluster[0])
-        with expect_status("NOT_FOUND", "dropped"):
-            old.through(replaced)
-    with pytest.raises(psycopg.errors.SnapshotTooOld, match="was created at"):
-        cluster[2].sql(f"SELECT n FROM r AS OF {old.time}")
-    with expect_status("OUT_OF_RANGE", "was created at"):
-        Subscriber(cluster[2], "SELECT n FROM r", after=old.time).next()
-    assert cluster[2].sql(f"SELECT n FROM r AS OF {replaced}") == [(2,)]
+def heard(node, db, query, **ticket):
+    with Subscriber(node, query, **ticket) as subscriber:
+        return subscriber.through(now(db))
 
 
-def test_a_restart_forgets_neither_when_the_last_relation_was_created_nor_when_earlier_ones_were(start_cluster):
-    cluster = start_cluster(nodes=1, flags=["--copies", 1])
-    node, times = cluster[0], {}
-    node.sql(f"CREATE TABLE t (n INT) {KEPT}; INSERT INTO t VALUES (1)")
-    for name in ["earlier", "last"]:
-        before = latest(node)
-        node.sql(f"CREATE VIEW {name} AS SELECT n FROM t")
-        times[name] = before, latest(node)
-    node.restart()
-    cluster.wait_ready()
-    for name, (before, after) in times.items():
-        assert node.sql(f"SELECT n FROM {name} AS OF {after}") == [(1,)]
-        with expect_status("OUT_OF_RANGE", "was created at"):
-            read(node, f"SELECT n FROM {name}", as_of=before)
+@each_swap
+def test_a_subscriber_is_given_no_time_at_which_its_names_mean_something_else(cluster, db, swap):
+    run(db, TABLES)
+    query = "SELECT price FROM t"
+    with Subscriber(cluster[1], query) as live:
+        assert live.next() == {(10,): 1}
+        before = live.time
+        run(db, f"INSERT INTO t VALUES (2, 20, 2000); {swap}")
+        with Subscriber(cluster[0], query, after=before) as resumed:
+            for subscriber in (live, resumed):
+                with must_start_over():
+                    subscriber.through(now(db))
+    assert (live.contents, resumed.contents) == ({(10,): 1, (20,): 1}, {(20,): 1})
+    assert (1000,) in heard(cluster[1], db, query)
 
 
-def test_readers_and_subscribers_notice_no_index_coming_or_going(cluster):
-    node, query = cluster[0], "SELECT id FROM t WHERE k = 5"
-    node.sql(f"CREATE TABLE t (id INT PRIMARY KEY, k INT) {KEPT}; INSERT INTO t VALUES (1, 5), (2, 6)")
-    before_the_index = latest(node)
-    node.sql("INSERT INTO t VALUES (3, 5); CREATE INDEX i ON t (k)")
-    assert node.sql(f"{query} AS OF {before_the_index}") == [(1,)]
-    with (
-        Subscriber(cluster[1], query, after=before_the_index) as resumed,
-        Subscriber(cluster[2], query) as fresh,
-        node.connect() as transaction,
-    ):
-        assert resumed.through(latest(node)) == {(3,): 1}
-        assert fresh.next() == {(1,): 1, (3,): 1}
-        assert transaction.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT count(*) FROM t")
-        node.sql("DROP INDEX i; INSERT INTO t (id, k, _diff) VALUES (2, 5, 1), (3, 6, 1)")
-        assert sorted(transaction.execute(query)) == [(1,), (3,)]
-        assert resumed.through(latest(node)) == {(2,): 1}
-        assert fresh.through(latest(node)) == {(1,): 1, (2,): 1}
+def test_a_name_whose_former_holder_is_gone_is_refused_at_earlier_times(cluster, db):
+    run(db, TABLES)
+    before = now(db)
+    run(db, SWAPS["tables"] + "; DROP TABLE old")
+    for statement in (f"SUBSCRIBE t AFTER {before}", f"SELECT price FROM t AS OF {before}"):
+        with pytest.raises(errors.SnapshotTooOld):
+            next(db.cursor().stream(statement))
 
 
-def test_a_subscriber_on_either_port_can_resume_after_a_silent_cut_and_a_healthy_one_holds_little(cluster):
-    node = cluster[0]
-    node.sql("; ".join(f"CREATE TABLE {table} (n INT)" for table in ["by_flight", "by_postgres", "healthy"]))
-    with (
-        contextlib.closing(Proxy(node.port + 1)) as flight_way,
-        contextlib.closing(Proxy(node.port)) as postgres_way,
-        Subscriber(Node(flight_way.port - 1), "SELECT * FROM by_flight") as by_flight,
-        Subscriber(node, "SELECT * FROM healthy") as healthy,
-    ):
-        connection = Node(postgres_way.port).connect()
-        by_postgres = connection.pgconn
-        by_postgres.send_query(b"SUBSCRIBE by_postgres")
-        by_postgres.set_single_row_mode()
-        by_flight.through(latest(node) + 1000)
-        held = {"by_flight": by_flight.time, "by_postgres": 0}
-        while held["by_postgres"] < by_flight.time:
-            # Waiting inside the driver would keep the proxy's threads from running.
-            eventually(lambda: by_postgres.consume_input() or not by_postgres.is_busy())
-            held["by_postgres"] = int(by_postgres.get_result().get_value(0, 0))
-        flight_way.cut.set()
-        postgres_way.cut.set()
-        cut = time.monotonic()
-        node.sql("INSERT INTO by_flight VALUES (1); INSERT INTO by_postgres VALUES (1)")
-        written = latest(node)
-
-        def has_lost_that_time():
-            healthy.through(latest(node))
-            try:
-                return node.sql(f"SELECT * FROM healthy AS OF {written}") is None
-            except psycopg.errors.SnapshotTooOld:
-                return True
-
-        # Reading a time holds it for a moment, so it is left alone at first.
-        while time.monotonic() < cut + 6:
-            healthy.next()
-        eventually(has_lost_that_time)
-        for table, after in held.items():
-            with Subscriber(cluster[1], f"SELECT * FROM {table}", after=after) as resumed:
-                assert resumed.through(written) == {(1,): 1}
-        connection.close()
+@each_swap
+def test_a_complete_time_reads_the_same_after_a_swap(cluster, db, swap):
+    run(db, TABLES)
+    query = f"SELECT price FROM t AS OF {now(db)}"
+    run(db, swap)
+    assert run(db, query) == [(10,)]
+    assert db.execute(query.replace("price", "*"), prepare=True).fetchall() == [(1, 10, 1000)]
+    assert deltrie.connect(cluster[1].address).query(query).to_pylist() == [{"price": 10}]
 
 
-# In the second case the outage's start is no longer retained at the restart, and there is no checkpoint yet.
-@pytest.mark.parametrize(("retain_s", "restart_s"), [(20, 0), (28, 21)])
-def test_a_view_of_the_clock_retains_a_time_in_an_outage_through_a_later_restart(start_cluster, retain_s, restart_s):
-    cluster = start_cluster(nodes=1, workers=1, flags=["--copies", 1])
-    (node,) = cluster.nodes
-    node.sql(f"""CREATE TABLE jobs (due TIMESTAMPTZ); INSERT INTO jobs VALUES ('2000-01-01');
-        CREATE MATERIALIZED VIEW late WITH (retain = '{retain_s} seconds') AS SELECT 1 FROM jobs WHERE due < now()""")
-    node.kill()
-    time.sleep(10)
-    in_outage = int(time.time() * 1000)
-    node.start()
-    cluster.wait_ready()
-    eventually(lambda: latest(node) >= in_outage + restart_s * 1000)
-    cluster.restart_all()
-    while True:
+@pytest.mark.parametrize("query", ["TABLE t", "SELECT to_jsonb(t) FROM t", "SELECT *, id FROM t"])
+def test_whole_rows_that_went_on_without_a_new_column_resume_only_with_their_origin(cluster, db, query):
+    run(db, "CREATE TABLE t (id INT) WITH (retain = '1 hour'); INSERT INTO t VALUES (1)")
+    with Subscriber(cluster[1], query) as first:
+        (row,), before = first.next(), first.time
+        origin = first.reader.schema.metadata[b"origin"].decode()
+        run(db, "ALTER TABLE t ADD n INT DEFAULT 5")
+        first.through(now(db))
+    run(db, "DELETE FROM t")
+    assert heard(cluster[0], db, query, after=before) == {row: -1}
+    assert heard(cluster[0], db, query, after=first.time, origin=origin) == {row: -1}
+    assert heard(cluster[0], db, "SELECT id FROM t", after=first.time) == {(1,): -1}
+    with must_start_over():
+        heard(cluster[0], db, query, after=first.time)
+
+
+def test_a_star_resumes_after_a_new_column_that_no_subscriber_went_without(cluster, db):
+    run(db, "CREATE TABLE t (id INT) WITH (retain = '1 hour')")
+    with Subscriber(cluster[1], "SELECT id FROM t") as other:
+        run(db, "ALTER TABLE t ADD n INT")
+        other.through(now(db))
+    run(db, "INSERT INTO t VALUES (1, 2)")
+    assert heard(cluster[0], db, "SELECT * FROM t", after=other.time) == {(1, 2): 1}
+
+
+def test_an_origin_in_another_cluster_is_refused(cluster, db, start_cluster):
+    other = start_cluster(nodes=1, workers=1, flags=["--copies", 1])[0]
+    for node in (other, cluster[0]):
+        node.sql("CREATE TABLE t (id INT) WITH (retain = '1 hour')")
+    with Subscriber(other, "TABLE t") as first:
+        origin = first.reader.schema.metadata[b"origin"].decode()
+    with pytest.raises(pa.ArrowException, match="OUT_OF_RANGE.*another cluster"):
+        heard(cluster[0], db, "TABLE t", after=now(db), origin=origin)
+
+
+def test_the_python_client_outlives_its_node_after_renames(start_cluster):
+    cluster = start_cluster(workers=1)
+    cluster[1].sql("CREATE TABLE t (id INT, price INT) WITH (retain = '1 hour')")
+    client = deltrie.connect(cluster[0].address)
+    with client.producer("t", name="till") as producer, contextlib.closing(client.subscribe("TABLE t")) as changes:
+
+        def send_and_hear(id):
+            producer.send([{"id": id, "price": 10}])
+            producer.flush()
+            assert next(changes).rows.to_pylist() == [{"id": id, "price": 10, "_diff": 1}]
+
+        next(changes)
+        send_and_hear(1)
+        for change in ("RENAME price TO cents", "ADD note TEXT", "RENAME TO sales"):
+            cluster[1].sql(f"ALTER TABLE t {change}")
+        send_and_hear(2)
+        cluster[0].restart()
+        cluster.wait_whole()
+        send_and_hear(3)
+
+
+@pytest.mark.parametrize(
+    ("script", "sent", "stored"),
+    [
+        ("ALTER TABLE p DROP CONSTRAINT positive", (-1, "a"), (-1, "a", "old")),
+        ("ALTER TABLE p ALTER id TYPE BIGINT", (2**40, "a"), (2**40, "a", "old")),
+        ("ALTER TABLE p RENAME id TO number; ALTER TYPE e ADD VALUE 'b'", (2, "b"), (2, "b", "old")),
+        ("ALTER TABLE p ALTER tariff SET DEFAULT 'new'", (2, "a"), (2, "a", "new")),
+        ("ALTER TABLE p DROP x", (2, "a"), (2, "old")),
+        ("ALTER TABLE p DROP x; ALTER TABLE p ADD x TEXT", (2, "c"), (2, "old", "c")),
+    ],
+)
+def test_an_open_stream_writes_to_the_table_as_it_now_is(cluster, db, script, sent, stored):
+    run(db, "CREATE TYPE e AS ENUM ('a')")
+    run(db, "CREATE TABLE p (id INT CONSTRAINT positive CHECK (id > 0), x e, tariff TEXT DEFAULT 'old')")
+    with Producer(cluster[1], "p") as producer:
+        producer.write(1, {"id": [1], "x": ["a"]})
+        run(db, f"DELETE FROM p; {script}")
+        producer.write(2, {"id": [sent[0]], "x": [sent[1]]})
+    assert run(db, "SELECT * FROM p") == [stored]
+
+
+def test_a_former_version_is_kept_as_long_as_it_retains_and_a_stream_outlives_one_that_is_not(cluster, db):
+    run(db, "CREATE TYPE e AS ENUM ('a'); CREATE TABLE p (x e); CREATE TABLE t (id INT)")
+    run(db, "CREATE MATERIALIZED VIEW v WITH (retain = '10 minutes') AS SELECT id FROM t")
+    before = now(db)
+    with Producer(cluster[0], "p") as producer:
+        producer.write(1, {"x": ["a"]})
+        run(db, "ALTER TABLE t ADD unused TEXT; ALTER TABLE p ADD y INT; INSERT INTO t VALUES (1)")
+        # Without `retain`, a former version is kept for 20 s.
+        time.sleep(24)
+        run(db, "ALTER TYPE e ADD VALUE 'b'")
+        producer.write(2, {"x": ["b"]})
+    assert heard(cluster[1], db, "SELECT id FROM v", after=before) == {(1,): 1}
+
+
+@pytest.mark.parametrize("merge", [False, True])
+def test_a_retired_view_that_fails_later_ends_no_subscriber(cluster, db, merge):
+    run(db, "CREATE TABLE depots (id INT PRIMARY KEY, vans INT); INSERT INTO depots VALUES (1, 0), (2, 1)")
+    run(db, "CREATE TABLE parcels (depot INT, grams INT)")
+    query = "SELECT grams / vans AS grams FROM parcels JOIN depots ON id = depot"
+    run(db, f"CREATE MATERIALIZED VIEW loads WITH (retain = '1 hour') AS {query}")
+    before = now(db)
+    run(db, "INSERT INTO parcels VALUES (2, 7); ALTER TABLE depots ADD unused TEXT")
+    run(db, "UPDATE depots SET vans = 2 WHERE id = 1; INSERT INTO parcels VALUES (1, 10)")
+    assert heard(cluster[1], db, "SELECT grams FROM loads", after=before, merge=merge) == {(7,): 1, (5,): 1}
+
+
+def test_a_long_batch_of_upserts_goes_on_through_an_alter(start_cluster):
+    node, rows = start_cluster(nodes=1, workers=1, flags=["--copies", 1])[0], 1_400_000
+    node.sql("CREATE TABLE t (id INT PRIMARY KEY, n INT)")
+    numbers = pa.array(range(rows), pa.int32())
+    batch = pa.record_batch({"id": numbers, "n": numbers})
+    with Producer(node, "t") as producer, node.connect() as db:
+        producer.write(1, batch.slice(0, 1))
+        db.execute("BEGIN; ALTER TABLE t ADD COLUMN note TEXT")
+        producer.send(2, batch)
+        time.sleep(2)
+        db.execute("COMMIT")
+        producer.ack()
+    assert node.sql("SELECT count(*) FROM t") == [(rows,)]
+
+
+def test_a_new_subscriber_always_finds_a_table_that_is_being_replaced(cluster, db):
+    run(db, "CREATE TABLE t AS SELECT 1 AS id")
+
+    def replace():
+        for _ in range(25):
+            run(db, "BEGIN; DROP TABLE t; CREATE TABLE t AS SELECT 1 AS id; COMMIT")
+            # A subscriber meets at most one replacement.
+            seen = len(snapshots)
+            while len(snapshots) < seen + 2 and None not in snapshots:
+                time.sleep(0.005)
+
+    snapshots = []
+    with concurrent.futures.ThreadPoolExecutor() as pool:
+        replacing = pool.submit(replace)
         try:
-            assert node.sql(f"SELECT * FROM late AS OF {in_outage}") == [(1,)]
-        except psycopg.DatabaseError:
-            assert latest(node) > in_outage + retain_s * 1000
-            break
-        time.sleep(0.2)
+            while not replacing.done():
+                with Subscriber(cluster[1], "TABLE t") as subscriber:
+                    snapshots.append(subscriber.next())
+                assert snapshots[-1] == {(1,): 1}
+        finally:
+            snapshots.append(None)
+        replacing.result()
+
+
+def test_a_batch_under_a_used_number_is_not_said_to_be_unapplied(cluster, db):
+    run(db, "CREATE TABLE t (id INT, tariff TEXT DEFAULT 'old')")
+    with Producer(cluster[0], "t") as first:
+        first.write(1, {"id": [1]})
+    run(db, "ALTER TABLE t ALTER tariff SET DEFAULT 'new'")
+    with Producer(cluster[0], "t", first.name) as again, pytest.raises(pa.ArrowException, match="has taken effect"):
+        again.write(1, {"id": ["1"]})

@@ -43,7 +43,7 @@ class Producer:
         last = nodes.anywhere(lambda client: nodes.act(client, "producer", {"producer": name}))
         self.saved, self.time = last["seq"], last.get("time")
         self._nodes = nodes
-        self._descriptor = flight.FlightDescriptor.for_command(encode({"table": table, "producer": name}))
+        self._command: dict[str, object] = {"table": table, "producer": name}
         self._changed = threading.Condition()
         self._unanswered: collections.deque[pa.RecordBatch] = collections.deque()
         self._unanswered_bytes = 0
@@ -168,7 +168,8 @@ class Producer:
 
     def _stream(self, schema: pa.Schema) -> None:
         """Sends batches until one has other columns or the producer is closed, and waits for their answers."""
-        writer, answers = self._nodes.client().do_put(self._descriptor, schema, self._nodes.options)
+        descriptor = flight.FlightDescriptor.for_command(encode(self._command))
+        writer, answers = self._nodes.client().do_put(descriptor, schema, self._nodes.options)
         sent, first_new = self.saved, self._last_sent + 1
         listener = threading.Thread(target=self._listen, args=[answers, first_new], daemon=True)
         listener.start()
@@ -207,6 +208,8 @@ class Producer:
                     self._stop(Superseded("ABORTED", f"another producer of this name has saved batch {first_new}"))
                     break
                 self._nodes.note_progress()
+                # Later streams mean the same columns, whatever is renamed.
+                self._command.setdefault("names_at", acknowledgement["time"])
                 with self._changed:
                     self._unanswered_bytes -= self._unanswered.popleft().nbytes
                     self.saved, self.time = acknowledgement["seq"], acknowledgement["time"]

@@ -1,7 +1,7 @@
 """A subscription that outlives any node.
 
 Only complete times count. When a stream fails, whatever came after the last one is dropped, and the subscription
-resumes from that time on another node.
+resumes from that time on another node. Its origin tells that node what the query meant.
 """
 
 import contextlib
@@ -25,25 +25,29 @@ class Changes:
 
 
 def follow(nodes: Nodes, sql: str, held: int | None, merge: bool, every_time: bool) -> Generator[Changes, None, None]:
-    query = sql
+    request: dict[str, object] = {"subscribe": sql, "merge": merge}
+    is_first = True
     with contextlib.closing(nodes):
         while True:
-            ticket = flight.Ticket(encode({"subscribe": query, "after": held, "merge": merge}))
+            ticket = flight.Ticket(encode(request | {"after": held}))
             try:
                 with contextlib.closing(_complete_times(nodes, ticket)) as times:
                     for changes in times:
                         nodes.note_progress()
-                        if query is sql:
-                            query = _with_columns(sql, changes.rows.column_names[:-1])
+                        if origin := (changes.rows.schema.metadata or {}).get(b"origin"):
+                            request["origin"] = origin.decode()
+                        elif is_first:
+                            request["subscribe"] = _with_columns(sql, changes.rows.column_names[:-1])
+                        is_first = False
                         is_snapshot, held = held is None, changes.time
                         if is_snapshot or every_time or changes.rows.num_rows:
-                            yield changes
+                            yield Changes(changes.time, changes.rows.replace_schema_metadata())
             except Unavailable as failure:
                 nodes.move_on(failure)
 
 
 def _with_columns(sql: str, names: list[str]) -> str:
-    """A query for resuming, in which `*` takes in no column that has been added since."""
+    """A query in which `*` takes in no new column. A cluster that is still at its first version gives no origin."""
     if "*" not in sql or not names or len(set(names)) < len(names):
         return sql
     columns = ", ".join('"' + name.replace('"', '""') + '"' for name in names)

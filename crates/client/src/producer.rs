@@ -211,6 +211,10 @@ impl<A: Acknowledgements> Producer<A> {
         let (data, tag) = self.unanswered.pop_front().context("an answer came for no batch")?;
         self.unanswered_bytes -= data.data_body.len();
         self.listener.acknowledged(tag, answer.time);
+        // Later streams mean the same columns, whatever is renamed.
+        if self.command["names_at"].is_null() {
+            self.command["names_at"] = answer.time.into();
+        }
         (self.answered, self.progress) = (answer, Instant::now());
         Ok(())
     }

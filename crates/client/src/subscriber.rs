@@ -1,7 +1,7 @@
 //! A subscription that outlives any node.
 //!
 //! Only complete times count. When a stream fails, whatever came after the last one is dropped,
-//! and the subscription resumes from that time on another node.
+//! and the subscription resumes from that time on another node. Its origin tells that node what the query meant.
 
 use std::convert::Infallible;
 
@@ -40,15 +40,25 @@ struct Subscription<C> {
     /// The last complete time.
     held: u64,
     needs_snapshot: bool,
-    /// Those of the first batch, in SQL. A `*` would take in any that have been added since.
+    /// The query of the last snapshot, and its origin.
+    resumed: serde_json::Value,
+    /// Those of the first batch, in SQL. In a later snapshot, a `*` would take in any that have been added since.
     columns: Option<String>,
     progress: Instant,
 }
 
 /// Follows `query`, from a snapshot on. Returns only if that proves impossible, or the stream is wrong.
 pub async fn subscribe(client: Client, query: String, changes: impl Changes) -> Result<Infallible> {
-    let mut subscription =
-        Subscription { client, query, changes, held: 0, needs_snapshot: true, columns: None, progress: Instant::now() };
+    let mut subscription = Subscription {
+        client,
+        query,
+        changes,
+        held: 0,
+        needs_snapshot: true,
+        resumed: json!({}),
+        columns: None,
+        progress: Instant::now(),
+    };
     loop {
         let Err(failure) = subscription.stream().await;
         if matches!(failure, Failure::Fatal(_)) || subscription.progress.elapsed() > TIME_LIMIT {
@@ -65,9 +75,15 @@ impl<C: Changes> Subscription<C> {
         let query = self.query.trim_end().trim_end_matches(';');
         let same_columns =
             self.columns.as_ref().map(|columns| format!("SELECT {columns} FROM ({query}\n) AS followed"));
-        let mut ticket = json!({"subscribe": same_columns.as_ref().unwrap_or(&self.query)});
+        if self.needs_snapshot {
+            self.resumed = json!({"subscribe": same_columns.as_ref().unwrap_or(&self.query)});
+        }
+        let mut ticket = self.resumed.clone();
         if !self.needs_snapshot {
             ticket["after"] = self.held.into();
+            if let Some(query) = same_columns.filter(|_| ticket["origin"].is_null()) {
+                ticket["subscribe"] = query.into();
+            }
         }
         let mut messages = unless(self.client.until_evicted(Instant::now()), self.client.get(ticket)).await?;
         loop {
@@ -78,6 +94,9 @@ impl<C: Changes> Subscription<C> {
                 serde_json::from_slice(&message.app_metadata()).context("cannot read a batch's time")?;
             if time < self.held || (time == self.held && !self.needs_snapshot) {
                 return Err(anyhow!("time {time} came after time {} was complete", self.held).into());
+            }
+            if let Some(origin) = rows.schema_ref().metadata().get("origin").filter(|_| self.needs_snapshot) {
+                self.resumed["origin"] = origin.as_str().into();
             }
             if self.columns.is_none() && self.query.contains('*') {
                 self.columns = column_list(rows);

@@ -42,7 +42,7 @@ pub use exchange::{Address, Tls};
 pub use history::{Event, Sample, Severity};
 pub use hot_keys::{HotKeyStatus, HotKeysStatus};
 pub use memory::{Mark, Memory};
-pub use read::{Change, Contact, RELEASED, ReadPoint, Reading, Start, Subscribe};
+pub use read::{Change, Contact, OnVersion, RELEASED, ReadPoint, Reading, Start, Subscribe};
 pub use replicas::Backup;
 pub use repr::Time;
 pub use status::{ArrangementStatus, NodeStatus, Status, WorkerStatus};
@@ -378,7 +378,15 @@ impl Node {
 
     /// Follows a scan. Times with no changes are given too, several a second.
     pub async fn subscribe(&self, request: Subscribe) -> Result<BoxStream<'static, Result<Change>>> {
-        self.0.serving.subscribe(request).await
+        self.subscribe_with(request, Box::new(|_, _, _| ())).await
+    }
+
+    pub async fn subscribe_with(
+        &self,
+        request: Subscribe,
+        on_version: OnVersion,
+    ) -> Result<BoxStream<'static, Result<Change>>> {
+        self.0.serving.subscribe(request, on_version).await
     }
 
     /// The sum of signed `rows`, each once. They are asked for again if they don't fit in memory.

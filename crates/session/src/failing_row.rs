@@ -21,11 +21,12 @@ impl Frontend {
     pub async fn with_failing_row(&self, caller: &Caller, error: Error) -> Error {
         let catalog = self.node.known_catalog();
         let may_read = |need: Option<Need>| self.access.require(caller, need.unwrap_or(Rights::Read.into())).is_ok();
-        let Some(name) = error.failed_view() else {
-            let quoted = error.quoted.iter().filter(|lineage| !lineage.is_provisional());
-            let mut needs = quoted.map(|lineage| Some(Need::on(catalog.current(*lineage)?, [Privilege::Select])));
-            return if needs.all(may_read) { error } else { without_values(Error { detail: None, ..error }) };
-        };
+        let quoted = error.quoted.iter().filter(|lineage| !lineage.is_provisional());
+        if !quoted.map(|lineage| Some(Need::on(catalog.current(*lineage)?, [Privilege::Select]))).all(may_read) {
+            let detail = error.failed_view().and(error.detail.clone());
+            return without_values(Error { detail, ..error });
+        }
+        let Some(name) = error.failed_view() else { return error };
         let view = catalog.relations().find(|relation| relation.name == name);
         if !may_read(view.map(|view| to_read_tables(&catalog, view))) {
             return without_values(error);

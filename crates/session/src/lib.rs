@@ -16,6 +16,7 @@ pub mod replaced;
 pub mod rewrite;
 mod sequences;
 pub mod staged;
+pub mod subscription;
 mod sweep;
 pub mod temporary;
 pub mod transaction;

@@ -54,9 +54,10 @@ pub async fn sweep(frontend: Arc<Frontend>) -> Infallible {
             tracing::info!("dropped the tables that a commit had staged and left");
         }
         let forget = |catalog: &sql::Catalog| {
-            let long_ago = node::Time(node.known_time().0.saturating_sub(sql::RETIREMENT_MS));
-            catalog
-                .forget_retired(node.first_retirement_ahead_of_readers(catalog).map_or(long_ago, |it| it.min(long_ago)))
+            let now = node.known_time();
+            let long_ago = node::Time(now.0.saturating_sub(sql::RETIREMENT_MS));
+            let unread = node.first_retirement_ahead_of_readers(catalog).map_or(long_ago, |it| it.min(long_ago));
+            catalog.forget_retired(unread, now)
         };
         if forget(&node.known_catalog()).is_ok_and(|altered| altered.catalog.is_some()) {
             _ = node.alter(forget).await;

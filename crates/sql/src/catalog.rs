@@ -17,6 +17,7 @@ mod entries;
 mod expiry;
 mod explain;
 mod foreign_key;
+mod former_names;
 mod lifetime;
 mod name;
 mod needs;
@@ -50,6 +51,7 @@ pub use deferred::{Applied, Change, Created, Deferred, Staging};
 use definition::Definition;
 pub use definition::{ColumnId, Edition, Form, Input};
 pub use foreign_key::Reference;
+pub use former_names::{ColumnNames, Naming, other_names_at};
 pub use name::{PUBLIC, QualifiedName, SearchPath, WrittenName};
 pub use needs::Need;
 pub(crate) use needs::to_insert;
@@ -100,6 +102,9 @@ pub struct Catalog {
     connectors: BTreeMap<u64, Arc<Connector>>,
     secrets: BTreeMap<Arc<str>, Arc<connectors::Secret>>,
     staged_writes: BTreeMap<RelationId, Arc<staged_writes::StagedWrites>>,
+    name_logs: former_names::NameLogs,
+    /// In a catalog with [the names of another time](Self::named_as): the columns that queries see.
+    former_columns: BTreeMap<RelationId, ColumnNames>,
     /// Exactly what `relations` need.
     plan: Arc<Plan>,
     /// In one transaction's preview: the tables that it has written, and the relations that are made from them.
@@ -133,6 +138,8 @@ impl Catalog {
             connectors: BTreeMap::new(),
             secrets: BTreeMap::new(),
             staged_writes: BTreeMap::new(),
+            name_logs: BTreeMap::new(),
+            former_columns: BTreeMap::new(),
             plan: Arc::default(),
             outdated: BTreeSet::new(),
             edition: Edition::CURRENT,

@@ -42,6 +42,7 @@ pub use catalog::{
     Body, Constraint, ConstraintKind, Form, Notice, Object, PUBLIC, QualifiedName, SearchPath, WrittenName,
 };
 pub use catalog::{Carrier, RETIREMENT_MS, Retirement, Sequence};
+pub use catalog::{ColumnNames, Naming, other_names_at};
 pub use catalog::{Connector, OptionValue, Role, System, Unreadable, is_sensitive_option};
 pub use catalog::{Listed, OUTBOX_PREFIX, Reference, Spelling, TEMPORARY, is_temporary};
 pub use check::{IS_AMBIGUOUS, MAX_ROW_BYTES, Rounding, WOULD_ROUND, can_be_stored, require_whole_microseconds};

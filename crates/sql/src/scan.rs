@@ -374,6 +374,16 @@ impl Scan {
         Planning::Statement.run(|| Self::of(catalog, version, &new, &[moved(&self.request.filter)], outputs))
     }
 
+    /// Whether it computes the same as `other` from the same relation, whatever their versions and their columns' names.
+    pub fn is_same_query(&self, catalog: &Catalog, other: &Self) -> bool {
+        let expressions = |scan: &Self| {
+            let Request { filter, outputs, .. } = scan.of_version(catalog, &other.relation).ok()?.request;
+            Some((filter, Vec::from_iter(outputs.into_iter().map(|(_, output)| output))))
+        };
+        self.relation.lineage == other.relation.lineage
+            && expressions(self).is_some_and(|own| Some(own) == expressions(other))
+    }
+
     /// Whether it only gives columns of a table as they are stored, so that every build gives the same.
     pub fn evaluates_nothing(&self) -> bool {
         let are_columns = self.request.outputs.iter().all(|(_, output)| output.as_column().is_some());

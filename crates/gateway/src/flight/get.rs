@@ -14,8 +14,9 @@ use parking_lot::Mutex;
 use serde::Deserialize;
 use session::access::Caller;
 use session::replaced::{self, READ_ATTEMPTS};
+use session::subscription::{self, Origin, Subscription};
 use session::{Frontend, timed_out};
-use sql::{Catalog, Error, Prepared, Result, RowStream, Session, Source, SqlState, Statement};
+use sql::{Catalog, Prepared, Result, RowStream, Source, SqlState, Statement};
 use tokio::sync::mpsc;
 
 use super::flight_sql::types;
@@ -30,6 +31,7 @@ struct Ticket {
     as_of: Option<u64>,
     subscribe: Option<String>,
     after: Option<u64>,
+    origin: Option<String>,
     snapshot: Option<bool>,
     merge: Option<bool>,
 }
@@ -41,17 +43,19 @@ pub fn answer(
     ticket: &[u8],
 ) -> Result<BoxStream<'static, Result<FlightData>>> {
     match from_json("the ticket", ticket)? {
-        Ticket { sql: Some(text), as_of, subscribe: None, after: None, merge: None, .. } => {
+        Ticket { sql: Some(text), as_of, subscribe: None, after: None, origin: None, merge: None, .. } => {
             Ok(query(frontend, caller, text, Vec::new(), as_of.map(Time)).boxed())
         }
-        Ticket { subscribe: Some(text), after, snapshot, merge, sql: None, as_of: None } => {
+        Ticket { subscribe: Some(text), after, origin, snapshot, merge, sql: None, as_of: None } => {
             let fresh = if snapshot == Some(false) { Start::Now } else { Start::Snapshot };
             let start = after.map_or(fresh, |time| Start::After(Time(time)));
-            Ok(node::streamed_request(subscription(frontend, caller, contact, text, start, merge.unwrap_or(false)))
-                .boxed())
+            let unknown = || invalid(r#""origin" must be as a subscription's schema gave it"#);
+            let origin = origin.map(|text| Origin::parse(&text).ok_or_else(unknown)).transpose()?;
+            let changes = subscription(frontend, caller, contact, text, start, origin, merge.unwrap_or(false));
+            Ok(node::streamed_request(changes).boxed())
         }
         _ => Err(invalid(
-            r#"a ticket has "sql" and perhaps "as_of", or "subscribe" and perhaps "after", "snapshot" or "merge""#,
+            r#"a ticket has "sql" and perhaps "as_of", or "subscribe" and perhaps "after", "origin", "snapshot" or "merge""#,
         )),
     }
 }
@@ -152,7 +156,10 @@ impl OneOff<'_> {
         let mut attempt = 1;
         loop {
             let reading = self.frontend.node.read(as_of).await?;
-            let plan = self.plan(reading.catalog())?;
+            let plan = match as_of {
+                Some(time) => reading.catalog().prepare_as_of(time, |catalog| self.plan(catalog))?,
+                None => self.plan(reading.catalog())?,
+            };
             let time = reading.time();
             let rows = replaced::answer(&self.frontend.node, &plan, plan.query(Some(reading), self.parameters));
             match rows.and_then(replaced::begun).await {
@@ -171,45 +178,38 @@ fn subscription(
     contact: Contact,
     text: String,
     start: Start,
+    origin: Option<Origin>,
     merge: bool,
 ) -> impl Stream<Item = Result<FlightData>> {
     async_stream::try_stream! {
         let _memory = frontend.memory_for(&text)?;
-        let plan = |catalog| {
-            let (session, text, contact) = (frontend.session.clone(), text.clone(), Some(contact.clone()));
-            frontend.spawn_sql(async move {
-                let plan = plan_subscription(&session, &catalog, &text)?;
-                let scan = Arc::new(plan.subscription(&[])?);
-                Ok((plan.need(), node::Subscribe { scan, named: plan.named().to_vec(), start, merge, contact }))
-            })
+        let sql::Query { query, as_of: None } = frontend.spawn_sql(async move { only_select(&text) }).await? else {
+            Err(invalid(r#"a subscription starts "after" a time, and not AS OF one"#))?;
+            return;
         };
-        let in_recovery = if let Start::After(time) = start { frontend.node.catalog_in_recovery(time) } else { None };
-        let (need, request) = match OptionFuture::from(in_recovery.map(plan)).await {
-            Some(Ok(planned)) => planned,
-            _ => plan(frontend.node.catalog().await?).await?,
+        let request = subscription::Request {
+            session: frontend.session.clone(),
+            frontend,
+            caller,
+            query: sql::Subscribe { query, after: None, merge },
+            parameter_types: Vec::new(),
+            parameters: Vec::new(),
+            is_for_arrow: true,
+            start,
+            origin,
+            contact,
         };
-        frontend.access.require(&caller, need.clone())?;
-        let (mut encoder, schema) = Encoder::new(&request.scan.schema());
-        let mut changes = frontend.node.subscribe(request).await?;
+        let Subscription { schema, origin, mut changes, .. } = request.subscribe().await?;
+        let metadata = origin.map(|origin| ("origin".to_owned(), origin.to_string())).into_iter().collect();
+        let (mut encoder, schema) = Encoder::new(&schema.as_ref().clone().with_metadata(metadata));
         yield schema;
         while let Some(change) = changes.next().await.transpose()? {
-            frontend.access.require(&caller, need.clone())?;
             let metadata = |last| format!(r#"{{"time": {}, "complete": {}}}"#, change.time.0, change.complete && last);
             for message in encoder.encode(&change.rows, metadata)? {
                 yield message;
             }
         }
-        Err(Error::new(node::UNAVAILABLE, "the node is stopping"))?;
     }
-}
-
-fn plan_subscription(session: &Session, catalog: &Arc<Catalog>, text: &str) -> Result<Prepared> {
-    let sql::Query { query, as_of: None } = only_select(text)? else {
-        return Err(invalid(r#"a subscription starts "after" a time, and not AS OF one"#));
-    };
-    session
-        .prepare(catalog, &Statement::Subscribe(sql::Subscribe { query, after: None, merge: false }), &[])?
-        .for_arrow(&[])
 }
 
 fn only_select(text: &str) -> Result<sql::Query> {

@@ -57,7 +57,8 @@ pub struct Inbox {
     room: Room,
     /// For the last message, until the next is asked for.
     turn: Option<Turn>,
-    growth_turns: Vec<Turn>,
+    decoding_turn: Option<Turn>,
+    conversion_turn: Option<Turn>,
 }
 
 impl Room {
@@ -112,7 +113,14 @@ impl Inbox {
     }
 
     fn new(body: Body, room: Room) -> Self {
-        Self { frames: body.into_data_stream(), unread: Bytes::new(), room, turn: None, growth_turns: Vec::new() }
+        Self {
+            frames: body.into_data_stream(),
+            unread: Bytes::new(),
+            room,
+            turn: None,
+            decoding_turn: None,
+            conversion_turn: None,
+        }
     }
 
     /// Names the lock that this stream's batches may have to wait for.
@@ -128,7 +136,8 @@ impl Inbox {
                 return outcome;
             }
             if (self.room.is_locked)() {
-                self.turn.iter_mut().chain(&mut self.growth_turns).for_each(Turn::step_aside);
+                let turns = [&mut self.turn, &mut self.decoding_turn, &mut self.conversion_turn];
+                turns.into_iter().flatten().for_each(Turn::step_aside);
             }
         }
     }
@@ -137,23 +146,21 @@ impl Inbox {
     pub async fn decode(&mut self, decoder: &mut ipc::Decoder, data: &FlightData) -> Result<Option<RecordBatch>> {
         let bytes = decoder.decoding_bytes(data)?;
         let room = self.room.clone();
-        let turn = self.wait_for(room.reserve(&room.decompressing, bytes)).await?;
-        self.growth_turns.extend(turn);
+        self.decoding_turn = self.wait_for(room.reserve(&room.decompressing, bytes)).await?;
         node::in_place(bytes + data.data_body.len(), || decoder.decode(data))
     }
 
-    /// Waits until the last message's batch may take `bytes` more.
+    /// Waits until the last message's batch may take `bytes` more, in place of any that it has reserved so.
     pub async fn reserve_for_conversion(&mut self, bytes: usize) -> Result<()> {
+        self.conversion_turn = None;
         let room = self.room.clone();
-        let turn = self.wait_for(room.reserve(&room.converting, bytes)).await?;
-        self.growth_turns.extend(turn);
+        self.conversion_turn = self.wait_for(room.reserve(&room.converting, bytes)).await?;
         Ok(())
     }
 
     /// `None` once the client has finished writing.
     pub async fn next(&mut self) -> Result<Option<FlightData>> {
-        self.turn = None;
-        self.growth_turns.clear();
+        (self.turn, self.decoding_turn, self.conversion_turn) = (None, None, None);
         if !self.has_more().await? {
             return Ok(None);
         }

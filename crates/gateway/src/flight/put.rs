@@ -3,6 +3,8 @@
 //! Batches are read and queued while earlier ones wait for their tick. Acknowledgements keep the batches' order, and an
 //! error takes its batch's place in that order, so all before it are answered first and nothing after it is read.
 
+mod target;
+
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
@@ -12,13 +14,14 @@ use node::{Ack, Receipt, SentHash, Time};
 use serde::Deserialize;
 use session::access::Caller;
 use session::{Frontend, introspection};
-use sql::{Catalog, Error, Need, Relation, Result, Rights, SqlState};
+use sql::{Catalog, Error, Need, Result, Rights, SqlState};
 use tokio::sync::mpsc;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::inbox::Inbox;
 use super::ipc::{Decoder, too_large};
 use super::{from_json, invalid};
+use target::Target;
 
 /// How far a producer may be ahead of its acknowledgements.
 const BATCHES_AHEAD: usize = 1024;
@@ -31,6 +34,8 @@ struct Command {
     /// If given, a later table of that name will not do.
     oid: Option<i32>,
     producer: String,
+    /// The time whose names it uses. A producer that opens another stream gives that of its first acknowledgement.
+    names_at: Option<u64>,
 }
 
 #[derive(Deserialize)]
@@ -77,46 +82,24 @@ async fn read(
             .with_hint("ADBC sends none for data without batches. To ingest no rows, give it one empty RecordBatch.")
     })?;
     let command: Command = from_json("the descriptor's command", &descriptor.cmd)?;
-    let (claimed, mut table) = take_over(frontend, caller, &command).await?;
+    let (claimed, mut target) = take_over(frontend, caller, &command).await?;
     let producer = producer.insert(claimed);
     let (mut decoder, mut ended) = (Decoder::default(), producer.ended());
     let node = frontend.node.clone();
-    let table_id = table.id;
+    let table_id = target.table.id;
     input.watch_lock(move || node.holds_back(table_id));
 
     let mut message = Some(first);
     while let Some(data) = message {
         if let Some(batch) = input.decode(&mut decoder, &data).await? {
-            frontend.access.require(caller, Need::to_stream(&table, batch.column_by_name(sql::DIFF).is_some()))?;
+            frontend
+                .access
+                .require(caller, Need::to_stream(&target.table, batch.column_by_name(sql::DIFF).is_some()))?;
             let Numbered { seq } = from_json("a batch's metadata, such as {\"seq\": 1},", &data.app_metadata)?;
             let batch_bytes = data.data_body.len().max(batch.num_rows() * batch.num_columns());
             drop(data);
-            let needs = node::in_place(batch_bytes, || [sql::decoding_bytes(&batch), table.conversion_bytes(&batch)]);
-            // After an `ALTER`, a duplicate may be too large to convert.
-            let [decoding_bytes, conversion_bytes] = needs.map(|bytes| (bytes < MAX_CONVERSION_BYTES).then_some(bytes));
-            let growth_bytes = decoding_bytes.max(conversion_bytes).unwrap_or(0);
-            input.reserve_for_conversion(growth_bytes).await?;
-            let work_bytes = batch_bytes + growth_bytes;
-            let as_sent = decoding_bytes.map(|_| node::in_place(work_bytes, || SentHash::of(&table, &batch)));
-            if let Some(duplicate) = as_sent.and_then(|as_sent| producer.resent(seq, &table, as_sent)) {
-                let Ok(()) = receipts.send(duplicate).await else { return Ok(()) };
-            } else {
-                let outcome = match conversion_bytes.and(as_sent) {
-                    Some(as_sent) => checked(frontend, &mut table, batch, work_bytes).await?.map(|it| (it, as_sent)),
-                    None => Err(too_large()),
-                };
-                let ((signed, filled), as_sent) = match outcome {
-                    Ok(checked) => checked,
-                    Err(error) => {
-                        producer.check_number(seq).await?;
-                        let hint =
-                            format!("Nothing in this batch was applied. Correct it and send it again as number {seq}.");
-                        return Err(error.with_hint(hint));
-                    }
-                };
-                let Ok(place) = receipts.reserve().await else { return Ok(()) };
-                place.send(input.wait_for(producer.send_filled(seq, &table, signed, &filled, as_sent)).await?);
-            }
+            let Ok(place) = receipts.reserve().await else { return Ok(()) };
+            place.send(send(frontend, producer, &mut target, &mut input, seq, batch, batch_bytes).await?);
             node::next_request();
         }
         message = tokio::select! {
@@ -129,10 +112,11 @@ async fn read(
 }
 
 /// Takes over the command's producer, if the caller may write to its table.
-async fn take_over(frontend: &Frontend, caller: &Caller, command: &Command) -> Result<(node::Producer, Arc<Relation>)> {
+async fn take_over(frontend: &Frontend, caller: &Caller, command: &Command) -> Result<(node::Producer, Target)> {
     let node = &frontend.node;
     let find = |catalog: Arc<Catalog>| {
-        let table = catalog.table(&command.table)?.clone();
+        let target = Target::find(&catalog, &command.table, command.names_at.map(Time))?;
+        let table = target.table.clone();
         if command.oid.is_some_and(|oid| oid != introspection::oid(&table)) {
             let message = format!("relation \"{}\" has been dropped, and another has its name", table.name);
             return Err(Error::new(SqlState::UNDEFINED_TABLE, message));
@@ -142,44 +126,69 @@ async fn take_over(frontend: &Frontend, caller: &Caller, command: &Command) -> R
             true => Need::Rights(Rights::Write),
             false => Need::to_stream(&table, false),
         };
-        frontend.access.require(caller, need.clone()).map(|()| (table, need))
+        frontend.access.require(caller, need.clone()).map(|()| (target, need))
     };
     let claim = async |need| {
         let name = frontend.access.producer(caller, &command.producer).await?;
         node.producer(&name, caller.permission(need)).await
     };
     // A producer whose node has failed is claimed in the first tick, which also shows whether the catalog was the latest.
-    if let Some(Ok((table, need))) = node.catalog_in_recovery(Time::MIN).map(find) {
+    if let Some(Ok((target, need))) = node.catalog_in_recovery(Time::MIN).map(find) {
         let producer = claim(need).await?;
         let (latest, _) = find(node.known_catalog())?;
-        if latest.id == table.id {
+        if latest.table.id == target.table.id {
             return Ok((producer, latest));
         }
     }
-    let (table, need) = find(node.catalog().await?)?;
-    Ok((claim(need).await?, table))
+    let (target, need) = find(node.catalog().await?)?;
+    Ok((claim(need).await?, target))
 }
 
-/// `batch` as a signed one of `table`, and the positions of the columns that were filled in. The inner error is the batch's own.
-async fn checked(
+/// Queues batch number `seq`, unless it is a duplicate.
+async fn send(
     frontend: &Frontend,
-    table: &mut Arc<Relation>,
+    producer: &mut node::Producer,
+    target: &mut Target,
+    input: &mut Inbox,
+    seq: u64,
     batch: RecordBatch,
-    work_bytes: usize,
-) -> Result<Result<(RecordBatch, Vec<usize>)>> {
-    let check = |table: &Relation| {
-        node::in_place(work_bytes, || {
-            let (rows, filled) = table.with_added_columns(batch.clone(), frontend.node.known_time())?;
-            Ok((table.check(&rows)?, filled))
-        })
+    batch_bytes: usize,
+) -> Result<Receipt> {
+    let node = &frontend.node;
+    target.follow(&node.known_catalog())?;
+    let outcome = loop {
+        let (table, renamed) = (target.table.clone(), target.renamed(&batch)?);
+        let needs = node::in_place(batch_bytes, || [sql::decoding_bytes(&batch), table.conversion_bytes(&renamed)]);
+        // After an `ALTER`, a duplicate may be too large to convert.
+        let [decoding_bytes, conversion_bytes] = needs.map(|bytes| (bytes < MAX_CONVERSION_BYTES).then_some(bytes));
+        let growth_bytes = decoding_bytes.max(conversion_bytes).unwrap_or(0);
+        input.reserve_for_conversion(growth_bytes).await?;
+        let work_bytes = batch_bytes + growth_bytes;
+        let as_sent = decoding_bytes.map(|_| node::in_place(work_bytes, || SentHash::of(&table, &batch)));
+        if let Some(duplicate) = as_sent.and_then(|as_sent| producer.resent(seq, &table, as_sent)) {
+            return Ok(duplicate);
+        }
+        let outcome = conversion_bytes.and(as_sent).ok_or_else(too_large).and_then(|as_sent| {
+            node::in_place(work_bytes, || {
+                let (rows, filled) = table.with_added_columns(renamed.clone(), node.known_time())?;
+                Ok((table.check(&rows)?, filled, as_sent))
+            })
+        });
+        // A default or a rule may just have been changed through another node.
+        let is_settled = outcome.is_ok() && !target.uses_defaults(&renamed);
+        if is_settled || !target.follow(&*node.catalog().await?)? {
+            break outcome;
+        }
     };
-    let mut checked: Result<_> = check(table);
-    // An enum may have gained the label since the stream began.
-    if checked.as_ref().is_err_and(|error| error.sqlstate == SqlState::INVALID_TEXT)
-        && let Some(latest) = frontend.node.catalog().await?.by_id(table.id)
-    {
-        *table = latest.clone();
-        checked = check(table);
+    drop(batch);
+    match outcome {
+        Ok((signed, filled, as_sent)) => {
+            input.wait_for(producer.send_filled(seq, &target.table, signed, &filled, as_sent)).await
+        }
+        Err(error) => {
+            producer.check_number(seq).await?;
+            Err(error
+                .with_hint(format!("Nothing in this batch was applied. Correct it and send it again as number {seq}.")))
+        }
     }
-    Ok(checked)
 }

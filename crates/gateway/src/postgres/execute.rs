@@ -92,10 +92,17 @@ impl Connection {
             let plan = context.plan(query, &parsed.declared).await?;
             return Ok((plan.parameter_types(), Some(plan.schema())));
         }
-        let mut plan = self.plan(parsed, subject).await?;
-        if !plan.named().is_empty() || !plan.reads().is_empty() || plan.target().is_some() {
-            plan = self.plan_confirmed(parsed, subject).await?;
-        }
+        let plan = match subject {
+            Statement::Query(sql::Query { as_of: Some(sql::Moment::At(time)), .. })
+            | Statement::Subscribe(sql::Subscribe { after: Some(sql::Moment::At(time)), .. }) => {
+                let catalog = self.interrupt.guard(&mut self.wire, Box::pin(self.transaction.catalog())).await?;
+                catalog.prepare_as_of(*time, |catalog| parsed.plan(&self.session, catalog, subject))?
+            }
+            _ => match self.plan(parsed, subject).await? {
+                plan if replaced::relations_of(&plan).next().is_none() => plan,
+                _ => self.plan_confirmed(parsed, subject).await?,
+            },
+        };
         let schema = match subject {
             Statement::Write(_) => Some(plan.schema()).filter(|returned| !returned.fields().is_empty()),
             Statement::Subscribe(_) => Some(subscription_schema(&plan.schema())),
@@ -271,13 +278,14 @@ impl Connection {
         }
         let (plan, source) = match subject {
             Statement::Subscribe(subscribe) => {
-                let after = subscribe.after.map(|moment| moment.time(parameters)).transpose()?;
-                return self.subscribe(parsed, subject, parameters, after.map_or(Start::Snapshot, Start::After)).await;
+                return self.subscribe(parsed, subscribe, parameters).await;
             }
             Statement::Query(sql::Query { as_of: Some(moment), .. }) => {
                 let reading = self.frontend.node.read(Some(moment.time(parameters)?));
                 let reading: Arc<Reading> = self.interrupt.guard(&mut self.wire, reading).await?;
-                let plan = parsed.plan(&self.session, &self.transaction.preview(reading.catalog())?, subject)?;
+                let catalog = self.transaction.preview(reading.catalog())?;
+                let plan =
+                    catalog.prepare_as_of(reading.time(), |catalog| parsed.plan(&self.session, catalog, subject))?;
                 refuse_provisional(plan.named().iter())?;
                 if plan.locks_rows() {
                     return Err(Error::unsupported("FOR UPDATE with AS OF"));
@@ -326,13 +334,7 @@ impl Connection {
         answer.while_allowed(move || frontend.access.require(&caller, need.clone()))
     }
 
-    async fn subscribe(
-        &mut self,
-        parsed: &Parsed,
-        subject: &Statement,
-        values: &[ScalarValue],
-        start: Start,
-    ) -> Result<Rows> {
+    async fn subscribe(&mut self, parsed: &Parsed, query: &sql::Subscribe, values: &[ScalarValue]) -> Result<Rows> {
         if !self.transaction.is_explicit() {
             // It ends only in an error, so the changes would never be committed.
             if self.transaction.has_changes() {
@@ -341,22 +343,28 @@ impl Connection {
             }
             self.transaction.let_go();
         }
-        let plan = self.plan_confirmed(parsed, subject).await?;
-        self.require(plan.need())?;
-        refuse_provisional(plan.named().iter())?;
-        let (scan, columns) = (Arc::new(plan.subscription(values)?), plan.schema());
-        let merge = matches!(subject, Statement::Subscribe(sql::Subscribe { merge: true, .. }));
-        // In this protocol a client says nothing while it receives, so there is never any contact.
-        let request = node::Subscribe {
-            scan,
-            named: plan.named().to_vec(),
-            start,
-            merge,
-            contact: Some(node::Contact::default()),
+        if self.transaction.has_deferred() {
+            refuse_provisional(
+                self.plan_confirmed(parsed, &Statement::Subscribe(query.clone())).await?.named().iter(),
+            )?;
+        }
+        let request = session::subscription::Request {
+            frontend: self.frontend.clone(),
+            caller: self.caller.clone(),
+            session: self.session.clone(),
+            query: query.clone(),
+            parameter_types: parsed.declared.clone(),
+            parameters: values.to_vec(),
+            is_for_arrow: false,
+            start: query.after.map(|moment| moment.time(values)).transpose()?.map_or(Start::Snapshot, Start::After),
+            origin: None,
+            // In this protocol a client says nothing while it receives, so there is never any contact.
+            contact: node::Contact::default(),
         };
-        let changes = self.frontend.node.subscribe(request);
-        let changes = self.interrupt.guard(&mut self.wire, changes).await?;
-        Ok(self.while_allowed(&plan, Rows::subscription(&columns, changes)))
+        let subscription = self.interrupt.guard(&mut self.wire, request.subscribe()).await?;
+        let session::subscription::Subscription { schema, changes, rights, .. } = subscription;
+        let columns = Schema::new(&schema.fields()[..schema.fields().len() - 1]);
+        Ok(Rows::subscription(&columns, changes).while_allowed(move || rights.check()))
     }
 
     pub async fn begin_change(&mut self, need: impl Into<Need>) -> Result<()> {

@@ -104,8 +104,7 @@ impl Rows {
             let schema = schema.clone();
             move |change| stream::iter(change_batches(&schema, &change))
         });
-        let cut_short = stream::iter([Err(Error::new(node::UNAVAILABLE, "the node is stopping"))]);
-        Self { kind: Kind::Subscription, ..Self::new(schema, batches.try_flatten().chain(cut_short).boxed()) }
+        Self { kind: Kind::Subscription, ..Self::new(schema, batches.try_flatten().boxed()) }
     }
 
     /// The same rows, which end with an error once `check_rights` fails.

@@ -46,7 +46,7 @@ pub use holds::Contact;
 pub(crate) use holds::{EVERYTHING, holds_in_force, inherited_holds};
 pub use lookup::ReadPoint;
 pub(crate) use owner::unless_unreadable;
-pub use subscribe::{Change, Start, Subscribe};
+pub use subscribe::{Change, OnVersion, Start, Subscribe};
 
 use crate::core::Core;
 use crate::errors::OUT_OF_RANGE;

@@ -80,7 +80,11 @@ pub struct Subscribe {
     pub contact: Option<Contact>,
 }
 
+/// Is told the versions of the relations that a query names, and from which time they are read, before any is.
+pub type OnVersion = Box<dyn Fn(&sql::Catalog, &[Arc<Relation>], Time) + Send + Sync>;
+
 struct Subscription {
+    on_version: OnVersion,
     serving: Arc<Serving>,
     named: Vec<Arc<Relation>>,
     /// As the client asked for it. A route's scan may have times as well.
@@ -119,7 +123,11 @@ impl Drop for Subscription {
 }
 
 impl Serving {
-    pub(crate) async fn subscribe(self: &Arc<Self>, request: Subscribe) -> Result<BoxStream<'static, Result<Change>>> {
+    pub(crate) async fn subscribe(
+        self: &Arc<Self>,
+        request: Subscribe,
+        on_version: OnVersion,
+    ) -> Result<BoxStream<'static, Result<Change>>> {
         let Subscribe { scan, named, start, merge, contact } = request;
         let in_recovery = if let Start::After(time) = start { self.core.in_recovery(time) } else { None };
         let Progress { committed: latest, catalog, local_topology, .. } = match in_recovery {
@@ -156,7 +164,9 @@ impl Serving {
         let hold = self.holds.hold_for_subscriber(arrangement, position, contact.clone());
         self.subscribers.fetch_add(1, Ordering::Relaxed);
         let follows_the_clock = catalog.plan().follows_the_clock(arrangement);
+        on_version(&catalog, &named, position);
         let subscription = Subscription {
+            on_version,
             serving: self.clone(),
             named,
             scan,
@@ -228,7 +238,7 @@ impl Subscription {
             loop {
                 let hold = self.hold.clone();
                 hold.advance(position);
-                let (news, scan) = hold.while_prompt(self.news(position)).await?;
+                let (news, scan) = hold.while_prompt(self.news_of_version(position)).await?;
                 let through = news.span.through;
                 // This node's catalog is at least as new as any time that it shows.
                 let catalog = self.serving.core.progress.borrow().catalog.clone();
@@ -238,7 +248,7 @@ impl Subscription {
                 let switch = versions::retired_at(&catalog, self.scan.relation()).filter(|time| *time <= through);
                 catalog.check_existed(&self.named, switch.map_or(through, |time| Time(time.0 - 1)))?;
                 if news.rows.as_ref().is_none_or(|changed| !changed.rows.is_empty()) {
-                    let mut times = hold.during(self.times(scan, news)).await?;
+                    let mut times = hold.during(self.times(scan, news, switch)).await?;
                     while let Some(changes) = hold.during(times.try_next()).await?.filter(|it| switch.is_none_or(|time| it.time < time)) {
                         let after = std::mem::replace(&mut position, changes.time);
                         assert!(after < position && position <= through, "{position} is not in ({after}, {through}]");
@@ -271,11 +281,23 @@ impl Subscription {
     /// Goes on with the versions that `time` has brought.
     fn switch(&mut self, catalog: &sql::Catalog, time: Time) -> Result<()> {
         (self.scan, self.named) = versions::at_time(catalog, &self.scan, &self.named, time)?;
+        (self.on_version)(catalog, &self.named, time);
         (self.direct, self.indexed) = Route::both(&self.serving, &self.scan, !self.direct.scan.has_times())?;
         let arrangement = self.direct.scan.arrangement();
         self.follows_the_clock = catalog.plan().follows_the_clock(arrangement);
         self.hold = self.serving.holds.hold_for_subscriber(arrangement, time, self.contact.clone());
         Ok(())
+    }
+
+    /// A retired view is still computed, from inputs of which some stand still, and may fail for that. So its failure says
+    /// nothing of the times before its end, and those are left to be fetched.
+    async fn news_of_version(&mut self, after: Time) -> Result<(News, Arc<Scan>)> {
+        self.news(after).await.or_else(|error| {
+            let progress = self.serving.core.progress.borrow();
+            let end = versions::retired_at(&progress.catalog, self.scan.relation());
+            let end = end.filter(|end| *end <= progress.committed).ok_or(error)?;
+            Ok((News { span: Span::changes(after, end), rows: None }, self.direct.scan.clone()))
+        })
     }
 
     async fn news(&mut self, after: Time) -> Result<(News, Arc<Scan>)> {
@@ -290,10 +312,23 @@ impl Subscription {
         self.direct.news(&self.serving, after).await
     }
 
-    /// The `news` of `scan`, in the order of their times. A time without changes may be left out.
-    async fn times(&self, scan: Arc<Scan>, news: News) -> Result<BoxStream<'static, Result<TimeChanges>>> {
-        let News { span, rows } = news;
+    /// The `news` of `scan`, in the order of their times. A time without changes may be left out, as may any from `end` on.
+    async fn times(
+        &self,
+        scan: Arc<Scan>,
+        news: News,
+        end: Option<Time>,
+    ) -> Result<BoxStream<'static, Result<TimeChanges>>> {
+        let News { mut span, rows } = news;
         let after = span.oldest();
+        if let Some(end) = end.filter(|_| rows.is_none()) {
+            // A subscriber that merges gets all that it lacks with the switch.
+            let ticks = if scan.has_times() { self.serving.ticks_between(after, end).await? } else { Vec::new() };
+            let Some(last) = ticks.into_iter().filter(|tick| *tick < end).max() else {
+                return Ok(stream::empty().boxed());
+            };
+            span = Span::changes(after, last);
+        }
         let through = span.through;
         let serving = self.serving.clone();
         let rows = match rows {

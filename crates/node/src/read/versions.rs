@@ -9,7 +9,7 @@ use arrow::array::{AsArray, RecordBatch};
 use arrow::datatypes::Int64Type;
 use futures::StreamExt;
 use repr::Time;
-use sql::{Catalog, Error, Kind, Relation, Result, Scan, SignedStream, SqlState};
+use sql::{Catalog, Error, Relation, Result, Scan, SignedStream, SqlState};
 
 use super::Serving;
 use super::consolidate::consolidate;
@@ -45,19 +45,11 @@ pub fn at_time(
 }
 
 fn version_at<'a>(catalog: &'a Catalog, mut version: &'a Arc<Relation>, time: Time) -> Result<Arc<Relation>> {
-    // A plain view's query is part of the scan.
-    let is_followed =
-        |old: &Relation| old.kind != Kind::View || catalog.retirement(old.id).is_some_and(|it| !it.has_other_query);
-    while let Some(earlier) = catalog.predecessor(version.id)
-        && retired_at(catalog, earlier).is_some_and(|retired| time < retired)
-        && is_followed(earlier)
-    {
-        version = earlier;
-    }
+    version = catalog.version_back_at(version, time);
     while let Some(retirement) =
         catalog.retirement(version.id).filter(|it| it.time.is_some_and(|retired| retired <= time))
     {
-        if !is_followed(version) {
+        if !catalog.can_follow(version) {
             return Err(Error::new(SqlState::UNDEFINED_TABLE, format!("view \"{}\" has been replaced", version.name)));
         }
         version = catalog.by_id(retirement.successor).ok_or_else(|| dropped(&version.name))?;

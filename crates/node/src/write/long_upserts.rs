@@ -70,16 +70,24 @@ impl Node {
         author: Author,
         permission: Permission,
     ) -> Result<Option<Time>> {
-        let claimed = self.stage(&[batch.0.id], permission).await;
-        deadline::next_request();
-        let staged = match claimed {
-            Ok(staged) => staged,
-            // An ordinary write would only wait as long again.
-            Err(error) if error.sqlstate == crate::UNAVAILABLE => return Err(error),
-            Err(_) => return Ok(None),
+        let mut batch = batch.clone();
+        let staged = loop {
+            let (table, signed) = &batch;
+            let claimed = self.stage(&[table.id], permission.clone()).await;
+            deadline::next_request();
+            // The claim may have waited for a change of the table.
+            let catalog = self.known_catalog();
+            match (catalog.current(table.lineage).filter(|current| current.id != table.id), claimed) {
+                // An ordinary write would only wait as long again.
+                (_, Err(error)) if error.sqlstate == crate::UNAVAILABLE => return Err(error),
+                _ if catalog.has_given_away_name_of(table) => return Ok(None),
+                (Some(current), _) => batch = (current.clone(), current.adopt(table, signed, self.known_time())?),
+                (None, Ok(staged)) => break staged,
+                (None, Err(_)) => return Ok(None),
+            }
         };
         let write = async {
-            for part in self.parts_of_long_write(&staged, std::slice::from_ref(batch)) {
+            for part in self.parts_of_long_write(&staged, std::slice::from_ref(&batch)) {
                 staged.write(part).await?;
             }
             let unchanged = |_: &Catalog| Ok(Altered { catalog: None, created: None, notices: Vec::new() });

@@ -309,6 +309,13 @@ impl Producer {
         };
         self.claim.check()?;
         let message = format!("expected number {} from \"{}\": {problem}", self.next, self.claim.producer);
-        Ok(Error::new(OUT_OF_SEQUENCE, message).with_hint("Nothing in this batch was applied."))
+        // The hashes can't tell every other form of the same rows, such as `1` as text after an `ALTER`.
+        let hint = match (1..self.next).contains(&seq) {
+            true => {
+                "That number has taken effect. Send these rows under a new one only if they are not those that it had."
+            }
+            false => "Nothing in this batch was applied.",
+        };
+        Ok(Error::new(OUT_OF_SEQUENCE, message).with_hint(hint))
     }
 }

@@ -207,7 +207,7 @@ impl<'a> Binder<'a> {
         let catalog = self.catalog;
         let (relation, columns) = match self.names.saved(written, |id| catalog.by_id(id)) {
             Some((relation, input)) => (relation, input.columns.clone()),
-            None => find(&self.names).map(|it| (it, it.columns()))?,
+            None => find(&self.names).map(|it| (it, catalog.columns_of(it)))?,
         };
         let mut bound = read(self, relation)?;
         let seen = |(id, name): &(_, String)| Some((name.clone(), bound.outputs[relation.position_of(*id)?].1.clone()));

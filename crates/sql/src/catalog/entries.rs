@@ -11,6 +11,7 @@ use repr::{RelationId, Time, Version};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use super::former_names::NameLog;
 use super::staged_writes::StagedWrites;
 use super::upgrade::{VersionHistory, require_version};
 use super::{Catalog, Connector, Definition, Object, User};
@@ -21,6 +22,7 @@ const VERSIONS: &str = "versions";
 const DROPPED_A_USER: &str = "dropped a user";
 const RELATION_PREFIX: &str = "relation/";
 const STAGED_WRITES_PREFIX: &str = "staged writes/";
+const FORMER_NAMES_PREFIX: &str = "former names/";
 const OBJECT_PREFIX: &str = "object/";
 const USER_PREFIX: &str = "user/";
 const CONNECTOR_PREFIX: &str = "connector/";
@@ -41,6 +43,9 @@ impl Catalog {
         let users = changed(&earlier.users, &self.users).map(|(name, bytes)| (format!("{USER_PREFIX}{name}"), bytes));
         let staged = changed(&earlier.staged_writes, &self.staged_writes);
         let staged = staged.map(|(id, bytes)| (format!("{STAGED_WRITES_PREFIX}{}", id.0), bytes));
+        let name_logs = self.name_logs_after(earlier);
+        let former_names = changed(&earlier.name_logs, &name_logs);
+        let former_names = former_names.map(|(id, bytes)| (format!("{FORMER_NAMES_PREFIX}{}", id.0), bytes));
         let next_id = (self.next_id != earlier.next_id).then(|| (NEXT_ID.to_owned(), Some(encode(&self.next_id))));
         // A cluster that begins at a later version says so with the first id that it uses.
         let is_first_use = next_id.is_some() && earlier.next_id == RelationId::FIRST;
@@ -58,6 +63,7 @@ impl Catalog {
             .chain(secrets)
             .chain(users)
             .chain(staged)
+            .chain(former_names)
             .chain(next_id)
             .chain(versions)
             .chain(dropped_a_user)
@@ -113,6 +119,13 @@ impl Catalog {
                     if let Some((time, bytes)) = entry {
                         let record = decode::<StagedWrites>(name, bytes)?.written_at(time);
                         catalog.staged_writes.insert(decode(name, id.as_bytes())?, Arc::new(record));
+                    }
+                }
+                (None, None, entry) if let Some(lineage) = name.strip_prefix(FORMER_NAMES_PREFIX) => {
+                    let lineage = decode(name, lineage.as_bytes())?;
+                    catalog.name_logs.remove(&lineage);
+                    if let Some((time, bytes)) = entry {
+                        catalog.name_logs.insert(lineage, Arc::new(decode::<NameLog>(name, bytes)?.written_at(time)));
                     }
                 }
                 (None, None, _) if let Some(id) = name.strip_prefix(OBJECT_PREFIX) => {

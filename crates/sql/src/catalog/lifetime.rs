@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use repr::Time;
 
-use super::{Catalog, Relation};
+use super::{Altered, Catalog, Need, Relation};
 use crate::{Error, Result, SqlState};
 
 impl Catalog {
@@ -27,5 +27,34 @@ impl Catalog {
             }
         }
         self.check_sources_of(relations, time)
+    }
+
+    /// What it takes to read these very `versions`.
+    pub fn need_to_read(&self, versions: &[Arc<Relation>]) -> Need {
+        Need::of_statement(self, versions, false, [])
+    }
+
+    /// Drops the versions that were retired before `time`, but for those whose `retain` still covers their end `now`, and
+    /// what they are made from.
+    pub fn forget_retired(&self, time: Time, now: Time) -> Result<Altered> {
+        let is_retained = |version: &Relation, end: Time| {
+            let retain = self.current(version.lineage).and_then(|current| current.retain);
+            retain.is_some_and(|retain| u128::from(now.0.saturating_sub(end.0)) <= retain.as_millis())
+        };
+        let retained = self.retired().filter(|(version, end)| is_retained(version, *end));
+        let mut kept = self.with_all_inputs(retained.map(|(version, _)| version));
+        // A subscriber may come through a plain view, which costs nothing to keep.
+        for (view, _) in self.retired().filter(|(version, _)| version.layout.is_none()) {
+            if view.depends_on.iter().any(|input| kept.contains_key(input) && self.retirement(*input).is_some()) {
+                kept.insert(view.id, view);
+            }
+        }
+        let over = self.retired_before(time).filter(|id| !kept.contains_key(id));
+        self.drop_ids(over.collect(), false)
+    }
+
+    fn retired_before(&self, time: Time) -> impl Iterator<Item = repr::RelationId> {
+        let ends = self.definitions.values().filter_map(|it| Some((it.id, it.retirement?.time?)));
+        ends.filter(move |(_, end)| *end < time).map(|(id, _)| id)
     }
 }

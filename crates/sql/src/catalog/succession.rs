@@ -146,13 +146,6 @@ impl Catalog {
         std::iter::successors(self.current(lineage), move |version| self.predecessor(version.id).filter(lasted))
     }
 
-    /// Drops the versions that were retired before `time`.
-    pub fn forget_retired(&self, time: Time) -> Result<Altered> {
-        let is_over =
-            |it: &&Arc<Definition>| it.retirement.and_then(|it| it.time).is_some_and(|retired| retired < time);
-        self.drop_ids(self.definitions.values().filter(is_over).map(|it| it.id).collect(), false)
-    }
-
     /// This catalog with the successors that `change` would make, staged. Also gives them, the changed relation's first.
     /// `None` unless it makes some, and nothing else that they need.
     pub fn stage_successors(

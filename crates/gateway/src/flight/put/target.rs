@@ -1,0 +1,81 @@
+//! The table that a producer's stream writes to.
+//!
+//! A stream keeps only which columns its names stand for. Types, defaults and constraints are those that the table has
+//! when a batch comes.
+
+use std::sync::Arc;
+
+use arrow::array::{RecordBatch, RecordBatchOptions};
+use arrow::datatypes::Schema;
+use node::Time;
+use sql::{Catalog, ColumnNames, Error, Naming, Relation, Result};
+
+pub struct Target {
+    /// The latest version that has been seen.
+    pub table: Arc<Relation>,
+    /// What the producer calls it,
+    name: String,
+    /// and its columns.
+    names: ColumnNames,
+    /// Whether those are the table's own names.
+    has_same_names: bool,
+}
+
+impl Target {
+    /// The table called `name`, for a producer that uses the names of the time `names_at`. If that name has gone to
+    /// another table since, the producer writes to that one.
+    pub fn find(catalog: &Arc<Catalog>, name: &str, names_at: Option<Time>) -> Result<Self> {
+        let former = names_at.and_then(|time| {
+            let lineage = catalog.named_as(Naming::at(time)).relation(name).ok()?.lineage;
+            Some((catalog.current(lineage)?, catalog.names_at(lineage, time)?.1))
+        });
+        let table = match (catalog.relation(name), &former) {
+            (Err(_), Some((renamed, _))) => catalog.table(&renamed.name)?,
+            _ => catalog.table(name)?,
+        };
+        let names =
+            former.filter(|(meant, _)| meant.id == table.id).map_or_else(|| table.columns(), |(_, names)| names);
+        Ok(Self { has_same_names: names == table.columns(), table: table.clone(), name: name.to_owned(), names })
+    }
+
+    /// Takes the table as `catalog` has it, and says whether that is news. Fails if the producer's name for it has gone to
+    /// another table, so that the producer connects again, and writes to that one.
+    pub fn follow(&mut self, catalog: &Catalog) -> Result<bool> {
+        let Some(latest) = catalog.current(self.table.lineage) else { return Ok(false) };
+        if catalog.relation(&self.name).is_ok_and(|holder| holder.id != latest.id) {
+            return Err(Error::new(node::UNAVAILABLE, format!("another table is now called \"{}\"", self.name)));
+        }
+        let is_news = !Arc::ptr_eq(latest, &self.table);
+        if is_news {
+            (self.table, self.has_same_names) = (latest.clone(), self.names == latest.columns());
+        }
+        Ok(is_news)
+    }
+
+    /// `batch` under the table's own names. A column that has been dropped is left out, unless another has its name now.
+    pub fn renamed(&self, batch: &RecordBatch) -> Result<RecordBatch> {
+        if self.has_same_names {
+            return Ok(batch.clone());
+        }
+        let (mut fields, mut columns) = (Vec::new(), Vec::new());
+        for (field, values) in batch.schema_ref().fields().iter().zip(batch.columns()) {
+            let meant = self.names.iter().find(|(_, name)| name == field.name());
+            let name = match meant.map(|(id, _)| self.table.position_of(*id)) {
+                Some(Some(position)) => self.table.schema.field(position).name(),
+                Some(None) if self.table.schema.index_of(field.name()).is_err() => continue,
+                _ => field.name(),
+            };
+            fields.push(field.as_ref().clone().with_name(name));
+            columns.push(values.clone());
+        }
+        let schema = Schema::new_with_metadata(fields, batch.schema_ref().metadata().clone());
+        let options = RecordBatchOptions::new().with_row_count(Some(batch.num_rows()));
+        Ok(RecordBatch::try_new_with_options(Arc::new(schema), columns, &options)?)
+    }
+
+    /// Whether a column of the table takes its default in `renamed`.
+    pub fn uses_defaults(&self, renamed: &RecordBatch) -> bool {
+        let mut fields = self.table.schema.fields().iter().enumerate();
+        fields.any(|(at, field)| !self.table.is_generated(at) && renamed.column_by_name(field.name()).is_none())
+    }
+}

@@ -1,0 +1,315 @@
+//! A client's subscription, on any port: what its query means, and whether its user may go on reading that.
+//!
+//! A client resumes with a query's text and a time, so those two must say which rows it has:
+//!
+//! - The text is bound with the names of that time.
+//! - A subscription ends just before a time at which its text would mean other rows, as after a swap by renames.
+//! - It goes on where `*` would only take in more columns. The catalog notes that, and from then on such a text can be
+//!   resumed only with its [`Origin`], which says when it was first bound.
+//!
+//! Rights are judged for each version of a view that is read, since each may be made from other tables.
+
+use std::collections::BTreeSet;
+use std::sync::{Arc, Weak};
+
+use arrow::datatypes::SchemaRef;
+use datafusion::common::ScalarValue;
+use futures::future::BoxFuture;
+use futures::stream::BoxStream;
+use futures::{FutureExt, StreamExt, TryStreamExt};
+use node::{Change, Contact, Start};
+use parking_lot::Mutex;
+use repr::{RelationId, Time, Version};
+use sql::{Catalog, Error, Naming, Need, Relation, Result, Scan, Session, SqlState, SqlType, Statement};
+
+use crate::Frontend;
+use crate::access::Caller;
+use crate::replaced::READ_ATTEMPTS;
+
+pub struct Request {
+    pub frontend: Arc<Frontend>,
+    pub caller: Caller,
+    pub session: Session,
+    pub query: sql::Subscribe,
+    pub parameter_types: Vec<Option<SqlType>>,
+    pub parameters: Vec<ScalarValue>,
+    /// Whether columns have the types that Arrow's clients get.
+    pub is_for_arrow: bool,
+    pub start: Start,
+    /// That of the subscription which this one resumes.
+    pub origin: Option<Origin>,
+    pub contact: Contact,
+}
+
+/// Where a subscription began: in which cluster, and with the names of which time.
+#[derive(Clone, Copy)]
+pub struct Origin {
+    cluster: u128,
+    names_at: Time,
+}
+
+pub struct Subscription {
+    /// The query's columns, and then `_diff`.
+    pub schema: SchemaRef,
+    /// A cluster of the first version keeps no former names, and gives none.
+    pub origin: Option<Origin>,
+    pub changes: BoxStream<'static, Result<Change>>,
+    pub rights: Arc<Rights>,
+}
+
+/// What a subscription's user needs for the versions whose rows are on their way.
+pub struct Rights {
+    request: Arc<Request>,
+    /// The oldest first.
+    versions: Mutex<Vec<VersionRead>>,
+}
+
+struct VersionRead {
+    since: Time,
+    need: Need,
+    /// The lineages of the tables that it is made from.
+    tables: Vec<RelationId>,
+}
+
+/// What a query means under one [`Naming`].
+#[derive(Clone)]
+struct Meaning {
+    scan: Arc<Scan>,
+    named: Vec<Arc<Relation>>,
+}
+
+/// A subscription that the node has begun.
+struct Following {
+    request: Arc<Request>,
+    rights: Arc<Rights>,
+    meaning: Meaning,
+    names_at: Time,
+    /// The query is known to have had no other meaning up to this time.
+    checked: Time,
+    /// The later times at which it may have got one, and the catalog that says so.
+    namings: (BTreeSet<Time>, Weak<Catalog>),
+}
+
+impl Request {
+    pub fn subscribe(self) -> BoxFuture<'static, Result<Subscription>> {
+        let request = Arc::new(self);
+        let rights = Arc::new(Rights { request: request.clone(), versions: Mutex::default() });
+        async move {
+            let mut attempts = 1;
+            let (mut following, mut changes) = request.begin(&rights, &mut attempts).await?;
+            let (node, schema) = (&request.frontend.node, following.meaning.scan.schema());
+            let origin = Origin { cluster: request.cluster(), names_at: following.names_at };
+            let origin = Some(origin).filter(|_| node.known_catalog().version() >= Version::SECOND);
+            let changes = async_stream::try_stream! {
+                loop {
+                    match following.pass(changes.try_next().await).await {
+                        Ok(change) => {
+                            attempts = READ_ATTEMPTS;
+                            yield change;
+                        }
+                        Err(error) if request.may_start_again(&error, &mut attempts) => {
+                            let promised = following.meaning.scan.schema();
+                            (following, changes) = request.begin(&following.rights, &mut attempts).await?;
+                            if following.meaning.scan.schema() != promised {
+                                Err(start_over("the relation has been replaced by one with other columns".to_owned()))?;
+                            }
+                        }
+                        Err(error) => Err(error)?,
+                    }
+                }
+            };
+            Ok(Subscription { schema, origin, changes: changes.boxed(), rights })
+        }
+        .boxed()
+    }
+
+    fn cluster(&self) -> u128 {
+        self.frontend.node.network().cluster().map_or(0, |id| id.0)
+    }
+
+    /// Whether `error` may only say that a relation was replaced while a new subscription to it began.
+    fn may_start_again(&self, error: &Error, attempts: &mut usize) -> bool {
+        *attempts += 1;
+        error.sqlstate == SqlState::UNDEFINED_TABLE
+            && !matches!(self.start, Start::After(_))
+            && *attempts <= READ_ATTEMPTS
+    }
+
+    async fn begin(
+        self: &Arc<Self>,
+        rights: &Arc<Rights>,
+        attempts: &mut usize,
+    ) -> Result<(Following, BoxStream<'static, Result<Change>>)> {
+        loop {
+            let (meaning, names_at) = self.resolve().await?;
+            let Meaning { scan, named } = meaning.clone();
+            let contact = Some(self.contact.clone());
+            let request = node::Subscribe { scan, named, start: self.start, merge: self.query.merge, contact };
+            rights.versions.lock().clear();
+            let listener = rights.clone();
+            let on_version = Box::new(move |catalog: &_, named: &[_], since| listener.add(catalog, named, since));
+            let changes = match self.frontend.node.subscribe_with(request, on_version).await {
+                Err(error) if self.may_start_again(&error, attempts) => continue,
+                changes => changes?,
+            };
+            let checked = if let Start::After(time) = self.start { time.max(names_at) } else { names_at };
+            let (request, rights) = (self.clone(), rights.clone());
+            return Ok((
+                Following { request, rights, meaning, names_at, checked, namings: Default::default() },
+                changes,
+            ));
+        }
+    }
+
+    /// What the client means, and the time whose names it uses.
+    async fn resolve(self: &Arc<Self>) -> Result<(Meaning, Time)> {
+        let node = &self.frontend.node;
+        let resolve_in = |catalog: Arc<Catalog>| {
+            let request = self.clone();
+            self.frontend.spawn_sql(async move {
+                let (meaning, names_at) = match request.start {
+                    Start::After(time) => request.resumed(&catalog, time)?,
+                    _ => (request.bind(&catalog)?, catalog.last_naming()),
+                };
+                request.frontend.access.require(&request.caller, catalog.need_to_read(&meaning.named))?;
+                Ok((meaning, names_at))
+            })
+        };
+        if let Start::After(time) = self.start
+            && let Some(catalog) = node.catalog_in_recovery(time)
+            && let Ok(resolved) = resolve_in(catalog).await
+        {
+            return Ok(resolved);
+        }
+        resolve_in(node.catalog().await?).await
+    }
+
+    fn resumed(&self, catalog: &Arc<Catalog>, after: Time) -> Result<(Meaning, Time)> {
+        if self.origin.is_some_and(|origin| origin.cluster != self.cluster()) {
+            return Err(start_over("this subscription began in another cluster".to_owned()));
+        }
+        let names_at = self.origin.map_or(after, |origin| origin.names_at);
+        let naming = Naming { versions_at: after, ..Naming::at(names_at) };
+        let meaning = self.bind(&catalog.named_as(naming));
+        let meaning = meaning.or_else(|_| self.bind(catalog).and(Err(sql::other_names_at(names_at))))?;
+        let additions = meaning.named.iter().flat_map(|relation| catalog.narrow_subscribers(relation.lineage));
+        for added in additions.filter(|added| self.origin.is_none() && *added <= after) {
+            let narrow = self.bind(&catalog.named_as(Naming { columns_at: Time(added.0 - 1), ..naming }));
+            if narrow.is_ok_and(|narrow| !narrow.scan.is_same_query(catalog, &meaning.scan)) {
+                let why = format!("a subscriber to this query may or may not have the columns added at time {added}");
+                return Err(start_over(why).with_hint("Name the columns that you have, or start from a snapshot."));
+            }
+        }
+        Ok((meaning, names_at))
+    }
+
+    fn bind(&self, catalog: &Arc<Catalog>) -> Result<Meaning> {
+        let plan = self.session.prepare(catalog, &Statement::Subscribe(self.query.clone()), &self.parameter_types)?;
+        let plan = if self.is_for_arrow { plan.for_arrow(&self.parameters)? } else { plan };
+        Ok(Meaning { scan: Arc::new(plan.subscription(&self.parameters)?), named: plan.named().to_vec() })
+    }
+}
+
+impl Following {
+    /// What the node has given, if the client is to have it.
+    async fn pass(&mut self, next: Result<Option<Change>>) -> Result<Change> {
+        let stopping = || Error::new(node::UNAVAILABLE, "the node is stopping");
+        let change = next.map_err(|error| self.marked(error))?.ok_or_else(stopping)?;
+        self.check_meaning(change.time).await?;
+        self.rights.advance(change.time);
+        self.rights.check().map(|()| change)
+    }
+
+    /// `error`, with the relations whose values it may quote.
+    fn marked(&self, error: Error) -> Error {
+        if error.failed_view().is_none() {
+            let Meaning { scan, named } = &self.meaning;
+            let scanned = scan.relation().lineage;
+            let is_behind_view = named.iter().all(|relation| relation.lineage != scanned);
+            let is_of_names = [SqlState::UNDEFINED_TABLE, SqlState::UNDEFINED_COLUMN, SqlState::SNAPSHOT_TOO_OLD]
+                .contains(&error.sqlstate);
+            return if is_behind_view && !is_of_names { error.may_quote(&[scanned]) } else { error };
+        }
+        self.rights.versions.lock().iter().fold(error, |error, version| error.may_quote(&version.tables))
+    }
+
+    /// Fails if the query has come to mean other rows by `time`.
+    async fn check_meaning(&mut self, time: Time) -> Result<()> {
+        let catalog = self.request.frontend.node.known_catalog();
+        if self.namings.1.as_ptr() != Arc::as_ptr(&catalog) {
+            let mut times = BTreeSet::new();
+            for relation in &self.meaning.named {
+                let name = catalog.names_at(relation.lineage, self.names_at).map_or(&relation.qualified, |it| it.0);
+                times.extend(catalog.namings_of(&name.name).into_iter().filter(|naming| *naming > self.checked));
+            }
+            self.namings = (times, Arc::downgrade(&catalog));
+        }
+        while let Some(naming) = self.namings.0.first().copied().filter(|naming| *naming <= time) {
+            self.check_naming(&catalog, naming).await?;
+            self.namings.0.remove(&naming);
+            self.checked = naming;
+        }
+        Ok(())
+    }
+
+    async fn check_naming(&self, catalog: &Arc<Catalog>, time: Time) -> Result<()> {
+        let frontend = &self.request.frontend;
+        // `None` if the query means nothing.
+        let is_same = |naming| {
+            let (request, catalog, own) = (self.request.clone(), catalog.clone(), self.meaning.scan.clone());
+            frontend.spawn_sql(async move {
+                match request.bind(&catalog.named_as(naming)) {
+                    Ok(other) => Ok(Some(own.is_same_query(&catalog, &other.scan))),
+                    Err(error) if error.sqlstate == SqlState::OUT_OF_MEMORY => Err(error),
+                    Err(_) => Ok(None),
+                }
+            })
+        };
+        if is_same(Naming::at(time)).await? != Some(false) {
+            return Ok(());
+        }
+        if is_same(Naming { columns_at: self.names_at, ..Naming::at(time) }).await? != Some(true) {
+            return Err(start_over(format!(
+                "from time {time}, the query's names stand for another relation or column"
+            )));
+        }
+        frontend.node.alter(|catalog| Ok(catalog.note_narrow_subscriber(&self.meaning.named, time))).await.map(drop)
+    }
+}
+
+fn start_over(why: String) -> Error {
+    Error::new(SqlState::SNAPSHOT_TOO_OLD, why).with_hint("Start again from a snapshot.")
+}
+
+impl Rights {
+    /// Fails once the user may no longer read the rows that were given last, or those that are to come.
+    pub fn check(&self) -> Result<()> {
+        let Request { frontend, caller, .. } = &*self.request;
+        self.versions.lock().iter().try_for_each(|version| frontend.access.require(caller, version.need.clone()))
+    }
+
+    fn add(&self, catalog: &Catalog, named: &[Arc<Relation>], since: Time) {
+        let tables = catalog.with_all_inputs(named).into_values().filter(|it| it.is_table()).map(|it| it.lineage);
+        self.versions.lock().push(VersionRead { since, need: catalog.need_to_read(named), tables: tables.collect() });
+    }
+
+    /// Forgets the versions that `time` has nothing of. The time of a switch has rows of both.
+    fn advance(&self, time: Time) {
+        let mut versions = self.versions.lock();
+        let oldest = versions.iter().rposition(|version| version.since < time).unwrap_or(0);
+        versions.drain(..oldest);
+    }
+}
+
+impl std::fmt::Display for Origin {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        write!(formatter, "{:x}-{}", self.cluster, self.names_at.0)
+    }
+}
+
+impl Origin {
+    pub fn parse(text: &str) -> Option<Self> {
+        let (cluster, time) = text.split_once('-')?;
+        Some(Self { cluster: u128::from_str_radix(cluster, 16).ok()?, names_at: Time(time.parse().ok()?) })
+    }
+}

@@ -1,0 +1,245 @@
+//! What relations and their columns were called at earlier times.
+//!
+//! A client that comes back with a time, to resume or to read the past, brings the names that it used then. They are
+//! resolved as of that time, so that a swap by renames never moves it to another relation or column.
+//!
+//! Each lineage has a log of how to undo its last changes. That follows from comparing the catalogs before and after a
+//! commit, so no statement has to keep it. A time before the log's start is refused.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use repr::{RelationId, Time, Version};
+use serde::{Deserialize, Serialize};
+
+use super::{Altered, Catalog, ColumnId, Kind, QualifiedName, Relation};
+use crate::{Error, Prepared, Result, SqlState};
+
+/// How many changes are kept for each lineage.
+const MAX_CHANGES: usize = 100;
+
+pub(super) type NameLogs = BTreeMap<RelationId, Arc<NameLog>>;
+pub type ColumnNames = Vec<(ColumnId, String)>;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct NameLog {
+    /// The time of the last change that has been forgotten.
+    known_since: Option<Time>,
+    /// The oldest first.
+    changes: Vec<NameChange>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct NameChange {
+    /// Its tick, once that has committed.
+    time: Option<Time>,
+    former_name: QualifiedName,
+    /// Those that it changed. One that it added had no name.
+    former_columns: Vec<(ColumnId, Option<String>)>,
+    /// Whether a subscriber to whole rows has gone on without the columns that it added.
+    has_narrow_subscribers: bool,
+}
+
+/// The times by which a statement's names are resolved.
+#[derive(Clone, Copy)]
+pub struct Naming {
+    /// Relations and columns have the names that they had then.
+    pub names_at: Time,
+    /// Columns that were added after this are not seen.
+    pub columns_at: Time,
+    /// A name leads to the version of this time, as far as that is kept.
+    pub versions_at: Time,
+}
+
+impl Naming {
+    pub fn at(time: Time) -> Self {
+        Self { names_at: time, columns_at: time, versions_at: time }
+    }
+}
+
+impl NameLog {
+    pub fn written_at(mut self, time: Time) -> Self {
+        self.changes.iter_mut().for_each(|change| _ = change.time.get_or_insert(time));
+        self
+    }
+
+    fn push(&mut self, change: NameChange) {
+        self.changes.push(change);
+        if self.changes.len() > MAX_CHANGES {
+            self.known_since = self.changes.remove(0).time;
+        }
+    }
+}
+
+impl NameChange {
+    fn between(old: &Relation, new: &Relation) -> Option<Self> {
+        let [before, after] = [old, new].map(|version| BTreeMap::from_iter(version.columns()));
+        let ids = BTreeSet::from_iter(before.keys().chain(after.keys()));
+        let changed = ids.into_iter().filter(|id| before.get(id) != after.get(id));
+        let former_columns = Vec::from_iter(changed.map(|id| (*id, before.get(id).cloned())));
+        (old.qualified != new.qualified || !former_columns.is_empty()).then(|| Self {
+            time: None,
+            former_name: old.qualified.clone(),
+            former_columns,
+            has_narrow_subscribers: false,
+        })
+    }
+}
+
+impl Catalog {
+    /// The logs to save, if this catalog is committed in the place of `earlier`.
+    pub(super) fn name_logs_after(&self, earlier: &Self) -> NameLogs {
+        let mut logs = self.name_logs.clone();
+        if earlier.version() < Version::SECOND {
+            return logs;
+        }
+        let is_rewritten = |id, old| self.definitions.get(id).is_none_or(|new| !Arc::ptr_eq(new, old));
+        for (&id, old) in earlier.definitions.iter().filter(|&(id, old)| old.is_visible() && is_rewritten(id, old)) {
+            let lineage = old.lineage();
+            if let Some((old, new)) = earlier.by_id(id).zip(self.current(lineage)) {
+                if let Some(change) = NameChange::between(old, new) {
+                    Arc::make_mut(logs.entry(lineage).or_default()).push(change);
+                }
+            } else if !self.definitions.values().any(|it| it.lineage() == lineage && it.is_visible()) {
+                logs.remove(&lineage);
+            }
+        }
+        logs
+    }
+
+    fn name_changes(&self, lineage: RelationId) -> &[NameChange] {
+        self.name_logs.get(&lineage).map_or(&[], |log| &log.changes)
+    }
+
+    /// What a relation and its columns were called at `time`, if that is still known.
+    pub fn names_at(&self, lineage: RelationId, time: Time) -> Option<(&QualifiedName, ColumnNames)> {
+        if self.name_logs.get(&lineage).is_some_and(|log| Some(time) < log.known_since) {
+            return None;
+        }
+        let current = self.current(lineage)?;
+        let (mut name, mut columns) = (&current.qualified, BTreeMap::from_iter(current.columns()));
+        for change in self.name_changes(lineage).iter().rev().take_while(|change| change.time > Some(time)) {
+            name = &change.former_name;
+            for (id, former) in &change.former_columns {
+                match former {
+                    Some(former) => columns.insert(*id, former.clone()),
+                    None => columns.remove(id),
+                };
+            }
+        }
+        Some((name, Vec::from_iter(columns)))
+    }
+
+    /// The columns of `relation` that a statement sees, under the names by which it knows them.
+    pub(crate) fn columns_of(&self, relation: &Relation) -> ColumnNames {
+        self.former_columns.get(&relation.id).cloned().unwrap_or_else(|| relation.columns())
+    }
+
+    /// Whether a subscriber can go on from the version `old` to the next. A plain view's query is part of its scan.
+    pub fn can_follow(&self, old: &Relation) -> bool {
+        old.kind != Kind::View || self.retirement(old.id).is_some_and(|it| !it.has_other_query)
+    }
+
+    /// `version`, or the one before it that `time` belongs to, as far as those are kept and can be followed.
+    pub fn version_back_at<'a>(&'a self, mut version: &'a Arc<Relation>, time: Time) -> &'a Arc<Relation> {
+        while let Some(earlier) = self.predecessor(version.id)
+            && self.retirement(earlier.id).is_some_and(|it| it.time > Some(time))
+            && self.can_follow(earlier)
+        {
+            version = earlier;
+        }
+        version
+    }
+
+    /// This catalog with the names of other times. It serves only to bind queries.
+    pub fn named_as(self: &Arc<Self>, naming: Naming) -> Arc<Self> {
+        let Naming { names_at, columns_at, versions_at } = naming;
+        let is_later = |change: &NameChange| change.time > Some(names_at.min(columns_at));
+        let renamed = self.name_logs.iter().filter(|(_, log)| log.changes.last().is_some_and(is_later));
+        let succeeded = self.retired().filter(|(_, end)| *end > versions_at).map(|(old, _)| old.lineage);
+        let lineages = BTreeSet::from_iter(renamed.map(|(lineage, _)| *lineage).chain(succeeded));
+        let mut changed = Vec::from_iter(lineages.into_iter().filter_map(|lineage| self.current(lineage)));
+        if changed.is_empty() {
+            return self.clone();
+        }
+        let mut catalog = Self::clone(self);
+        changed.iter().for_each(|current| _ = catalog.ids.remove(&*current.name));
+        // One that was created later may have begun with the same name. The holder is the first to have given it up.
+        changed.sort_by_cached_key(|current| std::cmp::Reverse(self.next_rename(current, names_at)));
+        for current in changed {
+            let [names, existing] = [names_at, columns_at].map(|time| self.names_at(current.lineage, time));
+            let Some(((name, mut columns), (_, existing))) = names.zip(existing) else { continue };
+            columns.retain(|(id, _)| existing.binary_search_by_key(id, |(id, _)| *id).is_ok());
+            let id = self.version_back_at(current, versions_at).id;
+            catalog.ids.insert(name.to_string().into(), id);
+            catalog.definitions.entry(id).and_modify(|definition| Arc::make_mut(definition).name = name.clone());
+            catalog.former_columns.insert(id, columns);
+        }
+        Arc::new(catalog)
+    }
+
+    /// When `current` gave up the name that it had at `time`.
+    fn next_rename(&self, current: &Relation, time: Time) -> Time {
+        let changes = self.name_changes(current.lineage);
+        let new_names = changes.iter().skip(1).map(|next| &next.former_name).chain([&current.qualified]);
+        let renames = changes.iter().zip(new_names).filter(|(change, new)| change.former_name != **new);
+        renames.filter_map(|(change, _)| change.time).find(|renamed| *renamed > time).unwrap_or(Time::MAX)
+    }
+
+    /// Prepares a query that is read `AS OF time`. Its names mean what they did then, so that it reads the same ever after.
+    /// If they meant nothing then, it may call columns by their present names.
+    pub fn prepare_as_of(
+        self: &Arc<Self>,
+        time: Time,
+        prepare: impl Fn(&Arc<Self>) -> Result<Arc<Prepared>>,
+    ) -> Result<Arc<Prepared>> {
+        prepare(&self.named_as(Naming { versions_at: Time::MAX, ..Naming::at(time) })).or_else(|_| {
+            let plan = prepare(self)?;
+            let is_renamed =
+                |it: &Arc<Relation>| self.names_at(it.lineage, time).is_none_or(|(name, _)| *name != it.qualified);
+            if plan.named().iter().any(is_renamed) { Err(other_names_at(time)) } else { Ok(plan) }
+        })
+    }
+
+    /// A time since which no name has changed its meaning, except by a drop.
+    pub fn last_naming(&self) -> Time {
+        let changes = self.name_logs.values().filter_map(|log| log.changes.last()?.time);
+        self.definitions.values().filter_map(|it| it.created).chain(changes).max().unwrap_or(Time::MIN)
+    }
+
+    /// The times at which `name`, in any schema, or the name of one of its columns may have got a new meaning.
+    pub fn namings_of(&self, name: &str) -> BTreeSet<Time> {
+        let mut times = BTreeSet::new();
+        for version in self.definitions.values() {
+            let changes = self.name_changes(version.lineage());
+            if version.name.name == name || changes.iter().any(|change| change.former_name.name == name) {
+                times.extend(changes.iter().filter_map(|change| change.time).chain(version.created));
+            }
+        }
+        times
+    }
+
+    /// Notes that a subscriber to whole rows of `relations` goes on without the columns that were added at `time`.
+    pub fn note_narrow_subscriber(&self, relations: &[Arc<Relation>], time: Time) -> Altered {
+        let mut catalog = None;
+        for relation in relations {
+            let is_new = |change: &NameChange| change.time == Some(time) && !change.has_narrow_subscribers;
+            if let Some(position) = self.name_changes(relation.lineage).iter().position(is_new) {
+                let log = catalog.get_or_insert_with(|| self.clone()).name_logs.entry(relation.lineage).or_default();
+                Arc::make_mut(log).changes[position].has_narrow_subscribers = true;
+            }
+        }
+        catalog.map_or_else(Altered::nothing, Altered::to)
+    }
+
+    /// The times for which [`Self::note_narrow_subscriber`] has been called.
+    pub fn narrow_subscribers(&self, lineage: RelationId) -> impl Iterator<Item = Time> {
+        self.name_changes(lineage).iter().filter(|it| it.has_narrow_subscribers).filter_map(|it| it.time)
+    }
+}
+
+/// The error for a query whose names mean something now, and did not at `time`.
+pub fn other_names_at(time: Time) -> Error {
+    Error::new(SqlState::SNAPSHOT_TOO_OLD, format!("the query uses a name that was given after time {time}"))
+        .with_hint("Use the names that relations and columns had then, or a later time.")
+}

@@ -1,0 +1,13 @@
+# A saved batch was said to be unapplied
+
+**Found by:** a model that listed what the journal admits.
+
+**Showed as:** A batch that was sent again after an `ALTER`, with `1` as text, was refused with "Nothing in this batch was applied". A producer that believed it would apply the rows twice.
+
+**Cause:** Every refusal of a number had that hint.
+
+**Fix:** For a used number, the hint says that it has taken effect. The batch is still refused: to recognise it would take the table as it was, for each of the last 1,024 batches. A different batch still passes for a duplicate once in two billion, as the hashes are part of the stored format.
+
+**Test:** `test_a_batch_under_a_used_number_is_not_said_to_be_unapplied` in `tests/test_resuming.py`.
+
+**Cost:** None.
