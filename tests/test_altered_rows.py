@@ -104,3 +104,40 @@ def test_a_new_label_is_taken_while_views_share_a_join_that_filters_by_the_enum(
     db.execute("ALTER TYPE stage ADD VALUE 'found'")
     db.execute("INSERT INTO depots VALUES (1, 'Oslo'); INSERT INTO parcels VALUES (1, 1, 'found'), (2, 1, 'packed')")
     assert cluster[1].sql("SELECT * FROM narrow") == [(1, "Oslo")]
+
+
+def test_a_new_label_ends_no_subscription_and_fails_no_reader(cluster, db):
+    db.execute("CREATE TYPE stage AS ENUM ('packed', 'sent')")
+    db.execute("CREATE TABLE parcels (id INT PRIMARY KEY, stage stage); INSERT INTO parcels VALUES (1, 'packed')")
+    with (
+        Subscriber(cluster[1], "SELECT id, stage FROM parcels WHERE stage <> 'sent'") as subscriber,
+        contextlib.closing(cluster[2].connect()) as reader,
+    ):
+        assert subscriber.next() == {(1, "packed"): 1}
+        reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; DECLARE c CURSOR FOR SELECT stage FROM parcels")
+        db.execute("ALTER TYPE stage ADD VALUE 'lost'")
+        db.execute("INSERT INTO parcels VALUES (2, 'lost')")
+        (written,) = db.execute("SELECT current_tick()").fetchone()
+        assert subscriber.through(written) == {(1, "packed"): 1, (2, "lost"): 1}
+        assert reader.execute("FETCH ALL FROM c").fetchall() == [("packed",)]
+        assert reader.execute("SELECT max(stage) FROM parcels").fetchall() == [("packed",)]
+
+
+def test_a_prepared_statement_and_an_open_transaction_outlast_a_new_label(cluster, db):
+    db.execute("CREATE TYPE stage AS ENUM ('packed', 'sent')")
+    db.execute("CREATE TABLE parcels (id INT PRIMARY KEY, stage stage); INSERT INTO parcels VALUES (1, 'packed')")
+    db.pgconn.prepare(b"staged", b"SELECT id FROM parcels WHERE stage = $1")
+    db.execute("BEGIN; INSERT INTO parcels VALUES (2, 'packed'); UPDATE parcels SET stage = 'sent' WHERE id = 1")
+    cluster[1].sql("ALTER TYPE stage ADD VALUE 'lost'")
+    db.execute("INSERT INTO parcels VALUES (3, 'lost'); COMMIT")
+    for label, id in [(b"sent", b"1"), (b"packed", b"2"), (b"lost", b"3")]:
+        found = db.pgconn.exec_prepared(b"staged", [label])
+        assert (found.error_message, found.get_value(0, 0)) == (b"", id)
+
+
+def test_an_old_table_gets_no_new_numeric_that_rounds(db):
+    db.execute("EDITION 1 CREATE TABLE t (a INT)")
+    for action in ["ADD b NUMERIC", "ALTER a TYPE NUMERIC"]:
+        with pytest.raises(psycopg.NotSupportedError, match="no precision"):
+            db.execute(f"ALTER TABLE t {action}")
+        db.execute(f"ALTER TABLE t {action}(30, 18)")

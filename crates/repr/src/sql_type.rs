@@ -255,6 +255,15 @@ impl SqlType {
         self.item().unwrap_or(self).as_enum().map_or(&[], |own| &own.labels)
     }
 
+    /// Whether they are one type, though an enum may have got labels between the two.
+    pub fn is_same_but_for_labels(&self, other: &Self) -> bool {
+        match (self, other) {
+            (Self::Enum(ours), Self::Enum(theirs)) => ours.name == theirs.name,
+            (Self::Array(ours), Self::Array(theirs)) => ours.is_same_but_for_labels(theirs),
+            _ => self == other,
+        }
+    }
+
     pub fn as_enum(&self) -> Option<&EnumType> {
         if let Self::Enum(own) = self { Some(own) } else { None }
     }

@@ -148,6 +148,8 @@ pub enum Kernel {
     RandomUuid,
     /// Of a zone's name, an interval and an instant: the instant, or an error if local time can't measure that far from it.
     FitsClockTime,
+    /// Of a count of intervals, and their sum as a number of the type [`PACKED`].
+    MeanInterval,
 }
 
 impl Kernel {
@@ -189,6 +191,7 @@ impl Kernel {
             (Self::Repeated, [value]) => Ok(value.clone()),
             (Self::Within(limit), [amount, ..]) => limit.check(amount).map(|()| args[args.len() - 1].clone()),
             (Self::Part(part), [value]) => Ok(part.of(value)),
+            (Self::MeanInterval, [count, sum]) => packed::means(count, sum),
             (Self::Pack, [value]) => packed::apply(value),
             (Self::Substring, [start, end, text]) => {
                 room.take(text_bytes(text)).and_then(|()| text::substring(start, end, text))

@@ -9,6 +9,7 @@ mod copies;
 mod decorrelate;
 mod display;
 mod draw;
+mod hoist;
 mod join_order;
 mod lineage;
 mod pushdown;

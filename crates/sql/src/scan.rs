@@ -195,10 +195,11 @@ impl Scan {
         let mut used = Vec::from_iter(with_used(&Columns::new(), scalars));
         let time = Some(time_column(&relation)).filter(|time| used.contains(time));
         used.retain(|column| *column != count && Some(column) != time.as_ref());
-        if used
-            .iter()
-            .any(|column| fields.get(column.id).is_none_or(|field| SqlType::of_field(field) != column.data_type))
-        {
+        if used.iter().any(|column| {
+            fields
+                .get(column.id)
+                .is_none_or(|field| !SqlType::of_field(field).is_same_but_for_labels(&column.data_type))
+        }) {
             return Err(Error::internal(format!("a scan uses columns that \"{}\" does not have", relation.name)));
         }
         let mut columns = Vec::from_iter(used.iter().map(|column| layout.columns[column.id]));

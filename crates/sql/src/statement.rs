@@ -31,6 +31,7 @@ use sqlparser::dialect::PostgreSqlDialect;
 use sqlparser::parser::Parser;
 use sqlparser::tokenizer::{Token, TokenWithSpan};
 pub use subscribe::Subscribe;
+pub use tokens::is_requoted_offset;
 pub use user::{Objects, Password, UserAction, UserChange};
 
 use crate::budget::{self, Planning};

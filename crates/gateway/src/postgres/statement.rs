@@ -122,6 +122,8 @@ impl Parsed {
         if self.described.iter().zip(plan.parameter_types()).any(|(told, now)| told != now) {
             let told = |(index, told): (usize, &SqlType)| {
                 let declared = self.declared.get(index).cloned().flatten();
+                let now = plan.parameter_types().get(index).filter(|now| now.is_same_but_for_labels(told));
+                let told = now.unwrap_or(told);
                 declared.or_else(|| (*told != SqlType::Text).then(|| told.clone()))
             };
             let declared = Vec::from_iter(self.described.iter().enumerate().map(told));

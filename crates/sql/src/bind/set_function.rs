@@ -72,6 +72,14 @@ impl Sets {
 }
 
 impl Binder<'_> {
+    /// The plan of a materialized view, whose rows have a limit to their size.
+    pub fn with_fields_before_unnests(&mut self, bound: super::Bound) -> super::Bound {
+        match bound.tree.with_fields_before_unnests(&mut self.ids) {
+            Some(tree) if self.gate.has(repr::Version::SECOND) => super::Bound { tree, ..bound },
+            _ => bound,
+        }
+    }
+
     /// A call in a select list.
     pub(super) fn listed_rows(&mut self, name: &str, args: &[Scalar]) -> Result<Scalar> {
         let has_several_columns = Builtin::named(name).iter().any(|function| function.columns.len() > 1);

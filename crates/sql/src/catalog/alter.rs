@@ -276,6 +276,7 @@ impl Draft<'_> {
             if self.column(&column.name).is_ok() {
                 return self.skip(if_not_exists, self.taken(&column.name));
             }
+            self.check_new_type(&column.data_type)?;
             let mut column = TableColumn { is_added: true, ..column.clone() };
             // A producer may leave out a column that has a constant default.
             if column.generated.is_none() && !self.has_default_of_its_type(&column) {
@@ -296,6 +297,16 @@ impl Draft<'_> {
             self.table.constraints.push(constraint);
         }
         Ok(())
+    }
+
+    /// A table's edition says what all its types mean, and the first rounds a `NUMERIC`.
+    fn check_new_type(&self, data_type: &str) -> Result<()> {
+        let edition = self.catalog.definitions[&self.old.id].edition;
+        let mut binder = Binder::new(&self.catalog, None).on_path(self.path).in_edition(edition);
+        let (declared, _) = binder.declared_for_column(&crate::statement::parse_type(data_type)?)?;
+        let rounds = matches!(declared, crate::types::Declared::AnyDecimal);
+        refuse(&[(rounds, "a NUMERIC with no precision, in a table of edition 1,")])
+            .map_err(|error| error.with_hint("Write NUMERIC(precision, scale), or copy the rows to a new table."))
     }
 
     fn has_default_of_its_type(&self, column: &TableColumn) -> bool {
@@ -428,6 +439,7 @@ impl Draft<'_> {
                 new.data_type.clone_from(data_type);
                 new.fill = Some(Fill::Converted(using.clone().unwrap_or_else(|| crate::quote_identifier(name))));
                 self.needs_rewrite = true;
+                self.check_new_type(data_type)?;
                 if let Some(sequence) = sequence {
                     let options = SequenceOptions { data_type: Some(data_type.clone()), ..SequenceOptions::default() };
                     self.catalog = self.catalog.alter_sequence(&sequence, &options, self.path)?;

@@ -191,6 +191,7 @@ impl Catalog {
         binder.names.unnamed =
             depends_on.iter().copied().filter(is_unnamed).filter(|id| self.by_id(*id).is_some()).collect();
         let bound = binder.plan(&statement.query)?;
+        let bound = if statement.materialized { binder.with_fields_before_unnests(bound) } else { bound };
         view.asks_for_zone = binder.asked_for_zone;
         view.grouped_by_key = binder.grouped_by_key.into_iter().collect();
         view.inputs = binder.names.found().into();

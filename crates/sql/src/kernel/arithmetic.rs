@@ -69,7 +69,9 @@ impl Arithmetic {
             }
             (SqlType::Interval, SqlType::Float64, _) => {
                 type Interval = IntervalMonthDayNanoType;
-                pairwise::<Interval, Float64Type, Interval>(left, right, result, |a, b| self.scale_interval(a, b))
+                pairwise::<Interval, Float64Type, Interval>(left, right, result, |a, b| {
+                    self.scale_interval([a.months.into(), a.days.into(), a.nanoseconds.into()], b)
+                })
             }
             (SqlType::Timestamp(_), SqlType::Interval, _) if let Some(shifted) = self.shift_plainly(left, right) => {
                 Ok(shifted)
@@ -166,13 +168,17 @@ impl Arithmetic {
     }
 
     /// Fractions of a month spill into days, and fractions of a day into microseconds.
-    fn scale_interval(self, interval: IntervalMonthDayNano, by: f64) -> Result<IntervalMonthDayNano> {
-        let months = self.on_floats(interval.months.into(), by)?;
-        let days = self.on_floats(interval.days.into(), by)?;
+    pub(super) fn scale_interval(
+        self,
+        [months, days, nanoseconds]: [i128; 3],
+        by: f64,
+    ) -> Result<IntervalMonthDayNano> {
+        let months = self.on_floats(months as f64, by)?;
+        let days = self.on_floats(days as f64, by)?;
         let to_six_places = |amount: f64| (amount * 1e6).round_ties_even() / 1e6;
         let month_days = to_six_places(months.fract() * 30.0);
         let seconds = to_six_places((days.fract() + month_days - month_days.trunc()) * SECONDS_PER_DAY);
-        let micros = self.on_floats((interval.nanoseconds / 1000) as f64, by)?;
+        let micros = self.on_floats((nanoseconds / 1000) as f64, by)?;
         let micros = (micros + seconds % SECONDS_PER_DAY * 1e6).round_ties_even();
         let days = days.trunc() + month_days.trunc() + (seconds / SECONDS_PER_DAY).trunc();
         let fits = |count: f64| (f64::from(i32::MIN)..=f64::from(i32::MAX)).contains(&count.trunc());
@@ -188,7 +194,7 @@ fn division_by_zero() -> Error {
 }
 
 /// Applies `operation` wherever neither column is NULL.
-fn pairwise<A: ArrowPrimitiveType, B: ArrowPrimitiveType, Out: ArrowPrimitiveType>(
+pub(super) fn pairwise<A: ArrowPrimitiveType, B: ArrowPrimitiveType, Out: ArrowPrimitiveType>(
     left: &ArrayRef,
     right: &ArrayRef,
     result: &SqlType,

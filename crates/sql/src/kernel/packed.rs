@@ -5,9 +5,10 @@
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, Decimal256Array, IntervalMonthDayNanoArray};
-use arrow::datatypes::{Decimal256Type, IntervalMonthDayNano, IntervalMonthDayNanoType, i256};
+use arrow::datatypes::{Decimal256Type, Int64Type, IntervalMonthDayNano, IntervalMonthDayNanoType, i256};
 use repr::SqlType;
 
+use super::arithmetic::{Arithmetic, pairwise};
 use super::convert::span_of;
 use super::out_of_range;
 use crate::Result;
@@ -26,14 +27,27 @@ pub(super) fn apply(values: &ArrayRef) -> Result<ArrayRef> {
         return Ok(Arc::new(packed.with_data_type(PACKED.arrow())));
     }
     let unpack = |packed: i256| {
-        let fields = packed.to_parts().0.cast_signed();
-        let (span, days) = (packed.wrapping_sub(i256::from_i128(fields)).to_parts().1, fields as i64);
-        let months = fields.wrapping_sub(days.into()) >> 64;
-        let whole = IntervalMonthDayNano::new(months.try_into().ok()?, days.try_into().ok()?, 0);
-        Some(IntervalMonthDayNano { nanoseconds: span.checked_sub(span_of(whole))?.try_into().ok()?, ..whole })
+        let [months, days, nanoseconds] = parts(packed)?;
+        Some(IntervalMonthDayNano::new(months.try_into().ok()?, days.try_into().ok()?, nanoseconds.try_into().ok()?))
     };
     let intervals: IntervalMonthDayNanoArray = values
         .as_primitive::<Decimal256Type>()
         .try_unary(|packed| unpack(packed).ok_or_else(|| out_of_range(&INTERVAL)))?;
     Ok(Arc::new(intervals))
+}
+
+/// Divides packed `sums`, which may be too large for intervals, by their `counts`.
+pub(super) fn means(counts: &ArrayRef, sums: &ArrayRef) -> Result<ArrayRef> {
+    pairwise::<Int64Type, Decimal256Type, IntervalMonthDayNanoType>(counts, sums, &INTERVAL, |count, sum| {
+        Arithmetic::Divide.scale_interval(parts(sum).ok_or_else(|| out_of_range(&INTERVAL))?, count as f64)
+    })
+}
+
+/// Months, days and nanoseconds.
+fn parts(packed: i256) -> Option<[i128; 3]> {
+    let fields = packed.to_parts().0.cast_signed();
+    let (span, days) = (packed.wrapping_sub(i256::from_i128(fields)).to_parts().1, i128::from(fields as i64));
+    let months = fields.wrapping_sub(days) >> 64;
+    let [month, day] = [(1, 0), (0, 1)].map(|(months, days)| span_of(IntervalMonthDayNano::new(months, days, 0)));
+    Some([months, days, span.checked_sub(months * month + days * day)?])
 }

@@ -4,7 +4,11 @@ use sqlparser::keywords::Keyword;
 use sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer, Word};
 
 use super::dialect::Bounded;
+use crate::ast::DollarQuotedString;
 use crate::{Error, Result, SqlState, budget};
+
+/// The tag of the dollar quotes that [`requote_offset`] gives a string.
+const OFFSET_TAG: &str = "frame_offset";
 
 /// Without blanks and comments.
 ///
@@ -24,6 +28,9 @@ pub fn tokenize(text: &str) -> Result<Vec<TokenWithSpan>> {
         // The parser would read `SELECT top, ...` as the start of another system's `SELECT TOP 10`.
         if let Token::Word(Word { keyword: keyword @ Keyword::TOP, .. }) = &mut next.token {
             *keyword = Keyword::NoKeyword;
+        }
+        if matches!(next.token, Token::Word(Word { keyword: Keyword::PRECEDING | Keyword::FOLLOWING, .. })) {
+            requote_offset(&mut tokens);
         }
         let Some(last) = tokens.last_mut() else {
             tokens.push(next);
@@ -50,6 +57,30 @@ pub fn tokenize(text: &str) -> Result<Vec<TokenWithSpan>> {
         }
     }
     Ok(tokens)
+}
+
+/// The parser takes a frame's offset that starts with a plain string for an interval, and would stop at the cast of
+/// `'1 day'::interval PRECEDING`. It reads one in dollar quotes as any expression. `tokens` end with the offset.
+fn requote_offset(tokens: &mut [TokenWithSpan]) {
+    use Keyword::{AND, BETWEEN, FOLLOWING, GROUPS, PRECEDING, RANGE, ROW, ROWS};
+    let keyword = |token: &TokenWithSpan| if let Token::Word(word) = &token.token { Some(word.keyword) } else { None };
+    let is_of_frame = |it| matches!(keyword(it), Some(RANGE | ROWS | GROUPS | BETWEEN | AND | PRECEDING | FOLLOWING));
+    if let Some(start @ 1..) = tokens.iter().rposition(is_of_frame)
+        && let [first, second, string, TokenWithSpan { token: Token::DoubleColon, .. }, ..] = &mut tokens[start - 1..]
+        && let (_, Some(RANGE | ROWS | GROUPS))
+        | (Some(RANGE | ROWS | GROUPS), Some(BETWEEN))
+        | (Some(PRECEDING | FOLLOWING | ROW), Some(AND)) = (keyword(first), keyword(second))
+        && let Token::SingleQuotedString(value) = &string.token
+        && !value.contains('$')
+    {
+        string.token =
+            Token::DollarQuotedString(DollarQuotedString { value: value.clone(), tag: Some(OFFSET_TAG.into()) });
+    }
+}
+
+/// Whether a frame's `offset` could be parsed only through [`requote_offset`].
+pub fn is_requoted_offset(offset: &crate::ast::Expr) -> bool {
+    offset.to_string().starts_with(&format!("${OFFSET_TAG}$"))
 }
 
 fn syntax_error(what: impl std::fmt::Display) -> Error {
