@@ -47,7 +47,7 @@ Row = tuple[str | None, ...]
 
 def load(db: Connection, script: Path) -> dict[str, str]:
     """The error of each relation that was refused, by its name without the schema."""
-    command = [engines.postgres_programs() / "psql", "-Xqb", "-f", script, db.address]
+    command = [engines.postgres_programs() / "psql", "-Xqb", "-c", "SET unenforced_constraints = accept", "-f", script, db.address]
     errors = subprocess.run(command, capture_output=True, text=True, check=False).stderr
     pattern = r"ERROR:  (.*)\n(?:(?!psql:).*\n)*.*STATEMENT:  CREATE [A-Z ]*(?:TABLE|VIEW) (\S+)"
     return {name.rpartition(".")[2]: error for error, name in re.findall(pattern, errors)}

@@ -28,6 +28,7 @@ def alike(cluster):
         closing(engines.Connection(address)) as theirs,
     ):
         theirs.must("SET statement_timeout = 0")
+        ours.must("SET unenforced_constraints = accept")
         yield differences
 
 

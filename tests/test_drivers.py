@@ -146,7 +146,7 @@ def test_sqlalchemy_creates_and_reflects_enums_arrays_and_json(node):
 def test_psql_and_sqlalchemy_see_constraints_and_sequences(node):
     node.sql("""CREATE TABLE scans (id SERIAL PRIMARY KEY, n INT GENERATED ALWAYS AS IDENTITY (START 5),
         grams INT CHECK (grams > 0), twice INT GENERATED ALWAYS AS (grams * 2) STORED,
-        parcel BIGINT REFERENCES parcels ON DELETE CASCADE)""")
+        parcel BIGINT REFERENCES parcels ON DELETE CASCADE NOT ENFORCED)""")
     described = node.psql("-c", r"\d scans")
     for words in ["CHECK (grams > 0)", "REFERENCES parcels(id) ON DELETE CASCADE", "generated always as identity"]:
         assert words in described

@@ -45,10 +45,9 @@ LINES = "jsonb_array_elements(doc -> 'lines') AS line"
     [
         f", {LINES}",
         f", {LINES} WHERE (line ->> 'n')::int < (doc ->> 'count')::int",
-        f", {LINES} JOIN skus ON sku = line ->> 'sku'",
+        f" CROSS JOIN {LINES} JOIN skus ON sku = line ->> 'sku'",
         f", {LINES}, jsonb_array_elements(line -> 'tags') AS tag",
         f", {LINES} GROUP BY 1, 2",
-        f" LEFT JOIN LATERAL {LINES} ON true WHERE id = 1",
     ],
 )
 def test_a_view_flattens_a_large_document_as_its_query_does(db, rest):

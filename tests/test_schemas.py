@@ -83,6 +83,7 @@ def test_a_check_holds_for_every_way_of_writing(cluster, db):
 
 
 def test_what_is_not_enforced_is_said(db):
+    db.execute("SET unenforced_constraints = accept")
     heard = warnings_of(
         db,
         """CREATE TABLE t (id INT PRIMARY KEY, mail TEXT COLLATE "en_US" UNIQUE,
@@ -99,6 +100,7 @@ def test_what_is_not_enforced_is_said(db):
 
 
 def test_a_dumps_preamble_and_functions_of_its_own_keep_no_table_out(db):
+    db.execute("SET unenforced_constraints = accept")
     db.execute("SELECT pg_catalog.set_config('search_path', '', false); SET default_tablespace = ''")
     heard = warnings_of(
         db,

@@ -21,6 +21,7 @@ from psycopg.rows import dict_row
 from sqlalchemy.dialects import postgresql
 
 DRIVERS = ROOT / "tests/drivers"
+ACCEPTING = "-c unenforced_constraints=accept"
 
 
 @pytest.fixture
@@ -62,7 +63,8 @@ def test_asyncpg_learns_types_copies_and_pools(node):
 
 
 def test_sqlalchemy_creates_reflects_and_drops(node):
-    engine, declared = sa.create_engine(url(node).replace(":", "+psycopg:", 1)), sa.MetaData()
+    engine = sa.create_engine(url(node).replace(":", "+psycopg:", 1), connect_args={"options": ACCEPTING})
+    declared = sa.MetaData()
     users = sa.Table(
         "users",
         declared,
@@ -107,7 +109,7 @@ def test_sqlalchemy_creates_reflects_and_drops(node):
 @pytest.mark.parametrize(("version", "steps"), [(15, "dtgvp"), (18, "dtgvp"), (18, "dtGvpf")])
 def test_pgbench_initialises_and_its_books_balance(node, version, steps):
     pgbench = program("pgbench", version)
-    run(node, pgbench, "--initialize", "--init-steps", steps)
+    run(node, pgbench, "--initialize", "--init-steps", steps, PGOPTIONS=ACCEPTING)
     assert node.sql("SELECT count(*) FROM pgbench_accounts") == [(100_000,)]
     for protocol in ("simple", "extended", "prepared"):
         assert "processed: 10/10" in run(node, pgbench, "--client=2", "--transactions=5", "--protocol", protocol)
@@ -124,7 +126,8 @@ def test_pg_dump_carries_a_database_from_postgres_to_deltrie_and_back(node, vers
         return run(node, program("pg_dump", version), *options, source)
 
     def restore(script, target):
-        run(node, program("psql", version), "-X", "-v", "ON_ERROR_STOP=1", target, input=script)
+        options = ACCEPTING if target == url(node) else ""
+        run(node, program("psql", version), "-X", "-v", "ON_ERROR_STOP=1", target, input=script, PGOPTIONS=options)
 
     def contents(database):
         queries = [f"SELECT * FROM {name}" for name in ("users", 'shop."Orders"', "shop.big", "totals", "log")]
@@ -151,7 +154,7 @@ def test_pg_dump_carries_a_database_from_postgres_to_deltrie_and_back(node, vers
         script = dump(url(node))
         dump(url(node), "--format=custom", "--file", tmp_path / "archive")
         assert goes_on_numbering(node)
-        run(node, program("pg_restore", version), "--clean", "--exit-on-error", "-d", url(node), tmp_path / "archive")
+        run(node, program("pg_restore", version), "--clean", "--exit-on-error", "-d", url(node), tmp_path / "archive", PGOPTIONS=ACCEPTING)
         assert contents(node) == expected
 
         postgres.sql("CREATE ROLE deltrie")
@@ -174,13 +177,13 @@ def test_pg_dump_can_choose_its_tables(node, version):
 def test_pg_dump_keeps_deltries_options_and_follows_renames(node):
     node.sql("""
         CREATE TABLE t (k INT PRIMARY KEY, v TEXT) WITH (on_conflict = 'replace', retain = '1 minute');
-        CREATE TABLE u (a INT REFERENCES t, b INT) WITH (key = 'b');
+        CREATE TABLE u (a INT REFERENCES t NOT ENFORCED, b INT) WITH (key = 'b');
         CREATE MATERIALIZED VIEW m (x) WITH (key = 'x') AS SELECT v FROM t;
         INSERT INTO t VALUES (1, 'old')""")
     node.sql("ALTER TABLE t RENAME TO s; ALTER TABLE s RENAME v TO w")
     script = run(node, program("pg_dump"))
     node.sql("DROP TABLE s, u CASCADE")
-    node.psql(input=script)
+    node.psql(input=f"SET unenforced_constraints = accept;\n{script}")
     node.sql("INSERT INTO s VALUES (1, 'new')")
     assert node.sql("SELECT x FROM m") == [("new",)]
     options = dict(node.sql("SELECT relname, reloptions FROM pg_class WHERE length(relname) = 1"))
@@ -202,9 +205,10 @@ def test_pg_dump_restores_into_postgres_after_renames_and_drops(node):
         ALTER TABLE c SET SCHEMA shop; ALTER TABLE shop.d SET SCHEMA public"""
     keys = "SELECT conname, pg_get_constraintdef(oid) FROM pg_constraint WHERE oid >= 16384 AND contype IN ('p', 'f')"
     with Upstream(15) as postgres:
-        for database in (node, postgres):
+        with node.connect(options=ACCEPTING) as ours:
             for statement in changes.split(";"):
-                database.sql(statement)
+                ours.execute(statement)
+                postgres.sql(statement)
         expected = sorted(postgres.sql(keys))
         assert sorted(node.sql(keys)) == expected
         postgres.sql("CREATE ROLE deltrie; DROP SCHEMA shop, public CASCADE; CREATE SCHEMA public")
@@ -267,7 +271,7 @@ def test_django_migrates_queries_and_migrates_again(node, tmp_path):
 def test_knex_migrates_queries_and_rolls_back(node):
     modules = ROOT / "target/npm/node_modules"
     require("knex", (modules / "knex").exists())
-    assert json.loads(run(node, "node", DRIVERS / "knex.js", url(node), NODE_PATH=str(modules))) == {
+    assert json.loads(run(node, "node", DRIVERS / "knex.js", url(node), NODE_PATH=str(modules), PGOPTIONS=ACCEPTING)) == {
         "migrated": [1, ["create", "change"]],
         "users": [{"id": 1, "role": "guest"}, {"id": 2, "role": "guest"}],
         "stars": [{"name": "ada", "sum": "3.50"}, {"name": "bea", "sum": None}],
@@ -325,7 +329,7 @@ def test_ibis_creates_joins_and_aggregates(node):
 @pytest.fixture
 def browsed(node):
     """A function that gives the answer to a query as dictionaries, from a database with one of everything."""
-    with node.connect(row_factory=dict_row) as connection:
+    with node.connect(row_factory=dict_row, options=ACCEPTING) as connection:
         connection.execute((DRIVERS / "dumped.sql").read_text())
         yield lambda query, *parameters: connection.execute(query, parameters or None).fetchall()
 

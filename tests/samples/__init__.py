@@ -53,7 +53,7 @@ OBJECTS = """
     CREATE TYPE shop.stage AS ENUM ('new', 'sent', 'done');
     CREATE DOMAIN grams AS INTEGER CHECK (VALUE > 0);
     CREATE TABLE shop.orders (id SERIAL, stage shop.stage, weight grams, token UUID, price NUMERIC, ratio REAL, raw BYTEA,
-        opens TIME, tags TEXT[], facts JSONB, host INET, mail CITEXT, spare INT, UNIQUE (token), CHECK (price >= 0));
+        opens TIME, tags TEXT[], facts JSONB, host INET, mail CITEXT, spare INT, UNIQUE (token) NOT ENFORCED, CHECK (price >= 0));
     INSERT INTO shop.orders VALUES (DEFAULT, 'sent', 5, '123e4567-e89b-12d3-a456-426614174000', 1.50, 0.25, '\\x00ff',
         '09:30', '{a,NULL}', '{"k": [1]}', '10.0.0.1/8', 'Ann@Shop', 0);
     CREATE MATERIALIZED VIEW shop.stages AS SELECT stage, sum(price) AS price FROM shop.orders GROUP BY stage;

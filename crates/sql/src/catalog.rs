@@ -34,6 +34,7 @@ mod staged_writes;
 mod succession;
 mod table;
 mod temporary;
+mod unenforced;
 mod upgrade;
 mod user_type;
 mod users;
@@ -64,6 +65,7 @@ pub use sequence::{SEQUENCE, Sequence, SequenceOptions};
 pub use succession::Retirement;
 pub use table::{Constraint, ConstraintKind, Generator, Index, Table, TableColumn};
 pub use temporary::{OUTBOX_PREFIX, TEMPORARY, is_temporary};
+pub use unenforced::Unenforced;
 pub use user_type::{Domain, Place, TypeChange};
 pub use users::{Privilege, Rights, User};
 
@@ -304,6 +306,7 @@ impl Catalog {
             }
         }?;
         altered.catalog.iter().try_for_each(|after| after.check_temporary_is_apart(&statement.path))?;
+        altered.catalog.iter().try_for_each(|after| after.check_is_enforced(statement, altered.created))?;
         Ok(altered.with_warnings(statement.warnings.iter().cloned()))
     }
 

@@ -47,8 +47,8 @@ use crate::logical_plan::{Counts, Origin, Tree};
 use crate::scalar::{Scalar, build};
 use crate::statement::write_in;
 use crate::{
-    Catalog, Error, Kind, Moment, Need, Relation, Result, Scan, SearchPath, Source, SqlState, SqlType, Statement, Verb,
-    Write, Zone, ast, types,
+    Catalog, Error, Kind, Moment, Need, Relation, Result, Scan, SearchPath, Source, SqlState, SqlType, Statement,
+    Unenforced, Verb, Write, Zone, ast, types,
 };
 use execute::Executor;
 pub use lookup::{Lookup, LookupTarget};
@@ -65,6 +65,7 @@ pub type RowStream = BoxStream<'static, Result<RecordBatch>>;
 /// What one-off statements run in.
 #[derive(Clone)]
 pub struct Session {
+    pub unenforced: Unenforced,
     zone: Zone,
     path: SearchPath,
     sequences: Option<Arc<dyn crate::Sequences>>,
@@ -73,6 +74,7 @@ pub struct Session {
 
 /// A query, a write or a subscription whose types are known. It belongs to the catalog that it was prepared with.
 pub struct Prepared {
+    unenforced: Unenforced,
     catalog: Arc<Catalog>,
     state: Arc<SessionState>,
     zone: Zone,
@@ -158,6 +160,7 @@ impl Session {
         let state = SessionStateBuilder::new_with_default_features().with_config(config);
         let state = state.with_physical_optimizer_rules(rules::all());
         Self {
+            unenforced: Unenforced::default(),
             zone: Zone::default(),
             path: SearchPath::DEFAULT,
             sequences: None,
@@ -219,6 +222,13 @@ impl Session {
             |declared: &SqlType| Some(types::of_parameter(declared)).filter(|_| *declared != SqlType::Float32);
         binder.parameter_types = declared.iter().map(|declared| declared.as_ref().and_then(settled)).collect();
         let (bound, target) = bind(&mut binder, statement)?;
+        if let Some(table) = target.as_ref().filter(|_| self.unenforced != Unenforced::Ignore) {
+            if binder.effects.skips_any_conflict {
+                catalog.check_enforces_all_keys(table)?;
+            } else if let Statement::Write(Write { cascade: Some(named), .. }) = statement {
+                catalog.check_cascades_to_none(table, named, &self.path)?;
+            }
+        }
         let mut parameter_types = binder.parameter_types;
         if let Statement::Query(crate::Query { as_of: Some(Moment::Parameter(index)), .. })
         | Statement::Subscribe(crate::Subscribe { after: Some(Moment::Parameter(index)), .. }) = statement
@@ -243,6 +253,7 @@ impl Session {
         let unnamed_reads = unnamed.clone().map(|relation| relation.lineage).collect();
         named.extend(unnamed.filter(|it| target.as_ref().is_some_and(|table| table.id == it.id)).cloned());
         Ok(Prepared {
+            unenforced: self.unenforced,
             unnamed_reads,
             reads,
             named,
@@ -320,7 +331,7 @@ impl Prepared {
 
     /// Whether it was prepared with the zone and the search path that `session` has now.
     pub fn suits(&self, session: &Session) -> bool {
-        self.zone == session.zone && self.path == session.path
+        self.zone == session.zone && self.path == session.path && self.unenforced == session.unenforced
     }
 
     /// The same statement, with its answer in the types that Arrow's clients get. `parameters` may be empty.

@@ -73,6 +73,8 @@ pub struct Write {
     pub verb: Verb,
     /// Shared, since an `INSERT` of many rows is large.
     pub(crate) ast: Arc<ast::Statement>,
+    /// All the tables that its statement names, if that is a `TRUNCATE ... CASCADE`.
+    pub(crate) cascade: Option<Arc<[WrittenName]>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -441,15 +443,18 @@ impl Statement {
         clauses::check(&statement)?;
         let view = match statement {
             _ if let Some(verb) = Verb::of(&statement) => {
-                return Ok(Self::Write(Write { verb, ast: Arc::new(statement) }));
+                return Ok(Self::Write(Write { verb, ast: Arc::new(statement), cascade: None }));
             }
             Ast::Query(query) => return Ok(Self::Query(Query { query, as_of: None })),
-            Ast::Truncate(ast::Truncate { table_names, identity, .. }) => {
+            Ast::Truncate(ast::Truncate { table_names, identity, cascade, .. }) => {
+                let names: Result<Arc<[_]>> = table_names.iter().map(|table| WrittenName::of(&table.name)).collect();
+                let cascade = (cascade == Some(ast::CascadeOption::Cascade)).then_some(names?);
                 let mut deletions = Vec::new();
                 for table in table_names {
                     let delete = format!("DELETE FROM {}", spelling::quote_name(&table.name));
                     let delete = Parser::new(&PostgreSqlDialect {}).try_with_sql(&delete)?.parse_statement()?;
-                    let delete = Self::Write(Write { verb: Verb::Truncate, ast: Arc::new(delete) });
+                    let delete =
+                        Self::Write(Write { verb: Verb::Truncate, ast: Arc::new(delete), cascade: cascade.clone() });
                     deletions.push((WrittenName::of(&table.name)?, delete));
                 }
                 return Ok(match (identity == Some(ast::TruncateIdentityOption::Restart), deletions.len()) {

@@ -29,7 +29,7 @@ impl Connection {
             self.temporary = Some(self.frontend.temporary_schema().await?);
             self.apply_settings();
         }
-        let statement = self.caller.signed(statement.within(self.session.zone(), self.session.path()));
+        let statement = self.caller.signed(statement.in_session(&self.session));
         if let Command::CreateAs { .. } = &*statement.command {
             return self.create_as(&statement, parameters).await;
         }

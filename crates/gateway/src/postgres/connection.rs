@@ -199,6 +199,7 @@ impl Connection {
         let mut path = path.unwrap_or_default();
         path.temporary = self.temporary.as_ref().map(|it| it.id_and_name.clone());
         self.session.set_path(path);
+        self.session.unenforced = self.settings.unenforced();
         self.transaction.set_lock_timeout(self.settings.limit("lock_timeout"));
         self.wire.mute(self.settings.muted_severities());
     }

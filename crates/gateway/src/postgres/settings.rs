@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use session::SERVER_VERSION;
-use sql::{Error, Result, SqlState, Zone};
+use sql::{Error, Result, SqlState, Unenforced, Zone};
 
 use super::session_commands::isolation_named;
 
@@ -82,6 +82,7 @@ const SETTINGS: &[Setting] = &[
     setting(TIME_ZONE, "UTC", Rule::TimeZone, true),
     setting("timezone_data", "", Rule::ZoneData, false),
     setting("transaction_timeout", "0", Rule::Fixed(&[]), false),
+    setting("unenforced_constraints", "refuse", Rule::OneOf(&["refuse", "accept", "ignore"]), false),
     setting("xmloption", "content", Rule::Fixed(&[]), false),
 ];
 
@@ -249,6 +250,14 @@ impl Settings {
 
     pub fn zone(&self) -> Zone {
         self.chosen(TIME_ZONE).map_or_else(Zone::default, |name| Zone::parse(name).expect("a zone's name is valid"))
+    }
+
+    pub fn unenforced(&self) -> Unenforced {
+        match self.chosen("unenforced_constraints") {
+            Some("accept") => Unenforced::Accept,
+            Some("ignore") => Unenforced::Ignore,
+            _ => Unenforced::Refuse,
+        }
     }
 
     /// Those of the notices that the client does not want.

@@ -25,6 +25,7 @@ impl Binder<'_> {
         returned: bool,
     ) -> Result<Bound> {
         let ast::OnConflict { conflict_target, action } = clause;
+        self.effects.skips_any_conflict = conflict_target.is_none();
         let Some(key) = conflict_key(table, conflict_target.as_ref(), action)? else { return Ok(new) };
         let (old, columns) = (self.relation(table)?, new.columns());
         let old_columns = old.columns();

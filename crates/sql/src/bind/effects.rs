@@ -9,6 +9,8 @@ use crate::scalar::{Column, Scalar};
 pub struct Effects {
     /// Whether it is an `INSERT` that must fail if one of its primary keys exists.
     pub needs_new_keys: bool,
+    /// Whether it has an `ON CONFLICT` that names no key.
+    pub skips_any_conflict: bool,
     /// Whether it is an `UPDATE` that may change a primary key.
     pub assigns_key: bool,
     /// Whether it has `FOR UPDATE`.

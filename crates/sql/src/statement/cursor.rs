@@ -13,6 +13,8 @@ pub struct Cursor<'a> {
     parser: Parser<'a>,
     /// What is accepted, but not acted on.
     pub warnings: Vec<String>,
+    /// The first constraint or collation that is not enforced, and does not say so.
+    pub first_unenforced: Option<String>,
 }
 
 impl<'a> Cursor<'a> {
@@ -21,7 +23,8 @@ impl<'a> Cursor<'a> {
         let tokens = super::tokens::tokenize(text)?;
         let dialect = super::dialect::Bounded::for_tokens(tokens.len());
         let parser = Parser::new(&dialect).with_recursion_limit(depth::MAX_NESTING).with_tokens_with_locations(tokens);
-        let mut cursor = Cursor { text, offsets: Offsets::of(text), parser, warnings: Vec::new() };
+        let mut cursor =
+            Cursor { text, offsets: Offsets::of(text), parser, warnings: Vec::new(), first_unenforced: None };
         let value = read(&mut cursor)?;
         if cursor.is_at_end() { Ok(value) } else { Err(cursor.expected("the end of the statement")) }
     }

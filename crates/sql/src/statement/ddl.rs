@@ -41,7 +41,10 @@ pub struct Alter {
     pub(crate) text: String,
     /// What it says that has no effect.
     pub(crate) warnings: Vec<String>,
-    /// These two are those of the session which runs it.
+    /// As [`Cursor::first_unenforced`].
+    pub(crate) first_unenforced: Option<String>,
+    /// These three are those of the session which runs it.
+    pub(crate) unenforced: crate::Unenforced,
     pub zone: Zone,
     pub path: SearchPath,
     /// The schema whose `CREATE` it is a part of, or the temporary one. That comes first on the path.
@@ -128,6 +131,8 @@ impl Alter {
             command: Arc::new(command),
             text,
             warnings: Vec::new(),
+            first_unenforced: None,
+            unenforced: crate::Unenforced::Accept,
             zone,
             path,
             home: None,
@@ -166,6 +171,11 @@ impl Alter {
         name.and_then(|name| name.schema.as_deref()).or(self.home.as_deref()) == Some(TEMPORARY)
     }
 
+    /// As a client's `session` runs it.
+    pub fn in_session(&self, session: &crate::Session) -> Self {
+        Self { unenforced: session.unenforced, ..self.within(session.zone(), session.path()) }
+    }
+
     /// As a session in `zone` and with `path` runs it.
     pub fn within(&self, zone: &Zone, path: &SearchPath) -> Self {
         Self {
@@ -200,7 +210,11 @@ pub(super) fn parse(text: &str) -> Result<Option<Alter>> {
             cursor.rest();
             return Ok(None);
         };
-        Ok(Some(Alter { warnings: std::mem::take(&mut cursor.warnings), ..Alter::new(tag, command, text.to_owned()) }))
+        Ok(Some(Alter {
+            warnings: std::mem::take(&mut cursor.warnings),
+            first_unenforced: cursor.first_unenforced.take(),
+            ..Alter::new(tag, command, text.to_owned())
+        }))
     })
 }
 

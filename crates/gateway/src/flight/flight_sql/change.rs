@@ -48,7 +48,7 @@ impl Call {
         self.frontend.access.require(&self.caller, Need::AnyCreate)?;
         let mut transaction = Transaction::new(&self.frontend, self.caller.clone());
         let session = transaction.session();
-        let change = Change::Relation(self.caller.signed(alter.within(session.zone(), session.path())));
+        let change = Change::Relation(self.caller.signed(alter.in_session(&session)));
         let ready = Box::pin(transaction.prepare_change(change, &session, true)).await?;
         let created = Box::pin(transaction.finish_change(ready)).await?.created;
         transaction.commit().await?;

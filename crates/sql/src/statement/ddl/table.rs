@@ -205,6 +205,7 @@ pub fn column(cursor: &mut Cursor, table: &mut Table) -> Result<()> {
 pub fn collation(cursor: &mut Cursor) -> Result<()> {
     let name = cursor.name()?.name;
     if !BYTEWISE_COLLATIONS.contains(&name.as_str()) {
+        cursor.first_unenforced.get_or_insert(format!("the collation \"{name}\""));
         cursor.warnings.push(format!("the collation \"{name}\" has no effect: text compares and sorts by its bytes"));
     }
     Ok(())
@@ -236,7 +237,7 @@ fn constraint(
         (columns, ConstraintKind::ForeignKey(cursor.written(references)?))
     } else if cursor.eat("exclude") {
         let rule = cursor.written(|cursor| {
-            cursor.skip_until(|_| false);
+            cursor.skip_until(|it| it.is_at("not enforced"));
             Ok(())
         });
         (own, ConstraintKind::Exclude(rule?))
@@ -254,9 +255,11 @@ fn constraint(
     }
     tablespace(cursor, "using index tablespace")?;
     let attributes = ["not deferrable", "initially immediate", "no inherit", "enforced", "not valid", "not enforced"];
+    let mut says_not_enforced = false;
     while let Some(words) =
         cursor.eat_any(&attributes).or_else(|| cursor.eat_any(&["deferrable", "initially deferred"]))
     {
+        says_not_enforced |= words == "not enforced";
         match (&mut kind, words) {
             (ConstraintKind::PrimaryKey, "deferrable" | "initially deferred" | "not enforced") => {
                 return Err(Error::unsupported("a PRIMARY KEY that is deferred or not enforced"));
@@ -264,6 +267,16 @@ fn constraint(
             (ConstraintKind::Check { is_valid, .. }, "not valid" | "not enforced") => *is_valid = false,
             _ => {}
         }
+    }
+    let unenforced = match kind {
+        ConstraintKind::PrimaryKey | ConstraintKind::Check { is_valid: true, .. } => None,
+        ConstraintKind::Check { .. } => Some("a CHECK that is NOT VALID"),
+        ConstraintKind::Unique => Some("a UNIQUE constraint"),
+        ConstraintKind::ForeignKey(_) => Some("a foreign key"),
+        ConstraintKind::Exclude(_) => Some("an EXCLUDE constraint"),
+    };
+    if let Some(what) = unenforced.filter(|_| !says_not_enforced) {
+        cursor.first_unenforced.get_or_insert(what.to_owned());
     }
     Ok(Some(Constraint { name, columns, kind }))
 }
@@ -316,6 +329,8 @@ pub fn create_index(cursor: &mut Cursor, is_unique: bool) -> Result<Command> {
     }
     tablespace(cursor, "tablespace")?;
     let predicate = cursor.eat("where").then(|| cursor.expression()).transpose()?;
+    // The collation of an index changes no answer.
+    cursor.first_unenforced = is_unique.then(|| "a UNIQUE index".to_owned());
     let index = Index { on, is_unique, method, elements, included, predicate };
     Ok(Command::Create { name, form: Form::Index(Arc::new(index)), if_exists })
 }
