@@ -29,12 +29,10 @@ def test_a_backup_that_its_own_release_could_not_restore_gives_back_all_its_rows
 
     node.sql("INSERT INTO boxes VALUES (2, 30); INSERT INTO orders DEFAULT VALUES")
     node.sql("ALTER TABLE shop.casts ALTER id SET DEFAULT nextval('shop.numbers')")
-    node.sql("DROP VIEW IF EXISTS tall")
-    node.sql('CREATE VIEW tall AS SELECT "top", height FROM boxes')
     assert "all is restored but for" in deltrie(*restore).stderr
     node.sql("ALTER USER ann PASSWORD 'word'")
     with node.connect(user="ann", password="word") as ann:
-        assert ann.execute("SELECT count(*) FROM tall JOIN heights USING (height)").fetchall() == [(2,)]
+        assert ann.execute("SELECT count(*) FROM heights").fetchall() == [(2,)]
     again = deltrie("backup", *restore[1:])
     assert again.returncode == 0, again.stderr
 

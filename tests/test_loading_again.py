@@ -78,3 +78,27 @@ def test_a_file_that_an_earlier_release_loaded_is_known(cluster, db, load, tmp_p
     deltrie("load", tmp_path, "--at", cluster[0].address).check_returncode()
     assert "loaded before" in load(write(tmp_path / "drivers.csv", "id,name", '1,Robert "Bob" Lee'), status=1)
     assert db.execute("SELECT id FROM t").fetchall() == [(1,)]
+
+
+def test_a_file_that_has_grown_is_refused_though_a_column_was_renamed(db, load, tmp_path):
+    db.execute("CREATE TABLE t (m INT)")
+    load(write(tmp_path / "a.csv", "m", 1, 2))
+    db.execute("ALTER TABLE t RENAME m TO n")
+    assert "--label" in load(write(tmp_path / "a.csv", "n", 1, 2, 3), status=1)
+    assert numbers(db) == [1, 2]
+
+
+def test_a_file_that_is_read_by_a_corrected_option_replaces_its_rows_by_key(db, load, tmp_path):
+    db.execute("CREATE TABLE t (n INT PRIMARY KEY, day DATE)")
+    for order in ("mdy", "dmy"):
+        load(write(tmp_path / "a.csv", "n,day", "1,03/04/2024"), "--date-order", order)
+    assert db.execute("SELECT day::text FROM t").fetchall() == [("2024-04-03",)]
+
+
+def test_a_file_that_was_refused_alone_is_loaded_beside_its_namesake(db, load, tmp_path):
+    db.execute("CREATE TABLE t (n INT)")
+    for last in (1, 2):
+        (tmp_path / str(last)).mkdir()
+        load(write(tmp_path / f"{last}/a.csv", "n", 0, last), status=last - 1)
+    load(tmp_path)
+    assert numbers(db) == [0, 0, 1, 2]

@@ -51,7 +51,7 @@ def test_half_a_restore_is_not_backed_up_and_its_next_run_brings_everything(lone
     new.sql("CREATE USER ann PASSWORD 'word'")
     run("restore", place, new)
     assert read_as(new, "ann", "SELECT * FROM view_59") == [(59,)]
-    new.sql("REVOKE SELECT ON view_59 FROM ann")
+    new.sql("REVOKE SELECT ON view_59 FROM ann; DROP MATERIALIZED VIEW view_0")
     run("restore", place, new)
     with pytest.raises(psycopg.errors.InsufficientPrivilege):
         read_as(new, "ann", "SELECT * FROM view_59")

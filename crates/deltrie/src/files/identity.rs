@@ -28,6 +28,7 @@ pub use self::stops::Stops;
 use super::Definition;
 use super::digest::checksum;
 use super::folders::Input;
+use super::options::Options;
 use super::read;
 use super::restore::set_numbers;
 use super::send::{CHANGED, first_producer};
@@ -37,7 +38,7 @@ const RESTORED: u64 = 1;
 /// One of a run's files.
 pub struct File {
     pub input: Input,
-    /// A hash of its label, its partition and its bytes.
+    /// A hash of its label, its partition, its bytes and how they are read.
     content: u128,
     /// How many files before it in the run have that and its name. Two files of one run are two loads.
     twins: usize,
@@ -80,6 +81,7 @@ impl<'a> Loads<'a> {
         cluster: &Cluster,
         table: &'a Definition,
         label: &'a str,
+        options: &Options,
         inputs: Vec<Input>,
     ) -> Result<(Self, Vec<File>)> {
         let (taken, earlier) = Default::default();
@@ -89,7 +91,7 @@ impl<'a> Loads<'a> {
         for input in inputs {
             let bytes = read::require_plain(&input.path).and_then(|()| checksum(&input.path));
             let bytes = bytes.with_context(|| format!("cannot load {}", input.path.display()))?;
-            let content = xxh3_128(&serde_json::to_vec(&(label, partition(&input), bytes))?);
+            let content = xxh3_128(&serde_json::to_vec(&(label, partition(&input), bytes, options.reading()))?);
             let real_path = input.path.canonicalize()?;
             let alike = twins.entry((content, input.path.file_name().map(ToOwned::to_owned))).or_default();
             let twins = alike.iter().take_while(|other| **other != real_path).count();
@@ -108,9 +110,10 @@ impl<'a> Loads<'a> {
         Ok(mark.map(|(number, time)| (number.checked_sub(RESTORED + 1), time)))
     }
 
-    pub async fn finish(&mut self, file: &File, rows: u64) -> Result<()> {
-        let mark = [(self.mark_of("done", file), rows + RESTORED + 1)].into();
-        set_numbers(&mut self.client, &mark, true).await.map(drop)
+    pub async fn finish(&mut self, file: &File, load: &Load, rows: u64) -> Result<()> {
+        let done = (self.mark_of("done", file), rows + RESTORED + 1);
+        let marks = self.link(file, load).into_iter().chain([done]).collect();
+        set_numbers(&mut self.client, &marks, true).await.map(drop)
     }
 
     /// The load that the file is to begin or to go on with.
@@ -142,7 +145,8 @@ impl<'a> Loads<'a> {
         emptied: Option<u64>,
     ) -> Result<()> {
         let is_new = self.began_at(&load.name).await?.is_none();
-        let mut marks = BTreeMap::from_iter(load.number.map(|number| (self.mark_of("file", file), number)));
+        // One that goes on with another's load may yet prove to differ from that.
+        let mut marks = BTreeMap::from_iter(self.link(file, load).filter(|_| is_new));
         let own = load.number.unwrap_or(RESTORED);
         for Likeness { series, complaint } in likenesses {
             for index in 0u64.. {
@@ -172,6 +176,11 @@ impl<'a> Loads<'a> {
         Ok(self.client.last_batch(&first_producer(load)).await?.map(|(_, time)| time))
     }
 
+    /// The mark that leads from a file to its load.
+    fn link(&self, file: &File, load: &Load) -> Option<(String, u64)> {
+        Some((self.mark_of("file", file), load.number?))
+    }
+
     fn name_of(&self, number: u64) -> String {
         self.table.load_name(&format!("{number:016x}"))
     }
@@ -187,16 +196,18 @@ fn partition(input: &Input) -> Vec<(&String, &Option<String>)> {
     input.partitions.iter().map(|partition| (&partition.column, &partition.value)).collect()
 }
 
-/// A hash of the text of each wanted column, by its name. Those with only NULLs are left out, as if they were not there.
-fn values(rows: &RecordBatch, is_wanted: impl Fn(&str) -> bool) -> Result<BTreeMap<&str, u128>> {
+/// A hash of the text of each wanted column, whatever their names and order. Those with only NULLs don't count.
+fn values(rows: &RecordBatch, is_wanted: impl Fn(&str) -> bool) -> Result<Vec<u128>> {
     let columns = rows.schema_ref().fields().iter().map(|field| field.name().as_str()).zip(rows.columns());
     let wanted = columns.filter(|(name, column)| is_wanted(name) && column.logical_null_count() < column.len());
-    let hash = |(name, column): (_, &ArrayRef)| {
+    let hash = |(_, column): (_, &ArrayRef)| {
         // A file can have types that no table has.
         let as_text = |_| anyhow::Ok(Column::new(&arrow::compute::cast(column, &DataType::Utf8)?)?);
         let (columns, mut text) = ([Column::new(column).or_else(as_text)?], BytesMut::new());
         (0..rows.num_rows()).for_each(|row| Dialect::csv().put_row(&columns, row, 0, &mut BytesMut::new(), &mut text));
-        Ok((name, xxh3_128(&text)))
+        Ok(xxh3_128(&text))
     };
-    wanted.map(hash).collect()
+    let mut hashes = wanted.map(hash).collect::<Result<Vec<_>>>()?;
+    hashes.sort_unstable();
+    Ok(hashes)
 }

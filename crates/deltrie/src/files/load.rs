@@ -60,7 +60,7 @@ pub async fn run(Arguments { paths, table, format, label, options, remote }: Arg
     let table = known.iter().find(|it| it.name == name && it.noun.is_none());
     let table = table.with_context(|| format!("there is no table \"{name}\"; create it first"))?;
     ensure!(table.is_table, "\"{name}\" is a view or an index; load the table that it is made from");
-    let (mut loads, files) = Loads::of(&cluster, table, &label, folders::inputs(&paths, format)?).await?;
+    let (mut loads, files) = Loads::of(&cluster, table, &label, &options, folders::inputs(&paths, format)?).await?;
     // A table that is slow to read can still be loaded, and rows that are passed over are reported in any case.
     let emptied = time_if_empty(&cluster, &name).await.unwrap_or(None);
     for file in files {
@@ -138,7 +138,7 @@ async fn load(
     match &outcome {
         Ok(tally) => {
             stops.set_open(cluster, false).await?;
-            loads.finish(file, tally.before + tally.now).await?;
+            loads.finish(file, &load, tally.before + tally.now).await?;
         }
         Err(error) if error.is::<send::Stopped>() && loads.began_at(&load.name).await?.is_some() => {
             stops.set_open(cluster, true).await?;

@@ -58,6 +58,11 @@ impl Options {
         if self.round { Rounding::Allowed } else { Rounding::Refused }
     }
 
+    /// Those options by which the same bytes can give other values.
+    pub fn reading(&self) -> [Option<u8>; 3] {
+        [self.date_order.map(|it| it as u8), self.decimal_mark.map(|it| it as u8), self.empty_rows.map(|it| it as u8)]
+    }
+
     pub fn ignores(&self, column: &str) -> bool {
         self.ignore.iter().any(|name| name.trim() == column.trim())
     }

@@ -42,7 +42,9 @@ pub struct Contents<'a> {
 /// A restore that has been through all the definitions and rows.
 pub struct Restored {
     /// Set unless an earlier run has finished, and has left nothing to do.
-    pub is_under_way: bool,
+    is_under_way: bool,
+    /// Set if an earlier run has ended, and some of what it brought is still there.
+    pub is_repeat: bool,
     /// A producer that exists once a run has brought everything.
     finished: String,
     /// One that exists once a run has brought all but what is `flawed`.
@@ -108,9 +110,14 @@ pub async fn restore(cluster: &Cluster, contents: Contents<'_>) -> Result<Restor
         is_under_way: is_under_way(&mut client).await?,
         finished: first_producer(&format!("finished {identity:032x}")),
         ended_flawed: first_producer(&format!("flawed {identity:032x}")),
+        is_repeat: false,
         missing: Vec::new(),
         flawed: Vec::new(),
     };
+    restored.is_repeat = !restored.is_under_way
+        && (tables.is_empty()
+            || steps.iter().any(|step| !step.definition.precedes_tables() && existing(step).is_some()))
+        && client.last_saved(&restored.finished).await? + client.last_saved(&restored.ended_flawed).await? > 0;
     // Producers go on once the tables are in. What they write must not keep an interrupted restore from its views and users.
     let tables_are_in_use = was_read_back && (restored.is_under_way || restored.awaits_mending(&mut client).await?);
     // What differs then has been mended in the cluster. A dump may as well have been edited itself.
@@ -249,8 +256,7 @@ impl Restored {
         }
         ensure!(
             self.flawed.is_empty(),
-            "all is restored but for what is said above of {}. Mend that yourself; then another run brings the grants \
-             on what you have created",
+            "all is restored but for what is said above of {}. Mend that yourself, and grant the rights on what you create",
             self.flawed.join(", ")
         );
         Ok(())

@@ -52,7 +52,9 @@ pub async fn run(Arguments { location, time, remote }: Arguments) -> Result<()> 
     let source = Source::Backup(Tables::new(location, &relations, pieces));
     let restored = restore(&cluster, Contents { relations: definitions, numbers: producers, identity, source }).await?;
     // A run that follows a finished one must not bring back what has been revoked or dropped since.
-    if restored.is_under_way {
+    if restored.is_repeat {
+        say!("This backup was restored here before, so users, rights, sources and sinks stay as they are.");
+    } else {
         restore_the_rest(&mut client, &relations, &users, connectors).await?;
         set_numbers(&mut client, &ancestors, true).await.context("cannot record whose backup this was")?;
     }

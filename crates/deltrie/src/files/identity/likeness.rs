@@ -34,10 +34,8 @@ impl Likeness {
             return Ok(Vec::new());
         }
         let options = Options { is_quiet: true, ..options.clone() };
-        // Neither the columns' names nor their order count.
         let hash = |rows: RecordBatch, name: Option<&std::ffi::OsStr>| {
-            let mut columns = Vec::from_iter(values(&rows, |name| !options.ignores(name))?.into_values());
-            columns.sort_unstable();
+            let columns = values(&rows, |name| !options.ignores(name))?;
             anyhow::Ok(xxh3_128(format!("{name:?} {label:?} {:?} {columns:?}", partition(input)).as_bytes()))
         };
         let mut likenesses = Vec::new();
