@@ -7,7 +7,7 @@ import threading
 
 import psycopg
 import pytest
-from confluent_kafka import Producer
+from confluent_kafka import KafkaException, Producer
 from confluent_kafka.admin import AdminClient, NewTopic
 from harness import deltrie, eventually
 from harness.apache_kafka import ApacheKafka
@@ -19,7 +19,7 @@ UPSERT = ", envelope = 'upsert'"
 
 @pytest.fixture(scope="module")
 def kafka(tmp_path_factory):
-    settings = {"transaction.state.log.num.partitions": 1}
+    settings = {"transaction.state.log.num.partitions": 1, "auto.create.topics.enable": "false"}
     with contextlib.closing(ApacheKafka(tmp_path_factory.mktemp("kafka"), settings=settings)) as started:
         started.start()
         yield started
@@ -64,7 +64,7 @@ def test_it_stops_at_a_time_that_its_key_cannot_express_and_can_pass_over_that(n
     assert upserted(node, topic) == [(1, "Leeds")]
     for change in changes:
         node.sql(f"INSERT INTO t (id, depot, _diff) VALUES (1, {change})")
-    assert complaint in failure(node)
+    eventually(lambda: complaint in failure(node))
     assert len(topic.messages()) == 2
     node.sql("ALTER SINK s SET (merge = true)")
     node.sql("ALTER SINK s RESUME")
@@ -119,14 +119,32 @@ def test_it_begins_to_check_its_key_once_that_is_no_primary_key(node, kafka):
     eventually(lambda: "not unique" in failure(node))
 
 
-def test_it_does_not_go_on_into_a_topic_that_was_created_again(node, kafka):
-    topic = kafka.topic()
-    node.sql("CREATE TABLE t (id INT PRIMARY KEY); INSERT INTO t VALUES (1)")
-    create(node, topic)
+def create_again(kafka, topic, *others):
+    def is_created():
+        with contextlib.suppress(KafkaException):
+            return kafka.admin.create_topics([NewTopic(topic.name, 1)])[topic.name].result(30) is None
+
+    for deletion in kafka.admin.delete_topics([it.name for it in (topic, *others)]).values():
+        deletion.result(30)
+    eventually(is_created)
+
+
+@pytest.mark.parametrize("is_restored", [False, True])
+def test_it_does_not_go_on_into_a_topic_that_was_created_again(start_cluster, node, kafka, tmp_path, is_restored):
+    topic = kafka.topic(partitions=3)
+    node.sql("CREATE TABLE t (id INT PRIMARY KEY); INSERT INTO t SELECT generate_series(1, 9)")
+    create(node, topic, UPSERT)
     wait_delivered(node)
+    if is_restored:
+        original, node = node, start_cluster("restored", workers=1)[0]
+        for command, at in [("backup", original), ("restore", node)]:
+            deltrie(command, tmp_path / "backup", "--at", at.address).check_returncode()
+        original.sql("DROP SINK s")
+        create_again(kafka, topic, topic.progress())
+        node.sql("ALTER SINK s RESUME")
+        wait_delivered(node)
     with paused(node):
-        kafka.admin.delete_topics([topic.name])[topic.name].result(30)
-        kafka.admin.create_topics([NewTopic(topic.name, 1)])[topic.name].result(30)
+        create_again(kafka, topic)
     eventually(lambda: "created again" in failure(node))
 
 
@@ -147,7 +165,7 @@ def test_it_takes_anothers_topic_only_if_it_is_told_to_and_never_out_of_a_backup
     restored = start_cluster("restored", workers=1)[0]
     assert deltrie("restore", tmp_path / "backup", "--at", restored.address).returncode == 0
     restored.sql("ALTER SINK s RESUME")
-    assert "another sink" in failure(restored)
+    eventually(lambda: "another sink" in failure(restored))
     assert upserted(node, topic) == [(1, "new")]
 
 

@@ -78,6 +78,30 @@ def test_a_column_that_would_round_or_cut_is_refused(node, server):
             create(node, server)
 
 
+def test_a_column_that_comes_to_round_gets_no_value(node, server):
+    for side in (node, server):
+        side.sql("CREATE TABLE t (id INT PRIMARY KEY, v NUMERIC)")
+    create(node, server)
+    wait_delivered(node)
+    server.sql("ALTER TABLE t ALTER v TYPE NUMERIC(9, 1)")
+    node.sql("INSERT INTO t VALUES (1, 3.456)")
+    eventually(lambda: "would round" in failure(node))
+    assert server.sql("SELECT * FROM t") == []
+
+
+def test_it_does_not_fill_its_table_again_if_that_would_empty_another(node, server):
+    for side in (node, server):
+        side.sql("CREATE TABLE t (id INT PRIMARY KEY, v INT)")
+    node.sql("INSERT INTO t VALUES (1, 1)")
+    create(node, server)
+    wait_delivered(node)
+    server.sql("CREATE TABLE child (id INT REFERENCES t ON DELETE CASCADE); INSERT INTO child VALUES (1)")
+    server.sql("UPDATE t SET v = 0")
+    node.sql("UPDATE t SET v = 2")
+    eventually(lambda: "foreign key" in failure(node))
+    assert server.sql("SELECT * FROM child") == [(1,)]
+
+
 def test_columns_with_lengths_and_scales_are_updated_in_place(node, server):
     node.sql("CREATE TABLE t (id INT PRIMARY KEY, n INT, code CHAR(4), price BIGINT, at TIMESTAMP(0))")
     server.sql("CREATE TABLE t (id INT, n INT, code CHAR(4), price NUMERIC(12, 2), at TIMESTAMP(0), arrival SERIAL)")
@@ -132,9 +156,14 @@ def test_nothing_is_delivered_that_was_written_after_it_was_dropped_or_paused(no
 
 
 @pytest.mark.parametrize("how", ["crash", "truncate"])
-def test_a_table_that_has_been_emptied_is_filled_again(node, server, how):
+@pytest.mark.parametrize(
+    "table",
+    ["UNLOGGED TABLE t (id INT)", "TABLE t (id INT) PARTITION BY LIST (id); CREATE UNLOGGED TABLE p PARTITION OF t DEFAULT"],
+    ids=["plain", "partitioned"],
+)
+def test_a_table_that_has_been_emptied_is_filled_again(node, server, how, table):
     node.sql("CREATE TABLE t (id INT PRIMARY KEY); INSERT INTO t VALUES (1)")
-    server.sql("CREATE UNLOGGED TABLE t (id INT PRIMARY KEY)")
+    server.sql(f"CREATE {table}")
     create(node, server)
     wait_delivered(node)
     if how == "crash":

@@ -22,6 +22,9 @@ use crate::options::Options;
 use crate::sink::{self, Columns, Delivered, Destination, Identity, REPLACE_OPTION, Step, occupied};
 use crate::task::Task;
 
+/// Has the time of a restored sink's creation, once the other notes describe its own topic.
+const SETTLED_NOTE: &str = "settled";
+
 pub async fn check(new: &New) -> Result<Checked> {
     let (columns, mut notes) = Columns::of_new(new)?;
     let (topic_note, topic) = super::topic_note(new)?;
@@ -63,9 +66,13 @@ async fn connect(settings: Settings) -> Result<OnThread<Writer>> {
     OnThread::new("kafka-sink", writer)
 }
 
-/// A sink out of a backup may go to new topics.
+/// Whether it came out of a backup, and its notes are still those of the original's topic.
+fn is_unsettled(sink: &Connector) -> bool {
+    sink.is_from_backup && sink.notes.get(SETTLED_NOTE) != sink.created.map(|time| time.to_string()).as_ref()
+}
+
 fn check_origin(sink: &Connector, origin: &Origin, topic: &str) -> Result<()> {
-    if sink.is_from_backup { Ok(()) } else { Origin::noted(&sink.notes).check(origin, topic).map_err(writer::for_good) }
+    if is_unsettled(sink) { Ok(()) } else { Origin::noted(&sink.notes).check(origin, topic).map_err(writer::for_good) }
 }
 
 pub(crate) struct Sink {
@@ -81,11 +88,20 @@ impl Destination for Sink {
         let settings = Settings::of(&task.options, columns)?.with_notes_of(&task.connector);
         let (merges, topic) = (settings.merges, settings.topic.name.clone());
         let writer = connect(settings).await?;
-        let origin = writer.call(|writer| Ok(writer.origin.clone())).await?;
+        let (origin, partitions) = writer.call(|writer| Ok((writer.origin.clone(), writer.partitions))).await?;
         check_origin(&task.connector, &origin, &topic)?;
         sink::note_if_missing(task, origin.notes().collect()).await?;
         let replaces = task.connector.notes.contains_key(Connector::REPLACES_NOTE);
         let delivered = writer.call(move |writer| writer.take_over(identity, replaces)).await?;
+        if is_unsettled(&task.connector) && delivered.as_ref().is_none_or(|last| last.sink == identity) {
+            let settle = |_: &mut _, sink: &mut Connector| {
+                sink.notes.extend(origin.notes().chain([(SETTLED_NOTE.into(), identity.created.to_string())]));
+                sink.notes.entry(PARTITIONS_NOTE.into()).and_modify(|count| *count = partitions.to_string());
+                Ok(())
+            };
+            task.alter(settle).await?;
+            writer.call(Writer::use_present_partitions).await?;
+        }
         Ok((Self { writer, identity, merges }, delivered))
     }
 

@@ -29,6 +29,8 @@ use crate::task::Task;
 const NULL: &[u8] = b"\\N";
 /// Rows are sent in pieces of about this size.
 const PIECE_BYTES: usize = 256 << 10;
+/// Says that its table kept every value as it is. The first release accepted others too.
+const EXACT_NOTE: &str = "exact";
 /// Those of `UNIQUE` and of `EXCLUDE`.
 const CLASHES: [SqlState; 2] = [SqlState::new(b"23505"), SqlState::new(b"23P01")];
 
@@ -58,6 +60,7 @@ pub async fn check(new: &New) -> Result<Checked> {
     let owner = ownership.owner(client).await?;
     if new.existing.as_ref().zip(owner.as_ref()).is_none_or(|(sink, owner)| sink.id != owner.sink.id) {
         target.check_types(&columns)?;
+        notes.push((EXACT_NOTE.into(), String::new()));
         if new.options.flag(REPLACE_OPTION)? {
             notes.push((Connector::REPLACES_NOTE.into(), target.identity.clone()));
         } else {
@@ -117,6 +120,11 @@ impl Table {
     async fn begin_snapshot(&mut self, time: Time) -> Result<()> {
         if self.snapshot.is_none() {
             self.advance(time).await?;
+            if self.target.cascades(&self.client).await? && self.ownership.has_rows(&self.client).await? {
+                let message = format!("to fill {} again would change other rows, by a foreign key", self.target.table);
+                return Err(Error::new(SqlState::DEPENDENT_OBJECTS, message)
+                    .with_hint("Empty the table yourself, or drop the foreign key until the sink has its snapshot."));
+            }
             self.run(&self.statements.clear()).await?;
             self.snapshot = Some(self.copy(&self.statements.copy_rows()).await?);
         }
@@ -184,6 +192,9 @@ impl Destination for Table {
         let owner = ownership.owner(client).await?;
         if let Some(newer) = owner.as_ref().filter(|owner| owner.sink.created > sink.created) {
             return Ok((table, Some(newer.delivered())));
+        }
+        if task.connector.notes.contains_key(EXACT_NOTE) {
+            target.check_types(columns)?;
         }
         let replaces = task.connector.notes.get(Connector::REPLACES_NOTE) == Some(&target.identity);
         if !replaces && owner.as_ref().is_none_or(|owner| owner.sink.id != sink.id) {

@@ -101,6 +101,12 @@ impl Writer {
         })
     }
 
+    /// In place of those that were noted. No key may have been sent yet.
+    pub fn use_present_partitions(&mut self) -> Result<()> {
+        self.settings.partitions = self.settings.partitions.and(Some(self.partitions));
+        Ok(())
+    }
+
     pub fn last_commit(&self) -> Result<Option<Delivered>> {
         Ok(progress::read_end(&self.progress)?.last.map(|(delivered, _)| delivered))
     }

@@ -22,7 +22,8 @@ pub struct Ownership {
     progress: String,
     /// The table, as a value.
     destination: String,
-    file: String,
+    /// The condition that it, and each of its partitions, has the file that it had. `TRUNCATE` gives them others.
+    has_same_files: String,
     /// Names this connection, and no other.
     writer: String,
 }
@@ -48,13 +49,14 @@ impl Ownership {
             );
             run(client, &create).await?;
         }
-        Ok(Self {
-            table: table.clone(),
-            progress: progress.clone(),
-            destination: format!("{}::regclass", escape_literal(table)),
-            file: target.file.map_or_else(|| "NULL".into(), |file| file.to_string()),
-            writer,
-        })
+        let destination = format!("{}::regclass", escape_literal(table));
+        let files = format!(
+            "(SELECT md5(array_agg(pg_relation_filenode(relid) ORDER BY relid)::text)
+                FROM (SELECT relid FROM pg_partition_tree({destination}) UNION SELECT {destination}) parts)"
+        );
+        let now = client.query_one(&format!("SELECT {files}"), &[]).await.map_err(|error| describe(&error))?;
+        let has_same_files = format!("{files} = {}", escape_literal(now.get(0)));
+        Ok(Self { table: table.clone(), progress: progress.clone(), destination, has_same_files, writer })
     }
 
     pub async fn owner(&self, client: &Client) -> Result<Option<Owner>> {
@@ -130,7 +132,7 @@ impl Ownership {
         })
     }
 
-    async fn has_rows(&self, client: &Client) -> Result<bool> {
+    pub async fn has_rows(&self, client: &Client) -> Result<bool> {
         ask(client, &format!("EXISTS (SELECT FROM {})", self.table)).await
     }
 
@@ -146,10 +148,9 @@ impl Ownership {
 
     /// Changes one row, unless this writer has been replaced, or the table has.
     pub fn advance(&self, time: Time) -> String {
-        let Self { progress, destination, file, writer, .. } = self;
+        let Self { progress, destination, has_same_files, writer, .. } = self;
         format!(
-            "UPDATE {progress} SET time = {} WHERE destination = {destination} AND writer = '{writer}'
-                AND pg_relation_filenode(destination) IS NOT DISTINCT FROM {file}",
+            "UPDATE {progress} SET time = {} WHERE destination = {destination} AND writer = '{writer}' AND {has_same_files}",
             time.0
         )
     }

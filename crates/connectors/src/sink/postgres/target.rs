@@ -9,7 +9,7 @@ use crate::sink::Columns;
 
 const FIND_TABLE: &str = "
     SELECT c.oid, format('%I.%I', nspname, relname), format('%I.deltrie_sinks', nspname),
-        format('%s.%s', current_database(), c.oid), pg_relation_filenode(c.oid)
+        format('%s.%s', current_database(), c.oid)
     FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE c.oid = to_regclass($1)";
 /// It looks through domains and arrays.
 const FIND_COLUMNS: &str = "
@@ -31,8 +31,6 @@ pub struct Target {
     pub progress: String,
     /// Tells it from another table of its name.
     pub identity: String,
-    /// `TRUNCATE` gives it another. A partitioned table has none.
-    pub file: Option<Oid>,
     pub columns: Vec<Column>,
 }
 
@@ -61,13 +59,7 @@ impl Target {
             base: Type::from_oid(row.get(3)),
             modifier: Some(row.get(4)).filter(|modifier| *modifier >= 0),
         });
-        Ok(Self {
-            table: found.get(1),
-            progress: found.get(2),
-            identity: found.get(3),
-            file: found.get(4),
-            columns: columns.collect(),
-        })
+        Ok(Self { table: found.get(1), progress: found.get(2), identity: found.get(3), columns: columns.collect() })
     }
 
     /// Whether deleting one of its rows would now change other rows, by a foreign key.
