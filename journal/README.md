@@ -442,11 +442,18 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 
 **Found later, or with no number**
 
+- [A backup succeeded, and could not be restored](bugs/bug-new-a-backup-succeeded-and-could-not-be-restored.md)
+- [A backup relied on an earlier one's damaged file](bugs/bug-new-a-backup-trusted-a-damaged-file.md)
 - [A bare FETCH was refused](bugs/bug-new-a-bare-fetch-was-refused.md)
+- [A build is trusted beyond its samples](bugs/bug-new-a-build-is-trusted-beyond-its-samples.md)
+- [A cancelled build left its view](bugs/bug-new-a-cancelled-build-left-its-view.md)
 - [A cancelled build lost a view that its commit had replaced](bugs/bug-new-a-cancelled-build-lost-a-view-that-its-commit-had-replaced.md)
+- [A cancelled claim lost a commit's rows](bugs/bug-new-a-cancelled-claim-lost-a-commits-rows.md)
 - [A `CASE` before `IN` did not spare its subquery](bugs/bug-new-a-case-before-in-did-not-spare-its-subquery.md)
+- [A cast in a frame's offset was a syntax error](bugs/bug-new-a-cast-in-a-frames-offset-was-a-syntax-error.md)
 - [A chain of snapshots was fetched again and again](bugs/bug-new-a-chain-of-snapshots-was-fetched-again-and-again.md)
 - [A `CHAR` literal was cut to one character](bugs/bug-new-a-char-literal-was-cut-to-one-character.md)
+- [A checkpoint could wait for ever after a failure](bugs/bug-new-a-checkpoint-could-wait-for-ever-after-a-failure.md)
 - [A cluster waited for ever for data that its disks had between them](bugs/bug-new-a-cluster-waited-for-data-that-its-disks-had.md)
 - [A cold start gave a hot key to a node without room](bugs/bug-new-a-cold-start-gave-a-hot-key-to-a-node-without-room.md)
 - [A cold start left shards on nodes where they did not fit](bugs/bug-new-a-cold-start-left-shards-where-they-did-not-fit.md)
@@ -454,7 +461,9 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A commit dropped a table after it had lost its lock](bugs/bug-new-a-commit-dropped-a-table-after-losing-its-lock.md)
 - [A commit dropped a table before the rows of its successor were saved](bugs/bug-new-a-commit-dropped-a-table-before-its-rows-were-saved.md)
 - [A commit of many views held up all writers](bugs/bug-new-a-commit-of-many-views-held-up-all-writers.md)
+- [A compressed backlog filled a node's memory](bugs/bug-new-a-compressed-backlog-filled-a-nodes-memory.md)
 - [A connection that asked only to read, or to be another user, could write](bugs/bug-new-a-connection-that-asked-for-less-could-write.md)
+- [A connection to PostgreSQL had no deadline, or the server's](bugs/bug-new-a-connection-to-postgresql-had-no-deadline.md)
 - [A connection was answered by an old catalog](bugs/bug-new-a-connection-was-answered-by-an-old-catalog.md)
 - [A connection's date style and time zone were ignored](bugs/bug-new-a-connections-date-style-and-zone-were-ignored.md)
 - [A coordinator kept the lead between the two ends of a cut](bugs/bug-new-a-coordinator-kept-the-lead-between-the-ends-of-a-cut.md)
@@ -462,6 +471,8 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A coordinator that had resigned twice kept the lead](bugs/bug-new-a-coordinator-that-had-resigned-twice-kept-the-lead.md)
 - [A correlated subquery misses outer rows while a count is negative](bugs/bug-new-a-correlated-subquery-misses-negative-rows.md)
 - [A commit stopped between its writes and its changes to the catalog](bugs/bug-new-a-crash-left-a-staged-table.md)
+- [A cursor outlasted a `REVOKE`](bugs/bug-new-a-cursor-outlasted-a-revoke.md)
+- [A cursor skipped the rows of a failed `FETCH`](bugs/bug-new-a-cursor-skipped-the-rows-of-a-failed-fetch.md)
 - [A cursor survived ROLLBACK TO](bugs/bug-new-a-cursor-survived-rollback-to.md)
 - [A cut between two machines of many nodes was handled a few nodes at a time](bugs/bug-new-a-cut-between-two-machines-is-handled-node-by-node.md)
 - [A damaged chunk broke the status, and was reported as a panic](bugs/bug-new-a-damaged-chunk-broke-the-status.md)
@@ -477,6 +488,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A drain waited for a node that couldn't save the only copy of a shard](bugs/bug-new-a-drain-waits-for-a-node-that-cannot-save-an-only-copy.md)
 - [A drain went by an old list of nodes](bugs/bug-new-a-drain-went-by-an-old-list-of-nodes.md)
 - [A change to the catalog that was in doubt took effect after a read had shown that it did not](bugs/bug-new-a-drop-in-doubt-took-effect-after-a-read.md)
+- [A DROP took a sink's backlog along](bugs/bug-new-a-drop-took-a-sinks-backlog-along.md)
 - [A dump left out the views that were set aside](bugs/bug-new-a-dump-left-out-views-that-were-set-aside.md)
 - [A dump of one table left out negative counts](bugs/bug-new-a-dump-of-one-table-left-out-negative-counts.md)
 - [A dump of one table replaced a pipe](bugs/bug-new-a-dump-replaced-a-pipe.md)
@@ -484,6 +496,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A file of a clone, or a renamed one, was read as the node's own](bugs/bug-new-a-file-of-a-clone-was-read.md)
 - [A file of another cluster can pass for a node's own](bugs/bug-new-a-file-of-another-cluster-can-pass-for-a-nodes-own.md)
 - [A file that was copied in was read as the node's own](bugs/bug-new-a-file-that-was-copied-in-was-read.md)
+- [A file was loaded twice](bugs/bug-new-a-file-was-loaded-twice.md)
 - [A file was passed over after its table was emptied](bugs/bug-new-a-file-was-passed-over-after-a-truncate.md)
 - [A file was taken for loaded after its table was restored to before it](bugs/bug-new-a-file-was-taken-for-loaded-after-a-restore.md)
 - [Filtering inside a join broke a view whose key could be NULL](bugs/bug-new-a-filter-inside-a-join-broke-a-view.md)
@@ -491,7 +504,10 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A float was printed differently from PostgreSQL](bugs/bug-new-a-float-was-printed-differently.md)
 - [A follower never caught up on a slow link](bugs/bug-new-a-follower-never-caught-up-on-a-slow-link.md)
 - [A former administrator could write, though that was never granted](bugs/bug-new-a-former-administrator-kept-write.md)
+- [A frame's `EXCLUDE` was a syntax error](bugs/bug-new-a-frames-exclude-was-a-syntax-error.md)
+- [A frozen node made a dropped source's slot again](bugs/bug-new-a-frozen-node-made-a-dropped-sources-slot.md)
 - [A full node refused an ordinary step of a view](bugs/bug-new-a-full-node-refused-an-ordinary-step-of-a-view.md)
+- [A grant was restored on another object with a like name](bugs/bug-new-a-grant-was-restored-on-a-namesake.md)
 - [A password's hash became the password](bugs/bug-new-a-hash-became-the-password.md)
 - [A huge literal made exact numbers lose digits](bugs/bug-new-a-huge-literal-made-exact-numbers-lose-digits.md)
 - [A huge row in many indexes passed the memory limit](bugs/bug-new-a-huge-row-in-many-indexes-passes-the-memory-limit.md)
@@ -500,6 +516,13 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A hung disk stopped writes for nine seconds, and not six](bugs/bug-new-a-hung-disk-stopped-writes-for-nine-seconds.md)
 - [A hung disk that seemed to be needed stopped writes](bugs/bug-new-a-hung-disk-that-seemed-needed-stopped-writes.md)
 - [A hung disk was called back and evicted without end](bugs/bug-new-a-hung-disk-was-called-back-and-evicted-without-end.md)
+- [A hung writer kept its lock if its user took another role](bugs/bug-new-a-hung-writer-with-a-role-kept-its-lock.md)
+- [A Kafka position did not say what it was in](bugs/bug-new-a-kafka-position-did-not-say-what-it-was-in.md)
+- [A Kafka sink ignored its topic's settings](bugs/bug-new-a-kafka-sink-ignored-its-topics-settings.md)
+- [A Kafka sink took its key on trust](bugs/bug-new-a-kafka-sink-took-its-key-on-trust.md)
+- [A Kafka source skipped what it could not read](bugs/bug-new-a-kafka-source-skipped-what-it-could-not-read.md)
+- [A Kafka source's questions waited behind its fetches](bugs/bug-new-a-kafka-sources-questions-waited-behind-its-fetches.md)
+- [A key's tombstone and its row could overtake each other](bugs/bug-new-a-key-moved-between-partitions.md)
 - [A large catalog caused a loop of evictions](bugs/bug-new-a-large-catalog-caused-a-loop-of-evictions.md)
 - [A large catalog stopped a cold start on slow links](bugs/bug-new-a-large-catalog-stops-a-cold-start-on-slow-links.md)
 - [A large decimal parameter was out of range](bugs/bug-new-a-large-decimal-parameter-was-out-of-range.md)
@@ -513,46 +536,111 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A load could not be run again if its table had DEFAULT now()](bugs/bug-new-a-load-could-not-be-run-again.md)
 - [A load went on into a new table of the same name](bugs/bug-new-a-load-went-on-into-a-new-table.md)
 - [A lock's queue has no deadline](bugs/bug-new-a-locks-queue-has-no-deadline.md)
+- [A long batch lost its table to an ALTER](bugs/bug-new-a-long-batch-lost-its-table-to-an-alter.md)
+- [A long batch of upserts waited twice for a quorum](bugs/bug-new-a-long-batch-waited-twice.md)
 - [A long chain of views held up every write](bugs/bug-new-a-long-chain-of-views-held-up-every-write.md)
 - [A long INSERT with UNION ALL doubled rows](bugs/bug-new-a-long-insert-with-a-union-doubled-rows.md)
+- [A long path into deep JSON ignored its timeout](bugs/bug-new-a-long-path-into-json-ignored-its-timeout.md)
+- [A lost lock went unnoticed](bugs/bug-new-a-lost-lock-went-unnoticed.md)
+- [A mean of intervals overflowed](bugs/bug-new-a-mean-of-intervals-overflowed.md)
+- [A message's keys found the wrong column or row](bugs/bug-new-a-messages-keys-found-the-wrong-column-or-row.md)
+- [A migration left out a lone node's last writes](bugs/bug-new-a-migration-left-out-a-lone-nodes-last-writes.md)
+- [A migration mixed up its tables](bugs/bug-new-a-migration-mixed-up-its-tables.md)
 - [A name such as `and` or `union` hid a chain that overflowed the stack](bugs/bug-new-a-name-like-and-hid-a-deep-chain.md)
+- [A name with a dot replaced another's view](bugs/bug-new-a-name-with-a-dot-replaced-anothers-view.md)
 - [A new coordinator started the search for members afresh](bugs/bug-new-a-new-coordinator-starts-the-search-for-members-afresh.md)
+- [A new label of an enum failed its readers](bugs/bug-new-a-new-label-failed-readers.md)
+- [A new subscriber missed a table that was being replaced](bugs/bug-new-a-new-subscriber-missed-a-table-that-was-being-replaced.md)
 - [A node once ended with nothing in its log](bugs/bug-new-a-node-once-ended-with-nothing-in-its-log.md)
+- [A node that restarts after a large load stays full](bugs/bug-new-a-node-stays-full-after-a-restart.md)
 - [A node that lags is evicted after nine seconds, and not six](bugs/bug-new-a-node-that-lags-is-evicted-after-nine-seconds.md)
 - [A node that was both shed and cut off never returned](bugs/bug-new-a-node-that-was-both-shed-and-cut-off-never-returned.md)
 - [A node that had long been away never found its cluster](bugs/bug-new-a-node-that-was-long-away-never-found-its-cluster.md)
 - [A node with a full disk could not be drained](bugs/bug-new-a-node-with-a-full-disk-could-not-be-drained.md)
 - [A node that starts with every shard can pass its memory limit](bugs/bug-new-a-node-with-every-shard-can-pass-its-memory-limit.md)
+- [A NUMERIC that was added to an old table was rounded](bugs/bug-new-a-numeric-added-to-an-old-table-was-rounded.md)
 - [A parameter could not be a pattern with `ESCAPE`](bugs/bug-new-a-parameter-could-not-be-a-pattern-with-escape.md)
 - [A parameter took the type of a new table](bugs/bug-new-a-parameter-took-the-type-of-a-new-table.md)
+- [A placeholder of pg_dump gave a row](bugs/bug-new-a-placeholder-of-pg-dump-gave-a-row.md)
 - [A portal saw changes that came after its `Bind`](bugs/bug-new-a-portal-saw-changes-after-its-bind.md)
+- [A PostgreSQL sink could not apply some updates](bugs/bug-new-a-postgres-sink-could-not-apply-some-updates.md)
+- [A power cut in the founding left no way on](bugs/bug-new-a-power-cut-in-the-founding-left-no-way-on.md)
 - [A prepared `FETCH` gave values under the wrong names](bugs/bug-new-a-prepared-fetch-gave-values-under-the-wrong-names.md)
+- [A producer forgot its number when its user began to count](bugs/bug-new-a-producer-forgot-its-number-as-a-user.md)
+- [A producer's batch is converted with no budget](bugs/bug-new-a-producers-batch-is-converted-with-no-budget.md)
+- [A Python producer lost batches in silence](bugs/bug-new-a-python-producer-lost-batches-in-silence.md)
+- [A Python subscriber never got Expired](bugs/bug-new-a-python-subscriber-never-got-expired.md)
+- [A Python subscriber that merged fell behind](bugs/bug-new-a-python-subscriber-that-merged-fell-behind.md)
+- [A Python user without a password was the administrator](bugs/bug-new-a-python-user-without-a-password-was-the-administrator.md)
 - [A read missed a table that was being replaced](bugs/bug-new-a-read-missed-a-table-that-was-being-replaced.md)
 - [A read was refused when its view was computed again](bugs/bug-new-a-read-was-refused-when-its-view-was-computed-again.md)
+- [A reader kept writers out](bugs/bug-new-a-reader-kept-writers-out.md)
+- [A reader locked a table through a view of its own](bugs/bug-new-a-reader-locked-a-table-through-its-own-view.md)
 - [A view that had been built again went on failing while it trailed](bugs/bug-new-a-rebuilt-view-that-trailed-went-on-failing.md)
 - [A refused BEGIN and a missing index differed from PostgreSQL](bugs/bug-new-a-refused-begin-and-a-missing-index-differed-from-postgresql.md)
 - [A refused restore moved producers forward](bugs/bug-new-a-refused-restore-moved-producers.md)
+- [A reload brought back an unlogged partition](bugs/bug-new-a-reload-brought-back-an-unlogged-partition.md)
+- [A rename or a drop kept no writer out](bugs/bug-new-a-rename-or-a-drop-kept-no-writer-out.md)
 - [A repeated key hid the next one in an aggregate's order](bugs/bug-new-a-repeated-key-hid-the-next-in-an-aggregates-order.md)
+- [A batch that was sent again after an ALTER was refused](bugs/bug-new-a-resent-batch-was-refused-after-an-alter.md)
 - [One node's restart stalled all writes while it planned the catalog](bugs/bug-new-a-restart-stalled-writes-while-it-planned.md)
 - [A restore did not hold back a producer that the cluster knew already](bugs/bug-new-a-restore-does-not-hold-back-a-known-producer.md)
 - [A restore that was given up let producers skip batches](bugs/bug-new-a-restore-that-was-given-up-let-producers-skip.md)
+- [A restore took the wrong backup for the latest](bugs/bug-new-a-restore-took-the-wrong-backup.md)
+- [A resumed star took in new columns](bugs/bug-new-a-resumed-star-took-in-new-columns.md)
+- [A retired view failed its subscribers](bugs/bug-new-a-retired-view-failed-its-subscribers.md)
+- [A rewrite hid conflicts](bugs/bug-new-a-rewrite-hid-conflicts.md)
+- [A rewrite is cut by the old rows' size](bugs/bug-new-a-rewrite-is-cut-by-the-old-rows-size.md)
+- [A rewrite merged rows whose generated keys became equal](bugs/bug-new-a-rewrite-merged-generated-keys.md)
 - [A connection that asked for a lesser role kept all its rights](bugs/bug-new-a-role-at-the-start-was-passed-over.md)
 - [A role without LOGIN could sign in](bugs/bug-new-a-role-without-login-could-sign-in.md)
 - [A rollback did not undo settings](bugs/bug-new-a-rollback-did-not-undo-settings.md)
+- [A row got a deleted row's large value](bugs/bug-new-a-row-got-a-deleted-rows-large-value.md)
+- [A saved batch was said to be unapplied](bugs/bug-new-a-saved-batch-was-said-to-be-unapplied.md)
 - [A scalar subquery turned infinity into the largest float](bugs/bug-new-a-scalar-subquery-turned-infinity-into-a-number.md)
 - [A second outage uses up a subscriber's time to resume, as promised](bugs/bug-new-a-second-outage-uses-up-the-time-to-resume.md)
+- [A shared filter kept a new label out](bugs/bug-new-a-shared-filter-kept-a-label-out.md)
 - [A shared join paired rows before it filtered them](bugs/bug-new-a-shared-join-paired-rows-before-filtering.md)
+- [A short lack of memory empties a view for minutes](bugs/bug-new-a-short-squeeze-empties-a-view-for-minutes.md)
+- [A sink resumed by the word of a deposed leader](bugs/bug-new-a-sink-believed-a-deposed-leader.md)
+- [A sink changed its key](bugs/bug-new-a-sink-changed-its-key.md)
+- [A sink delivered what was written after it had been dropped](bugs/bug-new-a-sink-delivered-after-its-drop.md)
+- [A sink destroyed what it had not been told to](bugs/bug-new-a-sink-destroyed-what-it-was-not-told-to.md)
+- [A sink goes on after an unclean election has cut its topic](bugs/bug-new-a-sink-goes-on-after-an-unclean-election.md)
+- [A sink missed that its table had been emptied](bugs/bug-new-a-sink-missed-that-its-table-was-emptied.md)
+- [A sink went on into a topic that had been created again](bugs/bug-new-a-sink-went-on-into-another-topic.md)
+- [A sink wrote another column](bugs/bug-new-a-sink-wrote-another-column.md)
+- [A sink's second snapshot emptied other tables](bugs/bug-new-a-sinks-snapshot-emptied-other-tables.md)
+- [A sink's table rounded its values](bugs/bug-new-a-sinks-table-rounded-its-values.md)
 - [A slow coordinator resigns though no other can be elected](bugs/bug-new-a-slow-coordinator-resigns-though-no-other-can-be-elected.md)
+- [A slow link failed backups and restores](bugs/bug-new-a-slow-link-failed-backups-and-restores.md)
 - [A small, busy node refused writes while its disk was empty](bugs/bug-new-a-small-busy-node-refused-writes.md)
 - [A small query is refused beside a greedy one](bugs/bug-new-a-small-query-is-refused-beside-a-greedy-one.md)
+- [A source misses rows of a table that was briefly unlogged](bugs/bug-new-a-source-misses-rows-of-a-briefly-unlogged-table.md)
+- [A source passed DDL that waited for a standby](bugs/bug-new-a-source-passed-ddl-that-waited-for-a-standby.md)
+- [A source retried for ever what could not pass](bugs/bug-new-a-source-retried-for-ever-what-could-not-pass.md)
+- [A source took DDL that it did not know for harmless](bugs/bug-new-a-source-took-unknown-ddl-for-harmless.md)
+- [A source's buffers were bounded by counts](bugs/bug-new-a-sources-buffers-were-bounded-by-counts.md)
+- [A source's new column showed before its values](bugs/bug-new-a-sources-new-column-showed-before-its-values.md)
+- [A source's rows expired in UTC](bugs/bug-new-a-sources-rows-expired-in-utc.md)
+- [A source's types differed from the upstream's](bugs/bug-new-a-sources-types-differed-from-the-upstreams.md)
 - [A staged deletion lacks memory on a small node](bugs/bug-new-a-staged-deletion-lacks-memory-on-a-small-node.md)
 - [A stall that all disks shared evicted one node](bugs/bug-new-a-stall-that-all-disks-shared-evicted-one-node.md)
 - [A subquery of two rows gave the greatest](bugs/bug-new-a-subquery-of-two-rows-gave-the-greatest.md)
+- [A subscriber resumed in another cluster](bugs/bug-new-a-subscriber-resumed-in-another-cluster.md)
+- [A subscriber resumed into another relation](bugs/bug-new-a-subscriber-resumed-into-another-relation.md)
 - [A subscriber waited out two outages](bugs/bug-new-a-subscriber-waited-out-two-outages.md)
+- [A subscription outran its rights](bugs/bug-new-a-subscription-outran-its-rights.md)
 - [A stream that had been superseded named an old number](bugs/bug-new-a-superseded-stream-names-an-old-number.md)
+- [A table made of a query rounded later writes](bugs/bug-new-a-table-made-of-a-query-rounded-later-writes.md)
+- [A table that was named like a schema could not be loaded](bugs/bug-new-a-table-named-like-a-schema-could-not-be-loaded.md)
+- [A temporary table was open to other sessions](bugs/bug-new-a-temporary-table-was-open-to-other-sessions.md)
 - [A test of a subquery went through all pairs of equal rows](bugs/bug-new-a-test-of-a-subquery-went-through-all-equal-pairs.md)
 - [A fault test waited for a move that was already over](bugs/bug-new-a-test-waited-for-a-move-that-was-over.md)
+- [A TEXT constant was compared as a CITEXT](bugs/bug-new-a-text-constant-was-compared-as-citext.md)
 - [A transaction went on with a table that another had replaced](bugs/bug-new-a-transaction-went-on-with-a-replaced-table.md)
+- [A transaction's sequence lost its place](bugs/bug-new-a-transactions-sequence-lost-its-place.md)
+- [A truncation left later rows](bugs/bug-new-a-truncation-left-later-rows.md)
 - [In some expressions, a `VARCHAR` beside a `CHAR(n)` kept or lost its last blanks wrongly](bugs/bug-new-a-varchar-beside-a-char-keeps-or-loses-blanks.md)
 - [A very slow disk cost a generation for each tick](bugs/bug-new-a-very-slow-disk-cost-a-generation-for-each-tick.md)
 - [A view that was larger than the disk stopped inserts](bugs/bug-new-a-view-larger-than-the-disk-stopped-inserts.md)
@@ -564,91 +652,125 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A view that was set aside during its build vanished](bugs/bug-new-a-view-that-was-set-aside-in-its-build-vanished.md)
 - [A view's columns were shown as not null](bugs/bug-new-a-views-columns-were-shown-as-not-null.md)
 - [A voter that had saved no charter named the wrong wait](bugs/bug-new-a-voter-without-a-charter-named-the-wrong-wait.md)
-- [The store's model failed once in a hundred runs](bugs/bug-new-the-stores-model-failed-once-in-a-hundred-runs.md)
-- [A power cut in the founding left no way on](bugs/bug-new-a-power-cut-in-the-founding-left-no-way-on.md)
-- [A checkpoint could wait for ever after a failure](bugs/bug-new-a-checkpoint-could-wait-for-ever-after-a-failure.md)
-- [A wave of restarts outruns a saturated disk](bugs/bug-new-a-wave-of-restarts-outruns-a-saturated-disk.md)
-- [Shards do not move back in a wave of restarts](bugs/bug-new-shards-do-not-move-back-in-a-wave-of-restarts.md)
-- [A source misses rows of a table that was briefly unlogged](bugs/bug-new-a-source-misses-rows-of-a-briefly-unlogged-table.md)
 - [A wait for a lock counted as an outage](bugs/bug-new-a-wait-for-a-lock-counted-as-an-outage.md)
+- [A wave of restarts outruns a saturated disk](bugs/bug-new-a-wave-of-restarts-outruns-a-saturated-disk.md)
 - [A whole row of a subquery was NULL](bugs/bug-new-a-whole-row-of-a-subquery-was-null.md)
-- [pg_dump did not restore into PostgreSQL after renames](bugs/bug-new-pg-dump-did-not-restore-after-renames.md)
-- [Padded text did not load into a `CHAR(n)`](bugs/bug-new-padded-text-did-not-load-into-a-char.md)
-- [A frame's `EXCLUDE` was a syntax error](bugs/bug-new-a-frames-exclude-was-a-syntax-error.md)
+- [A window view replays too much at once](bugs/bug-new-a-window-replays-too-much-at-once.md)
 - [A worker that never woke stopped all writes](bugs/bug-new-a-worker-that-never-woke-stopped-all-writes.md)
+- [A write by key found a deleted row](bugs/bug-new-a-write-by-key-found-a-deleted-row.md)
+- [A write by key ran costly checks within the tick](bugs/bug-new-a-write-by-key-ran-costly-checks-in-the-tick.md)
 - [A write that was only on two lost disks of three was given up in silence](bugs/bug-new-a-write-on-two-lost-disks-of-three.md)
+- [A write read rows without `SELECT`](bugs/bug-new-a-write-read-rows-without-select.md)
 - [A write that joins drew one random number for all rows](bugs/bug-new-a-write-that-joins-drew-one-random-number.md)
+- [A write went to a table that was swapped away](bugs/bug-new-a-write-went-to-a-table-that-was-swapped-away.md)
+- [A write's error quoted a table that its user may not read](bugs/bug-new-a-writes-error-quoted-its-table.md)
+- [a4d8d79 recorded too little of its loads and backups](bugs/bug-new-a4d8d79-recorded-too-little-of-loads-and-backups.md)
 - [Acknowledgements waited for seconds beside hostile users](bugs/bug-new-acknowledgements-waited-beside-hostile-users.md)
+- [ALTER forgot what a column had by implication](bugs/bug-new-alter-forgot-what-a-column-had-by-implication.md)
+- [ALTER was interpreted twice](bugs/bug-new-alter-was-interpreted-twice.md)
+- [Altering a table under many views stops all writes](bugs/bug-new-altering-a-table-under-many-views-stops-all-writes.md)
 - [An aggregate of an empty table of the catalog had no row](bugs/bug-new-an-aggregate-of-an-empty-catalog-table-had-no-row.md)
 - [An array of a subquery about the catalog was always empty](bugs/bug-new-an-array-of-a-subquery-was-empty.md)
 - [A worker that had met damage saved an empty snapshot over the good ones](bugs/bug-new-an-empty-snapshot-replaced-good-ones.md)
+- [An error quoted a value that its reader may not read](bugs/bug-new-an-error-quoted-a-value-that-its-reader-may-not-read.md)
+- [An error was taken for a partition's first offset](bugs/bug-new-an-error-was-taken-for-a-partitions-first-offset.md)
 - [An idle worker passed three times its live records](bugs/bug-new-an-idle-worker-passed-three-times-its-live-records.md)
 - [An index on a missing table was skipped](bugs/bug-new-an-index-on-a-missing-table-was-skipped.md)
 - [An ingest of an empty table is refused](bugs/bug-new-an-ingest-of-an-empty-table-is-refused.md)
 - [An ingest could not create a table from `float32`](bugs/bug-new-an-ingest-refused-narrow-floats.md)
+- [An insert was kept twice](bugs/bug-new-an-insert-was-kept-twice.md)
 - [An interrupted restore held producers back for good](bugs/bug-new-an-interrupted-restore-held-producers-for-good.md)
 - [An interrupted `deltrie up` forgot its settings](bugs/bug-new-an-interrupted-up-forgot-its-settings.md)
 - [An interval lost its precision](bugs/bug-new-an-interval-lost-its-precision.md)
 - [A password of invisible characters was an empty one](bugs/bug-new-an-invisible-password-was-an-empty-one.md)
 - [A load could not be run again after a week](bugs/bug-new-an-old-load-could-not-be-run-again.md)
+- [An open stream kept its first table](bugs/bug-new-an-open-stream-kept-its-first-table.md)
 - [An outage counts against an idle cursor](bugs/bug-new-an-outage-counts-against-an-idle-cursor.md)
 - [An outage of DNS stopped writes](bugs/bug-new-an-outage-of-dns-stopped-writes.md)
 - [An upgrade can cut a long answer short](bugs/bug-new-an-upgrade-can-cut-a-long-answer-short.md)
+- [An upstream that was put back just after a snapshot was not noticed](bugs/bug-new-an-upstream-put-back-after-a-snapshot-was-not-noticed.md)
 - [AS OF read a table that its transaction had dropped](bugs/bug-new-as-of-read-a-table-that-its-transaction-had-dropped.md)
+- [Avro's values changed on their way through Arrow](bugs/bug-new-avros-values-changed-on-their-way-through-arrow.md)
 - [Binary COPY ignored what followed its trailer](bugs/bug-new-binary-copy-ignored-what-followed-its-trailer.md)
 - [Builds that only evaluated differently were not told apart](bugs/bug-new-builds-that-evaluate-differently-are-not-told-apart.md)
 - [Catalog queries missed defaults, and followed DataFusion's rules](bugs/bug-new-catalog-queries-miss-defaults-and-misprint-arrays.md)
 - [Beside an array, catalog queries got wrong subqueries and joins](bugs/bug-new-catalog-queries-with-arrays-got-wrong-joins.md)
 - [Changes that waited for a commit took memory that was not counted](bugs/bug-new-changes-that-waited-for-a-commit-took-uncounted-memory.md)
 - [Closing a cursor that did not exist succeeded](bugs/bug-new-closing-an-unknown-cursor-succeeded.md)
+- [Compaction removed a deletion before it was read](bugs/bug-new-compaction-removed-a-deletion-before-it-was-read.md)
+- [Constraints were accepted and not enforced](bugs/bug-new-constraints-were-accepted-and-not-enforced.md)
 - [Copies waited for a disk that took no snapshots](bugs/bug-new-copies-wait-for-a-disk-that-takes-no-snapshots.md)
 - [COPY changed data that looked like its own syntax](bugs/bug-new-copy-changed-data-that-looked-like-its-own-syntax.md)
 - [COPY dropped lines that end in a carriage return](bugs/bug-new-copy-dropped-lines-that-end-in-a-carriage-return.md)
 - [`COPY` ignored its quote outside CSV](bugs/bug-new-copy-ignored-its-quote-outside-csv.md)
 - [`COPY` kept a backslash at the end of its data](bugs/bug-new-copy-kept-a-last-backslash.md)
 - [`COPY` took the last of two options](bugs/bug-new-copy-took-the-last-of-two-options.md)
+- [Costly JSON in a view stops all writes](bugs/bug-new-costly-json-in-a-view-stops-all-writes.md)
 - [`current_setting` missed the transaction's mode](bugs/bug-new-current-setting-missed-the-transactions-mode.md)
+- [Debezium's money and bits were stored as base64](bugs/bug-new-debeziums-money-and-bits-were-stored-as-base64.md)
 - [Decoy salts showed which users exist](bugs/bug-new-decoy-salts-showed-which-users-exist.md)
 - [Deletes are refused after another program has filled the disk](bugs/bug-new-deletes-are-refused-after-another-program-fills-the-disk.md)
 - [Deletes are refused while a repair does not fit](bugs/bug-new-deletes-are-refused-while-a-repair-does-not-fit.md)
 - [Deletes jammed a full disk](bugs/bug-new-deletes-jammed-a-full-disk.md)
 - [`DISCARD ALL` left a transaction open](bugs/bug-new-discard-all-left-a-transaction-open.md)
 - [DROP did not free a full disk](bugs/bug-new-drop-did-not-free-a-full-disk.md)
+- [Dropping a user opened the views that a REVOKE had closed](bugs/bug-new-dropping-a-user-opened-its-views.md)
+- [Each column copies its enum's labels](bugs/bug-new-each-column-copies-its-enums-labels.md)
+- [Each item of a document carried the whole document](bugs/bug-new-each-item-carried-its-document.md)
 - [Empty seeds founded a cluster while a node of another build was calling](bugs/bug-new-empty-seeds-ignored-a-node-of-another-build.md)
 - [Empty seeds that still have `--expect` found a new cluster](bugs/bug-new-empty-seeds-with-expect-found-a-new-cluster.md)
 - [EXPLAIN failed on a condition with now()](bugs/bug-new-explain-failed-on-a-condition-with-now.md)
 - [EXPLAIN of a chain of views could not be stopped](bugs/bug-new-explain-of-a-chain-of-views-could-not-be-stopped.md)
 - [Reads that failed at a start had sound log files deleted](bugs/bug-new-failed-reads-at-a-start-deleted-the-log.md)
 - [Five windows of months were too complex for a view](bugs/bug-new-five-windows-of-months-were-too-complex.md)
+- [Flight SQL altered in its own way](bugs/bug-new-flight-sql-altered-in-its-own-way.md)
 - [Arrow's own client could not read the answers of Flight SQL](bugs/bug-new-flight-sql-answers-had-no-descriptor.md)
 - [Fourteen nested comparisons were refused as too complex](bugs/bug-new-fourteen-nested-comparisons-were-too-complex.md)
 - [Functions over one window saw tied rows in different orders](bugs/bug-new-functions-over-one-window-saw-ties-in-different-orders.md)
+- [Groups are refused before they go to disk](bugs/bug-new-groups-are-refused-before-they-spill.md)
+- [Half a restore passed for a whole cluster, and its second run had to guess](bugs/bug-new-half-a-restore-passed-for-a-whole-cluster.md)
 - [Hostile statements passed the memory limit](bugs/bug-new-hostile-statements-passed-the-memory-limit.md)
+- [Hot keys that cool together are gathered all at once](bugs/bug-new-hot-keys-are-gathered-all-at-once.md)
 - [Huge texts passed the memory limit](bugs/bug-new-huge-texts-passed-the-memory-limit.md)
 - [`information_schema` listed materialized views, and no `NOT NULL` checks](bugs/bug-new-information-schema-listed-materialized-views.md)
 - [lag with a long default passed the memory limit](bugs/bug-new-lag-with-a-long-default-passed-the-memory-limit.md)
 - [Large batches waited behind another table's lock](bugs/bug-new-large-batches-waited-behind-another-tables-lock.md)
+- [A producer's large lists were not weighed](bugs/bug-new-large-lists-were-not-weighed.md)
 - [Lazy patterns, and groups, took other text than in PostgreSQL](bugs/bug-new-lazy-patterns-and-groups-took-other-text.md)
 - [Leaders resigned after their own stalls](bugs/bug-new-leaders-resigned-after-their-own-stalls.md)
+- [The queue for locks starved a request, and missed a deadlock](bugs/bug-new-locks-starved-and-missed-a-deadlock.md)
 - [Making credentials again could destroy good ones](bugs/bug-new-making-credentials-destroyed-good-ones.md)
 - [Malformed JSON was loaded](bugs/bug-new-malformed-json-was-loaded.md)
-- [A batch that was sent again after an ALTER was refused](bugs/bug-new-a-resent-batch-was-refused-after-an-alter.md)
 - [Millions of upserts in one batch hold up all other writes](bugs/bug-new-millions-of-upserts-hold-up-other-writes.md)
 - [Nanoseconds were cut in silence](bugs/bug-new-nanoseconds-were-cut-in-silence.md)
 - [The example alerts paged nobody when all nodes were dead](bugs/bug-new-no-alert-when-all-nodes-are-dead.md)
+- [No index can be built on wide rows that exceed memory](bugs/bug-new-no-index-on-wide-rows-beyond-memory.md)
 - [No write succeeds while all disks are very slow](bugs/bug-new-no-write-succeeds-while-all-disks-are-very-slow.md)
 - [`ON CONFLICT` after a `SELECT` without `FROM` was a syntax error](bugs/bug-new-on-conflict-after-a-bare-select-was-a-syntax-error.md)
 - [`ON CONFLICT` returned rows in another order](bugs/bug-new-on-conflict-returned-rows-in-another-order.md)
 - [`ONLY` was taken for a table](bugs/bug-new-only-was-taken-for-a-table.md)
+- [OWNER TO took nothing from the old owner](bugs/bug-new-owner-to-took-nothing-away.md)
+- [Padded text did not load into a `CHAR(n)`](bugs/bug-new-padded-text-did-not-load-into-a-char.md)
 - [Parsing a chain overran its timeout](bugs/bug-new-parsing-a-chain-overran-its-timeout.md)
 - [Some patterns and functions differed from PostgreSQL's](bugs/bug-new-patterns-and-text-functions-differed-from-postgresql.md)
+- [pg_dump could not choose its tables](bugs/bug-new-pg-dump-could-not-choose-its-tables.md)
+- [pg_dump did not restore into PostgreSQL after renames](bugs/bug-new-pg-dump-did-not-restore-after-renames.md)
+- [pg_dump left out negative rows](bugs/bug-new-pg-dump-left-out-negative-rows.md)
 - [power and exp gave no error outside their ranges](bugs/bug-new-power-and-exp-gave-no-error.md)
+- [Queries about a large catalog take no turns](bugs/bug-new-queries-about-a-large-catalog-take-no-turns.md)
 - [READ ONLY outlived its savepoint](bugs/bug-new-read-only-outlived-its-savepoint.md)
 - [Readers of one past time stopped all compaction, for ever](bugs/bug-new-readers-in-turn-stopped-all-compaction.md)
 - [Records of producers piled up for ever](bugs/bug-new-records-of-producers-piled-up.md)
 - [Repair starved behind slow ticks](bugs/bug-new-repair-starved-behind-slow-ticks.md)
+- [Retain ended at an ALTER](bugs/bug-new-retain-ended-at-an-alter.md)
+- [The new rights on sequences refused too much](bugs/bug-new-rights-on-sequences-refused-too-much.md)
 - [ROLLBACK did not undo a CREATE](bugs/bug-new-rollback-does-not-undo-a-create.md)
+- [Rows stopped expiring after an enum got a label](bugs/bug-new-rows-stopped-expiring-after-a-new-label.md)
+- [Sequences were called out of order](bugs/bug-new-sequences-were-called-out-of-order.md)
 - [`SET SESSION CHARACTERISTICS` made a local setting last](bugs/bug-new-session-characteristics-made-a-local-setting-last.md)
+- [Shards do not move back in a wave of restarts](bugs/bug-new-shards-do-not-move-back-in-a-wave-of-restarts.md)
+- [Some changes upstream leave a source no trace](bugs/bug-new-some-changes-upstream-leave-no-trace.md)
+- [`sslmode` was passed over](bugs/bug-new-sslmode-was-passed-over.md)
 - [`/status` and `/metrics` waited for a busy worker](bugs/bug-new-status-and-metrics-wait-for-a-busy-worker.md)
 - [Tests took ports without looking](bugs/bug-new-tests-took-ports-without-looking.md)
 - [Text with a NUL was stored](bugs/bug-new-text-with-a-nul-was-stored.md)
@@ -657,16 +779,24 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [The catalog said that nothing depends on a table](bugs/bug-new-the-catalog-said-that-nothing-depends-on-a-table.md)
 - [The consensus log passed the memory limit](bugs/bug-new-the-consensus-log-passed-the-memory-limit.md)
 - [The demo offered the pid of a node that had died](bugs/bug-new-the-demo-offered-a-stale-pid.md)
+- [The first fixes of loads and restores broke four things](bugs/bug-new-the-first-fixes-of-loads-and-restores-broke-four-things.md)
 - [The lead circled after two cuts among four nodes](bugs/bug-new-the-lead-circles-after-two-cuts-among-four-nodes.md)
 - [The lead does not cross a slow bridge](bugs/bug-new-the-lead-does-not-cross-a-slow-bridge.md)
 - [The lead wanders after many cuts](bugs/bug-new-the-lead-wanders-after-many-cuts.md)
+- [`pg_stat_activity` showed a password](bugs/bug-new-the-list-of-statements-showed-a-password.md)
+- [The loser of two rewrites was called unsupported](bugs/bug-new-the-loser-of-two-rewrites-was-unsupported.md)
 - [The noise test no longer got past the peers' handshake](bugs/bug-new-the-noise-test-no-longer-reached-the-peers-port.md)
+- [The Python client let a value's neighbours change it](bugs/bug-new-the-python-client-let-a-values-neighbours-change-it.md)
+- [The Python client took a slow link for a dead node](bugs/bug-new-the-python-client-took-a-slow-link-for-a-dead-node.md)
 - [The README's first command failed](bugs/bug-new-the-readmes-first-command-failed.md)
 - [After many cuts, the search for members missed nodes that could serve](bugs/bug-new-the-search-after-many-cuts-missed-nodes-that-could-serve.md)
 - [The search for members chose a disk that hangs](bugs/bug-new-the-search-for-members-chose-a-disk-that-hangs.md)
 - [The search for members stopped the coordinator of a large cluster](bugs/bug-new-the-search-for-members-stopped-a-large-coordinator.md)
 - [The simulation's last read can meet an eviction](bugs/bug-new-the-simulations-last-read-can-meet-an-eviction.md)
+- [The store's model failed once in a hundred runs](bugs/bug-new-the-stores-model-failed-once-in-a-hundred-runs.md)
 - [The tables did not name their cluster](bugs/bug-new-the-tables-did-not-name-their-cluster.md)
+- [Thousands were loaded as fractions](bugs/bug-new-thousands-were-loaded-as-fractions.md)
+- [Timers nearly stop after the clocks step back](bugs/bug-new-timers-stop-after-the-clocks-step-back.md)
 - [JDBC could not list user types, nor SQLAlchemy schemas](bugs/bug-new-two-drivers-could-not-list-types-or-schemas.md)
 - [Two dumps at once shared a folder](bugs/bug-new-two-dumps-shared-a-folder.md)
 - [Two transaction commands differed from PostgreSQL's](bugs/bug-new-two-transaction-commands-differ-from-postgresql.md)
@@ -674,6 +804,8 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [`deltrie up` forgot its credentials](bugs/bug-new-up-forgot-its-credentials.md)
 - [Views are not always fresh at full size](bugs/bug-new-views-are-not-always-fresh-at-full-size.md)
 - [Views stay stale while failures come faster than they and their inputs catch up](bugs/bug-new-views-stay-stale-in-a-storm.md)
+- [Waits for a sequence added up](bugs/bug-new-waits-for-a-sequence-added-up.md)
+- [What was revoked stayed in reach](bugs/bug-new-what-was-revoked-stayed-in-reach.md)
 - [Wide decimals were cut to integers](bugs/bug-new-wide-decimals-were-cut-to-integers.md)
 - [`width_bucket` compared quoted bounds as text](bugs/bug-new-width-bucket-compared-quoted-bounds-as-text.md)
 - [`width_bucket` refused arguments that were all quoted](bugs/bug-new-width-bucket-refused-all-quoted-arguments.md)
