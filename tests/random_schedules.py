@@ -298,7 +298,7 @@ def check(node, postgres, seed):
             interleave(clients, draws.random, history)
             twice = connections[0].execute("SELECT number FROM log GROUP BY 1 HAVING count(*) > 1").fetchall()
             assert not twice, f"a sequence gave {twice} twice"
-            found = objections(reference, schema, sum(scripts, []), contents(connections[0], schema))
+            found = objections(reference, schema, list(itertools.chain(*scripts)), contents(connections[0], schema))
             assert not found, "\n".join(found[:6])
     except (AssertionError, psycopg.Error) as error:
         names = {pid: name for name, pid in enumerate(dict.fromkeys(pid for pid, _ in history))}

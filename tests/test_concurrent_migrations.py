@@ -245,12 +245,12 @@ def test_a_lost_lock_fails_just_the_transactions_that_relied_on_it(start_cluster
 
 
 def test_flight_sql_alters_as_the_postgres_port_does_or_refuses_by_name(cluster, db, other):
-    with adbc.connect(f"grpc://{cluster[0].host}:{cluster[0].port + 1}", autocommit=True) as connection:
-        with connection.cursor() as cursor:
-            cursor.execute("ALTER TABLE t ADD number SERIAL")
-            assert rows(db, "SELECT * FROM t") == [(1, 0, 1)]
-            for statement in ["CREATE TEMP TABLE IF NOT EXISTS t (id INT)", "CREATE TEMP TABLE scratch (id INT)"]:
-                with pytest.raises(adbc.Error, match="temporary"):
-                    cursor.execute(statement)
+    address = f"grpc://{cluster[0].host}:{cluster[0].port + 1}"
+    with adbc.connect(address, autocommit=True) as connection, connection.cursor() as cursor:
+        cursor.execute("ALTER TABLE t ADD number SERIAL")
+        assert rows(db, "SELECT * FROM t") == [(1, 0, 1)]
+        for statement in ["CREATE TEMP TABLE IF NOT EXISTS t (id INT)", "CREATE TEMP TABLE scratch (id INT)"]:
+            with pytest.raises(adbc.Error, match="temporary"):
+                cursor.execute(statement)
     with pytest.raises(errors.UndefinedTable):
         db.execute("SELECT * FROM scratch")

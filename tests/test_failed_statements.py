@@ -83,7 +83,8 @@ def times_out(db, statement, milliseconds):
     return outcome == "57014"
 
 
-def test_a_commit_keeps_its_rows_after_a_deletion_timed_out_while_it_claimed_their_table(cluster, node, db):
+@pytest.mark.usefixtures("db")
+def test_a_commit_keeps_its_rows_after_a_deletion_timed_out_while_it_claimed_their_table(cluster, node):
     """A slow disk stretches the tick of the claim, so that one of the timeouts falls within it."""
     slow = with_slow_disk_switch(node)
     node.restart()

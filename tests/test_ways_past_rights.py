@@ -200,3 +200,12 @@ def test_owner_to_does_not_seem_to_take_anything_from_a_user(db, ann):
         run(db, f"ALTER {what} OWNER TO ann")
     run(ann, "ALTER TABLE own.u OWNER TO CURRENT_USER")
     run(db, "ALTER TABLE t OWNER TO bob")
+
+
+def test_what_a_write_has_read_without_a_lock_must_still_be_so_at_its_commit(db, ann):
+    run(db, "GRANT SELECT ON t TO ann")
+    run(ann, "CREATE TABLE own.u AS SELECT 1 AS a; UPDATE own.u SET a = b FROM t")
+    run(ann, "BEGIN; DELETE FROM own.u WHERE a IN (SELECT a FROM t)")
+    run(db, "DELETE FROM t WHERE a = 1")
+    assert failure(ann, "COMMIT").sqlstate == "40001"
+    assert run(ann, "SELECT a FROM own.u") == [(1,)]

@@ -6,8 +6,10 @@
 
 **Cause:** A write locked all that it read.
 
-**Fix:** It locks only tables that its user may write. Our first try asked for `UPDATE`, which let two `DELETE`s of one user, who had only `DELETE`, each remove the other's copy of a row. A `SERIALIZABLE` commit still locks all that it has read, but takes those locks last, so its user can't make it wait with them.
+**Fix:** It locks only tables that its user may write. What it reads of others is checked at the commit, as under `SERIALIZABLE`. The commit locks those for the check, but last, so its user can't make it wait with them.
 
-**Test:** `test_a_write_locks_no_table_that_its_user_may_only_read` in `tests/test_ways_past_rights.py`. What is still open has `tests/known_bugs/test_write_skew.py`.
+Our first try left such reads unchecked, as PostgreSQL does. Two `DELETE`s then each removed the other's copy of a row, though we promise that they are serializable.
 
-**Cost:** **Open:** under `READ COMMITTED`, two users who may each only read the other's table can have write skew, as in PostgreSQL. To check those reads at the commit would prevent it, but would refuse nearly every write that reads a busy table, so we did not build that. `SERIALIZABLE` does check them.
+**Test:** `test_a_write_locks_no_table_that_its_user_may_only_read` and `test_what_a_write_has_read_without_a_lock_must_still_be_so_at_its_commit` in `tests/test_ways_past_rights.py`.
+
+**Cost:** Such a write gets 40001 if the rows that it read have changed, and so may never succeed if it reads all of a busy table. Its commit holds up that table's writers for a few ticks.

@@ -460,10 +460,11 @@ impl Admission {
                     let ticket = Ticket { node: *from, number };
                     self.request(Request { ticket, aim, wanted, if_locked, claimant: None }, me);
                 }
-                Ok(BroadcastCommand::ClaimantsLock { number, claimant, wanted, extends }) => {
-                    let (ticket, aim) = (Ticket { node: *from, number }, extends.map_or(Aim::NewLock, Aim::Extend));
-                    let request = Request { ticket, aim, wanted, if_locked: IfLocked::Wait, claimant: Some(claimant) };
-                    self.request(request, me);
+                Ok(BroadcastCommand::OfClaimant { claimant, lock }) => {
+                    if let Ok(BroadcastCommand::Lock { number, aim, wanted, if_locked }) = postcard::from_bytes(&lock) {
+                        let ticket = Ticket { node: *from, number };
+                        self.request(Request { ticket, aim, wanted, if_locked, claimant: Some(claimant) }, me);
+                    }
                 }
                 Ok(BroadcastCommand::Unlock { number }) => {
                     self.locks.release(Ticket { node: *from, number });

@@ -53,13 +53,10 @@ pub enum BroadcastCommand {
         table: repr::RelationId,
         keys: std::collections::BTreeSet<u64>,
     },
-    /// As `Lock`, for a transaction whose staged write has claimed tables. It is sent from [`repr::Version::SECOND`] on.
-    ClaimantsLock {
-        number: u64,
+    /// An encoded `Lock` of a transaction whose staged write has claimed tables. It is sent from [`repr::Version::SECOND`] on.
+    OfClaimant {
         claimant: sql::Staging,
-        wanted: LockSet,
-        /// The number of the lock that it extends.
-        extends: Option<u64>,
+        lock: Vec<u8>,
     },
 }
 

@@ -153,12 +153,12 @@ impl Ingest {
         let latest = Mutex::new(None);
         let delay = || self.admission.lock().delay_of(*latest.lock());
         let knows_claimants = self.core.progress.borrow().catalog.version() >= repr::Version::SECOND;
-        let command = |number| match claimant.filter(|_| knows_claimants && if_locked == IfLocked::Wait) {
-            Some(claimant) => {
-                let extends = lock.as_ref().map(|lock| lock.number().number);
-                BroadcastCommand::ClaimantsLock { number, claimant, wanted: wanted.clone(), extends }
+        let command = |number| {
+            let lock = BroadcastCommand::Lock { number, aim, wanted: wanted.clone(), if_locked };
+            match claimant.filter(|_| knows_claimants && if_locked == IfLocked::Wait) {
+                Some(claimant) => BroadcastCommand::OfClaimant { claimant, lock: lock.encode().into() },
+                None => lock,
             }
-            None => BroadcastCommand::Lock { number, aim, wanted: wanted.clone(), if_locked },
         };
         let mut request = self.core.patiently_in_queue(self.request_lock(command, &latest), delay).await??;
         request.needs_release = aim == Aim::NewLock;

@@ -1,6 +1,7 @@
 //! Works out what a statement changes, under a lock on all that it reads.
 //!
-//! One that names its primary keys locks only those. Any other locks its tables, but for those that its user may only read.
+//! One that names its primary keys locks only those. Any other locks its tables. What it reads of one that its user may
+//! not write is checked at the commit instead.
 //! After the wait for a lock, its names are resolved again.
 
 use std::collections::{BTreeMap, HashMap};
@@ -10,12 +11,12 @@ use arrow::array::{ArrayRef, RecordBatch};
 use datafusion::common::ScalarValue;
 use futures::future::OptionFuture;
 use futures::{StreamExt, TryStreamExt};
-use node::{IfLocked, LockSet};
+use node::{IfLocked, LockSet, Reading};
 use repr::RelationId;
 use sql::{Catalog, Changes, Error, KeyedWrite, Prepared, Reach, Relation, Result, Scan, Source, Verb};
 
 use super::overlay::diffs;
-use super::validate::check_scan;
+use super::validate::{Checks, ReadSet, check_scan};
 use super::{Isolation, Transaction, kept_bytes, tables_under};
 use crate::replaced;
 
@@ -77,8 +78,8 @@ impl Transaction {
         }
         let reach = Box::pin(self.lock_for(plan, reach, &plan_again, parameters)).await?;
         // The other levels must note what is read, which a plan's scans do.
-        if let Some(Reach::OneKey(write)) = reach.filter(|_| !self.mode().isolation.repeats_reads())
-            && let Some(changes) = self.change_by_key(&write).await?
+        if let Some(Reach::OneKey(write)) = reach.as_ref().filter(|_| !self.mode().isolation.repeats_reads())
+            && let Some(changes) = self.change_by_key(write).await?
         {
             // Its rights may have ended meanwhile.
             let latest = plan_again(&self.preview(&self.node.known_catalog())?)?;
@@ -87,9 +88,24 @@ impl Transaction {
         let reading = Box::pin(self.reading()).await?;
         let latest = self.plan_at(&reading, &plan_again)?;
         check_same_target(plan, &latest)?;
+        if let Some(Reach::Scans(scans)) = reach {
+            Box::pin(self.note_unlocked(scans, &reading)).await?;
+        }
         let source = self.source(reading, &latest)?;
         *plan = latest;
         Box::pin(self.write_or_stage(plan, source, plan_again, parameters)).await
+    }
+
+    /// Keeps those of `scans` that the user may not lock, for the commit to check.
+    async fn note_unlocked(&mut self, mut scans: Vec<Scan>, reading: &Arc<Reading>) -> Result<()> {
+        scans.retain(|scan| tables_under(reading.catalog(), [scan.relation()]).any(|table| !self.may_lock(table)));
+        if scans.is_empty() {
+            return Ok(());
+        }
+        let (reads, as_of) = self.state.unlocked_reads.get_or_insert_with(|| (ReadSet::default(), reading.clone()));
+        Checks::new(Some(reads), &[]).run(as_of, reading, &self.memory).await?;
+        *as_of = reading.clone();
+        scans.into_iter().try_for_each(|scan| reads.add(&Arc::new(scan.whole_rows()?)))
     }
 
     /// Before a query that has `FOR UPDATE` takes its time.
