@@ -1,0 +1,13 @@
+# An unnamed UNIQUE index fails a dump
+
+**Found by:** the model that wrote a test of dumps with constraints that are not enforced.
+
+**Showed as:** After `CREATE UNIQUE INDEX ON u (a)`, `deltrie dump` saves the rows, and fails since the index could not be restored.
+
+**Cause:** `sql::with_name` gives such a statement its index's name, and does not expect the word `UNIQUE`.
+
+**Fix:** Open. It was found too late for a fix to be tried.
+
+**Test:** `tests/known_bugs/test_unnamed_indexes.py`.
+
+**Cost:** None.
