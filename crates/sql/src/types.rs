@@ -192,6 +192,21 @@ impl Declared {
     }
 }
 
+/// The type that `SERIAL` or one of its kin stands for.
+pub fn serial_type(written: &str) -> Option<&'static str> {
+    match &*written.to_ascii_lowercase() {
+        "smallserial" | "serial2" => Some("smallint"),
+        "serial" | "serial4" => Some("integer"),
+        "bigserial" | "serial8" => Some("bigint"),
+        _ => None,
+    }
+}
+
+/// Whether a user's type with this name would hide a built-in one.
+pub fn can_be_hidden(name: &str) -> bool {
+    name == "citext" || SqlType::opaque(name).is_some()
+}
+
 /// The type of a parameter that a client declares so.
 pub fn of_parameter(declared: &SqlType) -> SqlType {
     match *declared {

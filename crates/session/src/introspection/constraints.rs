@@ -105,7 +105,12 @@ fn names_in(condition: &str) -> Vec<String> {
     let mut names = Vec::new();
     for parsed in sql::parse_expression(condition).iter() {
         _ = visit_expressions(parsed, |part| {
-            if let ast::Expr::Identifier(name) = part
+            let name = match part {
+                ast::Expr::Identifier(name) => Some(name),
+                ast::Expr::CompoundIdentifier(parts) => parts.last(),
+                _ => None,
+            };
+            if let Some(name) = name
                 && !names.contains(&sql::identifier(name))
             {
                 names.push(sql::identifier(name));

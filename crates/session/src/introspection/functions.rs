@@ -295,7 +295,7 @@ pub fn is_visible(context: &Context, class: &Class) -> bool {
 }
 
 fn view_definition(context: &Context, class: &Class) -> Option<String> {
-    Some(format!("{:#};", sql::printable(&context.catalog.query_of(class.relation, context.spelling())?)))
+    Some(context.catalog.query_of(class.relation, context.spelling())? + ";")
 }
 
 fn key_names(class: &Class) -> Vec<String> {

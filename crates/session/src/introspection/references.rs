@@ -177,9 +177,9 @@ fn type_named(context: &Context, name: &str) -> Option<i32> {
 pub fn format_type(context: &Context, oid: i32, modifier: Option<i32>) -> Option<String> {
     let Some(postgres) = Type::from_oid(oid as u32) else {
         let object = created_type(context, oid)?;
-        let schema =
-            if is_object_visible(context, object) { String::new() } else { spelled(&object.name.schema) + "." };
-        return Some(schema + &spelled(&object.name.name) + if oid == oid_of(object.id) { "" } else { "[]" });
+        let is_visible = is_object_visible(context, object);
+        let name = if is_visible { spelled(&object.name.name) } else { sql::Spelling::InFull.of_type(&object.name) };
+        return Some(name + if oid == oid_of(object.id) { "" } else { "[]" });
     };
     let (postgres, brackets) = match postgres.kind() {
         postgres_types::Kind::Array(item) if postgres.name().starts_with('_') => (item, "[]"),

@@ -281,6 +281,10 @@ fn columns(classes: &[Class], context: &Context) -> Vec<Column> {
         column::<StringArray, _, _>("default_value", &rows, |row| {
             default(row).and_then(|_| catalog.default_of(owners.get(&row.0)?, row.1 as usize - 1, context.spelling()))
         }),
+        column::<StringArray, _, _>("default_sequences", &rows, |row| {
+            let sequences = catalog.sequences_of_default(owners.get(&row.0)?, row.1 as usize - 1);
+            Some(sql::array_of(Vec::from_iter(sequences.into_iter().map(|id| Some(oid_of(id).to_string())))))
+        }),
         column::<Int32Array, _, _>("domain_oid", &rows, domain),
         column::<StringArray, _, _>("alignment", &rows, |row| layout(row)[0]),
         column::<StringArray, _, _>("storage", &rows, |row| layout(row)[1]),

@@ -155,8 +155,7 @@ FROM own.sequences JOIN own.columns ON relation = owner AND number = column_numb
 UNION ALL SELECT listed_in, oid, 0, 'pg_extension'::REGCLASS::INT, 13999, 0, 'e'
 FROM (SELECT 1259 AS listed_in, oid FROM own.system_relations UNION ALL SELECT 2615, 15000)
 UNION ALL SELECT 'pg_attrdef'::REGCLASS::INT, default_oid, 0, 1259, drawn_from::INT, 0, 'n'
-FROM (SELECT default_oid, to_regclass(substring(default_value FROM 'nextval\(''([^'']*)''')) AS drawn_from FROM own.columns)
-WHERE drawn_from IS NOT NULL;
+FROM (SELECT default_oid, unnest(default_sequences::INT[]) AS drawn_from FROM own.columns WHERE default_oid IS NOT NULL);
 
 CREATE VIEW pg_tables AS
 SELECT schema_name AS schemaname, name AS tablename, 'deltrie' AS tableowner, NULL::TEXT AS tablespace,

@@ -254,7 +254,7 @@ impl Binder<'_> {
         }
         let edition = self.edition;
         self.edition = self.catalog.edition_of(view.id).map_or(edition, |own| own.min(edition));
-        let own = super::resolve::Names { inputs: view.inputs.clone(), ..Default::default() };
+        let own = super::resolve::Names { inputs: view.inputs.clone(), is_settled: true, ..Default::default() };
         let names = std::mem::replace(&mut self.names, own);
         let bound = self.query(&query);
         self.names = names;

@@ -24,6 +24,10 @@ pub struct Names {
     pub inputs: Arc<[Input]>,
     /// What an earlier release saved it as depending on, without the name that it wrote for that.
     pub unnamed: Vec<RelationId>,
+    /// Whether it has been bound before. Nothing that was created since can then hide a built-in type from it.
+    pub is_settled: bool,
+    /// Each built-in type that it names, of those that a user's type can hide.
+    pub built_in: Vec<(Span, String)>,
     /// What the statement has named itself.
     pub mentions: Vec<Mention>,
     /// The names of its `WITH` queries, which may hide relations.
@@ -105,6 +109,14 @@ impl<'a> Binder<'a> {
         let mut binder = Self::new(catalog, None).in_zone(&relation.zone);
         binder.edition = catalog.edition_of(relation.id).unwrap_or(binder.edition);
         binder.names.inputs = inputs.clone();
+        binder.names.is_settled = true;
+        binder
+    }
+
+    /// For a definition that is being planned. Only a new one has a `path`.
+    pub fn for_planning(catalog: &'a Catalog, relation: &Relation, path: Option<&SearchPath>) -> Self {
+        let mut binder = Self::of_definition(catalog, relation, &relation.inputs);
+        (binder.names.is_settled, binder.names.path) = (path.is_none(), path.cloned().unwrap_or_default());
         binder
     }
 
@@ -119,14 +131,18 @@ impl<'a> Binder<'a> {
 
     /// The sequence that `name` stands for. A definition that is being bound then depends on it.
     pub(super) fn sequence(&mut self, name: &WrittenName, site: Site) -> Result<&'a Arc<Object>> {
-        let catalog = self.catalog;
-        self.object(name, site, |it| it.sequence().is_some(), |path| catalog.object_named(SEQUENCE, name, path))
+        let on_path = self.catalog.object_named(SEQUENCE, name, &self.names.path);
+        self.object(name, site, |it| it.sequence().is_some(), on_path.as_ref().ok().copied()).map_or(on_path, Ok)
     }
 
-    /// The same for an enum or a domain.
-    pub(super) fn user_type(&mut self, name: &WrittenName, site: Site) -> Result<&'a Arc<Object>> {
-        let catalog = self.catalog;
-        self.object(name, site, Object::is_type, |path| catalog.type_named(name, path))
+    /// The same for the enum or the domain that is written at `span`. `None` leaves the name to the built-in types.
+    pub(super) fn user_type(&mut self, name: &WrittenName, span: Span) -> Option<&'a Arc<Object>> {
+        let (catalog, is_built_in) = (self.catalog, crate::types::can_be_hidden(&name.name));
+        let is_searched = !(is_built_in && self.names.is_settled);
+        let on_path = catalog.type_named(name, &self.names.path).ok().filter(|_| is_searched);
+        let found = self.object(name, Site::Type(span), Object::is_type, on_path);
+        self.names.built_in.extend((is_built_in && found.is_none()).then(|| (span, name.name.clone())));
+        found
     }
 
     fn object(
@@ -134,23 +150,22 @@ impl<'a> Binder<'a> {
         name: &WrittenName,
         site: Site,
         is_of_kind: impl Fn(&Object) -> bool,
-        find: impl Fn(&SearchPath) -> Result<&'a Arc<Object>>,
-    ) -> Result<&'a Arc<Object>> {
+        on_path: Option<&'a Arc<Object>>,
+    ) -> Option<&'a Arc<Object>> {
         let catalog = self.catalog;
         let of_kind = |id| catalog.object(id).filter(|object| is_of_kind(object));
         let is_called = |object: &&Arc<Object>| {
             object.name.name == name.name && name.schema.as_ref().is_none_or(|schema| *schema == object.name.schema)
         };
-        let on_path = || find(&self.names.path);
         let object = match self.names.saved(name, of_kind) {
             Some((object, _)) => object,
-            None => (on_path().ok().filter(|object| self.names.unnamed.contains(&object.id)))
+            None => (on_path.filter(|object| self.names.unnamed.contains(&object.id)))
                 // Only a sequence can have been renamed.
                 .or_else(|| self.names.among_unnamed(of_kind, is_called).filter(|it| !it.is_type() || is_called(it)))
-                .map_or_else(on_path, Ok)?,
+                .or(on_path)?,
         };
         self.mention(site, name.clone(), object.id, Vec::new());
-        Ok(object)
+        Some(object)
     }
 
     /// The sequence that `pg_get_serial_sequence` gives.
@@ -165,6 +180,10 @@ impl<'a> Binder<'a> {
             Some((sequence, _)) => Some(sequence),
             None => catalog.sequence_of(catalog.relation_on(table, &self.names.path)?, column)?,
         };
+        // Nothing could be saved in its place, so it would be looked up again.
+        if sequence.is_none() && self.session.is_none() && !self.names.is_settled {
+            return Err(Error::new(SqlState::UNDEFINED_TABLE, format!("column {table}.{column} has no sequence")));
+        }
         Ok(sequence.inspect(|sequence| self.mention(site, written, sequence.id, Vec::new())))
     }
 

@@ -1,6 +1,6 @@
 //! The types that statements name, among them those that users have created.
 
-use super::{Binder, Site};
+use super::Binder;
 use crate::statement::{parse_type, span_of};
 use crate::types::Declared;
 use crate::{Error, Object, Result, WrittenName, ast};
@@ -23,8 +23,7 @@ impl<'a> Binder<'a> {
     pub fn declared_for_column(&mut self, spelled: &ast::DataType) -> Result<(Declared, Option<&'a Object>)> {
         let mut domain = None;
         let declared = Declared::among(spelled, self.edition, &mut |name| {
-            let (name, site) = (WrittenName::of(name)?, Site::Type(span_of(name)));
-            let Ok(object) = self.user_type(&name, site) else { return Ok(None) };
+            let Some(object) = self.user_type(&WrittenName::of(name)?, span_of(name)) else { return Ok(None) };
             let Some(own) = object.domain() else { return Ok(object.as_enum().map(Declared::Exactly)) };
             domain = Some(&**object);
             self.in_domain(object, |binder| binder.declared(&parse_type(&own.base)?)).map(Some)

@@ -123,7 +123,7 @@ impl Catalog {
     fn in_full(&self, old: &Definition) -> Definition {
         let Some(Form::Table(table)) = &old.form else { return old.reprinted() };
         let form = Some(Form::Table(Arc::new(self.printed_table(old, table, Spelling::InFull))));
-        Definition { form, inputs: [].into(), ..old.reprinted() }
+        Definition { form, inputs: [].into(), is_new: true, ..old.reprinted() }
     }
 
     pub(super) fn indexes_on(&self, on: RelationId) -> impl Iterator<Item = &Arc<Definition>> {
@@ -156,6 +156,13 @@ impl Catalog {
         table.name_constraints(&old.qualified.name, |name| self.names_another_key(&old.qualified, name));
         let is_new = |constraint: &&Constraint| old.constraints().iter().all(|other| other.name != constraint.name);
         notices.extend(table.constraints.iter().filter(is_new).filter_map(Constraint::warning).map(Notice::Warning));
+        // A definition that is rewritten in place is planned as a stored one, in which a bad default is excused.
+        let is_as_before =
+            |new: &TableColumn| before.columns.iter().any(|it| it.id == new.id && it.default == new.default);
+        for column in table.columns.iter().filter(|column| !is_as_before(column)) {
+            let mut binder = Binder::new(&catalog, None).in_edition(definition.edition).on_path(path);
+            Planning::Definition.run(|| catalog.define_column(&mut binder, column))?;
+        }
         let renames_column = actions.iter().any(|action| matches!(action, Action::RenameColumn { .. }));
         if !renames_column {
             catalog.settle_zone(old, before, &mut table, statement)?;

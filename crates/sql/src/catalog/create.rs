@@ -105,6 +105,7 @@ impl Catalog {
         let mut relation = Relation::unplanned(definition)?;
         self.edition = definition.edition;
         self.pin = definition.pin;
+        let path = definition.is_new.then_some(path);
         let accepted = match relation.form.clone() {
             Form::Table(table) => self.define_table(&mut relation, &table, path).map(|()| Vec::new()),
             Form::Index(index) => self.define_index(&mut relation, &index, path).map(|()| Vec::new()),
@@ -118,13 +119,13 @@ impl Catalog {
         Ok((relation, accepted?))
     }
 
-    fn define_table(&mut self, table: &mut Relation, form: &Table, path: &SearchPath) -> Result<()> {
+    fn define_table(&mut self, table: &mut Relation, form: &Table, path: Option<&SearchPath>) -> Result<()> {
         let mut form = form.clone();
         form.name_constraints(&table.qualified.name, |_| false);
         check_constraints(&form)?;
         let (options, primary) = (Options::of(&form.options)?, form.primary_key().map(|key| key.columns.clone()));
         table.zone = options.zone.clone().unwrap_or_default();
-        let mut binder = Binder::of_definition(self, table, &table.inputs).on_path(path);
+        let mut binder = Binder::for_planning(self, table, path);
         if options.edition.is_some() {
             return Err(invalid("a table's edition can't be changed"));
         }
@@ -174,7 +175,7 @@ impl Catalog {
         &mut self,
         view: &mut Relation,
         depends_on: &[RelationId],
-        path: &SearchPath,
+        path: Option<&SearchPath>,
         offers: &[Offer],
     ) -> Result<Vec<Offer>> {
         let statement = parse_view(&view.sql)?;
@@ -186,7 +187,7 @@ impl Catalog {
             return Err(invalid("expires_at is only for a table").with_hint("A view can compare with now()."));
         }
         view.zone = options.zone.clone().unwrap_or_default();
-        let mut binder = Binder::of_definition(self, view, &view.inputs).on_path(path);
+        let mut binder = Binder::for_planning(self, view, path);
         let is_unnamed = |id: &RelationId| view.inputs.iter().all(|input| input.id != *id);
         binder.names.unnamed =
             depends_on.iter().copied().filter(is_unnamed).filter(|id| self.by_id(*id).is_some()).collect();
@@ -255,14 +256,14 @@ impl Catalog {
         index.key().map(|key| positions(on, &key)).transpose()
     }
 
-    fn define_index(&mut self, index: &mut Relation, form: &Index, path: &SearchPath) -> Result<()> {
-        let on = index.inputs.first().map_or_else(|| self.relation_on(&form.on, path), |input| self.planned(input.id));
-        let on = on?.clone();
+    fn define_index(&mut self, index: &mut Relation, form: &Index, path: Option<&SearchPath>) -> Result<()> {
+        let by_name = || self.relation_on(&form.on, path.unwrap_or(&SearchPath::DEFAULT));
+        let on = index.inputs.first().map_or_else(by_name, |input| self.planned(input.id))?.clone();
         let key = self.index_key(form, &on)?;
         let source = on.stored()?;
         (index.kind, index.schema, index.retain) = (Kind::Index { on: on.id }, on.schema.clone(), on.retain);
         index.column_ids.clone_from(&on.column_ids);
-        let mut binder = Binder::of_definition(self, index, &index.inputs).on_path(path);
+        let mut binder = Binder::for_planning(self, index, path);
         form.elements.iter().chain(&form.predicate).for_each(|sql| survey(&mut binder, sql));
         let table = Input { written: form.on.clone(), id: on.id, columns: Vec::new() };
         index.inputs = [table].into_iter().chain(binder.names.found()).collect();

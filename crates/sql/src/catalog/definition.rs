@@ -93,6 +93,9 @@ pub struct Definition {
     /// Set once it has a successor. No name leads to it then either.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub retirement: Option<super::Retirement>,
+    /// Whether its names have yet to be looked up.
+    #[serde(skip)]
+    pub is_new: bool,
     /// Whether its entry is an earlier release's.
     #[serde(skip)]
     pub is_bound_by_name: bool,
@@ -124,6 +127,7 @@ impl Definition {
             owner: None,
             staging: None,
             retirement: None,
+            is_new: true,
             is_bound_by_name: false,
             created: None,
             size_bytes: 0,
@@ -135,6 +139,7 @@ impl Definition {
     pub fn adopt(&mut self, planned: &super::Relation) {
         self.form = Some(planned.form.clone());
         self.inputs = planned.inputs.clone();
+        self.is_new = false;
         self.kind = planned.kind;
         self.depends_on.clone_from(&planned.depends_on);
     }

@@ -8,7 +8,7 @@ mod view;
 
 use std::sync::Arc;
 
-use repr::RelationId;
+use repr::{RelationId, SqlType};
 use sqlparser::tokenizer::Span;
 
 use super::options::Options;
@@ -19,7 +19,7 @@ use super::{
 use crate::bind::{Binder, Mention, Names, Site};
 use crate::budget::Planning;
 use crate::statement::{Calls, parse_type, parse_view, spliced, with_name};
-use crate::types::Declared;
+use crate::types::{Declared, can_be_hidden, serial_type};
 use crate::{Result, ast, parse_expression, quote_identifier, quote_literal, spelled};
 
 /// How the names of relations, types and sequences are written.
@@ -39,7 +39,7 @@ impl Spelling {
     }
 
     /// A user's type may have a name that the parser knows, or that a built-in type has.
-    pub(super) fn of_type(self, name: &QualifiedName) -> String {
+    pub fn of_type(self, name: &QualifiedName) -> String {
         let leads_to_it = |sql: &String| {
             let mut is_looked_up = false;
             let mut look_up = |found: &ast::ObjectName| {
@@ -47,7 +47,7 @@ impl Spelling {
                 Ok(None)
             };
             _ = parse_type(sql).and_then(|parsed| Declared::among(&parsed, Edition::CURRENT, &mut look_up));
-            is_looked_up
+            is_looked_up && serial_type(sql).is_none()
         };
         let quoted = || format!("{}.{}", quote_identifier(&name.schema), quote_identifier(&name.name));
         [self.of(name), Self::InFull.of(name)].into_iter().find(leads_to_it).unwrap_or_else(quoted)
@@ -237,6 +237,12 @@ impl Catalog {
         Some(self.printer(&table.qualified, inputs, spelling).expression(sql))
     }
 
+    /// The sequences that the default of a column of `table` names.
+    pub fn sequences_of_default(&self, table: &Relation, position: usize) -> Vec<RelationId> {
+        let inputs = table.rules.get(position).into_iter().flat_map(|rule| rule.default_inputs.iter());
+        inputs.filter_map(|input| self.object(input.id)?.sequence().map(|_| input.id)).collect()
+    }
+
     /// The options that a table or a view must be given in `WITH`, to mean what it does.
     pub fn options_of(&self, relation: &Relation, spelling: Spelling) -> Vec<(String, String)> {
         let mut options = match &relation.form {
@@ -267,7 +273,12 @@ impl Catalog {
     /// index. Such a name is taken to be in `public`, or else beside the relation.
     fn printer<'a>(&'a self, name: &QualifiedName, inputs: &'a Arc<[Input]>, spelling: Spelling) -> Printer<'a> {
         let path = SearchPath::DEFAULT.after(&name.schema).after(PUBLIC);
-        let names = Box::new(move || Names { path: path.clone(), inputs: inputs.clone(), ..Names::default() });
+        let names = Box::new(move || Names {
+            path: path.clone(),
+            inputs: inputs.clone(),
+            is_settled: true,
+            ..Names::default()
+        });
         Printer { catalog: self, names, spelling }
     }
 
@@ -286,6 +297,26 @@ impl Catalog {
             (new != input.written.sql()).then_some((span, new))
         };
         let shortened = names.overqualified.iter().map(|(span, last)| (*span, spelled(last)));
-        names.mentions.iter().filter_map(edit).chain(shortened).collect()
+        let hidden = names.built_in.iter().filter(|(_, name)| self.hidden_types().any(|hidden| hidden == name));
+        let hidden = hidden.map(|(span, name)| (*span, format!("pg_catalog.{name}")));
+        names.mentions.iter().filter_map(edit).chain(shortened).chain(hidden).collect()
+    }
+
+    /// The built-in types whose names a user's types have taken.
+    fn hidden_types(&self) -> impl Iterator<Item = &String> {
+        self.objects().filter(|it| it.is_type()).map(|it| &it.name.name).filter(|name| can_be_hidden(name))
+    }
+
+    /// How to declare a column of this type, on any path.
+    pub(crate) fn type_in_full(&self, data_type: &SqlType) -> String {
+        let own = data_type.to_string();
+        match data_type {
+            SqlType::Array(item) => self.type_in_full(item) + "[]",
+            SqlType::Enum(_) if let Some(object) = self.objects().find(|it| it.is_type() && it.name.sql() == own) => {
+                Spelling::InFull.of_type(&object.name)
+            }
+            _ if self.hidden_types().any(|name| name.eq_ignore_ascii_case(&own)) => format!("pg_catalog.{own}"),
+            _ => own,
+        }
     }
 }

@@ -115,14 +115,14 @@ impl Catalog {
     /// What the names in the parts of a `domain` stand for.
     pub(crate) fn names_of(&self, domain: &Object) -> Names {
         if let Some(inputs) = domain.domain().and_then(|it| it.inputs.clone()) {
-            return Names { inputs, ..Names::default() };
+            return Names { inputs, is_settled: true, ..Names::default() };
         }
         // It has the parts of the domain that it is made from too.
         let (mut unnamed, mut pending) = (BTreeSet::new(), domain.depends_on.clone());
         while let Some(id) = pending.pop() {
             pending.extend(self.object(id).filter(|_| unnamed.insert(id)).iter().flat_map(|it| &it.depends_on));
         }
-        Names { unnamed: unnamed.into_iter().collect(), ..Names::default() }
+        Names { unnamed: unnamed.into_iter().collect(), is_settled: true, ..Names::default() }
     }
 
     /// Checks a domain, takes in the one that it is made from, and gives what it depends on. Its parts then mean the same on

@@ -44,7 +44,7 @@ impl Session {
                 own if prepared.has_declared_type(position) => own,
                 own => without_scale(own),
             };
-            format!("{} {data_type}", spelled(columns.get(position).unwrap_or(field.name())))
+            format!("{} {}", spelled(columns.get(position).unwrap_or(field.name())), catalog.type_in_full(&data_type))
         };
         let columns = Vec::from_iter(schema.fields().iter().enumerate().map(column)).join(", ");
         let name = catalog.new_name(name, &statement.path)?;

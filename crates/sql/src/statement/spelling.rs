@@ -76,6 +76,17 @@ pub fn with_option(statement: &str, option: &str) -> String {
     }
 }
 
+/// The query in a `CREATE` of a view.
+pub fn query_in(statement: &str) -> Option<String> {
+    let tokens = super::tokens::tokenize(statement).ok()?;
+    let mut depth = 0;
+    let before = tokens.iter().position(|token| {
+        depth += i32::from(token.token == Token::LParen) - i32::from(token.token == Token::RParen);
+        depth == 0 && is_word(token, "as")
+    })?;
+    Some(source_text(statement, &tokens[before + 1..]).to_string())
+}
+
 /// A copy of `part` that is only good for printing. The parser's own printer does not escape all quotes in texts.
 pub fn printable<T: Clone + crate::visit::Syntax>(part: &T) -> T {
     let mut copy = part.clone();

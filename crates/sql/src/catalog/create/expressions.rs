@@ -109,13 +109,13 @@ impl Catalog {
             precision: declared.precision(),
         };
         match (&column.default, object.zip(domain)) {
-            (Some(sql), _) => bind_default(binder, sql, column, &declared, &mut rule)?,
+            (Some(sql), _) => bind_default(self, binder, sql, column, &declared, &mut rule)?,
             (None, Some((object, domain))) if let Some(sql) = &domain.default => {
                 // Earlier releases bound it on the path of the table's creator, and saved that with the table.
                 let of_table = domain.inputs.is_none().then(|| binder.names.inputs.clone());
                 binder.in_domain(object, |binder| {
                     binder.names.inputs = of_table.unwrap_or_else(|| binder.names.inputs.clone());
-                    bind_default(binder, sql, column, &declared, &mut rule)
+                    bind_default(self, binder, sql, column, &declared, &mut rule)
                 })?;
             }
             (None, _) => {}
@@ -130,14 +130,14 @@ pub(super) fn survey(binder: &mut Binder, sql: &str) {
     parse_expression(sql).iter().for_each(|parsed| binder.survey(parsed));
 }
 
-fn bind_default(binder: &mut Binder, sql: &str, column: &TableColumn, to: &Declared, rule: &mut Rule) -> Result<()> {
+fn bind_default(catalog: &Catalog, binder: &mut Binder, sql: &str, column: &TableColumn, to: &Declared, rule: &mut Rule) -> Result<()> {
     let (value, name, earlier) = (parse_expression(sql)?, &column.name, binder.names.mentions.len());
     match binder.column_default(&value, name, &to.data_type()) {
         Ok(mut bound) => {
             if let Some(precision) = to.precision() {
                 bound = build::kernel(Kernel::Round(precision), vec![bound], to.data_type());
             }
-            (rule.default_sql, rule.default) = (shown_default(&value, &bound), Some(bound));
+            (rule.default_sql, rule.default) = (shown_default(catalog, &value, &bound), Some(bound));
         }
         // A table can't be set aside, so an error in replaying would stop the node.
         Err(error) if lacks_function(&error) || budget::is_replaying() => {
@@ -176,7 +176,7 @@ fn bind_generated(binder: &mut Binder, table: &mut Relation, form: &Table, posit
 }
 
 /// A quoted constant is shown with its type, as in PostgreSQL. Any other default is shown as it was written.
-fn shown_default(written: &ast::Expr, bound: &Scalar) -> Option<String> {
+fn shown_default(catalog: &Catalog, written: &ast::Expr, bound: &Scalar) -> Option<String> {
     let ast::Expr::Value(literal) = written else { return Some(printable(written).to_string()) };
     let type_name = match bound.data_type() {
         _ if literal.value == ast::Value::Null => return None,
@@ -186,7 +186,7 @@ fn shown_default(written: &ast::Expr, bound: &Scalar) -> Option<String> {
         SqlType::Timestamp(..) => "timestamp with time zone".to_owned(),
         SqlType::Decimal(..) | SqlType::Numeric => "numeric".to_owned(),
         SqlType::Boolean | SqlType::Int32 => return Some(bound.to_string()),
-        other if !other.labels().is_empty() => other.to_string(),
+        other if !other.labels().is_empty() => catalog.type_in_full(&other),
         other => other.or_plain_text().to_string().to_lowercase(),
     };
     Some(format!("{}::{type_name}", printable(written)))

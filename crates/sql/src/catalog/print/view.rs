@@ -9,20 +9,23 @@ use crate::bind::{Binder, Mention, Names, RowsCall, Site};
 use crate::budget::Planning;
 use crate::catalog::{ColumnId, Definition, Input};
 use crate::scalar::Column;
-use crate::statement::{Calls, parse_view, printable, span_of, spliced};
-use crate::{Catalog, DIFF, PUBLIC, Relation, Result, WrittenName, ast, quote_literal, spelled};
+use crate::statement::{Calls, parse_view, printable, query_in, span_of, spliced};
+use crate::{Catalog, DIFF, PUBLIC, Relation, Result, WrittenName, quote_literal, spelled};
 
 impl Catalog {
     /// The query of a view, which gives its columns their names.
-    pub fn query_of(&self, view: &Relation, spelling: Spelling) -> Option<Box<ast::Query>> {
+    pub fn query_of(&self, view: &Relation, spelling: Spelling) -> Option<String> {
         let text = Planning::Replay.run(|| self.view_statement(&self.definitions[&view.id], spelling)).ok()?;
-        let statement = parse_view(&text).ok()?;
-        if statement.columns.is_empty() {
-            return Some(statement.query);
+        let mut query = query_in(&text)?;
+        if !parse_view(&text).ok()?.columns.is_empty() {
+            let names = Vec::from_iter(view.schema.fields().iter().map(|field| spelled(field.name()))).join(", ");
+            query = format!("SELECT * FROM ({query}) AS renamed ({names})");
         }
-        let names = Vec::from_iter(view.schema.fields().iter().map(|field| spelled(field.name()))).join(", ");
-        let renamed = format!("CREATE VIEW v AS SELECT * FROM ({}) AS renamed ({names})", printable(&statement.query));
-        Some(parse_view(&renamed).ok()?.query)
+        // The parser's printer lays it out well, but does not always keep its meaning.
+        let parse_query = |sql: &str| parse_view(&format!("CREATE VIEW v AS {sql}")).map(|view| view.query);
+        let parsed = parse_query(&query).ok()?;
+        let laid_out = format!("{:#}", printable(&parsed));
+        Some(if parse_query(&laid_out).is_ok_and(|again| again == parsed) { laid_out } else { query })
     }
 
     pub(super) fn view_statement(&self, definition: &Definition, spelling: Spelling) -> Result<String> {
@@ -35,8 +38,9 @@ impl Catalog {
             (Some(it), _) => spelling.allows(&input.written, &it.qualified) && input.columns == it.columns(),
             (_, object) => object.is_none_or(|it| spelling.allows(&input.written, &it.name)),
         };
+        let may_differ = !definition.inputs.iter().all(is_as_written) || self.hidden_types().next().is_some();
         // One that is set aside may be so because binding it has crashed nodes.
-        if let Some(view) = self.by_id(definition.id).filter(|_| !definition.inputs.iter().all(is_as_written)) {
+        if let Some(view) = self.by_id(definition.id).filter(|_| may_differ) {
             let (meaning, names) = self.meaning(view, &view.inputs)?;
             let as_it_is = |input: &Input| Input {
                 columns: self.by_id(input.id).map(|relation| relation.columns()).unwrap_or_default(),

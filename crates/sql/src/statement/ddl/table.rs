@@ -10,6 +10,7 @@ use crate::catalog::{
     Constraint, ConstraintKind, Form, Generator, Index, SequenceOptions, Table, TableColumn, is_storage_parameter,
 };
 use crate::statement::Cursor;
+use crate::types::serial_type;
 use crate::{Error, Result, SqlState};
 
 /// The words that start a column's next clause, and so end its `DEFAULT`.
@@ -96,16 +97,6 @@ pub fn identity(cursor: &mut Cursor) -> Result<(bool, SequenceOptions)> {
     cursor.expect("as identity")?;
     let options = cursor.is_at("(").then(|| cursor.in_parentheses(super::alter::sequence_options)).transpose()?;
     Ok((is_always, options.unwrap_or_default()))
-}
-
-/// The type that `SERIAL` or one of its kin stands for.
-fn serial_type(written: &str) -> Option<&'static str> {
-    match &*written.to_ascii_lowercase() {
-        "smallserial" | "serial2" => Some("smallint"),
-        "serial" | "serial4" => Some("integer"),
-        "bigserial" | "serial8" => Some("bigint"),
-        _ => None,
-    }
 }
 
 /// `(name = value, ...)`, without those that only tune PostgreSQL's storage.
