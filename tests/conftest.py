@@ -61,10 +61,10 @@ def cluster(shared_clusters, tmp_path_factory):
         on_failure.callback(lambda: print(cluster.logs()))
         yield cluster.wait_ready()
         cluster.check_alive()
+        for (table,) in cluster[0].sql("SELECT tablename FROM pg_tables WHERE schemaname = 'public'"):
+            cluster[0].sql(f'DROP TABLE "{table}" CASCADE')
         for (schema,) in cluster[0].sql("SELECT name FROM pg_definitions WHERE kind = 'schema'"):
             cluster[0].sql(f'DROP SCHEMA "{schema}" CASCADE')
-        for (table,) in cluster[0].sql("SELECT tablename FROM pg_tables"):
-            cluster[0].sql(f'DROP TABLE "{table}" CASCADE')
         for (sequence,) in cluster[0].sql("SELECT name FROM pg_definitions WHERE kind = 'sequence'"):
             cluster[0].sql(f'DROP SEQUENCE "{sequence}" CASCADE')
         for kind, name in cluster[0].sql("SELECT kind, name FROM pg_definitions WHERE kind IN ('type', 'domain')"):

@@ -7,7 +7,7 @@ use datafusion::logical_expr::Operator;
 
 use super::call::function_name;
 use super::function::arguments;
-use super::scope::{Name, Scope, find, name_all, no_column};
+use super::scope::{Item, Name, Scope, find, name_all, no_column};
 use super::{Binder, Bound, RowsCall, Site, check_size, column_name, last_name, refuse, refuse_foreign};
 use crate::functions::Builtin;
 use crate::logical_plan::{Dependent, JoinKind, Order, Origin, Tree, definitions};
@@ -133,7 +133,7 @@ impl Binder<'_> {
                 _ => pair[usize::from(swapped)].clone(),
             };
             let column = self.column_for(value, name, &available, &mut computed);
-            names.push(Name { table: None, name: name.clone(), column, merged: false });
+            names.push(Name { table: None, name: name.clone(), column, merged: false, item: None });
         }
         names.extend(both(left_names, right_names)?);
         Ok((self.lateral_join(left, kind, right, on)?.map(computed), names))
@@ -150,12 +150,18 @@ impl Binder<'_> {
     fn factor(&mut self, factor: &ast::TableFactor, before: &[Name]) -> Result<Source> {
         use ast::TableFactor::{Derived, Function, NestedJoin, UNNEST};
         let is_numbered = matches!(factor, ast::TableFactor::Table { with_ordinality: true, .. });
-        let mut is_scalar = false;
+        let (mut is_scalar, mut item) = (false, Item::Other);
         let (bound, table, alias) = match factor {
             _ if let Some(Mention { name, alias, args }) = Mention::of(factor)? => match args {
                 None => {
                     let site = Site::From { name: span_of(name), has_alias: alias.is_some() };
-                    (self.named(name, site)?, Some(last_name(name)), alias)
+                    let earlier = self.names.mentions.len();
+                    let rows = self.named(name, site)?;
+                    if let Some(found) = self.names.mentions.get(earlier).filter(|_| alias.is_none()) {
+                        let (id, schema) = (found.input.id, found.input.written.schema.clone());
+                        item = Item::Relation { id, schema, span: span_of(name) };
+                    }
+                    (rows, Some(last_name(name)), alias)
                 }
                 Some([]) if let Some(rows) = self.rows_of_environment(name)? => (rows, Some(last_name(name)), alias),
                 Some(args) if is_called_for_each_row(&function_name(name)?, args, is_numbered) => {
@@ -204,7 +210,9 @@ impl Binder<'_> {
             other => return Err(Error::unsupported(format!("FROM {other}"))),
         };
         bound.outputs.iter().for_each(|(_, column)| self.whole_rows.start_row(column, is_scalar));
-        Ok(Source { tree: bound.tree, names: name_all(table, alias.as_ref(), bound.outputs)?, order: bound.order })
+        let mut names = name_all(table, alias.as_ref(), bound.outputs)?;
+        names.iter_mut().for_each(|name| name.item = Some(item.clone()));
+        Ok(Source { tree: bound.tree, names, order: bound.order })
     }
 
     fn gives_one_value(&self, function: &str) -> bool {

@@ -34,6 +34,16 @@ pub struct Names {
     pub queries: BTreeSet<String>,
     /// Each name that has more qualifiers than it needs, as `shop.orders` has in `shop.orders.id`, with its last part.
     pub overqualified: Vec<(Span, String)>,
+    pub qualifiers: Vec<Qualifier>,
+}
+
+/// What stands before a column's name, if that is a relation of `FROM` without an alias.
+pub struct Qualifier {
+    pub span: Span,
+    /// Where `FROM` names the relation.
+    pub item: Span,
+    /// Whether a nearer table has the same name.
+    pub needs_schema: bool,
 }
 
 pub struct Mention {

@@ -1,12 +1,16 @@
 //! The names that an expression can see, and what binding it leaves for its `SELECT` to compute.
 
+use repr::{RelationId, Version};
+use sqlparser::tokenizer::Span;
+
+use super::resolve::Qualifier;
 use super::subquery::Subquery;
 use super::window::Windowed;
 use super::{Binder, Bound, alias_name, refuse_foreign, syntax};
 use crate::logical_plan::{Aggregate, Order};
 use crate::scalar::{Column, Columns, Scalar};
 use crate::statement::identifier;
-use crate::{Error, Result, SqlState, ast};
+use crate::{Error, Result, SqlState, WrittenName, ast};
 
 #[derive(Clone, Debug)]
 pub struct Name {
@@ -15,6 +19,20 @@ pub struct Name {
     pub column: Column,
     /// `USING` has merged it with another, so only its qualified name finds it.
     pub merged: bool,
+    /// `None` outside `FROM`, as for the table that a statement writes.
+    pub item: Option<Item>,
+}
+
+/// An item of `FROM`, as far as a name with a schema can stand for it.
+#[derive(Clone, Debug)]
+pub enum Item {
+    /// One without an alias. Its name is written at `span`, perhaps with a `schema`.
+    Relation {
+        id: RelationId,
+        schema: Option<String>,
+        span: Span,
+    },
+    Other,
 }
 
 #[derive(Default)]
@@ -93,7 +111,7 @@ pub fn name_all(
     }
     let name = |(index, (name, column)): (usize, _)| {
         let name = renamed.get(index).cloned().unwrap_or(name);
-        Name { table: table.clone(), name, column, merged: false }
+        Name { table: table.clone(), name, column, merged: false, item: None }
     };
     Ok(outputs.into_iter().enumerate().map(name).collect())
 }
@@ -114,8 +132,9 @@ impl Binder<'_> {
     pub(super) fn column(&mut self, parts: &[ast::Ident]) -> Result<Scalar> {
         let (name, qualifiers) = parts.split_last().ok_or_else(|| no_column(""))?;
         let table = (!qualifiers.is_empty()).then(|| self.table_name(qualifiers)).transpose()?;
+        let (table, depth) = table.unzip();
         let (name, table) = (&identifier(name), table.as_deref());
-        for scope in self.scopes.iter_mut().rev() {
+        for scope in self.scopes.iter_mut().rev().skip(depth.unwrap_or(0)) {
             if let Some(column) = scope.find(table, name)?.map(Column::scalar) {
                 scope.references += 1;
                 return Ok(column);
@@ -137,19 +156,59 @@ impl Binder<'_> {
         }
     }
 
-    /// The table that `parts` name, as in `public.t.a` or `t.*`.
-    pub(super) fn table_name(&mut self, parts: &[ast::Ident]) -> Result<String> {
+    /// The table that `parts` name, as in `public.t.a` or `t.*`, and how many scopes must be passed over to find it.
+    pub(super) fn table_name(&mut self, parts: &[ast::Ident]) -> Result<(String, usize)> {
         // The schema of a stored definition's table may have been left and dropped since.
         let is_stored = !self.names.inputs.is_empty() || crate::budget::is_replaying();
         let is_schema = |schema: &str| is_stored || self.catalog.has_schema(schema) || self.environment().is_some();
         let names = Vec::from_iter(parts.iter().map(identifier));
-        let table = match Vec::from_iter(names.iter().map(String::as_str))[..] {
-            [table] => table,
-            [schema, table] | ["deltrie" | "postgres", schema, table] if is_schema(schema) => table,
+        let (schema, table) = match Vec::from_iter(names.iter().map(String::as_str))[..] {
+            [table] => (None, table),
+            [schema, table] | ["deltrie" | "postgres", schema, table] if is_schema(schema) => (Some(schema), table),
             _ => return Err(no_table(&joined(parts))),
         };
+        let called_so = |(depth, scope): (usize, &Scope)| {
+            Some((depth, scope.names.iter().find(|name| name.table.as_deref() == Some(table))?.item.clone()))
+        };
+        let items = Vec::from_iter(self.scopes.iter().rev().enumerate().filter_map(called_so));
+        let position = match schema.map_or(Some(0), |schema| self.first_in_schema(&items, schema)) {
+            Some(position @ 1..) if self.gate.has(Version::SECOND) => position,
+            None if self.is_one_off() && self.environment().is_none() && self.gate.has(Version::SECOND) => {
+                return Err(no_table(&joined(parts)));
+            }
+            _ => 0,
+        };
         self.note_overqualified(parts);
-        Ok(table.to_owned())
+        if let Some((_, Some(Item::Relation { span: item, .. }))) = items.get(position) {
+            let span = Span::union_iter(parts.iter().map(|part| part.span));
+            self.names.qualifiers.push(Qualifier { span, item: *item, needs_schema: position > 0 });
+        }
+        Ok((table.to_owned(), items.get(position).map_or(0, |(depth, _)| *depth)))
+    }
+
+    /// Which of some `items` with one name is meant, if that follows `schema`. A definition's tables may move, so it goes
+    /// only by how their names are written.
+    fn first_in_schema(&self, items: &[(usize, Option<Item>)], schema: &str) -> Option<usize> {
+        let written_so = items.iter().find_map(|(_, item)| match item {
+            Some(Item::Relation { id, schema: Some(own), .. }) if own == schema => Some(*id),
+            _ => None,
+        });
+        let is_in_it = |id| {
+            self.catalog.by_id(id).is_some_and(|relation| {
+                let name = WrittenName { schema: Some(schema.to_owned()), name: relation.qualified.name.clone() };
+                self.names.path.candidates(&name).any(|candidate| candidate == relation.qualified)
+            })
+        };
+        items.iter().position(|(_, item)| match item {
+            Some(Item::Relation { id, .. }) if self.is_one_off() => is_in_it(*id),
+            Some(Item::Relation { id, schema, .. }) => written_so.map_or(schema.is_none(), |meant| meant == *id),
+            Some(Item::Other) => false,
+            None => true,
+        })
+    }
+
+    fn is_one_off(&self) -> bool {
+        self.session.is_some() && !self.names.is_settled
     }
 }
 

@@ -245,7 +245,10 @@ impl Binder<'_> {
             SelectItem::Wildcard(options) if is_plain(options) => None,
             SelectItem::QualifiedWildcard(ObjectName(table), options) if is_plain(options) => {
                 let parts = Vec::from_iter(table.0.iter().filter_map(|part| part.as_ident()).cloned());
-                Some(self.table_name(&parts)?)
+                let (table, depth) = self.table_name(&parts)?;
+                let is_hidden = depth > 0 && self.scope().names.iter().any(|it| it.table.as_ref() == Some(&table));
+                super::refuse(&[(is_hidden, "* of a table of an outer query")])?;
+                Some(table)
             }
             other => return Err(Error::unsupported(other)),
         };

@@ -423,7 +423,11 @@ impl Binder<'_> {
                 let written = crate::parse_expression(table.rules[position].default_sql.as_deref().unwrap_or("NULL"))?;
                 let field = table.schema.field(position);
                 let zone = std::mem::replace(&mut self.zones.of_literals, table.zone.clone());
-                let own = super::resolve::Names { inputs: table.rules[position].default_inputs.clone(), is_settled: true, ..Default::default() };
+                let own = super::resolve::Names {
+                    inputs: table.rules[position].default_inputs.clone(),
+                    is_settled: true,
+                    ..Default::default()
+                };
                 let names = std::mem::replace(&mut self.names, own);
                 let default = self.column_default(&written, field.name(), &SqlType::of_field(field));
                 (self.zones.of_literals, self.names) = (zone, names);

@@ -14,7 +14,7 @@ use sqlparser::tokenizer::Span;
 use super::options::Options;
 use super::{
     Body, Catalog, Constraint, Definition, Domain, Edition, Form, Generator, Index, Input, Kind, Object, PUBLIC,
-    QualifiedName, Relation, SearchPath, Table, WrittenName,
+    QualifiedName, Relation, Rule, SearchPath, Table, TableColumn, WrittenName,
 };
 use crate::bind::{Binder, Mention, Names, Site};
 use crate::budget::Planning;
@@ -179,10 +179,27 @@ impl Catalog {
         let (mut table, printer) = (table.clone(), self.printer(&definition.name, &definition.inputs, spelling));
         for column in &mut table.columns {
             column.data_type = printer.data_type(&column.data_type);
-            column.default = column.default.as_ref().map(|default| printer.expression(default));
+            let own = column.default.as_ref().map(|default| printer.expression(default));
+            column.default = own.or_else(|| self.default_unlike_its_domains(definition.id, column, spelling));
         }
         table.rewrite_row_expressions(|sql| printer.expression(sql));
         table
+    }
+
+    /// Earlier releases bound a domain's default on the path of each table's creator. If that has found something else than
+    /// the domain names, the column must say so. Its type is printed already.
+    fn default_unlike_its_domains(
+        &self,
+        table: RelationId,
+        column: &TableColumn,
+        spelling: Spelling,
+    ) -> Option<String> {
+        let table = self.by_id(table).filter(|_| column.generated.is_none())?;
+        let position = table.position_of(column.id)?;
+        let ids = |rule: &Rule| Vec::from_iter(rule.default_inputs.iter().map(|input| input.id));
+        let bound = Some(ids(&table.rules[position])).filter(|ids| !ids.is_empty())?;
+        let anew = Planning::Replay.run(|| self.define_column(&mut Binder::new(self, None), column));
+        anew.ok().filter(|(_, rule)| ids(rule) != bound).and_then(|_| self.default_of(table, position, spelling))
     }
 
     fn printed_index(&self, definition: &Definition, index: &Index, spelling: Spelling) -> Index {

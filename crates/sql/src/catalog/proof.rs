@@ -87,7 +87,7 @@ impl Catalog {
         Ok(vec![
             ("another name", format!("{} {:?}", object.body.noun(), object.name)),
             ("other values", body),
-            ("other types or sequences", self.names_of_objects(&object.depends_on)),
+            ("other types or sequences", self.names_of_objects(&self.beneath_domains(&object.depends_on))),
         ])
     }
 
@@ -135,6 +135,19 @@ impl Catalog {
             }
         }
         Ok(meaning)
+    }
+
+    /// `ids`, with what each domain depends on in its place. A domain takes in the one that it is made from, and its statement
+    /// no longer names that.
+    fn beneath_domains(&self, ids: &[RelationId]) -> Vec<RelationId> {
+        let (mut seen, mut pending) = (BTreeSet::new(), ids.to_vec());
+        let domain = |id| self.object(id).filter(|object| object.domain().is_some());
+        while let Some(id) = pending.pop() {
+            if seen.insert(id) {
+                pending.extend(domain(id).iter().flat_map(|domain| &domain.depends_on));
+            }
+        }
+        seen.into_iter().filter(|id| domain(*id).is_none()).collect()
     }
 
     fn names_of_objects(&self, ids: &[RelationId]) -> String {

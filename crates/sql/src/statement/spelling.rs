@@ -124,7 +124,7 @@ pub fn span_of(name: &ast::ObjectName) -> Span {
     Span::union_iter(name.0.iter().filter_map(|part| part.as_ident()).map(|part| part.span))
 }
 
-/// `text` with others in place of some of its stretches. One that lies within another is left out.
+/// `text` with others in place of some of its stretches. One that lies within another, or repeats it, is left out.
 pub fn spliced(text: &str, mut edits: Vec<(Span, String)>) -> String {
     edits.retain(|(span, _)| *span != Span::empty());
     edits.sort_by_key(|(span, _)| (span.start, std::cmp::Reverse(span.end)));
@@ -168,9 +168,18 @@ impl<'a> Calls<'a> {
         Some(argument.first()?.span.union(&argument.last()?.span))
     }
 
+    /// Whether the text has a name of three parts, such as `shop.orders.id`.
+    pub fn has_long_name(&self) -> bool {
+        self.tokens().windows(3).any(|three| three[0].token == Token::Period && three[2].token == Token::Period)
+    }
+
+    fn tokens(&self) -> &[TokenWithSpan] {
+        self.tokens.get_or_init(|| super::tokens::tokenize(self.text).unwrap_or_default())
+    }
+
     /// The tokens within the call up to the first of `ends` that is not nested, and that.
     fn until(&self, function: Span, ends: &[Token]) -> Option<(&[TokenWithSpan], &TokenWithSpan)> {
-        let tokens = self.tokens.get_or_init(|| super::tokens::tokenize(self.text).unwrap_or_default());
+        let tokens = self.tokens();
         let within = tokens.get(tokens.partition_point(|token| token.span.start < function.end) + 1..)?;
         let mut depth = 0;
         let end = within.iter().position(|TokenWithSpan { token, .. }| {

@@ -130,14 +130,21 @@ pub(super) fn survey(binder: &mut Binder, sql: &str) {
     parse_expression(sql).iter().for_each(|parsed| binder.survey(parsed));
 }
 
-fn bind_default(catalog: &Catalog, binder: &mut Binder, sql: &str, column: &TableColumn, to: &Declared, rule: &mut Rule) -> Result<()> {
+fn bind_default(
+    catalog: &Catalog,
+    binder: &mut Binder,
+    sql: &str,
+    column: &TableColumn,
+    to: &Declared,
+    rule: &mut Rule,
+) -> Result<()> {
     let (value, name, earlier) = (parse_expression(sql)?, &column.name, binder.names.mentions.len());
     match binder.column_default(&value, name, &to.data_type()) {
         Ok(mut bound) => {
             if let Some(precision) = to.precision() {
                 bound = build::kernel(Kernel::Round(precision), vec![bound], to.data_type());
             }
-            (rule.default_sql, rule.default) = (shown_default(catalog, &value, &bound), Some(bound));
+            (rule.default_sql, rule.default) = (shown_default(catalog, sql, &value, &bound), Some(bound));
         }
         // A table can't be set aside, so an error in replaying would stop the node.
         Err(error) if lacks_function(&error) || budget::is_replaying() => {
@@ -176,8 +183,16 @@ fn bind_generated(binder: &mut Binder, table: &mut Relation, form: &Table, posit
 }
 
 /// A quoted constant is shown with its type, as in PostgreSQL. Any other default is shown as it was written.
-fn shown_default(catalog: &Catalog, written: &ast::Expr, bound: &Scalar) -> Option<String> {
-    let ast::Expr::Value(literal) = written else { return Some(printable(written).to_string()) };
+fn shown_default(catalog: &Catalog, sql: &str, written: &ast::Expr, bound: &Scalar) -> Option<String> {
+    let ast::Expr::Value(literal) = written else {
+        // The parser's printer makes a comment of `- -1`.
+        let printed = printable(written).to_string();
+        return Some(if parse_expression(&printed).is_ok_and(|again| again == *written) {
+            printed
+        } else {
+            sql.to_owned()
+        });
+    };
     let type_name = match bound.data_type() {
         _ if literal.value == ast::Value::Null => return None,
         _ if literal.value.clone().into_string().is_none() => return Some(written.to_string()),

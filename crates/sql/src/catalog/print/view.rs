@@ -1,5 +1,6 @@
 //! The statement of a view. Where it would now see other columns of a relation, a subquery gives it those that it had.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use sqlparser::tokenizer::Span;
@@ -38,7 +39,10 @@ impl Catalog {
             (Some(it), _) => spelling.allows(&input.written, &it.qualified) && input.columns == it.columns(),
             (_, object) => object.is_none_or(|it| spelling.allows(&input.written, &it.name)),
         };
-        let may_differ = !definition.inputs.iter().all(is_as_written) || self.hidden_types().next().is_some();
+        let calls = Calls::of(&definition.sql);
+        let may_differ = !definition.inputs.iter().all(is_as_written)
+            || self.hidden_types().next().is_some()
+            || calls.has_long_name();
         // One that is set aside may be so because binding it has crashed nodes.
         if let Some(view) = self.by_id(definition.id).filter(|_| may_differ) {
             let (meaning, names) = self.meaning(view, &view.inputs)?;
@@ -48,12 +52,14 @@ impl Catalog {
             };
             let current: Arc<[Input]> = view.inputs.iter().map(as_it_is).collect();
             let sees_the_same = current == view.inputs || self.meaning(view, &current).is_ok_and(|it| it.0 == meaning);
-            let calls = Calls::of(&definition.sql);
+            let aliases = aliases(&names, &definition.sql);
+            edits.extend(names.qualifiers.iter().filter_map(|it| Some((it.span, aliases.get(&it.item)?.clone()))));
             edits.extend(self.edits_of_objects(&calls, &names, spelling));
             for Mention { site, input } in &names.mentions {
                 let Some(relation) = self.by_id(input.id) else { continue };
                 let is_wrapped = !sees_the_same && input.columns != relation.columns();
-                edits.extend(Read { input, relation, is_wrapped, spelling }.edits(site, &calls, &names));
+                let new_alias = if let Site::From { name, .. } = site { aliases.get(name) } else { None };
+                edits.extend(Read { input, relation, is_wrapped, new_alias, spelling }.edits(site, &calls, &names));
             }
         }
         Ok(spliced(&definition.sql, edits))
@@ -75,19 +81,27 @@ pub(in crate::catalog) fn meaning_to(mut binder: Binder, view: &Relation) -> Res
     Ok((format!("{columns:?} {names:?} {:?}", bound.tree.lines()), binder.names))
 }
 
+/// A name that `sql` does not use, for each item of `FROM` that only its schema tells from another.
+fn aliases(names: &Names, sql: &str) -> BTreeMap<Span, String> {
+    let items = BTreeSet::from_iter(names.qualifiers.iter().filter(|it| it.needs_schema).map(|it| it.item));
+    let free = (1..).map(|number| format!("outer_{number}")).filter(|name| !sql.to_ascii_lowercase().contains(name));
+    items.into_iter().zip(free).collect()
+}
+
 /// A relation that a view reads.
 struct Read<'a> {
     input: &'a Input,
     relation: &'a Relation,
     /// Whether a subquery must give it the columns that `input` knows.
     is_wrapped: bool,
+    new_alias: Option<&'a String>,
     spelling: Spelling,
 }
 
 impl Read<'_> {
     fn edits(&self, site: &Site, calls: &Calls, names: &Names) -> Vec<(Span, String)> {
-        let Self { input: Input { written, .. }, relation, is_wrapped, spelling } = *self;
-        if !is_wrapped && spelling.allows(written, &relation.qualified) {
+        let Self { input: Input { written, .. }, relation, is_wrapped, new_alias, spelling } = *self;
+        if !is_wrapped && new_alias.is_none() && spelling.allows(written, &relation.qualified) {
             return Vec::new();
         }
         let own = &relation.qualified.name;
@@ -96,6 +110,7 @@ impl Read<'_> {
         let rows = if is_wrapped { self.as_it_was(&name, None) } else { name };
         let alias = |table: &str| format!(" AS {}", spelled(table));
         let edits = match site {
+            Site::From { name, .. } if let Some(new) = new_alias => [Some((*name, rows + &alias(new))), None],
             Site::From { name, has_alias } => {
                 let needs_alias = !has_alias && (is_wrapped || *own != written.name);
                 [Some((*name, if needs_alias { rows + &alias(&written.name) } else { rows })), None]
