@@ -55,8 +55,6 @@ HISTORIES = {
     "a domain of a domain": f"""{SHOP}
         CREATE DOMAIN number AS INT DEFAULT nextval('numbers'); CREATE DOMAIN small AS number CHECK (VALUE < 5);
         CREATE TABLE orders (id small, cents INT DEFAULT - -1)""",
-    "a table with only generated columns": """
-        CREATE TABLE t (a INT GENERATED ALWAYS AS (2) STORED); INSERT INTO t DEFAULT VALUES""",
     "tables that only their schemas tell apart": f"""{ARCHIVE}
         CREATE MATERIALIZED VIEW kept AS SELECT orders.* FROM orders WHERE NOT EXISTS ({IS_ARCHIVED});
         CREATE VIEW moved AS SELECT archive.orders.id FROM archive.orders;

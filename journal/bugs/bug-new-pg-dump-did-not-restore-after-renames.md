@@ -10,7 +10,7 @@ chosen among those of its schema. Types and sequences get their schemas when the
 
 Binding a foreign key by id, as a view is bound, was weighed on paper. It would not serve the keys that are already stored, nor one that is created before its target.
 
-**Not done:** The text of an `EXCLUDE` constraint does not follow a column's rename. A domain's default does not follow that of a sequence.
+That left the text of an `EXCLUDE` constraint and a domain's default, which [a later fix](bug-new-definitions-were-patched-as-text.md) took in.
 
 **Test:** `tests/test_tools.py`, `test_pg_dump_restores_into_postgres_after_renames_and_drops`.
 

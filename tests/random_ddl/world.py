@@ -11,10 +11,12 @@ from .state import literal, quoted
 # They are few, so that one name often stands for several things.
 PLAIN = ["a", "b", "c", "d", "id", "t", "u"]
 AWKWARD = [
-    *"top key index value window order select user text date name exclude view sample qualify sort format".split(),
-    *"tumble session interval array time position offset period global prior returning settings serial".split(),
-    *"money citext citext path point".split(),
-    *["pg_own", "public", "Mixed", "a b", "a.b", 'q"t', 'q""t', "it's", "größe", "a,b", "1st", "a\\b", "a$b", "--a"],
+    "top", "key", "index", "value", "window", "order", "select", "user", "text", "date", "name", "exclude", "view",
+    "sample", "qualify", "sort", "format",
+    "tumble", "session", "interval", "array", "time", "position", "offset", "period", "global", "prior",
+    "returning", "settings", "serial",
+    "money", "citext", "citext", "path", "point",
+    "pg_own", "public", "Mixed", "a b", "a.b", 'q"t', 'q""t', "it's", "größe", "a,b", "1st", "a\\b", "a$b", "--a",
 ]
 SORTS = {
     "number": ["INTEGER", "BIGINT", "SMALLINT", "NUMERIC(8, 2)", "NUMERIC"],

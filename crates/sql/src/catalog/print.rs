@@ -251,7 +251,12 @@ impl Catalog {
             Some(sql) => (sql, &table.inputs),
             None => (rule.default_sql.as_ref()?, &rule.default_inputs),
         };
-        Some(self.printer(&table.qualified, inputs, spelling).expression(sql))
+        // A quoted constant is shown with its enum's full name, which was never written.
+        let enums =
+            table.inputs.iter().filter_map(|it| self.object(it.id)).filter(|it| matches!(it.body, Body::Enum(_)));
+        let enums = enums.map(|it| Input { written: (&it.name).into(), id: it.id, columns: Vec::new() });
+        let inputs = inputs.iter().cloned().chain(enums).collect();
+        Some(self.printer(&table.qualified, &inputs, spelling).expression(sql))
     }
 
     /// The sequences that the default of a column of `table` names.

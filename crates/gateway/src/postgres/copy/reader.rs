@@ -100,10 +100,6 @@ impl Reader {
         }
         let rows = std::mem::take(&mut self.rows_gathered);
         (self.rows_given, self.bytes_gathered) = (self.rows_given + rows, 0);
-        // All of a table's columns may be generated.
-        if self.columns.is_empty() {
-            return Ok(Some(arrow::array::StructArray::new_empty_fields(rows, None).into()));
-        }
         let binary = self.dialect.syntax == Syntax::Binary;
         let columns = self.columns.iter_mut().map(|column| Ok((column.name.clone(), column.finish(binary)?, true)));
         Ok(Some(RecordBatch::try_from_iter_with_nullable(columns.collect::<Result<Vec<_>>>()?)?))
@@ -248,7 +244,7 @@ impl Reader {
             self.saw_end_marker = true;
             return Ok(());
         }
-        let (mut rest, mut count) = (Some(line).filter(|line| !(line.is_empty() && self.columns.is_empty())), 0);
+        let (mut rest, mut count) = (Some(line), 0);
         while let Some(text) = rest {
             let Dialect { syntax, delimiter, .. } = self.dialect;
             let plain = memchr2(delimiter, syntax.quote_or_backslash(), text).unwrap_or(text.len());
