@@ -69,10 +69,9 @@ impl Catalog {
 
 /// A `CHECK` of `statement` that planning `table` has found it can't enforce.
 fn unenforced_check(statement: &Alter, table: &Relation) -> Option<String> {
-    let added = |action| if let &Action::Add { ref what, .. } = action { Some(what) } else { None };
     let declared = match &*statement.command {
         Command::Create { form: Form::Table(table), .. } => vec![&**table],
-        Command::Alter { actions, .. } => actions.iter().filter_map(added).collect(),
+        Command::Alter { actions, .. } => actions.iter().filter_map(|action| if let Action::Add { what, .. } = action { Some(what) } else { None }).collect(),
         _ => return None,
     };
     declared.iter().flat_map(|it| &it.constraints).find_map(|constraint| {
