@@ -457,6 +457,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A cluster waited for ever for data that its disks had between them](bugs/bug-new-a-cluster-waited-for-data-that-its-disks-had.md)
 - [A cold start gave a hot key to a node without room](bugs/bug-new-a-cold-start-gave-a-hot-key-to-a-node-without-room.md)
 - [A cold start left shards on nodes where they did not fit](bugs/bug-new-a-cold-start-left-shards-where-they-did-not-fit.md)
+- [The schema before a column's table was ignored](bugs/bug-new-a-columns-schema-was-ignored.md)
 - [A command crashed as it ended](bugs/bug-new-a-command-crashed-as-it-ended.md)
 - [A commit dropped a table after it had lost its lock](bugs/bug-new-a-commit-dropped-a-table-after-losing-its-lock.md)
 - [A commit dropped a table before the rows of its successor were saved](bugs/bug-new-a-commit-dropped-a-table-before-its-rows-were-saved.md)
@@ -634,6 +635,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A stream that had been superseded named an old number](bugs/bug-new-a-superseded-stream-names-an-old-number.md)
 - [A table made of a query rounded later writes](bugs/bug-new-a-table-made-of-a-query-rounded-later-writes.md)
 - [A table that was named like a schema could not be loaded](bugs/bug-new-a-table-named-like-a-schema-could-not-be-loaded.md)
+- [A table's time zone missed some of its expressions](bugs/bug-new-a-tables-zone-missed-some-expressions.md)
 - [A temporary table was open to other sessions](bugs/bug-new-a-temporary-table-was-open-to-other-sessions.md)
 - [A test of a subquery went through all pairs of equal rows](bugs/bug-new-a-test-of-a-subquery-went-through-all-equal-pairs.md)
 - [A fault test waited for a move that was already over](bugs/bug-new-a-test-waited-for-a-move-that-was-over.md)
@@ -687,6 +689,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [An open stream kept its first table](bugs/bug-new-an-open-stream-kept-its-first-table.md)
 - [An outage counts against an idle cursor](bugs/bug-new-an-outage-counts-against-an-idle-cursor.md)
 - [An outage of DNS stopped writes](bugs/bug-new-an-outage-of-dns-stopped-writes.md)
+- [An unnamed UNIQUE index fails a dump](bugs/bug-new-an-unnamed-unique-index-fails-a-dump.md)
 - [An upgrade can cut a long answer short](bugs/bug-new-an-upgrade-can-cut-a-long-answer-short.md)
 - [An upstream that was put back just after a snapshot was not noticed](bugs/bug-new-an-upstream-put-back-after-a-snapshot-was-not-noticed.md)
 - [AS OF read a table that its transaction had dropped](bugs/bug-new-as-of-read-a-table-that-its-transaction-had-dropped.md)
@@ -704,11 +707,13 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [COPY dropped lines that end in a carriage return](bugs/bug-new-copy-dropped-lines-that-end-in-a-carriage-return.md)
 - [`COPY` ignored its quote outside CSV](bugs/bug-new-copy-ignored-its-quote-outside-csv.md)
 - [`COPY` kept a backslash at the end of its data](bugs/bug-new-copy-kept-a-last-backslash.md)
+- [COPY TO gives generated columns, which COPY FROM does not take](bugs/bug-new-copy-to-gives-generated-columns.md)
 - [`COPY` took the last of two options](bugs/bug-new-copy-took-the-last-of-two-options.md)
 - [Costly JSON in a view stops all writes](bugs/bug-new-costly-json-in-a-view-stops-all-writes.md)
 - [`current_setting` missed the transaction's mode](bugs/bug-new-current-setting-missed-the-transactions-mode.md)
 - [Debezium's money and bits were stored as base64](bugs/bug-new-debeziums-money-and-bits-were-stored-as-base64.md)
 - [Decoy salts showed which users exist](bugs/bug-new-decoy-salts-showed-which-users-exist.md)
+- [Backups did not restore, or meant something else, since definitions were patched as text](bugs/bug-new-definitions-were-patched-as-text.md)
 - [Deletes are refused after another program has filled the disk](bugs/bug-new-deletes-are-refused-after-another-program-fills-the-disk.md)
 - [Deletes are refused while a repair does not fit](bugs/bug-new-deletes-are-refused-while-a-repair-does-not-fit.md)
 - [Deletes jammed a full disk](bugs/bug-new-deletes-jammed-a-full-disk.md)
@@ -742,6 +747,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [Making credentials again could destroy good ones](bugs/bug-new-making-credentials-destroyed-good-ones.md)
 - [Malformed JSON was loaded](bugs/bug-new-malformed-json-was-loaded.md)
 - [Millions of upserts in one batch hold up all other writes](bugs/bug-new-millions-of-upserts-hold-up-other-writes.md)
+- [A stored name was looked up again, and found something else](bugs/bug-new-names-were-looked-up-again.md)
 - [Nanoseconds were cut in silence](bugs/bug-new-nanoseconds-were-cut-in-silence.md)
 - [The example alerts paged nobody when all nodes were dead](bugs/bug-new-no-alert-when-all-nodes-are-dead.md)
 - [No index can be built on wide rows that exceed memory](bugs/bug-new-no-index-on-wide-rows-beyond-memory.md)
@@ -755,6 +761,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [Some patterns and functions differed from PostgreSQL's](bugs/bug-new-patterns-and-text-functions-differed-from-postgresql.md)
 - [pg_dump could not choose its tables](bugs/bug-new-pg-dump-could-not-choose-its-tables.md)
 - [pg_dump did not restore into PostgreSQL after renames](bugs/bug-new-pg-dump-did-not-restore-after-renames.md)
+- [pg_dump was not told what definitions depend on](bugs/bug-new-pg-dump-lacked-what-definitions-depend-on.md)
 - [pg_dump left out negative rows](bugs/bug-new-pg-dump-left-out-negative-rows.md)
 - [power and exp gave no error outside their ranges](bugs/bug-new-power-and-exp-gave-no-error.md)
 - [Queries about a large catalog take no turns](bugs/bug-new-queries-about-a-large-catalog-take-no-turns.md)
@@ -766,8 +773,10 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [The new rights on sequences refused too much](bugs/bug-new-rights-on-sequences-refused-too-much.md)
 - [ROLLBACK did not undo a CREATE](bugs/bug-new-rollback-does-not-undo-a-create.md)
 - [Rows stopped expiring after an enum got a label](bugs/bug-new-rows-stopped-expiring-after-a-new-label.md)
+- [Sequences came into states that no statement could create](bugs/bug-new-sequences-that-no-statement-could-create.md)
 - [Sequences were called out of order](bugs/bug-new-sequences-were-called-out-of-order.md)
 - [`SET SESSION CHARACTERISTICS` made a local setting last](bugs/bug-new-session-characteristics-made-a-local-setting-last.md)
+- [SET DEFAULT took a default that could not be bound](bugs/bug-new-set-default-took-a-default-that-could-not-be-bound.md)
 - [Shards do not move back in a wave of restarts](bugs/bug-new-shards-do-not-move-back-in-a-wave-of-restarts.md)
 - [Some changes upstream leave a source no trace](bugs/bug-new-some-changes-upstream-leave-no-trace.md)
 - [`sslmode` was passed over](bugs/bug-new-sslmode-was-passed-over.md)

@@ -6,8 +6,8 @@
 
 **Cause:** `sql::with_name` gives such a statement its index's name, and does not expect the word `UNIQUE`.
 
-**Fix:** Open. It was found too late for a fix to be tried.
+**Fix:** It passes over that word too.
 
-**Test:** `tests/known_bugs/test_unnamed_indexes.py`.
+**Test:** `tests/test_unnamed_indexes.py`.
 
 **Cost:** None.

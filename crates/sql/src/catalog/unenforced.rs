@@ -71,7 +71,10 @@ impl Catalog {
 fn unenforced_check(statement: &Alter, table: &Relation) -> Option<String> {
     let declared = match &*statement.command {
         Command::Create { form: Form::Table(table), .. } => vec![&**table],
-        Command::Alter { actions, .. } => actions.iter().filter_map(|action| if let Action::Add { what, .. } = action { Some(what) } else { None }).collect(),
+        Command::Alter { actions, .. } => actions
+            .iter()
+            .filter_map(|action| if let Action::Add { what, .. } = action { Some(what) } else { None })
+            .collect(),
         _ => return None,
     };
     declared.iter().flat_map(|it| &it.constraints).find_map(|constraint| {

@@ -48,8 +48,8 @@ pub fn quote_literal(text: &str) -> String {
 pub fn with_name(statement: &str, name: &str) -> String {
     let mut tokens = Tokenizer::new(&PostgreSqlDialect {}, statement).tokenize_with_location().unwrap_or_default();
     tokens.retain(|token| !matches!(token.token, Token::Whitespace(_)));
-    let opening = ["create", "index", "concurrently"];
-    let length = tokens.iter().zip(opening).take_while(|(token, word)| is_word(token, word)).count();
+    let opening = ["create", "unique", "index", "concurrently"];
+    let length = tokens.iter().take_while(|token| opening.iter().any(|word| is_word(token, word))).count();
     match tokens.split_at(length) {
         (before @ [_, _, ..], after @ [on, ..]) if is_word(on, "on") => {
             format!("{} {} {}", source_text(statement, before), quote_identifier(name), source_text(statement, after))
