@@ -248,6 +248,7 @@ latter, so some that are named here are not in the history.
 - [541](541-what-goes-into-the-wheel.md) What goes into the wheel?
 - [740](740-what-does-a-newcomer-trip-over.md) What does a newcomer trip over?
 - [741](741-what-did-the-build-wait-for.md) What did the build wait for?
+- [775](775-how-do-we-check-interleaved-transactions.md) How do we check interleaved transactions?
 
 ## Bugs
 
