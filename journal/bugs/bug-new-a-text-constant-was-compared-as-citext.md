@@ -6,8 +6,9 @@
 
 **Cause:** A constant takes the other side's type if it can be converted there and back, so that keys can be looked up. For `CITEXT` that changes what is equal.
 
-**Fix:** From the second version, the `CITEXT` side becomes a `TEXT`. A literal with no type is still a `CITEXT`.
+**Fix:** Open. We cast the `CITEXT` side to text from the cluster's second version on, and undid that. A model that tested the fix from outside showed that an upgrade then gave stored
+`expires_at`, `CHECK` and generated expressions another meaning, so that rows expired which had been on hold. A table must keep the rules that it was defined under before this can be tried again.
 
-**Test:** `test_a_citext_meets_a_text_constant_as_it_does_a_text_column` in `tests/test_expressions.py`.
+**Test:** `tests/known_bugs/test_citext.py`, which is expected to fail.
 
-**Cost:** Such a comparison is no lookup. An upgrade rebuilds the views that have one.
+**Cost:** None yet.

@@ -82,7 +82,8 @@ pub fn create(topic: &Topic, copies: i32, settings: &BTreeMap<String, String>) -
     }
     // It takes a moment to get a leader. The next request says so if it never does.
     let began = Instant::now();
-    let is_led = || admin.inner().fetch_watermarks(&topic.name, PARTITION, TIMEOUT).is_ok();
+    let inquiry = Inquiry::new(topic.clone())?;
+    let is_led = || inquiry.partitions().and_then(|_| inquiry.offsets(&[PARTITION], Offset::End)).is_ok();
     while !is_led() && began.elapsed() < TIMEOUT {
         std::thread::sleep(TIMEOUT / 100);
     }
