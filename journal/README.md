@@ -569,11 +569,13 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A power cut in the founding left no way on](bugs/bug-new-a-power-cut-in-the-founding-left-no-way-on.md)
 - [A prepared `FETCH` gave values under the wrong names](bugs/bug-new-a-prepared-fetch-gave-values-under-the-wrong-names.md)
 - [A producer forgot its number when its user began to count](bugs/bug-new-a-producer-forgot-its-number-as-a-user.md)
+- [A producer that connects again returns to the table that it had left](bugs/bug-new-a-producer-returns-to-the-table-that-it-left.md)
 - [A producer's batch is converted with no budget](bugs/bug-new-a-producers-batch-is-converted-with-no-budget.md)
 - [A Python producer lost batches in silence](bugs/bug-new-a-python-producer-lost-batches-in-silence.md)
 - [A Python subscriber never got Expired](bugs/bug-new-a-python-subscriber-never-got-expired.md)
 - [A Python subscriber that merged fell behind](bugs/bug-new-a-python-subscriber-that-merged-fell-behind.md)
 - [A Python user without a password was the administrator](bugs/bug-new-a-python-user-without-a-password-was-the-administrator.md)
+- [A query with `schema.table.column` does not resume after `SET SCHEMA`](bugs/bug-new-a-qualified-column-does-not-resume-after-set-schema.md)
 - [A read missed a table that was being replaced](bugs/bug-new-a-read-missed-a-table-that-was-being-replaced.md)
 - [A read was refused when its view was computed again](bugs/bug-new-a-read-was-refused-when-its-view-was-computed-again.md)
 - [A reader kept writers out](bugs/bug-new-a-reader-kept-writers-out.md)
@@ -665,6 +667,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A write that was only on two lost disks of three was given up in silence](bugs/bug-new-a-write-on-two-lost-disks-of-three.md)
 - [A write read rows without `SELECT`](bugs/bug-new-a-write-read-rows-without-select.md)
 - [A write that joins drew one random number for all rows](bugs/bug-new-a-write-that-joins-drew-one-random-number.md)
+- [A write never commits if it reads a busy table that its user may only read](bugs/bug-new-a-write-that-reads-a-busy-table-never-commits.md)
 - [A write went to a table that was swapped away](bugs/bug-new-a-write-went-to-a-table-that-was-swapped-away.md)
 - [A write's error quoted a table that its user may not read](bugs/bug-new-a-writes-error-quoted-its-table.md)
 - [a4d8d79 recorded too little of its loads and backups](bugs/bug-new-a4d8d79-recorded-too-little-of-loads-and-backups.md)

@@ -31,7 +31,7 @@ def test_a_piece_that_takes_over_half_a_minute_to_reach_s3_is_sent_once(start_cl
 
 
 @in_namespace
-def test_a_restore_takes_no_node_for_dead_because_its_own_batches_fill_the_link(start_cluster, request, tmp_path):
+def test_a_restore_gets_through_a_link_that_its_own_batches_fill(start_cluster, request, tmp_path):
     network = Network()
     node = start_cluster(nodes=1, workers=1, network=network, flags=["--insecure", "--copies", 1])[0]
     node.sql("CREATE TABLE notes AS SELECT n, md5(n::text) AS note FROM generate_series(1, 300000) n")
@@ -42,3 +42,4 @@ def test_a_restore_takes_no_node_for_dead_because_its_own_batches_fill_the_link(
     # The node may end a stream that the others have starved, which is then opened again.
     complaints = [line for line in done.stderr.splitlines() if "stopped in the middle of a batch" not in line]
     assert (done.returncode, complaints) == (0, [])
+    assert node.sql("SELECT count(*), count(DISTINCT n) FROM notes") == [(300_000, 300_000)]
