@@ -86,7 +86,7 @@ HISTORIES = {
             SELECT id, town, count(*) FROM depots JOIN parcels ON depot = id GROUP BY id""",
     "constraints that are not enforced": f"""{SHOP}
         CREATE TABLE slots (room INT, stage stage, EXCLUDE (room WITH =) WHERE (stage > 'b'::stage) NOT ENFORCED);
-        ALTER TABLE slots ADD CHECK (slots.stage <> 'a'::stage) NOT VALID;
+        ALTER TABLE slots ADD CHECK (slots.stage <> 'a'::stage) NOT VALID NOT ENFORCED;
         ALTER TABLE slots RENAME room TO hall; ALTER TABLE slots RENAME TO bookings""",
 }
 

@@ -39,7 +39,9 @@ def copy(way, original, target, folder):
         if "could not resolve dependency loop" in made.stderr and "TYPE" in made.stderr:
             return None
         restore = ["-X", "--echo-errors", "--set", "ON_ERROR_STOP=1", "--file", files]
-        return made if made.returncode else postgres_program("psql", target, *restore)
+        # It writes a CHECK that is not enforced as NOT VALID.
+        accept = ("-c", "SET unenforced_constraints = accept")
+        return made if made.returncode else postgres_program("psql", target, *accept, *restore)
     made = deltrie(way, files, "--at", original.address)
     return made if made.returncode else deltrie("load" if way == "dump" else "restore", files, "--at", target.address)
 
