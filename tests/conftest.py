@@ -10,6 +10,7 @@ from harness import Cluster, require  # noqa: E402
 from harness.apache_kafka import start_kafka  # noqa: E402, F401
 from harness.faults import Audit  # noqa: E402
 from harness.kafka import broker, own_broker  # noqa: E402, F401
+from harness.memory import lone_node  # noqa: E402, F401
 from random_sql import engines  # noqa: E402
 
 

@@ -1,75 +1,29 @@
 """Known issues in which work is cut by rows or by time, and not by bytes."""
 
 import contextlib
-import os
 import time
 
 import psycopg
 import pyarrow as pa
 import pytest
-from harness import Producer, eventually
+from harness import Producer
 from harness.known import KnownIssue, certain_known_issue, known_issue
+from harness.memory import PARCELS, REFUSALS, answer_within, load_parcels, peak_mib, restart, texts
 
 pytestmark = pytest.mark.timeout(900)
 
-MIB = 1 << 20
-PARCELS = "CREATE TABLE t (id BIGINT, customer BIGINT, note TEXT)"
-
-
-@pytest.fixture
-def lone_node(start_cluster):
-    nodes = []
-
-    def start(memory_mib, workers=1):
-        (node,) = start_cluster(nodes=1, workers=workers, flags=["--copies", 1, "--memory", f"{memory_mib}MiB"]).nodes
-        node.expect = None
-        nodes.append(node)
-        return node
-
-    yield start
-    # A test that fails would keep its gigabytes.
-    for node in nodes:
-        node.wipe()
-
 
 def check_peak(node, limit_mib):
-    if (peak_mib := node.peak_memory_bytes() // MIB) > limit_mib:
-        raise KnownIssue(f"the node has taken {peak_mib} MiB")
-
-
-def restart(node):
-    node.restart()
-
-    def is_listening():
-        with contextlib.suppress(psycopg.OperationalError), node.connect():
-            return True
-
-    eventually(is_listening, 300)
+    if (peak := peak_mib(node)) > limit_mib:
+        raise KnownIssue(f"the node has taken {peak} MiB")
 
 
 def answer(node, statement, seconds=0):
     """The symptom is that the node lacks the memory for it, or is not ready, for so long."""
-    deadline = time.monotonic() + seconds
-    while True:
-        try:
-            return node.sql(statement)
-        except (psycopg.errors.OutOfMemory, psycopg.errors.CannotConnectNow) as error:
-            if time.monotonic() >= deadline:
-                raise KnownIssue from error
-            time.sleep(1)
-
-
-def texts(count, width):
-    offsets = pa.array(range(0, (count + 1) * width, width), pa.int32()).buffers()[1]
-    return pa.StringArray.from_buffers(count, offsets, pa.py_buffer(os.urandom(count * width // 2).hex().encode()))
-
-
-def log_mib(node):
-    total = 0
-    for path in node.dir.glob("tables/*.log"):
-        with contextlib.suppress(FileNotFoundError):
-            total += path.stat().st_size
-    return total // MIB
+    try:
+        return answer_within(node, statement, seconds)
+    except REFUSALS as error:
+        raise KnownIssue from error
 
 
 @contextlib.contextmanager
@@ -82,17 +36,9 @@ def known_fullness():
         raise
 
 
-def load(node, batches, until_log_mib=float("inf")):
-    """Streams batches of 2 MB ahead of their acknowledgements, and gives the number of rows."""
-    rows, sent = 2_000, 0
-    with known_fullness(), Producer(node, "t") as producer:
-        while sent < batches and log_mib(node) <= until_log_mib:
-            ids = range(sent * rows, (sent + 1) * rows)
-            sent += 1
-            producer.send(sent, {"id": list(ids), "customer": [id % 40_000 for id in ids], "note": texts(rows, 1024)})
-        for _ in range(sent):
-            producer.ack()
-    return sent * rows
+def load(node, batches, **options):
+    with known_fullness():
+        return load_parcels(node, batches, **options)
 
 
 @known_issue
