@@ -202,10 +202,22 @@ def test_owner_to_does_not_seem_to_take_anything_from_a_user(db, ann):
     run(db, "ALTER TABLE t OWNER TO bob")
 
 
-def test_what_a_write_has_read_without_a_lock_must_still_be_so_at_its_commit(db, ann):
+def test_a_write_commits_though_a_table_that_its_user_may_only_read_has_changed_since(db, ann):
     run(db, "GRANT SELECT ON t TO ann")
-    run(ann, "CREATE TABLE own.u AS SELECT 1 AS a; UPDATE own.u SET a = b FROM t")
+    run(ann, "CREATE TABLE own.u AS SELECT generate_series(1, 2) AS a")
     run(ann, "BEGIN; DELETE FROM own.u WHERE a IN (SELECT a FROM t)")
-    run(db, "DELETE FROM t WHERE a = 1")
-    assert failure(ann, "COMMIT").sqlstate == "40001"
-    assert run(ann, "SELECT a FROM own.u") == [(1,)]
+    run(db, "UPDATE t SET a = 2")
+    assert run(ann, "COMMIT; SELECT a FROM own.u") == [(2,)]
+
+
+def test_two_deletes_do_not_each_remove_the_others_copy_of_a_row(cluster, db, ann):
+    run(ann, "CREATE TABLE own.u AS SELECT 1 AS a")
+    run(db, "CREATE USER bob PASSWORD 'bob secret'; GRANT ALL ON t TO bob")
+    run(db, "GRANT SELECT ON t TO ann; GRANT SELECT ON own.u TO bob")
+    run(ann, "BEGIN; DELETE FROM own.u WHERE a IN (SELECT a FROM t)")
+    with contextlib.closing(connect(cluster[0], "bob")) as bob:
+        rival = "DELETE FROM t WHERE a IN (SELECT a FROM own.u)"
+        assert failure(bob, f"SET lock_timeout = 100; {rival}").sqlstate == "55P03"
+        run(ann, "COMMIT")
+        assert run(bob, f"RESET lock_timeout; {rival}; SELECT a FROM t") == [(1,)]
+    run(db, "DROP USER bob")

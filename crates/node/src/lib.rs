@@ -308,7 +308,18 @@ impl Node {
     /// dropped or its lease ends. Read after this returns, then write with the lock. A lock that has been lost makes that
     /// write, or this call, fail with SQLSTATE 40001. If waiting would never end, this fails with 40P01.
     pub async fn lock(&self, lock: &mut Option<Lock>, wanted: LockSet, if_locked: IfLocked) -> Result<()> {
-        self.0.ingest.lock(lock, wanted, if_locked, None).await
+        self.lock_beside(None, lock, wanted, if_locked).await
+    }
+
+    /// As [`Self::lock`], for a transaction that may have a `first` lock too, which is to last longer.
+    pub async fn lock_beside(
+        &self,
+        first: Option<&Lock>,
+        lock: &mut Option<Lock>,
+        wanted: LockSet,
+        if_locked: IfLocked,
+    ) -> Result<()> {
+        self.0.ingest.lock(lock, wanted, if_locked, None, first).await
     }
 
     /// False if some node's memory or disk is full.

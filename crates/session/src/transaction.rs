@@ -117,8 +117,6 @@ struct State {
     catalog_changed: bool,
     /// Kept only at the levels that repeat reads.
     reads: Arc<ReadSet>,
-    /// What its writes have read of tables that the user may not lock, and a time at which all of that was so.
-    unlocked_reads: Option<(ReadSet, Arc<Reading>)>,
     /// Whether an `UPDATE` has left a row as it was, which is done to make transactions conflict.
     touched_a_row: bool,
     /// What it has written or locked, and what it has read unless each statement reads the latest time.

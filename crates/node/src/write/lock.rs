@@ -129,13 +129,18 @@ impl Ingest {
         _ = self.core.control.broadcast(generation, BroadcastCommand::Unlock { number }.encode());
     }
 
+    /// `first` is the other lock of the same transaction, if `lock` is to be its second.
     pub(crate) async fn lock(
         self: &Arc<Self>,
         lock: &mut Option<Lock>,
         mut wanted: LockSet,
         if_locked: IfLocked,
         claimant: Option<Staging>,
+        first: Option<&Lock>,
     ) -> Result<()> {
+        if let Some(first) = first {
+            wanted = wanted.beyond(&first.held);
+        }
         lock.as_ref().map_or(Ok(()), Lock::check)?;
         let mut needs_renewal = false;
         if let Some(Lock { held, granted, .. }) = lock {
@@ -148,20 +153,21 @@ impl Ingest {
         if !needs_renewal && lock.as_mut().is_some_and(|lock| lock.take_at_once(&wanted)) {
             return Ok(());
         }
-        let aim = lock.as_mut().map_or(Aim::NewLock, Lock::next_aim);
+        let knows_holdings = self.core.progress.borrow().catalog.version() >= repr::Version::SECOND;
+        let first = first.filter(|_| knows_holdings).map(|first| first.number().number);
+        let aim = lock.as_mut().map_or(first.map_or(Aim::NewLock, Aim::Beside), Lock::next_aim);
         let asked = Instant::now();
         let latest = Mutex::new(None);
         let delay = || self.admission.lock().delay_of(*latest.lock());
-        let knows_claimants = self.core.progress.borrow().catalog.version() >= repr::Version::SECOND;
         let command = |number| {
             let lock = BroadcastCommand::Lock { number, aim, wanted: wanted.clone(), if_locked };
-            match claimant.filter(|_| knows_claimants && if_locked == IfLocked::Wait) {
+            match claimant.filter(|_| knows_holdings && if_locked == IfLocked::Wait) {
                 Some(claimant) => BroadcastCommand::OfClaimant { claimant, lock: lock.encode().into() },
                 None => lock,
             }
         };
         let mut request = self.core.patiently_in_queue(self.request_lock(command, &latest), delay).await??;
-        request.needs_release = aim == Aim::NewLock;
+        request.needs_release = lock.is_none();
         let number = request.number;
         let new = || Lock {
             first_request: request,

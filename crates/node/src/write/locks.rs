@@ -43,6 +43,8 @@ pub enum Aim {
     Turn,
     /// As `Extend`. If nobody else has or awaits any of a table, the lock is then [escalated](super::escalation) there.
     Escalate(u64),
+    /// As `NewLock`, for the transaction that has the same node's lock of that number. From [`repr::Version::SECOND`] on.
+    Beside(u64),
 }
 
 /// What a request does if another transaction holds some of what it wants.
@@ -71,7 +73,11 @@ enum Obstacle {
 impl Request {
     /// What its transaction holds.
     fn holdings(&self) -> impl Iterator<Item = Obstacle> + use<> {
-        self.extends().then(|| Obstacle::Lock(self.lock())).into_iter().chain(self.claimant.map(Obstacle::Claim))
+        let lock = match self.aim {
+            Aim::Extend(number) | Aim::Escalate(number) | Aim::Beside(number) => Some(Ticket { number, ..self.ticket }),
+            Aim::NewLock | Aim::Turn => None,
+        };
+        lock.map(Obstacle::Lock).into_iter().chain(self.claimant.map(Obstacle::Claim))
     }
 
     /// The lock that it would make or extend.
@@ -327,7 +333,8 @@ impl Locks {
         holders.escalated_by = None;
         holders.of_keys.extend(keys.iter().map(|&key| (key, lock)));
         self.held.entry(lock).or_default().set.extend(&LockSet([(table, Extent::Keys(keys))].into()));
-        let in_circles = self.waiting.iter().filter(|waiting| waiting.lock() == lock && self.waits_for_itself(waiting));
+        let own = self.waiting.iter().filter(|waiting| waiting.holdings().any(|held| held == Obstacle::Lock(lock)));
+        let in_circles = own.filter(|waiting| self.waits_for_itself(waiting));
         let refused = Vec::from_iter(in_circles.map(|waiting| waiting.ticket));
         self.waiting.retain(|waiting| !refused.contains(&waiting.ticket));
         refused
@@ -454,6 +461,20 @@ mod tests {
         assert!(locks.granted(3).is_empty() && !locks.closes_key(A, 1, None));
         locks.release(ticket(3));
         assert_eq!(locks.granted(4), [4]);
+    }
+
+    #[test]
+    fn a_second_lock_ends_by_itself_but_waits_as_its_transaction() {
+        let mut locks = Locks::default();
+        locks.ask(1, NewLock, tables(&[A])).unwrap();
+        locks.ask(2, NewLock, tables(&[B])).unwrap();
+        assert_eq!(locks.granted(1), [1, 2]);
+        locks.ask(3, Aim::Beside(1), tables(&[B])).unwrap();
+        assert_eq!(locks.ask(4, Aim::Beside(2), tables(&[A])), Err(Denial::Deadlock));
+        locks.release(ticket(2));
+        assert_eq!(locks.granted(2), [3]);
+        locks.release(ticket(3));
+        assert!(locks.touches(A, None) && !locks.touches(B, None));
     }
 
     #[test]

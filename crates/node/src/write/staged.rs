@@ -94,10 +94,16 @@ impl StagedWrite {
     }
 
     /// As [`Node::lock`], for the transaction that this is part of. What it has claimed needs no lock.
-    pub async fn lock(&self, lock: &mut Option<Lock>, mut wanted: LockSet, if_locked: IfLocked) -> Result<()> {
+    pub async fn lock(
+        &self,
+        first: Option<&Lock>,
+        lock: &mut Option<Lock>,
+        mut wanted: LockSet,
+        if_locked: IfLocked,
+    ) -> Result<()> {
         self.tables.iter().for_each(|&table| wanted.remove_table(table));
         let claimant = (self.is_claiming || !self.tables.is_empty()).then_some(self.writer.id);
-        self.node.0.ingest.lock(lock, wanted, if_locked, claimant).await
+        self.node.0.ingest.lock(lock, wanted, if_locked, claimant, first).await
     }
 
     /// Completes a [claim](Self::claim) that failed or was given up, and yet may have committed. `lock` is the same.
@@ -112,7 +118,7 @@ impl StagedWrite {
         if !new.is_empty() {
             let mut wanted = LockSet::default();
             new.iter().for_each(|&table| wanted.add_table(table));
-            self.lock(lock, wanted, IfLocked::Wait).await?;
+            self.lock(None, lock, wanted, IfLocked::Wait).await?;
             self.is_claiming = true;
             let claim = |catalog: &Catalog| catalog.pass_claims(&new, None, Some(self.writer.id)).map(changed_to);
             self.node.alter_and_write(&[], lock.as_ref(), claim).await.map_err(nothing_applied)?;

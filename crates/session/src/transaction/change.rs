@@ -1,7 +1,7 @@
 //! Works out what a statement changes, under a lock on all that it reads.
 //!
-//! One that names its primary keys locks only those. Any other locks its tables. What it reads of one that its user may
-//! not write is checked at the commit instead.
+//! One that names its primary keys locks only those. Any other locks its tables. One that its user may not write stays
+//! locked only until the statement has taken its time, so that user can't keep the table's writers out.
 //! After the wait for a lock, its names are resolved again.
 
 use std::collections::{BTreeMap, HashMap};
@@ -11,12 +11,12 @@ use arrow::array::{ArrayRef, RecordBatch};
 use datafusion::common::ScalarValue;
 use futures::future::OptionFuture;
 use futures::{StreamExt, TryStreamExt};
-use node::{IfLocked, LockSet, Reading};
+use node::{IfLocked, Lock, LockSet};
 use repr::RelationId;
 use sql::{Catalog, Changes, Error, KeyedWrite, Prepared, Reach, Relation, Result, Scan, Source, Verb};
 
 use super::overlay::diffs;
-use super::validate::{Checks, ReadSet, check_scan};
+use super::validate::check_scan;
 use super::{Isolation, Transaction, kept_bytes, tables_under};
 use crate::replaced;
 
@@ -76,7 +76,7 @@ impl Transaction {
         if !plan.needs_lock() && !plan.needs_source() {
             return plan.write(None, parameters, self.room_bytes()).await;
         }
-        let reach = Box::pin(self.lock_for(plan, reach, &plan_again, parameters)).await?;
+        let (reach, brief_lock) = Box::pin(self.lock_for(plan, reach, &plan_again, parameters)).await?;
         // The other levels must note what is read, which a plan's scans do.
         if let Some(Reach::OneKey(write)) = reach.as_ref().filter(|_| !self.mode().isolation.repeats_reads())
             && let Some(changes) = self.change_by_key(write).await?
@@ -86,26 +86,12 @@ impl Transaction {
             return check_same_target(plan, &latest).map(|()| changes);
         }
         let reading = Box::pin(self.reading()).await?;
+        drop(brief_lock);
         let latest = self.plan_at(&reading, &plan_again)?;
         check_same_target(plan, &latest)?;
-        if let Some(Reach::Scans(scans)) = reach {
-            Box::pin(self.note_unlocked(scans, &reading)).await?;
-        }
         let source = self.source(reading, &latest)?;
         *plan = latest;
         Box::pin(self.write_or_stage(plan, source, plan_again, parameters)).await
-    }
-
-    /// Keeps those of `scans` that the user may not lock, for the commit to check.
-    async fn note_unlocked(&mut self, mut scans: Vec<Scan>, reading: &Arc<Reading>) -> Result<()> {
-        scans.retain(|scan| tables_under(reading.catalog(), [scan.relation()]).any(|table| !self.may_lock(table)));
-        if scans.is_empty() {
-            return Ok(());
-        }
-        let (reads, as_of) = self.state.unlocked_reads.get_or_insert_with(|| (ReadSet::default(), reading.clone()));
-        Checks::new(Some(reads), &[]).run(as_of, reading, &self.memory).await?;
-        *as_of = reading.clone();
-        scans.into_iter().try_for_each(|scan| reads.add(&Arc::new(scan.whole_rows()?)))
     }
 
     /// Before a query that has `FOR UPDATE` takes its time.
@@ -121,22 +107,23 @@ impl Transaction {
     }
 
     /// Locks the `reach` of `plan`. If its names have come to mean something else meanwhile, it is planned and locked again.
-    /// Gives the last reach.
+    /// Gives the last reach, and a lock on the part of it that the user may only read.
     async fn lock_for(
         &mut self,
         plan: &mut Arc<Prepared>,
         mut reach: Option<Reach>,
         plan_again: impl Fn(&Arc<Catalog>) -> Result<Arc<Prepared>>,
         parameters: &[ScalarValue],
-    ) -> Result<Option<Reach>> {
+    ) -> Result<(Option<Reach>, Option<Lock>)> {
         while let Some(wanted) = &reach {
-            self.lock(wanted, plan).await?;
+            let brief_lock = self.lock(wanted, plan).await?;
             let catalog = self.preview(&self.node.known_catalog())?;
             let Some(outdated) = replaced::relations_of(plan).find(|relation| !catalog.still_has(relation)) else {
                 let tables = tables_under(&catalog, plan.reads());
                 replaced::relations_of(plan).chain(tables).try_for_each(|relation| self.note_use(relation))?;
-                break;
+                return Ok((reach, brief_lock));
             };
+            drop(brief_lock);
             let latest = plan_again(&catalog)?;
             // The client may have been told what the answer's columns are.
             if latest.schema() != plan.schema() {
@@ -145,32 +132,38 @@ impl Transaction {
             *plan = latest;
             reach = self.reach(plan, parameters).await?;
         }
-        Ok(reach)
+        Ok((None, None))
     }
 
-    async fn lock(&mut self, reach: &Reach, plan: &Prepared) -> Result<()> {
-        let mut wanted = LockSet::default();
+    async fn lock(&mut self, reach: &Reach, plan: &Prepared) -> Result<Option<Lock>> {
+        let (mut wanted, mut read_only) = (LockSet::default(), LockSet::default());
         match reach {
             Reach::OneKey(write) => wanted.add_keys(write.table(), write.key()),
             Reach::Scans(scans) => {
                 let catalog = self.preview(&self.node.known_catalog())?;
                 let is_target = |table: &Relation| plan.target().is_some_and(|target| target.id == table.id);
                 let may_lock = |table: &Arc<Relation>| is_target(table) || self.may_lock(table);
-                scans.iter().for_each(|scan| add_scan(&mut wanted, scan, &catalog, may_lock));
+                for scan in scans {
+                    add_scan(&mut wanted, scan, &catalog, may_lock);
+                    add_scan(&mut read_only, scan, &catalog, |table| !may_lock(table));
+                }
             }
         }
         let if_locked = if plan.waits_for_locks() { IfLocked::Wait } else { IfLocked::Fail };
         self.waits.lock(&mut self.state, wanted, if_locked).await?;
         if !self.has_fixed_time() {
             self.state.reading = None;
-        } else if let (Some(snapshot), Reach::Scans(scans)) = (&self.state.reading, reach) {
+            // This comes last, so that it is not held during any wait.
+            return self.waits.lock_briefly(&self.state, read_only, if_locked).await;
+        }
+        if let (Some(snapshot), Reach::Scans(scans)) = (&self.state.reading, reach) {
             // The snapshot's rows would not be those that are locked.
             let latest = Box::pin(self.node.read(None)).await?;
             for scan in scans.iter().filter(|scan| !scan.relation().id.is_provisional()) {
                 check_scan(snapshot, &latest, &Arc::new(scan.whole_rows()?)).await?;
             }
         }
-        Ok(())
+        Ok(None)
     }
 
     /// `None` if the row is too large for that.

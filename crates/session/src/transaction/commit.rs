@@ -8,11 +8,11 @@ use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use datafusion::execution::memory_pool::MemoryReservation;
-use node::{IfLocked, Lock, LockSet, Permission, Reading};
+use node::{IfLocked, Lock, LockSet, Permission};
 use sql::{Altered, Catalog, Created, Error, KeyedWrite, Need, Prepared, Relation, Result, SqlState, Staging};
 
 use super::unique::refuse_stored;
-use super::validate::{Checks, ReadSet, conflict};
+use super::validate::{Checks, conflict};
 use super::write_set::{WriteSet, Writes, coalesced};
 use super::{Isolation, State, Transaction};
 use crate::alter::Attached;
@@ -91,9 +91,6 @@ impl Transaction {
         self.waits.regain_lock(&mut state).await?;
         // Writes to a table that is dropped or rewritten are checked too, since its rows may have been copied.
         let mut writes = coalesced(state.writes.all())?;
-        if let Some((reads, as_of)) = state.unlocked_reads.take() {
-            Box::pin(self.check_unlocked(&mut state, &writes, &reads, &as_of, &memory)).await?;
-        }
         // To create conflicts with no write.
         if isolation.repeats_reads()
             && (!writes.is_empty()
@@ -186,23 +183,6 @@ impl Transaction {
             locked => locked?,
         }
         checks.run(&snapshot, &*self.node.read(None).await?, memory).await
-    }
-
-    /// Fails if what was read without a lock has changed. That is locked last, and only for the rest of the commit.
-    async fn check_unlocked(
-        &self,
-        state: &mut State,
-        writes: &Writes,
-        reads: &ReadSet,
-        as_of: &Reading,
-        memory: &MemoryReservation,
-    ) -> Result<()> {
-        let checks = Checks::new(Some(reads), &[]);
-        let writable = Checks::new(Some(&state.reads), &[]).lock_set(as_of.catalog(), |table| self.may_lock(table));
-        self.waits.lock(state, writable, IfLocked::Wait).await?;
-        self.lock_written(state, writes).await?;
-        self.waits.lock(state, checks.lock_set(as_of.catalog(), |_| true), IfLocked::Wait).await?;
-        checks.run(as_of, &*self.node.read(None).await?, memory).await
     }
 
     /// Locks the keys that must be new, and fails if one is stored.

@@ -16,6 +16,9 @@ use super::staging::Staged;
 const WANTED_PERIOD: Duration = Duration::from_millis(50);
 const LOCK_NOT_AVAILABLE: SqlState = SqlState::new(b"55P03");
 
+/// What a transaction has beside the lock that it asks for.
+type Holdings<'a> = (&'a Option<Staged>, Option<&'a Lock>);
+
 pub struct Waits {
     pub node: Node,
     /// Fails once the statement now running has been cancelled, or has timed out.
@@ -39,6 +42,20 @@ impl Waits {
         Ok(())
     }
 
+    /// Gives a second lock, which ends when it is dropped.
+    pub(super) async fn lock_briefly(
+        &self,
+        state: &State,
+        wanted: LockSet,
+        if_locked: IfLocked,
+    ) -> Result<Option<Lock>> {
+        let mut second = None;
+        if !wanted.is_empty() {
+            Box::pin(self.lock_in_time((&state.staged, state.lock.as_ref()), &mut second, wanted, if_locked)).await?;
+        }
+        Ok(second)
+    }
+
     /// Locks `tables` that the transaction drops, renames or alters.
     pub(super) async fn lock_definitions(&self, state: &mut State, tables: LockSet) -> Result<()> {
         self.extend(state, tables.clone(), IfLocked::Wait).await?;
@@ -49,14 +66,15 @@ impl Waits {
     async fn extend(&self, state: &mut State, wanted: LockSet, if_locked: IfLocked) -> Result<()> {
         self.regain_lock(state).await?;
         state.locked_after_snapshot |= state.reading.is_some();
-        self.lock_in_time(&state.staged, &mut state.lock, wanted, if_locked).await
+        self.lock_in_time((&state.staged, None), &mut state.lock, wanted, if_locked).await
     }
 
     /// Takes the transaction's lock again, if that is lost and nothing relies on it.
     pub(super) async fn regain_lock(&self, state: &mut State) -> Result<()> {
         if !state.relies_on_lock() && state.lock.as_ref().is_some_and(Lock::is_lost) {
             let mut again = None;
-            Box::pin(self.lock_in_time(&state.staged, &mut again, state.redefined.clone(), IfLocked::Wait)).await?;
+            Box::pin(self.lock_in_time((&state.staged, None), &mut again, state.redefined.clone(), IfLocked::Wait))
+                .await?;
             state.lock = again;
             state.locked_after_snapshot |= state.reading.is_some();
         }
@@ -65,18 +83,18 @@ impl Waits {
 
     async fn lock_in_time(
         &self,
-        staged: &Option<Staged>,
+        holdings: Holdings<'_>,
         lock: &mut Option<Lock>,
         wanted: LockSet,
         if_locked: IfLocked,
     ) -> Result<()> {
         let Some(limit) = self.lock_timeout.filter(|_| if_locked == IfLocked::Wait) else {
-            return self.lock_while_wanted(staged, lock, wanted, if_locked).await;
+            return self.lock_while_wanted(holdings, lock, wanted, if_locked).await;
         };
         // Even a free lock takes a tick to get, so the clock starts only once another is known to be in the way.
-        match self.lock_while_wanted(staged, lock, wanted.clone(), IfLocked::Fail).await {
+        match self.lock_while_wanted(holdings, lock, wanted.clone(), IfLocked::Fail).await {
             Err(error) if error.sqlstate == LOCK_NOT_AVAILABLE => {
-                tokio::time::timeout(limit, self.lock_while_wanted(staged, lock, wanted, if_locked))
+                tokio::time::timeout(limit, self.lock_while_wanted(holdings, lock, wanted, if_locked))
                     .await
                     .map_err(|_| timed_out())?
             }
@@ -86,15 +104,15 @@ impl Waits {
 
     async fn lock_while_wanted(
         &self,
-        staged: &Option<Staged>,
+        (staged, first): Holdings<'_>,
         lock: &mut Option<Lock>,
         wanted: LockSet,
         if_locked: IfLocked,
     ) -> Result<()> {
         let locked = async {
             match staged {
-                Some(staged) => staged.write.lock(lock, wanted, if_locked).await,
-                None => self.node.lock(lock, wanted, if_locked).await,
+                Some(staged) => staged.write.lock(first, lock, wanted, if_locked).await,
+                None => self.node.lock_beside(first, lock, wanted, if_locked).await,
             }
         };
         tokio::select! {
