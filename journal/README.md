@@ -629,6 +629,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A source's rows expired in UTC](bugs/bug-new-a-sources-rows-expired-in-utc.md)
 - [A source's types differed from the upstream's](bugs/bug-new-a-sources-types-differed-from-the-upstreams.md)
 - [A staged deletion lacks memory on a small node](bugs/bug-new-a-staged-deletion-lacks-memory-on-a-small-node.md)
+- [A stall set a healthy view aside](bugs/bug-new-a-stall-set-a-healthy-view-aside.md)
 - [A stall that all disks shared evicted one node](bugs/bug-new-a-stall-that-all-disks-shared-evicted-one-node.md)
 - [A subquery of two rows gave the greatest](bugs/bug-new-a-subquery-of-two-rows-gave-the-greatest.md)
 - [A subscriber resumed in another cluster](bugs/bug-new-a-subscriber-resumed-in-another-cluster.md)

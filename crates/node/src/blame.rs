@@ -1,8 +1,8 @@
-//! Remembers which view was under way whenever this node aborted or a worker got stuck, and which it has planned
-//! differently from other nodes of the same build.
+//! Remembers which view was under way whenever this node aborted or a worker computed without end, and which it has
+//! planned differently from other nodes of the same build.
 //!
 //! The record is a file, so it outlives the process. The coordinator sets aside a view that is blamed more than once.
-//! A node that is killed from outside blames nothing.
+//! A node that is killed or stalled from outside blames nothing.
 
 use std::collections::BTreeMap;
 use std::fs::File;

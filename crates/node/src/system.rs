@@ -43,12 +43,36 @@ impl Effort {
     }
 }
 
+/// Tells any thread the CPU time that one of them has used.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct CpuClock(libc::clockid_t);
+
+impl CpuClock {
+    #[cfg(target_os = "linux")]
+    pub fn of_this_thread() -> Self {
+        let mut clock = libc::CLOCK_PROCESS_CPUTIME_ID;
+        // SAFETY: the thread is alive, and the pointer is to the one integer that the call writes.
+        unsafe { libc::pthread_getcpuclockid(libc::pthread_self(), &mut clock) };
+        Self(clock)
+    }
+
+    /// Where a thread has no such clock, that of the process is the nearest.
+    #[cfg(not(target_os = "linux"))]
+    pub fn of_this_thread() -> Self {
+        Self(libc::CLOCK_PROCESS_CPUTIME_ID)
+    }
+
+    pub fn read(self) -> Duration {
+        let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
+        // SAFETY: the pointer is to a live `timespec`, which is all that the call writes.
+        unsafe { libc::clock_gettime(self.0, &mut time) };
+        Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
+    }
+}
+
 /// The CPU time that the calling thread has used.
 pub fn thread_cpu_time() -> Duration {
-    let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
-    // SAFETY: the pointer is to a live `timespec`, which is all that the call writes.
-    unsafe { libc::clock_gettime(libc::CLOCK_THREAD_CPUTIME_ID, &mut time) };
-    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
+    CpuClock(libc::CLOCK_THREAD_CPUTIME_ID).read()
 }
 
 /// That, and the time for which it has waited on cold chunks. It is what work costs a worker.

@@ -20,7 +20,7 @@ use crate::blame::Causes;
 use crate::growth::Growth;
 use crate::memory::spill::{Mover, Spill};
 use crate::memory::{Mark, Memory, turns};
-use crate::system::{Effort, thread_cpu_time, thread_work_time};
+use crate::system::{CpuClock, Effort, thread_cpu_time, thread_work_time};
 
 /// What a worker's thread owns.
 #[derive(Default)]
@@ -112,6 +112,18 @@ pub struct StepUnderWay {
     /// The view that it computes, if it computes one.
     pub relation: Option<RelationId>,
     arrangement: Option<ArrangementId>,
+    /// That of the thread which computes the arrangement.
+    clock: Option<CpuClock>,
+}
+
+impl StepUnderWay {
+    pub fn since(began: Instant) -> Self {
+        Self { began, relation: None, arrangement: None, clock: None }
+    }
+
+    pub fn thread_cpu_time(&self) -> Duration {
+        self.clock.map_or(Duration::ZERO, CpuClock::read)
+    }
 }
 
 impl Workers {
@@ -129,7 +141,7 @@ impl Workers {
             let (jobs, queue) = mpsc::channel();
             let (memory, report) = (memory.clone(), report.clone());
             let step = Arc::<Mutex<_>>::default();
-            let observer = observer(causes.clone(), step.clone());
+            let observed_causes = causes.clone();
             let under_way = step.clone();
             let causes = causes.clone();
             let grown_bytes = Arc::<AtomicUsize>::default();
@@ -144,7 +156,7 @@ impl Workers {
             let woken_by_move = wake.clone();
             let mover = Mover::new(spill.clone(), index, move || woken_by_move.call());
             let work = async move {
-                dataflow::observe_work(observer);
+                dataflow::observe_work(observer(observed_causes, under_way.clone()));
                 // Every worker knows the same, so the first speaks for the node.
                 let on_loaded = if index == 0 { WorkerState::log_start_of_recovery } else { |_: &mut WorkerState| {} };
                 run(queue, mover, &woken, &under_way, before_step, on_loaded, report).await;
@@ -185,12 +197,12 @@ impl Workers {
         let step_of = |handle: &Handle| {
             let mut step = handle.step.lock();
             if step.is_none() && handle.wake.is_pending.load(Relaxed) {
-                *step = Some(StepUnderWay { began: Instant::now(), relation: None, arrangement: None });
+                *step = Some(StepUnderWay::since(Instant::now()));
             }
             *step
         };
         // A worker is idle while it waits for a read.
-        let read = self.spill.oldest_read().map(|began| StepUnderWay { began, relation: None, arrangement: None });
+        let read = self.spill.oldest_read().map(StepUnderWay::since);
         self.handles.iter().filter_map(step_of).chain(read).min()
     }
 
@@ -323,14 +335,15 @@ impl WorkerState {
     }
 }
 
-/// Notes which view a worker turns to, where a crash on its thread and the driver can both see it.
+/// Notes which view the calling thread's worker turns to, where a crash on that thread and the driver can both see it.
 fn observer(causes: Arc<Causes>, step: Arc<Mutex<Option<StepUnderWay>>>) -> impl Fn(ArrangementId) + Send {
+    let clock = Some(CpuClock::of_this_thread());
     move |arrangement| {
         let relation = causes.of(arrangement);
         sql::under_way::set(relation);
         step.lock()
             .iter_mut()
-            .for_each(|step| *step = StepUnderWay { relation, arrangement: Some(arrangement), ..*step });
+            .for_each(|step| *step = StepUnderWay { relation, arrangement: Some(arrangement), clock, ..*step });
     }
 }
 
@@ -375,7 +388,7 @@ async fn run(
         let (before, began) = (thread_cpu_time(), Instant::now());
         let waited_before = mover.waited + trace::time_spent_reading();
         wake.is_pending.store(false, Relaxed);
-        *under_way.lock() = Some(StepUnderWay { began, relation: None, arrangement: None });
+        *under_way.lock() = Some(StepUnderWay::since(began));
         loop {
             match queue.try_recv() {
                 Ok(job) => _ = worker_state.unless_unreadable(job),

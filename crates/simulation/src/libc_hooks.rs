@@ -112,6 +112,8 @@ extern "C" fn clock_gettime(clock: libc::clockid_t, reading: &mut std::mem::Mayb
         libc::CLOCK_THREAD_CPUTIME_ID => {
             Duration::from_nanos(CPU_NANOS.fetch_add(CPU_NANOS_A_READING.load(Relaxed), Relaxed))
         }
+        // The CPU time of another thread. While others run, a simulated one only ever waits.
+        ..0 => Duration::ZERO,
         _ => UPTIME + now(),
     };
     reading.write(libc::timespec { tv_sec: time.as_secs() as _, tv_nsec: time.subsec_nanos().into() });

@@ -290,8 +290,7 @@ impl Scenario {
                 self.world.run_for(until_in_doubt);
             }
             _ => {
-                // Well under the 10 s after which a worker counts as stuck: twice that sets its view aside for good.
-                self.members.iter().for_each(|&node| context::of(node, |it| it.health.slowness = (0.5, ms(4000))));
+                self.members.iter().for_each(|&node| context::of(node, |it| it.health.slowness = (0.5, ms(20_000))));
                 self.world.run_for(until_in_doubt);
                 self.members.iter().for_each(|&node| context::of(node, |it| it.health = self.usual_health));
             }

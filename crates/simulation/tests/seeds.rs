@@ -66,12 +66,14 @@ fn seeds_that_once_failed_pass() {
     let damage_found_at_the_last_read = [("SIMULATION_SEEDS", "892141"), ("SIMULATION_COMMITS", "1")];
     let rebuilt_in_a_read = [("SIMULATION_SEEDS", "1449173"), ("SIMULATION_COMMITS", "1"), ("SIMULATION_UNSAVED", "1")];
     let power_lost_in_the_founding = [("SIMULATION_SEEDS", "472")];
+    let all_workers_stalled = [("SIMULATION_SEEDS", "5400293"), ("SIMULATION_LOOKUPS", "1")];
     let all = [
         &superseded_stream[..],
         &shed_at_the_last_read,
         &damage_found_at_the_last_read,
         &rebuilt_in_a_read,
         &power_lost_in_the_founding,
+        &all_workers_stalled,
     ];
     for variables in all {
         let (output, passed) = simulate(variables);

@@ -29,7 +29,8 @@ pub enum Event {
     /// The disk has no room at all. It is said before a generation is entered.
     DiskFull,
     Watch {
-        oldest_step: Option<StepUnderWay>,
+        /// With all the CPU time that its thread has used.
+        oldest_step: Option<(StepUnderWay, Duration)>,
         have_lost_chunks: bool,
     },
 }

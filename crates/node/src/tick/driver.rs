@@ -18,6 +18,7 @@ use trace::Batch;
 use super::action::{Action, Event};
 use super::intake::Intake;
 use super::recover::Readiness;
+use super::watchdog::{Stuck, Watchdog};
 use super::{Report, oldest_readable};
 use crate::blame::Causes;
 use crate::core::{LocalTopology, Progress};
@@ -28,8 +29,6 @@ use crate::write::{Quota, Sealed, saved};
 
 /// How often the driver is to be given [`Event::Watch`].
 pub const WATCH_PERIOD: Duration = Duration::from_millis(100);
-/// A stuck worker stalls every node's round, so only its own node can tell where the fault is.
-const LOOKS_UNTIL_STUCK: u32 = 100;
 
 /// The part of the driver's state that ends with a generation.
 struct Run {
@@ -85,8 +84,7 @@ pub struct Driver {
     intake: Intake,
     /// When subscribers were last shown a time.
     shown_at: Instant,
-    /// The oldest step under way, and how many times it has been seen.
-    oldest_step: (Option<StepUnderWay>, u32),
+    watchdog: Watchdog,
     suspended: Option<Suspended>,
     actions: Vec<Action>,
 }
@@ -106,7 +104,7 @@ impl Driver {
             set_aside: BTreeSet::new(),
             intake: Intake::new(workers),
             shown_at: now,
-            oldest_step: (None, 0),
+            watchdog: Watchdog::default(),
             suspended: None,
             actions: Vec::new(),
         }
@@ -421,15 +419,10 @@ impl Driver {
         self.actions.push(Action::Trouble(run.local_topology.topology.generation, Trouble::Unfit { reason }));
     }
 
-    fn watch(&mut self, now: Instant, step: Option<StepUnderWay>, have_lost_chunks: bool) {
+    fn watch(&mut self, now: Instant, step: Option<(StepUnderWay, Duration)>, have_lost_chunks: bool) {
         self.announce_if_ready(now);
-        // Counted in looks, not in seconds, so that a pause of the whole process is not blamed on a worker.
-        let looks = if step.is_some() && step == self.oldest_step.0 { self.oldest_step.1 + 1 } else { 0 };
-        self.oldest_step = (step, looks);
-        if self.generation.is_some() && looks % LOOKS_UNTIL_STUCK == LOOKS_UNTIL_STUCK - 1 {
-            // One step is blamed once, however long it lasts.
-            let relation = step.and_then(|step| step.relation).filter(|_| looks < LOOKS_UNTIL_STUCK);
-            self.actions.extend(relation.map(Action::Blame));
+        if let Some(Stuck { blamed }) = self.watchdog.look(step.filter(|_| self.generation.is_some())) {
+            self.actions.extend(blamed.map(Action::Blame));
             self.report_unfit("a worker is stuck".into());
         }
         if let Some(run) = &mut self.run

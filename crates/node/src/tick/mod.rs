@@ -13,6 +13,7 @@ mod pressure;
 mod recover;
 mod save;
 mod shell;
+mod watchdog;
 
 use control::Trouble;
 use repr::{Generation, Time};

@@ -259,7 +259,7 @@ impl Shell {
         }
         let workers = &self.parts.workers;
         Event::Watch {
-            oldest_step: workers.oldest_step(),
+            oldest_step: workers.oldest_step().map(|step| (step, step.thread_cpu_time())),
             have_lost_chunks: workers.spill.have_lost_chunks.load(Relaxed),
         }
     }
