@@ -22,6 +22,9 @@ pub struct Manifest {
     /// The id of the cluster that it is of. The first backups don't say.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub cluster: Option<String>,
+    /// If that cluster may have made such backups: the earliest time at which it is known to have existed.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub first_version_since: Option<u64>,
     /// In the order of their creation.
     pub relations: Vec<Relation>,
     /// As the catalog saves them, but with their verifiers sealed.

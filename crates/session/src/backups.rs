@@ -45,6 +45,7 @@ impl Frontend {
             }
             let time = backup.time.0;
             let (catalog, cluster) = (backup.catalog.as_seen_on(&sql::SearchPath::DEFAULT), backup.cluster.clone());
+            let first_version_since = backup.catalog.first_version_since().map(|time| time.0);
             let mut relations = relations(&catalog);
             let users = self.sealed_users(&backup.catalog)?;
             let connectors = connectors::SealedConnectors::of(&backup.catalog, &self)?;
@@ -54,7 +55,9 @@ impl Frontend {
                 relation.ok_or_else(|| Error::internal("a definition is not in its backup"))?.unproved = Some(unproved);
             }
             let format = Manifest::FORMAT;
-            yield Report::Done(Manifest { format, time, cluster, relations, users, connectors, producers, pieces });
+            yield Report::Done(Manifest {
+                format, time, cluster, first_version_since, relations, users, connectors, producers, pieces
+            });
         }
     }
 

@@ -90,6 +90,7 @@ pub async fn run(
         producers,
         pieces,
         cluster: None,
+        first_version_since: None,
     };
     manifest.store(&location).await?;
     say!("Backed up time {time} to {address}. Start a new cluster, and give it that with deltrie restore.");
