@@ -4,10 +4,12 @@
 
 **Showed as:** After a swap of tables by renames and a later rename, a restart sent an acknowledged row to the retired table, or its value to another column.
 
-**Cause:** The clients note the time of their names once, and not again when the producer moves to another table.
+**Cause:** A node looked only at who has the name now, and who had it at the producer's first acknowledgement. So each stream's meaning depended on when it was opened.
 
-**Fix:** None yet. There was no time to try one.
+**Fix:** The logs of names now decide. A producer's table is the last that had the name, and its columns are called as they were when it got the name. A dropped table leaves a note in the logs of the name's earlier holders. We did not have the clients note a new time at each move, since a lost acknowledgement would undo that, and users write clients of their own.
 
-**Test:** The first two in `tests/known_bugs/test_reconnected_names.py`, which are expected to fail.
+A name can also change between a stream's opening and its first acknowledgement. That one then carries `names_at`, which both libraries use.
 
-**Cost:** None yet.
+**Test:** `tests/test_reconnected_names.py`.
+
+**Cost:** A producer is refused if its name's last holder was dropped, though it never wrote there. One whose table's names have changed over 100 times is refused when it connects again, where it used to take the present names in silence.

@@ -6,8 +6,8 @@
 
 **Cause:** `first_in_schema` goes by the relation's present schema, even with the names of an earlier time.
 
-**Fix:** None yet. There was no time to try one.
+**Fix:** It takes the name from the definition, as the lookup of the relation does.
 
-**Test:** The last in `tests/known_bugs/test_reconnected_names.py`, which is expected to fail.
+**Test:** `test_a_subscriber_resumes_after_its_table_has_moved_to_another_schema` in `tests/test_reconnected_names.py`.
 
-**Cost:** None yet.
+**Cost:** None.

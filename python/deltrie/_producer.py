@@ -209,7 +209,7 @@ class Producer:
                     break
                 self._nodes.note_progress()
                 # Later streams mean the same columns, whatever is renamed.
-                self._command.setdefault("names_at", acknowledgement["time"])
+                self._command.setdefault("names_at", acknowledgement.get("names_at", acknowledgement["time"]))
                 with self._changed:
                     self._unanswered_bytes -= self._unanswered.popleft().nbytes
                     self.saved, self.time = acknowledgement["seq"], acknowledgement["time"]

@@ -45,6 +45,8 @@ pub trait Acknowledgements {
 struct Answer {
     seq: u64,
     time: u64,
+    /// Set if a name has changed between the stream's opening and `time`.
+    names_at: Option<u64>,
 }
 
 /// How far a stream came with taking the producer's name.
@@ -85,7 +87,7 @@ impl<A: Acknowledgements> Producer<A> {
             opening,
             excuses: 0,
             listener,
-            answered: Answer { seq: 0, time: 0 },
+            answered: Answer { seq: 0, time: 0, names_at: None },
             unanswered: VecDeque::new(),
             unanswered_bytes: 0,
             progress: Instant::now(),
@@ -94,7 +96,7 @@ impl<A: Acknowledgements> Producer<A> {
 
     /// Goes on from an earlier run, whose batches up to number `seq` are saved. See [`Client::last_saved`].
     pub fn after(self, seq: u64) -> Self {
-        Self { answered: Answer { seq, time: 0 }, ..self }
+        Self { answered: Answer { seq, time: 0, names_at: None }, ..self }
     }
 
     /// Writes only to the table with this `oid`, and not to a later one of the same name.
@@ -200,7 +202,7 @@ impl<A: Acknowledgements> Producer<A> {
 
     fn accept(&mut self, answer: &[u8]) -> Result<()> {
         let answer: Answer = serde_json::from_slice(answer).context("cannot read an acknowledgement")?;
-        let Answer { seq, time } = self.answered;
+        let Answer { seq, time, .. } = self.answered;
         ensure!(answer.seq == seq + 1, "batch {} was answered after batch {seq}", answer.seq);
         ensure!(
             answer.time >= time,
@@ -213,7 +215,7 @@ impl<A: Acknowledgements> Producer<A> {
         self.listener.acknowledged(tag, answer.time);
         // Later streams mean the same columns, whatever is renamed.
         if self.command["names_at"].is_null() {
-            self.command["names_at"] = answer.time.into();
+            self.command["names_at"] = answer.names_at.unwrap_or(answer.time).into();
         }
         (self.answered, self.progress) = (answer, Instant::now());
         Ok(())

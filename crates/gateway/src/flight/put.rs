@@ -15,7 +15,7 @@ use serde::Deserialize;
 use session::access::Caller;
 use session::{Frontend, introspection};
 use sql::{Catalog, Error, Need, Result, Rights, SqlState};
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, oneshot};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::inbox::Inbox;
@@ -34,7 +34,8 @@ struct Command {
     /// If given, a later table of that name will not do.
     oid: Option<i32>,
     producer: String,
-    /// The time whose names it uses. A producer that opens another stream gives that of its first acknowledgement.
+    /// The time whose names it uses. A producer that opens another stream gives the one that its first acknowledgement
+    /// named, or else the time of that.
     names_at: Option<u64>,
 }
 
@@ -50,9 +51,10 @@ pub fn acknowledgements(
     input: Inbox,
 ) -> impl Stream<Item = Result<PutResult>> {
     let (receipts, mut unanswered) = mpsc::channel(BATCHES_AHEAD - 1);
+    let (node, (opened, mut first_target)) = (frontend.node.clone(), oneshot::channel::<Target>());
     let reader = AbortOnDropHandle::new(tokio::spawn(async move {
         let mut producer = None;
-        let reading = read(&frontend, &caller, first, input, &mut producer, &receipts);
+        let reading = read(&frontend, &caller, first, input, &mut producer, opened, &receipts);
         if let Err(error) = node::request(reading).await {
             receipts.send(std::future::ready(Err(error)).boxed()).await.ok();
         }
@@ -62,19 +64,25 @@ pub fn acknowledgements(
     async_stream::try_stream! {
         while let Some(receipt) = unanswered.recv().await {
             let Ack { seq, time, duplicate } = receipt.await?;
-            let metadata = format!(r#"{{"seq": {seq}, "time": {}, "duplicate": {duplicate}}}"#, time.0);
+            // A duplicate was written with the names of its own time.
+            let target = first_target.try_recv().ok().filter(|_| !duplicate);
+            let names_at = target.and_then(|target| target.names_unlike_at(&node.known_catalog(), time));
+            let names_at = names_at.map(|time| format!(r#", "names_at": {}"#, time.0)).unwrap_or_default();
+            let metadata = format!(r#"{{"seq": {seq}, "time": {}, "duplicate": {duplicate}{names_at}}}"#, time.0);
             yield PutResult { app_metadata: metadata.into() };
         }
         reader.await.map_err(Error::internal)?;
     }
 }
 
+/// `opened` is given the table of a stream that does not say whose names it uses.
 async fn read(
     frontend: &Frontend,
     caller: &Caller,
     first: FlightData,
     mut input: Inbox,
     producer: &mut Option<node::Producer>,
+    opened: oneshot::Sender<Target>,
     receipts: &mpsc::Sender<Receipt>,
 ) -> Result<()> {
     let descriptor = first.flight_descriptor.as_ref().ok_or_else(|| {
@@ -84,6 +92,9 @@ async fn read(
     let command: Command = from_json("the descriptor's command", &descriptor.cmd)?;
     let (claimed, mut target) = take_over(frontend, caller, &command).await?;
     let producer = producer.insert(claimed);
+    if command.names_at.is_none() {
+        _ = opened.send(target.clone());
+    }
     let (mut decoder, mut ended) = (Decoder::default(), producer.ended());
     let node = frontend.node.clone();
     let table_id = target.table.id;

@@ -194,9 +194,9 @@ impl Binder<'_> {
             _ => None,
         });
         let is_in_it = |id| {
-            self.catalog.by_id(id).is_some_and(|relation| {
-                let name = WrittenName { schema: Some(schema.to_owned()), name: relation.qualified.name.clone() };
-                self.names.path.candidates(&name).any(|candidate| candidate == relation.qualified)
+            self.catalog.name_of_relation(id).is_some_and(|own| {
+                let name = WrittenName { schema: Some(schema.to_owned()), name: own.name.clone() };
+                self.names.path.candidates(&name).any(|candidate| candidate == *own)
             })
         };
         items.iter().position(|(_, item)| match item {

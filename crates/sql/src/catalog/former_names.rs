@@ -38,6 +38,9 @@ struct NameChange {
     former_columns: Vec<(ColumnId, Option<String>)>,
     /// Whether a subscriber to whole rows has gone on without the columns that it added.
     has_narrow_subscribers: bool,
+    /// A lineage that had `former_name` later, and has been dropped with its log.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    dropped_holder: Option<RelationId>,
 }
 
 /// The times by which a statement's names are resolved.
@@ -82,6 +85,7 @@ impl NameChange {
             former_name: old.qualified.clone(),
             former_columns,
             has_narrow_subscribers: false,
+            dropped_holder: None,
         })
     }
 }
@@ -102,6 +106,15 @@ impl Catalog {
                 }
             } else if !self.definitions.values().any(|it| it.lineage() == lineage && it.is_visible()) {
                 logs.remove(&lineage);
+                let changes = earlier.name_changes(lineage).iter().map(|change| (&change.former_name, change.time));
+                for (name, until) in changes.chain([(&old.name, Some(Time::MAX))]) {
+                    let is_before = |it: &NameChange| it.former_name == *name && it.time.is_some() && it.time < until;
+                    for log in logs.values_mut() {
+                        if let Some(last) = log.changes.iter().rposition(is_before) {
+                            Arc::make_mut(log).changes[last].dropped_holder = Some(lineage);
+                        }
+                    }
+                }
             }
         }
         logs
@@ -128,6 +141,32 @@ impl Catalog {
             }
         }
         Some((name, Vec::from_iter(columns)))
+    }
+
+    /// The lineage that is called `name`, or else the last that was at some time from `since` on. That may have been dropped.
+    pub fn last_holder(&self, name: &str, since: Time) -> Option<RelationId> {
+        let former = || {
+            let changes = self.name_logs.iter().flat_map(|(&id, log)| log.changes.iter().map(move |it| (id, it)));
+            let held = changes.filter(|(_, it)| it.time > Some(since) && is_called(&it.former_name, name));
+            held.max_by_key(|(_, it)| it.time).map(|(lineage, it)| it.dropped_holder.unwrap_or(lineage))
+        };
+        self.relation(name).ok().map(|holder| holder.lineage).or_else(former)
+    }
+
+    /// What the columns of `relation` were called when it first had the `name`, from `since` on.
+    pub fn columns_when_called(&self, relation: &Relation, name: &str, since: Time) -> Result<ColumnNames> {
+        let later = self.name_changes(relation.lineage).iter().filter(|change| change.time > Some(since));
+        let named = later.take_while(|it| !is_called(&it.former_name, name)).filter_map(|it| it.time).last();
+        let forgotten = || {
+            let message = format!("the names of \"{name}\" have changed over {MAX_CHANGES} times since time {since}");
+            Error::new(SqlState::SNAPSHOT_TOO_OLD, message).with_hint("Start again, with the names that it has now.")
+        };
+        self.names_at(relation.lineage, named.unwrap_or(since)).map(|(_, columns)| columns).ok_or_else(forgotten)
+    }
+
+    /// The name that leads to a relation or, in a catalog with the names of another time, that led to it then.
+    pub(crate) fn name_of_relation(&self, id: RelationId) -> Option<&QualifiedName> {
+        self.definitions.get(&id).map(|definition| &definition.name)
     }
 
     /// The columns of `relation` that a statement sees, under the names by which it knows them.
@@ -236,6 +275,12 @@ impl Catalog {
     pub fn narrow_subscribers(&self, lineage: RelationId) -> impl Iterator<Item = Time> {
         self.name_changes(lineage).iter().filter(|it| it.has_narrow_subscribers).filter_map(|it| it.time)
     }
+}
+
+/// Whether [`Catalog::relation`] would find it by `name`.
+fn is_called(own: &QualifiedName, name: &str) -> bool {
+    let spelled = own.to_string();
+    !super::is_temporary(&own.schema) && (spelled == name || name.strip_prefix("public.") == Some(&spelled))
 }
 
 /// The error for a query whose names mean something now, and did not at `time`.

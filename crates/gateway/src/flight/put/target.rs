@@ -8,8 +8,9 @@ use std::sync::Arc;
 use arrow::array::{RecordBatch, RecordBatchOptions};
 use arrow::datatypes::Schema;
 use node::Time;
-use sql::{Catalog, ColumnNames, Error, Naming, Relation, Result};
+use sql::{Catalog, ColumnNames, Error, Relation, Result};
 
+#[derive(Clone)]
 pub struct Target {
     /// The latest version that has been seen.
     pub table: Arc<Relation>,
@@ -19,30 +20,32 @@ pub struct Target {
     names: ColumnNames,
     /// Whether those are the table's own names.
     has_same_names: bool,
+    names_at: Time,
 }
 
 impl Target {
-    /// The table called `name`, for a producer that uses the names of the time `names_at`. If that name has gone to
-    /// another table since, the producer writes to that one.
-    pub fn find(catalog: &Arc<Catalog>, name: &str, names_at: Option<Time>) -> Result<Self> {
-        let former = names_at.and_then(|time| {
-            let lineage = catalog.named_as(Naming::at(time)).relation(name).ok()?.lineage;
-            Some((catalog.current(lineage)?, catalog.names_at(lineage, time)?.1))
-        });
-        let table = match (catalog.relation(name), &former) {
-            (Err(_), Some((renamed, _))) => catalog.table(&renamed.name)?,
-            _ => catalog.table(name)?,
-        };
-        let names =
-            former.filter(|(meant, _)| meant.id == table.id).map_or_else(|| table.columns(), |(_, names)| names);
-        Ok(Self { has_same_names: names == table.columns(), table: table.clone(), name: name.to_owned(), names })
+    /// The last table to have been called `name`, for a producer that began with the names of the time `names_at`. Its
+    /// columns go by the names that they had when it became the producer's table. So all of a producer's streams agree,
+    /// whenever they are opened.
+    pub fn find(catalog: &Catalog, name: &str, names_at: Option<Time>) -> Result<Self> {
+        let names_at = names_at.unwrap_or_else(|| catalog.last_naming());
+        let holder = catalog.last_holder(name, names_at).and_then(|lineage| catalog.current(lineage));
+        let table = catalog.table(holder.map_or(name, |holder| &holder.name))?.clone();
+        let names = catalog.columns_when_called(&table, name, names_at)?;
+        Ok(Self { has_same_names: names == table.columns(), table, name: name.to_owned(), names, names_at })
+    }
+
+    /// The time of the stream's names, unless a stream with those of `time` would mean the same.
+    pub fn names_unlike_at(&self, catalog: &Catalog, time: Time) -> Option<Time> {
+        let is_alike = |other: Self| other.table.lineage == self.table.lineage && other.names.starts_with(&self.names);
+        (!Self::find(catalog, &self.name, Some(time)).is_ok_and(is_alike)).then_some(self.names_at)
     }
 
     /// Takes the table as `catalog` has it, and says whether that is news. Fails if the producer's name for it has gone to
     /// another table, so that the producer connects again, and writes to that one.
     pub fn follow(&mut self, catalog: &Catalog) -> Result<bool> {
         let Some(latest) = catalog.current(self.table.lineage) else { return Ok(false) };
-        if catalog.relation(&self.name).is_ok_and(|holder| holder.id != latest.id) {
+        if catalog.last_holder(&self.name, self.names_at).is_some_and(|holder| holder != latest.lineage) {
             return Err(Error::new(node::UNAVAILABLE, format!("another table is now called \"{}\"", self.name)));
         }
         let is_news = !Arc::ptr_eq(latest, &self.table);

@@ -1,0 +1,108 @@
+"""A producer or a subscriber that connects again means by its names what it did before."""
+
+import contextlib
+import json
+
+import deltrie
+import pyarrow as pa
+import pytest
+from pyarrow import flight
+from test_ways_past_rights import run
+
+SWAP = "ALTER TABLE t RENAME TO old; ALTER TABLE new RENAME TO t"
+with_and_without_restart = pytest.mark.parametrize("restarts", [True, False])
+
+
+@pytest.fixture
+def alone(start_cluster):
+    return start_cluster(nodes=1, workers=1, flags=["--copies", 1])
+
+
+def save(producer, **row):
+    producer.send([row])
+    producer.flush()
+
+
+@with_and_without_restart
+def test_a_producer_does_not_go_back_to_a_table_that_it_has_left(alone, restarts):
+    node = alone[0]
+    node.sql("CREATE TABLE t (id INT); CREATE TABLE new (id INT)")
+    with deltrie.connect(node.address).producer("t", name="p") as producer:
+        save(producer, id=1)
+        node.sql(SWAP)
+        save(producer, id=2)
+        node.sql("ALTER TABLE t RENAME TO live")
+        save(producer, id=3)
+        if restarts:
+            alone.restart_all()
+        save(producer, id=4)
+    assert node.sql("TABLE old") == [(1,)]
+    assert node.sql("SELECT id FROM live ORDER BY 1") == [(2,), (3,), (4,)]
+
+
+def test_a_producer_that_was_idle_through_a_swap_does_not_stay_with_the_retired_table(cluster, db):
+    run(db, "CREATE TABLE t (id INT); CREATE TABLE new (id INT)")
+    producer = deltrie.connect(cluster[0].address).producer("t", name="idle")
+    save(producer, id=1)
+    run(db, f"{SWAP}; ALTER TABLE t RENAME TO live")
+    save(producer, id=2)
+    assert db.execute("TABLE live").fetchall() == [(2,)]
+    run(db, "DROP TABLE live")
+    with pytest.raises(deltrie.Error, match="^NOT_FOUND"), producer:
+        # Another type takes another stream.
+        save(producer, id=3.0)
+    assert db.execute("TABLE old").fetchall() == [(1,)]
+
+
+@with_and_without_restart
+def test_a_producers_names_stay_with_the_columns_of_the_table_that_it_has_moved_to(alone, restarts):
+    node = alone[0]
+    node.sql("CREATE TABLE t (price INT); CREATE TABLE new (price INT DEFAULT 0, cents INT DEFAULT 0)")
+    with deltrie.connect(node.address).producer("t", name="p") as producer:
+        save(producer, price=1)
+        node.sql(SWAP)
+        save(producer, price=2)
+        node.sql("ALTER TABLE t RENAME price TO dollars; ALTER TABLE t RENAME cents TO price")
+        save(producer, price=3)
+        if restarts:
+            alone.restart_all()
+        save(producer, price=4)
+    assert node.sql("SELECT dollars, price FROM t ORDER BY dollars + price") == [(2, 0), (3, 0), (4, 0)]
+
+
+def test_the_first_acknowledgement_gives_the_time_of_names_that_have_changed_since_the_stream_opened(cluster, db):
+    run(db, "CREATE TABLE t (price INT, cents INT DEFAULT 0)")
+    batch = pa.record_batch({"price": [1]})
+    with cluster[0].flight() as client:
+
+        def stream(**more):
+            command = json.dumps({"table": "t", "producer": "early"} | more)
+            return client.do_put(flight.FlightDescriptor.for_command(command), batch.schema)
+
+        def write(seq, writer, answers):
+            with writer:
+                writer.write_with_metadata(batch, json.dumps({"seq": seq}).encode())
+                return json.loads(answers.read().to_pybytes())
+
+        # That an older stream is ended shows that the next has opened.
+        older, ending = stream()
+        older.write_with_metadata(batch, b'{"seq": 1}')
+        assert ending.read()
+        early = stream()
+        with contextlib.suppress(pa.ArrowException, OSError), older:
+            ending.read()
+        run(db, "ALTER TABLE t RENAME price TO dollars; ALTER TABLE t RENAME cents TO price")
+        write(3, *stream(names_at=write(2, *early)["names_at"]))
+    assert db.execute("SELECT dollars, price FROM t").fetchall() == [(1, 0)] * 3
+
+
+@pytest.mark.parametrize("column", ["public.t.id", "t.id"])
+def test_a_subscriber_resumes_after_its_table_has_moved_to_another_schema(alone, column):
+    node = alone[0]
+    node.sql("CREATE SCHEMA s; CREATE TABLE t (id INT) WITH (retain = '1 hour')")
+    with contextlib.closing(deltrie.connect(node.address).subscribe(f"SELECT {column} FROM public.t")) as changes:
+        next(changes)
+        node.sql("ALTER TABLE t SET SCHEMA s")
+        alone.restart_all()
+        node.sql("INSERT INTO s.t VALUES (1)")
+        assert next(changes).rows.to_pylist() == [{"id": 1, "_diff": 1}]
