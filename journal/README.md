@@ -495,6 +495,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A dump of one table left out negative counts](bugs/bug-new-a-dump-of-one-table-left-out-negative-counts.md)
 - [A dump of one table replaced a pipe](bugs/bug-new-a-dump-replaced-a-pipe.md)
 - [A failed ingest left its table](bugs/bug-new-a-failed-ingest-left-its-table.md)
+- [A file that had changed at both ends was loaded whole](bugs/bug-new-a-file-changed-at-both-ends-was-loaded-whole.md)
 - [A file of a clone, or a renamed one, was read as the node's own](bugs/bug-new-a-file-of-a-clone-was-read.md)
 - [A file of another cluster can pass for a node's own](bugs/bug-new-a-file-of-another-cluster-can-pass-for-a-nodes-own.md)
 - [A file that was copied in was read as the node's own](bugs/bug-new-a-file-that-was-copied-in-was-read.md)
@@ -686,6 +687,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [An ingest of an empty table is refused](bugs/bug-new-an-ingest-of-an-empty-table-is-refused.md)
 - [An ingest could not create a table from `float32`](bugs/bug-new-an-ingest-refused-narrow-floats.md)
 - [An insert was kept twice](bugs/bug-new-an-insert-was-kept-twice.md)
+- [An interrupted repeat of a restore brought back rights](bugs/bug-new-an-interrupted-repeat-of-a-restore-brought-back-rights.md)
 - [An interrupted restore held producers back for good](bugs/bug-new-an-interrupted-restore-held-producers-for-good.md)
 - [An interrupted `deltrie up` forgot its settings](bugs/bug-new-an-interrupted-up-forgot-its-settings.md)
 - [An interval lost its precision](bugs/bug-new-an-interval-lost-its-precision.md)

@@ -1,6 +1,7 @@
 """A file's rows are loaded once, whatever has become of the file or its table, and whichever release loaded it."""
 
 import json
+import random
 
 import pytest
 from harness import deltrie
@@ -61,6 +62,33 @@ def test_a_version_of_a_loaded_file_needs_a_label(db, load, tmp_path, name, line
     assert len(numbers(db)) == 99 + len(lines)
 
 
+@pytest.mark.parametrize(
+    ("count", "name", "lines"),
+    [
+        (99, "a.csv", [-1, *range(1, 98), -2]),
+        (5, "a.csv", [-1, 1, 2, 3, -2]),
+        (99, "b.csv", [*range(-64, 0), *range(64, 99)]),
+        (99, "b.csv", [-1, *range(1, 999)]),
+    ],
+    ids=["both ends", "both ends of a short one", "renamed, with other first rows", "renamed, corrected and grown"],
+)
+def test_a_file_that_shares_only_inner_rows_with_a_loaded_one_needs_a_label(db, load, tmp_path, count, name, lines):
+    db.execute("CREATE TABLE t (n INT)")
+    load(write(tmp_path / "a.csv", "n", *range(count)))
+    assert "--label" in load(write(tmp_path / name, "n", *lines), status=1)
+    assert numbers(db) == list(range(count))
+    load(tmp_path / name, "--label", "again")
+    assert len(numbers(db)) == count + len(lines)
+
+
+@pytest.mark.parametrize("values", [2, 15, 1_000])
+def test_files_that_draw_their_rows_from_the_same_few_need_no_label(db, load, tmp_path, values):
+    db.execute("CREATE TABLE t (n INT)")
+    for seed in range(3):
+        load(write(tmp_path / f"{seed}.csv", "n", *random.Random(seed).choices(range(values), k=10_000)))
+    assert len(numbers(db)) == 30_000
+
+
 def test_versions_of_a_file_that_gives_the_primary_key_replace_each_other(db, load, tmp_path):
     db.execute("CREATE TABLE t (n INT PRIMARY KEY)")
     for count in (99, 100):
@@ -78,6 +106,21 @@ def test_a_file_that_an_earlier_release_loaded_is_known(cluster, db, load, tmp_p
     deltrie("load", tmp_path, "--at", cluster[0].address).check_returncode()
     assert "loaded before" in load(write(tmp_path / "drivers.csv", "id,name", '1,Robert "Bob" Lee'), status=1)
     assert db.execute("SELECT id FROM t").fetchall() == [(1,)]
+
+
+@pytest.mark.parametrize("change", ["DROP note", "ALTER n TYPE DEC(9, 2)", "ADD more INT"])
+def test_a_file_that_the_third_format_loaded_is_not_doubled_after_an_alter(cluster, db, load, tmp_path, change):
+    table = {"name": "t", "is_table": True, "sql": "CREATE TABLE t (n INT, note TEXT)", "edition": 2}
+    # The identity is from a dump of a4d8d79.
+    table |= {"files": ["t.csv"], "loaded": ["d0c08110bfb00252119fa426c06cf735.0"]}
+    write(tmp_path / "t.csv", "n,note", "1,", "2,")
+    write(tmp_path / "dump.json", json.dumps({"format": 3, "time": 1, "relations": [table]}))
+    deltrie("load", tmp_path, "--at", cluster[0].address).check_returncode()
+    db.execute(f"ALTER TABLE t {change}")
+    for name in ("monday.csv", "renamed.csv"):
+        assert "--label" in load(write(tmp_path / name, "n", 1, 2), status=1)
+    load(write(tmp_path / "tuesday.csv", "n", 1, 3))
+    assert numbers(db) == [1, 1, 2, 3]
 
 
 def test_a_file_that_has_grown_is_refused_though_a_column_was_renamed(db, load, tmp_path):

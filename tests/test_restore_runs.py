@@ -7,7 +7,7 @@ import pytest
 from harness import BINARY, deltrie, eventually
 from harness.faults import preload
 from harness.upstream import Upstream
-from samples import BACKUPS, unpack
+from samples import BACKUPS, SCHEMA, unpack
 
 
 @pytest.fixture
@@ -59,6 +59,28 @@ def test_half_a_restore_is_not_backed_up_and_its_next_run_brings_everything(lone
     assert "lacks the cluster's users and their rights" in run("dump", tmp_path / "dump", new)
 
 
+@pytest.mark.parametrize("dropped", ["MATERIALIZED VIEW base", "TABLE scans"])
+def test_an_interrupted_repeat_brings_back_rights_only_if_it_began_with_no_relation_left(lone, tmp_path, dropped):
+    old, new, place = lone("old"), lone("new"), tmp_path / "backup"
+    old.sql("CREATE TABLE scans AS SELECT 0 AS id; CREATE MATERIALIZED VIEW base AS SELECT id FROM scans")
+    for n in range(60):
+        old.sql(f"CREATE VIEW view_{n} AS SELECT id FROM base")
+    old.sql("CREATE USER ann PASSWORD 'word'; CREATE USER bob PASSWORD 'word'; GRANT SELECT ON scans TO ann")
+    run("backup", place, old)
+    run("restore", place, new)
+    new.sql(f"DROP USER bob; REVOKE SELECT ON scans FROM ann; DROP {dropped} CASCADE")
+    with subprocess.Popen([BINARY, "restore", place, "--at", new.address], stdout=subprocess.PIPE, text=True) as second:
+        next(line for line in second.stdout if "base" in line)
+        second.kill()
+    assert "has not finished" in refusal("backup", place, new)
+    run("restore", place, new)
+    rights = "SELECT has_table_privilege('ann', 'scans', 'SELECT'), 'bob' IN (SELECT rolname FROM pg_roles)"
+    assert new.sql(rights) == [(dropped == "TABLE scans",) * 2]
+    new.sql("DROP USER IF EXISTS bob; REVOKE SELECT ON scans FROM ann")
+    run("restore", place, new)
+    assert new.sql(rights) == [(False, False)]
+
+
 def test_a_restore_that_has_brought_a_source_can_be_run_again(lone, tmp_path):
     old, new = lone("old"), lone("new")
     with Upstream() as upstream:
@@ -90,7 +112,9 @@ def test_the_backup_of_a_restored_cluster_is_the_latest_though_the_originals_tim
 def test_a_new_cluster_does_not_hide_a_backup_that_names_no_cluster(lone, tmp_path):
     unpack(BACKUPS[0], tmp_path)
     new = lone("new")
-    assert "of another cluster" in refusal("backup", tmp_path / "backup", new)
+    for step in ["SELECT 1", SCHEMA, "INSERT INTO latest VALUES (1, 'new')", "DROP TABLE kinds, latest CASCADE"]:
+        new.sql(step)
+        assert "of another cluster" in refusal("backup", tmp_path / "backup", new)
     run("restore", tmp_path / "backup", new)
     new.sql("DROP TABLE kinds, latest CASCADE")
     run("backup", tmp_path / "backup", new)

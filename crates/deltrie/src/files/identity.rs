@@ -9,7 +9,7 @@
 
 mod earlier;
 mod likeness;
-mod stops;
+mod shingles;
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::path::PathBuf;
@@ -24,9 +24,9 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
 use self::earlier::EarlierLoads;
 pub use self::likeness::Likeness;
-pub use self::stops::Stops;
 use super::Definition;
 use super::digest::checksum;
+use super::flag::Flag;
 use super::folders::Input;
 use super::options::Options;
 use super::read;
@@ -56,6 +56,10 @@ pub struct FirstRow {
     pub given: Vec<String>,
     /// Whether any other column has a random default.
     pub is_partly_random: bool,
+    /// Some of the next rows, as the table takes them.
+    pub followers: Vec<RecordBatch>,
+    /// Whether the file gives its table's primary key, and so can double no row.
+    pub gives_key: bool,
 }
 
 /// The name under which a file's rows are sent.
@@ -148,11 +152,17 @@ impl<'a> Loads<'a> {
         // One that goes on with another's load may yet prove to differ from that.
         let mut marks = BTreeMap::from_iter(self.link(file, load).filter(|_| is_new));
         let own = load.number.unwrap_or(RESTORED);
-        for Likeness { series, complaint } in likenesses {
+        let table = self.table;
+        let mark_of = |series: &str, index: u64| first_producer(&table.load_name(&format!("{series} {index}")));
+        let only_asking = likenesses.iter().map(|likeness| (mark_of(&likeness.series, 0), 0)).collect();
+        let found = set_numbers(&mut self.client, &only_asking, true).await?;
+        for Likeness { series, complaint, is_marked } in likenesses {
             for index in 0u64.. {
-                let mark = first_producer(&self.table.load_name(&format!("{series} {index}")));
-                let Some((number, marked_at)) = self.client.last_batch(&mark).await? else {
-                    marks.insert(mark, own);
+                let mark = mark_of(&series, index);
+                let is_unused = found.get(&mark).is_some_and(|(number, _)| *number == 0);
+                let last = if is_unused { None } else { self.client.last_batch(&mark).await? };
+                let Some((number, marked_at)) = last else {
+                    marks.extend(is_marked.then_some((mark, own)));
                     break;
                 };
                 let other = self.name_of(number);
@@ -169,6 +179,14 @@ impl<'a> Loads<'a> {
             }
         }
         set_numbers(&mut self.client, &marks, true).await.map(drop)
+    }
+
+    /// Whether a file of this name has stopped at a bad row. Its correction may change the first row, and so hide which
+    /// file it is.
+    pub async fn stopped(&mut self, input: &Input) -> Result<Flag> {
+        let values = Vec::from_iter(input.partitions.iter().map(|partition| &partition.value));
+        let file = serde_json::to_vec(&(input.path.file_name(), self.label, values))?;
+        Flag::read(&mut self.client, format!("stop {} {:032x}", self.table.oid, xxh3_128(&file))).await
     }
 
     /// The time of the last batch of a load's first producer, if it has begun.
@@ -198,16 +216,23 @@ fn partition(input: &Input) -> Vec<(&String, &Option<String>)> {
 
 /// A hash of the text of each wanted column, whatever their names and order. Those with only NULLs don't count.
 fn values(rows: &RecordBatch, is_wanted: impl Fn(&str) -> bool) -> Result<Vec<u128>> {
-    let columns = rows.schema_ref().fields().iter().map(|field| field.name().as_str()).zip(rows.columns());
-    let wanted = columns.filter(|(name, column)| is_wanted(name) && column.logical_null_count() < column.len());
-    let hash = |(_, column): (_, &ArrayRef)| {
-        // A file can have types that no table has.
-        let as_text = |_| anyhow::Ok(Column::new(&arrow::compute::cast(column, &DataType::Utf8)?)?);
-        let (columns, mut text) = ([Column::new(column).or_else(as_text)?], BytesMut::new());
+    let hash = |column: Column| {
+        let (columns, mut text) = ([column], BytesMut::new());
         (0..rows.num_rows()).for_each(|row| Dialect::csv().put_row(&columns, row, 0, &mut BytesMut::new(), &mut text));
-        Ok(xxh3_128(&text))
+        xxh3_128(&text)
     };
-    let mut hashes = wanted.map(hash).collect::<Result<Vec<_>>>()?;
+    let mut hashes = Vec::from_iter(printable(rows, is_wanted)?.into_iter().map(hash));
     hashes.sort_unstable();
     Ok(hashes)
+}
+
+/// The wanted columns that have any value.
+fn printable(rows: &RecordBatch, is_wanted: impl Fn(&str) -> bool) -> Result<Vec<Column>> {
+    let columns = rows.schema_ref().fields().iter().map(|field| field.name().as_str()).zip(rows.columns());
+    let wanted = columns.filter(|(name, column)| is_wanted(name) && column.logical_null_count() < column.len());
+    let printable = |(_, column): (_, &ArrayRef)| {
+        // A file can have types that no table has.
+        Column::new(column).or_else(|_| anyhow::Ok(Column::new(&arrow::compute::cast(column, &DataType::Utf8)?)?))
+    };
+    wanted.map(printable).collect()
 }

@@ -12,13 +12,16 @@ use connectors::format::position_of;
 
 use super::fit::Fitter;
 use super::folders;
-use super::identity::{File, FirstRow, Likeness, Loads, Stops};
+use super::identity::{File, FirstRow, Likeness, Loads};
 use super::options::Options;
 use super::refills::Refills;
 use super::send::{self, Tally, send, stopped};
 use super::{Definition, Format, Manifest, current_time, definitions, is_empty, read, report_loaded, restore};
 use crate::output::remark;
 use crate::remote::Remote;
+
+/// The rows of a file, beside the first, that are looked for in its table to tell whether an earlier release loaded it.
+const PROBED_ROWS: [usize; 9] = [1, 2, 4, 8, 16, 32, 64, 128, 256];
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -117,31 +120,35 @@ async fn load(
     let Some(first) = parts.next().transpose().map_err(refused)? else { return Ok(Tally::default()) };
     let spelled = first.rows.slice(0, 1);
     let first = fitter.fit(first).map_err(refused)?;
-    let signed = || send::signed(&table, &first.rows.slice(0, 1), 0, Some(node::Time(0)), options.rounding());
+    let signed_row = |row| send::signed(&table, &first.rows.slice(row, 1), 0, Some(node::Time(0)), options.rounding());
     let given = Vec::from_iter(first.rows.schema_ref().fields().iter().map(|field| field.name().clone()));
-    let (signed, again) = (signed().map_err(refused)?, signed().map_err(refused)?);
-    let first_row = FirstRow { spelled, is_partly_random: signed != again, signed, given };
+    let (signed, again) = (signed_row(0).map_err(refused)?, signed_row(0).map_err(refused)?);
+    let followers = PROBED_ROWS.into_iter().filter(|row| *row < first.rows.num_rows()).flat_map(signed_row).collect();
+    let mut key = table.layout.iter().flat_map(|layout| &layout.key);
+    let gives_key =
+        table.kind == sql::Kind::UpsertTable && key.all(|&column| given.contains(table.schema.field(column).name()));
+    let first_row = FirstRow { spelled, is_partly_random: signed != again, signed, given, followers, gives_key };
     let load = loads.load_of(file, &first_row).await?;
-    let stops = Stops::of(cluster, definition, loads.label, input).await?;
+    let mut has_stopped = loads.stopped(input).await?;
     if let Some(loaded_at) = loads.began_at(&load.name).await? {
         require_rows(loaded_at).await?;
-    } else if stops.is_open() && !is_empty(cluster, &table.name).await? {
+    } else if has_stopped.is_set() && !is_empty(cluster, &table.name).await? {
         bail!(
             "a load of a file with this name stopped half way, and this one has another first row. If it is that \
              file, its first rows would be doubled. To load all of it even so, give it a --label"
         );
     }
-    let likenesses = Likeness::all_of(input, &table, &first_row.given, options, loads.label)?;
+    let likenesses = if gives_key { Vec::new() } else { Likeness::all_of(input, &table, options, loads.label)? };
     loads.begin(file, &load, likenesses, emptied).await?;
     let parts = Box::new(std::iter::once(Ok(first)).chain(fitter.fit_all(parts)));
     let outcome = send(cluster, &load.name, definition, parts, Some(&first_row.given), options.rounding(), None).await;
     match &outcome {
         Ok(tally) => {
-            stops.set_open(cluster, false).await?;
+            has_stopped.set(&mut cluster.client(0), false).await?;
             loads.finish(file, &load, tally.before + tally.now).await?;
         }
         Err(error) if error.is::<send::Stopped>() && loads.began_at(&load.name).await?.is_some() => {
-            stops.set_open(cluster, true).await?;
+            has_stopped.set(&mut cluster.client(0), true).await?;
         }
         Err(_) => {}
     }

@@ -8,6 +8,7 @@ mod digest;
 pub mod dump;
 mod exact;
 mod fit;
+mod flag;
 mod folders;
 mod identity;
 pub mod load;

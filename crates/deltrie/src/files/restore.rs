@@ -21,6 +21,7 @@ use self::numbers::{PRODUCERS_FAILED, check_numbers, hold_back, spelled};
 use self::plan::{Flaw, Step, plan};
 pub use self::source::Source;
 use self::tables::{Changed, Restore, Rows, has_foreign_rows};
+use super::flag::Flag;
 use super::refills::Refills;
 use super::send::{Stopped, first_producer};
 use super::{Definition, definitions};
@@ -45,6 +46,8 @@ pub struct Restored {
     is_under_way: bool,
     /// Set if an earlier run has ended, and some of what it brought is still there.
     pub is_repeat: bool,
+    /// Set from when a run begins anew, all that an earlier one had brought being gone, until a run ends.
+    begun_anew: Flag,
     /// A producer that exists once a run has brought everything.
     finished: String,
     /// One that exists once a run has brought all but what is `flawed`.
@@ -111,13 +114,15 @@ pub async fn restore(cluster: &Cluster, contents: Contents<'_>) -> Result<Restor
         finished: first_producer(&format!("finished {identity:032x}")),
         ended_flawed: first_producer(&format!("flawed {identity:032x}")),
         is_repeat: false,
+        begun_anew: Flag::read(&mut client, format!("anew {identity:032x}")).await?,
         missing: Vec::new(),
         flawed: Vec::new(),
     };
-    restored.is_repeat = !restored.is_under_way
+    let has_ended = client.last_saved(&restored.finished).await? + client.last_saved(&restored.ended_flawed).await? > 0;
+    restored.is_repeat = has_ended
+        && !restored.begun_anew.is_set()
         && (tables.is_empty()
-            || steps.iter().any(|step| !step.definition.precedes_tables() && existing(step).is_some()))
-        && client.last_saved(&restored.finished).await? + client.last_saved(&restored.ended_flawed).await? > 0;
+            || steps.iter().any(|step| !step.definition.precedes_tables() && existing(step).is_some()));
     // Producers go on once the tables are in. What they write must not keep an interrupted restore from its views and users.
     let tables_are_in_use = was_read_back && (restored.is_under_way || restored.awaits_mending(&mut client).await?);
     // What differs then has been mended in the cluster. A dump may as well have been edited itself.
@@ -176,6 +181,7 @@ pub async fn restore(cluster: &Cluster, contents: Contents<'_>) -> Result<Restor
         let mark = [(MARK.to_owned(), 1)].into();
         set_numbers(&mut client, &mark, false).await.context("cannot record that the restore has begun")?;
         restored.is_under_way = true;
+        restored.begun_anew.set(&mut client, has_ended && !restored.is_repeat).await?;
     }
     if !was_read_back && !empty.is_empty() {
         hold_back(&mut client, &known).await?;
@@ -241,7 +247,7 @@ impl Restored {
     }
 
     /// Ends the restore, unless another run could bring more. Fails unless all is as it was.
-    pub async fn finish(self, client: &mut Client) -> Result<()> {
+    pub async fn finish(mut self, client: &mut Client) -> Result<()> {
         ensure!(
             self.missing.is_empty(),
             "all is restored but {}. Run this again. Until it has ended, dumps and backups are refused. To give it up, \
@@ -249,6 +255,7 @@ impl Restored {
             [self.missing, self.flawed].concat().join(", "),
             spelled(MARK)
         );
+        self.begun_anew.set(client, false).await?;
         if self.is_under_way {
             let outcome = if self.flawed.is_empty() { self.finished } else { self.ended_flawed };
             let marks = [(outcome, 1), (MARK.to_owned(), 1)].into();
@@ -266,9 +273,14 @@ impl Restored {
 /// Whether a restore has begun, and has neither ended nor been given up.
 pub async fn is_under_way(client: &mut Client) -> Result<bool> {
     match client.last_saved(MARK).await {
-        Err(error) if matches!(error.downcast_ref(), Some(Failure::Fatal(it)) if it.is::<OutOfSequence>()) => Ok(true),
+        Err(error) if is_held_back(&error) => Ok(true),
         outcome => outcome.map(|_| false),
     }
+}
+
+/// Whether a question about producers has failed because one waits for a restore.
+pub fn is_held_back(error: &anyhow::Error) -> bool {
+    matches!(error.downcast_ref(), Some(Failure::Fatal(it)) if it.is::<OutOfSequence>())
 }
 
 /// Fails while a restore is under way. Nodes refuse too, but only once the work is done.

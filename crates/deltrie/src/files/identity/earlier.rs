@@ -17,6 +17,7 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use super::{File, FirstRow, Loads};
 use crate::files::read::text_field;
+use crate::files::restore::is_held_back;
 use crate::files::send::load_of;
 use crate::files::{Format, signed_rows};
 
@@ -54,23 +55,15 @@ impl Loads<'_> {
         self.find_by_stored_row(file, first).await.context("cannot tell whether an earlier release has loaded it")
     }
 
-    /// The columns that the file lacks may have got other values then, from an older default.
+    /// The columns that the file lacks may have got other values then, from an older default. Fails if no load is
+    /// found though the table has the file's rows.
     async fn find_by_stored_row(&mut self, file: &File, first: &FirstRow) -> Result<Option<String>> {
         let fields = first.signed.schema_ref().fields();
-        if !fields.iter().any(|field| first.lacks(field.name())) || self.third_loads().await?.is_empty() {
+        let lacks_any = fields.iter().any(|field| first.lacks(field.name()));
+        if !lacks_any && first.gives_key || !self.has_unclaimed_third_loads().await? {
             return Ok(None);
         }
-        let mut conditions = vec!["true".to_owned()];
-        for (field, value) in fields.iter().zip(first.signed.columns()) {
-            let has_equality =
-                !matches!(SqlType::of_field(field), SqlType::Json | SqlType::Opaque(_) | SqlType::Array(_));
-            if has_equality && field.name() != sql::DIFF && !first.lacks(field.name()) && value.is_valid(0) {
-                let text = sql::convert(value, &SqlType::Text)?;
-                let text = quote_literal(text.as_string::<i32>().value(0));
-                conditions.push(format!("{} = {text}", quote_identifier(field.name())));
-            }
-        }
-        let (table, conditions) = (signed_rows(&self.table.name), conditions.join(" AND "));
+        let (table, conditions) = (signed_rows(&self.table.name), first.condition_for(&first.signed)?);
         let mut stored = Vec::new();
         let keep = |rows| {
             stored.push(rows);
@@ -92,25 +85,38 @@ impl Loads<'_> {
                 return Ok(Some(name));
             }
         }
-        // Format 3 hashed a random value that it did not keep.
+        if first.gives_key || !self.label.is_empty() || stored.iter().all(|rows| rows.num_rows() == 0) {
+            return Ok(None);
+        }
+        // The hash may be of another name, of a column or a type that is gone, or of a random value that was not kept.
+        let mut found = 0;
+        for row in &first.followers {
+            let query = format!("SELECT 1 FROM {table} WHERE {} LIMIT 1", first.condition_for(row)?);
+            found += usize::from(!self.client.execute_anywhere(&query).await?.is_empty());
+        }
         ensure!(
-            !first.is_partly_random || !self.label.is_empty() || stored.iter().all(|rows| rows.num_rows() == 0),
-            "the table has its first row, so it may have been loaded before, by a release that could not record that. \
+            !first.is_partly_random && 3 * found < 2 * first.followers.len(),
+            "the table has its first rows, so it may have been loaded before, by a release that could not record that. \
              To load it even so, give it a --label"
         );
         Ok(None)
     }
 
-    async fn third_loads(&mut self) -> Result<&HashSet<String>> {
+    /// Whether the table may have a load of format 3 that is of none of this run's files so far.
+    async fn has_unclaimed_third_loads(&mut self) -> Result<bool> {
         if self.earlier.0.is_none() {
             let time = crate::files::current_time(&mut self.client).await?;
             let prefix = self.table.load_name("");
             let is_third = |load: &&str| load.strip_prefix(&prefix).is_some_and(|identity| identity.contains('.'));
-            let producers = self.client.dump_producers(time).await?;
+            let producers = match self.client.dump_producers(time).await {
+                // They are not listed during a restore.
+                Err(error) if is_held_back(&error) => return Ok(true),
+                producers => producers?,
+            };
             let loads = producers.keys().filter_map(|name| load_of(name)).filter(is_third);
             self.earlier.0 = Some(loads.map(str::to_owned).collect());
         }
-        Ok(self.earlier.0.get_or_insert_default())
+        Ok(self.earlier.0.iter().flatten().any(|load| !self.taken.contains(load)))
     }
 
     fn third_name(&self, file: &File, row: &[ArrayRef]) -> Option<String> {
@@ -129,6 +135,21 @@ impl Loads<'_> {
 }
 
 impl FirstRow {
+    /// What is true of the table's rows that have the values which the file gives in `row`.
+    fn condition_for(&self, row: &RecordBatch) -> Result<String> {
+        let mut conditions = vec!["true".to_owned()];
+        for (field, value) in row.schema_ref().fields().iter().zip(row.columns()) {
+            let has_equality =
+                !matches!(SqlType::of_field(field), SqlType::Json | SqlType::Opaque(_) | SqlType::Array(_));
+            if has_equality && field.name() != sql::DIFF && !self.lacks(field.name()) && value.is_valid(0) {
+                let text = sql::convert(value, &SqlType::Text)?;
+                let text = quote_literal(text.as_string::<i32>().value(0));
+                conditions.push(format!("{} = {text}", quote_identifier(field.name())));
+            }
+        }
+        Ok(conditions.join(" AND "))
+    }
+
     fn lacks(&self, column: &str) -> bool {
         column != sql::DIFF && self.given.iter().all(|given| given != column)
     }

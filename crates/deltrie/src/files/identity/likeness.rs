@@ -3,36 +3,40 @@
 use anyhow::Result;
 use arrow::array::RecordBatch;
 use arrow::compute::concat_batches;
-use sql::{Kind, Relation};
-use xxhash_rust::xxh3::xxh3_128;
+use bytes::BytesMut;
+use gateway::text::Dialect;
+use sql::Relation;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
-use super::{partition, values};
+use super::shingles::Shingles;
+use super::{partition, printable, values};
 use crate::files::folders::Input;
 use crate::files::options::Options;
 use crate::files::read;
 
 /// So many rows are compared, at either end.
 const ROWS: usize = 64;
+/// So many rows, from the start, are sampled for what lies between the ends.
+const SAMPLED_ROWS: usize = 1_000_000;
+/// The rows in a shingle. Unrelated files hardly share so many different ones in order.
+const SHINGLE_ROWS: usize = 12;
+/// A file of up to so many rows has few such shingles, or none, and so gets shorter ones too.
+const SHORT_FILE_ROWS: usize = 2 * SHINGLE_ROWS;
+const SHORT_SHINGLE_ROWS: usize = 3;
+/// The cluster remembers so many of each sample.
+const MARKED_SHINGLES: usize = 4;
 
 pub struct Likeness {
     /// Names the marks of all files that have it.
     pub(super) series: String,
     pub(super) complaint: &'static str,
+    /// Whether this file gets such a mark, or only looks for those of others.
+    pub(super) is_marked: bool,
 }
 
 impl Likeness {
-    /// It reads the whole file. One that gives its table's primary key needs none, since it can double no row.
-    pub fn all_of(
-        input: &Input,
-        table: &Relation,
-        given: &[String],
-        options: &Options,
-        label: &str,
-    ) -> Result<Vec<Self>> {
-        let mut key = table.layout.iter().flat_map(|layout| &layout.key);
-        if table.kind == Kind::UpsertTable && key.all(|&column| given.contains(table.schema.field(column).name())) {
-            return Ok(Vec::new());
-        }
+    /// It reads the whole file.
+    pub fn all_of(input: &Input, table: &Relation, options: &Options, label: &str) -> Result<Vec<Self>> {
         let options = Options { is_quiet: true, ..options.clone() };
         let hash = |rows: RecordBatch, name: Option<&std::ffi::OsStr>| {
             let columns = values(&rows, |name| !options.ignores(name))?;
@@ -40,13 +44,26 @@ impl Likeness {
         };
         let mut likenesses = Vec::new();
         let mut end: Option<RecordBatch> = None;
+        let (mut long, mut short) = (Shingles::of_width(SHINGLE_ROWS), Shingles::of_width(SHORT_SHINGLE_ROWS));
+        let mut sampled = 0;
         for part in read::parts(&input.path, input.format, &input.partitions, table, &options)? {
             // The load will stop there, and say why.
-            let Ok(read::Part { rows, .. }) = part else { return Ok(likenesses) };
+            let Ok(read::Part { rows, .. }) = part else {
+                end = None;
+                break;
+            };
+            for hash in row_hashes(&rows.slice(0, rows.num_rows().min(SAMPLED_ROWS - sampled)), &options)? {
+                sampled += 1;
+                long.add_row(hash);
+                if sampled <= SHORT_FILE_ROWS {
+                    short.add_row(hash);
+                }
+            }
             if end.is_none() {
                 likenesses.push(Self {
                     series: format!("start {:032x}", hash(rows.slice(0, rows.num_rows().min(ROWS)), None)?),
                     complaint: "a file that begins with the same rows was loaded before",
+                    is_marked: true,
                 });
             }
             end = Some(last_rows(&concat_batches(rows.schema_ref(), end.iter().chain([&last_rows(&rows)]))?));
@@ -55,10 +72,36 @@ impl Likeness {
             likenesses.push(Self {
                 series: format!("end {:032x}", hash(end.slice(1, end.num_rows() - 1), input.path.file_name())?),
                 complaint: "a file with this name and the same last rows was loaded before, with another first row",
+                is_marked: true,
             });
+        }
+        for shingles in [long].into_iter().chain((sampled <= SHORT_FILE_ROWS).then_some(short)) {
+            likenesses.extend(shingles.sample().enumerate().map(|(rank, shingle)| {
+                let hash = xxh3_128(format!("{label:?} {:?} {shingle}", partition(input)).as_bytes());
+                Self {
+                    series: format!("within {hash:032x}"),
+                    complaint: "a file that has some of its rows, in the same order, was loaded before",
+                    is_marked: rank < MARKED_SHINGLES,
+                }
+            }));
         }
         Ok(likenesses)
     }
+}
+
+/// A hash of each row's values, whatever the names and the order of the columns.
+fn row_hashes(rows: &RecordBatch, options: &Options) -> Result<Vec<u64>> {
+    let (mut hashes, dialect) = (vec![0u64; rows.num_rows()], Dialect::csv());
+    let (mut scratch, mut text) = (BytesMut::new(), BytesMut::new());
+    for column in printable(rows, |name| !options.ignores(name))? {
+        for (row, hash) in hashes.iter_mut().enumerate() {
+            text.clear();
+            dialect.put_row(std::slice::from_ref(&column), row, 0, &mut scratch, &mut text);
+            // A NULL is an empty line. It must not count, since a part may have nothing else in its column.
+            *hash = hash.wrapping_add(if text.len() > 1 { xxh3_64(&text) } else { 0 });
+        }
+    }
+    Ok(hashes)
 }
 
 /// With one to spare, since a short file's first row must not count among them.
