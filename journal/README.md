@@ -670,6 +670,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A write read rows without `SELECT`](bugs/bug-new-a-write-read-rows-without-select.md)
 - [A write that joins drew one random number for all rows](bugs/bug-new-a-write-that-joins-drew-one-random-number.md)
 - [A write never commits if it reads a busy table that its user may only read](bugs/bug-new-a-write-that-reads-a-busy-table-never-commits.md)
+- [A write was charged for one batch for each row](bugs/bug-new-a-write-was-charged-for-a-batch-a-row.md)
 - [A write went to a table that was swapped away](bugs/bug-new-a-write-went-to-a-table-that-was-swapped-away.md)
 - [A write's error quoted a table that its user may not read](bugs/bug-new-a-writes-error-quoted-its-table.md)
 - [a4d8d79 recorded too little of its loads and backups](bugs/bug-new-a4d8d79-recorded-too-little-of-loads-and-backups.md)
@@ -717,6 +718,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [COPY TO gives generated columns, which COPY FROM does not take](bugs/bug-new-copy-to-gives-generated-columns.md)
 - [`COPY` took the last of two options](bugs/bug-new-copy-took-the-last-of-two-options.md)
 - [Costly JSON in a view stops all writes](bugs/bug-new-costly-json-in-a-view-stops-all-writes.md)
+- [CREATE TABLE AS lost its columns' declared types](bugs/bug-new-create-table-as-lost-declared-types.md)
 - [`current_setting` missed the transaction's mode](bugs/bug-new-current-setting-missed-the-transactions-mode.md)
 - [Debezium's money and bits were stored as base64](bugs/bug-new-debeziums-money-and-bits-were-stored-as-base64.md)
 - [Decoy salts showed which users exist](bugs/bug-new-decoy-salts-showed-which-users-exist.md)
@@ -767,6 +769,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [Parsing a chain overran its timeout](bugs/bug-new-parsing-a-chain-overran-its-timeout.md)
 - [Some patterns and functions differed from PostgreSQL's](bugs/bug-new-patterns-and-text-functions-differed-from-postgresql.md)
 - [pg_dump could not choose its tables](bugs/bug-new-pg-dump-could-not-choose-its-tables.md)
+- [pg_dump could not write INSERTs](bugs/bug-new-pg-dump-could-not-write-inserts.md)
 - [pg_dump did not restore into PostgreSQL after renames](bugs/bug-new-pg-dump-did-not-restore-after-renames.md)
 - [pg_dump was not told what definitions depend on](bugs/bug-new-pg-dump-lacked-what-definitions-depend-on.md)
 - [pg_dump left out negative rows](bugs/bug-new-pg-dump-left-out-negative-rows.md)

@@ -209,3 +209,22 @@ def test_sequences_give_the_values_that_they_give_in_postgresql(db, postgres, sc
 
     with psycopg.connect(postgres, autocommit=True, options="-c statement_timeout=0") as reference:
         assert answers(db) == answers(reference)
+
+
+@pytest.mark.parametrize("given, lines", [("a INT DEFAULT 1,", b"1\n"), ("", b"\n")])
+def test_copy_of_a_whole_table_leaves_out_its_generated_columns(db, given, lines):
+    db.execute(f"CREATE TABLE t ({given} b INT GENERATED ALWAYS AS (2) STORED, gone INT)")
+    db.execute("ALTER TABLE t DROP gone")
+    db.execute("INSERT INTO t DEFAULT VALUES")
+    with db.cursor().copy("COPY t TO STDOUT") as copy:
+        assert b"".join(copy) == lines
+    with db.cursor().copy("COPY t FROM STDIN") as copy:
+        copy.write(lines)
+    assert db.execute("SELECT b FROM t").fetchall() == [(2,), (2,)]
+
+
+@pytest.mark.parametrize("rest", ["", "FROM (VALUES (1)) one"])
+def test_rows_that_come_one_by_one_are_charged_for_their_size(db, rest):
+    db.execute(f"CREATE TABLE t (a INT, {', '.join(f'b{n} BOOLEAN' for n in range(100))})")
+    assert db.execute(f"INSERT INTO t (a) SELECT generate_series(1, 45000) {rest}").rowcount == 45000
+    assert db.execute("SELECT count(DISTINCT a) FROM t").fetchall() == [(45000,)]

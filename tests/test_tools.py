@@ -172,6 +172,7 @@ def test_pg_dump_can_choose_its_tables(node, version):
     for choice in ["--table=t", "--exclude-table=far.*", "--exclude-table-data=far.other", "--exclude-schema=far"]:
         script = run(node, program("pg_dump", version), choice)
         assert "Leeds" in script and "York" not in script
+    assert "INSERT INTO far.other VALUES ('York');" in run(node, program("pg_dump", version), "--inserts")
 
 
 def test_pg_dump_keeps_deltries_options_and_follows_renames(node):

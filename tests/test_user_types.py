@@ -115,3 +115,16 @@ def test_a_type_that_is_only_stored_says_so_and_is_never_compared(db):
     for use in ["c0 = 'a b'", "c2 + c2", "length(c0)"]:
         with pytest.raises(psycopg.errors.UndefinedFunction):
             db.execute(f"SELECT {use} FROM t")
+
+
+def test_a_table_that_is_made_from_a_query_keeps_its_columns_declared_types(db):
+    db.execute("CREATE SCHEMA far; CREATE DOMAIN far.positive AS INT CHECK (VALUE > 0)")
+    db.execute("CREATE TABLE t (id SERIAL, n far.positive, code VARCHAR(3), at TIMESTAMP(0), cost DECIMAL(4, 1))")
+    db.execute("CREATE TABLE copied AS SELECT *, n + 1 AS next FROM t")
+    with pytest.raises(psycopg.errors.CheckViolation):
+        db.execute("INSERT INTO copied (n) VALUES (0)")
+    with pytest.raises(psycopg.errors.StringDataRightTruncation):
+        db.execute("INSERT INTO copied (code) VALUES ('four')")
+    db.execute("INSERT INTO copied (at, cost, next) VALUES ('2020-01-01 00:00:00.7', 1.26, 0)")
+    row = db.execute("SELECT id, at::text, cost::text, next FROM copied").fetchall()
+    assert row == [(None, "2020-01-01 00:00:01", "1.3", 0)]

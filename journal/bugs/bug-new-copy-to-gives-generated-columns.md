@@ -6,8 +6,8 @@
 
 **Cause:** `COPY t TO` is parsed as `SELECT * FROM t`, before there is a catalog.
 
-**Fix:** None yet. We first let `COPY FROM` read empty lines as rows without columns. That is needed too, but the lines were not empty, so it was taken out.
+**Fix:** The parser marks that `*`, and the binder leaves generated columns out of it. `COPY FROM` reads an empty line as a row without columns. Our first try had only that second half, but the lines were not empty.
 
-**Test:** `tests/known_bugs/test_copy_of_generated_columns.py`, which is expected to fail.
+**Test:** `test_copy_of_a_whole_table_leaves_out_its_generated_columns` in `tests/test_sequences.py`.
 
-**Cost:** None.
+**Cost:** A program that wants those columns must name them.

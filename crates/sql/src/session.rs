@@ -7,6 +7,7 @@ mod analyze;
 mod create_as;
 mod exact_sum;
 mod execute;
+mod gather;
 mod lookup;
 mod narrow;
 mod negative;
@@ -515,7 +516,7 @@ impl Prepared {
         let (Statement::Write(write), Some(table)) = (&self.statement, &self.target) else {
             return Err(Error::internal("the statement is not a write"));
         };
-        let mut batches = self.rows(source.clone(), parameters).await?;
+        let mut batches = self.rows(source.clone(), parameters).await?.fuse();
         let (mut removed, mut added, mut rows, mut bytes) = (Vec::new(), Vec::new(), 0, 0);
         let mut returned = Vec::new();
         let mut charge = |batch: &RecordBatch| {
@@ -527,7 +528,7 @@ impl Prepared {
             }
             Ok(())
         };
-        while let Some(batch) = batches.try_next().await? {
+        while let Some(batch) = gather::next(&mut batches).await? {
             let signed = |columns: &[ArrayRef], diff| {
                 table.constrained([columns, &[Arc::new(Int64Array::from_value(diff, batch.num_rows()))]].concat())
             };

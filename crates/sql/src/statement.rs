@@ -166,6 +166,11 @@ impl Moment {
     }
 }
 
+/// Whether a `*` stands for the columns that a `COPY` leaves unnamed, which are not the generated ones.
+pub(crate) fn is_of_copy(star: &ast::WildcardAdditionalOptions) -> bool {
+    is_word(&star.wildcard_token.0, "copy")
+}
+
 /// 0 for `$1`. The protocol counts parameters in 16 bits.
 pub(crate) fn parameter_index(name: &str) -> Option<usize> {
     usize::from(name.strip_prefix('$')?.parse::<u16>().ok()?).checked_sub(1)
@@ -501,7 +506,13 @@ impl Statement {
             (ast::CopySource::Table { table_name, columns }, true) => {
                 let columns: Vec<_> = columns.iter().map(|column| quote_identifier(&identifier(column))).collect();
                 let columns = if columns.is_empty() { "*".to_owned() } else { columns.join(", ") };
-                parse_query(&format!("SELECT {columns} FROM {}", spelling::quote_name(&table_name)))?
+                let mut query = parse_query(&format!("SELECT {columns} FROM {}", spelling::quote_name(&table_name)))?;
+                if let ast::SetExpr::Select(select) = &mut *query.body
+                    && let [ast::SelectItem::Wildcard(star)] = &mut select.projection[..]
+                {
+                    star.wildcard_token.0.token = Token::make_keyword("COPY");
+                }
+                query
             }
             (ast::CopySource::Query(query), true) => query,
             (ast::CopySource::Query(_), false) => {

@@ -327,7 +327,7 @@ impl<'a> Mention<'a> {
         refuse(&[
             (*with_ordinality && args.is_none(), "WITH ORDINALITY after a relation"),
             (sample.is_some(), "TABLESAMPLE"),
-            (is_only, "ONLY before a table"),
+            (is_only, "ONLY, in a view or after a comma,"),
         ])?;
         refuse_foreign(&[
             !with_hints.is_empty() || !partitions.is_empty() || !index_hints.is_empty(),

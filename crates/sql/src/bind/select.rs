@@ -5,7 +5,7 @@ use repr::SqlType;
 use super::from::Source;
 use super::group::Sets;
 use super::naming::output_name;
-use super::scope::{Grouping, Scope, name_all};
+use super::scope::{Grouping, Item, Name, Scope, name_all};
 use super::subquery::take_dependents;
 use super::{Binder, Bound, alias_name, refuse, refuse_foreign, syntax};
 use crate::logical_plan::{Direction, JoinKind, Order, Tree};
@@ -182,7 +182,12 @@ impl Binder<'_> {
         let keys = Vec::from_iter(clauses.order.iter().map(|(key, _)| key).chain(&clauses.distinct_on));
         let is_sorted_first = |series: &mut Tree| !keys.iter().any(|key| key.uses_any(&series.columns()));
         let late_series = series.take_if(|series| !order_by.is_empty() && !is_distinct && is_sorted_first(series));
-        let repeated = |tree: Tree, series: Tree| tree.join(JoinKind::Inner, series, Vec::new());
+        let is_one_off = self.session.is_some();
+        let repeated = |tree: Tree, series: Tree| match &tree {
+            // Its join would give a batch for each value.
+            Tree::Rows { columns, rows } if is_one_off && columns.is_empty() && rows.len() == 1 => series,
+            _ => tree.join(JoinKind::Inner, series, Vec::new()),
+        };
         refuse(&[(
             listed.calls > 0 && (series.is_some() || late_series.is_some()),
             "generate_series() beside another function that returns rows",
@@ -242,6 +247,7 @@ impl Binder<'_> {
         let table = match item {
             SelectItem::UnnamedExpr(expr) => return Ok(vec![(output_name(expr), self.expr(expr)?)]),
             SelectItem::ExprWithAlias { expr, alias } => return Ok(vec![(alias_name(alias)?, self.expr(expr)?)]),
+            SelectItem::Wildcard(star) if crate::statement::is_of_copy(star) => return Ok(self.copied_columns()),
             SelectItem::Wildcard(options) if is_plain(options) => None,
             SelectItem::QualifiedWildcard(ObjectName(table), options) if is_plain(options) => {
                 let parts = Vec::from_iter(table.0.iter().filter_map(|part| part.as_ident()).cloned());
@@ -259,6 +265,18 @@ impl Binder<'_> {
             return Err(Error::new(SqlState::UNDEFINED_TABLE, format!("{item} names no table of the FROM clause")));
         }
         Ok(outputs)
+    }
+
+    fn copied_columns(&mut self) -> Vec<(String, Scalar)> {
+        let catalog = self.catalog;
+        let is_given = |(position, name): &(usize, &Name)| match name.item {
+            Some(Item::Relation { id, .. }) => {
+                !catalog.by_id(id).or(catalog.current(id)).is_some_and(|it| it.is_generated(*position))
+            }
+            _ => true,
+        };
+        let given = self.scope().names.iter().enumerate().filter(is_given);
+        given.map(|(_, name)| (name.name.clone(), name.column.scalar())).collect()
     }
 
     fn order_by(

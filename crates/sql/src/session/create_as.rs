@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use super::{Prepared, Session};
 use crate::logical_plan::{Origin, Tree};
-use crate::{Alter, Catalog, Command, Error, Result, SqlState, SqlType, Statement, ast, parse, spelled};
+use crate::{Alter, Catalog, Command, Error, Relation, Result, SqlState, SqlType, Statement, ast, parse, spelled};
 
 impl Session {
     /// The `INSERT` is bound once the table is there, and must not take it for one further along the path.
@@ -39,12 +39,15 @@ impl Session {
             return Err(Error::new(SqlState::SYNTAX_ERROR, "too many column names were specified"));
         }
         let column = |(position, field): (usize, &arrow::datatypes::FieldRef)| {
+            let stored = prepared.stored_column(position);
             let data_type = match SqlType::of_field(field) {
                 SqlType::Unknown => SqlType::Text,
-                own if prepared.has_declared_type(position) => own,
+                own if stored.is_some() || prepared.is_cast(position) => own,
                 own => without_scale(own),
             };
-            format!("{} {}", spelled(columns.get(position).unwrap_or(field.name())), catalog.type_in_full(&data_type))
+            let declared = stored.and_then(|(table, at)| catalog.declared_type(table, at));
+            let data_type = declared.unwrap_or_else(|| catalog.type_in_full(&data_type));
+            format!("{} {data_type}", spelled(columns.get(position).unwrap_or(field.name())))
         };
         let columns = Vec::from_iter(schema.fields().iter().enumerate().map(column)).join(", ");
         let name = catalog.new_name(name, &statement.path)?;
@@ -62,8 +65,8 @@ impl Session {
 }
 
 impl Prepared {
-    /// Whether an output is a table's column or a cast. Any other has only the precision that its own values need.
-    fn has_declared_type(&self, position: usize) -> bool {
+    /// The table and the position of the column that an output is.
+    fn stored_column(&self, position: usize) -> Option<(&Relation, usize)> {
         let mut column = &self.bound.outputs[position].1;
         for operator in self.bound.tree.operators() {
             match operator {
@@ -73,16 +76,18 @@ impl Prepared {
                     }
                 }
                 Tree::Get { origin: Origin::Relation(table), columns }
-                    if table.is_table() && columns.contains(column) =>
+                    if table.is_table()
+                        && let Some(at) = columns.iter().position(|own| own == column) =>
                 {
-                    return true;
+                    return Some((table, at));
                 }
                 _ => {}
             }
         }
-        self.is_cast(position)
+        None
     }
 
+    /// Any other output that is computed has only the precision that its own values need.
     fn is_cast(&self, position: usize) -> bool {
         let Statement::Query(query) = &self.statement else { return false };
         let ast::SetExpr::Select(select) = &*query.query.body else { return false };

@@ -2,6 +2,7 @@
 
 use sqlparser::tokenizer::{Token, TokenWithSpan};
 
+use super::spelling::is_keyword;
 use super::tokens::tokenize;
 use super::{is_word, source_text};
 use crate::Result;
@@ -25,9 +26,24 @@ pub fn for_standard_parser(mut tokens: Vec<TokenWithSpan>) -> Result<Vec<TokenWi
                 }
             }
         }
-        _ => {}
+        // A definition is saved as it is written, and nodes of the last release must parse it too.
+        [first, ..] if is_word(first, "create") => {}
+        _ => leave_out_only(&mut tokens),
     }
     Ok(tokens)
+}
+
+/// No table inherits from another, so `ONLY` before one means nothing.
+fn leave_out_only(tokens: &mut Vec<TokenWithSpan>) {
+    let is_name = |token: &TokenWithSpan| match &token.token {
+        Token::Word(word) => word.quote_style.is_some() || !is_keyword(&word.value) && !is_word(token, "set"),
+        _ => false,
+    };
+    let is_needless = |near: &[TokenWithSpan]| {
+        is_word(&near[1], "only") && is_any(&near[0], &["from", "join", "update", "using"]) && is_name(&near[2])
+    };
+    let mut needless = Vec::from_iter([false].into_iter().chain(tokens.windows(3).map(is_needless))).into_iter();
+    tokens.retain(|_| needless.next() != Some(true));
 }
 
 /// The text of a `CREATE TEMPORARY` without that word. `None` for any other statement.

@@ -26,12 +26,16 @@ const KEYWORDS: &str = "\
     varchar variadic verbose when where window with xmlattributes xmlconcat xmlelement xmlexists xmlforest \
     xmlnamespaces xmlparse xmlpi xmlroot xmlserialize xmltable";
 
+pub(super) fn is_keyword(word: &str) -> bool {
+    KEYWORDS.split(' ').any(|keyword| keyword.eq_ignore_ascii_case(word))
+}
+
 /// A name as it would be written in SQL.
 pub fn spelled(name: &str) -> String {
     let is_plain =
         |(at, each): (usize, char)| each.is_ascii_lowercase() || each == '_' || at > 0 && each.is_ascii_digit();
     let is_word = !name.is_empty() && name.char_indices().all(is_plain);
-    if is_word && KEYWORDS.split(' ').all(|keyword| keyword != name) { name.to_owned() } else { quote_identifier(name) }
+    if is_word && !is_keyword(name) { name.to_owned() } else { quote_identifier(name) }
 }
 
 /// A name that may have several parts.

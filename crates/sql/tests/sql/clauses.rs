@@ -49,9 +49,7 @@ fn a_clause_that_nothing_acts_on_is_refused() {
         ("WITH w AS (SELECT 1) DELETE FROM orders RETURNING id OFFSET 1", "42601"),
         ("DELETE FROM orders TABLESAMPLE BERNOULLI (0)", "0A000"),
         ("DELETE FROM orders WITH (nolock)", "0A000"),
-        ("DELETE FROM ONLY orders", "0A000"),
-        ("UPDATE ONLY orders SET n = 0", "0A000"),
-        ("WITH \"only\" AS (SELECT 1) SELECT * FROM ONLY orders", "0A000"),
+        ("CREATE VIEW v AS WITH \"only\" AS (SELECT 1) SELECT * FROM ONLY orders", "0A000"),
         ("DELETE FROM orders WITH DATA", "42601"),
         ("UPDATE OR IGNORE orders SET n = 0", "0A000"),
         ("INSERT INTO orders VALUES (1, 1) FOR UPDATE", "0A000"),
@@ -114,4 +112,11 @@ fn a_draw_that_copies_share_differs_from_run_to_run() {
     let mut engine = Engine::new(TABLES);
     let query = "WITH r AS (SELECT random() AS x) SELECT a.x FROM r a JOIN r b USING (x) WHERE x >= 0 AND x < 1";
     assert_ne!(engine.rows(query), engine.rows(query));
+}
+
+#[test]
+fn only_before_a_table_means_that_table() {
+    let mut engine = Engine::new(TABLES);
+    engine.run("DELETE FROM ONLY orders WHERE id = 1; UPDATE ONLY public.orders SET n = 0 WHERE id = 2").unwrap();
+    assert_eq!(engine.rows("WITH \"only\" AS (SELECT 1) SELECT * FROM ONLY orders ORDER BY 1"), "2|0; 3|30");
 }

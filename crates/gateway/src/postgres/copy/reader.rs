@@ -100,6 +100,14 @@ impl Reader {
         }
         let rows = std::mem::take(&mut self.rows_gathered);
         (self.rows_given, self.bytes_gathered) = (self.rows_given + rows, 0);
+        if self.columns.is_empty() {
+            let options = arrow::array::RecordBatchOptions::new().with_row_count(Some(rows));
+            return Ok(Some(RecordBatch::try_new_with_options(
+                arrow::datatypes::Schema::empty().into(),
+                Vec::new(),
+                &options,
+            )?));
+        }
         let binary = self.dialect.syntax == Syntax::Binary;
         let columns = self.columns.iter_mut().map(|column| Ok((column.name.clone(), column.finish(binary)?, true)));
         Ok(Some(RecordBatch::try_from_iter_with_nullable(columns.collect::<Result<Vec<_>>>()?)?))
@@ -244,7 +252,7 @@ impl Reader {
             self.saw_end_marker = true;
             return Ok(());
         }
-        let (mut rest, mut count) = (Some(line), 0);
+        let (mut rest, mut count) = ((!line.is_empty() || !self.columns.is_empty()).then_some(line), 0);
         while let Some(text) = rest {
             let Dialect { syntax, delimiter, .. } = self.dialect;
             let plain = memchr2(delimiter, syntax.quote_or_backslash(), text).unwrap_or(text.len());

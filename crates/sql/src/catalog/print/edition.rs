@@ -3,9 +3,17 @@
 use super::view::meaning_to;
 use crate::bind::Binder;
 use crate::budget::Planning;
-use crate::{Catalog, Edition, Form, Relation, Result, SqlType};
+use crate::{Catalog, Edition, Form, Relation, Result, Spelling, SqlType};
 
 impl Catalog {
+    /// The type that a column was declared with, if that means the same in a new table.
+    pub(crate) fn declared_type(&self, table: &Relation, position: usize) -> Option<String> {
+        let definition = self.definitions.get(&table.id).filter(|it| it.edition == Edition::CURRENT)?;
+        let Form::Table(form) = &table.form else { return None };
+        let printer = self.printer(&definition.name, &definition.inputs, Spelling::InFull);
+        Some(printer.data_type(&form.columns.get(position)?.data_type))
+    }
+
     /// The edition of `relation`, if it can't do without.
     pub(super) fn needed_edition(&self, relation: &Relation) -> Option<Edition> {
         let own = self.edition_of(relation.id).filter(|own| *own != Edition::CURRENT)?;
