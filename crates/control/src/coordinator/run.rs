@@ -305,8 +305,10 @@ impl Run {
 
     fn open(&mut self, now: Duration, uptime: Duration, wall: Time) {
         let previous = self.feed.known().opened;
-        let open =
-            Open { time: wall.max(Time(previous.0 + 1)), previous, broadcasts: std::mem::take(&mut self.broadcasts) };
+        // Every timer goes by the ticks' times. So while those are ahead of the clocks they go at half speed, and don't stop.
+        let elapsed = self.latest_ticks.back().map_or(Duration::ZERO, |(_, opened)| uptime.saturating_sub(*opened));
+        let earliest = Time(previous.0 + (elapsed.as_millis() as u64 / 2).max(1));
+        let open = Open { time: wall.max(earliest), previous, broadcasts: std::mem::take(&mut self.broadcasts) };
         self.latest_ticks.retain(|(time, _)| self.feed.ticks.iter().any(|tick| tick.open.time == *time));
         self.latest_ticks.push_back((open.time, uptime));
         self.feed.ticks.push_back(Tick { open, change: self.change.take() });

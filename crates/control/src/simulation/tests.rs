@@ -127,6 +127,19 @@ fn any_dead_machine_is_evicted_alone_in_about_a_second_and_a_killed_process_soon
     }
 }
 
+#[test]
+fn times_go_on_at_half_speed_after_all_clocks_step_back_until_those_have_caught_up() {
+    let mut world = settled(shape(3));
+    let start = world.log.ledger.committed;
+    world.hosts.iter_mut().for_each(|host| host.clock_error_ms = -20_000);
+    let mut gained_s_after = |seconds: u64| {
+        world.run_for(ms(1000 * seconds)).unwrap();
+        (world.log.ledger.committed.0 - start.0 + 500) / 1000
+    };
+    assert!(gained_s_after(30).abs_diff(15) <= 1);
+    assert!(gained_s_after(30).abs_diff(60 - 20) <= 1);
+}
+
 /// A cluster whose catalog keeps changing, and takes a new process half a minute to plan.
 fn with_large_catalog(nodes: usize) -> World {
     let mut world = settled(shape(nodes));
