@@ -1,5 +1,6 @@
 """A row that costs far more than its size suggests is stopped or refused, and harms nothing else."""
 
+import json
 import time
 
 import psycopg
@@ -8,12 +9,40 @@ import pytest
 from harness import Producer
 
 
-def test_a_timeout_stops_a_long_path_into_deep_json(db):
-    deep, path = "(repeat('[', n) || repeat(']', n))::JSON", "string_to_array(repeat('0', n), NULL)"
-    db.execute("SET statement_timeout = '1s'")
+def many_objects(count, **more):
+    return [{"id": number, **more} for number in range(count)]
+
+
+@pytest.mark.parametrize(("opening", "closing", "step"), [("[", "]", "0"), ("[", "]", "-1"), ('{"k":', "}", "k")])
+def test_a_long_path_into_deep_json_is_followed_in_one_pass(db, opening, closing, step):
+    deep = f"(repeat('{opening}', n) || '\"]\"' || repeat('{closing}', n))::JSON"
+    path = f"string_to_array(repeat('{step},', n - 1) || '{step}', ',')"
+    # A pass for each step would outlast the test's own limit.
+    assert db.execute(f"SELECT {deep} #>> {path} FROM generate_series(2000000, 2000000) n").fetchall() == [("]",)]
+
+
+def test_a_timeout_stops_a_comparison_of_long_json_arrays(db):
+    arrays = [json.dumps(many_objects(300_000, more=1)), json.dumps(many_objects(300_000))]
+    db.execute("CREATE TABLE t (a JSONB, b JSONB)")
+    db.execute("INSERT INTO t VALUES (%s, %s)", arrays)
+    db.execute("SET statement_timeout = '2s'")
     # To its end it would outlast the test's own limit.
-    with pytest.raises(psycopg.errors.QueryCanceled):
-        db.execute(f"SELECT {deep} #> {path} IS NULL FROM generate_series(2000000, 2000000) n")
+    for query in ["SELECT a @> b FROM t", "SELECT count(*) FROM t WHERE b <@ a"]:
+        with pytest.raises(psycopg.errors.QueryCanceled):
+            db.execute(query)
+
+
+def test_a_views_row_that_is_too_costly_to_compare_fails_until_it_is_retracted(db):
+    db.execute("CREATE TABLE t (id INT PRIMARY KEY, a JSONB, b JSONB)")
+    db.execute("CREATE MATERIALIZED VIEW v AS SELECT id, a @> b AS is_whole FROM t")
+    part = json.dumps(many_objects(60_000)[::-1])
+    db.execute("INSERT INTO t VALUES (1, %s, %s)", [json.dumps(many_objects(60_000)), part])
+    assert db.execute("SELECT * FROM v").fetchall() == [(1, True)]
+    db.execute("INSERT INTO t VALUES (2, %s, %s)", [json.dumps(many_objects(60_000, more=1)), part])
+    with pytest.raises(psycopg.Error, match="too costly"):
+        db.execute("SELECT * FROM v")
+    db.execute("DELETE FROM t WHERE id = 2")
+    assert db.execute("SELECT * FROM v").fetchall() == [(1, True)]
 
 
 def test_a_write_by_key_with_costly_checks_is_stopped_by_its_timeout(db):

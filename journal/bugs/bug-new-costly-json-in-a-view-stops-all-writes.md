@@ -4,10 +4,13 @@
 
 **Showed as:** `@>` of two arrays of 60,000 objects stopped all writes for over 10 s. A one-off query of it ignores its timeout.
 
-**Cause:** `has_all_of` counts each comparison of two objects as one byte of work, and checks no budget. A long path into deep JSON counts nothing. That was read from the code.
+**Cause:** `has_all_of` counts each comparison of two objects as one byte of work, and checks no budget. A long path into deep JSON counts nothing.
 
-**Fix:** None yet. There was no time to try one.
+**Fix:** `@>` pays for every value that it looks at (`sql::functions::json_containment`). In a query that checks the budget. In a view it counts towards the row's limit, from cluster version 2.
+Items that are equal are found by their hashes, so the arrays that first showed the bug now have an answer. A path of over eight steps first finds the ends of all containers, in one pass. That changes no result, and so needs no version.
 
-**Test:** `test_a_view_that_compares_two_long_json_arrays_stops_no_writes` in `tests/known_bugs/test_waits.py`, which is expected to fail.
+Reading it showed a second mistake. When a slice of several rows ran out of time at an array of a million items, `@>` gave false, where it had to fail and be tried again. It now fails. That was not reproduced.
 
-**Cost:** None yet.
+**Test:** The first three in `tests/test_costly_rows.py`.
+
+**Cost:** An upgrade computes the views that use `@>` or `<@` of `JSONB` again, and until then they have the bug. A row that needs over some 15 million comparisons now makes its view fail until it is retracted.

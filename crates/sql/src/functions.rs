@@ -13,6 +13,7 @@ mod hstore;
 mod internal;
 mod json;
 mod json_change;
+mod json_containment;
 mod network;
 mod number;
 mod number_template;
@@ -55,7 +56,7 @@ const SECTIONS: [(&str, &[Builtin]); 11] = [
 /// Those that a statement may call.
 fn callable() -> impl Iterator<Item = &'static Builtin> {
     let documented = SECTIONS.iter().flat_map(|(_, functions)| *functions);
-    rehearsal::FUNCTIONS.iter().chain(documented).chain(for_tools::FUNCTIONS)
+    rehearsal::FUNCTIONS.iter().chain(json_containment::FUNCTIONS).chain(documented).chain(for_tools::FUNCTIONS)
 }
 
 #[derive(Clone, Copy)]

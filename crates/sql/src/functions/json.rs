@@ -6,10 +6,11 @@ use std::collections::HashSet;
 use repr::SqlType;
 
 use super::Body::{Number, Rows, Test, Text};
+use super::json_containment::Counting;
 use super::{BIGINT, BOOLEAN, Builtin, INTEGER, JSON, JSONB, Row, TEXT, TEXTS, function};
 use crate::kernel::array::Item;
-use crate::kernel::json::scan::{self, Kind};
-use crate::kernel::json::{Json, key_order};
+use crate::kernel::json::Json;
+use crate::kernel::json::scan::{self, Kind, Outline};
 use crate::{Error, Result, SqlState};
 
 const VALUE: &[&str] = &["value"];
@@ -34,8 +35,8 @@ pub(super) const FUNCTIONS: &[Builtin] = &[
     function("json_extract_path", &[JSON, TEXT], JSON, Text(at_path)).variadic().means(SAME),
     function("jsonb_extract_path_text", &[JSONB, TEXT], TEXT, Text(at_path)).variadic().infallible().means("As `#>>`."),
     function("json_extract_path_text", &[JSON, TEXT], TEXT, Text(at_path)).variadic().means(SAME),
-    function("@>", &[JSONB, JSONB], BOOLEAN, Test(|row| contains(row.text(0), row.text(1)))).strict().infallible().means("Whether the first contains the second."),
-    function("<@", &[JSONB, JSONB], BOOLEAN, Test(|row| contains(row.text(1), row.text(0)))).strict().infallible().means("Whether the second contains the first."),
+    function("@>", &[JSONB, JSONB], BOOLEAN, Test(|row| Counting::Items.contains(row.text(0), row.text(1)))).strict().infallible().means("Whether the first contains the second."),
+    function("<@", &[JSONB, JSONB], BOOLEAN, Test(|row| Counting::Items.contains(row.text(1), row.text(0)))).strict().infallible().means("Whether the second contains the first."),
     function("?", &[JSONB, TEXT], BOOLEAN, Test(has_key)).strict().infallible().means("Whether it has this key, or this string as an item."),
     function("?|", &[JSONB, TEXTS], BOOLEAN, Test(has_any_key)).strict().infallible().means("Whether it has any of these."),
     function("?&", &[JSONB, TEXTS], BOOLEAN, Test(has_all_keys)).strict().infallible().means("Whether it has all of these."),
@@ -88,79 +89,24 @@ pub(super) fn position(step: &str) -> Option<i64> {
 }
 
 fn at_path(row: Row<'_>) -> Result<Option<Cow<'_, str>>> {
-    const LONG_TEXT_BYTES: usize = 1 << 10;
+    /// Without an outline, each step goes through all the rest.
+    const MAX_PLAIN_STEPS: usize = 8;
     let path = match row.data_type(1) {
         SqlType::Array(_) => row.items(1)?,
         _ => (1..row.count()).map(|step| Some(row.text(step).into())).collect(),
     };
     let mut part = row.text(0).trim_ascii();
+    let outline = if path.len() > MAX_PLAIN_STEPS { Outline::of(part) } else { Outline::default() };
     for step in path {
-        // Each step goes through all the rest.
-        if part.len() > LONG_TEXT_BYTES {
-            crate::budget::check()?;
-        }
         let inner = match step {
-            Some(step) if Kind::of(part) == Kind::Array => position(&step).and_then(|at| scan::element(part, at)),
-            Some(key) => scan::field(part, &key, is_binary(row))?,
+            Some(step) if Kind::of(part) == Kind::Array => position(&step).and_then(|at| outline.element(part, at)),
+            Some(key) => outline.field(part, &key, is_binary(row))?,
             None => None,
         };
         let Some(inner) = inner else { return Ok(None) };
         part = inner;
     }
     as_result(row, Some(part))
-}
-
-/// Only at the top does an array contain a scalar.
-fn contains(whole: &str, part: &str) -> Result<Option<bool>> {
-    if Kind::of(part) == Kind::Object {
-        return has_within(whole, part).map(Some);
-    }
-    Ok(Some(match (Json::read(whole)?, Json::read(part)?) {
-        (whole @ Json::Array(_), scalar) if scalar.is_scalar() => has_all_of(&whole, &Json::Array(vec![scalar])),
-        (whole, part) => has_all_of(&whole, &part),
-    }))
-}
-
-/// As [`has_all_of`], but only arrays and numbers are read. Any other value has one text, with its keys in one order.
-fn has_within(whole: &str, part: &str) -> Result<bool> {
-    match Kind::of(part) {
-        kind if kind != Kind::of(whole) => Ok(false),
-        _ if whole == part => Ok(true),
-        Kind::Array | Kind::Number => Ok(has_all_of(&Json::read(whole)?, &Json::read(part)?)),
-        Kind::Object => {
-            let mut members = scan::members(whole);
-            for (key, wanted) in scan::members(part) {
-                let Some((_, value)) = members.find(|(own, _)| *own == key) else { return Ok(false) };
-                if !has_within(value, wanted)? {
-                    return Ok(false);
-                }
-            }
-            Ok(true)
-        }
-        Kind::Null | Kind::Boolean | Kind::String => Ok(false),
-    }
-}
-
-fn has_all_of(whole: &Json, part: &Json) -> bool {
-    let key = |scalar: &Json| {
-        let mut key = Vec::new();
-        scalar.put_inner_key(&mut key);
-        key
-    };
-    match (whole, part) {
-        (Json::Object(members), Json::Object(wanted)) => wanted.iter().all(|(name, part)| {
-            let found = members.binary_search_by(|(own, _)| key_order(own, name));
-            found.is_ok_and(|index| has_all_of(&members[index].1, part))
-        }),
-        (Json::Array(items), Json::Array(wanted)) => {
-            let scalars = HashSet::<_>::from_iter(items.iter().filter(|item| item.is_scalar()).map(key));
-            wanted.iter().all(|part| match part.is_scalar() {
-                true => scalars.contains(&key(part)),
-                false => dataflow::count_work(items.len()) && items.iter().any(|item| has_all_of(item, part)),
-            })
-        }
-        _ => whole.is_scalar() && part.is_scalar() && key(whole) == key(part),
-    }
 }
 
 /// What `?` looks among.

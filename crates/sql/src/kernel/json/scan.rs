@@ -92,10 +92,14 @@ fn end_of_container(bytes: &[u8]) -> usize {
 
 /// The items of an array, or the keys and values of an object in turn. A scalar has none.
 pub fn parts(json: &str) -> impl Iterator<Item = &str> {
+    parts_taken_by(json, take_value)
+}
+
+fn parts_taken_by<'a>(json: &'a str, take: impl Fn(&mut &'a str) -> &'a str) -> impl Iterator<Item = &'a str> {
     let mut rest = after_blanks(json).strip_prefix(['[', '{']).unwrap_or_default();
     std::iter::from_fn(move || {
         rest = after_blanks(rest);
-        (!rest.is_empty() && !rest.starts_with([']', '}'])).then(|| take_value(&mut rest))
+        (!rest.is_empty() && !rest.starts_with([']', '}'])).then(|| take(&mut rest))
     })
 }
 
@@ -128,21 +132,72 @@ pub fn as_text(value: &str) -> Result<Option<Cow<'_, str>>> {
 
 /// The value under `key`, if `json` is an object. If keys may repeat, it is the last.
 pub fn field<'a>(json: &'a str, key: &str, has_unique_keys: bool) -> Result<Option<&'a str>> {
-    let mut found = None;
-    for (written, value) in members(json).take_while(|_| Kind::of(json) == Kind::Object) {
-        // Escapes only make a key longer.
-        if written.len() >= key.len() + 2 && unquoted(written)? == key {
-            found = Some(value);
-            if has_unique_keys {
-                break;
-            }
-        }
-    }
-    Ok(found)
+    Outline::default().field(json, key, has_unique_keys)
 }
 
 /// The item at `index`, if `json` is an array. They count from 0, or from -1 at the end.
 pub fn element(json: &str, index: i64) -> Option<&str> {
-    let index = if index < 0 { index + parts(json).count() as i64 } else { index };
-    parts(json).nth(usize::try_from(index).ok()?).filter(|_| Kind::of(json) == Kind::Array)
+    Outline::default().element(json, index)
+}
+
+/// Where the arrays and objects of one text are, so that a search in any part of it can pass over them unread.
+#[derive(Default)]
+pub struct Outline<'a> {
+    text: &'a str,
+    /// The start and the end of each, in the order of their starts.
+    containers: Vec<[u32; 2]>,
+}
+
+impl<'a> Outline<'a> {
+    pub fn of(text: &'a str) -> Self {
+        let (bytes, mut containers, mut open, mut next) = (text.as_bytes(), Vec::new(), Vec::<u32>::new(), 0);
+        while let Some(&byte) = bytes.get(next) {
+            match byte {
+                b'[' | b'{' => {
+                    open.push(containers.len() as u32);
+                    containers.push([next as u32, text.len() as u32]);
+                }
+                b']' | b'}' if let Some(last) = open.pop() => containers[last as usize][1] = next as u32 + 1,
+                _ => {}
+            }
+            next = if byte == b'"' { end_of_string(bytes, next) } else { next + 1 };
+        }
+        Self { text, containers }
+    }
+
+    fn parts(&self, json: &'a str) -> impl Iterator<Item = &'a str> {
+        parts_taken_by(json, |rest| {
+            let start = rest.as_ptr().addr().wrapping_sub(self.text.as_ptr().addr());
+            let found = self.containers.binary_search_by_key(&start, |[start, _]| *start as usize).ok();
+            match found.and_then(|index| rest.split_at_checked(self.containers[index][1] as usize - start)) {
+                Some((value, after)) => {
+                    *rest = after;
+                    value
+                }
+                None => take_value(rest),
+            }
+        })
+    }
+
+    /// As [`field`].
+    pub fn field(&self, json: &'a str, key: &str, has_unique_keys: bool) -> Result<Option<&'a str>> {
+        let mut found = None;
+        let mut parts = self.parts(json).take_while(|_| Kind::of(json) == Kind::Object);
+        while let Some((written, value)) = parts.next().zip(parts.next()) {
+            // Escapes only make a key longer.
+            if written.len() >= key.len() + 2 && unquoted(written)? == key {
+                found = Some(value);
+                if has_unique_keys {
+                    break;
+                }
+            }
+        }
+        Ok(found)
+    }
+
+    /// As [`element`].
+    pub fn element(&self, json: &'a str, index: i64) -> Option<&'a str> {
+        let index = if index < 0 { index + self.parts(json).count() as i64 } else { index };
+        self.parts(json).nth(usize::try_from(index).ok()?).filter(|_| Kind::of(json) == Kind::Array)
+    }
 }
