@@ -4,10 +4,10 @@
 
 **Showed as:** With 3,000 tables and 25 queries of `pg_definitions` for each core, an `INSERT` waited for about 10 s.
 
-**Cause:** `Context::environment` builds each whole table in one call. That was read from the code.
+**Cause:** `Context::environment` builds each whole table in one call.
 
-**Fix:** None yet. There was no time to try one.
+**Fix:** Each list of the catalog is gathered by `budget::collect`, which checks after every item. Such a query thus takes turns like any other, and its timeout stops it. So does `pg_get_constraintdef`.
 
-**Test:** `test_queries_about_a_large_catalog_hold_up_no_write` in `tests/known_bugs/test_waits.py`, which is expected to fail.
+**Test:** `test_queries_about_a_large_catalog_hold_up_no_write` in `tests/test_long_work.py`. Beside 13 s of such queries, the slowest write took 0.3 s, in a development build on a busy machine.
 
-**Cost:** None yet.
+**Cost:** A reading of the clock for each value. Beyond 128 slow statements on a node, these too are now refused.

@@ -16,7 +16,8 @@ use futures::{FutureExt, StreamExt, TryStreamExt};
 use node::{Permission, Reading, StagedWrite};
 use parking_lot::Mutex;
 use sql::{
-    Alter, Altered, Carrier, Catalog, Error, Relation, Result, Scan, Session, SignedStream, Source, SqlState, Staging,
+    Alter, Altered, Carrier, Catalog, Error, Relation, Result, Scan, Session, SignedStream, Source, SqlState,
+    StagedPart, Staging,
 };
 
 pub use self::successors::{Filling, Successors};
@@ -78,21 +79,39 @@ impl Frontend {
         Ok(Some(Rewrite { staging, old, new, claim: None }))
     }
 
-    /// Commits [`Catalog::stage_successors`].
+    /// Commits all the parts of [`Catalog::stage_successors`]. Also gives the catalog of the first.
     async fn stage_successors(
         &self,
         change: impl Fn(&Catalog) -> Result<Altered> + Send + Sync,
         staging: Staging,
     ) -> Result<Option<(Arc<Catalog>, Vec<Arc<Relation>>)>> {
+        let Some(mut part) = self.stage_part(|catalog| catalog.stage_successors(&change, staging)).await? else {
+            return Ok(None);
+        };
+        let (catalog, mut staged) = (Arc::new(part.catalog.clone()), part.relations.clone());
+        while !part.is_last() {
+            let next = self.stage_part(|latest| Ok(Some(part.next(latest)))).await?;
+            part = next.ok_or_else(|| Error::internal("a part was not staged"))?;
+            staged.extend_from_slice(&part.relations);
+        }
+        Ok(Some((catalog, staged)))
+    }
+
+    async fn stage_part(
+        &self,
+        draft: impl Fn(&Catalog) -> Result<Option<StagedPart>> + Send + Sync,
+    ) -> Result<Option<StagedPart>> {
         let outcome = Mutex::new(None);
         let stage = |catalog: &Catalog| {
-            let (catalog, staged) = catalog.stage_successors(&change, staging)?.unzip();
-            let created = staged.as_ref().map(|staged| staged[0].id);
-            *outcome.lock() = staged;
-            Ok(Altered { catalog, created, notices: Vec::new() })
+            let part = draft(catalog)?;
+            let creating =
+                |part: &StagedPart| Some(Altered::creating(part.catalog.clone(), part.relations.first()?.id));
+            let altered = part.as_ref().and_then(creating).unwrap_or_else(Altered::nothing);
+            *outcome.lock() = part;
+            Ok(altered)
         };
-        let catalog = self.node.alter(stage).await.map_err(nothing_changed)?.catalog;
-        Ok(catalog.map(Arc::new).zip(outcome.into_inner()))
+        self.node.alter(stage).await.map_err(nothing_changed)?;
+        Ok(outcome.into_inner())
     }
 
     async fn fill_and_build(

@@ -227,6 +227,11 @@ pub fn check() -> Result<()> {
     })
 }
 
+/// All of `items`, with a [`check`] after each.
+pub fn collect<T>(items: impl Iterator<Item = T>) -> Result<Vec<T>> {
+    items.map(|item| check().map(|()| item)).collect()
+}
+
 /// As [`check`], for work that only waits, and so needs no turn.
 pub fn check_wanted() -> Result<()> {
     within_run(|run| run.check_wanted())

@@ -62,7 +62,7 @@ pub use print::{Listed, Spelling};
 pub(crate) use relation::Rule;
 pub use relation::{Kind, Layout, Relation};
 pub use sequence::{SEQUENCE, Sequence, SequenceOptions};
-pub use succession::Retirement;
+pub use succession::{Retirement, StagedPart};
 pub use table::{Constraint, ConstraintKind, Generator, Index, Table, TableColumn};
 pub use temporary::{OUTBOX_PREFIX, TEMPORARY, is_temporary};
 pub use unenforced::Unenforced;
@@ -87,6 +87,8 @@ const ARRANGEMENT_EFFORT: usize = 4_000;
 pub const RETIREMENT_MS: u64 = 20_000;
 /// A table's has nothing to build.
 const TABLE_EFFORT: usize = 1_000;
+/// Every writer waits while the nodes plan and start all that a commit creates. This is about a second of that.
+const MAX_EFFORT: usize = 4_000_000;
 
 #[derive(Clone, Debug)]
 pub struct Catalog {
@@ -117,6 +119,8 @@ pub struct Catalog {
     pin: Option<Version>,
     /// While a commit makes the change that creates it: the table that was staged for that.
     staged_table: Option<RelationId>,
+    /// While a switch makes its change: the id of each view and index that was staged for that, by its lineage.
+    staged_views: Arc<BTreeMap<RelationId, RelationId>>,
 }
 
 impl Default for Catalog {
@@ -148,6 +152,7 @@ impl Catalog {
             versions: upgrade::VersionHistory::starting_at(version),
             pin: None,
             staged_table: None,
+            staged_views: Arc::default(),
         }
     }
 }
@@ -391,14 +396,15 @@ impl Catalog {
         self.definitions.insert(definition.id, Arc::new(definition));
     }
 
-    /// Gives a relation a definition that leads to the same arrangements.
-    fn redefine(&mut self, mut definition: Definition, path: &SearchPath) -> Result<()> {
-        let (relation, _) = Planning::Replay.run(|| self.plan_relation(&definition, path, &definition.accepted))?;
+    /// Gives a relation a definition that leads to the same arrangements. Says how many steps planning it took.
+    fn redefine(&mut self, mut definition: Definition, path: &SearchPath) -> Result<usize> {
+        let ((relation, _), steps) = Planning::Replay
+            .run(|| Ok((self.plan_relation(&definition, path, &definition.accepted)?, budget::steps_taken())))?;
         definition.adopt(&relation);
         self.remove(definition.id);
         self.relations.insert(definition.id, Arc::new(relation));
         self.insert(definition);
-        Ok(())
+        Ok(steps)
     }
 
     fn remove(&mut self, id: RelationId) {

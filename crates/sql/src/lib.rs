@@ -41,7 +41,7 @@ pub use catalog::{
 pub use catalog::{
     Body, Constraint, ConstraintKind, Form, Notice, Object, PUBLIC, QualifiedName, SearchPath, WrittenName,
 };
-pub use catalog::{Carrier, RETIREMENT_MS, Retirement, Sequence, Unenforced};
+pub use catalog::{Carrier, RETIREMENT_MS, Retirement, Sequence, StagedPart, Unenforced};
 pub use catalog::{ColumnNames, Naming, other_names_at};
 pub use catalog::{Connector, OptionValue, Role, System, Unreadable, is_sensitive_option};
 pub use catalog::{Listed, OUTBOX_PREFIX, Reference, Spelling, TEMPORARY, is_temporary};

@@ -43,13 +43,14 @@ pub fn of_tables(catalog: &Catalog) -> impl Iterator<Item = (i32, &Relation, &sq
     })
 }
 
-pub fn all(context: &Context) -> Vec<Listed<'_>> {
+pub fn all(context: &Context) -> sql::Result<Vec<Listed<'_>>> {
     let catalog = &context.catalog;
-    let mut all = Vec::from_iter(
+    let mut all = sql::budget::collect(
         of_tables(catalog).filter_map(|(oid, table, it)| Some(Listed { oid, ..listed(context, table, it)? })),
-    );
+    )?;
     for object in catalog.objects() {
         let Body::Domain(domain) = &object.body else { continue };
+        sql::budget::check()?;
         let printed = catalog.printed_domain(object, domain, context.spelling()).checks;
         all.extend(domain.checks.iter().zip(printed).map(|((name, _), (_, condition))| Listed {
             name,
@@ -65,7 +66,7 @@ pub fn all(context: &Context) -> Vec<Listed<'_>> {
     for (number, constraint) in numbers.zip(all.iter_mut().filter(|it| it.domain != 0)) {
         constraint.oid = number;
     }
-    all
+    Ok(all)
 }
 
 /// `None` for a foreign key whose target is gone, as PostgreSQL would have dropped it.

@@ -112,9 +112,6 @@ const FUNCTIONS: &[(&[&str], DataType, Body)] = &[
     (&["pg_get_indexdef"], Utf8, |context, arguments| {
         with_class(context, arguments, |class| index(context, class, arguments))
     }),
-    (&["pg_get_constraintdef"], Utf8, |context, arguments| {
-        context.constraint_definitions().get(&text(arguments, 0)?.parse::<i32>().ok()?).cloned()
-    }),
     (&["pg_get_serial_sequence"], Utf8, |context, arguments| {
         with_class(context, arguments, |class| {
             let name = &context.catalog.sequence_of(class.relation, text(arguments, 1)?).ok()??.name;
@@ -167,7 +164,8 @@ pub fn of(context: &Arc<Context>) -> BTreeMap<String, (Arc<ScalarUDF>, SqlType)>
             (name, (Arc::new(function.into()), returns))
         }
     };
-    let stable = all.chain(Referent::ALL.into_iter().flat_map(references::conversions));
+    let of_constraint = ("pg_get_constraintdef".into(), SqlType::Text, Box::new(constraint_definition) as Fallible);
+    let stable = all.chain([of_constraint]).chain(Referent::ALL.into_iter().flat_map(references::conversions));
     stable.map(entry(Volatility::Stable)).chain(with_effects().into_iter().map(entry(Volatility::Volatile))).collect()
 }
 
@@ -292,6 +290,11 @@ pub fn searched(context: &Context) -> impl Iterator<Item = &str> {
 pub fn is_visible(context: &Context, class: &Class) -> bool {
     let name = sql::WrittenName::bare(&class.relation.qualified.name);
     context.catalog.relation_on(&name, context.session.path()).is_ok_and(|found| found.id == class.relation.id)
+}
+
+fn constraint_definition(context: &Context, arguments: &[Option<String>]) -> sql::Result<Option<String>> {
+    let Some(oid) = text(arguments, 0).and_then(|oid| oid.parse::<i32>().ok()) else { return Ok(None) };
+    Ok(context.constraint_definitions()?.get(&oid).cloned())
 }
 
 fn view_definition(context: &Context, class: &Class) -> Option<String> {

@@ -38,9 +38,11 @@ impl Context {
         })
     }
 
-    pub(super) fn constraint_definitions(&self) -> &BTreeMap<i32, String> {
-        self.lists
-            .constraints
-            .get_or_init(|| constraints::all(self).into_iter().map(|it| (it.oid, it.definition)).collect())
+    pub(super) fn constraint_definitions(&self) -> sql::Result<&BTreeMap<i32, String>> {
+        if let Some(made) = self.lists.constraints.get() {
+            return Ok(made);
+        }
+        let all = constraints::all(self)?;
+        Ok(self.lists.constraints.get_or_init(|| all.into_iter().map(|it| (it.oid, it.definition)).collect()))
     }
 }

@@ -9,7 +9,7 @@ use arrow::datatypes::FieldRef;
 use datafusion::catalog::TableProvider;
 use datafusion::datasource::MemTable;
 use pgwire::api::Type;
-use sql::{Body, Catalog, Constraint, ConstraintKind, Form, Kind, Object, Relation, Result, Rights, SqlType};
+use sql::{Body, Catalog, Constraint, ConstraintKind, Form, Kind, Object, Relation, Result, Rights, SqlType, budget};
 
 use super::references::{built_in_type, words};
 use super::{Context, constraints, library, system};
@@ -151,13 +151,13 @@ pub fn named(context: &Context, name: &str) -> Result<Option<Arc<dyn TableProvid
     let catalog = &context.catalog;
     let columns = match name {
         "relations" => relations(&classes(catalog), context),
-        "definitions" => definitions(catalog),
+        "definitions" => definitions(catalog, budget::collect(catalog.listed())?),
         "schemas" => schema_list(catalog),
         "system_relations" => system_relations(),
-        "columns" => columns(&classes(catalog), context),
+        "columns" => columns(&classes(catalog), context)?,
         "types" => types(context),
         "labels" => labels(catalog),
-        "constraints" => constraint_list(context),
+        "constraints" => constraint_list(&constraints::all(context)?, catalog),
         "sequences" => sequence_list(catalog),
         "indexes" => indexes(&classes(catalog)),
         "dependencies" => dependencies(&classes(catalog), catalog),
@@ -169,17 +169,18 @@ pub fn named(context: &Context, name: &str) -> Result<Option<Arc<dyn TableProvid
         "backends" => super::backends::table(context),
         _ => return Ok(None),
     };
-    let batch = RecordBatch::try_from_iter_with_nullable(columns)?;
+    let batch = RecordBatch::try_from_iter_with_nullable(Result::<Vec<_>>::from_iter(columns)?)?;
     Ok(Some(Arc::new(MemTable::try_new(batch.schema(), vec![vec![batch]])?)))
 }
 
-pub type Column = (&'static str, ArrayRef, bool);
+/// An error says that the query must stop.
+pub type Column = Result<(&'static str, ArrayRef, bool)>;
 
 pub fn column<A, R, V>(name: &'static str, rows: &[R], value: impl Fn(&R) -> V) -> Column
 where
     A: From<Vec<V>> + arrow::array::Array + 'static,
 {
-    (name, Arc::new(A::from(rows.iter().map(value).collect())), true)
+    Ok((name, Arc::new(A::from(budget::collect(rows.iter().map(value))?)), true))
 }
 
 fn relations(classes: &[Class], context: &Context) -> Vec<Column> {
@@ -204,8 +205,8 @@ fn schema_list(catalog: &Catalog) -> Vec<Column> {
 }
 
 /// What creates each object and relation, in an order in which that can be done.
-fn definitions(catalog: &Catalog) -> Vec<Column> {
-    let rows = Vec::from_iter((1..).zip(catalog.listed()));
+fn definitions(catalog: &Catalog, listed: Vec<sql::Listed>) -> Vec<Column> {
+    let rows = Vec::from_iter((1..).zip(listed));
     let kind = |id, noun: Option<&'static str>| match catalog.by_id(id) {
         Some(relation) if let Kind::Index { .. } = relation.kind => "i",
         Some(relation) => kind_of(relation),
@@ -239,12 +240,12 @@ fn system_relations() -> Vec<Column> {
     ]
 }
 
-fn columns(classes: &[Class], context: &Context) -> Vec<Column> {
+fn columns(classes: &[Class], context: &Context) -> Result<Vec<Column>> {
     let catalog = &context.catalog;
     let of_system = SYSTEM_OIDS.zip(system::TABLES.iter().map(|(_, schema)| Vec::from_iter(schema.fields())));
     let all = classes.iter().map(|class| (class.oid, class.fields())).chain(of_system);
     let rows = all.flat_map(|(oid, fields)| (1..).zip(fields).map(move |(number, field)| (oid, number, field)));
-    let rows: Vec<(i32, i16, &FieldRef)> = rows.collect();
+    let rows: Vec<(i32, i16, &FieldRef)> = budget::collect(rows)?;
     let owners = BTreeMap::from_iter(classes.iter().map(|class| (class.oid, class.on.unwrap_or(class.relation))));
     let declared = |row: &(i32, i16, &FieldRef)| declared_type(owners.get(&row.0).copied(), row.2, catalog);
     // As in PostgreSQL, NOT NULL is a table's constraint, and not what is known of a view's or an index's values.
@@ -254,13 +255,14 @@ fn columns(classes: &[Class], context: &Context) -> Vec<Column> {
         Form::Table(table) => Some((1..).zip(&table.columns).map(|(number, column)| ((class.oid, number), column))),
         _ => None,
     });
-    let declarations = BTreeMap::<(i32, i16), _>::from_iter(declarations.flatten());
+    let declarations = BTreeMap::<(i32, i16), _>::from_iter(budget::collect(declarations.flatten())?);
     let declaration = |row: &(i32, i16, &FieldRef)| declarations.get(&(row.0, row.1));
     let of_tables = classes.iter().filter(|class| class.on.is_none());
     let defaults = of_tables.flat_map(|it| it.relation.defaults().map(|(at, sql)| ((it.oid, at as i16 + 1), sql)));
-    let mut defaults = BTreeMap::from_iter(defaults);
+    let mut defaults = BTreeMap::from_iter(budget::collect(defaults)?);
     // As in PostgreSQL, an identity column has no default, and a generated one has its expression there.
     for (at, column) in &declarations {
+        budget::check()?;
         defaults.extend(column.generated.as_deref().map(|sql| (*at, sql)));
         if column.identity.is_some() || column.default.as_ref().is_some_and(|it| it.eq_ignore_ascii_case("null")) {
             defaults.remove(at);
@@ -272,7 +274,7 @@ fn columns(classes: &[Class], context: &Context) -> Vec<Column> {
     let layout = |row: &(i32, i16, &FieldRef)| {
         library::LAYOUTS.get(&domain(row).unwrap_or_else(|| declared(row).0.oid() as i32)).unwrap_or(&["i", "x"])
     };
-    vec![
+    Ok(vec![
         column::<BooleanArray, _, _>("is_always", &rows, |row| declaration(row).and_then(|column| column.identity)),
         column::<BooleanArray, _, _>("is_generated", &rows, |row| {
             declaration(row).is_some_and(|it| it.generated.is_some())
@@ -297,7 +299,7 @@ fn columns(classes: &[Class], context: &Context) -> Vec<Column> {
         column::<StringArray, _, _>("type_schema", &rows, |row| declared(row).0.schema().to_owned()),
         column::<Int16Array, _, _>("type_size", &rows, |row| size_bytes(&declared(row).0)),
         column::<Int32Array, _, _>("type_modifier", &rows, |row| declared(row).1),
-    ]
+    ])
 }
 
 /// The number of the domain that a column of `table` is declared with, if `written` names one.
@@ -368,27 +370,25 @@ fn labels(catalog: &Catalog) -> Vec<Column> {
     ]
 }
 
-fn constraint_list(context: &Context) -> Vec<Column> {
-    let (rows, schema_oid) = (constraints::all(context), schema_numbers(&context.catalog));
+fn constraint_list(rows: &[constraints::Listed], catalog: &Catalog) -> Vec<Column> {
+    let schema_oid = schema_numbers(catalog);
     let array = |numbers: &[usize]| sql::array_of(numbers.iter().map(|number| Some(number.to_string())));
     vec![
-        column::<Int32Array, _, _>("oid", &rows, |row| row.oid),
-        column::<StringArray, _, _>("name", &rows, |row| row.name),
-        column::<StringArray, _, _>("schema_name", &rows, |row| row.schema),
-        column::<Int32Array, _, _>("schema_oid", &rows, |row| schema_oid(row.schema)),
-        column::<StringArray, _, _>("kind", &rows, |row| row.kind),
-        column::<Int32Array, _, _>("relation", &rows, |row| row.table),
-        column::<Int32Array, _, _>("type_oid", &rows, |row| row.domain),
-        column::<StringArray, _, _>("key", &rows, |row| (!row.columns.is_empty()).then(|| array(&row.columns))),
-        column::<BooleanArray, _, _>("is_enforced", &rows, |row| row.is_enforced),
-        column::<Int32Array, _, _>("target", &rows, |row| row.target.as_ref().map_or(0, |target| target.table)),
-        column::<StringArray, _, _>("target_key", &rows, |row| {
-            row.target.as_ref().map(|target| array(&target.columns))
-        }),
-        column::<StringArray, _, _>("on_update", &rows, |row| {
+        column::<Int32Array, _, _>("oid", rows, |row| row.oid),
+        column::<StringArray, _, _>("name", rows, |row| row.name),
+        column::<StringArray, _, _>("schema_name", rows, |row| row.schema),
+        column::<Int32Array, _, _>("schema_oid", rows, |row| schema_oid(row.schema)),
+        column::<StringArray, _, _>("kind", rows, |row| row.kind),
+        column::<Int32Array, _, _>("relation", rows, |row| row.table),
+        column::<Int32Array, _, _>("type_oid", rows, |row| row.domain),
+        column::<StringArray, _, _>("key", rows, |row| (!row.columns.is_empty()).then(|| array(&row.columns))),
+        column::<BooleanArray, _, _>("is_enforced", rows, |row| row.is_enforced),
+        column::<Int32Array, _, _>("target", rows, |row| row.target.as_ref().map_or(0, |target| target.table)),
+        column::<StringArray, _, _>("target_key", rows, |row| row.target.as_ref().map(|target| array(&target.columns))),
+        column::<StringArray, _, _>("on_update", rows, |row| {
             row.target.as_ref().map_or(" ", |target| target.on_update)
         }),
-        column::<StringArray, _, _>("on_delete", &rows, |row| {
+        column::<StringArray, _, _>("on_delete", rows, |row| {
             row.target.as_ref().map_or(" ", |target| target.on_delete)
         }),
     ]

@@ -23,8 +23,6 @@ use footprint::Footprint;
 
 /// Enough to drop all that a catalog can hold, and create it again.
 const MAX_STEPS: usize = 30_000;
-/// Every writer waits while the nodes plan and start all that a commit creates. This is about a second of that.
-const MAX_EFFORT: usize = 4_000_000;
 /// For the successors of views and indexes that others create before the commit.
 const SPARE_IDS: u64 = 64;
 
@@ -377,7 +375,7 @@ impl Relation {
 /// One relation alone has only the limits of any `CREATE`.
 fn check_effort(preview: &Catalog) -> Result<()> {
     let new = preview.definitions.range(RelationId::FIRST_PROVISIONAL..).map(|(_, definition)| definition.effort);
-    if new.clone().count() <= 1 || new.sum::<usize>() <= MAX_EFFORT {
+    if new.clone().count() <= 1 || new.sum::<usize>() <= super::MAX_EFFORT {
         return Ok(());
     }
     Err(Error::new(SqlState::LIMIT_EXCEEDED, "the transaction creates too much for one commit")

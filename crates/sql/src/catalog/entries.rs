@@ -14,7 +14,7 @@ use serde::de::DeserializeOwned;
 use super::former_names::NameLog;
 use super::staged_writes::StagedWrites;
 use super::upgrade::{VersionHistory, require_version};
-use super::{Catalog, Connector, Definition, Object, User};
+use super::{Catalog, Connector, Definition, Form, Object, Relation, User};
 use crate::{Error, Result, SqlState};
 
 const NEXT_ID: &str = "next id";
@@ -144,14 +144,26 @@ impl Catalog {
         }
         require_version("the cluster", catalog.version())?;
         catalog.set_aside_planned(&is_blamed);
+        let has_same_rules = catalog.version() == self.version()
+            && (catalog.objects.iter().filter(|(_, object)| object.sequence().is_none()))
+                .all(|(id, object)| self.objects.get(id).is_none_or(|old| Arc::ptr_eq(old, object)));
         // A relation depends only on older ones.
         for mut definition in added.into_values() {
             definition.pin.map_or(Ok(()), |pin| require_version(&definition.name, pin))?;
-            catalog.plan_or_set_aside(&mut definition, &is_blamed)?;
+            let known = self.view_shown_or_retired_by(&definition).filter(|_| has_same_rules);
+            catalog.plan_or_set_aside(&mut definition, known, &is_blamed)?;
             catalog.insert(definition);
         }
         catalog.prune_plan();
         Ok(catalog)
+    }
+
+    /// The view of which `new` changes only whether it is visible, and which so keeps its plan.
+    fn view_shown_or_retired_by(&self, new: &Definition) -> Option<&Arc<Relation>> {
+        let old = self.definitions.get(&new.id).filter(|old| old.is_visible() != new.is_visible())?;
+        let Definition { staging, retirement, created, .. } = *new;
+        let is_same = || encode(&Definition { staging, retirement, created, ..Definition::clone(old) }) == encode(new);
+        self.by_id(new.id).filter(|view| view.form == Form::View && is_same())
     }
 
     /// Says whether it was the entry of a source, a sink or a secret.

@@ -105,7 +105,7 @@ impl Printer<'_> {
 
 impl Catalog {
     /// Every object and relation, in an order in which they can be created. The views that are set aside come last.
-    pub fn listed(&self) -> Vec<Listed> {
+    pub fn listed(&self) -> impl Iterator<Item = Listed> {
         // Ids don't give that order, as a sequence can move to a newer schema.
         let mut objects = Vec::from_iter(self.objects());
         objects.sort_by_key(|object| !matches!(object.body, Body::Schema));
@@ -115,7 +115,7 @@ impl Catalog {
             let edition = self.edition_of(id).unwrap_or(Edition::CURRENT);
             Listed { id, name, noun, sql: self.statement_of(id), edition }
         };
-        objects.chain(relations.map(|(id, name)| (id, name, None))).map(listed).collect()
+        objects.chain(relations.map(|(id, name)| (id, name, None))).map(listed)
     }
 
     /// What creates an object or a relation, on the default path.

@@ -37,7 +37,7 @@ impl Catalog {
         let mut copy = Self::empty_at(self.version());
         let mut unproved = Vec::new();
         let is_restored = |listed: &Listed| listed.noun.is_some() || self.by_id(listed.id).is_some();
-        for Listed { id, name, noun, sql, .. } in self.listed().into_iter().filter(is_restored) {
+        for Listed { id, name, noun, sql, .. } in self.listed().filter(is_restored) {
             match self.copy_of(id, &printed(&name, sql), &copy) {
                 Ok(larger) => copy = larger,
                 Err(why) => {

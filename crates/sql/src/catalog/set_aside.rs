@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use repr::RelationId;
 
-use super::{Catalog, Definition, SearchPath};
+use super::{Catalog, Definition, Relation, SearchPath};
 use crate::budget::Planning;
 use crate::{Error, Result, SqlState, under_way};
 
@@ -42,14 +42,20 @@ impl Catalog {
     }
 
     /// A view that an earlier release accepted may be refused by this one. That must not stop the node.
+    /// One that is `known` has been planned already.
     pub(super) fn plan_or_set_aside(
         &mut self,
         definition: &mut Definition,
+        known: Option<&Arc<Relation>>,
         is_blamed: impl Fn(RelationId) -> bool,
     ) -> Result<()> {
         let id = &definition.id.clone();
         if let Some(why) = self.reason_to_set_aside(definition, is_blamed) {
             self.set_aside.insert(*id, why);
+            return Ok(());
+        }
+        if let Some(known) = known {
+            self.relations.insert(*id, known.clone());
             return Ok(());
         }
         under_way::set(Some(*id));

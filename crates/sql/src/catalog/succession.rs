@@ -5,7 +5,8 @@
 //! to them. They stay for a while, so that a subscriber can read them up to the change, and their successors from there.
 //!
 //! Successors may first be *staged*, to be filled and built unseen. Equal definitions share their arrangements, so the
-//! change itself then finds those ready.
+//! change itself then finds those ready. All writes wait while nodes plan what a tick has committed, so successors are staged
+//! a part at a time. They keep their ids in the change, and nodes keep their plans.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -13,7 +14,7 @@ use std::sync::Arc;
 use repr::{RelationId, Time};
 use serde::{Deserialize, Serialize};
 
-use super::{Altered, Catalog, Definition, Form, Relation, SearchPath, Staging};
+use super::{Altered, Catalog, Definition, Form, MAX_EFFORT, Relation, SearchPath, Staging};
 use crate::{Error, Result, SqlState};
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -23,6 +24,49 @@ pub struct Retirement {
     pub has_other_query: bool,
     /// The tick of the change, once that has committed.
     pub time: Option<Time>,
+}
+
+/// Some successors that one commit can stage.
+pub struct StagedPart {
+    pub catalog: Catalog,
+    /// The changed relation's is the first of the first part.
+    pub relations: Vec<Arc<Relation>>,
+    rest: Vec<Arc<Definition>>,
+}
+
+impl StagedPart {
+    pub fn is_last(&self) -> bool {
+        self.rest.is_empty()
+    }
+
+    /// The next part, in the `latest` catalog. What others' changes have outdated is left for the switch to make.
+    pub fn next(&self, latest: &Catalog) -> Self {
+        let mut next = Self { catalog: latest.clone(), relations: Vec::new(), rest: self.rest.clone() };
+        for definition in next.take_part() {
+            let exists = |id: &RelationId| next.catalog.by_id(*id).is_some() || latest.object(*id).is_some();
+            if latest.current(definition.lineage()).is_some() && definition.depends_on.iter().all(exists) {
+                _ = next.add(&definition);
+            }
+        }
+        next.catalog.prune_plan();
+        next
+    }
+
+    fn take_part(&mut self) -> Vec<Arc<Definition>> {
+        let mut effort = 0;
+        let has_room = |definition: &&Arc<Definition>| {
+            effort += definition.effort;
+            effort <= MAX_EFFORT / 4
+        };
+        let count = self.rest.iter().take_while(has_room).count().max(1);
+        self.rest.drain(..count.min(self.rest.len())).collect()
+    }
+
+    fn add(&mut self, definition: &Definition) -> Result<()> {
+        self.catalog.redefine(definition.clone(), &SearchPath::DEFAULT)?;
+        self.relations.push(self.catalog.relations[&definition.id].clone());
+        Ok(())
+    }
 }
 
 impl Catalog {
@@ -55,7 +99,9 @@ impl Catalog {
             let mut inputs = definition.inputs.to_vec();
             inputs.iter_mut().for_each(|input| input.id = successors.get(&input.id).copied().unwrap_or(input.id));
             definition.first_version = Some(self.definitions[&old].lineage());
-            definition.id = catalog.id_for(&definition.form()?);
+            let is_latest = |id: &RelationId| *id > old && inputs.iter().all(|input| *id > input.id);
+            let staged = self.staged_views.get(&definition.lineage()).copied().filter(is_latest);
+            definition.id = staged.unwrap_or(catalog.id_for(&definition.form()?));
             (definition.inputs, definition.created) = (inputs.into(), None);
             // A table's successor is given its rows, but a view's computes them anew.
             definition.pin = definition.pin.filter(|_| definition.is_table());
@@ -146,28 +192,23 @@ impl Catalog {
         std::iter::successors(self.current(lineage), move |version| self.predecessor(version.id).filter(lasted))
     }
 
-    /// This catalog with the successors that `change` would make, staged. Also gives them, the changed relation's first.
-    /// `None` unless it makes some, and nothing else that they need.
+    /// The first part of the successors that `change` would make. `None` unless it makes some, and nothing else that they need.
     pub fn stage_successors(
         &self,
         change: impl Fn(&Self) -> Result<Altered>,
         staging: Staging,
-    ) -> Result<Option<(Self, Vec<Arc<Relation>>)>> {
+    ) -> Result<Option<StagedPart>> {
         let Altered { catalog: Some(after), created: Some(first), .. } = change(self)? else { return Ok(None) };
         if after.predecessor(first).is_none() || after.objects.keys().any(|id| !self.objects.contains_key(id)) {
             return Ok(None);
         }
-        let mut catalog = Self { next_id: after.next_id, ..self.clone() };
-        let mut staged = Vec::new();
-        for definition in after.definitions.range(first..).map(|(_, definition)| definition) {
-            catalog.redefine(
-                Definition { staging: Some(staging), ..Definition::clone(definition) },
-                &SearchPath::DEFAULT,
-            )?;
-            staged.push(catalog.relations[&definition.id].clone());
-        }
-        catalog.prune_plan();
-        Ok(Some((catalog, staged)))
+        let staged = |it: &Definition| Arc::new(Definition { staging: Some(staging), ..it.clone() });
+        let rest = after.definitions.range(first..).map(|(_, definition)| staged(definition)).collect();
+        let catalog = Self { next_id: after.next_id, ..self.clone() };
+        let mut part = StagedPart { catalog, relations: Vec::new(), rest };
+        part.take_part().iter().try_for_each(|definition| part.add(definition))?;
+        part.catalog.prune_plan();
+        Ok(Some(part))
     }
 
     /// Makes the `change` for which `staged` has been made the successor of `old`.
@@ -178,7 +219,12 @@ impl Catalog {
         staged: &Relation,
         staging: Staging,
     ) -> Result<Altered> {
-        let altered = if staged.is_table() { self.publish(staged, change)? } else { change(self)? };
+        let along = self.definitions.get(&staged.id).and_then(|it| it.staging);
+        let views = self.relations.values().filter(|it| !it.is_table());
+        let views = views.filter(|it| along.is_some() && self.definitions[&it.id].staging == along);
+        let ready = Self { staged_views: Arc::new(views.map(|it| (it.lineage, it.id)).collect()), ..self.clone() };
+        let mut altered = if staged.is_table() { ready.publish(staged, change)? } else { change(&ready)? };
+        altered.catalog.iter_mut().for_each(|after| after.staged_views = Arc::default());
         let is_as_planned = |after: &&Self| {
             let new = altered.created.and_then(|id| after.by_id(id));
             new.is_some_and(|new| {

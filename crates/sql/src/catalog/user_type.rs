@@ -192,14 +192,19 @@ impl Catalog {
         let extended = Object { body: Body::Enum(labels), ..object.clone() };
         let (old, new) = object.as_enum().zip(extended.as_enum()).expect("both are enums");
         let mut catalog = self.replace_object(extended);
-        let mut changed = BTreeSet::from([object.id]);
+        let (mut changed, mut effort) = (BTreeSet::from([object.id]), 0);
         // A relation depends only on older ones, so one pass finds them all.
         for relation in self.relations.values() {
             if relation.depends_on.iter().any(|id| changed.contains(id)) {
                 changed.extend([relation.id, relation.lineage]);
                 let mut definition = self.definitions[&relation.id].as_ref().clone();
                 definition.accepted.iter_mut().try_for_each(|offer| offer.replace_type(&old, &new))?;
-                catalog.redefine(definition, &SearchPath::DEFAULT)?;
+                effort += catalog.redefine(definition, &SearchPath::DEFAULT)?;
+                if effort > super::MAX_EFFORT {
+                    return Err(Error::new(SqlState::LIMIT_EXCEEDED, "too many large views depend on the enum")
+                        .with_detail("All writes would have to wait while they are planned again.")
+                        .with_hint("Drop some, add the label, and create them again."));
+                }
                 let arrangement = |catalog: &Self| Some(catalog.by_id(relation.id)?.layout.as_ref()?.arrangement);
                 if arrangement(&catalog) != arrangement(self) {
                     let construct = format!("a new label while \"{}\" sorts by the enum or casts to it", relation.name);
