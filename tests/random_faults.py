@@ -130,7 +130,13 @@ class Schedule:
             self.until_a_checkpoint()
         self.run.do("kill", *self.random.choice([victims, self.nodes]))
         self.run.do(action, *victims)
+        self.start_with_bad_disks(victims)
+
+    def start_with_bad_disks(self, victims):
         self.start_all()
+        # Every node is a voter. If most have lost their disks, only an operator can know that no write went with them.
+        if 2 * len(victims) > len(self.nodes):
+            self.run.cluster.accept_loss()
         self.until_repaired()
 
     def as_many_as_may_go_bad(self):
@@ -210,8 +216,7 @@ class Schedule:
         self.interrupt(self.random.choice(self.run.others(*victims)))
         self.until_repaired()
         self.run.do("wipe", *victims)
-        self.start_all()
-        self.until_repaired()
+        self.start_with_bad_disks(victims)
 
     def begin_drain(self, leaving, asked):
         """Returns the command once it has been answered. Until then it rightly fails if `asked` does."""

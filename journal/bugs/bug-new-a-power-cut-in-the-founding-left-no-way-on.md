@@ -6,6 +6,6 @@
 
 We guessed wrong twice from the code, that the node did not know its cluster. One line of logging settled it.
 
-**Fix:** Until there is a charter, the hearer's own log says who has a seat. The nodes now name the disks that they lack, and `--accept-loss` goes on.
+**Fix:** Until there is a charter, the hearer's own log says who has a seat. The nodes now name the disks that they lack, and `--accept-loss` goes on. That command is [no longer needed](bug-new-a-cluster-waited-for-a-loss-that-it-had-not-had.md) here.
 
 **Test:** `seeds_that_once_failed_pass` in `crates/simulation/tests/seeds.rs`.

@@ -93,7 +93,8 @@ class Ports:
 class Node:
     """The node at `port`. It needs `dir` and `flags` only if it is to be started from here, after `prefix`.
 
-    While `expect` is set, each start is followed by what `deltrie init --expect EXPECT --accept-loss` does.
+    While `expect` is set, a start on a folder that has joined no cluster is followed by what
+    `deltrie init --expect EXPECT` does. Nothing follows a restart.
     """
 
     def __init__(self, port, dir=None, flags=(), credentials=None, host=HOST, prefix=(), expect=None):
@@ -108,19 +109,23 @@ class Node:
 
     def start(self):
         """Does not wait until the node is ready."""
+        has_joined = (self.dir / "coordinator/charter").exists()
         with open(self.dir.with_suffix(".log"), "a") as log:
             environment = os.environ | {"DELTRIE_SUPERVISED": "1"}
             command = [*self.prefix, self.binary, *self.arguments()]
             self.process = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=log, stderr=log, env=environment)
-        if self.expect:
+        if self.expect and not has_joined:
             threading.Thread(target=self._init, args=(self.process, self.expect), daemon=True).start()
 
     def _init(self, process, expect):
         while self.process is process and process.poll() is None:
             with contextlib.suppress(OSError, http.client.HTTPException):
-                if json.loads(self.http("/init", post={"expect": expect, "accept_loss": True}))["ready"]:
+                if self.ask_init(expect)["ready"]:
                     return
             time.sleep(0.1)
+
+    def ask_init(self, expect, accept_loss=False):
+        return json.loads(self.http("/init", post={"expect": expect, "accept_loss": accept_loss}))
 
     def kill(self):
         if self.process:
@@ -258,6 +263,16 @@ class Cluster:
         """Waits until `nodes`, or all that run, say that they are ready."""
         for node in nodes or self.running():
             eventually(lambda: self.check_alive() or node.status()["ready"], seconds, f"{node.address}'s readiness")
+        return self
+
+    def accept_loss(self, seconds=60):
+        """Does what `deltrie init --accept-loss` does. Only for a test that has taken the disks of most voters."""
+
+        def is_ready():
+            self.check_alive()
+            return all([node.ask_init(len(self.nodes), accept_loss=True)["ready"] for node in self.running()])
+
+        eventually(is_ready, seconds, "readiness without the lost disks")
         return self
 
     def wait_whole(self, seconds=120):

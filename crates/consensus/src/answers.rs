@@ -47,7 +47,7 @@ impl Answer {
 pub(crate) fn is_quorum(seats: &VoterSet, answer: impl Fn(&Address) -> Option<VoterState>) -> bool {
     let bad_disks = seats.voters().filter_map(&answer).map(|state| state.bad_disks).max().unwrap_or(0);
     seats.is_quorum(bad_disks, |voter| answer(voter).map(VoterState::warmth))
-        && seats.every_majority_has(|voter| answer(voter).is_some_and(|state| !state.has_lost_log))
+        && seats.every_quorum_has(|voter| answer(voter).is_some_and(|state| !state.has_lost_log))
 }
 
 /// The last entry that a quorum has synced. Where all of a majority could be on bad disks, every voter that keeps

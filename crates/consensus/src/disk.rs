@@ -82,6 +82,15 @@ impl Disk {
         }
     }
 
+    /// Saves that the log of `load` is a new cluster's. It has lost nothing, though no leader has filled it yet.
+    pub(crate) fn mark_new(&self, load: LoadId) {
+        let mut contents = self.contents.lock();
+        if contents.load == load && !contents.is_whole {
+            let whole = Box::new(Contents { is_whole: true, ..contents.clone() });
+            contents.is_whole = self.submit(Work::Rewrite(whole), Box::new(drop)).is_ok();
+        }
+    }
+
     /// Keeps the snapshot unless a later one is kept already. This is when trimmed entries leave the file.
     pub(crate) async fn keep(&self, snapshot: Snapshot) -> io::Result<()> {
         synced(|done| {

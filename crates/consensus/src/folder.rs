@@ -56,8 +56,8 @@ pub(crate) struct Contents {
     /// See [`crate::quorum`].
     #[serde(skip)]
     pub is_warm: bool,
-    /// Whether the node has been warm since the log was last found empty or damaged.
-    pub was_filled: bool,
+    /// Whether the node has helped to found its cluster, or been warm, since the log was last found empty or damaged.
+    pub is_whole: bool,
     pub vote: Option<Vote>,
     /// Saved along with the next entries, so on disk it trails a little.
     pub confirmed: Option<Position>,
@@ -105,7 +105,7 @@ impl Contents {
             }
             Edit::Warm => {
                 self.is_warm = true;
-                self.was_filled = true;
+                self.is_whole = true;
             }
         }
     }
@@ -200,14 +200,16 @@ impl Folder {
         if damaged {
             tracing::warn!(dir = %self.dir.display(), "the consensus log is damaged, and must be refilled by a peer");
         }
-        contents.was_filled &= !damaged;
+        contents.is_whole &= !damaged;
         Ok(self.load(contents))
     }
 
     /// The contents as a start would find them, had they all been synced.
     pub(crate) fn load(&self, mut contents: Contents) -> Contents {
         contents.drop_superseded_entries();
-        Contents { load: LoadId::default(), is_warm: contents.was_filled && self.never_goes_back, ..contents }
+        // A founding needs the quorum of a cold start, whatever the disks.
+        let is_warm = self.never_goes_back && contents.is_whole && contents.confirmed.is_some();
+        Contents { load: LoadId::default(), is_warm, ..contents }
     }
 
     /// Whether the log is known to have lost something that was `synced`.

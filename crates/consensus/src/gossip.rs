@@ -74,7 +74,7 @@ pub(crate) struct Heard {
     leader: Option<(Leader, Instant)>,
     applicants: BTreeMap<Address, (Applicant, Instant)>,
     pub presence: Presence,
-    /// A reading of the disk whose log does not count as lost: it is a new cluster's, or its loss has been accepted.
+    /// A reading of the disk whose log does not count as lost, since that loss has been accepted.
     pub excused: Option<LoadId>,
     /// How many nodes there are, by the latest news of a leader, or of the founder's applicants.
     nodes: usize,

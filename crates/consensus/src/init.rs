@@ -60,7 +60,7 @@ impl Shared {
 
     fn act_on(&self, request: Init) -> InitStage {
         // Read first: a log that this node is given after the look at `heard` may be that of an old cluster.
-        let has_seat = self.voter.lock().is_some();
+        let voter = self.voter.lock().clone();
         let load = self.contents.lock().load;
         let since_other_build_called = self.network.since_other_build_called();
         let mut heard = self.heard.lock();
@@ -74,8 +74,9 @@ impl Shared {
             return InitStage::LacksDisks;
         }
         self.update_status(|status| status.founders = request.expect);
-        if has_seat {
-            heard.excused = Some(load);
+        if let Some(voter) = voter {
+            drop(heard);
+            voter.disk.mark_new(load);
             return InitStage::Founding;
         }
         self.asked_to_found.send_replace(request.expect);

@@ -107,7 +107,7 @@ impl Shared {
         VoterState {
             cold_since: (!contents.is_warm).then_some(contents.load),
             bad_disks: self.config.bad_disks,
-            has_lost_log: !contents.was_filled && excused != Some(contents.load),
+            has_lost_log: !contents.is_whole && excused != Some(contents.load),
         }
     }
 

@@ -14,7 +14,7 @@
 //!   majority is not (three voters, and r = 2), a leader also waits for every voter that keeps up.
 //!
 //! There, two voters commit without a third that is away, and it can't know that they did. So voters that have lost
-//! their logs are also never allowed to be a majority, unless `deltrie init` has excused them.
+//! their logs are also never allowed to be a quorum by themselves, unless `deltrie init` has excused them.
 //!
 //! An answer counts for [`ANSWER_LIFE`] only. Otherwise one voter after another could answer, forget it and be
 //! repaired, and a quorum could be made of answers that nobody remembers. `tests/model` checks all of this.

@@ -82,11 +82,11 @@ impl VoterSet {
         })
     }
 
-    /// Whether no majority, of the old voters or of the new, is without one that is `chosen`.
-    pub(crate) fn every_majority_has(&self, chosen: impl Fn(&Address) -> bool) -> bool {
+    /// Whether no quorum, of the old voters or of the new, is without one that is `chosen`.
+    pub(crate) fn every_quorum_has(&self, chosen: impl Fn(&Address) -> bool) -> bool {
         self.voter_sets().into_iter().all(|set| {
-            let (chosen, others): (Vec<_>, Vec<_>) = set.partition(|(voter, _)| chosen(voter));
-            chosen.len() >= others.len()
+            let others = set.map(|(voter, seat)| (&seat.machine, (!chosen(voter)).then_some(Warmth::Warm)));
+            !quorum::is_quorum(&Vec::from_iter(others), 0)
         })
     }
 

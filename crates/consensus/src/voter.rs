@@ -64,7 +64,7 @@ pub(crate) async fn run(shared: Arc<Shared>) {
 async fn reload(shared: &Shared) {
     let read = shared.in_folder(Folder::read_log).await.and_then(Result::ok);
     let mut contents = shared.contents.lock();
-    let read = read.filter(|read| read.was_filled || !contents.was_filled);
+    let read = read.filter(|read| read.is_whole || !contents.is_whole);
     *contents = read.unwrap_or_else(|| shared.folder.load(std::mem::take(&mut contents)));
 }
 

@@ -9,6 +9,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use host::Bug;
+use node::Init;
 
 use crate::clients::Clients;
 use crate::context::{self, Health, NodeId, Simulator, Trap, chance, count, draw, ms, pick, up_to};
@@ -358,8 +359,15 @@ impl Scenario {
         let stopped = Vec::from_iter(if is_blackout { &self.members } else { &harmed }.iter().copied());
         let has_happened = Rc::new(Cell::new(false));
         let happened = has_happened.clone();
-        let harm = move |_: &mut World| {
+        let voters = self.world.node(self.staying_members()[0]).expect("the cluster is whole").outline().voters;
+        let harmed_voters = harmed.iter().filter(|node| voters.contains(&address_of(**node).to_string())).count();
+        let harm = move |world: &mut World| {
             happened.set(true);
+            // The rest can't know that these took no write without them. None did, so even this must lose nothing.
+            if 2 * harmed_voters > voters.len() {
+                count("storms that harm most voters' disks", 1);
+                world.init = Some(Init { expect: world.shape.nodes, accept_loss: true });
+            }
             harmed.into_iter().for_each(|node| harm_disk(node, &backups[&node]));
         };
         let trigger = pick(&stopped);
@@ -407,6 +415,7 @@ impl Scenario {
     fn await_repair(&mut self) {
         self.await_whole_for(Duration::ZERO);
         self.run_while(|scenario| (!scenario.clients.state().has_schema).then(|| "nothing can be created".to_owned()));
+        self.world.init = None;
         tracing::info!("the cluster is whole");
     }
 

@@ -40,6 +40,8 @@ pub type Event = Box<dyn FnOnce(&mut World)>;
 
 pub struct World {
     pub shape: Shape,
+    /// What the operator asks of each node that starts. It is nothing, but in the founding and after the loss of most disks.
+    pub init: Option<Init>,
     processes: BTreeMap<NodeId, Process>,
     /// By time, and then by the order in which they were planned.
     events: BTreeMap<(Duration, u64), Event>,
@@ -64,7 +66,7 @@ pub fn folder_of(node: NodeId) -> PathBuf {
     context::name_of(node).into()
 }
 
-/// An operator who runs `deltrie init` after every start. Within the fault budget, even that must lose nothing.
+/// What `deltrie init` does.
 async fn init(node: Node, request: Init) {
     while !node.is_ready() {
         node.init(request).await;
@@ -74,7 +76,8 @@ async fn init(node: Node, request: Init) {
 
 impl World {
     pub fn new(shape: Shape) -> Self {
-        let mut world = Self { shape, processes: BTreeMap::new(), events: BTreeMap::new(), events_planned: 0 };
+        let init = Some(Init { expect: shape.nodes, accept_loss: false });
+        let mut world = Self { shape, init, processes: BTreeMap::new(), events: BTreeMap::new(), events_planned: 0 };
         world.keep_alive();
         world
     }
@@ -165,11 +168,13 @@ impl World {
             tokio::runtime::Builder::new_current_thread().enable_all().build().expect("a runtime can be made");
         let node = Arc::<OnceLock<Node>>::default();
         let started = node.clone();
-        let request = Init { expect: self.shape.nodes, accept_loss: true };
+        let request = self.init;
         runtime.spawn(async move {
             let failure = match Node::start(config).await {
                 Ok(node) => {
-                    tokio::spawn(init(node.clone(), request));
+                    if let Some(request) = request {
+                        tokio::spawn(init(node.clone(), request));
+                    }
                     started.get_or_init(|| node).failed().await
                 }
                 Err(failure) => failure,

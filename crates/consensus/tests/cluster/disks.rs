@@ -257,6 +257,17 @@ fn as_many_as_half_the_disks_are_replaced_unasked_after_a_cold_start() {
 }
 
 #[test]
+fn one_machines_disks_are_replaced_unasked_though_it_has_most_of_the_voters() {
+    let mut cluster = Cluster::running("aab");
+    assert_eq!(cluster.voters(), [0, 1, 2]);
+    cluster.kill(cluster.all());
+    (0..2).for_each(|node| cluster.empty(node));
+    cluster.may_found = false;
+    cluster.start(cluster.all());
+    cluster.settle();
+}
+
+#[test]
 fn an_old_disk_and_a_voter_that_stopped_earlier_wait_for_the_third() {
     let mut cluster = Cluster::running("abc");
     let [leader, old, behind] = cluster.roles();

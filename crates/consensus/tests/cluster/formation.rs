@@ -43,6 +43,26 @@ fn a_request_founds_nothing_once_it_has_ended_and_may_be_made_at_a_node_that_get
 }
 
 #[test]
+fn a_founding_that_every_voter_has_taken_part_in_goes_on_unasked_after_they_all_stop() {
+    let mut cluster = Cluster::new("abc");
+    cluster.may_found = false;
+    cluster.start(0..3);
+    let ask = |node| cluster.block_on(node, cluster.log(node).init(Init { expect: 3, accept_loss: false }));
+    for node in 0..3 {
+        cluster.until("a log", || ask(node).filter(|_| cluster.dir(node).join("log").exists()));
+    }
+    // No election can be won now, so no log is ever filled by a leader.
+    cluster.cut(0, 1..3);
+    cluster.cut(1, [2]);
+    for node in 0..3 {
+        cluster.until("its part", || ask(node).filter(|stage| !matches!(stage, InitStage::Unfounded(_))));
+    }
+    cluster.kill(0..3);
+    cluster.start(0..3);
+    cluster.write(1);
+}
+
+#[test]
 fn a_cluster_forms_only_once_every_seed_has_joined_however_few_nodes_are_expected() {
     let mut cluster = Cluster::new("abc");
     cluster.expect = 2;
