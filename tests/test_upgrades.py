@@ -208,9 +208,6 @@ def test_a_new_version_ends_only_the_subscriptions_that_call_a_changed_function_
     touched = ["SELECT * FROM spelled", "SELECT id FROM visits WHERE initcap('ab') = 'Ab'"]
     before = {query: snapshot(node, query) for query in [untouched, *touched]}
     with Subscriber(node, "SELECT * FROM tallies") as of_view, Subscriber(node, touched[0]) as calling:
-        # A snapshot that is still being sent would end with the first node that stops.
-        of_view.next()
-        calling.next()
         with ThreadPoolExecutor() as pool:
             ended = pool.submit(calling.through, float("inf"))
             try:
@@ -286,8 +283,6 @@ def test_a_rolling_upgrade_under_larchmonts_load_touches_no_other_view(start_clu
             cluster.wait_settled()
             views = ["depot_inventory", "late_parcels", "customer_totals", "labels"]
             subscribers = [Subscriber(node, f"SELECT * FROM {view}") for view in views]
-            for subscriber in subscribers:
-                subscriber.next()
             end = [float("inf")]
 
             def follow(subscriber):

@@ -187,6 +187,15 @@ impl Scan {
         self.keys.is_none() && !self.has_times() && (self.filter.is_some() || self.request.summary.is_some())
     }
 
+    pub fn is_summarized(&self) -> bool {
+        self.request.summary.is_some()
+    }
+
+    /// Whether it gives one row for each that passes its filter, and the same ones pass whenever it is run.
+    pub fn selects_the_same_rows(&self) -> bool {
+        !self.is_summarized() && !self.request.filter.is_volatile()
+    }
+
     fn compile(request: Request, relation: Arc<Relation>, through: Arc<Relation>) -> Result<Self> {
         let layout = through.stored()?.clone();
         let scalars = request.outputs.iter().map(|(_, output)| output).chain([&request.filter]);

@@ -1,6 +1,7 @@
 //! Cuts a long read into pieces that threads can share out. Each row is in exactly one.
 
 use repr::{HashRange, HashRanges, Time};
+use serde::{Deserialize, Serialize};
 use trace::{Read, Snapshot, Updates};
 
 use super::Reader;
@@ -9,12 +10,19 @@ use super::Reader;
 const PIECE_UPDATES: usize = 200_000;
 const PIECE_BYTES: usize = 8 << 20;
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Piece {
     /// The rows whose keys have these hashes, and are not hot.
     Home(HashRange),
     /// The rows of hot keys, in these salts.
     Spread(HashRange),
+}
+
+impl Piece {
+    pub fn range(self) -> HashRange {
+        let (Self::Home(range) | Self::Spread(range)) = self;
+        range
+    }
 }
 
 /// The rows of a [`Piece`].
@@ -38,6 +46,17 @@ impl Reader {
             range.split((parts as usize).max(1)).map(Piece::Home).chain(spread)
         };
         key_hashes.ranges().iter().flat_map(cut).collect()
+    }
+
+    /// The fewest pieces that make up `range`, each with a reader that has only the rows of its kind.
+    pub fn by_spine(&self, range: HashRange) -> Vec<(Piece, Reader)> {
+        let mut home = self.clone();
+        let spread = home.rows.spread.take().map(|spread| {
+            let mut reader = home.clone();
+            (reader.rows.home, reader.rows.spread) = (Snapshot::of(self.schema(), []), Some(spread));
+            (Piece::Spread(range), reader)
+        });
+        [(Piece::Home(range), home)].into_iter().chain(spread).collect()
     }
 
     /// What is needed to read `columns` of `piece` at `time`.

@@ -1,7 +1,8 @@
 //! Gathers one answer from the owners of its key hashes.
 //!
-//! Each key hash is delivered exactly once. If an owner fails before it has delivered a row, its key hashes are asked of
-//! whoever owns them next. If it fails later the whole answer fails, so a short answer never looks complete.
+//! Each row is delivered exactly once. If an owner fails, [the rest](super::parts) is asked of whoever owns it next. Rows that
+//! nobody could go on from, such as summaries, are held until their owner has given them all. If they are too many for that,
+//! the whole answer fails with their owner, so a short answer never looks complete.
 //!
 //! A view that is computed again may spread other keys than before, so rows from before and after can't be put together.
 //! A read that meets this starts over, unless it has delivered a row.
@@ -10,18 +11,19 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use control::{Topology, Trouble};
+use control::Trouble;
 use dataflow::{HotKeys, Origin};
 use exchange::{Address, STREAM_CREDIT_BYTES};
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
-use repr::{ArrangementId, Generation, HashRange, HashRanges, Time};
+use repr::{ArrangementId, Generation, HashRange, HashRanges, Time, Version};
 use sql::budget::Kept;
 use sql::{Relation, Result, Scan, SignedStream, SqlState};
 
 use super::Serving;
 use super::consolidate::Tally;
 use super::owner::{STEP_BYTES, keep};
+use super::parts::{Attempt, Part};
 use super::protocol::{Fetch, Pass, Rows, Span, Subject, Want, homes};
 use super::ticks;
 use crate::deadline;
@@ -49,6 +51,8 @@ const OWNERS_AT_ONCE: usize = 16;
 const IN_FLIGHT_BYTES_A_RECEIVED_BYTE: usize = 8;
 /// A view's first rows wait this long for the other owners. A query with a `LIMIT` may need no more than those.
 const FIRST_ROWS_WAIT: Duration = Duration::from_millis(100);
+/// Of one owner's rows that nobody could go on from.
+const MAX_HELD_BYTES: usize = 2 * STEP_BYTES;
 /// A read asks once to learn the hot keys, and they change only when the view is computed again.
 const MAX_FRESH_STARTS: usize = 8;
 
@@ -77,18 +81,6 @@ struct Question {
     name: String,
     span: Span,
     want: Want,
-}
-
-/// `key_hashes`, by the node that owns them.
-fn by_owner(topology: &Topology, key_hashes: &HashRanges) -> Vec<(Address, HashRanges)> {
-    let mut owned = BTreeMap::<_, HashRanges>::new();
-    for shard in key_hashes.ranges().iter().flat_map(|range| topology.shards_in(*range)) {
-        owned.entry(shard.owner.node).or_default().insert(shard.range);
-    }
-    owned
-        .into_iter()
-        .map(|(node, owned)| (topology.member(node).address.clone(), owned.intersection(key_hashes)))
-        .collect()
 }
 
 /// Whether a read through an index may have failed only because the index is gone, has less history than its relation, or
@@ -279,7 +271,10 @@ impl Serving {
                 let key_hashes =
                     if hot.is_empty() && has_few_keys { serving.key_hashes_of(&scan)? } else { HashRanges::all() };
                 let want = Want::Scan(scan.encode()?.into(), hot.clone(), pass);
-                let mut answers = serving.clone().ask_until_answered(question(span, want), key_hashes);
+                // A filter's rows may be far apart, and a query with a `LIMIT` may need only the first.
+                let may_trickle = scan.condenses() && !scan.is_summarized() && pass == Pass::Own;
+                let max_held_bytes = if may_trickle { 0 } else { MAX_HELD_BYTES };
+                let mut answers = serving.clone().ask_until_answered(question(span, want), key_hashes, max_held_bytes);
                 if serving.may_be_laid_out_anew(arrangement) {
                     answers = first_rows_held(answers, serving.first_rows_are_due());
                 }
@@ -403,7 +398,7 @@ impl Serving {
     }
 
     fn ask_owners(self: Arc<Self>, question: Question, key_hashes: HashRanges) -> BoxStream<'static, Result<Rows>> {
-        self.clone().patiently_each(self.ask_until_answered(question, key_hashes))
+        self.clone().patiently_each(self.ask_until_answered(question, key_hashes, MAX_HELD_BYTES))
     }
 
     /// The wait for each answer is part of the caller's request, however often the question must be put again.
@@ -422,25 +417,39 @@ impl Serving {
     fn ask_until_answered(
         self: Arc<Self>,
         question: Question,
-        mut key_hashes: HashRanges,
+        key_hashes: HashRanges,
+        max_held_bytes: usize,
     ) -> BoxStream<'static, Result<Rows>> {
         let answers = async_stream::try_stream! {
             let (mut failing_since, mut earlier) = (None, None);
-            while !key_hashes.is_empty() {
+            let mut parts = Vec::from_iter((!key_hashes.is_empty()).then(|| Part::whole(key_hashes)));
+            while !parts.is_empty() {
                 let topology = match failing_since {
                     Some(since) => self.core.serving_again(since).await?.topology,
                     None => self.core.serving().await?.topology,
                 };
                 let earlier = *earlier.get_or_insert_with(deadline::waited);
-                let owners = by_owner(&topology, &std::mem::take(&mut key_hashes));
+                let shards_in = |range| topology.shards_in(range).iter().map(|shard| (shard.range, shard.owner.node));
+                let attempts = Vec::from_iter(parts.drain(..).flat_map(|part| part.attempts(shards_in)));
                 let (generation, since) = (topology.generation, failing_since);
-                let ask = |(owner, key_hashes)| self.clone().ask_owner(generation, owner, key_hashes, question.clone(), since);
-                let mut answers = stream::iter(owners).flat_map_unordered(OWNERS_AT_ONCE, ask);
+                let ask = |(node, attempt)| {
+                    let owner = topology.member(node).address.clone();
+                    self.clone().ask_owner(generation, owner, attempt, question.clone(), since, max_held_bytes)
+                };
+                let mut answers = stream::iter(attempts).flat_map_unordered(OWNERS_AT_ONCE, ask);
                 while let Some(answer) = answers.next().await {
                     match answer? {
-                        Answer::Rows(rows) => yield rows,
-                        Answer::AskAgain { key_hashes: unanswered, last_heard, heard } => {
-                            key_hashes = key_hashes.union(&unanswered);
+                        Answer::Rows(rows) => {
+                            yield rows;
+                            // The time that the reader spends on other owners' rows is no wait for the one that failed.
+                            failing_since = failing_since.map(|_| Instant::now());
+                        }
+                        Answer::Next(part) => {
+                            parts.push(part);
+                            failing_since = failing_since.map(|_| Instant::now());
+                        }
+                        Answer::AskAgain { parts: unanswered, last_heard, heard } => {
+                            parts.extend(unanswered);
                             let since = last_heard.checked_sub(earlier).unwrap_or(last_heard);
                             failing_since = failing_since.filter(|_| !heard).or(Some(since));
                         }
@@ -455,15 +464,23 @@ impl Serving {
         self: Arc<Self>,
         generation: Generation,
         owner: Address,
-        key_hashes: HashRanges,
+        mut attempt: Attempt,
         Question { arrangement, name, span, want }: Question,
         failing_since: Option<Instant>,
+        max_held_bytes: usize,
     ) -> BoxStream<'static, Result<Answer>> {
-        let answers = async_stream::stream! {
+        let answers = async_stream::try_stream! {
             let catalog_version = self.core.progress.borrow().catalog_version;
             let subject = Subject { generation, catalog_version, arrangement, name };
-            let fetch = Fetch { subject, key_hashes: key_hashes.clone(), span, want };
-            let (mut delivered, mut heard, mut last_heard) = (false, false, Instant::now());
+            let want = match want {
+                Want::Scan(scan, hot, pass) if self.network.version() >= Version::SECOND => {
+                    Want::CountedScan(scan, hot, pass, attempt.spines())
+                }
+                want => want,
+            };
+            let fetch = Fetch { subject, key_hashes: attempt.key_hashes.clone(), span, want };
+            let (mut has_sent_rows, mut heard, mut last_heard) = (false, false, Instant::now());
+            let (mut held, mut uncounted_bytes) = (Vec::new(), 0);
             let mut items = self.send_fetch(&owner, fetch);
             let began = failing_since.unwrap_or(last_heard);
             let link_failed = |error: &exchange::Error| {
@@ -475,28 +492,53 @@ impl Serving {
             let failure = loop {
                 let items = match &mut items {
                     Ok(items) => items,
-                    Err(error) => break link_failed(error),
+                    Err(error) => break Some(link_failed(error)),
                 };
                 let item = tokio::select! {
                     // The wait may have run out only because the reader was not listening.
                     biased;
                     item = items.next() => item,
-                    error = deadline::too_late(failing_since.unwrap_or(last_heard)), if !heard => break error,
-                    () = self.left(generation), if !delivered => break unavailable("nodes have joined or left"),
+                    error = deadline::too_late(began), if !heard => break Some(error),
+                    () = self.left(generation), if !has_sent_rows => break Some(unavailable("nodes have joined or left")),
                 };
-                match item.map(|item| item.map_err(|error| link_failed(&error)).flatten()).transpose() {
-                    Ok(None) => return,
-                    Ok(Some(rows)) => {
-                        (delivered, heard, last_heard) = (delivered || rows.is_some(), true, Instant::now());
-                        if let Some(rows) = rows {
-                            yield Ok(Answer::Rows(rows));
+                let rows = match item.map(|item| item.map_err(|error| link_failed(&error)).flatten()) {
+                    Some(Ok(rows)) => rows,
+                    end => break end.and_then(Result::err),
+                };
+                has_sent_rows |= rows.is_some();
+                match rows {
+                    Some(Rows::Counted(rows, counts)) => {
+                        if let Some(rows) = rows.skip(attempt.receive(counts))? {
+                            yield Answer::Rows(Rows::Scanned(rows));
                         }
                     }
-                    Err(error) => break error,
+                    Some(Rows::Scanned(rows)) => {
+                        uncounted_bytes += rows.size_bytes();
+                        held.push(Rows::Scanned(rows));
+                    }
+                    other => held.extend(other),
                 }
+                if uncounted_bytes > max_held_bytes {
+                    for rows in held.drain(..) {
+                        yield Answer::Rows(rows);
+                    }
+                }
+                (heard, last_heard) = (true, Instant::now());
             };
-            let may_ask_again = !delivered && failure.sqlstate == UNAVAILABLE;
-            yield if may_ask_again { Ok(Answer::AskAgain { key_hashes, last_heard, heard }) } else { Err(failure) };
+            match failure {
+                None => {
+                    for answer in held.into_iter().map(Answer::Rows).chain(attempt.finish()?.map(Answer::Next)) {
+                        yield answer;
+                    }
+                }
+                Some(failure) if failure.sqlstate == UNAVAILABLE && uncounted_bytes <= max_held_bytes => {
+                    yield Answer::AskAgain { parts: attempt.abandon(), last_heard, heard };
+                }
+                Some(failure) if failure.sqlstate == OUT_OF_RANGE && attempt.is_resumed() => {
+                    Err(unavailable(format!("a node stopped while it sent its part, and no other can go on: {failure}")))?;
+                }
+                Some(failure) => Err(failure)?,
+            }
         };
         answers.boxed()
     }
@@ -504,9 +546,11 @@ impl Serving {
 
 enum Answer {
     Rows(Rows),
-    /// The owner failed before it gave a row. `heard` says whether it spoke at all.
+    /// The owner is done, and this follows.
+    Next(Part),
+    /// The owner has failed. `heard` says whether it spoke at all.
     AskAgain {
-        key_hashes: HashRanges,
+        parts: Vec<Part>,
         last_heard: Instant,
         heard: bool,
     },

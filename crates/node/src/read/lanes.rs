@@ -47,10 +47,10 @@ impl Pieces {
         Arc::new(Self { time, readers: Mutex::new(Arc::new(readers)), queue: Mutex::new(queue.into_iter()) })
     }
 
-    fn take(&self, columns: &[usize]) -> Option<PieceRows> {
+    fn take(&self, columns: &[usize]) -> Option<(Piece, PieceRows)> {
         let (position, piece) = self.queue.lock().next()?;
         let readers = self.readers.lock().clone();
-        Some(readers[position].0.rows_of(piece, self.time, columns))
+        Some((piece, readers[position].0.rows_of(piece, self.time, columns)))
     }
 
     /// Reads the rest from `later`, if they have the same rows in the same pieces. Says whether they do.
@@ -74,28 +74,29 @@ struct Rows {
     is_done: bool,
     scan: Arc<Scan>,
     pieces: Arc<Pieces>,
-    piece: Box<dyn Iterator<Item = trace::Result<Updates>> + Send>,
+    piece: Option<Piece>,
+    updates: Box<dyn Iterator<Item = trace::Result<Updates>> + Send>,
     nothing: RecordBatch,
 }
 
 impl Rows {
     /// Each call does a bounded amount of work, and so often gives no rows.
-    fn step(&mut self) -> Result<Option<RecordBatch>> {
+    fn step(&mut self) -> Result<Option<(Option<Piece>, RecordBatch)>> {
         let lane = match &mut self.lane {
             _ if self.is_done => return Ok(None),
             Some(lane) => lane,
             None => self.lane.insert(Planning::Statement.run(|| Lane::new(self.scan.clone(), self.pieces.time))?),
         };
-        let rows = if let Some(updates) = self.piece.next() {
+        let rows = if let Some(updates) = self.updates.next() {
             lane.apply(&updates.map_err(from_trace)?)?
-        } else if let Some(piece) = self.pieces.take(self.scan.columns()) {
-            self.piece = lane.open(piece);
+        } else if let Some((piece, rows)) = self.pieces.take(self.scan.columns()) {
+            (self.piece, self.updates) = (Some(piece), lane.open(rows));
             None
         } else {
             self.is_done = true;
             lane.finish()?
         };
-        Ok(Some(rows.unwrap_or_else(|| self.nothing.clone())))
+        Ok(Some((self.piece, rows.unwrap_or_else(|| self.nothing.clone()))))
     }
 }
 
@@ -110,7 +111,8 @@ impl Serving {
                 is_done: false,
                 scan: scan.clone(),
                 pieces: pieces.clone(),
-                piece: Box::new(std::iter::empty()),
+                piece: None,
+                updates: Box::new(std::iter::empty()),
                 nothing: RecordBatch::new_empty(scan.schema()),
             };
             Box::new(std::iter::from_fn(move || rows.step().transpose())) as Selected

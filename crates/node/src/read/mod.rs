@@ -15,6 +15,7 @@ mod holds;
 mod lanes;
 mod lookup;
 mod owner;
+mod parts;
 mod protocol;
 mod registry;
 mod rehearsal;

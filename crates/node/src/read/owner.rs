@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use arrow::array::RecordBatch;
 use bytes::Bytes;
-use dataflow::Reader;
+use dataflow::{Piece, Reader};
 use futures::{FutureExt, Stream, StreamExt};
 use repr::{ArrangementId, HashRanges, Time};
 use sql::budget::{Budget, Kept, refusable};
@@ -23,7 +23,7 @@ use trace::{Unreadable, Updates};
 use super::Serving;
 use super::bundle::Bundle;
 use super::lanes::Pieces;
-use super::protocol::{FETCH, Fetch, POLL, Packed, Pass, Rows, Span, Subject, Want};
+use super::protocol::{FETCH, Fetch, POLL, Packed, Pass, RowCounts, Rows, Span, Spines, Subject, Want};
 use super::snapshots::SharedRows;
 use super::stalls::pieces;
 use super::ticks;
@@ -42,6 +42,8 @@ const MAX_UNCHARGED_BYTES: usize = 2 * STEP_BYTES;
 const SLOW_STEP_TIME: Duration = Duration::from_millis(15);
 /// A scan that is longer than this takes too long to decode on a thread that serves the network.
 const SHORT_SCAN_BYTES: usize = 1 << 10;
+/// Each piece of a lookup goes through all its keys, so one with more than this is not read by pieces.
+const MAX_COUNTED_KEYS: usize = 64;
 const MAX_PRODUCERS_A_MESSAGE: usize = 1_000;
 
 pub fn serve(serving: &Arc<Serving>) {
@@ -112,6 +114,7 @@ impl Serving {
             if !matches!(want, Want::Complete) {
                 check_history(&readers, span.oldest())?;
             }
+            let counted = if let Want::CountedScan(.., spines) = want { Some(spines) } else { None };
             match want {
                 Want::Complete => {}
                 Want::NoErrors => {
@@ -160,7 +163,7 @@ impl Serving {
                         }
                     }
                 }
-                Want::Scan(scan, expected, pass) => {
+                Want::Scan(scan, expected, pass) | Want::CountedScan(scan, expected, pass, _) => {
                     let (budget, _stop) = Budget::until_dropped();
                     let scan = Arc::new(self.decode(scan, &budget).await?);
                     let hot = readers.iter().map(|(reader, _)| span.hot_keys(reader, &scan));
@@ -168,18 +171,20 @@ impl Serving {
                         yield Some(Rows::HotKeys(hot));
                         return;
                     }
-                    let mut shared = None;
-                    if pass == Pass::Shared && span.after.is_none() && scan.keys().is_none() && expected.is_empty() {
+                    let has_few_keys = scan.keys().and_then(<[_]>::first).is_none_or(|key| key.len() <= MAX_COUNTED_KEYS);
+                    let counted = counted.filter(|_| has_few_keys && scan.selects_the_same_rows());
+                    let mut way = counted.map_or(Way::Uncounted, Way::Counted);
+                    if pass == Pass::Shared && !way.is_in_order() && span.after.is_none() && scan.keys().is_none() && expected.is_empty() {
                         let mut sharing = pin!(self.share_a_pass(scan.clone(), span.through, key_hashes.clone(), readers.clone()));
-                        shared = loop {
+                        way = loop {
                             match timeout(SILENCE, &mut sharing).await {
-                                Ok(rows) => break rows,
+                                Ok(rows) => break rows.map_or(way, Way::Shared),
                                 Err(_) => yield None,
                             }
                         };
                     }
-                    for await rows in self.clone().stream_scan(subject.clone(), scan, span, readers, shared, budget) {
-                        yield rows?.map(Rows::Scanned);
+                    for await rows in self.clone().stream_scan(subject.clone(), scan, span, readers, way, budget) {
+                        yield rows?;
                     }
                 }
             }
@@ -198,7 +203,21 @@ pub(super) fn check_errors(readers: &[(Reader, HashRanges)], view: &str, time: T
     error.map_or(Ok(()), |text| Err(Error::from_error_row(view, &text)))
 }
 
-pub(super) type Selected = Box<dyn Iterator<Item = Result<RecordBatch>> + Send>;
+/// How a scan is answered.
+enum Way {
+    Shared(SharedRows),
+    Counted(Spines),
+    Uncounted,
+}
+
+impl Way {
+    fn is_in_order(&self) -> bool {
+        matches!(self, Self::Counted(Spines::Home | Spines::Spread))
+    }
+}
+
+/// Rows, each batch with its piece if they are read by pieces.
+pub(super) type Selected = Box<dyn Iterator<Item = Result<(Option<Piece>, RecordBatch)>> + Send>;
 type Cursor = Box<dyn Iterator<Item = trace::Result<Updates>> + Send>;
 
 /// The updates that `scan` may select, in the columns that it needs.
@@ -215,6 +234,23 @@ pub(super) fn cursor(readers: &[(Reader, HashRanges)], scan: &Scan, span: Span) 
         });
     }
     Ok(Box::new(cursors.into_iter().flatten()))
+}
+
+/// The same updates of some `spines`, as pieces in the order of their key hashes.
+fn cursors_by_piece(
+    readers: &[(Reader, HashRanges)],
+    scan: &Scan,
+    span: Span,
+    spines: Spines,
+) -> Result<Vec<(Option<Piece>, Cursor)>> {
+    let mut cursors = BTreeMap::new();
+    for (reader, key_hashes) in readers {
+        let pieces = key_hashes.ranges().iter().flat_map(|range| reader.by_spine(*range));
+        for (piece, reader) in pieces.filter(|(piece, _)| spines.include(Spines::of(*piece))) {
+            cursors.insert(Some(piece), cursor(&[(reader, piece.range().into())], scan, span)?);
+        }
+    }
+    Ok(cursors.into_iter().collect())
 }
 
 /// Runs `work`. If it meets a chunk that is lost, the shard is about to get another owner.
@@ -259,25 +295,31 @@ impl Serving {
         scan: Arc<Scan>,
         span: Span,
         mut readers: Vec<(Reader, HashRanges)>,
-        shared: Option<SharedRows>,
+        way: Way,
         budget: Budget,
-    ) -> impl Stream<Item = Result<Option<Packed>>> {
+    ) -> impl Stream<Item = Result<Option<Rows>>> {
         // Lanes read only what has taken effect.
-        let suits_lanes = span.after.is_none() && !span.sees_staged && scan.condenses();
+        let suits_lanes = span.after.is_none() && !span.sees_staged && scan.condenses() && !way.is_in_order();
         let lanes = if suits_lanes { self.workers.count() } else { 1 };
+        let is_counted = matches!(way, Way::Counted(_));
         let (sender, mut steps) = mpsc::channel(lanes);
         let produce = tokio::spawn(async move {
-            let is_shared_out = shared.is_none() && suits_lanes;
+            let is_shared_out = !matches!(way, Way::Shared(_)) && suits_lanes;
             let shared_out = is_shared_out.then(|| Pieces::new(std::mem::take(&mut readers), span.through));
-            let lanes: Vec<Selected> = match (shared, &shared_out) {
-                (Some(SharedRows { rows, memory }), _) => {
-                    vec![Box::new(rows.into_iter().flat_map(pieces).inspect(move |_| _ = &memory))]
+            let lanes: Vec<Selected> = match (way, &shared_out) {
+                (Way::Shared(SharedRows { rows, memory }), _) => {
+                    let rows = rows.into_iter().flat_map(pieces).map(|rows| Ok((None, rows?)));
+                    vec![Box::new(rows.inspect(move |_| _ = &memory))]
                 }
-                (None, Some(pieces)) => self.lanes(pieces, &scan),
-                (None, None) => {
-                    let updates = unless_unreadable(|| cursor(&readers, &scan, span))?;
+                (_, Some(pieces)) => self.lanes(pieces, &scan),
+                (way, None) => {
+                    let cursors = unless_unreadable(|| match way {
+                        Way::Counted(spines) => cursors_by_piece(&readers, &scan, span, spines),
+                        _ => Ok(vec![(None, cursor(&readers, &scan, span)?)]),
+                    })?;
+                    let updates = cursors.into_iter().flat_map(|(piece, cursor)| cursor.map(move |it| (piece, it)));
                     let scan = scan.clone();
-                    vec![Box::new(updates.map(move |updates| scan.apply(&updates.map_err(from_trace)?)))]
+                    vec![Box::new(updates.map(move |(piece, it)| Ok((piece, scan.apply(&it.map_err(from_trace)?)?))))]
                 }
             };
             drop(readers);
@@ -294,7 +336,7 @@ impl Serving {
         });
         async_stream::try_stream! {
             while let Some(rows) = timeout(SILENCE, steps.recv()).await.unwrap_or(Some(None)) {
-                yield rows;
+                yield rows.map(|(rows, counts)| if is_counted { Rows::Counted(rows, counts) } else { Rows::Scanned(rows) });
             }
             produce.await.map_err(Error::internal)??;
         }
@@ -307,7 +349,7 @@ impl Serving {
         span: Span,
         gives_way: bool,
         budget: &Budget,
-        sender: &mpsc::Sender<Option<Packed>>,
+        sender: &mpsc::Sender<Option<(Packed, RowCounts)>>,
     ) -> Result<()> {
         let mut remaining = Some(cursor);
         let mut memory = Kept::default();
@@ -320,7 +362,7 @@ impl Serving {
             let step = move || budget.run(|| step(&mut cursor)).map(|(rows, more)| (rows, more.then_some(cursor)));
             let rows;
             (rows, remaining) = self.in_turn(step).await?;
-            let bytes = rows.as_ref().map_or(0, Packed::size_bytes);
+            let bytes = rows.as_ref().map_or(0, |(rows, _)| rows.size_bytes());
             if bytes > MAX_UNCHARGED_BYTES {
                 memory.resize(bytes)?;
             }
@@ -363,17 +405,20 @@ pub(super) async fn keep(memory: &mut Kept, bytes: usize) -> Result<()> {
 }
 
 /// The next few rows, and whether there may be more.
-fn step(cursor: &mut Selected) -> Result<(Option<Packed>, bool)> {
+fn step(cursor: &mut Selected) -> Result<(Option<(Packed, RowCounts)>, bool)> {
+    let mut counts = RowCounts::new();
     let (started, mut selected, mut bytes) = (Instant::now(), Vec::new(), 0);
     let more = loop {
-        let Some(rows) = cursor.next().transpose()? else { break false };
+        let Some((piece, rows)) = cursor.next().transpose()? else { break false };
         if rows.num_rows() > 0 {
             bytes += rows.get_array_memory_size();
+            piece.into_iter().for_each(|piece| *counts.entry(piece).or_default() += rows.num_rows() as u64);
             selected.push(rows);
         }
         if bytes >= STEP_BYTES || started.elapsed() >= STEP_TIME {
             break true;
         }
     };
-    Ok(((!selected.is_empty()).then(|| refusable(|| Packed::of(&selected))).transpose()?, more))
+    let rows = (!selected.is_empty()).then(|| refusable(|| Packed::of(&selected))).transpose()?;
+    Ok((rows.map(|rows| (rows, counts)), more))
 }

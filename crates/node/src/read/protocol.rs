@@ -1,5 +1,6 @@
 //! What a reader's node asks of the owners, and what they answer.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use arrow::array::RecordBatch;
@@ -7,7 +8,7 @@ use arrow::buffer::Buffer;
 use arrow::ipc::reader::StreamDecoder;
 use arrow::ipc::writer::StreamWriter;
 use bytes::Bytes;
-use dataflow::{HotKeys, Reader};
+use dataflow::{HotKeys, Piece, Reader};
 use exchange::{Call, Streaming};
 use repr::{ArrangementId, Generation, HashRange, HashRanges, Time};
 use serde::{Deserialize, Serialize};
@@ -111,7 +112,30 @@ pub enum Want {
     LastNumbers,
     /// One of the rows that make it fail, if one can be named.
     FailingRow,
+    /// As [`Self::Scan`], but of these spines, and as [`Rows::Counted`] where that can be done. From the second version on.
+    CountedScan(Bytes, HotKeys, Pass, Spines),
 }
+
+/// Which of an arrangement's rows are wanted. Those of one spine are given in batch order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Spines {
+    Both,
+    Home,
+    Spread,
+}
+
+impl Spines {
+    pub fn of(piece: Piece) -> Self {
+        if let Piece::Home(_) = piece { Self::Home } else { Self::Spread }
+    }
+
+    pub fn include(self, other: Self) -> bool {
+        self == Self::Both || self == other
+    }
+}
+
+/// How many rows are from each piece.
+pub type RowCounts = BTreeMap<Piece, u64>;
 
 /// How an owner goes through its rows for a scan.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -130,6 +154,8 @@ pub enum Rows {
     Ticks(Vec<Time>),
     LastNumbers(Vec<(String, u64)>),
     FailingRow(Option<dataflow::FailingRow>),
+    /// Scanned rows, after which another owner could go on. See [`super::parts`].
+    Counted(Packed, RowCounts),
 }
 
 /// The changes for many subscribers at once, so that an owner reads them once. It is answered with `None` while the
@@ -181,6 +207,15 @@ impl Packed {
         self.0.len()
     }
 
+    /// Without its first `count` rows.
+    pub fn skip(self, count: usize) -> Result<Option<Self>> {
+        if count == 0 {
+            return Ok(Some(self));
+        }
+        let rows = self.unpack()?;
+        (count < rows.num_rows()).then(|| Self::of(&[rows.slice(count, rows.num_rows() - count)])).transpose()
+    }
+
     pub fn unpack(self) -> Result<RecordBatch> {
         let rows = StreamDecoder::new().decode(&mut Buffer::from(self.0))?;
         rows.ok_or_else(|| Error::internal("a peer's answer holds no rows"))
@@ -193,8 +228,15 @@ mod tests {
 
     #[test]
     fn the_encoding_is_that_of_the_samples() {
+        // The first version's one form that the maker of samples passes over.
+        let shared = [1, 2, 3, 1, 52, 1, 5, 6, 1, 7, 8, 1, 2, 1, 10, 1, 11, 12, 13, 14, 1];
+        assert!(matches!(postcard::from_bytes(&shared), Ok(Fetch { want: Want::Scan(.., Pass::Shared), .. })));
+        let fields = "fetch: subject= generation= 1 catalog_version= 2 arrangement= 3 name= 4 key_hashes= first= 5 last= 6 \
+                      span= after= 7 through= 8 sees_staged= 9 want= Scan 10 splits= key_hash= 11 from= 12 until= 13 \
+                      salt_bits= 14 Shared";
         samples::Samples::default()
             .of::<Fetch>("fetch")
+            .bytes(fields, &shared)
             .of::<Result<Option<Rows>>>("rows")
             .of::<Poll>("poll")
             .of::<Bundle>("bundle")

@@ -23,7 +23,7 @@ use trace::Read;
 use super::Serving;
 use super::bundle::{Changed, Polled};
 use super::consolidate::Tally;
-use super::owner::{check_history, read_chunks};
+use super::owner::{STEP_BYTES, check_history, read_chunks};
 use super::registry::SiftedScan;
 use super::selection::{Selection, select_for_all};
 use super::sieve::{Needles, Sieve};
@@ -126,6 +126,10 @@ fn pass(sharers: Vec<Sharer>, room_bytes: usize) -> Result<()> {
         let scan = selection.scan.scan.clone();
         let Polled::Changed(selected) = selection.into_answer() else { continue };
         let Changed { mut rows, size_bytes } = selected.finish(&scan)?;
+        // Nobody could go on in the middle of these rows, so they must be few enough for the asker to await them all.
+        if size_bytes > STEP_BYTES {
+            continue;
+        }
         if time > first {
             rows = Tally::of(scan.schema(), &rows)?.into_rows().collect::<Result<_>>()?;
         }

@@ -1,0 +1,72 @@
+"""A read or a subscription goes on when another node stops in the middle of its part, and has each row once."""
+
+import json
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from harness import eventually
+from pyarrow import flight
+
+ROWS = 150_000
+# Each owner's part is then far larger than all the buffers between it and the client.
+FILLER = "repeat('x', 600 + id % 2)"
+TABLE = "CREATE TABLE t (id INTEGER, depot INTEGER, filler TEXT) WITH (key = 'depot', retain = '5 minutes')"
+EVERY, EVEN = range(ROWS), range(0, ROWS, 2)
+
+
+class HalfRead:
+    """An answer, or a subscription's first time with changes, of which only the first rows have been read."""
+
+    def __init__(self, node, **ticket):
+        self.client = node.flight()
+        self.reader = self.client.do_get(flight.Ticket(json.dumps(ticket)))
+        self.ids = Counter()
+        while not self.ids:
+            assert self.read()
+
+    def read(self):
+        """Says whether there is more."""
+        try:
+            batch, metadata = self.reader.read_chunk()
+        except StopIteration:
+            return False
+        self.ids.update(batch["id"].to_pylist())
+        return not (self.ids and metadata and json.loads(metadata.to_pybytes()).get("complete"))
+
+    def finish(self):
+        while self.read():
+            pass
+        self.reader.cancel()
+        return self.ids
+
+
+def has_hot_key(node):
+    workers = [worker for each in node.status()["nodes"] for worker in each["workers"]]
+    return any(each["hot_keys"] for worker in workers for each in worker.get("arrangements", []))
+
+
+@pytest.mark.parametrize("stop", ["kill", "restart", "pause"])
+def test_large_answers_outlast_a_node_that_stops_in_the_middle_of_its_part(start_cluster, stop):
+    cluster = start_cluster().wait_settled()
+    node = cluster[0]
+    node.sql(TABLE)
+    node.sql("CREATE MATERIALIZED VIEW v AS SELECT id, max(depot) AS depot FROM t GROUP BY id")
+    [(empty,)] = node.sql("SELECT current_tick()")
+    node.sql(f"INSERT INTO t SELECT id, id * (id % 2), {FILLER} FROM generate_series(0, {ROWS - 1}) AS id")
+    eventually(lambda: has_hot_key(node), what="a hot key")
+    expected = [
+        ({"sql": "SELECT * FROM t"}, EVERY),
+        ({"sql": "SELECT * FROM t WHERE id % 5 > 0"}, [id for id in EVERY if id % 5]),
+        ({"subscribe": f"SELECT id, depot, {FILLER} AS filler FROM v"}, EVERY),
+        ({"subscribe": f"SELECT id, depot, {FILLER} AS filler FROM v WHERE depot = 0"}, EVEN),
+        ({"subscribe": "SELECT * FROM t WHERE depot = 0"}, EVEN),
+        ({"subscribe": "SELECT * FROM t", "after": empty, "merge": True}, EVERY),
+    ]
+    with ThreadPoolExecutor(len(expected)) as pool:
+        answers = list(pool.map(lambda each: HalfRead(node, **each[0]), expected))
+        node.sql("DELETE FROM t WHERE id % 100 < 2")
+        getattr(cluster[2], stop)()
+        for (ticket, ids), given in zip(expected, pool.map(HalfRead.finish, answers)):
+            missing, extra = Counter(ids) - given, given - Counter(ids)
+            assert (len(missing), len(extra)) == (0, 0), ticket
