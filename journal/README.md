@@ -455,6 +455,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A chain of snapshots was fetched again and again](bugs/bug-new-a-chain-of-snapshots-was-fetched-again-and-again.md)
 - [A `CHAR` literal was cut to one character](bugs/bug-new-a-char-literal-was-cut-to-one-character.md)
 - [A checkpoint could wait for ever after a failure](bugs/bug-new-a-checkpoint-could-wait-for-ever-after-a-failure.md)
+- [A cluster waited for `--accept-loss`, though it could have lost nothing](bugs/bug-new-a-cluster-waited-for-a-loss-that-it-had-not-had.md)
 - [A cluster waited for ever for data that its disks had between them](bugs/bug-new-a-cluster-waited-for-data-that-its-disks-had.md)
 - [A cold start gave a hot key to a node without room](bugs/bug-new-a-cold-start-gave-a-hot-key-to-a-node-without-room.md)
 - [A cold start left shards on nodes where they did not fit](bugs/bug-new-a-cold-start-left-shards-where-they-did-not-fit.md)
@@ -577,6 +578,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A Python subscriber that merged fell behind](bugs/bug-new-a-python-subscriber-that-merged-fell-behind.md)
 - [A Python user without a password was the administrator](bugs/bug-new-a-python-user-without-a-password-was-the-administrator.md)
 - [A query with `schema.table.column` does not resume after `SET SCHEMA`](bugs/bug-new-a-qualified-column-does-not-resume-after-set-schema.md)
+- [A read on a healthy node ended when another node stopped](bugs/bug-new-a-read-ended-when-another-node-stopped.md)
 - [A read missed a table that was being replaced](bugs/bug-new-a-read-missed-a-table-that-was-being-replaced.md)
 - [A read was refused when its view was computed again](bugs/bug-new-a-read-was-refused-when-its-view-was-computed-again.md)
 - [A reader kept writers out](bugs/bug-new-a-reader-kept-writers-out.md)
