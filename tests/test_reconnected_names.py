@@ -10,6 +10,7 @@ from pyarrow import flight
 from test_ways_past_rights import run
 
 SWAP = "ALTER TABLE t RENAME TO old; ALTER TABLE new RENAME TO t"
+BATCH = pa.record_batch({"price": [1]})
 with_and_without_restart = pytest.mark.parametrize("restarts", [True, False])
 
 
@@ -70,30 +71,42 @@ def test_a_producers_names_stay_with_the_columns_of_the_table_that_it_has_moved_
     assert node.sql("SELECT dollars, price FROM t ORDER BY dollars + price") == [(2, 0), (3, 0), (4, 0)]
 
 
+def stream(client, producer, **more):
+    command = json.dumps({"table": "t", "producer": producer} | more)
+    return client.do_put(flight.FlightDescriptor.for_command(command), BATCH.schema)
+
+
+def write(seq, writer, answers):
+    with writer:
+        writer.write_with_metadata(BATCH, json.dumps({"seq": seq}).encode())
+        return json.loads(answers.read().to_pybytes())
+
+
 def test_the_first_acknowledgement_gives_the_time_of_names_that_have_changed_since_the_stream_opened(cluster, db):
     run(db, "CREATE TABLE t (price INT, cents INT DEFAULT 0)")
-    batch = pa.record_batch({"price": [1]})
     with cluster[0].flight() as client:
-
-        def stream(**more):
-            command = json.dumps({"table": "t", "producer": "early"} | more)
-            return client.do_put(flight.FlightDescriptor.for_command(command), batch.schema)
-
-        def write(seq, writer, answers):
-            with writer:
-                writer.write_with_metadata(batch, json.dumps({"seq": seq}).encode())
-                return json.loads(answers.read().to_pybytes())
-
         # That an older stream is ended shows that the next has opened.
-        older, ending = stream()
-        older.write_with_metadata(batch, b'{"seq": 1}')
+        older, ending = stream(client, "early")
+        older.write_with_metadata(BATCH, b'{"seq": 1}')
         assert ending.read()
-        early = stream()
+        early = stream(client, "early")
         with contextlib.suppress(pa.ArrowException, OSError), older:
             ending.read()
         run(db, "ALTER TABLE t RENAME price TO dollars; ALTER TABLE t RENAME cents TO price")
-        write(3, *stream(names_at=write(2, *early)["names_at"]))
+        write(3, *stream(client, "early", names_at=write(2, *early)["names_at"]))
     assert db.execute("SELECT dollars, price FROM t").fetchall() == [(1, 0)] * 3
+
+
+def test_a_batch_that_is_sent_again_after_a_swap_is_a_duplicate(cluster, db):
+    run(db, "CREATE TABLE t (price INT); CREATE TABLE new (price INT)")
+    with cluster[0].flight() as client:
+        first = write(1, *stream(client, "unanswered"))
+        run(db, SWAP)
+        assert write(1, *stream(client, "unanswered", names_at=first["time"])) == first | {"duplicate": True}
+        # One that has never known the old table means to fill the new.
+        with pytest.raises(pa.ArrowException, match="another table"):
+            write(1, *stream(client, "unanswered"))
+    assert db.execute("TABLE t").fetchall() == []
 
 
 @pytest.mark.parametrize("column", ["public.t.id", "t.id"])

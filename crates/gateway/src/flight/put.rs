@@ -179,6 +179,12 @@ async fn send(
         if let Some(duplicate) = as_sent.and_then(|as_sent| producer.resent(seq, &table, as_sent)) {
             return Ok(duplicate);
         }
+        if as_sent.is_some() && !producer.expects(seq) {
+            let resent = |old| producer.resent(seq, &old, node::in_place(work_bytes, || SentHash::of(&old, &batch)));
+            if let Some(duplicate) = target.earlier_tables(&node.known_catalog()).into_iter().find_map(resent) {
+                return Ok(duplicate);
+            }
+        }
         let outcome = conversion_bytes.and(as_sent).ok_or_else(too_large).and_then(|as_sent| {
             node::in_place(work_bytes, || {
                 let (rows, filled) = table.with_added_columns(renamed.clone(), node.known_time())?;

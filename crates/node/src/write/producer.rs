@@ -254,7 +254,8 @@ impl Producer {
         self.ingest.core.patiently(self.claim.until_settled()).await?
     }
 
-    fn expects(&self, seq: u64) -> bool {
+    /// Whether `seq` is the number of the next new batch.
+    pub fn expects(&self, seq: u64) -> bool {
         seq == self.next && self.mark.is_none()
     }
 

@@ -153,6 +153,13 @@ impl Catalog {
         self.relation(name).ok().map(|holder| holder.lineage).or_else(former)
     }
 
+    /// The relations that have been called `name` at some time from `since` on, and no longer are.
+    pub fn former_holders(&self, name: &str, since: Time) -> impl Iterator<Item = &Arc<Relation>> {
+        let held_it = move |change: &NameChange| change.time > Some(since) && is_called(&change.former_name, name);
+        let logs = self.name_logs.iter().filter(move |(_, log)| log.changes.iter().any(held_it));
+        logs.filter_map(|(lineage, _)| self.current(*lineage)).filter(move |it| !is_called(&it.qualified, name))
+    }
+
     /// What the columns of `relation` were called when it first had the `name`, from `since` on.
     pub fn columns_when_called(&self, relation: &Relation, name: &str, since: Time) -> Result<ColumnNames> {
         let later = self.name_changes(relation.lineage).iter().filter(|change| change.time > Some(since));

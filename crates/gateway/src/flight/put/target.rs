@@ -35,6 +35,11 @@ impl Target {
         Ok(Self { has_same_names: names == table.columns(), table, name: name.to_owned(), names, names_at })
     }
 
+    /// The tables that the producer's earlier streams may have written to.
+    pub fn earlier_tables(&self, catalog: &Catalog) -> Vec<Arc<Relation>> {
+        catalog.former_holders(&self.name, self.names_at).cloned().collect()
+    }
+
     /// The time of the stream's names, unless a stream with those of `time` would mean the same.
     pub fn names_unlike_at(&self, catalog: &Catalog, time: Time) -> Option<Time> {
         let is_alike = |other: Self| other.table.lineage == self.table.lineage && other.names.starts_with(&self.names);
