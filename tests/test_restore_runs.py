@@ -1,5 +1,7 @@
 """A restore can be run again after any step, and neither half of one nor another cluster gives the latest backup."""
 
+import contextlib
+import signal
 import subprocess
 
 import psycopg
@@ -25,6 +27,31 @@ def refusal(command, place, node):
     done = deltrie(command, place, "--at", node.address)
     assert done.returncode == 1, done.stdout
     return done.stderr
+
+
+@contextlib.contextmanager
+def restoring(place, node, until):
+    """Gives the command's process, paused, once it has said that it is creating `until`."""
+    with subprocess.Popen([BINARY, "restore", place, "--at", node.address], stdout=subprocess.PIPE, text=True) as it:
+        try:
+            assert f"Creating {until}\n" in it.stdout
+            it.send_signal(signal.SIGSTOP)
+            yield it
+        finally:
+            it.kill()
+
+
+def fails_when_resumed(process):
+    process.send_signal(signal.SIGCONT)
+    process.communicate()
+    return process.returncode == 1
+
+
+def add_many(node, statement):
+    """They keep a restore busy until it is paused."""
+    with node.connect() as db:
+        for n in range(100):
+            db.execute(statement.format(n))
 
 
 def read_as(node, user, query):
@@ -79,6 +106,59 @@ def test_an_interrupted_repeat_brings_back_rights_only_if_it_began_with_no_relat
     new.sql("DROP USER IF EXISTS bob; REVOKE SELECT ON scans FROM ann")
     run("restore", place, new)
     assert new.sql(rights) == [(False, False)]
+
+
+def test_a_sources_table_is_filled_though_the_backup_was_out_of_reach_for_a_while(lone, tmp_path):
+    old, new, place = lone("old"), lone("new"), tmp_path / "backup"
+    add_many(old, "CREATE SEQUENCE numbers_{}")
+    with Upstream() as upstream:
+        upstream.sql("CREATE TABLE orders (id INTEGER PRIMARY KEY); INSERT INTO orders VALUES (1)")
+        upstream.sql("CREATE PUBLICATION everything FOR TABLE orders")
+        old.sql(f"CREATE SOURCE shop FROM POSTGRES (connection = '{upstream.url}', publication = 'everything')")
+        run("backup", place, old)
+    with restoring(place, new, until="numbers_0") as first:
+        place.rename(tmp_path / "away")
+        assert fails_when_resumed(first)
+    (tmp_path / "away").rename(place)
+    run("restore", place, new)
+    assert new.sql("SELECT id FROM shop.orders") + new.sql("SELECT name FROM system.sources") == [(1,), ("shop",)]
+
+
+def test_what_a_later_run_creates_gets_no_default_privileges(lone, tmp_path):
+    old, new, place = lone("old"), lone("new"), tmp_path / "backup"
+    add_many(old, "CREATE SEQUENCE numbers_{}")
+    old.sql("CREATE USER ann PASSWORD 'word'; ALTER DEFAULT PRIVILEGES IN SCHEMA public GRANT SELECT ON TABLES TO ann")
+    old.sql("CREATE VIEW salaries AS SELECT 1 AS pay")
+    old.sql("REVOKE SELECT ON salaries FROM ann")
+    run("backup", place, old)
+    with restoring(place, new, until="numbers_0") as first:
+        new.sql("CREATE SEQUENCE salaries")
+        assert fails_when_resumed(first)
+    new.sql("DROP SEQUENCE salaries")
+    run("restore", place, new)
+    new.sql("CREATE VIEW later AS SELECT 1 AS id; ALTER USER ann PASSWORD 'word'")
+    assert read_as(new, "ann", "SELECT * FROM later") == [(1,)]
+    with pytest.raises(psycopg.errors.InsufficientPrivilege):
+        read_as(new, "ann", "SELECT * FROM salaries")
+
+
+def test_a_restore_is_finished_though_a_tables_rows_have_expired_and_no_other_restore_ends_it(lone, tmp_path):
+    old, new, place = lone("old"), lone("new"), tmp_path / "backup"
+    run("dump", tmp_path / "empty", old)
+    old.sql("CREATE TABLE scans AS SELECT 0 AS id; CREATE TABLE visits (ends TIMESTAMPTZ) WITH (expires_at = 'ends')")
+    old.sql("INSERT INTO visits VALUES (now() + INTERVAL '30 minutes')")
+    add_many(old, "CREATE VIEW view_{} AS SELECT id FROM scans")
+    run("backup", place, old)
+    with restoring(place, new, until="view_0"):
+        new.sql("INSERT INTO scans VALUES (1)")
+    preload(new, "early_clock.c")
+    new.restart()
+    eventually(lambda: new.status()["ready"] and not new.sql("SELECT 1 FROM visits"))
+    assert "has not finished" in refusal("load", tmp_path / "empty", new)
+    assert "has not finished" in refusal("backup", place, new)
+    assert "written to after it was restored" in refusal("restore", place, new)
+    assert sorted(new.sql("SELECT id FROM view_99")) == [(0,), (1,)]
+    run("backup", place, new)
 
 
 def test_a_restore_that_has_brought_a_source_can_be_run_again(lone, tmp_path):

@@ -46,6 +46,7 @@ pub struct Proof {
     pub unproved: Vec<(String, Option<String>, Unproved)>,
     /// What the catalog has that no dump holds, in words.
     pub lacks: Vec<String>,
+    pub version: repr::Version,
 }
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]

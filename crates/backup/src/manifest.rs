@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, HashMap};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use bytes::Bytes;
-use repr::HashRange;
+use repr::{HashRange, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::{Location, Object};
@@ -25,6 +25,9 @@ pub struct Manifest {
     /// If that cluster may have made such backups: the earliest time at which it is known to have existed.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub first_version_since: Option<u64>,
+    /// The cluster's version, by which the statements are read. The first backups don't say.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub version: Option<Version>,
     /// In the order of their creation.
     pub relations: Vec<Relation>,
     /// As the catalog saves them, but with their verifiers sealed.

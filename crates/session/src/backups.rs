@@ -46,17 +46,19 @@ impl Frontend {
             let time = backup.time.0;
             let (catalog, cluster) = (backup.catalog.as_seen_on(&sql::SearchPath::DEFAULT), backup.cluster.clone());
             let first_version_since = backup.catalog.first_version_since().map(|time| time.0);
+            let version = Some(catalog.version());
             let mut relations = relations(&catalog);
             let users = self.sealed_users(&backup.catalog)?;
-            let connectors = connectors::SealedConnectors::of(&backup.catalog, &self)?;
-            let (pieces, producers) = backup.finish().await?;
+            let whole = backup.catalog.clone();
+            let (pieces, (producers, positions)) = backup.finish().await?;
+            let connectors = connectors::SealedConnectors::of(&whole, positions, &self)?;
             for (name, noun, unproved) in unproved(catalog).await? {
                 let relation = relations.iter_mut().find(|it| it.name == name && it.noun == noun);
                 relation.ok_or_else(|| Error::internal("a definition is not in its backup"))?.unproved = Some(unproved);
             }
             let format = Manifest::FORMAT;
             yield Report::Done(Manifest {
-                format, time, cluster, first_version_since, relations, users, connectors, producers, pieces
+                format, time, cluster, first_version_since, version, relations, users, connectors, producers, pieces
             });
         }
     }
@@ -73,7 +75,7 @@ impl Frontend {
             (catalog.secrets().next().is_some(), "secrets"),
         ];
         let lacks = lacks.iter().filter(|(has_any, _)| *has_any).map(|(_, what)| what.to_string()).collect();
-        Ok(Proof { unproved: unproved(catalog).await?, lacks })
+        Ok(Proof { version: catalog.version(), unproved: unproved(catalog).await?, lacks })
     }
 
     /// Adds the users and the grants that the cluster lacks, all at once. A user who exists keeps their password. Names the

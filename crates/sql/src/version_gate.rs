@@ -9,11 +9,13 @@ pub struct VersionGate {
     version: Version,
     /// Those that would have given the same answers so far.
     pub alike: Versions,
+    /// Set whenever the answer is no.
+    pub has_denied: bool,
 }
 
 impl VersionGate {
     pub fn new(version: Version) -> Self {
-        Self { version, alike: Versions::ALL }
+        Self { version, alike: Versions::ALL, has_denied: false }
     }
 
     /// Whether what `version` has brought is in force. Ask only where it makes a difference.
@@ -22,6 +24,7 @@ impl VersionGate {
         if is_in_force {
             self.alike.oldest = self.alike.oldest.max(version);
         } else {
+            self.has_denied = true;
             self.alike.newest = self.alike.newest.min(Version(version.0 - 1));
         }
         is_in_force

@@ -177,7 +177,9 @@ async fn dump_all(cluster: &Cluster, dir: &Path, format: Format, bar: &ProgressB
     for file in relations.iter().flat_map(|relation| &relation.files) {
         checksums.insert(file.clone(), checksum(&dir.join(file))?);
     }
-    let manifest = Manifest { format: Manifest::FORMAT, time, relations, checksums, producers: Some(producers), lacks };
+    let version = proof.as_ref().ok().map(|proof| proof.version);
+    let manifest =
+        Manifest { format: Manifest::FORMAT, time, version, relations, checksums, producers: Some(producers), lacks };
     serde_json::to_writer_pretty(draft.file(), &manifest)?;
     draft.publish()?;
     bar.finish_and_clear();

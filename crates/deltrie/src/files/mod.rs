@@ -67,6 +67,8 @@ impl Format {
 struct Manifest {
     format: u32,
     time: u64,
+    /// The cluster's version, by which the statements are read. Dumps of the first don't say.
+    version: Option<repr::Version>,
     /// In the order of their creation.
     relations: Vec<Definition>,
     /// For each file of rows. Older dumps have none.
@@ -217,7 +219,7 @@ async fn definitions(client: &mut Client) -> Result<Vec<Definition>> {
 /// Fails, and names them, if a restore of the `noun` that has just been saved would not bring some `definitions` back as they are.
 fn require_proved(definitions: Vec<Definition>, noun: &str) -> Result<()> {
     let mut names = Vec::new();
-    for step in restore::plan::plan(definitions, None) {
+    for step in restore::plan::plan(definitions, repr::Version::NEWEST, None) {
         if let Some(flaw) = step.flaw {
             remark!("{} can't be restored as it is: {}\n{};", step.definition.name, flaw.why, flaw.statement);
             names.push(step.definition.name);

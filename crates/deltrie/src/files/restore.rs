@@ -15,13 +15,14 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, bail, ensure};
 use client::{Client, Cluster, Failure, OutOfSequence};
+use repr::Version;
 
 pub use self::numbers::set_numbers;
 use self::numbers::{PRODUCERS_FAILED, check_numbers, hold_back, spelled};
 use self::plan::{Flaw, Step, plan};
 pub use self::source::Source;
 use self::tables::{Changed, Restore, Rows, has_foreign_rows};
-use super::flag::Flag;
+use super::flag::{Flag, Register};
 use super::refills::Refills;
 use super::send::{Stopped, first_producer};
 use super::{Definition, definitions};
@@ -33,6 +34,8 @@ const MARK: &str = "deltrie load: restore";
 /// What is to be restored.
 pub struct Contents<'a> {
     pub relations: Vec<Definition>,
+    /// That of the cluster which they are from, if it is known to be past the first.
+    pub version: Option<Version>,
     /// Each producer's last number.
     pub numbers: BTreeMap<String, u64>,
     /// Tells the producers that bring these rows from those of any other restore.
@@ -46,6 +49,8 @@ pub struct Restored {
     is_under_way: bool,
     /// Set if an earlier run has ended, and some of what it brought is still there.
     pub is_repeat: bool,
+    /// Whether every table has its rows.
+    pub has_all_rows: bool,
     /// Set from when a run begins anew, all that an earlier one had brought being gone, until a run ends.
     begun_anew: Flag,
     /// A producer that exists once a run has brought everything.
@@ -60,12 +65,12 @@ pub struct Restored {
 
 /// Views and indexes come last, since building one is quicker than keeping it up to date through the load.
 pub async fn restore(cluster: &Cluster, contents: Contents<'_>) -> Result<Restored> {
-    let Contents { relations, numbers, identity, ref source } = contents;
+    let Contents { relations, version, numbers, identity, ref source } = contents;
     let noun = source.noun();
     for Definition { name, .. } in relations.iter().filter(|relation| relation.is_set_aside) {
         remark!("{name} was set aside, so it is not created. Its statement is in {}", source.manifest());
     }
-    let steps = plan(relations, Some(source));
+    let steps = plan(relations, version.unwrap_or(Version::FIRST), Some(source));
     let restore = Restore { cluster, source, identity };
     let mut client = cluster.client(0);
     let present = definitions(&mut client).await?;
@@ -85,20 +90,55 @@ pub async fn restore(cluster: &Cluster, contents: Contents<'_>) -> Result<Restor
     let is_known = |(name, _): &(String, u64)| found.get(name).is_some_and(|(last, _)| *last > 0);
     let (known, unknown) = numbers.clone().into_iter().partition(is_known);
 
+    let mut restored = Restored {
+        is_under_way: is_under_way(&mut client).await?,
+        finished: first_producer(&format!("finished {identity:032x}")),
+        ended_flawed: first_producer(&format!("flawed {identity:032x}")),
+        is_repeat: false,
+        has_all_rows: false,
+        begun_anew: Flag::read(&mut client, format!("anew {identity:032x}")).await?,
+        missing: Vec::new(),
+        flawed: Vec::new(),
+    };
+    let mut last_begun = Register::read(&mut client, "last restore".to_owned()).await?;
+    let own_number = identity as u64 >> 1 | 1;
+    // To end this restore ends any other too, which is right only if nothing is left of that.
+    let has_other_tables =
+        present.iter().any(|it| it.is_table && steps.iter().all(|step| !it.is_same(&step.definition)));
+    ensure!(
+        !restored.is_under_way || !has_other_tables || last_begun.value.is_none_or(|number| number == own_number),
+        "the restore of another dump or backup has not finished, so nothing was restored. Run that again. To give it \
+         up, DROP PRODUCER {}",
+        spelled(MARK)
+    );
+    let is_unfinished = restored.is_under_way || restored.awaits_mending(&mut client).await?;
+
     let (mut begun, mut empty, mut loads) = (Vec::new(), Vec::new(), BTreeSet::new());
     let mut foreign_rows = None;
     let mut refills = Vec::new();
     let mut was_replaced = false;
+    let (mut found_loads, mut last_loads) = (Vec::new(), BTreeSet::new());
     for &step in &tables {
         let Some(existing) = existing(step) else {
             empty.push(step);
             continue;
         };
-        let load = restore.load_of(existing).await?;
+        let (mut load, history) = (restore.load_of(existing).await?, Refills::of(&mut client, existing).await?);
+        load.expired.take_if(|name| history.have_replaced(name));
+        last_loads.insert(load.expired.clone().unwrap_or_else(|| load.name.clone()));
+        found_loads.push((step, existing, load, history));
+    }
+    // A table whose rows have all expired since they were read back was not emptied to be filled again.
+    let were_all_in = is_unfinished && client.last_saved(&restore.receipt(&last_loads)).await? > 0;
+    for (step, existing, load, history) in found_loads {
+        if let Some(expired) = load.expired.filter(|_| were_all_in) {
+            loads.insert(expired);
+            continue;
+        }
         if load.rows == Rows::Foreign {
             foreign_rows.get_or_insert(&existing.name);
         }
-        was_replaced |= Refills::of(&mut client, existing).await?.have_replaced(&load.name);
+        was_replaced |= history.have_replaced(&load.name);
         if load.rows == Rows::None {
             refills.push((existing, load.name.clone()));
             empty.push(step);
@@ -109,22 +149,13 @@ pub async fn restore(cluster: &Cluster, contents: Contents<'_>) -> Result<Restor
     }
     let was_read_back =
         !was_replaced && loads.len() == tables.len() && client.last_saved(&restore.receipt(&loads)).await? > 0;
-    let mut restored = Restored {
-        is_under_way: is_under_way(&mut client).await?,
-        finished: first_producer(&format!("finished {identity:032x}")),
-        ended_flawed: first_producer(&format!("flawed {identity:032x}")),
-        is_repeat: false,
-        begun_anew: Flag::read(&mut client, format!("anew {identity:032x}")).await?,
-        missing: Vec::new(),
-        flawed: Vec::new(),
-    };
     let has_ended = client.last_saved(&restored.finished).await? + client.last_saved(&restored.ended_flawed).await? > 0;
     restored.is_repeat = has_ended
         && !restored.begun_anew.is_set()
         && (tables.is_empty()
             || steps.iter().any(|step| !step.definition.precedes_tables() && existing(step).is_some()));
     // Producers go on once the tables are in. What they write must not keep an interrupted restore from its views and users.
-    let tables_are_in_use = was_read_back && (restored.is_under_way || restored.awaits_mending(&mut client).await?);
+    let tables_are_in_use = was_read_back && is_unfinished;
     // What differs then has been mended in the cluster. A dump may as well have been edited itself.
     if let Some(step) = different.filter(|_| !tables_are_in_use || matches!(source, Source::Dump(_))) {
         let name = &step.definition.name;
@@ -178,6 +209,9 @@ pub async fn restore(cluster: &Cluster, contents: Contents<'_>) -> Result<Restor
     }
     let lacks_any = steps.iter().any(|step| step.is_run && existing(step).is_none());
     if !was_read_back || lacks_any || client.last_saved(&restored.finished).await? == 0 {
+        if last_begun.value != Some(own_number) {
+            last_begun.write(&mut client, own_number).await.context("cannot record that the restore has begun")?;
+        }
         let mark = [(MARK.to_owned(), 1)].into();
         set_numbers(&mut client, &mark, false).await.context("cannot record that the restore has begun")?;
         restored.is_under_way = true;
@@ -199,7 +233,8 @@ pub async fn restore(cluster: &Cluster, contents: Contents<'_>) -> Result<Restor
             fill(&mut client, step, &table.oid, &mut restored).await?;
         }
     }
-    if restored.missing.is_empty() {
+    restored.has_all_rows = restored.missing.is_empty();
+    if restored.has_all_rows {
         let receipt = restore.receipt(if was_read_back { &loads } else { &read_back });
         set_numbers(&mut client, &[(receipt, 1)].into(), true).await.context(PRODUCERS_FAILED)?;
         set_numbers(&mut client, &numbers, true).await.context(PRODUCERS_FAILED)?;
@@ -211,6 +246,10 @@ pub async fn restore(cluster: &Cluster, contents: Contents<'_>) -> Result<Restor
 }
 
 impl Restored {
+    pub fn needs_another_run(&self) -> bool {
+        !self.missing.is_empty()
+    }
+
     async fn awaits_mending(&self, client: &mut Client) -> Result<bool> {
         Ok(client.last_saved(&self.ended_flawed).await? > 0 && client.last_saved(&self.finished).await? == 0)
     }

@@ -18,8 +18,8 @@ use super::Replication;
 use super::keeper::PERIOD;
 use super::supply::TIMEOUT;
 use super::upload::{UPLOAD, Upload, Uploaded};
-use crate::Node;
 use crate::errors::unavailable;
+use crate::{Node, POSITION_SUFFIX, Position};
 
 /// An attempt that is under way. Dropping it stops the owners.
 pub struct Backup {
@@ -28,10 +28,13 @@ pub struct Backup {
     /// As of `time`.
     pub catalog: Arc<Catalog>,
     uploads: BoxStream<'static, Result<Uploaded>>,
-    producers: JoinHandle<Result<BTreeMap<String, u64>>>,
+    producers: JoinHandle<Result<Records>>,
     progress: Progress,
     pieces: Vec<Piece>,
 }
+
+/// Each producer's last number, and each source's position.
+type Records = (BTreeMap<String, u64>, BTreeMap<String, Position>);
 
 impl Backup {
     pub async fn begin(node: &Node, request: backup::Request) -> Result<Self> {
@@ -41,7 +44,7 @@ impl Backup {
         let (time, catalog) = core.patiently(next_checkpoint(&node.0.replication)).await?;
         // At once, since that time stays readable only for seconds.
         let reader = node.clone();
-        let producers = tokio::spawn(async move { reader.last_numbers(time).await });
+        let producers = tokio::spawn(async move { records(&reader, time).await });
         core.patiently(core.until(|progress| progress.checkpoints.saved >= time)).await?;
 
         let topology = core.serving().await?.topology;
@@ -75,14 +78,28 @@ impl Backup {
         Ok(Some(self.progress))
     }
 
-    /// The tables' pieces and the producers' numbers, once [`Self::progress`] has ended.
-    pub async fn finish(self) -> Result<(Vec<Piece>, BTreeMap<String, u64>)> {
+    /// The tables' pieces and the writers' records, once [`Self::progress`] has ended.
+    pub async fn finish(self) -> Result<(Vec<Piece>, Records)> {
         let Progress { total_bytes, found_bytes, sent_bytes } = self.progress;
         if found_bytes + sent_bytes != total_bytes {
             return Err(unavailable("a node's part of the backup was cut short"));
         }
         Ok((self.pieces, self.producers.await.map_err(Error::internal)??))
     }
+}
+
+async fn records(node: &Node, time: Time) -> Result<Records> {
+    let _held = node.read(Some(time)).await?;
+    let numbers = node.last_numbers(time).await?;
+    let mut positions = BTreeMap::new();
+    for record in numbers.keys() {
+        if let Some(name) = record.strip_suffix(POSITION_SUFFIX)
+            && let Some(saved) = node.0.serving.saved_batches_at(record, time).await?.pop()
+        {
+            positions.insert(name.to_owned(), Position { offset: saved.seq, fingerprint: saved.hash });
+        }
+    }
+    Ok((numbers, positions))
 }
 
 /// Those of the last backup at `address`, if it can be read. They only spare work.

@@ -15,7 +15,7 @@ use tokio::sync::oneshot::{self, error::TryRecvError};
 use super::broadcasts::Purpose;
 use super::claim::Claim;
 use super::queued::Author;
-use super::saved::{RESTORING_HASH, Saved};
+use super::saved::{RESTORING_HASH, Saved, UNKNOWN_HASH};
 use super::{Ingest, Permission, StagedWrite, parts_of};
 use crate::errors::{restore_unfinished, unavailable};
 
@@ -23,12 +23,11 @@ use crate::errors::{restore_unfinished, unavailable};
 pub const POSITION_SUFFIX: &str = "\t:source";
 
 /// How far a source has come.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct Position {
     /// It grows with every write.
     pub offset: u64,
-    /// By which the source can tell that the upstream's history is still the one that it read. Zero if there is none, as
-    /// after a restore.
+    /// By which the source can tell that the upstream's history is still the one that it read. Zero if there is none.
     pub fingerprint: u64,
 }
 
@@ -106,6 +105,14 @@ impl PositionWriter {
     pub async fn confirm_claim(&self) -> Result<()> {
         self.ingest.core.latest().await?;
         self.claim.check()
+    }
+
+    /// A restore brings only a position's offset. This adds its fingerprint, unless the source has gone on since.
+    pub async fn restore_fingerprint(mut self, position: Position) -> Result<()> {
+        if self.committed.take_if(|saved| (saved.seq, saved.hash) == (position.offset, UNKNOWN_HASH)).is_some() {
+            self.send(position, &[]).await?;
+        }
+        self.flush().await
     }
 
     /// Forgets the position.

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 
+use node::Position;
 use repr::RelationId;
 use serde::{Deserialize, Serialize};
 use sql::{Altered, Catalog, Connector, Notice, OptionValue, Result, Rights, Role, Unreadable, quote_identifier};
@@ -26,6 +27,19 @@ pub struct ConnectorsToRestore {
 impl Frontend {
     /// Adds those that the cluster lacks, all at once. Gives what an administrator must do about them.
     pub async fn restore_connectors(&self, caller: &Caller, backed_up: ConnectorsToRestore) -> Result<Vec<String>> {
+        self.access.require(caller, Rights::Administer)?;
+        let restore_position = async |(name, position): (String, Position)| {
+            // It is held back while some table's rows are missing, and then there will be another run.
+            let record = format!("{name}{}", node::POSITION_SUFFIX);
+            if self.node.last_number(&record).await? == Some((position.offset, true))
+                && !self.node.is_being_restored(&record).await?
+            {
+                let writer = self.node.position_writer(&name, caller.permission(Rights::Administer)).await?;
+                writer.restore_fingerprint(position).await?;
+            }
+            Result::<_>::Ok(())
+        };
+        futures::future::try_join_all(backed_up.sealed.positions.clone().into_iter().map(restore_position)).await?;
         let add = |catalog: &Catalog| {
             self.access.require(caller, Rights::Administer)?;
             let new_id = |old| super::lineage_of(catalog, backed_up.relations.get(&old)?);
@@ -47,12 +61,19 @@ impl Frontend {
 pub(super) struct SealedConnectors {
     secrets: BTreeMap<String, String>,
     connectors: Vec<Connector>,
+    /// Their offsets are among the producers' numbers too. The first backups have only those.
+    #[serde(default)]
+    positions: BTreeMap<String, Position>,
 }
 
 impl SealedConnectors {
     /// `None` if there are none.
-    pub(super) fn of(catalog: &Catalog, frontend: &Frontend) -> Result<Option<serde_json::Value>> {
-        let mut sealed = Self::default();
+    pub(super) fn of(
+        catalog: &Catalog,
+        positions: BTreeMap<String, Position>,
+        frontend: &Frontend,
+    ) -> Result<Option<serde_json::Value>> {
+        let mut sealed = Self { positions, ..Self::default() };
         for (name, value) in catalog.secrets() {
             sealed.secrets.insert(name.to_owned(), frontend.seal(name, value)?);
         }

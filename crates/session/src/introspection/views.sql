@@ -150,7 +150,8 @@ CREATE VIEW pg_depend AS
 SELECT listed_in AS classid, oid AS objid, 0::INT AS objsubid, input_listed_in AS refclassid, input_oid AS refobjid,
     column_number AS refobjsubid, kind AS deptype
 FROM own.dependencies
-UNION ALL SELECT 1259, oid, 0, 1259, owner, column_number, CASE WHEN is_always IS NULL THEN 'a' ELSE 'i' END
+UNION ALL SELECT 1259, oid, 0, 1259, owner, column_number,
+    CASE WHEN is_always IS NOT NULL AND oid = ANY (default_sequences::INT[]) THEN 'i' ELSE 'a' END
 FROM own.sequences JOIN own.columns ON relation = owner AND number = column_number
 UNION ALL SELECT listed_in, oid, 0, 'pg_extension'::REGCLASS::INT, 13999, 0, 'e'
 FROM (SELECT 1259 AS listed_in, oid FROM own.system_relations UNION ALL SELECT 2615, 15000)

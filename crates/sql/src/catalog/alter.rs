@@ -164,10 +164,12 @@ impl Catalog {
             Planning::Definition.run(|| catalog.define_column(&mut binder, column))?;
         }
         let renames_column = actions.iter().any(|action| matches!(action, Action::RenameColumn { .. }));
+        let mut pin = definition.pin;
         if !renames_column {
             catalog.settle_zone(old, before, &mut table, statement)?;
+            pin = catalog.pin_after(old, before, &table, path)?;
         }
-        let definition = Definition { form: Some(Form::Table(Arc::new(table))), ..definition };
+        let definition = Definition { form: Some(Form::Table(Arc::new(table))), pin, ..definition };
         let mut created = None;
         if needs_rewrite {
             let successor = catalog.succeed(definition, path, false)?;
@@ -360,7 +362,7 @@ impl Draft<'_> {
         let dropped = self.catalog.drop_ids(doomed, true)?;
         self.notices.extend(dropped.notices);
         self.catalog = dropped.catalog.unwrap_or_else(|| self.catalog.clone());
-        self.orphans.extend(self.catalog.owned_sequence(self.old.lineage, column.id).map(|it| it.id));
+        self.orphans.extend(self.catalog.owned_sequences(self.old.lineage, column.id).map(|it| it.id));
         self.needs_rewrite = true;
         Ok(())
     }

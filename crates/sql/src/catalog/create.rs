@@ -58,10 +58,12 @@ impl Catalog {
             }
         }
         let edition = self.take_edition(&mut form, statement)?;
-        is_as_written &= edition.is_none() || form == Form::View;
+        let version = self.take_version(&mut form)?;
+        is_as_written &= edition.is_none() && version.is_none() || form == Form::View;
         let sql = if is_as_written { statement.text.clone() } else { String::new() };
         let mut definition =
             Definition::new(self.id_for(&form), qualified, sql, form, edition.unwrap_or(statement.edition));
+        definition.pin = version.filter(|version| *version < self.version());
         self.give_zone(&mut definition, statement);
         Ok(definition)
     }

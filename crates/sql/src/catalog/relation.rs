@@ -74,6 +74,8 @@ pub struct Relation {
     pub(crate) offers: Vec<Offer>,
     /// The cluster's versions in which it would be planned the same.
     pub(crate) alike_in: repr::Versions,
+    /// The rules of a table's rows that a later version than its own would read otherwise.
+    pub(super) outdated_parts: std::collections::BTreeSet<super::create::Part>,
 }
 
 /// What a table's column asks of its values, beyond their type.
@@ -186,6 +188,7 @@ impl Relation {
             rules: Vec::new(),
             offers: Vec::new(),
             alike_in: repr::Versions::ALL,
+            outdated_parts: Default::default(),
         })
     }
 

@@ -15,7 +15,7 @@ use crate::statement::{Command, parse_type};
 use crate::{Alter, Error, Result, SqlState, Statement, parse};
 
 /// The options that say how a table's rows are stored.
-const ESSENTIAL_OPTIONS: [&str; 2] = ["key", "on_conflict"];
+const ESSENTIAL_OPTIONS: [&str; 3] = ["key", "on_conflict", "version"];
 
 /// What is left of a table's or a domain's statement.
 pub struct Salvaged {

@@ -252,7 +252,9 @@ impl Catalog {
         let is_identity = |object: &Arc<Object>| {
             let table = self.current(object.owner?)?;
             let Form::Table(form) = &table.form else { return None };
-            form.columns[table.position_of(object.sequence()?.column?)?].identity
+            let column = object.sequence()?.column?;
+            let is_its_own = self.owned_sequence(table.lineage, column)?.id == object.id;
+            form.columns[table.position_of(column)?].identity.filter(|_| is_its_own)
         };
         if self.object(sequence).and_then(is_identity).is_some() {
             return Err(Error::unsupported("OWNED BY for the sequence of an identity column")
@@ -275,10 +277,17 @@ impl Catalog {
         }
     }
 
-    /// The sequence that goes with a column of the table with this `lineage`.
+    /// The sequences that go with a column of the table with this `lineage`.
+    pub(super) fn owned_sequences(&self, lineage: RelationId, column: ColumnId) -> impl Iterator<Item = &Arc<Object>> {
+        let is_its = move |object: &&Arc<Object>| object.sequence().is_some_and(|it| it.column == Some(column));
+        self.objects().filter(move |object| object.owner == Some(lineage)).filter(is_its)
+    }
+
+    /// The one of those that the column draws from, or else the oldest.
     pub(super) fn owned_sequence(&self, lineage: RelationId, column: ColumnId) -> Option<&Arc<Object>> {
-        let is_its = |object: &&Arc<Object>| object.sequence().is_some_and(|it| it.column == Some(column));
-        self.objects().filter(|object| object.owner == Some(lineage)).find(is_its)
+        let of_default = |table: &Arc<Relation>| Some(self.sequences_of_default(table, table.position_of(column)?));
+        let is_used = |id| self.current(lineage).and_then(of_default).is_some_and(|used| used.contains(&id));
+        self.owned_sequences(lineage, column).min_by_key(|sequence| !is_used(sequence.id))
     }
 
     /// As `pg_get_serial_sequence` finds it.

@@ -2,7 +2,9 @@
 //!
 //! A relation's plan follows from its definition and a version. To raise the version changes no arrangement: in the same
 //! change, each view that would now be planned otherwise is *pinned* to the version before. It is later given a successor
-//! with no pin. So the rows of an arrangement are all made by one version's rules.
+//! with no pin. So the rows of an arrangement are all made by one version's rules. A table [keeps its pin](pinned_table).
+
+mod pinned_table;
 
 use std::sync::Arc;
 
@@ -97,9 +99,9 @@ impl Catalog {
 }
 
 impl Relation {
-    /// Whether it keeps what expressions have given. A retraction must then be given the same.
+    /// Whether its rows are as they are by expressions that a later version reads otherwise.
     fn stores_results(&self) -> bool {
-        self.kind == Kind::MaterializedView || self.rules.iter().any(|rule| rule.generated.is_some())
+        self.kind == Kind::MaterializedView || !self.outdated_parts.is_empty()
     }
 }
 

@@ -90,6 +90,7 @@ pub async fn run(
         producers,
         pieces,
         cluster: None,
+        version: None,
         first_version_since: None,
     };
     manifest.store(&location).await?;

@@ -1,6 +1,6 @@
 //! `deltrie restore`: checks every piece of a backup before it changes anything, and then restores it as a dump is.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, bail};
 use backup::{Location, Manifest, Piece};
@@ -36,7 +36,7 @@ pub async fn run(Arguments { location, time, remote }: Arguments) -> Result<()> 
     let manifest = Manifest::load(&location, time).await?;
     let identity = xxh3_128(&serde_json::to_vec(&manifest)?);
     let ancestors = ancestors(&manifest).map(|name| (name, 1)).collect();
-    let Manifest { time, relations, users, connectors, mut producers, pieces, .. } = manifest;
+    let Manifest { time, version, relations, mut users, connectors, mut producers, pieces, .. } = manifest;
 
     let cluster = remote.cluster().await?;
     let mut client = cluster.client(0);
@@ -50,17 +50,32 @@ pub async fn run(Arguments { location, time, remote }: Arguments) -> Result<()> 
     let mut definitions = Vec::from_iter(relations.iter().map(definition));
     separate_loads(&mut producers, &mut definitions);
     let source = Source::Backup(Tables::new(location, &relations, pieces));
-    let restored = restore(&cluster, Contents { relations: definitions, numbers: producers, identity, source }).await?;
+    let restored =
+        restore(&cluster, Contents { relations: definitions, version, numbers: producers, identity, source }).await?;
     // A run that follows a finished one must not bring back what has been revoked or dropped since.
     if restored.is_repeat {
         say!("This backup was restored here before, so users, rights, sources and sinks stay as they are.");
     } else {
+        if restored.needs_another_run() {
+            users = users.into_iter().map(|user| without_rights_on_schemas(user, &relations)).collect::<Result<_>>()?;
+        }
+        // Once a table has its source, no run can fill it.
+        let connectors = connectors.filter(|_| restored.has_all_rows);
         restore_the_rest(&mut client, &relations, &users, connectors).await?;
         set_numbers(&mut client, &ancestors, true).await.context("cannot record whose backup this was")?;
     }
     restored.finish(&mut client).await?;
     say!("Restored the backup of time {time}.");
     Ok(())
+}
+
+/// Those are also the user's default privileges, which would go to all that a later run creates.
+fn without_rights_on_schemas(user: Value, relations: &[backup::Relation]) -> Result<Value> {
+    let mut user: sql::User = serde_json::from_value(user)?;
+    let others =
+        BTreeSet::from_iter(relations.iter().filter(|it| it.noun.as_deref() != Some("schema")).map(|it| it.id));
+    user.privileges.retain(|id, _| others.contains(&id.0));
+    Ok(serde_json::to_value(user)?)
 }
 
 /// Adds the sources, sinks, secrets, users and grants that the cluster lacks.

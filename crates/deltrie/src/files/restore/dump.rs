@@ -14,7 +14,7 @@ use crate::output::{remark, say};
 
 /// Restores the dump in `dir`.
 pub async fn run(cluster: &Cluster, dir: &Path, label: &str) -> Result<()> {
-    let Manifest { relations, time, checksums, producers, lacks, .. } = manifest(dir)?;
+    let Manifest { relations, time, version, checksums, producers, lacks, .. } = manifest(dir)?;
     for file in relations.iter().flat_map(|relation| &relation.files).chain(checksums.keys()) {
         let path = dir.join(file);
         let real = path.canonicalize().with_context(|| format!("cannot read {}", path.display()))?;
@@ -45,7 +45,8 @@ pub async fn run(cluster: &Cluster, dir: &Path, label: &str) -> Result<()> {
     }
     let identity = xxh3_128(format!("{time} {checksums:?} {label:?}").as_bytes());
     let numbers = producers.unwrap_or_default();
-    let restored = restore(cluster, Contents { relations, numbers, identity, source: Source::Dump(dir) }).await?;
+    let restored =
+        restore(cluster, Contents { relations, version, numbers, identity, source: Source::Dump(dir) }).await?;
     restored.finish(&mut cluster.client(0)).await?;
     report_lacks(&lacks);
     say!("Restored the dump of time {time}.");

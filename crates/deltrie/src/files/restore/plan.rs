@@ -31,8 +31,9 @@ pub struct Flaw {
     pub lacks: Vec<String>,
 }
 
-/// In an order in which they can be run. Without a `source`, rows are not looked at.
-pub fn plan(mut definitions: Vec<Definition>, source: Option<&Source>) -> Vec<Step> {
+/// In an order in which they can be run, and with the meaning that they had in `version`.
+/// Without a `source`, rows are not looked at.
+pub fn plan(mut definitions: Vec<Definition>, version: repr::Version, source: Option<&Source>) -> Vec<Step> {
     definitions.retain(|definition| !definition.is_set_aside);
     definitions.sort_by_key(Definition::rank);
     let mut catalog = Catalog::default();
@@ -41,6 +42,9 @@ pub fn plan(mut definitions: Vec<Definition>, source: Option<&Source>) -> Vec<St
     for mut definition in definitions {
         // Older dumps may have an index whose statement leaves its name to chance.
         definition.sql = sql::with_name(&definition.sql, &definition.name);
+        if definition.is_table {
+            definition.sql = catalog.with_rules_of(version, &definition.sql, definition.edition);
+        }
         definition.surroundings = surroundings.clone();
         let mut step = Step::of(definition, &catalog, source);
         if step.is_run

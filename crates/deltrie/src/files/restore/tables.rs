@@ -36,6 +36,8 @@ pub struct Load {
     /// A new one if the table is empty, and else that of the last attempt.
     pub name: String,
     pub rows: Rows,
+    /// That of the last attempt, if its rows may all have expired.
+    pub expired: Option<String>,
 }
 
 /// What a table holds already.
@@ -70,12 +72,13 @@ impl Restore<'_> {
                 attempts += 1;
             }
             if is_empty(self.cluster, &table.name).await? {
-                return Ok(Load { name: name(attempts), rows: Rows::None });
+                let expired = attempts.checked_sub(1).filter(|_| table.table().is_ok_and(|it| it.expiry.is_some()));
+                return Ok(Load { name: name(attempts), rows: Rows::None, expired: expired.map(name) });
             }
             // The first batch of a run that was killed may have arrived only now.
             if !self.has_begun(table, &name(attempts)).await? {
                 let rows = if attempts == 0 { Rows::Foreign } else { Rows::Begun };
-                return Ok(Load { name: name(attempts.saturating_sub(1)), rows });
+                return Ok(Load { name: name(attempts.saturating_sub(1)), rows, expired: None });
             }
         }
     }
@@ -91,7 +94,7 @@ impl Restore<'_> {
 
     /// Rows that were all in once are not sent again, since their table may have been given to a source by now.
     async fn fill(&self, table: &Definition, was_read_back: bool) -> Result<String> {
-        let Load { name, rows } = self.load_of(table).await?;
+        let Load { name, rows, .. } = self.load_of(table).await?;
         ensure!(rows != Rows::Foreign, has_foreign_rows(&table.name, self.source));
         let tally = if was_read_back {
             self.source.tally(table)??

@@ -19,7 +19,7 @@ use crate::types::{self, Declared, INTERVAL};
 use crate::{Catalog, Error, Object, Relation, Result, SqlState, ast, budget, parse_expression};
 
 /// One of a table's expressions, with enough of its text to tell whether `ALTER TABLE` has changed it.
-#[derive(PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Part {
     Default(ColumnId, Option<String>),
     /// The checks of the domain that a column has.
@@ -38,8 +38,13 @@ impl Catalog {
         table: &mut Relation,
         form: &mut Table,
     ) -> Result<BTreeSet<Part>> {
-        let mut zoned = BTreeSet::new();
-        let mut note = |binder: &mut Binder, part| zoned.extend(take(&mut binder.asked_for_zone).then_some(part));
+        let (mut zoned, mut outdated) = (BTreeSet::new(), BTreeSet::new());
+        let mut note = |binder: &mut Binder, part: Part| {
+            // A default has no bearing on the rows that are stored.
+            let is_outdated = take(&mut binder.gate.has_denied) && !matches!(part, Part::Default(..));
+            outdated.extend(is_outdated.then(|| part.clone()));
+            zoned.extend(take(&mut binder.asked_for_zone).then_some(part));
+        };
         let mut fields = Vec::new();
         for column in &form.columns {
             let (field, rule) = self.define_column(binder, column)?;
@@ -86,6 +91,7 @@ impl Catalog {
             table.expiry = Some(Expiry::bind(binder, sql, columns.collect())?);
             note(binder, Part::Expiry(sql.to_owned()));
         }
+        table.outdated_parts = outdated;
         // What is not enforced or computed must keep its names too.
         form.clone().rewrite_row_expressions(|sql| {
             survey(binder, sql);
