@@ -5,11 +5,13 @@ mod encode;
 mod inquiry;
 mod messages;
 mod native;
+mod peek;
 mod progress;
 pub mod sink;
 pub mod source;
 mod thread;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
@@ -93,7 +95,9 @@ struct Context {
 #[derive(Default)]
 struct Reports {
     failure: Option<KafkaError>,
-    first_watched_offset: Option<i64>,
+    watched_offsets: Vec<i64>,
+    /// Of the others, by partition.
+    last_offsets: BTreeMap<i32, i64>,
 }
 
 impl Topic {
@@ -247,10 +251,8 @@ impl ProducerContext for Context {
 
     fn delivery(&self, outcome: &DeliveryResult, mark: usize) {
         match outcome {
-            Ok(message) if mark == WATCHED => {
-                _ = self.reports.lock().first_watched_offset.get_or_insert(message.offset())
-            }
-            Ok(_) => {}
+            Ok(message) if mark == WATCHED => self.reports.lock().watched_offsets.push(message.offset()),
+            Ok(message) => _ = self.reports.lock().last_offsets.insert(message.partition(), message.offset()),
             Err((error, _)) => _ = self.reports.lock().failure.get_or_insert_with(|| error.clone()),
         }
     }

@@ -98,7 +98,10 @@ pub(crate) async fn run<D: Destination>(task: &Task) -> Result<Infallible, Failu
         if held == node::RELEASED {
             return Err(Failure::Stop(quota::exceeded()));
         }
-        let (destination, delivered) = D::open(task, &columns, sink).await?;
+        let (destination, delivered) = match D::open(task, &columns, sink).await {
+            Err(error) if error.sqlstate == DIVERGED && !D::CAN_START_OVER => return Err(Failure::Stop(error)),
+            opened => opened?,
+        };
         let start = match start_of::<D>(sink, held, delivered)? {
             Start::SnapshotAt(_) if has_started_over => Start::Snapshot,
             Start::After(_) if has_started_over && D::CAN_START_OVER => Start::Snapshot,

@@ -175,7 +175,7 @@ impl Inquiry {
     }
 
     /// Leaders move, and a new partition has none at first. So `request` is made again until its time is up.
-    fn patiently<T>(&self, request: impl Fn(Duration) -> KafkaResult<T>) -> Result<T> {
+    pub fn patiently<T>(&self, request: impl Fn(Duration) -> KafkaResult<T>) -> Result<T> {
         let began = Instant::now();
         loop {
             let error = match request(TIMEOUT.saturating_sub(began.elapsed()).max(FIRST_WAIT)) {

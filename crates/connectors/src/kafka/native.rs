@@ -70,6 +70,28 @@ pub fn fetched_end(client: &Client<Context>, topic: &str, partition: i32) -> Kaf
     Ok(end)
 }
 
+/// Where each of `partitions` ends for readers of committed messages, and the epoch of the leader that says so.
+pub fn ends(
+    client: &Client<Context>,
+    topic: &str,
+    partitions: &[i32],
+    wait: Duration,
+) -> KafkaResult<Vec<(i32, i64, Option<u32>)>> {
+    let mut list = TopicPartitionList::new();
+    partitions.iter().try_for_each(|&partition| list.add_partition_offset(topic, partition, Offset::End))?;
+    // SAFETY: The client and the list are alive.
+    succeeded(unsafe { c::rd_kafka_offsets_for_times(client.native_ptr(), list.ptr(), wait.as_millis() as i32) })?;
+    let ends = list.elements().into_iter().enumerate().map(|(index, it)| {
+        // SAFETY: The list has that element.
+        let epoch = unsafe { c::rd_kafka_topic_partition_get_leader_epoch((*list.ptr()).elems.add(index)) };
+        match it.error().map(|()| it.offset())? {
+            Offset::Offset(offset) => Ok((it.partition(), offset, epoch.try_into().ok())),
+            _ => Err(KafkaError::OffsetFetch(RDKafkaErrorCode::OffsetNotAvailable)),
+        }
+    });
+    ends.collect()
+}
+
 /// A seek to this has the partition's leader confirm that its log of `epoch` reaches up to `offset`.
 pub fn position_in_epoch(topic: &str, partition: i32, offset: i64, epoch: u32) -> KafkaResult<TopicPartitionList> {
     let mut list = TopicPartitionList::new();

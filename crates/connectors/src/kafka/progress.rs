@@ -9,12 +9,13 @@ use node::Time;
 use rdkafka::admin::{AdminClient, AdminOptions, NewTopic, TopicReplication};
 use rdkafka::consumer::Consumer;
 use rdkafka::error::{KafkaError, RDKafkaErrorCode};
-use rdkafka::{Message, Offset, TopicPartitionList};
+use rdkafka::{Message, Offset};
 use serde::{Deserialize, Serialize};
 use sql::{Error, Result, SqlState};
 
 use super::inquiry::Inquiry;
-use super::{Context, TIMEOUT, Topic, native};
+use super::sink::Ends;
+use super::{Context, TIMEOUT, Topic, native, peek};
 use crate::sink::{Delivered, Identity};
 
 pub const SUFFIX: &str = "-progress";
@@ -32,28 +33,28 @@ pub struct Entry {
     /// In hexadecimal, since some readers of JSON round long numbers.
     pub sink: String,
     pub created: u64,
-    /// The sink's messages so far. The first release did not count them.
-    #[serde(default)]
-    pub total: u64,
+    /// Only a transaction's last entry has them, and none of the first release's.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub ends: Option<Ends>,
 }
 
 /// How the topic ends.
 pub struct End {
-    /// What its last committed message says, with its total.
-    pub last: Option<(Delivered, u64)>,
+    /// What its last committed message says.
+    pub last: Option<(Delivered, Option<Ends>)>,
     /// That of the next message.
     pub offset: i64,
 }
 
 impl Entry {
-    pub fn new(sink: Identity, time: Time, messages: u64, total: u64) -> Self {
-        Self { time: time.0, messages, sink: format!("{:016x}", sink.id), created: sink.created.0, total }
+    pub fn new(sink: Identity, time: Time, messages: u64, ends: Option<Ends>) -> Self {
+        Self { time: time.0, messages, sink: format!("{:016x}", sink.id), created: sink.created.0, ends }
     }
 
-    fn read(json: &[u8]) -> Option<(Delivered, u64)> {
-        let Self { time, sink, created, total, .. } = serde_json::from_slice(json).ok()?;
+    fn read(json: &[u8]) -> Option<(Delivered, Option<Ends>)> {
+        let Self { time, sink, created, ends, .. } = serde_json::from_slice(json).ok()?;
         let sink = Identity { id: u64::from_str_radix(&sink, 16).ok()?, created: Time(created) };
-        Some((Delivered { sink, time: Time(time) }, total))
+        Some((Delivered { sink, time: Time(time) }, ends))
     }
 }
 
@@ -113,25 +114,11 @@ fn last_message(
     let mut last = None;
     while last.is_none() && start > first {
         start = first.max(end - FIRST_SEARCH_OFFSETS.max(8 * (end - start)));
-        let mut wanted = TopicPartitionList::new();
-        wanted.add_partition_offset(&topic.name, PARTITION, Offset::Offset(start))?;
-        consumer.assign(&wanted)?;
-        let mut heard = Instant::now();
-        loop {
-            match consumer.poll(TIMEOUT.saturating_sub(heard.elapsed())) {
-                Some(Ok(message)) => {
-                    last = Some(message.payload().unwrap_or_default().to_vec());
-                    heard = Instant::now();
-                }
-                Some(Err(KafkaError::PartitionEOF(_))) => {
-                    read_to = native::fetched_end(consumer.client(), &topic.name, PARTITION)?.min(end);
-                    break;
-                }
-                Some(Err(error)) if !super::is_harmless(&error) => return Err(error),
-                _ if heard.elapsed() < TIMEOUT => {}
-                _ => return Err(KafkaError::NoMessageReceived),
-            }
-        }
+        peek::read(consumer, &topic.name, [(PARTITION, Offset::Offset(start))], |message| {
+            last = Some(message.payload().unwrap_or_default().to_vec());
+            true
+        })?;
+        read_to = native::fetched_end(consumer.client(), &topic.name, PARTITION)?.min(end);
     }
     Ok((last, read_to))
 }

@@ -3,6 +3,7 @@
 //! A topic has one transactional id. A writer that takes it up fences the last, whose open transaction is then settled.
 //! Only after that does it read from the progress topic where to go on.
 
+mod ends;
 mod settings;
 mod writer;
 
@@ -11,6 +12,7 @@ use node::Time;
 use repr::Version;
 use sql::{Connector, ConnectorObject, Result, System};
 
+pub(super) use self::ends::Ends;
 pub(crate) use self::settings::unique_key;
 use self::settings::{PARTITIONS_NOTE, Settings};
 use self::writer::Writer;

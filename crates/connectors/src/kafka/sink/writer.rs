@@ -4,20 +4,20 @@ use std::time::{Duration, Instant};
 
 use arrow::array::{Array, AsArray, RecordBatch};
 use node::Time;
-use rdkafka::Offset;
 use rdkafka::error::{KafkaError, RDKafkaErrorCode};
 use rdkafka::message::{Header, OwnedHeaders};
 use rdkafka::producer::{BaseProducer, BaseRecord, Producer};
 use sql::{Error, Result};
 
+use super::ends::{self, End, Ends};
 use super::settings::Settings;
 use crate::kafka::encode::{Objects, put_event};
 use crate::kafka::inquiry::{Inquiry, Origin};
 use crate::kafka::progress::{self, Entry};
-use crate::kafka::{Context, Envelope, FIRST_WAIT, TIMEOUT, Topic, UNREACHABLE, WATCHED, native};
+use crate::kafka::{Context, Envelope, FIRST_WAIT, Reports, TIMEOUT, Topic, UNREACHABLE, WATCHED, native};
 use crate::options::invalid;
 use crate::sink::pairs::{Pair, Pairs};
-use crate::sink::{DIVERGED, Delivered, Identity, Step, diffs};
+use crate::sink::{Delivered, Identity, Step, diffs};
 
 /// After so long with no message delivered, the transaction is given up.
 const MAX_STALL: Duration = Duration::from_secs(20);
@@ -37,16 +37,20 @@ pub struct Writer {
     progress: Topic,
     /// Where the progress topic was seen to end, until a commit has proved that.
     assumed_end: Option<i64>,
-    /// How many messages the sink has sent before the time that is being written.
-    total: u64,
+    /// The offset of this writer's last message there.
+    last_entry: Option<i64>,
+    /// Where the partitions ended when this writer took over, and under which leaders.
+    began_at: Ends,
+    /// Where the sink's messages end.
+    ends: Ends,
     producer: BaseProducer<Context>,
     in_transaction: bool,
     /// Of the time that is being written: how many messages it has so far,
     messages: u64,
     /// and the changes that wait for others of their key.
     pairs: Option<Pairs>,
-    /// The last time that the progress topic has been sent.
-    noted: Option<Time>,
+    /// The last time that has ended, with its number of messages, until the progress topic is sent it.
+    unnoted: Option<(Time, u64)>,
     value: Vec<u8>,
 }
 
@@ -90,13 +94,15 @@ impl Writer {
             last_review: Instant::now(),
             progress,
             assumed_end: None,
-            total: 0,
+            last_entry: None,
+            began_at: Ends::new(),
+            ends: Ends::new(),
             settings,
             producer,
             in_transaction: false,
             messages: 0,
             pairs: None,
-            noted: None,
+            unnoted: None,
             value: Vec::new(),
         })
     }
@@ -130,10 +136,13 @@ impl Writer {
         self.producer.init_transactions(TIMEOUT).map_err(|error| self.failure(error))?;
         let end = progress::read_end(&self.progress)?;
         self.assumed_end = Some(end.offset);
+        self.began_at = self.present_ends(0..self.partitions)?;
         match end.last {
-            Some((own, total)) if own.sink == sink => {
-                self.total = total;
-                self.check_length().map(|()| Some(own).filter(|own| own.time != Time::MIN))
+            Some((own, ends)) if own.sink == sink => {
+                let present = || self.began_at.clone().into_iter().filter(|(_, end)| end.0 > 0).collect();
+                self.ends = ends.unwrap_or_else(present);
+                ends::check(&self.inquiry, &self.ends, &self.began_at)?;
+                Ok(Some(own).filter(|own| own.time != Time::MIN))
             }
             // It must learn at once that it is to stop, or it would fence this one in every long snapshot.
             Some((older, _)) if may_follow(older.sink) => self.commit(sink, Time::MIN).map(|()| None),
@@ -141,15 +150,15 @@ impl Writer {
         }
     }
 
-    /// Not all brokers tell a topic from an earlier one of its name.
-    fn check_length(&self) -> Result<()> {
-        let ends = self.inquiry.offsets(&Vec::from_iter(0..self.partitions), Offset::End)?;
-        if ends.into_values().map(i64::cast_unsigned).sum::<u64>() >= self.total {
-            return Ok(());
+    /// The producer asks, since another client might still go to a leader that it has left.
+    fn present_ends(&self, partitions: impl Iterator<Item = i32>) -> Result<Ends> {
+        let partitions = Vec::from_iter(partitions);
+        if partitions.is_empty() {
+            return Ok(Ends::new());
         }
-        let message =
-            format!("topic \"{}\" has fewer offsets than the sink has sent messages", self.settings.topic.name);
-        Err(for_good(Error::new(DIVERGED, message)))
+        let ask = |wait| native::ends(self.producer.client(), &self.settings.topic.name, &partitions, wait);
+        let found = self.inquiry.patiently(ask)?.into_iter();
+        Ok(found.map(|(partition, offset, epoch)| (partition, End(offset, epoch))).collect())
     }
 
     pub fn write(&mut self, step: Step, rows: &RecordBatch) -> Result<()> {
@@ -209,24 +218,22 @@ impl Writer {
                 }
             }
         }
-        if self.messages > 0 { self.note(sink, step.time) } else { Ok(()) }
+        if self.messages > 0
+            && let Some((time, messages)) = self.unnoted.replace((step.time, std::mem::take(&mut self.messages)))
+        {
+            self.note(&Entry::new(sink, time, messages, None))?;
+        }
+        Ok(())
     }
 
     pub fn commit(&mut self, sink: Identity, time: Time) -> Result<()> {
-        if self.noted != Some(time) {
-            self.note(sink, time)?;
+        if let Some((earlier, messages)) = self.unnoted.take_if(|(last, _)| *last != time) {
+            self.note(&Entry::new(sink, earlier, messages, None))?;
         }
-        // The library's own wait takes a tenth of a second at least.
-        self.wait_until(|writer| writer.producer.in_flight_count() == 0)?;
-        let reports = std::mem::take(&mut *self.producer.context().reports.lock());
-        if let Some(error) = reports.failure {
-            return Err(self.failure(error));
-        }
-        // A broker that has lost its leadership may still be read, but takes no message.
-        if self.assumed_end.take().is_some_and(|end| reports.first_watched_offset != Some(end)) {
-            let message = format!("a broker has answered from an old copy of topic \"{}\"", self.progress.name);
-            return Err(Error::new(UNREACHABLE, message));
-        }
+        self.advance_ends()?;
+        let messages = self.unnoted.take().map_or(0, |(_, messages)| messages);
+        self.note(&Entry::new(sink, time, messages, Some(self.ends.clone())))?;
+        self.flush()?;
         if self.last_review.elapsed() >= REVIEW_SPACING {
             self.origin.check(&self.inquiry.origin()?, &self.settings.topic.name).map_err(for_good)?;
             self.last_review = Instant::now();
@@ -235,11 +242,41 @@ impl Writer {
         self.producer.commit_transaction(TIMEOUT).map_err(|error| self.failure(error))
     }
 
-    fn note(&mut self, sink: Identity, time: Time) -> Result<()> {
-        self.total += self.messages;
-        let entry = Entry::new(sink, time, std::mem::take(&mut self.messages), self.total);
-        let json = serde_json::to_vec(&entry).map_err(Error::internal)?;
-        self.noted = Some(time);
+    /// Waits for all messages, and fails unless the leaders that this writer began with have taken them.
+    fn advance_ends(&mut self) -> Result<()> {
+        let epoch_in = |ends: &Ends, partition| ends.get(&partition).map(|end| end.1);
+        for (partition, offset) in self.flush()?.last_offsets {
+            self.ends.insert(partition, End(offset + 1, epoch_in(&self.began_at, partition).flatten()));
+        }
+        let now = self.present_ends(self.ends.keys().copied())?;
+        if let Some(partition) = now.keys().find(|&&it| epoch_in(&now, it) != epoch_in(&self.began_at, it)) {
+            let message = format!("partition {partition} of topic \"{}\" has a new leader", self.settings.topic.name);
+            return Err(Error::new(UNREACHABLE, message));
+        }
+        Ok(())
+    }
+
+    /// What has become of the messages since the last call.
+    fn flush(&mut self) -> Result<Reports> {
+        // The library's own wait takes a tenth of a second at least.
+        self.wait_until(|writer| writer.producer.in_flight_count() == 0)?;
+        let mut reports = std::mem::take(&mut *self.producer.context().reports.lock());
+        if let Some(error) = reports.failure.take() {
+            return Err(self.failure(error));
+        }
+        for &offset in &reports.watched_offsets {
+            let has_gone_back = self.last_entry.replace(offset) >= Some(offset);
+            // A broker that has lost its leadership may still be read, but takes no message.
+            if has_gone_back || self.assumed_end.take().is_some_and(|end| offset != end) {
+                let message = format!("a broker has answered from an old copy of topic \"{}\"", self.progress.name);
+                return Err(Error::new(UNREACHABLE, message));
+            }
+        }
+        Ok(reports)
+    }
+
+    fn note(&mut self, entry: &Entry) -> Result<()> {
+        let json = serde_json::to_vec(entry).map_err(Error::internal)?;
         self.begin()?;
         let record = BaseRecord::with_opaque_to(&self.progress.name, WATCHED).partition(progress::PARTITION);
         self.send(record.key(progress::KEY.as_bytes()).payload(&json[..]))

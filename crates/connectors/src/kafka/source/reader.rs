@@ -16,7 +16,7 @@ use super::start_over;
 use crate::kafka::inquiry::{Inquiry, Origin};
 use crate::kafka::messages::{Message, Messages};
 use crate::kafka::thread::OnThread;
-use crate::kafka::{Context, TIMEOUT, is_harmless, native};
+use crate::kafka::{Context, TIMEOUT, is_harmless, native, peek};
 use crate::task::Failure;
 
 const MAX_READ_MESSAGES: usize = 32 << 10;
@@ -118,10 +118,8 @@ impl Fetcher {
                 Some(Ok(message)) => message,
                 Some(Err(error)) if is_harmless(&error) => continue,
                 Some(Err(error)) => {
-                    // The library has one code for this, and for an offset that retention has deleted.
                     let error = failure(error);
-                    let is_cut =
-                        self.resumed.values().any(|it| it.is_asking_leader) && error.message.contains("truncation");
+                    let is_cut = self.resumed.values().any(|it| it.is_asking_leader) && peek::is_truncation(&error);
                     return Err(if is_cut { other_log("a partition", &topic.name) } else { error.into() });
                 }
             };
