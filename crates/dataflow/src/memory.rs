@@ -30,6 +30,14 @@ pub trait StepMemory: Send + Sync {
     fn free_bytes(&self) -> usize {
         FREE_BYTES
     }
+    /// Work that can be cut, such as a build, is cut so that one worker holds about this much of it at a time.
+    fn work_bytes(&self) -> usize {
+        usize::MAX
+    }
+    /// Whether the node is well short of full, so that a view which it has emptied may fit.
+    fn is_at_ease(&self) -> bool {
+        false
+    }
 }
 
 thread_local! {

@@ -505,6 +505,18 @@ impl Arrangements {
         }
     }
 
+    /// Does one step of the merging that must come before anything reads what was taken over, unless there is none.
+    pub fn pay_for_takeover(&mut self, compaction_mode: CompactionMode) -> Option<MergeStep> {
+        let max_bytes = self.work_bytes();
+        let is_scattered = |shards: &&mut Shards| shards.spines.iter().any(|spine| spine.is_too_scattered(max_bytes));
+        self.shards.values_mut().filter(is_scattered).find_map(|shards| shards.merge(compaction_mode))
+    }
+
+    /// See [`StepMemory::work_bytes`].
+    pub fn work_bytes(&self) -> usize {
+        self.step_memory.as_ref().map_or(usize::MAX, |memory| memory.work_bytes())
+    }
+
     /// Does one step of the merging that must come before a build's next pass, unless there is none.
     pub fn pay_for_builds(&mut self, compaction_mode: CompactionMode) -> Option<MergeStep> {
         self.shards.values_mut().filter(|shards| shards.owed_by_build.0 > 0).find_map(|shards| {

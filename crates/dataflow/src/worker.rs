@@ -511,6 +511,11 @@ impl Worker {
         if let Some(step) = self.arrangements.pay(self.compaction_mode) {
             return Ok(step == MergeStep::Moved);
         }
+        if let Some(Queued::Rebuild { .. }) = rounds.queue.front()
+            && let Some(step) = self.arrangements.pay_for_takeover(self.compaction_mode)
+        {
+            return Ok(step == MergeStep::Moved);
+        }
         if let Some(Queued::Tick(_, entry)) = rounds.queue.front_mut() {
             entry.derives_views =
                 rounds.evenness.is_even() && self.arrangements.iter().any(|(_, it)| it.program.follows_input);

@@ -37,6 +37,10 @@ const SMALL_STEP_SHARE: u64 = 128;
 const ORDINARY_STEP_BYTES: usize = 16 << 20;
 /// Unless it is small, it gets the last of the memory only while all steps together hold no more than the limit divided by this.
 const ORDINARY_STEPS_SHARE: u64 = 16;
+/// Work that can be cut is cut to the limit divided by this, on all workers together.
+const WORK_SHARE: u64 = 32;
+/// Smaller pieces would each read the same chunks again.
+const MIN_WORK_BYTES: usize = 2 << 20;
 /// Long enough for what is stored to pass `since` and cancel, and shorter than an asker waits for an owner.
 pub(crate) const LONGEST_WAIT: Duration = Duration::from_secs(6);
 pub(crate) const WAIT_STEP: Duration = Duration::from_millis(20);
@@ -62,6 +66,7 @@ pub enum Mark {
 
 pub struct Memory {
     limit_bytes: u64,
+    workers: usize,
     weight: Mutex<Weight>,
     /// What is not resident yet, and will be without anybody's asking.
     reserved_bytes: Arc<AtomicU64>,
@@ -96,6 +101,7 @@ impl Memory {
         let now = Instant::now();
         Self {
             limit_bytes,
+            workers: 1,
             weight: Mutex::new(Weight {
                 used_bytes: resident_bytes(),
                 taken: now,
@@ -107,6 +113,11 @@ impl Memory {
             shedding_workers: AtomicUsize::new(0),
             turn: turns::Turn::default(),
         }
+    }
+
+    /// The same for a node with so many workers.
+    pub fn shared_by(self, workers: usize) -> Self {
+        Self { workers, ..self }
     }
 
     pub fn limit_bytes(&self) -> u64 {
@@ -267,6 +278,14 @@ impl dataflow::StepMemory for Memory {
 
     fn release(&self, bytes: usize) {
         self.step_bytes.fetch_sub(bytes, Relaxed);
+    }
+
+    fn work_bytes(&self) -> usize {
+        ((self.limit_bytes / WORK_SHARE) as usize / self.workers).max(MIN_WORK_BYTES)
+    }
+
+    fn is_at_ease(&self) -> bool {
+        !self.is_past(Mark::GreedyStatements)
     }
 }
 

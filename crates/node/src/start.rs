@@ -57,7 +57,8 @@ async fn assemble(config: Config) -> Result<Arc<Parts>> {
     let Config { address, listen_everywhere, tls, .. } = config.clone();
     let evaluator = sql::evaluator_id();
     let network = Network::bind(NetworkConfig { address, listen_everywhere, tls, evaluator }).await.map_err(fatal)?;
-    let memory = Arc::new(Memory::new(config.memory_bytes.unwrap_or_else(system::available_bytes)));
+    let limit_bytes = config.memory_bytes.unwrap_or_else(system::available_bytes);
+    let memory = Arc::new(Memory::new(limit_bytes).shared_by(config.workers.max(1)));
     let joining = control_config(&config, &memory, &folder, &store).map_err(fatal)?;
     let (control, directives) = Control::start(joining, network.clone()).await.map_err(fatal)?;
     control.blame(blame::recent());

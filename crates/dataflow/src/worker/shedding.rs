@@ -2,6 +2,7 @@
 //!
 //! Most views grow with their tables. They are not to blame, and the node refuses writes instead. One that has failed
 //! is emptied on all workers like any faulty view, and stays so until there is reason to think that it would fit.
+//! One such reason is that the node which emptied it has room again, since something else may have filled that for a moment.
 //!
 //! A view that has failed, for any reason, gives up its history. Otherwise the rows that made it fail would do so
 //! again for as long as they were retained, though they had been retracted.
@@ -19,6 +20,10 @@ use crate::shards::{Arrangements, Shards, ViewState};
 
 /// With no sign that it would now fit, a view is tried again after this long.
 const RETRY_MS: u64 = 300_000;
+/// Room is such a sign once it has lasted this long.
+const ROOM_MS: u64 = 1_000;
+/// A view that fails in spite of it is probably too large, so room must last this many times longer for each further attempt.
+const ROOM_BACKOFF: u64 = 8;
 /// Less than this, freed on one worker, is no such sign.
 const MIN_RELIEF_BYTES: usize = 1 << 20;
 /// A huge row's retraction is one, however much else there is. It goes on being one for this long, since the row and its
@@ -194,6 +199,15 @@ pub(super) struct Shed {
     attempts: BTreeMap<ArrangementId, Attempt>,
     /// When each table last lost a huge row here.
     huge_retractions: BTreeMap<ArrangementId, Time>,
+    /// Those that this worker has failed itself. The others' nodes may have had room all along.
+    squeezed: BTreeMap<ArrangementId, Squeezed>,
+}
+
+/// A view that waits for room on this worker's node.
+struct Squeezed {
+    /// The last tick at which it was being tried, or the node had no room.
+    since: Time,
+    wait_ms: u64,
 }
 
 /// What this worker held when a view did not fit.
@@ -213,8 +227,9 @@ impl Shed {
     }
 
     /// Names the views that might fit now: one of their tables has shrunk or lost a huge row here, or else all that the
-    /// worker holds has shrunk.
+    /// worker holds has shrunk, or its node has room again. The stage summary must have this worker's faults.
     pub fn write(&mut self, stage_summary: &mut StageSummary, time: Time, arrangements: &Arrangements) {
+        self.write_squeezed(stage_summary, time, arrangements);
         self.huge_retractions.retain(|table, _| arrangements.get(*table).is_some());
         self.attempts.retain(|id, _| arrangements.get(*id).is_some_and(|view| view.failure.is_some()));
         let has_shrunk = |was: usize, is: usize| is < was - was / 8;
@@ -226,6 +241,22 @@ impl Shed {
             let is_relieved = retractions.any(|at| at.0.saturating_add(MERGING_MS) > then.tried.0);
             if fewer_rows || is_relieved || has_shrunk(then.live_bytes, live_bytes(arrangements) + MIN_RELIEF_BYTES) {
                 stage_summary.might_fit.insert(*id);
+            }
+        }
+    }
+
+    fn write_squeezed(&mut self, stage_summary: &mut StageSummary, time: Time, arrangements: &Arrangements) {
+        self.squeezed.retain(|id, _| arrangements.get(*id).is_some_and(|view| view.failure.is_some()));
+        for (&id, _) in stage_summary.faults.iter().filter(|(_, why)| why.starts_with(OUT_OF_MEMORY_MARK)) {
+            self.squeezed.entry(id).or_insert(Squeezed { since: time, wait_ms: ROOM_MS });
+        }
+        let has_room = || arrangements.step_memory.as_ref().is_some_and(|memory| memory.is_at_ease());
+        for (&id, squeezed) in &mut self.squeezed {
+            if !has_failed(id, arrangements) || !has_room() {
+                squeezed.since = time;
+            } else if time.0.saturating_sub(squeezed.since.0) >= squeezed.wait_ms {
+                stage_summary.might_fit.insert(id);
+                squeezed.wait_ms = RETRY_MS.min(squeezed.wait_ms * ROOM_BACKOFF);
             }
         }
     }

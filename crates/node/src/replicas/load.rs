@@ -31,7 +31,7 @@ const GRACE: Duration = Duration::from_secs(3);
 const RETRY: Duration = Duration::from_millis(100);
 const HOLDINGS_TIMEOUT: Duration = Duration::from_secs(2);
 /// Chunks are verified and decoded this much at a time.
-const DECODE_BYTES: usize = 4 << 20;
+const DECODE_BYTES: usize = 1 << 20;
 
 /// Loads each worker's `missing` key hashes. `trouble` hears of those that can't be had or don't fit, whenever they change.
 pub async fn load(
@@ -141,9 +141,8 @@ pub(super) async fn read_log(
         while let Some(entry) = entries.try_next().await? {
             if tables.add(entry) >= DECODE_BYTES {
                 tables = blocking(move || tables.decode()).await?;
-                if !core.memory.claim(DECODE_BYTES, Mark::Inserts) {
-                    return Err("memory is short".into());
-                }
+                let room = core.memory.wait_for(DECODE_BYTES, Mark::Inserts, "a shard's log");
+                room.await.map_err(|error| error.to_string())?;
             }
         }
     }
