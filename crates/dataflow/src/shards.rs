@@ -78,6 +78,8 @@ pub(crate) struct Shards {
     pub failure: Option<(String, u32)>,
     pub computed_updates: u64,
     pub work_updates: u64,
+    /// The size of all the batches that its jobs have given on this worker.
+    pub sent_bytes: u64,
     /// The size of all that ticks have added to it.
     pub appended_bytes: u64,
     pub hot: Arc<HotKeys>,
@@ -381,6 +383,7 @@ impl Arrangements {
             failure: None,
             computed_updates: 0,
             work_updates: 0,
+            sent_bytes: 0,
             appended_bytes: 0,
             hot: Arc::default(),
             retain_ms: 0,

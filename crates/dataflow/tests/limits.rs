@@ -566,7 +566,7 @@ fn lag_over_a_reducer(fault: Option<(usize, usize)>) -> (Vec<Option<i64>>, bool)
     let mut has_failed = false;
     for step in 0.. {
         if let Some((worker, _)) = fault.filter(|(_, steps)| *steps == step) {
-            bench.workers[worker].shed(Shortage { share_bytes: 0, is_acute: true }, |_| None);
+            bench.workers[worker].shed(Shortage { share_bytes: 0, is_acute: true, can_spill: false }, |_| None);
             has_failed = bench.workers[worker].stats().iter().any(|it| it.id == distinct && it.failure.is_some());
         }
         if !bench.step() {
@@ -609,7 +609,10 @@ fn a_view_with_a_row_for_each_of_its_tables_is_not_blamed_for_a_full_node_and_on
         let mut bench = Bench::of(1, plan, Tuning::default(), false);
         let inputs = vec![under_one_key(LEFT, integers(0..1_000), 1), under_one_key(RIGHT, integers(0..copies), 1)];
         bench.tick(1, inputs, &[]);
-        assert_eq!(bench.workers[0].shed(Shortage { share_bytes: 1 << 20, is_acute: false }, |_| None), is_blamed);
+        assert_eq!(
+            bench.workers[0].shed(Shortage { share_bytes: 1 << 20, is_acute: false, can_spill: false }, |_| None),
+            is_blamed
+        );
     }
 }
 

@@ -316,7 +316,7 @@ fn a_view_is_blamed_for_the_memory_that_its_reducer_holds() {
     let ranks = numbered(&mut plan);
     let mut cluster = Cluster::new(1, plan, usize::MAX);
     cluster.tick(rows(LEFT, integers(1..200_000), 1));
-    let shortage = Shortage { share_bytes: 512 << 20, is_acute: true };
+    let shortage = Shortage { share_bytes: 512 << 20, is_acute: true, can_spill: false };
     assert!(!cluster.workers[0].shed(shortage, |_| None));
     cluster.open(rows(LEFT, integers([0]), 1));
     while !cluster.workers[0].shed(shortage, |_| None) {
@@ -417,7 +417,7 @@ fn a_view_is_blamed_for_many_small_arrangements_together() {
     let levels = chain(&mut plan, 50);
     let mut cluster = Cluster::new(1, plan, Tuning::default().allowance_updates);
     cluster.tick(rows(LEFT, integers(0..10_000), 1));
-    let shortage = Shortage { share_bytes: 1 << 20, is_acute: true };
+    let shortage = Shortage { share_bytes: 1 << 20, is_acute: true, can_spill: false };
     assert!(!cluster.workers[0].shed(shortage, |id| Some(id.0)));
     assert!(cluster.workers[0].shed(shortage, |id| Some(u64::from(id == other))));
     cluster.tick(Vec::new());
@@ -540,7 +540,7 @@ fn a_view_that_has_been_built_again_can_be_read_though_it_lags_in_every_tick() {
         while cluster.step().0 > 0 {}
     };
     write(&mut cluster);
-    let shortage = Shortage { share_bytes: 0, is_acute: true };
+    let shortage = Shortage { share_bytes: 0, is_acute: true, can_spill: false };
     cluster.tick(rows(LEFT, integers(-400..0), 1));
     while !cluster.workers.iter_mut().any(|worker| worker.shed(shortage, |_| None)) {
         assert!(cluster.step().0 > 0);

@@ -275,7 +275,7 @@ impl WorkerState {
             self.worker.set_compaction_mode(CompactionMode::LastBytes);
             let (limit_bytes, workers) = (memory.limit_bytes() as usize, overflow_bytes.len());
             let is_acute = memory.is_past(Mark::Full);
-            let shortage = Shortage { share_bytes: limit_bytes / workers, is_acute };
+            let shortage = Shortage { share_bytes: limit_bytes / workers, is_acute, can_spill: !self.cannot_spill };
             // A worker may have what the others leave, and never less than its share.
             let others = overflow_bytes.iter().enumerate().filter(|(other, _)| *other != index);
             let others_bytes = others.map(|(_, bytes)| bytes.load(Relaxed)).sum();

@@ -1,7 +1,7 @@
 //! What passes do to a view's spines. Between passes those hold exactly what the view's backfills say.
 
 use repr::{HashRanges, Time};
-use trace::Spine;
+use trace::{Spine, SpineStats};
 
 use super::{FUEL_PER_UPDATE, Shards};
 use crate::backfills::{Backfills, Pass, Work};
@@ -11,7 +11,7 @@ impl Shards {
     /// Takes in what a pass has made, in which the workers `covered` some key hashes, and which leaves `backfills`.
     pub fn end_pass(&mut self, pass: &Pass, covered: &HashRanges, backfills: Backfills, frontier: Time) {
         let owed = if pass.from.complete_through().is_some() { &mut self.owed } else { &mut self.owed_by_build };
-        owed.0 += self.pending.iter().map(|(_, batch)| batch.len() * FUEL_PER_UPDATE).sum::<usize>();
+        owed.0 += self.pending.iter().map(|(_, batch)| batch.fuel().0 * FUEL_PER_UPDATE).sum::<usize>();
         std::mem::take(&mut self.pending).into_iter().for_each(|(part, batch)| self.push_merged(part, batch));
         if let Some(staged) = self.program.staged.filter(|_| pass.work == Work::Reduce) {
             self.spines[staged.index()].retain(&covered.complement());
@@ -23,8 +23,8 @@ impl Shards {
         self.backfills = backfills;
     }
 
-    pub fn staged_updates(&self) -> usize {
-        self.program.staged.map_or(0, |staged| self.spines[staged.index()].stats().stored_updates)
+    pub fn staged_stats(&self) -> SpineStats {
+        self.program.staged.map(|staged| self.spines[staged.index()].stats()).unwrap_or_default()
     }
 
     /// What it holds of a pass under way.

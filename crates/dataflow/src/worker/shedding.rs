@@ -34,6 +34,8 @@ const MERGING_MS: u64 = 10_000;
 const MAX_ROWS_A_TABLE_ROW: usize = 2;
 /// That is, unless its rows are larger than this on average.
 const MAX_ORDINARY_ROW_BYTES: usize = 4 << 10;
+/// A pass is sized by the one before it, so it may come to this many times what was meant.
+const MAX_PASS_FACTOR: usize = 4;
 
 /// How short of memory a node is.
 #[derive(Clone, Copy, Debug)]
@@ -42,6 +44,8 @@ pub struct Shortage {
     pub share_bytes: usize,
     /// Whether the node is about to pass its limit, and not only too full for more input.
     pub is_acute: bool,
+    /// Whether the worker still moves rows to disk. What a build has put in its spines is then not what fills the node.
+    pub can_spill: bool,
 }
 
 /// Gives the view that is most to blame a fault, if any is, and says whether it did.
@@ -58,15 +62,18 @@ pub(super) fn shed<'a>(
     }
     let in_rounds = |id| unfinished.get(&id).copied().unwrap_or(0);
     let sizes = Vec::from_iter(arrangements.iter().map(|(id, shards)| (id, shards.stats().live_bytes + in_rounds(id))));
-    arrangements.iter().for_each(|(id, shards)| *unfinished.entry(id).or_default() += shards.unfinished_bytes());
+    let Shortage { share_bytes, is_acute, can_spill } = shortage;
+    let in_passes = if can_spill { Shards::pending_bytes } else { Shards::unfinished_bytes };
+    arrangements.iter().for_each(|(id, shards)| *unfinished.entry(id).or_default() += in_passes(shards));
     let unfinished = |id| unfinished[&id];
     let all_bytes: usize = sizes.iter().map(|(_, bytes)| bytes).sum();
     let (tables, views): (Vec<_>, Vec<_>) = sizes.into_iter().partition(|(id, _)| arrangements[*id].program.is_table());
     let table_bytes: usize = tables.iter().map(|(_, bytes)| bytes).sum();
 
-    let Shortage { share_bytes, is_acute } = shortage;
     let exploded_bytes = (all_bytes / 2).max(3 * table_bytes).max(share_bytes / 8);
     let acute_bytes = share_bytes / 64;
+    let pass_bytes = if can_spill { arrangements.work_bytes().saturating_mul(MAX_PASS_FACTOR) } else { 0 };
+    let new_bytes = pass_bytes.max(share_bytes / 16);
     let is_new = |id: ArrangementId| {
         (arrangements[id].frontier.is_none() || arrangements[id].backfills.is_building()) && !rebuilding
     };
@@ -81,7 +88,7 @@ pub(super) fn shed<'a>(
         is_ordinary && !is_acute && !is_new(id)
     };
     let is_to_blame = |&(id, bytes): &(ArrangementId, usize)| {
-        let allowed_bytes = if is_acute { Some(acute_bytes) } else { is_new(id).then_some(share_bytes / 16) };
+        let allowed_bytes = if is_acute { Some(acute_bytes) } else { is_new(id).then_some(new_bytes) };
         let has_exploded = bytes > exploded_bytes && !grows_with_tables(id, bytes);
         let is_over = has_exploded || allowed_bytes.is_some_and(|allowed| unfinished(id) > allowed);
         arrangements[id].fault.is_none() && is_over

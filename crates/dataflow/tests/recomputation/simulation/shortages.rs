@@ -72,7 +72,7 @@ impl Simulation<'_> {
         memory.is_short.store(self.random.random_bool(odds), Relaxed);
         self.workers[worker].limit_steps(memory.clone());
         if self.random.random_bool(odds / 8.0) {
-            self.workers[worker].shed(Shortage { share_bytes: 0, is_acute: true }, |_| None);
+            self.workers[worker].shed(Shortage { share_bytes: 0, is_acute: true, can_spill: false }, |_| None);
         }
     }
 }
