@@ -172,6 +172,16 @@ fn check(random: &mut StdRng, columns: &[usize], reducer: Reducer, recompute: im
             let moved = row(old[0].unwrap(), old[1 + POSITION].unwrap() + random.random_range(0..20), old[1 + AMOUNT]);
             updates.extend(random.random_bool(0.5).then_some((moved, *count)));
         }
+        // Rows that come or go in a long run leave a stretch no row that lasts.
+        let (first, length) = (random.random_range(0..positions + 50), random.random_range(20..120));
+        match random.random_range(0..10) {
+            0 | 1 => updates.extend((0..length).map(|at| (row(0, first + at / 2, Some(at % 9 - 4)), 1))),
+            2 => {
+                let run = rows.range(row(0, first / 2, None)..).take(length as usize);
+                updates.extend(run.map(|(row, count)| (row.clone(), -count)));
+            }
+            _ => {}
+        }
         updates.iter().for_each(|(row, diff)| *rows.entry(row.clone()).or_default() += diff);
         rows.retain(|_, count| *count != 0);
         answers.push((time, recompute(&rows)));

@@ -3,9 +3,11 @@
 //! The input is kept in the window's order. A *stretch* of a partition is read around a change, and grows until it holds the
 //! frames of the rows that the change may affect. Its history is then replayed. A frame that starts with the partition needs only the
 //! carry of the stretch's first row, which is in the earlier output. The stretch moves on for as long as it meets changes or
-//! its carry has changed, and then jumps to the next change. So each row is answered in at most one stretch.
+//! its carry has changed, and then jumps to the next change. At any one time each row is answered in at most one stretch
+//! (`cuts`), and what is held follows the frames, however many rows have changed.
 
 mod answers;
+mod cuts;
 mod frames;
 mod loaded;
 mod partial;
@@ -15,7 +17,6 @@ mod results;
 use std::collections::VecDeque;
 
 use arrow::array::{ArrayRef, AsArray, UInt32Array};
-use repr::Time;
 use trace::{Batch, KeyCursor, Read, Seeker, Snapshot, Targets, Towards, Updates};
 
 use super::FUEL_PER_UPDATE;
@@ -28,7 +29,8 @@ use crate::part::Part;
 use crate::probed::Probed;
 use crate::span::Span;
 use crate::window::Window;
-use answers::{Answerer, Carries};
+use answers::Answerer;
+use cuts::{Cuts, Remainder};
 use loaded::Loaded;
 use reach::{Margins, Reach, Start};
 
@@ -90,13 +92,13 @@ struct WindowReducer<'a> {
     output: Seeker,
 }
 
-/// Consecutive rows of one partition, each with its history.
+/// Consecutive rows of one partition, after those that the last stretch has left to it. Each has its history.
 struct Stretch {
     cursor: KeyCursor,
     /// None is empty.
     portions: VecDeque<Updates>,
     /// `None` until it is known to go back far enough.
-    start: Option<(Start, Carries)>,
+    start: Option<Cuts>,
 }
 
 impl Stretch {
@@ -158,9 +160,10 @@ impl WindowReducer<'_> {
         }
         let carriers = Vec::from_iter(ready.iter().map(|(_, start)| start.carrier));
         let carries = self.stored_carries(&loaded, &carriers, &mut out.meter).await?;
+        let starts = Vec::from_iter(ready.iter().zip(carries).map(|((_, start), carry)| start.with(carry)));
         let mut answerer = Answerer::new(self.window, self.reach, self.span, &loaded);
-        for ((rows, start), carries) in ready.into_iter().zip(&carries) {
-            answerer.answer(rows, start, None, carries, out).await?;
+        for ((rows, _), start) in ready.into_iter().zip(&starts) {
+            answerer.answer(rows, start, None, out).await?;
         }
         answerer.give(out).await?;
         Ok(unfinished)
@@ -190,35 +193,31 @@ impl WindowReducer<'_> {
             if stretch.start.is_none() {
                 let is_first = stretch.cursor.has_reached(Towards::Start);
                 if let Some(start) = is_first.then_some(Start::OF_PARTITION).or_else(|| margins.start(rows)) {
-                    let carries = self.stored_carries(&loaded, &[start.carrier], &mut out.meter).await?.remove(0);
-                    stretch.start = Some((start, carries));
+                    let carry = self.stored_carries(&loaded, &[start.carrier], &mut out.meter).await?.remove(0);
+                    stretch.start = Some(start.with(carry));
                     jumped_from = None;
                 }
             }
-            let Some((start, carries)) = &stretch.start else {
+            let Some(start) = &stretch.start else {
                 self.grow(&mut stretch, Towards::Start, updates, &mut out.meter).await?;
                 continue;
             };
-            let cut = (!stretch.cursor.has_reached(Towards::End)).then(|| margins.cut(rows));
-            if cut.is_some_and(|cut| cut.first_answered <= start.first_answered) {
-                self.grow(&mut stretch, Towards::End, updates, &mut out.meter).await?;
-                continue;
-            }
-
+            let mut remainder = (!stretch.cursor.has_reached(Towards::End)).then(|| Remainder::new(rows.len()));
             let mut answerer = Answerer::new(self.window, self.reach, self.span, &loaded);
-            let carries = answerer.answer(rows, *start, cut, carries, out).await?;
+            answerer.answer(rows, start, remainder.as_mut(), out).await?;
             answerer.give(out).await?;
-            let Some(cut) = cut else { break };
+            let Some(remainder) = remainder else { break };
             let changes_from =
                 |first: usize| (first..rows.len()).filter(|&row| rows.has_changed(row, self.span)).count();
-            let has_carry_changed = carries.len() > 1;
-            let stride =
-                if has_carry_changed { 4 * updates } else { JUMP_UPDATES * changes_from(start.first_answered) };
+            let has_cut_changed = !remainder.cuts.later.is_empty();
+            let stride = match has_cut_changed {
+                true => 4 * updates,
+                false => JUMP_UPDATES * changes_from(start.before_span.first_answered),
+            };
             let stride = stride.min(MAX_STRIDE);
-            let must_go_on = has_carry_changed || changes_from(cut.first_read) > 0;
-            drop_before(&mut stretch.portions, rows.first_update(cut.first_read));
-            let start = Start { first_answered: cut.first_answered - cut.first_read, ..Start::OF_PARTITION };
-            stretch.start = Some((start, carries));
+            let must_go_on = has_cut_changed || changes_from(remainder.cuts.before_span.first_read) > 0;
+            let (portions, start) = remainder.take_from(rows)?;
+            (stretch.portions, stretch.start) = (portions, Some(start));
             if must_go_on {
                 let stride = stride.max(stretch.len());
                 self.grow(&mut stretch, Towards::End, stride, &mut out.meter).await?;
@@ -267,8 +266,8 @@ impl WindowReducer<'_> {
         loaded: &Loaded,
         carriers: &[Option<Position>],
         meter: &mut Meter,
-    ) -> Result<Vec<Carries>> {
-        let mut carries = vec![vec![(Time::MIN, Vec::new())]; carriers.len()];
+    ) -> Result<Vec<Vec<u8>>> {
+        let mut carries = vec![Vec::new(); carriers.len()];
         let positions = Vec::from_iter(carriers.iter().copied().flatten());
         if positions.is_empty() {
             return Ok(carries);
@@ -280,15 +279,9 @@ impl WindowReducer<'_> {
         }
         let stored = outputs.columns.last().expect("the carry is last").as_binary::<i32>();
         let carried = carries.iter_mut().zip(carriers).filter(|(_, carrier)| carrier.is_some());
-        carried.enumerate().for_each(|(index, (carries, _))| carries[0].1 = stored.value(index).to_vec());
+        carried.enumerate().for_each(|(index, (carry, _))| *carry = stored.value(index).to_vec());
         Ok(carries)
     }
-}
-
-fn drop_before(portions: &mut VecDeque<Updates>, first_kept: Position) {
-    portions.drain(..first_kept.portion as usize);
-    let dropped = first_kept.update as usize;
-    portions[0] = portions[0].slice(dropped, portions[0].len() - dropped);
 }
 
 /// For each of some rows, the first update of its key that is not before it, if there is one.

@@ -9,10 +9,11 @@ use std::ops::Range;
 use repr::Time;
 use trace::Updates;
 
+use super::cuts::{Cut, Cuts, Remainder};
 use super::frames::{Frames, has_tree};
 use super::loaded::{KeyRows, Loaded};
 use super::partial::Partial;
-use super::reach::{Neighbours, Reach, Start};
+use super::reach::{Neighbours, Reach};
 use super::results::Results;
 use crate::fault::Result;
 use crate::reduce::WORKING_MEMORY_FACTOR;
@@ -27,9 +28,6 @@ use crate::window::{Bound, Function, Window};
 const ROW_BYTES: usize = 160;
 /// Finding and aggregating a frame costs about so many visits.
 const FRAME_FUEL: usize = 4;
-
-/// A carry as it was before the span, and then each that replaces it, by rising time.
-pub(super) type Carries = Vec<(Time, Vec<u8>)>;
 
 /// About the memory that it takes to answer a stretch.
 pub(super) fn working_bytes(window: &Window, portions: &[Updates]) -> usize {
@@ -47,6 +45,8 @@ pub(super) struct Answerer<'a> {
     rows: KeyRows<'a>,
     unreplayed: Vec<Row>,
     replay: Replay,
+    /// Each row's copies, also where the cut keeps them from `new`. The replay is a time ahead.
+    counts: Vec<i64>,
     /// What `new` has and `old` has not.
     changes: Vec<Change>,
     old: Frames<'a>,
@@ -67,6 +67,7 @@ impl<'a> Answerer<'a> {
             rows,
             unreplayed: Vec::new(),
             replay: Replay::default(),
+            counts: Vec::new(),
             changes: Vec::new(),
             old: Frames::new(window, rows),
             new: Frames::new(window, rows),
@@ -75,63 +76,91 @@ impl<'a> Answerer<'a> {
         }
     }
 
-    /// Answers the rows from `start` until the `next` stretch, if there is one, and gives that stretch's carries.
+    /// Answers the rows from `start` on. If the partition goes on after them, it leaves a `remainder` to the next stretch.
     pub async fn answer(
         &mut self,
         rows: KeyRows<'a>,
-        start: Start,
-        next: Option<Start>,
-        carries: &'a Carries,
+        start: &'a Cuts,
+        mut remainder: Option<&mut Remainder>,
         out: &mut Outputs,
-    ) -> Result<Carries> {
+    ) -> Result<()> {
         self.rows = rows;
         rows.all.clone_into(&mut self.unreplayed);
         self.replay.reset(rows.len(), &mut out.meter).await;
+        out.meter.reset(&mut self.counts, rows.len()).await;
         self.changes.clear();
         self.old.reset(rows, self.reach.ranking(), &mut out.meter).await;
         self.new.reset(rows, self.reach.ranking(), &mut out.meter).await;
-        let mut carry = &carries[0].1;
-        let mut later_carries = carries[1..].iter().peekable();
-        self.new.set_carry(carry)?;
-        let mut next_carries = Carries::new();
-        self.note_carry(next, None, &mut next_carries);
+        let mut cut = &start.before_span;
+        let mut later_cuts = start.later.iter().peekable();
+        self.new.set_carry(&cut.carry)?;
+        let mut answered = self.cut_off(cut, None, remainder.as_deref_mut());
 
-        let answered = start.first_answered..next.map_or(rows.len(), |next| next.first_answered);
         let portions = &rows.loaded.portions;
         let mut replayed = self.replay.advance(&mut self.unreplayed, portions, &mut out.meter).await?;
-        while let Some(time) = replayed.into_iter().chain(later_carries.peek().map(|(time, _)| *time)).min() {
+        while let Some(time) = replayed.into_iter().chain(later_cuts.peek().map(|(time, _)| *time)).min() {
+            let old_cut = cut;
+            cut = later_cuts.next_if(|(from, _)| *from == time).map_or(cut, |(_, cut)| cut);
             self.old.apply(&self.changes, &mut out.meter).await;
-            self.old.set_carry(carry)?;
-            self.changes.clear();
+            self.old.set_carry(&old_cut.carry)?;
+            self.find_changes(replayed == Some(time), [old_cut.first_read, cut.first_read]);
             if replayed == Some(time) {
-                self.changes.extend(self.replay.changes.iter().filter(|change| change.row >= start.first_read));
                 replayed = self.replay.advance(&mut self.unreplayed, portions, &mut out.meter).await?;
             }
             self.new.apply(&self.changes, &mut out.meter).await;
-            let new_carry = later_carries.next_if(|(from, _)| *from == time);
-            if let Some((_, new_carry)) = new_carry {
-                carry = new_carry;
-                self.new.set_carry(carry)?;
+            self.new.set_carry(&cut.carry)?;
+            let time_in_span = Some(time).filter(|_| Some(time) > self.span.lower);
+            let old = std::mem::replace(&mut answered, self.cut_off(cut, time_in_span, remainder.as_deref_mut()));
+            if time_in_span.is_some() {
+                let both = old.start.max(answered.start)..old.end.min(answered.end);
+                self.compare_affected(both, cut.carry != old_cut.carry, time, out).await?;
+                self.compare_crossed([old, answered.clone()], time, out).await?;
             }
-            let is_in_span = Some(time) > self.span.lower;
-            if is_in_span {
-                self.compare_affected(answered.clone(), new_carry.is_some(), time, out).await?;
-            }
-            self.note_carry(next, is_in_span.then_some(time), &mut next_carries);
         }
-        Ok(next_carries)
+        Ok(())
     }
 
-    /// Notes the carry that the `next` stretch has from `time` on, or before the span.
-    fn note_carry(&self, next: Option<Start>, time: Option<Time>, carries: &mut Carries) {
-        let Some(next) = next else { return };
-        let carry = self.new.carry(next.first_read).fold(Vec::new(), |carry, partial| partial.encode(carry));
-        if time.is_none() {
-            carries.clear();
+    /// Lists what changes at a time, given the first rows that are read before it and from then on.
+    fn find_changes(&mut self, is_replayed: bool, [old_first, first]: [usize; 2]) {
+        let replayed = if is_replayed { &self.replay.changes[..] } else { &[] };
+        replayed.iter().for_each(|change| self.counts[change.row] += change.gain);
+        let crossed = old_first.min(first)..old_first.max(first);
+        let gain = |row: usize| if first < old_first { self.counts[row] } else { -self.new.counts[row] };
+        self.changes.clear();
+        self.changes.extend(crossed.clone().map(|row| Change { row, gain: gain(row) }).filter(|it| it.gain != 0));
+        self.changes.extend(replayed.iter().filter(|change| change.row >= crossed.end));
+    }
+
+    /// Notes the cut that the `remainder` has from `time` on, or before the span. Gives the rows between `start` and that.
+    fn cut_off(&self, start: &Cut, time: Option<Time>, remainder: Option<&mut Remainder>) -> Range<usize> {
+        let Some(Remainder { cuts, is_kept }) = remainder else { return start.first_answered..self.rows.len() };
+        let ranks = &self.new.ranks;
+        let first_answered = self.reach.first_without_frames(self.rows, ranks).max(start.first_answered);
+        let first_read = self.reach.around(first_answered, Neighbours::Read, self.rows, ranks).start;
+        let first_read = first_read.max(start.first_read);
+        let changed = self.changes.iter().map(|change| change.row);
+        let changed = changed.filter(|&row| row >= first_read && self.new.counts[row] > 0);
+        changed.chain(self.new.present(first_read..cuts.latest().first_read)).for_each(|row| is_kept[row] = true);
+        let carry = self.new.carry(first_read).fold(Vec::new(), |carry, partial| partial.encode(carry));
+        cuts.push(time, Cut { first_read, first_answered, carry });
+        start.first_answered..first_answered
+    }
+
+    /// Retracts the answers of the rows that are only in the old range, and gives those of the rows that are only in the new.
+    /// Another stretch does the reverse.
+    async fn compare_crossed(&mut self, ranges: [Range<usize>; 2], time: Time, out: &mut Outputs) -> Result<()> {
+        for side in 0..2 {
+            let (own, other) = (&ranges[side], &ranges[1 - side]);
+            for mut rows in [own.start..own.end.min(other.start), own.start.max(other.end)..own.end] {
+                while let Some(row) = [&self.old, &self.new][side].first_present(rows.clone()) {
+                    let mut counts = [0; 2];
+                    counts[side] = [&self.old, &self.new][side].counts[row];
+                    self.compare(row, counts, time, out).await?;
+                    rows.start = row + 1;
+                }
+            }
         }
-        if carries.last().is_none_or(|(_, last)| *last != carry) {
-            carries.push((time.unwrap_or_default(), carry));
-        }
+        Ok(())
     }
 
     async fn compare_affected(
@@ -174,16 +203,16 @@ impl<'a> Answerer<'a> {
                 break;
             }
             unseen.start = row + 1;
-            if !self.compare(row, time, out).await? && row >= affected_end {
+            if !self.compare(row, [self.old.counts[row], self.new.counts[row]], time, out).await? && row >= affected_end
+            {
                 break;
             }
         }
         Ok(())
     }
 
-    /// Gives the changes to one row's answers, and says whether there were any.
-    async fn compare(&mut self, row: usize, time: Time, out: &mut Outputs) -> Result<bool> {
-        let counts = [self.old.counts[row], self.new.counts[row]];
+    /// Gives the changes to the answers for the old and new `counts` of one row, and says whether there were any.
+    async fn compare(&mut self, row: usize, counts: [i64; 2], time: Time, out: &mut Outputs) -> Result<bool> {
         let distinct_copies = if self.tells_copies_apart { counts[0].max(counts[1]) } else { 1 };
         if u128::from(distinct_copies.unsigned_abs()) > MAX_NUMBERED_COPIES {
             return Err(too_many_copies());

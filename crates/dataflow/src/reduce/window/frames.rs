@@ -92,6 +92,16 @@ impl<'a> Frames<'a> {
         }
     }
 
+    /// The first of `rows` that has copies.
+    pub fn first_present(&self, rows: Range<usize>) -> Option<usize> {
+        (!rows.is_empty()).then(|| self.ranks.copies.next_nonzero(rows.start)).filter(|&row| row < rows.end)
+    }
+
+    /// All of them.
+    pub fn present(&self, rows: Range<usize>) -> impl Iterator<Item = usize> {
+        std::iter::successors(self.first_present(rows.clone()), move |row| self.first_present(row + 1..rows.end))
+    }
+
     /// Each call's result for one copy of `row`.
     pub fn results(&self, row: usize, copy: i64) -> impl Iterator<Item = Partial<'a>> {
         let current = self.ranks.copies.before(row) + u128::from(copy.unsigned_abs());

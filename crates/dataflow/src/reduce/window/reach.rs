@@ -1,11 +1,13 @@
 //! How far a window's frames reach, and so which rows a stretch must hold.
 //!
-//! Margins are measured in the copies that are there at every time of the span. No frame reaches further at any one time.
+//! The margin before a change is measured in the copies that are there at every time of the span. No frame reaches further
+//! at any one time.
 
 use std::ops::Range;
 
 use trace::Ranking;
 
+use super::cuts::{Cut, Cuts};
 use super::loaded::KeyRows;
 use crate::reduce::history::{Change, Row};
 use crate::reduce::portions::Position;
@@ -44,7 +46,7 @@ pub(super) enum Neighbours {
     Affected,
 }
 
-/// Where a stretch begins, among rows that may go further back.
+/// Where the stretch around a change begins, among rows that may go further back.
 #[derive(Clone, Copy)]
 pub(super) struct Start {
     /// A carry stands for all earlier rows.
@@ -56,6 +58,10 @@ pub(super) struct Start {
 
 impl Start {
     pub const OF_PARTITION: Start = Start { first_read: 0, first_answered: 0, carrier: None };
+
+    pub fn with(self, carry: Vec<u8>) -> Cuts {
+        Cuts::unchanging(Cut { first_read: self.first_read, first_answered: self.first_answered, carry })
+    }
 }
 
 impl Distances {
@@ -137,9 +143,20 @@ impl Reach {
             by_values.chain(by_groups).fold(by_rows, |all, more| all.start.min(more.start)..all.end.max(more.end));
         ranks.tie(all.start).start..ranks.tie(all.end.min(rows.len()) - 1).end
     }
+
+    /// The first row whose frames may go on after `rows`. The last one's may.
+    pub fn first_without_frames(&self, rows: KeyRows, ranks: &Ranks) -> usize {
+        let mut unknown = 0..rows.len() - 1;
+        while !unknown.is_empty() {
+            let middle = unknown.start.midpoint(unknown.end);
+            let has_its_frames = self.around(middle, Neighbours::Read, rows, ranks).end < rows.len();
+            unknown = if has_its_frames { middle + 1..unknown.end } else { unknown.start..middle };
+        }
+        unknown.start
+    }
 }
 
-/// Says which of a stretch's rows it can answer.
+/// Says how far back a stretch must go.
 pub(super) struct Margins<'a> {
     reach: &'a Reach,
     span: Span,
@@ -151,7 +168,7 @@ impl<'a> Margins<'a> {
         Margins { reach, span, lasting: Ranks::default() }
     }
 
-    /// The other methods must be given the same `rows`.
+    /// [`Self::start`] must be given the same `rows`.
     pub async fn measure(&mut self, rows: KeyRows<'_>, meter: &mut Meter) -> &Self {
         let first_time = self.span.lower.unwrap_or(self.span.floor);
         self.lasting.reset(self.reach.ranking(), rows.all, &rows.loaded.peers, meter).await;
@@ -167,27 +184,11 @@ impl<'a> Margins<'a> {
     pub fn start(&self, rows: KeyRows) -> Option<Start> {
         let first_change = (0..rows.len()).find(|&row| rows.has_changed(row, self.span))?;
         let first_answered = self.reach.around(first_change, Neighbours::Affected, rows, &self.lasting).start;
-        let start = self.answering_from(first_answered, rows);
+        let first_read = self.reach.around(first_answered, Neighbours::Read, rows, &self.lasting).start;
         let was_there = |row: &&Row| {
             self.span.lower.is_some_and(|lower| row.fewest_copies(&rows.loaded.portions, lower..=lower) > 0)
         };
-        let carrier = rows.all[start.first_read..].iter().find(was_there).filter(|_| self.reach.has_carry);
-        (start.first_read > 0).then_some(Start { carrier: carrier.map(|row| row.position()), ..start })
-    }
-
-    /// Where the next stretch must begin, if the partition goes on after `rows`.
-    pub fn cut(&self, rows: KeyRows) -> Start {
-        let mut unknown = 0..rows.len() - 1;
-        while !unknown.is_empty() {
-            let middle = unknown.start.midpoint(unknown.end);
-            let has_its_frames = self.reach.around(middle, Neighbours::Read, rows, &self.lasting).end < rows.len();
-            unknown = if has_its_frames { middle + 1..unknown.end } else { unknown.start..middle };
-        }
-        self.answering_from(unknown.start, rows)
-    }
-
-    fn answering_from(&self, first_answered: usize, rows: KeyRows) -> Start {
-        let first_read = self.reach.around(first_answered, Neighbours::Read, rows, &self.lasting).start;
-        Start { first_read, first_answered, carrier: None }
+        let carrier = rows.all[first_read..].iter().find(was_there).filter(|_| self.reach.has_carry);
+        (first_read > 0).then_some(Start { first_read, first_answered, carrier: carrier.map(|row| row.position()) })
     }
 }
