@@ -121,13 +121,11 @@ def test_rows_come_back_into_memory_once_there_is_room(start_small):
 
 def test_a_window_whose_state_is_partly_on_disk_follows_changes(start_small):
     (node,) = start_small(1).nodes
-    node.sql("CREATE MATERIALIZED VIEW v WITH (key = 'id') AS SELECT *, id - lag(id) OVER w AS step, max(g) OVER w AS top FROM t WINDOW w AS (ORDER BY id)")
-    # The new rows of one tick are all in memory at once, if they follow one another.
-    for rows in map(batch, range(12)):
-        for start in range(0, BATCH_ROWS, 10_000):
-            write(node, [{name: values[start : start + 10_000] for name, values in rows.items()}])
-            node.sql("SELECT id FROM v WHERE id = 0")
-    eventually(lambda: cold_bytes(node) > 30 * MIB)
-    node.sql(f"DELETE FROM t WHERE id IN {tuple(range(5000, 12 * BATCH_ROWS, 10_000))}")
+    node.sql("CREATE MATERIALIZED VIEW v AS SELECT *, id - lag(id) OVER w AS step, max(g) OVER w AS top FROM t WINDOW w AS (ORDER BY id)")
+    for number in range(20):
+        write(node, [batch(number)])
+        node.sql("SELECT id FROM v LIMIT 1")
+    eventually(lambda: cold_bytes(node) > 50 * MIB)
+    node.sql(f"DELETE FROM t WHERE id IN {tuple(range(5000, 20 * BATCH_ROWS, 10_000))}")
     steps = node.sql(f"SELECT step, count(*) FROM v WHERE top = {GROUPS - 1} GROUP BY 1 ORDER BY 1")
-    assert steps == [(1, 12 * BATCH_ROWS - (GROUPS - 1) - 120), (2, 60)]
+    assert steps == [(1, 20 * BATCH_ROWS - (GROUPS - 1) - 200), (2, 100)]

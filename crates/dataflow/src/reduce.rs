@@ -112,9 +112,9 @@ impl Reduction {
     }
 
     /// For any other method.
-    pub fn new(method: &Method, input: Batch, span: Span, shards: &mut Shards) -> Reduction {
+    pub fn new(method: &Method, input: Batch, span: Span, work_bytes: usize, shards: &mut Shards) -> Reduction {
         if let Method::Select(Reducer::Window(window)) = method {
-            return Reduction::of_window(window.clone(), input, span, shards);
+            return Reduction::of_window(window.clone(), input, span, work_bytes, shards);
         }
         let rows = shards.snapshot(Part::ROWS);
         let stream: Box<dyn Iterator<Item = Result<Updates>> + Send> = match method {
@@ -125,7 +125,7 @@ impl Reduction {
             _ => Box::new(input.read(Read::all()).map(|updates| Ok(updates?))),
         };
         let state = matches!(method, Method::Accumulate(_)).then(|| Output::new(shards.schema(Part::STATE)));
-        let destination = Destination::Spine(Box::new(Output::new(shards.schema(Part::ROWS))));
+        let destination = Destination::Spine(Box::new(Output::new(shards.schema(Part::ROWS)).within(work_bytes)));
         let outputs = |meter: Meter| Outputs { meter, rows: destination, state };
         let operator = match method {
             Method::Upsert => unreachable!("upserts have a reduction of their own"),
@@ -141,11 +141,11 @@ impl Reduction {
         Reduction { task, input_bytes: input.size_bytes() }
     }
 
-    fn of_window(window: Window, changes: Batch, span: Span, shards: &mut Shards) -> Reduction {
+    fn of_window(window: Window, changes: Batch, span: Span, work_bytes: usize, shards: &mut Shards) -> Reduction {
         shards.push(Part::STATE, changes.clone());
         let input_bytes = changes.size_bytes();
         let spines = window::Spines { changes, input: shards.probed(Part::STATE), output: shards.probed(Part::ROWS) };
-        let rows = Destination::Spine(Box::new(Output::new(shards.schema(Part::ROWS))));
+        let rows = Destination::Spine(Box::new(Output::new(shards.schema(Part::ROWS)).within(work_bytes)));
         let task = Task::new(|meter| window::reduce(window, spines, span, Outputs { meter, rows, state: None }));
         Reduction { task, input_bytes }
     }

@@ -2,13 +2,13 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
 use arrow::array::{ArrayRef, AsArray, Decimal128Array, Float64Array, Int64Array, RecordBatch, StringArray};
 use arrow::datatypes::{DataType, Decimal128Type, Decimal256Type, Float64Type, Int64Type, i256};
 use bytes::Bytes;
 use dataflow::local::{LocalCluster, LocalExchange};
-use dataflow::{Event, Flow, Input, Plan, Ranking, Reducer, Routes, Shortage, Step, Top, Tuning, Worker};
+use dataflow::{Event, Flow, Input, Plan, Ranking, Reducer, Routes, Shortage, Step, StepMemory, Top, Tuning, Worker};
 use datafusion::common::ScalarValue;
 use datafusion::functions::string::repeat;
 use datafusion::logical_expr::Operator;
@@ -614,6 +614,85 @@ fn a_view_with_a_row_for_each_of_its_tables_is_not_blamed_for_a_full_node_and_on
             is_blamed
         );
     }
+}
+
+/// A node that has work cut to a megabyte, and that refuses every step while it is full.
+#[derive(Default)]
+struct SmallNode {
+    is_full: AtomicBool,
+}
+
+impl StepMemory for SmallNode {
+    fn grant(&self, _: usize, _: usize) -> bool {
+        self.is_at_ease()
+    }
+
+    fn release(&self, _: usize) {}
+
+    fn work_bytes(&self) -> usize {
+        1 << 20
+    }
+
+    fn is_at_ease(&self) -> bool {
+        !self.is_full.load(Ordering::Relaxed)
+    }
+}
+
+fn wide_rows(ids: std::ops::Range<i64>) -> Input {
+    let texts = StringArray::from_iter_values(ids.clone().map(|id| format!("{id:01000}")));
+    rows(LEFT, integers(ids), Arc::new(texts), 1)
+}
+
+#[test]
+fn a_view_of_wide_rows_is_built_a_few_megabytes_at_a_time() {
+    for reducer in [None, Some(Reducer::Distinct)] {
+        let mut plan = tables(DataType::Utf8);
+        let mut bench = Bench::of(2, plan.clone(), Tuning::default(), false);
+        bench.tick(1, vec![wide_rows(0..60_000)], &[]);
+        let view = plan.derive(plan.get(LEFT).unwrap().project([1, 0]).unwrap(), 1, reducer).unwrap();
+        for worker in &mut bench.workers {
+            worker.limit_steps(Arc::new(SmallNode::default()));
+            worker.set_plan(Arc::new(plan.clone()));
+        }
+        bench.open(2, Vec::new());
+        let shortage = Shortage { share_bytes: 32 << 20, is_acute: false, can_spill: true };
+        while bench.step() {
+            assert!(!bench.workers.iter_mut().any(|worker| worker.shed(shortage, |_| None)));
+        }
+        assert_eq!(bench.weigh(view, 2, 1).1, (0..60_000).sum::<i64>());
+    }
+}
+
+/// A view on a node that is full for the first 20 seconds, and that empties the view whenever it computes before
+/// `fits_from_ms`. Gives the times at which it was emptied, and that at which it could be read again.
+fn squeeze(fits_from_ms: u64) -> (Vec<u64>, Option<u64>) {
+    let mut plan = tables(DataType::Utf8);
+    let view = plan.derive(plan.get(LEFT).unwrap().project([1, 0]).unwrap(), 1, Some(Reducer::Distinct)).unwrap();
+    let (mut bench, node) = (Bench::of(2, plan, Tuning::default(), false), Arc::new(SmallNode::default()));
+    bench.workers[0].limit_steps(node.clone());
+    bench.workers[1].limit_steps(Arc::new(SmallNode::default()));
+    let mut emptied = Vec::new();
+    for time in (1..400).map(|tick| tick * 500) {
+        node.is_full.store(time <= 20_000, Ordering::Relaxed);
+        bench.open(time, Vec::from_iter((time == 1_000).then(|| wide_rows(0..100))));
+        while bench.step() {
+            let shortage = Shortage { share_bytes: 0, is_acute: true, can_spill: true };
+            emptied.extend((time < fits_from_ms && bench.workers[0].shed(shortage, |_| None)).then_some(time));
+        }
+        if time > 1_000 && bench.workers.iter().all(|worker| worker.reader(view).unwrap().failure().is_none()) {
+            assert_eq!(bench.weigh(view, time, 1).1, (0..100).sum::<i64>());
+            return (emptied, Some(time));
+        }
+    }
+    (emptied, None)
+}
+
+#[test]
+fn an_emptied_view_returns_as_soon_as_its_node_has_room_and_one_that_never_fits_is_seldom_tried() {
+    let (emptied, returned) = squeeze(20_000);
+    assert!(emptied == [1_000] && (20_000..23_000).contains(&returned.unwrap()), "{emptied:?}, {returned:?}");
+    let (emptied, returned) = squeeze(u64::MAX);
+    assert!(emptied.len() <= 4 && returned.is_none(), "{emptied:?}, {returned:?}");
 }
 
 #[test]

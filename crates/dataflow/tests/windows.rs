@@ -10,7 +10,7 @@ use arrow::array::{Array, ArrayRef, AsArray, Int64Array};
 use arrow::datatypes::{DataType, Int64Type};
 use dataflow::local::LocalExchange;
 use dataflow::window::{Bound, Call, Function, Window};
-use dataflow::{Event, Input, Pick, Plan, Reducer, Routes, Step, Tuning, Worker};
+use dataflow::{Event, Input, Pick, Plan, Reducer, Routes, Shortage, Step, Tuning, Worker};
 use rand::prelude::*;
 use repr::{ArrangementId, Time, WorkerId};
 use trace::{Column, ColumnOrder, Read, Schema, Updates};
@@ -278,5 +278,34 @@ fn a_change_that_alters_few_answers_reads_few_rows_and_no_step_reads_many() {
     assert_eq!(rows.len(), ROWS as usize);
     for (pair, count) in rows.windows(2).zip(2..) {
         assert_eq!(pair[1][5..7], [pair[0][1 + POSITION], Some(count)]);
+    }
+}
+
+#[test]
+fn a_long_run_of_rows_that_come_or_go_is_not_held_all_at_once() {
+    const ROWS: i64 = 100_000;
+    let around = Call { function: Function::Max(POSITION), start: Bound::Rows(-2), end: Bound::Rows(1) };
+    let sum = Call { function: Function::Sum(AMOUNT, DataType::Int64), start: Bound::Unbounded, end: Bound::Groups(0) };
+    let mut plan = table();
+    let view = plan.derive(plan.get(TABLE).unwrap(), 1, Some(window(vec![around, sum]))).unwrap();
+    let mut worker = start(&plan, 0);
+    // It may hold 24 MiB, which is a few times its packed input and output.
+    let shortage = Shortage { share_bytes: 64 * (24 << 20), is_acute: true, can_spill: false };
+    let run = |diff| Vec::from_iter((0..ROWS).map(|position| (row(1, position, Some(1)), diff)));
+    let ends = [-2, -1, ROWS, ROWS + 1].map(|position| (row(1, position, Some(1)), 1)).to_vec();
+    let mut time = Time::MIN;
+    for (updates, count) in [(ends, 4), (run(1), ROWS + 4), (run(-1), 4)] {
+        for updates in [&updates[..], &[], &[]] {
+            time.0 += 1;
+            tick(&mut worker, time, updates);
+            while worker.step() == Step::Busy {
+                assert!(!worker.shed(shortage, |_| None));
+            }
+        }
+        let rows = Vec::from_iter(read(&worker, view, time).into_keys());
+        assert_eq!(rows.len() as i64, count);
+        for (pair, count) in rows.windows(2).zip(1..) {
+            assert_eq!(pair[0][5..7], [pair[1][1 + POSITION], Some(count)]);
+        }
     }
 }

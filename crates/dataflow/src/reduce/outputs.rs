@@ -25,6 +25,11 @@ impl Output {
         Output { pending: Sorter::new(schema), in_order: Vec::new(), out_of_order: MergeBuffer::new(schema) }
     }
 
+    /// The same, but it sorts at most about `max_bytes` at once.
+    pub fn within(self, max_bytes: usize) -> Output {
+        Output { pending: self.pending.within(max_bytes), ..self }
+    }
+
     /// Takes updates of any keys that have not been finished.
     pub async fn push(&mut self, updates: Updates, meter: &mut Meter) -> Result<()> {
         meter.spend(updates.len()).await;

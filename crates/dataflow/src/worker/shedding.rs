@@ -217,6 +217,12 @@ struct Squeezed {
     wait_ms: u64,
 }
 
+impl Squeezed {
+    fn has_waited(&self, time: Time) -> bool {
+        time.0.saturating_sub(self.since.0) >= self.wait_ms
+    }
+}
+
 /// What this worker held when a view did not fit.
 struct Attempt {
     not_before: Time,
@@ -253,15 +259,17 @@ impl Shed {
     }
 
     fn write_squeezed(&mut self, stage_summary: &mut StageSummary, time: Time, arrangements: &Arrangements) {
-        self.squeezed.retain(|id, _| arrangements.get(*id).is_some_and(|view| view.failure.is_some()));
+        let is_out = |id| arrangements.get(id).is_some_and(|view| view.failure.is_some());
+        // One that fails again just after its return has not fitted after all.
+        self.squeezed.retain(|&id, squeezed| is_out(id) || !squeezed.has_waited(time));
         for (&id, _) in stage_summary.faults.iter().filter(|(_, why)| why.starts_with(OUT_OF_MEMORY_MARK)) {
             self.squeezed.entry(id).or_insert(Squeezed { since: time, wait_ms: ROOM_MS });
         }
         let has_room = || arrangements.step_memory.as_ref().is_some_and(|memory| memory.is_at_ease());
-        for (&id, squeezed) in &mut self.squeezed {
+        for (&id, squeezed) in self.squeezed.iter_mut().filter(|(id, _)| is_out(**id)) {
             if !has_failed(id, arrangements) || !has_room() {
                 squeezed.since = time;
-            } else if time.0.saturating_sub(squeezed.since.0) >= squeezed.wait_ms {
+            } else if squeezed.has_waited(time) {
                 stage_summary.might_fit.insert(id);
                 squeezed.wait_ms = RETRY_MS.min(squeezed.wait_ms * ROOM_BACKOFF);
             }

@@ -119,7 +119,9 @@ fn views_that_are_emptied_at_any_step_are_right_whenever_they_can_be_read() {
         let tuning = if is_set(1) { feverish(tuning) } else { tuning };
         let weather = Weather { failures: is_set(2), absences: is_set(2) && is_set(3), new_views: is_set(4), tuning };
         let views = if seed % 5 == 0 { KEY_KEEPING_VIEWS } else { VIEWS };
-        Simulation::run_with_shortages(seed, weather, views, &mut seen);
+        for is_tight in [false, true] {
+            Simulation::run_with_shortages(seed, weather, is_tight, views, &mut seen);
+        }
     }
     println!("{seen:?}");
     assert!(seen.answers > 0 && seen.emptied > 0, "{seen:?}");

@@ -220,3 +220,31 @@ fn a_worker_stops_for_cold_chunks_and_reads_none_itself_in_a_probe_a_scan_or_a_m
     assert!(worker.stops > 0 && spine.stats().stored_updates < 310_000);
     assert_eq!(count(&spine), 300_000);
 }
+
+#[test]
+fn hundreds_of_cold_batches_are_merged_with_a_few_megabytes_read_ahead() {
+    let (mut spine, mut worker) = (Spine::new(&numbers_schema()), Worker::new());
+    (0..400).for_each(|run| spine.inherit(numbers(run * 10_000..(run + 1) * 10_000, |id| id, run as u64, 1)));
+    worker.disk.take_all(&mut spine);
+    spine.commit(Time(400));
+    spine.set_since(Time(400));
+    let mut read_bytes = 0;
+    while worker.step(|| match spine.merge(Fuel(50_000), CompactionMode::Time) {
+        true => (true, false),
+        false => (spine.awaits_reads(), spine.awaits_reads()),
+    }) {
+        let before = std::mem::replace(&mut read_bytes, worker.disk.cache.stats().read_bytes as usize);
+        assert!(read_bytes - before < spine.stats().stored_bytes / 2);
+    }
+    assert!(spine.stats().batches < 8 && spine.stats().stored_updates == 4_000_000);
+}
+
+#[test]
+fn the_log_of_several_shards_comes_back_as_one_batch_a_tick() {
+    let mut spine = Spine::new(&numbers_schema());
+    let ticks = Vec::from_iter((1..=5).map(|time| numbers(time * 1000..(time + 1) * 1000, |id| id, time as u64, 1)));
+    for shard in (0..8).map(|shard| repr::HashRange::new(shard << 61, (shard << 61) + ((1 << 61) - 1))) {
+        ticks.iter().for_each(|batch| spine.inherit(batch.slice(shard)));
+    }
+    assert_eq!((spine.stats().batches, count(&spine), count_under(&spine, 0..3000)), (5, 5000, 2000));
+}

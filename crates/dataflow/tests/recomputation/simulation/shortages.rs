@@ -12,11 +12,15 @@ use crate::views::View;
 const TICKS: usize = 50;
 /// Longer than any view waits to be built again.
 const RETRY_MS: u64 = 400_000;
+/// A batch or two of a few rows.
+const TIGHT_WORK_BYTES: usize = 1_500;
 
 /// Is asked by every step of a view.
 #[derive(Default)]
 pub struct Fickle {
     refusal_odds: f64,
+    /// Whether work is cut very small, and views are tried again as soon as there is room.
+    is_tight: bool,
     is_short: AtomicBool,
     is_over: AtomicBool,
 }
@@ -31,13 +35,27 @@ impl StepMemory for Fickle {
     fn free_bytes(&self) -> usize {
         0
     }
+
+    fn work_bytes(&self) -> usize {
+        if self.is_tight { TIGHT_WORK_BYTES } else { usize::MAX }
+    }
+
+    fn is_at_ease(&self) -> bool {
+        self.is_tight && !self.is_short.load(Relaxed)
+    }
 }
 
 impl Simulation<'_> {
-    pub fn run_with_shortages(seed: u64, weather: Weather, definitions: &'static [View], seen: &mut Seen) {
+    pub fn run_with_shortages(
+        seed: u64,
+        weather: Weather,
+        is_tight: bool,
+        definitions: &'static [View],
+        seen: &mut Seen,
+    ) {
         let mut run = Simulation::new(seed, weather, definitions, seen);
         let refusal_odds = *[0.0003, 0.002, 0.01].choose(&mut run.random).unwrap();
-        let memory = Arc::new(Fickle { refusal_odds, ..Fickle::default() });
+        let memory = Arc::new(Fickle { refusal_odds, is_tight, ..Fickle::default() });
         run.memory = Some(memory.clone());
         run.new_generation();
         while run.committed.len() <= TICKS {
