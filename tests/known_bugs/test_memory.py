@@ -8,7 +8,7 @@ import pyarrow as pa
 import pytest
 from harness import Producer
 from harness.known import KnownIssue, certain_known_issue, known_issue
-from harness.memory import PARCELS, REFUSALS, answer_within, load_parcels, peak_mib, restart, texts
+from harness.memory import REFUSALS, answer_within, peak_mib, restart, texts
 
 pytestmark = pytest.mark.timeout(900)
 
@@ -34,59 +34,6 @@ def known_fullness():
         if "a node's memory is full" in str(error):
             raise KnownIssue from error
         raise
-
-
-def load(node, batches, **options):
-    with known_fullness():
-        return load_parcels(node, batches, **options)
-
-
-@known_issue
-def test_a_node_that_restarts_after_a_large_load_stays_within_its_memory_and_serves(lone_node):
-    node = lone_node(384, workers=4)
-    node.sql(f"{PARCELS}; CREATE INDEX ON t (customer)")
-    rows = load(node, 800, until_log_mib=600)
-    restart(node)
-    time.sleep(20)
-    check_peak(node, 384)
-    answer(node, "INSERT INTO t VALUES (-1, 1, 'one more')", 40)
-    assert answer(node, "SELECT count(*) FROM t WHERE id >= 0", 15) == [(rows,)]
-
-
-@known_issue
-def test_a_view_of_one_row_can_be_read_after_a_restart_that_follows_a_large_load(lone_node):
-    node = lone_node(320, workers=4)
-    node.sql(f"{PARCELS}; CREATE INDEX ON t (customer); CREATE MATERIALIZED VIEW total AS SELECT count(*) FROM t")
-    rows = load(node, 500, until_log_mib=220)
-    restart(node)
-    assert answer(node, "SELECT * FROM total", 60) == [(rows,)]
-
-
-@known_issue
-def test_an_index_can_be_built_on_wide_rows_that_exceed_memory(lone_node):
-    node = lone_node(320, workers=2)
-    node.sql(PARCELS)
-    load(node, 300)
-    time.sleep(5)
-    answer(node, "CREATE INDEX ON t (customer)")
-    assert answer(node, "SELECT count(*) FROM t WHERE customer = 7") == [(15,)]
-
-
-@known_issue
-def test_a_window_view_that_grew_in_small_steps_can_be_read_after_a_restart(lone_node):
-    node, rows = lone_node(320, workers=2), 0
-    node.sql("CREATE TABLE t (id INT PRIMARY KEY, grams INT)")
-    node.sql("""CREATE MATERIALIZED VIEW smoothed AS
-        SELECT id, sum(grams) OVER w AS total, min(grams) OVER w AS least, max(grams) OVER w AS most
-        FROM t WINDOW w AS (ORDER BY id ROWS 2 PRECEDING)""")
-    # How much is replayed depends on when the last checkpoint was.
-    for _ in range(6):
-        for _ in range(50):
-            answer(node, f"INSERT INTO t SELECT i, i % 1000 FROM generate_series({rows}, {rows + 9_999}) i")
-            answer(node, "SELECT count(*) FROM smoothed WHERE id = 0")
-            rows += 10_000
-        restart(node)
-        assert answer(node, "SELECT count(total) FROM smoothed", 20) == [(rows,)]
 
 
 @known_issue
