@@ -611,14 +611,17 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A short lack of memory empties a view for minutes](bugs/bug-new-a-short-squeeze-empties-a-view-for-minutes.md)
 - [A sink resumed by the word of a deposed leader](bugs/bug-new-a-sink-believed-a-deposed-leader.md)
 - [A sink changed its key](bugs/bug-new-a-sink-changed-its-key.md)
+- [A sink could not get past the time when a source's table had stopped](bugs/bug-new-a-sink-could-not-pass-a-tables-stop.md)
 - [A sink delivered what was written after it had been dropped](bugs/bug-new-a-sink-delivered-after-its-drop.md)
 - [A sink destroyed what it had not been told to](bugs/bug-new-a-sink-destroyed-what-it-was-not-told-to.md)
 - [A sink goes on after an unclean election has cut its topic](bugs/bug-new-a-sink-goes-on-after-an-unclean-election.md)
 - [A sink missed that its table had been emptied](bugs/bug-new-a-sink-missed-that-its-table-was-emptied.md)
+- [A sink missed the emptying of one partition](bugs/bug-new-a-sink-missed-the-emptying-of-one-partition.md)
 - [A sink went on into a topic that had been created again](bugs/bug-new-a-sink-went-on-into-another-topic.md)
 - [A sink wrote another column](bugs/bug-new-a-sink-wrote-another-column.md)
 - [A sink's second snapshot emptied other tables](bugs/bug-new-a-sinks-snapshot-emptied-other-tables.md)
 - [A sink's table rounded its values](bugs/bug-new-a-sinks-table-rounded-its-values.md)
+- [A sink's types were checked only when it connected, and an old sink's never](bugs/bug-new-a-sinks-types-were-checked-only-when-it-connected.md)
 - [A slow coordinator resigns though no other can be elected](bugs/bug-new-a-slow-coordinator-resigns-though-no-other-can-be-elected.md)
 - [A slow link failed backups and restores](bugs/bug-new-a-slow-link-failed-backups-and-restores.md)
 - [A small, busy node refused writes while its disk was empty](bugs/bug-new-a-small-busy-node-refused-writes.md)
@@ -754,6 +757,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A producer's large lists were not weighed](bugs/bug-new-large-lists-were-not-weighed.md)
 - [Lazy patterns, and groups, took other text than in PostgreSQL](bugs/bug-new-lazy-patterns-and-groups-took-other-text.md)
 - [Leaders resigned after their own stalls](bugs/bug-new-leaders-resigned-after-their-own-stalls.md)
+- [Leave to replace a table held for ever, and on other servers](bugs/bug-new-leave-to-replace-a-table-held-for-ever.md)
 - [The queue for locks starved a request, and missed a deadlock](bugs/bug-new-locks-starved-and-missed-a-deadlock.md)
 - [Making credentials again could destroy good ones](bugs/bug-new-making-credentials-destroyed-good-ones.md)
 - [Malformed JSON was loaded](bugs/bug-new-malformed-json-was-loaded.md)
@@ -820,6 +824,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [Timers nearly stop after the clocks step back](bugs/bug-new-timers-stop-after-the-clocks-step-back.md)
 - [JDBC could not list user types, nor SQLAlchemy schemas](bugs/bug-new-two-drivers-could-not-list-types-or-schemas.md)
 - [Two dumps at once shared a folder](bugs/bug-new-two-dumps-shared-a-folder.md)
+- [JSON's null and SQL's were one key in a topic](bugs/bug-new-two-nulls-were-one-key.md)
 - [Two transaction commands differed from PostgreSQL's](bugs/bug-new-two-transaction-commands-differ-from-postgresql.md)
 - [Rows of RETURNING that nobody read filled memory](bugs/bug-new-unread-returning-rows-filled-memory.md)
 - [`deltrie up` forgot its credentials](bugs/bug-new-up-forgot-its-credentials.md)

@@ -12,6 +12,8 @@ from confluent_kafka.admin import AdminClient, NewTopic
 from harness import deltrie, eventually
 from harness.apache_kafka import ApacheKafka
 from harness.cluster import HOST
+from harness.following import Following
+from harness.upstream import Upstream
 from test_sinks import failure, wait_delivered
 
 UPSERT = ", envelope = 'upsert'"
@@ -77,6 +79,35 @@ def test_a_key_that_is_only_spelled_anew_keeps_its_row(node, kafka):
     create(node, topic, UPSERT)
     node.sql("UPDATE t SET email = lower(email::TEXT)")
     assert upserted(node, topic) == sorted(node.sql("SELECT email::TEXT FROM t"))
+
+
+def test_jsons_null_and_sqls_are_one_key(node, kafka):
+    topic = kafka.topic()
+    node.sql("CREATE TABLE docs (k JSONB); CREATE MATERIALIZED VIEW t AS SELECT k, count(*) FROM docs GROUP BY k")
+    node.sql("INSERT INTO docs VALUES (NULL), (NULL)")
+    create(node, topic, f"{UPSERT}, key = 'k'")
+    node.sql("INSERT INTO docs VALUES ('null')")
+    eventually(lambda: "not unique" in failure(node))
+    assert eventually(topic.values) == [{"k": None, "count": 2}]
+
+
+@pytest.mark.parametrize("key", ["id", "v"])
+def test_one_that_merges_gets_the_difference_when_a_reload_brings_a_stopped_table_back(node, kafka, key):
+    topic = kafka.topic()
+    with Upstream() as upstream:
+        source = Following(node, upstream)
+        source.create("CREATE TABLE t (id int PRIMARY KEY, v numeric); INSERT INTO t VALUES (1, 1)")
+        node.sql(f"CREATE SINK s FROM shop.t INTO KAFKA ({topic.options}{UPSERT}, key = '{key}')")
+        wait_delivered(node)
+        upstream.sql("UPDATE t SET v = 'NaN'")
+        eventually(lambda: "no longer follows" in failure(node))
+        upstream.sql("UPDATE t SET v = 3")
+        node.sql("ALTER SOURCE shop RELOAD")
+        eventually(lambda: "merge = true" in failure(node))
+        node.sql("ALTER SINK s SET (merge = true)")
+        assert upserted(node, topic) == [(1, 3)]
+        upstream.sql("UPDATE t SET v = 'NaN'")
+        eventually(lambda: "no longer follows" in failure(node))
 
 
 def test_a_key_has_javas_partition_and_keeps_it_when_the_topic_grows(node, kafka):

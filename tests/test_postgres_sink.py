@@ -61,6 +61,24 @@ def test_it_deletes_rows_or_takes_anothers_table_only_if_it_is_told_to(node, ser
     assert delivered(node, server) == [(1,)]
 
 
+def test_leave_to_replace_a_table_holds_once_and_on_one_server(node, server):
+    with contextlib.closing(Upstream()) as twin:
+        for side, id in [(node, 1), (server, 7), (twin, 7)]:
+            side.sql(f"CREATE TABLE t (id INT PRIMARY KEY); INSERT INTO t VALUES ({id})")
+        node.sql(f"CREATE SECRET url AS '{server.url}'")
+        node.sql("CREATE SINK s FROM t INTO POSTGRES (connection = SECRET url, table = 't', replace = true)")
+        assert delivered(node, server) == [(1,)]
+        server.sql("DELETE FROM deltrie_sinks")
+        eventually(lambda: "has rows" in failure(node))
+        node.sql("ALTER SINK s PAUSE")
+        node.sql("ALTER SINK s SET (replace = true)")
+        node.sql(f"ALTER SECRET url AS '{twin.url}'")
+        eventually(lambda: not node.sql("SELECT name FROM system.sinks WHERE nodes <> ''"))
+        node.sql("ALTER SINK s RESUME")
+        eventually(lambda: "has rows" in failure(node))
+        assert twin.sql("SELECT * FROM t") == [(7,)]
+
+
 def test_a_column_that_would_round_or_cut_is_refused(node, server):
     server.sql("CREATE DOMAIN cents AS NUMERIC(12, 2)")
     for ours, theirs in [
@@ -87,6 +105,20 @@ def test_a_column_that_comes_to_round_gets_no_value(node, server):
     node.sql("INSERT INTO t VALUES (1, 3.456)")
     eventually(lambda: "would round" in failure(node))
     assert server.sql("SELECT * FROM t") == []
+
+
+def test_a_value_that_has_gained_precision_here_is_not_rounded_there(node, server):
+    for side in (node, server):
+        side.sql("CREATE TABLE t (id INT PRIMARY KEY, at TIMESTAMP(0), ats TIMESTAMPTZ(0))")
+    node.sql("INSERT INTO t SELECT generate_series(1, 30000), now(), now()")
+    create(node, server)
+    wait_delivered(node)
+    node.sql("ALTER TABLE t ALTER at TYPE TIMESTAMP(6)")
+    node.sql("INSERT INTO t VALUES (0, '2020-12-31 23:59:59.7')")
+    eventually(lambda: "would round" in failure(node))
+    assert server.sql("SELECT min(id), count(*) FROM t") == [(1, 30_000)]
+    server.sql("ALTER TABLE t ALTER at TYPE TIMESTAMP")
+    assert delivered(node, server, "id, at::TEXT")[0] == (0, "2020-12-31 23:59:59.7")
 
 
 def test_it_does_not_fill_its_table_again_if_that_would_empty_another(node, server):
@@ -173,6 +205,26 @@ def test_a_table_that_has_been_emptied_is_filled_again(node, server, how, table)
         server.sql("TRUNCATE t")
     node.sql("INSERT INTO t VALUES (2)")
     assert delivered(node, server) == [(1,), (2,)]
+
+
+def test_it_is_filled_again_if_one_partition_is_emptied_but_not_if_one_is_added_or_rewritten(node, server):
+    node.sql("CREATE TABLE t (id INT PRIMARY KEY); INSERT INTO t VALUES (0), (1)")
+    server.sql("CREATE TABLE t (id INT, remark TEXT) PARTITION BY LIST (id); CREATE TABLE rest PARTITION OF t DEFAULT")
+    server.sql("CREATE TABLE one PARTITION OF t FOR VALUES IN (1)")
+    create(node, server)
+    wait_delivered(node)
+    node.sql("DELETE FROM t WHERE id = 0; INSERT INTO t VALUES (2), (3), (4)")
+    wait_delivered(node)
+    server.sql("UPDATE t SET remark = 'kept'; CREATE TABLE nine PARTITION OF t FOR VALUES IN (9)")
+    server.sql("VACUUM FULL one")
+    node.sql("DELETE FROM t WHERE id = 4")
+    assert delivered(node, server) == [(id, "kept") for id in (1, 2, 3)]
+    server.sql("TRUNCATE one")
+    eventually(lambda: server.sql("SELECT id FROM t ORDER BY 1") == [(1,), (2,), (3,)])
+    node.sql("ALTER SINK s PAUSE")
+    server.sql("DROP TABLE one")
+    node.sql("ALTER SINK s RESUME")
+    assert delivered(node, server, "id") == [(1,), (2,), (3,)]
 
 
 def test_a_view_with_a_sink_keeps_its_columns_in_their_places(node, server):

@@ -6,7 +6,7 @@
 
 **Cause:** The two spellings were sent in a hash's order, and to two partitions. The library chose among all present partitions.
 
-**Fix:** Deletions go first. The sink chooses the partition itself, from the key's sort key and the count that it noted at its creation. Sinks of the last release keep the library's choice, since any other would move their keys.
+**Fix:** Deletions go first. The sink chooses the partition itself, from the key's sort key and the count that it noted at its creation. Sinks of the last release keep hashing a key as it is spelled, since anything else would move their keys. They note their count when this release first runs them. The topic may have grown by then, so it is the largest count that explains where some of its keys are.
 
 **Test:** `test_a_key_that_is_only_spelled_anew_keeps_its_row` in `tests/test_kafka_sink.py`. The test after it has the partitions.
 

@@ -121,6 +121,11 @@ pub(crate) async fn run<D: Destination>(task: &Task) -> Result<Infallible, Failu
             let hint = "Mend the rows, and then let the sink pass over that time: ALTER SINK ... SET (merge = true), and RESUME.";
             return Err(Failure::Stop(error.with_hint(hint)));
         }
+        let is_of_a_past_time = error.sqlstate == node::OUT_OF_RANGE || error.sqlstate.as_str().starts_with("22");
+        if is_of_a_past_time && error.hint.is_none() && delivery.committed.is_some() && !feed.merge {
+            let hint = "Once its relation can be read again, ALTER SINK ... SET (merge = true) passes over the times at which it could not.";
+            return Err(error.with_hint(hint).into());
+        }
         let is_lost = [node::OUT_OF_RANGE, DIVERGED].contains(&error.sqlstate);
         // Any later snapshot will do, if the view can't be read at the first.
         let is_passing = [node::UNAVAILABLE, SqlState::OUT_OF_MEMORY].contains(&error.sqlstate);

@@ -5,6 +5,7 @@
 
 mod ends;
 mod settings;
+mod spread;
 mod writer;
 
 use arrow::array::RecordBatch;
@@ -13,8 +14,9 @@ use repr::Version;
 use sql::{Connector, ConnectorObject, Result, System};
 
 pub(super) use self::ends::Ends;
+use self::settings::Settings;
 pub(crate) use self::settings::unique_key;
-use self::settings::{PARTITIONS_NOTE, Settings};
+use self::spread::Spread;
 use self::writer::Writer;
 use super::inquiry::Origin;
 use super::invalid;
@@ -56,7 +58,9 @@ pub async fn check(new: &New) -> Result<Checked> {
         // The brokers thus judge the user's rights and `transaction_seconds`. It fences only a sink that is to be replaced.
         writer.call(|writer| writer.check_transactions()).await?;
         notes.extend(origin.notes());
-        notes.extend((catalog.version() >= Version::SECOND).then(|| (PARTITIONS_NOTE.into(), partitions.to_string())));
+        notes.extend(
+            (catalog.version() >= Version::SECOND).then(|| Spread { partitions, is_by_spelling: false }.note()),
+        );
     }
     notes.extend(replaces.then(|| (Connector::REPLACES_NOTE.into(), topic.clone())));
     notes.extend([sink::quota_note(&new.options)?, (topic_note, topic)]);
@@ -87,7 +91,7 @@ impl Destination for Sink {
     const CAN_START_OVER: bool = false;
 
     async fn open(task: &Task, columns: &Columns, identity: Identity) -> Result<(Self, Option<Delivered>)> {
-        let settings = Settings::of(&task.options, columns)?.with_notes_of(&task.connector);
+        let settings = Settings::of(&task.options, columns)?;
         let (merges, topic) = (settings.merges, settings.topic.name.clone());
         let writer = connect(settings).await?;
         let (origin, partitions) = writer.call(|writer| Ok((writer.origin.clone(), writer.partitions))).await?;
@@ -95,15 +99,21 @@ impl Destination for Sink {
         sink::note_if_missing(task, origin.notes().collect()).await?;
         let replaces = task.connector.notes.contains_key(Connector::REPLACES_NOTE);
         let delivered = writer.call(move |writer| writer.take_over(identity, replaces)).await?;
-        if is_unsettled(&task.connector) && delivered.as_ref().is_none_or(|last| last.sink == identity) {
+        if delivered.as_ref().is_some_and(|last| last.sink != identity) {
+            return Ok((Self { writer, identity, merges }, delivered));
+        }
+        let mut spread = Spread::noted(&task.connector);
+        if is_unsettled(&task.connector) {
+            spread = spread.map(|spread| Spread { partitions, ..spread });
             let settle = |_: &mut _, sink: &mut Connector| {
                 sink.notes.extend(origin.notes().chain([(SETTLED_NOTE.into(), identity.created.to_string())]));
-                sink.notes.entry(PARTITIONS_NOTE.into()).and_modify(|count| *count = partitions.to_string());
+                sink.notes.extend(spread.map(Spread::note));
                 Ok(())
             };
             task.alter(settle).await?;
-            writer.call(Writer::use_present_partitions).await?;
         }
+        let spread = writer.call(move |writer| writer.spread_keys(spread)).await?;
+        sink::note_if_missing(task, spread.map(Spread::note).into_iter().collect()).await?;
         Ok((Self { writer, identity, merges }, delivered))
     }
 

@@ -5,14 +5,16 @@
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::sync::Arc;
 
-use arrow::array::RecordBatch;
+use arrow::array::{ArrayRef, RecordBatch, StringArray};
+use arrow::datatypes::{Field, Schema};
 use arrow::util::display::array_value_to_string;
 use futures::StreamExt;
 use futures::stream::BoxStream;
 use node::{Change, Mark, Node, Start, Time};
 use repr::RelationId;
-use sql::{Error, Identity, Result, SqlState};
+use sql::{Error, Identity, Result, SqlState, SqlType, Zone};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
 use super::outbox::Feed;
@@ -32,7 +34,7 @@ pub fn checked(feed: Feed, key: Vec<usize>, start: Start) -> BoxStream<'static, 
         };
         let mut proved = None;
         if is_proved(&feed, &key, since, &mut proved)? {
-            for await change in feed.unchecked(start) {
+            for await change in feed.unchecked(start, matches!(start, Start::After(_))) {
                 if !is_proved(&feed, &key, since, &mut proved)? {
                     Err(Error::new(node::UNAVAILABLE, "the sink's relation has changed, so the sink starts again"))?;
                 }
@@ -42,7 +44,7 @@ pub fn checked(feed: Feed, key: Vec<usize>, start: Start) -> BoxStream<'static, 
         }
         let mut census = Census::default();
         let mut is_delivered = matches!(start, Start::After(_));
-        for await change in feed.unchecked(if is_delivered { Start::SnapshotAt(since) } else { start }) {
+        for await change in feed.unchecked(if is_delivered { Start::SnapshotAt(since) } else { start }, is_delivered) {
             let change = change?;
             census.make_room(&feed.node, change.rows.num_rows()).await?;
             census.count(&change.rows, &key)?;
@@ -66,12 +68,38 @@ fn is_proved(feed: &Feed, key: &[usize], since: Time, proved: &mut Option<Relati
     let lineage = feed.scan.relation().lineage;
     for version in catalog.versions_since(lineage, since).take_while(|version| Some(version.id) != *proved) {
         let columns = sink.columns_in(version)?;
-        if !catalog.is_unique_on(version, &Vec::from_iter(key.iter().filter_map(|&column| columns[column].0)))? {
+        let key = Vec::from_iter(key.iter().filter_map(|&column| columns[column].0));
+        if key.iter().any(|&column| has_two_nulls(version.schema.field(column)))
+            || !catalog.is_unique_on(version, &key)?
+        {
             return Ok(false);
         }
     }
     *proved = catalog.current(lineage).map(|newest| newest.id);
     Ok(true)
+}
+
+/// Whether it can have both SQL's NULL and JSON's, which a message does not tell apart.
+fn has_two_nulls(field: &Field) -> bool {
+    let ours = SqlType::of_field(field);
+    matches!(ours.item().or(field.is_nullable().then_some(&ours)), Some(SqlType::Json | SqlType::Jsonb))
+}
+
+/// The `key` columns of `rows`, as consumers see them.
+fn as_sent(rows: &RecordBatch, key: &[usize]) -> Result<RecordBatch> {
+    let (mut fields, mut columns) = (Vec::new(), Vec::<ArrayRef>::new());
+    for (field, values) in key.iter().map(|&column| (rows.schema_ref().field(column), rows.column(column))) {
+        let field = field.clone().with_nullable(true);
+        if has_two_nulls(&field) {
+            let json = sql::print::json(values, &SqlType::of_field(&field), &Zone::default())?;
+            fields.push(SqlType::Jsonb.field(field.name()));
+            columns.push(Arc::new(StringArray::from_iter_values(json.iter().map(|it| it.unwrap_or("null")))));
+        } else {
+            fields.push(field);
+            columns.push(values.clone());
+        }
+    }
+    Ok(RecordBatch::try_new(Arc::new(Schema::new(fields)), columns)?)
 }
 
 #[derive(Default)]
@@ -96,7 +124,8 @@ impl Census {
     }
 
     fn count(&mut self, signed: &RecordBatch, key: &[usize]) -> Result<()> {
-        let keys = Identity::by_key(signed.schema_ref(), key)?.of(signed)?;
+        let keys = as_sent(signed, key)?;
+        let keys = Identity::by_key(keys.schema_ref(), &Vec::from_iter(0..key.len()))?.of(&keys)?;
         let rows = Identity::by_values(signed.schema_ref(), (0..signed.num_columns() - 1).collect())?.of(signed)?;
         for (index, &diff) in diffs(signed).iter().enumerate() {
             let (hash, row) = (xxh3_128(keys.row(index).data()), xxh3_64(rows.row(index).data()));

@@ -29,8 +29,6 @@ use crate::task::Task;
 const NULL: &[u8] = b"\\N";
 /// Rows are sent in pieces of about this size.
 const PIECE_BYTES: usize = 256 << 10;
-/// Says that its table kept every value as it is. The first release accepted others too.
-const EXACT_NOTE: &str = "exact";
 /// Those of `UNIQUE` and of `EXCLUDE`.
 const CLASHES: [SqlState; 2] = [SqlState::new(b"23505"), SqlState::new(b"23P01")];
 
@@ -41,6 +39,8 @@ pub(crate) struct Table {
     statements: Statements,
     key: Vec<usize>,
     width: usize,
+    /// The columns whose values must be checked.
+    inexact: Vec<usize>,
     in_transaction: bool,
     /// The changes of the time that is being written. Of a snapshot they are only the keys.
     pairs: Option<Pairs>,
@@ -60,7 +60,6 @@ pub async fn check(new: &New) -> Result<Checked> {
     let owner = ownership.owner(client).await?;
     if new.existing.as_ref().zip(owner.as_ref()).is_none_or(|(sink, owner)| sink.id != owner.sink.id) {
         target.check_types(&columns)?;
-        notes.push((EXACT_NOTE.into(), String::new()));
         if new.options.flag(REPLACE_OPTION)? {
             notes.push((Connector::REPLACES_NOTE.into(), target.identity.clone()));
         } else {
@@ -81,7 +80,9 @@ impl Table {
         client.batch_execute(&statements.prepare()).await.map_err(|error| describe(&error))?;
         let ownership = Ownership::prepare(&client, &target).await?;
         let width = columns.schema.fields().len();
+        let inexact = (0..width).filter(|&column| target.inexact_column(columns.schema.field(column)).is_some());
         Ok(Self {
+            inexact: inexact.collect(),
             client,
             target,
             ownership,
@@ -117,8 +118,9 @@ impl Table {
         Ok(Box::pin(self.client.copy_in(statement).await.map_err(|error| describe(&error))?))
     }
 
-    async fn begin_snapshot(&mut self, time: Time) -> Result<()> {
-        if self.snapshot.is_none() {
+    /// Gives the `COPY` that takes a snapshot's rows. The first call empties the table.
+    async fn snapshot_copy(&mut self, time: Time) -> Result<&mut std::pin::Pin<Box<CopyInSink<Bytes>>>> {
+        if !self.in_transaction {
             self.advance(time).await?;
             if self.target.cascades(&self.client).await? && self.ownership.has_rows(&self.client).await? {
                 let message = format!("to fill {} again would change other rows, by a foreign key", self.target.table);
@@ -126,7 +128,19 @@ impl Table {
                     .with_hint("Empty the table yourself, or drop the foreign key until the sink has its snapshot."));
             }
             self.run(&self.statements.clear()).await?;
-            self.snapshot = Some(self.copy(&self.statements.copy_rows()).await?);
+            self.ownership.rows = 0;
+        }
+        let copy = match self.snapshot.take() {
+            Some(copy) => copy,
+            None => self.copy(&self.statements.copy_rows()).await?,
+        };
+        Ok(self.snapshot.insert(copy))
+    }
+
+    /// Until then the connection takes no statement.
+    async fn end_snapshot_copy(&mut self) -> Result<()> {
+        if let Some(mut copy) = self.snapshot.take() {
+            self.ownership.rows += copy.as_mut().finish().await.map_err(|error| describe(&error))?.cast_signed();
         }
         Ok(())
     }
@@ -169,6 +183,7 @@ impl Table {
             return Err(Error::new(DIVERGED, "the table does not have the rows that the sink has written")
                 .with_hint("The sink's key must be unique, and nothing else may change the table."));
         }
+        self.ownership.rows += expected[Kind::Inserted as usize] as i64 - expected[Kind::Deleted as usize] as i64;
         Ok(())
     }
 
@@ -187,20 +202,25 @@ impl Destination for Table {
     const CAN_START_OVER: bool = true;
 
     async fn open(task: &Task, columns: &Columns, sink: Identity) -> Result<(Self, Option<Delivered>)> {
-        let table = Self::connect(&task.options, columns).await?;
-        let Self { client, target, ownership, .. } = &table;
+        let mut table = Self::connect(&task.options, columns).await?;
+        let Self { client, target, ownership, .. } = &mut table;
         let owner = ownership.owner(client).await?;
         if let Some(newer) = owner.as_ref().filter(|owner| owner.sink.created > sink.created) {
             return Ok((table, Some(newer.delivered())));
-        }
-        if task.connector.notes.contains_key(EXACT_NOTE) {
-            target.check_types(columns)?;
         }
         let replaces = task.connector.notes.get(Connector::REPLACES_NOTE) == Some(&target.identity);
         if !replaces && owner.as_ref().is_none_or(|owner| owner.sink.id != sink.id) {
             ownership.check_free(client, owner.as_ref(), &*task.node.catalog().await?).await?;
         }
         let delivered = ownership.take(client, &task.connector.name, sink, owner.as_ref()).await?;
+        if task.connector.notes.contains_key(Connector::REPLACES_NOTE) {
+            let use_up = |_: &mut _, sink: &mut Connector| {
+                let has_been_read = |value: &String| task.connector.notes.get(Connector::REPLACES_NOTE) == Some(value);
+                sink.notes.retain(|name, value| name != Connector::REPLACES_NOTE || !has_been_read(value));
+                Ok(())
+            };
+            task.alter(use_up).await?;
+        }
         Ok((table, delivered))
     }
 
@@ -214,6 +234,10 @@ impl Destination for Table {
         }
         let texts = rows.columns()[..self.width].iter().map(|column| sql::convert(column, &SqlType::Text));
         let texts = Vec::from_iter(texts.collect::<Result<Vec<_>>>()?.iter().map(|texts| texts.as_string().clone()));
+        for column in self.inexact.clone() {
+            self.end_snapshot_copy().await?;
+            self.target.check_values(&self.client, rows.schema_ref().field(column), &texts[column]).await?;
+        }
         let pairs = self.pairs.get_or_insert_default();
         let mut key = Vec::new();
         let mut lines = Vec::new();
@@ -230,8 +254,7 @@ impl Destination for Table {
             }
         }
         if step.is_snapshot {
-            self.begin_snapshot(step.time).await?;
-            let copy = self.snapshot.as_mut().expect("it has begun");
+            let copy = self.snapshot_copy(step.time).await?;
             copy.send(lines.into()).await.map_err(|error| describe(&error))?;
         }
         Ok(())
@@ -241,9 +264,8 @@ impl Destination for Table {
         let pairs = self.pairs.take();
         if step.is_snapshot {
             pairs.map_or(Ok(()), Pairs::check_unique)?;
-            self.begin_snapshot(step.time).await?;
-            let mut copy = self.snapshot.take().expect("it has begun");
-            return copy.as_mut().finish().await.map(drop).map_err(|error| describe(&error));
+            self.snapshot_copy(step.time).await?;
+            return self.end_snapshot_copy().await;
         }
         match pairs {
             Some(pairs) => self.apply(step.time, pairs).await,

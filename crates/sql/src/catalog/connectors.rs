@@ -225,7 +225,7 @@ impl Catalog {
     }
 
     /// Fails if any of `relations` rests on a source's table that can't be read at `time`.
-    pub(crate) fn check_sources_of(&self, relations: &[Arc<Relation>], time: Time) -> Result<()> {
+    pub fn check_sources_of(&self, relations: &[Arc<Relation>], time: Time) -> Result<()> {
         let is_unreadable = |why: &Unreadable| !matches!(why, Unreadable::Before(loaded) if *loaded <= time);
         if !self.connectors().any(|source| source.unreadable.values().any(is_unreadable)) {
             return Ok(());

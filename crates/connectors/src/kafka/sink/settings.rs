@@ -1,12 +1,11 @@
 //! What a Kafka sink's options say.
 
-use sql::{Connector, Result};
+use sql::Result;
 
 use crate::kafka::{Envelope, MAX_TOPIC_BYTES, OPTIONS, Topic, progress};
 use crate::options::{Options, invalid};
 use crate::sink::{Columns, QUOTA_OPTION, REPLACE_OPTION};
 
-pub const PARTITIONS_NOTE: &str = "partitions";
 /// A snapshot is one transaction. By default brokers allow up to a quarter of an hour.
 const DEFAULT_TRANSACTION_SECONDS: u32 = 600;
 
@@ -15,8 +14,6 @@ pub struct Settings {
     pub(super) envelope: Envelope,
     /// Empty if messages have none.
     pub key: Vec<usize>,
-    /// How many the topic had when the sink was created. Keys stay among those, so that none ever moves.
-    pub partitions: Option<i32>,
     pub merges: bool,
     pub transaction_seconds: u32,
 }
@@ -38,11 +35,7 @@ impl Settings {
         let seconds = options.get("transaction_seconds").map(str::parse::<u32>).transpose();
         let seconds = seconds.map_err(|_| invalid("the option transaction_seconds must be a whole number"))?;
         let transaction_seconds = seconds.unwrap_or(DEFAULT_TRANSACTION_SECONDS);
-        Ok(Self { topic, envelope, key, partitions: None, merges: options.flag("merge")?, transaction_seconds })
-    }
-
-    pub fn with_notes_of(self, sink: &Connector) -> Self {
-        Self { partitions: sink.notes.get(PARTITIONS_NOTE).and_then(|count| count.parse().ok()), ..self }
+        Ok(Self { topic, envelope, key, merges: options.flag("merge")?, transaction_seconds })
     }
 }
 

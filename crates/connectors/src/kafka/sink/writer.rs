@@ -11,6 +11,7 @@ use sql::{Error, Result};
 
 use super::ends::{self, End, Ends};
 use super::settings::Settings;
+use super::spread::Spread;
 use crate::kafka::encode::{Objects, put_event};
 use crate::kafka::inquiry::{Inquiry, Origin};
 use crate::kafka::progress::{self, Entry};
@@ -33,6 +34,7 @@ pub struct Writer {
     inquiry: Inquiry,
     pub origin: Origin,
     pub partitions: i32,
+    spread: Option<Spread>,
     last_review: Instant,
     progress: Topic,
     /// Where the progress topic was seen to end, until a commit has proved that.
@@ -78,8 +80,6 @@ impl Writer {
         let producer = settings.topic.client(&[
             ("transactional.id", &format!("deltrie-{}", settings.topic.name)),
             ("transaction.timeout.ms", &(u64::from(settings.transaction_seconds) * 1000).to_string()),
-            // As Java's clients do, so that a key has the same partition in other topics.
-            ("partitioner", "murmur2_random"),
             ("compression.type", "lz4"),
             ("linger.ms", "2"),
             ("queue.buffering.max.kbytes", "32768"),
@@ -91,6 +91,7 @@ impl Writer {
             origin: inquiry.origin()?,
             inquiry,
             partitions,
+            spread: None,
             last_review: Instant::now(),
             progress,
             assumed_end: None,
@@ -107,10 +108,12 @@ impl Writer {
         })
     }
 
-    /// In place of those that were noted. No key may have been sent yet.
-    pub fn use_present_partitions(&mut self) -> Result<()> {
-        self.settings.partitions = self.settings.partitions.and(Some(self.partitions));
-        Ok(())
+    /// Gives the spread that it will use, if its messages have keys.
+    pub fn spread_keys(&mut self, noted: Option<Spread>) -> Result<Option<Spread>> {
+        if !self.settings.key.is_empty() {
+            self.spread = Some(noted.map_or_else(|| Spread::found_in(&self.settings.topic, self.partitions), Ok)?);
+        }
+        Ok(self.spread)
     }
 
     pub fn last_commit(&self) -> Result<Option<Delivered>> {
@@ -189,12 +192,13 @@ impl Writer {
 
     /// Each row's. It is the one that Java's clients choose for its key, except that all spellings of a key share one.
     fn partitions_of(&self, rows: &RecordBatch, objects: &Objects) -> Result<Vec<i32>> {
-        let Settings { key, partitions, .. } = &self.settings;
-        let Some(count) = partitions.filter(|_| !key.is_empty()) else {
+        let key = &self.settings.key;
+        let Some(Spread { partitions: count, is_by_spelling }) = self.spread else {
             return Ok(vec![ANY_PARTITION; rows.num_rows()]);
         };
         let identity = sql::Identity::by_key(rows.schema_ref(), key)?;
-        let sort_keys = Vec::from_iter(key.iter().map(|&column| (column, identity.sort_keys(rows, column))));
+        let sort_keys = |&column: &usize| (column, identity.sort_keys(rows, column).filter(|_| !is_by_spelling));
+        let sort_keys = Vec::from_iter(key.iter().map(sort_keys));
         let mut bytes = Vec::new();
         let of_row = |row| {
             bytes.clear();

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
-use futures::stream::{self, BoxStream};
+use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
 use node::{Change, Node, Start, Subscribe, Time};
 use sql::{Result, Scan};
@@ -69,14 +69,27 @@ impl Feed {
     pub(super) fn subscribe(&self, start: Start) -> Changes {
         match self.checked_key.clone() {
             Some(key) => census::checked(self.clone(), key, start),
-            None => self.unchecked(start),
+            None => self.unchecked(start, matches!(start, Start::After(_))),
         }
     }
 
-    pub fn unchecked(&self, start: Start) -> Changes {
+    /// `has_start` says that the destination has the time of `start`. A sink that merges then needs no other before the latest,
+    /// and so passes over those at which a source's table had stopped.
+    pub fn unchecked(&self, start: Start, has_start: bool) -> Changes {
         let Self { node, scan, merge, .. } = self.clone();
-        let request = Subscribe { named: vec![scan.relation().clone()], scan, merge, contact: None, start };
-        stream::once(async move { node.subscribe(request).await }).try_flatten().boxed()
+        let (relation, skips) = (scan.relation().clone(), merge && has_start);
+        let named = if skips { Vec::new() } else { vec![relation.clone()] };
+        let changes = async_stream::try_stream! {
+            for await change in node.subscribe(Subscribe { named, scan, merge, contact: None, start }).await? {
+                let change = change?;
+                if skips && start != Start::SnapshotAt(change.time) {
+                    let catalog = node.known_catalog();
+                    catalog.check_sources_of(catalog.current(relation.lineage).cloned().as_slice(), change.time)?;
+                }
+                yield change;
+            }
+        };
+        changes.boxed()
     }
 
     /// All that the outbox has `after` a time, and all that it gets meanwhile. It ends with a complete time.

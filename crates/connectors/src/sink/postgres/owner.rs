@@ -1,6 +1,10 @@
 //! Whose a table of PostgreSQL is. The table `deltrie_sinks` beside it names its sink, that sink's writer, and its time.
 //!
 //! A sink gets a table only if that is empty and nobody's, or if the sink has been told to replace just that table.
+//!
+//! After the writer's name come a digest of the table's files and its number of rows, as of the last commit. So a later writer
+//! tells a `TRUNCATE` of any partition from a `VACUUM FULL` or a new partition. They have no columns of their own, since the
+//! first release's table lacks those, and only its owner could add them.
 
 use std::time::{Duration, Instant};
 
@@ -24,6 +28,9 @@ pub struct Ownership {
     destination: String,
     /// The condition that it, and each of its partitions, has the file that it had. `TRUNCATE` gives them others.
     has_same_files: String,
+    files_digest: String,
+    /// How many the table has, with the open transaction's.
+    pub rows: i64,
     /// Names this connection, and no other.
     writer: String,
 }
@@ -32,6 +39,8 @@ pub struct Owner {
     pub sink: Identity,
     name: String,
     writer: String,
+    /// The digest of the files, and the number of rows.
+    contents: Option<(String, i64)>,
     /// `None` until its snapshot has committed.
     time: Option<Time>,
 }
@@ -56,7 +65,15 @@ impl Ownership {
         );
         let now = client.query_one(&format!("SELECT {files}"), &[]).await.map_err(|error| describe(&error))?;
         let has_same_files = format!("{files} = {}", escape_literal(now.get(0)));
-        Ok(Self { table: table.clone(), progress: progress.clone(), destination, has_same_files, writer })
+        Ok(Self {
+            table: table.clone(),
+            progress: progress.clone(),
+            destination,
+            has_same_files,
+            files_digest: now.get(0),
+            rows: 0,
+            writer,
+        })
     }
 
     pub async fn owner(&self, client: &Client) -> Result<Option<Owner>> {
@@ -66,7 +83,10 @@ impl Ownership {
         let read = |row: Row| {
             let number = |column| row.get::<_, Option<i64>>(column).map(i64::cast_unsigned);
             let sink = Identity { id: number(0).unwrap_or_default(), created: Time(number(1).unwrap_or_default()) };
-            Owner { sink, time: number(2).map(Time), name: row.get(3), writer: row.get(4) }
+            let mut parts = row.get::<_, &str>(4).split(',').map(str::to_owned);
+            let writer = parts.next().unwrap_or_default();
+            let contents = parts.next().zip(parts.next().and_then(|rows| rows.parse().ok()));
+            Owner { sink, time: number(2).map(Time), name: row.get(3), writer, contents }
         };
         Ok(row.map(read))
     }
@@ -97,7 +117,7 @@ impl Ownership {
     /// Makes this the table's only writer, unless the table has passed from its `owner` to a third sink meanwhile. Gives what
     /// the table has been given, and still has.
     pub async fn take(
-        &self,
+        &mut self,
         client: &Client,
         name: &str,
         sink: Identity,
@@ -117,7 +137,8 @@ impl Ownership {
             [sink, owner.map_or(sink, |owner| owner.sink)].map(|it| (it.id.cast_signed(), it.created.0));
         let claim = format!(
             "INSERT INTO {progress} AS p VALUES ({destination}, {}, {id}, {created}, '{writer}', NULL) ON CONFLICT (destination)
-                DO UPDATE SET sink = excluded.sink, id = excluded.id, created = excluded.created, writer = excluded.writer,
+                DO UPDATE SET sink = excluded.sink, id = excluded.id, created = excluded.created,
+                    writer = regexp_replace(p.writer, '^[^,]*', excluded.writer),
                     time = CASE WHEN (p.id, p.created) = (excluded.id, excluded.created) THEN p.time END
                 WHERE (p.id, p.created) = ({old_id}, {old_created})",
             escape_literal(name),
@@ -125,7 +146,7 @@ impl Ownership {
         run(client, &claim).await?;
         Ok(match self.owner(client).await? {
             Some(owner) if owner.sink != sink => Some(owner.delivered()),
-            Some(owner) if owner.time.is_some() && !self.may_have_been_emptied(client).await? => {
+            Some(owner) if owner.time.is_some() && self.finds_all_rows(client, &owner).await? => {
                 Some(owner.delivered())
             }
             _ => None,
@@ -134,6 +155,19 @@ impl Ownership {
 
     pub async fn has_rows(&self, client: &Client) -> Result<bool> {
         ask(client, &format!("EXISTS (SELECT FROM {})", self.table)).await
+    }
+
+    /// Whether the table has as many as at its `owner`'s last commit. They are counted only if some may be gone.
+    async fn finds_all_rows(&mut self, client: &Client, owner: &Owner) -> Result<bool> {
+        let seems_emptied = self.may_have_been_emptied(client).await?;
+        self.rows = match &owner.contents {
+            Some((digest, rows)) if *digest == self.files_digest && !seems_emptied => *rows,
+            _ => {
+                let counted = client.query_one(&format!("SELECT count(*) FROM {}", self.table), &[]).await;
+                counted.map_err(|error| describe(&error))?.get(0)
+            }
+        };
+        Ok(owner.contents.as_ref().map_or(!seems_emptied, |(_, rows)| *rows <= self.rows))
     }
 
     /// As by `TRUNCATE`, or by a crash, which empties all that is `UNLOGGED`.
@@ -148,9 +182,10 @@ impl Ownership {
 
     /// Changes one row, unless this writer has been replaced, or the table has.
     pub fn advance(&self, time: Time) -> String {
-        let Self { progress, destination, has_same_files, writer, .. } = self;
+        let Self { progress, destination, has_same_files, writer, files_digest, rows, .. } = self;
         format!(
-            "UPDATE {progress} SET time = {} WHERE destination = {destination} AND writer = '{writer}' AND {has_same_files}",
+            "UPDATE {progress} SET time = {}, writer = '{writer},{files_digest},{rows}'
+                WHERE destination = {destination} AND writer LIKE '{writer}%' AND {has_same_files}",
             time.0
         )
     }

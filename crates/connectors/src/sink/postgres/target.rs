@@ -1,5 +1,7 @@
 //! What PostgreSQL's catalog says of a sink's table, and whether its columns would keep the sink's values as they are.
 
+use arrow::array::StringArray;
+use arrow::datatypes::Field;
 use sql::{Error, Result, SqlState, SqlType};
 use tokio_postgres::Client;
 use tokio_postgres::types::{Oid, Type};
@@ -9,7 +11,7 @@ use crate::sink::Columns;
 
 const FIND_TABLE: &str = "
     SELECT c.oid, format('%I.%I', nspname, relname), format('%I.deltrie_sinks', nspname),
-        format('%s.%s', current_database(), c.oid)
+        format('%s %s %s.%s', inet_server_addr(), inet_server_port(), current_database(), c.oid)
     FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE c.oid = to_regclass($1)";
 /// It looks through domains and arrays.
 const FIND_COLUMNS: &str = "
@@ -82,6 +84,25 @@ impl Target {
             }
         }
         Ok(())
+    }
+
+    /// Fails if one of the `texts` of our column `field` would be rounded or cut. Types are checked only when a sink gets its
+    /// table, and not by the first release. Either side's may have been altered since.
+    pub async fn check_values(&self, client: &Client, field: &Field, texts: &StringArray) -> Result<()> {
+        let Some(Column { name, declared, base, .. }) = self.inexact_column(field) else { return Ok(()) };
+        let ours =
+            if matches!(*base, Some(Type::NAME | Type::CHAR)) { SqlType::Text } else { SqlType::of_field(field) };
+        let query = format!("SELECT v FROM unnest($1) v WHERE v::{declared}::{ours} <> v::{ours} LIMIT 1");
+        let changed = client.query_typed(&query, &[(&Vec::from_iter(texts), Type::TEXT_ARRAY)]).await;
+        let Some(row) = changed.map_err(|error| describe(&error))?.pop() else { return Ok(()) };
+        let (table, value) = (&self.table, row.get::<_, &str>(0));
+        let message = format!("column \"{name}\" of {table} is {declared}, and would round or cut {value:.100}");
+        Err(Error::new(SqlState::DATATYPE_MISMATCH, message).with_hint("Give it the type that it has here."))
+    }
+
+    /// The column for `field`, unless it keeps every value of that type.
+    pub fn inexact_column(&self, field: &Field) -> Option<&Column> {
+        self.columns.iter().find(|it| it.name == *field.name()).filter(|it| !it.keeps(&SqlType::of_field(field), None))
     }
 }
 
