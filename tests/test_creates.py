@@ -331,3 +331,20 @@ def test_savepoints_and_default_modes_answer_as_in_postgresql(db, other, postgre
     with contextlib.closing(psycopg.connect(postgres, autocommit=True)) as reference:
         reference.execute("CREATE TABLE IF NOT EXISTS t (a INTEGER)")
         assert answers(db) == answers(reference)
+
+
+@pytest.mark.parametrize("kind", ["VIEW", "MATERIALIZED VIEW"])
+@pytest.mark.parametrize(
+    "columns, change, is_refused",
+    [("a", "RENAME a TO c; ALTER TABLE pairs RENAME b TO a", True), ("*", "ADD c INT", True), ("a", "ADD c INT", False)],
+)
+def test_a_view_is_committed_only_as_its_transaction_saw_it(cluster, db, kind, columns, change, is_refused):
+    db.execute("CREATE TABLE pairs (a INT, b INT); INSERT INTO pairs VALUES (1, 2)")
+    db.execute(f"BEGIN; CREATE {kind} seen AS SELECT {columns} FROM pairs")
+    cluster[1].sql(f"ALTER TABLE pairs {change}")
+    if is_refused:
+        with pytest.raises(errors.SerializationFailure):
+            db.execute("COMMIT")
+    else:
+        db.execute("COMMIT")
+        assert db.execute("SELECT * FROM seen").fetchall() == [(1,)]

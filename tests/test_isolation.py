@@ -250,3 +250,29 @@ def test_large_batches_that_wait_for_a_lock_hold_back_no_large_batch_of_another_
         for batch in blocked:
             batch.result()
     assert node.sql("SELECT count(*) FROM t") == [(161,)]
+
+
+@pytest.mark.parametrize("level", ["REPEATABLE READ", "SERIALIZABLE"])
+def test_a_create_leaves_the_time_that_the_client_was_told(cluster, db, level):
+    db.execute("CREATE TABLE scans (a INT)")
+    db.execute(f"BEGIN ISOLATION LEVEL {level}")
+    db.execute("SELECT current_tick()")
+    cluster[1].sql("INSERT INTO scans VALUES (1)")
+    db.execute("CREATE TABLE copied AS SELECT * FROM scans; COMMIT")
+    assert db.execute("SELECT * FROM copied").fetchall() == []
+
+
+@pytest.mark.parametrize("rows", ["(1, 5)", "(1, 5), (2, 5)"])
+@pytest.mark.parametrize(
+    "other, action", [("DELETE FROM top", "NOTHING"), ("UPDATE top SET n = 1", "UPDATE SET n = 5 WHERE top.n < 5")]
+)
+def test_on_conflict_does_not_yield_to_a_row_that_is_gone(cluster, db, rows, other, action):
+    db.execute("CREATE TABLE top (id INT PRIMARY KEY, n INT); INSERT INTO top VALUES (1, 9), (3, 9)")
+    upsert = f"INSERT INTO top VALUES {rows} ON CONFLICT (id) DO {action}"
+    db.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT * FROM top")
+    cluster[1].sql(f"{other} WHERE id = 3")
+    db.execute(upsert)
+    cluster[1].sql(other)
+    with pytest.raises(errors.SerializationFailure):
+        db.execute(upsert)
+    db.execute("ROLLBACK")

@@ -92,7 +92,8 @@ pub struct SessionSequences {
 struct State {
     /// For `currval`.
     last_of: HashMap<RelationId, i64>,
-    last: Option<i64>,
+    /// For `lastval`: the sequence that last gave a value, and its `currval`.
+    last: Option<(RelationId, i64)>,
     /// See [`Deferred::starts`].
     starts: BTreeMap<RelationId, u64>,
     /// How far the transaction's own have come from each start. A rollback to a savepoint may bring an earlier start back.
@@ -301,7 +302,7 @@ impl sql::Sequences for SessionSequences {
         if let Some(&last) = values.last() {
             let mut state = self.state.lock();
             state.last_of.insert(object.id, last);
-            state.last = Some(last);
+            state.last = Some((object.id, last));
         }
         Ok(values)
     }
@@ -313,14 +314,23 @@ impl sql::Sequences for SessionSequences {
         let (altered, set_own) = (self.altered(object)?, set.clone());
         let set_shared = move |stored: &mut Sequence| change_as(altered.as_ref(), stored, &set);
         self.change_own(object, set_own)?.map_or_else(|| self.commit(object, || Ok(()), set_shared), Ok)?;
-        self.state.lock().last_of.extend(is_called.then_some((object.id, value)));
+        if is_called {
+            let mut state = self.state.lock();
+            state.last_of.insert(object.id, value);
+            state.last.iter_mut().filter(|(id, _)| *id == object.id).for_each(|(_, last)| *last = value);
+        }
         Ok(())
     }
 
     fn last(&self, object: Option<&Object>) -> Result<i64> {
         let state = self.state.lock();
-        let last = object.map_or(state.last, |object| state.last_of.get(&object.id).copied());
+        let last = object.map_or(state.last.map(|(_, value)| value), |object| state.last_of.get(&object.id).copied());
         last.ok_or_else(|| Error::new(SqlState::new(b"55000"), "nextval has not yet been called in this session"))
+    }
+
+    fn own(&self, object: &Object) -> Option<Sequence> {
+        let state = self.state.lock();
+        Some(object.sequence()?.continuing(state.own.get(&(object.id, *state.starts.get(&object.id)?))?))
     }
 }
 

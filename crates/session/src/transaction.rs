@@ -115,6 +115,8 @@ struct State {
     now: Option<Time>,
     /// Whether `reading` is older than a change that this transaction has made to the catalog.
     catalog_changed: bool,
+    /// Whether a statement may have shown or stored the time of `reading`.
+    has_told_time: bool,
     /// Kept only at the levels that repeat reads.
     reads: Arc<ReadSet>,
     /// Whether an `UPDATE` has left a row as it was, which is done to make transactions conflict.
@@ -420,7 +422,9 @@ impl Transaction {
     async fn extend_snapshot(&mut self) -> Result<()> {
         // An open cursor has yet to read all that it will.
         let has_no_cursor = Arc::strong_count(&self.state.reads) == 1;
-        let Some(snapshot) = self.state.reading.as_ref().filter(|_| has_no_cursor) else { return Ok(()) };
+        let Some(snapshot) = self.state.reading.as_ref().filter(|_| has_no_cursor && !self.state.has_told_time) else {
+            return Ok(());
+        };
         let latest = self.node.read(None).await?;
         let checks = Checks::new(Some(&self.state.reads), &self.state.writes.all());
         match checks.run(snapshot, &latest, &self.memory).await {
@@ -491,6 +495,7 @@ impl Transaction {
         for relation in plan.named().iter().chain(plan.reads()).chain(tables.iter().copied()) {
             if self.shares_time() { self.note_read(relation) } else { self.check_use(relation) }?;
         }
+        self.state.has_told_time |= plan.uses_now();
         let mut writes = BTreeMap::new();
         for table in tables {
             self.state.read_tables.insert(table.id);

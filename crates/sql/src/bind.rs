@@ -64,7 +64,7 @@ pub use for_arrow::parameter_for_arrow;
 pub use operator::comparison;
 pub use query::QueryClauses;
 pub use resolve::{Mention, Names, RowsCall, Site};
-pub use sequence::{SEQUENCE_FUNCTIONS, Sequences};
+pub use sequence::{SEQUENCE_FUNCTIONS, Sequences, evaluate_in_order};
 pub use write::BoundWrite;
 
 use crate::budget::{self};

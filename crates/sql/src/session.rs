@@ -407,6 +407,11 @@ impl Prepared {
         self.effects.locks_rows
     }
 
+    /// Whether it has an `ON CONFLICT` that may leave a row as it is.
+    pub fn may_yield(&self) -> bool {
+        self.effects.may_yield
+    }
+
     pub fn waits_for_locks(&self) -> bool {
         !self.effects.fails_if_locked
     }

@@ -29,6 +29,9 @@ pub type Fetched = HashMap<(RelationId, Vec<ScalarValue>), Option<RecordBatch>>;
 impl Transaction {
     /// What the write `plan` must lock, if anything.
     pub async fn reach(&mut self, plan: &Prepared, parameters: &[ScalarValue]) -> Result<Option<Reach>> {
+        if plan.may_yield() && self.has_fixed_time() {
+            Box::pin(self.check_conflicting_rows(plan, parameters)).await?;
+        }
         if !plan.locks_rows() && (!plan.needs_lock() || self.has_fixed_time()) {
             return Ok(None);
         }
@@ -37,6 +40,21 @@ impl Transaction {
             self.state.now = Some(Box::pin(self.node.read(None)).await?.time());
         }
         plan.reach(self.state.now, parameters).map(Some)
+    }
+
+    /// Fails if a row that an `ON CONFLICT` may yield to has changed since the snapshot. The commit checks only what is written.
+    async fn check_conflicting_rows(&self, plan: &Prepared, parameters: &[ScalarValue]) -> Result<()> {
+        let table = plan.target().filter(|table| !table.id.is_provisional());
+        let Some((table, snapshot)) = table.zip(self.state.reading.as_ref()) else { return Ok(()) };
+        let scans = match plan.reach(self.state.now, parameters)? {
+            Reach::OneKey(write) => vec![Scan::of_keys(table, write.key())?],
+            Reach::Scans(scans) => scans,
+        };
+        let latest = self.node.read(None).await?;
+        for scan in scans.iter().filter(|scan| scan.relation().id == table.id) {
+            check_scan(snapshot, &latest, &Arc::new(scan.whole_rows()?)).await?;
+        }
+        Ok(())
     }
 
     /// Works out an `INSERT`, `UPDATE` or `DELETE`, and keeps its changes. Gives how many rows, and what it returns.

@@ -63,6 +63,8 @@ impl Transaction {
 
     async fn try_commit(&mut self, conditions: &Permission) -> Result<Vec<Arc<Relation>>> {
         if self.sequences.has_own() {
+            // Another's sequence of the same name would give the same values again.
+            self.state.deferred.note_write();
             let latest = self.node.known_catalog();
             let preview = self.preview(&latest)?;
             for change in self.sequences.saving_own(&preview) {

@@ -27,6 +27,7 @@ impl Binder<'_> {
         let ast::OnConflict { conflict_target, action } = clause;
         self.effects.skips_any_conflict = conflict_target.is_none();
         let Some(key) = conflict_key(table, conflict_target.as_ref(), action)? else { return Ok(new) };
+        self.effects.may_yield = !matches!(action, ast::OnConflictAction::DoUpdate(it) if it.selection.is_none());
         let (old, columns) = (self.relation(table)?, new.columns());
         let old_columns = old.columns();
         let [proposed, stored] =

@@ -11,6 +11,8 @@ pub struct Effects {
     pub needs_new_keys: bool,
     /// Whether it has an `ON CONFLICT` that names no key.
     pub skips_any_conflict: bool,
+    /// Whether it has an `ON CONFLICT` that may leave a row as it is.
+    pub may_yield: bool,
     /// Whether it is an `UPDATE` that may change a primary key.
     pub assigns_key: bool,
     /// Whether it has `FOR UPDATE`.

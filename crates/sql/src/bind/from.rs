@@ -139,10 +139,12 @@ impl Binder<'_> {
         Ok((self.lateral_join(left, kind, right, on)?.map(computed), names))
     }
 
-    fn lateral_join(&mut self, left: Tree, kind: JoinKind, right: Tree, on: Vec<Scalar>) -> Result<Tree> {
+    fn lateral_join(&mut self, left: Tree, kind: JoinKind, mut right: Tree, on: Vec<Scalar>) -> Result<Tree> {
         if right.free_columns().is_disjoint(&left.columns()) {
             return Ok(left.join(kind, right, on));
         }
+        let is_for_each_row = kind == JoinKind::Inner && right.only_unnests();
+        let left = if is_for_each_row { left } else { left.told_apart_for(&mut right, &mut self.ids) };
         let joined = Dependent { ids: &mut self.ids, source: &left }.join(left.clone(), kind, right, on);
         check_size(&joined).map(|()| joined)
     }

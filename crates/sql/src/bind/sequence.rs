@@ -4,16 +4,17 @@ use std::collections::BTreeSet;
 use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
-use arrow::array::{AsArray, Int64Array};
+use arrow::array::{ArrayRef, AsArray, Int64Array, RecordBatch};
 use arrow::datatypes::{DataType, Int64Type};
 use datafusion::logical_expr::{ColumnarValue, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility};
 use sqlparser::tokenizer::Span;
 
 use super::{Binder, Bound, Site, last_name, refuse};
+use crate::budget::Planning;
 use crate::logical_plan::{Order, Top, Tree};
-use crate::scalar::{Column, Op, Scalar, build};
+use crate::scalar::{Column, Evaluator, Op, Scalar, build};
 use crate::statement::Cursor;
-use crate::{Error, Object, Result, SqlState, SqlType, WrittenName, ast};
+use crate::{Error, Object, Result, Sequence, SqlState, SqlType, WrittenName, ast};
 
 pub const SEQUENCE_FUNCTIONS: [&str; 4] = ["nextval", "setval", "currval", "lastval"];
 
@@ -25,6 +26,9 @@ pub trait Sequences: Send + Sync + std::fmt::Debug {
 
     /// What the session was last given by `sequence`, or by any.
     fn last(&self, sequence: Option<&Object>) -> Result<i64>;
+
+    /// How far `sequence` has come, if only the session's transaction knows that.
+    fn own(&self, sequence: &Object) -> Option<Sequence>;
 }
 
 impl Binder<'_> {
@@ -71,8 +75,12 @@ impl Binder<'_> {
     pub(super) fn state_of_sequence(&mut self, name: &ast::ObjectName, site: Site) -> Option<Bound> {
         let name = self.session.and(WrittenName::of(name).ok())?;
         self.catalog.relation_on(&name, &self.names.path).err()?;
-        let (last_value, is_called) = self.sequence(&name, site).ok()?.sequence()?.state();
+        let object = self.sequence(&name, site).ok()?;
+        let own = self.sequences.as_ref().and_then(|sequences| sequences.own(object));
+        let (last_value, is_called) = own.as_ref().or(object.sequence())?.state();
         self.effects.uses_sequences = true;
+        // The next run may find it further on, under the same catalog.
+        self.drawn_constants += 1;
         let cells = [build::literal(last_value), build::literal(0_i64), build::boolean(is_called)];
         let row = self.rows(cells.map(|cell| vec![cell]).into());
         let outputs = ["last_value", "log_cnt", "is_called"].map(String::from).into_iter().zip(row.columns).collect();
@@ -111,20 +119,8 @@ impl Binder<'_> {
 }
 
 impl Bound {
-    /// Whether what one call gives may depend on another, so that a row must make all its calls before the next makes any.
     pub fn interleaves_calls(&self) -> bool {
-        let mut sequences = Vec::new();
-        for scalar in self.tree.all_scalars() {
-            scalar.any(&mut |part| {
-                if let Some((Op::Effect(_, function), _)) = part.as_call() {
-                    let call = function.inner().downcast_ref::<Call>();
-                    sequences.push(call.and_then(|call| Some(call.sequence.as_ref()?.id)));
-                }
-                false
-            });
-        }
-        sequences.sort();
-        sequences.windows(2).any(|pair| pair[0].is_none() || pair[0] == pair[1])
+        interleave_calls(self.tree.all_scalars())
     }
 
     /// Fails if a call has been copied to several places of the plan, where it would give different values.
@@ -135,6 +131,35 @@ impl Bound {
         let is_copied = self.tree.all_scalars().any(|scalar| scalar.any(&mut is_repeated));
         refuse(&[(is_copied, "a sequence's function in a query that is used more than once")])
     }
+}
+
+/// Whether what one call gives may depend on another, so that a row must make all its calls before the next makes any.
+fn interleave_calls<'a>(scalars: impl IntoIterator<Item = &'a Scalar>) -> bool {
+    let mut sequences = Vec::new();
+    for scalar in scalars {
+        scalar.any(&mut |part| {
+            if let Some((Op::Effect(_, function), _)) = part.as_call() {
+                let call = function.inner().downcast_ref::<Call>();
+                sequences.push(call.and_then(|call| Some(call.sequence.as_ref()?.id)));
+            }
+            false
+        });
+    }
+    sequences.sort();
+    sequences.windows(2).any(|pair| pair[0].is_none() || pair[0] == pair[1])
+}
+
+/// Computes new columns for `rows`, with the calls of sequences in the order that an `INSERT` makes them in.
+pub fn evaluate_in_order(values: &[Scalar], rows: &RecordBatch) -> Result<Vec<ArrayRef>> {
+    let compile = |value| Planning::Statement.run(|| Evaluator::new(value, rows.schema_ref()));
+    let evaluators = values.iter().map(compile).collect::<Result<Vec<_>>>()?;
+    let evaluate = |rows: &RecordBatch| evaluators.iter().map(|it| it.evaluate(rows)).collect::<Result<Vec<_>>>();
+    if rows.num_rows() < 2 || !interleave_calls(values) {
+        return evaluate(rows);
+    }
+    let by_row = (0..rows.num_rows()).map(|row| evaluate(&rows.slice(row, 1))).collect::<Result<Vec<_>>>()?;
+    let column = |at: usize| Ok(arrow::compute::concat(&Vec::from_iter(by_row.iter().map(|row| &*row[at])))?);
+    (0..values.len()).map(column).collect()
 }
 
 fn plain(arg: &ast::FunctionArg) -> Option<&ast::Expr> {

@@ -383,7 +383,7 @@ impl Binder<'_> {
         old: &[Column],
         assignments: &[ast::Assignment],
     ) -> Result<Vec<Scalar>> {
-        let mut new = vec![None; old.len()];
+        let mut cells = Vec::new();
         for assignment @ ast::Assignment { target, value } in assignments {
             let (names, values) = match (target, value) {
                 (ast::AssignmentTarget::ColumnName(name), value) => {
@@ -395,14 +395,19 @@ impl Binder<'_> {
                 _ => return Err(Error::unsupported(format!("SET {assignment}"))),
             };
             for (name, value) in names.iter().zip(values) {
-                let position = table.position(&column_name(name)?)?;
-                if !is_default(value) {
-                    refuse_value(table, position, false)?;
-                }
-                let value = if is_default(value) { self.default(table, position)? } else { self.expr(value)? };
-                if new[position].replace(self.assigned(value, table, position)?).is_some() {
-                    return Err(syntax(format!("multiple assignments to column \"{name}\"")));
-                }
+                cells.push((table.position(&column_name(name)?)?, name, value));
+            }
+        }
+        // As in PostgreSQL, sequences are called in the order of the table's columns.
+        cells.sort_by_key(|(position, ..)| *position);
+        let mut new = vec![None; old.len()];
+        for (position, name, value) in cells {
+            if !is_default(value) {
+                refuse_value(table, position, false)?;
+            }
+            let value = if is_default(value) { self.default(table, position)? } else { self.expr(value)? };
+            if new[position].replace(self.assigned(value, table, position)?).is_some() {
+                return Err(syntax(format!("multiple assignments to column \"{name}\"")));
             }
         }
         self.note_looks_at(table, old, new.iter().flatten());

@@ -10,8 +10,9 @@ use repr::Time;
 
 use super::table::Fill;
 use super::{Catalog, Form, Kind, Relation, TableColumn};
+use crate::bind::evaluate_in_order;
 use crate::budget::Planning;
-use crate::scalar::{Evaluator, Scalar, build, schema_of};
+use crate::scalar::{Scalar, build, schema_of};
 use crate::{Alter, DIFF, Error, Result, SearchPath, Session, SqlState, Zone, parse_expression};
 
 /// Each copy of a row gets its own value of a default such as `nextval`. One batch may stand for this many.
@@ -95,10 +96,9 @@ impl Carrier {
         let schema = schema_of(&self.old.scalar_columns());
         let rows = RecordBatch::try_new(schema.clone(), signed.columns()[..schema.fields().len()].to_vec())?;
         let mut columns = self.new.kept_columns(&self.old, signed);
-        for (position, value) in self.values()? {
-            let evaluator = Planning::Statement.run(|| Evaluator::new(&value?, &schema))?;
-            columns.insert(self.new.schema.field(position).name(), evaluator.evaluate(&rows)?);
-        }
+        let (positions, values): (Vec<_>, Vec<_>) = self.values()?.into_iter().unzip();
+        let values = evaluate_in_order(&values.into_iter().collect::<Result<Vec<_>>>()?, &rows)?;
+        columns.extend(positions.into_iter().map(|at| self.new.schema.field(at).name().as_str()).zip(values));
         self.new.assign(&RecordBatch::try_from_iter(columns)?, Some(self.now))
     }
 }

@@ -26,20 +26,22 @@ impl Relation {
     /// `rows`, with those of the absent columns whose defaults differ from row to row.
     pub fn with_defaults(
         &self,
-        mut rows: RecordBatch,
+        rows: RecordBatch,
         catalog: &Catalog,
         session: &Session,
         now: Option<Time>,
     ) -> Result<RecordBatch> {
+        let mut defaults = Vec::new();
         for (position, (field, rule)) in self.schema.fields().iter().zip(&self.rules).enumerate() {
             if rule.default.as_ref().is_some_and(Scalar::is_volatile) && rows.column_by_name(field.name()).is_none() {
-                rows = self.with_column(rows, position, || {
+                let default = Planning::Statement.run(|| {
                     let default = session.binder(catalog).default(self, position)?.without_marks();
                     Ok(now.map_or_else(|| default.clone(), |now| default.at_time(&build::instant(now))))
                 })?;
+                defaults.push((position, default));
             }
         }
-        Ok(rows)
+        self.with_columns(rows, defaults)
     }
 
     /// A producer's `rows`, with the added columns that they lack and whose defaults are not constant. Also gives the
@@ -62,27 +64,23 @@ impl Relation {
                 return Err(crate::Error::new(crate::SqlState::UNDEFINED_COLUMN, message));
             }
         }
-        let mut filled = rows;
-        for &(position, default) in &lacking {
-            filled = self.with_column(filled, position, || Ok(default.at_time(&build::instant(now))))?;
-        }
+        let at_time = |&(position, default): &(usize, &Scalar)| (position, default.at_time(&build::instant(now)));
+        let filled = self.with_columns(rows, Planning::Statement.run(|| Ok(lacking.iter().map(at_time).collect()))?)?;
         Ok((filled, lacking.into_iter().map(|(position, _)| position).collect()))
     }
 
-    /// `rows`, with a `value` of its own for each in the column at `position`.
-    fn with_column(
-        &self,
-        rows: RecordBatch,
-        position: usize,
-        value: impl FnOnce() -> Result<Scalar>,
-    ) -> Result<RecordBatch> {
+    /// `rows`, with values of their own in more columns, which are given by their positions.
+    fn with_columns(&self, rows: RecordBatch, columns: Vec<(usize, Scalar)>) -> Result<RecordBatch> {
+        if columns.is_empty() {
+            return Ok(rows);
+        }
         let options = RecordBatchOptions::new().with_row_count(Some(rows.num_rows()));
         let no_columns = RecordBatch::try_new_with_options(Arc::new(Schema::empty()), Vec::new(), &options)?;
-        let values =
-            Planning::Statement.run(|| Evaluator::new(&value()?, no_columns.schema_ref()))?.evaluate(&no_columns)?;
-        let field = self.schema.field(position).clone().with_nullable(true);
-        let fields = [&rows.schema_ref().fields()[..], &[field.into()]].concat();
-        Ok(RecordBatch::try_new(Arc::new(Schema::new(fields)), [rows.columns(), &[values]].concat())?)
+        let (positions, values): (Vec<_>, Vec<_>) = columns.into_iter().unzip();
+        let values = crate::bind::evaluate_in_order(&values, &no_columns)?;
+        let added = positions.iter().map(|&at| Arc::new(self.schema.field(at).clone().with_nullable(true)));
+        let fields = Vec::from_iter(rows.schema_ref().fields().iter().cloned().chain(added));
+        Ok(RecordBatch::try_new(Arc::new(Schema::new(fields)), [rows.columns(), &values].concat())?)
     }
 
     /// Computes the generated ones among the `columns` of a signed batch. A deletion by key needs none but its key's.

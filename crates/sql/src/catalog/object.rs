@@ -63,6 +63,7 @@ impl Catalog {
 
     /// One whose own schema is empty is found by its name alone.
     pub fn object_named(&self, noun: &str, name: &WrittenName, path: &SearchPath) -> Result<&Arc<Object>> {
+        self.check_temporary_is_there(path)?;
         let in_no_schema = name.schema.is_none().then(|| QualifiedName::new("", &name.name));
         let found = path.candidates(name).chain(in_no_schema).find_map(|name| self.find_object(noun, &name));
         found.ok_or_else(|| match noun {
@@ -73,6 +74,7 @@ impl Catalog {
 
     /// Enums and domains share their names.
     pub(crate) fn type_named(&self, name: &WrittenName, path: &SearchPath) -> Result<&Arc<Object>> {
+        self.check_temporary_is_there(path)?;
         let find = |name: QualifiedName| self.objects().find(|object| object.is_type() && object.name == name);
         let missing = || Error::new(UNDEFINED_OBJECT, format!("type \"{name}\" does not exist"));
         path.candidates(name).find_map(find).ok_or_else(missing)

@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use datafusion::logical_expr::Operator;
 use repr::SqlType;
 
-use super::{Aggregate, Aggregator, Branch, Ids, Join, JoinKind, Origin, Tree, definitions, same};
+use super::{Aggregate, Aggregator, Branch, Ids, Join, JoinKind, Origin, Top, Tree, definitions, same};
 use crate::kernel::{Kernel, Limit};
 use crate::scalar::{Column, Columns, Scalar, build};
 
@@ -226,8 +226,34 @@ impl Dependent<'_> {
 }
 
 impl Tree {
+    /// Numbers these rows if `inner` draws values for them, and has the draws depend on that number. Otherwise rows that give
+    /// `inner` the same values would share its draws.
+    pub fn told_apart_for(self, inner: &mut Self, ids: &mut Ids) -> Self {
+        if !inner.all_scalars().any(Scalar::is_volatile) {
+            return self;
+        }
+        let number = ids.column("row", SqlType::Int64);
+        if !inner.tie_draws(&self.columns(), &number, ids) {
+            return self;
+        }
+        Self::Top { input: Box::new(self), top: Top { rank: Some(number), ..Top::numbered(ids) } }
+    }
+
+    /// Puts `number` below each operator that draws a value and depends on `outer`. Says whether there is one.
+    fn tie_draws(&mut self, outer: &Columns, number: &Column, ids: &mut Ids) -> bool {
+        let draws = self.scalars_mut().iter().any(|it| it.is_volatile()) && !self.free_columns().is_disjoint(outer);
+        let mut is_tied = draws;
+        for input in self.inputs_mut() {
+            is_tied |= input.tie_draws(outer, number, ids);
+            if draws {
+                *input = std::mem::replace(input, Self::unit()).map(vec![(ids.copy(number), number.scalar())]);
+            }
+        }
+        is_tied
+    }
+
     /// Whether it reads nothing but the lists that it unnests, so that it can be applied to each outer row.
-    fn only_unnests(&self) -> bool {
+    pub fn only_unnests(&self) -> bool {
         let operators = self.operators();
         let is_of_one_row = |operator: &&Self| match operator {
             Self::Map { .. } | Self::Filter { .. } | Self::Unnest { .. } => true,
@@ -309,7 +335,9 @@ fn lift_conditions(inner: Tree, outer: &Columns, on: &mut Vec<Scalar>) -> Tree {
             on.extend(lifted);
             input.filter(kept)
         }
-        Tree::Map { input, computed } if !computed.iter().any(|(_, scalar)| scalar.can_fail()) => {
+        Tree::Map { input, computed }
+            if !computed.iter().any(|(_, scalar)| scalar.can_fail() || scalar.is_volatile()) =>
+        {
             lift_conditions(*input, outer, on).map(computed)
         }
         other => other,

@@ -198,6 +198,14 @@ impl<'a> Executor<'a> {
                 let merged = computed.iter().map(|(column, scalar)| (column.clone(), scalar.substitute(&definitions)));
                 return self.operator(&Tree::clone(below).map(inner.iter().cloned().chain(merged).collect()), needed);
             }
+            // A call has its effect though its value is not used. DataFusion prunes nothing within a stage.
+            Tree::Map { computed, .. }
+                if computed.iter().any(|(it, call)| call.has_effects() && !needed.contains(it)) =>
+            {
+                let calls = computed.iter().filter(|(_, scalar)| scalar.has_effects()).map(|(column, _)| column);
+                let rows = self.lower(tree, &needed.iter().chain(calls).cloned().collect())?;
+                self.staged(rows)?
+            }
             Tree::Map { input, computed } => {
                 let wanted = computed.iter().filter(|(column, _)| needed.contains(column)).map(|(_, scalar)| scalar);
                 let mut rows = self.lower(input, &with_used(needed, wanted))?;

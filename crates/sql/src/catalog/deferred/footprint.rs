@@ -3,13 +3,14 @@
 //! A transaction's statement is run again by its names. Its rows were read and written for what those names first stood for, so
 //! it must not come to touch anything else.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use repr::RelationId;
 
 use super::conflict;
 use crate::Result;
-use crate::catalog::{Catalog, Definition, Object, Relation, Sequence};
+use crate::catalog::{Catalog, ColumnId, Definition, Form, Object, Relation, Sequence, WrittenName};
 
 pub(super) struct Footprint {
     /// The committed relations that it drops, renames or alters, as they are committed.
@@ -25,6 +26,36 @@ pub(super) struct Footprint {
     /// Those whose step or bounds it changes.
     pub altered: Vec<RelationId>,
     pub new_table: Option<Arc<Relation>>,
+    new_view: Option<NewView>,
+}
+
+/// A view, and what its names stand for.
+struct NewView {
+    view: Arc<Relation>,
+    /// The lineages of the committed things that it names, and their columns.
+    inputs: BTreeSet<(WrittenName, RelationId, Option<(ColumnId, String)>)>,
+}
+
+impl NewView {
+    fn of(view: &Arc<Relation>, committed: &Catalog) -> Self {
+        let mut inputs = BTreeSet::new();
+        for input in view.inputs.iter() {
+            let lineage =
+                committed.visible(input.id).map(|it| it.lineage()).or(committed.object(input.id).map(|it| it.id));
+            let columns = input.columns.iter().cloned().map(Some).chain([None]);
+            inputs.extend(columns.filter_map(|column| Some((input.written.clone(), lineage?, column))));
+        }
+        Self { view: view.clone(), inputs }
+    }
+
+    fn means_the_same_as(&self, again: &Self) -> bool {
+        let columns = |it: &Self| {
+            Vec::from_iter(
+                it.view.schema.fields().iter().map(|field| (field.name().clone(), field.data_type().clone())),
+            )
+        };
+        self.inputs.is_subset(&again.inputs) && columns(self) == columns(again)
+    }
 }
 
 impl Footprint {
@@ -54,7 +85,9 @@ impl Footprint {
         let gone = before.objects().filter(|old| after.object(old.id).is_none());
         objects.extend(gone.filter_map(|old| committed.object(old.id).cloned()));
         let new_table = created.and_then(|id| after.by_id(id)).filter(|new| new.is_table()).cloned();
-        Self { relations, renamed, dropped, objects, started, altered, new_table }
+        let new_view = created.and_then(|id| after.by_id(id)).filter(|new| new.form == Form::View);
+        let new_view = new_view.map(|view| NewView::of(view, committed));
+        Self { relations, renamed, dropped, objects, started, altered, new_table, new_view }
     }
 
     pub fn tables(&self) -> impl Iterator<Item = &Arc<Relation>> {
@@ -80,6 +113,11 @@ impl Footprint {
         let object = again.objects.iter().find(|it| self.objects.iter().all(|own| own.id != it.id));
         if let Some(name) = relation.or(object.map(|it| it.name.to_string())) {
             return Err(conflict(format!("\"{name}\" is not the one that this transaction changed.")));
+        }
+        if let Some((first, now)) = self.new_view.as_ref().zip(again.new_view.as_ref())
+            && !first.means_the_same_as(now)
+        {
+            return Err(conflict(format!("\"{}\" would now read something else.", now.view.name)));
         }
         match self.new_table.as_ref().zip(again.new_table.as_ref()) {
             Some((first, now)) if !first.stores_rows_as(now) => {

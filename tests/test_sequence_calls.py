@@ -1,0 +1,84 @@
+"""A sequence's functions are called as often as in PostgreSQL, and in its order. Expectations are PostgreSQL's."""
+
+import pytest
+from psycopg import errors
+
+
+@pytest.mark.parametrize(
+    "query, count",
+    [
+        ("SELECT n FROM orders, LATERAL (SELECT nextval('s') AS n FROM generate_series(1, parcels)) AS x", 6),
+        ("SELECT n FROM orders LEFT JOIN LATERAL (SELECT nextval('s') AS n WHERE parcels > 0) AS x ON true", 3),
+        ("SELECT (SELECT nextval('s') WHERE parcels > 0) FROM orders", 3),
+        ("SELECT (SELECT gen_random_uuid() WHERE parcels > 0) FROM orders", 3),
+        ("SELECT (SELECT max(random()) FROM orders o WHERE o.parcels = orders.parcels) FROM orders", 3),
+        ("SELECT (SELECT (SELECT random() WHERE n > 0) FROM (SELECT parcels AS n) x) FROM orders", 3),
+    ],
+)
+def test_a_correlated_subquery_draws_anew_for_each_row(db, query, count):
+    db.execute("CREATE SEQUENCE s; CREATE TABLE orders (id INT, parcels INT)")
+    db.execute("INSERT INTO orders VALUES (1, 2), (2, 2), (2, 2)")
+    drawn = db.execute(query).fetchall()
+    assert len(drawn) == len(set(drawn) - {(None,)}) == count
+
+
+def test_a_random_test_in_a_subquery_does_not_treat_equal_rows_alike(db):
+    db.execute("CREATE TABLE t AS SELECT 1 AS a FROM generate_series(1, 200)")
+    (count,) = db.execute("SELECT count(*) FROM t WHERE EXISTS (SELECT 1 WHERE a = 1 AND random() < 0.5)").fetchone()
+    assert 0 < count < 200
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT count(*) FROM (SELECT setval('s', 100)) AS x",
+        "WITH x AS (SELECT setval('s', 100)) SELECT 1 FROM x",
+        "SELECT count(*) FROM (SELECT nextval('s') FROM generate_series(1, 100)) AS x",
+    ],
+)
+def test_a_call_whose_value_is_not_used_has_its_effect(db, query):
+    db.execute("CREATE SEQUENCE s")
+    db.execute(query)
+    assert db.execute("SELECT nextval('s')").fetchall() == [(101,)]
+
+
+@pytest.mark.parametrize("rows_come_first", [True, False])
+def test_alter_and_copy_fill_columns_row_by_row(db, rows_come_first):
+    alter = "ALTER TABLE t ADD id INT DEFAULT nextval('s'), ADD code TEXT DEFAULT 'X' || currval('s')"
+    db.execute("CREATE SEQUENCE s; CREATE TABLE t (n INT)")
+    if not rows_come_first:
+        db.execute(alter)
+    with db.cursor().copy("COPY t (n) FROM STDIN") as copy:
+        copy.write("1\n2\n3\n")
+    if rows_come_first:
+        db.execute(alter)
+    assert db.execute("SELECT id, code FROM t ORDER BY 1").fetchall() == [(1, "X1"), (2, "X2"), (3, "X3")]
+
+
+def test_a_transaction_reads_the_position_of_its_own_sequence(db):
+    with db.transaction():
+        db.execute("CREATE SEQUENCE s")
+        for value in (50, 60):
+            db.execute(f"SELECT setval('s', {value})")
+            assert db.execute("SELECT last_value, is_called FROM s", prepare=True).fetchall() == [(value, True)]
+
+
+def test_lastval_follows_a_setval_of_its_own_sequence(db):
+    db.execute("CREATE SEQUENCE s; CREATE SEQUENCE other")
+    db.execute("SELECT nextval('s'); SELECT setval('s', 100); SELECT setval('other', 7)")
+    assert db.execute("SELECT lastval()").fetchall() == [(100,)]
+
+
+def test_an_update_calls_in_the_order_of_its_tables_columns(db):
+    db.execute("CREATE SEQUENCE s; CREATE TABLE t (a INT, b INT)")
+    db.execute("INSERT INTO t VALUES (nextval('s'), 0)")
+    assert db.execute("UPDATE t SET b = currval('s'), a = nextval('s') RETURNING a, b").fetchall() == [(2, 2)]
+
+
+def test_two_that_create_one_sequence_do_not_both_keep_its_first_value(cluster, db):
+    db.execute("BEGIN; CREATE SEQUENCE IF NOT EXISTS invoices")
+    assert db.execute("SELECT nextval('invoices')").fetchall() == [(1,)]
+    cluster[1].sql("CREATE SEQUENCE IF NOT EXISTS invoices")
+    assert cluster[1].sql("SELECT nextval('invoices')") == [(1,)]
+    with pytest.raises(errors.SerializationFailure):
+        db.execute("COMMIT")
