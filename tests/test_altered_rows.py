@@ -141,3 +141,22 @@ def test_an_old_table_gets_no_new_numeric_that_rounds(db):
         with pytest.raises(psycopg.NotSupportedError, match="no precision"):
             db.execute(f"ALTER TABLE t {action}")
         db.execute(f"ALTER TABLE t {action}(30, 18)")
+
+
+@pytest.mark.parametrize(
+    "old, default, new",
+    [("TIMESTAMPTZ", "'2020-01-01 10:00+05'", "TIMESTAMP"), ("BOOLEAN", "'f'", "TEXT"), ("INT", "('007')", "TEXT")],
+)
+def test_a_default_keeps_its_value_when_its_column_gets_another_type(db, old, default, new):
+    db.execute(f"CREATE TABLE t (id INT, c {old} DEFAULT {default}); INSERT INTO t VALUES (1)")
+    db.execute(f"ALTER TABLE t ALTER c TYPE {new}")
+    db.execute("INSERT INTO t VALUES (2)")
+    before, after = db.execute("SELECT c::text FROM t ORDER BY id").fetchall()
+    assert before == after
+
+
+@pytest.mark.parametrize("later", ["DROP DEFAULT", "TYPE TEXT"])
+def test_a_new_default_comes_after_the_other_actions_of_its_statement(db, later):
+    db.execute("CREATE TABLE t (a INT DEFAULT 1)")
+    db.execute(f"ALTER TABLE t ALTER a SET DEFAULT '05', ALTER a {later}")
+    assert db.execute("INSERT INTO t DEFAULT VALUES RETURNING a").fetchall() == [("05" if "TEXT" in later else 5,)]

@@ -112,3 +112,12 @@ def test_a_modest_query_is_answered_while_a_greedy_one_reaches_the_limit(start_c
         while not greedy.done():
             assert node.sql("SELECT count(DISTINCT g) FROM generate_series(1, 200000) g") == [(200_000,)]
         greedy.result()
+
+
+def test_a_wide_column_is_added_to_narrow_rows_within_memory(lone_node):
+    node = lone_node(512)
+    node.sql("CREATE TABLE t (id INT PRIMARY KEY)")
+    node.sql("INSERT INTO t SELECT * FROM generate_series(1, 100000)")
+    node.sql(f"ALTER TABLE t ADD note TEXT DEFAULT '{'x' * 5000}'")
+    assert node.sql("SELECT count(*), min(length(note)) FROM t") == [(100_000, 5000)]
+    assert node.peak_memory_bytes() <= 512 << 20

@@ -27,6 +27,11 @@ impl EnumType {
         [(NAME_KEY.to_owned(), self.name.clone()), (LABELS_KEY.to_owned(), labels)]
     }
 
+    /// The size of the labels in a field's metadata.
+    pub fn bytes_in(metadata: &HashMap<String, String>) -> usize {
+        metadata.get(LABELS_KEY).map_or(0, String::len)
+    }
+
     pub fn of_metadata(metadata: &HashMap<String, String>) -> Option<Self> {
         let mut rest = metadata.get(LABELS_KEY)?.as_str();
         let mut labels = Vec::new();

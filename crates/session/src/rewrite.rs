@@ -26,6 +26,8 @@ use crate::transaction::kept_bytes;
 
 const PART_BYTES: usize = 1 << 20;
 const PARTS_AT_ONCE: usize = 16;
+/// A portion has at most so many times the rows of the one before.
+const PORTION_GROWTH: usize = 16;
 /// Writers are stopped once a round of catching up takes no longer than this, or no less than the one before.
 const LAST_ROUND: Duration = Duration::from_millis(100);
 const BUILD_POLL: Duration = Duration::from_millis(20);
@@ -211,22 +213,24 @@ impl Copy<'_> {
     async fn write(&self, mut rows: SignedStream) -> Result<()> {
         let Self { frontend: Frontend { node, .. }, carrier, permission, .. } = self;
         let parts = async_stream::try_stream! {
-            let (mut part, mut part_bytes) = (Vec::new(), 0);
-            while let Some(signed) = rows.try_next().await? {
-                part_bytes += kept_bytes(&signed);
-                part.extend((signed.num_rows() > 0).then_some(signed));
-                if part_bytes >= PART_BYTES {
-                    part_bytes = 0;
-                    yield std::mem::take(&mut part);
+            let (mut part, mut part_bytes, mut has_more) = (Vec::new(), 0, true);
+            let mut portions = Portions::new(carrier);
+            while has_more {
+                let signed = rows.try_next().await?;
+                has_more = signed.is_some();
+                part_bytes += signed.as_ref().map_or(0, kept_bytes);
+                part.extend(signed.filter(|signed| signed.num_rows() > 0));
+                if let Some(first) = part.first().filter(|_| part_bytes >= PART_BYTES || !has_more) {
+                    let mut left = concat_batches(first.schema_ref(), &part)?;
+                    (part, part_bytes) = (Vec::new(), 0);
+                    while left.num_rows() > 0 {
+                        yield node::in_place(PART_BYTES, || portions.carry_some(&mut left))?;
+                    }
                 }
             }
-            yield part;
         };
-        let write = |part: Vec<RecordBatch>| {
+        let write = |carried: RecordBatch| {
             node::request(async move {
-                let Some(first) = part.first() else { return Ok(()) };
-                let carried =
-                    node::in_place(PART_BYTES, || carry(carrier, &concat_batches(first.schema_ref(), &part)?))?;
                 let batches = vec![(carrier.new.clone(), carried)];
                 let written = match carrier.needs_new_keys() {
                     true => node.insert(batches, None, permission.clone()).await,
@@ -239,8 +243,29 @@ impl Copy<'_> {
     }
 }
 
+/// Carries about [`PART_BYTES`] at a time, going by how large the last rows turned out.
+pub struct Portions<'a> {
+    carrier: &'a Carrier,
+    rows: usize,
+}
+
+impl<'a> Portions<'a> {
+    pub fn new(carrier: &'a Carrier) -> Self {
+        Self { carrier, rows: PORTION_GROWTH }
+    }
+
+    /// Takes the first rows off `signed`, and carries them.
+    pub fn carry_some(&mut self, signed: &mut RecordBatch) -> Result<RecordBatch> {
+        let rows = self.rows.min(signed.num_rows());
+        let carried = carry(self.carrier, &signed.slice(0, rows))?;
+        *signed = signed.slice(rows, signed.num_rows() - rows);
+        self.rows = (rows * PART_BYTES / kept_bytes(&carried)).clamp(1, self.rows * PORTION_GROWTH);
+        Ok(carried)
+    }
+}
+
 /// As [`Carrier::carry`]. Under a new primary key, each row must be there once.
-pub fn carry(carrier: &Carrier, signed: &RecordBatch) -> Result<RecordBatch> {
+fn carry(carrier: &Carrier, signed: &RecordBatch) -> Result<RecordBatch> {
     let carried = carrier.carry(signed)?;
     let counts = carried.column(carried.num_columns() - 1).as_primitive::<Int64Type>().values();
     match counts.iter().position(|&count| count != 1).filter(|_| carrier.needs_new_keys()) {

@@ -311,6 +311,11 @@ impl Catalog {
             }
         }?;
         altered.catalog.iter().try_for_each(|after| after.check_temporary_is_apart(&statement.path))?;
+        altered
+            .catalog
+            .iter()
+            .filter(|_| !statement.is_restored)
+            .try_for_each(|after| after.check_room_for_labels(self))?;
         altered.catalog.iter().try_for_each(|after| after.check_is_enforced(statement, altered.created))?;
         Ok(altered.with_warnings(statement.warnings.iter().cloned()))
     }

@@ -427,7 +427,7 @@ impl Prepared {
     }
 
     fn with_values(&self, source: Option<&dyn Source>, parameters: &[ScalarValue]) -> Result<Bound> {
-        if self.parameter_types.is_empty() && !self.uses_now && !self.draws_constants {
+        if self.parameter_types.is_empty() && !self.uses_now && !self.draws_constants && !self.effects.reads_sequence {
             return Ok(self.bound.clone());
         }
         let mut binder = self.binder(parameters);

@@ -16,7 +16,7 @@ use sql::{
 use super::overlay::Overlay;
 use super::validate::check_scan;
 use super::{Transaction, out_of_memory, tables_under};
-use crate::rewrite::{Rewrite, carry};
+use crate::rewrite::{Portions, Rewrite};
 
 /// How often a lone rewrite is begun, if others' changes to its relation keep coming first.
 const REWRITE_ATTEMPTS: usize = 3;
@@ -171,9 +171,10 @@ impl Transaction {
         let own = self.state.writes.of(old.id)?.map(|writes| (old.id, writes));
         let mut rows = Overlay::new(reading, now, BTreeMap::from_iter(own), None).scan(everything);
         let carrier = Carrier::new([old, new.clone()], statement, catalog, session, now)?;
-        while let Some(signed) = rows.try_next().await? {
-            if signed.num_rows() > 0 {
-                let kept = self.keep(&new, carry(&carrier, &signed)?, carrier.needs_new_keys());
+        let mut portions = Portions::new(&carrier);
+        while let Some(mut signed) = rows.try_next().await? {
+            while signed.num_rows() > 0 {
+                let kept = self.keep(&new, portions.carry_some(&mut signed)?, carrier.needs_new_keys());
                 kept.map_err(|error| error.with_hint("Outside a transaction, ALTER TABLE takes a table of any size."))?;
             }
         }

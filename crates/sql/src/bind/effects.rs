@@ -20,6 +20,8 @@ pub struct Effects {
     /// Whether that has `NOWAIT`.
     pub fails_if_locked: bool,
     pub uses_sequences: bool,
+    /// Whether its plan has a sequence's position in it, which can move under the same catalog.
+    pub reads_sequence: bool,
     /// What a write needs on its own table, beside `SELECT`.
     pub privileges: Vec<Privilege>,
     pub row_change: Option<RowChange>,

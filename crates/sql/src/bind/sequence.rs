@@ -79,8 +79,7 @@ impl Binder<'_> {
         let own = self.sequences.as_ref().and_then(|sequences| sequences.own(object));
         let (last_value, is_called) = own.as_ref().or(object.sequence())?.state();
         self.effects.uses_sequences = true;
-        // The next run may find it further on, under the same catalog.
-        self.drawn_constants += 1;
+        self.effects.reads_sequence = true;
         let cells = [build::literal(last_value), build::literal(0_i64), build::boolean(is_called)];
         let row = self.rows(cells.map(|cell| vec![cell]).into());
         let outputs = ["last_value", "log_cnt", "is_called"].map(String::from).into_iter().zip(row.columns).collect();

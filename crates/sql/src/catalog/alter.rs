@@ -19,7 +19,7 @@ use super::{
 use crate::bind::{Binder, refuse};
 use crate::budget::Planning;
 use crate::statement::{Action, ColumnAction, names_column, spelled, with_column_renamed};
-use crate::{Alter, Error, Result, SqlState};
+use crate::{Alter, Error, Result, SqlState, SqlType};
 
 /// A table as the actions so far leave it.
 struct Draft<'a> {
@@ -151,7 +151,9 @@ impl Catalog {
             notices: Vec::new(),
         };
         draft.table.columns.iter_mut().for_each(|column| column.fill = Some(Fill::Kept));
-        actions.iter().try_for_each(|action| draft.apply(action).and_then(|()| draft.settle_columns()))?;
+        let mut ordered = Vec::from_iter(actions);
+        ordered.sort_by_key(|action| draft.pass_of(action, actions));
+        ordered.iter().try_for_each(|action| draft.apply(action).and_then(|()| draft.settle_columns()))?;
         let Draft { mut catalog, mut table, needs_rewrite, orphans, mut notices, .. } = draft;
         table.name_constraints(&old.qualified.name, |name| self.names_another_key(&old.qualified, name));
         let is_new = |constraint: &&Constraint| old.constraints().iter().all(|other| other.name != constraint.name);
@@ -204,6 +206,37 @@ impl Catalog {
 }
 
 impl Draft<'_> {
+    /// As in PostgreSQL, one of a statement's `actions` that takes a rule away comes first, then a change of type, then the rest.
+    fn pass_of(&self, action: &Action, actions: &[Action]) -> u8 {
+        use ColumnAction::{DropIdentity, SetDefault, SetNotNull, SetType};
+        let is_dropped =
+            |column| actions.iter().any(|it| matches!(it, Action::DropColumn { name, .. } if name == column));
+        match action {
+            Action::DropConstraint { .. } => 0,
+            Action::AlterColumn(column, action) if self.column(column).is_ok() && !is_dropped(column) => match action {
+                SetDefault(None) | SetNotNull(false) | DropIdentity { .. } => 0,
+                SetType { .. } => 1,
+                _ => 2,
+            },
+            _ => 2,
+        }
+    }
+
+    /// The default of `column`, such that no other type would read it as another value.
+    fn typed_default(&self, column: &TableColumn) -> Option<String> {
+        let default = column.default.as_ref()?;
+        let own = SqlType::of_field(self.old.schema.field(self.old.position_of(column.id)?));
+        let mut binder = Binder::new(&self.catalog, None).on_path(self.path);
+        let value = Planning::Definition.run(|| binder.cell(&crate::parse_expression(default)?));
+        let is_text = matches!(own.item().unwrap_or(&own), SqlType::Text | SqlType::Enum(_));
+        let needs_type = !is_text && value.is_ok_and(|it| it.data_type() == SqlType::Unknown && it.as_text().is_some());
+        Some(if needs_type {
+            format!("CAST({default} AS {})", self.catalog.type_in_full(&own))
+        } else {
+            default.clone()
+        })
+    }
+
     fn apply(&mut self, action: &Action) -> Result<()> {
         match action {
             Action::Add { what, if_not_exists } => self.add(what, *if_not_exists),
@@ -420,6 +453,7 @@ impl Draft<'_> {
         let is_in_key = self.table.primary_key().is_some_and(|key| key.columns.contains(name));
         let is_used = matches!(action, ColumnAction::SetType { .. }) && !self.views_of(column.id)?.is_empty();
         let type_has_default = self.has_default_of_its_type(&column);
+        let typed_default = self.typed_default(&column);
         let new = &mut self.table.columns[position];
         match (action, sequence) {
             (
@@ -446,6 +480,7 @@ impl Draft<'_> {
                     (column.fill != Some(Fill::Kept), "giving a column a type twice in one statement"),
                 ])?;
                 new.data_type.clone_from(data_type);
+                new.default = typed_default;
                 new.fill = Some(Fill::Converted(using.clone().unwrap_or_else(|| crate::quote_identifier(name))));
                 self.needs_rewrite = true;
                 self.check_new_type(data_type)?;

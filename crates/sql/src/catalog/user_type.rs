@@ -20,6 +20,8 @@ use crate::{Alter, Error, Result, SqlState, ast, parse_expression};
 const MAX_LABEL_BYTES: usize = 63;
 /// Each field of the type lists them all.
 const MAX_LABELS: usize = 10_000;
+/// In all the fields of a catalog.
+const MAX_LISTED_BYTES: usize = 32 << 20;
 
 /// Its parts are in SQL.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -170,6 +172,23 @@ impl Catalog {
         let inputs = binder.names.found();
         depends_on.extend(inputs.iter().map(|input| input.id));
         Ok((depends_on.into_iter().collect(), Body::Domain(Domain { inputs: Some(inputs.into()), ..domain })))
+    }
+
+    /// Fails if its columns list too many labels, and more than those of the `earlier` catalog did.
+    pub(super) fn check_room_for_labels(&self, earlier: &Self) -> Result<()> {
+        let listed_bytes = |catalog: &Self| -> usize {
+            let fields = catalog.relations().flat_map(|relation| relation.schema.fields());
+            fields.map(|field| EnumType::bytes_in(field.metadata())).sum()
+        };
+        let has_enums = self.objects().any(|object| matches!(object.body, Body::Enum(_)));
+        let bytes = if has_enums { listed_bytes(self) } else { 0 };
+        if bytes <= MAX_LISTED_BYTES || bytes <= listed_bytes(earlier) {
+            return Ok(());
+        }
+        let limit = format!("Each lists all its labels, and together they may take {} MiB.", MAX_LISTED_BYTES >> 20);
+        Err(Error::new(SqlState::LIMIT_EXCEEDED, "there are too many columns of large enums")
+            .with_detail(limit)
+            .with_hint("Use TEXT, and keep the labels in a table."))
     }
 
     fn add_label(&self, object: &Object, label: &str, place: &Place, if_not_exists: bool) -> Result<Altered> {

@@ -283,3 +283,14 @@ fn a_view_may_join_as_many_tables_as_a_query() {
         assert_eq!(engine.rows("SELECT * FROM v"), each(0, &|n| format!("1|1|{n}"), "|"));
     }
 }
+
+#[test]
+fn the_columns_of_large_enums_have_a_limit() {
+    let labels = listed(5000, ",", |n| format!("'{n:040}'"));
+    let columns = listed(10, ",", |n| format!("c{n} code"));
+    let mut engine = Engine::new(&format!("CREATE TYPE code AS ENUM ({labels})"));
+    let outcomes = (0..20).map(|n| engine.run(&format!("CREATE TABLE t{n} ({columns})")).map(drop));
+    assert_eq!(outcomes.take_while(Result::is_ok).count(), 15);
+    assert!(engine.refusal("CREATE VIEW v AS SELECT * FROM t0").contains("too many columns of large enums"));
+    engine.run("DROP TABLE t1; CREATE VIEW v AS SELECT * FROM t0; ALTER TYPE code ADD VALUE 'one more'").unwrap();
+}
