@@ -6,8 +6,8 @@
 
 **Cause:** `EnumType::metadata` puts all labels into every field, and the catalog's limit counts only statements. That was read from the code.
 
-**Fix:** None yet. There was no time to try one.
+**Fix:** A limit. A statement is refused if it would take the labels of all columns past 32 MiB. Arrow's fields own their metadata, so the labels can't be shared. Catalogs and backups that have more still open.
 
-**Test:** `test_empty_tables_of_a_large_enum_stay_within_memory_and_outlast_a_restart` in `tests/known_bugs/test_memory.py`, which is expected to fail.
+**Test:** `the_columns_of_large_enums_have_a_limit` in `crates/sql/tests/sql/limits.rs`.
 
-**Cost:** None yet.
+**Cost:** That enum can have 156 columns. One of 250 countries' codes can have over 30,000.

@@ -188,7 +188,7 @@ async fn send(
         let outcome = conversion_bytes.and(as_sent).ok_or_else(too_large).and_then(|as_sent| {
             node::in_place(work_bytes, || {
                 let (rows, filled) = table.with_added_columns(renamed.clone(), node.known_time())?;
-                Ok((table.check(&rows)?, filled, as_sent))
+                Ok((table.check(&rows)?, table.left_out_of(&renamed), filled, as_sent))
             })
         });
         // A default or a rule may just have been changed through another node.
@@ -199,8 +199,8 @@ async fn send(
     };
     drop(batch);
     match outcome {
-        Ok((signed, filled, as_sent)) => {
-            input.wait_for(producer.send_filled(seq, &target.table, signed, &filled, as_sent)).await
+        Ok((signed, left_out, filled, as_sent)) => {
+            input.wait_for(producer.send_filled(seq, &target.table, signed, left_out, &filled, as_sent)).await
         }
         Err(error) => {
             producer.check_number(seq).await?;

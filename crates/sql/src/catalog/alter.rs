@@ -226,10 +226,12 @@ impl Draft<'_> {
     fn typed_default(&self, column: &TableColumn) -> Option<String> {
         let default = column.default.as_ref()?;
         let own = SqlType::of_field(self.old.schema.field(self.old.position_of(column.id)?));
-        let mut binder = Binder::new(&self.catalog, None).on_path(self.path);
-        let value = Planning::Definition.run(|| binder.cell(&crate::parse_expression(default)?));
+        let mut value = crate::parse_expression(default).ok();
+        while let Some(crate::ast::Expr::Nested(inner)) = value {
+            value = Some(*inner);
+        }
         let is_text = matches!(own.item().unwrap_or(&own), SqlType::Text | SqlType::Enum(_));
-        let needs_type = !is_text && value.is_ok_and(|it| it.data_type() == SqlType::Unknown && it.as_text().is_some());
+        let needs_type = !is_text && matches!(value, Some(crate::ast::Expr::Value(it)) if it.clone().into_string().is_some());
         Some(if needs_type {
             format!("CAST({default} AS {})", self.catalog.type_in_full(&own))
         } else {

@@ -114,9 +114,33 @@ impl Relation {
         old.column_ids.iter().zip(signed.columns()).filter_map(kept).filter(is_given).chain([counts]).collect()
     }
 
-    /// A signed batch of the version `old`, as if its writer had sent it to this one.
-    pub fn adopt(&self, old: &Self, signed: &RecordBatch, now: Time) -> Result<RecordBatch> {
-        self.check(&self.with_added_columns(RecordBatch::try_from_iter(self.kept_columns(old, signed))?, now)?.0)
+    /// Whether a producer's batch for `old` must be [adopted](Self::adopt) first. The columns that it has `left_out` have defaults.
+    pub fn must_adopt(&self, old: &Self, left_out: &[ColumnId]) -> bool {
+        self.id != old.id || !left_out.is_empty() && !self.is_defined_as(old)
+    }
+
+    /// A signed batch of the version `old`, as if its producer had sent it to this one. Brings `left_out` up to date.
+    pub fn adopt(&self, old: &Self, signed: &RecordBatch, left_out: &mut Vec<ColumnId>, now: Time) -> Result<RecordBatch> {
+        let mut given = BTreeMap::from([(DIFF, signed.column(old.column_ids.len()).clone())]);
+        let columns = old.columns().into_iter().zip(signed.columns());
+        for ((id, name), values) in columns.filter(|((id, _), _)| !left_out.contains(id)) {
+            // A column that has been dropped leaves its values to the one that has taken its name.
+            let kept = self.position_of(id);
+            let Some(at) = kept.or(self.position(&name).ok()).filter(|at| !self.is_generated(*at)) else { continue };
+            let name = self.schema.field(at).name().as_str();
+            if kept.is_some() || !given.contains_key(name) {
+                given.insert(name, values.clone());
+            }
+        }
+        let given = RecordBatch::try_from_iter(given)?;
+        *left_out = self.left_out_of(&given);
+        self.check(&self.with_added_columns(given, now)?.0)
+    }
+
+    /// The columns that `rows` lack.
+    pub fn left_out_of(&self, rows: &RecordBatch) -> Vec<ColumnId> {
+        let columns = self.column_ids.iter().zip(self.schema.fields());
+        columns.filter(|(_, field)| rows.column_by_name(field.name()).is_none()).map(|(id, _)| *id).collect()
     }
 
     /// The opposite of [`Self::updates`].

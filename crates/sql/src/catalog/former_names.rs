@@ -168,7 +168,28 @@ impl Catalog {
             let message = format!("the names of \"{name}\" have changed over {MAX_CHANGES} times since time {since}");
             Error::new(SqlState::SNAPSHOT_TOO_OLD, message).with_hint("Start again, with the names that it has now.")
         };
-        self.names_at(relation.lineage, named.unwrap_or(since)).map(|(_, columns)| columns).ok_or_else(forgotten)
+        let (_, mut columns) = self.names_at(relation.lineage, named.unwrap_or(since)).ok_or_else(forgotten)?;
+        self.follow_replaced_columns(relation, &mut columns, named.unwrap_or(since));
+        Ok(columns)
+    }
+
+    /// Moves each of a producer's `names` whose column has been dropped to the column that had that name next.
+    pub fn follow_replaced_columns(&self, table: &Relation, names: &mut ColumnNames, since: Time) {
+        if names.iter().all(|(id, _)| table.position_of(*id).is_some()) {
+            return;
+        }
+        let times = self.name_changes(table.lineage).iter().filter_map(|it| it.time).filter(|time| *time > since);
+        let past = times.filter_map(|time| Some(self.names_at(table.lineage, time)?.1));
+        let history = Vec::from_iter(past.chain([table.columns()]));
+        for (id, name) in names {
+            let has = |columns: &ColumnNames, id: ColumnId| columns.iter().any(|(own, _)| *own == id);
+            let dropped = history.iter().rposition(|columns| has(columns, *id)).map_or(0, |last| last + 1);
+            for columns in &history[dropped..] {
+                if !has(columns, *id) && let Some((heir, _)) = columns.iter().find(|(_, own)| own == name) {
+                    *id = *heir;
+                }
+            }
+        }
     }
 
     /// The name that leads to a relation or, in a catalog with the names of another time, that led to it then.

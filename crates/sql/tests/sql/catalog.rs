@@ -314,3 +314,22 @@ fn a_view_with_one_join_that_needs_a_whole_copy_is_planned_alike_by_a_fresh_node
     let fresh = follow(&Catalog::default(), &engine.catalog.entries_since(&Catalog::default()), &[]).unwrap();
     assert_eq!(arrangements(&fresh), arrangements(&engine.catalog));
 }
+
+#[test]
+fn no_name_leads_past_a_temporary_schema_that_has_been_dropped() {
+    let run = |catalog: &sql::Catalog, text, temporary| {
+        let Some(sql::Statement::Alter(mut statement)) = sql::parse(text).unwrap().pop() else { panic!("{text}") };
+        statement.path.temporary = temporary;
+        catalog.alter(&statement).map(|altered| altered.catalog.unwrap())
+    };
+    let name = sql::QualifiedName::new("", "pg_temp_1");
+    let (catalog, id) = sql::Catalog::default().with_object(name, Vec::new(), sql::Body::Schema).unwrap();
+    let mut catalog = catalog.drop_ids([id].into(), true).unwrap().catalog.unwrap();
+    for text in ["CREATE TABLE t (a INT)", "CREATE SEQUENCE s", "CREATE DOMAIN d AS INT"] {
+        catalog = run(&catalog, text, None).unwrap();
+    }
+    for text in ["DROP TABLE t", "DROP SEQUENCE s", "ALTER SEQUENCE s RESTART", "DROP DOMAIN d"] {
+        assert!(run(&catalog, text, None).is_ok());
+        assert!(run(&catalog, text, Some((id, "pg_temp_1".into()))).is_err(), "{text}");
+    }
+}

@@ -55,12 +55,13 @@ impl Target {
         }
         let is_news = !Arc::ptr_eq(latest, &self.table);
         if is_news {
+            catalog.follow_replaced_columns(latest, &mut self.names, self.names_at);
             (self.table, self.has_same_names) = (latest.clone(), self.names == latest.columns());
         }
         Ok(is_news)
     }
 
-    /// `batch` under the table's own names. A column that has been dropped is left out, unless another has its name now.
+    /// `batch` under the table's own names. A column that has been dropped is left out.
     pub fn renamed(&self, batch: &RecordBatch) -> Result<RecordBatch> {
         if self.has_same_names {
             return Ok(batch.clone());
@@ -70,8 +71,8 @@ impl Target {
             let meant = self.names.iter().find(|(_, name)| name == field.name());
             let name = match meant.map(|(id, _)| self.table.position_of(*id)) {
                 Some(Some(position)) => self.table.schema.field(position).name(),
-                Some(None) if self.table.schema.index_of(field.name()).is_err() => continue,
-                _ => field.name(),
+                Some(None) => continue,
+                None => field.name(),
             };
             fields.push(field.as_ref().clone().with_name(name));
             columns.push(values.clone());

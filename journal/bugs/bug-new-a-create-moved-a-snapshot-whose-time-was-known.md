@@ -1,0 +1,13 @@
+# A CREATE moved a snapshot whose time was known
+
+**Found by:** a model that tested transactions and SQL from outside.
+
+**Showed as:** Under `REPEATABLE READ`, a copy had rows from after the transaction's `current_tick()`, which `SUBSCRIBE ... AFTER` then gave again.
+
+**Cause:** After a change to the catalog, a snapshot moves to the latest time if nothing that was read has changed. The time itself did not count as read.
+
+**Fix:** It does.
+
+**Test:** `test_a_create_leaves_the_time_that_the_client_was_told` in `tests/test_isolation.py`.
+
+**Cost:** A transaction that has used `now()` fails if it builds on what others have created since.

@@ -1,0 +1,13 @@
+# A producer's values were lost when a column was replaced
+
+**Found by:** a model that tested producers beside migrations from outside.
+
+**Showed as:** A migration added a column, filled it, dropped the old one and gave the new one its name. Batches that had waited for its lock were acknowledged with NULL there. After a later rename, so were all of the stream's batches. A waiting batch also kept a default that had been changed.
+
+**Cause:** A batch that came after the migration reached the new column by its name, but nothing remembered that. One that waited was carried over by column ids, and no longer knew which of its values were defaults.
+
+**Fix:** A name whose column is dropped moves to the column that has it next, which follows from the catalog's log of names, so all of a producer's streams agree. A waiting batch does the same, and takes its defaults again.
+
+**Test:** `tests/test_producers_beside_migrations.py`.
+
+**Cost:** A waiting batch with defaults is converted again after any change to its table. If it is very large, its producer must send it again.
