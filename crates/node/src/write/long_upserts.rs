@@ -82,7 +82,9 @@ impl Node {
                 // An ordinary write would only wait as long again.
                 (_, Err(error)) if error.sqlstate == crate::UNAVAILABLE => return Err(error),
                 _ if catalog.has_given_away_name_of(table) => return Ok(None),
-                (Some(current), _) => batch = (current.clone(), current.adopt(table, signed, &mut left_out, self.known_time())?),
+                (Some(current), _) => {
+                    batch = (current.clone(), current.adopt(table, signed, &mut left_out, self.known_time())?)
+                }
                 (None, Ok(staged)) => break staged,
                 (None, Err(_)) => return Ok(None),
             }

@@ -63,6 +63,8 @@ pub struct Part {
     pub updates: Updates,
     /// In place of `updates`, if they were very many.
     pub presorted: Option<Batch>,
+    /// The columns in which a producer's batch has defaults.
+    pub left_out: Vec<sql::ColumnId>,
     /// Needed only while some of the table's keys are locked.
     key_hashes: OnceLock<Option<Vec<u64>>>,
     /// The row whose key was last found locked. Each tick looks there first.
@@ -71,7 +73,14 @@ pub struct Part {
 
 impl Part {
     pub fn new(table: Arc<Relation>, updates: Updates) -> Self {
-        Self { table, updates, presorted: None, key_hashes: OnceLock::new(), locked_row: AtomicUsize::new(0) }
+        Self {
+            table,
+            updates,
+            presorted: None,
+            left_out: Vec::new(),
+            key_hashes: OnceLock::new(),
+            locked_row: AtomicUsize::new(0),
+        }
     }
 
     pub fn len(&self) -> usize {
@@ -141,13 +150,18 @@ impl Write {
         if is_producers && let Some(part) = self.parts.iter().find(|part| catalog.has_given_away_name_of(&part.table)) {
             return Err(crate::errors::unavailable(format!("another table is now called \"{}\"", part.table.name)));
         }
-        for part in self.parts.iter_mut().filter(|part| is_producers && catalog.retirement(part.table.id).is_some()) {
-            let Some(current) = catalog.current(part.table.lineage) else { continue };
+        for part in self.parts.iter_mut().filter(|_| is_producers) {
+            let current = match catalog.retirement(part.table.id) {
+                Some(_) => catalog.current(part.table.lineage),
+                None => catalog.by_id(part.table.id),
+            };
+            let Some(current) = current.filter(|it| it.must_adopt(&part.table, &part.left_out)) else { continue };
             if part.presorted.is_some() {
                 return Err(crate::errors::unavailable("the table was altered while a very large batch waited"));
             }
-            let signed = current.adopt(&part.table, &part.table.signed_of(&part.updates)?, now)?;
-            *part = Part::new(current.clone(), current.updates(&signed, Time::MIN));
+            let mut left_out = std::mem::take(&mut part.left_out);
+            let signed = current.adopt(&part.table, &part.table.signed_of(&part.updates)?, &mut left_out, now)?;
+            *part = Part { left_out, ..Part::new(current.clone(), current.updates(&signed, Time::MIN)) };
         }
         Ok(())
     }

@@ -231,7 +231,8 @@ impl Draft<'_> {
             value = Some(*inner);
         }
         let is_text = matches!(own.item().unwrap_or(&own), SqlType::Text | SqlType::Enum(_));
-        let needs_type = !is_text && matches!(value, Some(crate::ast::Expr::Value(it)) if it.clone().into_string().is_some());
+        let needs_type =
+            !is_text && matches!(value, Some(crate::ast::Expr::Value(it)) if it.clone().into_string().is_some());
         Some(if needs_type {
             format!("CAST({default} AS {})", self.catalog.type_in_full(&own))
         } else {

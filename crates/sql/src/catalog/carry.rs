@@ -9,7 +9,7 @@ use arrow::datatypes::Int64Type;
 use repr::Time;
 
 use super::table::Fill;
-use super::{Catalog, Form, Kind, Relation, TableColumn};
+use super::{Catalog, ColumnId, Form, Kind, Relation, TableColumn};
 use crate::bind::evaluate_in_order;
 use crate::budget::Planning;
 use crate::scalar::{Scalar, build, schema_of};
@@ -120,7 +120,13 @@ impl Relation {
     }
 
     /// A signed batch of the version `old`, as if its producer had sent it to this one. Brings `left_out` up to date.
-    pub fn adopt(&self, old: &Self, signed: &RecordBatch, left_out: &mut Vec<ColumnId>, now: Time) -> Result<RecordBatch> {
+    pub fn adopt(
+        &self,
+        old: &Self,
+        signed: &RecordBatch,
+        left_out: &mut Vec<ColumnId>,
+        now: Time,
+    ) -> Result<RecordBatch> {
         let mut given = BTreeMap::from([(DIFF, signed.column(old.column_ids.len()).clone())]);
         let columns = old.columns().into_iter().zip(signed.columns());
         for ((id, name), values) in columns.filter(|((id, _), _)| !left_out.contains(id)) {

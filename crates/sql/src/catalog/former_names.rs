@@ -185,7 +185,9 @@ impl Catalog {
             let has = |columns: &ColumnNames, id: ColumnId| columns.iter().any(|(own, _)| *own == id);
             let dropped = history.iter().rposition(|columns| has(columns, *id)).map_or(0, |last| last + 1);
             for columns in &history[dropped..] {
-                if !has(columns, *id) && let Some((heir, _)) = columns.iter().find(|(_, own)| own == name) {
+                if !has(columns, *id)
+                    && let Some((heir, _)) = columns.iter().find(|(_, own)| own == name)
+                {
                     *id = *heir;
                 }
             }
