@@ -474,6 +474,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A coordinator that had resigned twice kept the lead](bugs/bug-new-a-coordinator-that-had-resigned-twice-kept-the-lead.md)
 - [A correlated subquery misses outer rows while a count is negative](bugs/bug-new-a-correlated-subquery-misses-negative-rows.md)
 - [A commit stopped between its writes and its changes to the catalog](bugs/bug-new-a-crash-left-a-staged-table.md)
+- [A CREATE moved a snapshot whose time was known](bugs/bug-new-a-create-moved-a-snapshot-whose-time-was-known.md)
 - [A cursor outlasted a `REVOKE`](bugs/bug-new-a-cursor-outlasted-a-revoke.md)
 - [A cursor skipped the rows of a failed `FETCH`](bugs/bug-new-a-cursor-skipped-the-rows-of-a-failed-fetch.md)
 - [A cursor survived ROLLBACK TO](bugs/bug-new-a-cursor-survived-rollback-to.md)
@@ -484,6 +485,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A date with four fields was accepted](bugs/bug-new-a-date-with-four-fields-was-accepted.md)
 - [A `date64` before 1970 landed a day late](bugs/bug-new-a-date64-before-1970-landed-a-day-late.md)
 - [A default that was no longer accepted stopped the node](bugs/bug-new-a-default-that-was-no-longer-accepted-stopped-the-node.md)
+- [A default was read again as another type](bugs/bug-new-a-default-was-read-again-as-another-type.md)
 - [A delete was refused while snapshots filled the disk for a moment](bugs/bug-new-a-delete-was-refused-while-snapshots-filled-the-disk.md)
 - [A deleted log segment went on taking ticks](bugs/bug-new-a-deleted-log-segment-went-on-taking-ticks.md)
 - [A disk passes three times its live size under fast churn](bugs/bug-new-a-disk-passes-three-times-its-live-size.md)
@@ -546,6 +548,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A long INSERT with UNION ALL doubled rows](bugs/bug-new-a-long-insert-with-a-union-doubled-rows.md)
 - [A long path into deep JSON ignored its timeout](bugs/bug-new-a-long-path-into-json-ignored-its-timeout.md)
 - [A lost lock went unnoticed](bugs/bug-new-a-lost-lock-went-unnoticed.md)
+- [A lost temporary sequence's name led to a lasting one](bugs/bug-new-a-lost-temporary-sequences-name-led-to-a-lasting-one.md)
 - [A mean of intervals overflowed](bugs/bug-new-a-mean-of-intervals-overflowed.md)
 - [A message's keys found the wrong column or row](bugs/bug-new-a-messages-keys-found-the-wrong-column-or-row.md)
 - [A migration left out a lone node's last writes](bugs/bug-new-a-migration-left-out-a-lone-nodes-last-writes.md)
@@ -573,6 +576,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A producer forgot its number when its user began to count](bugs/bug-new-a-producer-forgot-its-number-as-a-user.md)
 - [A producer that connects again returns to the table that it had left](bugs/bug-new-a-producer-returns-to-the-table-that-it-left.md)
 - [A producer's batch is converted with no budget](bugs/bug-new-a-producers-batch-is-converted-with-no-budget.md)
+- [A producer's values were lost when a column was replaced](bugs/bug-new-a-producers-values-were-lost-when-a-column-was-replaced.md)
 - [A Python producer lost batches in silence](bugs/bug-new-a-python-producer-lost-batches-in-silence.md)
 - [A Python subscriber never got Expired](bugs/bug-new-a-python-subscriber-never-got-expired.md)
 - [A Python subscriber that merged fell behind](bugs/bug-new-a-python-subscriber-that-merged-fell-behind.md)
@@ -606,6 +610,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A saved batch was said to be unapplied](bugs/bug-new-a-saved-batch-was-said-to-be-unapplied.md)
 - [A scalar subquery turned infinity into the largest float](bugs/bug-new-a-scalar-subquery-turned-infinity-into-a-number.md)
 - [A second outage uses up a subscriber's time to resume, as promised](bugs/bug-new-a-second-outage-uses-up-the-time-to-resume.md)
+- [A session misread its own sequences](bugs/bug-new-a-session-misread-its-own-sequences.md)
 - [A shared filter kept a new label out](bugs/bug-new-a-shared-filter-kept-a-label-out.md)
 - [A shared join paired rows before it filtered them](bugs/bug-new-a-shared-join-paired-rows-before-filtering.md)
 - [A short lack of memory empties a view for minutes](bugs/bug-new-a-short-squeeze-empties-a-view-for-minutes.md)
@@ -662,6 +667,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A view refused months of now() as a date](bugs/bug-new-a-view-refuses-months-of-now-as-a-date.md)
 - [A view stayed empty after its huge row was deleted](bugs/bug-new-a-view-stayed-empty-after-its-huge-row-was-deleted.md)
 - [A view that was set aside during its build vanished](bugs/bug-new-a-view-that-was-set-aside-in-its-build-vanished.md)
+- [A view was committed over another column](bugs/bug-new-a-view-was-committed-over-another-column.md)
 - [A view's columns were shown as not null](bugs/bug-new-a-views-columns-were-shown-as-not-null.md)
 - [A voter that had saved no charter named the wrong wait](bugs/bug-new-a-voter-without-a-charter-named-the-wrong-wait.md)
 - [A wait for a lock counted as an outage](bugs/bug-new-a-wait-for-a-lock-counted-as-an-outage.md)
@@ -680,9 +686,11 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A write's error quoted a table that its user may not read](bugs/bug-new-a-writes-error-quoted-its-table.md)
 - [a4d8d79 recorded too little of its loads and backups](bugs/bug-new-a4d8d79-recorded-too-little-of-loads-and-backups.md)
 - [Acknowledgements waited for seconds beside hostile users](bugs/bug-new-acknowledgements-waited-beside-hostile-users.md)
+- [ALTER, COPY and UPDATE called sequences out of order](bugs/bug-new-alter-copy-and-update-called-sequences-out-of-order.md)
 - [ALTER forgot what a column had by implication](bugs/bug-new-alter-forgot-what-a-column-had-by-implication.md)
 - [ALTER was interpreted twice](bugs/bug-new-alter-was-interpreted-twice.md)
 - [Altering a table under many views stops all writes](bugs/bug-new-altering-a-table-under-many-views-stops-all-writes.md)
+- [ALTER's actions ran as they were written](bugs/bug-new-alters-actions-ran-as-they-were-written.md)
 - [An aggregate of an empty table of the catalog had no row](bugs/bug-new-an-aggregate-of-an-empty-catalog-table-had-no-row.md)
 - [An array of a subquery about the catalog was always empty](bugs/bug-new-an-array-of-a-subquery-was-empty.md)
 - [A worker that had met damage saved an empty snapshot over the good ones](bugs/bug-new-an-empty-snapshot-replaced-good-ones.md)
@@ -703,6 +711,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [An outage counts against an idle cursor](bugs/bug-new-an-outage-counts-against-an-idle-cursor.md)
 - [An outage of DNS stopped writes](bugs/bug-new-an-outage-of-dns-stopped-writes.md)
 - [An unnamed UNIQUE index fails a dump](bugs/bug-new-an-unnamed-unique-index-fails-a-dump.md)
+- [An unused call of a sequence was left out](bugs/bug-new-an-unused-call-of-a-sequence-was-left-out.md)
 - [An upgrade can cut a long answer short](bugs/bug-new-an-upgrade-can-cut-a-long-answer-short.md)
 - [An upstream that was put back just after a snapshot was not noticed](bugs/bug-new-an-upstream-put-back-after-a-snapshot-was-not-noticed.md)
 - [AS OF read a table that its transaction had dropped](bugs/bug-new-as-of-read-a-table-that-its-transaction-had-dropped.md)
@@ -769,6 +778,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [No write succeeds while all disks are very slow](bugs/bug-new-no-write-succeeds-while-all-disks-are-very-slow.md)
 - [`ON CONFLICT` after a `SELECT` without `FROM` was a syntax error](bugs/bug-new-on-conflict-after-a-bare-select-was-a-syntax-error.md)
 - [`ON CONFLICT` returned rows in another order](bugs/bug-new-on-conflict-returned-rows-in-another-order.md)
+- [ON CONFLICT yielded to a row that was gone](bugs/bug-new-on-conflict-yielded-to-a-row-that-was-gone.md)
 - [`ONLY` was taken for a table](bugs/bug-new-only-was-taken-for-a-table.md)
 - [OWNER TO took nothing from the old owner](bugs/bug-new-owner-to-took-nothing-away.md)
 - [Padded text did not load into a `CHAR(n)`](bugs/bug-new-padded-text-did-not-load-into-a-char.md)
@@ -788,6 +798,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [Retain ended at an ALTER](bugs/bug-new-retain-ended-at-an-alter.md)
 - [The new rights on sequences refused too much](bugs/bug-new-rights-on-sequences-refused-too-much.md)
 - [ROLLBACK did not undo a CREATE](bugs/bug-new-rollback-does-not-undo-a-create.md)
+- [Rows shared a correlated subquery's draws](bugs/bug-new-rows-shared-a-correlated-subquerys-draws.md)
 - [Rows stopped expiring after an enum got a label](bugs/bug-new-rows-stopped-expiring-after-a-new-label.md)
 - [Sequences came into states that no statement could create](bugs/bug-new-sequences-that-no-statement-could-create.md)
 - [Sequences were called out of order](bugs/bug-new-sequences-were-called-out-of-order.md)
@@ -822,6 +833,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [The tables did not name their cluster](bugs/bug-new-the-tables-did-not-name-their-cluster.md)
 - [Thousands were loaded as fractions](bugs/bug-new-thousands-were-loaded-as-fractions.md)
 - [Timers nearly stop after the clocks step back](bugs/bug-new-timers-stop-after-the-clocks-step-back.md)
+- [Two creators of a sequence got one value](bugs/bug-new-two-creators-of-a-sequence-got-one-value.md)
 - [JDBC could not list user types, nor SQLAlchemy schemas](bugs/bug-new-two-drivers-could-not-list-types-or-schemas.md)
 - [Two dumps at once shared a folder](bugs/bug-new-two-dumps-shared-a-folder.md)
 - [JSON's null and SQL's were one key in a topic](bugs/bug-new-two-nulls-were-one-key.md)
