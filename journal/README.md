@@ -523,6 +523,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A hung disk that seemed to be needed stopped writes](bugs/bug-new-a-hung-disk-that-seemed-needed-stopped-writes.md)
 - [A hung disk was called back and evicted without end](bugs/bug-new-a-hung-disk-was-called-back-and-evicted-without-end.md)
 - [A hung writer kept its lock if its user took another role](bugs/bug-new-a-hung-writer-with-a-role-kept-its-lock.md)
+- [A JSON column's default held a whole source up](bugs/bug-new-a-json-default-held-a-whole-source-up.md)
 - [A Kafka position did not say what it was in](bugs/bug-new-a-kafka-position-did-not-say-what-it-was-in.md)
 - [A Kafka sink ignored its topic's settings](bugs/bug-new-a-kafka-sink-ignored-its-topics-settings.md)
 - [A Kafka sink took its key on trust](bugs/bug-new-a-kafka-sink-took-its-key-on-trust.md)
@@ -606,6 +607,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A connection that asked for a lesser role kept all its rights](bugs/bug-new-a-role-at-the-start-was-passed-over.md)
 - [A role without LOGIN could sign in](bugs/bug-new-a-role-without-login-could-sign-in.md)
 - [A rollback did not undo settings](bugs/bug-new-a-rollback-did-not-undo-settings.md)
+- [A root's replica identity had to match its partitions'](bugs/bug-new-a-roots-replica-identity-had-to-match-its-partitions.md)
 - [A row got a deleted row's large value](bugs/bug-new-a-row-got-a-deleted-rows-large-value.md)
 - [A saved batch was said to be unapplied](bugs/bug-new-a-saved-batch-was-said-to-be-unapplied.md)
 - [A scalar subquery turned infinity into the largest float](bugs/bug-new-a-scalar-subquery-turned-infinity-into-a-number.md)

@@ -148,7 +148,8 @@ def test_rows_expire_in_the_tables_that_have_the_columns_and_come_back_when_rene
 
 
 def test_a_row_of_the_snapshot_is_printed_as_its_retraction_is(node, upstream):
-    follow(node, upstream, "CREATE TABLE t (r regclass); ALTER TABLE t REPLICA IDENTITY FULL; INSERT INTO t VALUES ('t')")
+    upstream.sql("CREATE TEXT SEARCH CONFIGURATION own (COPY = simple)")
+    follow(node, upstream, "CREATE TABLE t (r regconfig); ALTER TABLE t REPLICA IDENTITY FULL; INSERT INTO t VALUES ('own')")
     upstream.sql("DELETE FROM t")
     converge(node, upstream, "t")
 

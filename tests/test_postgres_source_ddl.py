@@ -326,3 +326,82 @@ def test_two_tables_that_would_get_one_name_are_refused(source):
     source.publish(tables, "FOR ALL TABLES")
     with pytest.raises(psycopg.Error, match="cannot make a table"):
         source.node.sql(source.statement())
+
+
+def counted(statement):
+    """The server's statistics then have it by the time that it returns."""
+    return f"{statement}; SELECT pg_stat_force_next_flush()"
+
+
+UNDER_ROOT = "CREATE TABLE r (id int PRIMARY KEY) PARTITION BY LIST (id); CREATE TABLE t PARTITION OF r DEFAULT"
+
+
+@pytest.mark.parametrize(
+    ("published", "entry", "write"),
+    [
+        (VIA_ROOT, "TABLE r", "TRUNCATE r"),
+        (VIA_ROOT, "TABLE r WHERE (id > 5)", "DELETE FROM t"),
+        ("FOR TABLE marks, t WHERE (id > 0)", "TABLES IN SCHEMA public", "UPDATE t SET id = -1"),
+    ],
+)
+def test_an_entry_of_the_publication_may_come_and_go_unseen(source, published, entry, write):
+    source.create(f"{UNDER_ROOT}; INSERT INTO t VALUES (1)", published)
+    drop = f"ALTER PUBLICATION p DROP {entry.partition(' WHERE')[0]}"
+    while_paused(source, f"ALTER PUBLICATION p ADD {entry}", write, counted(drop))
+    source.check_equal("SELECT * FROM {} WHERE id > 0")
+    assert source.node.sql("SELECT * FROM shop.t") == []
+
+
+def test_a_new_label_may_be_first_used_while_a_transaction_gives_its_name_to_another(source):
+    source.create("CREATE TYPE tier AS ENUM ('free'); CREATE TABLE t (v tier)")
+    with source.paused():
+        source.upstream.sql("ALTER TYPE tier ADD VALUE 'pro'")
+        with source.upstream.connect(autocommit=False) as migration:
+            migration.execute(counted("ALTER TYPE tier RENAME VALUE 'pro' TO 'plus'; ALTER TYPE tier ADD VALUE 'pro'"))
+            source.upstream.sql("INSERT INTO t VALUES ('pro')")
+    source.check_equal()
+
+
+def test_a_full_partition_that_is_attached_and_detached_unseen_is_missing_at_no_time(source):
+    source.create("CREATE TABLE t (v int) PARTITION BY LIST (v); CREATE TABLE part AS SELECT 1 AS v", VIA_ROOT)
+    source.node.sql("CREATE MATERIALIZED VIEW seen AS SELECT note, v FROM shop.marks LEFT JOIN shop.t ON id = v")
+    with source.node.connect(row_factory=psycopg.rows.dict_row) as connection:
+        source.catch_up()
+        changes = (row for row in connection.cursor().stream("SUBSCRIBE seen") if row["_diff"] == 1)
+        next(changes)
+        # A transaction with a TRUNCATE gets a time of its own.
+        mark = "; TRUNCATE marks; INSERT INTO marks VALUES (1, '{}')".format
+        attach, detach = "ALTER TABLE t ATTACH PARTITION part DEFAULT", "ALTER TABLE t DETACH PARTITION part"
+        while_paused(source, attach + mark("attached"), counted(detach + mark("detached")))
+        first = next(changes)
+        changes.close()
+    assert (first["note"], first["v"]) in [("attached", 1), ("detached", None)]
+
+
+def test_a_table_that_names_objects_is_stopped_and_the_sinks_own_is_left_out(source):
+    source.create("CREATE TABLE t (v regclass[]); CREATE TABLE deltrie_sinks (destination regclass)", "FOR ALL TABLES")
+    assert 'column "v" names objects' in source.why_stopped()
+    assert source.node.sql("SELECT tablename FROM pg_tables WHERE schemaname = 'shop' ORDER BY 1") == [("marks",), ("t",)]
+
+
+def test_a_regconfig_follows_a_renaming(source):
+    source.create("CREATE TABLE t AS SELECT 'dutch'::regconfig AS v")
+    source.upstream.sql("ALTER TEXT SEARCH CONFIGURATION dutch RENAME TO flemish")
+    source.check_equal("SELECT v::text FROM {}")
+
+
+@pytest.mark.parametrize(("key", "full"), [("PRIMARY KEY", "t"), ("PRIMARY KEY", "part"), ("", "part")])
+def test_only_the_partitions_replica_identities_count(source, key, full):
+    source.create(
+        f"""CREATE TABLE t (id int {key}, v int) PARTITION BY LIST (id); CREATE TABLE part PARTITION OF t DEFAULT;
+        ALTER TABLE {full} REPLICA IDENTITY FULL; INSERT INTO t VALUES (1, 1), (2, 2), (3, 3)""",
+        VIA_ROOT,
+    )
+    source.upstream.sql("UPDATE t SET v = v + 1; UPDATE t SET id = 9 WHERE id = 2; DELETE FROM t WHERE id = 3")
+    source.check_equal()
+
+
+def test_a_default_that_is_no_jsonb_does_not_hold_the_source_up(source):
+    source.create(PLAIN).upstream.sql(r"""ALTER TABLE t ADD doc json DEFAULT '"\u0000"'""")
+    source.catch_up(20)
+    source.check_equal("SELECT doc::text FROM {}")

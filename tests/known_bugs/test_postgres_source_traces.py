@@ -1,4 +1,4 @@
-"""Changes upstream that leave a PostgreSQL source nothing to tell them by."""
+"""Changes upstream whose only trace is in the statistics, which a crash resets and a standby lacks."""
 
 import psycopg
 import pytest
@@ -9,23 +9,22 @@ from harness.upstream import Upstream
 
 @pytest.fixture
 def source(cluster):
-    with Upstream() as upstream:
+    with Upstream(track_counts="off") as upstream:
         yield Following(cluster[0], upstream)
         cluster[0].sql("DROP SOURCE IF EXISTS shop CASCADE")
 
 
-def check_is_not_still(source, old_name):
-    source.catch_up()
-    if source.node.sql("SELECT v::text FROM shop.t") == [(old_name,)]:
-        raise KnownIssue
-    source.check_equal()
-
-
 @certain_known_issue
-def test_a_regclass_follows_the_renaming_of_its_table(source):
-    source.create("CREATE SCHEMA s; CREATE TABLE s.old (); CREATE TABLE t AS SELECT 's.old'::regclass AS v")
-    source.upstream.sql("ALTER TABLE s.old RENAME TO new")
-    check_is_not_still(source, "s.old")
+def test_a_filter_may_be_lifted_for_a_while(source):
+    source.create("CREATE TABLE t (id int)", "FOR TABLE marks, t WHERE (id > 0)")
+    with source.paused():
+        source.upstream.sql("ALTER PUBLICATION p ADD TABLES IN SCHEMA public")
+        source.upstream.sql("INSERT INTO t VALUES (-1)")
+        source.upstream.sql("ALTER PUBLICATION p DROP TABLES IN SCHEMA public")
+    source.catch_up()
+    if source.node.sql("SELECT * FROM shop.t") == [(-1,)]:
+        raise KnownIssue
+    assert source.node.sql("SELECT * FROM shop.t") == []
 
 
 @certain_known_issue
@@ -36,7 +35,10 @@ def test_a_new_label_may_be_first_used_while_a_transaction_gives_its_name_to_ano
         with source.upstream.connect(autocommit=False) as migration:
             migration.execute("ALTER TYPE tier RENAME VALUE 'pro' TO 'plus'; ALTER TYPE tier ADD VALUE 'pro'")
             source.upstream.sql("INSERT INTO t VALUES ('pro')")
-    check_is_not_still(source, "pro")
+    source.catch_up()
+    if source.node.sql("SELECT v::text FROM shop.t") == [("pro",)]:
+        raise KnownIssue
+    source.check_equal()
 
 
 @certain_known_issue

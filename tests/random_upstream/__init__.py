@@ -85,7 +85,11 @@ class History:
             self._change(statements)
             outcome = self._settle()
             if self.is_harmless:
-                assert (outcome[1], reloads(self.cluster, self.name)) == (0, []), self._state()
+                snapshots = reloads(self.cluster, self.name)
+                if self.theirs.execute("SELECT 1 FROM pg_publication_rel WHERE prqual IS NOT NULL").fetchall():
+                    # The log lacks the large values of a row that an update brings within a filter.
+                    snapshots = [line for line in snapshots if "lacks a large value" not in line]
+                assert (outcome[1], snapshots) == (0, []), (self._state(), snapshots)
         return outcome
 
     def _change(self, statements):

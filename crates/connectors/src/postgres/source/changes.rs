@@ -114,9 +114,8 @@ impl TableChanges {
             return Err(Loss::Stop("a change has other columns than were announced".to_owned()));
         }
         let is_keyed = !self.key.is_empty();
-        let is_whole =
-            *old_is_whole && (is_keyed || self.table.shape.sends_whole_rows || !self.table.shape.is_partitioned);
-        if !(*is_insertion || is_whole || is_keyed && self.sends_our_key) {
+        // The log marks an old row by the root's identity, but gives it by the partition's.
+        if !(*is_insertion || self.table.shape.is_partitioned || *old_is_whole || is_keyed && self.sends_our_key) {
             return Err(Loss::Stop("its replica identity is neither its key nor FULL".to_owned()));
         } else if !is_insertion && !self.odd_partitions.is_empty() {
             return Err(Loss::Stop("the replica identity of a partition is neither its key nor FULL".to_owned()));

@@ -71,7 +71,7 @@ pub async fn check(new: &New) -> Result<Checked> {
         let name = shape.sql_name();
         let about = |error: Error| Error { message: format!("cannot follow {name}: {error}"), ..error };
         if new.existing.is_none() {
-            shape.flaw().map_or(Ok(()), |why| Err(about(Error::new(NOT_READY, why))))?;
+            shape.gap_in_log().map_or(Ok(()), |why| Err(about(Error::new(NOT_READY, why))))?;
             any_expires |= tables::create_table(&mut trial, "public", &shape, expires_at, &new.zone)?.expiry.is_some();
         }
         upstream.execute(&format!("{} LIMIT 0", snapshot::select(&shape, filter.as_deref()))).await.map_err(

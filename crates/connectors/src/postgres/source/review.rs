@@ -26,11 +26,13 @@ pub struct Findings {
 
 /// Compares `known` with the upstream's catalog. Fails, and so ends the attempt, if the source is to take a new snapshot.
 /// Any change to a table that has yet to get its new columns counts as another widening.
+/// `was_away` says that the last comparison may be long past.
 pub async fn compare(
     task: &Task,
     upstream: &Upstream,
     writer: &PositionWriter,
     known: &[&Followed],
+    was_away: bool,
 ) -> Result<Findings> {
     let shapes = upstream.shapes(&Vec::from_iter(known.iter().map(|table| table.shape.oid))).await?;
     let mut shapes: HashMap<_, _> = shapes.into_iter().map(|shape| (shape.oid, shape)).collect();
@@ -41,6 +43,14 @@ pub async fn compare(
         match shapes.remove(&table.shape.oid) {
             None => stopped.push((table, "it was dropped".to_owned())),
             Some(shape) if shape == table.shape => {}
+            Some(shape)
+                if was_away
+                    && table.shape.has_counted(&shape, |it| it.detached_partitions)
+                    && !matches!(table.shape.drift(&shape), Drift::Lost(_)) =>
+            {
+                let why = format!("{} may have had another partition for a while", shape.sql_name());
+                return Err(reload(task, writer, &why).await);
+            }
             Some(shape) if !is_current() => widened.push(shape),
             Some(shape) => match table.shape.drift(&shape) {
                 Drift::Harmless => harmless.push(Followed { relation: table.relation.clone(), shape }),

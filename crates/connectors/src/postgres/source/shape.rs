@@ -58,6 +58,18 @@ pub struct Traces {
     pub is_via_root: bool,
     /// The table itself, or one of its partitions, if that is unlogged or foreign.
     pub unlogged_partition: Option<String>,
+    #[serde(default)]
+    pub counters: Counters,
+}
+
+/// From the statistics of the whole database's catalog. They are the only trace of some changes that were undone, though they can
+/// be seconds late, and a crash resets them. One that has no bearing on the table may be zero.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Counters {
+    /// Of publications.
+    pub dropped_entries: i64,
+    pub renamed_labels: i64,
+    pub detached_partitions: i64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -71,6 +83,9 @@ pub struct Column {
     /// That type in SQL, if its id does not say all.
     pub declared: Option<String>,
     pub enum_type: Option<Enum>,
+    /// Whether its values are printed with the names of tables, roles or the like.
+    #[serde(default)]
+    pub names_objects: bool,
     /// It changes with any `ALTER` of the column.
     pub version: String,
     /// Its value in the rows that are older than it, until the table is rewritten.
@@ -121,6 +136,19 @@ impl Shape {
 
     /// Why no table can follow it.
     pub fn flaw(&self) -> Option<String> {
+        self.gap_in_log().or_else(|| {
+            let name = &self.columns.iter().find(|column| column.names_objects)?.name;
+            Some(format!("its column \"{name}\" names objects, whose renaming the log lacks, and must be left out of the publication"))
+        })
+    }
+
+    /// Whether a `counter` has moved between this shape and a `later` one, other than by a reset.
+    pub fn has_counted(&self, later: &Self, counter: impl Fn(Counters) -> i64) -> bool {
+        let [before, now] = [self, later].map(|shape| shape.traces.as_ref().map(|it| counter(it.counters)));
+        before.zip(now).is_some_and(|(before, now)| now != before && now != 0)
+    }
+
+    pub fn gap_in_log(&self) -> Option<String> {
         let partition = self.traces.as_ref()?.unlogged_partition.as_ref()?;
         Some(format!("the partition \"{partition}\" is unlogged or foreign, so the log lacks its changes"))
     }

@@ -30,8 +30,15 @@ WITH RECURSIVE within (type, oid, modifier, path) AS (
             'labels', coalesce(enum.labels, '[]'),
             'versions', coalesce(enum.versions, '[]')
         )) FILTER (WHERE is_our_enum) -> 0 AS enum_type,
+        bool_or(t.oid = ANY ('{
+            aclitem, regclass, regcollation, regnamespace, regoper, regoperator, regproc, regprocedure, regrole, regtype
+        }'::regtype[])) AS names_objects,
         string_agg(concat(
             t.oid,
+            CASE t.oid
+                WHEN 'regconfig'::regtype THEN ARRAY(SELECT oid::regconfig FROM pg_ts_config ORDER BY 1)::text
+                WHEN 'regdictionary'::regtype THEN ARRAY(SELECT oid::regdictionary FROM pg_ts_dict ORDER BY 1)::text
+            END,
             CASE WHEN NOT is_our_enum THEN concat(enum.labels, enum.versions) END,
             CASE WHEN t.oid = 'money'::regtype THEN current_setting('lc_monetary') END,
             (SELECT array_agg((atttypid, atttypmod) ORDER BY attnum) FROM pg_attribute WHERE attrelid = t.typrelid AND attnum > 0)
@@ -84,7 +91,15 @@ SELECT json_build_object(
         'toast', c.reltoastrelid::int8,
         'has_column_list', own.prattrs IS NOT NULL,
         'is_via_root', p.pubviaroot,
-        'unlogged_partition', leaves.unlogged
+        'unlogged_partition', leaves.unlogged,
+        'counters', json_build_object(
+            -- A schema's entry lifts a table's filter, and a root's takes its partitions' changes.
+            'dropped_entries', (own.prqual IS NOT NULL OR c.relispartition AND p.pubviaroot)::int
+                * pg_stat_get_tuples_deleted('pg_publication_namespace'::regclass)
+                + (c.relispartition AND p.pubviaroot)::int * pg_stat_get_tuples_deleted('pg_publication_rel'::regclass),
+            'renamed_labels', pg_stat_get_tuples_updated('pg_enum'::regclass),
+            'detached_partitions', (c.relkind = 'p')::int * pg_stat_get_tuples_deleted('pg_inherits'::regclass)
+        )
     ),
     'columns', coalesce((
         SELECT json_agg(json_build_object(
@@ -98,7 +113,9 @@ SELECT json_build_object(
                 WHEN base.name = 'citext' THEN 'citext'
             END,
             'enum_type', base.enum_type,
-            'facts', hashtextextended(base.facts || (to_jsonb(a) - '{
+            'names_objects', base.names_objects,
+            -- Not every default can be converted to JSONB.
+            'facts', hashtextextended(base.facts || (to_jsonb(json_populate_record(a, '{"attmissingval": null}')) - '{
                 attnotnull, atthasdef, attidentity, attstattarget, attstorage, attcompression, attacl, attoptions,
                 attislocal, attinhcount, atthasmissing, attmissingval
             }'::text[])::text, 0),

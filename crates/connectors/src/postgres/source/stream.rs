@@ -160,7 +160,7 @@ pub async fn follow(task: &Task, server: &Server, writer: &mut PositionWriter) -
 
 async fn widen(task: &Task, upstream: &Upstream, writer: &PositionWriter) -> Result<Widening> {
     let known = Followed::running(task)?;
-    let widened = review::compare(task, upstream, writer, &Vec::from_iter(&known)).await?.widened;
+    let widened = review::compare(task, upstream, writer, &Vec::from_iter(&known), true).await?.widened;
     writer.confirm_claim().await?;
     let with_shape =
         |table: Followed| widened.iter().find(|it| it.oid == table.shape.oid).map(|it| (table, it.clone()));
@@ -436,7 +436,7 @@ impl Stream<'_> {
         self.reviewed = self.upstream.horizon_after(&self.unreviewed).await?.map_err(Failure::Stop)?;
         self.unreviewed.clear();
         let known = Vec::from_iter(self.tables.values().map(|table| &table.table));
-        let findings = review::compare(self.task, &self.upstream, self.writer, &known).await?;
+        let findings = review::compare(self.task, &self.upstream, self.writer, &known, false).await?;
         // A connection that is cut in silence would otherwise pass for an idle one.
         if self.unreached.is_some_and(|(_, seen)| seen.elapsed().is_ok_and(|wait| wait >= REVIEW_SPACING))
             && !self.upstream.slot(&slot_name(self.task.connector.id)).await?.is_some_and(|slot| slot.is_active)

@@ -212,11 +212,11 @@ impl Upstream {
         Ok(self.ask_for_one("SELECT pg_is_in_recovery()", "").await?.get(0))
     }
 
-    /// The publication's tables, each with its filter of rows.
+    /// The publication's tables, each with its filter of rows. The sinks' own table is no user's data.
     pub async fn published(&self) -> Result<Vec<(Shape, Option<String>)>> {
         let query = "SELECT c.oid, rowfilter FROM pg_publication_tables \
             JOIN pg_namespace n ON nspname = schemaname JOIN pg_class c ON relname = tablename AND relnamespace = n.oid \
-            WHERE pubname = $1";
+            WHERE pubname = $1 AND tablename <> 'deltrie_sinks'";
         let rows = self.ask(query, &self.publication).await?;
         let filters =
             std::collections::HashMap::<Oid, Option<String>>::from_iter(rows.iter().map(|it| (it.get(0), it.get(1))));
