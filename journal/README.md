@@ -490,6 +490,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A deleted log segment went on taking ticks](bugs/bug-new-a-deleted-log-segment-went-on-taking-ticks.md)
 - [A disk passes three times its live size under fast churn](bugs/bug-new-a-disk-passes-three-times-its-live-size.md)
 - [A disk quota is not seen](bugs/bug-new-a-disk-quota-is-not-seen.md)
+- [A domain that overrode its parent's default failed its proof](bugs/bug-new-a-domain-that-overrode-a-default-failed-its-proof.md)
 - [A drain waited for a node that couldn't save the only copy of a shard](bugs/bug-new-a-drain-waits-for-a-node-that-cannot-save-an-only-copy.md)
 - [A drain went by an old list of nodes](bugs/bug-new-a-drain-went-by-an-old-list-of-nodes.md)
 - [A change to the catalog that was in doubt took effect after a read had shown that it did not](bugs/bug-new-a-drop-in-doubt-took-effect-after-a-read.md)
@@ -499,6 +500,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A dump of one table replaced a pipe](bugs/bug-new-a-dump-replaced-a-pipe.md)
 - [A failed ingest left its table](bugs/bug-new-a-failed-ingest-left-its-table.md)
 - [A file that had changed at both ends was loaded whole](bugs/bug-new-a-file-changed-at-both-ends-was-loaded-whole.md)
+- [A file in another partition was passed over](bugs/bug-new-a-file-in-another-partition-was-passed-over.md)
 - [A file of a clone, or a renamed one, was read as the node's own](bugs/bug-new-a-file-of-a-clone-was-read.md)
 - [A file of another cluster can pass for a node's own](bugs/bug-new-a-file-of-another-cluster-can-pass-for-a-nodes-own.md)
 - [A file that was copied in was read as the node's own](bugs/bug-new-a-file-that-was-copied-in-was-read.md)
@@ -554,6 +556,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A message's keys found the wrong column or row](bugs/bug-new-a-messages-keys-found-the-wrong-column-or-row.md)
 - [A migration left out a lone node's last writes](bugs/bug-new-a-migration-left-out-a-lone-nodes-last-writes.md)
 - [A migration mixed up its tables](bugs/bug-new-a-migration-mixed-up-its-tables.md)
+- [A mistaken type kept a table out of a restore](bugs/bug-new-a-mistaken-type-kept-a-table-out-of-a-restore.md)
 - [A name such as `and` or `union` hid a chain that overflowed the stack](bugs/bug-new-a-name-like-and-hid-a-deep-chain.md)
 - [A name with a dot replaced another's view](bugs/bug-new-a-name-with-a-dot-replaced-anothers-view.md)
 - [A new coordinator started the search for members afresh](bugs/bug-new-a-new-coordinator-starts-the-search-for-members-afresh.md)
@@ -597,8 +600,10 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A batch that was sent again after an ALTER was refused](bugs/bug-new-a-resent-batch-was-refused-after-an-alter.md)
 - [One node's restart stalled all writes while it planned the catalog](bugs/bug-new-a-restart-stalled-writes-while-it-planned.md)
 - [A restore did not hold back a producer that the cluster knew already](bugs/bug-new-a-restore-does-not-hold-back-a-known-producer.md)
+- [A restore lost track of its progress](bugs/bug-new-a-restore-lost-track-of-its-progress.md)
 - [A restore that was given up let producers skip batches](bugs/bug-new-a-restore-that-was-given-up-let-producers-skip.md)
 - [A restore took the wrong backup for the latest](bugs/bug-new-a-restore-took-the-wrong-backup.md)
+- [A restored source forgot its fingerprint](bugs/bug-new-a-restored-source-forgot-its-fingerprint.md)
 - [A resumed star took in new columns](bugs/bug-new-a-resumed-star-took-in-new-columns.md)
 - [A retired view failed its subscribers](bugs/bug-new-a-retired-view-failed-its-subscribers.md)
 - [A rewrite hid conflicts](bugs/bug-new-a-rewrite-hid-conflicts.md)
@@ -644,6 +649,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A staged deletion lacks memory on a small node](bugs/bug-new-a-staged-deletion-lacks-memory-on-a-small-node.md)
 - [A stall set a healthy view aside](bugs/bug-new-a-stall-set-a-healthy-view-aside.md)
 - [A stall that all disks shared evicted one node](bugs/bug-new-a-stall-that-all-disks-shared-evicted-one-node.md)
+- [A stopped load could not go on once its column had another type](bugs/bug-new-a-stopped-load-could-not-go-on-with-another-type.md)
 - [A subquery of two rows gave the greatest](bugs/bug-new-a-subquery-of-two-rows-gave-the-greatest.md)
 - [A subscriber resumed in another cluster](bugs/bug-new-a-subscriber-resumed-in-another-cluster.md)
 - [A subscriber resumed into another relation](bugs/bug-new-a-subscriber-resumed-into-another-relation.md)
@@ -670,6 +676,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A view stayed empty after its huge row was deleted](bugs/bug-new-a-view-stayed-empty-after-its-huge-row-was-deleted.md)
 - [A view that was set aside during its build vanished](bugs/bug-new-a-view-that-was-set-aside-in-its-build-vanished.md)
 - [A view was committed over another column](bugs/bug-new-a-view-was-committed-over-another-column.md)
+- [A view with a column `top` evicted an upgraded node](bugs/bug-new-a-view-with-top-evicted-an-upgraded-node.md)
 - [A view's columns were shown as not null](bugs/bug-new-a-views-columns-were-shown-as-not-null.md)
 - [A voter that had saved no charter named the wrong wait](bugs/bug-new-a-voter-without-a-charter-named-the-wrong-wait.md)
 - [A wait for a lock counted as an outage](bugs/bug-new-a-wait-for-a-lock-counted-as-an-outage.md)
@@ -712,9 +719,11 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [An open stream kept its first table](bugs/bug-new-an-open-stream-kept-its-first-table.md)
 - [An outage counts against an idle cursor](bugs/bug-new-an-outage-counts-against-an-idle-cursor.md)
 - [An outage of DNS stopped writes](bugs/bug-new-an-outage-of-dns-stopped-writes.md)
+- [An unfinished restore spoiled its next run](bugs/bug-new-an-unfinished-restore-spoiled-its-next-run.md)
 - [An unnamed UNIQUE index fails a dump](bugs/bug-new-an-unnamed-unique-index-fails-a-dump.md)
 - [An unused call of a sequence was left out](bugs/bug-new-an-unused-call-of-a-sequence-was-left-out.md)
 - [An upgrade can cut a long answer short](bugs/bug-new-an-upgrade-can-cut-a-long-answer-short.md)
+- [An upgrade changed a table's rules](bugs/bug-new-an-upgrade-changed-a-tables-rules.md)
 - [An upstream that was put back just after a snapshot was not noticed](bugs/bug-new-an-upstream-put-back-after-a-snapshot-was-not-noticed.md)
 - [AS OF read a table that its transaction had dropped](bugs/bug-new-as-of-read-a-table-that-its-transaction-had-dropped.md)
 - [Avro's values changed on their way through Arrow](bugs/bug-new-avros-values-changed-on-their-way-through-arrow.md)
@@ -791,6 +800,8 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [pg_dump did not restore into PostgreSQL after renames](bugs/bug-new-pg-dump-did-not-restore-after-renames.md)
 - [pg_dump was not told what definitions depend on](bugs/bug-new-pg-dump-lacked-what-definitions-depend-on.md)
 - [pg_dump left out negative rows](bugs/bug-new-pg-dump-left-out-negative-rows.md)
+- [pg_dump made a `CITEXT` a `TEXT`](bugs/bug-new-pg-dump-made-a-citext-a-text.md)
+- [pg_dump was misled about sequences and exclusions](bugs/bug-new-pg-dump-misread-sequences-and-exclusions.md)
 - [power and exp gave no error outside their ranges](bugs/bug-new-power-and-exp-gave-no-error.md)
 - [Queries about a large catalog take no turns](bugs/bug-new-queries-about-a-large-catalog-take-no-turns.md)
 - [READ ONLY outlived its savepoint](bugs/bug-new-read-only-outlived-its-savepoint.md)

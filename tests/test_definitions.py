@@ -55,6 +55,22 @@ HISTORIES = {
     "a domain of a domain": f"""{SHOP}
         CREATE DOMAIN number AS INT DEFAULT nextval('numbers'); CREATE DOMAIN small AS number CHECK (VALUE < 5);
         CREATE TABLE orders (id small, cents INT DEFAULT - -1)""",
+    "a domain that overrides its parent's default": f"""{SHOP}
+        CREATE DOMAIN number AS INT DEFAULT nextval('numbers'); CREATE DOMAIN two AS number DEFAULT 2;
+        CREATE TABLE orders (id two)""",
+    "a table that owns its domain's sequence": f"""{SHOP}
+        CREATE DOMAIN number AS INT DEFAULT nextval('numbers'); CREATE TABLE orders (id number);
+        ALTER SEQUENCE numbers OWNED BY orders.id; INSERT INTO orders DEFAULT VALUES""",
+    "a serial column that has become an identity": """
+        CREATE TABLE orders (id SERIAL, cents INT); ALTER TABLE orders ALTER id DROP DEFAULT;
+        ALTER TABLE orders ALTER id ADD GENERATED ALWAYS AS IDENTITY (START 500)""",
+    "exclusion constraints": """
+        CREATE TABLE stays (room INT, guest TEXT, EXCLUDE USING gist (room WITH =) WHERE (room > 0) NOT ENFORCED,
+            EXCLUDE (lower(guest) WITH =) NOT ENFORCED)""",
+    "an index that is called so": """
+        CREATE TABLE orders (id INT); CREATE INDEX "index" ON orders (id); ALTER TABLE orders RENAME TO sales""",
+    "only generated columns": """
+        CREATE TABLE ones (one INT GENERATED ALWAYS AS (1) STORED); INSERT INTO ones DEFAULT VALUES""",
     "tables that only their schemas tell apart": f"""{ARCHIVE}
         CREATE MATERIALIZED VIEW kept AS SELECT orders.* FROM orders WHERE NOT EXISTS ({IS_ARCHIVED});
         CREATE VIEW moved AS SELECT archive.orders.id FROM archive.orders;

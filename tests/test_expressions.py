@@ -17,6 +17,17 @@ def in_view_and_query(db, query):
     return answer
 
 
+def test_a_citext_meets_a_text_constant_as_it_does_a_text_column(db):
+    db.execute("CREATE TABLE t (name CITEXT PRIMARY KEY, typed TEXT); INSERT INTO t VALUES ('Ada', 'ada')")
+    for condition in ["name = 'ada'", "name IN ('ada', 'bo')", "name = 'ada'::citext", "name = 'Ada'::text"]:
+        assert in_view_and_query(db, f"SELECT typed FROM t WHERE {condition}") == [("ada",)], condition
+    for condition in ["name = typed", "name = lower('ADA')", "'ada'::text = name", "name >= 'ada'::text"]:
+        assert in_view_and_query(db, f"SELECT typed FROM t WHERE {condition}") == [], condition
+    for statement in [b"SELECT 1 FROM t WHERE name = $1", b"UPDATE t SET typed = 'x' WHERE name = $1"]:
+        untyped, text = (db.pgconn.exec_params(statement, [b"ada"], [oid]).command_tuples for oid in (0, 25))
+        assert (untyped, text) == (1, 0)
+
+
 def test_a_mean_of_intervals_needs_no_room_for_their_sum(db):
     db.execute("CREATE TABLE t (sign INT, took INTERVAL); INSERT INTO t VALUES (0, NULL)")
     db.execute("""INSERT INTO t SELECT sign, sign * (INTERVAL '24000 hours' + n % 2 * INTERVAL '1 day')

@@ -37,6 +37,13 @@ def test_a_backup_that_its_own_release_could_not_restore_gives_back_all_its_rows
     assert again.returncode == 0, again.stderr
 
 
+def test_a_type_that_the_last_release_mistook_keeps_no_rows_out(node, tmp_path):
+    unpack(flawed.RETYPED, tmp_path)
+    done = deltrie("restore", tmp_path / "backup", "--at", node.address)
+    assert done.returncode == 1 and 'without the type of column "status"' in done.stderr, done.stderr
+    assert node.sql("SELECT id, status FROM orders") == [(1, "open")]
+
+
 def test_a_definition_that_was_not_proved_is_not_run_and_its_table_gets_its_rows(node, tmp_path):
     why = "its statement would give it other checks"
     table = {"name": "t", "is_table": True, "sql": "CREATE TABLE t (n BIGINT CHECK (n > 0))", "files": ["t.csv"]}

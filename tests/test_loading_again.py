@@ -89,6 +89,34 @@ def test_files_that_draw_their_rows_from_the_same_few_need_no_label(db, load, tm
     assert len(numbers(db)) == 30_000
 
 
+@pytest.mark.parametrize(("count", "added"), [(2, 1), (5, 40), (50, 1)])
+def test_a_short_file_with_new_rows_at_its_top_needs_a_label(db, load, tmp_path, count, added):
+    db.execute("CREATE TABLE t (n INT)")
+    load(write(tmp_path / "a.csv", "n", *range(count)))
+    assert "--label" in load(write(tmp_path / "a.csv", "n", *range(-added, count)), status=1)
+    assert numbers(db) == list(range(count))
+
+
+@pytest.mark.parametrize("folders", [["on=monday", "on=tuesday"], ["month=1/day=2", "month=2/day=1"]])
+def test_a_file_in_another_partition_is_another(db, load, tmp_path, folders):
+    db.execute("CREATE TABLE t (n INT, month INT, day INT)")
+    for folder in folders * 2:
+        (tmp_path / folder).mkdir(parents=True, exist_ok=True)
+        load(write(tmp_path / folder / "a.csv", "n", 7, 8))
+    assert numbers(db) == [7, 7, 8, 8]
+
+
+def test_a_load_that_has_stopped_goes_on_once_its_column_has_another_type(db, load, tmp_path):
+    db.execute("CREATE TABLE t (n INT)")
+    path = write(tmp_path / "a.csv", "n", *range(100_000), "100000.25", *range(100_001, 200_000))
+    for _ in range(2):
+        assert "rows are in" in load(path, status=1)
+    db.execute("ALTER TABLE t ALTER n TYPE NUMERIC(12, 2)")
+    for _ in range(2):
+        load(path)
+        assert numbers(db) == list(range(200_000))
+
+
 def test_versions_of_a_file_that_gives_the_primary_key_replace_each_other(db, load, tmp_path):
     db.execute("CREATE TABLE t (n INT PRIMARY KEY)")
     for count in (99, 100):

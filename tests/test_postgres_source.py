@@ -409,6 +409,25 @@ def test_a_lost_slot_or_a_restored_upstream_stops_the_source_until_it_is_reloade
     converge(node, upstream, "t")
 
 
+def test_a_source_from_a_backup_still_knows_the_log_that_it_read(upstream, start_cluster, tmp_path):
+    node = start_cluster("original", nodes=1, flags=ALONE)[0]
+    follow(node, upstream, "CREATE TABLE t (n int); INSERT INTO t VALUES (1)")
+    upstream.crash()
+    upstream.copy_disk()
+    upstream.start()
+    upstream.sql("INSERT INTO t VALUES (2)")
+    converge(node, upstream, "t")
+    assert deltrie("backup", tmp_path / "backup", "--at", node.address).returncode == 0
+    node.kill()
+    put_disk_back_and_go_on(upstream)
+    restored = start_cluster("restored", nodes=1, flags=ALONE)[0]
+    assert deltrie("restore", tmp_path / "backup", "--at", restored.address).returncode == 0
+    restored.sql(f"ALTER SOURCE shop SET (connection = '{upstream.url}')")
+    restored.sql("ALTER SOURCE shop RESUME")
+    assert "restored or replaced" in error_in_state(restored, "stopped")
+    assert restored.sql("SELECT n FROM shop.t ORDER BY n") == [(1,), (2,)]
+
+
 def test_a_source_goes_on_across_a_promotion(node, either):
     follow(node, either, "CREATE TABLE t (n int); INSERT INTO t VALUES (1)")
     for value in [2, 3]:

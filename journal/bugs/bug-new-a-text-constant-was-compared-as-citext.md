@@ -6,9 +6,8 @@
 
 **Cause:** A constant takes the other side's type if it can be converted there and back, so that keys can be looked up. For `CITEXT` that changes what is equal.
 
-**Fix:** Open. We cast the `CITEXT` side to text from the cluster's second version on, and undid that. A model that tested the fix from outside showed that an upgrade then gave stored
-`expires_at`, `CHECK` and generated expressions another meaning, so that rows expired which had been on hold. A table must keep the rules that it was defined under before this can be tried again.
+**Fix:** From the cluster's second version on, the `CITEXT` side is cast to text. The first try was undone, since an upgrade then gave stored `expires_at` and `CHECK`s another meaning, and rows expired which had been on hold. It is back now that [tables keep their rules](bug-new-an-upgrade-changed-a-tables-rules.md).
 
-**Test:** `tests/known_bugs/test_citext.py`, which is expected to fail.
+**Test:** `test_a_citext_meets_a_text_constant_as_it_does_a_text_column` in `tests/test_expressions.py`.
 
-**Cost:** None yet.
+**Cost:** Such a comparison no longer looks up a `CITEXT` key. Views that have one are rebuilt at the upgrade.

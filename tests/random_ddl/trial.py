@@ -31,13 +31,10 @@ def postgres_program(name, node, *arguments):
 
 
 def copy(way, original, target, folder):
-    """Gives the last command that it has run, or `None` if pg_dump warns that it can't be restored."""
+    """Gives the last command that it has run."""
     files = folder / f"{way}-files"
     if way == "pg_dump":
         made = postgres_program("pg_dump", original, "--no-owner", "--file", files)
-        # As from PostgreSQL, if a table owns a sequence that its own domain uses.
-        if "could not resolve dependency loop" in made.stderr and "TYPE" in made.stderr:
-            return None
         restore = ["-X", "--echo-errors", "--set", "ON_ERROR_STOP=1", "--file", files]
         # It writes a CHECK that is not enforced as NOT VALID.
         accept = ("-c", "SET unenforced_constraints = accept")
@@ -105,20 +102,16 @@ class Trial:
     def compare(self, original, copies, folder):
         def through(way):
             done = copy(way, original, copies[way], folder)
-            return done, None if not done or done.returncode else behaviour(copies[way])
+            return done, None if done.returncode else behaviour(copies[way])
 
         with ThreadPoolExecutor() as pool:
             outcomes = dict(zip(copies, pool.map(through, copies), strict=True))
         rights, facts = behaviour(original)
         for way, (done, found) in outcomes.items():
-            if done is None:
-                continue
             if done.returncode:
                 self.failures.append(Failure(way, "failed", re.sub(r".*WARNING: .*\n", "", done.stderr).strip()))
                 continue
-            # pg_dump looks for an EXCLUDE constraint among the indexes, and one that is not enforced has none.
-            kept = {name: fact for name, fact in facts.items() if way != "pg_dump" or fact[:1] != ["x"]}
-            self.failures += differences(way, kept, found[1])
+            self.failures += differences(way, facts, found[1])
             # Only a backup has users.
             self.failures += differences(way, rights, found[0]) if way == "backup" else []
 

@@ -1,4 +1,4 @@
-"""A backup that a4d8d79 made with success, and can't restore. Run this module with that program to make it."""
+"""Backups that a4d8d79 made with success, and can't restore. Run this module with that program to make them."""
 
 import tarfile
 import tempfile
@@ -52,24 +52,31 @@ ROWS = {
     "SELECT day::text FROM days": ("2024-03-01",),
     "SELECT * FROM boxes, heights": (1, 20, None, 20),
 }
+# The last statement gives the column the enum.
+RETYPED = Path(__file__).with_name("retyped.tar.xz")
+RETYPING = """CREATE DOMAIN status AS TEXT; CREATE TABLE orders (id INT PRIMARY KEY, status status, note TEXT);
+    INSERT INTO orders VALUES (1, 'open', ''); CREATE SCHEMA shop; CREATE TYPE shop.status AS ENUM ('packed', 'sent');
+    SET search_path = shop, public; ALTER TABLE orders RENAME note TO remark"""
 
 
-def make(folder):
+def make(folder, path, histories, rows):
     cluster = Cluster(folder, nodes=1, workers=1, flags=["--copies", 1])
     try:
         node = cluster.wait_ready()[0]
-        for history in HISTORIES:
+        for history in histories:
             with node.connect() as session:
                 for statement in history.split(";"):
                     session.execute(statement)
-        assert {query: node.sql(query) for query in ROWS} == {query: [row] for query, row in ROWS.items()}
+        assert {query: node.sql(query) for query in rows} == {query: [row] for query, row in rows.items()}
         deltrie("backup", folder / "backup", "--at", node.address).check_returncode()
-        with tarfile.open(ARCHIVE, "x:xz") as archive:
+        with tarfile.open(path, "x:xz") as archive:
             archive.add(folder / "backup", "backup")
     finally:
         cluster.stop()
 
 
 if __name__ == "__main__":
-    with tempfile.TemporaryDirectory() as name:
-        make(Path(name))
+    for sample in [(ARCHIVE, HISTORIES, ROWS), (RETYPED, [RETYPING], {})]:
+        if not sample[0].exists():
+            with tempfile.TemporaryDirectory() as name:
+                make(Path(name), *sample)

@@ -25,7 +25,9 @@ pub use ddl::{Action, Alter, ColumnAction, Command, IfExists};
 pub use declare::Declare;
 pub use producer::DropProducer;
 use repr::Time;
-pub(crate) use spelling::{Calls, names_column, query_in, span_of, spliced, with_column_renamed, with_option};
+pub(crate) use spelling::{
+    Calls, names_column, query_in, span_of, spliced, with_column_renamed, with_option, with_top_quoted,
+};
 pub use spelling::{printable, quote_identifier, quote_literal, spelled, with_name};
 use sqlparser::dialect::PostgreSqlDialect;
 use sqlparser::parser::Parser;

@@ -1,8 +1,8 @@
 //! How the cluster knows a file again, so that its rows are loaded once, and another file's are not passed over.
 //!
 //! A file is known by its name, its partition, its label and its bytes, on which no change to its table has any bearing.
-//! One with other bytes goes on with an earlier load if it has that file's name and the values of its first row, as after
-//! a correction further on. One that only resembles an earlier file is refused, since nobody can tell whether it is new.
+//! One with other bytes goes on with an earlier load if it has that file's name, partition and first row, as after a
+//! correction further on. One that only resembles an earlier file is refused, since nobody can tell whether it is new.
 //!
 //! All this is kept in *marks*: producers whose numbers are set once. A restore brings each back with the number
 //! [`RESTORED`].
@@ -31,7 +31,7 @@ use super::folders::Input;
 use super::options::Options;
 use super::read;
 use super::restore::set_numbers;
-use super::send::{CHANGED, first_producer};
+use super::send::{CHANGED, Tally, first_producer, saved_batches};
 
 const RESTORED: u64 = 1;
 
@@ -127,7 +127,8 @@ impl<'a> Loads<'a> {
             return Ok(Load { name: self.name_of(number), number: Some(number) });
         }
         let is_own = |name: &str| name == sql::DIFF || first.given.iter().any(|given| given == name);
-        let key = format!("{:?} {:?} {:?}", file.input.path.file_name(), self.label, values(&first.signed, is_own)?);
+        let (input, values) = (&file.input, values(&first.signed, is_own)?);
+        let key = format!("{:?} {:?} {:?} {values:?}", input.path.file_name(), partition(input), self.label);
         let numbers = (0u64..).map(|index| xxh3_64(format!("{key} {index}").as_bytes()) >> 1 | (RESTORED + 1));
         let mut loads = numbers.map(|number| Load { name: self.name_of(number), number: Some(number) });
         let mut load = loads.find(|load| !self.taken.contains(&load.name)).expect("numbers never run out");
@@ -187,6 +188,21 @@ impl<'a> Loads<'a> {
         let values = Vec::from_iter(input.partitions.iter().map(|partition| &partition.value));
         let file = serde_json::to_vec(&(input.path.file_name(), self.label, values))?;
         Flag::read(&mut self.client, format!("stop {} {:032x}", self.table.oid, xxh3_128(&file))).await
+    }
+
+    /// Records how far these very bytes had come when their load stopped.
+    pub async fn note_stop(&mut self, file: &File, sent: Tally) -> Result<()> {
+        let mark = self.mark_of(&format!("stop {}", sent.batches), file);
+        set_numbers(&mut self.client, &[(mark, sent.before + sent.now + RESTORED + 1)].into(), true).await.map(drop)
+    }
+
+    /// What need not be sent again, since `load` has nothing but what the file had sent when it stopped. Those batches could
+    /// not be compared once their table has other types.
+    pub async fn sent_before_stop(&mut self, file: &File, load: &Load) -> Result<Tally> {
+        let batches = saved_batches(&mut self.client, &load.name).await?;
+        let mark = self.client.last_saved(&self.mark_of(&format!("stop {batches}"), file)).await?;
+        let rows = mark.checked_sub(RESTORED + 1).filter(|_| file.load.is_some());
+        Ok(rows.map_or_else(Tally::default, |before| Tally { before, batches, ..Tally::default() }))
     }
 
     /// The time of the last batch of a load's first producer, if it has begun.

@@ -116,13 +116,12 @@ async fn load(
     }
     let mut parts = open(options)?;
     let mut fitter = Fitter::new(&input.path, &table, options, input.partitions.clone());
-    let refused = |error| stopped(error, 0);
-    let Some(first) = parts.next().transpose().map_err(refused)? else { return Ok(Tally::default()) };
+    let Some(first) = parts.next().transpose().map_err(stopped)? else { return Ok(Tally::default()) };
     let spelled = first.rows.slice(0, 1);
-    let first = fitter.fit(first).map_err(refused)?;
+    let first = fitter.fit(first).map_err(stopped)?;
     let signed_row = |row| send::signed(&table, &first.rows.slice(row, 1), 0, Some(node::Time(0)), options.rounding());
     let given = Vec::from_iter(first.rows.schema_ref().fields().iter().map(|field| field.name().clone()));
-    let (signed, again) = (signed_row(0).map_err(refused)?, signed_row(0).map_err(refused)?);
+    let (signed, again) = (signed_row(0).map_err(stopped)?, signed_row(0).map_err(stopped)?);
     let followers = PROBED_ROWS.into_iter().filter(|row| *row < first.rows.num_rows()).flat_map(signed_row).collect();
     let mut key = table.layout.iter().flat_map(|layout| &layout.key);
     let gives_key =
@@ -140,19 +139,36 @@ async fn load(
     }
     let likenesses = if gives_key { Vec::new() } else { Likeness::all_of(input, &table, options, loads.label)? };
     loads.begin(file, &load, likenesses, emptied).await?;
-    let parts = Box::new(std::iter::once(Ok(first)).chain(fitter.fit_all(parts)));
-    let outcome = send(cluster, &load.name, definition, parts, Some(&first_row.given), options.rounding(), None).await;
+    let sent = loads.sent_before_stop(file, &load).await?;
+    let parts = without_first(sent.before, Box::new(std::iter::once(Ok(first)).chain(fitter.fit_all(parts))));
+    let outcome = send(cluster, &load.name, definition, parts, Some(&first_row.given), options.rounding(), sent).await;
     match &outcome {
         Ok(tally) => {
             has_stopped.set(&mut cluster.client(0), false).await?;
             loads.finish(file, &load, tally.before + tally.now).await?;
         }
-        Err(error) if error.is::<send::Stopped>() && loads.began_at(&load.name).await?.is_some() => {
+        Err(error)
+            if let Some(stop) = error.downcast_ref::<send::Stopped>()
+                && loads.began_at(&load.name).await?.is_some() =>
+        {
+            loads.note_stop(file, stop.sent).await?;
             has_stopped.set(&mut cluster.client(0), true).await?;
         }
         Err(_) => {}
     }
     outcome
+}
+
+fn without_first(mut rows: u64, parts: read::Parts) -> read::Parts {
+    Box::new(parts.filter_map(move |part| match part {
+        Ok(read::Part { rows: all, share }) if rows > 0 => {
+            let skipped = all.num_rows().min(rows as usize);
+            rows -= skipped as u64;
+            (skipped < all.num_rows())
+                .then(|| Ok(read::Part { rows: all.slice(skipped, all.num_rows() - skipped), share }))
+        }
+        part => Some(part),
+    }))
 }
 
 fn retracts(rows: &RecordBatch) -> bool {

@@ -31,12 +31,14 @@ pub const CHANGED: &str = "a file with this name and this first row was loaded b
      or came in with a restore and can't be compared. To load all of this one as well, give it a --label";
 
 /// What has been sent.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct Tally {
     /// Rows that earlier runs loaded.
     pub before: u64,
     /// Rows that this one did.
     pub now: u64,
+    /// The batches that all those rows took.
+    pub batches: u64,
     /// Of all those rows, if it was asked for.
     pub digest: Option<Digest>,
 }
@@ -44,13 +46,30 @@ pub struct Tally {
 impl Tally {
     pub fn plus(self, other: Self) -> Self {
         let digest = self.digest.zip(other.digest).map(|(own, other)| own.plus(other));
-        Self { before: self.before + other.before, now: self.now + other.now, digest }
+        Self {
+            before: self.before + other.before,
+            now: self.now + other.now,
+            batches: self.batches + other.batches,
+            digest,
+        }
     }
 }
 
 /// Whether any rows have been saved under the name `load`.
 pub async fn has_begun(cluster: &Cluster, load: &str) -> Result<bool> {
     Ok(cluster.client(0).last_saved(&first_producer(load)).await? > 0)
+}
+
+/// How many batches all of a load's producers have saved.
+pub async fn saved_batches(client: &mut client::Client, load: &str) -> Result<u64> {
+    let mut batches = 0;
+    loop {
+        let saved = client.last_saved(&producer_name(load, batches / MAX_PRODUCER_BATCHES)).await?;
+        batches += saved;
+        if saved < MAX_PRODUCER_BATCHES {
+            return Ok(batches);
+        }
+    }
 }
 
 /// If this producer has saved other batches than a load's, none of the load is applied.
@@ -68,7 +87,7 @@ fn producer_name(load: &str, part: impl Display) -> String {
     format!("{}{load} {part}", node::SHARED_PRODUCER_PREFIX)
 }
 
-/// Sends `parts` under the name `load`, and adds them to `digest` if there is one. If only some columns are `given`, the
+/// Sends `parts` under the name `load`, after the batches that `tally` has counted. If only some columns are `given`, the
 /// others may get other values in each run, and say nothing of whether two batches are the same.
 pub async fn send(
     cluster: &Cluster,
@@ -77,7 +96,7 @@ pub async fn send(
     parts: Parts,
     given: Option<&[String]>,
     rounding: Rounding,
-    digest: Option<Digest>,
+    tally: Tally,
 ) -> Result<Tally> {
     // A load is named after this very table. Rows that it sent to a later one would be sent again by the next run.
     let (table, oid) = (&definition.table()?, definition.oid.parse().context("the cluster gave the table no oid")?);
@@ -89,7 +108,7 @@ pub async fn send(
         now: if table.has_default_of_now() { Some(first_time(cluster, load, table).await?) } else { None },
         rounding,
         converted: VecDeque::new(),
-        tally: Tally { digest, ..Tally::default() },
+        tally,
     };
     let schema = table.signed_schema();
     let fields = schema.fields().iter().map(|field| {
@@ -141,11 +160,12 @@ async fn send_batches(
     mut batches: Batches,
     bar: &ProgressBar,
 ) -> Result<Tally> {
-    for index in 0u64.. {
+    for index in batches.tally.batches / MAX_PRODUCER_BATCHES.. {
         let name = producer_name(load, index);
         let mut client = cluster.client(0).for_bulk();
         let saved = client.last_saved(&name).await?;
-        let producer = Producer::new(client, name, &batches.table.name, schema, Progress(bar.clone()));
+        let producer = Producer::new(client, name, &batches.table.name, schema, Progress(bar.clone()))
+            .after(batches.tally.batches % MAX_PRODUCER_BATCHES);
 
         let (output, input) = mpsc::channel(2);
         let feeding = tokio::task::spawn_blocking(move || batches.feed(saved, &output).map(|sent| (batches, sent)));
@@ -178,12 +198,15 @@ struct Batches {
 impl Batches {
     /// Passes on one producer's batches, of which the first `saved` are in already. Says how many there were.
     fn feed(&mut self, saved: u64, output: &mpsc::Sender<(RecordBatch, (f64, u64))>) -> Result<u64> {
-        let mut sent = 0;
+        let mut sent = self.tally.batches % MAX_PRODUCER_BATCHES;
         while sent < MAX_PRODUCER_BATCHES {
             let done = self.tally.before + self.tally.now;
-            let Some(Part { rows, share }) = self.next(done).map_err(|error| stopped(error, done))? else { break };
+            let Some(Part { rows, share }) = self.next(done).map_err(|error| stopped_after(error, self.tally))? else {
+                break;
+            };
             let count = rows.num_rows() as u64;
             sent += 1;
+            self.tally.batches += 1;
             *(if sent <= saved { &mut self.tally.before } else { &mut self.tally.now }) += count;
             if let Some(digest) = &mut self.tally.digest {
                 digest.add(&rows)?;
@@ -232,15 +255,24 @@ pub fn signed(
 
 /// A load has stopped at a fault in its file.
 #[derive(Debug, thiserror::Error)]
-#[error("{0}")]
-pub struct Stopped(String);
+#[error("{message}")]
+pub struct Stopped {
+    message: String,
+    pub sent: Tally,
+}
+
+/// For a load that has stopped before its first row.
+pub fn stopped(error: anyhow::Error) -> anyhow::Error {
+    stopped_after(error, Tally::default())
+}
 
 /// Adds how far a load has come to the reason why it has stopped.
-pub fn stopped(error: anyhow::Error, rows_in: u64) -> anyhow::Error {
-    anyhow!(Stopped(match rows_in {
+fn stopped_after(error: anyhow::Error, sent: Tally) -> anyhow::Error {
+    let message = match sent.before + sent.now {
         0 => format!("{error:#}. This run loaded nothing of it"),
-        _ => format!("{error:#}. The first {} rows are in; correct the rest, and run this again", HumanCount(rows_in)),
-    }))
+        rows => format!("{error:#}. The first {} rows are in; correct the rest, and run this again", HumanCount(rows)),
+    };
+    anyhow!(Stopped { message, sent })
 }
 
 /// One row is never too large, since a table takes none that a batch could not hold.

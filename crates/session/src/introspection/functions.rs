@@ -307,7 +307,7 @@ fn key_names(class: &Class) -> Vec<String> {
 
 /// The whole definition, or one column's if the second argument numbers one.
 fn index(context: &Context, class: &Class, arguments: &[Option<String>]) -> Option<String> {
-    let (unique, on) = (if class.constraint.is_some() { "UNIQUE " } else { "" }, &class.on?.qualified);
+    let (unique, on) = (if class.is_of_key() { "UNIQUE " } else { "" }, &class.on?.qualified);
     let on = if text(arguments, 2) == Some("true") {
         on.sql()
     } else {

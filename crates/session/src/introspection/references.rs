@@ -192,6 +192,16 @@ pub fn format_type(context: &Context, oid: i32, modifier: Option<i32>) -> Option
         (Some(places @ 0..), _) if name.ends_with("time zone") => name.replacen(' ', &format!("({places}) "), 1),
         (Some(size @ 4..), &Type::NUMERIC) => format!("{name}({},{})", (size - 4) >> 16, scale(size - 4)),
         (Some(size @ 4..), &Type::VARCHAR | &Type::BPCHAR) => format!("{name}({})", size - 4),
+        (Some(mark), &Type::TEXT)
+            if let Some((_, own)) = super::tables::EXTENSION_TYPES.iter().find(|it| it.0 == mark) =>
+        {
+            match context.spelling() {
+                _ if created_types(&context.catalog).any(|it| it.name.name == *own) => format!("pg_catalog.{own}"),
+                sql::Spelling::OnDefaultPath => (*own).to_owned(),
+                // That is where PostgreSQL's extensions put them.
+                sql::Spelling::InFull => format!("public.{own}"),
+            }
+        }
         (Some(_), &Type::BPCHAR) => postgres.name().to_owned(),
         _ => name.to_owned(),
     };

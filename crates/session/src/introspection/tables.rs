@@ -42,6 +42,9 @@ const FIXED_OIDS: [(&str, i32); 16] = [
     ("pg_publication", 6104),
 ];
 const FIRST_CATALOG_OID: i32 = 14_000;
+/// These have the number of `TEXT`, which all drivers know. Each has a modifier by which `format_type` gives its own name.
+pub const EXTENSION_TYPES: [(i32, &str); 7] =
+    [(-2, "citext"), (-3, "hstore"), (-4, "ltree"), (-5, "cube"), (-6, "geometry"), (-7, "geography"), (-8, "vector")];
 /// Above those of relations.
 const FIRST_DEFAULT_OID: i32 = 3 << 29;
 const FIRST_LABEL_OID: i32 = 7 << 28;
@@ -65,13 +68,17 @@ pub struct Class<'a> {
     pub relation: &'a Relation,
     /// For an index, what it is on.
     pub on: Option<&'a Relation>,
-    /// The primary key or the `UNIQUE` constraint that it is the index of.
+    /// The primary key, `UNIQUE` or `EXCLUDE` constraint that it is the index of.
     pub constraint: Option<&'a Constraint>,
 }
 
 impl Class<'_> {
     pub fn is_primary_key(&self) -> bool {
         self.constraint.is_some_and(|constraint| constraint.kind == ConstraintKind::PrimaryKey)
+    }
+
+    pub fn is_of_key(&self) -> bool {
+        self.constraint.is_some_and(|constraint| !matches!(constraint.kind, ConstraintKind::Exclude(_)))
     }
 
     /// The positions of an index's columns.
@@ -118,7 +125,7 @@ pub fn classes(catalog: &Catalog) -> Vec<Class<'_>> {
         });
     }
     for (oid, relation, constraint) in constraints::of_tables(catalog) {
-        if let ConstraintKind::PrimaryKey | ConstraintKind::Unique = constraint.kind {
+        if let ConstraintKind::PrimaryKey | ConstraintKind::Unique | ConstraintKind::Exclude(_) = constraint.kind {
             let name = constraint.name.clone();
             classes.push(Class { oid, name, relation, on: Some(relation), constraint: Some(constraint) });
         }
@@ -324,7 +331,16 @@ fn declared_type(owner: Option<&Relation>, field: &FieldRef, catalog: &Catalog) 
         }),
         _ => None,
     };
-    (own.unwrap_or_else(|| postgres_type(&data_type)), declared.unwrap_or_else(|| modifier(&data_type)))
+    (own.unwrap_or_else(|| postgres_type(&data_type)), declared.unwrap_or_else(|| listed_modifier(&data_type)))
+}
+
+fn listed_modifier(data_type: &SqlType) -> i32 {
+    let name = match data_type.item().unwrap_or(data_type) {
+        SqlType::Citext => "citext",
+        SqlType::Opaque(name) => name,
+        _ => return modifier(data_type),
+    };
+    EXTENSION_TYPES.iter().find(|(_, own)| *own == name).map_or(-1, |(modifier, _)| *modifier)
 }
 
 /// The enums and domains. The type of an array of one is numbered after it.
@@ -346,7 +362,7 @@ fn types(context: &Context) -> Vec<Column> {
         column::<Int32Array, _, _>("schema_oid", &rows, |row| schema_oid(&row.0.name.schema)),
         column::<Int32Array, _, _>("base_oid", &rows, |row| row.2.as_ref().map(|(data_type, _)| base(data_type))),
         column::<Int32Array, _, _>("modifier", &rows, |row| {
-            row.2.as_ref().map_or(-1, |(data_type, own)| own.unwrap_or_else(|| modifier(data_type)))
+            row.2.as_ref().map_or(-1, |(data_type, own)| own.unwrap_or_else(|| listed_modifier(data_type)))
         }),
         column::<BooleanArray, _, _>("not_null", &rows, |row| row.1.is_some_and(|domain| domain.not_null)),
         column::<StringArray, _, _>("default_value", &rows, |row| {
@@ -398,6 +414,19 @@ pub fn sequences(catalog: &Catalog) -> impl Iterator<Item = &Object> {
     catalog.objects().map(Arc::as_ref).filter(|object| object.sequence().is_some())
 }
 
+/// pg_dump puts a sequence after its owner. It finds no order if that table has a domain which needs the sequence.
+fn listed_owner(catalog: &Catalog, sequence: &Object) -> Option<repr::RelationId> {
+    let (mut seen, mut pending) = (BTreeSet::new(), catalog.current(sequence.owner?)?.depends_on.clone());
+    while let Some(id) = pending.pop() {
+        let needed = catalog.object(id).filter(|_| seen.insert(id)).map_or(&[][..], |object| &object.depends_on);
+        if needed.contains(&sequence.id) {
+            return None;
+        }
+        pending.extend(needed);
+    }
+    sequence.owner
+}
+
 fn sequence_list(catalog: &Catalog) -> Vec<Column> {
     let rows = Vec::from_iter(catalog.objects().filter_map(|object| Some((object, object.sequence()?))));
     let schema_oid = schema_numbers(catalog);
@@ -408,7 +437,7 @@ fn sequence_list(catalog: &Catalog) -> Vec<Column> {
         column::<StringArray, _, _>("name", &rows, |row| row.0.name.name.clone()),
         column::<StringArray, _, _>("schema_name", &rows, |row| row.0.name.schema.clone()),
         column::<Int32Array, _, _>("schema_oid", &rows, |row| schema_oid(&row.0.name.schema)),
-        column::<Int32Array, _, _>("owner", &rows, |row| row.0.owner.map(oid_of)),
+        column::<Int32Array, _, _>("owner", &rows, |row| listed_owner(catalog, row.0).map(oid_of)),
         column::<Int32Array, _, _>("column_number", &rows, |row| number(row.0)),
         column::<StringArray, _, _>("type_name", &rows, |row| row.1.type_name()),
         column::<Int64Array, _, _>("start", &rows, |row| row.1.start),
@@ -429,8 +458,9 @@ fn indexes(classes: &[Class]) -> Vec<Column> {
         column::<BooleanArray, _, _>("is_primary", &rows, |index| index.is_primary_key()),
         column::<BooleanArray, _, _>("is_unique", &rows, |index| match &index.relation.form {
             Form::Index(declared) => declared.is_unique,
-            _ => index.constraint.is_some(),
+            _ => index.is_of_key(),
         }),
+        column::<BooleanArray, _, _>("is_exclusion", &rows, |index| index.constraint.is_some() && !index.is_of_key()),
         column::<StringArray, _, _>("key", &rows, |index| numbers(index).join(" ")),
         column::<Int16Array, _, _>("key_count", &rows, |index| index.key().len() as i16),
     ]

@@ -98,7 +98,7 @@ FROM own.columns WHERE default_value IS NOT NULL;
 
 CREATE VIEW pg_index AS
 SELECT oid AS indexrelid, relation AS indrelid, key_count AS indnatts, key_count AS indnkeyatts,
-    is_unique AS indisunique, false AS indnullsnotdistinct, is_primary AS indisprimary, false AS indisexclusion,
+    is_unique AS indisunique, false AS indnullsnotdistinct, is_primary AS indisprimary, is_exclusion AS indisexclusion,
     true AS indimmediate, false AS indisclustered, true AS indisvalid, true AS indisready, true AS indislive,
     false AS indisreplident, key::INT2VECTOR AS indkey,
     zeros AS indclass, zeros AS indoption, zeros AS indcollation, NULL::TEXT AS indexprs, NULL::TEXT AS indpred
@@ -107,7 +107,7 @@ FROM (SELECT *, rtrim(repeat('0 ', key_count))::INT2VECTOR AS zeros FROM own.ind
 -- Those that are not enforced are not validated.
 CREATE VIEW pg_constraint AS
 SELECT oid, name AS conname, schema_oid AS connamespace, kind AS contype, false AS condeferrable, false AS condeferred,
-    is_enforced AS convalidated, relation AS conrelid, type_oid AS contypid, CASE WHEN kind IN ('p', 'u') THEN oid ELSE 0 END AS conindid,
+    is_enforced AS convalidated, relation AS conrelid, type_oid AS contypid, CASE WHEN kind IN ('p', 'u', 'x') THEN oid ELSE 0 END AS conindid,
     0::INT AS conparentid, target AS confrelid, on_update AS confupdtype, on_delete AS confdeltype,
     CASE kind WHEN 'f' THEN 's' ELSE ' ' END AS confmatchtype, true AS conislocal, kind <> 'c' AS connoinherit,
     false AS conperiod, key::SMALLINT[] AS conkey, target_key::SMALLINT[] AS confkey, NULL::TEXT AS conbin

@@ -224,6 +224,12 @@ impl Binder<'_> {
             let is_given = is_of_texts && side.data_type() == SqlType::Uuid && side.columns().is_empty();
             if is_given { build::cast(side, &SqlType::Text) } else { side }
         });
+        // A constant would be given the other side's type, which here changes what is equal.
+        let has_text_constant = operands.iter().any(|side| side.is_text() && side.unmarked().as_literal().is_some());
+        let operands = operands.map(|side| {
+            let is_text = has_text_constant && side.data_type() == SqlType::Citext && self.gate.has(Version::SECOND);
+            if is_text { build::cast(side, &SqlType::Text) } else { side }
+        });
         let operands = self.as_plain(operands);
         let [left, right] = self.as_instants(operands);
         if text_type != SqlType::Char {

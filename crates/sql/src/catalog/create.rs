@@ -19,7 +19,7 @@ use super::{
 };
 use crate::bind::{Binder, Bound, refuse};
 use crate::lowering::{Maintainer, Offer};
-use crate::statement::{identifier, parse_view};
+use crate::statement::{identifier, parse_view, with_top_quoted};
 use crate::{Alter, DIFF, Error, Result, SqlState, budget};
 
 /// Subscriptions add columns with these names.
@@ -60,7 +60,11 @@ impl Catalog {
         let edition = self.take_edition(&mut form, statement)?;
         let version = self.take_version(&mut form)?;
         is_as_written &= edition.is_none() && version.is_none() || form == Form::View;
-        let sql = if is_as_written { statement.text.clone() } else { String::new() };
+        let sql = match form {
+            Form::View if self.version() < Version::SECOND => with_top_quoted(&statement.text),
+            _ if is_as_written => statement.text.clone(),
+            _ => String::new(),
+        };
         let mut definition =
             Definition::new(self.id_for(&form), qualified, sql, form, edition.unwrap_or(statement.edition));
         definition.pin = version.filter(|version| *version < self.version());

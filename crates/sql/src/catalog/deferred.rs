@@ -249,7 +249,7 @@ impl Deferred {
             let id = catalog.next_id;
             let name = super::QualifiedName::new(super::PUBLIC, &format!("uncommitted_{}", id.0));
             let storage =
-                Definition::new(id, name, String::new(), table.storage(), preview.definitions[&table.id].edition);
+                Definition::new(id, name, String::new(), table.storage(base), preview.definitions[&table.id].edition);
             let altered = catalog.add(Definition { staging: Some(staging), ..storage }, &SearchPath::DEFAULT)?;
             catalog = altered.catalog.ok_or_else(|| Error::internal("a table was not staged"))?;
             staged.insert(table.id, catalog.relations[&id].clone());
@@ -355,7 +355,7 @@ impl Catalog {
 
 impl Relation {
     /// A table that stores its rows just as this one does, and names nothing else in the catalog.
-    fn storage(&self) -> super::Form {
+    fn storage(&self, catalog: &Catalog) -> super::Form {
         let super::Form::Table(table) = &self.form else { return self.form.clone() };
         let mut table = super::Table::clone(table);
         table.constraints.retain(|constraint| constraint.kind == super::ConstraintKind::PrimaryKey);
@@ -365,7 +365,7 @@ impl Relation {
         for (column, field) in table.columns.iter_mut().zip(self.schema.fields()).filter(|_| !self.inputs.is_empty()) {
             let own = crate::SqlType::of_field(field).or_plain_text();
             column.data_type =
-                if own.item().unwrap_or(&own).as_enum().is_some() { "TEXT".into() } else { own.to_string() };
+                if own.item().unwrap_or(&own).as_enum().is_some() { "TEXT".into() } else { catalog.type_in_full(&own) };
             column.not_null = !field.is_nullable();
         }
         super::Form::Table(Arc::new(table))

@@ -170,6 +170,7 @@ impl Catalog {
                 rule.default.as_ref().is_some_and(|it| (it.uses_now() || it.is_volatile()) && !it.has_effects());
             column.is_added &= varies && self.version() >= repr::Version::SECOND;
         }
+        table.options.extend(definition.version_option());
         let is_as_written = !definition.sql.is_empty() && !has_sequence && table == *saved;
         if is_as_written { definition.sql.clone() } else { table.statement(&definition.name) }
     }
@@ -287,6 +288,7 @@ impl Catalog {
         if replaces && options.iter().all(|(name, _)| name != "on_conflict") {
             options.push(("on_conflict".to_owned(), "replace".to_owned()));
         }
+        options.extend(self.definitions.get(&relation.id).and_then(|it| it.version_option()));
         options.extend(self.needed_edition(relation).map(|it| ("edition".to_owned(), it.number().to_string())));
         options
     }

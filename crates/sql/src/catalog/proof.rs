@@ -13,7 +13,7 @@ use crate::bind::Binder;
 use crate::budget::Planning;
 use crate::logical_plan::{JoinKind, Order, Origin, Tree};
 use crate::scalar::{Column, Scalar};
-use crate::{Error, Result, quote_identifier, quote_literal};
+use crate::{Error, Result, parse_expression, quote_identifier, quote_literal};
 
 /// A relation or another object that its statement would not make again.
 #[derive(Debug)]
@@ -56,7 +56,7 @@ impl Catalog {
         let edition = self.edition_of(id).unwrap_or(Edition::CURRENT).number();
         let (copy, new_id) = copy.recreate(sql, edition).map_err(|error| format!("its statement fails: {error}"))?;
         // A restore plans by the cluster's version, as the rebuild of a pinned view is about to.
-        let is_pinned = self.definitions.get(&id).is_some_and(|definition| definition.pin.is_some());
+        let is_pinned = self.definitions.get(&id).is_some_and(|it| it.pin.is_some() && !it.is_table());
         let meaning = |catalog: &Self, id| {
             let facts = Planning::Replay.run(|| match (catalog.object(id), catalog.by_id(id)) {
                 (Some(object), _) => catalog.meaning_of_object(object),
@@ -87,7 +87,7 @@ impl Catalog {
         Ok(vec![
             ("another name", format!("{} {:?}", object.body.noun(), object.name)),
             ("other values", body),
-            ("other types or sequences", self.names_of_objects(&self.beneath_domains(&object.depends_on))),
+            ("other types or sequences", self.names_of_objects(&self.named_by(object)?)),
         ])
     }
 
@@ -98,7 +98,7 @@ impl Catalog {
             ("another name", format!("{} {:?}", relation.kind.noun(), relation.qualified)),
             ("other options", format!("{:?} {}", relation.retain, relation.refuses_duplicates)),
         ];
-        if relation.is_table() || !is_pinned {
+        if !is_pinned {
             meaning.push(("other columns", format!("{:?}", Vec::from_iter(columns))));
         }
         // The planner chooses a view's key by what it can share.
@@ -137,17 +137,16 @@ impl Catalog {
         Ok(meaning)
     }
 
-    /// `ids`, with what each domain depends on in its place. A domain takes in the one that it is made from, and its statement
-    /// no longer names that.
-    fn beneath_domains(&self, ids: &[RelationId]) -> Vec<RelationId> {
-        let (mut seen, mut pending) = (BTreeSet::new(), ids.to_vec());
-        let domain = |id| self.object(id).filter(|object| object.domain().is_some());
-        while let Some(id) = pending.pop() {
-            if seen.insert(id) {
-                pending.extend(domain(id).iter().flat_map(|domain| &domain.depends_on));
+    /// What the parts of a domain name. It depends on more: on the domain that it has taken in, even if no part is left of that.
+    fn named_by(&self, object: &Object) -> Result<Vec<RelationId>> {
+        let Some(domain) = object.domain() else { return Ok(object.depends_on.clone()) };
+        Binder::new(self, None).in_domain(object, |binder| {
+            binder.declared_for_column(&crate::statement::parse_type(&domain.base)?)?;
+            for sql in domain.checks.iter().map(|(_, condition)| condition).chain(&domain.default) {
+                binder.survey(&parse_expression(sql)?);
             }
-        }
-        seen.into_iter().filter(|id| domain(*id).is_none()).collect()
+            Ok(binder.names.found().iter().map(|input| input.id).collect())
+        })
     }
 
     fn names_of_objects(&self, ids: &[RelationId]) -> String {

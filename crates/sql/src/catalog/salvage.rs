@@ -55,8 +55,10 @@ impl Catalog {
         let qualified = |name: &WrittenName| QualifiedName::new(name.schema.as_deref().unwrap_or(PUBLIC), &name.name);
         let mut salvaged = match &*statement.command {
             Command::Create { name: Some(name), form: Form::Table(table), .. } => {
-                let (bare, parts) = self.table_apart(table);
-                let mut salvaged = rebuild(bare, parts, |table| table.statement(&qualified(name)), &mut works)?;
+                let mut salvaged = [false, true].into_iter().find_map(|distrusts_types| {
+                    let (bare, parts) = self.table_apart(table, distrusts_types);
+                    rebuild(bare, parts, |table| table.statement(&qualified(name)), &mut works)
+                })?;
                 let serials = table.columns.iter().filter(|it| matches!(it.generator, Some(Generator::New(_))));
                 salvaged.lacks.extend(serials.map(|column| format!("the sequence of column \"{}\"", column.name)));
                 salvaged
@@ -71,7 +73,8 @@ impl Catalog {
         Some(salvaged)
     }
 
-    fn table_apart<'a>(&self, table: &'a Table) -> (Table, Vec<Part<'a, Table>>) {
+    /// If it `distrusts_types`, a user's type that is held as text is a part too.
+    fn table_apart<'a>(&self, table: &'a Table, distrusts_types: bool) -> (Table, Vec<Part<'a, Table>>) {
         let mut bare = Table::default();
         let mut parts = Vec::<Part<Table>>::new();
         // Options come first, since expressions are read in the table's zone.
@@ -83,7 +86,10 @@ impl Catalog {
             }
         }
         for (at, column) in table.columns.iter().enumerate() {
-            let (data_type, not_null) = self.stored_type(&column.data_type);
+            let (mut data_type, not_null) = self.stored_type(&column.data_type);
+            if distrusts_types && self.is_users_text(&column.data_type) {
+                data_type = "TEXT".to_owned();
+            }
             let mut add = |what: &str, put_back: fn(&mut TableColumn, &TableColumn)| {
                 let what = format!("the {what} of column \"{}\"", column.name);
                 parts.push((what, Box::new(move |it| put_back(&mut it.columns[at], column))));
@@ -147,12 +153,25 @@ impl Catalog {
         });
         domain.map_or_else(|_| ("TEXT".to_owned(), false), |it| it.unwrap_or_else(|| (written.to_owned(), false)))
     }
-}
 
-impl Relation {
-    /// Whether its definition can refuse or change a row whose values fit their columns' types.
-    pub fn has_row_rules(&self) -> bool {
-        !self.checks.is_empty() || self.expiry.is_some() || self.rules.iter().any(|rule| rule.generated.is_some())
+    /// Whether `written` names an enum or a domain that is held as text. a4d8d79 could give a column another such type of
+    /// the same name, without a look at its rows.
+    fn is_users_text(&self, written: &str) -> bool {
+        let judge = || {
+            let mut binder = Binder::new(self, None);
+            let (declared, _) = binder.declared_for_column(&parse_type(written)?)?;
+            Ok(!binder.names.found().is_empty() && declared.data_type().arrow() == repr::SqlType::Text.arrow())
+        };
+        Planning::Statement.run(judge).unwrap_or(false)
+    }
+
+    /// Whether the definition of `table`, which was made on the default path, can refuse or change a row that was saved.
+    pub fn has_row_rules(&self, table: &Relation) -> bool {
+        let Form::Table(form) = &table.form else { return false };
+        !table.checks.is_empty()
+            || table.expiry.is_some()
+            || table.rules.iter().any(|rule| rule.generated.is_some())
+            || form.columns.iter().any(|column| self.is_users_text(&column.data_type))
     }
 }
 

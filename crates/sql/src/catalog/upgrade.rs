@@ -115,3 +115,20 @@ pub(super) fn require_version(subject: impl std::fmt::Display, version: Version)
     };
     Err(Error::new(WRONG_BUILD, format!("{subject} has version {version}, and this build has {remedy}")))
 }
+
+#[cfg(test)]
+mod tests {
+    use sqlparser::dialect::PostgreSqlDialect;
+    use sqlparser::parser::Parser;
+
+    use super::*;
+
+    #[test]
+    fn a_view_of_the_first_version_is_saved_for_a_parser_that_knows_top() {
+        let (catalog, _) = Catalog::empty_at(Version::FIRST).recreate("CREATE TABLE t (top INT)", 2).unwrap();
+        for list in ["top, 1 AS one", "DISTINCT TOP", "DISTINCT ON (top) top"] {
+            let (catalog, id) = catalog.recreate(&format!("CREATE VIEW v AS SELECT {list} FROM t"), 2).unwrap();
+            Parser::parse_sql(&PostgreSqlDialect {}, &catalog.definitions[&id].sql).unwrap();
+        }
+    }
+}

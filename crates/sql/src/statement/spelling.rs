@@ -53,7 +53,8 @@ pub fn with_name(statement: &str, name: &str) -> String {
     let mut tokens = Tokenizer::new(&PostgreSqlDialect {}, statement).tokenize_with_location().unwrap_or_default();
     tokens.retain(|token| !matches!(token.token, Token::Whitespace(_)));
     let opening = ["create", "unique", "index", "concurrently"];
-    let length = tokens.iter().take_while(|token| opening.iter().any(|word| is_word(token, word))).count();
+    let pass = |at: usize, word| at + usize::from(tokens.get(at).is_some_and(|token| is_word(token, word)));
+    let length = opening.into_iter().fold(0, pass);
     match tokens.split_at(length) {
         (before @ [_, _, ..], after @ [on, ..]) if is_word(on, "on") => {
             format!("{} {} {}", source_text(statement, before), quote_identifier(name), source_text(statement, after))
@@ -78,6 +79,16 @@ pub fn with_option(statement: &str, option: &str) -> String {
         Some((before, after)) => format!("{} WITH ({option}) {}", text(before), text(after)),
         None => format!("{statement} WITH ({option})"),
     }
+}
+
+/// `statement`, with quotes around each `top` that the first version's parser may take for the start of `TOP 10`.
+pub fn with_top_quoted(statement: &str) -> String {
+    let tokens = super::tokens::tokenize(statement).unwrap_or_default();
+    let may_start_a_list = |it: &TokenWithSpan| {
+        it.token == Token::RParen || ["select", "distinct", "all"].iter().any(|word| is_word(it, word))
+    };
+    let tops = tokens.array_windows().filter(|[before, word]| may_start_a_list(before) && is_word(word, "top"));
+    spliced(statement, tops.map(|[_, top]| (top.span, "\"top\"".to_owned())).collect())
 }
 
 /// The query in a `CREATE` of a view.

@@ -1,6 +1,6 @@
-//! The latest leader's epoch from which a partition has been read, for a source that is restored from a backup.
+//! The latest leader's epoch from which a partition has been read, for a position that has no fingerprint.
 //!
-//! A backup keeps positions, but not their fingerprints. So the epoch is saved as the position of a partition that no topic
+//! A last message that is far back does not fit in one. So the epoch is saved as the position of a partition that no topic
 //! has, before any message of that epoch is.
 
 use node::{Position, PositionWriter};

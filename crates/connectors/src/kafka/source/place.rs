@@ -17,7 +17,7 @@ const EPOCH_BITS: u32 = u64::BITS - DISTANCE_BITS - DIGEST_BITS;
 pub struct Place {
     /// Where to go on. It is also past the marks that end transactions, and the messages of those that were aborted.
     pub next_offset: i64,
-    /// It is not known before the first, after a gap or a restore, or in a position of an earlier release.
+    /// It is not known before the first, after a gap, or in a position of an earlier release.
     pub last: Option<Landmark>,
 }
 

@@ -60,20 +60,27 @@ impl Likeness {
                 }
             }
             if end.is_none() {
-                likenesses.push(Self {
-                    series: format!("start {:032x}", hash(rows.slice(0, rows.num_rows().min(ROWS)), None)?),
-                    complaint: "a file that begins with the same rows was loaded before",
-                    is_marked: true,
-                });
+                let most = rows.num_rows().min(ROWS);
+                for count in lengths(SHORT_SHINGLE_ROWS, most) {
+                    likenesses.push(Self {
+                        series: format!("start {:032x}", hash(rows.slice(0, count), None)?),
+                        complaint: "a file that begins with the same rows was loaded before",
+                        is_marked: count == most,
+                    });
+                }
             }
             end = Some(last_rows(&concat_batches(rows.schema_ref(), end.iter().chain([&last_rows(&rows)]))?));
         }
         if let Some(end) = end.filter(|end| end.num_rows() > 1) {
-            likenesses.push(Self {
-                series: format!("end {:032x}", hash(end.slice(1, end.num_rows() - 1), input.path.file_name())?),
-                complaint: "a file with this name and the same last rows was loaded before, with another first row",
-                is_marked: true,
-            });
+            let most = end.num_rows() - 1;
+            for count in lengths(1, most) {
+                let last = end.slice(end.num_rows() - count, count);
+                likenesses.push(Self {
+                    series: format!("end {:032x}", hash(last, input.path.file_name())?),
+                    complaint: "a file with this name and the same last rows was loaded before, with another first row",
+                    is_marked: count == most,
+                });
+            }
         }
         for shingles in [long].into_iter().chain((sampled <= SHORT_FILE_ROWS).then_some(short)) {
             likenesses.extend(shingles.sample().enumerate().map(|(rank, shingle)| {
@@ -87,6 +94,11 @@ impl Likeness {
         }
         Ok(likenesses)
     }
+}
+
+/// How many rows to compare at one end: `most`, and as many as a file may have had that was too short for a shingle.
+fn lengths(least: usize, most: usize) -> impl Iterator<Item = usize> {
+    (least..most.min(SHINGLE_ROWS)).chain([most])
 }
 
 /// A hash of each row's values, whatever the names and the order of the columns.

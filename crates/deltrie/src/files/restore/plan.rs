@@ -126,7 +126,7 @@ impl Rows<'_> {
     fn check(&mut self, table: &Definition, catalog: &Catalog) -> Result<()> {
         let Some(source) = self.source.filter(|_| table.is_table) else { return Ok(()) };
         let planned = table.table()?;
-        if !planned.has_row_rules() {
+        if !catalog.has_row_rules(&planned) {
             return Ok(());
         }
         let mut digest = |table: &Definition| Ok(source.tally(table).inspect_err(|_| self.has_failed = true)??.digest);

@@ -68,7 +68,7 @@ impl Source<'_> {
                     Err(refusal) => return Ok(Err(refusal)),
                 }
             }
-            anyhow::Ok(Ok(Tally { before, now: 0, digest: Some(digest) }))
+            anyhow::Ok(Ok(Tally { before, digest: Some(digest), ..Tally::default() }))
         };
         let streams = self.streams(definition)?;
         let tallies = tokio::task::block_in_place(|| {

@@ -102,9 +102,10 @@ impl Restore<'_> {
             let rounding = Options::of_dump().rounding();
             let send = async |(stream, parts)| {
                 let cluster = self.cluster.starting_at(stream);
-                send(&cluster, &stream_name(&name, stream), table, parts, None, rounding, Some(Digest::default())).await
+                let tally = Tally { digest: Some(Digest::default()), ..Tally::default() };
+                send(&cluster, &stream_name(&name, stream), table, parts, None, rounding, tally).await
             };
-            let streams = self.source.streams(table).map_err(|error| stopped(error, 0))?;
+            let streams = self.source.streams(table).map_err(stopped)?;
             let tallies = try_join_all(streams.into_iter().enumerate().map(send)).await?;
             tallies.into_iter().reduce(Tally::plus).expect("a table has a stream")
         };

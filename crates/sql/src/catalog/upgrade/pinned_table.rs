@@ -13,12 +13,19 @@ use super::{VersionHistory, require_version};
 use crate::bind::{Binder, refuse};
 use crate::budget::Planning;
 use crate::catalog::create::Part;
-use crate::catalog::{Catalog, Form, Relation, SearchPath, Table, invalid_option};
+use crate::catalog::{Catalog, Definition, Form, Relation, SearchPath, Table, invalid_option};
 use crate::statement::with_option;
 use crate::version_gate::VersionGate;
 use crate::{Result, quote_literal};
 
 const OPTION: &str = "version";
+
+impl Definition {
+    /// The option that gives a table its pin.
+    pub(in crate::catalog) fn version_option(&self) -> Option<(String, String)> {
+        self.pin.filter(|_| self.is_table()).map(|pin| (OPTION.to_owned(), pin.to_string()))
+    }
+}
 
 impl Catalog {
     /// The version that the options of a new table name. It is no part of its form.
