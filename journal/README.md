@@ -572,6 +572,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A NUMERIC that was added to an old table was rounded](bugs/bug-new-a-numeric-added-to-an-old-table-was-rounded.md)
 - [A parameter could not be a pattern with `ESCAPE`](bugs/bug-new-a-parameter-could-not-be-a-pattern-with-escape.md)
 - [A parameter took the type of a new table](bugs/bug-new-a-parameter-took-the-type-of-a-new-table.md)
+- [A past time led to a table that was hidden then](bugs/bug-new-a-past-time-led-to-a-hidden-table.md)
 - [A placeholder of pg_dump gave a row](bugs/bug-new-a-placeholder-of-pg-dump-gave-a-row.md)
 - [A portal saw changes that came after its `Bind`](bugs/bug-new-a-portal-saw-changes-after-its-bind.md)
 - [A PostgreSQL sink could not apply some updates](bugs/bug-new-a-postgres-sink-could-not-apply-some-updates.md)

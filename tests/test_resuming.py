@@ -51,6 +51,27 @@ def test_a_subscriber_is_given_no_time_at_which_its_names_mean_something_else(cl
     assert (1000,) in heard(cluster[1], db, query)
 
 
+@pytest.mark.parametrize("read", ["SELECT * FROM {} AS OF", "SUBSCRIBE {} AFTER"])
+@pytest.mark.parametrize("end", ["DROP TABLE t", "ALTER TABLE t RENAME TO u; DROP TABLE u", "DROP SCHEMA own CASCADE"])
+def test_a_past_time_never_leads_to_a_table_that_a_dropped_one_hid_then(db, read, end):
+    run(db, "CREATE SCHEMA own; SET search_path = own, public")
+    run(db, "CREATE TABLE own.t (id INT); CREATE TABLE public.t (id INT) WITH (retain = '1 hour')")
+    before = now(db)
+    run(db, end)
+    after = now(db)
+    run(db, "INSERT INTO public.t VALUES (1)")
+
+    def fetch(name, time):
+        with db.transaction():
+            db.execute(f"DECLARE c CURSOR FOR {read.format(name)} {time}")
+            db.execute("FETCH 1 FROM c")
+
+    with pytest.raises(errors.SnapshotTooOld):
+        fetch("t", before)
+    fetch("public.t", before)
+    fetch("t", after)
+
+
 def test_a_name_whose_former_holder_is_gone_is_refused_at_earlier_times(cluster, db):
     run(db, TABLES)
     before = now(db)

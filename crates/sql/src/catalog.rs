@@ -109,6 +109,8 @@ pub struct Catalog {
     name_logs: former_names::NameLogs,
     /// In a catalog with [the names of another time](Self::named_as): the columns that queries see.
     former_columns: BTreeMap<RelationId, ColumnNames>,
+    /// And that time.
+    named_at: Option<repr::Time>,
     /// Exactly what `relations` need.
     plan: Arc<Plan>,
     /// In one transaction's preview: the tables that it has written, and the relations that are made from them.
@@ -146,6 +148,7 @@ impl Catalog {
             staged_writes: BTreeMap::new(),
             name_logs: BTreeMap::new(),
             former_columns: BTreeMap::new(),
+            named_at: None,
             plan: Arc::default(),
             outdated: BTreeSet::new(),
             edition: Edition::CURRENT,
@@ -243,8 +246,11 @@ impl Catalog {
 
     fn definition_on(&self, name: &WrittenName, path: &SearchPath) -> Result<&Arc<Definition>> {
         self.check_temporary_is_there(path)?;
-        let find = |wanted: QualifiedName| self.holder_of(&wanted).filter(|found| found.name == wanted);
-        path.candidates(name).find_map(find).ok_or_else(|| no_relation(name))
+        let find = |wanted: QualifiedName| {
+            let found = self.holder_of(&wanted).filter(|found| found.name == wanted);
+            (found.is_some() || self.was_dropped(&wanted)).then_some(found)
+        };
+        path.candidates(name).find_map(find).flatten().ok_or_else(|| no_relation(name))
     }
 
     /// The relation that keeps another from being called `name`.

@@ -18,6 +18,9 @@ use crate::{Error, Prepared, Result, SqlState};
 /// How many changes are kept for each lineage.
 const MAX_CHANGES: usize = 100;
 
+/// No relation has this id. Its log has the names of dropped relations that may have hidden others on a search path.
+const DROPPED: RelationId = RelationId(0);
+
 pub(super) type NameLogs = BTreeMap<RelationId, Arc<NameLog>>;
 pub type ColumnNames = Vec<(ColumnId, String)>;
 
@@ -69,7 +72,7 @@ impl NameLog {
     fn push(&mut self, change: NameChange) {
         self.changes.push(change);
         if self.changes.len() > MAX_CHANGES {
-            self.known_since = self.changes.remove(0).time;
+            self.known_since = self.known_since.max(self.changes.remove(0).time);
         }
     }
 }
@@ -97,6 +100,7 @@ impl Catalog {
         if earlier.version() < Version::SECOND {
             return logs;
         }
+        let mut vacated = BTreeMap::<_, Option<Time>>::new();
         let is_rewritten = |id, old| self.definitions.get(id).is_none_or(|new| !Arc::ptr_eq(new, old));
         for (&id, old) in earlier.definitions.iter().filter(|&(id, old)| old.is_visible() && is_rewritten(id, old)) {
             let lineage = old.lineage();
@@ -114,10 +118,43 @@ impl Catalog {
                             Arc::make_mut(log).changes[last].dropped_holder = Some(lineage);
                         }
                     }
+                    let last = vacated.entry((&name.name, &name.schema)).or_default();
+                    *last = until.max(*last);
                 }
             }
         }
+        let mut hiding =
+            Vec::from_iter(vacated.into_iter().filter(|((name, schema), _)| self.has_namesake(name, schema)));
+        hiding.sort_by_key(|(_, until)| *until);
+        for ((name, schema), until) in hiding {
+            Arc::make_mut(logs.entry(DROPPED).or_default()).push(NameChange {
+                time: until.filter(|until| *until < Time::MAX),
+                former_name: QualifiedName::new(schema, name),
+                former_columns: Vec::new(),
+                has_narrow_subscribers: false,
+                dropped_holder: None,
+            });
+        }
         logs
+    }
+
+    /// Whether a lasting relation outside `schema` has this `name`, or has had it.
+    fn has_namesake(&self, name: &str, schema: &str) -> bool {
+        let logs = self.name_logs.iter().filter(|(lineage, _)| **lineage != DROPPED);
+        let former = logs.flat_map(|(_, log)| &log.changes).map(|change| &change.former_name);
+        self.definitions
+            .values()
+            .map(|it| &it.name)
+            .chain(former)
+            .any(|it| it.name == name && it.schema != schema && !super::is_temporary(&it.schema))
+    }
+
+    /// In a catalog with the names of another time: whether a relation that is gone may have had `name` then.
+    pub(super) fn was_dropped(&self, name: &QualifiedName) -> bool {
+        self.named_at.zip(self.name_logs.get(&DROPPED)).is_some_and(|(time, log)| {
+            Some(time) < log.known_since && self.has_schema(&name.schema)
+                || log.changes.iter().any(|change| change.time > Some(time) && change.former_name == *name)
+        })
     }
 
     fn name_changes(&self, lineage: RelationId) -> &[NameChange] {
@@ -228,10 +265,10 @@ impl Catalog {
         let succeeded = self.retired().filter(|(_, end)| *end > versions_at).map(|(old, _)| old.lineage);
         let lineages = BTreeSet::from_iter(renamed.map(|(lineage, _)| *lineage).chain(succeeded));
         let mut changed = Vec::from_iter(lineages.into_iter().filter_map(|lineage| self.current(lineage)));
-        if changed.is_empty() {
+        if changed.is_empty() && !self.name_changes(DROPPED).iter().any(is_later) {
             return self.clone();
         }
-        let mut catalog = Self::clone(self);
+        let mut catalog = Self { named_at: Some(names_at), ..Self::clone(self) };
         changed.iter().for_each(|current| _ = catalog.ids.remove(&*current.name));
         // One that was created later may have begun with the same name. The holder is the first to have given it up.
         changed.sort_by_cached_key(|current| std::cmp::Reverse(self.next_rename(current, names_at)));
@@ -266,13 +303,24 @@ impl Catalog {
             let plan = prepare(self)?;
             let is_renamed =
                 |it: &Arc<Relation>| self.names_at(it.lineage, time).is_none_or(|(name, _)| *name != it.qualified);
-            if plan.named().iter().any(is_renamed) { Err(other_names_at(time)) } else { Ok(plan) }
+            let was_hidden = |it: &Arc<Relation>| {
+                let is_namesake =
+                    |gone: &NameChange| gone.time > Some(time) && gone.former_name.name == it.qualified.name;
+                let log = self.name_logs.get(&DROPPED);
+                log.is_some_and(|log| Some(time) < log.known_since || log.changes.iter().any(is_namesake))
+            };
+            if plan.named().iter().any(|it| is_renamed(it) || was_hidden(it)) {
+                Err(other_names_at(time))
+            } else {
+                Ok(plan)
+            }
         })
     }
 
     /// A time since which no name has changed its meaning, except by a drop.
     pub fn last_naming(&self) -> Time {
-        let changes = self.name_logs.values().filter_map(|log| log.changes.last()?.time);
+        let changes = self.name_logs.values().filter_map(|log| log.changes.last()).chain(self.name_changes(DROPPED));
+        let changes = changes.filter_map(|change| change.time);
         self.definitions.values().filter_map(|it| it.created).chain(changes).max().unwrap_or(Time::MIN)
     }
 
