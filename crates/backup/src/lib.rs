@@ -36,7 +36,7 @@ pub struct Request {
 pub enum Report {
     Progress(Progress),
     /// Every piece is stored. The asker is to store this.
-    Done(Manifest),
+    Done(Box<Manifest>),
 }
 
 /// What a node says of its catalog to `deltrie dump`.

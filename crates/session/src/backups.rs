@@ -57,9 +57,9 @@ impl Frontend {
                 relation.ok_or_else(|| Error::internal("a definition is not in its backup"))?.unproved = Some(unproved);
             }
             let format = Manifest::FORMAT;
-            yield Report::Done(Manifest {
+            yield Report::Done(Box::new(Manifest {
                 format, time, cluster, first_version_since, version, relations, users, connectors, producers, pieces
-            });
+            }));
         }
     }
 

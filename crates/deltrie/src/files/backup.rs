@@ -92,7 +92,7 @@ async fn attempt(
     while let Some(report) = reports.try_next().await? {
         match serde_json::from_value(report).map_err(|error| anyhow!("the cluster is of another release: {error}"))? {
             Report::Progress(latest) => *progress = latest,
-            Report::Done(manifest) => return Ok(manifest),
+            Report::Done(manifest) => return Ok(*manifest),
         }
         bar.set_length(progress.total_bytes);
         bar.set_position(progress.found_bytes + progress.sent_bytes);
