@@ -352,6 +352,21 @@ def test_an_entry_of_the_publication_may_come_and_go_unseen(source, published, e
     assert source.node.sql("SELECT * FROM shop.t") == []
 
 
+def test_a_lifted_filter_shows_without_statistics_and_one_that_holds_costs_no_snapshot(cluster, source):
+    columns = 'r text, code char(4), name text COLLATE "POSIX", at timestamptz, x float4'
+    condition = "code = 'ab' AND name < 'b' AND at > '2020-01-01Z' AND x = 0.1::float4 OR r IS NULL"
+    source.create(f"CREATE TABLE t ({columns}); {FULL}", f"FOR TABLE marks, t WHERE ({condition})")
+    before = reloads(cluster)
+    source.upstream.sql("INSERT INTO t VALUES ('\"', 'ab', 'a', now(), 0.1), ('', '', '', now(), 0)")
+    source.upstream.sql("UPDATE t SET r = nullif(r, ''); UPDATE t SET r = 'x'")
+    source.check_equal("SELECT r, x FROM {} WHERE x > 0")
+    assert reloads(cluster) == before
+    change = "ALTER PUBLICATION p {} TABLES IN SCHEMA public".format
+    source.upstream.sql(f"SET track_counts = off; {change('ADD')}; UPDATE t SET name = 'c'; {change('DROP')}")
+    source.catch_up()
+    assert source.node.sql("SELECT * FROM shop.t") == []
+
+
 def test_a_new_label_may_be_first_used_while_a_transaction_gives_its_name_to_another(source):
     source.create("CREATE TYPE tier AS ENUM ('free'); CREATE TABLE t (v tier)")
     with source.paused():

@@ -20,9 +20,11 @@ For the others there is one trace: the server counts the rows that are updated a
 3. A loss of any partition, when a source with a root starts again. A running source looks every second, and would otherwise reload for other tables' daily drops.
 4. A loss of any publication's entry, for a table with a filter or a partition that is published alone.
 
+With the counters alone, seed 705 still failed on one of two versions, since they came a second late. So a lifted filter is also seen directly: from each announcement of a table in the log to a later look, its rows are sent back for the server to judge. That needs a snapshot by this release, and the filter's columns to be published.
+
 **Still open:** The counters can be 10 s late. A crash resets them, a standby has none, and `track_counts` turns them off. The third case is also missed within one second of a running source.
-Without them we know of no trace. The log announces the table again, but it does so after each `ANALYZE` too. A lifted filter could be seen by sending every row back to be judged, which was not built.
+Without them we know of no trace. The log announces the table again, but it does so after each `ANALYZE` too.
 
-**Test:** `test_an_entry_of_the_publication_may_come_and_go_unseen` in `tests/test_postgres_source_ddl.py`, and the four after it. What is open is in `tests/known_bugs/test_postgres_source_traces.py`.
+**Test:** `test_an_entry_of_the_publication_may_come_and_go_unseen` in `tests/test_postgres_source_ddl.py`, and the five after it. What is open is in `tests/known_bugs/test_postgres_source_traces.py`.
 
-**Cost:** Some reloads for changes to other tables. A table with a `regclass` can be followed only if the publication leaves that column out.
+**Cost:** Some reloads for changes to other tables. While a source catches up, a filter's columns travel back, which was not timed. A table with a `regclass` can be followed only if the publication leaves that column out.

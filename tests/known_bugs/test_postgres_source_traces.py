@@ -15,12 +15,12 @@ def source(cluster):
 
 
 @certain_known_issue
-def test_a_filter_may_be_lifted_for_a_while(source):
-    source.create("CREATE TABLE t (id int)", "FOR TABLE marks, t WHERE (id > 0)")
+def test_a_root_may_take_its_partitions_changes_for_a_while(source):
+    setup = "CREATE TABLE r (id int) PARTITION BY LIST (id); CREATE TABLE t PARTITION OF r DEFAULT; INSERT INTO t VALUES (-1)"
+    source.create(setup, "FOR TABLE marks, t WITH (publish_via_partition_root)")
     with source.paused():
-        source.upstream.sql("ALTER PUBLICATION p ADD TABLES IN SCHEMA public")
-        source.upstream.sql("INSERT INTO t VALUES (-1)")
-        source.upstream.sql("ALTER PUBLICATION p DROP TABLES IN SCHEMA public")
+        for statement in "ALTER PUBLICATION p ADD TABLE r", "TRUNCATE r", "ALTER PUBLICATION p DROP TABLE r":
+            source.upstream.sql(statement)
     source.catch_up()
     if source.node.sql("SELECT * FROM shop.t") == [(-1,)]:
         raise KnownIssue

@@ -6,6 +6,7 @@
 mod changes;
 mod drift;
 mod events;
+mod filter;
 mod gaps;
 mod history;
 mod layouts;

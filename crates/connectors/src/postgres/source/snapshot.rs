@@ -20,6 +20,7 @@ use tokio::sync::mpsc;
 use tokio::task::{JoinSet, block_in_place};
 
 use super::drift::Drift;
+use super::filter::{self, Filter};
 use super::history::Commit;
 use super::rows::Rows;
 use super::shape::{Column, Shape};
@@ -106,11 +107,14 @@ async fn copy_all(
     let widened = Followed::running(task)?.into_iter().filter_map(widened).collect();
     let widening = Widening::begin(task, widened, Filling::Empty).await?;
     let mut tables = widening.running(task)?;
-    let mut pieces = VecDeque::new();
+    let (mut pieces, mut filters) = (VecDeque::new(), Vec::new());
     for (position, table) in tables.iter_mut().enumerate() {
         let (shape, filter) =
             same_name(&published, table).ok_or_else(|| Error::internal("a table is not published"))?;
         table.shape = shape.clone();
+        if let Some(condition) = filter {
+            filters.push(Filter::note(first, shape, condition).await?);
+        }
         pieces.extend(cut(first, &table.shape, filter.as_deref()).await?.into_iter().map(|copy| (position, copy)));
     }
     counts.pieces.store(pieces.len().max(1) as u64, Relaxed);
@@ -130,6 +134,8 @@ async fn copy_all(
     outside.advance_slot(&slot, start).await?;
     let note = |source: &mut Connector| {
         source.notes.insert(HISTORY.to_owned(), history.clone());
+        source.notes.retain(|name, _| !name.starts_with(filter::NOTE_PREFIX));
+        source.notes.extend(filters.clone());
         refusals.iter().for_each(|(table, why)| tables[*table].stop(source, &why.message));
         tables.iter().try_for_each(|table| table.save(source))
     };

@@ -23,6 +23,7 @@ use tokio_util::task::AbortOnDropHandle;
 use super::changes::TableChanges;
 use super::drift::Loss;
 use super::events::Events;
+use super::filter::Filter;
 use super::gaps::{Unfilled, bytes_of};
 use super::history::{self, Commit};
 use super::layouts::Layouts;
@@ -70,6 +71,7 @@ struct Stream<'a> {
     events: Events,
     writer: &'a mut PositionWriter,
     tables: HashMap<Oid, TableChanges>,
+    filters: HashMap<Oid, Filter>,
     layouts: Layouts,
     /// While it is pending, all rows are staged. It is published once the log has been received up to `widened_by`.
     widening: Widening,
@@ -122,12 +124,16 @@ pub async fn follow(task: &Task, server: &Server, writer: &mut PositionWriter) -
             _ = TableChanges::set_partition(table, layout);
         }
     }
+    let source = task.current(&task.node.known_catalog())?.clone();
+    let filters =
+        tables.iter().filter_map(|(&oid, it)| Some((oid, Filter::noted(&source, &it.table.shape)?))).collect();
     let mut stream = Stream {
         task,
         upstream,
         events: log.events,
         writer,
         tables,
+        filters,
         layouts: log.layouts,
         widening,
         widened_by,
@@ -239,6 +245,7 @@ impl Stream<'_> {
             table.check_labels(change, |xid| self.reviewed.is_since(open, xid)).and_then(|()| table.push(change));
         self.unwritten_bytes += table.rows.size_bytes() - bytes_before;
         self.unsent_rows += 1;
+        self.filters.get_mut(&oid).into_iter().for_each(|filter| filter.push(self.received, change));
         if let Err(loss) = outcome {
             Box::pin(self.lose(oid, loss)).await?;
         }
@@ -358,6 +365,7 @@ impl Stream<'_> {
     /// The unwritten rows, as signed batches. If their large values outgrow a part, the first are staged instead. A table with a
     /// value that it can't hold is stopped.
     async fn take_batches(&mut self) -> Result<Batches, End> {
+        self.check_filters().await?;
         let changed = self.tables.iter_mut().filter(|(_, table)| table.rows.len() > 0);
         let take = || Vec::from_iter(changed.map(|(&oid, it)| (oid, it.rows.take())));
         let is_large = std::mem::take(&mut self.unwritten_bytes) >= self.part_bytes / WRITES_A_PART;
@@ -375,6 +383,21 @@ impl Stream<'_> {
             }
         }
         Ok(batches)
+    }
+
+    async fn check_filters(&mut self) -> Result<()> {
+        for filter in self.filters.values_mut() {
+            match filter.has_been_lifted(&self.upstream).await {
+                Ok(false) => {}
+                Ok(true) => {
+                    return Err(
+                        review::reload(self.task, self.writer, "the log has a row that its filter refuses").await
+                    );
+                }
+                Err(error) => return Err(review::pass_over(self.task, self.writer, error).await),
+            }
+        }
+        Ok(())
     }
 
     /// Adds `rows` to `batches`, once they have been compared with what our table has.
@@ -416,6 +439,7 @@ impl Stream<'_> {
         if !self.unreviewed.is_empty() {
             self.review().await?;
         }
+        self.filters.get_mut(&oid).into_iter().for_each(Filter::doubt);
         if let Some(own) = partition.and_then(|partition| self.tables.get(&partition)) {
             let why = format!("{} has been a partition for a while", own.table.shape.sql_name());
             self.lose(oid, Loss::Reload(why)).await?;
@@ -435,6 +459,7 @@ impl Stream<'_> {
         let began = Instant::now();
         self.reviewed = self.upstream.horizon_after(&self.unreviewed).await?.map_err(Failure::Stop)?;
         self.unreviewed.clear();
+        self.filters.values_mut().for_each(|filter| filter.note_review(self.reviewed.log_end));
         let known = Vec::from_iter(self.tables.values().map(|table| &table.table));
         let findings = review::compare(self.task, &self.upstream, self.writer, &known, false).await?;
         // A connection that is cut in silence would otherwise pass for an idle one.
