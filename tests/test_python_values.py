@@ -12,6 +12,7 @@ import pytest
 
 DAY, NOON = datetime.date(2024, 1, 1), datetime.datetime(2024, 1, 2, 12, 30)
 TOKYO = NOON.replace(tzinfo=datetime.timezone(datetime.timedelta(hours=9)))
+EVENING = datetime.datetime.fromisoformat("2024-01-01 19:00-05:00")
 SHAPES = {
     "rows": lambda columns: [dict(zip(columns, row)) for row in zip(*columns.values())],
     "columns": dict,
@@ -31,6 +32,9 @@ KEPT = [
     ("TIMESTAMP", (DAY, "2024-01-01 00:00:00"), (NOON, "2024-01-02 12:30:00"), (pd.NaT, None)),
     ("TIMESTAMP[]", ([DAY], '{"2024-01-01 00:00:00"}'), ([NOON], '{"2024-01-02 12:30:00"}')),
     ("TIMESTAMPTZ", (NOON, "2024-01-02 12:30:00+00"), (TOKYO, "2024-01-02 03:30:00+00")),
+    ("TIMESTAMPTZ", (NOON, "2024-01-02 12:30:00+00"), (EVENING, "2024-01-02 00:00:00+00")),
+    ("INTERVAL", (3 * pd.DateOffset(months=1), "3 mons"), (-pd.DateOffset(2), "-2 days")),
+    ("NUMERIC", (1e23, str(10**23)), (2**53 + 1, str(2**53 + 1))),
     ("TEXT", ("a", "a"), (np.str_("b"), "b"), (pd.NA, None)),
 ]
 
@@ -57,6 +61,8 @@ def test_a_value_is_stored_the_same_alone_and_among_others(cluster, db, shape):
     ("kind", "values", "words"),
     [
         ("DATE", [DAY, NOON], "12:30"),
+        ("DATE", [EVENING], "19:00"),
+        ("NUMERIC", [2.0**60, 2**53 + 1], "too large a float"),
         ("DATE", [DAY, 7], "mixes date and int"),
         ("DECIMAL(5, 2)", [Decimal("1.5"), Decimal("1.255")], "1.255"),
         ("TIMESTAMP", [pd.Timestamp("2024-01-01 00:00:00.000000001")], "microseconds"),

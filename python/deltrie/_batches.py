@@ -75,8 +75,9 @@ def _column_of_objects(name: str, values: list[Any]) -> tuple[pa.Field, pa.Array
     if all(issubclass(kind, datetime.date) for kind in kinds) and any(
         issubclass(it, datetime.datetime) for it in kinds
     ):
-        zone = "UTC" if any(getattr(it, "tzinfo", None) for it in values) else None
-        return _column(name, pa.array(map(_as_datetime, values), pa.timestamp("us", zone)))
+        return _column(name, pa.array(map(_as_datetime, values), pa.timestamp("us", _zone(values))))
+    if any(kind.__name__ == "DateOffset" for kind in kinds):
+        values = [_without_factor(it) if type(it).__name__ == "DateOffset" else it for it in values]
     if len(kinds) > 1 and len({pa.array([it]).type for it in _one_of_each_kind(values)}) > 1:
         raise TypeError(f'column "{name}" mixes {" and ".join(sorted(kind.__name__ for kind in kinds))}')
     return _column(name, pa.array(values))
@@ -126,7 +127,30 @@ def _digits(number: Any) -> str | None:
         return None
     if isinstance(number, decimal.Decimal):
         return str(number)
-    return str(int(number) if isinstance(number, numbers.Integral) or float(number).is_integer() else float(number))
+    if isinstance(number, numbers.Integral):
+        return str(int(number))
+    shortest = repr(float(number))
+    if not (float(number).is_integer() and abs(number) < 2**63):
+        return shortest
+    # The node would take all its digits for a BIGINT, and its shortest spelling for a NUMERIC.
+    if decimal.Decimal(shortest) != int(number):
+        raise ValueError(f"{shortest} is too large a float for its last digits to be known")
+    return str(int(number))
+
+
+def _zone(moments: list[Any]) -> str | None:
+    """A column has one zone, and its midnights count as dates. So it is UTC, unless that would make a midnight."""
+    aware = [it for it in moments if getattr(it, "tzinfo", None)]
+    for it in aware:
+        if it.time() != datetime.time() == it.astimezone(datetime.timezone.utc).time():
+            offset = it.strftime("%z")
+            return f"{offset[:3]}:{offset[3:5]}"
+    return "UTC" if aware else None
+
+
+def _without_factor(offset: Any) -> Any:
+    """pyarrow reads only the parts of a `DateOffset`, and not how many times it is taken."""
+    return type(offset)(**{part: offset.n * count for part, count in (offset.kwds or {"days": 1}).items()})
 
 
 def _as_datetime(day: datetime.date | None) -> datetime.datetime | None:
