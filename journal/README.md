@@ -746,7 +746,9 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [Costly JSON in a view stops all writes](bugs/bug-new-costly-json-in-a-view-stops-all-writes.md)
 - [CREATE TABLE AS lost its columns' declared types](bugs/bug-new-create-table-as-lost-declared-types.md)
 - [`current_setting` missed the transaction's mode](bugs/bug-new-current-setting-missed-the-transactions-mode.md)
+- [Debezium's microseconds were read as seconds](bugs/bug-new-debeziums-microseconds-were-read-as-seconds.md)
 - [Debezium's money and bits were stored as base64](bugs/bug-new-debeziums-money-and-bits-were-stored-as-base64.md)
+- [Debezium's NULL erased a long array](bugs/bug-new-debeziums-null-erased-a-long-array.md)
 - [Decoy salts showed which users exist](bugs/bug-new-decoy-salts-showed-which-users-exist.md)
 - [Backups did not restore, or meant something else, since definitions were patched as text](bugs/bug-new-definitions-were-patched-as-text.md)
 - [Deletes are refused after another program has filled the disk](bugs/bug-new-deletes-are-refused-after-another-program-fills-the-disk.md)
@@ -846,6 +848,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [The store's model failed once in a hundred runs](bugs/bug-new-the-stores-model-failed-once-in-a-hundred-runs.md)
 - [The tables did not name their cluster](bugs/bug-new-the-tables-did-not-name-their-cluster.md)
 - [Thousands were loaded as fractions](bugs/bug-new-thousands-were-loaded-as-fractions.md)
+- [Three kinds of Python's values were changed on the way](bugs/bug-new-three-python-values-were-changed-on-the-way.md)
 - [Timers nearly stop after the clocks step back](bugs/bug-new-timers-stop-after-the-clocks-step-back.md)
 - [Two creators of a sequence got one value](bugs/bug-new-two-creators-of-a-sequence-got-one-value.md)
 - [JDBC could not list user types, nor SQLAlchemy schemas](bugs/bug-new-two-drivers-could-not-list-types-or-schemas.md)

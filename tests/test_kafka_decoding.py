@@ -115,6 +115,34 @@ def test_debeziums_money_is_decoded_and_its_bits_are_refused(node, read):
         read("id INT PRIMARY KEY, flags BIT(8)", [event], envelope="debezium")
 
 
+def test_debeziums_counts_are_never_read_in_another_unit(node, read):
+    def event(id, name, count):
+        fields = [{"field": "v", "name": f"io.debezium.time.{name}"}]
+        schema = {"fields": [{"field": "after", "type": "struct", "fields": fields}]}
+        return {"schema": schema, "payload": {"op": "c", "after": {"id": id, "v": count}}}
+
+    events = [event(1, "MicroTime", -3_600_000_000), event(2, "MicroDuration", 3.6e9), event(3, "MicroDuration", 1.5)]
+    assert "offset 2" in read("id INT PRIMARY KEY, v INTERVAL", events, envelope="debezium")
+    assert node.sql("SELECT v::TEXT FROM s ORDER BY id") == [("-01:00:00",), ("01:00:00",)]
+
+
+@pytest.mark.parametrize("is_stored", [False, True])
+def test_debeziums_null_is_rejected_only_where_it_may_stand_for_a_long_array(node, broker, is_stored):
+    def update(id, before=None):
+        return {"op": "u", "before": before and {"id": id, "v": before}, "after": {"id": id, "v": None}}
+
+    topic, long = broker.topic(), [0.5] * 999
+    events = [{"op": "c", "after": {"id": id, "v": v}} for id, v in enumerate([None, [0.5], long, long])]
+    node.sql(f"CREATE SOURCE s (id INT PRIMARY KEY, v FLOAT8[]) FROM KAFKA ({topic.options}, envelope = 'debezium')")
+    if is_stored:
+        topic.send(*events)
+        eventually(lambda: node.sql("SELECT 1 FROM s WHERE id = 3"))
+    topic.send(*([] if is_stored else events), update(0), update(1), update(2, long), update(2), update(3))
+    [(error,)] = eventually(lambda: node.sql("SELECT error FROM system.sources WHERE position = '0:9' OR state = 'stopped'"))
+    assert node.sql("SELECT id, v FROM s WHERE v IS NOT NULL") == [(3, long)]
+    assert "offset 8" in error and "REPLICA IDENTITY FULL" in error
+
+
 def test_a_json_string_stays_one_from_a_debezium_sink_to_a_source(node, broker):
     topic, columns = broker.topic(), "(id INT PRIMARY KEY, doc JSONB, raw BYTEA, price NUMERIC, at TIMESTAMP(3))"
     node.sql(f"""CREATE TABLE t {columns}; INSERT INTO t VALUES (1, '"12"', 'ab', 1.50, '2024-02-29 01:02:03.4')""")

@@ -380,6 +380,14 @@ def test_tls_and_sasl_are_used_and_a_wrong_password_or_certificate_is_named(node
         node.sql(f"{start}, password = SECRET word, tls_ca = '{certificate}'{mechanism})")
         expect_rows(node, "SELECT * FROM s", [(1,)])
         node.sql("DROP SOURCE s")
+    without_certificate = start.partition(", tls_certificate")[0] + f", password = SECRET word, tls_ca = '{certificate}')"
+    with pytest.raises(psycopg.Error, match="Kafka failed"):
+        node.sql(without_certificate)
+    own_broker.stop()
+    own_broker.server.settings["listener.name.sasl_ssl.ssl.client.auth"] = "none"
+    own_broker.start()
+    node.sql(without_certificate)
+    expect_rows(node, "SELECT * FROM s", [(1,)])
     assert "sesame" not in node.log()
 
 

@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import os
 import threading
 import time
 
@@ -201,6 +202,11 @@ def test_a_change_of_leader_as_a_partition_is_opened_skips_none_of_it(node, clos
         wait_for_leader(link.address, 0)
         time.sleep(0.5)
 
+    # The library errs only if it takes both answers before its caller wakes. On one core, a batch thread waits its turn.
+    for thread in map(int, os.listdir(f"/proc/{node.process.pid}/task")):
+        with contextlib.suppress(ProcessLookupError):
+            os.sched_setaffinity(thread, {max(os.sched_getaffinity(0))})
+            os.sched_setscheduler(thread, os.SCHED_BATCH, os.sched_param(0))
     # The first such request is that of CREATE's check.
     link.nth, link.before, link.after = 2, move_away, move_back
     node.sql(f"CREATE SOURCE s (n INT) FROM KAFKA (brokers = '{link.address}', topic = 't')")
@@ -259,6 +265,28 @@ def test_a_backlog_that_compresses_well_is_read_within_a_small_nodes_memory(star
     node.sql(f"CREATE SOURCE s (id BIGINT PRIMARY KEY) FROM KAFKA ({topic.options}, envelope = 'debezium')")
     eventually(lambda: node.peak_memory_bytes() > 512 << 20 or node.sql("SELECT count(*) FROM s") == [(3 * each,)], 120)
     assert node.peak_memory_bytes() <= 512 << 20
+
+
+def beside_a_huge_batch(start_cluster, broker, compression):
+    """A node of 320 MiB, once its source has read one batch of 350 MB, has stopped at it, or has passed the node's memory."""
+    topic, most_bytes = broker.topic(), 500_000_000
+    settings = {"linger.ms": 60_000, "batch.size": most_bytes, "message.max.bytes": most_bytes}
+    producer = confluent_kafka.Producer(broker.settings | settings | {"compression.type": compression})
+    message = json.dumps({"pad": "x" * 1_000_000})
+    for _ in range(350):
+        producer.produce(topic.name, message, partition=0)
+    assert producer.flush(60) == 0
+    node = start_cluster(nodes=1, workers=1, flags=["--copies", 1, "--memory", "320MiB"])[0]
+    node.sql(f"CREATE SOURCE s (n INT) FROM KAFKA ({topic.options})")
+    has_ended = "SELECT 1 FROM system.sources WHERE position = '0:350' OR state = 'stopped'"
+    eventually(lambda: node.peak_memory_bytes() > 320 << 20 or node.sql(has_ended))
+    return node
+
+
+def test_a_source_stops_at_a_batch_in_zstd_that_would_fill_its_node(start_cluster, broker):
+    node = beside_a_huge_batch(start_cluster, broker, "zstd")
+    assert node.peak_memory_bytes() <= 320 << 20
+    assert "too large to unpack" in error_before(node, 0)
 
 
 def test_each_committed_message_is_read_once_while_brokers_are_killed_and_paused(node, start_kafka):

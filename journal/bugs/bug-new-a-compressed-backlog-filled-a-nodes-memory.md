@@ -8,8 +8,10 @@
 
 **Fix:** A fetch asks for an 8,192nd of the node's memory. That mends it on Apache Kafka. On `noida-db`, which the tests used, the peak stayed at 1,005 MiB, with a limit for each partition too.
 
-**Still open:** A broker always sends one whole batch, and the library has no limit on what it unpacks in all formats. Producers' default batches hold at most a few megabytes. One of hundreds still passes `--memory`. That needs a client which unpacks as it is read.
+A broker always sends one whole batch. The library's limit on an answer also bounds what it unpacks from zstd, so that is now a quarter of the node's memory, and the source stops at a larger batch.
 
-**Test:** `test_a_backlog_that_compresses_well_is_read_within_a_small_nodes_memory` in `tests/test_kafka_topics.py`. What is open is in `tests/known_bugs/test_kafka_batches.py`.
+**Still open:** Its code for gzip, lz4 and snappy has no limit, and no hook for one. A batch of the brokers' default 1 MB can unpack to about 1,000, 250 and 20 MB. Producers' default batches hold at most a few megabytes. That needs a client which unpacks as it is read.
 
-**Cost:** With 512 MiB a task gets 64 KiB, or one batch, from a broker in each round trip. The effect on speed was not measured.
+**Test:** `test_a_backlog_that_compresses_well_is_read_within_a_small_nodes_memory` in `tests/test_kafka_topics.py`, and the test after it. What is open is in `tests/known_bugs/test_kafka_batches.py`.
+
+**Cost:** With 512 MiB a task gets 64 KiB, or one batch, from a broker in each round trip. The effect on speed was not measured. The library triples its buffer, so it may refuse a batch in zstd of only a twelfth of the memory.

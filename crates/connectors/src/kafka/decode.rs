@@ -60,7 +60,10 @@ pub struct Rules {
 
 pub struct Decoded {
     pub signed: RecordBatch,
-    /// By the message's index.
+    /// The index of each row's message.
+    pub origins: Vec<usize>,
+    /// The columns whose NULL may stand for an unchanged value. This and the next are by the message's index.
+    pub doubtful: BTreeMap<usize, Vec<usize>>,
     pub rejected: BTreeMap<usize, Reason>,
 }
 

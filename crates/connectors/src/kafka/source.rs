@@ -6,6 +6,7 @@
 mod check;
 mod compaction;
 mod epoch;
+mod long_arrays;
 mod partition;
 mod place;
 mod reader;
@@ -193,20 +194,20 @@ impl<'a> Source<'a> {
         }
         let gap = self.compacted_gap(number, &stretch)?;
         let Stretch { mut messages, mut next_offset } = stretch;
-        let mut decoded = self.decode(&messages).await?;
+        let mut decoded = self.decode(number, &messages).await?;
         // An enum may have gained a label, which this node has yet to hear of.
         if !decoded.rejected.is_empty() && self.follow_table(&*self.task.node.catalog().await?)? {
-            decoded = self.decode(&messages).await?;
+            decoded = self.decode(number, &messages).await?;
         }
         let mut stop = None;
         while let Some((index, reason)) = self.settings.stops_on_error.then(|| decoded.rejected.pop_first()).flatten() {
             next_offset = messages.get(index).offset;
             messages.truncate(index);
-            decoded = self.decode(&messages).await?;
+            decoded = self.decode(number, &messages).await?;
             let message = format!("the message at offset {next_offset} of partition {number} can't be read: {reason}");
             stop = Some(Error::new(SqlState::DATA_EXCEPTION, message));
         }
-        let Decoded { signed, rejected } = decoded;
+        let Decoded { signed, rejected, .. } = decoded;
         let partition = self.partitions.get_mut(&number).expect("only open partitions are read");
         if next_offset > partition.next_offset() {
             let rejected = rejected.into_iter().map(|(index, reason)| {
@@ -265,9 +266,15 @@ impl<'a> Source<'a> {
         Ok(true)
     }
 
-    async fn decode(&mut self, messages: &Messages) -> Result<Decoded> {
-        self.follow_table(&self.task.node.known_catalog())?;
-        self.decoder.decode(messages, self.settings.registry.as_mut(), self.task.node.known_time()).await
+    async fn decode(&mut self, number: i32, messages: &Messages) -> Result<Decoded> {
+        let node = &self.task.node;
+        self.follow_table(&node.known_catalog())?;
+        let mut decoded = self.decoder.decode(messages, self.settings.registry.as_mut(), node.known_time()).await?;
+        if !decoded.doubtful.is_empty() {
+            self.partitions.get_mut(&number).expect("only open partitions are read").flush().await?;
+            long_arrays::reject_doubtful(&mut decoded, &self.table, &*node.read(None).await?).await?;
+        }
+        Ok(decoded)
     }
 
     /// Nothing is known of the topic from `in_doubt_since` on.

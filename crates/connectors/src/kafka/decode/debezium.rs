@@ -39,6 +39,8 @@ const MAX_REMEMBERED_SCHEMAS: usize = 8;
 pub struct Schemas {
     without_schema: Vec<Spelling>,
     plain: Vec<Spelling>,
+    /// The columns for whose unchanged long values it may send NULL.
+    without_placeholder: Vec<usize>,
     /// By the schema's text.
     recent: Vec<(String, Vec<Spelling>)>,
 }
@@ -71,7 +73,14 @@ impl Schemas {
         let columns = table.schema.fields().iter();
         let usual = columns.map(|it| usual_spelling(&SqlType::of_field(it), table.type_modifier(it.name()), decimals));
         let plain = table.schema.fields().iter().map(|it| Spelling::plain(&SqlType::of_field(it)));
-        Self { without_schema: usual.collect(), plain: plain.collect(), recent: Vec::new() }
+        // An array of integers may be one of `SMALLINT`s upstream.
+        let lacks_placeholder = |&column: &usize| {
+            use SqlType::{Bytea, Date, Text, Uuid, Varchar};
+            let to = SqlType::of_field(table.schema.field(column));
+            to.item().is_some_and(|item| !matches!(item, Bytea | Date | Text | Uuid | Varchar))
+        };
+        let without_placeholder = (0..table.schema.fields().len()).filter(lacks_placeholder).collect();
+        Self { without_schema: usual.collect(), plain: plain.collect(), without_placeholder, recent: Vec::new() }
     }
 
     /// Fills `row`, and gives its count. An update may also give the primary key that the row had before.
@@ -104,11 +113,27 @@ impl Schemas {
         };
         match event.get("op").map(|op| op.get()) {
             Some("\"c\"" | "\"r\"") => fill("after", row).map(|()| (1, None)),
-            Some("\"u\"") => fill("after", row).and(fill("before", &mut before)).map(|()| (1, Some(before))),
+            Some("\"u\"") => {
+                fill("after", row).and(fill("before", &mut before))?;
+                self.doubt_nulls(&event, columns, row).map(|()| (1, Some(before)))
+            }
             Some("\"d\"") => fill("before", row).map(|()| (-1, None)),
             Some("\"t\"") => Err("it says that the table was truncated, which a source can't follow".into()),
             _ => Err("it is not one of Debezium's changes: it has no \"op\" of c, r, u or d".into()),
         }
+    }
+
+    /// An update that has a column's old value has its new one too.
+    fn doubt_nulls(&self, update: &Object, columns: &mut Columns, row: &mut Row) -> Result<(), Reason> {
+        let mut nulls = Vec::from_iter(self.without_placeholder.iter().copied().filter(|&it| row[it] == Cell::Null));
+        if let Some(before) = update.get("before").filter(|_| !nulls.is_empty()) {
+            for (Key(name), _) in object(before.get())?.0.iter().filter(|(_, value)| value.get() != "null") {
+                let given = columns.position(name, 0);
+                nulls.retain(|&column| Some(column) != given);
+            }
+        }
+        nulls.into_iter().for_each(|column| row[column] = Cell::NullOrUnchanged);
+        Ok(())
     }
 
     pub fn read_key<'a>(&mut self, json: &'a str, columns: &mut Columns, row: &mut Row<'a>) -> Result<(), Reason> {

@@ -17,6 +17,7 @@ pub enum Cell<'a> {
     #[default]
     Absent,
     Null,
+    NullOrUnchanged,
     Text(Cow<'a, str>),
 }
 
@@ -42,6 +43,7 @@ pub struct Rows {
     diffs: Vec<i64>,
     /// The index of each row's message.
     origins: Vec<usize>,
+    doubtful: BTreeMap<usize, Vec<usize>>,
     /// The rows' numbers, by the columns whose defaults they need.
     by_defaults: BTreeMap<Vec<usize>, Vec<u32>>,
 }
@@ -53,6 +55,7 @@ impl Rows {
             texts: table.schema.fields().iter().map(|_| StringBuilder::with_capacity(capacity, 0)).collect(),
             diffs: Vec::with_capacity(capacity),
             origins: Vec::with_capacity(capacity),
+            doubtful: BTreeMap::new(),
             by_defaults: BTreeMap::new(),
             table,
         }
@@ -64,6 +67,9 @@ impl Rows {
         self.texts.iter_mut().zip(row).for_each(|(texts, cell)| texts.append_option(cell.text()));
         self.diffs.push(diff);
         self.origins.push(message);
+        for column in (0..row.len()).filter(|&column| row[column] == Cell::NullOrUnchanged) {
+            self.doubtful.entry(message).or_default().push(column);
+        }
     }
 
     /// A message is added to the `rejected` if the table refuses any of its rows, and then gives none.
@@ -106,6 +112,7 @@ impl Rows {
                 interleave_record_batch(&batches, &Vec::from_iter(kept.filter_map(|(place, _)| place)))?
             }
         };
-        Ok(Decoded { signed, rejected })
+        self.origins.retain(|message| !rejected.contains_key(message));
+        Ok(Decoded { signed, origins: self.origins, doubtful: self.doubtful, rejected })
     }
 }

@@ -14,6 +14,8 @@ use crate::format::json::text_of;
 
 /// No column holds a longer number, and printing one takes quadratic time.
 const MAX_DECIMAL_BYTES: usize = 1024;
+/// Up to here a float tells whole numbers apart.
+const MAX_EXACT_COUNT: f64 = (1_u64 << f64::MANTISSA_DIGITS) as f64;
 /// Debezium's counts for PostgreSQL's infinite timestamps, in any unit. Newer releases may give the ends of the range instead.
 const INFINITY: i64 = 9_223_372_036_825_200_000;
 const MINUS_INFINITY: i64 = -9_223_372_036_832_400_000;
@@ -116,7 +118,15 @@ impl Spelling {
                 let micros = unit.micros(count)?.unsigned_abs();
                 printed(|text| print::clock(text, micros))
             }
-            (Self::Duration(unit), _, Some(count)) => format!("{} microseconds", unit.micros(count)?),
+            (Self::Time(unit) | Self::Duration(unit), _, Some(count)) => {
+                format!("{} microseconds", unit.micros(count)?)
+            }
+            // As text it would have another unit.
+            (Self::Days | Self::Timestamp(_) | Self::Time(_) | Self::Duration(_), b'-' | b'0'..=b'9', None) => {
+                let whole = json.parse::<f64>().ok().filter(|it| it.fract() == 0.0 && it.abs() < MAX_EXACT_COUNT);
+                let whole = whole.ok_or_else(|| format!("{json:.100}, which is no exact count"))?;
+                return self.respelled(&(whole as i64).to_string(), text);
+            }
             _ => return Ok(None),
         }))
     }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use rdkafka::consumer::{BaseConsumer, Consumer};
-use rdkafka::error::KafkaError;
+use rdkafka::error::{KafkaError, RDKafkaErrorCode};
 use rdkafka::{Message as _, Offset, TopicPartitionList};
 use sql::{Error, Result, SqlState};
 
@@ -31,6 +31,9 @@ const IDLE_WAIT: Duration = Duration::from_millis(200);
 const FETCHES_IN_MEMORY: u64 = 8192;
 /// More might not cross a slow link before the request's time is up.
 const MAX_FETCH_BYTES: u64 = 1 << 20;
+/// No batch may take more than this part of the node's memory. Of compressed ones, the library can bound only those in zstd.
+const BATCHES_IN_MEMORY: u64 = 4;
+const MAX_BATCH_BYTES: u64 = 1_000_000_000;
 /// The library would follow a topic's name to a new topic, but takes longer than this to get there.
 const ORIGIN_LASTS: Duration = Duration::from_millis(200);
 
@@ -68,6 +71,7 @@ impl Reader {
             ("fetch.max.bytes", &fetch_bytes),
             ("max.partition.fetch.bytes", &fetch_bytes),
             ("message.max.bytes", &fetch_bytes),
+            ("receive.message.max.bytes", &(memory_bytes / BATCHES_IN_MEMORY).min(MAX_BATCH_BYTES).to_string()),
             // By default a full queue stops fetching for a second.
             ("fetch.queue.backoff.ms", "5"),
             // A leader that hangs does not say that it has been replaced.
@@ -117,6 +121,11 @@ impl Fetcher {
                 None => break,
                 Some(Ok(message)) => message,
                 Some(Err(error)) if is_harmless(&error) => continue,
+                Some(Err(error @ KafkaError::MessageConsumption(RDKafkaErrorCode::BadCompression))) => {
+                    return Err(Failure::Stop(failure(error).with_hint(
+                        "A batch is too large to unpack, or is damaged. Give the nodes more --memory, and RESUME the source.",
+                    )));
+                }
                 Some(Err(error)) => {
                     let error = failure(error);
                     let is_cut = self.resumed.values().any(|it| it.is_asking_leader) && peek::is_truncation(&error);
