@@ -727,6 +727,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [An upgrade changed a table's rules](bugs/bug-new-an-upgrade-changed-a-tables-rules.md)
 - [An upstream that was put back just after a snapshot was not noticed](bugs/bug-new-an-upstream-put-back-after-a-snapshot-was-not-noticed.md)
 - [AS OF read a table that its transaction had dropped](bugs/bug-new-as-of-read-a-table-that-its-transaction-had-dropped.md)
+- [Binary keys, and Debezium's units, were misread in Avro](bugs/bug-new-avros-keys-and-debeziums-units-were-misread.md)
 - [Avro's values changed on their way through Arrow](bugs/bug-new-avros-values-changed-on-their-way-through-arrow.md)
 - [Binary COPY ignored what followed its trailer](bugs/bug-new-binary-copy-ignored-what-followed-its-trailer.md)
 - [Builds that only evaluated differently were not told apart](bugs/bug-new-builds-that-evaluate-differently-are-not-told-apart.md)

@@ -172,6 +172,34 @@ def test_avros_numbers_and_uuids_keep_their_values(node, read, registry):
     assert node.sql(f"SELECT {'::TEXT, '.join(cases)}::TEXT FROM s") == [tuple(it[3] for it in cases.values())]
 
 
+def test_a_binary_key_arrives_as_its_bytes_with_or_without_avros_framing(node, read, registry):
+    keys = {
+        registry.encode(["null", "bytes"], b"\1\2"): b"\1\2",
+        registry.encode("string", r"\x01"): rb"\x01",
+        (7).to_bytes(8): (7).to_bytes(8),
+    }
+    messages = [(key, registry.encode(record(n="int"), {"n": n})) for n, key in enumerate(keys)]
+    assert read("k BYTEA, n INT", messages, format="avro", registry=registry.url, key_column="k") is None
+    assert [k for (k,) in node.sql("SELECT k FROM s ORDER BY n")] == list(keys.values())
+    messages.append(((7).to_bytes(8), None))
+    assert "offset 3" in read("n INT PRIMARY KEY", messages, format="avro", registry=registry.url, envelope="upsert")
+
+
+def test_debeziums_avro_schema_gives_the_unit_of_a_time(node, read, registry):
+    cases = {
+        "at": ("TIMESTAMP", "Timestamp", 1_700_000_000_123, "2023-11-14 22:13:20.123"),
+        "never": ("TIMESTAMP", "MicroTimestamp", 2**63 - 1, "infinity"),
+        "noon": ("TIME", "NanoTime", 12 * 3600 * 10**9, "12:00:00"),
+        "id": ("BIGINT PRIMARY KEY", "Timestamp", 5, "5"),
+    }
+    row = record(**{name: {"type": "long", "connect.name": f"io.debezium.time.{it[1]}"} for name, it in cases.items()})
+    event = {"op": "c", "after": {name: it[2] for name, it in cases.items()}}
+    messages = [registry.encode(record("event", op="string", after=row), event)]
+    columns = ", ".join(f"{name} {it[0]}" for name, it in cases.items())
+    assert read(columns, messages, format="avro", registry=registry.url, envelope="debezium") is None
+    assert node.sql(f"SELECT {'::TEXT, '.join(cases)}::TEXT FROM s") == [tuple(it[3] for it in cases.values())]
+
+
 def test_an_avro_field_that_no_column_takes_does_not_reject_its_message(node, read, registry):
     spares = [
         ("null", None),

@@ -146,12 +146,20 @@ impl Decoder {
         }
         let message = Message { value: value.as_deref().filter(|json| *json != "null").map(str::as_bytes), ..message };
         let key = message.key.filter(|_| self.reads_keys()).unwrap_or_default();
-        match registry.translate(key, Role::Row, &mut self.columns)?.as_deref() {
-            None => self.read(message, message.key, push),
-            Some("null") => self.read(Message { key: None, ..message }, None, push),
-            // For `key_column`, a string is as one that was sent as plain text.
-            Some(json) => {
-                self.read(Message { key: Some(unquoted(json).as_bytes()), ..message }, Some(json.as_bytes()), push)
+        let key_type = self.rules.metadata.iter().find(|it| it.0 == Metadata::Key).map(|it| &self.columns.types[it.1]);
+        let (is_stored, is_binary) = (key_type.is_some(), key_type == Some(&SqlType::Bytea));
+        // One that does not fit may be a binary number, which starts with a zero too.
+        match registry.translate(key, Role::Row, &mut self.columns) {
+            Ok(None) => self.read(message, message.key, push),
+            Err(_) if is_binary || !is_stored && message.value.is_some() => self.read(message, None, push),
+            Err(reason) => Err(reason),
+            Ok(Some(json)) if json == "null" => self.read(Message { key: None, ..message }, None, push),
+            Ok(Some(json)) => {
+                // For `key_column`, a string or bytes are as those that were sent without the framing.
+                let text = unquoted(&json);
+                let bytes = (is_binary && registry.is_bytes(key)).then(|| spelling::bytes_of(&text)).flatten();
+                let plain = bytes.as_deref().unwrap_or(text.as_bytes());
+                self.read(Message { key: Some(plain), ..message }, Some(json.as_bytes()), push)
             }
         }
     }

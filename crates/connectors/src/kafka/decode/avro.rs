@@ -15,7 +15,7 @@ pub use self::registry::Registry;
 use self::schema::{Content, Schema, Type};
 use super::Reason;
 use super::columns::Columns;
-use super::spelling::{Unit, decimal};
+use super::spelling::{INFINITY, MINUS_INFINITY, Unit, decimal};
 
 /// A null takes no bytes, so a short message could have an array of any length. Its JSON may be this many times as long,
 const MAX_GROWTH: usize = 1024;
@@ -33,6 +33,8 @@ pub enum Role {
     /// A number of any type but the next.
     Number,
     Double,
+    /// A time, or a timestamp.
+    Time,
     Other,
 }
 
@@ -83,6 +85,13 @@ impl<'a> Translation<'a> {
             &Type::Timestamp { unit, is_local } => {
                 self.integer().map(|count| self.quoted(|json| timestamp(json, count, unit, is_local)))?;
             }
+            &Type::Count { unit, is_timestamp } => match self.integer()? {
+                count if role != Role::Time || !(MINUS_INFINITY + 1..INFINITY).contains(&count) => {
+                    _ = write!(self.json, "{count}");
+                }
+                count if is_timestamp => self.quoted(|json| timestamp(json, count, unit, true)),
+                count => self.quoted(|json| time(json, count, unit)),
+            },
             Type::Enum(symbols) => self.one_of(symbols).map(|symbol| self.put_string(symbol))?,
             Type::Union(variants) => self.one_of(variants).and_then(|&it| self.value(it, role, depth + 1))?,
             &Type::Array(items) => self.blocks(['[', ']'], |it| it.value(items, role, depth + 1))?,
@@ -107,6 +116,7 @@ impl<'a> Translation<'a> {
         let column = (outer == Role::Row).then(|| self.columns.position(key, index)).flatten();
         let role = match column.map(|column| &self.columns.types[column]).map(|to| to.item().unwrap_or(to)) {
             Some(SqlType::Float64) => Role::Double,
+            Some(SqlType::Time | SqlType::Timestamp(_)) => Role::Time,
             Some(to) if to.is_numeric() => Role::Number,
             _ if outer == Role::Event && matches!(key, "before" | "after") => Role::Row,
             _ => Role::Other,

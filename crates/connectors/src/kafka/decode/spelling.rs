@@ -17,8 +17,8 @@ const MAX_DECIMAL_BYTES: usize = 1024;
 /// Up to here a float tells whole numbers apart.
 const MAX_EXACT_COUNT: f64 = (1_u64 << f64::MANTISSA_DIGITS) as f64;
 /// Debezium's counts for PostgreSQL's infinite timestamps, in any unit. Newer releases may give the ends of the range instead.
-const INFINITY: i64 = 9_223_372_036_825_200_000;
-const MINUS_INFINITY: i64 = -9_223_372_036_832_400_000;
+pub const INFINITY: i64 = 9_223_372_036_825_200_000;
+pub const MINUS_INFINITY: i64 = -9_223_372_036_832_400_000;
 /// The same for dates.
 const INFINITE_DAYS: i64 = 2_146_033_979;
 const MINUS_INFINITE_DAYS: i64 = -2_147_472_691;
@@ -159,7 +159,7 @@ fn without_signed_year(timestamp: &str) -> Option<String> {
 }
 
 /// Bytes that were Avro's have been written as SQL writes them.
-fn bytes_of(text: &str) -> Option<Vec<u8>> {
+pub fn bytes_of(text: &str) -> Option<Vec<u8>> {
     let Some(digits) = text.strip_prefix("\\x") else { return BASE64_STANDARD.decode(text).ok() };
     (0..digits.len()).step_by(2).map(|at| u8::from_str_radix(digits.get(at..at + 2)?, 16).ok()).collect()
 }

@@ -90,6 +90,11 @@ impl Registry {
         Ok(())
     }
 
+    /// Whether a `part` that has been [learnt](Self::learn) is just Avro's bytes.
+    pub fn is_bytes(&self, part: &[u8]) -> bool {
+        unframed(part).is_some_and(|(id, _)| self.schemas[&id].as_ref().is_ok_and(Schema::is_of_bytes))
+    }
+
     /// The JSON of a `part` that has been [learnt](Self::learn). `None` if it lacks the framing.
     pub fn translate(&self, part: &[u8], role: Role, columns: &mut Columns) -> Result<Option<String>, Reason> {
         let Some((id, avro)) = unframed(part) else { return Ok(None) };

@@ -28,6 +28,11 @@ pub enum Type {
         unit: Unit,
         is_local: bool,
     },
+    /// An integer that only its `connect.name` calls a time, or a timestamp.
+    Count {
+        unit: Unit,
+        is_timestamp: bool,
+    },
     Enum(Vec<String>),
     Array(usize),
     Map(usize),
@@ -55,6 +60,16 @@ impl Schema {
         let root = parser.add(&serde_json::from_str(json).map_err(|error| error.to_string())?, "")?;
         Ok(Self { types: parser.types, root })
     }
+
+    /// Whether each value is plain bytes, or null.
+    pub fn is_of_bytes(&self) -> bool {
+        let is_bytes = |position: &usize| matches!(self.types[*position], Type::Null | Type::Bytes(_, Content::Plain));
+        if let Type::Union(variants) = &self.types[self.root] {
+            variants.iter().all(is_bytes)
+        } else {
+            is_bytes(&self.root)
+        }
+    }
 }
 
 impl Parser {
@@ -80,7 +95,7 @@ impl Parser {
             ("long", "local-timestamp-millis") => timestamp(Unit::Millis, true),
             ("long", "local-timestamp-micros") => timestamp(Unit::Micros, true),
             ("long", "local-timestamp-nanos") => timestamp(Unit::Nanos, true),
-            ("int" | "long", _) => Type::Integer,
+            ("int" | "long", _) => integer(json),
             ("float", _) => Type::Float,
             ("double", _) => Type::Double,
             ("string", _) => Type::String,
@@ -119,6 +134,20 @@ impl Parser {
         self.types.push(new);
         self.types.len() - 1
     }
+}
+
+fn integer(json: &Value) -> Type {
+    let name = json["connect.name"].as_str().and_then(|name| name.strip_prefix("io.debezium.time."));
+    let Some((prefix, rest @ ("" | "stamp"))) = name.and_then(|name| name.split_once("Time")) else {
+        return Type::Integer;
+    };
+    let unit = match prefix {
+        "" => Unit::Millis,
+        "Micro" => Unit::Micros,
+        "Nano" => Unit::Nanos,
+        _ => return Type::Integer,
+    };
+    Type::Count { unit, is_timestamp: !rest.is_empty() }
 }
 
 fn bytes(json: &Value, length: Option<usize>) -> Result<Type, Reason> {
