@@ -10,7 +10,8 @@ after 9 s without room for them. They get that part and no more, so that they ca
 doesn't fit is refused, a small one after 10 s. Snapshots that free nothing leave them 4 MiB. What deletes must otherwise leave free is bounded by the
 size of the node's own files.
 
-**Still open:** Once that part is used up, deletes are refused unless the snapshots that free room fit, so a large table needs a `DROP`.
+**Still open:** Once that part is used up, deletes are refused unless the snapshots that free room fit, so a large table needs a `DROP`. Those snapshots
+[now need less room](bug-new-deletes-stayed-refused-on-a-full-disk.md).
 A disk of 64 MiB or less has no such part. A [quota](bug-new-a-disk-quota-is-not-seen.md) that inserts run into leaves no reserve either. While
 no snapshot fits the log stays, and empty ticks add 0.7 to 1.2 KB a second to a single node's folder. At that rate the last 4 MiB go in about an
 hour, and the node is then out until someone makes room. Until then it can be

@@ -14,7 +14,7 @@ for its copies. Deleting the batches again was refused with `RESOURCE_EXHAUSTED`
 **Fix:** In part. [Journal 731](../731-how-do-deletes-free-a-disk-while-a-repair-does-not-fit.md) mends both causes, and says what that costs. Deletes now free room, and the repair then ends.
 
 **Still open.** Deletes have only a quarter of the reserve, and the first bases free little. So a few deletes are still refused, and must be sent again some seconds later.
-Before the last of those changes, one run in ten stayed stuck. Only three runs have gone to their end since, which is too few to rule that out.
+Runs that stayed stuck had [two further causes](bug-new-deletes-stayed-refused-on-a-full-disk.md), which are mended.
 
 **Tried, and undone:** Each figure is one run.
 

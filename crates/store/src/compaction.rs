@@ -12,10 +12,13 @@ use crate::error::{Error, Result};
 use crate::index::Listing;
 use crate::log::TickHead;
 use crate::record::{Record, RecordFile, Source};
+use crate::space::Usage;
 use crate::span::Span;
 
 /// A rewrite must free the segment's size divided by this, which bounds how often a byte is copied.
 const MIN_FREED_SHARE: u64 = 8;
+/// Where bases fit only one at a time, the log of one shard must be worth it.
+const MIN_FREED_SHARE_IF_STUCK: u64 = 256;
 
 /// What is to be kept of one segment.
 pub(crate) struct Compaction<'a> {
@@ -34,7 +37,7 @@ pub(crate) struct Draft {
 
 impl<'a> Compaction<'a> {
     /// Reads the heads. `None` if too little would be freed, or if a tick is missing, which is for the scrub to report.
-    pub fn plan(segment: &'a Listing) -> Result<Option<Self>> {
+    pub fn plan(segment: &'a Listing, usage: Usage) -> Result<Option<Self>> {
         let mut source = segment.file.open()?;
         let mut unseen = segment.spans.clone();
         let mut records = Vec::new();
@@ -52,7 +55,8 @@ impl<'a> Compaction<'a> {
             }
             offset = record.end;
         }
-        let is_worthwhile = unseen.is_empty() && freed_bytes > segment.bytes / MIN_FREED_SHARE;
+        let share = if usage.is_stuck() { MIN_FREED_SHARE_IF_STUCK } else { MIN_FREED_SHARE };
+        let is_worthwhile = unseen.is_empty() && freed_bytes > segment.bytes / share;
         Ok(is_worthwhile.then_some(Self { segment, source, records, kept_bytes: segment.bytes - freed_bytes }))
     }
 

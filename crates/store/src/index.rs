@@ -153,12 +153,37 @@ impl Index {
         bases.flat_map(|base| Vec::from(base.readable.key_hashes())).collect()
     }
 
-    /// Of the segments that a checkpoint has passed, and that are kept only for key hashes with no base.
+    /// The key hashes whose log goes on from a base and its increments, without a break.
+    fn key_hashes_logged_after_chains(&self) -> HashRanges {
+        let spans = |kind| self.of_kind(kind).flat_map(|listing| listing.readable.iter());
+        let mut saved = Vec::from_iter(spans(Kind::Snapshot));
+        saved.sort_by_key(|span| span.after);
+        let mut reached = BTreeMap::from([(Time::MIN, HashRanges::all())]);
+        for span in saved {
+            let Some(joined) = reached.get(&span.after).map(|it| it.intersection(&span.key_hashes)) else { continue };
+            reached.entry(span.through).and_modify(|others| *others = others.union(&joined)).or_insert(joined);
+        }
+        reached.remove(&Time::MIN);
+        let joined =
+            spans(Kind::Segment).filter_map(|span| Some(reached.get(&span.after)?.intersection(&span.key_hashes)));
+        joined.flat_map(Vec::from).collect()
+    }
+
+    /// Of the segments that a checkpoint has passed, and that are kept only for key hashes that no base leads up to.
     pub fn baseless_log_bytes(&self) -> u64 {
-        let with_bases = Span::new(self.key_hashes_with_bases(), Time::MIN, Time::MAX);
+        let with_bases = Span::new(self.key_hashes_logged_after_chains(), Time::MIN, Time::MAX);
         let saved = self.of_kind(Kind::Snapshot).map(|snapshot| snapshot.spans.through()).max();
         let passed = self.of_kind(Kind::Segment).filter(|segment| Some(segment.spans.through()) <= saved);
         passed.filter(|segment| segment.spans.within(&with_bases).is_empty()).map(|segment| segment.bytes).sum()
+    }
+
+    /// Key hashes are taken to have equal shares of the segments that are kept for them.
+    pub fn log_bytes_of(&self, range: HashRange) -> u64 {
+        let share = |segment: &Listing| {
+            let kept = segment.spans.key_hashes();
+            (u128::from(segment.bytes) * kept.intersection(&range.into()).width()).checked_div(kept.width())
+        };
+        self.of_kind(Kind::Segment).filter_map(share).sum::<u128>() as u64
     }
 
     pub fn require(&self, generation: Generation) -> Result<()> {

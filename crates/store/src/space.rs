@@ -28,7 +28,7 @@ const BALLAST_FILE: &str = "ballast";
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Usage {
     pub log_bytes: u64,
-    /// The part of the log that is kept only for new copies with no base yet, and so is never turned into snapshots. It is
+    /// The part of the log that is kept only for new copies that are not filled yet, and so is never turned into snapshots. It is
     /// counted only on a disk that is short.
     pub baseless_log_bytes: u64,
     pub snapshot_bytes: u64,
@@ -52,6 +52,11 @@ impl Usage {
     /// files, but they are no larger for whatever else is on its disk.
     pub fn reserve_for_snapshots_bytes(&self) -> u64 {
         (self.reserve_bytes() / 2).min((self.log_bytes + self.snapshot_bytes) / 4 + EMPTY_TICKS_BYTES)
+    }
+
+    /// Whether deletes have no room but what the ballast gives them.
+    pub(crate) fn is_stuck(&self) -> bool {
+        self.spare_bytes() <= self.reserve_for_snapshots_bytes()
     }
 
     /// The most that deletes may take once the reserve is gone, and the ballast has been given up.
@@ -133,8 +138,7 @@ impl Ballast {
     /// be needed for the snapshots that free room.
     pub fn tend(&mut self, folder: &Path, usage: Usage, now: Instant, on_failure: impl Fn(&Error)) -> Option<u64> {
         let path = folder.join(BALLAST_FILE);
-        let is_stuck = usage.spare_bytes() <= usage.reserve_for_snapshots_bytes();
-        self.stuck_since = is_stuck.then(|| self.stuck_since.unwrap_or(now));
+        self.stuck_since = usage.is_stuck().then(|| self.stuck_since.unwrap_or(now));
         let has_waited = self.stuck_since.is_some_and(|at| now >= at + MAX_STUCK_TIME);
         if usage.free_bytes < EMPTY_TICKS_BYTES / 4 && self.kept != Some(Kept::Nothing) {
             _ = fs::remove_file(&path);

@@ -378,6 +378,12 @@ impl Store {
         self.0.index.lock().chain(range).into_iter().filter_map(|listing| Snapshot::of(self, listing)).collect()
     }
 
+    /// About how much a new base of `range` would free, once the log is compacted.
+    pub fn replaceable_bytes(&self, range: HashRange) -> u64 {
+        let index = self.0.index.lock();
+        index.chain(range).iter().map(|snapshot| snapshot.bytes).sum::<u64>() + index.log_bytes_of(range)
+    }
+
     /// The pending snapshot of all of `range` for the checkpoint `through`.
     pub fn pending(&self, range: HashRange, through: Time) -> Option<Snapshot> {
         let index = self.0.index.lock();
@@ -409,7 +415,7 @@ impl Store {
         let mut scrubbed = self.0.scrubbed.lock();
         while let Some(segment) = self.take_segment_to_compact(generation, saved) {
             let number = segment.file.number;
-            let Some(compaction) = Compaction::plan(&segment)? else { continue };
+            let Some(compaction) = Compaction::plan(&segment, self.usage()?)? else { continue };
             if !self.usage()?.fits_replacement(compaction.kept_bytes) {
                 self.0.index.lock().files.entry(number).and_modify(|listing| listing.has_garbage = true);
                 break;

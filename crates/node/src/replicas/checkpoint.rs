@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use control::{Checkpoints, Headroom, Resource, Shard};
+use control::{Checkpoints, Shard};
 use dataflow::{Image, SavedViews, SnapshotPlan};
 use futures::future::join_all;
 use repr::{HashRange, Time};
@@ -109,16 +109,7 @@ fn owned(LocalTopology { topology, me, .. }: &LocalTopology, worker: usize) -> V
 
 fn disks(core: &Replication, local_topology: &LocalTopology) -> Disks {
     let pressure = core.progress.borrow().pressure;
-    // Each disk takes the bases of all the copies on it. Half of its room is left for the increments and the log.
-    let sharers = u64::from(local_topology.topology.copies.max(1)) * core.workers.count() as u64;
-    let room_bytes = pressure.spare_disk_bytes / 2 / sharers;
-    if !core.disk.lock().is_short() && pressure.inserts.full() != Some(Resource::Disk) {
-        Disks::Ample
-    } else if pressure.deletes == Headroom::NONE_YET || pressure.deletes.full() == Some(Resource::Disk) {
-        Disks::Full { room_bytes }
-    } else {
-        Disks::Short { room_bytes }
-    }
+    Disks::of(pressure, core.disk.lock().is_short(), local_topology.topology.copies, core.workers.count())
 }
 
 /// Gives nothing if the worker's tables can't be read.
@@ -172,10 +163,11 @@ async fn save(core: &Arc<Replication>, shard: &Shard, checkpoints: Checkpoints, 
         let parent = chain.last().filter(|_| !as_base && shard.is_saved && image.can_follow(saved));
         let bytes = if parent.is_some() { shard.size.increment_bytes } else { shard.size.base_bytes };
         let is_base = parent.is_none();
+        let net_size = NetSize::of(&store, range);
         // With views, the pages are weighed as they come, which tells whether it is the views that don't fit.
         if is_tables_only {
             let usage = store.usage()?;
-            let frees_room = is_base && bytes < shard.chain_bytes && usage.fits_replacement(bytes);
+            let frees_room = is_base && bytes < net_size.replaced_bytes && usage.fits_replacement(bytes);
             ensure!(frees_room || usage.fits_snapshot(bytes, is_base), NoRoom("the disk is full"));
         }
         let parent_views = parent.map(views_of);
@@ -185,7 +177,7 @@ async fn save(core: &Arc<Replication>, shard: &Shard, checkpoints: Checkpoints, 
         let description = describe(range, parent, target, since, &views)?;
         let id = description.id;
         let writer = store.begin_snapshot(description)?;
-        Ok(Saving { id, is_base, net_size: NetSize::beside(&chain), replicas, writer, pager: Pager::new(batches) })
+        Ok(Saving { id, is_base, net_size, replicas, writer, pager: Pager::new(batches) })
     };
     let mut saving = blocking(begin).await?;
     // In steps, so that it stops with the generation.

@@ -118,7 +118,7 @@ impl ReplicaHeadroom {
         let is_moving_or_moved = shard.goal.is_some() || !shard.former.is_empty();
         let me = topology.node_at(core.network.address()).filter(|me| *me != shard.owner.node);
         let is_new_copy = is_moving_or_moved && me.and_then(|me| shard.replica_on(me)).is_some_and(|copy| !copy.whole);
-        Self { net_size: NetSize::beside(&core.store.chain(shard.range)), is_new_copy }
+        Self { net_size: NetSize::of(&core.store, shard.range), is_new_copy }
     }
 
     /// Fails unless the disk can take `bytes` more of a snapshot.

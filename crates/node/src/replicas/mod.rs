@@ -124,7 +124,7 @@ fn require_room(core: &Replication, is_base: bool, has_views: bool, bytes: u64) 
 /// Keeps one snapshot out of the room that the ballast has left for deletes, unless it is tiny or replaces more than it takes.
 struct NetSize {
     /// What it replaces, if it is a base.
-    chain_bytes: u64,
+    replaced_bytes: u64,
     written_bytes: u64,
 }
 
@@ -132,13 +132,13 @@ impl NetSize {
     /// The log goes only once every shard has a snapshot, so those of shards that have hardly changed must be written.
     const LEEWAY_BYTES: u64 = 64 << 10;
 
-    fn beside(chain: &[store::Snapshot]) -> Self {
-        Self { chain_bytes: chain.iter().map(store::Snapshot::size_bytes).sum(), written_bytes: 0 }
+    fn of(store: &store::Store, range: HashRange) -> Self {
+        Self { replaced_bytes: store.replaceable_bytes(range), written_bytes: 0 }
     }
 
     fn add(&mut self, core: &Replication, is_base: bool, bytes: u64) -> anyhow::Result<()> {
         self.written_bytes += bytes;
-        let is_cheap = self.written_bytes <= Self::LEEWAY_BYTES + if is_base { self.chain_bytes } else { 0 };
+        let is_cheap = self.written_bytes <= Self::LEEWAY_BYTES + if is_base { self.replaced_bytes } else { 0 };
         let fits = is_cheap || core.last_room_bytes().is_none() || !core.store.usage()?.crowds_out_deletes(bytes);
         anyhow::ensure!(fits, NoRoom("the disk is full"));
         Ok(())

@@ -7,6 +7,7 @@
 
 use std::time::Duration;
 
+use control::{Headroom, Pressure, Resource};
 use dataflow::ShardSize;
 use repr::HashRange;
 use store::Usage;
@@ -15,6 +16,10 @@ use store::Usage;
 const MAX_UNSAVED_BYTES: u64 = 64 << 20;
 /// Less than this is recomputed in no time, however small the rest is.
 const MIN_UNSAVED_BYTES: u64 = 4 << 20;
+/// But a small worker would let go of its history first, and then compute its views from their tables after a restart. So
+/// this much is enough, though not so often that checkpoints would be all that it does.
+const MIN_SMALL_UNSAVED_BYTES: u64 = 32 << 10;
+const SMALL_UNSAVED_AGE: Duration = Duration::from_secs(2);
 /// A worker lets go of the history at twice this share of its live size.
 const LIVE_BYTES_AN_UNSAVED_BYTE: u64 = 4;
 /// Retractions can't cancel what was saved until they are saved too. So they wait no longer than this.
@@ -42,6 +47,8 @@ const OVERHEAD_BYTES: u64 = 32 << 10;
 /// However low the estimates, waste alone calls for a checkpoint no more often than this.
 const MIN_BASE_LIFE: Duration = Duration::from_secs(10);
 const MIN_THRIFTY_BASE_LIFE: Duration = Duration::from_secs(2);
+/// With no more room than this, an ordinary batch of deletes may be refused. It is all that the ballast leaves them.
+const SCANT_DELETE_BYTES: u64 = 4 << 20;
 
 /// How the fullest disk stands. `room_bytes` is what one worker's bases may take of it.
 #[derive(Clone, Copy, Debug)]
@@ -51,10 +58,29 @@ pub enum Disks {
     Short {
         room_bytes: u64,
     },
-    /// Even deletes wait. What they have taken may be a small share of the chains, so any waste is worth a base.
+    /// Even deletes wait, or some may not fit. What they have taken may be a small share of the chains, so any waste is worth a base.
     Full {
         room_bytes: u64,
     },
+}
+
+impl Disks {
+    /// `is_short` is about this node's own.
+    pub fn of(pressure: Pressure, is_short: bool, copies: u32, workers: usize) -> Self {
+        // Each disk takes the bases of all the copies on it. Half of its room is left for the increments and the log.
+        let room_bytes = pressure.spare_disk_bytes / 2 / (u64::from(copies.max(1)) * workers as u64);
+        let do_deletes_lack_room = match pressure.deletes {
+            Headroom::Full(resource) => resource == Resource::Disk,
+            Headroom::BytesAWorker(bytes) => bytes <= SCANT_DELETE_BYTES.div_ceil(workers as u64),
+        };
+        if !is_short && pressure.inserts.full() != Some(Resource::Disk) {
+            Self::Ample
+        } else if do_deletes_lack_room {
+            Self::Full { room_bytes }
+        } else {
+            Self::Short { room_bytes }
+        }
+    }
 }
 
 /// One shard, as its owner sees it.
@@ -133,7 +159,8 @@ pub fn choose_bases(shards: &[OwnedShard], disks: Disks) -> Vec<HashRange> {
 pub fn worker_is_due(shards: &[OwnedShard], age: Duration, disks: Disks) -> bool {
     let live_bytes: u64 = shards.iter().map(|shard| shard.size.base_bytes).sum();
     let unsaved_bytes: u64 = shards.iter().map(|shard| shard.size.increment_bytes).sum();
-    let max_unsaved_bytes = (live_bytes / LIVE_BYTES_AN_UNSAVED_BYTE).clamp(MIN_UNSAVED_BYTES, MAX_UNSAVED_BYTES);
+    let min_bytes = if age >= SMALL_UNSAVED_AGE { MIN_SMALL_UNSAVED_BYTES } else { MIN_UNSAVED_BYTES };
+    let max_unsaved_bytes = (live_bytes / LIVE_BYTES_AN_UNSAVED_BYTE).clamp(min_bytes, MAX_UNSAVED_BYTES);
     let needs_saving = |shard: &OwnedShard| !shard.is_saved || (shard.has_changed && age >= MAX_UNSAVED_AGE);
     let (factor, min_age) = match disks {
         Disks::Ample => (WASTEFUL_FACTOR, MIN_BASE_LIFE),

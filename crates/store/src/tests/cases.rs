@@ -8,7 +8,8 @@ use repr::{Generation, HashRange, HashRanges, Lineage, Stamp, Time};
 use tempfile::{TempDir, tempdir};
 
 use super::{description, edit, files, page, with_failing_reads, with_failure};
-use crate::{Entry, Error, Harm, Page, Part, Snapshot, SnapshotWriter, Store, TickRecord, VIEW_SPINE_BIT};
+use crate::compaction::Compaction;
+use crate::{Entry, Error, Harm, Page, Part, Snapshot, SnapshotWriter, Store, TickRecord, Usage, VIEW_SPINE_BIT};
 
 const LEFT: HashRange = HashRange::new(0, 99);
 const RIGHT: HashRange = HashRange::new(100, u64::MAX);
@@ -65,6 +66,39 @@ fn flip(path: &Path, text: &str, before: usize) {
         let at = bytes.windows(text.len()).position(|window| window == text.as_bytes()).unwrap();
         bytes[at - before] ^= 1;
     });
+}
+
+#[test]
+fn no_room_is_kept_for_saving_the_log_of_a_copy_whose_filling_has_stopped_half_way() {
+    let directory = tempdir().unwrap();
+    let store = open(&directory);
+    append(&store, 5..=8);
+    save_base(&store, LEFT, 8);
+    save_base(&store, RIGHT, 2);
+    let log_bytes = store.usage().unwrap().log_bytes;
+    assert!(log_bytes > 0 && store.index().baseless_log_bytes() == log_bytes);
+    begin_snapshot(&store, RIGHT, 2, 6).finish().unwrap();
+    store.promote(Time(8)).unwrap();
+    assert_eq!(store.index().baseless_log_bytes(), 0);
+}
+
+#[test]
+fn a_base_counts_as_replacing_its_share_of_the_log_which_a_stuck_disk_frees_however_small_it_is() {
+    let directory = tempdir().unwrap();
+    let store = open(&directory);
+    let shards = Vec::from_iter(ALL.split(32));
+    let part = |&range| Part { range, spine: 1, batch: vec![vec![0; 100_000].into()] };
+    store.append(&TickRecord { parts: shards.iter().map(part).collect(), ..tick(1) }).unwrap();
+    append(&store, 2..=2);
+    assert_eq!(store.replaceable_bytes(shards[0]) / 1000, 100);
+
+    save_base(&store, shards[0], 1);
+    let segment = store.index().segment_to_compact(Time(1)).unwrap().clone();
+    let is_rewritten = |free_bytes| {
+        let usage = Usage { free_bytes, capacity_bytes: 1 << 40, ..store.usage().unwrap() };
+        Compaction::plan(&segment, usage).unwrap().is_some()
+    };
+    assert_eq!([6 << 20, 1 << 30].map(is_rewritten), [true, false]);
 }
 
 #[test]

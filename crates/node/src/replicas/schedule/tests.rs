@@ -153,3 +153,24 @@ fn a_little_waste_calls_for_a_base_only_while_deletes_wait_for_room() {
         assert_eq!(choose_bases(&shards, disks).len(), bases);
     }
 }
+
+#[test]
+fn a_disk_on_which_only_tiny_deletes_fit_is_full() {
+    let is_full = |bytes| {
+        let deletes = Headroom::BytesAWorker(bytes);
+        let pressure = Pressure { inserts: Headroom::Full(Resource::Disk), deletes, spare_disk_bytes: 2 * bytes };
+        matches!(Disks::of(pressure, false, 2, 1), Disks::Full { .. })
+    };
+    assert_eq!([0, MIB / 4, 50 * MIB].map(is_full), [true, true, false]);
+}
+
+#[test]
+fn a_small_worker_asks_for_a_checkpoint_before_half_of_it_has_changed() {
+    let is_due = |changed_percent, seconds| {
+        let size = ShardSize { base_bytes: MIB, increment_bytes: MIB / 100 * changed_percent };
+        let range = HashRange::ALL;
+        let shard = OwnedShard { range, size, chain_bytes: MIB, chain_length: 1, is_saved: true, has_changed: true };
+        worker_is_due(&[shard], Duration::from_secs(seconds), Disks::Ample)
+    };
+    assert!(is_due(30, 3) && !is_due(30, 1) && !is_due(10, 20));
+}
