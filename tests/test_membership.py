@@ -8,7 +8,7 @@ import subprocess
 import sys
 
 from harness import deltrie, eventually, require
-from harness.known import KnownIssue, known_issue
+from harness.known import KnownIssue, certain_known_issue
 from harness.network import Network, in_namespace
 
 
@@ -105,10 +105,10 @@ def test_a_write_that_was_only_on_two_lost_disks_of_three_is_not_given_up_in_sil
     cluster.wait_ready()
 
 
-@known_issue
+@certain_known_issue
 def test_a_write_that_was_only_on_two_disks_that_went_back_is_not_given_up_in_silence(start_cluster, tmp_path):
     cluster = start_cluster(workers=1)
-    cluster[0].sql("CREATE TABLE t (a INTEGER)")
+    cluster[0].sql("CREATE TABLE t (a INTEGER); INSERT INTO t VALUES (0)")
     for node in cluster.nodes:
         node.pause()
     cluster[2].kill()
@@ -123,13 +123,17 @@ def test_a_write_that_was_only_on_two_disks_that_went_back_is_not_given_up_in_si
     for node in cluster.nodes:
         node.expect = None
         node.start()
-    try:
-        cluster.wait_ready()
-    except AssertionError:
-        return  # To wait, or to stop, would be right.
-    if eventually(lambda: cluster[0].sql("SELECT count(*) FROM t")) == [(0,)]:
-        raise KnownIssue("the disks are just as if all three had lost power")
-    assert cluster[0].sql("SELECT DISTINCT a FROM t") == [(1,)]
+
+    def outcome():
+        cluster.check_alive()
+        status = cluster[0].status()
+        return "ready" if status["ready"] else "--accept-loss" in (status["waiting"] or "") and "asks the operator"
+
+    if eventually(outcome) == "ready":
+        rows = eventually(lambda: [cluster[0].sql("SELECT DISTINCT a FROM t ORDER BY a")])[0]
+        if rows == [(0,)]:
+            raise KnownIssue("the disks are just as if all three had lost power")
+        assert rows == [(0,), (1,)]
 
 
 def test_more_copies_than_there_can_be_voters_are_refused(tmp_path):

@@ -3,10 +3,11 @@
 import time
 
 import pytest
+from harness.known import KnownIssue, known_issue
 from psycopg import errors
 
 # See journal/bugs/bug-new-a-staged-deletion-lacks-memory-on-a-small-node.md.
-TOO_LITTLE = pytest.param("256MiB", 60_000, marks=pytest.mark.xfail(raises=errors.OutOfMemory, reason="a known issue"))
+TOO_LITTLE = pytest.param("256MiB", 60_000, marks=known_issue)
 
 
 # A deletion is staged only above a share of the memory.
@@ -19,7 +20,10 @@ def test_a_staged_deletion_and_its_rollback_fit_in_a_small_node(start_cluster, m
         for first in range(0, rows, 5000):
             db.execute(f"INSERT INTO t (k, g) SELECT k, k % 1000 FROM generate_series({first}, {first + 4999}) AS k")
         with db.transaction(force_rollback=True):
-            assert db.execute("DELETE FROM t WHERE k % 3 = 0").rowcount == rows // 3
+            try:
+                assert db.execute("DELETE FROM t WHERE k % 3 = 0").rowcount == rows // 3
+            except errors.OutOfMemory as error:
+                raise KnownIssue from error
     deadline = time.monotonic() + 60
     while "rolled back a staged write" not in (log := cluster.logs()):
         assert "a staged write is not rolled back yet" not in log

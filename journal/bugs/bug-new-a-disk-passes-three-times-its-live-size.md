@@ -25,5 +25,7 @@ under `retain`. The third never stalls for long, but it allows only so much chur
 size falls. So a delete of nine tenths of a large table leaves ten times the live size, whatever the files look like. Nor can one statement be paced. With the third
 rule, such a delete peaked at 33 times, and one `UPDATE` of every row at 3.7 times.
 
+Nor can a fast churn keep it without being slowed. A subscriber may resume on any node from 3 s back, so the disks must hold those seconds, however small the table is.
+
 **Test:** `tests/known_bugs/test_promises.py`, `test_a_disk_stays_within_3x_while_a_small_table_is_rewritten_as_fast_as_it_can_be`,
-which is expected to fail.
+which is expected to fail. It excuses only the peak, up to two copies of all that was sent. Once the writes have stopped, the disk must return to within three times.

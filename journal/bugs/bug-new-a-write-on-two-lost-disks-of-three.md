@@ -29,5 +29,9 @@ Nor can a client show them the difference. A producer that goes on is told of th
 write's time, and in the first history that is a time between two ticks, which must be read as the earlier one. A subscriber was only
 ever given ticks, so one that resumes from that time is [refused](../330-how-does-a-subscriber-hear-every-time.md).
 
-The test is `test_a_write_that_was_only_on_two_disks_that_went_back_is_not_given_up_in_silence`, which is expected to fail. Nodes that keep
+**A part could be told, and we chose not to.** If the two copies are from before t, C holds a confirmed entry that both others lack, so the cluster could wait
+for an operator. But the disks are the same, with nothing lost, if all three stop at t and two are rolled back, or if B had stopped earlier and only A is.
+Those are within the budget, and `test_disks_that_go_back_to_one_snapshot_wait_for_the_nodes_that_went_on` requires them to mend unasked. This was argued, and not built.
+
+The test is `test_a_write_that_was_only_on_two_disks_that_went_back_is_not_given_up_in_silence`, which is expected to fail. It excuses the loss of just that write, and no crash or other wait. Nodes that keep
 `--expect` have [the same limit for two empty disks](bug-new-empty-seeds-with-expect-found-a-new-cluster.md).

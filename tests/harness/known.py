@@ -2,10 +2,13 @@
 
 import contextlib
 import re
+import time
 
 import psycopg
 import pyarrow as pa
 import pytest
+
+MIN_OUTAGE_S = 5
 
 
 class KnownIssue(Exception):
@@ -19,12 +22,13 @@ certain_known_issue = pytest.mark.xfail(strict=True, raises=KnownIssue, reason="
 
 @contextlib.contextmanager
 def known_outage():
-    """The symptom is that a node says that the cluster is unavailable, or that a write is in doubt."""
+    """The symptom is that a request waits for long, and then hears that the cluster is unavailable or its write in doubt."""
+    began = time.monotonic()
     try:
         yield
-    except (psycopg.errors.CannotConnectNow, psycopg.errors.StatementCompletionUnknown) as error:
-        raise KnownIssue from error
-    except pa.ArrowException as error:
-        if re.search("(^|message: )UNAVAILABLE: ", str(error)):
+    except (psycopg.errors.CannotConnectNow, psycopg.errors.StatementCompletionUnknown, pa.ArrowException) as error:
+        is_outage = isinstance(error, psycopg.Error) or re.search("(^|message: )UNAVAILABLE: ", str(error))
+        has_other_cause = re.search("--accept-loss|whole copy|no room", str(error))
+        if is_outage and not has_other_cause and time.monotonic() - began >= MIN_OUTAGE_S:
             raise KnownIssue from error
         raise
