@@ -639,6 +639,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A slow link failed backups and restores](bugs/bug-new-a-slow-link-failed-backups-and-restores.md)
 - [A small, busy node refused writes while its disk was empty](bugs/bug-new-a-small-busy-node-refused-writes.md)
 - [A small query is refused beside a greedy one](bugs/bug-new-a-small-query-is-refused-beside-a-greedy-one.md)
+- [A small worker computed its views from their tables after a restart](bugs/bug-new-a-small-worker-computed-its-views-again.md)
 - [A source misses rows of a table that was briefly unlogged](bugs/bug-new-a-source-misses-rows-of-a-briefly-unlogged-table.md)
 - [A source passed DDL that waited for a standby](bugs/bug-new-a-source-passed-ddl-that-waited-for-a-standby.md)
 - [A source retried for ever what could not pass](bugs/bug-new-a-source-retried-for-ever-what-could-not-pass.md)
@@ -660,6 +661,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A table made of a query rounded later writes](bugs/bug-new-a-table-made-of-a-query-rounded-later-writes.md)
 - [A table that was named like a schema could not be loaded](bugs/bug-new-a-table-named-like-a-schema-could-not-be-loaded.md)
 - [A table's time zone missed some of its expressions](bugs/bug-new-a-tables-zone-missed-some-expressions.md)
+- [A takeover on full disks empties views](bugs/bug-new-a-takeover-on-full-disks-empties-views.md)
 - [A temporary table was open to other sessions](bugs/bug-new-a-temporary-table-was-open-to-other-sessions.md)
 - [A test of a subquery went through all pairs of equal rows](bugs/bug-new-a-test-of-a-subquery-went-through-all-equal-pairs.md)
 - [A fault test waited for a move that was already over](bugs/bug-new-a-test-waited-for-a-move-that-was-over.md)
@@ -755,6 +757,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [Deletes are refused after another program has filled the disk](bugs/bug-new-deletes-are-refused-after-another-program-fills-the-disk.md)
 - [Deletes are refused while a repair does not fit](bugs/bug-new-deletes-are-refused-while-a-repair-does-not-fit.md)
 - [Deletes jammed a full disk](bugs/bug-new-deletes-jammed-a-full-disk.md)
+- [Deletes stayed refused on a full disk that snapshots could have freed](bugs/bug-new-deletes-stayed-refused-on-a-full-disk.md)
 - [`DISCARD ALL` left a transaction open](bugs/bug-new-discard-all-left-a-transaction-open.md)
 - [DROP did not free a full disk](bugs/bug-new-drop-did-not-free-a-full-disk.md)
 - [Dropping a user opened the views that a REVOKE had closed](bugs/bug-new-dropping-a-user-opened-its-views.md)
