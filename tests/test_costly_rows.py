@@ -65,6 +65,34 @@ def test_a_producers_large_lists_are_refused_within_memory(start_cluster):
     assert node.peak_memory_bytes() <= 512 << 20
 
 
+@pytest.mark.parametrize(
+    ("columns", "batch", "count"),
+    [
+        ("body JSONB", lambda count: {"body": ["[" + "[0]," * count + "[0]]"]}, 5_000_000),
+        ("n INT, line TEXT GENERATED ALWAYS AS (rpad(n::TEXT, 8000)) STORED", lambda count: {"n": [1] * count}, 100_000),
+    ],
+    ids=["document", "generated"],
+)
+def test_a_producers_batch_is_converted_within_memory(lone_node, columns, batch, count):
+    node = lone_node(512)
+    node.sql(f"CREATE TABLE t ({columns})")
+    with pytest.raises(pa.ArrowException, match="more memory"), Producer(node, "t") as producer:
+        producer.write(1, batch(count))
+    assert node.peak_memory_bytes() <= 512 << 20
+    with Producer(node, "t") as producer:
+        producer.write(1, batch(count // 50))
+    assert node.sql("SELECT count(*) FROM t") == [(pa.table(batch(count // 50)).num_rows,)]
+
+
+def test_a_producers_costly_checks_are_stopped_by_the_limit_on_a_writes_time(start_cluster):
+    (node,) = start_cluster(nodes=1, workers=1, flags=["--copies", 1, "--max-query-seconds", 3]).nodes
+    checks = ", ".join(f"CHECK (md5(repeat('{number:04}', n)) <> '')" for number in range(800))
+    node.sql(f"CREATE TABLE t (n INT, {checks})")
+    with pytest.raises(pa.ArrowException, match="timeout"), Producer(node, "t") as producer:
+        producer.write(1, {"n": [2_000_000] * 4})
+    assert node.sql("SELECT count(*) FROM t") == [(0,)]
+
+
 def test_a_long_batch_of_upserts_waits_only_once_for_a_quorum(start_cluster):
     cluster = start_cluster(workers=1, flags=["--memory", "512MiB"])
     cluster[0].sql("CREATE TABLE t (id INT PRIMARY KEY, n INT)")

@@ -4,10 +4,11 @@
 
 **Showed as:** A JSONB value of 20 MB, or a wide generated column, took a node far past `--memory`.
 
-**Cause:** `DoPut` reserves an estimate, which leaves out the tree of a document and what checks and generated columns make. That was read from the code.
+**Cause:** `DoPut` reserves an estimate, which leaves out the tree of a document and what checks and generated columns make.
 
-**Fix:** None yet. There was no time to try one.
+**Fix:** The conversion runs within a budget, as a statement's does (`Budget::prepaid`). What it has reserved is free. Beyond that it is charged to the memory for queries, and the allocator refuses the block that is too much.
+It ends when its client leaves, or at `--max-query-seconds`. It takes no turns among the slow statements, since any reader could then hold producers up, or have them refused.
 
-**Test:** `test_a_producers_batch_is_converted_within_memory` in `tests/known_bugs/test_memory.py`, which is expected to fail.
+**Test:** `test_a_producers_batch_is_converted_within_memory` and the next, in `tests/test_costly_rows.py`.
 
-**Cost:** None yet.
+**Cost:** A batch that needs more than its estimate can be refused while queries have the node's spare memory. Sources convert their rows elsewhere, and still have no such budget.

@@ -73,6 +73,8 @@ pub struct Budget {
     deadline: Option<Instant>,
     /// Gives an error once the work is no longer wanted.
     is_wanted: Option<Arc<dyn Fn() -> Result<()> + Send + Sync>>,
+    /// See [`Self::prepaid`].
+    prepaid_bytes: Option<usize>,
 }
 
 /// Stops the work of a [`Budget`] when it is dropped.
@@ -87,7 +89,7 @@ impl Drop for StopOnDrop {
 impl Budget {
     /// For work that goes on until `is_wanted` fails. That is asked once in each time slice.
     pub fn new(is_wanted: impl Fn() -> Result<()> + Send + Sync + 'static) -> Self {
-        Self { deadline: None, is_wanted: Some(Arc::new(is_wanted)) }
+        Self { is_wanted: Some(Arc::new(is_wanted)), ..Self::default() }
     }
 
     pub fn until_dropped() -> (Self, StopOnDrop) {
@@ -105,6 +107,12 @@ impl Budget {
         Self { deadline: Instant::now().checked_add(limit), ..self }
     }
 
+    /// The same for a producer's batch, which has waited for a turn and for `bytes` in a queue of its own, so that no query can hold
+    /// it up. It takes no further turns, and is charged only for what it allocates beyond those.
+    pub fn prepaid(self, bytes: usize) -> Self {
+        Self { prepaid_bytes: Some(bytes), ..self }
+    }
+
     /// Runs `work` within this budget, unless the thread is within one already.
     pub fn run<T>(&self, work: impl FnOnce() -> T) -> T {
         struct End;
@@ -118,7 +126,7 @@ impl Budget {
         }
         RUN.set(Some(Run::new(self.clone())));
         let _end = End;
-        let _account = memory::Switch::for_poll();
+        let _account = memory::Switch::for_poll(self.prepaid_bytes.unwrap_or(0));
         work()
     }
 
@@ -179,6 +187,10 @@ impl Run {
         self.slice_began = Instant::now();
         self.check_wanted()?;
         let Some(resources) = RESOURCES.get() else { return Ok(()) };
+        if self.budget.prepaid_bytes.is_some() {
+            heap::unlimited(|| tokio::task::block_in_place(|| std::thread::sleep(HANDOVER)));
+            return Ok(());
+        }
         self.turn = None;
         memory::charge_all()?;
         if self.slices == 0 {

@@ -17,6 +17,7 @@ use futures::StreamExt;
 use node::{Mark, Memory};
 use parking_lot::Mutex;
 use prost::Message;
+use sql::budget::{Budget, StopOnDrop};
 use sql::{Error, Result};
 
 use super::{invalid, ipc};
@@ -59,6 +60,7 @@ pub struct Inbox {
     turn: Option<Turn>,
     decoding_turn: Option<Turn>,
     conversion_turn: Option<Turn>,
+    budget: Budget,
 }
 
 impl Room {
@@ -120,7 +122,20 @@ impl Inbox {
             turn: None,
             decoding_turn: None,
             conversion_turn: None,
+            budget: Budget::default(),
         }
+    }
+
+    /// Has [`Self::budget`] end when what this gives is dropped.
+    pub fn stop_work_on_drop(&mut self) -> StopOnDrop {
+        let stop;
+        (self.budget, stop) = Budget::until_dropped();
+        stop
+    }
+
+    /// For work on this stream's messages.
+    pub fn budget(&self) -> Budget {
+        self.budget.clone()
     }
 
     /// Names the lock that this stream's batches may have to wait for.

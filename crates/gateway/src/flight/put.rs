@@ -48,10 +48,11 @@ pub fn acknowledgements(
     frontend: Arc<Frontend>,
     caller: Caller,
     first: FlightData,
-    input: Inbox,
+    mut input: Inbox,
 ) -> impl Stream<Item = Result<PutResult>> {
     let (receipts, mut unanswered) = mpsc::channel(BATCHES_AHEAD - 1);
     let (node, (opened, mut first_target)) = (frontend.node.clone(), oneshot::channel::<Target>());
+    let stop = input.stop_work_on_drop();
     let reader = AbortOnDropHandle::new(tokio::spawn(async move {
         let mut producer = None;
         let reading = read(&frontend, &caller, first, input, &mut producer, opened, &receipts);
@@ -62,6 +63,7 @@ pub fn acknowledgements(
         producer
     }));
     async_stream::try_stream! {
+        let _stop = stop;
         while let Some(receipt) = unanswered.recv().await {
             let Ack { seq, time, duplicate } = receipt.await?;
             // A duplicate was written with the names of its own time.
@@ -111,13 +113,13 @@ async fn read(
             drop(data);
             let Ok(place) = receipts.reserve().await else { return Ok(()) };
             place.send(send(frontend, producer, &mut target, &mut input, seq, batch, batch_bytes).await?);
-            node::next_request();
         }
         message = tokio::select! {
             biased;
             error = &mut ended => return Err(error),
             message = input.next() => message?,
         };
+        node::next_request();
     }
     producer.until_settled().await
 }
@@ -186,10 +188,13 @@ async fn send(
             }
         }
         let outcome = conversion_bytes.and(as_sent).ok_or_else(too_large).and_then(|as_sent| {
-            node::in_place(work_bytes, || {
+            let convert = || {
                 let (rows, filled) = table.with_added_columns(renamed.clone(), node.known_time())?;
                 Ok((table.check(&rows)?, table.left_out_of(&renamed), filled, as_sent))
-            })
+            };
+            // The estimate leaves out the tree of a document, and what checks and generated columns make.
+            let budget = input.budget().for_at_most(frontend.query_time).prepaid(work_bytes);
+            node::in_place(work_bytes, || budget.run(|| sql::budget::refusable(convert)))
         });
         // A default or a rule may just have been changed through another node.
         let is_settled = outcome.is_ok() && !target.uses_defaults(&renamed);

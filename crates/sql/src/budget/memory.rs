@@ -49,6 +49,8 @@ struct Account {
     balance: Mutex<Balance>,
     /// Whether it lasts from one poll to the next.
     is_lasting: bool,
+    /// So much has been reserved in another way.
+    prepaid_bytes: usize,
 }
 
 #[derive(Default)]
@@ -90,10 +92,11 @@ impl Meter {
         self.granted_bytes = 0;
         heap::ask_again();
 
-        let needed_bytes = held_bytes.saturating_add(bytes).min(isize::MAX as usize / 2);
+        let prepaid_bytes = self.account.prepaid_bytes;
+        let needed_bytes = held_bytes.saturating_add(bytes).saturating_sub(prepaid_bytes).min(isize::MAX as usize / 2);
         if needed_bytes <= free_bytes {
             balance.charge.iter().for_each(|charge| _ = charge.free());
-            self.granted_bytes = free_bytes - held_bytes;
+            self.granted_bytes = prepaid_bytes + free_bytes - held_bytes;
             return Ok(());
         }
         let charge =
@@ -101,7 +104,7 @@ impl Meter {
         if !(needed_bytes..=needed_bytes + 2 * SPARE_BYTES).contains(&charge.size()) {
             charge.try_resize(needed_bytes + SPARE_BYTES).map_err(|_| out_of_memory())?;
         }
-        self.granted_bytes = charge.size() - held_bytes;
+        self.granted_bytes = prepaid_bytes + charge.size() - held_bytes;
         self.is_overdrawn = false;
         Ok(())
     }
@@ -178,8 +181,9 @@ impl Switch {
     }
 
     /// To an account for one poll, unless the thread has one already, or the process sets no limit.
-    pub(super) fn for_poll() -> Option<Self> {
-        (RESOURCES.get().is_some() && METER.with_borrow(Option::is_none)).then(|| Self::to(Some(Arc::default())))
+    pub(super) fn for_poll(prepaid_bytes: usize) -> Option<Self> {
+        let account = || Arc::new(Account { prepaid_bytes, ..Account::default() });
+        (RESOURCES.get().is_some() && METER.with_borrow(Option::is_none)).then(|| Self::to(Some(account())))
     }
 }
 
