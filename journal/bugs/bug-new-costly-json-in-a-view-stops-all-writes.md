@@ -13,4 +13,5 @@ Reading it showed a second mistake. When a slice of several rows ran out of time
 
 **Test:** The first three in `tests/test_costly_rows.py`.
 
-**Cost:** An upgrade computes the views that use `@>` or `<@` of `JSONB` again, and until then they have the bug. A row that needs over some 15 million comparisons now makes its view fail until it is retracted.
+**Cost:** An upgrade computes the views that use `@>` or `<@` of `JSONB` again, and until then they have the bug. A row that needs over some 3 million comparisons of small objects now makes its view fail until it is retracted.
+We first allowed about 8 million, which still got a worker of a development build stuck on a starved machine.

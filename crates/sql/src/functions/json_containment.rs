@@ -17,7 +17,7 @@ pub(super) const FUNCTIONS: &[Builtin] = &[
 ];
 
 /// To look at a value takes as long as to go through so much text.
-const VALUE_BYTES: usize = 8;
+const VALUE_BYTES: usize = 40;
 const BYTES_PER_CHECK: usize = 64 << 10;
 
 /// What counts towards the limit on a row of a view.
@@ -88,6 +88,10 @@ impl Search {
             (Json::String(own), Json::String(wanted)) => {
                 self.spend(own.len().min(wanted.len())).map(|()| own == wanted)
             }
+            // A whole number has one spelling.
+            (Json::Number(own), Json::Number(wanted)) if is_digits(own) && is_digits(wanted) => {
+                self.spend(own.len() + wanted.len()).map(|()| own == wanted)
+            }
             _ => Ok(whole.is_scalar() && part.is_scalar() && self.key(whole)? == self.key(part)?),
         }
     }
@@ -135,6 +139,10 @@ impl Search {
         }
         if self.counting == Counting::Everything { count(VALUE_BYTES + text_bytes) } else { Ok(()) }
     }
+}
+
+fn is_digits(number: &str) -> bool {
+    number.bytes().all(|byte| byte.is_ascii_digit())
 }
 
 fn count(bytes: usize) -> Result<()> {
