@@ -274,7 +274,9 @@ impl Shell {
         let predecessor_silence = self.log.status().borrow().predecessor_silence;
         let turns = self.turns.lock().clone();
         let settings = Settings { expect: self.log.status().borrow().founders, ..settings };
-        let coordinator = Coordinator::new(settings, ledger.clone(), turns, predecessor_silence);
+        let disk_failed_at = self.state.lock().membership.disk_failed_at;
+        let coordinator =
+            Coordinator::new(settings, ledger.clone(), turns, predecessor_silence).after_failing_disk(disk_failed_at);
         self.state.lock().lead = Some(Lead { term, coordinator, proposals });
         self.tell_coordinator(term, coordinator::Event::Voters(self.voters()));
         self.tell_coordinator(term, coordinator::Event::Beat);

@@ -149,6 +149,12 @@ impl Coordinator {
         }
     }
 
+    /// For a node whose own disk was last failing at that `uptime`.
+    pub fn after_failing_disk(mut self, uptime: Option<Duration>) -> Self {
+        self.stragglers.own_disk_failed_at = uptime;
+        self
+    }
+
     pub fn on(&mut self, now: Now, event: Event) -> Vec<Action> {
         let awake = self.awake.advance(now);
         let mut out = Vec::new();

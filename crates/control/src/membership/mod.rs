@@ -90,6 +90,8 @@ pub(crate) struct Membership {
     /// How urgent the input is that no tick has taken, if there is any. It carries over into the next generation.
     input: Option<Urgency>,
     measurements: Measurements,
+    /// The uptime at which those last showed a failing disk.
+    pub disk_failed_at: Option<Duration>,
     round_trips: RoundTrips,
     calls: Calls,
     notice: Option<(Duration, Notice)>,
@@ -119,6 +121,7 @@ impl Membership {
             committed_at: None,
             input: None,
             measurements: Measurements::default(),
+            disk_failed_at: None,
             round_trips: RoundTrips::default(),
             calls: Calls::default(),
             notice: None,
@@ -153,6 +156,9 @@ impl Membership {
                 out.extend(self.part.is_none().then(|| Action::Hello(self.me.clone())));
             }
             Event::Measured(measurements) => {
+                if measurements.has_failing_disk() {
+                    self.disk_failed_at = Some(now.uptime);
+                }
                 self.measurements = Measurements { round_trip_ms: self.round_trips.typical_ms(), ..measurements };
                 self.part.iter_mut().for_each(|part| part.take_measurements(self.measurements));
             }

@@ -227,9 +227,8 @@ fn the_last_disk_to_come_out_of_a_stall_that_all_shared_is_left_alone() {
     }
 }
 
-/// Known to fail. A coordinator that is elected as the stall ends has not seen that the other disks shared it.
+/// A coordinator that is elected as the stall ends has not seen that the other disks shared it.
 #[test]
-#[should_panic(expected = "the last disk's node was evicted, and returned")]
 fn a_new_coordinator_leaves_the_last_disk_to_come_out_of_a_shared_stall_alone() {
     let mut world = settled(shape(3));
     world.run_for(ms(30_000)).unwrap();
@@ -247,15 +246,9 @@ fn a_new_coordinator_leaves_the_last_disk_to_come_out_of_a_shared_stall_alone() 
     assert!(world.history.evictions.is_empty(), "{:?} before the election", world.history.evictions);
     world.run_for(ms(500)).unwrap();
     world.heal();
-    world.run_for(ms(2_000)).unwrap();
-    let shed = world.topology().shed.clone();
-    world.await_repair(ms(20_000)).unwrap();
-    assert!(world.is_member(last), "it did not return");
-    if !world.history.evictions.is_empty() {
-        assert_eq!(world.history.evictions, [(last, 1)].into());
-        assert!(matches!(shed[..], [Shed { slowness: Slowness::SlowDisk { sync_ms: 8_000 }, .. }]), "{shed:?}");
-        panic!("the last disk's node was evicted, and returned");
-    }
+    world.end_syncs();
+    world.run_for(ms(20_000)).unwrap();
+    assert!(world.history.evictions.is_empty(), "{:?}", world.history.evictions);
 }
 
 #[test]

@@ -76,6 +76,8 @@ pub(super) struct Stragglers {
     are_ticks_late: bool,
     are_ticks_stalled: bool,
     last_watch: Option<Duration>,
+    /// The uptime at which this node's own disk was last failing before it was elected. It has seen no other's until then.
+    pub own_disk_failed_at: Option<Duration>,
     generation_began: Duration,
     /// See [`LIFE_A_MEMBER`].
     lasts_until: Duration,
@@ -212,7 +214,11 @@ impl Stragglers {
             let sync = Duration::from_millis(own.sync_ms.into());
             let is_excused = progress == Progress::Recovering && sync <= now - self.generation_began;
             // After a stall that all disks shared, one is always the last to say that it is over.
-            let alone = record.failed_with_others_at.map_or(sync, |at| sync.min(now - at));
+            let shared = [
+                record.failed_with_others_at.map(|at| now - at),
+                self.own_disk_failed_at.map(|at| uptime.saturating_sub(at)),
+            ];
+            let alone = shared.into_iter().flatten().fold(sync, Duration::min);
             if alone.as_secs_f64() >= BLAME_TO_EVICT_S && !is_excused {
                 record.blame_s = record.blame_s.max(BLAME_TO_EVICT_S);
             }
