@@ -32,7 +32,7 @@ impl Core {
             };
             Ok(self.until(|progress| progress.ticking && progress.committed >= time).await)
         };
-        Box::pin(self.patiently(confirmed)).await?
+        Box::pin(self.in_time(confirmed)).await?
     }
 
     /// This node's progress, unconfirmed, if it includes `time` and its generation has committed nothing. None can be confirmed

@@ -36,7 +36,7 @@ use sql::{Altered, Catalog, Changes, KeyedWrite, Relation, Result};
 pub use crate::core::in_place;
 pub use control::{Init, InitStage};
 pub use dataflow::panic_is_contained;
-pub use deadline::{next_request, request, streamed_request};
+pub use deadline::{delegated, next_request, part_of_request, request, streamed_request};
 pub use errors::{DEADLOCK, NEEDS_LOCK, OUT_OF_RANGE, OUT_OF_SEQUENCE, SUPERSEDED, UNAVAILABLE};
 pub use exchange::{Address, Tls};
 pub use history::{Event, Sample, Severity};
@@ -188,7 +188,7 @@ impl Node {
                 self.0.core.until(shows_it).await;
                 Ok(time)
             };
-            match self.0.core.patiently(changed).await.map_err(|_| outcome_unknown(self.0.core.why_waiting()))? {
+            match self.0.core.in_time(changed).await.map_err(|_| outcome_unknown(self.0.core.why_waiting()))? {
                 Ok(time) => {
                     write.into_iter().for_each(AttachedWrite::count_as_acknowledged);
                     return Ok((altered, time));

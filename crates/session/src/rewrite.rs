@@ -92,7 +92,7 @@ impl Frontend {
         };
         let (catalog, mut staged) = (Arc::new(part.catalog.clone()), part.relations.clone());
         while !part.is_last() {
-            let next = self.stage_part(|latest| Ok(Some(part.next(latest)))).await?;
+            let next = node::part_of_request(self.stage_part(|latest| Ok(Some(part.next(latest))))).await?;
             part = next.ok_or_else(|| Error::internal("a part was not staged"))?;
             staged.extend_from_slice(&part.relations);
         }
@@ -146,7 +146,7 @@ impl Frontend {
         let (mut is_built, mut last_round) = (false, Duration::MAX);
         loop {
             let began = Instant::now();
-            copied = copy.since(&copied).await?;
+            copied = node::part_of_request(copy.since(&copied)).await?;
             let round = began.elapsed();
             if is_built && (round <= LAST_ROUND || round >= last_round) {
                 break;
@@ -230,7 +230,7 @@ impl Copy<'_> {
             }
         };
         let write = |carried: RecordBatch| {
-            node::request(async move {
+            node::part_of_request(async move {
                 let batches = vec![(carrier.new.clone(), carried)];
                 let written = match carrier.needs_new_keys() {
                     true => node.insert(batches, None, permission.clone()).await,

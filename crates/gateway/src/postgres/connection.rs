@@ -308,6 +308,9 @@ impl Connection {
     async fn complete(&mut self, tag: String, is_last: bool) -> Result<()> {
         if is_last {
             self.commit_if_implicit().await?;
+        } else {
+            // Each statement of a script or a pipeline has its own deadline.
+            node::next_request();
         }
         self.wire.put(CommandComplete::new(tag));
         Ok(())

@@ -311,6 +311,7 @@ impl Admission {
         sealed.waited = writes.iter().map(|write| write.arrived).min().map_or(Duration::ZERO, |at| at.elapsed());
         sealed.backlog = !self.waiting.is_empty() && (!writes.is_empty() || sealed.has_attachment);
         held_back.into_iter().rev().for_each(|write| self.waiting.push_front(write));
+        self.waiting.iter_mut().for_each(|write| write.was_passed_over = true);
         sealed.inputs.extend(record(tick.time, &writes));
 
         for (ticket, outcome) in self.locks.grant(tick.time).into_iter().filter(|(ticket, _)| ticket.node == me) {
@@ -393,10 +394,9 @@ impl Admission {
     }
 
     /// Answers each write that has waited too long for a commit with an error.
-    pub fn give_up_if_stalled(&mut self, is_overdue: impl Fn(Instant) -> bool, why: impl Fn() -> String) {
+    pub fn give_up_if_stalled(&mut self, is_overdue: impl Fn(&Write) -> bool, why: impl Fn() -> String) {
         self.claims.retain(|_, claim| claim.strong_count() > 0);
-        let writes = self.open.iter().flat_map(|tick| &tick.writes).chain(&self.waiting);
-        if !writes.map(|write| write.began).min().is_some_and(&is_overdue) {
+        if !self.open.iter().flat_map(|tick| &tick.writes).chain(&self.waiting).any(&is_overdue) {
             return;
         }
         let why = why();
@@ -404,7 +404,7 @@ impl Admission {
             // A statement's client will read to learn the outcome, and reads wait only for a tick that is overdue.
             let reads_wait = tick.opened.elapsed() >= OVERDUE_TICK;
             let may_end = |write: &Write| reads_wait || matches!(write.author, Author::Producer { .. });
-            for write in tick.writes.extract_if(.., |write| is_overdue(write.began) && may_end(write)) {
+            for write in tick.writes.extract_if(.., |write| is_overdue(write) && may_end(write)) {
                 match write.author {
                     Author::Statement { .. } => write.fail(outcome_unknown(&why)),
                     Author::Producer { .. } => write.fail(unavailable(&why)),
@@ -412,7 +412,7 @@ impl Admission {
             }
         }
         let overdue: VecDeque<_>;
-        (overdue, self.waiting) = self.waiting.drain(..).partition(|write| is_overdue(write.began));
+        (overdue, self.waiting) = self.waiting.drain(..).partition(|write| is_overdue(write));
         overdue.into_iter().for_each(|write| write.fail(unavailable(&why)));
     }
 
@@ -608,6 +608,7 @@ mod tests {
                 permission: Arc::new(|_| Ok(())),
                 began: arrived,
                 arrived,
+                was_passed_over: false,
                 reply: oneshot::channel().0,
                 reservation: None,
                 id: WriteId(0),

@@ -178,6 +178,7 @@ mod tests {
             permission: Arc::new(|_| Ok(())),
             began: Instant::now(),
             arrived: Instant::now(),
+            was_passed_over: false,
             reply,
             reservation: None,
             id: WriteId(0),

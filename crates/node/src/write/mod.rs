@@ -49,7 +49,6 @@ pub use staged::{Signs, StagedWrite};
 pub(crate) use statement::AttachedWrite;
 
 use crate::core::{Core, in_place};
-use crate::deadline::Wait;
 use crate::memory::Memory;
 use crate::read::Serving;
 
@@ -95,12 +94,18 @@ impl Ingest {
     /// Answers each write that has waited too long for a commit with an error.
     pub fn give_up_stalled_writes(&self) {
         let core = &self.core;
-        let is_overdue = |began| *core.drained.borrow() || core.pulse.lock().is_overdue(began, Instant::now());
+        let now = Instant::now();
+        if !core.control.outlook().stragglers.is_empty() {
+            core.pulse.lock().straggler_named = now;
+        }
+        let (pulse, is_drained) = (*core.pulse.lock(), *core.drained.borrow());
+        let is_overdue = |write: &Write| match write.needs_only_ticks() {
+            _ if is_drained => true,
+            true => pulse.is_overdue_after_failure(write.began, now),
+            false => pulse.is_overdue(write.began, now),
+        };
         self.admission.lock().give_up_if_stalled(is_overdue, || core.why_waiting());
-        let pulse = *core.pulse.lock();
-        self.admission
-            .lock()
-            .give_up_behind_locks(|began, delay| pulse.is_overdue_in_queue(began, delay, Instant::now()));
+        self.admission.lock().give_up_behind_locks(|began, delay| pulse.is_overdue_in_queue(began, delay, now));
     }
 
     /// Broadcasts the requests of the writes that need a turn among the locks. Those that fail ask again.
@@ -149,7 +154,7 @@ impl Ingest {
         author: Author,
         permission: Permission,
     ) -> Result<(Write, oneshot::Receiver<Result<Time>>)> {
-        let (began, arrived) = (Wait::begin().began, Instant::now());
+        let (began, arrived) = (self.core.begin_wait().began, Instant::now());
         let inserts = parts.iter().any(|part| part.updates.diffs.iter().any(|diff| *diff > 0));
         let size_bytes = parts
             .iter()
@@ -190,6 +195,7 @@ impl Ingest {
             permission,
             began,
             arrived,
+            was_passed_over: false,
             reply,
             reservation,
             id: WriteId(0),

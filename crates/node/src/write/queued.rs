@@ -129,6 +129,8 @@ pub struct Write {
     /// When the request began that it is part of.
     pub began: Instant,
     pub arrived: Instant,
+    /// Whether a tick has opened without it.
+    pub was_passed_over: bool,
     pub reply: oneshot::Sender<Result<Time>>,
     pub reservation: Option<Reservation>,
     /// Its name in the tick that it was last sealed into.
@@ -139,6 +141,11 @@ pub struct Write {
 }
 
 impl Write {
+    /// Whether it is a statement that nothing has held back. Producers and staged writes are slowed by design.
+    pub fn needs_only_ticks(&self) -> bool {
+        self.producer().is_none() && self.stage.is_none() && (!self.was_passed_over || self.has_lock())
+    }
+
     pub fn producer(&self) -> Option<&Arc<str>> {
         if let Author::Producer { claim, .. } = &self.author { Some(&claim.producer) } else { None }
     }

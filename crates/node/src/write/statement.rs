@@ -12,6 +12,7 @@ use trace::Updates;
 use super::queued::{Author, Condition, Decision, Part, Write};
 use super::{Ingest, Lock, Permission, parts_of};
 use crate::core::Progress;
+use crate::deadline::Wait;
 use crate::errors::outcome_unknown;
 
 /// A write that goes into the tick of a change to the catalog. Once this is dropped, no further tick takes it.
@@ -91,6 +92,7 @@ impl Ingest {
     ) -> Result<Time> {
         let outcome =
             self.submit(parts, Author::Statement { lock: lock.map(Lock::number), condition }, permission).await?;
+        let _wait = Wait::begin();
         outcome.await.unwrap_or_else(|_| Err(outcome_unknown("the node is stopping")))
     }
 
