@@ -531,6 +531,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A Kafka sink took its key on trust](bugs/bug-new-a-kafka-sink-took-its-key-on-trust.md)
 - [A Kafka source skipped what it could not read](bugs/bug-new-a-kafka-source-skipped-what-it-could-not-read.md)
 - [A Kafka source's questions waited behind its fetches](bugs/bug-new-a-kafka-sources-questions-waited-behind-its-fetches.md)
+- [A kept plan read a retired table](bugs/bug-new-a-kept-plan-read-a-retired-table.md)
 - [A key's tombstone and its row could overtake each other](bugs/bug-new-a-key-moved-between-partitions.md)
 - [A large catalog caused a loop of evictions](bugs/bug-new-a-large-catalog-caused-a-loop-of-evictions.md)
 - [A large catalog stopped a cold start on slow links](bugs/bug-new-a-large-catalog-stops-a-cold-start-on-slow-links.md)

@@ -4,6 +4,7 @@ Where that makes a change wait for a transaction that has taken no lock here, th
 """
 
 import contextlib
+import time
 from concurrent.futures import ThreadPoolExecutor, wait
 
 import adbc_driver_flightsql.dbapi as adbc
@@ -254,3 +255,26 @@ def test_flight_sql_alters_as_the_postgres_port_does_or_refuses_by_name(cluster,
                 cursor.execute(statement)
     with pytest.raises(errors.UndefinedTable):
         db.execute("SELECT * FROM scratch")
+
+
+@pytest.mark.parametrize("kind", ["VIEW", "MATERIALIZED VIEW"])
+@pytest.mark.parametrize("order", [1, -1], ids=["first ends first", "first ends last"])
+def test_a_view_of_a_join_follows_both_tables_after_they_were_altered_at_once(cluster, db, kind, order):
+    (node,) = cluster.nodes
+    db.execute("CREATE TABLE a (id INT); CREATE TABLE b (id INT, grams INT)")
+    db.execute("INSERT INTO a VALUES (1); INSERT INTO b VALUES (1, 1)")
+    db.execute(f"CREATE {kind} joined AS SELECT id, grams FROM a JOIN b USING (id)")
+    db.execute("CREATE MATERIALIZED VIEW total AS SELECT sum(grams) FROM joined")
+    db.execute("CREATE MATERIALIZED VIEW doubled AS SELECT 2 * sum AS twice FROM total")
+    with ThreadPoolExecutor() as pool, node.connect() as first, node.connect() as second:
+        alters = []
+        for holder, table in [(first, "b"), (second, "a")]:
+            holder.execute(f"BEGIN; LOCK TABLE {table}")
+            alters.append((holder, pool.submit(node.sql, f"ALTER TABLE {table} ADD note TEXT")))
+            # Nothing shows that it has staged its successors.
+            time.sleep(1)
+        for holder, alter in alters[::order]:
+            holder.execute("ROLLBACK")
+            alter.result()
+    db.execute("INSERT INTO a VALUES (1); INSERT INTO b VALUES (1, 100)")
+    assert db.execute("SELECT * FROM total, doubled").fetchall() == [(202, 404)]

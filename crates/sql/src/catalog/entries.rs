@@ -150,7 +150,13 @@ impl Catalog {
         // A relation depends only on older ones.
         for mut definition in added.into_values() {
             definition.pin.map_or(Ok(()), |pin| require_version(&definition.name, pin))?;
-            let known = self.view_shown_or_retired_by(&definition).filter(|_| has_same_rules);
+            // A staged view may get another plan under its id. A table's arrangement is its id.
+            let has_kept_plan = |id: &RelationId| match (self.by_id(*id), catalog.by_id(*id)) {
+                (Some(old), Some(new)) => new.is_table() || Arc::ptr_eq(old, new),
+                (old, new) => old.is_none() && new.is_none(),
+            };
+            let known = self.view_shown_or_retired_by(&definition);
+            let known = known.filter(|view| has_same_rules && view.depends_on.iter().all(has_kept_plan));
             catalog.plan_or_set_aside(&mut definition, known, &is_blamed)?;
             catalog.insert(definition);
         }
@@ -158,7 +164,7 @@ impl Catalog {
         Ok(catalog)
     }
 
-    /// The view of which `new` changes only whether it is visible, and which so keeps its plan.
+    /// The view of which `new` changes only whether it is visible. It keeps its plan, if its inputs do.
     fn view_shown_or_retired_by(&self, new: &Definition) -> Option<&Arc<Relation>> {
         let old = self.definitions.get(&new.id).filter(|old| old.is_visible() != new.is_visible())?;
         let Definition { staging, retirement, created, .. } = *new;
