@@ -472,6 +472,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A coordinator kept the lead between the two ends of a cut](bugs/bug-new-a-coordinator-kept-the-lead-between-the-ends-of-a-cut.md)
 - [A coordinator resigned before a long recovery could end](bugs/bug-new-a-coordinator-resigned-before-a-long-recovery-could-end.md)
 - [A coordinator that had resigned twice kept the lead](bugs/bug-new-a-coordinator-that-had-resigned-twice-kept-the-lead.md)
+- [A `COPY` of no columns failed in a time zone](bugs/bug-new-a-copy-of-no-columns-failed-in-a-time-zone.md)
 - [A correlated subquery misses outer rows while a count is negative](bugs/bug-new-a-correlated-subquery-misses-negative-rows.md)
 - [A commit stopped between its writes and its changes to the catalog](bugs/bug-new-a-crash-left-a-staged-table.md)
 - [A CREATE moved a snapshot whose time was known](bugs/bug-new-a-create-moved-a-snapshot-whose-time-was-known.md)

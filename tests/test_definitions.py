@@ -70,7 +70,8 @@ HISTORIES = {
     "an index that is called so": """
         CREATE TABLE orders (id INT); CREATE INDEX "index" ON orders (id); ALTER TABLE orders RENAME TO sales""",
     "only generated columns": """
-        CREATE TABLE ones (one INT GENERATED ALWAYS AS (1) STORED); INSERT INTO ones DEFAULT VALUES""",
+        CREATE TABLE ones (one INT GENERATED ALWAYS AS (1) STORED) WITH (timezone = 'Asia/Tokyo');
+        INSERT INTO ones DEFAULT VALUES""",
     "tables that only their schemas tell apart": f"""{ARCHIVE}
         CREATE MATERIALIZED VIEW kept AS SELECT orders.* FROM orders WHERE NOT EXISTS ({IS_ARCHIVED});
         CREATE VIEW moved AS SELECT archive.orders.id FROM archive.orders;

@@ -163,6 +163,6 @@ impl Relation {
                 columns.push((field.name().clone(), value.to_array_of_size(rows.num_rows())?, true));
             }
         }
-        Ok(RecordBatch::try_from_iter_with_nullable(columns)?)
+        Ok(if columns.is_empty() { rows.clone() } else { RecordBatch::try_from_iter_with_nullable(columns)? })
     }
 }
