@@ -86,6 +86,8 @@ The first shed a node, or took one back, every 4 s, and each generation cost hal
 A third run, at a36f298, had such a subscriber ask a hundred owners at once. Its machines were noisier, with ticks of 3 to 5 s even before the load. No subscriber fell behind for good, but most load machines swung between 3 and 40 s,
 two reached 87, and nodes were shed for their round trips every few seconds. We stopped it after two minutes, and took the change out.
 
+On one machine the second point did not show. With 24 nodes and about 2 MB of writes a second, a subscriber that resumed 40 s back got its 69 MiB, and was within 2 s again, after 0.8 s. That was one run of a development build.
+
 The engine of [entry 540's second half](540-does-a-bad-day-pass-at-full-size.md#an-earlier-engine-at-this-size) did better here, on other machines: a median of 1.3 s, and p99 by minute of 3.8, 4.0, 2.2, 2.0, 3.3, 2.8, 11.3, 9.1, 1.9 and 13.5 s. It merged
 times, so a subscriber that was behind had no more to fetch than its net changes. That engine also gave this, with nodes of one worker, two to a machine or eight at 1,000, at 47,000 updates a second a core below the first row:
 

@@ -333,6 +333,7 @@ fn the_log_is_trimmed_and_an_empty_voter_is_filled_from_a_snapshot() {
     cluster.kill(0..3);
     [leader, other].into_iter().for_each(|node| cluster.empty(node));
     cluster.start(0..3);
+    cluster.accept_loss();
     cluster.write(1);
 }
 
@@ -386,6 +387,7 @@ fn files_that_are_damaged_or_deleted_under_a_running_voter_are_written_again() {
     cluster.kill(0..3);
     [1, 2].into_iter().for_each(|node| cluster.empty(node));
     cluster.start(0..3);
+    cluster.accept_loss();
     cluster.write(1);
 }
 

@@ -30,6 +30,7 @@ fn fork(lost: usize, diverging: &[usize]) {
     cluster.kill(0..2);
     (0..2).for_each(|node| cluster.empty(node));
     cluster.start(0..3);
+    cluster.accept_loss();
     cluster.write(1);
 }
 

@@ -174,7 +174,9 @@ fn empty_seeds_found_nothing_while_a_leaderless_node_holds_data() {
 
 #[test]
 fn empty_seeds_are_refilled_by_the_only_voter_that_still_has_the_log() {
-    with_empty_seeds("abcd").settle();
+    let mut cluster = with_empty_seeds("abcd");
+    cluster.accept_loss();
+    cluster.settle();
 }
 
 #[test]

@@ -54,7 +54,7 @@ pub struct Cluster {
     pub nodes: Vec<Node>,
     pub seeds: usize,
     pub expect: usize,
-    /// Whether nodes that start are asked, for as long as they run, to found a cluster and to accept any loss.
+    /// Whether nodes that start are asked, for as long as they run, to found a cluster.
     pub may_found: bool,
     /// Those requests. They reach all the voters, so a start without `may_found` ends them.
     requests: JoinSet<()>,
@@ -134,7 +134,7 @@ impl Cluster {
         let network = runtime.block_on(Network::bind(NetworkConfig::new(config.me.address.clone()))).unwrap();
         let log = runtime.block_on(Log::start(config, network.clone()))?;
         if self.may_found {
-            let request = Init { expect: self.expect, accept_loss: true };
+            let request = Init { expect: self.expect, accept_loss: false };
             self.requests.spawn_on(keep_asking(log.clone(), request), runtime.handle());
         } else {
             self.requests.abort_all();
@@ -339,6 +339,11 @@ impl Cluster {
         self.assert_nobody_leads_for_a_while();
         self.init(self.all().find(|node| !lost.contains(node)).unwrap(), true);
         self.write(1);
+    }
+
+    /// Only for a test that has taken the disks of most voters.
+    pub fn accept_loss(&self) {
+        self.up().into_iter().for_each(|node| drop(self.init(node, true)));
     }
 
     /// Asks one node until it is killed, or the result is aborted.
