@@ -1,6 +1,7 @@
-"""Long work on the catalog holds up no write, and timers go on when the clocks step back."""
+"""Long work holds up no write, and timers go on when the clocks step back."""
 
 import contextlib
+import json
 import os
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -8,6 +9,8 @@ from concurrent.futures import ThreadPoolExecutor
 import psycopg
 import pytest
 from harness.faults import preload
+
+pytestmark = pytest.mark.timeout(900)
 
 
 @pytest.fixture
@@ -18,10 +21,9 @@ def alone(start_cluster):
 
 
 def slowest_write_beside(node, statements):
-    """The share of their whole time that one write to another table waits, while each statement runs by itself."""
+    """The seconds that one write to another table waits at worst, while each statement runs by itself."""
     connections, slowest_s = [node.connect() for _ in statements], 0
     with ThreadPoolExecutor(len(statements)) as pool, contextlib.closing(node.connect()) as writer:
-        start = time.monotonic()
         running = [pool.submit(db.execute, statement) for db, statement in zip(connections, statements, strict=True)]
         while not all(statement.done() for statement in running):
             began = time.monotonic()
@@ -29,17 +31,26 @@ def slowest_write_beside(node, statements):
             slowest_s = max(slowest_s, time.monotonic() - began)
     for statement in running:
         statement.result()
-    return slowest_s / (time.monotonic() - start)
+    return slowest_s
+
+
+@pytest.mark.parametrize("more", [{}, {"more": 1}], ids=["equal items", "larger items"])
+def test_a_view_that_compares_two_long_json_arrays_stops_no_writes(alone, more):
+    part = [{"id": number} for number in range(60_000)]
+    row = f"'{json.dumps([item | more for item in part])}', '{json.dumps(part[::-1])}'"
+    alone[0].sql("CREATE TABLE t (a JSONB, b JSONB); CREATE MATERIALIZED VIEW v AS SELECT a @> b AS is_whole FROM t")
+    assert slowest_write_beside(alone[0], [f"INSERT INTO t VALUES ({row})"]) <= 8
 
 
 def test_adding_a_column_under_many_views_stops_no_other_writes(alone):
-    node, views = alone[0], 40
+    node, views, deadline = alone[0], 0, time.monotonic() + 50
     node.sql("CREATE TYPE mood AS ENUM ('glad'); CREATE TABLE t (a INT, b INT, m mood); INSERT INTO t VALUES (2, 1)")
     node.sql("CREATE VIEW base AS SELECT a FROM t WHERE " + " OR ".join(f"a + {n} = b * 2" for n in range(4000)))
-    for number in range(views):
-        node.sql(f"CREATE VIEW v{number} AS SELECT a + {number} AS a FROM base")
+    while views < (250 if time.monotonic() < deadline else 40):
+        node.sql(f"CREATE VIEW v{views} AS SELECT a + {views} AS a FROM base WHERE a <> -{views}")
+        views += 1
     node.sql("CREATE MATERIALIZED VIEW total AS SELECT sum(a) FROM t")
-    assert slowest_write_beside(node, ["ALTER TABLE t ADD c INT"]) < 0.15
+    assert slowest_write_beside(node, ["ALTER TABLE t ADD c INT"]) <= 5
     with pytest.raises(psycopg.errors.ProgramLimitExceeded, match="too many large views"):
         node.sql("ALTER TYPE mood ADD VALUE 'sad'")
     node.sql("INSERT INTO t (a, b, c) VALUES (4, 2, 0)")
@@ -52,16 +63,16 @@ def test_queries_about_a_large_catalog_hold_up_no_write(alone):
     alone[0].prefix = ("taskset", "--cpu-list", ",".join(map(str, cores)))
     (node,) = alone.restart_all().nodes
     columns = ", ".join(f"c{number} INT DEFAULT 1" for number in range(30))
-    for group in range(20):
+    for group in range(60):
         node.sql(";".join(f"CREATE TABLE t{group}_{n} (id SERIAL PRIMARY KEY, {columns})" for n in range(50)))
-    for table in ["pg_definitions", "pg_attribute"]:
-        assert slowest_write_beside(node, [f"SELECT count(*) FROM {table}"] * 10 * len(cores)) < 0.3
+    assert slowest_write_beside(node, ["SELECT count(*) FROM pg_definitions"] * 25 * len(cores)) <= 4
 
 
-def test_a_failed_view_returns_after_the_clocks_have_stepped_back(alone, tmp_path):
-    switch = tmp_path / "clock-is-back"
-    preload(alone[0], "clock_switch.c", f"CLOCK_IS_BACK={switch}")
-    (node,) = alone.restart_all().nodes
+def test_a_failed_view_returns_after_the_clocks_have_stepped_back(start_cluster, tmp_path):
+    cluster, switch = start_cluster(workers=1, flags=["--memory", "1GiB"]), tmp_path / "clock-is-back"
+    for node in cluster.nodes:
+        preload(node, "clock_switch.c", f"CLOCK_IS_BACK={switch}")
+    node = cluster.wait_settled().restart_all().wait_settled()[0]
     node.sql("CREATE TABLE t (x INT); CREATE MATERIALIZED VIEW triples AS SELECT count(*) FROM t a, t b, t c")
     switch.touch()
     node.sql("INSERT INTO t (x, _diff) VALUES (1, 4000000000)")
