@@ -11,6 +11,8 @@ use std::ops::Range;
 
 /// A chunk ends with the row that takes its strings to this size.
 pub(crate) const CHUNK_BYTES: usize = 256 << 10;
+/// A row with longer strings has chunks of its own, so that it need not be read for its neighbours' sake.
+pub(crate) const LONE_ROW_BYTES: usize = 2 * CHUNK_BYTES;
 
 /// Rows are wide if they take this much unpacked.
 const WIDE_ROW_BYTES: usize = 192;
@@ -48,6 +50,9 @@ impl Builder {
         let are_wide = schema.lanes().len() * size_of::<u64>() + left_bytes / order.len().max(1) >= WIDE_ROW_BYTES;
         let are_enough = |rows, bytes| are_wide && (rows >= schema.chunk_rows() / 3 || bytes >= CHUNK_BYTES / 3);
         while !order.is_empty() {
+            if bytes_of(&order[..1]) > LONE_ROW_BYTES {
+                self.flush(schema, chunks);
+            }
             let mut len = order.len().min(schema.chunk_rows().saturating_sub(self.rows.len()));
             if are_wide {
                 // Equal shares leave no remainder that is too small.
@@ -124,6 +129,8 @@ impl Builder {
             bytes += tail_bytes[row as usize];
             bytes >= CHUNK_BYTES
         });
-        last.map_or(order.len(), |last| last + 1)
+        last.map_or(order.len(), |last| {
+            last + usize::from(last == 0 || tail_bytes[order[last] as usize] <= LONE_ROW_BYTES)
+        })
     }
 }

@@ -20,7 +20,7 @@ use futures::future::join_all;
 use futures::{StreamExt, stream};
 use repr::{HashRanges, Time};
 use store::{Snapshot, StoredChunk};
-use trace::{ChunkCache, ChunkLoader, ChunkSource, ChunkSummary};
+use trace::{ChunkCache, ChunkLoader, ChunkSource};
 
 use super::Replication;
 use super::checkpoint::{is_of_another_build, views_of};
@@ -129,10 +129,6 @@ async fn open(
         tracing::info!(%range, "a shard's views were saved by another build, and are not used");
     }
     let stays_cold = chain.iter().map(Snapshot::size_bytes).sum::<u64>() > room_bytes;
-    if stays_cold && !has_room_for_huge_rows(core, &chain) {
-        tracing::info!(%range, "a shard's snapshots don't fit in memory as they are, so only its tables are read");
-        return None;
-    }
     let owner = core.clone();
     let stored = blocking(move || {
         let chain = chain.iter().map(|snapshot| unread(&owner, snapshot, stays_cold)).collect();
@@ -173,20 +169,14 @@ async fn catch_up(core: &Replication, LocalTopology { topology, me, .. }: &Local
     }
 }
 
-fn has_room_for_huge_rows(core: &Replication, chain: &[Snapshot]) -> bool {
-    let chunks = chain.iter().flat_map(Snapshot::batches).flat_map(|batch| batch.chunks);
-    let bytes: u64 = chunks.filter(|(summary, _)| !summary.can_be_cold()).map(|(_, chunk)| chunk.size_bytes()).sum();
-    bytes == 0 || core.memory.has_room(bytes as usize, Mark::Inserts)
-}
-
 fn unread(core: &Arc<Replication>, snapshot: &Snapshot, stays_cold: bool) -> StoredSnapshot {
-    let source = |summary: ChunkSummary, chunk: StoredChunk| -> Box<dyn ChunkSource> {
-        let memory = (!stays_cold || !summary.can_be_cold()).then(|| core.memory.reserve(chunk.size_bytes()));
+    let source = |chunk: StoredChunk| -> Box<dyn ChunkSource> {
+        let memory = (!stays_cold).then(|| core.memory.reserve(chunk.size_bytes()));
         Box::new(UnreadChunk { core: core.clone(), chunk, memory })
     };
     let batch = |store::StoredBatch { spine, chunks }| StoredBatch {
         spine,
-        chunks: chunks.into_iter().map(|(summary, chunk)| (summary, source(summary, chunk))).collect(),
+        chunks: chunks.into_iter().map(|(summary, chunk)| (summary, source(chunk))).collect(),
     };
     let store::Description { through, since, .. } = snapshot.description();
     let batches = snapshot.batches().map(batch).collect();

@@ -16,10 +16,9 @@ use quick_cache::Weighter;
 use quick_cache::unsync::Cache;
 
 use super::wait::{count_wait, may_block};
-use super::{Chunk, ChunkSource, ChunkSummary, Shared, Unreadable};
+use super::{Chunk, ChunkSource, Shared, Unreadable};
+use crate::builder::LONE_ROW_BYTES;
 
-/// A merge has a chunk of each input in memory at once, so larger ones would save nothing when it matters.
-const MAX_COLD_BYTES: u32 = 2 << 20;
 /// A read takes whole blocks, into a buffer that starts on one.
 const READ_SLACK_BYTES: usize = 8 << 10;
 /// About what a source takes.
@@ -189,13 +188,6 @@ impl Drop for Cold {
     }
 }
 
-impl ChunkSummary {
-    /// Whether the chunk is small enough to be cold.
-    pub fn can_be_cold(&self) -> bool {
-        self.encoded_bytes <= MAX_COLD_BYTES
-    }
-}
-
 impl Chunk {
     /// A cold chunk with the same updates.
     pub(crate) fn to_cold(&self, cold: Cold) -> Self {
@@ -210,7 +202,12 @@ impl Chunk {
 
     /// Whether it is in memory, and need not be.
     pub fn is_spillable(&self) -> bool {
-        self.cold().is_none() && self.shared.summary.can_be_cold()
+        self.cold().is_none()
+    }
+
+    /// Whether it is on disk, and is just one huge row. Its summary then says where that belongs, so it is not read until it is due.
+    pub(crate) fn is_cold_lone_row(&self) -> bool {
+        self.cold().is_some() && self.size_bytes() > LONE_ROW_BYTES && self.len() == self.repeats() + 1
     }
 
     /// The memory that it takes.

@@ -39,7 +39,7 @@ pub trait ChunkSource: Send + Sync {
     fn read(&self) -> Option<Bytes>;
     /// Says that they will soon be read.
     fn prefetch(&self) {}
-    /// If it names a cache, a chunk that can be cold does not keep its bytes.
+    /// If it names a cache, the chunk is cold, and does not keep its bytes.
     fn cache(&self) -> Option<Arc<ChunkCache>> {
         None
     }
@@ -69,7 +69,7 @@ impl Chunk {
             return Err(Error::Damaged("its summary is impossible"));
         }
         let mut shared = Shared { was_stored: true, ..Shared::unread(schema, summary) };
-        match source.cache().filter(|_| summary.can_be_cold()) {
+        match source.cache() {
             Some(cache) => shared.cold.insert(Box::new(Cold::new(source, cache))).is_borrowed = true,
             None => shared.source = Mutex::new(Some(source)),
         }

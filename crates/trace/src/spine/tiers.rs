@@ -51,7 +51,7 @@ impl Heat {
 pub enum Movable {
     /// Resident ones, the least probed first.
     Resident,
-    /// Cold ones that are in no merge, the most probed first.
+    /// Cold ones that are in no merge, the most probed first. A lone row stays, since it might not fit.
     Cold,
     /// Cold ones that keep a snapshot's file from being deleted.
     Borrowed,
@@ -61,7 +61,7 @@ impl Movable {
     fn bytes(self, tally: Tally) -> usize {
         match self {
             Self::Resident => tally.spillable_bytes,
-            Self::Cold => tally.cold_bytes,
+            Self::Cold => tally.cold_bytes - tally.lone_bytes,
             Self::Borrowed => tally.borrowed_bytes,
         }
     }
@@ -143,8 +143,9 @@ impl Move {
         let _pins = Vec::from_iter(self.chunks.iter().map(Chunk::read_ahead));
         let loaded = self.chunks.iter().map(|chunk| chunk.loaded().into_owned());
         let aids = if self.is_probed { aids } else { ProbeAids::None };
-        let mut groups =
-            Vec::from_iter(loaded.map(|chunk| if aids > ProbeAids::None { cut(&chunk) } else { vec![chunk] }));
+        let mut groups = Vec::from_iter(loaded.map(|chunk| {
+            if aids > ProbeAids::None && !chunk.ends_with_huge_row() { cut(&chunk) } else { vec![chunk] }
+        }));
         let aids_with_filter = if self.is_sparse { ProbeAids::ForPresentKeys } else { ProbeAids::ForAbsentKeys };
         let filter = (aids >= aids_with_filter).then(|| Arc::new(filter_of(&groups.concat())));
         let bytes = Vec::from_iter(groups.iter().flatten().map(Chunk::as_bytes));

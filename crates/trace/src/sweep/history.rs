@@ -79,7 +79,7 @@ impl RowHistory {
 
     /// The time of the row's next update in each run that has one, with the run's index.
     fn next_times(&self, runs: &[Run]) -> impl Iterator<Item = (Time, usize)> {
-        (0..runs.len()).filter(|&index| self.counts[index] > 0).map(|index| (runs[index].first_change().0, index))
+        (0..runs.len()).filter(|&index| self.counts[index] > 0).map(|index| (runs[index].first_time(), index))
     }
 
     /// Removes the updates up to `through`. Returns the sum of those that `read` asks for, and the time of one of them.
@@ -87,10 +87,8 @@ impl RowHistory {
         let mut asked_time = through;
         let mut sum = 0;
         for (run, count) in runs.iter_mut().zip(&mut self.counts) {
-            while *count > 0
-                && let (time, diff) = run.first_change()
-                && time <= through
-            {
+            while *count > 0 && run.first_time() <= through {
+                let (time, diff) = run.first_change();
                 if read.covers(time, time) {
                     asked_time = time;
                     sum += i128::from(diff);

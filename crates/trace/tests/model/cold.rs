@@ -46,6 +46,10 @@ impl Disk {
         Self { cache: Arc::new(ChunkCache::new(cache_bytes, spawn)), faults: Arc::default() }
     }
 
+    pub fn read_bytes(&self) -> usize {
+        self.cache.stats().read_bytes as usize
+    }
+
     pub fn take(&self, planned: Move) -> Moved {
         let source = |bytes: &Bytes| Box::new(Written(bytes.clone(), self.faults.clone())) as Box<dyn ChunkSource>;
         planned
@@ -233,7 +237,7 @@ fn hundreds_of_cold_batches_are_merged_with_a_few_megabytes_read_ahead() {
         true => (true, false),
         false => (spine.awaits_reads(), spine.awaits_reads()),
     }) {
-        let before = std::mem::replace(&mut read_bytes, worker.disk.cache.stats().read_bytes as usize);
+        let before = std::mem::replace(&mut read_bytes, worker.disk.read_bytes());
         assert!(read_bytes - before < spine.stats().stored_bytes / 2);
     }
     assert!(spine.stats().batches < 8 && spine.stats().stored_updates == 4_000_000);

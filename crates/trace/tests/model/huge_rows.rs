@@ -1,5 +1,6 @@
 //! Rows whose updates would take too much if each had a copy of its row at the same moment.
 
+use crate::cold::Disk;
 use crate::reference::*;
 use arrow::array::*;
 use arrow::datatypes::DataType;
@@ -42,17 +43,25 @@ fn assert_is_read_a_little_at_a_time(snapshot: &Snapshot, map: &Map, last: u64) 
     }
 }
 
-/// Checks reads of `parts` in a spine before, during and after their merge.
+/// Checks reads of `parts` in a spine before, during and after their merge, both in memory and on disk.
 fn check(parts: &[Updates], last: u64) {
+    check_with(parts, last, |_| {});
+    let disk = Disk::new(0, true);
+    check_with(parts, last, |spine| disk.take_all(spine));
+}
+
+fn check_with(parts: &[Updates], last: u64, place: impl Fn(&mut Spine)) {
     let mut map = Map::new();
     add(&mut map, parts.iter().flat_map(|part| list(&schema(), part)));
     let mut spine = Spine::new(&schema());
     parts.chunks(1).for_each(|part| spine.push(Batch::sort(&schema(), part).unwrap()));
+    place(&mut spine);
     assert_is_read_a_little_at_a_time(&spine.snapshot(), &map, last);
     spine.commit(Time(last));
     let mut steps = 0;
     while spine.merge(Fuel(1), CompactionMode::Time) {
         steps += 1;
+        place(&mut spine);
         if steps % 8 == 0 {
             assert!(observed(&schema(), spine.snapshot().read(Read::all())) == map);
         }
@@ -104,4 +113,23 @@ fn a_huge_rows_count_that_overflows_is_an_error_until_enough_is_retracted() {
     let counts = |time| snapshot.read(Read::contents(Time(time))).map(|item| Ok(item?.diffs.to_vec()));
     assert!(matches!(counts(10).collect::<Result<Vec<_>>>(), Err(Error::Overflow)));
     assert_eq!(counts(11).collect::<Result<Vec<_>>>().unwrap().concat(), [i64::MAX]);
+}
+
+#[test]
+fn rows_of_megabytes_go_to_disk_and_a_scan_reads_each_once_when_it_is_due() {
+    const ROW_BYTES: usize = 3 << 20;
+    let (mut spine, disk) = (Spine::new(&schema()), Disk::new(0, true));
+    for run in 0..12 {
+        let row = |key| (key, if key % 100 == 0 { ROW_BYTES } else { 1 }, 1, 1);
+        spine.push(Batch::sort(&schema(), &[updates(&Vec::from_iter((300 * run..300 * (run + 1)).map(row)))]).unwrap());
+    }
+    disk.take_all(&mut spine);
+    assert!(spine.stats().resident_bytes < 1 << 20);
+    let (mut rows, mut given_bytes) = (0, 0);
+    for item in spine.snapshot().read(Read::all()).map(Result::unwrap) {
+        rows += item.len();
+        given_bytes += item.columns[1].as_string::<i32>().values().len();
+        assert!(disk.read_bytes() <= given_bytes + 2 * ROW_BYTES);
+    }
+    assert_eq!((rows, given_bytes / ROW_BYTES), (3600, 36));
 }
