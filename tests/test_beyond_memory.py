@@ -1,7 +1,11 @@
-"""Restarts, builds and queries on a node whose rows exceed its memory: each succeeds, and within `--memory`."""
+"""Restarts, builds and queries on nodes whose rows exceed their memory: each succeeds, and within `--memory`."""
 
+import time
+
+import pyarrow as pa
 import pytest
-from harness.memory import PARCELS, answer_within, load_parcels, peak_mib, restart
+from harness import Producer
+from harness.memory import PARCELS, answer_within, killed_past, load_parcels, peak_mib, restart, texts
 
 pytestmark = pytest.mark.timeout(900)
 
@@ -49,3 +53,79 @@ def test_a_window_view_that_grew_in_small_steps_can_be_read_after_a_restart(lone
             rows += 10_000
         restart(node)
         assert answer_within(node, "SELECT count(total) FROM smoothed", 20) == [(rows,)]
+
+
+def test_groups_still_go_to_disk_once_a_nodes_tables_fill_its_memory(lone_node):
+    node, rows = lone_node(320), 600_000
+    node.sql("CREATE TABLE t (id INT PRIMARY KEY, code TEXT, price NUMERIC); CREATE TABLE filler (note TEXT)")
+    for first in range(0, rows, 20_000):
+        node.sql(f"INSERT INTO t SELECT i, md5(i::TEXT), i * 0.01 FROM generate_series({first}, {first + 19_999}) i")
+    for first in range(0, 240_000, 4000):
+        node.sql(f"INSERT INTO filler SELECT repeat(md5(i::TEXT), 30) FROM generate_series({first}, {first + 3999}) i")
+    time.sleep(5)
+    for groups in ["DISTINCT price FROM t", "DISTINCT code, price FROM t", "code FROM t GROUP BY code"] * 8:
+        assert node.sql(f"SELECT count(*) FROM (SELECT {groups}) AS groups") == [(rows,)]
+
+
+def test_hot_keys_that_cool_together_are_gathered_within_memory(lone_node):
+    node, rows, days = lone_node(320, workers=2), 25_000, 680
+    node.sql("CREATE TABLE t (day BIGINT, id BIGINT, note TEXT) WITH (key = 'day')")
+    ids = pa.array(range(rows))
+    with Producer(node, "t") as producer:
+        for day in range(days):
+            producer.write(day + 1, {"day": pa.repeat(day, rows), "id": ids, "note": texts(rows, 64)})
+            # Workers look for hot keys ten times a second.
+            time.sleep(0.1 if day < 130 else 0)
+    # The first keys are gathered 10 to 20 s after they cool.
+    time.sleep(25)
+    assert peak_mib(node) <= 320
+    assert node.sql("SELECT count(*) FROM t") == [(days * rows,)]
+
+
+@pytest.fixture
+def strict_cluster(start_cluster):
+    """Three nodes of 320 MiB, which are killed if they take more."""
+    cluster = start_cluster(nodes=3, workers=2, flags=["--copies", 2, "--memory", "320MiB"])
+    with killed_past(cluster, 320):
+        yield cluster
+    cluster.check_alive()
+    for node in cluster.nodes:
+        node.wipe()
+
+
+def test_a_lost_nodes_rows_of_megabytes_need_not_fit_in_the_others_memory(strict_cluster):
+    node, rows, row_bytes = strict_cluster[0], 240, 3_000_000
+    node.sql("CREATE TABLE t (id INT PRIMARY KEY, body TEXT)")
+    with Producer(node, "t") as producer:
+        for id in range(rows):
+            producer.write(id + 1, {"id": [id], "body": texts(1, row_bytes + id)})
+    strict_cluster[2].kill()
+    answer_within(node, "INSERT INTO t VALUES (-1, '') ON CONFLICT DO NOTHING", 60)
+    for id in range(0, rows, 7):
+        assert node.sql(f"SELECT length(body) FROM t WHERE id = {id}") == [(row_bytes + id,)]
+    strict_cluster.wait_whole().restart_all()
+    assert answer_within(node, "SELECT sum(length(body)) FROM t", 60) == [(rows * row_bytes + sum(range(rows)),)]
+
+
+def test_nodes_get_through_loads_builds_takeovers_and_restarts_with_four_times_their_memory(strict_cluster):
+    cluster, node = strict_cluster, strict_cluster[0]
+
+    def check(rows):
+        assert answer_within(node, "SELECT sum(parcels) FROM customers", 60) == [(rows,)]
+        assert answer_within(node, "SELECT count(*) FROM t", 60) == [(rows,)]
+        assert answer_within(node, "SELECT count(*) FROM by_customer", 60) == [(rows,)]
+        assert answer_within(node, "SELECT count(*) FROM by_customer WHERE customer = 7", 60) == [(rows // 40_000,)]
+
+    node.sql(PARCELS)
+    node.sql("CREATE MATERIALIZED VIEW customers AS SELECT customer, count(*) AS parcels FROM t GROUP BY 1")
+    rows = load_parcels(node, 900)
+    node.sql("CREATE MATERIALIZED VIEW by_customer WITH (key = 'customer') AS SELECT * FROM t")
+    rows += load_parcels(node, 100)
+    workers = [worker for member in node.status()["nodes"] for worker in member["workers"]]
+    assert sum(worker["stored_bytes"] for worker in workers) > 4 * 3 * (320 << 20)
+    cluster.restart_all()
+    check(rows)
+    cluster.wait_whole(300)
+    cluster[2].kill()
+    check(rows)
+    check(rows + load_parcels(node, 20))

@@ -74,6 +74,21 @@ def test_a_scan_keeps_its_time_while_its_table_changes(start_cluster, key):
     assert sorted(seen) == [(k, 0) for k in range(10, 450001, 10)]
 
 
+@pytest.mark.parametrize("key", ["k", "g"])
+def test_a_scan_keeps_its_time_while_its_table_is_rewritten(start_cluster, key):
+    node = start_cluster(nodes=1, workers=2, flags=["--copies", 1])[0]
+    writer, reader = node.connect(), node.connect()
+    writer.execute(f"CREATE TABLE t (k BIGINT, g INTEGER, version INTEGER) WITH (key = '{key}')")
+    writer.execute("INSERT INTO t SELECT k, k % 3, 0 FROM generate_series(1, 450000) AS k")
+    rows = reader.cursor().stream("SELECT k, version, repeat('x', 2000 + g) FROM t WHERE k % 10 = 0")
+    seen = [next(rows)[:2]]
+    for first in range(0, 450000, 50000):
+        writer.execute(f"UPDATE t SET version = 1 WHERE k > {first} AND k <= {first + 50000}")
+        seen += [next(rows)[:2] for _ in range(1000)]
+    seen += [row[:2] for row in rows]
+    assert sorted(seen) == [(k, 0) for k in range(10, 450001, 10)]
+
+
 def test_an_expression_that_can_fail_sees_no_retracted_row(start_cluster):
     db = start_cluster(nodes=2, workers=2)[0].connect()
     db.execute("CREATE TABLE t (k BIGINT, d INTEGER) WITH (key = 'k', retain = '1 hour')")

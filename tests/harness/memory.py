@@ -2,13 +2,15 @@
 
 import contextlib
 import os
+import threading
 import time
+from pathlib import Path
 
 import psycopg
 import pyarrow as pa
 import pytest
 
-from harness import Producer, eventually
+from harness import Producer, eventually, require
 
 MIB = 1 << 20
 PARCELS = "CREATE TABLE t (id BIGINT, customer BIGINT, note TEXT)"
@@ -34,6 +36,37 @@ def lone_node(start_cluster):
 
 def peak_mib(node):
     return node.peak_memory_bytes() // MIB
+
+
+@contextlib.contextmanager
+def killed_past(cluster, limit_mib):
+    """Kills any node that has passed the limit, however briefly, as a container would. Fails if it had to."""
+    is_over, killed = threading.Event(), []
+
+    def look():
+        for node in cluster.running():
+            # The test may stop the node meanwhile.
+            with contextlib.suppress(OSError, AttributeError, IndexError):
+                process = node.process
+                peak_kib = int(Path(f"/proc/{process.pid}/status").read_text().split("VmHWM:")[1].split()[0])
+                if peak_kib > limit_mib * 1024:
+                    killed.append(f"{node.address} at {peak_kib // 1024} MiB")
+                    process.kill()
+
+    def watch():
+        while not is_over.wait(0.01):
+            look()
+        look()
+
+    require("/proc", Path("/proc/self/status").exists())
+    watcher = threading.Thread(target=watch)
+    watcher.start()
+    try:
+        yield
+    finally:
+        is_over.set()
+        watcher.join()
+        assert not killed
 
 
 def restart(node):

@@ -441,6 +441,26 @@ fn move_the_heat(holds_at: fn(u64) -> Vec<(ArrangementId, Time)>) {
 }
 
 #[test]
+fn keys_that_cool_together_are_gathered_as_memory_allows() {
+    let mut bench = Bench::of(2, tables(DataType::Utf8), Tuning { hot_updates: 200, ..Tuning::default() }, false);
+    let spread = |bench: &Bench| bench.workers[0].stats()[0].hot_keys;
+    let wide = wide_rows(0..4_800).updates.columns.remove(1);
+    bench.tick(100, vec![rows(LEFT, integers((0..4_800).map(|id| id % 6)), wide, 1)], &[]);
+    (2..12).for_each(|time| bench.tick(time * 100, Vec::new(), &[]));
+    assert_eq!(spread(&bench), 6);
+    // Each key has 800 kB, and takes four times that to move.
+    bench.workers[1].set_spare_bytes(10 << 20);
+    bench.tick(1_200, vec![rows(LEFT, integers(10..600_010), Arc::new(StringArray::from(vec![""; 600_000])), 1)], &[]);
+    let mut counts = vec![6];
+    for second in 2..120 {
+        bench.tick(second * 1_000, Vec::new(), &[]);
+        counts.push(spread(&bench));
+    }
+    counts.dedup();
+    assert_eq!(counts, [6, 5, 4, 3, 2, 1, 0]);
+}
+
+#[test]
 fn a_table_spreads_a_key_with_counts_that_overflow() {
     let mut bench = Bench::new(tables(DataType::Int64), Tuning::default(), false);
     let copies = |value, diff| under_one_key(LEFT, integers([value]), diff);

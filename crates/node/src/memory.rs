@@ -210,6 +210,11 @@ impl Memory {
         self.used_bytes().saturating_sub(self.reserved_bytes.load(Relaxed)) >= self.bytes_at(mark)
     }
 
+    /// How much more would fit below `mark`, once freed memory has gone back.
+    pub(crate) fn spare_bytes(&self, mark: Mark) -> usize {
+        (self.bytes_at(mark) + heap::warm_bytes() as u64).saturating_sub(self.used_bytes()) as usize
+    }
+
     /// Whether `bytes` more would fit below `mark`.
     pub fn has_room(&self, bytes: usize, mark: Mark) -> bool {
         let fits = || self.used_bytes().saturating_add(bytes as u64) <= self.bytes_at(mark);

@@ -172,10 +172,8 @@ pub(crate) fn is_warm(rows: &Rows, load_bytes: usize, time: Time, least_updates:
         (least_updates.max(measure.threshold(load(rows, &read), &rows.hot)), read)
     });
     move |home| {
-        let salts = rows.hot.at(home).last().map_or(0, |split| split.salts() as usize);
-        let spread_bytes = || rows.salt_bytes(home).next().unwrap_or(0) * salts;
         thresholds.iter().any(|(threshold, read)| rows.spread_updates(home, read) * COOL_FACTOR >= *threshold)
-            || spread_bytes() * COOL_FACTOR >= hot_bytes(load_bytes, &rows.hot)
+            || rows.spread_bytes(home) * COOL_FACTOR >= hot_bytes(load_bytes, &rows.hot)
     }
 }
 

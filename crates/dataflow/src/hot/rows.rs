@@ -60,6 +60,12 @@ impl Rows {
         self.spread.as_ref().zip(self.hot.at(home).last()).and_then(weigh).unwrap_or(0)
     }
 
+    /// About how many bytes that key has on all workers. One that has none of its salts can't tell.
+    pub fn spread_bytes(&self, home: u64) -> usize {
+        let salts = self.hot.at(home).last().map_or(0, |split| split.salts() as usize);
+        self.salt_bytes(home).next().unwrap_or(0) * salts
+    }
+
     /// The bytes in each of this worker's salts of the key that is spread from `home`.
     pub fn salt_bytes(&self, home: u64) -> impl Iterator<Item = usize> {
         self.spread.as_ref().zip(self.hot.at(home).last()).into_iter().flat_map(|(spread, split)| {

@@ -4,8 +4,8 @@
 //! input is then the first to be placed anew. Only arrangements that are in the tick are reviewed, so a split never
 //! starts or ends at a time already computed.
 //!
-//! A key moves in one tick, so it is spread only if every node has the memory for that. Otherwise it stays where it is,
-//! which costs balance and nothing else.
+//! A key moves in one tick, so it is spread or gathered only if every node has the memory for that. Otherwise it stays where
+//! it is, which costs balance and nothing else.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -48,6 +48,8 @@ impl Review {
         spare_bytes: Option<usize>,
         arrangements: &Arrangements,
     ) {
+        // The other half is for keys that are spread in the same tick.
+        let mut gathering_bytes = spare_bytes.unwrap_or(usize::MAX) / 2;
         stage_summary.spare_bytes = spare_bytes;
         for (id, shards) in arrangements.iter().filter(|(_, shards)| is_reviewed(shards)) {
             let rows = arrangements.rows(shards, shards.hot.clone());
@@ -61,7 +63,17 @@ impl Review {
             }
             if self.cooling.is_some() && !shards.hot.is_empty() {
                 let is_warm = hot::is_warm(&rows, load_bytes, self.time, tuning.hot_updates);
-                stage_summary.warm.extend(shards.hot.current().filter(|&home| is_warm(home)).map(|home| (id, home)));
+                let (warm, mut cool): (Vec<_>, Vec<_>) = shards.hot.current().partition(|&home| is_warm(home));
+                // The order changes, so that a key which another worker finds warm can't keep the rest waiting.
+                cool.sort_by_key(|home| home.wrapping_mul(self.time.0 | 1));
+                cool.retain(|&home| {
+                    let bytes = rows.spread_bytes(home) * MOVING_COPIES;
+                    let Some(left_bytes) = gathering_bytes.checked_sub(bytes) else { return true };
+                    gathering_bytes = left_bytes;
+                    stage_summary.spare_bytes.iter_mut().for_each(|spare_bytes| *spare_bytes -= bytes);
+                    false
+                });
+                stage_summary.warm.extend(warm.into_iter().chain(cool).map(|home| (id, home)));
                 stage_summary.kept_since.insert(id, shards.since());
             }
         }

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use sql::{Error, Result, SpillSpace, SpilledBlock, SqlState};
 use store::ScratchChunk;
 
-use crate::Node;
+use crate::{Mark, Node};
 
 /// Queries may spill so many times the size of the cluster's files, and so many times `--memory` besides.
 const MAX_SPILLED_BYTES_A_STORED_BYTE: u64 = 16;
@@ -65,6 +65,10 @@ impl SpillSpace for QuerySpace {
         // Some of a query's files must not keep it from writing more, and failing for that.
         self.used_bytes.load(Relaxed) > 0
             || heap::unlimited(|| self.check_room(self.node.memory().limit_bytes() / 8).is_ok())
+    }
+
+    fn spare_memory_bytes(&self) -> usize {
+        self.node.memory().spare_bytes(Mark::GreedyStatements)
     }
 
     fn write(&self, bytes: Bytes) -> Result<SpilledBlock> {

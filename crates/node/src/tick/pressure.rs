@@ -66,6 +66,12 @@ impl Valve {
         }
     }
 
+    /// A dip below the mark makes the node forget what writes have added, which is no reason to end a refusal.
+    fn steadied(self, level: Level) -> Level {
+        let is_dip = level.room_bytes > 0 && matches!(self, Valve::Refusing(at) if level.now < at + STEADY_REFUSAL);
+        Level { spares_small_writes: level.spares_small_writes && !is_dip, ..level }
+    }
+
     fn turn(&mut self, level: Level, workers: usize) -> Headroom {
         let Level { resource, room_bytes, enough_bytes, spares_small_writes, now, committed, settled } = level;
         if spares_small_writes {
@@ -148,11 +154,7 @@ impl Gauge {
         let turn = |[first, second]: &mut [Valve; 2], memory, disk| {
             first.turn(memory, parts.workers.count()).min(second.turn(disk, parts.workers.count()))
         };
-        let mut for_inserts = in_memory(Mark::Inserts, ENOUGH_FOR_INSERTS_PERCENT);
-        // A dip below the mark makes the node forget what writes have added, which is no reason to end a refusal.
-        if for_inserts.room_bytes > 0 && matches!(self.inserts[0], Valve::Refusing(at) if now < at + STEADY_REFUSAL) {
-            for_inserts.spares_small_writes = false;
-        }
+        let for_inserts = self.inserts[0].steadied(in_memory(Mark::Inserts, ENOUGH_FOR_INSERTS_PERCENT));
         let inserts = turn(&mut self.inserts, for_inserts, on_disk(disk.spare_bytes(), disk.reserve_bytes()));
         // A retraction takes room twice before it frees any: in the log, and in a snapshot. The log goes only once every
         // shard has its snapshot, so if they didn't all fit, there would be no room left for the bases that free some.
@@ -219,6 +221,23 @@ mod tests {
             rooms,
             [Headroom::SMALL_WRITES, Headroom::NONE_YET, Headroom::SMALL_WRITES, Headroom::BytesAWorker(4)]
         );
+    }
+
+    #[test]
+    fn a_refusal_outlasts_a_dip_in_which_the_node_forgets_that_writes_filled_it() {
+        let start = Instant::now();
+        let level = |now| Level {
+            resource: Resource::Memory,
+            room_bytes: 8,
+            enough_bytes: 10,
+            spares_small_writes: true,
+            now,
+            committed: Time(1),
+            settled: Time(0),
+        };
+        let mut valve = Valve::Refusing(start);
+        let rooms = [start, start + STEADY_REFUSAL].map(|now| valve.turn(valve.steadied(level(now)), 1));
+        assert_eq!(rooms, [Headroom::Full(Resource::Memory), Headroom::BytesAWorker(8)]);
     }
 
     #[test]

@@ -25,6 +25,10 @@ use futures::{Stream, StreamExt, stream};
 const BLOCK_BYTES: usize = 512 << 10;
 /// However many operators are large, each may keep their allowance divided by this.
 const MAX_SHARES: usize = 8;
+/// An operator may really take this many times what DataFusion counts, since it copies that to grow it or to sort it.
+const UNCOUNTED_FACTOR: usize = 4;
+/// However little memory is spare, the allowance is no less than its most divided by this.
+const MAX_SHRINKAGE: usize = 4;
 /// The consumer of a sort's merge. It can't spill, but merges fewer files at once if it is refused.
 const SORT_MERGE: &str = "ExternalSorterMerge";
 
@@ -35,6 +39,8 @@ pub type SpilledBlock = Arc<dyn Fn() -> crate::Result<Bytes> + Send + Sync>;
 pub trait SpillSpace: Send + Sync {
     /// If it has none, operators stay in memory for as long as they can.
     fn has_room(&self) -> bool;
+    /// How much more memory queries may take before they are refused it.
+    fn spare_memory_bytes(&self) -> usize;
     fn write(&self, block: Bytes) -> crate::Result<SpilledBlock>;
 }
 
@@ -86,6 +92,12 @@ impl Allowance {
         self.large.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
+    /// The allowance, or less on a node that could not spare it. Operators must spill before their query is refused.
+    fn affordable_bytes(&self) -> usize {
+        let bytes = self.space.spare_memory_bytes().saturating_add(self.reserved()) / UNCOUNTED_FACTOR;
+        bytes.clamp(self.allowance_bytes / MAX_SHRINKAGE, self.allowance_bytes)
+    }
+
     fn must_refuse(&self, consumer: &MemoryConsumer, size_bytes: usize) -> bool {
         if !consumer.can_spill() {
             return consumer.name().starts_with(SORT_MERGE) && size_bytes > self.allowance_bytes;
@@ -93,7 +105,7 @@ impl Allowance {
         let mut large = self.large();
         let is_spilling = *large.entry(consumer.id()).or_default();
         // To spill may take some more first.
-        let is_refused = !is_spilling && size_bytes > self.allowance_bytes / large.len() && self.space.has_room();
+        let is_refused = !is_spilling && size_bytes > self.affordable_bytes() / large.len() && self.space.has_room();
         large.insert(consumer.id(), is_spilling || is_refused);
         is_refused
     }
