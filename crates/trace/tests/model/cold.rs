@@ -252,3 +252,12 @@ fn the_log_of_several_shards_comes_back_as_one_batch_a_tick() {
     }
     assert_eq!((spine.stats().batches, count(&spine), count_under(&spine, 0..3000)), (5, 5000, 2000));
 }
+
+#[test]
+fn a_large_cold_batch_is_saved_a_few_megabytes_at_a_time() {
+    let (mut spine, disk) = (spine_of(3_000_000), Disk::new(0, true));
+    disk.take_all(&mut spine);
+    let items = Vec::from_iter(spine.snapshot().compact(repr::HashRange::ALL, Read::all()));
+    assert!(items.iter().all(|item| item.iter().map(Chunk::size_bytes).sum::<usize>() < 5 << 20));
+    assert_eq!(items.iter().flatten().map(Chunk::len).sum::<usize>(), 3_000_000);
+}
