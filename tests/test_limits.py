@@ -13,7 +13,7 @@ import pyarrow as pa
 import pyarrow.flight as flight
 import pytest
 from harness import Producer, Subscriber, eventually, expect_status, read
-from harness.faults import fill_disk, with_quota, without_scratch
+from harness.faults import fill_disk, with_failing_snapshots_switch, with_quota, without_scratch
 from harness.network import in_namespace, shell
 from harness.scales import MIB, resident_bytes
 
@@ -49,12 +49,24 @@ def write(node, numbers, diff=1):
 
 
 def write_huge(node, mib):
-    """Creates the table `huge`, with about so much in rows that are too large to go to disk. Returns their number."""
+    """Creates the table `huge`, with about so much in it. Returns their number."""
     node.sql("CREATE TABLE huge (a TEXT)")
     with Producer(node, "huge") as producer:
         for seq in range(1, mib // 3 + 1):
             producer.write(seq, {"a": [os.urandom(3 * MIB // 2).hex()]})
     return seq
+
+
+def write_too_much_to_recover(cluster, mib):
+    """The same for a lone node that must hold them in memory after a restart: they stay in its log, and it can't spill."""
+    (node,) = cluster.nodes
+    failing = with_failing_snapshots_switch(node)
+    cluster.restart_all()
+    failing.touch()
+    without_scratch(node)
+    rows = write_huge(node, mib)
+    node.prefix = ()
+    return rows
 
 
 def fill(node, resource):
@@ -88,7 +100,7 @@ def test_deleting_is_a_way_out_of_full_memory(start_small):
 def test_drop_is_a_way_out_of_a_recovery_that_does_not_fit(start_cluster):
     cluster = start_cluster(nodes=1, workers=1, flags=["--copies", 1])
     (node,) = cluster.nodes
-    write_huge(node, 300)
+    write_too_much_to_recover(cluster, 300)
     node.sql("CREATE VIEW v AS SELECT a FROM huge; CREATE TABLE other (x INT); INSERT INTO other VALUES (1)")
     node.flags += ["--memory", "320MiB"]
     node.restart()
@@ -267,7 +279,7 @@ def test_readers_that_stall_keep_no_memory_from_writers(start_small):
 def test_recovery_that_does_not_fit_says_so_and_waits_for_more_memory(start_cluster):
     cluster = start_cluster(nodes=1, flags=["--copies", 1])
     (node,) = cluster.nodes
-    rows = write_huge(node, 330)
+    rows = write_too_much_to_recover(cluster, 330)
     node.flags += ["--memory", f"{LIMIT_MIB}MiB"]
     node.restart()
     stuck = eventually(lambda: "more --memory" in ((status := node.status())["waiting"] or "") and status)

@@ -9,7 +9,7 @@ import threading
 
 from benchmarks import resize
 from harness import Producer, Subscriber, deltrie, eventually, expect_status, read
-from harness.faults import with_failing_snapshots_switch
+from harness.faults import with_failing_snapshots_switch, without_scratch
 from test_limits import write_huge
 
 
@@ -42,6 +42,7 @@ def test_a_drained_node_sends_its_clients_away_and_they_go_on_elsewhere(start_cl
 
 def test_a_drain_that_would_leave_too_little_memory_is_refused(start_cluster):
     cluster = start_cluster(nodes=2, workers=1, flags=["--copies", 1, "--memory", "400MiB"])
+    without_scratch(*cluster.nodes)
     write_huge(cluster[0], 270)
     done = deltrie("drain", cluster[1].address, "--at", cluster[0].address)
     assert done.returncode == 1 and "Add a node" in done.stderr

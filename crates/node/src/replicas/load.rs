@@ -141,7 +141,10 @@ pub(super) async fn read_log(
         while let Some(entry) = entries.try_next().await? {
             if tables.add(entry) >= DECODE_BYTES {
                 tables = blocking(move || tables.decode()).await?;
-                let room = core.memory.wait_for(DECODE_BYTES, Mark::Inserts, "a shard's log");
+                if tables.cannot_spill && !core.memory.has_room(DECODE_BYTES, Mark::Inserts) {
+                    return Err("memory is short".into());
+                }
+                let room = core.memory.wait_for(DECODE_BYTES, Mark::Deletes, "a shard's log");
                 room.await.map_err(|error| error.to_string())?;
             }
         }
@@ -207,6 +210,8 @@ pub(super) struct Tables {
     since: BTreeMap<u64, Time>,
     undecoded: Vec<Undecoded>,
     undecoded_bytes: usize,
+    /// Whether some of it has had to stay in memory.
+    cannot_spill: bool,
 }
 
 /// Some chunks of a batch.
@@ -227,6 +232,7 @@ impl Tables {
             since: BTreeMap::new(),
             undecoded: Vec::new(),
             undecoded_bytes: 0,
+            cannot_spill: false,
         }
     }
 
@@ -284,6 +290,7 @@ impl Tables {
             && let Err(error) = self.spill.make_cold(self.batches.iter_mut().flat_map(|(_, chunks)| chunks))
         {
             tracing::debug!(error = format!("{error:#}"), "a shard that is being loaded stays in memory");
+            self.cannot_spill = true;
         }
         Ok(self)
     }
