@@ -39,6 +39,17 @@ def test_an_index_can_be_built_on_wide_rows_that_exceed_memory(lone_node):
     assert peak_mib(node) <= 320
 
 
+def test_a_window_can_be_built_on_one_partition_that_exceeds_memory(lone_node):
+    node = lone_node(320, workers=2)
+    node.sql(PARCELS)
+    rows = load_parcels(node, 170)
+    node.sql("""CREATE MATERIALIZED VIEW v AS
+        SELECT *, lag(id) OVER w AS last, sum(id) OVER w AS total FROM t WINDOW w AS (ORDER BY id)""")
+    right = "SELECT count(*) FROM v WHERE coalesce(last, -1) = id - 1 AND total = id * (id + 1) / 2"
+    assert node.sql(right) == node.sql("SELECT count(*) FROM v") == [(rows,)]
+    assert peak_mib(node) <= 320
+
+
 def test_a_window_view_that_grew_in_small_steps_can_be_read_after_a_restart(lone_node):
     node, rows = lone_node(320, workers=2), 0
     node.sql("CREATE TABLE t (id INT PRIMARY KEY, grams INT)")

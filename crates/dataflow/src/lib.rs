@@ -58,6 +58,7 @@ pub use plan::{Arrangement, MAX_CONCATENATED_BYTES, Origin, Pick, Plan, PlanErro
 pub use presort::Presort;
 pub use reader::{HotKey, Piece, PieceRows, Reader, error_key_hash};
 pub use reduce::Exact;
+pub use round::SpillChunks;
 pub use routes::Routes;
 pub use saved::SpineId;
 pub use trace::Ranking;

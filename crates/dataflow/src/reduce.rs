@@ -38,7 +38,7 @@ use trace::{Batch, Read, Updates};
 use crate::fault::Result;
 use crate::part::Part;
 use crate::plan::Reducer;
-use crate::round::MergeBuffer;
+use crate::round::{MergeBuffer, Spillway};
 use crate::shards::Shards;
 use crate::sorter::size_bytes;
 use crate::span::Span;
@@ -94,6 +94,13 @@ impl Reduced {
     }
 }
 
+/// What a reducer may hold of its output.
+pub(crate) struct Room {
+    /// It sorts about this much at once.
+    pub sorted_bytes: usize,
+    pub spillway: Option<Spillway>,
+}
+
 /// A reducer at work on one batch.
 pub(crate) struct Reduction {
     task: Task<Result<Vec<(Part, Batch)>>>,
@@ -112,9 +119,9 @@ impl Reduction {
     }
 
     /// For any other method.
-    pub fn new(method: &Method, input: Batch, span: Span, work_bytes: usize, shards: &mut Shards) -> Reduction {
+    pub fn new(method: &Method, input: Batch, span: Span, room: Room, shards: &mut Shards) -> Reduction {
         if let Method::Select(Reducer::Window(window)) = method {
-            return Reduction::of_window(window.clone(), input, span, work_bytes, shards);
+            return Reduction::of_window(window.clone(), input, span, room, shards);
         }
         let rows = shards.snapshot(Part::ROWS);
         let stream: Box<dyn Iterator<Item = Result<Updates>> + Send> = match method {
@@ -125,7 +132,7 @@ impl Reduction {
             _ => Box::new(input.read(Read::all()).map(|updates| Ok(updates?))),
         };
         let state = matches!(method, Method::Accumulate(_)).then(|| Output::new(shards.schema(Part::STATE)));
-        let destination = Destination::Spine(Box::new(Output::new(shards.schema(Part::ROWS)).within(work_bytes)));
+        let destination = Destination::Spine(Box::new(Output::new(shards.schema(Part::ROWS)).within(room)));
         let outputs = |meter: Meter| Outputs { meter, rows: destination, state };
         let operator = match method {
             Method::Upsert => unreachable!("upserts have a reduction of their own"),
@@ -138,14 +145,14 @@ impl Reduction {
         };
         let key_columns = input.schema().key().len();
         let task = Task::new(|meter| operator.run(stream, key_columns, span, outputs(meter)));
-        Reduction { task, input_bytes: input.size_bytes() }
+        Reduction { task, input_bytes: input.resident_bytes() }
     }
 
-    fn of_window(window: Window, changes: Batch, span: Span, work_bytes: usize, shards: &mut Shards) -> Reduction {
+    fn of_window(window: Window, changes: Batch, span: Span, room: Room, shards: &mut Shards) -> Reduction {
         shards.push(Part::STATE, changes.clone());
-        let input_bytes = changes.size_bytes();
+        let input_bytes = changes.resident_bytes();
         let spines = window::Spines { changes, input: shards.probed(Part::STATE), output: shards.probed(Part::ROWS) };
-        let rows = Destination::Spine(Box::new(Output::new(shards.schema(Part::ROWS)).within(work_bytes)));
+        let rows = Destination::Spine(Box::new(Output::new(shards.schema(Part::ROWS)).within(room)));
         let task = Task::new(|meter| window::reduce(window, spines, span, Outputs { meter, rows, state: None }));
         Reduction { task, input_bytes }
     }

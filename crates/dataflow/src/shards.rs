@@ -23,6 +23,7 @@ use crate::probed::{ProbeCache, Probed};
 use crate::program::Program;
 use crate::reader::{Errors, LatestError};
 use crate::reduce::Method;
+use crate::round::SpillChunks;
 use pauses::Pauses;
 
 /// The merging that each new update owes. More than a spine needs, so that merges keep up on a worker
@@ -33,6 +34,9 @@ const STORED_PER_OWED: usize = 4;
 /// Merging harder under memory pressure.
 const PRESSED_FUEL_FACTOR: usize = 4;
 const STEP_FUEL: Fuel = Fuel(50_000);
+
+/// An arrangement of a view may have on disk so many times the size of the worker's tables.
+const MAX_VIEW_BYTES_A_TABLE_BYTE: usize = 16;
 
 /// Two ticks can be open, so a change is committed within so many commits.
 const COMMITS_AFTER_A_CHANGE: u8 = 2;
@@ -318,6 +322,8 @@ pub(crate) struct Arrangements {
     pauses: Pauses,
     /// `None` if its node sets no limit.
     pub step_memory: Option<Arc<dyn StepMemory>>,
+    /// `None` if its node has no disk.
+    pub spill: Option<SpillChunks>,
 }
 
 impl Arrangements {
@@ -362,6 +368,7 @@ impl Arrangements {
             compiled: self.compiled,
             pauses: self.pauses,
             step_memory: self.step_memory,
+            spill: self.spill,
             ..Arrangements::default()
         }
     }
@@ -513,6 +520,12 @@ impl Arrangements {
         let max_bytes = self.work_bytes();
         let is_scattered = |shards: &&mut Shards| shards.spines.iter().any(|spine| spine.is_too_scattered(max_bytes));
         self.shards.values_mut().filter(is_scattered).find_map(|shards| shards.merge(compaction_mode))
+    }
+
+    /// What one arrangement of a view may have on disk, besides its allowance.
+    pub fn max_cold_bytes(&self) -> usize {
+        let tables = self.shards.values().filter(|shards| shards.program.is_table());
+        MAX_VIEW_BYTES_A_TABLE_BYTE * tables.map(|table| table.stats().stored_bytes).sum::<usize>()
     }
 
     /// See [`StepMemory::work_bytes`].

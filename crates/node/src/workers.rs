@@ -382,6 +382,7 @@ async fn run(
     }
     let mut worker = Worker::new(tuning);
     worker.limit_steps(memory.clone());
+    mover.lend_disk(&mut worker);
     let mut worker_state = WorkerState { worker, ..WorkerState::default() };
     let waker = std::task::Waker::from(wake.clone());
     loop {

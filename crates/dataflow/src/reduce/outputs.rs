@@ -7,6 +7,7 @@ use std::sync::mpsc::Sender;
 
 use trace::{Batch, Chunk, Schema, Updates};
 
+use super::Room;
 use super::task::Meter;
 use crate::fault::Result;
 use crate::part::Part;
@@ -25,9 +26,12 @@ impl Output {
         Output { pending: Sorter::new(schema), in_order: Vec::new(), out_of_order: MergeBuffer::new(schema) }
     }
 
-    /// The same, but it sorts at most about `max_bytes` at once.
-    pub fn within(self, max_bytes: usize) -> Output {
-        Output { pending: self.pending.within(max_bytes), ..self }
+    pub fn within(self, Room { sorted_bytes, spillway }: Room) -> Output {
+        Output {
+            pending: self.pending.within(sorted_bytes),
+            out_of_order: self.out_of_order.spilling(spillway),
+            ..self
+        }
     }
 
     /// Takes updates of any keys that have not been finished.
@@ -36,12 +40,14 @@ impl Output {
         meter.spend_bytes(size_bytes(&updates)).await;
         self.pending.push(updates);
         if self.pending.is_full() {
-            let batch = self.sort(meter)?;
-            self.out_of_order.push(batch);
+            let held_bytes = self.out_of_order.size_bytes();
+            self.out_of_order.push(self.pending.flush()?);
             meter.spend_step().await;
             while self.out_of_order.work() {
                 meter.spend_step().await;
             }
+            meter.hold(self.out_of_order.size_bytes());
+            meter.release(held_bytes);
         }
         Ok(())
     }

@@ -5,13 +5,31 @@
 //!
 //! Batches of huge rows are merged two at a time, so that the many copies of one that a join can make add up as they
 //! come, and are not all held at once.
+//!
+//! A pass can't be cut within a key. So what a pass brings, or makes, goes to disk once it is well over what was meant.
 
-use trace::{Batch, Fuel, Merge, Schema};
+use std::sync::Arc;
+
+use trace::{Batch, Chunk, Fuel, Merge, Schema};
 
 const FAN_IN: usize = 32;
+/// A merge holds some chunks of each batch that is on disk.
+const SPILLED_FAN_IN: usize = 8;
 /// A copy of a smaller row in each of [`FAN_IN`] batches comes to some tens of megabytes.
 const HUGE_ROW_BYTES: usize = 1 << 20;
 const STEP_FUEL: Fuel = Fuel(100_000);
+
+/// Writes chunks to disk at once, and puts cold ones in their place. It leaves those that it can't write.
+pub type SpillChunks = Arc<dyn Fn(&mut [Chunk]) + Send + Sync>;
+
+/// Where a buffer puts what it should not keep in memory.
+#[derive(Clone)]
+pub(crate) struct Spillway {
+    pub spill: SpillChunks,
+    pub max_resident_bytes: usize,
+    /// A buffer that is larger spills no more, so that a view which explodes can't fill the disk.
+    pub max_bytes: usize,
+}
 
 pub(crate) struct MergeBuffer {
     schema: Schema,
@@ -20,40 +38,71 @@ pub(crate) struct MergeBuffer {
     merging: Option<(Merge, usize)>,
     /// What that merge began with.
     merging_bytes: usize,
+    spillway: Option<Spillway>,
+    fan_in: usize,
 }
 
 impl MergeBuffer {
     pub fn new(schema: &Schema) -> MergeBuffer {
-        MergeBuffer { schema: schema.clone(), tiers: Vec::new(), merging: None, merging_bytes: 0 }
+        MergeBuffer {
+            schema: schema.clone(),
+            tiers: Vec::new(),
+            merging: None,
+            merging_bytes: 0,
+            spillway: None,
+            fan_in: FAN_IN,
+        }
+    }
+
+    pub fn spilling(self, spillway: Option<Spillway>) -> MergeBuffer {
+        MergeBuffer { spillway, ..self }
     }
 
     pub fn push(&mut self, batch: Batch) {
         self.add(batch, 0);
     }
 
+    /// The memory that it takes.
     pub fn size_bytes(&self) -> usize {
-        self.tiers.iter().flatten().map(Batch::size_bytes).sum::<usize>() + self.merging_bytes
+        self.waiting(Batch::resident_bytes) + self.merging.as_ref().map_or(0, |(merge, _)| merge.resident_bytes())
+    }
+
+    fn waiting(&self, bytes: fn(&Batch) -> usize) -> usize {
+        self.tiers.iter().flatten().map(bytes).sum()
+    }
+
+    fn spill(&mut self) {
+        let has_room = |it: &&Spillway| self.waiting(Batch::size_bytes) + self.merging_bytes <= it.max_bytes;
+        let Some(Spillway { spill, max_resident_bytes, .. }) = self.spillway.as_ref().filter(has_room) else { return };
+        if self.waiting(Batch::resident_bytes) > *max_resident_bytes {
+            self.tiers.iter_mut().flatten().for_each(|batch| batch.spill(&**spill));
+            self.fan_in = SPILLED_FAN_IN;
+        }
+        self.merging.iter_mut().for_each(|(merge, _)| merge.spill(*max_resident_bytes, &**spill));
     }
 
     fn add(&mut self, batch: Batch, tier: usize) {
         self.tiers.resize(self.tiers.len().max(tier + 1), Vec::new());
         self.tiers[tier].push(batch);
+        self.spill();
     }
 
     pub fn has_work(&self) -> bool {
-        self.merging.is_some() || self.tiers.iter().any(|tier| tier.len() >= FAN_IN || has_huge_pair(tier))
+        self.merging.is_some() || self.tiers.iter().any(|tier| tier.len() >= self.fan_in || has_huge_pair(tier))
     }
 
     /// Does a step of merging if a tier is full, and says whether it did.
     pub fn work(&mut self) -> bool {
         let merging = self.merging.take().or_else(|| {
-            let (batches, tier) = self.tiers.iter_mut().zip(0..).find_map(|(tier, at)| Some((take_due(tier)?, at)))?;
+            let (batches, tier) =
+                self.tiers.iter_mut().zip(0..).find_map(|(tier, at)| Some((take_due(tier, self.fan_in)?, at)))?;
             self.merging_bytes = batches.iter().map(Batch::size_bytes).sum();
             Some((Merge::new(&self.schema, batches), tier + 1))
         });
         let Some((mut merge, tier)) = merging else { return false };
         if merge.work(STEP_FUEL) {
             self.merging = Some((merge, tier));
+            self.spill();
         } else {
             self.merging_bytes = 0;
             self.add(merge.finish(), tier);
@@ -83,11 +132,11 @@ impl MergeBuffer {
 }
 
 /// Removes the batches of `tier` that should be merged now, if there are any.
-fn take_due(tier: &mut Vec<Batch>) -> Option<Vec<Batch>> {
+fn take_due(tier: &mut Vec<Batch>, fan_in: usize) -> Option<Vec<Batch>> {
     if has_huge_pair(tier) {
         return Some(tier.extract_if(.., |batch| has_huge_rows(batch)).take(2).collect());
     }
-    (tier.len() >= FAN_IN).then(|| std::mem::take(tier))
+    (tier.len() >= fan_in).then(|| std::mem::take(tier))
 }
 
 fn has_huge_pair(tier: &[Batch]) -> bool {

@@ -3,7 +3,7 @@
 //! Which pass comes next follows from the backfills and the stage summaries alone, so all workers run the same ones. How much a worker
 //! covers in a pass is its own choice, which it makes from what its last pass cost and tells in its stage summaries.
 //!
-//! What a pass makes can't go to disk until the pass has ended. So its bytes bound it too, however many passes that takes.
+//! What a pass makes waits in memory until the pass has ended. So its bytes bound it too, however many passes that takes.
 
 use std::time::Duration;
 
@@ -135,7 +135,7 @@ impl Passes {
         if let Some(view) = view {
             self.last_bytes = match self.current.work {
                 Work::Scan { .. } => view.sent_bytes - self.sent_bytes,
-                Work::Reduce => view.pending_bytes() as u64,
+                Work::Reduce => view.made_bytes() as u64,
             };
             view.end_pass(&self.current, &covered, self.backfills.clone(), self.frontier);
         }

@@ -27,9 +27,14 @@ impl Shards {
         self.program.staged.map(|staged| self.spines[staged.index()].stats()).unwrap_or_default()
     }
 
-    /// What it holds of a pass under way.
-    pub fn pending_bytes(&self) -> usize {
+    /// What the pass under way has made, in memory or on disk.
+    pub fn made_bytes(&self) -> usize {
         self.pending.iter().map(|(_, batch)| batch.size_bytes()).sum()
+    }
+
+    /// What it holds of that in memory.
+    pub fn pending_bytes(&self) -> usize {
+        self.pending.iter().map(|(_, batch)| batch.resident_bytes()).sum()
     }
 
     /// That, and what it holds of scans that are part of the way through.

@@ -6,10 +6,8 @@
 use trace::{Movable, Move, Moved};
 
 use super::Worker;
+use crate::round::SpillChunks;
 use crate::shards::Shards;
-
-/// An arrangement of a view may have on disk so many times the size of the worker's tables, and its allowance besides.
-const MAX_VIEW_BYTES_A_TABLE_BYTE: usize = 16;
 
 /// Where a worker's arrangements are.
 #[derive(Clone, Copy, Debug, Default)]
@@ -31,6 +29,11 @@ pub struct MoveLimits {
 }
 
 impl Worker {
+    /// Lets a pass that has met a very large key write to disk what is in no spine yet.
+    pub fn spill_passes(&mut self, spill: SpillChunks) {
+        self.arrangements.spill = Some(spill);
+    }
+
     pub fn residence(&self) -> Residence {
         let mut all = Residence::default();
         for stats in self.arrangements.iter().flat_map(|(_, shards)| shards.spines_and_caches()).map(|it| it.stats()) {
@@ -44,8 +47,7 @@ impl Worker {
     /// The chunks of one kind that it is best to move next.
     pub fn plan_move(&self, movable: Movable, limits: MoveLimits) -> Option<Move> {
         let all = || self.arrangements.iter().map(|(_, shards)| shards);
-        let table_bytes: usize = all().filter(|it| it.program.is_table()).map(|it| it.stats().stored_bytes).sum();
-        let max_cold_bytes = MAX_VIEW_BYTES_A_TABLE_BYTE * table_bytes + limits.allowance_bytes;
+        let max_cold_bytes = self.arrangements.max_cold_bytes() + limits.allowance_bytes;
         let may_move = |shards: &&Shards| movable != Movable::Resident || shards.stats().cold_bytes < max_cold_bytes;
         let spines = all().filter(may_move).flat_map(Shards::spines_and_caches);
         Move::plan(spines, movable, limits.min_bytes, limits.max_bytes)

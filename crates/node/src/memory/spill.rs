@@ -228,6 +228,12 @@ impl Mover {
         self.spill.memory.clone()
     }
 
+    /// Lets the worker's passes write to scratch files. What can't be written stays in memory, and counts against its view.
+    pub fn lend_disk(&self, worker: &mut Worker) {
+        let spill = self.spill.clone();
+        worker.spill_passes(Arc::new(move |chunks| _ = heap::unlimited(|| spill.make_cold(chunks.iter_mut()))));
+    }
+
     /// To be called before each of the worker's steps.
     pub async fn tend(&mut self, worker: &mut Worker) {
         let has_moved = self.finish_move(worker).await;
