@@ -455,6 +455,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A chain of snapshots was fetched again and again](bugs/bug-new-a-chain-of-snapshots-was-fetched-again-and-again.md)
 - [A `CHAR` literal was cut to one character](bugs/bug-new-a-char-literal-was-cut-to-one-character.md)
 - [A checkpoint could wait for ever after a failure](bugs/bug-new-a-checkpoint-could-wait-for-ever-after-a-failure.md)
+- [A checkpoint read a whole shard from disk at once](bugs/bug-new-a-checkpoint-read-a-whole-shard-from-disk.md)
 - [A cluster waited for `--accept-loss`, though it could have lost nothing](bugs/bug-new-a-cluster-waited-for-a-loss-that-it-had-not-had.md)
 - [A cluster waited for ever for data that its disks had between them](bugs/bug-new-a-cluster-waited-for-data-that-its-disks-had.md)
 - [A cold start gave a hot key to a node without room](bugs/bug-new-a-cold-start-gave-a-hot-key-to-a-node-without-room.md)
@@ -820,6 +821,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [Retain ended at an ALTER](bugs/bug-new-retain-ended-at-an-alter.md)
 - [The new rights on sequences refused too much](bugs/bug-new-rights-on-sequences-refused-too-much.md)
 - [ROLLBACK did not undo a CREATE](bugs/bug-new-rollback-does-not-undo-a-create.md)
+- [Rows of megabytes never went to disk](bugs/bug-new-rows-of-megabytes-never-went-to-disk.md)
 - [Rows shared a correlated subquery's draws](bugs/bug-new-rows-shared-a-correlated-subquerys-draws.md)
 - [Rows stopped expiring after an enum got a label](bugs/bug-new-rows-stopped-expiring-after-a-new-label.md)
 - [Sequences came into states that no statement could create](bugs/bug-new-sequences-that-no-statement-could-create.md)
