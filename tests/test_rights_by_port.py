@@ -42,8 +42,9 @@ STATEMENTS = {
     "CREATE DOMAIN own.x AS INT": ["CREATE ON SCHEMA own"],
     "CREATE VIEW own.x AS SELECT a FROM t": ["CREATE ON SCHEMA own", "SELECT ON t"],
     "CREATE MATERIALIZED VIEW own.x AS SELECT a FROM v": ["CREATE ON SCHEMA own", "SELECT ON v"],
-} | dict.fromkeys(
-    [
+} | {
+    statement: ["ADMINISTER"]
+    for statement in [
         "CREATE SCHEMA x",
         "CREATE INDEX ON t (b)",
         "CREATE OR REPLACE VIEW v AS SELECT 2 AS a FROM u",
@@ -57,9 +58,8 @@ STATEMENTS = {
         "DROP SEQUENCE s",
         "DROP TYPE e",
         "DROP SCHEMA own",
-    ],
-    ["ADMINISTER"],
-)
+    ]
+}
 OF_SESSIONS = {
     "SELECT * FROM t FOR UPDATE": ["SELECT ON t", "UPDATE ON t"],
     "SELECT setval('s', 5)": ["UPDATE ON SEQUENCE s"],
@@ -126,7 +126,7 @@ def subscribe(node, query):
 def put(node, request):
     table, *columns = request.split()
     with Producer(node, table, options=as_user("ann")) as producer:
-        producer.write(1, dict.fromkeys(columns, [-1]))
+        producer.write(1, {column: [-1] for column in columns})
 
 
 CASES = [

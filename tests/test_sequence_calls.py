@@ -82,3 +82,12 @@ def test_two_that_create_one_sequence_do_not_both_keep_its_first_value(cluster, 
     assert cluster[1].sql("SELECT nextval('invoices')") == [(1,)]
     with pytest.raises(errors.SerializationFailure):
         db.execute("COMMIT")
+
+
+@pytest.mark.parametrize("call", ["lastval()", "currval('s')"])
+def test_discard_all_forgets_the_last_values(db, call):
+    db.execute("CREATE SEQUENCE s")
+    db.execute("SELECT nextval('s')")
+    db.execute("DISCARD ALL")
+    with pytest.raises(errors.ObjectNotInPrerequisiteState):
+        db.execute(f"SELECT {call}")

@@ -43,3 +43,11 @@ def test_a_recursion_over_the_catalog_is_whole_or_refused(db):
         assert db.execute(counting, [last]).fetchall() == [(last, last)]
     with pytest.raises(psycopg.errors.FeatureNotSupported, match="more than 16 steps"):
         db.execute(counting, [17])
+
+
+def test_statements_that_end_in_a_refused_copy_over_http_have_no_effect(cluster, db):
+    db.execute("CREATE TABLE t (n INT); INSERT INTO t VALUES (1)")
+    answer = cluster[0].http("/sql", post={"sql": "DELETE FROM t; COPY (SELECT 1) TO STDOUT"})
+    assert "COPY over HTTP" in answer.splitlines()[-1]
+    # This waits for the lock of that DELETE.
+    assert db.execute("SELECT n FROM t FOR UPDATE").fetchall() == [(1,)]

@@ -38,7 +38,8 @@ pub fn adopt(command: clap::Command) -> Result<()> {
 
 fn parse(text: &str) -> Result<BTreeMap<&str, &str>> {
     let mut settings = BTreeMap::new();
-    let lines = (1..).zip(text.trim_start_matches(BYTE_ORDER_MARK).lines().map(str::trim));
+    let lines =
+        (1..).zip(text.trim_start_matches(BYTE_ORDER_MARK).lines().flat_map(|line| line.split('\r')).map(str::trim));
     for (number, line) in lines.filter(|(_, line)| !line.is_empty() && !line.starts_with(['#', ';'])) {
         let (name, written) = line.split_once('=').with_context(|| format!("line {number} is not NAME=value"))?;
         let name = name.trim_start_matches("export ").trim();
@@ -77,6 +78,7 @@ mod tests {
             ("A='a # b' # why", "a # b"),
             ("export A = a\\n#1\t# why", "a\\n#1"),
             ("\u{feff}# first\r\n\r\n; second\r\nA=my data=é\r\n", "my data=é"),
+            ("# first\rA=1\r", "1"),
             ("A=", ""),
         ] {
             assert_eq!(parse(text).unwrap(), [("A", value)].into(), "{text}");

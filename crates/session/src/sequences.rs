@@ -136,6 +136,11 @@ impl SessionSequences {
         state.starts.iter().filter_map(saving).collect()
     }
 
+    /// Only between transactions.
+    pub(crate) fn forget(&self) {
+        *self.state.lock() = State::default();
+    }
+
     pub(crate) fn has_own(&self) -> bool {
         !self.state.lock().own.is_empty()
     }

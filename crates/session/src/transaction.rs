@@ -189,6 +189,11 @@ impl Transaction {
         session
     }
 
+    /// What `currval` and `lastval` would give.
+    pub fn forget_sequences(&self) {
+        self.sequences.forget();
+    }
+
     pub fn is_explicit(&self) -> bool {
         self.state.explicit
     }

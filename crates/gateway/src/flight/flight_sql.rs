@@ -246,9 +246,15 @@ fn parameters_too_large() -> Error {
 fn row_of(batch: &RecordBatch, row: usize) -> Result<Vec<ScalarValue>> {
     let mut values = Vec::new();
     for column in batch.columns() {
-        let items = column.as_list_opt::<i32>().filter(|_| column.is_valid(row)).map(|lists| lists.value(row));
-        sql::require_whole_microseconds(&items.unwrap_or_else(|| column.slice(row, 1)))?;
-        values.push(ScalarValue::try_from_array(column, row)?);
+        let value = ScalarValue::try_from_array(column, row)?;
+        sql::require_whole_microseconds(&match &value {
+            _ if value.is_null() => column.slice(row, 0),
+            ScalarValue::List(list) => list.value(0),
+            ScalarValue::LargeList(list) => list.value(0),
+            ScalarValue::FixedSizeList(list) => list.value(0),
+            _ => column.slice(row, 1),
+        })?;
+        values.push(value);
     }
     Ok(values)
 }

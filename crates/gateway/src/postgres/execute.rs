@@ -140,6 +140,9 @@ impl Connection {
             Statement::Query(_) | Statement::Subscribe(_) => {
                 self.rows(parsed, statement, parameters).await.map(Outcome::Rows)
             }
+            Statement::CopyTo(_) | Statement::CopyFrom(_) if !self.wire.carries_copy => {
+                Err(Error::unsupported("COPY over HTTP").with_hint("Use SELECT or INSERT, or psql."))
+            }
             Statement::CopyTo(copy) => self.copy_to(parsed, copy, parameters).await.map(Outcome::Done),
             Statement::CopyFrom(copy) => {
                 let tag = self.copy_from(copy).await?;

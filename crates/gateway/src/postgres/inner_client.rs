@@ -47,6 +47,7 @@ pub fn ask(
     let [mut client, server] = <[_; 2]>::from(tokio::io::duplex(PIPE_BYTES)).map(|end| {
         let mut wire = Wire::new(Socket::within(end, guest.clone()));
         wire.set_limit(u32::MAX as usize, None);
+        wire.carries_copy = false;
         wire
     });
     // The conversation ends when its client does, and is never cut off inside a commit.
@@ -70,7 +71,6 @@ pub fn ask(
                 b'C' => Reply::Done(body.text()?),
                 b'N' => Reply::Notice(report(body)?.message),
                 b'E' => Err(report(body)?)?,
-                b'G' | b'H' => Err(Error::unsupported("COPY over HTTP").with_hint("Use SELECT or INSERT, or psql."))?,
                 b'Z' => break,
                 _ => continue,
             };

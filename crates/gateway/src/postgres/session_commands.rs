@@ -149,6 +149,7 @@ impl Connection {
                 self.statements.clear();
                 self.portals.clear();
                 self.settings.reset_all();
+                self.transaction.forget_sequences();
                 self.temporary = None;
             }
             Ast::Discard { object_type: ast::DiscardObject::TEMP } => {

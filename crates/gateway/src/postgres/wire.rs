@@ -112,6 +112,8 @@ pub struct Wire {
     arriving: Option<Turn>,
     arrived: Option<Turn>,
     muted_severities: &'static [&'static str],
+    /// False if its other end is a request over HTTP.
+    pub carries_copy: bool,
 }
 
 impl Wire {
@@ -126,6 +128,7 @@ impl Wire {
             arriving: None,
             arrived: None,
             muted_severities: &[],
+            carries_copy: true,
         }
     }
 

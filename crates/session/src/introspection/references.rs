@@ -190,6 +190,7 @@ pub fn format_type(context: &Context, oid: i32, modifier: Option<i32>) -> Option
     let scale = |packed: i32| packed << 21 >> 21;
     let name = match (modifier, postgres) {
         (Some(places @ 0..), _) if name.ends_with("time zone") => name.replacen(' ', &format!("({places}) "), 1),
+        (Some(places @ 0..=6), &Type::INTERVAL) => format!("{name}({places})"),
         (Some(size @ 4..), &Type::NUMERIC) => format!("{name}({},{})", (size - 4) >> 16, scale(size - 4)),
         (Some(size @ 4..), &Type::VARCHAR | &Type::BPCHAR) => format!("{name}({})", size - 4),
         (Some(mark), &Type::TEXT)

@@ -271,7 +271,15 @@ fn columns(classes: &[Class], context: &Context) -> Result<Vec<Column>> {
     for (at, column) in &declarations {
         budget::check()?;
         defaults.extend(column.generated.as_deref().map(|sql| (*at, sql)));
-        if column.identity.is_some() || column.default.as_ref().is_some_and(|it| it.eq_ignore_ascii_case("null")) {
+        let table = owners[&at.0];
+        let has_default = |oid| {
+            created_types(catalog).any(|it| oid_of(it.id) == oid && it.domain().is_some_and(|it| it.default.is_some()))
+        };
+        let is_needless = column.default.as_ref().is_some_and(|it| it.eq_ignore_ascii_case("null"))
+            && !domain_named(table, &column.data_type, catalog).is_some_and(has_default);
+        // One that can't be computed holds what writers give it, so a dump must have its values.
+        let is_never_computed = column.generated.is_some() && !table.is_generated(at.1 as usize - 1);
+        if column.identity.is_some() || is_needless || is_never_computed {
             defaults.remove(at);
         }
     }
@@ -284,7 +292,7 @@ fn columns(classes: &[Class], context: &Context) -> Result<Vec<Column>> {
     Ok(vec![
         column::<BooleanArray, _, _>("is_always", &rows, |row| declaration(row).and_then(|column| column.identity)),
         column::<BooleanArray, _, _>("is_generated", &rows, |row| {
-            declaration(row).is_some_and(|it| it.generated.is_some())
+            declaration(row).is_some() && owners[&row.0].is_generated(row.1 as usize - 1)
         }),
         column::<Int32Array, _, _>("default_oid", &rows, |row| default(row).map(|(oid, _)| *oid)),
         column::<StringArray, _, _>("default_value", &rows, |row| {

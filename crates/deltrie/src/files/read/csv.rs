@@ -41,7 +41,9 @@ pub(super) fn batches(
         _ => to.is_integer(),
     };
     let column = |(name, to): (String, Option<SqlType>)| Column {
-        can_be_empty: to.as_ref().is_some_and(|to| to.is_text() || matches!(to, SqlType::Enum(_) | SqlType::Opaque(_))),
+        can_be_empty: to
+            .as_ref()
+            .is_some_and(|to| to.is_text() || matches!(to, SqlType::Citext | SqlType::Enum(_) | SqlType::Opaque(_))),
         may_part_thousands: !options.ignores(&name) && to.as_ref().is_some_and(may_part_thousands),
         name,
     };

@@ -42,16 +42,26 @@ pub struct Reader {
 
 struct Gathered {
     name: String,
-    postgres: Type,
+    /// An error if the binary form that PostgreSQL has for it is not known.
+    postgres: Result<Type>,
     text: StringBuilder,
     binary: Vec<Option<ScalarValue>>,
+}
+
+fn binary_type(data_type: &sql::SqlType) -> Result<Type> {
+    match data_type.item().unwrap_or(data_type) {
+        sql::SqlType::Opaque(name) if &**name != "xml" => {
+            Err(Error::unsupported(format!("a binary value of type {name}")).with_hint("Use the format text or csv."))
+        }
+        _ => Ok(postgres_type(data_type)),
+    }
 }
 
 impl Reader {
     pub fn new(dialect: Dialect, fields: &[Field]) -> Self {
         let gathered = |field: &Field| Gathered {
             name: field.name().clone(),
-            postgres: postgres_type(&sql::SqlType::of_field(field)),
+            postgres: binary_type(&sql::SqlType::of_field(field)),
             text: StringBuilder::with_capacity(0, 0),
             binary: Vec::new(),
         };
@@ -235,7 +245,10 @@ impl Reader {
             Ok(count) if count != self.columns.len() => return Err(self.wrong_count(count)),
             Ok(_) => {
                 for column in &mut self.columns {
-                    let value = fields.value()?.map(|bytes| decode_field(&column.postgres, bytes)).transpose();
+                    let value = fields
+                        .value()?
+                        .map(|bytes| decode_field(column.postgres.as_ref().map_err(Error::clone)?, bytes))
+                        .transpose();
                     let value = value.map_err(|error| column.blame(error))?;
                     self.bytes_gathered += value.as_ref().map_or(size_of::<ScalarValue>(), ScalarValue::size);
                     column.binary.push(value);

@@ -123,7 +123,8 @@ fn decode_binary(postgres: &Type, bytes: Bytes) -> Result<ScalarValue> {
 
 /// The double that the text of `real` stands for, so that it gains no digits, and means the same in both formats.
 fn widened(real: f32) -> f64 {
-    real.to_string().parse().unwrap_or(real.into())
+    // Rounding twice can lead to a neighbour.
+    real.to_string().parse::<f64>().ok().filter(|double| *double as f32 == real).unwrap_or(real.into())
 }
 
 fn exactly<const N: usize>(postgres: &Type, bytes: &[u8]) -> Result<[u8; N]> {

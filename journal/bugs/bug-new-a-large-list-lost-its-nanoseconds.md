@@ -1,0 +1,13 @@
+# A large list lost its nanoseconds
+
+**Found by:** a model that tested drivers and dumps from outside.
+
+**Showed as:** As a parameter in Flight SQL, they were cut, where a plain list is refused.
+
+**Cause:** The check knew one kind of list.
+
+**Fix:** It knows large ones and those of a fixed size.
+
+**Test:** `test_a_parameter_with_a_fraction_of_a_microsecond_is_refused_in_any_list` in `tests/test_carried_values.py`.
+
+**Cost:** None.
