@@ -160,3 +160,9 @@ def test_a_new_default_comes_after_the_other_actions_of_its_statement(db, later)
     db.execute("CREATE TABLE t (a INT DEFAULT 1)")
     db.execute(f"ALTER TABLE t ALTER a SET DEFAULT '05', ALTER a {later}")
     assert db.execute("INSERT INTO t DEFAULT VALUES RETURNING a").fetchall() == [("05" if "TEXT" in later else 5,)]
+
+
+def test_a_wider_column_gets_all_the_digits_of_its_default(db):
+    db.execute("CREATE TABLE t (rate NUMERIC(5, 2) DEFAULT '0.125')")
+    db.execute("ALTER TABLE t ALTER rate TYPE NUMERIC(8, 3)")
+    assert db.execute("INSERT INTO t DEFAULT VALUES RETURNING rate::text").fetchall() == [("0.125",)]

@@ -276,3 +276,18 @@ def test_on_conflict_does_not_yield_to_a_row_that_is_gone(cluster, db, rows, oth
     with pytest.raises(errors.SerializationFailure):
         db.execute(upsert)
     db.execute("ROLLBACK")
+
+
+def test_do_nothing_does_not_conflict_with_new_rows_under_other_keys(cluster, db):
+    db.execute("CREATE TABLE scans (id SERIAL PRIMARY KEY, v INT)")
+    db.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT * FROM scans")
+    cluster[1].sql("INSERT INTO scans VALUES (100, 0)")
+    db.execute("INSERT INTO scans (v) VALUES (7) ON CONFLICT DO NOTHING; COMMIT")
+    assert db.execute("SELECT id FROM scans ORDER BY id").fetchall() == [(1,), (100,)]
+
+
+def test_a_first_temporary_table_can_be_created_after_a_use_of_now(cluster, db):
+    with cluster[0].connect() as session:
+        session.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT now()")
+        session.execute("CREATE TEMPORARY TABLE scratch AS SELECT now() IS NOT NULL AS is_known")
+        assert session.execute("SELECT * FROM scratch").fetchall() == [(True,)]

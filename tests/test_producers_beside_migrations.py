@@ -2,6 +2,7 @@
 
 import time
 
+import deltrie
 import pytest
 from harness import Producer
 
@@ -43,3 +44,41 @@ def test_a_stream_follows_a_rename_of_the_column_that_has_replaced_its_own(clust
         db.execute("ALTER TABLE t RENAME a TO amount; ALTER TABLE t ADD a INT")
         producer.write(2 if is_idle else 4, {"id": [2], "a": [7]})
     assert db.execute("SELECT id, amount, a FROM t ORDER BY id").fetchall() == [(1, 7, None), (2, 7, None)]
+
+
+@pytest.mark.parametrize("heir", ["narrow", "a"])
+def test_a_renamed_column_is_replaced_under_its_last_name_or_the_producers(cluster, db, heir):
+    db.execute("CREATE TABLE t (id INT PRIMARY KEY, a INT)")
+    with Producer(cluster[0], "t") as producer:
+        producer.write(1, {"id": [1], "a": [7]})
+        db.execute("ALTER TABLE t RENAME a TO narrow")
+        db.execute("BEGIN; ALTER TABLE t ADD wide BIGINT; UPDATE t SET wide = narrow; ALTER TABLE t DROP narrow")
+        producer.send(2, {"id": [2], "a": [7]})
+        time.sleep(1)
+        db.execute(f"ALTER TABLE t RENAME wide TO {heir}; COMMIT")
+        producer.ack()
+        producer.write(3, {"id": [3], "a": [7]})
+    assert db.execute("SELECT * FROM t ORDER BY id").fetchall() == [(1, 7), (2, 7), (3, 7)]
+
+
+def test_a_producer_that_writes_the_old_column_and_the_new_goes_on(cluster, db):
+    db.execute("CREATE TABLE t (id INT PRIMARY KEY, a INT, wide BIGINT)")
+    with Producer(cluster[0], "t") as producer:
+        producer.write(1, {"id": [1], "a": [7], "wide": [700]})
+        db.execute("ALTER TABLE t DROP a; ALTER TABLE t RENAME wide TO a")
+        producer.write(2, {"id": [2], "a": [7], "wide": [700]})
+    assert db.execute("SELECT * FROM t ORDER BY id").fetchall() == [(1, 700), (2, 700)]
+
+
+def test_a_name_stays_with_a_column_that_is_newer_than_its_stream(cluster, db):
+    db.execute("CREATE TABLE t (id INT)")
+    with deltrie.connect(cluster[0].address).producer("t", name="older") as producer:
+        for change, row in [
+            ("SELECT 1", {"id": 1}),
+            ("ALTER TABLE t ADD price INT", {"id": 2, "price": 7}),
+            ("ALTER TABLE t RENAME price TO dollars; ALTER TABLE t ADD price INT", {"id": 3, "price": 7}),
+        ]:
+            db.execute(change)
+            producer.send([row])
+            producer.flush()
+    assert db.execute("SELECT dollars, price FROM t WHERE id > 1").fetchall() == [(7, None)] * 2

@@ -91,3 +91,10 @@ def test_discard_all_forgets_the_last_values(db, call):
     db.execute("DISCARD ALL")
     with pytest.raises(errors.ObjectNotInPrerequisiteState):
         db.execute(f"SELECT {call}")
+
+
+@pytest.mark.parametrize("pick", ["nextval('s') + id", "u.id FROM t u WHERE u.id <> t.id ORDER BY random() LIMIT 1"])
+def test_many_correlated_subqueries_may_draw(db, pick):
+    db.execute("CREATE SEQUENCE s; CREATE TABLE t (id INT); INSERT INTO t VALUES (1), (2)")
+    rows = db.execute(f"SELECT {', '.join([f'(SELECT {pick})'] * 8)} FROM t").fetchall()
+    assert len(rows) == 2 and all(all(row) for row in rows)

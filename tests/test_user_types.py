@@ -119,7 +119,7 @@ def test_a_type_that_is_only_stored_says_so_and_is_never_compared(db):
 
 def test_a_table_that_is_made_from_a_query_keeps_its_columns_declared_types(db):
     db.execute("CREATE SCHEMA far; CREATE DOMAIN far.positive AS INT CHECK (VALUE > 0)")
-    db.execute("CREATE TABLE t (id SERIAL, n far.positive, code VARCHAR(3), at TIMESTAMP(0), cost DECIMAL(4, 1))")
+    db.execute("CREATE TABLE t (id SERIAL, n far.positive, code VARCHAR(3) NOT NULL, at TIMESTAMP(0), cost DECIMAL(4, 1))")
     db.execute("CREATE TABLE copied AS SELECT *, n + 1 AS next FROM t")
     with pytest.raises(psycopg.errors.CheckViolation):
         db.execute("INSERT INTO copied (n) VALUES (0)")
@@ -128,3 +128,17 @@ def test_a_table_that_is_made_from_a_query_keeps_its_columns_declared_types(db):
     db.execute("INSERT INTO copied (at, cost, next) VALUES ('2020-01-01 00:00:00.7', 1.26, 0)")
     row = db.execute("SELECT id, at::text, cost::text, next FROM copied").fetchall()
     assert row == [(None, "2020-01-01 00:00:01", "1.3", 0)]
+
+
+@pytest.mark.parametrize("query", ["SELECT at::timestamp(6) FROM t", "SELECT * FROM (SELECT at::timestamp FROM t) x"])
+def test_a_cast_gives_a_new_tables_column_its_type(db, query):
+    db.execute("CREATE TABLE t (at TIMESTAMP(0))")
+    db.execute(f"CREATE TABLE wider AS {query}")
+    stored = db.execute("INSERT INTO wider VALUES ('2020-01-01 00:00:00.7') RETURNING at::text").fetchall()
+    assert stored == [("2020-01-01 00:00:00.7",)]
+
+
+def test_an_outer_join_of_a_domain_is_copied_with_its_nulls(db):
+    db.execute("CREATE DOMAIN grams AS INT NOT NULL; CREATE TABLE weights (id INT, weight grams)")
+    db.execute("CREATE TABLE report AS SELECT * FROM (SELECT 1 AS id) parcels LEFT JOIN weights USING (id)")
+    assert db.execute("TABLE report").fetchall() == [(1, None)]

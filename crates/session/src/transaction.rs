@@ -500,7 +500,7 @@ impl Transaction {
         for relation in plan.named().iter().chain(plan.reads()).chain(tables.iter().copied()) {
             if self.shares_time() { self.note_read(relation) } else { self.check_use(relation) }?;
         }
-        self.state.has_told_time |= plan.uses_now();
+        self.state.has_told_time |= plan.tells_time();
         let mut writes = BTreeMap::new();
         for table in tables {
             self.state.read_tables.insert(table.id);

@@ -412,6 +412,11 @@ impl Prepared {
         self.effects.may_yield
     }
 
+    /// Whether it shows or stores the time that it reads, as `current_tick()` does.
+    pub fn tells_time(&self) -> bool {
+        self.effects.tells_time
+    }
+
     pub fn waits_for_locks(&self) -> bool {
         !self.effects.fails_if_locked
     }

@@ -16,7 +16,7 @@ use repr::RelationId;
 use sql::{Catalog, Changes, Error, KeyedWrite, Prepared, Reach, Relation, Result, Scan, Source, Verb};
 
 use super::overlay::diffs;
-use super::validate::check_scan;
+use super::validate::{check_rows_remain, check_scan};
 use super::{Isolation, Transaction, kept_bytes, tables_under};
 use crate::replaced;
 
@@ -52,7 +52,7 @@ impl Transaction {
         };
         let latest = self.node.read(None).await?;
         for scan in scans.iter().filter(|scan| scan.relation().id == table.id) {
-            check_scan(snapshot, &latest, &Arc::new(scan.whole_rows()?)).await?;
+            check_rows_remain(snapshot, &latest, Arc::new(scan.whole_rows()?)).await?;
         }
         Ok(())
     }

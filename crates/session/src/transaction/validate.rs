@@ -134,6 +134,18 @@ pub async fn check_scan(snapshot: &Reading, latest: &Reading, scan: &Arc<Scan>) 
     Ok(())
 }
 
+/// Fails if a row that `scan` gave has been changed or deleted since. New rows don't count.
+pub async fn check_rows_remain(snapshot: &Reading, latest: &Reading, scan: Arc<Scan>) -> Result<()> {
+    let detail = format!("Another write has changed a row of \"{}\" that this one may meet.", scan.relation().name);
+    let mut changes = changes_between(snapshot, latest, scan)?;
+    while let Some(batch) = changes.try_next().await.map_err(unchecked)? {
+        if diffs(&batch).iter().any(|diff| *diff < 0) {
+            return Err(conflict("concurrent update", detail));
+        }
+    }
+    Ok(())
+}
+
 /// Fails if the relation has got a successor, since all later changes are that one's.
 fn changes_between(snapshot: &Reading, latest: &Reading, scan: Arc<Scan>) -> Result<SignedStream> {
     match latest.catalog().retirement(scan.relation().id) {

@@ -19,6 +19,8 @@ pub struct Effects {
     pub locks_rows: bool,
     /// Whether that has `NOWAIT`.
     pub fails_if_locked: bool,
+    /// Whether it shows or stores the time that it reads, as `current_tick()` does.
+    pub tells_time: bool,
     pub uses_sequences: bool,
     /// Whether its plan has a sequence's position in it, which can move under the same catalog.
     pub reads_sequence: bool,

@@ -144,7 +144,7 @@ impl Binder<'_> {
             return Ok(left.join(kind, right, on));
         }
         let is_for_each_row = kind == JoinKind::Inner && right.only_unnests();
-        let left = if is_for_each_row { left } else { left.told_apart_for(&mut right, &mut self.ids) };
+        let left = if is_for_each_row { left } else { left.told_apart_for([&mut right], &mut self.ids) };
         let joined = Dependent { ids: &mut self.ids, source: &left }.join(left.clone(), kind, right, on);
         check_size(&joined).map(|()| joined)
     }

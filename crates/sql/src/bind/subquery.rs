@@ -97,9 +97,7 @@ impl Binder<'_> {
         }
         let subqueries = std::mem::take(&mut self.scope().subqueries);
         let mut tree = self.attach(tree.filter(plain), subqueries)?.filter(dependent);
-        for (_, rows) in &mut joins {
-            tree = tree.told_apart_for(rows, &mut self.ids);
-        }
+        tree = tree.told_apart_for(joins.iter_mut().map(|(_, rows)| rows), &mut self.ids);
         let source = if joins.is_empty() { Tree::unit() } else { tree.clone() };
         for (kind, rows) in joins {
             tree = Dependent { ids: &mut self.ids, source: &source }.join(tree, kind, rows, Vec::new());
@@ -130,16 +128,16 @@ impl Binder<'_> {
         &mut self,
         mut tree: Tree,
         lateral: &Columns,
-        subqueries: Vec<Subquery>,
+        mut subqueries: Vec<Subquery>,
     ) -> Result<Tree> {
         if subqueries.is_empty() {
             return Ok(tree);
         }
+        tree = tree.told_apart_for(subqueries.iter_mut().map(|it| &mut it.rows.tree), &mut self.ids);
         let enclosing = self.scopes.iter().rev().skip(1).flat_map(|scope| &scope.names).map(|name| name.column.clone());
         let given = &tree.columns() | &enclosing.collect();
         let mut source = Tree::unit();
         for Subquery { mut rows, column, exists, read_through, user, in_operands } in subqueries {
-            tree = tree.told_apart_for(&mut rows.tree, &mut self.ids);
             let is_small = tree.operators().len() <= MAX_COPIED_FOR_GUARD;
             let for_choices = &(&given | lateral) | &if is_small { tree.columns() } else { Columns::new() };
             let guard_with = |for_connectives: Option<&Columns>| {

@@ -163,6 +163,7 @@ impl Binder<'_> {
 
     /// The time that the statement reads, as a timestamp. In a view it is the same as `now()`.
     pub(super) fn read_time(&mut self) -> Scalar {
+        self.effects.tells_time = true;
         self.clock(self.time)
     }
 

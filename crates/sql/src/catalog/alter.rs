@@ -225,7 +225,10 @@ impl Draft<'_> {
     /// The default of `column`, such that no other type would read it as another value.
     fn typed_default(&self, column: &TableColumn) -> Option<String> {
         let default = column.default.as_ref()?;
-        let own = SqlType::of_field(self.old.schema.field(self.old.position_of(column.id)?));
+        let own = match SqlType::of_field(self.old.schema.field(self.old.position_of(column.id)?)) {
+            SqlType::Decimal(..) | SqlType::WideDecimal(..) => SqlType::Numeric,
+            own => own,
+        };
         let mut value = crate::parse_expression(default).ok();
         while let Some(crate::ast::Expr::Nested(inner)) = value {
             value = Some(*inner);

@@ -205,12 +205,10 @@ impl Catalog {
             let message = format!("the names of \"{name}\" have changed over {MAX_CHANGES} times since time {since}");
             Error::new(SqlState::SNAPSHOT_TOO_OLD, message).with_hint("Start again, with the names that it has now.")
         };
-        let (_, mut columns) = self.names_at(relation.lineage, named.unwrap_or(since)).ok_or_else(forgotten)?;
-        self.follow_replaced_columns(relation, &mut columns, named.unwrap_or(since));
-        Ok(columns)
+        self.names_at(relation.lineage, named.unwrap_or(since)).map(|(_, columns)| columns).ok_or_else(forgotten)
     }
 
-    /// Moves each of a producer's `names` whose column has been dropped to the column that had that name next.
+    /// Moves each of a producer's `names` whose column has been dropped to the next column that had its last name, or else the producer's.
     pub fn follow_replaced_columns(&self, table: &Relation, names: &mut ColumnNames, since: Time) {
         if names.iter().all(|(id, _)| table.position_of(*id).is_some()) {
             return;
@@ -219,13 +217,15 @@ impl Catalog {
         let past = times.filter_map(|time| Some(self.names_at(table.lineage, time)?.1));
         let history = Vec::from_iter(past.chain([table.columns()]));
         for (id, name) in names {
-            let has = |columns: &ColumnNames, id: ColumnId| columns.iter().any(|(own, _)| *own == id);
-            let dropped = history.iter().rposition(|columns| has(columns, *id)).map_or(0, |last| last + 1);
-            for columns in &history[dropped..] {
-                if !has(columns, *id)
-                    && let Some((heir, _)) = columns.iter().find(|(_, own)| own == name)
-                {
-                    *id = *heir;
+            let name_in =
+                |columns: &ColumnNames, id: ColumnId| Some(columns.iter().find(|(own, _)| *own == id)?.1.clone());
+            let last_seen = history.iter().rposition(|columns| name_in(columns, *id).is_some());
+            let mut last_name = name.clone();
+            for columns in &history[last_seen.unwrap_or(0)..] {
+                let called = |wanted: &String| columns.iter().find(|(_, own)| own == wanted);
+                let own = columns.iter().find(|(own, _)| own == id);
+                if let Some(column) = own.or_else(|| called(&last_name)).or_else(|| called(name)) {
+                    (*id, last_name) = column.clone();
                 }
             }
         }

@@ -226,14 +226,18 @@ impl Dependent<'_> {
 }
 
 impl Tree {
-    /// Numbers these rows if `inner` draws values for them, and has the draws depend on that number. Otherwise rows that give
-    /// `inner` the same values would share its draws.
-    pub fn told_apart_for(self, inner: &mut Self, ids: &mut Ids) -> Self {
-        if !inner.all_scalars().any(Scalar::is_volatile) {
+    /// Numbers these rows if `subqueries` draw values for them, and has the draws depend on that number. Otherwise rows that give
+    /// a subquery the same values would share its draws.
+    pub fn told_apart_for<'a>(self, subqueries: impl IntoIterator<Item = &'a mut Self>, ids: &mut Ids) -> Self {
+        let drawing = Vec::from_iter(subqueries.into_iter().filter(|it| it.all_scalars().any(Scalar::is_volatile)));
+        if drawing.is_empty() {
             return self;
         }
-        let number = ids.column("row", SqlType::Int64);
-        if !inner.tie_draws(&self.columns(), &number, ids) {
+        let (number, outer, mut is_tied) = (ids.column("row", SqlType::Int64), self.columns(), false);
+        for subquery in drawing {
+            is_tied |= subquery.tie_draws(&outer, &number, ids);
+        }
+        if !is_tied {
             return self;
         }
         Self::Top { input: Box::new(self), top: Top { rank: Some(number), ..Top::numbered(ids) } }

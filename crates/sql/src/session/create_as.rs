@@ -1,9 +1,11 @@
 //! `CREATE TABLE AS`, as the two statements that it stands for.
 
+use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use super::{Prepared, Session};
 use crate::logical_plan::{Origin, Tree};
+use crate::visit::visit_expressions;
 use crate::{Alter, Catalog, Command, Error, Relation, Result, SqlState, SqlType, Statement, ast, parse, spelled};
 
 impl Session {
@@ -38,6 +40,7 @@ impl Session {
         if columns.len() > schema.fields().len() {
             return Err(Error::new(SqlState::SYNTAX_ERROR, "too many column names were specified"));
         }
+        let non_null = prepared.bound.tree.non_null();
         let column = |(position, field): (usize, &arrow::datatypes::FieldRef)| {
             let stored = prepared.stored_column(position);
             let data_type = match SqlType::of_field(field) {
@@ -45,7 +48,12 @@ impl Session {
                 own if stored.is_some() || prepared.is_cast(position) => own,
                 own => without_scale(own),
             };
-            let declared = stored.and_then(|(table, at)| catalog.declared_type(table, at));
+            let is_as_stored = |&(table, at): &(&Relation, usize)| {
+                let own = table.schema.field(at);
+                let is_padded = !own.is_nullable() && !non_null.contains(&prepared.bound.outputs[position].1);
+                !is_padded && ![own.name(), field.name()].into_iter().any(|name| prepared.may_cast(name))
+            };
+            let declared = stored.filter(is_as_stored).and_then(|(table, at)| catalog.declared_type(table, at));
             let data_type = declared.unwrap_or_else(|| catalog.type_in_full(&data_type));
             format!("{} {data_type}", spelled(columns.get(position).unwrap_or(field.name())))
         };
@@ -85,6 +93,25 @@ impl Prepared {
             }
         }
         None
+    }
+
+    /// Whether the query may cast a column called `name`. A cast that changes no value leaves no trace in the plan.
+    fn may_cast(&self, name: &str) -> bool {
+        let Statement::Query(query) = &self.statement else { return true };
+        let stop_if = |found| if found { ControlFlow::Break(()) } else { ControlFlow::Continue(()) };
+        let is_column = |part: &ast::Expr| match part {
+            ast::Expr::Identifier(own) => stop_if(crate::identifier(own) == name),
+            ast::Expr::CompoundIdentifier(parts) => {
+                stop_if(parts.last().is_some_and(|own| crate::identifier(own) == name))
+            }
+            _ => stop_if(false),
+        };
+        let is_cast = |part: &ast::Expr| match part {
+            ast::Expr::Cast { expr, .. } => visit_expressions(&**expr, is_column),
+            _ => stop_if(false),
+        };
+        self.named().iter().any(|it| it.kind == crate::Kind::View)
+            || visit_expressions(&*query.query, is_cast).is_break()
     }
 
     /// Any other output that is computed has only the precision that its own values need.

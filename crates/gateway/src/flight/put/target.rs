@@ -18,7 +18,9 @@ pub struct Target {
     name: String,
     /// and its columns.
     names: ColumnNames,
-    /// Whether those are the table's own names.
+    /// What each of those stood for at first, before any column was replaced.
+    first_names: ColumnNames,
+    /// Whether `names` are the table's own.
     has_same_names: bool,
     names_at: Time,
 }
@@ -31,8 +33,17 @@ impl Target {
         let names_at = names_at.unwrap_or_else(|| catalog.last_naming());
         let holder = catalog.last_holder(name, names_at).and_then(|lineage| catalog.current(lineage));
         let table = catalog.table(holder.map_or(name, |holder| &holder.name))?.clone();
-        let names = catalog.columns_when_called(&table, name, names_at)?;
-        Ok(Self { has_same_names: names == table.columns(), table, name: name.to_owned(), names, names_at })
+        let first_names = catalog.columns_when_called(&table, name, names_at)?;
+        let mut names = first_names.clone();
+        catalog.follow_replaced_columns(&table, &mut names, names_at);
+        Ok(Self {
+            has_same_names: names == table.columns(),
+            table,
+            name: name.to_owned(),
+            names,
+            first_names,
+            names_at,
+        })
     }
 
     /// The tables that the producer's earlier streams may have written to.
@@ -62,13 +73,28 @@ impl Target {
     }
 
     /// `batch` under the table's own names. A column that has been dropped is left out.
-    pub fn renamed(&self, batch: &RecordBatch) -> Result<RecordBatch> {
+    /// A name that is new to the stream stays with the column that has it now.
+    pub fn renamed(&mut self, batch: &RecordBatch) -> Result<RecordBatch> {
         if self.has_same_names {
             return Ok(batch.clone());
+        }
+        let is_sent = |name: &str| batch.column_by_name(name).is_some();
+        for column in self.table.columns() {
+            if is_sent(&column.1) && self.names.iter().all(|(_, name)| *name != column.1) {
+                self.names.push(column.clone());
+                self.first_names.push(column);
+            }
         }
         let (mut fields, mut columns) = (Vec::new(), Vec::new());
         for (field, values) in batch.schema_ref().fields().iter().zip(batch.columns()) {
             let meant = self.names.iter().find(|(_, name)| name == field.name());
+            // A producer may write both a column and the one that has replaced it.
+            if let Some(moved @ (heir, _)) = meant
+                && !self.first_names.contains(moved)
+                && self.first_names.iter().any(|(id, name)| id == heir && is_sent(name))
+            {
+                continue;
+            }
             let name = match meant.map(|(id, _)| self.table.position_of(*id)) {
                 Some(Some(position)) => self.table.schema.field(position).name(),
                 Some(None) => continue,
