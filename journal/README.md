@@ -446,7 +446,9 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A backup succeeded, and could not be restored](bugs/bug-new-a-backup-succeeded-and-could-not-be-restored.md)
 - [A backup relied on an earlier one's damaged file](bugs/bug-new-a-backup-trusted-a-damaged-file.md)
 - [A bare FETCH was refused](bugs/bug-new-a-bare-fetch-was-refused.md)
+- [A binary REAL was rounded twice](bugs/bug-new-a-binary-real-was-rounded-twice.md)
 - [A build is trusted beyond its samples](bugs/bug-new-a-build-is-trusted-beyond-its-samples.md)
+- [A call of a sequence runs under a false condition](bugs/bug-new-a-call-of-a-sequence-runs-under-a-false-condition.md)
 - [A cancelled build left its view](bugs/bug-new-a-cancelled-build-left-its-view.md)
 - [A cancelled build lost a view that its commit had replaced](bugs/bug-new-a-cancelled-build-lost-a-view-that-its-commit-had-replaced.md)
 - [A cancelled claim lost a commit's rows](bugs/bug-new-a-cancelled-claim-lost-a-commits-rows.md)
@@ -505,6 +507,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A file in another partition was passed over](bugs/bug-new-a-file-in-another-partition-was-passed-over.md)
 - [A file of a clone, or a renamed one, was read as the node's own](bugs/bug-new-a-file-of-a-clone-was-read.md)
 - [A file of another cluster can pass for a node's own](bugs/bug-new-a-file-of-another-cluster-can-pass-for-a-nodes-own.md)
+- [A file of flags was one comment](bugs/bug-new-a-file-of-flags-was-one-comment.md)
 - [A file that was copied in was read as the node's own](bugs/bug-new-a-file-that-was-copied-in-was-read.md)
 - [A file was loaded twice](bugs/bug-new-a-file-was-loaded-twice.md)
 - [A file was passed over after its table was emptied](bugs/bug-new-a-file-was-passed-over-after-a-truncate.md)
@@ -539,6 +542,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A large catalog stopped a cold start on slow links](bugs/bug-new-a-large-catalog-stops-a-cold-start-on-slow-links.md)
 - [A large decimal parameter was out of range](bugs/bug-new-a-large-decimal-parameter-was-out-of-range.md)
 - [A large edit of the catalog broke the links of the tree](bugs/bug-new-a-large-edit-broke-the-links-of-the-tree.md)
+- [A large list lost its nanoseconds](bugs/bug-new-a-large-list-lost-its-nanoseconds.md)
 - [A large row could never cross a slow link](bugs/bug-new-a-large-row-never-crossed-a-slow-link.md)
 - [A leader spun on a change of voters that Raft had refused](bugs/bug-new-a-leader-spun-on-a-refused-change.md)
 - [A node said that it led for a moment after its term had ended](bugs/bug-new-a-leader-still-led-after-its-term.md)
@@ -601,6 +605,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A reload brought back an unlogged partition](bugs/bug-new-a-reload-brought-back-an-unlogged-partition.md)
 - [A rename or a drop kept no writer out](bugs/bug-new-a-rename-or-a-drop-kept-no-writer-out.md)
 - [A repeated key hid the next one in an aggregate's order](bugs/bug-new-a-repeated-key-hid-the-next-in-an-aggregates-order.md)
+- [A request over HTTP failed, and committed](bugs/bug-new-a-request-over-http-failed-and-committed.md)
 - [A batch that was sent again after an ALTER was refused](bugs/bug-new-a-resent-batch-was-refused-after-an-alter.md)
 - [One node's restart stalled all writes while it planned the catalog](bugs/bug-new-a-restart-stalled-writes-while-it-planned.md)
 - [A restore did not hold back a producer that the cluster knew already](bugs/bug-new-a-restore-does-not-hold-back-a-known-producer.md)
@@ -686,6 +691,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A view's columns were shown as not null](bugs/bug-new-a-views-columns-were-shown-as-not-null.md)
 - [A voter that had saved no charter named the wrong wait](bugs/bug-new-a-voter-without-a-charter-named-the-wrong-wait.md)
 - [A wait for a lock counted as an outage](bugs/bug-new-a-wait-for-a-lock-counted-as-an-outage.md)
+- [A waiting reader holds up another table's writers](bugs/bug-new-a-waiting-reader-holds-up-another-tables-writers.md)
 - [A wave of restarts outruns a saturated disk](bugs/bug-new-a-wave-of-restarts-outruns-a-saturated-disk.md)
 - [A whole row of a subquery was NULL](bugs/bug-new-a-whole-row-of-a-subquery-was-null.md)
 - [A window view replays too much at once](bugs/bug-new-a-window-replays-too-much-at-once.md)
@@ -708,6 +714,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [ALTER's actions ran as they were written](bugs/bug-new-alters-actions-ran-as-they-were-written.md)
 - [An aggregate of an empty table of the catalog had no row](bugs/bug-new-an-aggregate-of-an-empty-catalog-table-had-no-row.md)
 - [An array of a subquery about the catalog was always empty](bugs/bug-new-an-array-of-a-subquery-was-empty.md)
+- [An empty CITEXT was loaded as NULL](bugs/bug-new-an-empty-citext-was-loaded-as-null.md)
 - [A worker that had met damage saved an empty snapshot over the good ones](bugs/bug-new-an-empty-snapshot-replaced-good-ones.md)
 - [An error quoted a value that its reader may not read](bugs/bug-new-an-error-quoted-a-value-that-its-reader-may-not-read.md)
 - [An error was taken for a partition's first offset](bugs/bug-new-an-error-was-taken-for-a-partitions-first-offset.md)
@@ -735,6 +742,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [Binary keys, and Debezium's units, were misread in Avro](bugs/bug-new-avros-keys-and-debeziums-units-were-misread.md)
 - [Avro's values changed on their way through Arrow](bugs/bug-new-avros-values-changed-on-their-way-through-arrow.md)
 - [Binary COPY ignored what followed its trailer](bugs/bug-new-binary-copy-ignored-what-followed-its-trailer.md)
+- [Binary COPY took unknown bytes for text](bugs/bug-new-binary-copy-took-unknown-bytes-for-text.md)
 - [Builds that only evaluated differently were not told apart](bugs/bug-new-builds-that-evaluate-differently-are-not-told-apart.md)
 - [Catalog queries missed defaults, and followed DataFusion's rules](bugs/bug-new-catalog-queries-miss-defaults-and-misprint-arrays.md)
 - [Beside an array, catalog queries got wrong subqueries and joins](bugs/bug-new-catalog-queries-with-arrays-got-wrong-joins.md)
@@ -761,6 +769,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [Deletes are refused while a repair does not fit](bugs/bug-new-deletes-are-refused-while-a-repair-does-not-fit.md)
 - [Deletes jammed a full disk](bugs/bug-new-deletes-jammed-a-full-disk.md)
 - [Deletes stayed refused on a full disk that snapshots could have freed](bugs/bug-new-deletes-stayed-refused-on-a-full-disk.md)
+- [DISCARD ALL kept the last values of sequences](bugs/bug-new-discard-all-kept-the-last-values-of-sequences.md)
 - [`DISCARD ALL` left a transaction open](bugs/bug-new-discard-all-left-a-transaction-open.md)
 - [DROP did not free a full disk](bugs/bug-new-drop-did-not-free-a-full-disk.md)
 - [Dropping a user opened the views that a REVOKE had closed](bugs/bug-new-dropping-a-user-opened-its-views.md)
@@ -812,6 +821,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [pg_dump left out negative rows](bugs/bug-new-pg-dump-left-out-negative-rows.md)
 - [pg_dump made a `CITEXT` a `TEXT`](bugs/bug-new-pg-dump-made-a-citext-a-text.md)
 - [pg_dump was misled about sequences and exclusions](bugs/bug-new-pg-dump-misread-sequences-and-exclusions.md)
+- [pg_dump was told too little of columns](bugs/bug-new-pg-dump-was-told-too-little-of-columns.md)
 - [power and exp gave no error outside their ranges](bugs/bug-new-power-and-exp-gave-no-error.md)
 - [Queries about a large catalog take no turns](bugs/bug-new-queries-about-a-large-catalog-take-no-turns.md)
 - [READ ONLY outlived its savepoint](bugs/bug-new-read-only-outlived-its-savepoint.md)

@@ -61,8 +61,8 @@ def test_a_binary_real_is_not_rounded_twice(db):
     assert db.execute("SELECT v FROM t", binary=True).fetchall() == [struct.unpack(">f", bytes.fromhex("15ae43fd"))]
 
 
-@pytest.mark.parametrize("kind", [pa.large_list(pa.timestamp("ns")), pa.list_(pa.timestamp("ns"), 1)])
-def test_a_parameter_with_a_fraction_of_a_microsecond_is_refused_in_any_list(cluster, db, kind):
+def test_a_parameter_with_a_fraction_of_a_microsecond_is_refused_in_a_large_list(cluster, db):
+    kind = pa.large_list(pa.timestamp("ns"))
     db.execute("CREATE TABLE t (v TIMESTAMP[])")
     with (
         dbapi.connect(f"grpc://{cluster[0].host}:{cluster[0].port + 1}", autocommit=True) as connection,

@@ -10,7 +10,7 @@ import deltrie
 def test_an_update_from_a_table_that_a_producer_feeds_gets_through(start_cluster):
     node = start_cluster(nodes=1, workers=1, flags=["--copies", 1])[0]
     node.sql("CREATE TABLE scans (depot INT); CREATE TABLE report (scans BIGINT); INSERT INTO report VALUES (-1)")
-    node.sql(f"CREATE USER bob PASSWORD 'a long secret'; GRANT {right} ON scans TO bob; GRANT ALL ON report TO bob")
+    node.sql("CREATE USER bob PASSWORD 'a long secret'; GRANT SELECT ON scans TO bob; GRANT ALL ON report TO bob")
     done = threading.Event()
 
     def feed():

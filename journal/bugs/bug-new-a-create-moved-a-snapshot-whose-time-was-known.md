@@ -8,6 +8,8 @@
 
 **Fix:** It does.
 
+Our first try counted `now()` too. A model that attacked it found that a session's first temporary table then failed after any `DEFAULT now()`.
+
 **Test:** `test_a_create_leaves_the_time_that_the_client_was_told` in `tests/test_isolation.py`.
 
-**Cost:** A transaction that has used `now()` fails if it builds on what others have created since.
+**Cost:** A transaction that has used `current_tick()` or `statement_timestamp()` fails if it builds on what has been created since, its session's temporary schema included.

@@ -8,6 +8,8 @@
 
 **Fix:** An output that is a table's column gets the type that this was declared with: its domain, its length and its precision. That is not done for a table of an earlier edition, where the same words meant another type.
 
+A model that attacked our first try found that it passed over a cast which changes no value, and that an outer join of a domain that is `NOT NULL` failed. Both now get the plain type, as does all of a query that names a plain view.
+
 **Test:** `test_a_table_that_is_made_from_a_query_keeps_its_columns_declared_types` in `tests/test_user_types.py`.
 
-**Cost:** The copy depends on the domain. If an outer join makes NULL of a domain that is `NOT NULL`, the statement fails, and the column needs a cast.
+**Cost:** The copy depends on the domain.

@@ -8,6 +8,8 @@
 
 **Fix:** A statement that may yield fails with 40001 if the rows under its keys have changed. We did not check all of the transaction's reads instead, since that would refuse any that had also read a busy table.
 
+Our first try counted new rows too. A model that attacked it found nearly every such statement refused on a table that others insert into.
+
 **Test:** `test_on_conflict_does_not_yield_to_a_row_that_is_gone` in `tests/test_isolation.py`.
 
-**Cost:** One more read for such a statement. If its keys come from a query, any change to the table fails it.
+**Cost:** One more read for such a statement. If its keys are not constants, any update or deletion in the table fails it.

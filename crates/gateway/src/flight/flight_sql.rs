@@ -251,7 +251,6 @@ fn row_of(batch: &RecordBatch, row: usize) -> Result<Vec<ScalarValue>> {
             _ if value.is_null() => column.slice(row, 0),
             ScalarValue::List(list) => list.value(0),
             ScalarValue::LargeList(list) => list.value(0),
-            ScalarValue::FixedSizeList(list) => list.value(0),
             _ => column.slice(row, 1),
         })?;
         values.push(value);

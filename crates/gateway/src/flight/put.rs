@@ -190,7 +190,7 @@ async fn send(
         let outcome = conversion_bytes.and(as_sent).ok_or_else(too_large).and_then(|as_sent| {
             let convert = || {
                 let (rows, filled) = table.with_added_columns(renamed.clone(), node.known_time())?;
-                Ok((table.check(&rows)?, table.left_out_of(&renamed), filled, as_sent))
+                Ok((table.check(&rows)?, Some(target.names_in(&batch)), filled, as_sent))
             };
             // The estimate leaves out the tree of a document, and what checks and generated columns make.
             let budget = input.budget().for_at_most(frontend.query_time).prepaid(work_bytes);
@@ -204,8 +204,8 @@ async fn send(
     };
     drop(batch);
     match outcome {
-        Ok((signed, left_out, filled, as_sent)) => {
-            input.wait_for(producer.send_filled(seq, &target.table, signed, left_out, &filled, as_sent)).await
+        Ok((signed, sent, filled, as_sent)) => {
+            input.wait_for(producer.send_filled(seq, &target.table, signed, sent, &filled, as_sent)).await
         }
         Err(error) => {
             producer.check_number(seq).await?;

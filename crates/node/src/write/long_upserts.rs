@@ -67,7 +67,7 @@ impl Node {
     pub(super) async fn write_long_batch(
         &self,
         batch: &(Arc<Relation>, RecordBatch),
-        mut left_out: Vec<sql::ColumnId>,
+        mut sent: Option<sql::ColumnNames>,
         author: Author,
         permission: Permission,
     ) -> Result<Option<Time>> {
@@ -78,12 +78,12 @@ impl Node {
             deadline::next_request();
             // The claim may have waited for a change of the table.
             let catalog = self.known_catalog();
-            match (catalog.current(table.lineage).filter(|current| current.must_adopt(table, &left_out)), claimed) {
+            match (catalog.current(table.lineage).filter(|current| current.must_adopt(table, &sent)), claimed) {
                 // An ordinary write would only wait as long again.
                 (_, Err(error)) if error.sqlstate == crate::UNAVAILABLE => return Err(error),
                 _ if catalog.has_given_away_name_of(table) => return Ok(None),
                 (Some(current), _) => {
-                    batch = (current.clone(), current.adopt(table, signed, &mut left_out, self.known_time())?)
+                    batch = (current.clone(), current.adopt(table, signed, &mut sent, self.known_time())?)
                 }
                 (None, Ok(staged)) => break staged,
                 (None, Err(_)) => return Ok(None),

@@ -110,7 +110,7 @@ impl Producer {
 
     /// Queues signed batch number `seq`, waiting while the cluster is busy. Await the receipts in order.
     pub async fn send(&mut self, seq: u64, table: &Arc<Relation>, signed: RecordBatch) -> Result<Receipt> {
-        self.send_filled(seq, table, signed, Vec::new(), &[], SentHash::NONE).await
+        self.send_filled(seq, table, signed, None, &[], SentHash::NONE).await
     }
 
     /// The receipt of number `seq`, if that was saved and came just as it has now. It need not fit the table any longer.
@@ -119,13 +119,13 @@ impl Producer {
         Some(self.duplicate(seq, first, table.clone()))
     }
 
-    /// The same, of a batch that has defaults for the columns `left_out`. Those at the positions `filled` may differ if it is sent again.
+    /// The same, of a batch that has defaults but for the columns that were `sent`. Those at the positions `filled` may differ if it is sent again.
     pub async fn send_filled(
         &mut self,
         seq: u64,
         table: &Arc<Relation>,
         signed: RecordBatch,
-        mut left_out: Vec<sql::ColumnId>,
+        mut sent: Option<sql::ColumnNames>,
         filled: &[usize],
         as_sent: SentHash,
     ) -> Result<Receipt> {
@@ -152,17 +152,17 @@ impl Producer {
             let progress = self.ingest.core.progress.borrow();
             (progress.catalog.clone(), progress.committed)
         };
-        let batches = [match catalog.current(table.lineage).filter(|current| current.must_adopt(table, &left_out)) {
-            Some(current) => (current.clone(), current.adopt(table, &signed, &mut left_out, now)?),
+        let batches = [match catalog.current(table.lineage).filter(|current| current.must_adopt(table, &sent)) {
+            Some(current) => (current.clone(), current.adopt(table, &signed, &mut sent, now)?),
             None => (table.clone(), signed),
         }];
         let unacknowledged = self.recent.iter().rev().take_while(|sent| sent.time.peek().is_none()).count();
         let urgency = self.cadence.observe(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default(), unacknowledged + 1);
-        let time = if let Some(time) = self.stage_if_long(&batches[0], &left_out, (seq, hash), forgets).await? {
+        let time = if let Some(time) = self.stage_if_long(&batches[0], &sent, (seq, hash), forgets).await? {
             std::future::ready(Ok(time)).boxed().shared()
         } else {
             let mut parts = super::parts_of(&batches);
-            parts[0].left_out = left_out;
+            parts[0].sent = sent;
             let outcome = tokio::select! {
                 outcome = self.ingest.submit_with(urgency, parts, author, self.permission.clone()) => outcome?,
                 why = self.ended() => return Err(why),
@@ -181,7 +181,7 @@ impl Producer {
     async fn stage_if_long(
         &self,
         rows: &(Arc<Relation>, RecordBatch),
-        left_out: &[sql::ColumnId],
+        sent: &Option<sql::ColumnNames>,
         batch: (u64, u64),
         forgets: Option<Saved>,
     ) -> Result<Option<Time>> {
@@ -196,7 +196,7 @@ impl Producer {
         self.claim.check()?;
         let author =
             Author::Producer { claim: self.claim.clone(), batch: Some(batch), forgets: Vec::from_iter(forgets) };
-        node.write_long_batch(rows, left_out.to_vec(), author, self.permission.clone()).await
+        node.write_long_batch(rows, sent.clone(), author, self.permission.clone()).await
     }
 
     /// Holds this producer back until a restore has brought its rows. If it has saved nothing, it gets the number `seq`.

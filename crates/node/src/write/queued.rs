@@ -63,8 +63,8 @@ pub struct Part {
     pub updates: Updates,
     /// In place of `updates`, if they were very many.
     pub presorted: Option<Batch>,
-    /// The columns in which a producer's batch has defaults.
-    pub left_out: Vec<sql::ColumnId>,
+    /// The columns that a producer gave, by its names, unless those are all the table's.
+    pub sent: Option<sql::ColumnNames>,
     /// Needed only while some of the table's keys are locked.
     key_hashes: OnceLock<Option<Vec<u64>>>,
     /// The row whose key was last found locked. Each tick looks there first.
@@ -77,7 +77,7 @@ impl Part {
             table,
             updates,
             presorted: None,
-            left_out: Vec::new(),
+            sent: None,
             key_hashes: OnceLock::new(),
             locked_row: AtomicUsize::new(0),
         }
@@ -162,13 +162,13 @@ impl Write {
                 Some(_) => catalog.current(part.table.lineage),
                 None => catalog.by_id(part.table.id),
             };
-            let Some(current) = current.filter(|it| it.must_adopt(&part.table, &part.left_out)) else { continue };
+            let Some(current) = current.filter(|it| it.must_adopt(&part.table, &part.sent)) else { continue };
             if part.presorted.is_some() {
                 return Err(crate::errors::unavailable("the table was altered while a very large batch waited"));
             }
-            let mut left_out = std::mem::take(&mut part.left_out);
-            let signed = current.adopt(&part.table, &part.table.signed_of(&part.updates)?, &mut left_out, now)?;
-            *part = Part { left_out, ..Part::new(current.clone(), current.updates(&signed, Time::MIN)) };
+            let mut sent = std::mem::take(&mut part.sent);
+            let signed = current.adopt(&part.table, &part.table.signed_of(&part.updates)?, &mut sent, now)?;
+            *part = Part { sent, ..Part::new(current.clone(), current.updates(&signed, Time::MIN)) };
         }
         Ok(())
     }

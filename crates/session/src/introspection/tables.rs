@@ -275,8 +275,9 @@ fn columns(classes: &[Class], context: &Context) -> Result<Vec<Column>> {
         let has_default = |oid| {
             created_types(catalog).any(|it| oid_of(it.id) == oid && it.domain().is_some_and(|it| it.default.is_some()))
         };
-        let is_needless = column.default.as_ref().is_some_and(|it| it.eq_ignore_ascii_case("null"))
-            && !domain_named(table, &column.data_type, catalog).is_some_and(has_default);
+        let is_null = column.default.as_ref().is_some_and(|it| it.eq_ignore_ascii_case("null"));
+        defaults.extend(is_null.then_some((*at, "NULL")));
+        let is_needless = is_null && !domain_named(table, &column.data_type, catalog).is_some_and(has_default);
         // One that can't be computed holds what writers give it, so a dump must have its values.
         let is_never_computed = column.generated.is_some() && !table.is_generated(at.1 as usize - 1);
         if column.identity.is_some() || is_needless || is_never_computed {
@@ -296,7 +297,8 @@ fn columns(classes: &[Class], context: &Context) -> Result<Vec<Column>> {
         }),
         column::<Int32Array, _, _>("default_oid", &rows, |row| default(row).map(|(oid, _)| *oid)),
         column::<StringArray, _, _>("default_value", &rows, |row| {
-            default(row).and_then(|_| catalog.default_of(owners.get(&row.0)?, row.1 as usize - 1, context.spelling()))
+            let shown = |_| catalog.default_of(owners[&row.0], row.1 as usize - 1, context.spelling());
+            default(row).map(shown).map(|sql| sql.unwrap_or_else(|| "NULL".to_owned()))
         }),
         column::<StringArray, _, _>("default_sequences", &rows, |row| {
             let sequences = catalog.sequences_of_default(owners.get(&row.0)?, row.1 as usize - 1);

@@ -9,11 +9,11 @@ use arrow::datatypes::Int64Type;
 use repr::Time;
 
 use super::table::Fill;
-use super::{Catalog, ColumnId, Form, Kind, Relation, TableColumn};
+use super::{Catalog, Form, Kind, Relation, TableColumn};
 use crate::bind::evaluate_in_order;
 use crate::budget::Planning;
 use crate::scalar::{Scalar, build, schema_of};
-use crate::{Alter, DIFF, Error, Result, SearchPath, Session, SqlState, Zone, parse_expression};
+use crate::{Alter, ColumnNames, DIFF, Error, Result, SearchPath, Session, SqlState, Zone, parse_expression};
 
 /// Each copy of a row gets its own value of a default such as `nextval`. One batch may stand for this many.
 const MAX_COPIES: usize = 10_000_000;
@@ -114,39 +114,35 @@ impl Relation {
         old.column_ids.iter().zip(signed.columns()).filter_map(kept).filter(is_given).chain([counts]).collect()
     }
 
-    /// Whether a producer's batch for `old` must be [adopted](Self::adopt) first. The columns that it has `left_out` have defaults.
-    pub fn must_adopt(&self, old: &Self, left_out: &[ColumnId]) -> bool {
-        self.id != old.id || !left_out.is_empty() && !self.is_defined_as(old)
+    /// Whether a producer's batch for `old` must be [adopted](Self::adopt) first. It has defaults where its producer has `sent` nothing.
+    pub fn must_adopt(&self, old: &Self, sent: &Option<ColumnNames>) -> bool {
+        self.id != old.id || sent.as_ref().is_some_and(|it| it.len() < old.column_ids.len()) && !self.is_defined_as(old)
     }
 
-    /// A signed batch of the version `old`, as if its producer had sent it to this one. Brings `left_out` up to date.
+    /// A signed batch of the version `old`, as if its producer had sent it to this one. `sent` has the columns that it gave, by its
+    /// own names, and is brought up to date. `None` stands for all.
     pub fn adopt(
         &self,
         old: &Self,
         signed: &RecordBatch,
-        left_out: &mut Vec<ColumnId>,
+        sent: &mut Option<ColumnNames>,
         now: Time,
     ) -> Result<RecordBatch> {
-        let mut given = BTreeMap::from([(DIFF, signed.column(old.column_ids.len()).clone())]);
-        let columns = old.columns().into_iter().zip(signed.columns());
-        for ((id, name), values) in columns.filter(|((id, _), _)| !left_out.contains(id)) {
-            // A column that has been dropped leaves its values to the one that has taken its name.
+        let mut given = BTreeMap::new();
+        for (id, name) in sent.take().unwrap_or_else(|| old.columns()) {
+            let Some(from) = old.position_of(id) else { continue };
+            // As in `Catalog::follow_replaced_columns`.
+            let heir = || self.schema.index_of(old.schema.field(from).name()).or(self.schema.index_of(&name)).ok();
             let kept = self.position_of(id);
-            let Some(at) = kept.or(self.position(&name).ok()).filter(|at| !self.is_generated(*at)) else { continue };
-            let name = self.schema.field(at).name().as_str();
-            if kept.is_some() || !given.contains_key(name) {
-                given.insert(name, values.clone());
+            let Some(at) = kept.or_else(heir).filter(|at| !self.is_generated(*at)) else { continue };
+            if kept.is_some() || !given.contains_key(&at) {
+                given.insert(at, (name, signed.column(from).clone()));
             }
         }
-        let given = RecordBatch::try_from_iter(given)?;
-        *left_out = self.left_out_of(&given);
-        self.check(&self.with_added_columns(given, now)?.0)
-    }
-
-    /// The columns that `rows` lack.
-    pub fn left_out_of(&self, rows: &RecordBatch) -> Vec<ColumnId> {
-        let columns = self.column_ids.iter().zip(self.schema.fields());
-        columns.filter(|(_, field)| rows.column_by_name(field.name()).is_none()).map(|(id, _)| *id).collect()
+        let columns = given.iter().map(|(at, (_, values))| (self.schema.field(*at).name().as_str(), values.clone()));
+        let rows = RecordBatch::try_from_iter(columns.chain([(DIFF, signed.column(old.column_ids.len()).clone())]))?;
+        *sent = Some(given.into_iter().map(|(at, (name, _))| (self.column_ids[at], name)).collect());
+        self.check(&self.with_added_columns(rows, now)?.0)
     }
 
     /// The opposite of [`Self::updates`].

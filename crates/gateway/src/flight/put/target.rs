@@ -108,6 +108,15 @@ impl Target {
         Ok(RecordBatch::try_new_with_options(Arc::new(schema), columns, &options)?)
     }
 
+    /// The columns that `batch` gives, by the producer's names.
+    pub fn names_in(&self, batch: &RecordBatch) -> ColumnNames {
+        let sent = self
+            .names
+            .iter()
+            .filter(|(id, name)| self.table.position_of(*id).is_some() && batch.column_by_name(name).is_some());
+        Vec::from_iter(std::collections::BTreeMap::from_iter(sent.cloned()))
+    }
+
     /// Whether a column of the table takes its default in `renamed`.
     pub fn uses_defaults(&self, renamed: &RecordBatch) -> bool {
         let mut fields = self.table.schema.fields().iter().enumerate();

@@ -32,9 +32,11 @@ pub(super) struct Footprint {
 /// A view, and what its names stand for.
 struct NewView {
     view: Arc<Relation>,
-    /// The lineages of the committed things that it names, and their columns.
-    inputs: BTreeSet<(WrittenName, RelationId, Option<(ColumnId, String)>)>,
+    inputs: BTreeSet<Meaning>,
 }
+
+/// A name, the lineage of the committed thing that it stands for, and perhaps one of that one's columns.
+type Meaning = (WrittenName, RelationId, Option<(ColumnId, String)>);
 
 impl NewView {
     fn of(view: &Arc<Relation>, committed: &Catalog) -> Self {
