@@ -13,7 +13,7 @@
 #
 # To grow, raise `replicas`. To shrink, first `deltrie drain` the pods with the highest numbers.
 # A rolling update restarts pods without draining them, so each pauses the cluster as a failure does. It stops at
-# the first pod if the new build may evaluate SQL differently. Then delete all the pods at once.
+# the first pod if the changelog says that a release needs all nodes stopped. Then delete all the pods at once.
 #
 # How far this is tested: it fits the schemas of Kubernetes' API, and the tests start three nodes with its environment
 # and the secret's files, and call its probes. It has not been run on Kubernetes.

@@ -1,6 +1,6 @@
 # Which of the first promises were kept?
 
-This is the list as it stood at c356bd0, with its runs. [Today's list](../tests/audit/PROMISES.md) replaces it.
+This is the list as it stood at c356bd0, with its runs. [Today's list](../tests/PROMISES.md) replaces it.
 
 These are all that the project's requirements, its documents and `deltrie --help` promised at f0d07c3, at full strength. They were
 written down in an audit that was independent of the work on the engine. **None is ever dropped or reworded.** Where a fix forced a change, that is

@@ -1,7 +1,7 @@
 # Does everything hold at once?
 
 **The problem.** Spilling, tails, the short path, `ALTER`, sources, sinks and backups each had fault tests of their own. No run had them together, and the list of promises
-([641](641-which-of-the-first-promises-were-kept.md)) was older than all of them. [The new list](../tests/audit/PROMISES.md) and the full audit are by a model that wrote none of the engine.
+([641](641-which-of-the-first-promises-were-kept.md)) was older than all of them. [The new list](../tests/PROMISES.md) and the full audit are by a model that wrote none of the engine.
 
 ## How the audit was extended
 
