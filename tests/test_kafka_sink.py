@@ -3,16 +3,18 @@
 import contextlib
 import json
 import socket
+import tarfile
 import threading
 
 import psycopg
 import pytest
 from confluent_kafka import KafkaException, Producer
 from confluent_kafka.admin import AdminClient, NewTopic
-from harness import deltrie, eventually
+from harness import ROOT, deltrie, eventually
 from harness.apache_kafka import ApacheKafka
 from harness.cluster import HOST
 from harness.following import Following
+from harness.kafka import Topic
 from harness.upstream import Upstream
 from test_sinks import failure, wait_delivered
 
@@ -125,6 +127,22 @@ def test_a_key_has_javas_partition_and_keeps_it_when_the_topic_grows(node, kafka
         producer.produce(alike.name, key=key)
     assert producer.flush(60) == 0
     assert len(places) == 40 and places == {(message.key(), message.partition()) for message in alike.messages()}
+
+
+def test_a_sink_of_the_last_release_leaves_its_keys_where_they_are(node, kafka, tmp_path):
+    with tarfile.open(ROOT / "tests/samples/kafka-sink.tar.xz") as archive:
+        archive.extractall(tmp_path, filter="data")
+    deltrie("restore", tmp_path / "backup", "--at", node.address).check_returncode()
+    kafka.admin.create_topics([NewTopic("old", 3)])["old"].result(30)
+    topic, producer = Topic(kafka, "old", 3), Producer(kafka.settings | {"partitioner": "murmur2"})
+    for id in range(1, 41):
+        producer.produce(topic.name, key=f'{{"id":{id}}}')
+    assert producer.flush(60) == 0
+    topic.grow(5)
+    node.sql(f"ALTER SINK s SET (brokers = '{kafka.address}')")
+    node.sql("ALTER SINK s RESUME")
+    assert len(upserted(node, topic)) == 40
+    assert len({(message.key(), message.partition()) for message in topic.messages()}) == 40
 
 
 def test_its_key_never_changes(node, kafka):

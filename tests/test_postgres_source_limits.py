@@ -42,6 +42,14 @@ def test_an_update_of_many_rows_that_leaves_their_large_values_alone_arrives(sta
     source.check_equal("SELECT id, n, md5(document) FROM {} ORDER BY id")
 
 
+def test_the_smallest_node_takes_a_transaction_as_large_as_its_memory(start_cluster, upstream):
+    node = start_cluster(nodes=1, flags=["--copies", 1, "--memory", "320MiB"])[0]
+    source = Following(node, upstream).create("CREATE TABLE t (id int PRIMARY KEY, x text)")
+    upstream.sql("INSERT INTO t SELECT i, repeat(md5(i::text), 100) FROM generate_series(1, 100000) i")
+    source.catch_up(180)
+    assert node.sql("SELECT count(*) FROM shop.t") == [(100_000,)]
+
+
 def test_a_backlog_of_large_rows_does_not_fill_the_node(start_cluster, upstream):
     node = start_cluster(nodes=1, flags=["--copies", 1, "--memory", "1GiB"])[0]
     source = Following(node, upstream).create(f"{PLAIN}; ALTER TABLE t ADD document text COMPRESSION lz4")

@@ -18,6 +18,7 @@ _NUMERIC = {"sql_type": "NUMERIC"}
 # The types of pandas' missing values, by name, since it need not be installed.
 _MISSING = {"NAType", "NaTType"}
 _MAX_DECIMAL_DIGITS = 38
+_DAY_SECONDS = 86_400
 
 
 def as_batch(rows: Any) -> pa.RecordBatch:
@@ -142,7 +143,7 @@ def _zone(moments: list[Any]) -> str | None:
     """A column has one zone, and its midnights count as dates. So it is UTC, unless that would make a midnight."""
     aware = [it for it in moments if getattr(it, "tzinfo", None)]
     for it in aware:
-        if it.time() != datetime.time() == it.astimezone(datetime.timezone.utc).time():
+        if it.time() != datetime.time() and it.timestamp() % _DAY_SECONDS == 0:
             offset = it.strftime("%z")
             return f"{offset[:3]}:{offset[3:5]}"
     return "UTC" if aware else None
