@@ -69,7 +69,11 @@ def test_a_producers_large_lists_are_refused_within_memory(start_cluster):
     ("columns", "batch", "count"),
     [
         ("body JSONB", lambda count: {"body": ["[" + "[0]," * count + "[0]]"]}, 5_000_000),
-        ("n INT, line TEXT GENERATED ALWAYS AS (rpad(n::TEXT, 8000)) STORED", lambda count: {"n": [1] * count}, 100_000),
+        (
+            "n INT, line TEXT GENERATED ALWAYS AS (rpad(n::TEXT, 8000)) STORED",
+            lambda count: {"n": [1] * count},
+            100_000,
+        ),
     ],
     ids=["document", "generated"],
 )

@@ -1,8 +1,8 @@
 //! How long a request waits for a failure to be handled.
 //!
 //! A request has one deadline for all its steps (see [`clock`]). A step that needs only ticks gives up there if the cluster has
-//! *faltered* meanwhile: a generation has ended, or ticks have stood still. A cluster that is only busy, with ticks of under 3 s
-//! and no slow node, refuses nothing that needs no lock.
+//! *faltered* meanwhile: a generation has ended, or ticks have stood still. So it does beside a slow node.
+//! A cluster that is only busy, with ticks of under 3 s, refuses nothing that needs no lock.
 //!
 //! Some waits are long by nature, as for room, for a lagging view or for a checkpoint. After the deadline they give up only
 //! while ticks stand still.
@@ -111,7 +111,11 @@ impl Pulse {
     }
 
     /// For a wait that needs only ticks.
-    pub fn is_overdue_after_failure(&self, began: Instant, now: Instant) -> bool {
+    pub fn is_overdue_for_ticks(&self, began: Instant, now: Instant) -> bool {
+        now >= began + TIME_LIMIT && self.straggler_named > began || self.is_overdue_after_failure(began, now)
+    }
+
+    fn is_overdue_after_failure(&self, began: Instant, now: Instant) -> bool {
         now >= began + TIME_LIMIT && self.has_faltered(began, now)
     }
 
@@ -168,7 +172,7 @@ impl Core {
     /// Waits for an `event` that a tick or two will bring. After a failure, the deadline holds even while ticks go on.
     pub async fn in_time<T>(&self, event: impl Future<Output = T>) -> Result<T> {
         let wait = self.begin_wait();
-        self.unless_overdue(event, wait.began, |pulse, now| pulse.is_overdue_after_failure(wait.began, now)).await
+        self.unless_overdue(event, wait.began, |pulse, now| pulse.is_overdue_for_ticks(wait.began, now)).await
     }
 
     pub(crate) fn begin_wait(&self) -> Wait {
@@ -184,6 +188,11 @@ impl Core {
         let wait = self.begin_wait();
         let is_overdue = |pulse: &Pulse, now| pulse.is_overdue_in_queue(wait.began, delay(), now);
         let outcome = self.unless_overdue(turn, wait.began, is_overdue).await;
+        // Only other clients can have kept it for so long, and its own ticks are yet to come.
+        if outcome.is_ok() && wait.began.elapsed() >= TIME_LIMIT + LAST_TRY {
+            drop(wait);
+            next_request();
+        }
         let is_ticking = || !*self.drained.borrow() && self.pulse.lock().stall(Instant::now()).is_none();
         outcome.map_err(|outage| if is_ticking() { queued_too_long() } else { outage })
     }

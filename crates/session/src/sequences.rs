@@ -195,7 +195,7 @@ impl SessionSequences {
     ) -> Result<T> {
         let (node, object) = (self.frontend.node.clone(), object.clone());
         let (reply, outcome) = std::sync::mpsc::channel();
-        self.frontend.sql_runtime.spawn(node::request(async move {
+        let (step, _waiting) = node::delegated(async move {
             let value = Mutex::new(None);
             let alter = |catalog: &Catalog| {
                 let mut sequence = committed(catalog, &object)?.clone();
@@ -205,7 +205,8 @@ impl SessionSequences {
             };
             let altered = node.alter(alter).await;
             _ = reply.send(altered.map(|_| value.into_inner().expect("the change was made")));
-        }));
+        });
+        self.frontend.sql_runtime.spawn(step);
         let wait = || loop {
             match outcome.recv_timeout(WANTED_PERIOD) {
                 Err(RecvTimeoutError::Timeout) => is_wanted()?,

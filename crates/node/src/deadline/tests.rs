@@ -147,7 +147,7 @@ fn ticks_that_are_two_seconds_apart_are_lost_time_only_beside_a_slow_node() {
             pulse.commit(at(second), false);
         }
         assert_eq!(pulse.lost_since(at(47), at(60)).as_secs(), if has_straggler { 13 } else { 0 });
-        assert_eq!(pulse.is_overdue_after_failure(at(47), at(60)), has_straggler);
+        assert_eq!(pulse.is_overdue_for_ticks(at(47), at(60)), has_straggler);
         assert!(!pulse.is_overdue(at(47), at(60)));
     }
 }

@@ -101,7 +101,7 @@ impl Ingest {
         let (pulse, is_drained) = (*core.pulse.lock(), *core.drained.borrow());
         let is_overdue = |write: &Write| match write.needs_only_ticks() {
             _ if is_drained => true,
-            true => pulse.is_overdue_after_failure(write.began, now),
+            true => pulse.is_overdue_for_ticks(write.began, now),
             false => pulse.is_overdue(write.began, now),
         };
         self.admission.lock().give_up_if_stalled(is_overdue, || core.why_waiting());

@@ -1,0 +1,66 @@
+"""A statement that needs many slow ticks is answered in the promised time, and its error says truly what became of it."""
+
+import contextlib
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import psycopg
+from audit.liveness import DELIVERY_S, WAIT_S
+from harness import eventually
+from harness.network import Network, in_namespace
+
+COLUMNS = "SELECT count(*) - 2 FROM information_schema.columns WHERE table_name = '{}'"
+SEQUENCES = [f"s{number}" for number in range(12)]
+# What comes before the statement, the statement, and a query that gives 1 if it has taken effect, and otherwise 0.
+CASES = [
+    ([], "ALTER TABLE a ADD c INT DEFAULT 1", COLUMNS.format("a")),
+    ([], "ALTER TABLE b ADD c SERIAL", COLUMNS.format("b")),
+    (
+        [
+            "BEGIN ISOLATION LEVEL SERIALIZABLE",
+            "SELECT * FROM c",
+            "INSERT INTO d VALUES (2, 1)",
+            "CREATE TABLE made AS SELECT * FROM c",
+        ],
+        "COMMIT",
+        "SELECT sum(n) FROM d",
+    ),
+    ([], "UPDATE e SET n = 1" + "".join(f" + 0 * nextval('{name}')" for name in SEQUENCES), "SELECT n FROM e"),
+    # A tick takes only one of these.
+    *(
+        ([], f"CREATE TABLE new{n} (a INT)", f"SELECT count(*) FROM pg_class WHERE relname = 'new{n}'")
+        for n in range(24)
+    ),
+]
+
+
+@in_namespace
+def test_statements_of_many_ticks_keep_their_deadline_beside_a_distant_node(request, tmp_path, start_cluster):
+    cluster = start_cluster(workers=1, network=Network(), flags=["--insecure"])
+    node = cluster.wait_settled()[0]
+    for name in "abcde":
+        node.sql(f"CREATE TABLE {name} (id INT PRIMARY KEY, n INT); INSERT INTO {name} VALUES (1, 0)")
+    node.sql(";".join(f"CREATE SEQUENCE {name}" for name in SEQUENCES))
+    node.sql("CREATE MATERIALIZED VIEW total AS SELECT n, count(*) FROM a GROUP BY n")
+
+    def run(connection, case):
+        with contextlib.closing(connection):
+            start, outcome = time.monotonic(), "done"
+            try:
+                connection.execute(case[1])
+            except psycopg.OperationalError as error:
+                outcome = error.sqlstate
+            return time.monotonic() - start, outcome
+
+    connections = [node.connect() for _ in CASES]
+    for connection, (before, _, _) in zip(connections, CASES, strict=True):
+        for statement in before:
+            connection.execute(statement)
+    with cluster.network.delayed(1, 0.2), ThreadPoolExecutor(len(CASES)) as pool:
+        answers = list(pool.map(run, connections, CASES))
+    assert max(seconds for seconds, _ in answers) <= WAIT_S + DELIVERY_S, answers
+    possible = {"done": [1], "40003": [0, 1], "57P03": [0], "40001": [0]}
+    for (_, outcome), (_, statement, query) in zip(answers, CASES, strict=True):
+        ((effect,),) = eventually(lambda query=query: node.sql(query))
+        assert effect in possible[outcome], (statement, outcome)
+    assert node.sql("SELECT count(*) FROM pg_class WHERE relname = 'made'") == node.sql("SELECT sum(n) FROM d")
