@@ -1,11 +1,14 @@
 """Restarts, builds and queries on nodes whose rows exceed their memory: each succeeds, and within `--memory`."""
 
+import contextlib
+import subprocess
 import time
 
 import pyarrow as pa
 import pytest
 from harness import Producer
-from harness.memory import PARCELS, answer_within, killed_past, load_parcels, peak_mib, restart, texts
+from harness.cluster import BINARY
+from harness.memory import MIB, PARCELS, answer_within, killed_past, load_parcels, peak_mib, restart, texts
 
 pytestmark = pytest.mark.timeout(900)
 
@@ -94,49 +97,69 @@ def test_hot_keys_that_cool_together_are_gathered_within_memory(lone_node):
 
 
 @pytest.fixture
-def strict_cluster(start_cluster):
-    """Three nodes of 320 MiB, which are killed if they take more."""
-    cluster = start_cluster(nodes=3, workers=2, flags=["--copies", 2, "--memory", "320MiB"])
-    with killed_past(cluster, 320):
-        yield cluster
-    cluster.check_alive()
-    for node in cluster.nodes:
-        node.wipe()
+def start_strict(start_cluster):
+    """A function that starts so many nodes of 320 MiB, which are killed if they take more."""
+    with contextlib.ExitStack() as ending:
+
+        def start(nodes):
+            cluster = start_cluster(nodes=nodes, workers=2, flags=["--copies", min(nodes, 2), "--memory", "320MiB"])
+            ending.callback(lambda: [node.wipe() for node in cluster.nodes])
+            ending.callback(cluster.check_alive)
+            ending.enter_context(killed_past(cluster, 320))
+            return cluster
+
+        yield start
 
 
-def test_a_lost_nodes_rows_of_megabytes_need_not_fit_in_the_others_memory(strict_cluster):
-    node, rows, row_bytes = strict_cluster[0], 240, 3_000_000
+def test_a_lost_nodes_rows_of_megabytes_need_not_fit_in_the_others_memory(start_strict):
+    cluster = start_strict(3)
+    node, rows, row_bytes = cluster[0], 240, 3_000_000
     node.sql("CREATE TABLE t (id INT PRIMARY KEY, body TEXT)")
     with Producer(node, "t") as producer:
         for id in range(rows):
             producer.write(id + 1, {"id": [id], "body": texts(1, row_bytes + id)})
-    strict_cluster[2].kill()
+    cluster[2].kill()
     answer_within(node, "INSERT INTO t VALUES (-1, '') ON CONFLICT DO NOTHING", 60)
     for id in range(0, rows, 7):
         assert node.sql(f"SELECT length(body) FROM t WHERE id = {id}") == [(row_bytes + id,)]
-    strict_cluster.wait_whole().restart_all()
+    cluster.wait_whole().restart_all()
     assert answer_within(node, "SELECT sum(length(body)) FROM t", 60) == [(rows * row_bytes + sum(range(rows)),)]
 
 
-def test_nodes_get_through_loads_builds_takeovers_and_restarts_with_four_times_their_memory(strict_cluster):
-    cluster, node = strict_cluster, strict_cluster[0]
-
-    def check(rows):
-        assert answer_within(node, "SELECT sum(parcels) FROM customers", 60) == [(rows,)]
-        assert answer_within(node, "SELECT count(*) FROM t", 60) == [(rows,)]
-        assert answer_within(node, "SELECT count(*) FROM by_customer", 60) == [(rows,)]
-        assert answer_within(node, "SELECT count(*) FROM by_customer WHERE customer = 7", 60) == [(rows // 40_000,)]
-
+def load_and_build(node, batches):
+    """A view that copies the table is built when most of that is there. Gives the number of rows."""
     node.sql(PARCELS)
     node.sql("CREATE MATERIALIZED VIEW customers AS SELECT customer, count(*) AS parcels FROM t GROUP BY 1")
-    rows = load_parcels(node, 900)
+    rows = load_parcels(node, batches - 40)
     node.sql("CREATE MATERIALIZED VIEW by_customer WITH (key = 'customer') AS SELECT * FROM t")
-    rows += load_parcels(node, 100)
-    workers = [worker for member in node.status()["nodes"] for worker in member["workers"]]
-    assert sum(worker["stored_bytes"] for worker in workers) > 4 * 3 * (320 << 20)
-    cluster.restart_all()
-    check(rows)
+    return rows + load_parcels(node, 40)
+
+
+def check(node, rows):
+    assert answer_within(node, "SELECT sum(parcels) FROM customers", 60) == [(rows,)]
+    assert answer_within(node, "SELECT count(*) FROM t", 60) == [(rows,)]
+    assert answer_within(node, "SELECT count(*) FROM by_customer", 60) == [(rows,)]
+    assert answer_within(node, "SELECT count(*) FROM by_customer WHERE customer = 7", 60) == [(rows // 40_000,)]
+
+
+def test_a_node_loads_builds_restarts_and_takes_over_four_times_its_memory(start_strict):
+    cluster = start_strict(1)
+    rows = load_and_build(cluster[0], 340)
+    assert sum(worker["live_bytes"] for worker in cluster[0].status()["nodes"][0]["workers"]) > 4 * 320 * MIB
+    check(cluster.restart_all()[0], rows)
+    heir = cluster.add_node()
     cluster.wait_whole(300)
-    cluster[2].kill()
-    check(rows)
-    check(rows + load_parcels(node, 20))
+    assert subprocess.call([BINARY, "drain", cluster[0].address, "--at", heir.address, "--force"], timeout=600) == 0
+    cluster[0].kill()
+    check(heir, rows)
+    check(heir, rows + load_parcels(heir, 20))
+
+
+def test_a_cluster_with_more_rows_than_memory_restarts_and_loses_a_node(start_strict, request):
+    """With `--size deep` the rows take four times the cluster's memory."""
+    cluster = start_strict(3)
+    rows = load_and_build(cluster[0], 1000 if request.config.getoption("size") == "deep" else 260)
+    check(cluster.restart_all()[0], rows)
+    cluster.wait_whole(300)[2].kill()
+    check(cluster[0], rows)
+    check(cluster[0], rows + load_parcels(cluster[0], 20))

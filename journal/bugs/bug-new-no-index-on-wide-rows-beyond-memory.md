@@ -10,6 +10,8 @@
 
 That built indexes and joins, but `DISTINCT`, `min` and a window were still refused a step of 12 MiB, on four workers in 320 MiB. So a view's sorters have the same bound, and one window of a read takes about 1 MiB from all runs together, not 256 KiB from each.
 
-**Test:** `a_view_of_wide_rows_is_built_a_few_megabytes_at_a_time` in `crates/dataflow/tests/limits.rs`, and `test_an_index_can_be_built_on_wide_rows_that_exceed_memory` in `tests/test_beyond_memory.py`. The test of shortages in `crates/dataflow/tests/recomputation` also runs each seed with work cut to 1,500 bytes.
+A window over one partition, or over ten, still failed, since a pass can't be cut within a key. What such a pass brings and makes now goes to scratch files as it grows (`Spillway`).
 
-**Cost:** Small nodes take more passes, each with a wait for all workers. That was not measured. The rows of one key are still taken in one pass.
+**Test:** `a_view_of_wide_rows_is_built_a_few_megabytes_at_a_time` in `crates/dataflow/tests/limits.rs`, and `test_an_index_can_be_built_on_wide_rows_that_exceed_memory` and `test_a_window_can_be_built_on_one_partition_that_exceeds_memory` in `tests/test_beyond_memory.py`. The test of shortages in `crates/dataflow/tests/recomputation` also runs each seed with work cut to 1,500 bytes.
+
+**Cost:** Small nodes take more passes, each with a wait for all workers. That was not measured. A worker waits for the writes of a pass that spills.
