@@ -97,15 +97,30 @@ def test_the_first_acknowledgement_gives_the_time_of_names_that_have_changed_sin
     assert db.execute("SELECT dollars, price FROM t").fetchall() == [(1, 0)] * 3
 
 
-def test_a_batch_that_is_sent_again_after_a_swap_is_a_duplicate(cluster, db):
+def test_a_producer_outlasts_more_swaps_than_are_remembered_but_not_as_many_renames_of_columns(cluster, db):
     run(db, "CREATE TABLE t (price INT); CREATE TABLE new (price INT)")
     with cluster[0].flight() as client:
-        first = write(1, *stream(client, "unanswered"))
-        run(db, SWAP)
-        assert write(1, *stream(client, "unanswered", names_at=first["time"])) == first | {"duplicate": True}
+        names_at = write(1, *stream(client, "lasting"))["time"]
+        for _ in range(106):
+            db.execute(f"{SWAP}; ALTER TABLE old RENAME TO new")
+        write(2, *stream(client, "lasting", names_at=names_at))
+        assert db.execute("TABLE t").fetchall() == [(1,), (1,)]
+        for _ in range(51):
+            run(db, "ALTER TABLE t RENAME price TO cost; ALTER TABLE t RENAME cost TO price")
+        with pytest.raises(pa.ArrowException, match="changed over 100 times"):
+            write(3, *stream(client, "lasting", names_at=names_at))
+
+
+@pytest.mark.parametrize("swap", [SWAP, f"{SWAP}; DROP TABLE old", f"BEGIN; {SWAP}; DROP TABLE old; COMMIT"])
+def test_a_batch_that_is_sent_again_after_a_swap_is_a_duplicate(cluster, db, swap):
+    run(db, "CREATE TABLE t (price INT); CREATE TABLE new (price INT)")
+    with cluster[0].flight() as client:
+        first = write(1, *stream(client, swap))
+        run(db, swap)
+        assert write(1, *stream(client, swap, names_at=first["time"])) == first | {"duplicate": True}
         # One that has never known the old table means to fill the new.
         with pytest.raises(pa.ArrowException, match="another table"):
-            write(1, *stream(client, "unanswered"))
+            write(1, *stream(client, swap))
     assert db.execute("TABLE t").fetchall() == []
 
 

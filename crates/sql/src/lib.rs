@@ -52,7 +52,9 @@ pub use identity::Identity;
 pub use kernel::array::{for_arrow_clients, items as array_items, of as array_of, schema_for_arrow_clients, to_lists};
 pub use kernel::{Network, convert, text_bytes};
 pub use keyed::KeyedWrite;
-pub use repr::{EnumType, Error, JSON_EXTENSION, PLAIN_TYPES, Result, SqlState, SqlType, TimeZone, UUID_EXTENSION};
+pub use repr::{
+    EnumType, Error, JSON_EXTENSION, PLAIN_TYPES, RelationId, Result, SqlState, SqlType, TimeZone, UUID_EXTENSION,
+};
 pub use scan::{Lane, Scan, SignedStream, Source};
 pub use session::{Changes, Lookup, LookupTarget, Prepared, Reach, RowStream, Session, SpillSpace, SpilledBlock};
 pub use statement::{

@@ -33,9 +33,9 @@ impl SentHash {
     pub const LEFT_OUT: &str = "deltrie:filled";
 
     /// It may allocate [`sql::decoding_bytes`].
-    pub fn of(table: &sql::Relation, batch: &RecordBatch) -> Self {
+    pub fn of(lineage: repr::RelationId, batch: &RecordBatch) -> Self {
         let mut hasher = Digest::new(CrcAlgorithm::Crc32Iscsi);
-        hasher.update([table.lineage.0, batch.num_rows() as u64].map(u64::to_le_bytes).as_flattened());
+        hasher.update([lineage.0, batch.num_rows() as u64].map(u64::to_le_bytes).as_flattened());
         let columns = batch.schema_ref().fields().iter().zip(batch.columns());
         let counted = columns.filter(|(field, _)| !field.metadata().contains_key(Self::LEFT_OUT));
         let mut columns = Vec::from_iter(counted.map(|(field, column)| (field.name(), column)));

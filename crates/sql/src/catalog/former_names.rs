@@ -20,6 +20,8 @@ const MAX_CHANGES: usize = 100;
 
 /// No relation has this id. Its log has the names of dropped relations that may have hidden others on a search path.
 const DROPPED: RelationId = RelationId(0);
+/// Nor this. Its log has the names that tables gave up, or passed on, before they were dropped.
+const REPLACED: RelationId = RelationId(1);
 
 pub(super) type NameLogs = BTreeMap<RelationId, Arc<NameLog>>;
 pub type ColumnNames = Vec<(ColumnId, String)>;
@@ -28,6 +30,9 @@ pub type ColumnNames = Vec<(ColumnId, String)>;
 pub(super) struct NameLog {
     /// The time of the last change that has been forgotten.
     known_since: Option<Time>,
+    /// That of the last among those that renamed a column.
+    #[serde(default)]
+    renames_known_since: Option<Time>,
     /// The oldest first.
     changes: Vec<NameChange>,
 }
@@ -41,6 +46,8 @@ struct NameChange {
     former_columns: Vec<(ColumnId, Option<String>)>,
     /// Whether a subscriber to whole rows has gone on without the columns that it added.
     has_narrow_subscribers: bool,
+    #[serde(default)]
+    renames_a_column: bool,
     /// A lineage that had `former_name` later, and has been dropped with its log.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     dropped_holder: Option<RelationId>,
@@ -72,12 +79,28 @@ impl NameLog {
     fn push(&mut self, change: NameChange) {
         self.changes.push(change);
         if self.changes.len() > MAX_CHANGES {
-            self.known_since = self.known_since.max(self.changes.remove(0).time);
+            let forgotten = self.changes.remove(0);
+            self.known_since = self.known_since.max(forgotten.time);
+            if forgotten.renames_a_column {
+                self.renames_known_since = forgotten.time;
+            }
         }
     }
 }
 
 impl NameChange {
+    /// Of a relation that is being dropped, and had `name` up to the time `until`, or up to now if that is the greatest.
+    fn of_dropped(name: QualifiedName, until: Option<Time>) -> Self {
+        Self {
+            time: until.filter(|until| *until < Time::MAX),
+            former_name: name,
+            former_columns: Vec::new(),
+            has_narrow_subscribers: false,
+            renames_a_column: false,
+            dropped_holder: None,
+        }
+    }
+
     fn between(old: &Relation, new: &Relation) -> Option<Self> {
         let [before, after] = [old, new].map(|version| BTreeMap::from_iter(version.columns()));
         let ids = BTreeSet::from_iter(before.keys().chain(after.keys()));
@@ -87,6 +110,7 @@ impl NameChange {
             time: None,
             former_name: old.qualified.clone(),
             former_columns,
+            renames_a_column: before.iter().any(|(id, name)| after.get(id).is_some_and(|new| new != name)),
             has_narrow_subscribers: false,
             dropped_holder: None,
         })
@@ -113,10 +137,18 @@ impl Catalog {
                 let changes = earlier.name_changes(lineage).iter().map(|change| (&change.former_name, change.time));
                 for (name, until) in changes.chain([(&old.name, Some(Time::MAX))]) {
                     let is_before = |it: &NameChange| it.former_name == *name && it.time.is_some() && it.time < until;
-                    for log in logs.values_mut() {
+                    for (_, log) in logs.iter_mut().filter(|(id, _)| **id != REPLACED) {
                         if let Some(last) = log.changes.iter().rposition(is_before) {
                             Arc::make_mut(log).changes[last].dropped_holder = Some(lineage);
                         }
+                    }
+                    if old.is_table()
+                        && !super::is_temporary(&name.schema)
+                        && (*name != old.name || self.holder_of(name).is_some())
+                    {
+                        let change =
+                            NameChange { dropped_holder: Some(lineage), ..NameChange::of_dropped(name.clone(), until) };
+                        Arc::make_mut(logs.entry(REPLACED).or_default()).push(change);
                     }
                     let last = vacated.entry((&name.name, &name.schema)).or_default();
                     *last = until.max(*last);
@@ -127,20 +159,15 @@ impl Catalog {
             Vec::from_iter(vacated.into_iter().filter(|((name, schema), _)| self.has_namesake(name, schema)));
         hiding.sort_by_key(|(_, until)| *until);
         for ((name, schema), until) in hiding {
-            Arc::make_mut(logs.entry(DROPPED).or_default()).push(NameChange {
-                time: until.filter(|until| *until < Time::MAX),
-                former_name: QualifiedName::new(schema, name),
-                former_columns: Vec::new(),
-                has_narrow_subscribers: false,
-                dropped_holder: None,
-            });
+            Arc::make_mut(logs.entry(DROPPED).or_default())
+                .push(NameChange::of_dropped(QualifiedName::new(schema, name), until));
         }
         logs
     }
 
     /// Whether a lasting relation outside `schema` has this `name`, or has had it.
     fn has_namesake(&self, name: &str, schema: &str) -> bool {
-        let logs = self.name_logs.iter().filter(|(lineage, _)| **lineage != DROPPED);
+        let logs = self.name_logs.iter().filter(|(lineage, _)| ![DROPPED, REPLACED].contains(lineage));
         let former = logs.flat_map(|(_, log)| &log.changes).map(|change| &change.former_name);
         self.definitions
             .values()
@@ -190,11 +217,12 @@ impl Catalog {
         self.relation(name).ok().map(|holder| holder.lineage).or_else(former)
     }
 
-    /// The relations that have been called `name` at some time from `since` on, and no longer are.
-    pub fn former_holders(&self, name: &str, since: Time) -> impl Iterator<Item = &Arc<Relation>> {
-        let held_it = move |change: &NameChange| change.time > Some(since) && is_called(&change.former_name, name);
-        let logs = self.name_logs.iter().filter(move |(_, log)| log.changes.iter().any(held_it));
-        logs.filter_map(|(lineage, _)| self.current(*lineage)).filter(move |it| !is_called(&it.qualified, name))
+    /// The lineages that have been called `name` before some change after `since`. They may have been dropped.
+    pub fn former_holders(&self, name: &str, since: Time) -> BTreeSet<RelationId> {
+        let logs = self.name_logs.iter().filter(|(id, _)| **id != DROPPED);
+        let changes = logs.flat_map(|(&id, log)| log.changes.iter().map(move |it| (id, it)));
+        let held = changes.filter(|(_, it)| it.time > Some(since) && is_called(&it.former_name, name));
+        held.filter_map(|(id, it)| if id == REPLACED { it.dropped_holder } else { Some(id) }).collect()
     }
 
     /// What the columns of `relation` were called when it first had the `name`, from `since` on.
@@ -205,7 +233,10 @@ impl Catalog {
             let message = format!("the names of \"{name}\" have changed over {MAX_CHANGES} times since time {since}");
             Error::new(SqlState::SNAPSHOT_TOO_OLD, message).with_hint("Start again, with the names that it has now.")
         };
-        self.names_at(relation.lineage, named.unwrap_or(since)).map(|(_, columns)| columns).ok_or_else(forgotten)
+        // Only the rename of a column gives a name another meaning, so other changes may have been forgotten.
+        let log = self.name_logs.get(&relation.lineage).filter(|log| log.renames_known_since <= Some(since));
+        let time = named.unwrap_or(since).max(log.and_then(|log| log.known_since).unwrap_or(since));
+        self.names_at(relation.lineage, time).map(|(_, columns)| columns).ok_or_else(forgotten)
     }
 
     /// Moves each of a producer's `names` whose column has been dropped to the next column that had its last name, or else the producer's.

@@ -3,6 +3,7 @@
 //! A stream keeps only which columns its names stand for. Types, defaults and constraints are those that the table has
 //! when a batch comes.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use arrow::array::{RecordBatch, RecordBatchOptions};
@@ -46,9 +47,9 @@ impl Target {
         })
     }
 
-    /// The tables that the producer's earlier streams may have written to.
-    pub fn earlier_tables(&self, catalog: &Catalog) -> Vec<Arc<Relation>> {
-        catalog.former_holders(&self.name, self.names_at).cloned().collect()
+    /// The lineages of the tables that the producer's earlier streams may have written to.
+    pub fn earlier_tables(&self, catalog: &Catalog) -> BTreeSet<sql::RelationId> {
+        catalog.former_holders(&self.name, self.names_at)
     }
 
     /// The time of the stream's names, unless a stream with those of `time` would mean the same.
