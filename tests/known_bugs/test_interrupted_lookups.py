@@ -1,17 +1,20 @@
 """A read still ends with a node that has sent it many rows from which no other could go on."""
 
-from harness.known import KnownIssue, certain_known_issue
+from harness.known import KnownIssue, known_issue
 from pyarrow import flight
 from test_interrupted_reads import FILLER, ROWS, TABLE, HalfRead
 
 
-@certain_known_issue
+@known_issue
 def test_a_large_lookup_of_many_keys_outlasts_a_node_that_stops_in_the_middle_of_its_part(start_cluster):
     cluster = start_cluster().wait_settled()
     node = cluster[0]
     node.sql(TABLE)
     node.sql(f"INSERT INTO t SELECT id, id % 100, {FILLER} FROM generate_series(0, {ROWS - 1}) AS id")
     answer = HalfRead(node, sql=f"SELECT * FROM t WHERE depot IN {tuple(range(100))}")
+    # The first rows may all be another owner's.
+    while len(answer.ids) < ROWS // 2:
+        answer.read()
     cluster[2].kill()
     try:
         ids = answer.finish()

@@ -10,7 +10,10 @@ fn fork(lost: usize, diverging: &[usize]) {
     cluster.disks_never_go_back = true;
     let backups = [0, 1].map(|node| cluster.back_up(node));
     cluster.write(lost);
+    // What a node knows to be confirmed is saved with its next entries.
+    cluster.until_all_is_known_to(2);
     cluster.settle();
+    cluster.until_all_is_known_to(2);
     cluster.kill(0..3);
     (0..2).for_each(|node| cluster.restore(node, &backups[node]));
     cluster.start(0..2);

@@ -282,6 +282,12 @@ impl Cluster {
         sleep(Duration::from_millis(300));
     }
 
+    /// Commits don't wait for a voter that is slow, so this does.
+    pub fn until_all_is_known_to(&self, node: usize) {
+        let knows_all = || self.log(node).last_known().unwrap().0.len() >= self.confirmed.len();
+        self.until("word of the last commit", || knows_all().then_some(()));
+    }
+
     pub fn write(&mut self, count: usize) {
         self.write_among(&self.up(), count);
     }
