@@ -8,7 +8,7 @@ use super::tests::{settled, shape};
 use super::{Checked, Event, HostId, Shape, World, ms};
 use crate::clock::BEAT;
 use crate::measurements::{PERIOD, WINDOW};
-use crate::{Measurements, Remedy, Shed, Slowness, Space, membership};
+use crate::{Measurements, Remedy, Space, membership};
 
 const GIB: u64 = 1 << 30;
 /// A tick crosses a link about this many times in sequence.
