@@ -22,11 +22,11 @@ def test_a_file_that_was_sorted_anew_needs_a_label(cluster, db, tmp_path):
 
 @certain_known_issue
 def test_a_stopped_load_goes_on_after_its_file_and_its_type_have_both_changed(cluster, db, tmp_path):
-    """Cause: batches are compared in the table's types."""
+    """Cause: its first row and its batches are compared in the table's types."""
     db.execute("CREATE TABLE t (n INT)")
     assert "rows are in" in load(cluster, tmp_path / "a.csv", [*range(100_000), "oops"]).stderr
     db.execute("ALTER TABLE t ALTER n TYPE NUMERIC(12, 2)")
     done = load(cluster, tmp_path / "a.csv", [*range(100_000), 0.5])
-    if "went on differently" in done.stderr:
+    if "stopped half way" in done.stderr:
         raise KnownIssue(done.stderr)
     assert db.execute("SELECT count(*) FROM t").fetchone() == (100_001,)
