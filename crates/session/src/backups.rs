@@ -177,7 +177,7 @@ fn relations(catalog: &Catalog) -> Vec<backup::Relation> {
             unproved: None,
         }
     };
-    catalog.listed().into_iter().map(describe).collect()
+    catalog.listed().map(describe).collect()
 }
 
 /// Of the relation with exactly this name. If `"public.a"` was not restored, its grants must not go to `a`.
