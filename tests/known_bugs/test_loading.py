@@ -1,7 +1,8 @@
 """Versions of a file that a load can't match with what it has loaded."""
 
 from harness import deltrie
-from harness.known import KnownIssue, certain_known_issue
+from harness.known import KnownIssue, certain_known_issue, known_issue
+from test_restore_runs import restoring, run
 
 
 def load(cluster, path, rows):
@@ -30,3 +31,19 @@ def test_a_stopped_load_goes_on_after_its_file_and_its_type_have_both_changed(cl
     if "stopped half way" in done.stderr:
         raise KnownIssue(done.stderr)
     assert db.execute("SELECT count(*) FROM t").fetchone() == (100_001,)
+
+
+@known_issue
+def test_a_restore_that_was_killed_at_once_is_not_ended_by_a_dump(start_cluster, tmp_path):
+    old, new = (start_cluster(name, nodes=1, workers=1, flags=["--copies", 1])[0] for name in ("old", "new"))
+    old.sql("CREATE TABLE countries AS SELECT 'NZ' AS code")
+    run("dump", tmp_path / "dump", old)
+    old.sql("DROP TABLE countries; CREATE TABLE orders AS SELECT n FROM generate_series(1, 1000000) n")
+    run("backup", tmp_path / "backup", old)
+    with restoring(tmp_path / "backup", new, until="orders") as process:
+        process.kill()
+    deltrie("load", tmp_path / "dump", "--at", new.address)
+    done = deltrie("backup", tmp_path / "next", "--at", new.address)
+    if done.returncode == 0:
+        raise KnownIssue(done.stdout)
+    assert "has not finished" in done.stderr
