@@ -875,6 +875,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [Two transaction commands differed from PostgreSQL's](bugs/bug-new-two-transaction-commands-differ-from-postgresql.md)
 - [Rows of RETURNING that nobody read filled memory](bugs/bug-new-unread-returning-rows-filled-memory.md)
 - [`deltrie up` forgot its credentials](bugs/bug-new-up-forgot-its-credentials.md)
+- [Upserts of rows on a slow disk stop the ticks](bugs/bug-new-upserts-of-cold-rows-stop-the-ticks.md)
 - [Views are not always fresh at full size](bugs/bug-new-views-are-not-always-fresh-at-full-size.md)
 - [Views stay stale while failures come faster than they and their inputs catch up](bugs/bug-new-views-stay-stale-in-a-storm.md)
 - [Waits for a sequence added up](bugs/bug-new-waits-for-a-sequence-added-up.md)
