@@ -645,6 +645,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A sink's types were checked only when it connected, and an old sink's never](bugs/bug-new-a-sinks-types-were-checked-only-when-it-connected.md)
 - [A slow coordinator resigns though no other can be elected](bugs/bug-new-a-slow-coordinator-resigns-though-no-other-can-be-elected.md)
 - [A slow link failed backups and restores](bugs/bug-new-a-slow-link-failed-backups-and-restores.md)
+- [A small batch retracts more than fits in memory](bugs/bug-new-a-small-batch-retracts-more-than-fits.md)
 - [A small, busy node refused writes while its disk was empty](bugs/bug-new-a-small-busy-node-refused-writes.md)
 - [A small query is refused beside a greedy one](bugs/bug-new-a-small-query-is-refused-beside-a-greedy-one.md)
 - [A small worker computed its views from their tables after a restart](bugs/bug-new-a-small-worker-computed-its-views-again.md)
@@ -794,6 +795,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [lag with a long default passed the memory limit](bugs/bug-new-lag-with-a-long-default-passed-the-memory-limit.md)
 - [Large batches waited behind another table's lock](bugs/bug-new-large-batches-waited-behind-another-tables-lock.md)
 - [A producer's large lists were not weighed](bugs/bug-new-large-lists-were-not-weighed.md)
+- [The large rows of one key are read many times](bugs/bug-new-large-rows-of-one-key-are-read-many-times.md)
 - [Lazy patterns, and groups, took other text than in PostgreSQL](bugs/bug-new-lazy-patterns-and-groups-took-other-text.md)
 - [Leaders resigned after their own stalls](bugs/bug-new-leaders-resigned-after-their-own-stalls.md)
 - [Leave to replace a table held for ever, and on other servers](bugs/bug-new-leave-to-replace-a-table-held-for-ever.md)
