@@ -533,6 +533,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A JSON column's default held a whole source up](bugs/bug-new-a-json-default-held-a-whole-source-up.md)
 - [A Kafka position did not say what it was in](bugs/bug-new-a-kafka-position-did-not-say-what-it-was-in.md)
 - [A Kafka sink ignored its topic's settings](bugs/bug-new-a-kafka-sink-ignored-its-topics-settings.md)
+- [A Kafka sink needed a right that was not documented](bugs/bug-new-a-kafka-sink-needed-a-right-that-was-not-documented.md)
 - [A Kafka sink took its key on trust](bugs/bug-new-a-kafka-sink-took-its-key-on-trust.md)
 - [A Kafka source skipped what it could not read](bugs/bug-new-a-kafka-source-skipped-what-it-could-not-read.md)
 - [A Kafka source's questions waited behind its fetches](bugs/bug-new-a-kafka-sources-questions-waited-behind-its-fetches.md)
@@ -567,6 +568,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A name such as `and` or `union` hid a chain that overflowed the stack](bugs/bug-new-a-name-like-and-hid-a-deep-chain.md)
 - [A name with a dot replaced another's view](bugs/bug-new-a-name-with-a-dot-replaced-anothers-view.md)
 - [A new coordinator started the search for members afresh](bugs/bug-new-a-new-coordinator-starts-the-search-for-members-afresh.md)
+- [A new file is taken for one that the last release loaded](bugs/bug-new-a-new-file-is-taken-for-one-that-the-last-release-loaded.md)
 - [A new label of an enum failed its readers](bugs/bug-new-a-new-label-failed-readers.md)
 - [A new subscriber missed a table that was being replaced](bugs/bug-new-a-new-subscriber-missed-a-table-that-was-being-replaced.md)
 - [A node once ended with nothing in its log](bugs/bug-new-a-node-once-ended-with-nothing-in-its-log.md)
@@ -623,6 +625,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A rollback did not undo settings](bugs/bug-new-a-rollback-did-not-undo-settings.md)
 - [A root's replica identity had to match its partitions'](bugs/bug-new-a-roots-replica-identity-had-to-match-its-partitions.md)
 - [A row got a deleted row's large value](bugs/bug-new-a-row-got-a-deleted-rows-large-value.md)
+- [A running source reloads for two harmless migrations](bugs/bug-new-a-running-source-reloads-for-two-harmless-migrations.md)
 - [A saved batch was said to be unapplied](bugs/bug-new-a-saved-batch-was-said-to-be-unapplied.md)
 - [A scalar subquery turned infinity into the largest float](bugs/bug-new-a-scalar-subquery-turned-infinity-into-a-number.md)
 - [A second outage uses up a subscriber's time to resume, as promised](bugs/bug-new-a-second-outage-uses-up-the-time-to-resume.md)
@@ -764,6 +767,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [Debezium's microseconds were read as seconds](bugs/bug-new-debeziums-microseconds-were-read-as-seconds.md)
 - [Debezium's money and bits were stored as base64](bugs/bug-new-debeziums-money-and-bits-were-stored-as-base64.md)
 - [Debezium's NULL erased a long array](bugs/bug-new-debeziums-null-erased-a-long-array.md)
+- [Debezium's repeats can stop a source](bugs/bug-new-debeziums-repeats-can-stop-a-source.md)
 - [Decoy salts showed which users exist](bugs/bug-new-decoy-salts-showed-which-users-exist.md)
 - [Backups did not restore, or meant something else, since definitions were patched as text](bugs/bug-new-definitions-were-patched-as-text.md)
 - [Deletes are refused after another program has filled the disk](bugs/bug-new-deletes-are-refused-after-another-program-fills-the-disk.md)
@@ -802,6 +806,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [The queue for locks starved a request, and missed a deadlock](bugs/bug-new-locks-starved-and-missed-a-deadlock.md)
 - [Making credentials again could destroy good ones](bugs/bug-new-making-credentials-destroyed-good-ones.md)
 - [Malformed JSON was loaded](bugs/bug-new-malformed-json-was-loaded.md)
+- [Many drops of one name hide other tables' past](bugs/bug-new-many-drops-of-one-name-hide-other-tables-past.md)
 - [Millions of upserts in one batch hold up all other writes](bugs/bug-new-millions-of-upserts-hold-up-other-writes.md)
 - [A stored name was looked up again, and found something else](bugs/bug-new-names-were-looked-up-again.md)
 - [Nanoseconds were cut in silence](bugs/bug-new-nanoseconds-were-cut-in-silence.md)
