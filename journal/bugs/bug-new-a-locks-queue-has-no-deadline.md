@@ -16,9 +16,26 @@ After 11 s it is refused with 57P03, if those were half of its wait. That leaves
 | End it if ticks are slow | Those same holders are what makes ticks slow. |
 | End it once a few holders have gone ahead | When a long holder ends, all but the first few behind it would fail, though the queue is moving fast again. |
 
-**Cost:** A queue that would have drained in 20 s now refuses its tail. An `ALTER`'s own ticks are work and not a wait, and still have no bound.
+**Cost:** A queue that would have drained in 20 s now refuses its tail.
 
-**Still open:** Only the queue is bounded. [Later audits](../760-did-earlier-claims-and-outboxes-keep-the-promises.md) on three nodes saw a `COMMIT` and an `UPDATE` take 17 s, with ticks up to 4.5 s apart,
+That bounded only the queue. [Later audits](../760-did-earlier-claims-and-outboxes-keep-the-promises.md) on three nodes saw a `COMMIT` and an `UPDATE` take 17 s, with ticks up to 4.5 s apart,
 and seven changes to tables and views take 18 to 21 s.
 
-**Test:** `tests/test_lock_queues.py`.
+**Cause of those:** A step gave up only while ticks stood still. A write's wait for its tick was not counted against later steps, and each sequence and each part of a rewrite began a new 13 s.
+Beside a node 200 ms away, with 28 statements at once, a `CREATE TABLE` took 41 s and an `UPDATE` of twelve sequences 66 s.
+
+**Their fix:** A request has one clock, from its port on (`node::deadline::clock`). It is due when its waits add up to 13 s, or 13 s after it arrived if half of its time was lost. A step that needs only ticks then gives up if there has been a
+failure or a slow node, though ticks go on. Producers, staged writes and waits for room keep the patient rule. Those 28 statements were then all answered within 13.1 s.
+We first counted a slow node only while commits were a second apart. That bounded none of them.
+
+**Its cost:** 22 of those 28 were refused or left in doubt, where all but one had succeeded late.
+
+**Still open:** A statement that works for over 7 s and then meets a failure may wait as long again. To end it at 13 s would also end long work at any short failure, so that was not tried.
+Three full audits ran side by side, once each, with 420 s of faults, on a machine with up to five times as much work as cores. Their build, 1baaa5dd, still had the first rule for a slow node, and a new wait for each sequence.
+
+| Seed | Outcome |
+| --- | --- |
+| 6402 | An `ALTER TABLE` was left in doubt after 18.5 s, while ticks stood still. That fits 9 s of work and 9 s of waiting, but was not traced. |
+| 7601, 7602 | Every promise was kept. So it was in one run of seed 7602 before the fix. |
+
+**Test:** `tests/test_lock_queues.py` and `tests/test_deadlines.py`. The last test of `crates/node/src/deadline/tests.rs` is expected to fail.

@@ -151,3 +151,13 @@ fn ticks_that_are_two_seconds_apart_are_lost_time_only_beside_a_slow_node() {
         assert!(!pulse.is_overdue(at(47), at(60)));
     }
 }
+
+/// Known to fail. Work that is nearly done by the deadline can't be told from long work, which must outlast a short failure.
+#[test]
+#[should_panic(expected = "it is answered late")]
+fn a_request_that_meets_a_failure_after_nine_seconds_of_work_is_answered_within_fifteen() {
+    let work = Duration::from_secs(9);
+    let answered = work + clock::time_left(work, Duration::ZERO);
+    assert!(answered <= 2 * work);
+    assert!(answered <= Duration::from_secs(15), "it is answered late, after {answered:?}");
+}
