@@ -678,6 +678,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A test of a subquery went through all pairs of equal rows](bugs/bug-new-a-test-of-a-subquery-went-through-all-equal-pairs.md)
 - [A fault test waited for a move that was already over](bugs/bug-new-a-test-waited-for-a-move-that-was-over.md)
 - [A TEXT constant was compared as a CITEXT](bugs/bug-new-a-text-constant-was-compared-as-citext.md)
+- [A timeout did not stop setval for each row](bugs/bug-new-a-timeout-did-not-stop-setval-for-each-row.md)
 - [A transaction went on with a table that another had replaced](bugs/bug-new-a-transaction-went-on-with-a-replaced-table.md)
 - [A transaction's sequence lost its place](bugs/bug-new-a-transactions-sequence-lost-its-place.md)
 - [A truncation left later rows](bugs/bug-new-a-truncation-left-later-rows.md)

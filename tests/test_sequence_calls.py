@@ -98,3 +98,11 @@ def test_many_correlated_subqueries_may_draw(db, pick):
     db.execute("CREATE SEQUENCE s; CREATE TABLE t (id INT); INSERT INTO t VALUES (1), (2)")
     rows = db.execute(f"SELECT {', '.join([f'(SELECT {pick})'] * 8)} FROM t").fetchall()
     assert len(rows) == 2 and all(all(row) for row in rows)
+
+
+def test_a_timeout_stops_a_statement_that_sets_a_sequence_for_each_row(db):
+    db.execute("CREATE SEQUENCE s")
+    with pytest.raises(errors.QueryCanceled), db.transaction():
+        db.execute("SET LOCAL statement_timeout = 200")
+        db.execute("SELECT setval('s', n) FROM generate_series(1, 4000) n")
+    assert db.execute("SELECT last_value < 4000 FROM s").fetchall() == [(True,)]

@@ -315,6 +315,8 @@ impl sql::Sequences for SessionSequences {
 
     fn set(&self, object: &Object, value: i64, is_called: bool) -> Result<()> {
         self.require(Need::Setval(object.id))?;
+        // Once it has begun, it runs to its end.
+        sql::budget::check_wanted()?;
         let name = object.name.clone();
         let set = move |sequence: &mut Sequence| sequence.set(value, is_called, &name);
         let (altered, set_own) = (self.altered(object)?, set.clone());
