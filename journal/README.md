@@ -249,6 +249,7 @@ latter, so some that are named here are not in the history.
 - [740](740-what-does-a-newcomer-trip-over.md) What does a newcomer trip over?
 - [741](741-what-did-the-build-wait-for.md) What did the build wait for?
 - [775](775-how-do-we-check-interleaved-transactions.md) How do we check interleaved transactions?
+- [780](780-what-did-the-fixes-cost.md) What did the fixes cost?
 
 ## Bugs
 

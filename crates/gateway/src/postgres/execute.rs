@@ -140,9 +140,6 @@ impl Connection {
             Statement::Query(_) | Statement::Subscribe(_) => {
                 self.rows(parsed, statement, parameters).await.map(Outcome::Rows)
             }
-            Statement::CopyTo(_) | Statement::CopyFrom(_) if !self.wire.carries_copy => {
-                Err(Error::unsupported("COPY over HTTP").with_hint("Use SELECT or INSERT, or psql."))
-            }
             Statement::CopyTo(copy) => self.copy_to(parsed, copy, parameters).await.map(Outcome::Done),
             Statement::CopyFrom(copy) => {
                 let tag = self.copy_from(copy).await?;
@@ -494,6 +491,7 @@ impl Connection {
     }
 
     async fn copy_to(&mut self, parsed: &Parsed, copy: &CopyTo, parameters: &[ScalarValue]) -> Result<String> {
+        self.wire.check_carries_copy()?;
         let dialect = Dialect::new(&copy.options)?;
         let mut rows = self.rows(parsed, &copy.rows, parameters).await?;
         let (format, fields) = (dialect.format(), rows.schema().fields());
@@ -517,6 +515,7 @@ impl Connection {
         let table = self.transaction.preview(&latest)?.table_on(&copy.table, self.session.path())?.clone();
         let need = Need::to_copy(&table, copy.columns.iter().any(|name| name == sql::DIFF));
         self.require(need.clone())?;
+        self.wire.check_carries_copy()?;
         let now = self.interrupt.guard(&mut self.wire, self.transaction.time_for(&table)).await?;
         let (format, fields) = (dialect.format(), copied_fields(&table, &copy.columns)?);
         self.wire.put(CopyInResponse::new(format as i8, fields.len() as i16, vec![format as i16; fields.len()]));

@@ -132,6 +132,11 @@ impl Wire {
         }
     }
 
+    pub fn check_carries_copy(&self) -> Result<()> {
+        let refusal = || Error::unsupported("COPY over HTTP").with_hint("Use SELECT or INSERT, or psql.");
+        if self.carries_copy { Ok(()) } else { Err(refusal()) }
+    }
+
     /// Long messages take turns in `lanes`.
     pub fn set_limit(&mut self, limit_bytes: usize, lanes: Option<Lanes>) {
         (self.limit_bytes, self.lanes) = (limit_bytes, lanes);
