@@ -27,10 +27,9 @@ def test_a_staged_deletion_and_its_rollback_fit_in_a_small_node(start_cluster, m
                 raise KnownIssue from error
     deadline = time.monotonic() + 60
     while "rolled back a staged write" not in (log := cluster.logs()):
-        if re.search("not rolled back yet.*needs more memory than this node can spare", log):
-            assert cluster[1].sql("SELECT count(*) FROM t") == [(rows,)]
-            raise KnownIssue("the rollback lacks memory")
-        assert "a staged write is not rolled back yet" not in log
         assert time.monotonic() < deadline
         time.sleep(0.1)
     assert cluster[1].sql("SELECT count(*) FROM t") == [(rows,)]
+    if retries := re.findall("a staged write is not rolled back yet.*", log):
+        assert all("needs more memory than this node can spare" in retry for retry in retries), retries
+        raise KnownIssue(retries)
