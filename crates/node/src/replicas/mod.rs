@@ -125,6 +125,8 @@ fn require_room(core: &Replication, is_base: bool, has_views: bool, bytes: u64) 
 struct NetSize {
     /// What it replaces, if it is a base.
     replaced_bytes: u64,
+    /// The part of that which is free at once. The rest is log, and goes only if there is room to compact that.
+    chain_bytes: u64,
     written_bytes: u64,
 }
 
@@ -133,12 +135,13 @@ impl NetSize {
     const LEEWAY_BYTES: u64 = 64 << 10;
 
     fn of(store: &store::Store, range: HashRange) -> Self {
-        Self { replaced_bytes: store.replaceable_bytes(range), written_bytes: 0 }
+        let chain_bytes = store.chain(range).iter().map(store::Snapshot::size_bytes).sum();
+        Self { replaced_bytes: store.replaceable_bytes(range), chain_bytes, written_bytes: 0 }
     }
 
     fn add(&mut self, core: &Replication, is_base: bool, bytes: u64) -> anyhow::Result<()> {
         self.written_bytes += bytes;
-        let is_cheap = self.written_bytes <= Self::LEEWAY_BYTES + if is_base { self.replaced_bytes } else { 0 };
+        let is_cheap = self.written_bytes <= Self::LEEWAY_BYTES + if is_base { self.chain_bytes } else { 0 };
         let fits = is_cheap || core.last_room_bytes().is_none() || !core.store.usage()?.crowds_out_deletes(bytes);
         anyhow::ensure!(fits, NoRoom("the disk is full"));
         Ok(())
