@@ -137,6 +137,14 @@ def test_a_writer_can_load_and_a_reader_can_only_dump(secure, tmp_path):
     assert (tmp_path / "out.csv").read_text() == "a\n1\n"
 
 
+def test_a_command_that_names_a_user_without_credentials_does_not_act_as_the_administrator(cluster, db, tmp_path):
+    db.execute("CREATE TABLE guarded (a INTEGER)")
+    (tmp_path / "in.csv").write_text("a\n1\n")
+    done = deltrie("load", tmp_path / "in.csv", "--table", "guarded", "--at", cluster[0].address, "--user", "reader")
+    assert done.returncode == 1 and "needs --credentials" in done.stderr
+    assert db.execute("TABLE guarded").fetchall() == []
+
+
 def test_a_load_that_another_user_runs_again_doubles_nothing(secure, tmp_path):
     secure[0].sql("CREATE TABLE loaded_twice (a INTEGER)")
     (tmp_path / "ca.pem").write_bytes((secure.credentials / "ca.pem").read_bytes())

@@ -4,7 +4,7 @@ mod http;
 
 use std::path::PathBuf;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use client::{Cluster, Login};
 use gateway::ADMINISTRATOR;
 use serde::Deserialize;
@@ -21,13 +21,19 @@ pub struct Remote {
     /// For a secure cluster: a folder with its ca.pem, and with the password of --user in a file called password
     #[arg(long, env = "DELTRIE_CREDENTIALS", value_name = "DIR")]
     credentials: Option<PathBuf>,
-    /// Who to be, in a secure cluster
+    /// Who to be. Anyone but the administrator needs --credentials
     #[arg(long, env = "DELTRIE_USER", default_value = ADMINISTRATOR)]
     user: String,
 }
 
 impl Remote {
     pub fn login(&self) -> Result<Option<Login>> {
+        // A request that names no user is the administrator's.
+        ensure!(
+            self.credentials.is_some() || self.user == ADMINISTRATOR,
+            "nothing was done, as user \"{}\" needs --credentials: a password is only sent over TLS",
+            self.user
+        );
         self.credentials.as_ref().map(|dir| Login::load(dir, &self.user)).transpose()
     }
 
