@@ -465,6 +465,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A cold start left shards on nodes where they did not fit](bugs/bug-new-a-cold-start-left-shards-where-they-did-not-fit.md)
 - [The schema before a column's table was ignored](bugs/bug-new-a-columns-schema-was-ignored.md)
 - [A command crashed as it ended](bugs/bug-new-a-command-crashed-as-it-ended.md)
+- [A command ignored `--user` without `--credentials`](bugs/bug-new-a-command-ignored-its-user.md)
 - [A commit dropped a table after it had lost its lock](bugs/bug-new-a-commit-dropped-a-table-after-losing-its-lock.md)
 - [A commit dropped a table before the rows of its successor were saved](bugs/bug-new-a-commit-dropped-a-table-before-its-rows-were-saved.md)
 - [A commit of many views held up all writers](bugs/bug-new-a-commit-of-many-views-held-up-all-writers.md)
@@ -588,6 +589,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A PostgreSQL sink could not apply some updates](bugs/bug-new-a-postgres-sink-could-not-apply-some-updates.md)
 - [A power cut in the founding left no way on](bugs/bug-new-a-power-cut-in-the-founding-left-no-way-on.md)
 - [A prepared `FETCH` gave values under the wrong names](bugs/bug-new-a-prepared-fetch-gave-values-under-the-wrong-names.md)
+- [A producer forgot the names that were newer than it](bugs/bug-new-a-producer-forgot-its-newer-names.md)
 - [A producer forgot its number when its user began to count](bugs/bug-new-a-producer-forgot-its-number-as-a-user.md)
 - [A producer that connects again returns to the table that it had left](bugs/bug-new-a-producer-returns-to-the-table-that-it-left.md)
 - [A producer's batch is converted with no budget](bugs/bug-new-a-producers-batch-is-converted-with-no-budget.md)

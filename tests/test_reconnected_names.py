@@ -71,6 +71,23 @@ def test_a_producers_names_stay_with_the_columns_of_the_table_that_it_has_moved_
     assert node.sql("SELECT dollars, price FROM t ORDER BY dollars + price") == [(2, 0), (3, 0), (4, 0)]
 
 
+@pytest.mark.parametrize("is_used, rows", [(True, [(7, None)] * 3), (False, [(None, 7)] * 2)])
+def test_a_name_that_is_newer_than_a_producer_stays_with_the_column_that_it_first_wrote(alone, is_used, rows):
+    node = alone[0]
+    node.sql("CREATE TABLE t (id INT)")
+    with deltrie.connect(node.address).producer("t", name="p") as producer:
+        save(producer, id=1)
+        node.sql("ALTER TABLE t RENAME TO live; ALTER TABLE live ADD price INT")
+        if is_used:
+            save(producer, id=2, price=7)
+        node.sql("ALTER TABLE live RENAME price TO dollars; ALTER TABLE live ADD price INT")
+        # Another type takes another stream.
+        save(producer, id=3, price=7.0)
+        alone.restart_all()
+        save(producer, id=4, price=7.0)
+    assert node.sql("SELECT dollars, price FROM live WHERE id > 1") == rows
+
+
 def stream(client, producer, **more):
     command = json.dumps({"table": "t", "producer": producer} | more)
     return client.do_put(flight.FlightDescriptor.for_command(command), BATCH.schema)
@@ -95,6 +112,21 @@ def test_the_first_acknowledgement_gives_the_time_of_names_that_have_changed_sin
         run(db, "ALTER TABLE t RENAME price TO dollars; ALTER TABLE t RENAME cents TO price")
         write(3, *stream(client, "early", names_at=write(2, *early)["names_at"]))
     assert db.execute("SELECT dollars, price FROM t").fetchall() == [(1, 0)] * 3
+
+
+def test_a_newer_name_keeps_its_column_though_its_first_acknowledgement_was_lost(cluster, db):
+    run(db, "CREATE TABLE t (id INT DEFAULT 0)")
+    [(names_at,)] = db.execute("SELECT current_tick()")
+    run(db, "ALTER TABLE t ADD price INT")
+    with cluster[0].flight() as client:
+        write(1, *stream(client, "unheard", names_at=names_at))
+        run(db, "ALTER TABLE t RENAME price TO dollars; ALTER TABLE t ADD price INT")
+        writer, answers = stream(client, "unheard", names_at=names_at)
+        writer.write_with_metadata(BATCH, b'{"seq": 1}')
+        duplicate = json.loads(answers.read().to_pybytes())
+        write(2, writer, answers)
+        write(3, *stream(client, "unheard", names_at=names_at, later_names=duplicate.get("later_names", {})))
+    assert db.execute("SELECT dollars, price FROM t").fetchall() == [(1, None)] * 3
 
 
 def test_a_producer_outlasts_more_swaps_than_are_remembered_but_not_as_many_renames_of_columns(cluster, db):

@@ -43,7 +43,7 @@ class Producer:
         last = nodes.anywhere(lambda client: nodes.act(client, "producer", {"producer": name}))
         self.saved, self.time = last["seq"], last.get("time")
         self._nodes = nodes
-        self._command: dict[str, object] = {"table": table, "producer": name}
+        self._command: dict[str, Any] = {"table": table, "producer": name}
         self._changed = threading.Condition()
         self._unanswered: collections.deque[pa.RecordBatch] = collections.deque()
         self._unanswered_bytes = 0
@@ -210,6 +210,7 @@ class Producer:
                 self._nodes.note_progress()
                 # Later streams mean the same columns, whatever is renamed.
                 self._command.setdefault("names_at", acknowledgement.get("names_at", acknowledgement["time"]))
+                self._command.setdefault("later_names", {}).update(acknowledgement.get("later_names", {}))
                 with self._changed:
                     self._unanswered_bytes -= self._unanswered.popleft().nbytes
                     self.saved, self.time = acknowledgement["seq"], acknowledgement["time"]

@@ -6,7 +6,7 @@
 //! It stops when another producer of its name takes over. But a stream that it gave up on can do that too, from
 //! a node that was only paused. So each stream that was never answered excuses a few such endings.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow, ensure};
@@ -41,12 +41,15 @@ pub trait Acknowledgements {
     fn interrupted(&mut self, failure: &Failure);
 }
 
-#[derive(Deserialize)]
+#[derive(Default, Deserialize)]
 struct Answer {
     seq: u64,
     time: u64,
     /// Set if a name has changed between the stream's opening and `time`.
     names_at: Option<u64>,
+    /// The names that its batch was the first to use, if their columns are newer than the producer.
+    #[serde(default)]
+    later_names: BTreeMap<String, u64>,
 }
 
 /// How far a stream came with taking the producer's name.
@@ -87,7 +90,7 @@ impl<A: Acknowledgements> Producer<A> {
             opening,
             excuses: 0,
             listener,
-            answered: Answer { seq: 0, time: 0, names_at: None },
+            answered: Answer::default(),
             unanswered: VecDeque::new(),
             unanswered_bytes: 0,
             progress: Instant::now(),
@@ -96,7 +99,7 @@ impl<A: Acknowledgements> Producer<A> {
 
     /// Goes on from an earlier run, whose batches up to number `seq` are saved. See [`Client::last_saved`].
     pub fn after(self, seq: u64) -> Self {
-        Self { answered: Answer { seq, time: 0, names_at: None }, ..self }
+        Self { answered: Answer { seq, ..Answer::default() }, ..self }
     }
 
     /// Writes only to the table with this `oid`, and not to a later one of the same name.
@@ -216,6 +219,9 @@ impl<A: Acknowledgements> Producer<A> {
         // Later streams mean the same columns, whatever is renamed.
         if self.command["names_at"].is_null() {
             self.command["names_at"] = answer.names_at.unwrap_or(answer.time).into();
+        }
+        for (name, time) in &answer.later_names {
+            self.command["later_names"][name] = (*time).into();
         }
         (self.answered, self.progress) = (answer, Instant::now());
         Ok(())

@@ -12,6 +12,7 @@ use arrow_flight::{FlightData, PutResult};
 use futures::{FutureExt, Stream};
 use node::{Ack, Receipt, SentHash, Time};
 use serde::Deserialize;
+use serde_json::json;
 use session::access::Caller;
 use session::{Frontend, introspection};
 use sql::{Catalog, Error, Need, Result, Rights, SqlState};
@@ -21,12 +22,14 @@ use tokio_util::task::AbortOnDropHandle;
 use super::inbox::Inbox;
 use super::ipc::{Decoder, too_large};
 use super::{from_json, invalid};
-use target::Target;
+use target::{LaterNames, Target};
 
 /// How far a producer may be ahead of its acknowledgements.
 const BATCHES_AHEAD: usize = 1024;
 /// How far a batch may grow on taking its table's types and defaults. A tick takes it whole, so all others wait for it.
 const MAX_CONVERSION_BYTES: usize = 2 << 30;
+/// Each may cost a look at the table's past when a stream opens.
+const MAX_LATER_NAMES: usize = 4096;
 
 #[derive(Deserialize)]
 struct Command {
@@ -37,7 +40,13 @@ struct Command {
     /// The time whose names it uses. A producer that opens another stream gives the one that its first acknowledgement
     /// named, or else the time of that.
     names_at: Option<u64>,
+    /// All that its acknowledgements have given.
+    #[serde(default)]
+    later_names: LaterNames,
 }
+
+/// A batch's receipt, and the names that it was the first to use.
+type Queued = (Receipt, LaterNames);
 
 #[derive(Deserialize)]
 struct Numbered {
@@ -57,20 +66,22 @@ pub fn acknowledgements(
         let mut producer = None;
         let reading = read(&frontend, &caller, first, input, &mut producer, opened, &receipts);
         if let Err(error) = node::request(reading).await {
-            receipts.send(std::future::ready(Err(error)).boxed()).await.ok();
+            receipts.send((std::future::ready(Err(error)).boxed(), LaterNames::new())).await.ok();
         }
         // The stream keeps its claim until the last receipt has been awaited.
         producer
     }));
     async_stream::try_stream! {
         let _stop = stop;
-        while let Some(receipt) = unanswered.recv().await {
+        while let Some((receipt, later_names)) = unanswered.recv().await {
             let Ack { seq, time, duplicate } = receipt.await?;
             // A duplicate was written with the names of its own time.
             let target = first_target.try_recv().ok().filter(|_| !duplicate);
             let names_at = target.and_then(|target| target.names_unlike_at(&node.known_catalog(), time));
             let names_at = names_at.map(|time| format!(r#", "names_at": {}"#, time.0)).unwrap_or_default();
-            let metadata = format!(r#"{{"seq": {seq}, "time": {}, "duplicate": {duplicate}{names_at}}}"#, time.0);
+            let later = (!later_names.is_empty()).then(|| format!(r#", "later_names": {}"#, json!(later_names)));
+            let later = later.unwrap_or_default();
+            let metadata = format!(r#"{{"seq": {seq}, "time": {}, "duplicate": {duplicate}{names_at}{later}}}"#, time.0);
             yield PutResult { app_metadata: metadata.into() };
         }
         reader.await.map_err(Error::internal)?;
@@ -85,13 +96,16 @@ async fn read(
     mut input: Inbox,
     producer: &mut Option<node::Producer>,
     opened: oneshot::Sender<Target>,
-    receipts: &mpsc::Sender<Receipt>,
+    receipts: &mpsc::Sender<Queued>,
 ) -> Result<()> {
     let descriptor = first.flight_descriptor.as_ref().ok_or_else(|| {
         invalid("the stream has no descriptor to name its table, so nothing was done")
             .with_hint("ADBC sends none for data without batches. To ingest no rows, give it one empty RecordBatch.")
     })?;
     let command: Command = from_json("the descriptor's command", &descriptor.cmd)?;
+    if command.later_names.len() > MAX_LATER_NAMES {
+        return Err(invalid(format!("a producer has up to {MAX_LATER_NAMES} later names")).with_hint("Open it anew."));
+    }
     let (claimed, mut target) = take_over(frontend, caller, &command).await?;
     let producer = producer.insert(claimed);
     if command.names_at.is_none() {
@@ -128,7 +142,7 @@ async fn read(
 async fn take_over(frontend: &Frontend, caller: &Caller, command: &Command) -> Result<(node::Producer, Target)> {
     let node = &frontend.node;
     let find = |catalog: Arc<Catalog>| {
-        let target = Target::find(&catalog, &command.table, command.names_at.map(Time))?;
+        let target = Target::find(&catalog, &command.table, command.names_at.map(Time), &command.later_names)?;
         let table = target.table.clone();
         if command.oid.is_some_and(|oid| oid != introspection::oid(&table)) {
             let message = format!("relation \"{}\" has been dropped, and another has its name", table.name);
@@ -157,8 +171,38 @@ async fn take_over(frontend: &Frontend, caller: &Caller, command: &Command) -> R
     Ok((claim(need).await?, target))
 }
 
-/// Queues batch number `seq`, unless it is a duplicate.
+/// Queues batch number `seq`. A name that is new to the producer stays with the column that this batch writes, or wrote.
 async fn send(
+    frontend: &Frontend,
+    producer: &mut node::Producer,
+    target: &mut Target,
+    input: &mut Inbox,
+    seq: u64,
+    batch: RecordBatch,
+    batch_bytes: usize,
+) -> Result<Queued> {
+    let node = &frontend.node;
+    target.follow(&node.known_catalog())?;
+    let new_names = target.new_names(&batch);
+    let take_up = async |target: &mut Target, time: Option<Time>| {
+        let catalog = node.catalog().await?;
+        target.follow(&catalog)?;
+        let time = time.unwrap_or_else(|| catalog.last_naming());
+        target.take_up(&catalog, &new_names.iter().map(|name| (name.clone(), time)).collect())
+    };
+    let is_next = producer.expects(seq);
+    let later_names = if is_next && !new_names.is_empty() { take_up(target, None).await? } else { LaterNames::new() };
+    let receipt = queue(frontend, producer, target, input, seq, batch, batch_bytes).await?;
+    if is_next || new_names.is_empty() {
+        return Ok((receipt, later_names));
+    }
+    let duplicate = receipt.await?;
+    let later_names = take_up(target, Some(duplicate.time)).await?;
+    Ok((std::future::ready(Ok(duplicate)).boxed(), later_names))
+}
+
+/// Queues batch number `seq`, unless it is a duplicate.
+async fn queue(
     frontend: &Frontend,
     producer: &mut node::Producer,
     target: &mut Target,
@@ -168,7 +212,6 @@ async fn send(
     batch_bytes: usize,
 ) -> Result<Receipt> {
     let node = &frontend.node;
-    target.follow(&node.known_catalog())?;
     let outcome = loop {
         let (table, renamed) = (target.table.clone(), target.renamed(&batch)?);
         let needs = node::in_place(batch_bytes, || [sql::decoding_bytes(&batch), table.conversion_bytes(&renamed)]);

@@ -225,8 +225,14 @@ impl Catalog {
         held.filter_map(|(id, it)| if id == REPLACED { it.dropped_holder } else { Some(id) }).collect()
     }
 
-    /// What the columns of `relation` were called when it first had the `name`, from `since` on.
-    pub fn columns_when_called(&self, relation: &Relation, name: &str, since: Time) -> Result<ColumnNames> {
+    /// What the columns of `relation` were called when it first had the `name`, from `since` on, or at `earliest` if that is later.
+    pub fn columns_when_called(
+        &self,
+        relation: &Relation,
+        name: &str,
+        since: Time,
+        earliest: Time,
+    ) -> Result<ColumnNames> {
         let later = self.name_changes(relation.lineage).iter().filter(|change| change.time > Some(since));
         let named = later.take_while(|it| !is_called(&it.former_name, name)).filter_map(|it| it.time).last();
         let forgotten = || {
@@ -236,7 +242,7 @@ impl Catalog {
         // Only the rename of a column gives a name another meaning, so other changes may have been forgotten.
         let log = self.name_logs.get(&relation.lineage).filter(|log| log.renames_known_since <= Some(since));
         let time = named.unwrap_or(since).max(log.and_then(|log| log.known_since).unwrap_or(since));
-        self.names_at(relation.lineage, time).map(|(_, columns)| columns).ok_or_else(forgotten)
+        self.names_at(relation.lineage, time.max(earliest)).map(|(_, columns)| columns).ok_or_else(forgotten)
     }
 
     /// Moves each of a producer's `names` whose column has been dropped to the next column that had its last name, or else the producer's.

@@ -3,13 +3,16 @@
 //! A stream keeps only which columns its names stand for. Types, defaults and constraints are those that the table has
 //! when a batch comes.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use arrow::array::{RecordBatch, RecordBatchOptions};
 use arrow::datatypes::Schema;
 use node::Time;
 use sql::{Catalog, ColumnNames, Error, Relation, Result};
+
+/// The names that a producer has taken up since it began, each with the time whose column it means.
+pub type LaterNames = BTreeMap<String, Time>;
 
 #[derive(Clone)]
 pub struct Target {
@@ -28,23 +31,44 @@ pub struct Target {
 
 impl Target {
     /// The last table to have been called `name`, for a producer that began with the names of the time `names_at`. Its
-    /// columns go by the names that they had when it became the producer's table. So all of a producer's streams agree,
-    /// whenever they are opened.
-    pub fn find(catalog: &Catalog, name: &str, names_at: Option<Time>) -> Result<Self> {
+    /// columns go by the names that they had when it became the producer's table, but for its `later_names`. So all of a
+    /// producer's streams agree, whenever they are opened.
+    pub fn find(catalog: &Catalog, name: &str, names_at: Option<Time>, later_names: &LaterNames) -> Result<Self> {
         let names_at = names_at.unwrap_or_else(|| catalog.last_naming());
         let holder = catalog.last_holder(name, names_at).and_then(|lineage| catalog.current(lineage));
         let table = catalog.table(holder.map_or(name, |holder| &holder.name))?.clone();
-        let first_names = catalog.columns_when_called(&table, name, names_at)?;
-        let mut names = first_names.clone();
-        catalog.follow_replaced_columns(&table, &mut names, names_at);
-        Ok(Self {
-            has_same_names: names == table.columns(),
-            table,
-            name: name.to_owned(),
-            names,
-            first_names,
-            names_at,
-        })
+        let names = catalog.columns_when_called(&table, name, names_at, names_at)?;
+        let mut target =
+            Self { table, name: name.to_owned(), first_names: names.clone(), names, has_same_names: false, names_at };
+        target.take_up(catalog, later_names)?;
+        Ok(target)
+    }
+
+    /// The names in `batch` that stand for no column yet.
+    pub fn new_names(&self, batch: &RecordBatch) -> Vec<String> {
+        let known = BTreeSet::from_iter(self.names.iter().map(|(_, name)| name.as_str()).chain([sql::DIFF]));
+        let sent = batch.schema_ref().fields().iter().map(|field| field.name());
+        sent.filter(|name| !known.contains(name.as_str())).cloned().collect()
+    }
+
+    /// Has each new name stay with the column that had it at its time. Gives those for which there was one.
+    pub fn take_up(&mut self, catalog: &Catalog, names: &LaterNames) -> Result<LaterNames> {
+        let mut taken = LaterNames::new();
+        if catalog.current(self.table.lineage).is_none() {
+            return Ok(taken);
+        }
+        for time in BTreeSet::from_iter(names.values().copied()) {
+            for column in catalog.columns_when_called(&self.table, &self.name, self.names_at, time)? {
+                if names.get(&column.1) == Some(&time) && self.names.iter().all(|(_, name)| *name != column.1) {
+                    taken.insert(column.1.clone(), time);
+                    self.names.push(column.clone());
+                    self.first_names.push(column);
+                }
+            }
+        }
+        catalog.follow_replaced_columns(&self.table, &mut self.names, self.names_at);
+        self.has_same_names = self.names == self.table.columns();
+        Ok(taken)
     }
 
     /// The lineages of the tables that the producer's earlier streams may have written to.
@@ -55,7 +79,7 @@ impl Target {
     /// The time of the stream's names, unless a stream with those of `time` would mean the same.
     pub fn names_unlike_at(&self, catalog: &Catalog, time: Time) -> Option<Time> {
         let is_alike = |other: Self| other.table.lineage == self.table.lineage && other.names.starts_with(&self.names);
-        (!Self::find(catalog, &self.name, Some(time)).is_ok_and(is_alike)).then_some(self.names_at)
+        (!Self::find(catalog, &self.name, Some(time), &LaterNames::new()).is_ok_and(is_alike)).then_some(self.names_at)
     }
 
     /// Takes the table as `catalog` has it, and says whether that is news. Fails if the producer's name for it has gone to
@@ -74,18 +98,11 @@ impl Target {
     }
 
     /// `batch` under the table's own names. A column that has been dropped is left out.
-    /// A name that is new to the stream stays with the column that has it now.
-    pub fn renamed(&mut self, batch: &RecordBatch) -> Result<RecordBatch> {
+    pub fn renamed(&self, batch: &RecordBatch) -> Result<RecordBatch> {
         if self.has_same_names {
             return Ok(batch.clone());
         }
         let is_sent = |name: &str| batch.column_by_name(name).is_some();
-        for column in self.table.columns() {
-            if is_sent(&column.1) && self.names.iter().all(|(_, name)| *name != column.1) {
-                self.names.push(column.clone());
-                self.first_names.push(column);
-            }
-        }
         let (mut fields, mut columns) = (Vec::new(), Vec::new());
         for (field, values) in batch.schema_ref().fields().iter().zip(batch.columns()) {
             let meant = self.names.iter().find(|(_, name)| name == field.name());
@@ -115,7 +132,7 @@ impl Target {
             .names
             .iter()
             .filter(|(id, name)| self.table.position_of(*id).is_some() && batch.column_by_name(name).is_some());
-        Vec::from_iter(std::collections::BTreeMap::from_iter(sent.cloned()))
+        Vec::from_iter(BTreeMap::from_iter(sent.cloned()))
     }
 
     /// Whether a column of the table takes its default in `renamed`.
