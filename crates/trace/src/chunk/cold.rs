@@ -15,6 +15,7 @@ use fastbloom::BloomFilter;
 use quick_cache::Weighter;
 use quick_cache::unsync::Cache;
 
+use super::outline::Outline;
 use super::wait::{count_wait, may_block};
 use super::{Chunk, ChunkSource, Shared, Unreadable};
 use crate::builder::LONE_ROW_BYTES;
@@ -147,12 +148,15 @@ pub(crate) struct Cold {
     pub filter_bytes: u32,
     /// Whether its source is a file that has other uses, and that should not be kept for its sake.
     pub is_borrowed: bool,
+    /// Only a lone row gets one.
+    pub(super) outline: OnceLock<Outline>,
 }
 
 impl Cold {
     pub fn new(source: Box<dyn ChunkSource>, cache: Arc<ChunkCache>) -> Self {
         let id = cache.next_id.fetch_add(1, Relaxed);
-        Self { source, cache, id, load: Mutex::default(), filter: None, filter_bytes: 0, is_borrowed: false }
+        let (load, outline) = Default::default();
+        Self { source, cache, id, load, filter: None, filter_bytes: 0, is_borrowed: false, outline }
     }
 
     /// Also says whether it is the only pin, so that no read has been asked for.

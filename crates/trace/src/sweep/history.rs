@@ -34,6 +34,8 @@ impl RowHistory {
     /// Appends to `rows` the sums at the next few times, and returns how many updates that took from `runs`.
     pub fn take(&mut self, runs: &mut [Run], read: &Read, rows: &mut Rows) -> usize {
         let (_, first) = self.next_times(runs).next().expect("a history has updates");
+        // Its counts are asked for again, below.
+        let _pin = runs[first].chunks()[0].read_ahead();
         let chunk = runs[first].chunks()[0].loaded().into_owned();
         let row = runs[first].rows_of(0).start;
         let schema = chunk.schema();

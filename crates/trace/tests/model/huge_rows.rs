@@ -133,3 +133,21 @@ fn rows_of_megabytes_go_to_disk_and_a_scan_reads_each_once_when_it_is_due() {
     }
     assert_eq!((rows, given_bytes / ROW_BYTES), (3600, 36));
 }
+
+#[test]
+fn the_huge_rows_of_one_key_are_read_a_few_times_however_many_runs_have_them() {
+    let (mut spine, disk) = (Spine::new(&schema()), Disk::new(0, true));
+    let mut map = Map::new();
+    for time in 1..=30 {
+        let added = (0..3).map(|row| (7, HUGE_BYTES + 3 * time + row, time as u64, 1));
+        let part = updates(&Vec::from_iter(added.chain([(7, HUGE_BYTES + 3 * time - 1, time as u64, -1)])));
+        add(&mut map, list(&schema(), &part));
+        spine.push(Batch::sort(&schema(), &[part]).unwrap());
+    }
+    disk.take_all(&mut spine);
+    let (key, read): (ArrayRef, _) = (Arc::new(Int32Array::from(vec![7])), Read::contents(Time(30)));
+    let matches = spine.snapshot().probe(&[key], 1, read.clone()).unwrap();
+    assert!(observed(&schema(), matches.map(|found| bounded(Ok(found?.updates)))) == expected(&map, &read));
+    let times = disk.read_bytes() as f64 / spine.stats().stored_bytes as f64;
+    assert!(times <= 2.0, "each row was read {times} times");
+}
