@@ -3,6 +3,7 @@
 import json
 from datetime import timedelta
 
+import psycopg
 import pytest
 
 
@@ -48,6 +49,9 @@ LINES = "jsonb_array_elements(doc -> 'lines') AS line"
         f" CROSS JOIN {LINES} JOIN skus ON sku = line ->> 'sku'",
         f", {LINES}, jsonb_array_elements(line -> 'tags') AS tag",
         f", {LINES} GROUP BY 1, 2",
+        f" LEFT JOIN {LINES} ON true WHERE id = 1",
+        f" LEFT JOIN {LINES} ON (line ->> 'n')::int < (doc ->> 'count')::int WHERE id = 1",
+        f", {LINES} JOIN skus ON sku = line ->> 'sku'",
     ],
 )
 def test_a_view_flattens_a_large_document_as_its_query_does(db, rest):
@@ -58,6 +62,35 @@ def test_a_view_flattens_a_large_document_as_its_query_does(db, rest):
     db.execute("INSERT INTO orders VALUES (1, %s), (2, %s)", [json.dumps(order) for order in orders])
     found = in_view_and_query(db, f"SELECT doc ->> 'customer' AS customer, line ->> 'sku' AS sku FROM orders{rest}")
     assert sorted(found) == sorted(("Ada", line["sku"]) for line in lines)
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        f"SELECT id, line ->> 'n' AS n FROM orders LEFT JOIN {LINES} ON true",
+        f"SELECT id, (SELECT sum((line ->> 'n')::int) FROM {LINES}), (SELECT count(*) FROM {LINES}) FROM orders",
+        f"SELECT id FROM orders WHERE NOT EXISTS (SELECT FROM {LINES} WHERE line ->> 'n' = '999')",
+        f"SELECT id, n FROM orders, LATERAL (SELECT line ->> 'n' AS n FROM {LINES} ORDER BY 1 DESC LIMIT 2) last",
+        f"SELECT id, n FROM orders, LATERAL (SELECT line ->> 'n' AS n FROM {LINES} UNION SELECT doc ->> 'by') texts",
+        f"SELECT id, n FROM orders, LATERAL (SELECT count(*) || (doc ->> 'by') AS n FROM {LINES}) counted",
+        f"SELECT id, n FROM orders, LATERAL (SELECT count(*) OVER () AS n FROM {LINES}) counted",
+        "SELECT id, word FROM orders LEFT JOIN unnest(string_to_array(note, ' ')) AS word ON word <> 'w1'",
+    ],
+)
+def test_a_views_subquery_takes_a_large_document_apart_as_postgresql_does(db, postgres, query):
+    def order(id, count):
+        doc = {"by": "Ada", "lines": [{"n": n, "note": "x" * 40} for n in range(count)]}
+        return id, json.dumps(doc), " ".join(f"w{n}" for n in range(4 * count))
+
+    with psycopg.connect(postgres) as reference:
+        reference.execute("CREATE TEMPORARY TABLE orders (id INT, doc JSONB, note TEXT)")
+        db.execute(f"CREATE TABLE orders (id INT, doc JSONB, note TEXT); CREATE MATERIALIZED VIEW v AS {query}")
+        orders = [order(1, 1000), order(2, 1000), order(3, 3), order(3, 3), order(4, 0), (5, None, None)]
+        changes = [("INSERT INTO orders VALUES (%s, %s, %s)", row) for row in orders]
+        for change in [*changes, ("DELETE FROM orders WHERE id = %s", [1])]:
+            db.execute(*change)
+            reference.execute(*change)
+            assert rows(db, "SELECT * FROM v") == rows(reference, query)
 
 
 @pytest.mark.parametrize(

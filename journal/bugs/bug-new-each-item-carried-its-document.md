@@ -12,4 +12,4 @@
 
 **Cost:** An upgrade rebuilds such views. The operators of `JSON`, unlike those of `JSONB`, can fail, so such a document is still copied for each item. So is one that a query uses whole.
 
-**Still open:** We expected this to mend `LEFT JOIN LATERAL` too. But there, and in `orders, f(doc) JOIN t`, the items are joined back to their row by the document, so each needs it. `tests/known_bugs/test_flattened_documents.py` shows both.
+We expected this to mend `LEFT JOIN LATERAL` too. But there, and in `orders, f(doc) JOIN t`, the items are joined back to their row by the document, so each needs it. That is [another bug](bug-new-a-subquerys-items-were-joined-back-by-their-document.md).

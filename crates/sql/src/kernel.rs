@@ -34,11 +34,12 @@ mod zoned;
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray, Float64Array};
+use arrow::array::{ArrayRef, AsArray, BinaryArray, Float64Array};
 use arrow::compute::kernels::concat_elements::concat_elements_dyn;
 use arrow::datatypes::{Decimal128Type, Float64Type, Int64Type};
 use repr::SqlType;
 use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
 
 pub use arithmetic::Arithmetic;
 pub use bytes::{Encoding, OnBytes};
@@ -150,6 +151,8 @@ pub enum Kernel {
     FitsClockTime,
     /// Of a count of intervals, and their sum as a number of the type [`PACKED`].
     MeanInterval,
+    /// The SHA-256 of a value that is held as text.
+    Digest,
 }
 
 impl Kernel {
@@ -192,6 +195,7 @@ impl Kernel {
             (Self::Within(limit), [amount, ..]) => limit.check(amount).map(|()| args[args.len() - 1].clone()),
             (Self::Part(part), [value]) => Ok(part.of(value)),
             (Self::MeanInterval, [count, sum]) => packed::means(count, sum),
+            (Self::Digest, [value]) => Ok(digests(value)),
             (Self::Pack, [value]) => packed::apply(value),
             (Self::Substring, [start, end, text]) => {
                 room.take(text_bytes(text)).and_then(|()| text::substring(start, end, text))
@@ -234,6 +238,10 @@ impl Kernel {
             _ => Err(Error::internal(format!("{self:?} was given {} arguments", args.len()))),
         }
     }
+}
+
+fn digests(texts: &ArrayRef) -> ArrayRef {
+    Arc::new(BinaryArray::from_iter(texts.as_string::<i32>().iter().map(|text| text.map(Sha256::digest))))
 }
 
 fn finite(arguments: &[ArrayRef], values: &ArrayRef) -> Result<ArrayRef> {

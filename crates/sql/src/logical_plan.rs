@@ -8,6 +8,7 @@ mod columns;
 mod copies;
 mod decorrelate;
 mod display;
+mod domain;
 mod draw;
 mod hoist;
 mod join_order;

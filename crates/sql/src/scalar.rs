@@ -296,7 +296,7 @@ impl Scalar {
     pub fn can_fail(&self) -> bool {
         self.any(&mut |part| match part.as_call() {
             Some((Op::Kernel(Kernel::Cast), [value])) => !types::always_converts(&value.data_type(), &part.data_type()),
-            Some((Op::Kernel(Kernel::SortKey | Kernel::PackNumeric | Kernel::IsInfinite), _)) => false,
+            Some((Op::Kernel(Kernel::SortKey | Kernel::PackNumeric | Kernel::IsInfinite | Kernel::Digest), _)) => false,
             Some((Op::Builtin(call), _)) => call.function.can_fail,
             Some((Op::Kernel(_) | Op::Function(_) | Op::Effect(..) | Op::Random(_), _)) => true,
             Some((Op::Infix(operator), _)) => REGEX_OPERATORS.contains(operator),

@@ -10,7 +10,7 @@ use super::function::arguments;
 use super::scope::{Item, Name, Scope, find, name_all, no_column};
 use super::{Binder, Bound, RowsCall, Site, check_size, column_name, last_name, refuse, refuse_foreign};
 use crate::functions::Builtin;
-use crate::logical_plan::{Dependent, JoinKind, Order, Origin, Tree, definitions};
+use crate::logical_plan::{JoinKind, Order, Origin, Tree, definitions};
 use crate::scalar::{Column, Scalar, build};
 use crate::statement::{parameter_index, parse_query, span_of};
 use crate::{Error, Kind, Relation, Result, SqlState, ast};
@@ -145,7 +145,7 @@ impl Binder<'_> {
         }
         let is_for_each_row = kind == JoinKind::Inner && right.only_unnests();
         let left = if is_for_each_row { left } else { left.told_apart_for([&mut right], &mut self.ids) };
-        let joined = Dependent { ids: &mut self.ids, source: &left }.join(left.clone(), kind, right, on);
+        let joined = self.dependent(&left).join(left.clone(), kind, right, on);
         check_size(&joined).map(|()| joined)
     }
 

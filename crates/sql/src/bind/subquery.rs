@@ -100,7 +100,7 @@ impl Binder<'_> {
         tree = tree.told_apart_for(joins.iter_mut().map(|(_, rows)| rows), &mut self.ids);
         let source = if joins.is_empty() { Tree::unit() } else { tree.clone() };
         for (kind, rows) in joins {
-            tree = Dependent { ids: &mut self.ids, source: &source }.join(tree, kind, rows, Vec::new());
+            tree = self.dependent(&source).join(tree, kind, rows, Vec::new());
             check_size(&tree)?;
         }
         Ok(tree)
@@ -116,6 +116,10 @@ impl Binder<'_> {
         let needed = subqueries.extract_if(.., |each| predicates.iter().any(|test| each.is_used_by(test))).collect();
         let filtered = self.attach(tree, needed)?.filter(predicates);
         self.attach(filtered, subqueries)
+    }
+
+    pub(super) fn dependent<'a>(&'a mut self, source: &'a Tree) -> Dependent<'a> {
+        Dependent { ids: &mut self.ids, source, gate: self.session.is_none().then_some(&mut self.gate) }
     }
 
     /// Adds the columns of `subqueries` to `tree`.
@@ -166,7 +170,7 @@ impl Binder<'_> {
             if !(&rows.tree.free_columns() & &tree.columns()).is_subset(&source.columns()) {
                 source = tree.clone();
             }
-            let mut dependent = Dependent { ids: &mut self.ids, source: &source };
+            let mut dependent = self.dependent(&source);
             tree = if exists {
                 dependent.join(tree, JoinKind::Mark(column), rows.tree, Vec::new())
             } else {

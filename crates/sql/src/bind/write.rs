@@ -11,7 +11,7 @@ use super::select::Selection;
 use super::{Binder, Bound, RowChange, alias_name, column_name, last_name, refuse, refuse_foreign, syntax};
 use crate::catalog::to_insert;
 use crate::kernel::Kernel;
-use crate::logical_plan::{Branch, Dependent, JoinKind, Origin, Top, Tree};
+use crate::logical_plan::{Branch, JoinKind, Origin, Top, Tree};
 use crate::scalar::{Column, Columns, Scalar, build};
 use crate::statement::identifier;
 use crate::{DIFF, Error, Privilege, Relation, Result, SqlState, ast, types};
@@ -363,12 +363,7 @@ impl Binder<'_> {
         if !matches.all_scalars().any(Scalar::is_volatile) {
             let matches =
                 if kind == JoinKind::Inner { matches.first(Vec::new(), Vec::new(), &mut self.ids) } else { matches };
-            return Ok(Dependent { ids: &mut self.ids, source: &target }.join(
-                target.clone(),
-                kind,
-                matches,
-                Vec::new(),
-            ));
+            return Ok(self.dependent(&target).join(target.clone(), kind, matches, Vec::new()));
         }
         // As a subquery, the condition would be evaluated once for rows that look alike. Each pair needs its own draw.
         let copy = self.ids.column("copy", SqlType::Int64);

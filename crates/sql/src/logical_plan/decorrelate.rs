@@ -8,34 +8,21 @@
 use std::collections::BTreeMap;
 
 use datafusion::logical_expr::Operator;
-use repr::SqlType;
+use repr::{SqlType, Version};
 
-use super::{Aggregate, Aggregator, Branch, Ids, Join, JoinKind, Origin, Top, Tree, definitions, same};
+use super::domain::{Copies, Domain};
+use super::{Aggregate, Aggregator, Branch, Ids, Join, JoinKind, Origin, Top, Tree, definitions};
 use crate::kernel::{Kernel, Limit};
 use crate::scalar::{Column, Columns, Scalar, build};
+use crate::version_gate::VersionGate;
 
 /// Joins subqueries to the rows that they refer to.
 pub struct Dependent<'a> {
     pub ids: &'a mut Ids,
     /// Has the columns that subqueries refer to, with at least the values that the outer rows have.
     pub source: &'a Tree,
-}
-
-struct Domain {
-    columns: Vec<Column>,
-    /// Whether the subquery may be evaluated for values that no outer row has. Not if that could fail.
-    open: bool,
-}
-
-impl Domain {
-    fn is_used_by(&self, tree: &Tree) -> bool {
-        let free = tree.free_columns();
-        self.columns.iter().any(|column| free.contains(column))
-    }
-
-    fn renaming(&self, copies: &[Column]) -> BTreeMap<Column, Scalar> {
-        definitions(&self.columns, copies).into_iter().collect()
-    }
+    /// That of a view, whose rows have a limit to their size. A one-off query has none.
+    pub gate: Option<&'a mut VersionGate>,
 }
 
 impl Dependent<'_> {
@@ -48,7 +35,7 @@ impl Dependent<'_> {
         if let Some(domain) = self.domain(&inner) {
             let copies;
             (inner, copies) = self.over(inner, &domain);
-            on.extend(same(&domain.columns, &copies));
+            on.extend(copies.matching(domain.keys()));
         }
         if !kind.keeps_right()
             && let Some(fewer) = super::witness::extremes(self.ids, &outer.columns(), &inner, &on)
@@ -109,13 +96,13 @@ impl Dependent<'_> {
     fn aggregate(&mut self, outer: Tree, input: Tree, aggregates: Vec<(Column, Aggregate)>) -> Tree {
         let reduce = input.reduce(Vec::new(), aggregates);
         match self.domain(&reduce) {
-            Some(domain) => self.aggregate_for(outer, &domain.columns, reduce, &domain),
+            Some(domain) => self.aggregate_for(outer, domain.keys(), reduce, &domain),
             None => outer.join(JoinKind::Inner, reduce, Vec::new()),
         }
     }
 
-    /// Adds the columns of an ungrouped `reduce` to `outer`, whose `values` are of the domain.
-    fn aggregate_for(&mut self, outer: Tree, values: &[Column], mut reduce: Tree, domain: &Domain) -> Tree {
+    /// Adds the columns of an ungrouped `reduce` to `outer`, whose `keys` are of the domain.
+    fn aggregate_for(&mut self, outer: Tree, keys: Vec<Scalar>, mut reduce: Tree, domain: &Domain) -> Tree {
         let mut zeroed = Vec::new();
         if let Tree::Reduce { aggregates, .. } = &mut reduce {
             for (column, _) in aggregates.iter_mut().filter(|(_, each)| each.function == Aggregator::Count) {
@@ -125,35 +112,68 @@ impl Dependent<'_> {
             }
         }
         let (groups, copies) = self.over_input(reduce, domain);
-        outer.join(JoinKind::Left, groups, same(values, &copies)).map(zeroed)
+        outer.join(JoinKind::Left, groups, copies.matching(keys)).map(zeroed)
     }
 
-    fn domain(&self, inner: &Tree) -> Option<Domain> {
+    fn domain(&mut self, inner: &Tree) -> Option<Domain> {
         let columns = Vec::from_iter(&inner.free_columns() & &self.source.columns());
-        (!columns.is_empty()).then(|| Domain { columns, open: !inner.all_scalars().any(Scalar::can_fail) })
+        if columns.is_empty() {
+            return None;
+        }
+        let domain = Domain { columns, digested: Vec::new(), open: !inner.all_scalars().any(Scalar::can_fail) };
+        let Some(gate) = &mut self.gate else { return Some(domain) };
+        let digested = domain.worth_digesting(inner);
+        Some(if !digested.is_empty() && gate.has(Version::SECOND) { Domain { digested, ..domain } } else { domain })
     }
 
     /// The domain's distinct values, under new columns.
-    fn values(&mut self, domain: &Domain) -> (Tree, Vec<Column>) {
-        let copies = self.copies(&domain.columns);
+    fn values(&mut self, domain: &Domain) -> (Tree, Copies) {
+        let copies = self.copies(domain);
         let mut source = self.source.clone();
         source.drop_signs();
-        (source.reduce(definitions(&copies, &domain.columns), Vec::new()), copies)
+        let digests = copies.keys.iter().zip(&copies.columns).filter(|(key, whole)| key != whole);
+        let digests = digests.map(|(key, whole)| (key.clone(), build::digest(whole.scalar()))).collect();
+        (source.reduce(definitions(&copies.columns, &domain.columns), Vec::new()).map(digests), copies)
     }
 
-    fn copies(&mut self, columns: &[Column]) -> Vec<Column> {
-        columns.iter().map(|column| self.ids.copy(column)).collect()
+    fn copies(&mut self, domain: &Domain) -> Copies {
+        let copy_and_key = |column: &Column| {
+            let copy = self.ids.copy(column);
+            (
+                copy.clone(),
+                if domain.digested.contains(column) { self.ids.column("digest", SqlType::Bytea) } else { copy },
+            )
+        };
+        let (columns, keys) = domain.columns.iter().map(copy_and_key).unzip();
+        Copies { columns, keys }
+    }
+
+    /// [`Self::over`], with a copy of each column that `scalars` use. Rows that have kept only its digest get it back.
+    fn over_for<'s>(
+        &mut self,
+        scalars: impl IntoIterator<Item = &'s Scalar>,
+        tree: Tree,
+        domain: &Domain,
+    ) -> (Tree, Copies) {
+        let (rows, copies) = self.over(tree, domain);
+        let digested = domain.digested.iter().cloned().collect();
+        let has_all = || copies.columns.iter().cloned().collect::<Columns>().is_subset(&rows.columns());
+        if !scalars.into_iter().any(|scalar| scalar.uses_any(&digested)) || has_all() {
+            return (rows, copies);
+        }
+        let (values, whole) = self.values(domain);
+        (rows.join(JoinKind::Inner, values, whole.matching(copies.key_values())), whole)
     }
 
     /// The rows of `tree` for each value of the domain, and the columns that hold that value.
-    fn over(&mut self, tree: Tree, domain: &Domain) -> (Tree, Vec<Column>) {
+    fn over(&mut self, tree: Tree, domain: &Domain) -> (Tree, Copies) {
         if !domain.is_used_by(&tree) {
             let (values, copies) = self.values(domain);
             return (tree.join(JoinKind::Inner, values, Vec::new()), copies);
         }
         match tree {
             Tree::Filter { ref input, ref predicates } if let Some(equals) = equated(input, predicates, domain) => {
-                let copies = self.copies(&domain.columns);
+                let copies = self.copies(domain);
                 let defined: BTreeMap<_, _> = domain.columns.iter().cloned().zip(equals.iter().cloned()).collect();
                 let settle = |predicate: &Scalar| {
                     let settled = predicate.substitute(&defined);
@@ -163,11 +183,11 @@ impl Dependent<'_> {
                     }
                 };
                 let filtered = input.as_ref().clone().filter(predicates.iter().map(settle).collect());
-                (filtered.map(copies.iter().cloned().zip(equals).collect()), copies)
+                (filtered.map(copies.columns.iter().cloned().zip(equals).collect()), copies)
             }
             Tree::Reduce { ref keys, .. } if keys.is_empty() => {
                 let (values, copies) = self.values(domain);
-                (self.aggregate_for(values, &copies, tree, domain), copies)
+                (self.aggregate_for(values, copies.key_values(), tree, domain), copies)
             }
             Tree::Join(join) => self.over_join(*join, domain),
             Tree::Union { .. } | Tree::Except { .. } => self.over_branches(tree, domain),
@@ -176,52 +196,53 @@ impl Dependent<'_> {
     }
 
     /// [`Self::over`] for an operator with one input.
-    fn over_input(&mut self, mut tree: Tree, domain: &Domain) -> (Tree, Vec<Column>) {
-        let mut copies = Vec::new();
-        for input in tree.inputs_mut() {
-            (*input, copies) = self.over(std::mem::replace(input, Tree::unit()), domain);
-        }
+    fn over_input(&mut self, mut tree: Tree, domain: &Domain) -> (Tree, Copies) {
+        let scalars = Vec::from_iter(tree.scalars().into_iter().cloned());
+        let input = tree.inputs_mut().pop().expect("a leaf refers to no other query");
+        let copies;
+        (*input, copies) = self.over_for(&scalars, std::mem::replace(input, Tree::unit()), domain);
         let renaming = domain.renaming(&copies);
         tree.scalars_mut().into_iter().for_each(|scalar| *scalar = scalar.substitute(&renaming));
         match &mut tree {
-            Tree::Reduce { keys, .. } => keys.extend(definitions(&copies, &copies)),
-            Tree::Top { top, .. } => top.partition.extend(copies.iter().cloned()),
-            Tree::Window { window, .. } => window.partition.extend(copies.iter().cloned()),
+            Tree::Reduce { keys, .. } => keys.extend(definitions(&copies.keys, &copies.keys)),
+            Tree::Top { top, .. } => top.partition.extend(copies.keys.iter().cloned()),
+            Tree::Window { window, .. } => window.partition.extend(copies.keys.iter().cloned()),
             _ => {}
         }
         (tree, copies)
     }
 
-    fn over_branches(&mut self, mut tree: Tree, domain: &Domain) -> (Tree, Vec<Column>) {
-        let copies = self.copies(&domain.columns);
+    fn over_branches(&mut self, mut tree: Tree, domain: &Domain) -> (Tree, Copies) {
+        let copies = self.copies(domain);
         if let Tree::Union { columns, branches } | Tree::Except { columns, branches } = &mut tree {
-            columns.extend(copies.iter().cloned());
+            columns.extend(copies.keys.iter().cloned());
             for branch in branches {
                 let own;
                 (branch.tree, own) = self.over(std::mem::replace(&mut branch.tree, Tree::unit()), domain);
-                branch.columns.extend(own);
+                branch.columns.extend(own.keys);
             }
         }
         (tree, copies)
     }
 
-    fn over_join(&mut self, Join { kind, left, right, on }: Join, domain: &Domain) -> (Tree, Vec<Column>) {
-        let renamed = |copies: &[Column]| -> Vec<Scalar> {
+    fn over_join(&mut self, Join { kind, left, right, on }: Join, domain: &Domain) -> (Tree, Copies) {
+        let renamed = |copies: &Copies| -> Vec<Scalar> {
             let renaming = domain.renaming(copies);
             on.iter().map(|condition| condition.substitute(&renaming)).collect()
         };
         if kind != JoinKind::Full && !domain.is_used_by(&right) {
-            let (left, copies) = self.over(left, domain);
+            let (left, copies) = self.over_for(&on, left, domain);
             return (left.join(kind, right, renamed(&copies)), copies);
         }
-        let ((left, left_copies), (right, right_copies)) = (self.over(left, domain), self.over(right, domain));
-        let on = [renamed(&left_copies), same(&left_copies, &right_copies)].concat();
+        let ((left, left_copies), (right, right_copies)) = (self.over_for(&on, left, domain), self.over(right, domain));
+        let on = [renamed(&left_copies), right_copies.matching(left_copies.key_values())].concat();
         if kind != JoinKind::Full {
             return (left.join(kind, right, on), left_copies);
         }
-        let copies = self.copies(&domain.columns);
-        let either = left_copies.iter().zip(&right_copies).map(|(a, b)| build::coalesce(a.scalar(), b.scalar()));
-        (left.join(kind, right, on).map(copies.iter().cloned().zip(either).collect()), copies)
+        let copies = self.copies(domain);
+        let pairs = left_copies.keys.iter().zip(&right_copies.keys);
+        let either = pairs.map(|(a, b)| build::coalesce(a.scalar(), b.scalar()));
+        (left.join(kind, right, on).map(copies.keys.iter().cloned().zip(either).collect()), copies)
     }
 }
 
@@ -316,7 +337,7 @@ impl Tree {
 
 /// For each column of an open domain, an expression of `input` that `predicates` say it equals.
 fn equated(input: &Tree, predicates: &[Scalar], domain: &Domain) -> Option<Vec<Scalar>> {
-    if !domain.open || domain.is_used_by(input) {
+    if !domain.open || !domain.digested.is_empty() || domain.is_used_by(input) {
         return None;
     }
     let columns = input.columns();

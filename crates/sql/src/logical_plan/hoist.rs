@@ -7,17 +7,23 @@ use std::cell::RefCell;
 
 use repr::SqlType;
 
-use super::{Ids, JoinKind, Tree};
+use super::{Ids, Join, JoinKind, Tree};
 use crate::scalar::{Column, Columns, Scalar};
 
 impl Tree {
     /// `None` if there is nothing to move.
     pub fn with_fields_before_unnests(&self, ids: &mut Ids) -> Option<Self> {
-        self.operators().into_iter().find(|operator| matches!(operator, Self::Unnest { .. }))?;
+        if !has_unnest(self) {
+            return None;
+        }
         let (mut tree, used) = (self.clone(), ids.used());
         hoist(&mut tree, ids);
         (ids.used() > used).then_some(tree)
     }
+}
+
+fn has_unnest(tree: &Tree) -> bool {
+    tree.operators().iter().any(|operator| matches!(operator, Tree::Unnest { .. }))
 }
 
 fn hoist(tree: &mut Tree, ids: &mut Ids) {
@@ -37,28 +43,35 @@ fn is_movable(part: &Scalar) -> bool {
     part.as_call().is_some() && !part.can_fail() && !part.uses_now() && !matches!(part.data_type(), SqlType::Foreign(_))
 }
 
-fn is_document(column: &Column) -> bool {
+pub(super) fn is_document(column: &Column) -> bool {
     matches!(column.data_type, SqlType::Json | SqlType::Jsonb | SqlType::Array(_))
 }
 
-/// A column of `tree` with the `value` of the columns `used`, computed before the first unnest that would repeat those.
+/// A column of `tree` with the `value` of the columns `used`, computed before those would first be repeated for items.
 fn compute_early(tree: &mut Tree, value: &Scalar, used: &Columns, ids: &mut Ids) -> Option<Column> {
     let input = match tree {
         Tree::Map { input, .. } | Tree::Filter { input, .. } => return compute_early(input, value, used, ids),
         Tree::Join(join) if join.kind != JoinKind::Full => {
-            let right = (join.kind == JoinKind::Inner).then_some(&mut join.right);
-            return [&mut join.left].into_iter().chain(right).find_map(|side| compute_early(side, value, used, ids));
+            let (side, other) = match &mut **join {
+                Join { left, right, .. } if used.is_subset(&left.columns()) => (left, right),
+                Join { kind: JoinKind::Inner, left, right, .. } if used.is_subset(&right.columns()) => (right, left),
+                _ => return None,
+            };
+            if !has_unnest(other) {
+                return compute_early(side, value, used, ids);
+            }
+            side
         }
-        Tree::Unnest { input, .. } if used.is_subset(&input.columns()) => input,
+        Tree::Unnest { input, .. } if used.is_subset(&input.columns()) => &mut **input,
         _ => return None,
     };
     if let Some(column) = compute_early(input, value, used, ids) {
         return Some(column);
     }
-    if !matches!(&**input, Tree::Map { computed, .. } if computed.iter().all(|(column, _)| !used.contains(column))) {
-        **input = Tree::Map { input: Box::new(std::mem::replace(input, Tree::unit())), computed: Vec::new() };
+    if !matches!(&*input, Tree::Map { computed, .. } if computed.iter().all(|(column, _)| !used.contains(column))) {
+        *input = Tree::Map { input: Box::new(std::mem::replace(input, Tree::unit())), computed: Vec::new() };
     }
-    let Tree::Map { computed, .. } = &mut **input else { return None };
+    let Tree::Map { computed, .. } = input else { return None };
     let known = computed.iter().find(|(_, known)| known == value).map(|(column, _)| column.clone());
     known.or_else(|| {
         let column = ids.column("field", value.data_type());

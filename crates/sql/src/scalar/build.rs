@@ -217,6 +217,11 @@ pub fn unpacked(packed: Scalar, to: &SqlType) -> Scalar {
     }
 }
 
+/// Something short that is equal only where `text` is spelled the same.
+pub fn digest(text: Scalar) -> Scalar {
+    kernel(Kernel::Digest, vec![text], SqlType::Bytea)
+}
+
 /// `value`, or an error if it is outside `limit`.
 pub fn within(limit: Limit, value: Scalar) -> Scalar {
     let data_type = value.data_type();
