@@ -32,6 +32,10 @@ impl LockSet {
         self.0.keys().copied()
     }
 
+    pub fn by_table(&self) -> Vec<LockSet> {
+        self.0.iter().map(|(table, extent)| Self([(*table, extent.clone())].into())).collect()
+    }
+
     /// A table that only its own transaction can see yet needs no lock.
     pub fn add_table(&mut self, table: RelationId) {
         if !table.is_provisional() {
