@@ -836,6 +836,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [pg_dump was told too little of columns](bugs/bug-new-pg-dump-was-told-too-little-of-columns.md)
 - [power and exp gave no error outside their ranges](bugs/bug-new-power-and-exp-gave-no-error.md)
 - [Queries about a large catalog take no turns](bugs/bug-new-queries-about-a-large-catalog-take-no-turns.md)
+- [Raising the cluster's version planned its views again, in one tick](bugs/bug-new-raising-the-version-planned-views-again.md)
 - [READ ONLY outlived its savepoint](bugs/bug-new-read-only-outlived-its-savepoint.md)
 - [Readers of one past time stopped all compaction, for ever](bugs/bug-new-readers-in-turn-stopped-all-compaction.md)
 - [Records of producers piled up for ever](bugs/bug-new-records-of-producers-piled-up.md)

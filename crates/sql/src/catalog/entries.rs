@@ -144,9 +144,8 @@ impl Catalog {
         }
         require_version("the cluster", catalog.version())?;
         catalog.set_aside_planned(&is_blamed);
-        let has_same_rules = catalog.version() == self.version()
-            && (catalog.objects.iter().filter(|(_, object)| object.sequence().is_none()))
-                .all(|(id, object)| self.objects.get(id).is_none_or(|old| Arc::ptr_eq(old, object)));
+        let has_same_objects = (catalog.objects.iter().filter(|(_, object)| object.sequence().is_none()))
+            .all(|(id, object)| self.objects.get(id).is_none_or(|old| Arc::ptr_eq(old, object)));
         // A relation depends only on older ones.
         for mut definition in added.into_values() {
             definition.pin.map_or(Ok(()), |pin| require_version(&definition.name, pin))?;
@@ -156,7 +155,9 @@ impl Catalog {
                 (old, new) => old.is_none() && new.is_none(),
             };
             let known = self.view_shown_or_retired_by(&definition);
-            let known = known.filter(|view| has_same_rules && view.depends_on.iter().all(has_kept_plan));
+            let has_same_version = catalog.version() == self.version();
+            let known = known.filter(|view| has_same_version && view.depends_on.iter().all(has_kept_plan));
+            let known = known.or_else(|| self.view_pinned_by(&definition)).filter(|_| has_same_objects);
             catalog.plan_or_set_aside(&mut definition, known, &is_blamed)?;
             catalog.insert(definition);
         }
@@ -170,6 +171,15 @@ impl Catalog {
         let Definition { staging, retirement, created, .. } = *new;
         let is_same = || encode(&Definition { staging, retirement, created, ..Definition::clone(old) }) == encode(new);
         self.by_id(new.id).filter(|view| view.form == Form::View && is_same())
+    }
+
+    /// The view that `new` only pins to the version by which it has been planned. It keeps its plan, or raising the version would
+    /// hold up the ticks while all views are planned again.
+    fn view_pinned_by(&self, new: &Definition) -> Option<&Arc<Relation>> {
+        let old = self.definitions.get(&new.id).filter(|old| old.pin.is_none() && old.is_visible())?;
+        let pin = Some(self.version());
+        let is_same = || encode(&Definition { pin, ..Definition::clone(old) }) == encode(new);
+        self.by_id(new.id).filter(|view| view.form == Form::View && new.pin == pin && is_same())
     }
 
     /// Says whether it was the entry of a source, a sink or a secret.

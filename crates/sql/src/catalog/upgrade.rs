@@ -124,6 +124,25 @@ mod tests {
     use super::*;
 
     #[test]
+    fn raising_the_version_plans_no_pinned_view_again() {
+        let follow = |known: &Catalog, changed: &Catalog| {
+            let entries = changed.entries_since(known);
+            let entries = entries.iter().map(|(name, bytes)| (&name[..], bytes.as_deref().map(|it| (Time(1), it))));
+            known.with_entries(entries, |_| false).unwrap()
+        };
+        let empty = Catalog::empty_at(Version::FIRST);
+        let (catalog, _) = empty.recreate("CREATE TABLE t (i INTERVAL)", 2).unwrap();
+        let (catalog, _) = catalog.recreate("CREATE VIEW mean AS SELECT avg(i) FROM t", 2).unwrap();
+        let (catalog, id) = catalog.recreate("CREATE MATERIALIZED VIEW v AS SELECT * FROM mean", 2).unwrap();
+        let before = follow(&empty, &catalog);
+        let after = follow(&before, &before.raise_version(Version::SECOND).catalog.unwrap());
+        assert_eq!(Vec::from_iter(after.pinned().map(|view| view.id)), [id]);
+        assert!(Arc::ptr_eq(&before.relations[&id], &after.relations[&id]));
+        let arrangements = |catalog: &Catalog| Vec::from_iter(catalog.plan().arrangements().map(|(id, _)| id));
+        assert_eq!(arrangements(&after), arrangements(&follow(&empty, &after)), "a node that starts plans it alike");
+    }
+
+    #[test]
     fn a_view_of_the_first_version_is_saved_for_a_parser_that_knows_top() {
         let (catalog, _) = Catalog::empty_at(Version::FIRST).recreate("CREATE TABLE t (top INT)", 2).unwrap();
         for list in ["top, 1 AS one", "DISTINCT TOP", "DISTINCT ON (top) top"] {
