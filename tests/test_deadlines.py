@@ -64,3 +64,22 @@ def test_statements_of_many_ticks_keep_their_deadline_beside_a_distant_node(requ
         ((effect,),) = eventually(lambda query=query: node.sql(query))
         assert effect in possible[outcome], (statement, outcome)
     assert node.sql("SELECT count(*) FROM pg_class WHERE relname = 'made'") == node.sql("SELECT sum(n) FROM d")
+
+
+def test_a_statement_that_has_worked_for_ten_seconds_when_an_outage_begins_is_answered_in_time(start_cluster):
+    cluster = start_cluster(workers=1).wait_settled()
+    node = cluster[0]
+    node.sql("CREATE TABLE t (n BIGINT); INSERT INTO t SELECT generate_series(1, 200000)")
+    node.sql("CREATE MATERIALIZED VIEW v AS SELECT count(*) FROM t")
+    endless = "CREATE OR REPLACE MATERIALIZED VIEW v AS SELECT count(*) FROM t a, t b WHERE (a.n + b.n) % 7 = 0"
+    with node.connect() as connection, ThreadPoolExecutor() as pool:
+        start = time.monotonic()
+        replacing = pool.submit(connection.execute, endless)
+        time.sleep(10)
+        cluster[1].kill()
+        cluster[2].kill()
+        assert replacing.exception().sqlstate == "57P03"
+        assert time.monotonic() - start <= WAIT_S + DELIVERY_S
+    cluster[1].start()
+    cluster[2].start()
+    assert cluster.wait_ready()[0].sql("SELECT * FROM v") == [(200_000,)]

@@ -6,7 +6,7 @@ import numpy as np
 import psycopg
 import pyarrow as pa
 import pytest
-from harness import Producer, eventually
+from harness import Producer, Subscriber, eventually
 from harness.scales import MIB
 
 LIMIT_MIB = 512
@@ -111,6 +111,35 @@ def test_a_statements_millions_of_upserts_take_effect_at_one_time_or_never_while
     assert seen <= {(2, 0), (4, 1)}
     assert was_between and was_between_again
     assert node.sql("SELECT *, (SELECT count(*) FROM log) FROM v") == [(rows + 1, 2 * rows, 1)]
+
+
+FILL = "INSERT INTO t SELECT g FROM generate_series(1, 4000000) g"
+
+
+@pytest.mark.parametrize(
+    "transaction",
+    [
+        f"{FILL}; CREATE TABLE made (a INT)",
+        f"DROP TABLE spare; ALTER TABLE t ADD b INT; {FILL}; INSERT INTO log VALUES (0)",
+    ],
+    ids=["into a table that is there", "into a new version of it"],
+)
+def test_small_writes_go_on_during_millions_of_upserts_with_a_change_to_the_catalog(lone_node, transaction):
+    node, rows, has_written_meanwhile = lone_node(2048), 4_000_000, False
+    node.sql("CREATE TABLE t (a INT PRIMARY KEY); CREATE TABLE other (x INT); CREATE TABLE spare (x INT)")
+    node.sql("CREATE TABLE log (x INT); CREATE MATERIALIZED VIEW v AS SELECT count(*) FROM t")
+    with ThreadPoolExecutor() as pool, Subscriber(node, "SELECT * FROM v") as subscriber:
+        assert subscriber.next() == {(0,): 1}
+        first_change = pool.submit(lambda: next(filter(None, iter(subscriber.next, None))))
+        large = pool.submit(node.sql, transaction)
+        while not large.done():
+            node.sql("INSERT INTO other VALUES (1)")
+            has_written_meanwhile |= rows // 10 < node.status()["nodes"][0]["acknowledged_updates"] < rows
+            assert node.sql(f"SELECT count(*) FROM t WHERE a IN (1, {rows})") in ([(0,)], [(2,)])
+        large.result()
+        assert first_change.result() == {(0,): -1, (rows,): 1}
+    assert node.sql("SELECT count(*), (SELECT count(*) FROM log) FROM t") == [(rows, transaction.count("log"))]
+    assert has_written_meanwhile
 
 
 def test_small_writes_go_on_throughout_a_statement_of_fifteen_million_upserts(start_cluster):

@@ -30,7 +30,7 @@ We first counted a slow node only while commits were a second apart. That bounde
 
 **Its cost:** 22 of those 28 were refused or left in doubt, where all but one had succeeded late.
 
-**Still open:** A statement that works for over 7 s and then meets a failure may wait as long again. To end it at 13 s would also end long work at any short failure, so that was not tried.
+**What that left:** A statement that worked for over 7 s and then met a failure could wait as long again.
 Three full audits ran side by side, once each, with 420 s of faults, on a machine with up to five times as much work as cores. Their build, 1baaa5dd, still had the first rule for a slow node, and a new wait for each sequence.
 
 | Seed | Outcome |
@@ -38,4 +38,16 @@ Three full audits ran side by side, once each, with 420 s of faults, on a machin
 | 6402 | An `ALTER TABLE` was left in doubt after 18.5 s, while ticks stood still. That fits 9 s of work and 9 s of waiting, but was not traced. |
 | 7601, 7602 | Every promise was kept. So it was in one run of seed 7602 before the fix. |
 
-**Test:** `tests/test_lock_queues.py` and `tests/test_deadlines.py`. The last test of `crates/node/src/deadline/tests.rs` is expected to fail.
+**The last fix:** A statement whose client has heard nothing is refused once it is 13 s old and has lost 2 s to a failure, unless its own work has passed 15 s (`Pulse::has_made_late`).
+That holds in any wait, and through the parts of a staged write. Nobody knows how much work is left, so a promise for short statements must cost long ones something. This rule ends those only at their start.
+
+| Time that counts as lost | Why |
+| --- | --- |
+| Every stall since it was sent, if a generation has ended or a node was named as slow | |
+| Otherwise only a stall that has lasted 3 s and is not over | A cut link takes 7 s to be found. But a long tick of a busy cluster must not end a statement afterwards. |
+| Not even that, once the statement has a write of over 250,000 rows or 32 MiB, or changes over 100 entries of the catalog | The tick may be its own. Such a statement can thus be late by the time that a failure takes to be found. |
+
+**Its cost:** A long statement that loses 2 s to a failure in its first 15 s of work is now refused, or left in doubt, where it used to succeed. A takeover after a crash takes less than that.
+Producers, and answers that have begun, are as patient as before.
+
+**Test:** `tests/test_lock_queues.py`, `tests/test_deadlines.py` and `crates/node/src/deadline/tests.rs`. At 2bf9115e, a statement that had worked for 10 s when two of three nodes were killed was answered after 20.1 s.

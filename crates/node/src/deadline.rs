@@ -5,7 +5,7 @@
 //! A cluster that is only busy, with ticks of under 3 s, refuses nothing that needs no lock.
 //!
 //! Some waits are long by nature, as for room, for a lagging view or for a checkpoint. After the deadline they give up only
-//! while ticks stand still.
+//! while ticks stand still. But any wait gives up once a failure has [made its statement late](Pulse::has_made_late).
 //!
 //! Each holder of a lock needs several ticks, so a queue multiplies slow ones. A request also leaves a queue if that was most of
 //! its wait. Otherwise it waits for other clients' transactions for as long as they last.
@@ -19,12 +19,14 @@ use std::time::{Duration, Instant};
 
 use sql::Result;
 
-pub(crate) use self::clock::{Wait, waited};
-pub use self::clock::{delegated, next_request, part_of_request, request, streamed_request};
+pub(crate) use self::clock::{Unanswered, Wait, expect_long_ticks, next_part, unanswered, waited};
+pub use self::clock::{delegated, next_request, paced_by_client, part_of_request, request, streamed_request};
 use crate::core::{Core, LocalTopology};
 use crate::errors::{queued_too_long, unavailable};
 
-/// Clients are promised 15 s.
+/// What clients are promised.
+const PROMISE: Duration = Duration::from_secs(15);
+/// When a wait gives up, which leaves time for a last try.
 const TIME_LIMIT: Duration = Duration::from_secs(13);
 /// In a queue of slow ticks it is less, since whoever gets the lock needs some such ticks too.
 const SLOW_QUEUE_LIMIT: Duration = Duration::from_secs(11);
@@ -108,6 +110,19 @@ impl Pulse {
     /// Whether a generation has ended, or ticks have stood still, at any time from `began` on.
     fn has_faltered(&self, began: Instant, now: Instant) -> bool {
         self.generation_ended.max(self.recent_stalls[0][1]) > began || self.is_faltering(now)
+    }
+
+    /// Whether a failure may keep `request` from being answered within the promise.
+    ///
+    /// It can't be known how much work is left, so this ends long work too. But it does so only in the work's first 15 s, when
+    /// little is lost, and only for a delay that the margin between the deadline and the promise does not cover.
+    pub fn has_made_late(&self, request: Unanswered, now: Instant) -> bool {
+        let lost = match self.generation_ended.max(self.straggler_named) > request.sent {
+            true => self.lost_since(request.sent, now),
+            // A cut link or a hung disk takes seconds to be found. A stall that has ended by itself was only a long tick.
+            false => self.stall(now).filter(|_| !request.has_long_ticks).unwrap_or_default(),
+        };
+        lost >= PROMISE - TIME_LIMIT && (TIME_LIMIT..PROMISE + lost).contains(&(now - request.sent))
     }
 
     /// For a wait that needs only ticks.
@@ -213,6 +228,7 @@ impl Core {
         is_overdue: impl Fn(&Pulse, Instant) -> bool,
     ) -> Result<T> {
         let (mut event, mut drained) = (pin!(event), self.drained.subscribe());
+        let began = unanswered().map_or(began, |request| began.min(request.sent));
         loop {
             let next_look = (began + SLOW_QUEUE_LIMIT).max(Instant::now() + 4 * RETRY_PAUSE);
             tokio::select! {
@@ -221,8 +237,8 @@ impl Core {
                 _ = drained.wait_for(|drained| *drained) => return Err(unavailable(self.why_waiting())),
                 () = tokio::time::sleep_until(next_look.into()) => {}
             }
-            let pulse = *self.pulse.lock();
-            if is_overdue(&pulse, Instant::now()) {
+            let (pulse, now) = (*self.pulse.lock(), Instant::now());
+            if is_overdue(&pulse, now) || unanswered().is_some_and(|request| pulse.has_made_late(request, now)) {
                 return Err(unavailable(self.why_waiting()));
             }
         }

@@ -36,7 +36,7 @@ use sql::{Altered, Catalog, Changes, KeyedWrite, Relation, Result};
 pub use crate::core::in_place;
 pub use control::{Init, InitStage};
 pub use dataflow::panic_is_contained;
-pub use deadline::{delegated, next_request, part_of_request, request, streamed_request};
+pub use deadline::{delegated, next_request, paced_by_client, part_of_request, request, streamed_request};
 pub use errors::{DEADLOCK, NEEDS_LOCK, OUT_OF_RANGE, OUT_OF_SEQUENCE, SUPERSEDED, UNAVAILABLE};
 pub use exchange::{Address, Tls};
 pub use history::{Event, Sample, Severity};
@@ -60,6 +60,8 @@ use crate::write::AttachedWrite;
 
 /// How long `CREATE` waits while memory is full. What has just been dropped takes a moment to be given back.
 const MAX_WAIT_FOR_ROOM: Duration = Duration::from_secs(5);
+/// Every node plans a change's entries within its tick, which can take seconds if they are more than this.
+const MAX_QUICK_ENTRIES: usize = 100;
 
 /// How a node is started.
 #[derive(Clone)]
@@ -181,6 +183,9 @@ impl Node {
                 return Err(full.with_hint("Delete rows or drop something first, or give the nodes more --memory."));
             }
             let entries = altered.catalog.as_ref().map_or_else(Vec::new, |it| it.entries_since(&latest.catalog));
+            if entries.len() > MAX_QUICK_ENTRIES {
+                deadline::expect_long_ticks();
+            }
             let changed = async {
                 let time =
                     self.0.core.control.change_catalog(latest.catalog_version, entries, lease, attachment).await?;

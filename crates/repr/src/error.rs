@@ -78,6 +78,9 @@ pub struct Error {
     /// The lineages of relations whose values its text may have, though its statement does not name them.
     #[serde(skip)]
     pub quoted: Vec<crate::RelationId>,
+    /// Whether a scan has lost the node that was sending it rows, and has only to be begun again.
+    #[serde(skip)]
+    pub is_interruption: bool,
 }
 
 /// How the failure of a view that has outgrown its node begins.
@@ -90,7 +93,7 @@ const WRAPPERS: [&str; 3] = ["Arrow error: ", "External error: ", "Execution err
 
 impl Error {
     pub fn new(sqlstate: SqlState, message: impl Into<String>) -> Self {
-        Self { sqlstate, message: message.into(), detail: None, hint: None, quoted: Vec::new() }
+        Self { sqlstate, message: message.into(), detail: None, hint: None, quoted: Vec::new(), is_interruption: false }
     }
 
     /// Refuses `construct` by name.

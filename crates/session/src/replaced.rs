@@ -7,9 +7,10 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use datafusion::common::ScalarValue;
 use futures::{StreamExt, TryStreamExt, stream};
 use node::Node;
-use sql::{Catalog, Error, Prepared, QualifiedName, Relation, Result, RowStream, SqlState};
+use sql::{Catalog, Error, Prepared, QualifiedName, Relation, Result, RowStream, Source, SqlState};
 
 /// How often such a query is started.
 pub const READ_ATTEMPTS: usize = 5;
@@ -99,22 +100,45 @@ pub async fn explain_by(node: &Node, error: Error, check: impl FnOnce(&Catalog) 
     node.catalog().await.and_then(|latest| check(&latest)).err().unwrap_or(error)
 }
 
-/// The answer that `running` gives to `plan`, with its errors [explained](explain).
+/// The answer to `plan`, with its errors [explained](explain). It starts over if it is interrupted before its first row.
 pub async fn answer(
     node: &Node,
     plan: &Arc<Prepared>,
-    running: impl Future<Output = Result<RowStream>>,
+    source: Option<Arc<dyn Source>>,
+    parameters: &[ScalarValue],
 ) -> Result<RowStream> {
-    let rows = match running.await {
+    let rows = match plan.query(source.clone(), parameters).await {
+        Err(error) if error.is_interruption => stream::iter([Err(error)]).boxed(),
         Ok(rows) => rows,
         Err(error) => return Err(explain(node, plan, error).await),
     };
+    let rows = started_over(rows, plan.clone(), source, parameters.to_vec());
     let (node, plan) = (node.clone(), plan.clone());
     let explained = move |error| {
         let (node, plan) = (node.clone(), plan.clone());
         async move { Err(explain(&node, &plan, error).await) }
     };
     Ok(rows.or_else(explained).boxed())
+}
+
+fn started_over(
+    mut rows: RowStream,
+    plan: Arc<Prepared>,
+    source: Option<Arc<dyn Source>>,
+    parameters: Vec<ScalarValue>,
+) -> RowStream {
+    let first_row = async move {
+        for _ in 1..Prepared::ATTEMPTS {
+            match begun(rows).await {
+                Err(error) if error.is_interruption => {}
+                begun => return begun,
+            }
+            let again = Box::pin(plan.query(source.clone(), &parameters)).await;
+            rows = again.unwrap_or_else(|error| stream::iter([Err(error)]).boxed());
+        }
+        Ok(rows)
+    };
+    stream::once(first_row).try_flatten().boxed()
 }
 
 /// `rows`, once its first row or its end has come.

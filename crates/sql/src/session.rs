@@ -451,6 +451,9 @@ impl Prepared {
         binder
     }
 
+    /// How often a statement is begun, if [interruptions](Error::is_interruption) end it before it has given anything.
+    pub const ATTEMPTS: usize = 3;
+
     /// The answer, in the types of [`Self::schema`].
     pub async fn query(&self, source: Option<Arc<dyn Source>>, parameters: &[ScalarValue]) -> Result<RowStream> {
         budget::metered_rows(self.rows(source, parameters).map_ok(with_room_to_send)).await
@@ -513,8 +516,13 @@ impl Prepared {
         parameters: &[ScalarValue],
         limit_bytes: usize,
     ) -> Result<Changes> {
-        let changes = budget::metered(self.changes(source, parameters, limit_bytes)).await;
-        changes.map_err(|error| error.may_quote(&self.unnamed_reads))
+        let mut attempt = 1;
+        loop {
+            match budget::metered(self.changes(source.clone(), parameters, limit_bytes)).await {
+                Err(error) if error.is_interruption && attempt < Self::ATTEMPTS => attempt += 1,
+                changes => return changes.map_err(|error| error.may_quote(&self.unnamed_reads)),
+            }
+        }
     }
 
     async fn changes(

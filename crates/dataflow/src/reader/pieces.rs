@@ -59,6 +59,11 @@ impl Reader {
         [(Piece::Home(range), home)].into_iter().chain(spread).collect()
     }
 
+    /// The hashes of the keys that a [`Piece::Spread`] can have rows of, at any time.
+    pub fn spread_keys(&self) -> HashRanges {
+        self.rows.hot.homes()
+    }
+
     /// What is needed to read `columns` of `piece` at `time`.
     pub fn rows_of(&self, piece: Piece, time: Time, columns: &[usize]) -> PieceRows {
         let read = Read::contents(time);

@@ -107,6 +107,9 @@ async fn send_rows(
     sender.send(schema).await.ok();
     while let Some(batch) = rows.next().await.transpose()? {
         frontend.access.require(caller, prepared.need())?;
+        if batch.num_rows() > 0 {
+            node::paced_by_client();
+        }
         for message in encoder.encode(&batch, |_| String::new())? {
             sender.send(message).await.ok();
         }
@@ -161,7 +164,7 @@ impl OneOff<'_> {
                 None => self.plan(reading.catalog())?,
             };
             let time = reading.time();
-            let rows = replaced::answer(&self.frontend.node, &plan, plan.query(Some(reading), self.parameters));
+            let rows = replaced::answer(&self.frontend.node, &plan, Some(reading), self.parameters);
             match rows.and_then(replaced::begun).await {
                 Err(error) if error.sqlstate == SqlState::SERIALIZATION_FAILURE && attempt < READ_ATTEMPTS => {
                     attempt += 1

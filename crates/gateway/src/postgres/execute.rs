@@ -308,7 +308,7 @@ impl Connection {
         if let Some(source) = source.as_deref().filter(|_| self.settings.chosen("row_security") == Some("off")) {
             self.interrupt.guard(&mut self.wire, Box::pin(plan.require_no_negative_rows(source))).await?;
         }
-        let rows = replaced::answer(&self.frontend.node, &plan, plan.query(source, parameters));
+        let rows = replaced::answer(&self.frontend.node, &plan, source, parameters);
         let rows = self.interrupt.guard(&mut self.wire, rows).await?;
         Ok(self.while_allowed(&plan, Rows::new(plan.schema(), rows)))
     }
@@ -531,6 +531,7 @@ impl Connection {
                 Request::Flush | Request::Sync => {}
                 _ => return Err(violation("only COPY's data may be sent during COPY")),
             }
+            node::next_request();
             memory.try_resize(reader.held_bytes().next_multiple_of(COPY_CHARGE_BYTES)).map_err(|_| out_of_memory())?;
             while let Some(batch) = reader.next_batch(ended)? {
                 self.require(need.clone())?;

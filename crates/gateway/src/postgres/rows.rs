@@ -170,6 +170,9 @@ impl Rows {
         self.columns.clear();
         let Some(batch) = self.batches.next().await else { return Ok(false) };
         let batch = self.check_rights().and(batch)?;
+        if batch.num_rows() > 0 {
+            node::paced_by_client();
+        }
         self.load(&batch, zone).map(|()| true)
     }
 

@@ -2,6 +2,7 @@
 //!
 //! A request is due once its waits add up to [`TIME_LIMIT`]. It is also due that long after it arrived, if it has lost half of its
 //! time to waits or stalls. So a short statement is answered in time however many steps it takes, and long work is not cut short.
+//! Between the two lie statements that would have been in time but for a failure: see [`Unanswered`].
 
 use std::cell::Cell;
 use std::time::{Duration, Instant};
@@ -19,6 +20,23 @@ struct Clock {
     /// A stream has none, since its client sets its pace.
     arrived: Option<Instant>,
     waited: Duration,
+    unanswered: Option<Unanswered>,
+}
+
+/// A request whose client has heard nothing yet. It is refused rather than [made late](super::Pulse::has_made_late) by a failure.
+#[derive(Clone, Copy)]
+pub(crate) struct Unanswered {
+    pub sent: Instant,
+    /// Whether it has a write so large that ticks may stand still for it.
+    pub has_long_ticks: bool,
+}
+
+impl Clock {
+    fn start() -> Self {
+        let sent = Instant::now();
+        let unanswered = Some(Unanswered { sent, has_long_ticks: false });
+        Self { arrived: Some(sent), waited: Duration::ZERO, unanswered }
+    }
 }
 
 fn clock() -> Clock {
@@ -31,7 +49,7 @@ fn set(new: Clock) {
 
 /// Runs `work` as one request, whose steps share one deadline.
 pub fn request<F: Future>(work: F) -> impl Future<Output = F::Output> {
-    CLOCK.scope(Cell::new(Clock { arrived: Some(Instant::now()), waited: Duration::ZERO }), work)
+    CLOCK.scope(Cell::new(Clock::start()), work)
 }
 
 /// Runs one of any number of parts of the caller's request. The parts' waits are its work, and don't add up, but the
@@ -60,7 +78,25 @@ pub fn streamed_request<S: Stream>(answers: S) -> impl Stream<Item = S::Item> {
 
 /// Within [`request`], says that another one has just arrived.
 pub fn next_request() {
-    set(Clock { arrived: clock().arrived.map(|_| Instant::now()), waited: Duration::ZERO });
+    set(if clock().arrived.is_some() { Clock::start() } else { Clock::default() });
+}
+
+/// Lets the next part of a staged write wait for as long as a new request would.
+pub(crate) fn next_part() {
+    set(Clock { arrived: clock().arrived.map(|_| Instant::now()), waited: Duration::ZERO, ..clock() });
+}
+
+/// Says that the request's rows go at its client's pace from now on, so that its age says nothing of how long it has waited.
+pub fn paced_by_client() {
+    set(Clock { unanswered: None, ..clock() });
+}
+
+pub(crate) fn expect_long_ticks() {
+    set(Clock { unanswered: unanswered().map(|it| Unanswered { has_long_ticks: true, ..it }), ..clock() });
+}
+
+pub(crate) fn unanswered() -> Option<Unanswered> {
+    clock().unanswered
 }
 
 /// For how long the caller's request has waited so far.
@@ -85,7 +121,7 @@ impl Wait {
     /// The same for a wait that goes by the request's arrival too. `stalls` gives those between two instants.
     pub fn after_stalls(stalls: impl FnOnce(Instant, Instant) -> Duration) -> Self {
         let mut wait = Self::begin();
-        if let Clock { arrived: Some(arrived), waited } = clock() {
+        if let Clock { arrived: Some(arrived), waited, .. } = clock() {
             let now = Instant::now();
             let left = time_left(now - arrived, waited.max(stalls(arrived, now)));
             wait.began = wait.began.min(ago(TIME_LIMIT.saturating_sub(left)));

@@ -152,12 +152,58 @@ fn ticks_that_are_two_seconds_apart_are_lost_time_only_beside_a_slow_node() {
     }
 }
 
-/// Known to fail. Work that is nearly done by the deadline can't be told from long work, which must outlast a short failure.
+/// When a statement of endless work is made late, if ticks stand still between two seconds, and a generation ends at `found`.
+fn made_late_at([last_commit, next]: [u64; 2], found: Option<u64>, has_long_ticks: bool) -> Option<u64> {
+    let sent = Instant::now();
+    let mut pulse = Pulse::new(sent);
+    (1..100).find(|&second| {
+        let now = sent + Duration::from_secs(second);
+        if found == Some(second) {
+            pulse.generation_ended = now;
+        }
+        if second <= last_commit || second >= next {
+            pulse.commit(now, false);
+        }
+        pulse.has_made_late(Unanswered { sent, has_long_ticks }, now)
+    })
+}
+
 #[test]
-#[should_panic(expected = "it is answered late")]
-fn a_request_that_meets_a_failure_after_nine_seconds_of_work_is_answered_within_fifteen() {
-    let work = Duration::from_secs(9);
-    let answered = work + clock::time_left(work, Duration::ZERO);
-    assert!(answered <= 2 * work);
-    assert!(answered <= Duration::from_secs(15), "it is answered late, after {answered:?}");
+fn a_request_that_meets_a_failure_after_seconds_of_work_is_answered_within_fifteen() {
+    for (work_s, stall_s) in (0..=12).flat_map(|work_s| (1..20).map(move |stall_s| (work_s, stall_s))) {
+        for (from, found_after_s) in (0..=work_s).flat_map(|from| [(from, 1), (from, stall_s)]) {
+            let refused = made_late_at([from, from + stall_s], Some(from + found_after_s), false);
+            let answered = refused.unwrap_or(u64::MAX).min(work_s + stall_s);
+            assert!(answered <= 15 && refused.is_none_or(|it| it >= 13), "{work_s} s, and {stall_s} from {from} on");
+        }
+    }
+}
+
+#[test]
+fn work_is_not_made_late_by_a_quick_takeover_nor_by_any_failure_once_it_is_long() {
+    assert!((0..90).all(|from| made_late_at([from, from + 1], Some(from + 1), false).is_none()));
+    assert!((15..90).all(|from| made_late_at([from, from + 9], Some(from + 1), false).is_none()));
+}
+
+#[test]
+fn a_long_tick_is_no_failure_if_it_has_ended_or_may_be_the_request_s_own() {
+    assert_eq!(made_late_at([4, 12], None, false), None);
+    assert_eq!(made_late_at([9, 17], None, true), None);
+    assert_eq!(made_late_at([9, 17], Some(10), true), Some(13));
+}
+
+#[tokio::test]
+async fn a_request_is_unanswered_through_its_staged_parts_and_until_its_rows_flow() {
+    let sent = || unanswered().map(|request| request.sent);
+    request(async {
+        let first = sent().unwrap();
+        next_part();
+        assert_eq!(part_of_request(async { sent() }).await, Some(first));
+        paced_by_client();
+        next_part();
+        assert_eq!(sent(), None);
+        next_request();
+        assert!(sent() >= Some(first));
+    })
+    .await;
 }

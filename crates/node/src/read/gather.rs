@@ -2,7 +2,7 @@
 //!
 //! Each row is delivered exactly once. If an owner fails, [the rest](super::parts) is asked of whoever owns it next. Rows that
 //! nobody could go on from, such as summaries, are held until their owner has given them all. If they are too many for that,
-//! the whole answer fails with their owner, so a short answer never looks complete.
+//! a lookup asks again for rows in order. Any other answer is [interrupted] with their owner, so a short one never looks complete.
 //!
 //! A view that is computed again may spread other keys than before, so rows from before and after can't be put together.
 //! A read that meets this starts over, unless it has delivered a row.
@@ -24,7 +24,7 @@ use super::Serving;
 use super::consolidate::Tally;
 use super::owner::{STEP_BYTES, keep};
 use super::parts::{Attempt, Part};
-use super::protocol::{Fetch, Pass, Rows, Span, Subject, Want, homes};
+use super::protocol::{Fetch, Pass, Rows, Span, Spines, Subject, Want, homes};
 use super::ticks;
 use crate::deadline;
 use crate::errors::{OUT_OF_RANGE, UNAVAILABLE, dropped, unavailable};
@@ -74,6 +74,16 @@ impl InFlight {
     }
 }
 
+/// What is done with rows that no other owner could go on from.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Uncounted {
+    PassOn,
+    /// Up to [`MAX_HELD_BYTES`].
+    Hold,
+    /// If they are more, they are dropped. To give them in order costs more for each key, which only a large answer repays.
+    HoldOrAskInOrder,
+}
+
 /// What is asked, of whichever nodes own it.
 #[derive(Clone)]
 struct Question {
@@ -87,6 +97,10 @@ struct Question {
 /// did not fit in memory.
 pub(super) fn may_be_the_index(error: &sql::Error) -> bool {
     [SqlState::UNDEFINED_TABLE, OUT_OF_RANGE, SqlState::OUT_OF_MEMORY].contains(&error.sqlstate)
+}
+
+fn interrupted(error: sql::Error) -> sql::Error {
+    sql::Error { is_interruption: true, ..error }
 }
 
 fn only(key_hash: u64) -> HashRanges {
@@ -202,7 +216,7 @@ impl Serving {
                 match next {
                     Err(error) if error.sqlstate == SqlState::UNDEFINED_TABLE => {
                         let name = &scan.relation().name;
-                        Err(unavailable(format!("an index of {name} was dropped while it was being read")))?;
+                        Err(interrupted(unavailable(format!("an index of {name} was dropped while it was being read"))))?;
                     }
                     next => yield next?,
                 }
@@ -273,8 +287,12 @@ impl Serving {
                 let want = Want::Scan(scan.encode()?.into(), hot.clone(), pass);
                 // A filter's rows may be far apart, and a query with a `LIMIT` may need only the first.
                 let may_trickle = scan.condenses() && !scan.is_summarized() && pass == Pass::Own;
-                let max_held_bytes = if may_trickle { 0 } else { MAX_HELD_BYTES };
-                let mut answers = serving.clone().ask_until_answered(question(span, want), key_hashes, max_held_bytes);
+                let uncounted = match scan.keys() {
+                    Some(_) if scan.selects_the_same_rows() => Uncounted::HoldOrAskInOrder,
+                    _ if may_trickle => Uncounted::PassOn,
+                    _ => Uncounted::Hold,
+                };
+                let mut answers = serving.clone().ask_until_answered(question(span, want), key_hashes, uncounted);
                 if serving.may_be_laid_out_anew(arrangement) {
                     answers = first_rows_held(answers, serving.first_rows_are_due());
                 }
@@ -301,7 +319,7 @@ impl Serving {
                             (hot, fresh_starts) = (actual, fresh_starts + 1);
                             continue 'ask;
                         }
-                        _ => Err(unavailable(format!("{name} was built again while it was being read")))?,
+                        _ => Err(interrupted(unavailable(format!("{name} was built again while it was being read"))))?,
                     }
                 }
                 let next_hashes = moved.as_ref().and_then(Tally::next_hashes);
@@ -398,7 +416,7 @@ impl Serving {
     }
 
     fn ask_owners(self: Arc<Self>, question: Question, key_hashes: HashRanges) -> BoxStream<'static, Result<Rows>> {
-        self.clone().patiently_each(self.ask_until_answered(question, key_hashes, MAX_HELD_BYTES))
+        self.clone().patiently_each(self.ask_until_answered(question, key_hashes, Uncounted::Hold))
     }
 
     /// The wait for each answer is part of the caller's request, however often the question must be put again.
@@ -418,7 +436,7 @@ impl Serving {
         self: Arc<Self>,
         question: Question,
         key_hashes: HashRanges,
-        max_held_bytes: usize,
+        uncounted: Uncounted,
     ) -> BoxStream<'static, Result<Rows>> {
         let answers = async_stream::try_stream! {
             let (mut failing_since, mut earlier) = (None, None);
@@ -434,7 +452,7 @@ impl Serving {
                 let (generation, since) = (topology.generation, failing_since);
                 let ask = |(node, attempt)| {
                     let owner = topology.member(node).address.clone();
-                    self.clone().ask_owner(generation, owner, attempt, question.clone(), since, max_held_bytes)
+                    self.clone().ask_owner(generation, owner, attempt, question.clone(), since, uncounted)
                 };
                 let mut answers = stream::iter(attempts).flat_map_unordered(OWNERS_AT_ONCE, ask);
                 while let Some(answer) = answers.next().await {
@@ -467,7 +485,7 @@ impl Serving {
         mut attempt: Attempt,
         Question { arrangement, name, span, want }: Question,
         failing_since: Option<Instant>,
-        max_held_bytes: usize,
+        uncounted: Uncounted,
     ) -> BoxStream<'static, Result<Answer>> {
         let answers = async_stream::try_stream! {
             let catalog_version = self.core.progress.borrow().catalog_version;
@@ -478,6 +496,9 @@ impl Serving {
                 }
                 want => want,
             };
+            let max_held_bytes = if uncounted == Uncounted::PassOn { 0 } else { MAX_HELD_BYTES };
+            let can_ask_in_order =
+                uncounted == Uncounted::HoldOrAskInOrder && matches!(want, Want::CountedScan(.., Spines::Both));
             let fetch = Fetch { subject, key_hashes: attempt.key_hashes.clone(), span, want };
             let (mut has_sent_rows, mut heard, mut last_heard) = (false, false, Instant::now());
             let (mut held, mut uncounted_bytes) = (Vec::new(), 0);
@@ -518,6 +539,12 @@ impl Serving {
                     }
                     other => held.extend(other),
                 }
+                if uncounted_bytes > max_held_bytes && can_ask_in_order {
+                    for part in attempt.in_order() {
+                        yield Answer::Next(part);
+                    }
+                    return;
+                }
                 if uncounted_bytes > max_held_bytes {
                     for rows in held.drain(..) {
                         yield Answer::Rows(rows);
@@ -537,6 +564,7 @@ impl Serving {
                 Some(failure) if failure.sqlstate == OUT_OF_RANGE && attempt.is_resumed() => {
                     Err(unavailable(format!("a node stopped while it sent its part, and no other can go on: {failure}")))?;
                 }
+                Some(failure) if failure.sqlstate == UNAVAILABLE => Err(interrupted(failure))?,
                 Some(failure) => Err(failure)?,
             }
         };

@@ -9,7 +9,8 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use arrow::array::RecordBatch;
+use arrow::array::{ArrayRef, RecordBatch, UInt32Array};
+use arrow::compute::take_arrays;
 use bytes::Bytes;
 use dataflow::{Piece, Reader};
 use futures::{FutureExt, Stream, StreamExt};
@@ -42,7 +43,7 @@ const MAX_UNCHARGED_BYTES: usize = 2 * STEP_BYTES;
 const SLOW_STEP_TIME: Duration = Duration::from_millis(15);
 /// A scan that is longer than this takes too long to decode on a thread that serves the network.
 const SHORT_SCAN_BYTES: usize = 1 << 10;
-/// Each piece of a lookup goes through all its keys, so one with more than this is not read by pieces.
+/// Each key of a lookup may be a piece, so one with more than this is read by pieces only if it is asked for in order.
 const MAX_COUNTED_KEYS: usize = 64;
 const MAX_PRODUCERS_A_MESSAGE: usize = 1_000;
 
@@ -172,7 +173,8 @@ impl Serving {
                         return;
                     }
                     let has_few_keys = scan.keys().and_then(<[_]>::first).is_none_or(|key| key.len() <= MAX_COUNTED_KEYS);
-                    let counted = counted.filter(|_| has_few_keys && scan.selects_the_same_rows());
+                    let counted = counted.filter(|spines| has_few_keys || *spines != Spines::Both);
+                    let counted = counted.filter(|_| scan.selects_the_same_rows());
                     let mut way = counted.map_or(Way::Uncounted, Way::Counted);
                     if pass == Pass::Shared && !way.is_in_order() && span.after.is_none() && scan.keys().is_none() && expected.is_empty() {
                         let mut sharing = pin!(self.share_a_pass(scan.clone(), span.through, key_hashes.clone(), readers.clone()));
@@ -222,18 +224,18 @@ type Cursor = Box<dyn Iterator<Item = trace::Result<Updates>> + Send>;
 
 /// The updates that `scan` may select, in the columns that it needs.
 pub(super) fn cursor(readers: &[(Reader, HashRanges)], scan: &Scan, span: Span) -> Result<Cursor> {
-    let mut cursors = Vec::<Cursor>::new();
-    for (reader, key_hashes) in readers {
-        let read = span.read(scan).within(key_hashes.clone()).project(scan.columns());
-        cursors.push(match scan.keys() {
-            Some(keys) => {
-                let probe = reader.probe(keys, keys.first().map_or(1, |key| key.len()), read);
-                Box::new(probe.map_err(from_trace)?)
-            }
-            None => Box::new(reader.read(read)),
-        });
-    }
-    Ok(Box::new(cursors.into_iter().flatten()))
+    let of_reader =
+        |(reader, key_hashes): &(Reader, HashRanges)| read(reader, key_hashes.clone(), scan.keys(), scan, span);
+    Ok(Box::new(readers.iter().map(of_reader).collect::<Result<Vec<_>>>()?.into_iter().flatten()))
+}
+
+/// One reader's part of that, under some of the scan's `keys`.
+fn read(reader: &Reader, key_hashes: HashRanges, keys: Option<&[ArrayRef]>, scan: &Scan, span: Span) -> Result<Cursor> {
+    let read = span.read(scan).within(key_hashes).project(scan.columns());
+    Ok(match keys {
+        Some(keys) => Box::new(reader.probe(keys, keys.first().map_or(1, |key| key.len()), read).map_err(from_trace)?),
+        None => Box::new(reader.read(read)),
+    })
 }
 
 /// The same updates of some `spines`, as pieces in the order of their key hashes.
@@ -245,9 +247,27 @@ fn cursors_by_piece(
 ) -> Result<Vec<(Option<Piece>, Cursor)>> {
     let mut cursors = BTreeMap::new();
     for (reader, key_hashes) in readers {
+        // Each piece gets only its own keys, or the work would be their number times that of the pieces.
+        let keys = scan.keys().filter(|keys| keys.first().is_some_and(|key| key.len() > MAX_COUNTED_KEYS));
+        let hashes =
+            keys.map(|keys| reader.schema().key_hashes(keys, keys[0].len())).transpose().map_err(from_trace)?;
+        let mut by_hash = Vec::from_iter(hashes.into_iter().flatten().zip(0..));
+        by_hash.sort_unstable();
+        let spread_keys = reader.spread_keys();
+        let hot = Vec::from_iter(by_hash.iter().copied().filter(|(hash, _)| spread_keys.contains(*hash)));
         let pieces = key_hashes.ranges().iter().flat_map(|range| reader.by_spine(*range));
         for (piece, reader) in pieces.filter(|(piece, _)| spines.include(Spines::of(*piece))) {
-            cursors.insert(Some(piece), cursor(&[(reader, piece.range().into())], scan, span)?);
+            let own = match piece {
+                Piece::Home(range) => {
+                    let first = by_hash.partition_point(|(hash, _)| *hash < range.first);
+                    &by_hash[first..by_hash.partition_point(|(hash, _)| *hash <= range.last)]
+                }
+                Piece::Spread(_) => &hot[..],
+            };
+            let positions = || UInt32Array::from_iter_values(own.iter().map(|(_, position)| *position));
+            let own = keys.map(|keys| take_arrays(keys, &positions(), None)).transpose()?;
+            cursors
+                .insert(Some(piece), read(&reader, piece.range().into(), own.as_deref().or(scan.keys()), scan, span)?);
         }
     }
     Ok(cursors.into_iter().collect())

@@ -19,6 +19,7 @@ pub(super) struct Part {
     spines: Spines,
     /// How many of its first rows have been delivered. If any, it is one piece.
     delivered_rows: u64,
+    is_resumed: bool,
 }
 
 /// One owner's turn at a [`Part`].
@@ -32,7 +33,7 @@ pub(super) struct Attempt {
 
 impl Part {
     pub fn whole(key_hashes: HashRanges) -> Self {
-        Self { key_hashes, spines: Spines::Both, delivered_rows: 0 }
+        Self { key_hashes, spines: Spines::Both, delivered_rows: 0, is_resumed: false }
     }
 
     /// Whom to ask now, and for what. `shards_in` gives the shards that overlap a range, in order, with their owners.
@@ -62,7 +63,7 @@ impl Attempt {
 
     /// Whether it goes on where another owner has left off.
     pub fn is_resumed(&self) -> bool {
-        self.part.spines != Spines::Both
+        self.part.is_resumed
     }
 
     /// Notes the owner's next rows. Says how many at their start have been delivered before.
@@ -82,6 +83,11 @@ impl Attempt {
         Ok((!key_hashes.is_empty()).then_some(Part { key_hashes, delivered_rows: self.rows_to_skip, ..self.part }))
     }
 
+    /// The same rows, of which none has been delivered, as parts that any owner gives in order.
+    pub fn in_order(&self) -> [Part; 2] {
+        [Spines::Home, Spines::Spread].map(|spines| Part { spines, ..self.part.clone() })
+    }
+
     /// What is left if the owner gives no more.
     pub fn abandon(self) -> Vec<Part> {
         if self.rows_to_skip > 0 || self.received.is_empty() {
@@ -91,12 +97,13 @@ impl Attempt {
             key_hashes: piece.range().into(),
             spines: Spines::of(piece),
             delivered_rows,
+            is_resumed: true,
         };
         let mut parts = Vec::from_iter(self.received.into_iter().map(begun));
         for spines in [Spines::Home, Spines::Spread].into_iter().filter(|spines| self.part.spines.include(*spines)) {
             let begun = parts.iter().filter(|part| part.spines == spines).flat_map(|part| part.key_hashes.ranges());
             let key_hashes = self.part.key_hashes.difference(&begun.copied().collect());
-            parts.push(Part { key_hashes, spines, delivered_rows: 0 });
+            parts.push(Part { key_hashes, spines, delivered_rows: 0, is_resumed: true });
         }
         parts
     }

@@ -607,6 +607,7 @@ mod tests {
                 author: Author::Statement { lock: None, condition: None },
                 permission: Arc::new(|_| Ok(())),
                 began: arrived,
+                unanswered: None,
                 arrived,
                 was_passed_over: false,
                 reply: oneshot::channel().0,

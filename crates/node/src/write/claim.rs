@@ -177,6 +177,7 @@ mod tests {
             author: Author::Producer { claim: claim.clone(), batch: Some((1, 7)), forgets: Vec::new() },
             permission: Arc::new(|_| Ok(())),
             began: Instant::now(),
+            unanswered: None,
             arrived: Instant::now(),
             was_passed_over: false,
             reply,

@@ -49,11 +49,15 @@ pub use staged::{Signs, StagedWrite};
 pub(crate) use statement::AttachedWrite;
 
 use crate::core::{Core, in_place};
+use crate::deadline;
 use crate::memory::Memory;
 use crate::read::Serving;
 
 /// Enough for two full ticks that are open and one that is filling.
 const ROOM_BYTES_A_WORKER: u64 = 96 << 20;
+/// A write with more updates or bytes than these can make its tick take seconds.
+const MAX_QUICK_UPDATES: usize = 250_000;
+const MAX_QUICK_BYTES: usize = 32 << 20;
 
 /// Says whether a write's user may write under a catalog. It is asked as the write goes into a tick, so no write takes
 /// effect that was still on its way, or waiting, when its user's rights ended.
@@ -100,7 +104,7 @@ impl Ingest {
         }
         let (pulse, is_drained) = (*core.pulse.lock(), *core.drained.borrow());
         let is_overdue = |write: &Write| match write.needs_only_ticks() {
-            _ if is_drained => true,
+            _ if is_drained || write.unanswered.is_some_and(|request| pulse.has_made_late(request, now)) => true,
             true => pulse.is_overdue_for_ticks(write.began, now),
             false => pulse.is_overdue(write.began, now),
         };
@@ -171,6 +175,11 @@ impl Ingest {
             }
         };
         let updates = parts.iter().map(|part| part.updates.len()).sum();
+        match author {
+            Author::Producer { .. } => deadline::paced_by_client(),
+            _ if updates > MAX_QUICK_UPDATES || size_bytes > MAX_QUICK_BYTES => deadline::expect_long_ticks(),
+            _ => {}
+        }
         self.wait_for_room(&parts, size_bytes, inserts).await?;
         let is_presorted = self.presort(&mut parts).await?;
         let reservation = loop {
@@ -194,6 +203,7 @@ impl Ingest {
             author,
             permission,
             began,
+            unanswered: deadline::unanswered(),
             arrived,
             was_passed_over: false,
             reply,

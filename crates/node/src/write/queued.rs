@@ -128,6 +128,7 @@ pub struct Write {
     pub permission: Permission,
     /// When the request began that it is part of.
     pub began: Instant,
+    pub unanswered: Option<crate::deadline::Unanswered>,
     pub arrived: Instant,
     /// Whether a tick has opened without it.
     pub was_passed_over: bool,

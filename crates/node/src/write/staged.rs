@@ -263,7 +263,7 @@ impl StagedWrite {
         write.inserts = !is_undoing;
         ingest.queue(write, control::Urgency::Awaited);
         let outcome = outcome.await.unwrap_or_else(|_| Err(outcome_unknown("the node is stopping")));
-        deadline::next_request();
+        deadline::next_part();
         outcome.map(drop).map_err(nothing_applied)
     }
 

@@ -121,6 +121,9 @@ impl Transaction {
         // Once this is dropped, the tables that are still staged are swept up.
         let staging = self.frontend.stagings.begin(&self.node);
         let staged = self.stage(state, &mut writes, *staging).await?;
+        if self.node.is_long_write(&writes) {
+            Box::pin(self.stage_at_commit(state, std::mem::take(&mut writes), &staged, false)).await?;
+        }
         let alter = async |state: &State| {
             let writes = Attached {
                 batches: &writes,
@@ -144,10 +147,8 @@ impl Transaction {
         if wanted.is_empty() {
             return Ok(Created::new());
         }
-        let staged = match self.frontend.stage(&self.caller, &state.deferred, &wanted, staging).await {
-            Err(error) if error.sqlstate == SqlState::OUTCOME_UNKNOWN => return Err(interrupted(&error)),
-            outcome => outcome?,
-        };
+        let staged =
+            self.frontend.stage(&self.caller, &state.deferred, &wanted, staging).await.map_err(not_committed)?;
         for (table, _) in writes {
             *table = staged.get(&table.id).unwrap_or(table).clone();
         }
@@ -176,7 +177,8 @@ impl Transaction {
                 writes.iter().for_each(|(table, signed)| writable.add_rows(table, signed));
                 self.waits.lock(state, writable, IfLocked::Wait).await?;
             }
-            self.waits.lock(state, wanted, IfLocked::Wait).await
+            let read_only = checks.lock_set(snapshot.catalog(), |table| !self.may_lock(table));
+            self.waits.lock_reads(state, wanted, &read_only).await
         };
         match locking.await {
             Err(error) if error.sqlstate == node::DEADLOCK => {
@@ -213,7 +215,8 @@ impl Transaction {
             return Ok(());
         }
         if self.node.is_long_write(&writes) {
-            Box::pin(self.stage_at_commit(state, std::mem::take(&mut writes), owners_check_keys)).await?;
+            Box::pin(self.stage_at_commit(state, std::mem::take(&mut writes), &Created::new(), owners_check_keys))
+                .await?;
         }
         match self.send(&writes, state, owners_check_keys, conditions).await {
             Err(error) if error.sqlstate == node::NEEDS_LOCK => {
@@ -263,9 +266,13 @@ fn both(first: Permission, second: Permission) -> Permission {
     Arc::new(move |catalog| first(catalog).and_then(|()| second(catalog)))
 }
 
-/// The error of a commit that is in `doubt` only about its staged tables.
-fn interrupted(doubt: &Error) -> Error {
+/// What a commit fails with, after an `error` in staging or filling its new tables.
+pub(super) fn not_committed(error: Error) -> Error {
+    // They are swept up if this node is left out of the cluster.
+    if ![SqlState::OUTCOME_UNKNOWN, SqlState::UNDEFINED_TABLE].contains(&error.sqlstate) {
+        return error;
+    }
     Error::new(node::UNAVAILABLE, "the cluster is unavailable, and the transaction was not committed")
-        .with_detail(format!("In preparing its new tables, {}.", doubt.message))
+        .with_detail(format!("In preparing its new tables, {}.", error.message))
         .with_hint("Try again, on any node.")
 }

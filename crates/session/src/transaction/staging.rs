@@ -11,9 +11,10 @@ use datafusion::common::ScalarValue;
 use futures::TryStreamExt;
 use node::{IfLocked, LockSet, Reading, Signs, StagedWrite, Time};
 use repr::RelationId;
-use sql::{Catalog, Changes, Kind, Need, Prepared, Result, Scan, Source, SqlState, Verb};
+use sql::{Catalog, Changes, Created, Kind, Need, Prepared, Relation, Result, Scan, Source, SqlState, Verb};
 
 use super::change::check_same_target;
+use super::commit::not_committed;
 use super::validate::check_scan;
 use super::write_set::Writes;
 use super::{State, Transaction};
@@ -111,24 +112,42 @@ impl Transaction {
         changes
     }
 
-    /// Stages all of a commit's `writes`, so that it has only to publish them.
-    pub(super) async fn stage_at_commit(&self, state: &mut State, writes: Writes, needs_new_keys: bool) -> Result<()> {
-        let permission =
-            self.caller.permission(Need::AnyWriteTo(writes.iter().map(|(table, _)| table.lineage).collect()));
+    /// Stages all of a commit's `writes`, so that it has only to publish them. Nobody sees its `new` tables until then, so those
+    /// need no claim.
+    pub(super) async fn stage_at_commit(
+        &self,
+        state: &mut State,
+        writes: Writes,
+        new: &Created,
+        needs_new_keys: bool,
+    ) -> Result<()> {
+        let is_new = |table: &Relation| new.values().any(|new| new.id == table.id);
+        let visible = || writes.iter().map(|(table, _)| table).filter(|table| !is_new(table));
+        let permission = self.caller.permission(Need::AnyWriteTo(visible().map(|table| table.lineage).collect()));
         let mut wanted = LockSet::default();
-        writes.iter().for_each(|(table, _)| wanted.add_table(table.id));
+        visible().for_each(|table| wanted.add_table(table.id));
         let tables = Vec::from_iter(wanted.tables());
         // The claim would wait for this lock too, but could not be cancelled.
         self.waits.lock(state, wanted, IfLocked::Wait).await?;
         let staged = &mut state.staged.get_or_insert_with(|| Staged::new(&self.node, permission.clone())).write;
-        staged.set_permission(permission);
+        staged.set_permission(permission.clone());
         staged.set_idle(false);
         staged.claim(&tables, &mut state.lock).await?;
         let parts = self.node.parts_of_long_write(staged, &writes);
         drop(writes);
         for part in parts {
             (self.waits.is_wanted)()?;
-            if needs_new_keys { staged.insert(part).await? } else { staged.write(part).await? }
+            let (unseen, claimed): (Writes, Writes) = part.into_iter().partition(|(table, _)| is_new(table));
+            if !unseen.is_empty() {
+                node::part_of_request(self.node.write(unseen, None, permission.clone()))
+                    .await
+                    .map_err(not_committed)?;
+            }
+            match claimed.is_empty() {
+                true => {}
+                false if needs_new_keys => staged.insert(claimed).await?,
+                false => staged.write(claimed).await?,
+            }
         }
         Ok(())
     }
