@@ -3,6 +3,7 @@
 import time
 
 import deltrie
+import pyarrow as pa
 import pytest
 from harness import Producer
 
@@ -82,3 +83,30 @@ def test_a_name_stays_with_a_column_that_is_newer_than_its_stream(cluster, db):
             producer.send([row])
             producer.flush()
     assert db.execute("SELECT dollars, price FROM t WHERE id > 1").fetchall() == [(7, None)] * 2
+
+
+@pytest.mark.parametrize(
+    "change",
+    [
+        "ADD id UUID PRIMARY KEY DEFAULT gen_random_uuid()",
+        "ADD seen TIMESTAMPTZ DEFAULT now(), ADD PRIMARY KEY (parcel, seen)",
+        "ADD lot FLOAT8 DEFAULT random(), ADD id TEXT GENERATED ALWAYS AS (lot::text) STORED PRIMARY KEY",
+    ],
+)
+def test_no_part_of_a_new_primary_key_is_made_up_for_a_retraction(cluster, db, change):
+    db.execute("CREATE TABLE t (parcel BIGINT)")
+    with Producer(cluster[0], "t") as producer:
+        producer.write(1, {"parcel": [1], "_diff": [1]})
+        db.execute(f"ALTER TABLE t {change}")
+        producer.write(2, {"parcel": [2], "_diff": [1]})
+        with pytest.raises(pa.ArrowException, match="a retraction needs the new column"):
+            producer.write(3, {"parcel": [1], "_diff": [-1]})
+
+
+def test_a_retraction_by_key_needs_no_new_column_outside_the_key(cluster, db):
+    db.execute("CREATE TABLE t (parcel BIGINT PRIMARY KEY)")
+    with Producer(cluster[0], "t") as producer:
+        producer.write(1, {"parcel": [1], "_diff": [1]})
+        db.execute("ALTER TABLE t ADD id UUID DEFAULT gen_random_uuid()")
+        producer.write(2, {"parcel": [1], "_diff": [-1]})
+    assert db.execute("TABLE t").fetchall() == []

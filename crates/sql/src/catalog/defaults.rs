@@ -53,8 +53,12 @@ impl Relation {
             table.columns.iter().enumerate().filter(|(_, it)| it.is_added && rows.column_by_name(&it.name).is_none());
         let lacking =
             Vec::from_iter(lacking.filter_map(|(at, _)| Some((at, self.rules[at].default.as_ref().filter(varies)?))));
-        let Some(&(first, _)) = lacking.first() else { return Ok((rows, Vec::new())) };
-        if let Some(counts) = rows.column_by_name(crate::DIFF).filter(|_| self.kind == Kind::Table) {
+        if lacking.is_empty() {
+            return Ok((rows, Vec::new()));
+        }
+        if let Some(&(first, _)) = lacking.iter().find(|(at, _)| self.tells_rows_apart(*at))
+            && let Some(counts) = rows.column_by_name(crate::DIFF)
+        {
             let counts = arrow::compute::cast(counts, &arrow::datatypes::DataType::Int64)?;
             if counts.as_primitive::<Int64Type>().values().iter().any(|count| *count < 0) {
                 let (column, table) = (self.schema.field(first).name(), &self.name);
@@ -67,6 +71,14 @@ impl Relation {
         let at_time = |&(position, default): &(usize, &Scalar)| (position, default.at_time(&build::instant(now)));
         let filled = self.with_columns(rows, Planning::Statement.run(|| Ok(lacking.iter().map(at_time).collect()))?)?;
         Ok((filled, lacking.into_iter().map(|(position, _)| position).collect()))
+    }
+
+    /// Whether the column at `position` has a part in which row a retraction removes.
+    fn tells_rows_apart(&self, position: usize) -> bool {
+        let is_made_of_it = |value: &Scalar| value.columns().iter().any(|column| column.id == position);
+        let mut key = self.layout.iter().flat_map(|layout| &layout.key);
+        self.kind == Kind::Table
+            || key.any(|&at| at == position || self.rules[at].generated.as_ref().is_some_and(is_made_of_it))
     }
 
     /// `rows`, with values of their own in more columns, which are given by their positions.
