@@ -240,3 +240,18 @@ def test_a_batch_under_a_used_number_is_not_said_to_be_unapplied(cluster, db):
     run(db, "ALTER TABLE t ALTER tariff SET DEFAULT 'new'")
     with Producer(cluster[0], "t", first.name) as again, pytest.raises(pa.ArrowException, match="has taken effect"):
         again.write(1, {"id": ["1"]})
+
+
+@pytest.mark.parametrize("names", [1, 102])
+def test_many_drops_hide_the_past_of_no_other_name_and_never_lead_to_a_namesake(db, names):
+    db.execute("CREATE SCHEMA staging; CREATE TABLE kept (n INT) WITH (retain = '1 hour')")
+    db.execute(";".join(f"CREATE VIEW v{n} AS SELECT n FROM kept" for n in range(names)))
+    db.execute("CREATE VIEW staging.v0 AS SELECT 1")
+    [(then,)] = db.execute("SELECT current_tick()")
+    for n in range(102):
+        db.execute(f"DROP VIEW staging.v{n % names}")
+        db.execute(f"CREATE VIEW staging.v{(n + 1) % names} AS SELECT 1")
+    db.execute("DROP VIEW staging.v0; CREATE TEMP TABLE scratch (n INT); SET search_path = staging, public")
+    assert db.execute(f"SELECT * FROM kept AS OF {then}").fetchall() == []
+    with pytest.raises(errors.SnapshotTooOld):
+        db.execute(f"SELECT * FROM v0 AS OF {then}")

@@ -6,8 +6,8 @@
 
 **Cause:** All such drops share one log of 100. Once that overflows, any name may have been dropped.
 
-**Fix:** None yet. There was no time to try one. We kept the fix that caused it, since the bug before was worse.
+**Fix:** The log keeps only each name's last drop. When it overflows, it forgets a drop's schema, but keeps its name and time for as long as any relation has that name.
 
-**Test:** `tests/known_bugs/test_needless_refusals.py`, which is expected to fail.
+**Test:** `test_many_drops_hide_the_past_of_no_other_name_and_never_lead_to_a_namesake` in `tests/test_resuming.py`.
 
-**Cost:** None yet.
+**Cost:** That entry of the catalog can have a name for each relation.

@@ -35,6 +35,9 @@ pub(super) struct NameLog {
     renames_known_since: Option<Time>,
     /// The oldest first.
     changes: Vec<NameChange>,
+    /// In the log of [`DROPPED`]: for each name, the time of the last drop whose schema has been forgotten.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    dropped_somewhere: BTreeMap<String, Option<Time>>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -73,7 +76,24 @@ impl Naming {
 impl NameLog {
     pub fn written_at(mut self, time: Time) -> Self {
         self.changes.iter_mut().for_each(|change| _ = change.time.get_or_insert(time));
+        self.dropped_somewhere.values_mut().for_each(|last| _ = last.get_or_insert(time));
         self
+    }
+
+    /// Only a name's last drop matters. One that is forgotten casts doubt on no other name.
+    fn push_drop(&mut self, change: NameChange) {
+        let order = |time: &Option<Time>| time.unwrap_or(Time::MAX);
+        self.changes.retain(|it| it.former_name != change.former_name || order(&it.time) > order(&change.time));
+        self.changes.push(change);
+        if self.changes.len() > MAX_CHANGES {
+            let NameChange { time, former_name, .. } = self.changes.remove(0);
+            let last = self.dropped_somewhere.entry(former_name.name).or_insert(time);
+            *last = std::cmp::max_by_key(*last, time, order);
+        }
+    }
+
+    fn was_dropped_somewhere(&self, name: &str, after: Time) -> bool {
+        self.dropped_somewhere.get(name).is_some_and(|last| *last > Some(after))
     }
 
     fn push(&mut self, change: NameChange) {
@@ -157,29 +177,35 @@ impl Catalog {
         }
         let mut hiding =
             Vec::from_iter(vacated.into_iter().filter(|((name, schema), _)| self.has_namesake(name, schema)));
-        hiding.sort_by_key(|(_, until)| *until);
-        for ((name, schema), until) in hiding {
-            Arc::make_mut(logs.entry(DROPPED).or_default())
-                .push(NameChange::of_dropped(QualifiedName::new(schema, name), until));
+        if hiding.is_empty() {
+            return logs;
         }
+        hiding.sort_by_key(|(_, until)| *until);
+        let log = Arc::make_mut(logs.entry(DROPPED).or_default());
+        for ((name, schema), until) in hiding {
+            log.push_drop(NameChange::of_dropped(QualifiedName::new(schema, name), until));
+        }
+        let names = BTreeSet::from_iter(self.lasting_names().map(|it| &it.name));
+        log.dropped_somewhere.retain(|name, _| names.contains(name));
         logs
     }
 
     /// Whether a lasting relation outside `schema` has this `name`, or has had it.
     fn has_namesake(&self, name: &str, schema: &str) -> bool {
+        self.lasting_names().any(|it| it.name == name && it.schema != schema)
+    }
+
+    /// Those that lasting relations have, or have had.
+    fn lasting_names(&self) -> impl Iterator<Item = &QualifiedName> {
         let logs = self.name_logs.iter().filter(|(lineage, _)| ![DROPPED, REPLACED].contains(lineage));
         let former = logs.flat_map(|(_, log)| &log.changes).map(|change| &change.former_name);
-        self.definitions
-            .values()
-            .map(|it| &it.name)
-            .chain(former)
-            .any(|it| it.name == name && it.schema != schema && !super::is_temporary(&it.schema))
+        self.definitions.values().map(|it| &it.name).chain(former).filter(|it| !super::is_temporary(&it.schema))
     }
 
     /// In a catalog with the names of another time: whether a relation that is gone may have had `name` then.
     pub(super) fn was_dropped(&self, name: &QualifiedName) -> bool {
         self.named_at.zip(self.name_logs.get(&DROPPED)).is_some_and(|(time, log)| {
-            Some(time) < log.known_since && self.has_schema(&name.schema)
+            log.was_dropped_somewhere(&name.name, time) && self.has_schema(&name.schema)
                 || log.changes.iter().any(|change| change.time > Some(time) && change.former_name == *name)
         })
     }
@@ -344,7 +370,9 @@ impl Catalog {
                 let is_namesake =
                     |gone: &NameChange| gone.time > Some(time) && gone.former_name.name == it.qualified.name;
                 let log = self.name_logs.get(&DROPPED);
-                log.is_some_and(|log| Some(time) < log.known_since || log.changes.iter().any(is_namesake))
+                log.is_some_and(|log| {
+                    log.was_dropped_somewhere(&it.qualified.name, time) || log.changes.iter().any(is_namesake)
+                })
             };
             if plan.named().iter().any(|it| is_renamed(it) || was_hidden(it)) {
                 Err(other_names_at(time))
