@@ -54,6 +54,9 @@ impl Binder<'_> {
                 format: None,
                 array: false,
             } => {
+                if let Some(interval) = self.printed_interval(expr, data_type)? {
+                    return Ok(interval);
+                }
                 let declared = self.declared(data_type)?;
                 let value = match (&**expr, declared.data_type().item()) {
                     (Expr::Array(array), Some(item)) => self.array_of(&array.elem, Some(item))?,

@@ -122,6 +122,36 @@ pub fn tiny_result(left: &Scalar, op: Arithmetic, right: &Scalar) -> Option<Scal
 }
 
 impl Binder<'_> {
+    /// Binds a cast such as `'1 day'::interval day`, which is how PostgreSQL prints `INTERVAL '1' DAY`. No column has such a type.
+    pub(super) fn printed_interval(&mut self, value: &ast::Expr, to: &ast::DataType) -> Result<Option<Scalar>> {
+        use ast::DateTimeField::{Day, Hour, Minute, Month, Second, Year};
+        use ast::IntervalFields as Fields;
+        let (ast::Expr::Value(_), ast::DataType::Interval { fields: Some(fields), precision }) = (value, to) else {
+            return Ok(None);
+        };
+        let (first, last_field) = match fields {
+            Fields::Year => (Year, None),
+            Fields::Month => (Month, None),
+            Fields::Day => (Day, None),
+            Fields::Hour => (Hour, None),
+            Fields::Minute => (Minute, None),
+            Fields::YearToMonth => (Year, Some(Month)),
+            Fields::DayToHour => (Day, Some(Hour)),
+            Fields::DayToMinute => (Day, Some(Minute)),
+            Fields::HourToMinute => (Hour, Some(Minute)),
+            Fields::MinuteToSecond => (Minute, Some(Second)),
+            Fields::Second | Fields::DayToSecond | Fields::HourToSecond => return Ok(None),
+        };
+        let literal = ast::Interval {
+            value: Box::new(value.clone()),
+            leading_field: Some(first),
+            leading_precision: None,
+            last_field,
+            fractional_seconds_precision: *precision,
+        };
+        self.gate.has(repr::Version::SECOND).then(|| self.interval(&literal)).transpose()
+    }
+
     pub(super) fn interval(&mut self, literal: &ast::Interval) -> Result<Scalar> {
         let ast::Interval { value, leading_field, leading_precision, last_field, fractional_seconds_precision } =
             literal;

@@ -34,6 +34,7 @@ impl Binder<'_> {
                 }
                 self.compare_exprs(left, operator, right)?
             }
+            Expr::BinaryOp { left, op, right } if let Some(test) = self.printed_like(left, op, right)? => test,
             Expr::BinaryOp { left, op, right } => {
                 let (left, right) = (self.expr(left)?, self.expr(right)?);
                 self.binary(left, op, right)?

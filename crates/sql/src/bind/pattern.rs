@@ -1,7 +1,7 @@
 //! Matching text: `LIKE`, `SIMILAR TO` and regular expressions.
 
 use datafusion::logical_expr::Operator;
-use repr::SqlType;
+use repr::{SqlType, Version};
 
 use super::Binder;
 use super::call::args_of;
@@ -34,13 +34,50 @@ impl Binder<'_> {
         pattern: &ast::Expr,
         escape: Option<&ast::ValueWithSpan>,
     ) -> Result<Scalar> {
+        self.escaped(text, operator, pattern, escape.cloned().map(ast::Expr::Value).as_ref())
+    }
+
+    /// Binds `text op call` if that is how PostgreSQL prints a `SIMILAR TO`, or a `LIKE` with an `ESCAPE`.
+    pub(super) fn printed_like(
+        &mut self,
+        text: &ast::Expr,
+        op: &ast::BinaryOperator,
+        call: &ast::Expr,
+    ) -> Result<Option<Scalar>> {
+        use ast::BinaryOperator as Sql;
+        let (operator, function) = match op {
+            Sql::PGLikeMatch | Sql::PGNotLikeMatch => (Operator::LikeMatch, "like_escape"),
+            Sql::PGILikeMatch | Sql::PGNotILikeMatch => (Operator::ILikeMatch, "like_escape"),
+            Sql::PGRegexMatch | Sql::PGRegexNotMatch => (Operator::RegexMatch, "similar_to_escape"),
+            _ => return Ok(None),
+        };
+        let Some(args) = args_of(call, function)?.filter(|_| self.gate.has(Version::SECOND)) else { return Ok(None) };
+        let test = match arguments(args)?[..] {
+            [pattern] if operator == Operator::RegexMatch => self.escaped(text, operator, pattern, None)?,
+            [pattern, escape] => self.escaped(text, operator, pattern, Some(escape))?,
+            _ => return Ok(None),
+        };
+        let is_negated = matches!(op, Sql::PGNotLikeMatch | Sql::PGNotILikeMatch | Sql::PGRegexNotMatch);
+        Ok(Some(if is_negated { build::not(test) } else { test }))
+    }
+
+    fn escaped(
+        &mut self,
+        text: &ast::Expr,
+        operator: Operator,
+        pattern: &ast::Expr,
+        escape: Option<&ast::Expr>,
+    ) -> Result<Scalar> {
         let (text, mut pattern) = (self.expr(text)?, self.decided(pattern)?);
         let escape = match escape {
             None => "\\".to_owned(),
             Some(escape) => {
-                let escape = self.expr(&ast::Expr::Value(escape.clone()))?;
+                let escape = self.expr(escape)?;
                 let escape = self.implicit(escape, &SqlType::Text)?;
                 let Some(written) = escape.as_text() else {
+                    if escape.unmarked().as_literal().is_none() && !is_open(&escape) {
+                        return Err(Error::unsupported("an escape character that is not a literal"));
+                    }
                     // It is NULL, or a parameter that has no value yet.
                     self.matches(text, Operator::LikeMatch, pattern)?;
                     return Ok(build::null(&SqlType::Boolean));
@@ -51,11 +88,8 @@ impl Binder<'_> {
         if escape.chars().count() > 1 {
             return Err(Error::new(SqlState::new(b"22025"), "the escape string must be empty or one character"));
         }
-        // A parameter has no value yet. The pattern is translated when it has.
-        let is_open = pattern.columns().is_empty()
-            && pattern.any(&mut |part| matches!(part.as_call(), Some((Op::Parameter(_), _))));
         let is_null = pattern.unmarked().as_literal().is_some_and(|value| value.is_null());
-        if !is_open && !is_null && (escape != "\\" || operator == Operator::RegexMatch) {
+        if !is_open(&pattern) && !is_null && (escape != "\\" || operator == Operator::RegexMatch) {
             let refusal = || Error::unsupported("ESCAPE or SIMILAR TO with a pattern that is not a literal");
             let written = pattern.as_text().ok_or_else(refusal)?;
             let translate = if operator == Operator::RegexMatch { similar_as_regex } else { with_backslashes };
@@ -116,6 +150,11 @@ impl Binder<'_> {
         let args = vec![self.regex(pattern.clone())?, self.implicit(text.clone(), &SqlType::Text)?];
         Ok(build::kernel(Kernel::Captured { group }, args, SqlType::Text))
     }
+}
+
+/// Whether it waits for a parameter's value. A pattern is translated once that has come.
+fn is_open(value: &Scalar) -> bool {
+    value.columns().is_empty() && value.any(&mut |part| matches!(part.as_call(), Some((Op::Parameter(_), _))))
 }
 
 fn has_flag(flags: &[Scalar], known: &str, flag: char) -> Result<bool> {
