@@ -199,6 +199,17 @@ def test_a_producer_can_still_leave_out_an_added_column_after_a_restore(alone, t
     assert restored.sql("SELECT a FROM t WHERE at IS NOT NULL") == [(1,)]
 
 
+@pytest.mark.parametrize("way", ["backup", "dump"])
+def test_a_column_owns_all_its_sequences_after_a_restore(alone, tmp_path, way):
+    original, restored = alone("original"), alone("restored")
+    original.sql("CREATE SEQUENCE spare START 50; CREATE TABLE t (id INT GENERATED ALWAYS AS IDENTITY)")
+    original.sql("ALTER SEQUENCE spare OWNED BY t.id")
+    copy(way, original, restored, tmp_path).check_returncode()
+    assert restored.sql("INSERT INTO t DEFAULT VALUES RETURNING id") == [(1,)]
+    restored.sql("DROP TABLE t")
+    assert restored.sql("SELECT name FROM pg_definitions") == []
+
+
 def test_a_domains_literal_keeps_its_creators_zone(db):
     run(db, "SET TIME ZONE 'Asia/Tokyo'; CREATE DOMAIN recent AS TIMESTAMPTZ CHECK (VALUE >= '2024-01-01')")
     run(db, "SET TIME ZONE 'UTC'; CREATE TABLE t (a recent); INSERT INTO t VALUES ('2023-12-31 15:00')")

@@ -10,4 +10,4 @@
 
 **Test:** Three histories in `tests/test_definitions.py`, from "a table that owns its domain's sequence" on.
 
-**Cost:** After pg_dump, the sequence of such a loop has no owner. After a backup or a dump, a column owns only one sequence.
+**Cost:** After pg_dump, the sequence of such a loop has no owner.

@@ -111,10 +111,11 @@ impl Catalog {
     /// A column can take over only a sequence of the user's own.
     fn check_generators(&self, user: &User, columns: &[super::TableColumn], statement: &Alter) -> Result<()> {
         for column in columns {
-            if let Some(super::Generator::Existing(name)) = &column.generator
-                && !user.owns(self.object_named(SEQUENCE, name, &statement.path)?.id)
-            {
-                return Err(denied(user, &format!("does not own \"{name}\"")));
+            let Some(super::Generator::Existing(names)) = &column.generator else { continue };
+            for name in names {
+                if !user.owns(self.object_named(SEQUENCE, name, &statement.path)?.id) {
+                    return Err(denied(user, &format!("does not own \"{name}\"")));
+                }
             }
         }
         Ok(())

@@ -161,9 +161,10 @@ impl Catalog {
             definition.inputs.iter().any(|it| self.object(it.id).is_some_and(|it| it.sequence().is_some()));
         let rules = self.by_id(definition.id).map_or(&[][..], |relation| &relation.rules);
         for (column, rule) in table.columns.iter_mut().zip(rules) {
-            let owned = self.owned_sequence(definition.lineage(), column.id);
-            has_sequence |= owned.is_some();
-            column.generator = owned.map(|it| Generator::Existing((&it.name).into()));
+            let owned =
+                Vec::from_iter(self.owned_sequences(definition.lineage(), column.id).map(|it| (&it.name).into()));
+            has_sequence |= !owned.is_empty();
+            column.generator = (!owned.is_empty()).then_some(Generator::Existing(owned));
             column.generator = column.generator.take().or(column.identity.map(|_| Generator::Disowned));
             // Any producer can leave out a column whose default is constant.
             let varies =

@@ -304,9 +304,11 @@ impl Catalog {
         path: &SearchPath,
     ) -> Result<()> {
         for column in &mut table.columns {
-            let sequence = match column.generator.take() {
+            let sequences = match column.generator.take() {
                 None | Some(Generator::Disowned) => continue,
-                Some(Generator::Existing(name)) => self.object_named(SEQUENCE, &name, path)?.id,
+                Some(Generator::Existing(names)) => {
+                    names.iter().map(|name| Ok(self.object_named(SEQUENCE, name, path)?.id)).collect::<Result<_>>()?
+                }
                 Some(Generator::New(options)) => {
                     let in_schema = |own: &str| QualifiedName::new(&name.schema, own);
                     let stem = format!("{}_{}_seq", name.name, column.name);
@@ -329,10 +331,12 @@ impl Catalog {
                         in_sql
                     };
                     column.default = Some(format!("nextval({}::regclass)", quote_literal(&in_sql)));
-                    id
+                    vec![id]
                 }
             };
-            self.own_sequence(sequence, Some((lineage, column.id)));
+            for sequence in sequences {
+                self.own_sequence(sequence, Some((lineage, column.id)));
+            }
         }
         Ok(())
     }

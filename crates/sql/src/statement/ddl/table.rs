@@ -172,7 +172,11 @@ pub fn column(cursor: &mut Cursor, table: &mut Table) -> Result<()> {
             (column.identity, column.not_null) = (Some(is_always), true);
             has_conflict |= column.generator.replace(Generator::New(options.into())).is_some();
         } else if cursor.eat("owns sequence") {
-            column.generator = Some(Generator::Existing(cursor.name()?));
+            let mut names = vec![cursor.name()?];
+            while cursor.eat("owns sequence") {
+                names.push(cursor.name()?);
+            }
+            column.generator = Some(Generator::Existing(names));
         } else if cursor.eat("owns no sequence") {
             column.generator = Some(Generator::Disowned);
         } else if cursor.eat("added later") {
