@@ -511,6 +511,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A file of another cluster can pass for a node's own](bugs/bug-new-a-file-of-another-cluster-can-pass-for-a-nodes-own.md)
 - [A file of flags was one comment](bugs/bug-new-a-file-of-flags-was-one-comment.md)
 - [A file that was copied in was read as the node's own](bugs/bug-new-a-file-that-was-copied-in-was-read.md)
+- [A file that was sorted anew was doubled](bugs/bug-new-a-file-that-was-sorted-anew-was-doubled.md)
 - [A file was loaded twice](bugs/bug-new-a-file-was-loaded-twice.md)
 - [A file was passed over after its table was emptied](bugs/bug-new-a-file-was-passed-over-after-a-truncate.md)
 - [A file was taken for loaded after its table was restored to before it](bugs/bug-new-a-file-was-taken-for-loaded-after-a-restore.md)
@@ -617,9 +618,11 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A restore lost track of its progress](bugs/bug-new-a-restore-lost-track-of-its-progress.md)
 - [A restore that was given up let producers skip batches](bugs/bug-new-a-restore-that-was-given-up-let-producers-skip.md)
 - [A restore took the wrong backup for the latest](bugs/bug-new-a-restore-took-the-wrong-backup.md)
+- [A restored column owned only one of its sequences](bugs/bug-new-a-restored-column-owned-one-sequence.md)
 - [A restored source forgot its fingerprint](bugs/bug-new-a-restored-source-forgot-its-fingerprint.md)
 - [A resumed star took in new columns](bugs/bug-new-a-resumed-star-took-in-new-columns.md)
 - [A retired view failed its subscribers](bugs/bug-new-a-retired-view-failed-its-subscribers.md)
+- [A retraction was given a made-up key](bugs/bug-new-a-retraction-was-given-a-made-up-key.md)
 - [A rewrite hid conflicts](bugs/bug-new-a-rewrite-hid-conflicts.md)
 - [A rewrite is cut by the old rows' size](bugs/bug-new-a-rewrite-is-cut-by-the-old-rows-size.md)
 - [A rewrite merged rows whose generated keys became equal](bugs/bug-new-a-rewrite-merged-generated-keys.md)
@@ -796,6 +799,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [Fourteen nested comparisons were refused as too complex](bugs/bug-new-fourteen-nested-comparisons-were-too-complex.md)
 - [Functions over one window saw tied rows in different orders](bugs/bug-new-functions-over-one-window-saw-ties-in-different-orders.md)
 - [Groups are refused before they go to disk](bugs/bug-new-groups-are-refused-before-they-spill.md)
+- [Half a restore could still be backed up](bugs/bug-new-half-a-restore-could-still-be-backed-up.md)
 - [Half a restore passed for a whole cluster, and its second run had to guess](bugs/bug-new-half-a-restore-passed-for-a-whole-cluster.md)
 - [Hostile statements passed the memory limit](bugs/bug-new-hostile-statements-passed-the-memory-limit.md)
 - [Hot keys that cool together are gathered all at once](bugs/bug-new-hot-keys-are-gathered-all-at-once.md)
@@ -821,6 +825,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [`ON CONFLICT` after a `SELECT` without `FROM` was a syntax error](bugs/bug-new-on-conflict-after-a-bare-select-was-a-syntax-error.md)
 - [`ON CONFLICT` returned rows in another order](bugs/bug-new-on-conflict-returned-rows-in-another-order.md)
 - [ON CONFLICT yielded to a row that was gone](bugs/bug-new-on-conflict-yielded-to-a-row-that-was-gone.md)
+- [One cluster of a4d8d79 could hide another's backup](bugs/bug-new-one-old-cluster-hid-anothers-backup.md)
 - [`ONLY` was taken for a table](bugs/bug-new-only-was-taken-for-a-table.md)
 - [OWNER TO took nothing from the old owner](bugs/bug-new-owner-to-took-nothing-away.md)
 - [Padded text did not load into a `CHAR(n)`](bugs/bug-new-padded-text-did-not-load-into-a-char.md)
@@ -834,6 +839,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [pg_dump made a `CITEXT` a `TEXT`](bugs/bug-new-pg-dump-made-a-citext-a-text.md)
 - [pg_dump was misled about sequences and exclusions](bugs/bug-new-pg-dump-misread-sequences-and-exclusions.md)
 - [pg_dump was told too little of columns](bugs/bug-new-pg-dump-was-told-too-little-of-columns.md)
+- [PostgreSQL's spelling of a view was refused](bugs/bug-new-postgresqls-spelling-of-a-view-was-refused.md)
 - [power and exp gave no error outside their ranges](bugs/bug-new-power-and-exp-gave-no-error.md)
 - [Queries about a large catalog take no turns](bugs/bug-new-queries-about-a-large-catalog-take-no-turns.md)
 - [Raising the cluster's version planned its views again, in one tick](bugs/bug-new-raising-the-version-planned-views-again.md)

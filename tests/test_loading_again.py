@@ -81,6 +81,46 @@ def test_a_file_that_shares_only_inner_rows_with_a_loaded_one_needs_a_label(db, 
     assert len(numbers(db)) == count + len(lines)
 
 
+@pytest.mark.parametrize(
+    ("count", "lines"),
+    [
+        (4, [3, 1, 0, 2]),
+        (99, range(99)[::-1]),
+        (999, [n if n % 3 else -n - 1 for n in range(1000)]),
+        (999, range(1200)[::-1]),
+    ],
+    ids=["a short one", "sorted anew", "every third row changed", "grown and sorted anew"],
+)
+def test_a_file_with_most_rows_of_a_loaded_one_in_any_order_needs_a_label(db, load, tmp_path, count, lines):
+    db.execute("CREATE TABLE t (n INT)")
+    load(write(tmp_path / "a.csv", "n", *range(count)))
+    for name in ("a.csv", "b.csv"):
+        assert "--label" in load(write(tmp_path / name, "n", *lines), status=1)
+    assert numbers(db) == list(range(count))
+    load(tmp_path / "b.csv", "--label", "again")
+    assert len(numbers(db)) == count + len(lines)
+    db.execute("TRUNCATE t")
+    load(tmp_path / "b.csv")
+    assert numbers(db) == sorted(lines)
+
+
+def test_a_file_that_was_sorted_anew_is_known_after_a_restore(start_cluster, tmp_path):
+    old, new = (start_cluster(name, nodes=1, workers=1, flags=["--copies", 1])[0] for name in ("old", "new"))
+    old.sql("CREATE TABLE t (n INT)")
+    deltrie("load", write(tmp_path / "a.csv", "n", *range(99)), "--table", "t", "--at", old.address).check_returncode()
+    deltrie("dump", tmp_path / "dump", "--at", old.address).check_returncode()
+    deltrie("load", tmp_path / "dump", "--at", new.address).check_returncode()
+    done = deltrie("load", write(tmp_path / "a.csv", "n", *range(99)[::-1]), "--table", "t", "--at", new.address)
+    assert "most of its rows" in done.stderr
+
+
+def test_each_days_file_is_new_though_a_third_of_its_rows_never_change(db, load, tmp_path):
+    db.execute("CREATE TABLE t (n INT, shop INT)")
+    for day in range(1, 6):
+        load(write(tmp_path / "sales.csv", "n,shop", *(f"{shop % 3 and day * 1000},{shop}" for shop in range(1, 300))))
+    assert len(numbers(db)) == 5 * 299
+
+
 @pytest.mark.parametrize("values", [2, 15, 1_000])
 def test_files_that_draw_their_rows_from_the_same_few_need_no_label(db, load, tmp_path, values):
     db.execute("CREATE TABLE t (n INT)")
@@ -117,6 +157,16 @@ def test_a_load_that_has_stopped_goes_on_once_its_column_has_another_type(db, lo
         assert numbers(db) == list(range(200_000))
 
 
+def test_a_stopped_load_goes_on_after_its_file_and_its_type_have_both_changed(db, load, tmp_path):
+    db.execute("CREATE TABLE t (n INT)")
+    assert "rows are in" in load(write(tmp_path / "a.csv", "n", *range(100_000), "oops"), status=1)
+    db.execute("ALTER TABLE t ALTER n TYPE NUMERIC(12, 2)")
+    assert "--label" in load(write(tmp_path / "a.csv", "n", 0, -1, *range(2, 100_001)), status=1)
+    for _ in range(2):
+        load(write(tmp_path / "a.csv", "n", *range(100_000), "100000.25"))
+        assert numbers(db) == list(range(100_001))
+
+
 def test_versions_of_a_file_that_gives_the_primary_key_replace_each_other(db, load, tmp_path):
     db.execute("CREATE TABLE t (n INT PRIMARY KEY)")
     for count in (99, 100):
@@ -149,6 +199,21 @@ def test_a_file_that_the_third_format_loaded_is_not_doubled_after_an_alter(clust
         assert "--label" in load(write(tmp_path / name, "n", 1, 2), status=1)
     load(write(tmp_path / "tuesday.csv", "n", 1, 3))
     assert numbers(db) == [1, 1, 2, 3]
+
+
+@pytest.mark.parametrize(
+    ("kind", "old", "new"),
+    [("JSON", "[ 0]", "[1]"), ("INT[]", "{ 0}", "{1}"), ("XML", "<a/>", "<b/>"), ("TEXT", "a", ""), ("TEXT", "", "a")],
+)
+def test_every_value_tells_a_new_file_from_one_that_the_third_format_loaded(cluster, db, load, tmp_path, kind, old, new):
+    table = {"name": "t", "is_table": True, "sql": f"CREATE TABLE t (n INT, doc {kind})", "edition": 2}
+    table |= {"files": ["t.csv"], "loaded": ["0" * 32 + ".0"]}
+    write(tmp_path / "t.csv", "n,doc", f"1,{old}")
+    write(tmp_path / "dump.json", json.dumps({"format": 3, "time": 1, "relations": [table]}))
+    deltrie("load", tmp_path, "--at", cluster[0].address).check_returncode()
+    assert "has its first rows" in load(tmp_path / "t.csv", status=1)
+    load(write(tmp_path / "new.csv", "n,doc", *[f"1,{new}"] * 199))
+    assert numbers(db) == [1] * 200
 
 
 def test_a_file_that_has_grown_is_refused_though_a_column_was_renamed(db, load, tmp_path):

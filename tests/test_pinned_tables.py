@@ -36,8 +36,9 @@ def test_an_upgraded_cluster_and_its_copies_keep_the_rules(lone, tmp_path):
         node.restart()
         eventually(lambda: node.status()["ready"])
         require_first_rules(node)
-        # That release's backup names no cluster.
-        deltrie("backup", tmp_path / "backup", "--at", node.address).check_returncode()
+        # That release's backup names no cluster, and all its tables have been rewritten.
+        [time] = [manifest.name.split("-")[0] for manifest in (tmp_path / "backup/manifests").iterdir()]
+        deltrie("backup", tmp_path / "backup", "--at", node.address, "--follows", time).check_returncode()
         for way in WAYS:
             done = copy(way, node, target := lone(f"from-{way}"), tmp_path)
             assert done.returncode == 0, done.stderr

@@ -1,12 +1,13 @@
 """A restore can be run again after any step, and neither half of one nor another cluster gives the latest backup."""
 
 import contextlib
+import re
 import signal
 import subprocess
 
 import psycopg
 import pytest
-from harness import BINARY, deltrie, eventually
+from harness import BINARY, Producer, deltrie, eventually
 from harness.faults import preload
 from harness.upstream import Upstream
 from samples import BACKUPS, SCHEMA, unpack
@@ -198,6 +199,51 @@ def test_a_new_cluster_does_not_hide_a_backup_that_names_no_cluster(lone, tmp_pa
     run("restore", tmp_path / "backup", new)
     new.sql("DROP TABLE kinds, latest CASCADE")
     run("backup", tmp_path / "backup", new)
+
+
+def test_a_backup_that_names_no_cluster_is_followed_on_the_users_word_for_that_very_backup(lone, tmp_path):
+    unpack(BACKUPS[0], tmp_path)
+    one, other, place = lone("one"), lone("other"), tmp_path / "backup"
+    one.sql(SCHEMA)
+    time = int(re.search(r"--follows (\d+)", refusal("backup", place, one))[1])
+    for node, follows, status in [(one, time - 1, 1), (one, time, 0), (one, time, 0), (other, time, 1)]:
+        assert deltrie("backup", place, "--at", node.address, "--follows", str(follows)).returncode == status
+    run("backup", place, one)
+
+
+def test_a_restore_that_was_killed_before_its_first_table_is_not_ended_by_a_dump(lone, tmp_path):
+    old, new = lone("old"), lone("new")
+    old.sql("CREATE TABLE countries AS SELECT 'NZ' AS code")
+    run("dump", tmp_path / "dump", old)
+    old.sql("DROP TABLE countries; CREATE TABLE orders AS SELECT 1 AS id")
+    add_many(old, "CREATE SEQUENCE numbers_{}")
+    run("backup", tmp_path / "backup", old)
+    with restoring(tmp_path / "backup", new, until="numbers_0") as process:
+        process.kill()
+    assert "has not finished" in refusal("load", tmp_path / "dump", new)
+    assert "has not finished" in refusal("backup", tmp_path / "next", new)
+    run("restore", tmp_path / "backup", new)
+    run("backup", tmp_path / "next", new)
+
+
+@pytest.mark.parametrize("command", ["backup", "dump"])
+def test_half_a_restore_by_the_third_format_is_not_saved_until_it_is_given_up(lone, tmp_path, command):
+    node = lone("node")
+    node.sql("CREATE TABLE t (id INT)")
+    [(oid,)] = node.sql("SELECT 't'::regclass::oid")
+
+    def leave(load):
+        """These producers are all that a4d8d79 leaves of a restore: one for each table, and then a receipt."""
+        with Producer(node, "t", f"deltrie load: {load} 0") as producer:
+            producer.write(1, {"id": [1]})
+
+    leave(f"restore {oid} {5:032x} 0")
+    leave(f"restored {6:032x}")
+    run(command, tmp_path / "whole", node)
+    leave(f"restore {oid} {7:032x} 0")
+    assert "has not finished" in refusal(command, tmp_path / "half", node)
+    node.sql('DROP PRODUCER "deltrie load: restore"')
+    run(command, tmp_path / "given up", node)
 
 
 def test_a_grant_comes_back_on_its_own_object_though_another_is_spelled_alike(lone, tmp_path):

@@ -10,4 +10,4 @@
 
 **Test:** `test_a_file_that_shares_only_inner_rows_with_a_loaded_one_needs_a_label` in `tests/test_loading_again.py`. The next shows that files with few different rows still load.
 
-**Cost:** Up to eight more producers for each file, and a hash of every value in its first million rows. Overlapping exports need a label. It is a sample: a file that was sorted anew, or changed every few rows, is still new.
+**Cost:** Up to eight more producers for each file, and a hash of every value in its first million rows. Overlapping exports need a label. A file that was sorted anew took [another fix](bug-new-a-file-that-was-sorted-anew-was-doubled.md).

@@ -6,8 +6,8 @@
 
 **Cause:** The search for its first rows leaves out JSON, arrays, stored-only types and NULLs.
 
-**Fix:** None yet. There was no time to try one. We kept the fix that caused it, since the bug before was worse.
+**Fix:** Those types are compared as text, and a NULL must be one in the table too.
 
-**Test:** `tests/known_bugs/test_needless_refusals.py`, which is expected to fail.
+**Test:** `test_every_value_tells_a_new_file_from_one_that_the_third_format_loaded` in `tests/test_loading_again.py`.
 
-**Cost:** None yet.
+**Cost:** A file whose NULLs or documents have since been changed in the table is no longer found by this search, as with any other value.

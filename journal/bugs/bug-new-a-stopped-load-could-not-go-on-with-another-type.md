@@ -6,8 +6,10 @@
 
 **Cause:** The batches that were in were sent again to be compared, and now had other types.
 
-**Fix:** A stop records how many batches and rows those very bytes had sent. If the load has nothing else, the next run starts there.
+**Fix:** A stop records how many batches and rows are in, and a hash of how the file spells them. If the load has nothing else, a file that begins with those rows starts there. The first fix went by the file's bytes, and so refused a file that had been corrected too.
 
-**Test:** `test_a_load_that_has_stopped_goes_on_once_its_column_has_another_type` in `tests/test_loading_again.py`.
+**Still open** for a load that was killed. It records nothing, and the number of its batches does not give that of its rows, since long texts and large rows make shorter batches. A guess would skip or double rows, so it is refused.
 
-**Cost:** A load is still refused if the file has changed as well as the type, or if it was killed before or after such a change.
+**Test:** `test_a_load_that_has_stopped_goes_on_once_its_column_has_another_type` and the next in `tests/test_loading_again.py`. `tests/known_bugs/test_loading.py` has the rest.
+
+**Cost:** The rows that are in are read once more at a stop, and once more by the next run.

@@ -22,9 +22,6 @@ pub struct Manifest {
     /// The id of the cluster that it is of. The first backups don't say.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub cluster: Option<String>,
-    /// If that cluster may have made such backups: the earliest time at which it is known to have existed.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub first_version_since: Option<u64>,
     /// The cluster's version, by which the statements are read. The first backups don't say.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub version: Option<Version>,

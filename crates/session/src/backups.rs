@@ -45,7 +45,6 @@ impl Frontend {
             }
             let time = backup.time.0;
             let (catalog, cluster) = (backup.catalog.as_seen_on(&sql::SearchPath::DEFAULT), backup.cluster.clone());
-            let first_version_since = backup.catalog.first_version_since().map(|time| time.0);
             let version = Some(catalog.version());
             let mut relations = relations(&catalog);
             let users = self.sealed_users(&backup.catalog)?;
@@ -58,7 +57,7 @@ impl Frontend {
             }
             let format = Manifest::FORMAT;
             yield Report::Done(Box::new(Manifest {
-                format, time, cluster, first_version_since, version, relations, users, connectors, producers, pieces
+                format, time, cluster, version, relations, users, connectors, producers, pieces
             }));
         }
     }

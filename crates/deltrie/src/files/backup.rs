@@ -9,13 +9,13 @@ pub(super) mod rows;
 
 use std::time::Duration;
 
-use anyhow::{Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail};
 use backup::{Address, Bucket, Location, Manifest, Progress, Report, Request};
 use client::{Client, Failure};
 use futures::TryStreamExt;
 use indicatif::{HumanBytes, ProgressBar};
 
-use super::restore::require_none_under_way;
+use super::restore::{require_none_abandoned, require_none_under_way};
 use super::{progress_bar, require_proved};
 use crate::local_paths::refuse_url;
 use crate::output::{remark, say};
@@ -28,6 +28,9 @@ const RETRY_PAUSE: Duration = Duration::from_secs(1);
 pub struct Arguments {
     /// A folder that all nodes and this machine share, or s3://bucket/path. Earlier backups there are kept and built on
     location: String,
+    /// Says that the latest backup there, of this time, is this cluster's. Only one that names no cluster can need that
+    #[arg(long, value_name = "TIME")]
+    follows: Option<u64>,
     /// Every backup does this. To refuse the flag would stop scheduled ones
     #[arg(long, hide = true)]
     verify: bool,
@@ -35,7 +38,7 @@ pub struct Arguments {
     remote: Remote,
 }
 
-pub async fn run(Arguments { location, verify: _, remote }: Arguments) -> Result<()> {
+pub async fn run(Arguments { location, follows, verify: _, remote }: Arguments) -> Result<()> {
     let address = address(&location)?;
     let mut client = remote.cluster().await?.client(0);
     restore::require_administer(&mut client).await?;
@@ -53,12 +56,10 @@ pub async fn run(Arguments { location, verify: _, remote }: Arguments) -> Result
         match outcome {
             Ok(mut manifest) => {
                 bar.finish_and_clear();
+                require_none_abandoned(&mut client, &manifest.producers).await?;
                 if let Some((time, latest)) = &latest {
-                    ensure!(
-                        latest.as_ref().is_none_or(|latest| descent::follows(&manifest, latest)),
-                        "no backup was made: the latest in {address}, of time {time}, is of another cluster, and this \
-                         one would pass for its successor. Restore that first, or back up to another place"
-                    );
+                    let descent = latest.as_ref().map_or(Ok(()), |it| descent::require(&manifest, it, follows));
+                    descent.with_context(|| format!("no backup was made in {address}"))?;
                     // A cluster's time can be ahead of the clocks, and that of its restored copy is not.
                     manifest.time = manifest.time.max(time.saturating_add(1));
                 }

@@ -18,7 +18,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
 
 use super::digest::checksum;
-use super::restore::require_none_under_way;
+use super::restore::{require_none_abandoned, require_none_under_way};
 use super::write::{Draft, Writer};
 use super::{
     Definition, Format, Manifest, counted, created_name, definitions, progress_bar, require_proved, separate_loads,
@@ -154,6 +154,7 @@ async fn dump_all(cluster: &Cluster, dir: &Path, format: Format, bar: &ProgressB
         read = reading => read?,
         never = keep_holding(holder, before.iter().find(|it| it.is_table)) => match never {},
     };
+    require_none_abandoned(&mut client, &producers).await?;
     // Views and indexes have no rows in a dump, so they are those of its beginning, whatever has become of them.
     let after = definitions(&mut client).await?;
     let tables_are_the_same = before.iter().filter(|it| it.is_table).eq(after.iter().filter(|it| it.is_table));

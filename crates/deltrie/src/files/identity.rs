@@ -5,11 +5,13 @@
 //! correction further on. One that only resembles an earlier file is refused, since nobody can tell whether it is new.
 //!
 //! All this is kept in *marks*: producers whose numbers are set once. A restore brings each back with the number
-//! [`RESTORED`].
+//! [`RESTORED`], but for those of a [`sketch`].
 
 mod earlier;
 mod likeness;
 mod shingles;
+mod sketch;
+mod stops;
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::path::PathBuf;
@@ -23,17 +25,19 @@ use gateway::text::{Column, Dialect};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
 use self::earlier::EarlierLoads;
-pub use self::likeness::Likeness;
+use self::likeness::Likeness;
+pub use self::likeness::Likenesses;
+pub use self::sketch::SKETCH;
 use super::Definition;
 use super::digest::checksum;
-use super::flag::Flag;
 use super::folders::Input;
 use super::options::Options;
 use super::read;
 use super::restore::set_numbers;
-use super::send::{CHANGED, Tally, first_producer, saved_batches};
+use super::send::{CHANGED, first_producer};
 
 const RESTORED: u64 = 1;
+const MAY_DOUBLE: &str = "If it is that file, its rows would be doubled. To load it even so, give it a --label";
 
 /// One of a run's files.
 pub struct File {
@@ -74,6 +78,7 @@ pub struct Loads<'a> {
     client: Client,
     table: &'a Definition,
     pub label: &'a str,
+    options: &'a Options,
     /// Those that belong to this run's files.
     taken: HashSet<String>,
     earlier: EarlierLoads,
@@ -85,11 +90,11 @@ impl<'a> Loads<'a> {
         cluster: &Cluster,
         table: &'a Definition,
         label: &'a str,
-        options: &Options,
+        options: &'a Options,
         inputs: Vec<Input>,
     ) -> Result<(Self, Vec<File>)> {
         let (taken, earlier) = Default::default();
-        let mut loads = Self { client: cluster.client(0), table, label, taken, earlier };
+        let mut loads = Self { client: cluster.client(0), table, label, options, taken, earlier };
         let mut twins = HashMap::<_, Vec<PathBuf>>::new();
         let mut files = Vec::new();
         for input in inputs {
@@ -132,10 +137,12 @@ impl<'a> Loads<'a> {
         let numbers = (0u64..).map(|index| xxh3_64(format!("{key} {index}").as_bytes()) >> 1 | (RESTORED + 1));
         let mut loads = numbers.map(|number| Load { name: self.name_of(number), number: Some(number) });
         let mut load = loads.find(|load| !self.taken.contains(&load.name)).expect("numbers never run out");
-        if self.began_at(&load.name).await?.is_none()
-            && let Some(name) = self.earlier_load_of(file, first).await?
-        {
-            load = Load { name, number: None };
+        if self.began_at(&load.name).await?.is_none() {
+            if let Some(stopped) = self.stopped_load_of(file, first).await? {
+                load = stopped;
+            } else if let Some(name) = self.earlier_load_of(file, first).await? {
+                load = Load { name, number: None };
+            }
         }
         self.taken.insert(load.name.clone());
         Ok(load)
@@ -146,7 +153,7 @@ impl<'a> Loads<'a> {
         &mut self,
         file: &File,
         load: &Load,
-        likenesses: Vec<Likeness>,
+        Likenesses { exact: likenesses, sketch }: Likenesses,
         emptied: Option<u64>,
     ) -> Result<()> {
         let is_new = self.began_at(&load.name).await?.is_none();
@@ -154,7 +161,7 @@ impl<'a> Loads<'a> {
         let mut marks = BTreeMap::from_iter(self.link(file, load).filter(|_| is_new));
         let own = load.number.unwrap_or(RESTORED);
         let table = self.table;
-        let mark_of = |series: &str, index: u64| first_producer(&table.load_name(&format!("{series} {index}")));
+        let mark_of = |series: &str, index: u64| table.mark(&format!("{series} {index}"));
         let only_asking = likenesses.iter().map(|likeness| (mark_of(&likeness.series, 0), 0)).collect();
         let found = set_numbers(&mut self.client, &only_asking, true).await?;
         for Likeness { series, complaint, is_marked } in likenesses {
@@ -169,40 +176,23 @@ impl<'a> Loads<'a> {
                 let other = self.name_of(number);
                 if is_new && !self.taken.contains(&other) {
                     let loaded_at = if number == RESTORED { Some(marked_at) } else { self.began_at(&other).await? };
-                    ensure!(
-                        loaded_at <= emptied,
-                        "{complaint}. If it is that file, its rows would be doubled. To load it even so, give it a --label"
-                    );
+                    ensure!(loaded_at <= emptied, "{complaint}. {MAY_DOUBLE}");
                 }
                 if number == own {
                     break;
                 }
             }
         }
+        if let Some(sketch) = sketch {
+            for number in self.loads_like(&sketch, own, &mut marks).await? {
+                let other = self.name_of(number);
+                ensure!(
+                    !is_new || self.taken.contains(&other) || self.began_at(&other).await? <= emptied,
+                    "a file that has most of its rows was loaded before. {MAY_DOUBLE}"
+                );
+            }
+        }
         set_numbers(&mut self.client, &marks, true).await.map(drop)
-    }
-
-    /// Whether a file of this name has stopped at a bad row. Its correction may change the first row, and so hide which
-    /// file it is.
-    pub async fn stopped(&mut self, input: &Input) -> Result<Flag> {
-        let values = Vec::from_iter(input.partitions.iter().map(|partition| &partition.value));
-        let file = serde_json::to_vec(&(input.path.file_name(), self.label, values))?;
-        Flag::read(&mut self.client, format!("stop {} {:032x}", self.table.oid, xxh3_128(&file))).await
-    }
-
-    /// Records how far these very bytes had come when their load stopped.
-    pub async fn note_stop(&mut self, file: &File, sent: Tally) -> Result<()> {
-        let mark = self.mark_of(&format!("stop {}", sent.batches), file);
-        set_numbers(&mut self.client, &[(mark, sent.before + sent.now + RESTORED + 1)].into(), true).await.map(drop)
-    }
-
-    /// What need not be sent again, since `load` has nothing but what the file had sent when it stopped. Those batches could
-    /// not be compared once their table has other types.
-    pub async fn sent_before_stop(&mut self, file: &File, load: &Load) -> Result<Tally> {
-        let batches = saved_batches(&mut self.client, &load.name).await?;
-        let mark = self.client.last_saved(&self.mark_of(&format!("stop {batches}"), file)).await?;
-        let rows = mark.checked_sub(RESTORED + 1).filter(|_| file.load.is_some());
-        Ok(rows.map_or_else(Tally::default, |before| Tally { before, batches, ..Tally::default() }))
     }
 
     /// The time of the last batch of a load's first producer, if it has begun.
@@ -221,7 +211,7 @@ impl<'a> Loads<'a> {
 
     fn mark_of(&self, kind: &str, file: &File) -> String {
         let key = format!("{:?} {:032x} {}", file.input.path.file_name(), file.content, file.twins);
-        first_producer(&self.table.load_name(&format!("{kind} {:032x}", xxh3_128(key.as_bytes()))))
+        self.table.mark(&format!("{kind} {:032x}", xxh3_128(key.as_bytes())))
     }
 }
 
@@ -246,9 +236,10 @@ fn values(rows: &RecordBatch, is_wanted: impl Fn(&str) -> bool) -> Result<Vec<u1
 fn printable(rows: &RecordBatch, is_wanted: impl Fn(&str) -> bool) -> Result<Vec<Column>> {
     let columns = rows.schema_ref().fields().iter().map(|field| field.name().as_str()).zip(rows.columns());
     let wanted = columns.filter(|(name, column)| is_wanted(name) && column.logical_null_count() < column.len());
-    let printable = |(_, column): (_, &ArrayRef)| {
-        // A file can have types that no table has.
-        Column::new(column).or_else(|_| anyhow::Ok(Column::new(&arrow::compute::cast(column, &DataType::Utf8)?)?))
-    };
-    wanted.map(printable).collect()
+    wanted.map(|(_, column)| as_printable(column)).collect()
+}
+
+/// A file can have types that no table has.
+fn as_printable(column: &ArrayRef) -> Result<Column> {
+    Column::new(column).or_else(|_| Ok(Column::new(&arrow::compute::cast(column, &DataType::Utf8)?)?))
 }

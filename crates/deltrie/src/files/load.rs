@@ -12,7 +12,7 @@ use connectors::format::position_of;
 
 use super::fit::Fitter;
 use super::folders;
-use super::identity::{File, FirstRow, Likeness, Loads};
+use super::identity::{File, FirstRow, Likenesses, Loads};
 use super::options::Options;
 use super::refills::Refills;
 use super::send::{self, Tally, send, stopped};
@@ -137,7 +137,8 @@ async fn load(
              file, its first rows would be doubled. To load all of it even so, give it a --label"
         );
     }
-    let likenesses = if gives_key { Vec::new() } else { Likeness::all_of(input, &table, options, loads.label)? };
+    let likenesses =
+        if gives_key { Likenesses::default() } else { Likenesses::of(input, &table, options, loads.label)? };
     loads.begin(file, &load, likenesses, emptied).await?;
     let sent = loads.sent_before_stop(file, &load).await?;
     let parts = without_first(sent.before, Box::new(std::iter::once(Ok(first)).chain(fitter.fit_all(parts))));
@@ -151,7 +152,7 @@ async fn load(
             if let Some(stop) = error.downcast_ref::<send::Stopped>()
                 && loads.began_at(&load.name).await?.is_some() =>
         {
-            loads.note_stop(file, stop.sent).await?;
+            loads.note_stop(file, &first_row, &load, stop.sent).await?;
             has_stopped.set(&mut cluster.client(0), true).await?;
         }
         Err(_) => {}

@@ -113,6 +113,9 @@ struct Definition {
     /// In a dump, the identities of the files that had been loaded into a table, wholly or in part.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     loaded: Vec<String>,
+    /// In a dump, the marks that hold those files' sketches, with their numbers.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    sketches: BTreeMap<String, u64>,
     /// Set if `sql` would not make the same thing again. A restore then does not run it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     unproved: Option<::backup::Unproved>,
@@ -150,6 +153,11 @@ impl Definition {
     /// The name under which the rows of the file with this `identity` are sent to the table.
     fn load_name(&self, identity: &str) -> String {
         format!("load {} {identity}", self.oid)
+    }
+
+    /// The producer that is the table's mark of this `identity`.
+    fn mark(&self, identity: &str) -> String {
+        send::first_producer(&self.load_name(identity))
     }
 
     /// The table as the cluster knows it, so that values can be converted here.
@@ -206,6 +214,7 @@ async fn definitions(client: &mut Client) -> Result<Vec<Definition>> {
             edition,
             files: Vec::new(),
             loaded: Vec::new(),
+            sketches: BTreeMap::new(),
             unproved: None,
         })
     };
@@ -243,10 +252,12 @@ fn created_name(statement: &sql::Alter) -> Option<sql::QualifiedName> {
 
 /// Takes the producers of loads out of `producers`, and notes their files in the tables. Their names hold only in one cluster.
 fn separate_loads(producers: &mut BTreeMap<String, u64>, relations: &mut [Definition]) {
-    let loads = Vec::from_iter(producers.keys().filter_map(|name| send::load_of(name)));
+    let loads = Vec::from_iter(producers.iter().filter_map(|(name, number)| Some((send::load_of(name)?, *number))));
     for relation in relations {
         let prefix = relation.load_name("");
-        relation.loaded = loads.iter().filter_map(|load| load.strip_prefix(&prefix)).map(str::to_owned).collect();
+        let own = loads.iter().filter_map(|(load, number)| Some((load.strip_prefix(&prefix)?.to_owned(), *number)));
+        let (sketches, loaded): (BTreeMap<_, _>, _) = own.partition(|(mark, _)| mark.starts_with(identity::SKETCH));
+        (relation.sketches, relation.loaded) = (sketches, loaded.into_keys().collect());
     }
     producers.retain(|name, _| !name.starts_with(node::SHARED_PRODUCER_PREFIX));
 }

@@ -1,8 +1,6 @@
 //! Restores a dump or a backup. It succeeds only once each table has been read back, and found to hold exactly its rows.
 //! That leaves out the tables whose rows expire.
 //!
-//! From before it creates anything until it has brought all that it can, it holds back the producer [`MARK`]. No dump
-//! or backup is made of a time at which a producer is held back, so half a restore never passes for a whole cluster.
 //! What fails by itself is named, and keeps nothing else from being restored.
 
 pub mod dump;
@@ -10,11 +8,12 @@ mod numbers;
 pub mod plan;
 mod source;
 mod tables;
+mod under_way;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, bail, ensure};
-use client::{Client, Cluster, Failure, OutOfSequence};
+use client::{Client, Cluster};
 use repr::Version;
 
 pub use self::numbers::set_numbers;
@@ -22,14 +21,13 @@ use self::numbers::{PRODUCERS_FAILED, check_numbers, hold_back, spelled};
 use self::plan::{Flaw, Step, plan};
 pub use self::source::Source;
 use self::tables::{Changed, Restore, Rows, has_foreign_rows};
-use super::flag::{Flag, Register};
+use self::under_way::{LastBegun, MARK, is_under_way};
+pub use self::under_way::{is_held_back, require_none_abandoned, require_none_under_way};
+use super::flag::Flag;
 use super::refills::Refills;
 use super::send::{Stopped, first_producer};
 use super::{Definition, definitions};
 use crate::output::{remark, say};
-
-/// It is the same producer for every user, and sends no batches.
-const MARK: &str = "deltrie load: restore";
 
 /// What is to be restored.
 pub struct Contents<'a> {
@@ -100,13 +98,14 @@ pub async fn restore(cluster: &Cluster, contents: Contents<'_>) -> Result<Restor
         missing: Vec::new(),
         flawed: Vec::new(),
     };
-    let mut last_begun = Register::read(&mut client, "last restore".to_owned()).await?;
-    let own_number = identity as u64 >> 1 | 1;
-    // To end this restore ends any other too, which is right only if nothing is left of that.
+    let mut last_begun = LastBegun::read(&mut client).await?;
+    // To end this restore ends any other too, which is right only if the user has dropped the tables of that.
     let has_other_tables =
         present.iter().any(|it| it.is_table && steps.iter().all(|step| !it.is_same(&step.definition)));
     ensure!(
-        !restored.is_under_way || !has_other_tables || last_begun.value.is_none_or(|number| number == own_number),
+        !restored.is_under_way
+            || !last_begun.is_other_than(identity)
+            || last_begun.has_created_tables() && !has_other_tables,
         "the restore of another dump or backup has not finished, so nothing was restored. Run that again. To give it \
          up, DROP PRODUCER {}",
         spelled(MARK)
@@ -209,11 +208,7 @@ pub async fn restore(cluster: &Cluster, contents: Contents<'_>) -> Result<Restor
     }
     let lacks_any = steps.iter().any(|step| step.is_run && existing(step).is_none());
     if !was_read_back || lacks_any || client.last_saved(&restored.finished).await? == 0 {
-        if last_begun.value != Some(own_number) {
-            last_begun.write(&mut client, own_number).await.context("cannot record that the restore has begun")?;
-        }
-        let mark = [(MARK.to_owned(), 1)].into();
-        set_numbers(&mut client, &mark, false).await.context("cannot record that the restore has begun")?;
+        last_begun.begin(&mut client, identity).await?;
         restored.is_under_way = true;
         restored.begun_anew.set(&mut client, has_ended && !restored.is_repeat).await?;
     }
@@ -226,6 +221,9 @@ pub async fn restore(cluster: &Cluster, contents: Contents<'_>) -> Result<Restor
         restored.create(&client, step, existing(step).is_some(), source).await;
     }
     let created = definitions(&mut client).await?;
+    if restored.is_under_way && created.iter().any(|it| tables.iter().any(|step| it.is_same(&step.definition))) {
+        last_begun.note_tables(&mut client, identity).await?;
+    }
     for step in empty {
         if !restored.missing.contains(&step.definition.name) {
             let table = created.iter().find(|it| it.is_same(&step.definition));
@@ -307,27 +305,4 @@ impl Restored {
         );
         Ok(())
     }
-}
-
-/// Whether a restore has begun, and has neither ended nor been given up.
-pub async fn is_under_way(client: &mut Client) -> Result<bool> {
-    match client.last_saved(MARK).await {
-        Err(error) if is_held_back(&error) => Ok(true),
-        outcome => outcome.map(|_| false),
-    }
-}
-
-/// Whether a question about producers has failed because one waits for a restore.
-pub fn is_held_back(error: &anyhow::Error) -> bool {
-    matches!(error.downcast_ref(), Some(Failure::Fatal(it)) if it.is::<OutOfSequence>())
-}
-
-/// Fails while a restore is under way. Nodes refuse too, but only once the work is done.
-pub async fn require_none_under_way(client: &mut Client) -> Result<()> {
-    ensure!(
-        !is_under_way(client).await?,
-        "a restore into this cluster has not finished. Let it finish, or run it again. To give it up, DROP PRODUCER {}",
-        spelled(MARK)
-    );
-    Ok(())
 }

@@ -102,10 +102,11 @@ async fn records(node: &Node, time: Time) -> Result<Records> {
     Ok((numbers, positions))
 }
 
-/// Those of the last backup at `address`, if it can be read. They only spare work.
+/// Those of the last backup at `address`, if it can be read. They only spare work. One that names no cluster is
+/// not built on, so that a snapshot which the next shares with it shows whose it is.
 async fn last_pieces(address: &backup::Address) -> Option<Vec<Piece>> {
     let location = Location::open(address).await.ok()??;
-    Some(Manifest::load(&location, None).await.ok()?.pieces)
+    Some(Manifest::load(&location, None).await.ok().filter(|last| last.cluster.is_some())?.pieces)
 }
 
 /// Asks for checkpoints until one begins whose catalog is known: the same one was seen before and after its time. Chunks

@@ -16,8 +16,7 @@ use crate::{Error, Result, SqlState};
 
 const WRONG_BUILD: SqlState = SqlState::new(b"55000");
 
-/// Each version that the cluster has had, the oldest first, with the tick that brought it once that has committed. No tick
-/// brought the first version, which is given [`Catalog::first_version_since`] when it ends.
+/// Each version that the cluster has had, the oldest first, with the tick that brought it once that has committed.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) struct VersionHistory(Vec<(Version, Option<Time>)>);
 
@@ -47,15 +46,6 @@ impl Catalog {
         self.versions.at(time)
     }
 
-    /// The earliest time at which the cluster is known to have had a relation, if that was in the first version.
-    pub fn first_version_since(&self) -> Option<Time> {
-        match self.versions.0[..] {
-            [(Version::FIRST, _)] => self.definitions.values().filter_map(|definition| definition.created).min(),
-            [(Version::FIRST, since), ..] => since.filter(|since| *since > Time::MIN),
-            _ => None,
-        }
-    }
-
     /// The one that statements are bound by: the cluster's, but while a pinned definition is planned.
     pub(crate) fn binding_version(&self) -> Version {
         self.pin.unwrap_or_else(|| self.version())
@@ -68,7 +58,6 @@ impl Catalog {
             return Altered::nothing();
         }
         let mut catalog = self.clone();
-        catalog.versions.0[0].1 = self.first_version_since().or(self.versions.0[0].1);
         catalog.versions.0.push((version, None));
         for relation in self.relations.values().filter(|it| !it.alike_in.contains(version)) {
             // Its entry is written again in any case, which has every node plan it again.

@@ -91,7 +91,6 @@ pub async fn run(
         pieces,
         cluster: None,
         version: None,
-        first_version_since: None,
     };
     manifest.store(&location).await?;
     say!("Backed up time {time} to {address}. Start a new cluster, and give it that with deltrie restore.");

@@ -141,6 +141,7 @@ pub(super) fn definition(relation: &backup::Relation) -> Definition {
         edition: relation.edition,
         files: Vec::new(),
         loaded: Vec::new(),
+        sketches: BTreeMap::new(),
         unproved: relation.unproved.clone(),
     }
 }

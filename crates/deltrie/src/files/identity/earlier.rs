@@ -139,13 +139,17 @@ impl FirstRow {
     fn condition_for(&self, row: &RecordBatch) -> Result<String> {
         let mut conditions = vec!["true".to_owned()];
         for (field, value) in row.schema_ref().fields().iter().zip(row.columns()) {
-            let has_equality =
-                !matches!(SqlType::of_field(field), SqlType::Json | SqlType::Opaque(_) | SqlType::Array(_));
-            if has_equality && field.name() != sql::DIFF && !self.lacks(field.name()) && value.is_valid(0) {
-                let text = sql::convert(value, &SqlType::Text)?;
-                let text = quote_literal(text.as_string::<i32>().value(0));
-                conditions.push(format!("{} = {text}", quote_identifier(field.name())));
+            if field.name() == sql::DIFF || self.lacks(field.name()) {
+                continue;
             }
+            let (column, text) = (quote_identifier(field.name()), sql::convert(value, &SqlType::Text)?);
+            let text = quote_literal(text.as_string::<i32>().value(0));
+            conditions.push(match SqlType::of_field(field) {
+                _ if value.is_null(0) => format!("{column} IS NULL"),
+                // These may have no equality.
+                SqlType::Json | SqlType::Opaque(_) | SqlType::Array(_) => format!("{column}::text = {text}"),
+                _ => format!("{column} = {text}"),
+            });
         }
         Ok(conditions.join(" AND "))
     }

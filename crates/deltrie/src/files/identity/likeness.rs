@@ -1,5 +1,7 @@
 //! What two files share if one is a version of the other: renamed, saved again, corrected or added to.
 
+use std::collections::BTreeSet;
+
 use anyhow::Result;
 use arrow::array::RecordBatch;
 use arrow::compute::concat_batches;
@@ -9,6 +11,7 @@ use sql::Relation;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
 use super::shingles::Shingles;
+use super::sketch::Sketch;
 use super::{partition, printable, values};
 use crate::files::folders::Input;
 use crate::files::options::Options;
@@ -34,9 +37,16 @@ pub struct Likeness {
     pub(super) is_marked: bool,
 }
 
-impl Likeness {
+#[derive(Default)]
+pub struct Likenesses {
+    /// Any one of these shows that two files are related.
+    pub(super) exact: Vec<Likeness>,
+    pub(super) sketch: Option<Sketch>,
+}
+
+impl Likenesses {
     /// It reads the whole file.
-    pub fn all_of(input: &Input, table: &Relation, options: &Options, label: &str) -> Result<Vec<Self>> {
+    pub fn of(input: &Input, table: &Relation, options: &Options, label: &str) -> Result<Self> {
         let options = Options { is_quiet: true, ..options.clone() };
         let hash = |rows: RecordBatch, name: Option<&std::ffi::OsStr>| {
             let columns = values(&rows, |name| !options.ignores(name))?;
@@ -46,23 +56,29 @@ impl Likeness {
         let mut end: Option<RecordBatch> = None;
         let (mut long, mut short) = (Shingles::of_width(SHINGLE_ROWS), Shingles::of_width(SHORT_SHINGLE_ROWS));
         let mut sampled = 0;
+        let mut sketch = Sketch::with_seed(xxh3_64(format!("{label:?} {:?}", partition(input)).as_bytes()));
+        let mut first_rows = BTreeSet::new();
         for part in read::parts(&input.path, input.format, &input.partitions, table, &options)? {
             // The load will stop there, and say why.
             let Ok(read::Part { rows, .. }) = part else {
                 end = None;
                 break;
             };
-            for hash in row_hashes(&rows.slice(0, rows.num_rows().min(SAMPLED_ROWS - sampled)), &options)? {
+            for hash in row_hashes(&rows, &options)? {
                 sampled += 1;
-                long.add_row(hash);
+                sketch.add_row(hash);
+                if sampled <= SAMPLED_ROWS {
+                    long.add_row(hash);
+                }
                 if sampled <= SHORT_FILE_ROWS {
                     short.add_row(hash);
+                    first_rows.insert(hash);
                 }
             }
             if end.is_none() {
                 let most = rows.num_rows().min(ROWS);
                 for count in lengths(SHORT_SHINGLE_ROWS, most) {
-                    likenesses.push(Self {
+                    likenesses.push(Likeness {
                         series: format!("start {:032x}", hash(rows.slice(0, count), None)?),
                         complaint: "a file that begins with the same rows was loaded before",
                         is_marked: count == most,
@@ -75,7 +91,7 @@ impl Likeness {
             let most = end.num_rows() - 1;
             for count in lengths(1, most) {
                 let last = end.slice(end.num_rows() - count, count);
-                likenesses.push(Self {
+                likenesses.push(Likeness {
                     series: format!("end {:032x}", hash(last, input.path.file_name())?),
                     complaint: "a file with this name and the same last rows was loaded before, with another first row",
                     is_marked: count == most,
@@ -85,14 +101,20 @@ impl Likeness {
         for shingles in [long].into_iter().chain((sampled <= SHORT_FILE_ROWS).then_some(short)) {
             likenesses.extend(shingles.sample().enumerate().map(|(rank, shingle)| {
                 let hash = xxh3_128(format!("{label:?} {:?} {shingle}", partition(input)).as_bytes());
-                Self {
+                Likeness {
                     series: format!("within {hash:032x}"),
                     complaint: "a file that has some of its rows, in the same order, was loaded before",
                     is_marked: rank < MARKED_SHINGLES,
                 }
             }));
         }
-        Ok(likenesses)
+        // A sketch of so few rows proves little.
+        if sampled >= SHORT_SHINGLE_ROWS && first_rows.len() == sampled {
+            let hash = xxh3_128(format!("{label:?} {:?} {first_rows:?}", partition(input)).as_bytes());
+            let complaint = "a file with the same rows was loaded before";
+            likenesses.push(Likeness { series: format!("rows {hash:032x}"), complaint, is_marked: true });
+        }
+        Ok(Self { exact: likenesses, sketch: (sampled >= SHINGLE_ROWS).then_some(sketch) })
     }
 }
 

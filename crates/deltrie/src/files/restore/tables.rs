@@ -59,7 +59,8 @@ impl Restore<'_> {
 
     /// Gives the name of the load that it has read back. `table` has the oid that the cluster gave it.
     pub async fn table(&self, client: &mut Client, table: &Definition, was_read_back: bool) -> Result<String> {
-        let loads = table.loaded.iter().map(|identity| (first_producer(&table.load_name(identity)), 1));
+        let loads = table.loaded.iter().map(|identity| (identity, &1)).chain(&table.sketches);
+        let loads = loads.map(|(identity, number)| (table.mark(identity), *number));
         set_numbers(client, &loads.collect(), true).await.context("cannot restore which files were loaded")?;
         self.fill(table, was_read_back).await.with_context(|| format!("cannot restore {}", table.name))
     }
