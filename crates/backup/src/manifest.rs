@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, HashMap};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use bytes::Bytes;
-use repr::{HashRange, Version};
+use repr::{HashRange, Parity, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::{Location, Object};
@@ -22,6 +22,9 @@ pub struct Manifest {
     /// The id of the cluster that it is of. The first backups don't say.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub cluster: Option<String>,
+    /// That of the cluster's times, if they have one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub parity: Option<Parity>,
     /// The cluster's version, by which the statements are read. The first backups don't say.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub version: Option<Version>,

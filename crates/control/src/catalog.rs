@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use repr::Time;
+use repr::{Parity, Time};
 use serde::{Deserialize, Serialize};
 
 /// A smaller catalog holds up what is behind it for at most a twentieth of a second at 10 Mbit/s.
@@ -60,6 +60,10 @@ impl Catalog {
                 None => entries.remove(name.as_str()),
             };
         }
+    }
+
+    pub(crate) fn parity(&self) -> Option<Parity> {
+        Parity::ALL.into_iter().find(|parity| self.entries.contains_key(parity.entry()))
     }
 
     /// Whether `edit` only removes entries, and they are gone by its version.

@@ -185,6 +185,12 @@ impl Service {
                 backups::restore_users(&self.frontend, &caller, &request.get_ref().body).await.map_err(status)?;
             return answers(stream::iter([Ok(arrow_flight::Result::new(body.to_string()))]));
         }
+        if request.get_ref().r#type == "restore times" {
+            let caller = self.caller(request.extensions(), Rights::Administer)?;
+            let original = from_json("the action's body", &request.get_ref().body).map_err(status)?;
+            self.frontend.restore_times(&caller, original).await.map_err(status)?;
+            return answers(stream::empty());
+        }
         if request.get_ref().r#type == "restore connectors" {
             let caller = self.caller(request.extensions(), Rights::Administer)?;
             let body =

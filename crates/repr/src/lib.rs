@@ -25,5 +25,5 @@ pub use numeric::{Numeric, NumericSum, Rounding};
 #[cfg(feature = "datafusion")]
 pub use sql_type::{JSON_EXTENSION, PLAIN_TYPES, Referent, SqlType, TimeZone, UUID_EXTENSION};
 pub use staged_spans::{StagedSpan, StagedSpans};
-pub use time::{Generation, Lineage, Stamp, Time};
+pub use time::{Generation, Lineage, Parity, Stamp, Time};
 pub use version::{PROTOCOL, Version, Versions};

@@ -20,6 +20,33 @@ impl fmt::Display for Time {
     }
 }
 
+/// The milliseconds in which a cluster ticks, once it has been backed up or restored. A restored copy takes the others than
+/// its original, so neither takes a time of the other for its own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Parity {
+    Even,
+    Odd,
+}
+
+impl Parity {
+    pub const ALL: [Self; 2] = [Self::Even, Self::Odd];
+    /// That of a cluster which is no copy.
+    pub const ORIGINAL: Self = Self::Even;
+
+    pub fn other(self) -> Self {
+        if self == Self::Even { Self::Odd } else { Self::Even }
+    }
+
+    pub fn first_from(self, time: Time) -> Time {
+        Time(time.0 + u64::from(time.0.is_multiple_of(2) != (self == Self::Even)))
+    }
+
+    /// A cluster has it while its catalog has an entry of this name.
+    pub fn entry(self) -> &'static str {
+        if self == Self::Even { "even times" } else { "odd times" }
+    }
+}
+
 /// A stretch of ticks during which the members and the shards' owners stay the same.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Generation(pub u64);

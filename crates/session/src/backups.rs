@@ -13,7 +13,7 @@ use backup::{Manifest, Proof, Report, Request, Unproved};
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD as BASE64;
 use futures::Stream;
-use repr::RelationId;
+use repr::{Parity, RelationId};
 use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use serde::Deserialize;
 use sql::{Altered, Catalog, ConnectorObject, Error, Result, Rights, User};
@@ -32,12 +32,20 @@ pub struct SealedUsers {
     objects: BTreeMap<RelationId, (String, String)>,
 }
 
+/// What a backup says of its cluster.
+#[derive(Deserialize)]
+pub struct Original {
+    cluster: Option<String>,
+    parity: Option<Parity>,
+}
+
 impl Frontend {
     /// Makes one attempt at a backup.
     pub fn back_up(self: Arc<Self>, caller: Caller, request: Request) -> impl Stream<Item = Result<Report>> {
         async_stream::try_stream! {
             self.access.require(&caller, Rights::Administer)?;
             tracing::info!(by = &*caller.name, to = request.address.to_string(), "taking a backup");
+            self.leave_times_for_a_copy().await;
             let mut backup = node::Backup::begin(&self.node, request).await?;
             while let Some(progress) = backup.progress().await? {
                 self.access.require(&caller, Rights::Administer)?;
@@ -45,7 +53,7 @@ impl Frontend {
             }
             let time = backup.time.0;
             let (catalog, cluster) = (backup.catalog.as_seen_on(&sql::SearchPath::DEFAULT), backup.cluster.clone());
-            let version = Some(catalog.version());
+            let (version, parity) = (Some(catalog.version()), catalog.parity());
             let mut relations = relations(&catalog);
             let users = self.sealed_users(&backup.catalog)?;
             let whole = backup.catalog.clone();
@@ -57,9 +65,30 @@ impl Frontend {
             }
             let format = Manifest::FORMAT;
             yield Report::Done(Box::new(Manifest {
-                format, time, cluster, version, relations, users, connectors, producers, pieces
+                format, time, cluster, parity, version, relations, users, connectors, producers, pieces
             }));
         }
+    }
+
+    /// The backup matters more, so it goes on if the catalog can't be changed now.
+    async fn leave_times_for_a_copy(&self) {
+        let choose = |catalog: &Catalog| Ok(catalog.set_parity(catalog.parity().unwrap_or(Parity::ORIGINAL)));
+        if self.node.known_catalog().parity().is_none()
+            && let Err(error) = self.node.alter(choose).await
+        {
+            tracing::warn!(%error, "until the next backup, this cluster may share times with a restored copy");
+        }
+    }
+
+    /// Has this cluster tick only in the milliseconds in which its `original` does not.
+    pub async fn restore_times(&self, caller: &Caller, original: Original) -> Result<()> {
+        self.access.require(caller, Rights::Administer)?;
+        let id = original.cluster.and_then(|id| u128::from_str_radix(&id, 16).ok());
+        if id != self.node.network().cluster().map(|own| own.0) {
+            let parity = original.parity.unwrap_or(Parity::ORIGINAL).other();
+            self.node.alter(|catalog| Ok(catalog.set_parity(parity))).await?;
+        }
+        Ok(())
     }
 
     /// What a dump of the cluster would not bring back.

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use repr::Time;
+use repr::{Parity, Time};
 
 use super::Action;
 use super::pace::Pace;
@@ -237,7 +237,7 @@ impl Run {
         }
         self.change.take_if(|change| change.catalog.version != ledger.catalog.version + 1);
         match self.next_open() {
-            Some(at) if at <= now => self.open(now, uptime, wall()),
+            Some(at) if at <= now => self.open(now, uptime, wall(), ledger.catalog.parity()),
             Some(at) if self.timer.is_none_or(|timer| timer <= now || at < timer) => {
                 self.timer = Some(at);
                 out.push(Action::Timer(at - now));
@@ -303,16 +303,21 @@ impl Run {
             .filter(|_| self.ready_at.is_some() && has_room)
     }
 
-    fn open(&mut self, now: Duration, uptime: Duration, wall: Time) {
+    fn open(&mut self, now: Duration, uptime: Duration, wall: Time, parity: Option<Parity>) {
         let previous = self.feed.known().opened;
         // Every timer goes by the ticks' times. So while those are ahead of the clocks they go at half speed, and don't stop.
         let elapsed = self.latest_ticks.back().map_or(Duration::ZERO, |(_, opened)| uptime.saturating_sub(*opened));
         let earliest = Time(previous.0 + (elapsed.as_millis() as u64 / 2).max(1));
-        let open = Open { time: wall.max(earliest), previous, broadcasts: std::mem::take(&mut self.broadcasts) };
+        let time = wall.max(earliest);
+        let time = parity.map_or(time, |parity| parity.first_from(time));
+        let open = Open { time, previous, broadcasts: std::mem::take(&mut self.broadcasts) };
         self.latest_ticks.retain(|(time, _)| self.feed.ticks.iter().any(|tick| tick.open.time == *time));
         self.latest_ticks.push_back((open.time, uptime));
         self.feed.ticks.push_back(Tick { open, change: self.change.take() });
         self.opened_at.push_back(now);
         self.pace.opened(now);
+        if parity.is_some() {
+            self.pace.skip_a_millisecond(now);
+        }
     }
 }

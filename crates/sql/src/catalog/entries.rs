@@ -1,5 +1,5 @@
 //! The catalog as it is saved: an entry for each relation, user and other object, one for the next id, one once a user is dropped,
-//! and one once the cluster's version is past the first.
+//! one once the cluster's version is past the first, and one once its times have a [`Parity`].
 //!
 //! A change is saved and sent as only the entries that it writes or removes.
 
@@ -7,14 +7,14 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use repr::{RelationId, Time, Version};
+use repr::{Parity, RelationId, Time, Version};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::former_names::NameLog;
 use super::staged_writes::StagedWrites;
 use super::upgrade::{VersionHistory, require_version};
-use super::{Catalog, Connector, Definition, Form, Object, Relation, User};
+use super::{Altered, Catalog, Connector, Definition, Form, Object, Relation, User};
 use crate::{Error, Result, SqlState};
 
 const NEXT_ID: &str = "next id";
@@ -53,6 +53,9 @@ impl Catalog {
             .then(|| (VERSIONS.to_owned(), Some(encode(&self.versions))));
         let dropped_a_user = (self.has_dropped_a_user != earlier.has_dropped_a_user)
             .then(|| (DROPPED_A_USER.to_owned(), Some(encode(&self.has_dropped_a_user))));
+        let parities = [(earlier.parity, None), (self.parity, Some(Bytes::new()))].into_iter();
+        let parities = parities.filter(|_| self.parity != earlier.parity);
+        let parities = parities.filter_map(|(parity, bytes)| Some((parity?.entry().to_owned(), bytes)));
         let connectors = changed(&earlier.connectors, &self.connectors)
             .map(|(id, bytes)| (format!("{CONNECTOR_PREFIX}{id}"), bytes));
         let secrets =
@@ -67,7 +70,20 @@ impl Catalog {
             .chain(next_id)
             .chain(versions)
             .chain(dropped_a_user)
+            .chain(parities)
             .collect()
+    }
+
+    pub fn parity(&self) -> Option<Parity> {
+        self.parity
+    }
+
+    /// Does nothing in the first version, whose nodes know no such entry.
+    pub fn set_parity(&self, parity: Parity) -> Altered {
+        match self.parity == Some(parity) || self.version() < Version::SECOND {
+            true => Altered::nothing(),
+            false => Altered::to(Self { parity: Some(parity), ..self.clone() }),
+        }
     }
 
     /// Whether nothing but sequences has changed since `earlier`. Even a change that was undone has used up an id, or has
@@ -112,6 +128,9 @@ impl Catalog {
                 }
                 (None, None, Some((_, bytes))) if name == DROPPED_A_USER => {
                     catalog.has_dropped_a_user = decode(name, bytes)?;
+                }
+                (None, None, entry) if let Some(parity) = Parity::ALL.into_iter().find(|it| it.entry() == name) => {
+                    catalog.parity = entry.map(|_| parity).or(catalog.parity.filter(|other| *other != parity));
                 }
                 _ if catalog.take_connector_entry(name, entry)? => {}
                 (None, None, entry) if let Some(id) = name.strip_prefix(STAGED_WRITES_PREFIX) => {

@@ -90,6 +90,7 @@ pub async fn run(
         producers,
         pieces,
         cluster: None,
+        parity: None,
         version: None,
     };
     manifest.store(&location).await?;

@@ -36,6 +36,7 @@ pub async fn run(Arguments { location, time, remote }: Arguments) -> Result<()> 
     let manifest = Manifest::load(&location, time).await?;
     let identity = xxh3_128(&serde_json::to_vec(&manifest)?);
     let ancestors = ancestors(&manifest).map(|name| (name, 1)).collect();
+    let original = json!({ "cluster": manifest.cluster, "parity": manifest.parity });
     let Manifest { time, version, relations, mut users, connectors, mut producers, pieces, .. } = manifest;
 
     let cluster = remote.cluster().await?;
@@ -46,6 +47,8 @@ pub async fn run(Arguments { location, time, remote }: Arguments) -> Result<()> 
         bail!("the cluster is not empty, as it has \"{name}\", so nothing was restored");
     }
     check(&location, &pieces).await.with_context(|| format!("nothing of the backup of time {time} was restored"))?;
+    // Before any table is created, so that none has a time at which a subscriber of the original could resume.
+    client.act_anywhere("restore times", original).await.context("cannot set this cluster's times apart")?;
 
     let mut definitions = Vec::from_iter(relations.iter().map(definition));
     separate_loads(&mut producers, &mut definitions);
