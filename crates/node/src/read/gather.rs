@@ -310,7 +310,7 @@ impl Serving {
                                 serving.memory.wait_for(STEP_BYTES, Mark::Full, "this read").await?;
                             }
                             let owners = scan.keys().and_then(<[_]>::first).map_or(members, |key| key.len().min(members));
-                            in_flight.charge(owners, rows.size_bytes()).await?;
+                            if !span.is_for_rollback() { in_flight.charge(owners, rows.size_bytes()).await?; }
                             drop(starting.take());
                             delivered = true;
                             yield rows.unpack()?;

@@ -379,10 +379,13 @@ impl Serving {
                 self.memory.wait_for(STEP_BYTES, Mark::Full, "this read").await?;
             }
             let budget = budget.clone();
-            let step = move || budget.run(|| step(&mut cursor)).map(|(rows, more)| (rows, more.then_some(cursor)));
+            let step = move || {
+                let stepped = if span.is_for_rollback() { step(&mut cursor) } else { budget.run(|| step(&mut cursor)) };
+                stepped.map(|(rows, more)| (rows, more.then_some(cursor)))
+            };
             let rows;
             (rows, remaining) = self.in_turn(step).await?;
-            let bytes = rows.as_ref().map_or(0, |(rows, _)| rows.size_bytes());
+            let bytes = rows.as_ref().filter(|_| !span.is_for_rollback()).map_or(0, |(rows, _)| rows.size_bytes());
             if bytes > MAX_UNCHARGED_BYTES {
                 memory.resize(bytes)?;
             }

@@ -44,6 +44,11 @@ impl Span {
         Self { after: Some(after), through, sees_staged: false }
     }
 
+    /// Whether it is read to roll back a staged write. That is no statement: it takes a few steps' memory, whatever they have.
+    pub fn is_for_rollback(self) -> bool {
+        self.sees_staged && self.after.is_some()
+    }
+
     /// The oldest time that must still be readable.
     pub fn oldest(self) -> Time {
         self.after.unwrap_or(self.through)
