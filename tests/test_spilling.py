@@ -1,8 +1,12 @@
 """Tables and views that are larger than memory: every answer is right, through failures, and no node passes its limit."""
 
+from concurrent.futures import ThreadPoolExecutor
+
 import numpy as np
 import pytest
 from harness import Producer, Subscriber, eventually
+from harness.faults import preload
+from harness.memory import answer_within, restart
 from harness.scales import MIB
 
 LIMIT_MIB = 320
@@ -76,6 +80,23 @@ def test_a_table_larger_than_memory_is_looked_up_replaced_joined_and_dropped(sta
 
     node.sql("DROP TABLE t CASCADE")
     eventually(lambda: not scratch_files(node))
+
+
+def test_upserts_of_rows_on_a_slow_disk_do_not_stop_the_ticks(lone_node):
+    node = lone_node(LIMIT_MIB)
+    slow = node.dir.with_suffix(".slow")
+    preload(node, "slow_reads.c", f"SLOW_READS={slow}")
+    restart(node)
+    answer_within(node, f"{TABLE}; CREATE TABLE other (n INT)", 60)
+    write(node, map(batch, range(50)))
+    slow.touch()
+    with ThreadPoolExecutor() as pool:
+        upserts = pool.submit(write, node, [batch(0, 1)])
+        while not upserts.done():
+            node.sql("INSERT INTO other VALUES (1)")
+        upserts.result()
+    slow.unlink()
+    assert node.sql(DIGEST.format("t")) == digest(batch(number, int(number == 0)) for number in range(50))
 
 
 def test_a_cluster_with_more_rows_than_memory_outlives_a_machine_and_a_cold_start(start_small):

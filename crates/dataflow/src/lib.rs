@@ -65,5 +65,5 @@ pub use trace::Ranking;
 pub use tuning::Tuning;
 pub use worker::{
     ArrangementStats, Event, Image, MoveLimits, Overflow, Recomputation, Residence, SavedViews, ShardSize, Shortage,
-    SnapshotPlan, Step, StoredBatch, StoredShard, StoredSnapshot, Tail, TailEnds, TailExtension, Worker,
+    SnapshotPlan, Step, StoredBatch, StoredShard, StoredSnapshot, Tail, TailEnds, TailExtension, UpsertTable, Worker,
 };

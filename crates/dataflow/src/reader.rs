@@ -104,6 +104,11 @@ impl Reader {
         self.rows.home.probe_one(key, key_hash, time, columns)
     }
 
+    /// See [`Snapshot::estimate_probe`]. The keys must not be hot.
+    pub fn estimate_probe(&self, key_hashes: &[u64]) -> trace::ProbeEstimate {
+        self.rows.home.estimate_probe(key_hashes)
+    }
+
     /// Whether a probe of keys that are not hot would need no disk. `key_hashes` are distinct and in order.
     pub fn is_resident_at(&self, key_hashes: &[u64]) -> bool {
         self.rows.home.is_resident_at(key_hashes)

@@ -52,7 +52,7 @@ use shedding::Shed;
 pub use shedding::{Overflow, Shortage};
 pub use stats::ArrangementStats;
 pub use tail::{Tail, TailEnds, TailExtension};
-pub use tiers::{MoveLimits, Residence};
+pub use tiers::{MoveLimits, Residence, UpsertTable};
 use time_share::{TimeShare, Turn};
 
 /// What a worker tells its node.

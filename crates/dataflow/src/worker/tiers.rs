@@ -3,9 +3,12 @@
 //! A view that explodes, such as a join that lacks its condition, would fill the disk and stop all writes. So a view goes to
 //! disk only in proportion to the tables. The rest of it stays in memory, and if it outgrows that, it fails alone.
 
+use repr::ArrangementId;
 use trace::{Movable, Move, Moved};
 
 use super::Worker;
+use crate::part::Part;
+use crate::reduce::Method;
 use crate::round::SpillChunks;
 use crate::shards::Shards;
 
@@ -16,6 +19,14 @@ pub struct Residence {
     /// The part of that which could be on disk.
     pub spillable_bytes: usize,
     pub cold_bytes: usize,
+}
+
+/// What decides the cost of replacing the rows of one worker's part of an upsert table.
+#[derive(Clone, Copy, Debug)]
+pub struct UpsertTable {
+    pub cold_bytes: usize,
+    /// See [`trace::Spine::widest_row_bytes`].
+    pub widest_row_bytes: usize,
 }
 
 /// The sizes that a move goes by.
@@ -42,6 +53,15 @@ impl Worker {
             all.cold_bytes += stats.cold_bytes;
         }
         all
+    }
+
+    pub fn upsert_tables(&self) -> impl Iterator<Item = (ArrangementId, UpsertTable)> {
+        let tables =
+            self.arrangements.iter().filter(|(_, shards)| matches!(shards.program.method, Some(Method::Upsert)));
+        tables.filter_map(|(id, shards)| {
+            let (_, rows) = shards.spines().find(|(part, _)| *part == Part::ROWS)?;
+            Some((id, UpsertTable { cold_bytes: rows.stats().cold_bytes, widest_row_bytes: rows.widest_row_bytes() }))
+        })
     }
 
     /// The chunks of one kind that it is best to move next.

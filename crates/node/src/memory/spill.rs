@@ -6,6 +6,7 @@
 //!
 //! A chunk that can't be read back costs the node all that its workers have. It then takes its shards over again.
 
+use std::collections::BTreeMap;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
@@ -13,7 +14,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::ensure;
 use bytes::Bytes;
-use dataflow::{MoveLimits, Residence, Worker};
+use dataflow::{MoveLimits, Residence, UpsertTable, Worker};
+use parking_lot::RwLock;
+use repr::ArrangementId;
 use store::{Folder, Scratch, ScratchChunk, Store};
 use tokio::sync::oneshot::{self, error::TryRecvError};
 use trace::{Chunk, ChunkCache, ChunkSource, Movable, Moved, ProbeAids};
@@ -53,6 +56,7 @@ pub struct Spill {
 struct Weight {
     resident_bytes: AtomicU64,
     unspillable_bytes: AtomicU64,
+    upsert_tables: RwLock<BTreeMap<ArrangementId, UpsertTable>>,
 }
 
 impl Spill {
@@ -84,6 +88,11 @@ impl Spill {
 
     pub fn spillable_bytes(&self) -> u64 {
         self.resident_bytes().saturating_sub(self.unspillable_bytes())
+    }
+
+    /// Each worker's part of an upsert table, a moment ago.
+    pub fn upsert_table(&self, id: ArrangementId) -> impl Iterator<Item = UpsertTable> {
+        self.weights.iter().filter_map(move |weight| weight.upsert_tables.read().get(&id).copied())
     }
 
     fn resident_bytes(&self) -> u64 {
@@ -255,6 +264,7 @@ impl Mover {
         let weight = &self.spill.weights[self.worker_index];
         weight.resident_bytes.store(resident_bytes as u64, Relaxed);
         weight.unspillable_bytes.store((resident_bytes - spillable_bytes) as u64, Relaxed);
+        *weight.upsert_tables.write() = worker.upsert_tables().collect();
     }
 
     fn need(&self) -> Need {

@@ -61,7 +61,7 @@ const REGISTRY_SHARE: u64 = 16;
 pub(crate) struct Serving {
     core: Arc<Core>,
     network: Network,
-    workers: Arc<Workers>,
+    pub workers: Arc<Workers>,
     memory: Arc<Memory>,
     /// Bounds the threads that read rows, each of which has buffers of its own.
     scanning: Semaphore,

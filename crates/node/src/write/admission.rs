@@ -41,6 +41,8 @@ use crate::errors::{
 /// taken any, and on its way a row is held several times over.
 const TICKS_TO_FILL: u64 = 12;
 const MIN_TICK_BYTES_A_WORKER: u64 = 64 << 10;
+/// A tick takes no more upserts that read from disk once theirs would take this long.
+const TICK_READ_TIME: Duration = Duration::from_secs(1);
 /// A write that holds locks waits no longer for a lagging view, since others wait for it, and its locks expire.
 const MAX_WAIT_UNDER_LOCKS: Duration = Duration::from_secs(2);
 /// A small delete that a disk has no room for waits this long for snapshots to free some, as it would with no room at all.
@@ -95,6 +97,9 @@ pub struct Sealed {
     pub conditional: ConditionalWrites,
     pub updates: usize,
     pub bytes: u64,
+    /// What the rows that its upserts replace add to that, and how long it will take to read them.
+    pub replaced_bytes: u64,
+    pub read_time: Duration,
     /// Whether writes were left waiting because the tick was full.
     pub backlog: bool,
     /// How long the oldest of the sealed writes had waited.
@@ -103,6 +108,16 @@ pub struct Sealed {
     pub has_attachment: bool,
     /// The tables whose staged writes the attachment publishes.
     pub published: Vec<ArrangementId>,
+}
+
+impl Sealed {
+    /// Whether the tick, which may have `max_bytes`, is too full for the rows that `write` replaces.
+    fn replaces_too_much_for(&self, write: &Write, max_bytes: u64) -> bool {
+        write.parts.iter().filter_map(|part| part.replaced).any(|replaced| {
+            replaced.all_bytes > 0 && self.replaced_bytes > max_bytes
+                || !replaced.read_time.is_zero() && self.read_time > TICK_READ_TIME
+        })
+    }
 }
 
 struct OpenTick {
@@ -282,7 +297,10 @@ impl Admission {
             }
             let max_bytes = quota.bytes_for(&write, earlier_bytes + sealed.bytes);
             match max_bytes.and_then(|bytes| Ok((self.may_seal(&write, catalog, writable)?, bytes))) {
-                Ok((true, _)) if self.is_slowed(&write, tick.time) => {
+                Ok((true, bytes))
+                    if self.is_slowed(&write, tick.time) || sealed.replaces_too_much_for(&write, bytes) =>
+                {
+                    sealed.backlog |= sealed.replaces_too_much_for(&write, bytes);
                     self.held_producers.extend(write.producer().cloned());
                     write.reservation.iter_mut().for_each(Reservation::block);
                     held_back.push(write);
@@ -309,7 +327,7 @@ impl Admission {
             }
         }
         sealed.waited = writes.iter().map(|write| write.arrived).min().map_or(Duration::ZERO, |at| at.elapsed());
-        sealed.backlog = !self.waiting.is_empty() && (!writes.is_empty() || sealed.has_attachment);
+        sealed.backlog |= !self.waiting.is_empty() && (!writes.is_empty() || sealed.has_attachment);
         held_back.into_iter().rev().for_each(|write| self.waiting.push_front(write));
         self.waiting.iter_mut().for_each(|write| write.was_passed_over = true);
         sealed.inputs.extend(record(tick.time, &writes));
@@ -574,6 +592,10 @@ impl Admission {
             sealed.updates += updates.len() + presorted.as_ref().map_or(0, Batch::len);
         }
         sealed.bytes += write.size_bytes as u64;
+        for replaced in write.parts.iter().filter_map(|part| part.replaced) {
+            sealed.replaced_bytes += replaced.all_bytes as u64;
+            sealed.read_time += replaced.read_time;
+        }
         write.parts.iter().for_each(|part| self.backpressure.admit(part.arrangement(), part.len(), time));
     }
 }

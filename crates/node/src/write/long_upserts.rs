@@ -1,52 +1,102 @@
-//! Stages a write of upserts if its tick would be long.
+//! Stages a write of upserts if its tick would be long, or would retract more than fits in memory.
 //!
 //! Upserts can't be sorted beforehand as other writes are, since most of their cost is finding the rows that they replace. So
 //! they go in parts, each in an ordinary tick. A producer's number is saved in the tick that publishes them all.
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use arrow::array::RecordBatch;
-use repr::Time;
+use arrow::array::{RecordBatch, UInt32Array};
+use arrow::compute::take_record_batch;
+use repr::{HashRange, Time};
 use sql::{Altered, Catalog, Kind, Relation, Result, SqlState};
 
-use super::queued::Author;
-use super::{Permission, StagedWrite, size_bytes};
+use super::queued::{Author, Part};
+use super::replaced::Replaced;
+use super::{Permission, StagedWrite, parts_of, size_bytes};
+use crate::core::in_place;
 use crate::errors::unavailable;
-use crate::{Node, deadline};
+use crate::{Mark, Node, deadline};
 
 /// A worker resolves about so many values in half a second.
 const MAX_VALUES_A_WORKER: usize = 8_000_000;
-/// So that a part takes about a tenth of a second.
-const MIN_PARTS: usize = 5;
-/// A write also carries its producer and its position.
-const ADDED_VALUES: usize = 3;
+/// It retracts and saves about so much in that time.
+const MAX_REPLACED_BYTES_A_WORKER: usize = 64 << 20;
+/// Retractions are held several times over until their tick is saved.
+const MEMORY_BYTES_A_REPLACED_BYTE: usize = 16;
+/// Requests take a longer tick for a failure.
+const MAX_READ_TIME: Duration = Duration::from_secs(3);
+/// So that a part computes for about a tenth of a second.
+const MIN_PARTS: u32 = 5;
+/// A write also carries its count, its producer and its position.
+const ADDED_VALUES: usize = 4;
 
 type SignedBatches = [(Arc<Relation>, RecordBatch)];
 
 impl Node {
-    /// Whether one write of `batches` had better be staged. Staging takes room before it frees any, even for deletes.
-    pub fn is_long_write(&self, batches: &SignedBatches) -> bool {
-        let upserts = batches.iter().filter(|(table, _)| table.kind == Kind::UpsertTable);
-        upserts.map(|(_, signed)| values(signed)).sum::<usize>() > self.max_values() && self.has_room_for_inserts()
+    /// Whether one write of `batches` had better be staged.
+    pub async fn is_long_write(&self, batches: &SignedBatches) -> bool {
+        self.is_long(&mut parts_of(batches)).await
     }
 
-    fn max_values(&self) -> usize {
-        MAX_VALUES_A_WORKER * self.0.ingest.workers
+    /// Staging takes room before it frees any, even for deletes.
+    pub(super) async fn is_long(&self, parts: &mut [Part]) -> bool {
+        if parts.iter().map(Part::len).sum::<usize>() <= 1 {
+            return false;
+        }
+        self.0.ingest.estimate_replaced(parts).await;
+        let upserts = || parts.iter().filter(|part| part.table.kind == Kind::UpsertTable);
+        let by_values: f64 = upserts().map(|part| self.length_by_values(part)).sum();
+        let by_replaced: f64 = upserts().map(|part| self.length_by_replaced(part)).sum();
+        by_values.max(by_replaced) > 1.0 && self.has_room_for_inserts()
+    }
+
+    /// Its share of the longest write that is not staged.
+    fn length_by_values(&self, part: &Part) -> f64 {
+        let values = part.len() * (part.updates.columns.len() + ADDED_VALUES);
+        values as f64 / (MAX_VALUES_A_WORKER * self.0.ingest.workers) as f64
+    }
+
+    fn length_by_replaced(&self, part: &Part) -> f64 {
+        let Replaced { local_bytes, read_time, .. } = part.replaced.unwrap_or_default();
+        let share_bytes = self.memory().limit_bytes() as usize / MEMORY_BYTES_A_REPLACED_BYTE;
+        let max_bytes = share_bytes.min(MAX_REPLACED_BYTES_A_WORKER * self.0.ingest.workers);
+        (local_bytes as f64 / max_bytes as f64).max(read_time.div_duration_f64(MAX_READ_TIME))
+    }
+
+    /// The rows of `signed`, so that any that follow one another lie close together within each shard. Different parts then read
+    /// different chunks. The writes of one key keep their order.
+    fn in_stored_order(&self, signed: &RecordBatch, key_hashes: &[u64]) -> Option<RecordBatch> {
+        let local = self.0.core.progress.borrow().local_topology.clone()?;
+        let offset = |key_hash: u64| {
+            let shard = local.topology.shards_in(HashRange::new(key_hash, key_hash)).first()?.range;
+            Some(((u128::from(key_hash - shard.first) << u32::BITS) / shard.width()) as u32)
+        };
+        let mut order = Vec::from_iter(0..signed.num_rows() as u32);
+        order.sort_by_cached_key(|&row| offset(key_hashes[row as usize]));
+        take_record_batch(signed, &UInt32Array::from(order)).ok()
     }
 
     /// Cuts `batches` into the parts of a `staged` write, in their order.
-    pub fn parts_of_long_write(
+    pub async fn parts_of_long_write(
         &self,
         staged: &StagedWrite,
         batches: &SignedBatches,
     ) -> Vec<Vec<(Arc<Relation>, RecordBatch)>> {
+        let mut wholes = parts_of(batches);
+        self.0.ingest.estimate_replaced(&mut wholes).await;
         let mut parts = vec![Vec::new()];
         // How much of the last part is taken.
         let mut taken = 0.0;
-        for (table, signed) in batches.iter().filter(|(_, signed)| signed.num_rows() > 0) {
-            let by_values = (MIN_PARTS * values(signed)) as f64 / self.max_values() as f64;
-            let by_bytes = size_bytes(signed.columns()) as f64 / staged.part_bytes() as f64;
-            let row_share = by_values.max(by_bytes) / signed.num_rows() as f64;
+        for ((table, signed), whole) in batches.iter().zip(&wholes).filter(|(_, whole)| whole.len() > 0) {
+            let (by_values, by_replaced) = (self.length_by_values(whole), self.length_by_replaced(whole));
+            let bytes = size_bytes(signed.columns());
+            let reads_much = whole.replaced.is_some_and(|replaced| replaced.read_time >= MAX_READ_TIME / MIN_PARTS);
+            let reorder = || in_place(bytes, || self.in_stored_order(signed, whole.key_hashes()?));
+            let may_reorder = reads_much && self.memory().claim(bytes, Mark::Deletes);
+            let signed = may_reorder.then(reorder).flatten().unwrap_or_else(|| signed.clone());
+            let by_bytes = bytes as f64 / staged.part_bytes() as f64;
+            let row_share = by_bytes.max(f64::from(MIN_PARTS) * by_values.max(by_replaced)) / signed.num_rows() as f64;
             let part_rows = (row_share.recip() as usize).max(1);
             for first in (0..signed.num_rows()).step_by(part_rows) {
                 let slice = signed.slice(first, part_rows.min(signed.num_rows() - first));
@@ -90,7 +140,7 @@ impl Node {
             }
         };
         let write = async {
-            for part in self.parts_of_long_write(&staged, std::slice::from_ref(&batch)) {
+            for part in self.parts_of_long_write(&staged, std::slice::from_ref(&batch)).await {
                 staged.write(part).await?;
             }
             let unchanged = |_: &Catalog| Ok(Altered { catalog: None, created: None, notices: Vec::new() });
@@ -102,8 +152,4 @@ impl Node {
             outcome => outcome.map(|(_, time)| Some(time)),
         }
     }
-}
-
-fn values(signed: &RecordBatch) -> usize {
-    signed.num_rows() * (signed.num_columns() + ADDED_VALUES)
 }

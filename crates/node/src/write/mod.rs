@@ -17,6 +17,7 @@ mod position;
 mod presort;
 mod producer;
 mod queued;
+mod replaced;
 mod room;
 pub(crate) mod saved;
 mod staged;
@@ -180,6 +181,7 @@ impl Ingest {
             _ if updates > MAX_QUICK_UPDATES || size_bytes > MAX_QUICK_BYTES => deadline::expect_long_ticks(),
             _ => {}
         }
+        self.estimate_replaced(&mut parts).await;
         self.wait_for_room(&parts, size_bytes, inserts).await?;
         let is_presorted = self.presort(&mut parts).await?;
         let reservation = loop {

@@ -158,10 +158,16 @@ impl Producer {
         }];
         let unacknowledged = self.recent.iter().rev().take_while(|sent| sent.time.peek().is_none()).count();
         let urgency = self.cadence.observe(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default(), unacknowledged + 1);
-        let time = if let Some(time) = self.stage_if_long(&batches[0], &sent, (seq, hash), forgets).await? {
+        let mut parts = super::parts_of(&batches);
+        let staged = match &self.node {
+            Some(node) if node.is_long(&mut parts).await => {
+                self.stage(node, &batches[0], &sent, (seq, hash), forgets).await?
+            }
+            _ => None,
+        };
+        let time = if let Some(time) = staged {
             std::future::ready(Ok(time)).boxed().shared()
         } else {
-            let mut parts = super::parts_of(&batches);
             parts[0].sent = sent;
             let outcome = tokio::select! {
                 outcome = self.ingest.submit_with(urgency, parts, author, self.permission.clone()) => outcome?,
@@ -177,17 +183,15 @@ impl Producer {
         Ok(time.map_ok(move |time| Ack { seq, time, duplicate: false }).boxed())
     }
 
-    /// Writes a batch of very many upserts in parts, and gives its time. After `None` nothing has been done.
-    async fn stage_if_long(
+    /// Writes a long batch of upserts in parts, and gives its time. After `None` nothing has been done.
+    async fn stage(
         &self,
+        node: &Node,
         rows: &(Arc<Relation>, RecordBatch),
         sent: &Option<sql::ColumnNames>,
         batch: (u64, u64),
         forgets: Option<Saved>,
     ) -> Result<Option<Time>> {
-        let Some(node) = self.node.as_ref().filter(|node| node.is_long_write(std::slice::from_ref(rows))) else {
-            return Ok(None);
-        };
         // The table's claim would hold back an earlier batch that is still queued.
         if let Some(last) = self.recent.back() {
             last.time.clone().await?;

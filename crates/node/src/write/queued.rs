@@ -17,6 +17,7 @@ use super::budget::Reservation;
 use super::claim::Claim;
 use super::lock_set::LockSet;
 use super::locks::{Locks, Ticket};
+use super::replaced::Replaced;
 use super::saved::Saved;
 
 /// How long a write waits for all its keys and tables to be free at once, before it keeps new locks off them. Most locks
@@ -65,7 +66,9 @@ pub struct Part {
     pub presorted: Option<Batch>,
     /// The columns that a producer gave, by its names, unless those are all the table's.
     pub sent: Option<sql::ColumnNames>,
-    /// Needed only while some of the table's keys are locked.
+    /// `None` unless it has been estimated.
+    pub replaced: Option<Replaced>,
+    /// Needed only for that, and while some of the table's keys are locked.
     key_hashes: OnceLock<Option<Vec<u64>>>,
     /// The row whose key was last found locked. Each tick looks there first.
     locked_row: AtomicUsize,
@@ -78,6 +81,7 @@ impl Part {
             updates,
             presorted: None,
             sent: None,
+            replaced: None,
             key_hashes: OnceLock::new(),
             locked_row: AtomicUsize::new(0),
         }

@@ -133,7 +133,7 @@ impl Transaction {
         staged.set_permission(permission.clone());
         staged.set_idle(false);
         staged.claim(&tables, &mut state.lock).await?;
-        let parts = self.node.parts_of_long_write(staged, &writes);
+        let parts = self.node.parts_of_long_write(staged, &writes).await;
         drop(writes);
         for part in parts {
             (self.waits.is_wanted)()?;

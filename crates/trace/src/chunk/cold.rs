@@ -247,6 +247,11 @@ impl Chunk {
         loaded.clone().unwrap_or_else(|| std::panic::resume_unwind(Box::new(Unreadable)))
     }
 
+    /// If it is cold, reads it from its disk though it may be in memory, and keeps nothing.
+    pub(crate) fn read_past_cache(&self) {
+        drop(self.cold().and_then(|cold| cold.read(&self.shared)));
+    }
+
     /// If it is cold, has another thread read it.
     pub(crate) fn read_ahead(&self) -> Option<Pin> {
         let (pin, is_new) = self.cold()?.pin(self.size_bytes());
