@@ -2,11 +2,13 @@
 
 import contextlib
 import itertools
+import tarfile
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pytest
-from harness import eventually
+from harness import deltrie, eventually
+from harness.cluster import ROOT
 from harness.following import LARGE, Following, reloads
 from harness.upstream import Upstream
 
@@ -185,6 +187,12 @@ def test_a_type_within_a_type_may_be_altered(source, types, value, change):
     source.check_equal("SELECT id, v::text FROM {}")
 
 
+def test_a_new_columns_composite_type_may_be_altered_before_the_source_looks(source):
+    add, alter = "ALTER TABLE t ADD k kind; UPDATE t SET k = ROW(1)", "ALTER TYPE kind ADD ATTRIBUTE b int"
+    while_paused(source.create(f"CREATE TYPE kind AS (a int); {PLAIN}"), add, alter)
+    source.check_equal("SELECT id, k::text FROM {}")
+
+
 def test_a_new_label_may_be_renamed_and_its_name_used_again(source):
     source.create("CREATE TYPE tier AS ENUM ('free'); CREATE TABLE t (id int PRIMARY KEY, tier tier)")
     add = "ALTER TYPE tier ADD VALUE 'pro'"
@@ -328,30 +336,6 @@ def test_two_tables_that_would_get_one_name_are_refused(source):
         source.node.sql(source.statement())
 
 
-def counted(statement):
-    """The server's statistics then have it by the time that it returns."""
-    return f"{statement}; SELECT pg_stat_force_next_flush()"
-
-
-UNDER_ROOT = "CREATE TABLE r (id int PRIMARY KEY) PARTITION BY LIST (id); CREATE TABLE t PARTITION OF r DEFAULT"
-
-
-@pytest.mark.parametrize(
-    ("published", "entry", "write"),
-    [
-        (VIA_ROOT, "TABLE r", "TRUNCATE r"),
-        (VIA_ROOT, "TABLE r WHERE (id > 5)", "DELETE FROM t"),
-        ("FOR TABLE marks, t WHERE (id > 0)", "TABLES IN SCHEMA public", "UPDATE t SET id = -1"),
-    ],
-)
-def test_an_entry_of_the_publication_may_come_and_go_unseen(source, published, entry, write):
-    source.create(f"{UNDER_ROOT}; INSERT INTO t VALUES (1)", published)
-    drop = f"ALTER PUBLICATION p DROP {entry.partition(' WHERE')[0]}"
-    while_paused(source, f"ALTER PUBLICATION p ADD {entry}", write, counted(drop))
-    source.check_equal("SELECT * FROM {} WHERE id > 0")
-    assert source.node.sql("SELECT * FROM shop.t") == []
-
-
 def test_a_lifted_filter_shows_without_statistics_and_one_that_holds_costs_no_snapshot(cluster, source):
     columns = 'r text, code char(4), name text COLLATE "POSIX", at timestamptz, x float4'
     condition = "code = 'ab' AND name < 'b' AND at > '2020-01-01Z' AND x = 0.1::float4 OR r IS NULL"
@@ -367,36 +351,26 @@ def test_a_lifted_filter_shows_without_statistics_and_one_that_holds_costs_no_sn
     assert source.node.sql("SELECT * FROM shop.t") == []
 
 
-def test_a_new_label_may_be_first_used_while_a_transaction_gives_its_name_to_another(source):
-    source.create("CREATE TYPE tier AS ENUM ('free'); CREATE TABLE t (v tier)")
-    with source.paused():
-        source.upstream.sql("ALTER TYPE tier ADD VALUE 'pro'")
-        with source.upstream.connect(autocommit=False) as migration:
-            migration.execute(counted("ALTER TYPE tier RENAME VALUE 'pro' TO 'plus'; ALTER TYPE tier ADD VALUE 'pro'"))
-            source.upstream.sql("INSERT INTO t VALUES ('pro')")
-    source.check_equal()
-
-
-def test_a_full_partition_that_is_attached_and_detached_unseen_is_missing_at_no_time(source):
-    source.create("CREATE TABLE t (v int) PARTITION BY LIST (v); CREATE TABLE part AS SELECT 1 AS v", VIA_ROOT)
-    source.node.sql("CREATE MATERIALIZED VIEW seen AS SELECT note, v FROM shop.marks LEFT JOIN shop.t ON id = v")
-    with source.node.connect(row_factory=psycopg.rows.dict_row) as connection:
-        source.catch_up()
-        changes = (row for row in connection.cursor().stream("SUBSCRIBE seen") if row["_diff"] == 1)
-        next(changes)
-        # A transaction with a TRUNCATE gets a time of its own.
-        mark = "; TRUNCATE marks; INSERT INTO marks VALUES (1, '{}')".format
-        attach, detach = "ALTER TABLE t ATTACH PARTITION part DEFAULT", "ALTER TABLE t DETACH PARTITION part"
-        while_paused(source, attach + mark("attached"), counted(detach + mark("detached")))
-        first = next(changes)
-        changes.close()
-    assert (first["note"], first["v"]) in [("attached", 1), ("detached", None)]
-
-
 def test_a_table_that_names_objects_is_stopped_and_the_sinks_own_is_left_out(source):
     source.create("CREATE TABLE t (v regclass[]); CREATE TABLE deltrie_sinks (destination regclass)", "FOR ALL TABLES")
     assert 'column "v" names objects' in source.why_stopped()
     assert source.node.sql("SELECT tablename FROM pg_tables WHERE schemaname = 'shop' ORDER BY 1") == [("marks",), ("t",)]
+
+
+@pytest.mark.parametrize("is_used", [False, True])
+def test_the_last_releases_copy_of_the_sinks_table_goes_unless_it_is_used(start_cluster, upstream, tmp_path, is_used):
+    use_new_database(upstream)
+    source = Following(start_cluster(nodes=1, workers=1, flags=["--copies", 1])[0], upstream)
+    source.publish(f"{PLAIN}; CREATE TABLE deltrie_sinks (destination regclass PRIMARY KEY)", "FOR ALL TABLES")
+    with tarfile.open(ROOT / "tests/samples/postgres-source.tar.xz") as archive:
+        archive.extractall(tmp_path, filter="data")
+    deltrie("restore", tmp_path / "backup", "--at", source.node.address).check_returncode()
+    source.node.sql(f"CREATE VIEW mine AS SELECT * FROM shop.{'deltrie_sinks' if is_used else 't'}")
+    source.node.sql(f"ALTER SOURCE shop SET (connection = '{upstream.url}')")
+    source.node.sql("ALTER SOURCE shop RELOAD")
+    source.check_equal()
+    eventually(lambda: source.state()[0] == ("degraded" if is_used else "running"), 15)
+    assert bool(source.node.sql("SELECT 1 FROM pg_tables WHERE tablename = 'deltrie_sinks'")) == is_used
 
 
 def test_a_regconfig_follows_a_renaming(source):

@@ -23,6 +23,9 @@ PUBLISHED = """SELECT c.oid, relname, format('SELECT %s FROM %s %s WHERE %s', (
     ), CASE relkind WHEN 'r' THEN 'ONLY' END, c.oid::regclass, coalesce(rowfilter, 'true'))
     FROM pg_publication_tables JOIN pg_class c ON c.oid = format('%I.%I', schemaname, tablename)::regclass"""
 OUR_CONNECTIONS = "FROM pg_stat_activity WHERE application_name = 'deltrie' AND datname = current_database()"
+# The rows with a large value, which an update of another column does not log. The one filter is on the table `a`.
+LARGE_ROWS = """SELECT u, id % 2 = 0 FROM a, pg_class c JOIN pg_publication_rel ON prrelid = c.oid
+    WHERE relname = 'a' AND relreplident <> 'f' AND prqual IS NOT NULL AND length(a::text) > 6400"""
 # After these, the table of marks can be followed again.
 REPAIRS = [
     "ALTER SCHEMA renamed RENAME TO public",
@@ -60,6 +63,8 @@ class History:
         # For each mark, the tables' rows by their ids, at each commit until the next mark.
         self.states = defaultdict(list)
         self.ids_by_name = defaultdict(set)
+        # How often such a row has come within its filter since the source was created. Each may cost a snapshot.
+        self.large_arrivals = 0
 
     def run(self):
         """Gives how many tables have ended equal to the upstream's, and how many have stopped."""
@@ -78,7 +83,7 @@ class History:
         statements = Statements(self.random, self.theirs, self.is_harmless)
         self._commit(list(statements.setup()))
         self._commit([statements.write() for _ in range(30)])
-        url = self.upstream.url_of(self.name)
+        url, self.large_arrivals = self.upstream.url_of(self.name), 0
         self._command(f"CREATE SOURCE {self.name} FROM POSTGRES (connection = '{url}', publication = 'p')")
         for _ in range(3):
             self._set_paused(self.random.random() < 0.5)
@@ -86,9 +91,8 @@ class History:
             outcome = self._settle()
             if self.is_harmless:
                 snapshots = reloads(self.cluster, self.name)
-                if self.theirs.execute("SELECT 1 FROM pg_publication_rel WHERE prqual IS NOT NULL").fetchall():
-                    # The log lacks the large values of a row that an update brings within a filter.
-                    snapshots = [line for line in snapshots if "lacks a large value" not in line]
+                for needed in [line for line in snapshots if '.a" lacks a large value' in line][: self.large_arrivals]:
+                    snapshots.remove(needed)
                 assert (outcome[1], snapshots) == (0, []), (self._state(), snapshots)
         return outcome
 
@@ -124,7 +128,9 @@ class History:
         with block():
             for statement in statements:
                 with contextlib.suppress(psycopg.DatabaseError), block():
+                    before = self._large_rows()
                     self.theirs.execute(statement)
+                    self.large_arrivals += any(is_in and (u, False) in before for u, is_in in self._large_rows())
                     self.script.append(f"{statement};")
             if is_marked and not is_alone:
                 self.mark += 1
@@ -134,6 +140,9 @@ class History:
         self.states[self.mark].append({oid: rows_of(self.theirs, query) for oid, _, query in tables})
         for oid, name, _ in tables:
             self.ids_by_name[name].add(oid)
+
+    def _large_rows(self):
+        return self.theirs.execute(LARGE_ROWS).fetchall() if self.is_harmless and self.mark else []
 
     def _command(self, statement):
         self.script.append(f"-- {statement}")

@@ -61,14 +61,13 @@ impl Shape {
         // Each change in the log says which columns of its old row it has.
         shape.sends_whole_rows = later.sends_whole_rows;
         for (column, new) in shape.columns.iter_mut().zip(&later.columns) {
-            column.take_harmless_changes(new, self.has_counted(later, |it| it.renamed_labels));
+            column.take_harmless_changes(new);
         }
         let Some(now) = &later.traces else { return shape };
         let before = self.traces.as_ref().unwrap_or(now);
         let traces = shape.traces.insert(before.clone());
-        if !self.has_counted(later, |it| it.dropped_entries) {
-            traces.counters = now.counters;
-        }
+        // They follow from its other facts.
+        traces.links.clone_from(&now.links);
 
         // Rows are rewritten only into a new file. `TRUNCATE`, which is in the log unless it is of one partition, and
         // `VACUUM FULL` make one too. But they keep the table of large values, which `ALTER` replaces. Without that proof,
@@ -94,7 +93,9 @@ impl Shape {
         let added = &later.columns[self.columns.len()..];
         let last_known = if self.traces.is_some() { before.column_count } else { self.columns.len() as i16 };
         let are_all_new = added.iter().map(|column| column.number).eq(last_known + 1..=now.column_count);
-        if are_all_new || now.has_column_list && added.is_empty() {
+        // Nothing says what a new column's type was like when its first values were logged.
+        let are_printed_alike = !added.iter().any(|column| column.has_alterable_type);
+        if are_all_new && are_printed_alike || now.has_column_list && added.is_empty() {
             shape.columns.extend_from_slice(added);
             traces.column_count = now.column_count;
         }
@@ -107,24 +108,21 @@ impl Shape {
         match theirs.facts.iter().find(|(name, fact)| ours.facts.get(*name) != Some(fact)) {
             Some((name, _)) => name,
             None if self.files != other.files => "its rows may have been rewritten",
-            None if self.version != other.version || ours.counters != theirs.counters => {
-                "its publication, its partitions or its primary key"
-            }
+            None if self.version != other.version => "its publication, its partitions or its primary key",
             None => "its columns or their types",
         }
     }
 }
 
 impl Column {
-    /// If any label `was_renamed`, a new one may have had another name.
-    fn take_harmless_changes(&mut self, later: &Self, was_renamed: bool) {
+    fn take_harmless_changes(&mut self, later: &Self) {
         // The first matters only beside a new file. The others follow from the column's type and its facts.
         (self.version, self.missing) = (later.version.clone(), later.missing.clone());
         (self.base_oid, self.declared) = (later.base_oid, later.declared.clone());
+        self.has_alterable_type = later.has_alterable_type;
         self.facts = self.facts.or(later.facts);
         if let (Some(known), Some(later)) = (&mut self.enum_type, &later.enum_type)
             && known.is_untouched_in(later)
-            && !was_renamed
         {
             known.clone_from(later);
         }

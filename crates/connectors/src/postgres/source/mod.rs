@@ -4,6 +4,7 @@
 //! every write ends at a commit and carries the position. So at every time they equal the upstream at one of its commits.
 
 mod changes;
+mod dead_rows;
 mod drift;
 mod events;
 mod filter;
@@ -103,7 +104,9 @@ pub async fn run(task: &Task) -> Result<Infallible, Failure> {
 async fn load_and_follow(task: &Task, writer: &mut PositionWriter) -> Result<Infallible, Failure> {
     let Task { node, connector, .. } = task;
     let server = Server::of(&task.options)?;
-    if writer.committed().is_none() {
+    tables::drop_copies_of_sinks_table(task).await?;
+    let mut was_away = writer.committed().is_some();
+    if !was_away {
         snapshot::take(task, &server, writer).await?;
     }
     if let Some((_, loaded)) = writer.committed().filter(|_| connector.is_loading) {
@@ -117,7 +120,7 @@ async fn load_and_follow(task: &Task, writer: &mut PositionWriter) -> Result<Inf
         erase_positions(node, connector.id, |reload| reload < connector.reloads).await?;
     }
     loop {
-        stream::follow(task, &server, writer).await?;
+        stream::follow(task, &server, writer, std::mem::take(&mut was_away)).await?;
     }
 }
 

@@ -8,6 +8,7 @@ use std::collections::HashMap;
 use node::PositionWriter;
 use sql::{Catalog, Connector, Error, Result, SqlState};
 
+use super::dead_rows::{self, DeadRows};
 use super::drift::{Drift, Loss};
 use super::pgoutput::Oid;
 use super::shape::Shape;
@@ -35,35 +36,41 @@ pub async fn compare(
     was_away: bool,
 ) -> Result<Findings> {
     let shapes = upstream.shapes(&Vec::from_iter(known.iter().map(|table| table.shape.oid))).await?;
-    let mut shapes: HashMap<_, _> = shapes.into_iter().map(|shape| (shape.oid, shape)).collect();
+    let shapes: HashMap<_, _> = shapes.into_iter().map(|shape| (shape.oid, shape)).collect();
     let catalog = task.node.known_catalog();
     let (mut harmless, mut widened, mut stopped) = (Vec::new(), Vec::new(), Vec::new());
     for &table in known {
         let is_current = || catalog.current(table.relation.lineage).is_some_and(|it| it.id == table.relation.id);
-        match shapes.remove(&table.shape.oid) {
+        match shapes.get(&table.shape.oid) {
             None => stopped.push((table, "it was dropped".to_owned())),
-            Some(shape) if shape == table.shape => {}
-            Some(shape)
-                if was_away
-                    && table.shape.has_counted(&shape, |it| it.detached_partitions)
-                    && !matches!(table.shape.drift(&shape), Drift::Lost(_)) =>
-            {
-                let why = format!("{} may have had another partition for a while", shape.sql_name());
-                return Err(reload(task, writer, &why).await);
-            }
-            Some(shape) if !is_current() => widened.push(shape),
-            Some(shape) => match table.shape.drift(&shape) {
-                Drift::Harmless => harmless.push(Followed { relation: table.relation.clone(), shape }),
-                Drift::Widened => widened.push(shape),
+            Some(shape) if *shape == table.shape => {}
+            Some(shape) if !is_current() => widened.push(shape.clone()),
+            Some(shape) => match table.shape.drift(shape) {
+                Drift::Harmless => harmless.push(Followed { relation: table.relation.clone(), shape: shape.clone() }),
+                Drift::Widened => widened.push(shape.clone()),
                 Drift::Lost(Loss::Stop(why)) => stopped.push((table, why)),
                 Drift::Lost(Loss::Reload(why)) => return Err(reload(task, writer, &why).await),
             },
         }
     }
-    if !(harmless.is_empty() && stopped.is_empty()) {
+    let goes_on = |shape: &&Shape| !stopped.iter().any(|(table, _)| table.shape.oid == shape.oid);
+    let later = Vec::from_iter(shapes.values().filter(goes_on));
+    let earlier = Vec::from_iter(known.iter().map(|table| &table.shape));
+    if let Some(label) = dead_rows::renamed_label(upstream, task.connector.id, &earlier, &later).await? {
+        return Err(reload(task, writer, &format!("the new label \"{label}\" has had another name")).await);
+    }
+    let (noted, mut dead) = (DeadRows::noted(task.current(&catalog)?), DeadRows::count(upstream, &later).await?);
+    if !was_away {
+        dead.leave_out_open_attachment(upstream, &noted, &later).await?;
+    }
+    if let Some(why) = dead.doubt(&noted, was_away) {
+        return Err(reload(task, writer, why).await);
+    }
+    if !(harmless.is_empty() && stopped.is_empty() && dead == noted) {
         writer.confirm_claim().await?;
         let record = |_: &mut Catalog, source: &mut Connector| {
             stopped.iter().for_each(|(table, why)| table.stop(source, why));
+            dead.save(source)?;
             harmless.iter().try_for_each(|table| table.save(source))
         };
         task.alter(record).await?;

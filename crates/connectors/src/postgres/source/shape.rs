@@ -59,17 +59,18 @@ pub struct Traces {
     /// The table itself, or one of its partitions, if that is unlogged or foreign.
     pub unlogged_partition: Option<String>,
     #[serde(default)]
-    pub counters: Counters,
+    pub links: Links,
 }
 
-/// From the statistics of the whole database's catalog. They are the only trace of some changes that were undone, though they can
-/// be seconds late, and a crash resets them. One that has no bearing on the table may be zero.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Counters {
-    /// Of publications.
-    pub dropped_entries: i64,
-    pub renamed_labels: i64,
-    pub detached_partitions: i64,
+/// Where a row of the catalog that came and went would have changed what the log has of the table.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Links {
+    /// The tables whose partitions hold its rows.
+    pub parents: Vec<Oid>,
+    pub publication: Option<Oid>,
+    /// Those for which an entry in the publication would matter.
+    pub tables: Vec<Oid>,
+    pub schemas: Vec<Oid>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -86,6 +87,9 @@ pub struct Column {
     /// Whether its values are printed with the names of tables, roles or the like.
     #[serde(default)]
     pub names_objects: bool,
+    /// Whether DDL can change how its values are printed, other than through `enum_type`.
+    #[serde(default)]
+    pub has_alterable_type: bool,
     /// It changes with any `ALTER` of the column.
     pub version: String,
     /// Its value in the rows that are older than it, until the table is rewritten.
@@ -140,12 +144,6 @@ impl Shape {
             let name = &self.columns.iter().find(|column| column.names_objects)?.name;
             Some(format!("its column \"{name}\" names objects, whose renaming the log lacks, and must be left out of the publication"))
         })
-    }
-
-    /// Whether a `counter` has moved between this shape and a `later` one, other than by a reset.
-    pub fn has_counted(&self, later: &Self, counter: impl Fn(Counters) -> i64) -> bool {
-        let [before, now] = [self, later].map(|shape| shape.traces.as_ref().map(|it| counter(it.counters)));
-        before.zip(now).is_some_and(|(before, now)| now != before && now != 0)
     }
 
     pub fn gap_in_log(&self) -> Option<String> {

@@ -33,6 +33,7 @@ WITH RECURSIVE within (type, oid, modifier, path) AS (
         bool_or(t.oid = ANY ('{
             aclitem, regclass, regcollation, regnamespace, regoper, regoperator, regproc, regprocedure, regrole, regtype
         }'::regtype[])) AS names_objects,
+        bool_or(t.typtype IN ('c', 'e') AND NOT is_our_enum OR t.oid = ANY ('{regconfig, regdictionary}'::regtype[])) AS is_alterable,
         string_agg(concat(
             t.oid,
             CASE t.oid
@@ -92,13 +93,16 @@ SELECT json_build_object(
         'has_column_list', own.prattrs IS NOT NULL,
         'is_via_root', p.pubviaroot,
         'unlogged_partition', leaves.unlogged,
-        'counters', json_build_object(
-            -- A schema's entry lifts a table's filter, and a root's takes its partitions' changes.
-            'dropped_entries', (own.prqual IS NOT NULL OR c.relispartition AND p.pubviaroot)::int
-                * pg_stat_get_tuples_deleted('pg_publication_namespace'::regclass)
-                + (c.relispartition AND p.pubviaroot)::int * pg_stat_get_tuples_deleted('pg_publication_rel'::regclass),
-            'renamed_labels', pg_stat_get_tuples_updated('pg_enum'::regclass),
-            'detached_partitions', (c.relkind = 'p')::int * pg_stat_get_tuples_deleted('pg_inherits'::regclass)
+        'links', json_build_object(
+            'parents', leaves.parents,
+            'publication', p.oid::int8,
+            -- A partition's own entry may filter it, and a root's takes its changes. A schema's also lifts a filter.
+            'tables', CASE WHEN NOT c.relispartition THEN '{}' WHEN p.pubviaroot THEN family.tables ELSE ARRAY[c.oid::int8] END,
+            'schemas', CASE
+                WHEN c.relispartition AND p.pubviaroot THEN family.schemas
+                WHEN own.prqual IS NOT NULL THEN ARRAY[n.oid::int8]
+                ELSE '{}'
+            END
         )
     ),
     'columns', coalesce((
@@ -114,6 +118,7 @@ SELECT json_build_object(
             END,
             'enum_type', base.enum_type,
             'names_objects', base.names_objects,
+            'has_alterable_type', base.is_alterable,
             -- Not every default can be converted to JSONB.
             'facts', hashtextextended(base.facts || (to_jsonb(json_populate_record(a, '{"attmissingval": null}')) - '{
                 attnotnull, atthasdef, attidentity, attstattarget, attstorage, attcompression, attacl, attoptions,
@@ -154,6 +159,7 @@ CROSS JOIN LATERAL (
     SELECT coalesce(bool_and(relreplident = 'f'), false) AS are_full, min(oid) AS oldest,
         min(relname::text) FILTER (WHERE kind <> 'r' OR relpersistence <> 'p') AS unlogged,
         string_agg(links, ',' ORDER BY oid) AS links,
+        ARRAY(SELECT oid::int8 FROM below WHERE kind = 'p' ORDER BY 1) AS parents,
         coalesce(json_agg(json_build_array(oid::int8, relfilenode::int8) ORDER BY oid), '[]') AS files
     FROM below JOIN pg_class USING (oid) WHERE kind <> 'p'
 ) leaves
@@ -165,6 +171,7 @@ CROSS JOIN LATERAL (
     )
     SELECT string_agg(concat_ws('/', r.oid, s.oid), ',' ORDER BY above.oid) AS entries,
         string_agg(link, ',' ORDER BY above.oid) AS links,
+        array_agg(DISTINCT above.oid::int8) AS tables, array_agg(DISTINCT ancestor.relnamespace::int8) AS schemas,
         array_agg((
             SELECT xmin FROM pg_depend
             WHERE classid = 'pg_class'::regclass AND objid = above.oid AND refclassid::int8 = 'pg_namespace'::regclass::int8

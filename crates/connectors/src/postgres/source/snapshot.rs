@@ -19,6 +19,7 @@ use sql::{Catalog, Connector, Error, Result, SqlState, Unreadable, quote_identif
 use tokio::sync::mpsc;
 use tokio::task::{JoinSet, block_in_place};
 
+use super::dead_rows::DeadRows;
 use super::drift::Drift;
 use super::filter::{self, Filter};
 use super::history::Commit;
@@ -91,8 +92,18 @@ async fn copy_all(
     task.current(&*task.node.catalog().await?)?;
     let slot = slot_name(task.connector.id);
     keep_log(&outside, &slot).await?;
-    let (start, history) = share_snapshot(server, &connections).await?;
-    let published = first.published().await?;
+    let (mut dead, mut was_away) = (DeadRows::noted(&task.connector), true);
+    let (start, history, published) = loop {
+        let (start, history) = share_snapshot(server, &connections).await?;
+        let published = first.published().await?;
+        let shapes = Vec::from_iter(published.iter().map(|(shape, _)| shape));
+        let before = std::mem::replace(&mut dead, DeadRows::count(&outside, &shapes).await?);
+        // Otherwise they may be of a change that came after the snapshot.
+        if dead.doubt(&before, std::mem::take(&mut was_away)).is_none() {
+            break (start, history, published);
+        }
+        try_join_all(connections.iter().map(|connection| connection.execute("ROLLBACK"))).await?;
+    };
     lock(&connections, &published).await?;
     check_unchanged(&outside, &published, |old, new| {
         old.files == new.files && !matches!(old.drift(new), Drift::Lost(_))
@@ -136,6 +147,7 @@ async fn copy_all(
         source.notes.insert(HISTORY.to_owned(), history.clone());
         source.notes.retain(|name, _| !name.starts_with(filter::NOTE_PREFIX));
         source.notes.extend(filters.clone());
+        dead.save(source)?;
         refusals.iter().for_each(|(table, why)| tables[*table].stop(source, &why.message));
         tables.iter().try_for_each(|table| table.save(source))
     };
@@ -170,6 +182,7 @@ async fn share_snapshot(server: &Server, connections: &[Upstream]) -> Result<(Ls
         quote_literal(text(2)?)
     );
     try_join_all(connections.iter().map(|connection| connection.execute(&begin))).await?;
+    replication.command(&format!("DROP_REPLICATION_SLOT {slot}")).await?;
     Ok((lsn(text(1)?)?, history::to_remember(&history, is_standby)))
 }
 

@@ -108,13 +108,13 @@ struct Stream<'a> {
     unreached: Option<(Lsn, SystemTime)>,
 }
 
-/// Returns once a table has gained a column or a label, and is then to be called again.
-pub async fn follow(task: &Task, server: &Server, writer: &mut PositionWriter) -> Result<(), Failure> {
+/// Returns once a table has gained a column or a label, and is then to be called again. `was_away` is as for a review.
+pub async fn follow(task: &Task, server: &Server, writer: &mut PositionWriter, was_away: bool) -> Result<(), Failure> {
     let (position, _) = writer.committed().ok_or_else(|| Error::internal("a source has no position"))?;
     let upstream = Upstream::connect(server, &task.options).await?;
     let reviewed = upstream.check_publication().await?.map_err(Failure::Stop)?;
     let log = resume::open(task, server, &upstream, writer, position).await?;
-    let widening = widen(task, &upstream, writer).await?;
+    let widening = widen(task, &upstream, writer, was_away).await?;
     let widened_by = if widening.is_pending() { upstream.end_of_visible_commits().await? } else { Lsn::ZERO };
     let tables = widening.running(task)?.into_iter().map(|table| (table.shape.oid, TableChanges::new(table)));
     let mut tables = HashMap::from_iter(tables);
@@ -164,9 +164,9 @@ pub async fn follow(task: &Task, server: &Server, writer: &mut PositionWriter) -
     }
 }
 
-async fn widen(task: &Task, upstream: &Upstream, writer: &PositionWriter) -> Result<Widening> {
+async fn widen(task: &Task, upstream: &Upstream, writer: &PositionWriter, was_away: bool) -> Result<Widening> {
     let known = Followed::running(task)?;
-    let widened = review::compare(task, upstream, writer, &Vec::from_iter(&known), true).await?.widened;
+    let widened = review::compare(task, upstream, writer, &Vec::from_iter(&known), was_away).await?.widened;
     writer.confirm_claim().await?;
     let with_shape =
         |table: Followed| widened.iter().find(|it| it.oid == table.shape.oid).map(|it| (table, it.clone()));

@@ -82,6 +82,22 @@ impl Followed {
     }
 }
 
+/// The first release followed the table in which sinks keep their times, which no source can. A copy that is in use stops instead.
+pub async fn drop_copies_of_sinks_table(task: &Task) -> Result<()> {
+    for table in Followed::running(task)?.iter().filter(|table| table.shape.name == "deltrie_sinks") {
+        let drop_it = |catalog: &mut Catalog, source: &mut Connector| {
+            table.stop(source, "that belongs to sinks, so drop this copy");
+            *catalog = catalog.with_connector(source.clone())?;
+            if apply(catalog, &format!("DROP TABLE {}", table.relation.qualified.sql())).is_ok() {
+                source.clone_from(task.current(catalog)?);
+            }
+            Ok(())
+        };
+        task.alter(drop_it).await?;
+    }
+    Ok(())
+}
+
 pub fn expires_at(source: &Connector) -> Result<Option<&str>> {
     match source.options.get(EXPIRES_AT) {
         None => Ok(None),
