@@ -1,6 +1,7 @@
 """A Kafka source stores what each message means, or stops before it."""
 
 import contextlib
+import json
 import uuid
 
 import psycopg
@@ -141,6 +142,52 @@ def test_debeziums_null_is_rejected_only_where_it_may_stand_for_a_long_array(nod
     [(error,)] = eventually(lambda: node.sql("SELECT error FROM system.sources WHERE position = '0:9' OR state = 'stopped'"))
     assert node.sql("SELECT id, v FROM s WHERE v IS NOT NULL") == [(3, long)]
     assert "offset 8" in error and "REPLICA IDENTITY FULL" in error
+
+
+@pytest.mark.parametrize("count", [12, 40])
+def test_debeziums_null_is_rejected_for_a_short_array_among_so_many_that_it_may_be_stored_apart(read, count):
+    row = {"id": 1} | {f"c{number}": [1.1, 2.2, 3.3, 4.4, 5.5] for number in range(count)}
+    events = [{"op": "c", "after": row}, {"op": "u", "before": None, "after": row | {"c0": None}}]
+    error = read("id INT PRIMARY KEY, c0 FLOAT8[]", events, envelope="debezium")
+    assert "REPLICA IDENTITY FULL" in error if count == 40 else error is None
+
+
+@pytest.mark.parametrize(("length", "is_full"), [(999, False), (999, True), (2, False)])
+def test_a_long_array_is_not_lost_when_debezium_gives_its_row_another_key(node, broker, length, is_full):
+    topic, array, is_sent = broker.topic(), [0.5] * length, is_full or length == 2
+    producer = topic.producer()
+    for event, headers in [
+        ({"op": "c", "after": {"id": 1, "v": array}}, {}),
+        ({"op": "d", "before": {"id": 1, "v": array if is_full else None}}, {"__debezium.newkey": '{"id":2}'}),
+        ({"op": "c", "after": {"id": 2, "v": array if is_sent else None}}, {"__debezium.oldkey": '{"id":1}'}),
+    ]:
+        producer.produce(topic.name, json.dumps(event), headers=headers)
+    assert producer.flush(60) == 0
+    node.sql(f"CREATE SOURCE s (id INT PRIMARY KEY, v FLOAT8[]) FROM KAFKA ({topic.options}, envelope = 'debezium')")
+    eventually(lambda: node.sql("SELECT 1 FROM system.sources WHERE position = '0:3' OR state = 'stopped'"))
+    assert node.sql("SELECT * FROM s") == [(2 if is_sent else 1, array)]
+
+
+def test_debezium_may_send_whole_rows_twice(node, read):
+    made = {"id": 1, "state": "new", "route": None}
+    packed = made | {"state": "packed"}
+    routed = packed | {"route": list(range(16))}
+    updates = [{"op": "u", "before": made, "after": packed}, {"op": "u", "before": packed, "after": routed}]
+    events = [{"op": "c", "after": made}, *updates, *updates]
+    assert read("id INT PRIMARY KEY, state TEXT, route INT[]", events, envelope="debezium") is None
+    assert node.sql("SELECT * FROM s") == [tuple(routed.values())]
+
+
+@pytest.mark.parametrize("is_repeat", [False, True])
+def test_an_old_row_that_may_be_only_an_index_does_not_vouch_for_a_null(read, is_repeat):
+    """Debezium makes up the old values of the other columns that are NOT NULL."""
+    others = {"at": 1, "zoned": "2020-01-01T00:00:00Z", "doc": "{}", "price": "AQ==", "raw": "AQ==", "span": 5, "m": 3}
+    stored = {"id": 1, "day": 7 if is_repeat else 5, **others, "v": [0.5] * 999}
+    after = stored | {"day": 6, "v": None}
+    events = [{"op": "c", "after": stored}, {"op": "u", "before": after | {"day": 5, "m": 0}, "after": after}]
+    columns = """id INT PRIMARY KEY, day DATE, at TIMESTAMP, zoned TIMESTAMPTZ, doc JSONB, price DECIMAL(9, 2),
+        raw BYTEA, span INTERVAL, m INT, v FLOAT8[], token UUID DEFAULT gen_random_uuid(), amount NUMERIC DEFAULT 1.5"""
+    assert (read(columns, events, envelope="debezium", decimals="base64") is None) == is_repeat
 
 
 def test_a_json_string_stays_one_from_a_debezium_sink_to_a_source(node, broker):

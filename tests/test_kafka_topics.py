@@ -251,6 +251,23 @@ def test_create_source_needs_the_right_to_read_the_topic_and_no_other(node, star
     eventually(lambda: node.sql("SELECT state, position FROM system.sources") == [("running", "0:0")])
 
 
+def test_create_sink_needs_the_right_to_read_its_topic(node, start_kafka):
+    authorizer = "org.apache.kafka.metadata.authorizer.StandardAuthorizer"
+    kafka = start_kafka(settings={"authorizer.class.name": authorizer, "allow.everyone.if.no.acl.found": "true"})
+    topic = kafka.topic()
+
+    def create_with(action):
+        right = AclBinding("topic", topic.name, "literal", "User:ANONYMOUS", "*", action, "allow")
+        kafka.admin.create_acls([right])[right].result(30)
+        node.sql(f"CREATE SINK out FROM written INTO KAFKA ({topic.options})")
+
+    node.sql("CREATE TABLE written (n INT)")
+    with pytest.raises(psycopg.Error, match="right to read"):
+        create_with("write")
+    create_with("read")
+    node.sql("DROP TABLE written CASCADE")
+
+
 def test_a_backlog_that_compresses_well_is_read_within_a_small_nodes_memory(start_cluster, broker):
     topic, each = broker.topic(partitions=3), 55_000
     _, event = json.loads((ROOT / "tests/debezium/messages.jsonl").read_text().splitlines()[0])
@@ -267,26 +284,46 @@ def test_a_backlog_that_compresses_well_is_read_within_a_small_nodes_memory(star
     assert node.peak_memory_bytes() <= 512 << 20
 
 
-def beside_a_huge_batch(start_cluster, broker, compression):
-    """A node of 320 MiB, once its source has read one batch of 350 MB, has stopped at it, or has passed the node's memory."""
-    topic, most_bytes = broker.topic(), 500_000_000
+@pytest.mark.parametrize("compression", ["gzip", "lz4", "zstd"])
+def test_a_source_stops_at_a_batch_that_would_fill_its_node(start_cluster, broker, compression):
+    topic, most_bytes = broker.topic(config={"max.message.bytes": "9000000"}), 500_000_000
     settings = {"linger.ms": 60_000, "batch.size": most_bytes, "message.max.bytes": most_bytes}
     producer = confluent_kafka.Producer(broker.settings | settings | {"compression.type": compression})
     message = json.dumps({"pad": "x" * 1_000_000})
-    for _ in range(350):
-        producer.produce(topic.name, message, partition=0)
-    assert producer.flush(60) == 0
+    for count in 25, 350, 1:
+        for _ in range(count):
+            producer.produce(topic.name, message, partition=0)
+        assert producer.flush(60) == 0
     node = start_cluster(nodes=1, workers=1, flags=["--copies", 1, "--memory", "320MiB"])[0]
     node.sql(f"CREATE SOURCE s (n INT) FROM KAFKA ({topic.options})")
-    has_ended = "SELECT 1 FROM system.sources WHERE position = '0:350' OR state = 'stopped'"
+    has_ended = "SELECT 1 FROM system.sources WHERE position = '0:376' OR state = 'stopped'"
     eventually(lambda: node.peak_memory_bytes() > 320 << 20 or node.sql(has_ended))
-    return node
-
-
-def test_a_source_stops_at_a_batch_in_zstd_that_would_fill_its_node(start_cluster, broker):
-    node = beside_a_huge_batch(start_cluster, broker, "zstd")
     assert node.peak_memory_bytes() <= 320 << 20
     assert "too large to unpack" in error_before(node, 0)
+    assert node.sql("SELECT count(*) BETWEEN 1 AND 25 FROM s") == [(True,)]
+
+
+def test_rows_that_are_far_larger_than_their_messages_are_converted_within_memory(start_cluster, broker):
+    node = start_cluster(nodes=1, workers=1, flags=["--copies", 1, "--memory", "512MiB"])[0]
+    topic, line = broker.topic(), "line TEXT GENERATED ALWAYS AS (rpad(n::TEXT, 400000)) STORED"
+    topic.send(*[{"id": 1, "n": n} for n in range(2000)])
+    node.sql(f"CREATE SOURCE s (id INT PRIMARY KEY, n INT, {line}) FROM KAFKA ({topic.options})")
+    eventually(lambda: node.peak_memory_bytes() > 512 << 20 or node.sql("SELECT 1 FROM s WHERE n = 1999"), 120)
+    assert node.peak_memory_bytes() <= 512 << 20
+
+
+def test_a_source_waits_at_a_document_that_would_fill_its_node(start_cluster, broker):
+    node = start_cluster(nodes=1, workers=1, flags=["--copies", 1, "--memory", "512MiB"])[0]
+    topic, settings = broker.topic(), {"compression.type": "zstd", "message.max.bytes": 30_000_000}
+    producer = confluent_kafka.Producer(broker.settings | settings)
+    for count in 100_000, 5_000_000:
+        producer.produce(topic.name, '{"body": [' + "[0]," * count + "[0]]}")
+    assert producer.flush(60) == 0
+    node.sql(f"CREATE SOURCE s (body JSONB) FROM KAFKA ({topic.options}, on_error = 'skip')")
+    eventually(lambda: node.sql("SELECT 1 FROM system.sources WHERE error ~ 'more memory' OR position = '0:2'"))
+    assert node.peak_memory_bytes() <= 512 << 20
+    eventually(lambda: node.sql("SELECT count(*) FROM s") == [(1,)])
+    assert node.sql("SELECT * FROM system.rejected_records") == []
 
 
 def test_each_committed_message_is_read_once_while_brokers_are_killed_and_paused(node, start_kafka):

@@ -168,3 +168,14 @@ def test_a_source_never_serves_as_a_synchronous_standby(source, upstream):
     eventually(lambda: upstream.sql("SELECT pid FROM pg_stat_replication") == [])
     configure(upstream, "synchronous_standby_names", "")
     source.check_equal()
+
+
+def test_a_source_waits_at_a_document_that_would_fill_its_node(start_cluster, upstream):
+    node = start_cluster(nodes=1, workers=1, flags=["--copies", 1, "--memory", "512MiB"])[0]
+    source = Following(node, upstream).create("CREATE TABLE t (id int PRIMARY KEY, body jsonb)")
+    upstream.sql("INSERT INTO t VALUES (1, ('[' || repeat('[0],', 5000000) || '0]')::jsonb)")
+    eventually(lambda: "more memory" in (source.state()[1] or "") or node.peak_memory_bytes() > 512 << 20)
+    assert node.peak_memory_bytes() <= 512 << 20
+    upstream.sql("UPDATE t SET body = '[]'")
+    node.sql("ALTER SOURCE shop RELOAD")
+    source.check_equal()

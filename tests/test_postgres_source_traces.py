@@ -72,8 +72,9 @@ def test_an_entry_of_the_publication_may_come_and_go_unseen(source, published, e
 
 
 def test_that_shows_after_a_crash_and_on_a_standby(start_cluster):
+    cluster = start_cluster(nodes=1, workers=1, flags=["--copies", 1])
     with Upstream(18) as upstream:
-        source = Following(start_cluster(nodes=1, workers=1, flags=["--copies", 1])[0], upstream)
+        source = Following(cluster[0], upstream)
         source.create(f"{UNDER_ROOT}; INSERT INTO t VALUES (1)", VIA_ROOT).catch_up()
         with source.paused():
             for statement in "ALTER PUBLICATION p ADD TABLE r", "TRUNCATE r", "ALTER PUBLICATION p DROP TABLE r":
@@ -81,8 +82,8 @@ def test_that_shows_after_a_crash_and_on_a_standby(start_cluster):
             upstream.crash()
             (upstream.folder / "data/standby.signal").touch()
             upstream.start()
+        eventually(lambda: "published otherwise" in str(reloads(cluster)), 20)
         # A standby's snapshot waits to hear from a primary, and this one has none.
-        eventually(lambda: source.state()[0] == "snapshotting", 20)
         upstream.sql("SELECT pg_promote()")
         upstream.sql("CHECKPOINT")
         source.check_equal()

@@ -8,6 +8,7 @@
 pub mod format;
 mod kafka;
 pub mod kinds;
+pub mod memory;
 pub mod options;
 pub mod postgres;
 mod runner;
@@ -25,5 +26,6 @@ pub use statements::execute;
 
 /// Runs the tasks that fall to this node. It is boxed so that it is compiled in this crate, and not in its caller.
 pub fn run(frontend: Arc<Frontend>) -> BoxFuture<'static, Infallible> {
+    memory::set_limit(frontend.node.memory().limit_bytes());
     Box::pin(runner::run(frontend))
 }

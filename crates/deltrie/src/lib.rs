@@ -17,6 +17,8 @@ mod process;
 mod remote;
 mod serve;
 mod status;
+#[cfg(target_os = "linux")]
+mod unpacking;
 mod up;
 
 use std::process::ExitCode;

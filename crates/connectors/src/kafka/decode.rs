@@ -19,6 +19,7 @@ use sql::{Error, Relation, Result, Rounding, SqlState, SqlType};
 
 use self::avro::{Registry, Role};
 use self::columns::Columns;
+pub use self::debezium::Doubt;
 use self::rows::{Cell, Row, Rows};
 pub use self::spelling::Decimals;
 use self::spelling::Spelling;
@@ -26,6 +27,7 @@ use super::Envelope;
 use super::messages::{Message, Messages};
 use crate::format::csv::{Dialect, Record, value};
 use crate::format::json::Object;
+use crate::memory::converting;
 
 const MAX_BRIEF_MESSAGES: usize = 1024;
 
@@ -62,8 +64,8 @@ pub struct Decoded {
     pub signed: RecordBatch,
     /// The index of each row's message.
     pub origins: Vec<usize>,
-    /// The columns whose NULL may stand for an unchanged value. This and the next are by the message's index.
-    pub doubtful: BTreeMap<usize, Vec<usize>>,
+    /// This and the next are by the message's index.
+    pub doubtful: BTreeMap<usize, Doubt>,
     pub rejected: BTreeMap<usize, Reason>,
 }
 
@@ -119,16 +121,20 @@ impl Decoder {
         }
         computing(messages.len(), || {
             let mut rows = Rows::new(self.columns.table.clone(), messages.len());
-            let mut rejected = BTreeMap::new();
+            let (mut rejected, mut doubtful) = (BTreeMap::new(), BTreeMap::new());
             for (index, message) in messages.iter().enumerate() {
                 let push = |row: &Row, diff| rows.push(index, row, diff);
                 let outcome = match &registry {
                     Some(registry) => self.read_avro(registry, message, push),
                     None => self.read(message, message.key, push),
                 };
-                rejected.extend(outcome.err().map(|reason| (index, reason)));
+                match outcome {
+                    Ok(doubt) => doubtful.extend(doubt.map(|doubt| (index, doubt))),
+                    Err(reason) => _ = rejected.insert(index, reason),
+                }
             }
-            rows.convert(rejected, now, self.rules.rounding)
+            let converted = converting(rows.size_bytes(), || rows.convert(rejected, now, self.rules.rounding))?;
+            Ok(Decoded { doubtful, ..converted })
         })
     }
 
@@ -137,7 +143,7 @@ impl Decoder {
     }
 
     /// Its key need not be in Avro.
-    fn read_avro(&mut self, registry: &Registry, message: Message, push: impl FnMut(&Row, i64)) -> Result<(), Reason> {
+    fn read_avro(&mut self, registry: &Registry, message: Message, push: impl FnMut(&Row, i64)) -> Result<Option<Doubt>, Reason> {
         let role = if self.rules.envelope == Envelope::Debezium { Role::Event } else { Role::Row };
         let mut value = None;
         if let Some(avro) = message.value.filter(|value| !value.is_empty()) {
@@ -170,13 +176,17 @@ impl Decoder {
         message: Message<'a>,
         key: Option<&'a [u8]>,
         mut push: impl FnMut(&Row, i64),
-    ) -> Result<(), Reason> {
+    ) -> Result<Option<Doubt>, Reason> {
         let (envelope, value) = (self.rules.envelope, message.value.filter(|value| !value.is_empty()));
-        let mut row = self.columns.empty_row();
+        let (mut row, mut doubt) = (self.columns.empty_row(), None);
         let (diff, mut replaced) = match (envelope, value.map(utf8).transpose()?, self.rules.syntax) {
             (Envelope::None, None, _) => return Err("its value is empty, which needs envelope = 'upsert'".into()),
             (_, None, _) => (-1, None),
-            (Envelope::Debezium, Some(text), _) => self.debezium.read_change(text, &mut self.columns, &mut row)?,
+            (Envelope::Debezium, Some(text), _) => {
+                let change = self.debezium.read_change(text, message.moves_key, &mut self.columns, &mut row)?;
+                doubt = change.doubt;
+                (change.diff, change.former_key)
+            }
             (_, Some(text), Syntax::Json) => {
                 self.columns.fill(&mut row, &object(text)?, &self.spellings).map(|()| (1, None))?
             }
@@ -196,7 +206,7 @@ impl Decoder {
             }
             // Debezium follows each deletion with a tombstone, even if messages are not keyed by the primary key.
             if envelope == Envelope::Debezium && value.is_none() && !self.columns.has_key(&row) {
-                return Ok(());
+                return Ok(None);
             }
             key.ok_or("it has no key, and its value lacks the primary key")?;
         }
@@ -211,7 +221,7 @@ impl Decoder {
             }
         }
         push(&row, diff);
-        Ok(())
+        Ok(doubt)
     }
 
     /// Fills what `row` lacks of the primary key from a message's key. A key of one column may be just its text.

@@ -11,6 +11,8 @@ pub struct Message<'a> {
     pub time_ms: Option<i64>,
     pub key: Option<&'a [u8]>,
     pub value: Option<&'a [u8]>,
+    /// Whether it has the header by which Debezium marks the deletion of a row that gets another key.
+    pub moves_key: bool,
 }
 
 #[derive(Default)]
@@ -26,23 +28,24 @@ struct Entry {
     time_ms: Option<i64>,
     key: Option<Range<usize>>,
     value: Option<Range<usize>>,
+    moves_key: bool,
 }
 
 impl Messages {
-    pub fn push(&mut self, Message { partition, offset, epoch, time_ms, key, value }: Message) {
+    pub fn push(&mut self, Message { partition, offset, epoch, time_ms, key, value, moves_key }: Message) {
         let mut copy = |part: &[u8]| {
             self.bytes.extend_from_slice(part);
             self.bytes.len() - part.len()..self.bytes.len()
         };
         let key = key.map(&mut copy);
         let value = value.map(&mut copy);
-        self.entries.push(Entry { partition, offset, epoch, time_ms, key, value });
+        self.entries.push(Entry { partition, offset, epoch, time_ms, key, value, moves_key });
     }
 
     pub fn get(&self, index: usize) -> Message<'_> {
-        let &Entry { partition, offset, epoch, time_ms, ref key, ref value } = &self.entries[index];
+        let &Entry { partition, offset, epoch, time_ms, ref key, ref value, moves_key } = &self.entries[index];
         let part = |range: &Option<Range<usize>>| range.clone().map(|range| &self.bytes[range]);
-        Message { partition, offset, epoch, time_ms, key: part(key), value: part(value) }
+        Message { partition, offset, epoch, time_ms, key: part(key), value: part(value), moves_key }
     }
 
     pub fn iter(&self) -> impl Iterator<Item = Message<'_>> {
@@ -55,6 +58,14 @@ impl Messages {
 
     pub fn len(&self) -> usize {
         self.entries.len()
+    }
+
+    /// Keeps the first `count`, and gives the others.
+    pub fn split_off(&mut self, count: usize) -> Self {
+        let mut rest = Self::default();
+        self.iter().skip(count).for_each(|message| rest.push(message));
+        self.truncate(count);
+        rest
     }
 
     pub fn truncate(&mut self, count: usize) {

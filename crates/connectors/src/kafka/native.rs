@@ -38,6 +38,16 @@ pub fn leader_epoch(message: &BorrowedMessage) -> Option<u32> {
     unsafe { c::rd_kafka_message_leader_epoch(message.ptr()) }.try_into().ok()
 }
 
+/// The wrapper's own way panics at a name that is not UTF-8.
+pub fn has_header(message: &BorrowedMessage, name: &CStr) -> bool {
+    let mut headers = std::ptr::null_mut();
+    // SAFETY: The message is alive, and owns its headers.
+    unsafe {
+        succeeded(c::rd_kafka_message_headers(message.ptr(), &mut headers)).is_ok()
+            && succeeded(c::rd_kafka_header_get_last(headers, name.as_ptr(), &mut std::ptr::null(), &mut 0)).is_ok()
+    }
+}
+
 /// The broker from which `message` was fetched.
 pub fn broker_of(message: &BorrowedMessage) -> i32 {
     // SAFETY: The message is alive.

@@ -55,6 +55,7 @@ pub async fn check(new: &New) -> Result<Checked> {
         if !replaces && (last.is_some() || catalog.connectors().any(|other| shares_topic(other))) {
             return Err(occupied(format!("topic \"{topic}\" has, or has had, another sink")));
         }
+        writer.call(|writer| writer.require_readable()).await?;
         // The brokers thus judge the user's rights and `transaction_seconds`. It fences only a sink that is to be replaced.
         writer.call(|writer| writer.check_transactions()).await?;
         notes.extend(origin.notes());

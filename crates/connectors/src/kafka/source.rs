@@ -37,6 +37,8 @@ use crate::writer::Rejected;
 const SURVEY_SPACING: Duration = Duration::from_secs(1);
 /// If a survey takes longer, the source no longer claims to be up to date.
 const MAX_SURVEY_WAIT: Duration = Duration::from_secs(2);
+/// Rows that take more are written in several parts.
+const MAX_WRITE_BYTES: usize = 32 << 20;
 const MAX_UNREACHED_SURVEYS: usize = 4096;
 /// How often a topic's settings are looked at.
 const SETTINGS_SPACING: Duration = Duration::from_secs(60);
@@ -192,9 +194,28 @@ impl<'a> Source<'a> {
         if self.partitions.get(&number).is_none_or(|partition| stretch.next_offset <= partition.next_offset()) {
             return Ok(());
         }
-        let gap = self.compacted_gap(number, &stretch)?;
+        let mut gap = self.compacted_gap(number, &stretch)?;
+        let mut unwritten = vec![stretch];
+        while let Some(mut stretch) = unwritten.pop() {
+            let decoded = self.decode(number, &stretch.messages).await;
+            // Defaults and generated columns can make rows far larger than their messages.
+            let is_too_much = match &decoded {
+                Ok(decoded) => decoded.signed.get_array_memory_size() > MAX_WRITE_BYTES,
+                Err(error) => error.sqlstate == SqlState::OUT_OF_MEMORY,
+            };
+            if is_too_much && stretch.messages.len() > 1 {
+                let messages = stretch.messages.split_off(stretch.messages.len() / 2);
+                let next_offset = std::mem::replace(&mut stretch.next_offset, messages.get(0).offset);
+                unwritten.extend([Stretch { messages, next_offset }, stretch]);
+            } else {
+                self.write_decoded(number, stretch, decoded?, gap.take()).await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn write_decoded(&mut self, number: i32, stretch: Stretch, mut decoded: Decoded, gap: Option<Rejected>) -> Result<(), Failure> {
         let Stretch { mut messages, mut next_offset } = stretch;
-        let mut decoded = self.decode(number, &messages).await?;
         // An enum may have gained a label, which this node has yet to hear of.
         if !decoded.rejected.is_empty() && self.follow_table(&*self.task.node.catalog().await?)? {
             decoded = self.decode(number, &messages).await?;

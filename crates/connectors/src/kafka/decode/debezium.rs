@@ -4,6 +4,7 @@
 //! none, the unit is the one that Debezium chooses by default for a column of the table's own type.
 
 use std::collections::HashMap;
+use std::sync::Arc;
 
 use serde::Deserialize;
 use sql::{Error, Relation, SqlType};
@@ -34,15 +35,37 @@ const MONEY_SCALE: i32 = 2;
 const OWN_SOURCE: &str = r#"{"connector":"deltrie""#;
 /// The key's and the value's, in a few versions.
 const MAX_REMEMBERED_SCHEMAS: usize = 8;
+/// What PostgreSQL leaves in a row of a value that it stores apart.
+const POINTER_BYTES: usize = 18;
+/// A key that is stored apart comes as an old row even if it has not changed.
+const MIN_LONG_KEY_BYTES: usize = 128;
 
 /// How each column is written.
 pub struct Schemas {
     without_schema: Vec<Spelling>,
     plain: Vec<Spelling>,
     /// The columns for whose unchanged long values it may send NULL.
-    without_placeholder: Vec<usize>,
+    without_placeholder: Arc<[usize]>,
     /// By the schema's text.
     recent: Vec<(String, Vec<Spelling>)>,
+}
+
+/// What an event says besides its row.
+pub struct Change<'a> {
+    pub diff: i64,
+    /// The primary key that an updated row had before.
+    pub former_key: Option<Vec<Cell<'a>>>,
+    pub doubt: Option<Doubt>,
+}
+
+/// An update with NULLs that may stand for values which it left alone.
+pub struct Doubt {
+    /// Their columns.
+    pub nulls: Vec<usize>,
+    /// About the most that each value takes in the upstream's row, whether or not we have its column.
+    pub value_bytes: Vec<usize>,
+    /// If it has an old row, and we can compare all of that which has changed: those columns, with their old values unless NULL.
+    pub replaced: Option<Vec<(usize, String)>>,
 }
 
 /// One of Kafka Connect's schemas.
@@ -83,13 +106,15 @@ impl Schemas {
         Self { without_schema: usual.collect(), plain: plain.collect(), without_placeholder, recent: Vec::new() }
     }
 
-    /// Fills `row`, and gives its count. An update may also give the primary key that the row had before.
+    /// Fills `row`. `moves_key` says that a deletion is the first half of an update of the primary key.
     pub fn read_change<'a>(
         &mut self,
         json: &'a str,
+        moves_key: bool,
         columns: &mut Columns,
         row: &mut Row<'a>,
-    ) -> Result<(i64, Option<Vec<Cell<'a>>>), Reason> {
+    ) -> Result<Change<'a>, Reason> {
+        let without_placeholder = self.without_placeholder.clone();
         let (event, spellings) = self.open(json, &columns.table)?;
         let mut before = columns.empty_row();
         let mut fill = |part, row: &mut Row<'a>| {
@@ -111,29 +136,23 @@ impl Schemas {
             }
             columns.fill(row, &values, spellings)
         };
+        let change = |diff| Change { diff, former_key: None, doubt: None };
         match event.get("op").map(|op| op.get()) {
-            Some("\"c\"" | "\"r\"") => fill("after", row).map(|()| (1, None)),
+            Some("\"c\"" | "\"r\"") => fill("after", row).map(|()| change(1)),
             Some("\"u\"") => {
                 fill("after", row).and(fill("before", &mut before))?;
-                self.doubt_nulls(&event, columns, row).map(|()| (1, Some(before)))
+                let nulls = without_placeholder.iter().copied().filter(|&it| row[it] == Cell::Null).collect();
+                Ok(Change { diff: 1, former_key: Some(before), doubt: Doubt::of(&event, nulls, columns, spellings)? })
             }
-            Some("\"d\"") => fill("before", row).map(|()| (-1, None)),
+            // The second half may go to another partition, and passes for an insertion.
+            Some("\"d\"") if moves_key => {
+                fill("before", row)?;
+                Ok(Change { doubt: Doubt::of(&event, without_placeholder.to_vec(), columns, spellings)?, ..change(-1) })
+            }
+            Some("\"d\"") => fill("before", row).map(|()| change(-1)),
             Some("\"t\"") => Err("it says that the table was truncated, which a source can't follow".into()),
             _ => Err("it is not one of Debezium's changes: it has no \"op\" of c, r, u or d".into()),
         }
-    }
-
-    /// An update that has a column's old value has its new one too.
-    fn doubt_nulls(&self, update: &Object, columns: &mut Columns, row: &mut Row) -> Result<(), Reason> {
-        let mut nulls = Vec::from_iter(self.without_placeholder.iter().copied().filter(|&it| row[it] == Cell::Null));
-        if let Some(before) = update.get("before").filter(|_| !nulls.is_empty()) {
-            for (Key(name), _) in object(before.get())?.0.iter().filter(|(_, value)| value.get() != "null") {
-                let given = columns.position(name, 0);
-                nulls.retain(|&column| Some(column) != given);
-            }
-        }
-        nulls.into_iter().for_each(|column| row[column] = Cell::NullOrUnchanged);
-        Ok(())
     }
 
     pub fn read_key<'a>(&mut self, json: &'a str, columns: &mut Columns, row: &mut Row<'a>) -> Result<(), Reason> {
@@ -170,6 +189,40 @@ impl Schemas {
         self.recent.truncate(MAX_REMEMBERED_SCHEMAS - 1);
         self.recent.insert(0, (text.to_owned(), spellings));
         Ok((payload, &self.recent[0].1))
+    }
+}
+
+impl Doubt {
+    fn of(event: &Object, mut nulls: Vec<usize>, columns: &mut Columns, spellings: &[Spelling]) -> Result<Option<Self>, Reason> {
+        if nulls.is_empty() {
+            return Ok(None);
+        }
+        let part = |name| event.get(name).map(|values| object(values.get())).transpose();
+        let (before, after) = (part("before")?, part("after")?);
+        let mut replaced = (before.is_some() && after.is_some()).then(Vec::new);
+        let old_values = before.iter().flat_map(|it| &it.0).enumerate();
+        for (index, (Key(name), old)) in old_values.filter(|(_, (_, old))| old.get() != "null") {
+            let column = columns.position(name, index);
+            // An update that has a column's old value has its new one too.
+            nulls.retain(|&it| Some(it) != column);
+            let new = after.as_ref().and_then(|it| it.0.get(index)).filter(|(Key(same), _)| same == name);
+            let is_long_key = old.get().len() >= MIN_LONG_KEY_BYTES && column.is_some_and(|it| columns.primary_key.contains(&it));
+            if is_long_key || new.is_none_or(|(_, new)| new.get() != old.get()) {
+                let column = column.filter(|&it| !columns.table.is_generated(it));
+                match (&mut replaced, column.and_then(|it| Some((it, spellings[it].text(old).ok()??.into_owned())))) {
+                    (Some(all), Some(value)) => all.push(value),
+                    _ => replaced = None,
+                }
+            }
+        }
+        let size = |json: &str| match json.as_bytes().first() {
+            Some(b'[' | b'{') => usize::MAX,
+            Some(b'"') => json.len(),
+            Some(b'n') => POINTER_BYTES,
+            _ => size_of::<i64>(),
+        };
+        let value_bytes = after.or(before).iter().flat_map(|it| &it.0).map(|(_, value)| size(value.get())).collect();
+        Ok((!nulls.is_empty()).then_some(Self { nulls, value_bytes, replaced }))
     }
 }
 

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, Int64Array, RecordBatch, StringBuilder, UInt32Array};
 use arrow::compute::{interleave_record_batch, take_record_batch};
 use node::Time;
-use sql::{DIFF, Relation, Result, Rounding};
+use sql::{DIFF, Relation, Result, Rounding, SqlState};
 
 use super::{Decoded, Reason};
 
@@ -17,7 +17,6 @@ pub enum Cell<'a> {
     #[default]
     Absent,
     Null,
-    NullOrUnchanged,
     Text(Cow<'a, str>),
 }
 
@@ -43,7 +42,6 @@ pub struct Rows {
     diffs: Vec<i64>,
     /// The index of each row's message.
     origins: Vec<usize>,
-    doubtful: BTreeMap<usize, Vec<usize>>,
     /// The rows' numbers, by the columns whose defaults they need.
     by_defaults: BTreeMap<Vec<usize>, Vec<u32>>,
 }
@@ -55,7 +53,6 @@ impl Rows {
             texts: table.schema.fields().iter().map(|_| StringBuilder::with_capacity(capacity, 0)).collect(),
             diffs: Vec::with_capacity(capacity),
             origins: Vec::with_capacity(capacity),
-            doubtful: BTreeMap::new(),
             by_defaults: BTreeMap::new(),
             table,
         }
@@ -67,9 +64,10 @@ impl Rows {
         self.texts.iter_mut().zip(row).for_each(|(texts, cell)| texts.append_option(cell.text()));
         self.diffs.push(diff);
         self.origins.push(message);
-        for column in (0..row.len()).filter(|&column| row[column] == Cell::NullOrUnchanged) {
-            self.doubtful.entry(message).or_default().push(column);
-        }
+    }
+
+    pub fn size_bytes(&self) -> usize {
+        self.texts.iter().map(|texts| texts.values_slice().len() + size_of_val(texts.offsets_slice())).sum()
     }
 
     /// A message is added to the `rejected` if the table refuses any of its rows, and then gives none.
@@ -88,6 +86,7 @@ impl Rows {
             while let Some((rows, numbers)) = untried.pop() {
                 match (self.table.import(&rows, 0, Some(now), rounding), numbers) {
                     (Ok(signed), _) => parts.push((signed, numbers)),
+                    (Err(error), _) if error.sqlstate == SqlState::OUT_OF_MEMORY => return Err(error),
                     (Err(error), &[only]) => {
                         rejected.insert(self.origins[only as usize], error.message.replacen("row 0", "the message", 1));
                     }
@@ -113,6 +112,6 @@ impl Rows {
             }
         };
         self.origins.retain(|message| !rejected.contains_key(message));
-        Ok(Decoded { signed, origins: self.origins, doubtful: self.doubtful, rejected })
+        Ok(Decoded { signed, origins: self.origins, doubtful: BTreeMap::new(), rejected })
     }
 }

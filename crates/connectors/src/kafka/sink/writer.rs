@@ -120,6 +120,11 @@ impl Writer {
         Ok(progress::read_end(&self.progress)?.last.map(|(delivered, _)| delivered))
     }
 
+    /// Once a partition has a new leader, the sink looks for its last messages there.
+    pub fn require_readable(&self) -> Result<()> {
+        self.inquiry.require_readable().map_err(|error| error.with_hint("A sink needs the right to read its topic too."))
+    }
+
     /// Takes up the transactional id, and fails if the brokers would never grant that.
     pub fn check_transactions(&self) -> Result<()> {
         match self.producer.init_transactions(TIMEOUT) {

@@ -31,9 +31,6 @@ const IDLE_WAIT: Duration = Duration::from_millis(200);
 const FETCHES_IN_MEMORY: u64 = 8192;
 /// More might not cross a slow link before the request's time is up.
 const MAX_FETCH_BYTES: u64 = 1 << 20;
-/// No batch may take more than this part of the node's memory. Of compressed ones, the library can bound only those in zstd.
-const BATCHES_IN_MEMORY: u64 = 4;
-const MAX_BATCH_BYTES: u64 = 1_000_000_000;
 /// The library would follow a topic's name to a new topic, but takes longer than this to get there.
 const ORIGIN_LASTS: Duration = Duration::from_millis(200);
 
@@ -71,7 +68,7 @@ impl Reader {
             ("fetch.max.bytes", &fetch_bytes),
             ("max.partition.fetch.bytes", &fetch_bytes),
             ("message.max.bytes", &fetch_bytes),
-            ("receive.message.max.bytes", &(memory_bytes / BATCHES_IN_MEMORY).min(MAX_BATCH_BYTES).to_string()),
+            ("receive.message.max.bytes", &crate::memory::max_batch_bytes().to_string()),
             // By default a full queue stops fetching for a second.
             ("fetch.queue.backoff.ms", "5"),
             // A leader that hangs does not say that it has been replaced.
@@ -139,6 +136,7 @@ impl Fetcher {
                 time_ms: fetched.timestamp().to_millis(),
                 key: fetched.key(),
                 value: fetched.payload(),
+                moves_key: native::has_header(&fetched, c"__debezium.newkey"),
             };
             if let Some(resumed) = self.resumed.get_mut(&message.partition) {
                 match judge(resumed.place, resumed.epoch, message) {

@@ -6,6 +6,7 @@ use arrow::array::{ArrayRef, BinaryBuilder, Int64Array, RecordBatch, StringArray
 use sql::{DIFF, Error, Relation, Result, SqlState, SqlType};
 
 use super::gaps::{Gap, Unfilled};
+use crate::memory::converting;
 
 const NOT_UTF_8: SqlState = SqlState::new(b"22021");
 /// What a value takes besides its text.
@@ -95,7 +96,7 @@ impl Rows {
 
     /// Takes the rows so far. Fails if our types can't hold one of their values.
     pub fn take(&mut self) -> Result<Unfilled> {
-        let Self { table, mut columns, diffs, gaps, new_keys, .. } = std::mem::replace(self, Self::new(&self.table));
+        let Self { table, mut columns, diffs, gaps, new_keys, size_bytes, .. } = std::mem::replace(self, Self::new(&self.table));
         let mut named = Vec::<(&str, ArrayRef)>::new();
         for (field, column) in table.schema.fields().iter().zip(&mut columns) {
             let not_text =
@@ -103,7 +104,8 @@ impl Rows {
             named.push((field.name(), Arc::new(StringArray::try_from_binary(column.finish()).map_err(not_text)?)));
         }
         named.push((DIFF, Arc::new(Int64Array::from(diffs))));
-        Ok(Unfilled { signed: table.assign(&RecordBatch::try_from_iter(named)?, None)?, table, gaps, new_keys })
+        let signed = converting(size_bytes, || table.assign(&RecordBatch::try_from_iter(named)?, None))?;
+        Ok(Unfilled { signed, table, gaps, new_keys })
     }
 }
 
