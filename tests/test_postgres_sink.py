@@ -89,11 +89,65 @@ def test_a_column_that_would_round_or_cut_is_refused(node, server):
         ("TIMESTAMPTZ", "TIMESTAMPTZ(0)"),
         ("TIMESTAMP", "DATE"),
         ("TEXT", "NAME"),
+        ("TIMETZ", "TIME"),
+        ("INTERVAL(3)", "INTERVAL HOUR"),
+        ("NUMERIC(78, 2)", "NUMERIC(78, 1)"),
     ]:
         for side, column in [(node, ours), (server, theirs)]:
             side.sql(f"DROP TABLE IF EXISTS t; CREATE TABLE t (id INT PRIMARY KEY, v {column})")
         with pytest.raises(psycopg.errors.DatatypeMismatch, match="would round or cut"):
             create(node, server)
+
+
+def test_a_column_of_the_very_same_type_is_accepted(node, server):
+    for side in (node, server):
+        side.sql("CREATE TABLE t (id INT PRIMARY KEY, wei NUMERIC(78, 0), span INTERVAL(3))")
+    node.sql("INSERT INTO t VALUES (1, 5, '5.125 seconds')")
+    create(node, server)
+    assert delivered(node, server) == node.sql("SELECT * FROM t")
+
+
+def test_a_text_may_be_spelled_anew_by_its_column_but_not_cut(node, server):
+    for theirs, kept, cut in [
+        ("DATE", "2024-01-01T00:00", "2024-01-01 12:30"),
+        ("DATE[]", "{20240101}", "{2024-01-01T12:30}"),
+        ("TIME", "12:30", "2024-01-01 12:30"),
+        ("TIME", "12:30Z", "12:30-02"),
+        ("TIMESTAMP", "2024-01-01T12:30:00Z", "2024-01-01 12:30+02"),
+        ("TIMESTAMPTZ", "2024-01-01 12:30:00.123456000+02", "2024-01-01 12:30:00.123456789"),
+        ("VARCHAR(3)", "ab ", "ab    "),
+    ]:
+        server.sql(f"DROP TABLE IF EXISTS t; CREATE TABLE t (id INT PRIMARY KEY, v {theirs})")
+        node.sql(f"CREATE TABLE t (id INT PRIMARY KEY, v TEXT); INSERT INTO t VALUES (1, '{kept}')")
+        create(node, server)
+        wait_delivered(node)
+        node.sql(f"INSERT INTO t VALUES (2, '{cut}')")
+        assert f"would round or cut {cut}" in failure(node)
+        assert server.sql("SELECT id FROM t") == [(1,)]
+        node.sql("DROP TABLE t CASCADE")
+
+
+@pytest.mark.parametrize("action", ["", "ON DELETE RESTRICT", "ON DELETE CASCADE", "ON DELETE SET NULL ON UPDATE CASCADE"])
+def test_a_foreign_key_within_its_table_neither_holds_it_up_nor_changes_a_row(node, server, action):
+    server.sql(f"CREATE TABLE t (id NUMERIC UNIQUE, code INT UNIQUE, boss INT REFERENCES t (code) {action}, n SERIAL)")
+    node.sql("CREATE TABLE t (id NUMERIC, code INT, boss INT); INSERT INTO t VALUES (1, 1, NULL), (2, 2, 1), (3, 3, 2)")
+    create(node, server, ", key = 'id'")
+    root = delivered(node, server)[0]
+    for change in [
+        "INSERT INTO t VALUES (NULL, 4, 1); UPDATE t SET boss = 4 WHERE id = 3; DELETE FROM t WHERE id = 2",
+        "UPDATE t SET code = 5 WHERE code = 4; UPDATE t SET boss = 5, id = 3.0 WHERE id = 3",
+    ]:
+        node.sql(change)
+        assert delivered(node, server, "id, code, boss") == node.sql("SELECT * FROM t ORDER BY 1")
+    rows = delivered(node, server)
+    # A new snapshot would have given it another serial.
+    assert rows[0] == root
+    for change in "DELETE FROM t WHERE id = 1", "UPDATE t SET code = 9 WHERE id = 1":
+        node.sql(change)
+        assert "foreign key" in failure(node)
+        assert server.sql("SELECT * FROM t ORDER BY 1") == rows
+        node.sql("DELETE FROM t WHERE id = 1; INSERT INTO t VALUES (1, 1, NULL)")
+        assert delivered(node, server) == rows
 
 
 def test_a_column_that_comes_to_round_gets_no_value(node, server):

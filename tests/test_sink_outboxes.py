@@ -4,6 +4,7 @@ import contextlib
 import hashlib
 
 import psycopg
+from confluent_kafka.admin import ConfigResource
 from harness import deltrie, eventually
 from test_sinks import failure, now, postgres, times_in, wait_delivered  # noqa: F401
 
@@ -108,3 +109,33 @@ def test_an_outbox_counts_towards_the_quota_and_stays_out_of_backups(start_clust
     assert "quota" in failure(node)
     wait_delivered(node)
     assert postgres.sql("SELECT * FROM v ORDER BY k") == rounds.rows(rounds.count, None)
+
+
+def test_a_sink_whose_server_hangs_gets_an_outbox(start_cluster, postgres):  # noqa: F811
+    node = start_cluster(workers=1, flags=SMALL)[0]
+    rounds = Rounds(node, shown=100)
+    postgres.sql("CREATE TABLE v (k INT PRIMARY KEY, text TEXT, is_first BOOLEAN)")
+    node.sql(f"CREATE SINK p FROM v INTO POSTGRES (connection = '{postgres.url}', table = 'v', key = 'k')")
+    wait_delivered(node)
+    postgres.sql("UPDATE v SET is_first = true")
+    with psycopg.connect(postgres.url) as locker:
+        locker.execute("LOCK v")
+        rounds.write()
+        assert node.sql("SELECT state FROM system.sinks") == [("stalled",)]
+    wait_delivered(node)
+    assert postgres.sql("SELECT * FROM v ORDER BY k") == rounds.rows(rounds.count, True)
+
+
+def test_a_kafka_sink_that_is_down_before_its_first_snapshot_gets_an_outbox_with_that(start_cluster, broker):
+    cluster, topic = start_cluster(workers=1, flags=SMALL), broker.topic(config={"max.message.bytes": "100"})
+    node = cluster[0]
+    rounds = Rounds(node, shown=1_000)
+    node.sql(f"CREATE SINK s FROM v INTO KAFKA ({topic.options})")
+    assert "max.message.bytes" in failure(node)
+    rounds.write()
+    cluster.restart_all()
+    roomy = ConfigResource("topic", topic.name, {"max.message.bytes": "1000000"})
+    broker.admin.alter_configs([roomy])[roomy].result(30)
+    wait_delivered(node)
+    assert list(times_in(topic).values()) == rounds.times()
+    eventually(lambda: 0 < sum(outboxes(node)) < 100_000, what="an empty outbox")

@@ -54,9 +54,12 @@ impl Tasks {
         }
     }
 
-    /// Whether its last attempt has failed, and no other has got anywhere since.
+    /// Whether it is stalled, or its last attempt has failed and no other has got anywhere since.
     pub fn is_failing(&self, connector: u64, index: u32) -> bool {
-        self.0.lock().get(&(connector, index)).is_some_and(|report| report.status.error.is_some())
+        self.0
+            .lock()
+            .get(&(connector, index))
+            .is_some_and(|it| it.status.error.is_some() || it.reported.elapsed() >= MAX_SILENCE)
     }
 
     pub(crate) fn statuses(&self) -> Vec<TaskStatus> {

@@ -143,7 +143,12 @@ impl Decoder {
     }
 
     /// Its key need not be in Avro.
-    fn read_avro(&mut self, registry: &Registry, message: Message, push: impl FnMut(&Row, i64)) -> Result<Option<Doubt>, Reason> {
+    fn read_avro(
+        &mut self,
+        registry: &Registry,
+        message: Message,
+        push: impl FnMut(&Row, i64),
+    ) -> Result<Option<Doubt>, Reason> {
         let role = if self.rules.envelope == Envelope::Debezium { Role::Event } else { Role::Row };
         let mut value = None;
         if let Some(avro) = message.value.filter(|value| !value.is_empty()) {

@@ -214,7 +214,13 @@ impl<'a> Source<'a> {
         Ok(())
     }
 
-    async fn write_decoded(&mut self, number: i32, stretch: Stretch, mut decoded: Decoded, gap: Option<Rejected>) -> Result<(), Failure> {
+    async fn write_decoded(
+        &mut self,
+        number: i32,
+        stretch: Stretch,
+        mut decoded: Decoded,
+        gap: Option<Rejected>,
+    ) -> Result<(), Failure> {
         let Stretch { mut messages, mut next_offset } = stretch;
         // An enum may have gained a label, which this node has yet to hear of.
         if !decoded.rejected.is_empty() && self.follow_table(&*self.task.node.catalog().await?)? {

@@ -4,6 +4,7 @@
 //! heavy, the relation's own changes are [copied](fill) here, and the hold moves past them. They are later [replayed](replay).
 //!
 //! Each row is a numbered [`Piece`], but for one, which is the [`Extent`]. That commits with the pieces, and says which times they have.
+//! A first snapshot counts as the changes of the time at which its sink was created.
 
 mod fill;
 mod replay;

@@ -18,7 +18,7 @@ use tokio_postgres::{Client, CopyInSink, SimpleQueryMessage};
 
 use self::owner::Ownership;
 use self::statements::{KINDS, Kind, Statements, Updating};
-use self::target::Target;
+use self::target::{SelfReference, Target};
 use super::pairs::{Pair, Pairs};
 use super::{Columns, DIVERGED, Delivered, Destination, Identity, QUOTA_OPTION, REPLACE_OPTION, Step, diffs, owed};
 use crate::kinds::{Checked, New};
@@ -39,8 +39,6 @@ pub(crate) struct Table {
     statements: Statements,
     key: Vec<usize>,
     width: usize,
-    /// The columns whose values must be checked.
-    inexact: Vec<usize>,
     in_transaction: bool,
     /// The changes of the time that is being written. Of a snapshot they are only the keys.
     pairs: Option<Pairs>,
@@ -80,9 +78,7 @@ impl Table {
         client.batch_execute(&statements.prepare()).await.map_err(|error| describe(&error))?;
         let ownership = Ownership::prepare(&client, &target).await?;
         let width = columns.schema.fields().len();
-        let inexact = (0..width).filter(|&column| target.inexact_column(columns.schema.field(column)).is_some());
         Ok(Self {
-            inexact: inexact.collect(),
             client,
             target,
             ownership,
@@ -147,6 +143,7 @@ impl Table {
 
     async fn apply(&mut self, time: Time, pairs: Pairs) -> Result<()> {
         self.advance(time).await?;
+        let references = self.target.self_references(&self.client).await?;
         let mut copy = self.copy(Statements::COPY_CHANGES).await?;
         let mut expected = [0; KINDS.len()];
         let mut has_null_keys = false;
@@ -169,13 +166,19 @@ impl Table {
         }
         copy.send(lines.into()).await.map_err(|error| describe(&error))?;
         copy.as_mut().finish().await.map_err(|error| describe(&error))?;
-        let changed = match self.apply_copied(has_null_keys, Updating::InPlace).await {
+        let passes = &[false, true][..=usize::from(has_null_keys)];
+        let changed = if references.is_empty() {
+            self.apply_copied(passes, Updating::InPlace).await
+        } else {
+            self.apply_copied_at_once(passes, &references).await
+        };
+        let changed = match changed {
             Err(error) if CLASHES.contains(&error.sqlstate) => {
                 self.run("ROLLBACK TO changes; RELEASE changes").await?;
                 if self.target.cascades(&self.client).await? {
                     return Err(error.with_hint("If rows only exchange their values, make the constraint DEFERRABLE."));
                 }
-                self.apply_copied(has_null_keys, Updating::Afresh).await
+                self.apply_copied(passes, Updating::Afresh).await
             }
             outcome => outcome,
         };
@@ -187,14 +190,29 @@ impl Table {
         Ok(())
     }
 
-    /// Gives how many changes of each kind have found the table as it should be.
-    async fn apply_copied(&self, has_null_keys: bool, updating: Updating) -> Result<Vec<u64>> {
-        let passes = &[false, true][..=usize::from(has_null_keys)];
+    /// Gives how many changes of each kind have found the table as it should be. Each of the `passes` is over the keys
+    /// with a NULL, or over the others.
+    async fn apply_copied(&self, passes: &[bool], updating: Updating) -> Result<Vec<u64>> {
         let of_kind = |kind| passes.iter().map(move |&with_nulls| self.statements.apply(kind, with_nulls, updating));
         let changes = Vec::from_iter(KINDS.into_iter().flat_map(of_kind)).join("; ");
         let counts =
             self.run(&format!("SAVEPOINT changes; {changes}; {}; RELEASE changes", Statements::FORGET_CHANGES)).await?;
         Ok(counts[1..].chunks(passes.len()).take(KINDS.len()).map(|counts| counts.iter().sum()).collect())
+    }
+
+    /// The same for a table whose rows refer to each other.
+    async fn apply_copied_at_once(&self, passes: &[bool], references: &[SelfReference]) -> Result<Vec<u64>> {
+        self.run("SAVEPOINT changes").await?;
+        let outcome = self.client.query_one(&self.statements.apply_at_once(passes, references), &[]).await;
+        let outcome = outcome.map_err(|error| describe(&error))?;
+        if outcome.get(KINDS.len()) {
+            let message =
+                format!("a foreign key of {} would change a row that refers to one which goes", self.target.table);
+            return Err(Error::new(SqlState::DEPENDENT_OBJECTS, message)
+                .with_hint("Change or delete that row here too, or drop the foreign key."));
+        }
+        self.run(&format!("{}; RELEASE changes", Statements::FORGET_CHANGES)).await?;
+        Ok((0..KINDS.len()).map(|kind| outcome.get::<_, i64>(kind).cast_unsigned()).collect())
     }
 }
 
@@ -234,9 +252,11 @@ impl Destination for Table {
         }
         let texts = rows.columns()[..self.width].iter().map(|column| sql::convert(column, &SqlType::Text));
         let texts = Vec::from_iter(texts.collect::<Result<Vec<_>>>()?.iter().map(|texts| texts.as_string().clone()));
-        for column in self.inexact.clone() {
-            self.end_snapshot_copy().await?;
-            self.target.check_values(&self.client, rows.schema_ref().field(column), &texts[column]).await?;
+        for (field, texts) in rows.schema_ref().fields().iter().zip(&texts) {
+            if self.target.doubt(field, texts).is_some() {
+                self.end_snapshot_copy().await?;
+                self.target.check_values(&self.client, field, texts).await?;
+            }
         }
         let pairs = self.pairs.get_or_insert_default();
         let mut key = Vec::new();

@@ -193,7 +193,12 @@ impl Schemas {
 }
 
 impl Doubt {
-    fn of(event: &Object, mut nulls: Vec<usize>, columns: &mut Columns, spellings: &[Spelling]) -> Result<Option<Self>, Reason> {
+    fn of(
+        event: &Object,
+        mut nulls: Vec<usize>,
+        columns: &mut Columns,
+        spellings: &[Spelling],
+    ) -> Result<Option<Self>, Reason> {
         if nulls.is_empty() {
             return Ok(None);
         }
@@ -206,7 +211,8 @@ impl Doubt {
             // An update that has a column's old value has its new one too.
             nulls.retain(|&it| Some(it) != column);
             let new = after.as_ref().and_then(|it| it.0.get(index)).filter(|(Key(same), _)| same == name);
-            let is_long_key = old.get().len() >= MIN_LONG_KEY_BYTES && column.is_some_and(|it| columns.primary_key.contains(&it));
+            let is_long_key =
+                old.get().len() >= MIN_LONG_KEY_BYTES && column.is_some_and(|it| columns.primary_key.contains(&it));
             if is_long_key || new.is_none_or(|(_, new)| new.get() != old.get()) {
                 let column = column.filter(|&it| !columns.table.is_generated(it));
                 match (&mut replaced, column.and_then(|it| Some((it, spellings[it].text(old).ok()??.into_owned())))) {

@@ -122,7 +122,9 @@ impl Writer {
 
     /// Once a partition has a new leader, the sink looks for its last messages there.
     pub fn require_readable(&self) -> Result<()> {
-        self.inquiry.require_readable().map_err(|error| error.with_hint("A sink needs the right to read its topic too."))
+        self.inquiry
+            .require_readable()
+            .map_err(|error| error.with_hint("A sink needs the right to read its topic too."))
     }
 
     /// Takes up the transactional id, and fails if the brokers would never grant that.

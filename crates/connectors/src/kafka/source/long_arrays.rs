@@ -64,7 +64,8 @@ pub async fn reject_doubtful(decoded: &mut Decoded, table: &Arc<Relation>, befor
     for (row, (key, message)) in keys.iter().zip(&*origins).enumerate() {
         let Some(columns) = doubted_columns.get(key.data()) else { continue };
         let last = last.entry(key.data()).or_default();
-        if let Some(column) = doubtful.get(message).and_then(|doubt| last.perhaps_left_alone(doubt, table, signed, row)) {
+        if let Some(column) = doubtful.get(message).and_then(|doubt| last.perhaps_left_alone(doubt, table, signed, row))
+        {
             let name = table.schema.field(column).name();
             rejected.insert(
                 *message,
@@ -96,10 +97,13 @@ impl Last {
         // All that is larger has been moved out before it.
         let rest_bytes = |bytes: usize| doubt.value_bytes.iter().map(|it| bytes.min(*it)).sum::<usize>();
         let may_be_apart = |bytes: usize| bytes == usize::MAX || bytes + rest_bytes(bytes) >= FULL_ROW_BYTES;
-        let (column, _) = self.array_bytes.iter().find(|(column, bytes)| doubt.nulls.contains(column) && may_be_apart(*bytes))?;
+        let (column, _) =
+            self.array_bytes.iter().find(|(column, bytes)| doubt.nulls.contains(column) && may_be_apart(*bytes))?;
         // Unless it is whole, an old row comes only if a column of the replica identity has changed, and has that one's last value.
         let may_be_last = |(changed, old): &(usize, String)| {
-            hash_as_stored(old, *changed, table, &signed.slice(row, 1)).ok().is_none_or(|it| it == self.hashes[*changed])
+            hash_as_stored(old, *changed, table, &signed.slice(row, 1))
+                .ok()
+                .is_none_or(|it| it == self.hashes[*changed])
         };
         doubt.replaced.as_ref().is_none_or(|values| values.iter().any(may_be_last)).then_some(*column)
     }

@@ -96,7 +96,8 @@ impl Rows {
 
     /// Takes the rows so far. Fails if our types can't hold one of their values.
     pub fn take(&mut self) -> Result<Unfilled> {
-        let Self { table, mut columns, diffs, gaps, new_keys, size_bytes, .. } = std::mem::replace(self, Self::new(&self.table));
+        let Self { table, mut columns, diffs, gaps, new_keys, size_bytes, .. } =
+            std::mem::replace(self, Self::new(&self.table));
         let mut named = Vec::<(&str, ArrayRef)>::new();
         for (field, column) in table.schema.fields().iter().zip(&mut columns) {
             let not_text =

@@ -14,21 +14,26 @@ use arrow::array::{ArrayRef, BinaryArray, Int64Array, RecordBatch};
 use futures::TryStreamExt;
 use lz4_flex::frame::FrameEncoder;
 use node::{Node, Position, PositionWriter, Start, Time};
-use sql::{DIFF, Error, Result, Role, System};
+use repr::Version;
+use sql::{DIFF, Error, Result, Role, Scan, System};
 
 use super::{EXTENT_NUMBER, Extent, Feed, Outbox, Piece, gone};
 use crate::options::Options;
-use crate::sink::{Columns, checked_key};
+use crate::sink::{Columns, NOT_UNIQUE, OWED, checked_key};
 use crate::statements::position_name;
 
 const REVIEW_SPACING: Duration = Duration::from_millis(500);
 const RETRY_PAUSE: Duration = Duration::from_secs(3);
+/// After rows that no sink could deliver. Each attempt copies their whole time.
+const BAD_ROWS_PAUSE: Duration = Duration::from_secs(60);
 /// A sink that keeps up commits at least once a second.
 const MAX_USUAL_LAG_MS: u64 = 2_500;
 /// History that takes less than one part in this many of a node's memory is cheaper to hold than to copy,
 const LIGHT_HISTORY_SHARE: u64 = 256;
 /// up to this size.
 const MAX_LIGHT_HISTORY_BYTES: u64 = 32 << 20;
+/// A first snapshot is copied only once the history takes so many times its size.
+const HISTORY_A_COPIED_BYTE: u64 = 4;
 /// A piece is written once it has this size, before compression, or this age.
 const PIECE_BYTES: usize = 512 << 10;
 const PIECE_AGE: Duration = Duration::from_millis(250);
@@ -40,7 +45,8 @@ pub async fn keep(node: Node, sink: u64) {
     loop {
         let Err(error) = try_to_keep(&node, sink).await;
         tracing::debug!(%error, "a sink's outbox can't be written for now, so history is held");
-        tokio::time::sleep(RETRY_PAUSE).await;
+        tokio::time::sleep(if [NOT_UNIQUE, OWED].contains(&error.sqlstate) { BAD_ROWS_PAUSE } else { RETRY_PAUSE })
+            .await;
     }
 }
 
@@ -51,6 +57,8 @@ async fn try_to_keep(node: &Node, sink: u64) -> Result<Infallible> {
         }
     }
     let mut filler = Filler::open(node, sink).await?;
+    // Otherwise attempts that fail within a time would each leave their pieces behind.
+    while filler.trim().await? {}
     loop {
         if let Some(feed) = heavy_feed(node, sink).await {
             filler.fill(&feed).await?;
@@ -67,14 +75,31 @@ fn is_behind(node: &Node, sink: u64) -> bool {
     let (Some(connector), Some(position)) = (catalog.connector_by_id(sink), node.sink_position(sink)) else {
         return false;
     };
-    let is_postgres = connector.system == System::Postgres;
-    let needs_first_snapshot = !is_postgres && Some(position) == connector.created;
-    if needs_first_snapshot || node.known_time().0.saturating_sub(position.0) <= MAX_USUAL_LAG_MS {
-        return false;
-    }
-    let merges =
-        is_postgres || Options::resolve(&connector.options, &catalog).and_then(|it| it.flag("merge")) == Ok(true);
-    !merges || connector.is_paused || node.tasks().is_failing(sink, 0)
+    let is_down = connector.is_paused || node.tasks().is_failing(sink, 0);
+    let merges = || {
+        connector.system == System::Postgres
+            || Options::resolve(&connector.options, &catalog).and_then(|it| it.flag("merge")) == Ok(true)
+    };
+    node.known_time().0.saturating_sub(position.0) > MAX_USUAL_LAG_MS
+        && if needs_first_snapshot(node, sink, position) {
+            is_down && catalog.version() >= Version::SECOND
+        } else {
+            is_down || !merges()
+        }
+}
+
+/// Whether a sink at `position` may yet have to deliver its relation as that was at the sink's creation.
+fn needs_first_snapshot(node: &Node, sink: u64, position: Time) -> bool {
+    node.known_catalog()
+        .connector_by_id(sink)
+        .is_some_and(|it| it.system == System::Kafka && it.created == Some(position))
+}
+
+/// It asks every node.
+async fn live_bytes(node: &Node, scan: &Scan) -> u64 {
+    let (status, id) = (node.status().await, scan.arrangement().to_string());
+    let parts = status.nodes.iter().flat_map(|node| &node.workers).flat_map(|worker| &worker.arrangements);
+    parts.filter(|part| part.id == id).map(|part| part.live_bytes).sum()
 }
 
 /// What to copy, if the sink is behind and holds much history. It has every time, since the sink may resume from any.
@@ -88,6 +113,13 @@ async fn heavy_feed(node: &Node, sink: u64) -> Option<Feed> {
     let scan = columns.scan;
     let history_bytes = node.history_bytes(&scan, node.sink_hold(sink)?).await;
     let is_heavy = history_bytes > MAX_LIGHT_HISTORY_BYTES.min(node.memory().limit_bytes() / LIGHT_HISTORY_SHARE);
+    if is_heavy
+        && needs_first_snapshot(node, sink, node.sink_hold(sink)?)
+        && history_bytes < HISTORY_A_COPIED_BYTE * live_bytes(node, &scan).await
+    {
+        tokio::time::sleep(RETRY_PAUSE).await;
+        return None;
+    }
     is_heavy.then(|| Feed { node: node.clone(), sink, scan, merge: false, checked_key })
 }
 
@@ -119,17 +151,21 @@ impl Filler {
     }
 
     fn delivered(&self) -> Result<Time> {
-        self.outbox.node.sink_position(self.sink).filter(|time| *time != node::RELEASED).ok_or_else(gone)
+        let node = &self.outbox.node;
+        let position = node.sink_position(self.sink).filter(|time| *time != node::RELEASED).ok_or_else(gone)?;
+        Ok(Time(position.0 - u64::from(needs_first_snapshot(node, self.sink, position))))
     }
 
     /// Ends once the sink has caught up, or its relation is quiet.
     async fn fill(&mut self, feed: &Feed) -> Result<()> {
         self.skip_if_delivered()?;
-        let mut changes = feed.subscribe(Start::After(self.extent.through));
+        let (last, next) = (self.extent.through, Time(self.extent.through.0 + 1));
+        let is_snapshot = needs_first_snapshot(&feed.node, self.sink, next);
+        let mut changes = feed.subscribe(if is_snapshot { Start::SnapshotAt(next) } else { Start::After(last) });
         let mut unwritten = Vec::new();
         // The sizes of the pieces that have a part of the present time.
         let mut unfinished = Vec::new();
-        let mut is_within_time = false;
+        let mut is_within_time = is_snapshot;
         let mut last_review = Instant::now();
         while let Some(change) = changes.try_next().await? {
             self.note_commits()?;

@@ -39,7 +39,12 @@ impl Feed {
             loop {
                 let held = || feed.node.sink_hold(feed.sink).unwrap_or(Time::MIN);
                 let held_before = held();
-                if let Start::After(time) = start {
+                let delivered = match start {
+                    Start::After(time) => Some(time),
+                    Start::SnapshotAt(created) => Some(Time(created.0 - 1)),
+                    Start::Snapshot | Start::Now => None,
+                };
+                if let Some(time) = delivered {
                     for await change in feed.clone().replay(time) {
                         let change = change?;
                         start = Start::After(change.time);
@@ -47,7 +52,9 @@ impl Feed {
                     }
                 }
                 // A hold that was already past it is not the outbox's doing.
-                let is_overtaken = |start, by_ms| matches!(start, Start::After(time) if held_before <= time && time.0 + by_ms < held().0);
+                let is_overtaken = |start, by_ms| {
+                    matches!(start, Start::After(time) | Start::SnapshotAt(time) if held_before <= time && time.0 + by_ms < held().0)
+                };
                 let mut changes = feed.subscribe(start);
                 let mut is_between_times = true;
                 while !(is_between_times && is_overtaken(start, MAX_SUBSCRIPTION_LAG_MS)) {

@@ -3,9 +3,11 @@
 //! Changes go to a temporary table, as rows of a kind and the values `c0`, `c1`, .... Those have the types of the user's table,
 //! with their lengths and scales, so they compare equal to what was written before.
 
+use std::collections::BTreeSet;
+
 use postgres_protocol::escape::escape_identifier;
 
-use super::target::Target;
+use super::target::{SelfReference, Target};
 use crate::sink::Columns;
 
 /// What a row of the temporary table is. The kinds are applied in this order.
@@ -102,11 +104,62 @@ impl Statements {
                         SELECT * FROM gone WHERE (SELECT count(*) FROM gone) > 0"
                 )
             }
-            (Kind::Inserted, _) => format!(
-                "INSERT INTO {table} ({columns}) SELECT {values} FROM {changes}
-                    WHERE {is_chosen} AND NOT EXISTS (SELECT FROM {table} t WHERE {has_key})"
-            ),
+            (Kind::Inserted, _) => self.insert(with_nulls, "true"),
         }
+    }
+
+    /// A row `t` of the table is in the way only if it `stays`.
+    fn insert(&self, with_nulls: bool, stays: &str) -> String {
+        let (table, columns, kind) = (&self.table, self.columns.join(", "), Kind::Inserted as u8);
+        let (is_chosen, has_key) = self.matching(with_nulls);
+        format!(
+            "INSERT INTO {table} AS t ({columns}) SELECT {} FROM pg_temp.deltrie_changes c
+                WHERE c.kind = {kind} AND {is_chosen} AND NOT EXISTS (SELECT FROM {table} t WHERE {has_key} AND {stays})",
+            self.each(|index, _| format!("c.c{index}"))
+        )
+    }
+
+    /// Applies all changes in one statement, since PostgreSQL checks the table's `references` at the end of each. It gives a count
+    /// for each kind, and then whether a reference is about to act on a row that is to stay as it is.
+    pub fn apply_at_once(&self, passes: &[bool], references: &[SelfReference]) -> String {
+        let key = Vec::from_iter(self.key.iter().map(|&index| self.columns[index].clone()));
+        let of =
+            |row: &str, columns: &[String]| Vec::from_iter(columns.iter().map(|it| format!("{row}.{it}"))).join(", ");
+        let needed = references.iter().flat_map(|it| it.from.iter().chain(&it.to)).chain(&key).cloned();
+        let needed = of("t", &Vec::from_iter(BTreeSet::from_iter(needed)));
+        // All its parts see the table as it was before.
+        let is_not_in =
+            |part: &str| format!("NOT EXISTS (SELECT FROM {part} p WHERE (p.tableoid, p.ctid) = (t.tableoid, t.ctid))");
+        let (mut parts, mut counts) = (Vec::new(), Vec::new());
+        for (kind, name) in KINDS.into_iter().zip(["deleted", "replaced", "updated", "inserted"]) {
+            for &with_nulls in passes {
+                let change = match kind {
+                    Kind::Inserted => self.insert(with_nulls, &is_not_in("deleted")),
+                    _ => self.apply(kind, with_nulls, Updating::InPlace),
+                };
+                parts.push(format!("{name}_{with_nulls} AS ({change} RETURNING t.tableoid, t.ctid, {needed})"));
+            }
+            let all = Vec::from_iter(passes.iter().map(|with_nulls| format!("TABLE {name}_{with_nulls}")));
+            parts.push(format!("{name} AS ({})", all.join(" UNION ALL ")));
+            counts.push(format!("(SELECT count(*) FROM {name})"));
+        }
+        let would_act = |SelfReference { from, to, .. }: &SelfReference| {
+            let named = of("t", &Vec::from_iter(BTreeSet::from_iter(key.iter().chain(to).cloned())));
+            format!(
+                " OR EXISTS (SELECT FROM
+                    (SELECT {named} FROM deleted t UNION ALL (SELECT {named} FROM replaced t EXCEPT SELECT {named} FROM updated t)) gone,
+                    (SELECT true, t.tableoid, t.ctid, {needed} FROM {} t UNION ALL SELECT false, * FROM updated
+                        UNION ALL SELECT false, * FROM inserted) t (deltrie_is_old)
+                    WHERE ({}) = ({}) AND (NOT deltrie_is_old OR {} AND {}))",
+                self.table,
+                of("t", from),
+                of("gone", to),
+                is_not_in("deleted"),
+                is_not_in("replaced"),
+            )
+        };
+        let would_act = String::from_iter(references.iter().filter(|it| it.acts).map(would_act));
+        format!("WITH {} SELECT {}, false{would_act}", parts.join(", "), counts.join(", "))
     }
 
     /// Conditions that a change's key has a NULL, or has none, and that a row of the table has that key.

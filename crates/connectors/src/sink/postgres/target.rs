@@ -3,8 +3,8 @@
 use arrow::array::StringArray;
 use arrow::datatypes::Field;
 use sql::{Error, Result, SqlState, SqlType};
-use tokio_postgres::Client;
 use tokio_postgres::types::{Oid, Type};
+use tokio_postgres::{Client, Row};
 
 use crate::postgres::describe;
 use crate::sink::Columns;
@@ -17,13 +17,22 @@ const FIND_TABLE: &str = "
 const FIND_COLUMNS: &str = "
     WITH RECURSIVE beneath AS (
         SELECT attname::text, attgenerated <> '' AS is_generated, format_type(atttypid, atttypmod) AS declared,
-            atttypid AS type, atttypmod AS modifier, 0 AS depth
+            atttypid AS type, atttypmod AS modifier, false AS is_array, 0 AS depth
         FROM pg_attribute WHERE attrelid = $1 AND attnum > 0 AND NOT attisdropped
       UNION ALL
         SELECT attname, is_generated, declared, CASE typtype WHEN 'd' THEN typbasetype ELSE typelem END,
-            greatest(modifier, typtypmod), depth + 1
+            greatest(modifier, typtypmod), is_array OR typtype <> 'd', depth + 1
         FROM beneath JOIN pg_type ON oid = type WHERE typtype = 'd' OR typcategory = 'A')
     SELECT DISTINCT ON (attname) * FROM beneath ORDER BY attname, depth DESC";
+const FIND_SELF_REFERENCES: &str = "
+    SELECT array_agg(quote_ident(own.attname) ORDER BY place), array_agg(quote_ident(other.attname) ORDER BY place),
+        bool_or(confdeltype IN ('c', 'n', 'd') OR confupdtype IN ('c', 'n', 'd'))
+    FROM pg_constraint, unnest(conkey, confkey) WITH ORDINALITY pair (own, other, place), pg_attribute own, pg_attribute other
+    WHERE conrelid = to_regclass($1) AND confrelid = conrelid
+        AND (own.attrelid, own.attnum, other.attrelid, other.attnum) = (conrelid, pair.own, conrelid, pair.other)
+    GROUP BY oid";
+/// The upper half of the modifier of an interval that has all its fields.
+const ALL_FIELDS: i32 = 0x7fff;
 /// The digits of a second that our times have.
 const MAX_PRECISION: i32 = 6;
 
@@ -43,6 +52,15 @@ pub struct Column {
     /// `None` for a type that is not built in.
     base: Option<Type>,
     modifier: Option<i32>,
+    is_array: bool,
+}
+
+/// A foreign key from a table to itself. Its columns are quoted.
+pub struct SelfReference {
+    pub from: Vec<String>,
+    pub to: Vec<String>,
+    /// Whether it changes or deletes the rows that refer to a value which goes.
+    pub acts: bool,
 }
 
 impl Target {
@@ -60,6 +78,7 @@ impl Target {
             declared: row.get(2),
             base: Type::from_oid(row.get(3)),
             modifier: Some(row.get(4)).filter(|modifier| *modifier >= 0),
+            is_array: row.get(5),
         });
         Ok(Self { table: found.get(1), progress: found.get(2), identity: found.get(3), columns: columns.collect() })
     }
@@ -69,6 +88,13 @@ impl Target {
         let query = "SELECT EXISTS (SELECT FROM pg_constraint WHERE confdeltype IN ('c', 'n', 'd')
             AND confrelid IN (SELECT to_regclass($1) UNION SELECT relid FROM pg_partition_tree(to_regclass($1))))";
         Ok(client.query_one(query, &[&self.table]).await.map_err(|error| describe(&error))?.get(0))
+    }
+
+    /// As they are now.
+    pub async fn self_references(&self, client: &Client) -> Result<Vec<SelfReference>> {
+        let found = client.query_typed(FIND_SELF_REFERENCES, &[(&self.table, Type::TEXT)]).await;
+        let reference = |row: Row| SelfReference { from: row.get(0), to: row.get(1), acts: row.get(2) };
+        Ok(found.map_err(|error| describe(&error))?.into_iter().map(reference).collect())
     }
 
     /// Fails if a column would round or cut a value in silence. One that is too small for a value says so by itself.
@@ -89,10 +115,8 @@ impl Target {
     /// Fails if one of the `texts` of our column `field` would be rounded or cut. Types are checked only when a sink gets its
     /// table, and not by the first release. Either side's may have been altered since.
     pub async fn check_values(&self, client: &Client, field: &Field, texts: &StringArray) -> Result<()> {
-        let Some(Column { name, declared, base, .. }) = self.inexact_column(field) else { return Ok(()) };
-        let ours =
-            if matches!(*base, Some(Type::NAME | Type::CHAR)) { SqlType::Text } else { SqlType::of_field(field) };
-        let query = format!("SELECT v FROM unnest($1) v WHERE v::{declared}::{ours} <> v::{ours} LIMIT 1");
+        let Some((Column { name, declared, .. }, is_changed)) = self.doubt(field, texts) else { return Ok(()) };
+        let query = format!("SELECT v FROM unnest($1) v WHERE {is_changed} LIMIT 1");
         let changed = client.query_typed(&query, &[(&Vec::from_iter(texts), Type::TEXT_ARRAY)]).await;
         let Some(row) = changed.map_err(|error| describe(&error))?.pop() else { return Ok(()) };
         let (table, value) = (&self.table, row.get::<_, &str>(0));
@@ -100,13 +124,37 @@ impl Target {
         Err(Error::new(SqlState::DATATYPE_MISMATCH, message).with_hint("Give it the type that it has here."))
     }
 
-    /// The column for `field`, unless it keeps every value of that type.
-    pub fn inexact_column(&self, field: &Field) -> Option<&Column> {
-        self.columns.iter().find(|it| it.name == *field.name()).filter(|it| !it.keeps(&SqlType::of_field(field), None))
+    /// The column for `field`, unless it surely keeps all the `texts`, and a condition for that it would change the text `v`.
+    pub fn doubt(&self, field: &Field, texts: &StringArray) -> Option<(&Column, String)> {
+        let column = self.columns.iter().find(|it| it.name == *field.name())?;
+        Some((column, column.changes(&SqlType::of_field(field), texts)?))
     }
 }
 
 impl Column {
+    fn changes(&self, ours: &SqlType, texts: &StringArray) -> Option<String> {
+        let (base, declared) = (self.base.as_ref()?, &self.declared);
+        let differs_as = |wider: &str| format!("v::{declared}::{wider} <> v::{wider}");
+        if matches!(*base, Type::NAME | Type::CHAR) {
+            return Some(differs_as("text"));
+        } else if *base == Type::VARCHAR && self.modifier.is_some() {
+            // Only blanks are cut in silence.
+            let has_blanks = texts.iter().flatten().any(|text| self.is_array || text.ends_with(' '));
+            return has_blanks.then(|| differs_as(if self.is_array { "text[]" } else { "text" }));
+        } else if !ours.item().unwrap_or(ours).is_text() {
+            return (!self.keeps(ours, None)).then(|| differs_as(&ours.to_string()));
+        }
+        // A text may be spelled anew, but PostgreSQL also passes over the parts of a time that a type has no room for.
+        let (widest, other_parts) = match *base {
+            Type::DATE | Type::TIMESTAMP | Type::TIMESTAMPTZ => ("timestamptz", ""),
+            Type::TIME | Type::TIMETZ => ("timetz", "|[0-9][-/][[:alnum:]]+[-/][0-9]"),
+            Type::INTERVAL => ("interval", ""),
+            _ => return (!self.keeps(ours, None)).then(|| differs_as(&ours.to_string())),
+        };
+        let differs = differs_as(&format!("{widest}{}", if self.is_array { "[]" } else { "" }));
+        Some(format!("{differs} OR v ~ ':[0-9]+[.][0-9]{{6}}0*[1-9]{other_parts}'"))
+    }
+
     fn keeps(&self, ours: &SqlType, our_modifier: Option<i32>) -> bool {
         let ours = ours.item().unwrap_or(ours);
         let (digits, scale) = match *ours {
@@ -114,6 +162,7 @@ impl Column {
             SqlType::Int32 => (10, 0),
             SqlType::Int64 => (19, 0),
             SqlType::Decimal(digits, scale) | SqlType::WideDecimal(digits, scale) => (digits, scale.into()),
+            SqlType::Numeric => (u8::MAX, our_modifier.map_or(i32::MAX, scale_in)),
             _ => (u8::MAX, i32::MAX),
         };
         let is_timestamp = matches!(ours, SqlType::Timestamp(_));
@@ -121,17 +170,24 @@ impl Column {
         match (base, self.modifier) {
             (&Type::FLOAT4, _) => *ours == SqlType::Float32 || digits <= 6,
             (&Type::FLOAT8, _) => matches!(ours, SqlType::Float32 | SqlType::Float64) || digits <= 15,
-            // The scale is in the lowest eleven bits, with a sign.
-            (&Type::NUMERIC, Some(modifier)) => scale <= ((modifier - 4) << 21) >> 21,
+            (&Type::NUMERIC, Some(modifier)) => scale <= scale_in(modifier),
             (&Type::MONEY, _) => scale <= 2,
-            (&Type::INT2 | &Type::INT4 | &Type::INT8, _) => scale <= 0 || scale == i32::MAX,
+            (&Type::INT2 | &Type::INT4 | &Type::INT8, _) => scale <= 0 || digits == u8::MAX,
             (&Type::DATE | &Type::TIME | &Type::TIMETZ, _) if is_timestamp => false,
+            (&Type::TIME, _) if matches!(ours, SqlType::Opaque(name) if &**name == "timetz") => false,
             (&Type::TIMESTAMP | &Type::TIMESTAMPTZ | &Type::TIME | &Type::TIMETZ, Some(precision)) => {
                 *ours == SqlType::Date || our_modifier.unwrap_or(MAX_PRECISION) <= precision
             }
-            (&Type::INTERVAL, Some(_)) => self.modifier == our_modifier,
+            (&Type::INTERVAL, Some(modifier)) => {
+                modifier >> 16 == ALL_FIELDS && our_modifier.unwrap_or(MAX_PRECISION) <= modifier & 0xffff
+            }
             (&Type::NAME | &Type::CHAR, _) => false,
             _ => true,
         }
     }
+}
+
+/// It is in the lowest eleven bits of a `NUMERIC`'s modifier, with a sign.
+fn scale_in(modifier: i32) -> i32 {
+    ((modifier - 4) << 21) >> 21
 }
