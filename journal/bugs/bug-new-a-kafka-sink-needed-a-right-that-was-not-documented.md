@@ -6,8 +6,8 @@
 
 **Cause:** To notice a topic that has lost its end, it now reads its last messages there.
 
-**Fix:** The manual and the changelog ask for that right. Without the read, the loss would go unnoticed. `CREATE SINK` does not check for it, and the sink shows the brokers' refusal until it is granted.
+**Fix:** The manual and the changelog ask for that right. Without the read, the loss would go unnoticed. `CREATE SINK` tries a read, and an older sink shows the brokers' refusal until it is granted.
 
-**Test:** None.
+**Test:** `test_create_sink_needs_the_right_to_read_its_topic` in `tests/test_kafka_topics.py`.
 
 **Cost:** One more right, before the upgrade.

@@ -11,4 +11,4 @@ It ends when its client leaves, or at `--max-query-seconds`. It takes no turns a
 
 **Test:** `test_a_producers_batch_is_converted_within_memory` and the next, in `tests/test_costly_rows.py`.
 
-**Cost:** A batch that needs more than its estimate can be refused while queries have the node's spare memory. Sources convert their rows elsewhere, and still have no such budget.
+**Cost:** A batch that needs more than its estimate can be refused while queries have the node's spare memory. [Sources](bug-new-a-source-converted-rows-with-no-budget.md) convert their rows elsewhere.

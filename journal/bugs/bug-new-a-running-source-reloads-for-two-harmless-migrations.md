@@ -6,8 +6,8 @@
 
 **Cause:** [The upstream's statistics](bug-new-some-changes-upstream-leave-no-trace.md) count changes to a whole catalog, and not those of one table.
 
-**Fix:** None yet. There was no time to try one. We kept the fix that caused it, since the bug before was worse.
+**Fix:** The source looks for the dead rows of its own tables and labels instead. Starting again for a new column no longer counts as having been away.
 
-**Test:** `tests/known_bugs/test_needless_reloads.py`, which is expected to fail.
+**Test:** `test_changes_to_other_things_cost_no_snapshot` in `tests/test_postgres_source_traces.py`.
 
-**Cost:** None yet.
+**Cost:** That of the linked fix.

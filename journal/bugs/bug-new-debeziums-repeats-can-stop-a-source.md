@@ -6,8 +6,12 @@
 
 **Cause:** [The check for a doubtful NULL](bug-new-debeziums-null-erased-a-long-array.md) trusts only an old value that is not NULL.
 
-**Fix:** None yet. An old row with other columns than its key could be taken as whole. We did not build that, since `REPLICA IDENTITY USING INDEX` gives such rows too, and the NULL would then be stored in silence.
+**Fix:** An old row with more than the key can't simply be taken as whole. We asked Debezium 3.7.1: under `REPLICA IDENTITY USING INDEX` it gives the index's columns, and makes up a zero or the default for each other one that is `NOT NULL`.
+But such a row comes only if a column of the index has changed, and then has that column's last value, which our table has too. So an update is doubted only if one of its changed columns has, as its old value, the one that we hold. A repeat's old values are older than ours.
 
-**Test:** `tests/known_bugs/test_repeated_events.py`, which is expected to fail.
+**Still open:** A repeat still stops the source if such a column has since got its old value back, or is not declared here. Event and table are then just as after an update under an index.
+The position in `source` could tell them apart, but it starts again when the upstream is replaced, and a new event that passed for a repeat would store its NULL in silence.
 
-**Cost:** None yet.
+**Test:** `test_debezium_may_send_whole_rows_twice` and the next, in `tests/test_kafka_decoding.py`. What is open is in `tests/known_bugs/test_debezium.py`.
+
+**Cost:** An update with a NULL array is parsed a second time. That was not timed.

@@ -14,17 +14,24 @@
 **Fix:** A table with a column that names objects is stopped. A digest of all names would reload at every `CREATE` or `DROP`, and asking which objects the column names means scanning the table at each look.
 Only `regconfig` and `regdictionary` get a digest, as their catalogs hardly change. `deltrie_sinks` has a `regclass`, and is no longer followed.
 
-For the others there is one trace: the server counts the rows that are updated and deleted in each table of its catalog. Those counters are the whole database's, so each counts only where it can matter.
+For the others we first took the server's statistics, which count the updated and deleted rows in each table of its catalog. They can be 10 s late, a crash resets them, and a standby has none.
+They also count for the whole database, which [cost needless snapshots](bug-new-a-running-source-reloads-for-two-harmless-migrations.md). Waiting for them proves nothing, since a busy session can hold its counts back for as long as it likes.
 
-2. A rename of any label, when our enum has gained one. Reloading at every use of two new labels would be exact, but an ordinary migration does that.
-3. A loss of any partition, when a source with a root starts again. A running source looks every second, and would otherwise reload for other tables' daily drops.
-4. A loss of any publication's entry, for a table with a filter or a partition that is published alone.
+We had guessed that there was no other trace. But our own slot makes PostgreSQL keep the catalog's dead rows until we have passed them, through vacuums and crashes, and on a standby. No query can read one, but any user can detect it:
 
-With the counters alone, seed 705 still failed on one of two versions, since they came a second late. So a lifted filter is also seen directly: from each announcement of a table in the log to a later look, its rows are sent back for the server to judge. That needs a snapshot by this release, and the filter's columns to be published.
+2. `currtid2` leads from an old version of a row to its newest. Trying every place in `pg_enum` shows exactly which new labels have had another name.
+3. `EXPLAIN ANALYZE` of a bitmap scan gives the entries that it met in the index, and the rows that were alive. The difference counts the dead rows of one root in `pg_inherits`, and the source reloads when that grows.
+4. The same count, of the publication's entries. It also covers a case that the statistics had not been asked about: a partition that gets an entry of its own, with a filter, for a while.
 
-**Still open:** The counters can be 10 s late. A crash resets them, a standby has none, and `track_counts` turns them off. The third case is also missed within one second of a running source.
-Without them we know of no trace. The log announces the table again, but it does so after each `ANALYZE` too.
+A row that is being inserted looks dead too. An `ATTACH` may take hours, so a running source leaves that count alone while one holds its locks. A snapshot is begun again if the count has grown, since it can't tell whether that was before its own moment.
 
-**Test:** `test_an_entry_of_the_publication_may_come_and_go_unseen` in `tests/test_postgres_source_ddl.py`, and the five after it. What is open is in `tests/known_bugs/test_postgres_source_traces.py`.
+A lifted filter is also seen directly: from each announcement of a table in the log to a later look, its rows are sent back for the server to judge.
 
-**Cost:** Some reloads for changes to other tables. While a source catches up, a filter's columns travel back, which was not timed. A table with a `regclass` can be followed only if the publication leaves that column out.
+**Still open:** Dead rows can be counted, but not told apart. An older one that goes hides a new one. So after any reconnection older ones excuse nothing, unless the statistics are there and have not moved.
+A running source can't be so strict, or one dropped partition would have it reload again and again. It misses a partition or an entry that comes and goes between the very two looks between which an older one's row is cleaned up.
+It also learns late of a partition that comes and goes between two looks while another `ATTACH` is open.
+
+**Test:** `tests/test_postgres_source_traces.py`, which runs without statistics. What is open is in `tests/known_bugs/test_hidden_traces.py`.
+
+**Cost:** With partitions or filters, each look takes up to five more round trips. While a source catches up, a filter's columns travel back. Neither was timed. A source that connects again beside such dead rows may reload for nothing, and on a standby always does.
+A table with a `regclass` can be followed only if the publication leaves that column out.

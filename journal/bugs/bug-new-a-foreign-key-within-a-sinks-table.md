@@ -1,0 +1,13 @@
+# A foreign key within a sink's table changed its rows, or held it up
+
+**Found by:** a model that tested clients and connectors from outside.
+
+**Showed as:** With `boss REFERENCES t ON DELETE CASCADE`, deleting one row here deleted others there, and the sink said `running`. With a plain key, adding a row and pointing another at it failed for ever.
+
+**Cause:** Deletions, updates and insertions were three statements, and PostgreSQL checks a key, and acts on it, after each. No order of them suits every change.
+
+**Fix:** For such a table they are parts of one statement. That also looks for rows which still refer to a value that goes, and the sink then rolls back and waits. The keys are looked up for each time, since one may be added at any moment.
+
+**Test:** `test_a_foreign_key_within_its_table_neither_holds_it_up_nor_changes_a_row` in `tests/test_postgres_sink.py`.
+
+**Cost:** One more round trip for each time with changes, which was not timed. A key that only one partition has, or that leads back through another table, counts as a trigger does: the sink finds its work when it next changes that row.
