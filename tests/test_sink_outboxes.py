@@ -4,7 +4,7 @@ import contextlib
 import hashlib
 
 import psycopg
-from confluent_kafka.admin import ConfigResource
+from confluent_kafka.admin import AdminClient, AlterConfigOpType, ConfigEntry, ConfigResource
 from harness import deltrie, eventually
 from test_sinks import failure, now, postgres, times_in, wait_delivered  # noqa: F401
 
@@ -134,8 +134,10 @@ def test_a_kafka_sink_that_is_down_before_its_first_snapshot_gets_an_outbox_with
     assert "max.message.bytes" in failure(node)
     rounds.write()
     cluster.restart_all()
-    roomy = ConfigResource("topic", topic.name, {"max.message.bytes": "1000000"})
-    broker.admin.alter_configs([roomy])[roomy].result(30)
+    usual = ConfigEntry("max.message.bytes", None, incremental_operation=AlterConfigOpType.DELETE)
+    roomy = ConfigResource("topic", topic.name, incremental_configs=[usual])
+    admin = AdminClient(broker.settings)
+    admin.incremental_alter_configs([roomy])[roomy].result(30)
     wait_delivered(node)
     assert list(times_in(topic).values()) == rounds.times()
     eventually(lambda: 0 < sum(outboxes(node)) < 100_000, what="an empty outbox")

@@ -118,7 +118,7 @@ impl Column {
     fn take_harmless_changes(&mut self, later: &Self) {
         // The first matters only beside a new file. The others follow from the column's type and its facts.
         (self.version, self.missing) = (later.version.clone(), later.missing.clone());
-        (self.base_oid, self.declared) = (later.base_oid, later.declared.clone());
+        (self.base, self.outer_base) = (later.base.clone(), later.outer_base.clone());
         self.has_alterable_type = later.has_alterable_type;
         self.facts = self.facts.or(later.facts);
         if let (Some(known), Some(later)) = (&mut self.enum_type, &later.enum_type)

@@ -79,10 +79,11 @@ pub struct Column {
     pub name: String,
     pub type_oid: Oid,
     pub modifier: i32,
-    /// The type itself, or what a domain is over.
-    pub base_oid: Oid,
-    /// That type in SQL, if its id does not say all.
-    pub declared: Option<String>,
+    /// The type itself, or what is beneath all its domains.
+    pub base: Option<Base>,
+    /// The same beneath only one, which is all that the first release knows.
+    #[serde(flatten)]
+    pub outer_base: Base,
     pub enum_type: Option<Enum>,
     /// Whether its values are printed with the names of tables, roles or the like.
     #[serde(default)]
@@ -96,6 +97,14 @@ pub struct Column {
     pub missing: Option<String>,
     /// A digest of its row in the catalog, and of all within its type that decides how a value is printed, except `enum_type`.
     pub facts: Option<i64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Base {
+    #[serde(rename = "base_oid")]
+    oid: Oid,
+    /// That type in SQL, if its id does not say all.
+    declared: Option<String>,
 }
 
 /// The type of a column, or of its items.
@@ -135,7 +144,7 @@ impl Shape {
 
     /// Whether two keys that differ upstream can be equal here. How `citext` folds case depends on the upstream's locale.
     pub fn has_loose_key(&self) -> bool {
-        self.key().iter().any(|&position| self.columns[position].declared.as_deref() == Some("citext"))
+        self.key().iter().any(|&position| self.columns[position].base().declared.as_deref() == Some("citext"))
     }
 
     /// Why no table can follow it.
@@ -178,6 +187,10 @@ impl Column {
         )
     }
 
+    fn base(&self) -> &Base {
+        self.base.as_ref().unwrap_or(&self.outer_base)
+    }
+
     pub fn labels(&self) -> &[(Oid, String)] {
         self.enum_type.as_ref().map_or(&[], |it| &it.labels)
     }
@@ -194,13 +207,13 @@ impl Column {
     /// All that decides our type for it. The ids of types that are not built in differ between databases.
     fn portable_type(&self) -> (Option<Type>, Option<&str>, Option<(&str, bool)>) {
         let enum_type = self.enum_type.as_ref().map(|it| (it.name.as_str(), it.is_array));
-        (Type::from_oid(self.base_oid), self.declared.as_deref(), enum_type)
+        (Type::from_oid(self.base().oid), self.base().declared.as_deref(), enum_type)
     }
 
     /// The closest type that our tables accept, which in the end is text.
     fn sql_type(&self, is_key: bool) -> String {
-        let ours = Type::from_oid(self.base_oid).and_then(|known| pg_types::sql_type(&known));
-        let declared = self.declared.clone().filter(|name| ours.is_some() || name == "citext");
+        let ours = Type::from_oid(self.base().oid).and_then(|known| pg_types::sql_type(&known));
+        let declared = self.base().declared.clone().filter(|name| ours.is_some() || name == "citext");
         // A plain CHAR has the length 1.
         let plain = ours.map(|ours| match ours.item() {
             None if ours == SqlType::Char => "bpchar".to_owned(),

@@ -111,11 +111,15 @@ SELECT json_build_object(
             'name', a.attname,
             'type_oid', a.atttypid::int8,
             'modifier', a.atttypmod,
-            'base_oid', base.oid::int8,
+            'base_oid', outer_base.oid::int8,
             'declared', CASE
+                WHEN outer_base.modifier >= 0 THEN format_type(outer_base.oid, outer_base.modifier)
+                WHEN outer_base.own_name = 'citext' THEN 'citext'
+            END,
+            'base', json_build_object('base_oid', base.oid::int8, 'declared', CASE
                 WHEN greatest(a.atttypmod, base.modifier) >= 0 THEN format_type(base.oid, greatest(a.atttypmod, base.modifier))
                 WHEN base.name = 'citext' THEN 'citext'
-            END,
+            END),
             'enum_type', base.enum_type,
             'names_objects', base.names_objects,
             'has_alterable_type', base.is_alterable,
@@ -133,6 +137,10 @@ SELECT json_build_object(
         ) ORDER BY a.attnum)
         FROM pg_attribute a
         JOIN types base ON base.type = a.atttypid
+        CROSS JOIN LATERAL (
+            SELECT coalesce(nullif(typbasetype, 0), oid), greatest(a.atttypmod, typtypmod), typname
+            FROM pg_type WHERE oid = a.atttypid OFFSET 0
+        ) outer_base (oid, modifier, own_name)
         WHERE a.attrelid = c.oid AND a.attnum > 0 AND NOT a.attisdropped AND coalesce(
             a.attnum = ANY (own.prattrs::int2[]),
             a.attgenerated = '' OR a.attgenerated = 's' AND to_jsonb(p) ->> 'pubgencols' = 's'
