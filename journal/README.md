@@ -519,6 +519,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A finished restore freed the producers that a later one held back](bugs/bug-new-a-finished-restore-freed-anothers-producers.md)
 - [A float was printed differently from PostgreSQL](bugs/bug-new-a-float-was-printed-differently.md)
 - [A follower never caught up on a slow link](bugs/bug-new-a-follower-never-caught-up-on-a-slow-link.md)
+- [A foreign key within a sink's table changed its rows, or held it up](bugs/bug-new-a-foreign-key-within-a-sinks-table.md)
 - [A former administrator could write, though that was never granted](bugs/bug-new-a-former-administrator-kept-write.md)
 - [A frame's `EXCLUDE` was a syntax error](bugs/bug-new-a-frames-exclude-was-a-syntax-error.md)
 - [A frozen node made a dropped source's slot again](bugs/bug-new-a-frozen-node-made-a-dropped-sources-slot.md)
@@ -570,6 +571,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A mistaken type kept a table out of a restore](bugs/bug-new-a-mistaken-type-kept-a-table-out-of-a-restore.md)
 - [A name such as `and` or `union` hid a chain that overflowed the stack](bugs/bug-new-a-name-like-and-hid-a-deep-chain.md)
 - [A name with a dot replaced another's view](bugs/bug-new-a-name-with-a-dot-replaced-anothers-view.md)
+- [A new column's type was altered unseen](bugs/bug-new-a-new-columns-type-was-altered-unseen.md)
 - [A new coordinator started the search for members afresh](bugs/bug-new-a-new-coordinator-starts-the-search-for-members-afresh.md)
 - [A new file is taken for one that the last release loaded](bugs/bug-new-a-new-file-is-taken-for-one-that-the-last-release-loaded.md)
 - [A new label of an enum failed its readers](bugs/bug-new-a-new-label-failed-readers.md)
@@ -650,6 +652,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A sink went on into a topic that had been created again](bugs/bug-new-a-sink-went-on-into-another-topic.md)
 - [A sink wrote another column](bugs/bug-new-a-sink-wrote-another-column.md)
 - [A sink's second snapshot emptied other tables](bugs/bug-new-a-sinks-snapshot-emptied-other-tables.md)
+- [A sink's table cut its texts](bugs/bug-new-a-sinks-table-cut-its-texts.md)
 - [A sink's table rounded its values](bugs/bug-new-a-sinks-table-rounded-its-values.md)
 - [A sink's types were checked only when it connected, and an old sink's never](bugs/bug-new-a-sinks-types-were-checked-only-when-it-connected.md)
 - [A slow coordinator resigns though no other can be elected](bugs/bug-new-a-slow-coordinator-resigns-though-no-other-can-be-elected.md)
@@ -658,6 +661,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A small, busy node refused writes while its disk was empty](bugs/bug-new-a-small-busy-node-refused-writes.md)
 - [A small query is refused beside a greedy one](bugs/bug-new-a-small-query-is-refused-beside-a-greedy-one.md)
 - [A small worker computed its views from their tables after a restart](bugs/bug-new-a-small-worker-computed-its-views-again.md)
+- [A source converted rows with no budget](bugs/bug-new-a-source-converted-rows-with-no-budget.md)
 - [A source misses rows of a table that was briefly unlogged](bugs/bug-new-a-source-misses-rows-of-a-briefly-unlogged-table.md)
 - [A source passed DDL that waited for a standby](bugs/bug-new-a-source-passed-ddl-that-waited-for-a-standby.md)
 - [A source retried for ever what could not pass](bugs/bug-new-a-source-retried-for-ever-what-could-not-pass.md)
@@ -749,6 +753,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [An unused call of a sequence was left out](bugs/bug-new-an-unused-call-of-a-sequence-was-left-out.md)
 - [An upgrade can cut a long answer short](bugs/bug-new-an-upgrade-can-cut-a-long-answer-short.md)
 - [An upgrade changed a table's rules](bugs/bug-new-an-upgrade-changed-a-tables-rules.md)
+- [An upgraded source stopped at the sinks' table](bugs/bug-new-an-upgraded-source-stopped-at-the-sinks-table.md)
 - [An upstream that was put back just after a snapshot was not noticed](bugs/bug-new-an-upstream-put-back-after-a-snapshot-was-not-noticed.md)
 - [AS OF read a table that its transaction had dropped](bugs/bug-new-as-of-read-a-table-that-its-transaction-had-dropped.md)
 - [Binary keys, and Debezium's units, were misread in Avro](bugs/bug-new-avros-keys-and-debeziums-units-were-misread.md)
@@ -859,6 +864,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [SET DEFAULT took a default that could not be bound](bugs/bug-new-set-default-took-a-default-that-could-not-be-bound.md)
 - [Shards do not move back in a wave of restarts](bugs/bug-new-shards-do-not-move-back-in-a-wave-of-restarts.md)
 - [Some changes upstream leave a source no trace](bugs/bug-new-some-changes-upstream-leave-no-trace.md)
+- [Some sinks that were down had no outbox](bugs/bug-new-some-sinks-that-were-down-had-no-outbox.md)
 - [`sslmode` was passed over](bugs/bug-new-sslmode-was-passed-over.md)
 - [`/status` and `/metrics` waited for a busy worker](bugs/bug-new-status-and-metrics-wait-for-a-busy-worker.md)
 - [Tests took ports without looking](bugs/bug-new-tests-took-ports-without-looking.md)
