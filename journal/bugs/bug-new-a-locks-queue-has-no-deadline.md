@@ -43,7 +43,8 @@ That holds in any wait, and through the parts of a staged write. Nobody knows ho
 
 | Time that counts as lost | Why |
 | --- | --- |
-| Every stall since it was sent, if a generation has ended or a node was named as slow | |
+| Every stall since it was sent, if a generation has ended | |
+| All the time for which a node is named as distant or pausing, within a minute of the first time in a generation | Without this, an `ALTER` beside a node 200 ms away passed 17 s in 2 runs of 16: no tick took a second, so none of its time was lost. Without the minute, no long statement could ever run in such a cluster. |
 | Otherwise only a stall that has lasted 3 s and is not over | A cut link takes 7 s to be found. But a long tick of a busy cluster must not end a statement afterwards. |
 | Not even that, once the statement has a write of over 250,000 rows or 32 MiB, or changes over 100 entries of the catalog | The tick may be its own. Such a statement can thus be late by the time that a failure takes to be found. |
 

@@ -17,6 +17,7 @@ mod tests;
 use std::pin::pin;
 use std::time::{Duration, Instant};
 
+use control::{Slowness, Straggler};
 use sql::Result;
 
 pub(crate) use self::clock::{Unanswered, Wait, expect_long_ticks, next_part, unanswered, waited};
@@ -38,6 +39,9 @@ const STALL_IN_A_FAILURE: Duration = Duration::from_secs(1);
 const LAST_TRY: Duration = Duration::from_millis(1500);
 /// Between attempts at something that a failure made impossible for now.
 const RETRY_PAUSE: Duration = Duration::from_millis(25);
+/// A node that is distant, or that pauses, counts as failing for this long. After that it is how the cluster is, until the next
+/// generation, or no long statement could ever run beside it.
+const UPSET: Duration = Duration::from_secs(60);
 /// Enough to fill [`TIME_LIMIT`].
 const RECENT_STALLS: usize = 16;
 
@@ -61,9 +65,18 @@ pub(crate) struct Pulse {
     /// The start and the end of the latest, newest first. They include the shorter ones beside a slow node.
     recent_stalls: [[Instant; 2]; RECENT_STALLS],
     /// When the coordinator was last heard to name a slow node.
-    pub straggler_named: Instant,
+    straggler_named: Instant,
+    upset: Option<Upset>,
     /// Whether ticks take no writes for now, because some node has no room.
     writes_stand_still: bool,
+}
+
+/// When a node was first named as distant or pausing, and the latest stretch in which it was, within [`UPSET`] of that.
+#[derive(Clone, Copy)]
+struct Upset {
+    first: Instant,
+    from: Instant,
+    until: Instant,
 }
 
 impl Pulse {
@@ -74,6 +87,7 @@ impl Pulse {
             stalled: Duration::ZERO,
             recent_stalls: [[now; 2]; RECENT_STALLS],
             straggler_named: now,
+            upset: None,
             writes_stand_still: false,
         }
     }
@@ -84,6 +98,26 @@ impl Pulse {
             self.recent_stalls[0] = [self.committed, now];
         }
         (self.stalled, self.committed, self.writes_stand_still) = (self.all_stalls(now), now, writes_stand_still);
+    }
+
+    pub fn name_stragglers(&mut self, stragglers: &[Straggler], now: Instant) {
+        if !stragglers.is_empty() {
+            self.straggler_named = now;
+        }
+        // A slow disk or a lack of cores may come of a statement's own work.
+        if stragglers.iter().any(|it| matches!(it.slowness, Slowness::Distant { .. } | Slowness::Pausing { .. })) {
+            self.note_upset(now);
+        }
+    }
+
+    fn note_upset(&mut self, now: Instant) {
+        self.upset = Some(match self.upset {
+            Some(over) if now > over.first + UPSET && over.first >= self.generation_ended => over,
+            Some(Upset { first, from, until }) if now <= first + UPSET => {
+                Upset { first, from: if now < until + STALL { from } else { now }, until: now }
+            }
+            _ => Upset { first: now, from: now, until: now },
+        });
     }
 
     /// For how long ticks have been standing still, if they are.
@@ -117,11 +151,13 @@ impl Pulse {
     /// It can't be known how much work is left, so this ends long work too. But it does so only in the work's first 15 s, when
     /// little is lost, and only for a delay that the margin between the deadline and the promise does not cover.
     pub fn has_made_late(&self, request: Unanswered, now: Instant) -> bool {
-        let lost = match self.generation_ended.max(self.straggler_named) > request.sent {
+        let stalled = match self.generation_ended > request.sent {
             true => self.lost_since(request.sent, now),
             // A cut link or a hung disk takes seconds to be found. A stall that has ended by itself was only a long tick.
             false => self.stall(now).filter(|_| !request.has_long_ticks).unwrap_or_default(),
         };
+        let slowed = self.upset.map(|upset| upset.until.saturating_duration_since(upset.from.max(request.sent)));
+        let lost = stalled.max(slowed.unwrap_or_default());
         lost >= PROMISE - TIME_LIMIT && (TIME_LIMIT..PROMISE + lost).contains(&(now - request.sent))
     }
 

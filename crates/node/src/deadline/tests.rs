@@ -186,6 +186,23 @@ fn work_is_not_made_late_by_a_quick_takeover_nor_by_any_failure_once_it_is_long(
 }
 
 #[test]
+fn a_distant_node_makes_statements_late_though_ticks_go_on_but_only_in_its_first_minute() {
+    let origin = Instant::now();
+    let at = |second| origin + Duration::from_secs(second);
+    let refused_at = |sent_s| {
+        let mut pulse = Pulse::new(origin);
+        (1..200).find(|&second| {
+            pulse.commit(at(second), false);
+            if second >= 20 {
+                pulse.note_upset(at(second));
+            }
+            pulse.has_made_late(Unanswered { sent: at(sent_s), has_long_ticks: false }, at(second))
+        })
+    };
+    assert_eq!([0, 10, 50, 80].map(refused_at), [None, Some(23), Some(63), None]);
+}
+
+#[test]
 fn a_long_tick_is_no_failure_if_it_has_ended_or_may_be_the_request_s_own() {
     assert_eq!(made_late_at([4, 12], None, false), None);
     assert_eq!(made_late_at([9, 17], None, true), None);

@@ -100,9 +100,8 @@ impl Ingest {
     pub fn give_up_stalled_writes(&self) {
         let core = &self.core;
         let now = Instant::now();
-        if !core.control.outlook().stragglers.is_empty() {
-            core.pulse.lock().straggler_named = now;
-        }
+        let stragglers = core.control.outlook().stragglers;
+        core.pulse.lock().name_stragglers(&stragglers, now);
         let (pulse, is_drained) = (*core.pulse.lock(), *core.drained.borrow());
         let is_overdue = |write: &Write| match write.needs_only_ticks() {
             _ if is_drained || write.unanswered.is_some_and(|request| pulse.has_made_late(request, now)) => true,
