@@ -1,15 +1,10 @@
 """Known issues in which a promise is kept only in part. Each test is expected to fail, and the README describes it."""
 
-import os
 import time
 
-import numpy as np
-import pyarrow as pa
-from harness import Producer, eventually
+from harness import eventually
 from harness.faults import with_failing_snapshots_switch, with_slow_disk_switch
 from harness.known import KnownIssue, known_issue, known_outage
-from harness.scales import Scales
-from test_state import assert_shrinks
 
 pytestmark = known_issue
 
@@ -53,29 +48,3 @@ def test_a_restarted_nodes_copies_become_whole_while_no_snapshot_can_be_finished
     assert cluster.wait_whole()[2].sql("SELECT * FROM t") == [("a",)]
     if short:
         raise KnownIssue(f"{short} shards were short of copies, for want of a few ticks")
-
-
-def test_a_disk_stays_within_3x_while_a_small_table_is_rewritten_as_fast_as_it_can_be(
-    start_cluster,
-):
-    cluster = start_cluster(nodes=2, workers=1, flags=["--copies", 2, "--memory", "2GiB"])
-    scales, lot_rows, lots = Scales(cluster), 1000, 16
-    cluster[0].sql("CREATE TABLE notes (id BIGINT NOT NULL, body TEXT) WITH (key = 'id')")
-    bodies = pa.array([os.urandom(2000).hex() for _ in range(lot_rows)])
-
-    def lot(number, diff):
-        ids = np.arange(lot_rows) + number * lot_rows
-        return pa.record_batch({"id": ids, "body": bodies, "_diff": [diff] * lot_rows})
-
-    with scales.heaviest() as heaviest, Producer(cluster[0], "notes") as producer:
-        for number in range(5 * lots):
-            old = [lot(number - lots, -1)] if number >= lots else []
-            producer.write(number + 1, pa.concat_batches([lot(number, 1), *old]))
-    assert_shrinks(scales, {"notes": lots * lot_rows})
-    lives = scales.live({"notes": lots * lot_rows})
-    disk_over_live = max(live.ratios(weight)[2] for live, weight in zip(lives, heaviest))
-    assert cluster[0].sql("SELECT count(*), min(id) FROM notes") == [(lots * lot_rows, 4 * lots * lot_rows)]
-    # Nine times the live size is sent, and each update may be both in the log and in a snapshot.
-    assert disk_over_live <= 2 * 9
-    if disk_over_live > 3:
-        raise KnownIssue(f"a disk held {disk_over_live:.1f} times its live size")

@@ -132,6 +132,8 @@ impl Headroom {
     pub const NONE_YET: Headroom = Headroom::BytesAWorker(0);
     /// There is none, but not because of writes. So the smallest ticks go on.
     pub const SMALL_WRITES: Headroom = Headroom::BytesAWorker(1);
+    /// For deletes: there is room, but checkpoints have fallen behind what is retracted. So large writes that retract wait a while.
+    pub const AFTER_CHECKPOINT: Headroom = Headroom::BytesAWorker(2);
 
     pub fn full(self) -> Option<Resource> {
         if let Headroom::Full(resource) = self { Some(resource) } else { None }

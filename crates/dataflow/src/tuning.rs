@@ -19,6 +19,8 @@ pub struct Tuning {
     /// The history since the last checkpoint may take this share of a worker's live bytes. With the insertions that it
     /// keeps from cancelling, and the usual garbage, a half keeps the worker within three times its live size.
     pub held_history_percent: usize,
+    /// However little is live, snapshots keep this much history that no reader holds.
+    pub min_unheld_bytes: u64,
     /// What one pass of a background round may cost a worker, in rows of slow work. It is half a second.
     pub pass_updates: usize,
     /// Tells slow expressions from fast ones. The default stands still, so that a run can be replayed.
@@ -37,6 +39,7 @@ impl Default for Tuning {
             review_ms: 100,
             tidy_ms: 0,
             held_history_percent: 50,
+            min_unheld_bytes: 512 << 10,
             pass_updates: 1_000_000,
             clock: || Duration::ZERO,
             wall_clock: || Duration::ZERO,

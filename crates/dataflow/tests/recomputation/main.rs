@@ -105,6 +105,14 @@ fn new_and_lagging_views_stay_right_when_workers_return_and_rebuilds_are_cut_sho
 }
 
 #[test]
+fn views_are_right_at_every_time_that_is_left_when_snapshots_lack_the_history_that_nobody_held() {
+    let tuning = Tuning { allowance_updates: 4_500, min_unheld_bytes: 0, ..Tuning::default() };
+    for tuning in [tuning, feverish(tuning)] {
+        assert!(run(Weather { failures: true, absences: true, new_views: true, tuning }).lost_histories > 0);
+    }
+}
+
+#[test]
 fn views_that_are_emptied_at_any_step_are_right_whenever_they_can_be_read() {
     let mut seen = Seen::default();
     for seed in seeds(32) {

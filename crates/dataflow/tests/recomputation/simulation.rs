@@ -43,6 +43,7 @@ pub struct Seen {
     pub errors: usize,
     pub lagging: usize,
     pub increments: usize,
+    pub lost_histories: usize,
     /// Views that a worker took from snapshots, and brought up to date.
     pub restored_views: u64,
     /// Views that a worker went on building from where an earlier generation had stopped.
@@ -351,7 +352,8 @@ impl<'a> Simulation<'a> {
         };
         let name = self.definitions[view].name;
         let has_history = readers.iter().all(|reader| reader.since <= self.since().max(created));
-        assert!(has_history || self.memory.is_some(), "{name} lost history");
+        assert!(has_history || self.memory.is_some() || self.drops_unheld_history(), "{name} lost history");
+        self.seen.lost_histories += usize::from(!has_history);
         if self.memory.is_some() && readers.iter().any(|reader| reader.failure().is_some()) {
             self.seen.emptied += 1;
             return false;

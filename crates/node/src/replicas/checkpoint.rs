@@ -11,7 +11,7 @@ use anyhow::{Context, Result, ensure};
 use control::{Checkpoints, Shard};
 use dataflow::{Image, SavedViews, SnapshotPlan};
 use futures::future::join_all;
-use repr::{HashRange, Time};
+use repr::{ArrangementId, HashRange, Time};
 use store::{Description, Page, Snapshot, SnapshotId, SnapshotWriter, VIEW_SPINE_BIT, WrittenSection};
 use trace::{Chunk, Compaction};
 
@@ -32,6 +32,14 @@ const PAGE_BYTES: usize = 256 << 10;
 const MAX_UNSENT_BYTES: usize = 64 << 20;
 /// On a small node they take only a few percent of the limit.
 const MEMORY_BYTES_AN_UNSENT_BYTE: usize = 32;
+
+/// The history that the whole cluster's readers rely on.
+#[derive(Clone, Default)]
+pub struct Held {
+    /// Of every arrangement.
+    pub since: Time,
+    pub holds: Arc<BTreeMap<ArrangementId, Time>>,
+}
 
 /// See [`sql::saved_views_id`].
 fn saved_views_id() -> u64 {
@@ -62,15 +70,18 @@ pub async fn is_due(
     age: Duration,
 ) -> bool {
     let ask = async |worker: usize| {
-        !checkpoints.is_tables_only
-            && core.workers.ask(worker, |worker_state| worker_state.worker.wants_checkpoint()).await
-            || schedule::worker_is_due(
-                &weigh_owned(core, local_topology, worker, checkpoints).await,
-                age,
-                disks(core, local_topology),
-            )
+        let shards = weigh_owned(core, local_topology, worker, checkpoints).await;
+        let disks = disks(core, local_topology);
+        let saved_live_bytes = core.keeping.lock().saved_live_bytes.get(&worker).copied().unwrap_or(0);
+        let is_due = schedule::worker_is_due(&shards, age, disks)
+            || schedule::has_shrunk(&shards, saved_live_bytes)
+            || !checkpoints.is_tables_only
+                && core.workers.ask(worker, |worker_state| worker_state.worker.wants_checkpoint()).await;
+        (is_due, schedule::live_bytes(&shards))
     };
-    join_all((0..core.workers.count()).map(ask)).await.contains(&true)
+    let answers = join_all((0..core.workers.count()).map(ask)).await;
+    core.keeping.lock().churn.note_live(answers.iter().map(|(_, live_bytes)| live_bytes).sum());
+    answers.iter().any(|(is_due, _)| *is_due)
 }
 
 /// Waits while a worker's views are being taken over, but only until the generation is `max_age` old.
@@ -89,6 +100,11 @@ pub async fn save_owned(core: &Arc<Replication>, local_topology: &LocalTopology,
         give_way_to_takeover(core, worker, MAX_TAKEOVER_WAIT).await;
         let shards = weigh_owned(core, local_topology, worker, checkpoints).await;
         let bases = schedule::choose_bases(&shards, disks(core, local_topology));
+        {
+            let keeping = &mut *core.keeping.lock();
+            keeping.saved_live_bytes.insert(worker, schedule::live_bytes(&shards));
+            keeping.churn.note_live(keeping.saved_live_bytes.values().sum());
+        }
         for shard in owned(local_topology, worker) {
             let range = shard.range;
             if core.store.pending(range, checkpoints.target).is_none()
@@ -112,6 +128,18 @@ fn disks(core: &Replication, local_topology: &LocalTopology) -> Disks {
     Disks::of(pressure, core.disk.lock().is_short(), local_topology.topology.copies, core.workers.count())
 }
 
+/// What a worker would save at a time, or else at its last commit.
+async fn image(core: &Replication, worker: usize, through: Option<Time>) -> Option<Image> {
+    let Held { since, holds } = core.held.lock().clone();
+    // A subscriber holds only the version that it has reached, and will need the history of the next.
+    let catalog = core.progress.borrow().catalog.clone();
+    let since = catalog.retired().map(|(_, switch)| switch).fold(since, Time::min);
+    let image = core.workers.ask(worker, move |state| {
+        state.worker.lean_image(through.unwrap_or(state.committed), since, &holds)
+    });
+    image.await
+}
+
 /// Gives nothing if the worker's tables can't be read.
 async fn weigh_owned(
     core: &Replication,
@@ -119,11 +147,7 @@ async fn weigh_owned(
     worker: usize,
     checkpoints: Checkpoints,
 ) -> Vec<OwnedShard> {
-    let Some(mut image) =
-        core.workers.ask(worker, |worker_state| worker_state.worker.image(worker_state.committed)).await
-    else {
-        return Vec::new();
-    };
+    let Some(mut image) = image(core, worker, None).await else { return Vec::new() };
     if checkpoints.is_tables_only {
         image.drop_views();
     }
@@ -150,8 +174,7 @@ async fn save(core: &Arc<Replication>, shard: &Shard, checkpoints: Checkpoints, 
     let worker = shard.owner.worker as usize;
     let replicas = shard.copies.iter().filter(|copy| copy.node != shard.owner.node).count();
     let Checkpoints { saved, target, is_tables_only } = checkpoints;
-    let image = core.workers.ask(worker, move |worker_state| worker_state.worker.image(target)).await;
-    let mut image = image.context("its tables can no longer be read at that time")?;
+    let mut image = image(core, worker, Some(target)).await.context("its tables can no longer be read at that time")?;
     ensure!(image.covers(range), "its worker no longer has it");
     if is_tables_only {
         image.drop_views();

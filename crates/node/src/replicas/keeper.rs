@@ -5,14 +5,16 @@
 //! asks for a checkpoint. If the owner can't write its snapshot for that, the replica is filled from its memory. The store
 //! frees what a snapshot replaces only once that is synced, so a replica that is whole never stops being so.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use control::{CheckpointVote, Checkpoints, NodeId, Shard};
+use control::{CheckpointVote, Checkpoints, Headroom, NodeId, Shard};
 use futures::{StreamExt, stream};
 use repr::{Generation, HashRanges, Time};
 
 use super::Replication;
+use super::churn::Churn;
 use super::mirror::{self, Wanted};
 use super::refusal::Refusal;
 use super::unsent::UnsentSections;
@@ -46,6 +48,9 @@ pub struct Keeping {
     /// Of the checkpoint that is being taken.
     pub(super) unsent: UnsentSections,
     pub(super) refusal: Refusal,
+    pub(super) churn: Churn,
+    /// What bases of each worker's shards would have taken when it last wrote snapshots.
+    pub(super) saved_live_bytes: BTreeMap<usize, u64>,
 }
 
 impl Default for Keeping {
@@ -60,6 +65,8 @@ impl Default for Keeping {
             needing_bases: HashRanges::empty(),
             unsent: UnsentSections::default(),
             refusal: Refusal::default(),
+            churn: Churn::default(),
+            saved_live_bytes: BTreeMap::new(),
         }
     }
 }
@@ -153,6 +160,9 @@ async fn take_checkpoints(core: &Arc<Replication>, generation: Generation) {
         core.keeping.lock().last_target = (began, core.store.logged_bytes());
         promote(core, checkpoints.saved).await;
         let write = async {
+            // A reader that began just before the target has its hold in the next tick's votes.
+            core.control.wake();
+            committing(core, generation, |it| it.committed > checkpoints.target).await;
             checkpoint::save_owned(core, &local_topology, checkpoints).await;
             core.keeping.lock().note_progress(generation, |it| it.written = checkpoints.target);
         };
@@ -168,6 +178,9 @@ async fn take_checkpoints(core: &Arc<Replication>, generation: Generation) {
             committing(core, generation, |it| it.checkpoints.saved >= checkpoints.target).await;
         core.keeping.lock().unsent = UnsentSections::default();
         promote(core, progress.checkpoints.saved).await;
+        if progress.pressure.deletes == Headroom::AFTER_CHECKPOINT {
+            core.control.wake();
+        }
         // Shards can move after this very checkpoint, if the coordinator hears at once which replicas it has made whole.
         _ = report_replicas(core, &local_topology, progress.committed, progress.checkpoints.saved);
     }

@@ -6,6 +6,7 @@
 //! | Module | Does |
 //! | --- | --- |
 //! | `checkpoint`, `schedule` | an owner writes the next snapshot of each of its shards, when `schedule` says |
+//! | `churn` | retractions call for a checkpoint, and wait if they are far ahead of it |
 //! | `mirror` | every other replica copies the snapshots that it lacks from the owner's disk |
 //! | `fill` | chooses which of the replicas that are behind do so first |
 //! | `unsent` | spares the owner's disk the reads, where memory allows |
@@ -20,6 +21,7 @@
 
 mod back_up;
 mod checkpoint;
+mod churn;
 mod difference;
 mod fill;
 mod keeper;
@@ -43,6 +45,7 @@ use repr::{HashRange, Time};
 use store::{Holding, cover};
 
 pub use back_up::Backup;
+pub use checkpoint::Held;
 pub use keeper::keep;
 pub use load::load;
 pub use replication::Replication;

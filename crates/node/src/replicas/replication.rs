@@ -5,11 +5,15 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use control::{CheckpointVote, Checkpoints, Control, Space};
+use dataflow::SpineId;
 use exchange::Network;
 use parking_lot::Mutex;
 use store::{Folder, Store, TickRecord, Usage};
 use tokio::sync::watch;
+use trace::Batch;
 
+use super::checkpoint::Held;
+use super::churn::Backlog;
 use super::keeper::Keeping;
 use super::tails::Tails;
 use super::throttle::Throttle;
@@ -41,6 +45,8 @@ pub struct Replication {
     pub(super) memory: Arc<Memory>,
     pub(super) store: Store,
     pub(super) keeping: Mutex<Keeping>,
+    /// As of the last commit.
+    pub(super) held: Mutex<Held>,
     pub(super) tails: Tails,
     throttle: Throttle,
     /// Weighed after each tick's record, and a few times a second besides.
@@ -67,6 +73,7 @@ impl Replication {
             control: core.control.clone(),
             progress: core.progress.subscribe(),
             keeping: Mutex::default(),
+            held: Mutex::default(),
             tails: Tails::default(),
             throttle: Throttle::new(Instant::now(), workers.count()),
             disk: Mutex::default(),
@@ -100,6 +107,37 @@ impl Replication {
 
     pub fn checkpoint_vote(&self) -> CheckpointVote {
         self.keeping.lock().vote
+    }
+
+    pub fn note_held(&self, held: Held) {
+        *self.held.lock() = held;
+    }
+
+    /// Counts what a tick retracts from this node's own shards, and has its vote ask for a checkpoint if that is due.
+    pub fn note_tick(&self, time: repr::Time, tables: &[(SpineId, Batch)]) {
+        let chunks = tables.iter().flat_map(|(_, batch)| batch.chunks());
+        self.keeping.lock().churn.note_tick(time, chunks.map(|chunk| chunk.summary().retracted_bytes()).sum());
+        if self.backlog() >= Backlog::CallsForCheckpoint {
+            let saved = self.progress.borrow().checkpoints.saved;
+            self.keeping.lock().vote.wanted_after = Some(saved);
+        }
+    }
+
+    /// Whether retractions are so far ahead of the checkpoints that they should wait.
+    pub fn is_outrun(&self) -> bool {
+        self.backlog() == Backlog::HoldsWritesBack
+    }
+
+    /// A disk that is nearly full has rules of its own, which go by the room that is left.
+    fn backlog(&self) -> Backlog {
+        let (copies, saved) = {
+            let progress = self.progress.borrow();
+            (progress.local_topology.as_ref().map_or(1, |it| it.topology.copies), progress.checkpoints.saved)
+        };
+        let is_short = self.disk_usage().is_short();
+        let churn = &mut self.keeping.lock().churn;
+        churn.note_saved(saved);
+        if is_short { Backlog::Small } else { churn.backlog(copies) }
     }
 
     /// Writes and syncs a tick. It also weighs the disk, for the tick's vote.

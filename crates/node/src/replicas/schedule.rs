@@ -71,6 +71,7 @@ impl Disks {
         let room_bytes = pressure.spare_disk_bytes / 2 / (u64::from(copies.max(1)) * workers as u64);
         let do_deletes_lack_room = match pressure.deletes {
             Headroom::Full(resource) => resource == Resource::Disk,
+            Headroom::AFTER_CHECKPOINT => false,
             Headroom::BytesAWorker(bytes) => bytes <= SCANT_DELETE_BYTES.div_ceil(workers as u64),
         };
         if !is_short && pressure.inserts.full() != Some(Resource::Disk) {
@@ -155,12 +156,22 @@ pub fn choose_bases(shards: &[OwnedShard], disks: Disks) -> Vec<HashRange> {
     bases.iter().map(|shard| shard.range).collect()
 }
 
+/// What bases would take, with the history that they must keep.
+pub fn live_bytes(shards: &[OwnedShard]) -> u64 {
+    shards.iter().map(|shard| shard.size.base_bytes).sum()
+}
+
+/// Whether one worker's shards have lost half of the `saved_live_bytes` that they had at the last checkpoint. That calls for
+/// the next at once, which it can do only a few times in a row, however wrong the estimates are.
+pub fn has_shrunk(shards: &[OwnedShard], saved_live_bytes: u64) -> bool {
+    !shards.is_empty() && 2 * live_bytes(shards) + MIN_UNSAVED_BYTES < saved_live_bytes
+}
+
 /// Whether one worker's shards call for a checkpoint, `age` after the last.
 pub fn worker_is_due(shards: &[OwnedShard], age: Duration, disks: Disks) -> bool {
-    let live_bytes: u64 = shards.iter().map(|shard| shard.size.base_bytes).sum();
     let unsaved_bytes: u64 = shards.iter().map(|shard| shard.size.increment_bytes).sum();
     let min_bytes = if age >= SMALL_UNSAVED_AGE { MIN_SMALL_UNSAVED_BYTES } else { MIN_UNSAVED_BYTES };
-    let max_unsaved_bytes = (live_bytes / LIVE_BYTES_AN_UNSAVED_BYTE).clamp(min_bytes, MAX_UNSAVED_BYTES);
+    let max_unsaved_bytes = (live_bytes(shards) / LIVE_BYTES_AN_UNSAVED_BYTE).clamp(min_bytes, MAX_UNSAVED_BYTES);
     let needs_saving = |shard: &OwnedShard| !shard.is_saved || (shard.has_changed && age >= MAX_UNSAVED_AGE);
     let (factor, min_age) = match disks {
         Disks::Ample => (WASTEFUL_FACTOR, MIN_BASE_LIFE),

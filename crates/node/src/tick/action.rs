@@ -100,11 +100,13 @@ pub enum Action {
         last_reopened: Time,
     },
     /// Tell the workers of a commit. `since` is the coordinator's, and `readable` allows for holds on everything.
+    /// `held_since` is as far back as some reader may rely on everything.
     Commit {
         previous: Time,
         time: Time,
         since: Time,
         readable: Time,
+        held_since: Time,
         holds: BTreeMap<ArrangementId, Time>,
         checkpoints: Checkpoints,
     },

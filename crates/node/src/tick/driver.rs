@@ -297,7 +297,12 @@ impl Driver {
         let first_commit = *run.first_commit.get_or_insert(time);
         let holds = read::holds_in_force(&commit, &run.local_topology.topology, first_commit);
         let readable = oldest_readable(since, &commit.holds);
-        self.actions.push(Action::Commit { previous: tick.previous, time, since, readable, holds, checkpoints });
+        // A subscriber's node may have failed before it could vote for its hold. `since` passes the failure once none can resume.
+        let start = run.local_topology.topology.start;
+        let are_holds_known = since > start || start == Time::MIN;
+        let held_since = if are_holds_known { oldest_readable(time, &commit.holds) } else { readable };
+        let previous = tick.previous;
+        self.actions.push(Action::Commit { previous, time, since, readable, held_since, holds, checkpoints });
 
         let Some(edit) = &commit.catalog else { return self.show(now, &commit) };
         let mut saved = self.saved_catalog.clone();
@@ -316,13 +321,15 @@ impl Driver {
         }
         let had_no_room = self.progress.pressure.inserts == Headroom::NONE_YET;
         let writes_stand_still = pressure.inserts == Headroom::NONE_YET;
+        let [awaited_checkpoint, awaits_checkpoint] =
+            [self.progress.pressure, pressure].map(|it| it.deletes == Headroom::AFTER_CHECKPOINT);
         self.progress.pressure = pressure;
         self.progress.last_reopened = commit.last_reopened;
         self.progress.upcoming = self.upcoming(now);
         self.publish_commit(time, checkpoints);
         let timing = Timing { committed: now - tick.opened, ..tick.timing };
         self.actions.push(Action::Acknowledge { time, demand, timing, writes_stand_still });
-        if had_no_room && !writes_stand_still {
+        if (had_no_room && !writes_stand_still) || (awaited_checkpoint && !awaits_checkpoint) {
             self.actions.push(Action::Wake);
         }
     }

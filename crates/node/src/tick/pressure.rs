@@ -167,6 +167,7 @@ impl Gauge {
             None => (disk.spare_bytes(), usual),
         };
         let deletes = turn(&mut self.deletes, in_memory(Mark::Deletes, 3), for_deletes);
+        let deletes = if parts.replication.is_outrun() { deletes.min(Headroom::AFTER_CHECKPOINT) } else { deletes };
 
         let refused = inserts.full();
         match (std::mem::replace(&mut self.refused, refused), refused) {

@@ -20,6 +20,7 @@ use super::save::Saver;
 use super::{Report, Reports, recover};
 use crate::blame;
 use crate::core::{LocalTopology, blocking};
+use crate::replicas::Held;
 use crate::start::Parts;
 
 pub struct Shell {
@@ -135,6 +136,7 @@ impl Shell {
             }
             Action::NoteOutcomes(time, outcomes) => ingest.admission.lock().note_outcomes(time, outcomes),
             Action::Save { previous, time, tables } => {
+                replication.note_tick(time, &tables);
                 self.running.as_ref().expect("ticks are saved within a generation").saver.save(previous, time, tables);
             }
             Action::Vote { generation, time, updates, backlog, waited, cost, last_reopened } => {
@@ -150,11 +152,12 @@ impl Shell {
                 };
                 core.control.vote(generation, time, vote);
             }
-            Action::Commit { previous, time, since, readable, holds, checkpoints } => {
+            Action::Commit { previous, time, since, readable, held_since, holds, checkpoints } => {
                 self.gauge.since = since;
                 let holds = Arc::new(holds);
                 serving.note_tick(previous, time);
                 serving.note_kept(readable, Arc::clone(&holds));
+                replication.note_held(Held { since: held_since, holds: Arc::clone(&holds) });
                 workers.tell_all(move |worker_state| {
                     worker_state.worker.set_checkpoints(checkpoints.saved, checkpoints.target);
                     worker_state.worker.commit(time, readable, &holds);

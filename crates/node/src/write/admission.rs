@@ -19,7 +19,7 @@ use std::time::{Duration, Instant};
 use control::{Attachment, Headroom, Lease, NodeId, OVERDUE_TICK, Open, Pressure};
 use dataflow::{ConditionalWrites, Edit, Input, Insert, Outcomes, Refusal, WriteId};
 use repr::{ArrangementId, Generation, RelationId, Time};
-use sql::{Catalog, Error, Result};
+use sql::{Catalog, Error, Kind, Result};
 use tokio::sync::oneshot;
 use trace::Batch;
 
@@ -47,6 +47,8 @@ const TICK_READ_TIME: Duration = Duration::from_secs(1);
 const MAX_WAIT_UNDER_LOCKS: Duration = Duration::from_secs(2);
 /// A small delete that a disk has no room for waits this long for snapshots to free some, as it would with no room at all.
 const MAX_WAIT_FOR_DISK: Duration = Duration::from_secs(10);
+/// A batch waits no longer for a checkpoint, which leaves it the time to wait out a failure too.
+const MAX_WAIT_FOR_CHECKPOINT: Duration = Duration::from_secs(5);
 
 /// How much this node may put into one tick. The write that reaches a bound still goes in whole.
 #[derive(Clone, Copy)]
@@ -79,6 +81,25 @@ impl Quota {
                 Ok((room / TICKS_TO_FILL).max(MIN_TICK_BYTES_A_WORKER).saturating_mul(self.workers as u64))
             }
         }
+    }
+
+    /// Whether `write` should wait until a checkpoint has freed what others retracted. A tick has room for small statements
+    /// all the same, and for a few small batches. The parts of a staged write kill nothing until it ends.
+    fn awaits_checkpoint(&self, write: &Write, sealed_bytes: u64) -> bool {
+        let (earlier_bytes, max_wait) = match write.author {
+            Author::Statement { .. } => (0, MAX_WAIT_UNDER_LOCKS),
+            Author::Producer { .. } => (sealed_bytes, MAX_WAIT_FOR_CHECKPOINT),
+        };
+        let may_retract = |part: &Part| {
+            part.table.kind == Kind::UpsertTable
+                || part.updates.diffs.iter().any(|diff| *diff < 0)
+                || part.presorted.iter().flat_map(Batch::chunks).any(|chunk| chunk.summary().retracted_bytes() > 0)
+        };
+        self.pressure.deletes == Headroom::AFTER_CHECKPOINT
+            && write.stage.is_none()
+            && earlier_bytes + write.size_bytes as u64 > MIN_TICK_BYTES_A_WORKER
+            && write.arrived.elapsed() < max_wait
+            && write.parts.iter().any(may_retract)
     }
 
     /// A write takes room twice, in the log and in a snapshot, and may all land on the fullest disk. If every node
@@ -298,7 +319,7 @@ impl Admission {
             let max_bytes = quota.bytes_for(&write, earlier_bytes + sealed.bytes);
             match max_bytes.and_then(|bytes| Ok((self.may_seal(&write, catalog, writable)?, bytes))) {
                 Ok((true, bytes))
-                    if self.is_slowed(&write, tick.time) || sealed.replaces_too_much_for(&write, bytes) =>
+                    if self.is_slowed(&write, tick.time) || quota.awaits_checkpoint(&write, sealed.bytes) || sealed.replaces_too_much_for(&write, bytes) =>
                 {
                     sealed.backlog |= sealed.replaces_too_much_for(&write, bytes);
                     self.held_producers.extend(write.producer().cloned());
@@ -640,7 +661,7 @@ mod tests {
             };
             let pressure =
                 Pressure { deletes: Headroom::BytesAWorker(1 << 20), spare_disk_bytes, ..Pressure::default() };
-            Quota { updates: 1, pressure, workers: 1, copies: 1 }.bytes_for(&write, 0).ok()
+            Quota { updates: 1, pressure, workers: 1, copies: 1, retracting_bytes: u64::MAX }.bytes_for(&write, 0).ok()
         };
         assert_eq!(bytes_for(Duration::ZERO, 2 << 20), Some(0));
         assert_eq!(bytes_for(MAX_WAIT_FOR_DISK, 2 << 20), None);

@@ -31,6 +31,11 @@ impl ChunkSummary {
     pub fn key_hashes(&self) -> HashRange {
         self.key_hashes
     }
+
+    /// About how much of the encoded chunk its negative updates take.
+    pub fn retracted_bytes(&self) -> u64 {
+        u64::from(self.encoded_bytes) * u64::from(self.negative_share) / u64::from(u16::MAX)
+    }
 }
 
 /// Where one chunk's bytes are. It is dropped once the chunk keeps them, or is gone.

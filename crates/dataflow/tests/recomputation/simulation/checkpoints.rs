@@ -70,6 +70,11 @@ fn end_of(chain: &[Snapshot]) -> Time {
 }
 
 impl Simulation<'_> {
+    /// Whether snapshots may lack the times before their checkpoint. No reader holds any here.
+    pub(super) fn drops_unheld_history(&self) -> bool {
+        self.weather.tuning.min_unheld_bytes == 0
+    }
+
     /// At a commit, perhaps begins a checkpoint, or ends one that began at an earlier commit.
     pub(super) fn tend_checkpoints(&mut self) {
         if self.disks.is_scripted {
@@ -86,7 +91,9 @@ impl Simulation<'_> {
         let Disks { saved, target, .. } = self.disks;
         for (shard, range) in ranges() {
             // Now and then an owner fails to do its part.
-            let image = self.workers[self.owners[shard] as usize].image(target);
+            let worker = &self.workers[self.owners[shard] as usize];
+            let is_lean = self.drops_unheld_history() && self.random.random_bool(0.7);
+            let image = if is_lean { worker.lean_image(target, target, &BTreeMap::new()) } else { worker.image(target) };
             let Some(image) = image.filter(|_| self.disks.is_scripted || self.random.random_bool(0.99)) else {
                 continue;
             };

@@ -1,0 +1,60 @@
+"""Disks stay within three times their live size, however fast rows are replaced."""
+
+import os
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import pyarrow as pa
+import pytest
+from harness import Producer
+from harness.scales import DISK_SLACK, Scales, disk_bytes
+from test_state import assert_shrinks
+
+LOT_ROWS, LOTS = 1000, 16
+ROWS = LOTS * LOT_ROWS
+BODIES = pa.array([os.urandom(2000).hex() for _ in range(LOT_ROWS)])
+TABLES = {
+    "signed": "CREATE TABLE notes (id BIGINT NOT NULL, body TEXT) WITH (key = 'id')",
+    "upserts": "CREATE TABLE notes (place BIGINT PRIMARY KEY, id BIGINT NOT NULL, body TEXT)",
+}
+
+
+def lot(number, diff=1):
+    return pa.record_batch({"id": np.arange(LOT_ROWS) + number * LOT_ROWS, "body": BODIES, "_diff": [diff] * LOT_ROWS})
+
+
+def replacement(kind, number):
+    """Adds a lot in place of the oldest."""
+    if kind == "upserts":
+        places = pa.array(np.arange(LOT_ROWS) + number % LOTS * LOT_ROWS)
+        return lot(number).drop_columns("_diff").append_column("place", places)
+    return pa.concat_batches([lot(number), *([lot(number - LOTS, -1)] if number >= LOTS else [])])
+
+
+def peak_disk_bytes(cluster, done):
+    peak = 0
+    while not done.wait(0.05):
+        peak = max(peak, *map(disk_bytes, cluster.nodes))
+    return peak
+
+
+@pytest.mark.parametrize("kind", TABLES)
+def test_a_disk_stays_within_3x_while_a_small_table_is_rewritten_as_fast_as_it_can_be(start_cluster, kind):
+    cluster = start_cluster(nodes=2, workers=1, flags=["--copies", 2, "--memory", "2GiB"])
+    scales, done, started = Scales(cluster), threading.Event(), time.monotonic()
+    cluster[0].sql(TABLES[kind])
+    with ThreadPoolExecutor(1) as pool, Producer(cluster[0], "notes") as producer:
+        peak = pool.submit(peak_disk_bytes, cluster, done)
+        try:
+            for number in range(5 * LOTS):
+                producer.write(number + 1, replacement(kind, number))
+        finally:
+            done.set()
+    taken_s = time.monotonic() - started
+    assert_shrinks(scales, {"notes": ROWS})
+    assert cluster[0].sql("SELECT count(*), min(id) FROM notes") == [(ROWS, 4 * ROWS)]
+    disk_over_live = (peak.result() - DISK_SLACK) / scales.live({"notes": ROWS})[0].copies
+    print(f"the load took {taken_s:.1f} s, and a disk held {disk_over_live:.2f} times its live size")
+    assert disk_over_live <= 3
