@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 import pyarrow as pa
 import pytest
-from harness import Producer
+from harness import Producer, Subscriber, eventually
 from harness.scales import DISK_SLACK, Scales, disk_bytes
 from test_state import assert_shrinks
 
@@ -58,3 +58,23 @@ def test_a_disk_stays_within_3x_while_a_small_table_is_rewritten_as_fast_as_it_c
     disk_over_live = (peak.result() - DISK_SLACK) / scales.live({"notes": ROWS})[0].copies
     print(f"the load took {taken_s:.1f} s, and a disk held {disk_over_live:.2f} times its live size")
     assert disk_over_live <= 3
+
+
+def test_snapshots_under_such_churn_keep_what_a_subscriber_needs_to_resume(start_cluster):
+    cluster = start_cluster(workers=1, flags=["--memory", "2GiB"])
+    cluster[0].sql(TABLES["signed"])
+    query, steps = "SELECT id FROM notes WHERE id % 100 = 0", 6
+    with Producer(cluster[0], "notes") as producer:
+        producer.write(1, lot(0))
+        with Subscriber(cluster[2], query) as subscriber:
+            subscriber.next()
+        for number in range(1, steps + 1):
+            last = producer.write(number + 1, pa.concat_batches([lot(number), lot(number - 1, -1)]))
+    eventually(lambda: all(any(node.dir.glob("tables/*.snapshot")) for node in cluster.nodes))
+    cluster[2].kill()
+    with Subscriber(cluster[0], query, after=subscriber.time) as resumed:
+        heard = []
+        while resumed.time < last["time"]:
+            heard += resumed.next().items()
+    added = [((id,), 1) for id in range(LOT_ROWS, (steps + 1) * LOT_ROWS, 100)]
+    assert sorted(heard) == sorted(added + [((id - LOT_ROWS,), -1) for (id,), _ in added])

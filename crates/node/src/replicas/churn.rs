@@ -48,9 +48,12 @@ impl Churn {
         self.live_bytes = live_bytes;
     }
 
+    pub fn max_dead_bytes(&self, copies: u32) -> u64 {
+        self.live_bytes / LIVE_BYTES_A_DEAD_BYTE + host::scaled(SPARE_BYTES) / u64::from(copies.max(1))
+    }
+
     pub fn backlog(&self, copies: u32) -> Backlog {
-        let spare_bytes = host::scaled(SPARE_BYTES) / u64::from(copies.max(1));
-        match self.live_bytes / LIVE_BYTES_A_DEAD_BYTE + spare_bytes {
+        match self.max_dead_bytes(copies) {
             max_bytes if self.dead_bytes > max_bytes => Backlog::HoldsWritesBack,
             max_bytes if self.dead_bytes > max_bytes / 2 => Backlog::CallsForCheckpoint,
             _ => Backlog::Small,

@@ -128,6 +128,11 @@ impl Replication {
         self.backlog() == Backlog::HoldsWritesBack
     }
 
+    /// The size at which a tick is too full for writes that may retract. Three are sealed before the first can hold any back.
+    pub fn max_retracting_tick_bytes(&self, copies: u32) -> u64 {
+        self.keeping.lock().churn.max_dead_bytes(copies) / 3
+    }
+
     /// A disk that is nearly full has rules of its own, which go by the room that is left.
     fn backlog(&self) -> Backlog {
         let (copies, saved) = {

@@ -132,6 +132,12 @@ fn max_chain_bytes(shards: &[OwnedShard], disks: Disks) -> f64 {
     ratio * shards.iter().map(OwnedShard::base_bytes).sum::<f64>()
 }
 
+/// Increments of over an eighth of the live size say that the next log may be as long, so chains leave it that much more room.
+fn room_for_churn_bytes(shards: &[OwnedShard]) -> u64 {
+    let increment_bytes: u64 = shards.iter().map(|shard| shard.size.increment_bytes).sum();
+    increment_bytes.saturating_sub(live_bytes(shards) / 8).min(live_bytes(shards) / 2)
+}
+
 /// Those of one worker's shards that the next checkpoint saves as bases.
 pub fn choose_bases(shards: &[OwnedShard], disks: Disks) -> Vec<HashRange> {
     let (mut bases, mut extended): (Vec<&OwnedShard>, Vec<_>) = shards.iter().partition(|it| it.must_have_base());
@@ -140,6 +146,9 @@ pub fn choose_bases(shards: &[OwnedShard], disks: Disks) -> Vec<HashRange> {
     let base_bytes: f64 = bases.iter().map(|shard| shard.base_bytes()).sum();
     let extended_bytes: f64 = extended.iter().map(|shard| shard.extended_bytes()).sum();
     let mut excess_bytes = base_bytes + extended_bytes - max_chain_bytes(shards, disks);
+    if matches!(disks, Disks::Ample) {
+        excess_bytes += room_for_churn_bytes(shards) as f64;
+    }
     let max_rewritten_bytes = match disks {
         Disks::Ample => extended_bytes / CHAIN_BYTES_A_REWRITTEN_BYTE,
         // As many as fit, and at least one. A shard whose base does not fit gets no increment either.

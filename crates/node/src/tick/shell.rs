@@ -22,6 +22,7 @@ use crate::blame;
 use crate::core::{LocalTopology, blocking};
 use crate::replicas::Held;
 use crate::start::Parts;
+use crate::write::Quota;
 
 pub struct Shell {
     parts: Arc<Parts>,
@@ -118,6 +119,7 @@ impl Shell {
                 }
             }
             Action::Seal { tick, attachment, quota, catalog, writable } => {
+                let quota = Quota { retracting_bytes: replication.max_retracting_tick_bytes(quota.copies), ..quota };
                 let sealed = ingest.admission.lock().open(&tick, attachment, quota, &catalog, writable);
                 ingest.send_turns();
                 return Ok(Some(Event::Sealed(sealed)));

@@ -57,6 +57,8 @@ pub struct Quota {
     pub pressure: Pressure,
     pub workers: usize,
     pub copies: u32,
+    /// Only for writes that may retract rows.
+    pub retracting_bytes: u64,
 }
 
 impl Quota {
@@ -78,28 +80,25 @@ impl Quota {
             }
             _ if !fits(size_bytes + open_bytes) => Ok(0),
             Headroom::BytesAWorker(room) => {
-                Ok((room / TICKS_TO_FILL).max(MIN_TICK_BYTES_A_WORKER).saturating_mul(self.workers as u64))
+                let bytes = (room / TICKS_TO_FILL).saturating_mul(self.workers as u64);
+                let is_capped = open_bytes >= self.retracting_bytes && may_retract(write);
+                let bytes = if is_capped { bytes.min(self.retracting_bytes) } else { bytes };
+                Ok(bytes.max(MIN_TICK_BYTES_A_WORKER * self.workers as u64))
             }
         }
     }
 
     /// Whether `write` should wait until a checkpoint has freed what others retracted. A tick has room for small statements
-    /// all the same, and for a few small batches. The parts of a staged write kill nothing until it ends.
+    /// all the same, and for a few small batches.
     fn awaits_checkpoint(&self, write: &Write, sealed_bytes: u64) -> bool {
         let (earlier_bytes, max_wait) = match write.author {
             Author::Statement { .. } => (0, MAX_WAIT_UNDER_LOCKS),
             Author::Producer { .. } => (sealed_bytes, MAX_WAIT_FOR_CHECKPOINT),
         };
-        let may_retract = |part: &Part| {
-            part.table.kind == Kind::UpsertTable
-                || part.updates.diffs.iter().any(|diff| *diff < 0)
-                || part.presorted.iter().flat_map(Batch::chunks).any(|chunk| chunk.summary().retracted_bytes() > 0)
-        };
         self.pressure.deletes == Headroom::AFTER_CHECKPOINT
-            && write.stage.is_none()
             && earlier_bytes + write.size_bytes as u64 > MIN_TICK_BYTES_A_WORKER
             && write.arrived.elapsed() < max_wait
-            && write.parts.iter().any(may_retract)
+            && may_retract(write)
     }
 
     /// A write takes room twice, in the log and in a snapshot, and may all land on the fullest disk. If every node
@@ -109,6 +108,16 @@ impl Quota {
         let at_once = if inserts { self.copies.into() } else { 1 };
         bytes.saturating_mul(2 * at_once) <= self.pressure.spare_disk_bytes
     }
+}
+
+/// The parts of a staged write don't count, since no checkpoint can free anything of theirs until it ends.
+fn may_retract(write: &Write) -> bool {
+    let retracts = |part: &Part| {
+        part.table.kind == Kind::UpsertTable
+            || part.updates.diffs.iter().any(|diff| *diff < 0)
+            || part.presorted.iter().flat_map(Batch::chunks).any(|chunk| chunk.summary().retracted_bytes() > 0)
+    };
+    write.stage.is_none() && write.parts.iter().any(retracts)
 }
 
 /// This node's input to one tick.
