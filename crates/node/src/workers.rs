@@ -380,6 +380,7 @@ async fn run(
     for updates in [&mut tuning.allowance_updates, &mut tuning.hot_updates, &mut tuning.pass_updates] {
         *updates = host::scaled(*updates as u64) as usize;
     }
+    tuning.min_unheld_bytes = host::scaled(tuning.min_unheld_bytes);
     let mut worker = Worker::new(tuning);
     worker.limit_steps(memory.clone());
     mover.lend_disk(&mut worker);
