@@ -131,12 +131,22 @@ pub(crate) struct Index {
     pub active: Option<u64>,
     pub next_number: u64,
     pub reports: Vec<Damage>,
+    /// Every tick that a segment was found with or has been given since, whether or not it is still claimed.
+    logged: BTreeMap<Generation, Spans>,
 }
 
 impl Index {
     pub fn take_number(&mut self) -> u64 {
         self.next_number += 1;
         self.next_number - 1
+    }
+
+    pub fn note_logging(&mut self, generation: Generation, span: Span) {
+        self.logged.entry(generation).or_default().add(span);
+    }
+
+    pub fn may_have_logged(&self, generation: Generation, span: &Span) -> bool {
+        self.logged.get(&generation).is_some_and(|logged| !logged.within(span).is_empty())
     }
 
     pub fn of_kind(&self, kind: Kind) -> impl Iterator<Item = &Listing> {
@@ -212,7 +222,8 @@ impl Index {
         let pairs = segments().zip(segments().skip(1)).filter(|(a, b)| a.origin.generation == b.origin.generation);
         let breaks = pairs.filter_map(|(earlier, later)| {
             let (after, through) = (earlier.spans.through(), later.spans.iter().map(|span| span.after).min()?);
-            (after < through)
+            // Missed ticks are fetched a shard at a time.
+            (after < through && earlier.spans.key_hashes().intersection(&later.spans.key_hashes()).width() > 0)
                 .then(|| earlier.damage(Harm::Corrupt, Span::new(earlier.spans.key_hashes(), after, through)))
         });
         breaks.collect()

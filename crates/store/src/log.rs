@@ -93,12 +93,7 @@ impl Segment {
 
     /// Writes and syncs. A failure consumes the segment, so it can't be tried again.
     pub fn append(mut self, origin: Origin, stamp: Option<Stamp>, record: &TickRecord) -> Result<Self> {
-        let &TickRecord { previous, time, ref held, ref parts, .. } = record;
-        let chunks: Vec<_> = parts.iter().flat_map(|part| &part.batch).collect();
-        let parts =
-            parts.iter().map(|part| PartHead { range: part.range, spine: part.spine, chunks: part.batch.len() });
-        let head = TickHead { origin, previous, time, held: held.clone(), parts: parts.collect() };
-        let written = self.file.append(&self.handle, self.bytes, &head, stamp, &chunks);
+        let written = write(&self.file, &self.handle, self.bytes, origin, stamp, record);
         let end =
             written.and_then(|end| disk::sync(&self.handle, &self.file.path()).map(|()| end)).inspect_err(|_| {
                 // The page cache may hold what the disk does not, and a restart must not find it there.
@@ -109,6 +104,22 @@ impl Segment {
         self.bytes = end;
         Ok(self)
     }
+}
+
+/// Adds a tick to a segment that is `bytes` long, without syncing it, and returns the new length.
+pub(crate) fn write(
+    file: &RecordFile,
+    handle: &File,
+    bytes: u64,
+    origin: Origin,
+    stamp: Option<Stamp>,
+    record: &TickRecord,
+) -> Result<u64> {
+    let &TickRecord { previous, time, ref held, ref parts, .. } = record;
+    let chunks: Vec<_> = parts.iter().flat_map(|part| &part.batch).collect();
+    let parts = parts.iter().map(|part| PartHead { range: part.range, spine: part.spine, chunks: part.batch.len() });
+    let head = TickHead { origin, previous, time, held: held.clone(), parts: parts.collect() };
+    file.append(handle, bytes, &head, stamp, &chunks)
 }
 
 /// Lists a segment from its heads. Only the last record's chunks are verified, as only they can be torn.

@@ -243,6 +243,11 @@ impl Entries {
         Self { store, scans, source: None }
     }
 
+    /// The time of the tick that the last entry is of, unless that came from a snapshot.
+    pub fn tick(&self) -> Time {
+        self.scans.front().map_or(Time::MIN, |scan| scan.position.time)
+    }
+
     fn advance(&mut self) -> Result<Option<Entry>> {
         while let Some(scan) = self.scans.front_mut() {
             let source = match &mut self.source {

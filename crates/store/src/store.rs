@@ -137,7 +137,11 @@ impl Store {
                 listing => listings.push(listing?),
             }
         }
-        if let Some(Listing { file, .. }) = listings.iter().rfind(|listing| listing.kind == Kind::Segment) {
+        let segments = || listings.iter().filter(|listing| listing.kind == Kind::Segment);
+        for Listing { origin, spans, .. } in segments() {
+            spans.iter().for_each(|span| index.note_logging(origin.generation, span.clone()));
+        }
+        if let Some(Listing { file, .. }) = segments().max_by_key(|segment| segment.origin.generation) {
             // Likewise, it may have died between a write and its sync.
             let path = file.path();
             disk::sync(&File::open(&path).map_err(during("open", &path))?, &path)?;
@@ -253,6 +257,7 @@ impl Store {
             return refuse("it does not follow the last one");
         }
         tail.time = time;
+        self.0.index.lock().note_logging(generation, Span::new(held.clone(), previous, time));
         let stamp = self.0.index.lock().lineage.at(time);
         let appended = self
             .segment_with_room(tail.segment.take(), origin, stamp)
@@ -307,8 +312,10 @@ impl Store {
         let asked = Span::new(range, after, through);
         let files = index.of_kind(Kind::Snapshot).chain(index.of_kind(Kind::Segment));
         let wanted = files.map(|listing| (listing, listing.readable.within(&asked)));
-        let scans = wanted.filter(|(_, spans)| !spans.is_empty());
-        let scans = scans.map(|(listing, spans)| Scan::new(listing, spans, Position::default()));
+        let mut scans = Vec::from_iter(wanted.filter(|(_, spans)| !spans.is_empty()));
+        // Ticks that were missed are in newer files than those that follow them.
+        scans.sort_by_key(|(listing, spans)| (listing.kind == Kind::Segment).then(|| spans.through()));
+        let scans = scans.into_iter().map(|(listing, spans)| Scan::new(listing, spans, Position::default()));
         Ok(Entries::new(self.clone(), scans.collect()))
     }
 
@@ -548,6 +555,10 @@ impl Store {
         let [log_bytes, snapshot_bytes] = [Kind::Segment, Kind::Snapshot].map(|kind| index.bytes(kind));
         let snapshot_bytes = snapshot_bytes + index.pending.values().map(|listing| listing.bytes).sum::<u64>();
         Ok(Usage { log_bytes, baseless_log_bytes: 0, snapshot_bytes, free_bytes, capacity_bytes })
+    }
+
+    pub(crate) fn directory(&self) -> &Path {
+        &self.0.directory
     }
 
     pub(crate) fn index(&self) -> parking_lot::MutexGuard<'_, Index> {

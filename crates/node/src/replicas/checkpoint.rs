@@ -134,9 +134,9 @@ async fn image(core: &Replication, worker: usize, through: Option<Time>) -> Opti
     // A subscriber holds only the version that it has reached, and will need the history of the next.
     let catalog = core.progress.borrow().catalog.clone();
     let since = catalog.retired().map(|(_, switch)| switch).fold(since, Time::min);
-    let image = core.workers.ask(worker, move |state| {
-        state.worker.lean_image(through.unwrap_or(state.committed), since, &holds)
-    });
+    let image = core
+        .workers
+        .ask(worker, move |state| state.worker.lean_image(through.unwrap_or(state.committed), since, &holds));
     image.await
 }
 

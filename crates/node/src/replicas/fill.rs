@@ -1,4 +1,4 @@
-//! Fetches the snapshots that this node's replicas lack, up to the last checkpoint.
+//! Fetches the snapshots that this node's replicas lack, up to the last checkpoint, and if need be the ticks after that.
 //!
 //! Shards with the fewest whole replicas go first, several at once, and never wait for a less urgent one. A fill outlives
 //! generations, for as long as this node mirrors the shard and its source is a member. It never chases checkpoints:
@@ -9,16 +9,18 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use control::{Checkpoints, NodeId, Owner, Shard};
-use repr::HashRange;
+use repr::{HashRange, Version};
 use tokio::task::JoinSet;
 
 use super::mirror::Wanted;
-use super::{Replication, SHARDS_AT_ONCE_A_WORKER, checkpoint, end_of, keeper, promote};
+use super::{Replication, SHARDS_AT_ONCE_A_WORKER, checkpoint, end_of, keeper, missed, promote};
 use crate::core::{LocalTopology, Progress};
 
 /// Fills begin once the views are fresh again, or when the generation is this old.
 const MAX_REPAIR_DELAY: Duration = Duration::from_secs(1);
 const MAX_MOVE_DELAY: Duration = Duration::from_secs(3);
+/// A checkpoint has usually made up for missed ticks before a generation is this old.
+const MAX_WAIT_FOR_CHECKPOINT: Duration = Duration::from_secs(1);
 
 /// The most urgent sorts first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -59,7 +61,11 @@ pub(super) async fn fill_replicas(core: Arc<Replication>) {
         let progress = core.until(keeper::has_committed).await;
         let local_topology = progress.local_topology.expect("it has committed");
         let mut waiting = most_urgent_first(&local_topology);
-        waiting.retain(|(_, shard)| !under_way.contains_key(&shard.range) && is_behind(&core, shard.range));
+        waiting.retain(|(fill, shard)| {
+            let has_work =
+                || is_behind(&core, shard.range) || needs_ticks(&core, shard, local_topology.me, fill.urgency);
+            !under_way.contains_key(&shard.range) && has_work()
+        });
 
         // A fill that fails is tried again only in the next period.
         let period_end = Instant::now() + keeper::PERIOD;
@@ -104,6 +110,15 @@ fn is_behind(core: &Replication, range: HashRange) -> bool {
     !has_new_base && core.store.pending(range, saved).is_none() && end_of(&core.store.chain(range)) < saved
 }
 
+/// Whether this node's replica should not wait for the next checkpoint to become whole.
+fn needs_ticks(core: &Replication, shard: &Shard, me: NodeId, urgency: Urgency) -> bool {
+    urgency != Urgency::Move
+        && shard.replica_on(me).is_some_and(|copy| !copy.whole)
+        && core.keeping.lock().entered.elapsed() >= MAX_WAIT_FOR_CHECKPOINT
+        && core.network.version() >= Version::SECOND
+        && !core.disk_usage().is_short()
+}
+
 async fn run(core: Arc<Replication>, local_topology: LocalTopology, shard: Shard, urgency: Urgency) -> HashRange {
     let source = local_topology.topology.member(shard.owner.node);
     let is_of_use = |LocalTopology { topology, me, .. }: &LocalTopology| {
@@ -115,24 +130,31 @@ async fn run(core: Arc<Replication>, local_topology: LocalTopology, shard: Shard
     tokio::select! {
         biased;
         _ = core.until(is_over) => {}
-        () = fetch_chain(&core, &local_topology, &shard, urgency) => {}
+        () = fetch(&core, &local_topology, &shard, urgency) => {}
     }
     shard.range
 }
 
-async fn fetch_chain(core: &Replication, local_topology: &LocalTopology, shard: &Shard, urgency: Urgency) {
+async fn fetch(core: &Replication, local_topology: &LocalTopology, shard: &Shard, urgency: Urgency) {
     let max_delay = match urgency {
         Urgency::Repair { whole: 0 | 1 } => Duration::ZERO,
         Urgency::Repair { .. } => MAX_REPAIR_DELAY,
         Urgency::Move => MAX_MOVE_DELAY,
     };
     checkpoint::give_way_to_takeover(core, 0, max_delay).await;
-    if !is_behind(core, shard.range) {
-        return;
-    }
-    keeper::fetch(core, local_topology, shard, Wanted::Chain).await;
+    let was_behind = is_behind(core, shard.range);
+    let has_owners_chain = was_behind && keeper::fetch(core, local_topology, shard, Wanted::Chain).await;
     let saved = core.progress.borrow().checkpoints.saved;
     promote(core, saved).await;
+    if (has_owners_chain || !was_behind) && needs_ticks(core, shard, local_topology.me, urgency) {
+        match missed::fetch(core, local_topology, shard).await {
+            Ok(()) if has_owners_chain => core.keeping.lock().level_with_owner.insert(shard.range),
+            Ok(()) => {}
+            Err(error) => {
+                tracing::debug!(range = %shard.range, error = format!("{error:#}"), "missed ticks are left to a checkpoint");
+            }
+        }
+    }
 }
 
 #[cfg(test)]

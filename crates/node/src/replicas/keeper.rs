@@ -45,6 +45,8 @@ pub struct Keeping {
     crowded_at: Option<Instant>,
     /// Its own shards whose chains some replica can't join, since it has a later base by another owner.
     pub(super) needing_bases: HashRanges,
+    /// The replicas that have fetched all their owners' snapshots and the ticks that they had missed, in this generation.
+    pub(super) level_with_owner: HashRanges,
     /// Of the checkpoint that is being taken.
     pub(super) unsent: UnsentSections,
     pub(super) refusal: Refusal,
@@ -63,6 +65,7 @@ impl Default for Keeping {
             last_target: (Instant::now(), 0),
             crowded_at: None,
             needing_bases: HashRanges::empty(),
+            level_with_owner: HashRanges::empty(),
             unsent: UnsentSections::default(),
             refusal: Refusal::default(),
             churn: Churn::default(),
@@ -78,6 +81,7 @@ impl Keeping {
         self.vote = CheckpointVote { done: Some(checkpoints.saved), wanted_after: None, ..self.vote };
         self.written = checkpoints.saved;
         self.entered = Instant::now();
+        self.level_with_owner = HashRanges::empty();
         self.unsent = UnsentSections::default();
     }
 
@@ -207,8 +211,8 @@ async fn copy_for_checkpoint(
     }
 }
 
-/// Fetches from the owner, and notes any failure.
-pub(super) async fn fetch(core: &Replication, local_topology: &LocalTopology, shard: &Shard, wanted: Wanted) {
+/// Fetches from the owner, and notes any failure. Says whether it succeeded.
+pub(super) async fn fetch(core: &Replication, local_topology: &LocalTopology, shard: &Shard, wanted: Wanted) -> bool {
     let attempt = || mirror::fetch(core, &local_topology.topology, shard.owner.node, shard, wanted);
     let mut outcome = attempt().await;
     for _ in 1..COPY_ATTEMPTS {
@@ -217,10 +221,11 @@ pub(super) async fn fetch(core: &Replication, local_topology: &LocalTopology, sh
             outcome = attempt().await;
         }
     }
-    if let Err(error) = outcome {
+    if let Err(error) = &outcome {
         tracing::warn!(range = %shard.range, error = format!("{error:#}"), "a snapshot was not copied");
-        core.keeping.lock().refusal.note(Instant::now(), shard.range, &error);
+        core.keeping.lock().refusal.note(Instant::now(), shard.range, error);
     }
+    outcome.is_ok()
 }
 
 async fn keep_reviewing(core: &Replication, generation: Generation) {

@@ -9,6 +9,7 @@
 //! | `churn` | retractions call for a checkpoint, and wait if they are far ahead of it |
 //! | `mirror` | every other replica copies the snapshots that it lacks from the owner's disk |
 //! | `fill` | chooses which of the replicas that are behind do so first |
+//! | `missed` | a replica that was away copies the ticks that it lacks, if no checkpoint soon makes up for them |
 //! | `unsent` | spares the owner's disk the reads, where memory allows |
 //! | `unstored` | a replica that is not whole is filled from the owner's memory, if the owner can't write a snapshot |
 //! | `refusal` | a node whose disk keeps failing to save a new copy asks that another take it |
@@ -27,6 +28,7 @@ mod fill;
 mod keeper;
 mod load;
 mod mirror;
+mod missed;
 mod refusal;
 mod replication;
 mod restore;
@@ -74,6 +76,7 @@ impl std::error::Error for NoRoom {}
 fn serve(core: &Arc<Replication>) {
     supply::serve(core);
     mirror::serve(core);
+    missed::serve(core);
     tails::serve(core);
     unstored::serve(core);
     upload::serve(core);
@@ -159,7 +162,8 @@ fn end_of(chain: &[store::Snapshot]) -> Time {
 /// Tells of any shard whether this node's replica is whole: whether its disk has all of the shard through `time`.
 ///
 /// To become whole it also needs a chain that reaches the checkpoint `saved`, or else a takeover would compute the views
-/// from the tables. That is waived for a shard with no whole replica, where the data is all that matters.
+/// from the tables. That is waived for a shard with no whole replica, where the data is all that matters, and where
+/// the owner has no such chain to give.
 fn wholeness<'a>(
     core: &'a Replication,
     LocalTopology { topology, me, .. }: &'a LocalTopology,
@@ -169,9 +173,11 @@ fn wholeness<'a>(
     // A snapshot may have come from an owner that heard of a commit sooner than this node did.
     let time = time.max(core.store.witnessed().1);
     let holdings: [Vec<Holding>; 1] = [core.store.holdings(topology.generation)?];
+    let level_with_owner = core.keeping.lock().level_with_owner.clone();
     Ok(move |shard: &Shard| {
         let is_listed = shard.replica_on(*me).is_some_and(|copy| copy.whole);
-        let needs_chain = !is_listed && shard.copies.iter().any(|copy| copy.whole);
+        let needs_chain =
+            !is_listed && !level_with_owner.covers(shard.range) && shard.copies.iter().any(|copy| copy.whole);
         cover(shard.range, time, &holdings).is_ok() && (!needs_chain || end_of(&core.store.chain(shard.range)) >= saved)
     })
 }

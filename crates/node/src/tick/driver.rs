@@ -242,8 +242,13 @@ impl Driver {
     fn ask_for_input(&mut self, tick: Open, attachment: Option<Attachment>) {
         let Some(run) = &self.run else { return };
         let copies = run.local_topology.topology.copies;
-        let quota =
-            Quota { updates: self.intake.limit(), pressure: self.progress.pressure, workers: self.workers, copies, retracting_bytes: u64::MAX };
+        let quota = Quota {
+            updates: self.intake.limit(),
+            pressure: self.progress.pressure,
+            workers: self.workers,
+            copies,
+            retracting_bytes: u64::MAX,
+        };
         let writable = run.local_topology.topology.writable;
         self.suspended =
             Some(Suspended::Open { previous: tick.previous, time: tick.time, has_attachment: attachment.is_some() });

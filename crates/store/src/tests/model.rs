@@ -35,6 +35,7 @@ enum Step {
     Generation { missed_ticks: u8, held: Range<u8>, failing: Option<u32> },
     Snapshot { units: Range<u8>, lag: usize, failing: Option<u32> },
     Increment { units: Range<u8>, failing: Option<u32> },
+    Missed { units: Range<u8>, failing: Option<u32> },
     Forget(Range<u8>),
     Compact { failing: Option<u32> },
     Crash { torn_bytes: usize },
@@ -64,6 +65,7 @@ fn step(harmful: bool) -> impl Strategy<Value = Step> {
             .prop_map(|(missed_ticks, held, failing)| Step::Generation { missed_ticks, held, failing }),
         3 => (units(), 0..3usize, failing(9)).prop_map(|(units, lag, failing)| Step::Snapshot { units, lag, failing }),
         3 => (units(), failing(9)).prop_map(|(units, failing)| Step::Increment { units, failing }),
+        4 => (units(), failing(8)).prop_map(|(units, failing)| Step::Missed { units, failing }),
         1 => units().prop_map(Step::Forget),
         4 => failing(6).prop_map(|failing| Step::Compact { failing }),
         2 => (0..60usize).prop_map(|torn_bytes| Step::Crash { torn_bytes }),
@@ -210,6 +212,27 @@ impl World {
         }
     }
 
+    fn fetch_missed(&mut self, units: Range<u8>, failing: Option<u32>) {
+        let holdings = self.store.holdings(self.generation()).unwrap();
+        let Err(gap) = cover(range(units.clone()), self.committed, &[holdings]) else { return };
+        let (result, _) = with_failure(failing, || {
+            let mut writer = self.store.begin_missed(gap, |generation| self.ends[generation.0 as usize])?;
+            let stretch = writer.stretch();
+            for (&time, _) in self.ticks.range(Time(stretch.after.0 + 1)..=stretch.through) {
+                let batch = self.truth(gap.range, Time(time.0 - 1), time);
+                if !batch.is_empty() {
+                    writer = writer.with_tick(time, vec![Part { range: gap.range, spine: 1, batch }])?;
+                }
+            }
+            writer.finish().map(|()| stretch)
+        });
+        assert!(failing.is_some() || matches!(result, Ok(_) | Err(Error::Refused { .. })));
+        let Ok(stretch) = result else { return };
+        for (&time, _) in self.ticks.range(Time(stretch.after.0 + 1)..=stretch.through) {
+            self.saved.extend(units.clone().filter(|&it| gap.range.covers(unit(it))).map(|unit| (unit, time)));
+        }
+    }
+
     fn harm(&mut self, file: Index, change: impl FnOnce(&PathBuf)) {
         let mut files = files(self.directory.path());
         files.retain(|path| fs::metadata(path).unwrap().len() > 0);
@@ -244,6 +267,7 @@ impl World {
             }
             Step::Snapshot { units, lag, failing } => self.snapshot(units, lag, failing),
             Step::Increment { units, failing } => self.increment(units, failing),
+            Step::Missed { units, failing } => self.fetch_missed(units, failing),
             Step::Forget(units) => {
                 self.store.forget(self.generation(), &range(units.clone()).into());
                 self.saved.retain(|(unit, _)| !units.contains(unit));
@@ -254,7 +278,9 @@ impl World {
                 assert!(self.harmed || result.is_err() == failing.is_some_and(|failing| failing < calls));
             }
             Step::Crash { torn_bytes } => {
-                let newest = files(self.directory.path()).into_iter().rfind(|path| path.extension().unwrap() == "log");
+                let index = self.store.index();
+                let newest = index.active.map(|number| index.files[&number].file.path());
+                drop(index);
                 if let Some(path) = newest.filter(|_| self.last_time() > self.committed) {
                     edit(&path, |bytes| bytes.truncate(bytes.len() - torn_bytes.min(self.tail_bytes)));
                 }

@@ -93,7 +93,8 @@ impl Simulation<'_> {
             // Now and then an owner fails to do its part.
             let worker = &self.workers[self.owners[shard] as usize];
             let is_lean = self.drops_unheld_history() && self.random.random_bool(0.7);
-            let image = if is_lean { worker.lean_image(target, target, &BTreeMap::new()) } else { worker.image(target) };
+            let image =
+                if is_lean { worker.lean_image(target, target, &BTreeMap::new()) } else { worker.image(target) };
             let Some(image) = image.filter(|_| self.disks.is_scripted || self.random.random_bool(0.99)) else {
                 continue;
             };

@@ -178,7 +178,13 @@ fn a_small_worker_asks_for_a_checkpoint_before_half_of_it_has_changed() {
 #[test]
 fn a_large_deletion_calls_for_one_checkpoint_at_once() {
     let size = ShardSize { base_bytes: 10 * MIB, increment_bytes: 0 };
-    let shard =
-        OwnedShard { range: HashRange::ALL, size, chain_bytes: 100 * MIB, chain_length: 1, is_saved: true, has_changed: false };
+    let shard = OwnedShard {
+        range: HashRange::ALL,
+        size,
+        chain_bytes: 100 * MIB,
+        chain_length: 1,
+        is_saved: true,
+        has_changed: false,
+    };
     assert_eq!([100 * MIB, 10 * MIB].map(|saved_live_bytes| has_shrunk(&[shard], saved_live_bytes)), [true, false]);
 }
