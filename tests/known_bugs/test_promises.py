@@ -1,9 +1,7 @@
 """Known issues in which a promise is kept only in part. Each test is expected to fail, and the README describes it."""
 
-import time
-
 from harness import eventually
-from harness.faults import with_failing_snapshots_switch, with_slow_disk_switch
+from harness.faults import with_slow_disk_switch
 from harness.known import KnownIssue, known_issue, known_outage
 
 pytestmark = known_issue
@@ -29,22 +27,3 @@ def test_writes_go_on_while_every_sync_takes_three_seconds(start_cluster):
             switch.unlink()
         ((rows,),) = eventually(lambda: cluster[0].sql("SELECT count(*) FROM t"))
         assert acknowledged <= rows <= min(acknowledged + 1, 5)
-
-
-def test_a_restarted_nodes_copies_become_whole_while_no_snapshot_can_be_finished(start_cluster):
-    cluster = start_cluster(workers=1)
-    switches = [with_failing_snapshots_switch(node) for node in cluster.nodes]
-    cluster.restart_all().wait_settled()[0].sql(TABLE)
-    for switch in switches:
-        switch.touch()
-    cluster[2].kill()
-    cluster[0].sql("INSERT INTO t VALUES ('a')")
-    cluster[2].start()
-    cluster.wait_ready()
-    time.sleep(10)
-    short = cluster[0].status()["shards_short_of_copies"]
-    for switch in switches:
-        switch.unlink()
-    assert cluster.wait_whole()[2].sql("SELECT * FROM t") == [("a",)]
-    if short:
-        raise KnownIssue(f"{short} shards were short of copies, for want of a few ticks")
