@@ -5,7 +5,7 @@ from harness.faults import with_failing_snapshots_switch
 
 def test_a_wave_of_restarts_leaves_every_copy_whole_while_no_snapshot_can_be_finished(start_cluster):
     cluster = start_cluster(workers=1)
-    switches = [with_failing_snapshots_switch(node) for node in cluster.nodes]
+    switches = [with_failing_snapshots_switch(node, spares_log=True) for node in cluster.nodes]
     cluster.restart_all().wait_settled()[0].sql("CREATE TABLE t (wave INT, n INT)")
     for switch in switches:
         switch.touch()

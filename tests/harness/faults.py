@@ -143,10 +143,10 @@ def with_quota(node):
     preload(node, "quota.c")
 
 
-def with_failing_snapshots_switch(node):
+def with_failing_snapshots_switch(node, spares_log=False):
     """From the node's next start, the rename that ends each snapshot fails whenever the returned file exists."""
     switch = node.dir.with_suffix(".failing")
-    preload(node, "failing_snapshots.c", f"FAILING_SNAPSHOTS={switch}")
+    preload(node, "failing_snapshots.c", f"FAILING_SNAPSHOTS={switch}", *["SPARES_LOG=1"] * spares_log)
     return switch
 
 
