@@ -1,5 +1,7 @@
 # A wave of restarts outruns a saturated disk
 
+**Found by:** a model that ran a day of faults on one machine.
+
 **Showed as:** The bad day on one machine, whose 20 nodes share one disk and restart 9 s apart. Every answer was right.
 
 | Build | Parcels a node | Machine | Worst freshness, s | Short of copies, s |
@@ -11,8 +13,14 @@
 
 **Cause:** A copy becomes whole only with a checkpoint. If none ends between two restarts, neighbours' shards lose their last whole copy, and ticks wait for each node to return. See [650](../650-what-do-planned-changes-cost-at-full-size.md#one-machine-is-bound-by-its-disk).
 
-**Fix:** None. A returning node could fetch the log that it missed, and need no checkpoint.
+**Fix:** A copy of a shard that is short of copies, and that no checkpoint has made whole within a second, fetches the ticks that it missed from another copy's log (`replicas::missed`).
+They become an ordinary segment of the generation that committed them, so the format is the same. It is synced before it gets its name. A start trusts no tick that two segments hold, so the store refuses
+ticks that it may ever have logged, as after damage. Those still wait for a checkpoint, and so does a disk that is nearly full, or a cluster at its first version.
+A copy also needed snapshots up to the last checkpoint, even if its owner had none. It now needs only those that the owner has.
 
-On three nodes whose snapshots all failed, four restarts in turn held a write for at most 5.3 s, in one run, since the tables were put together from the disks that ran.
+One record for a whole gap would have been simpler, and so would an increment. But a checkpoint that is under way often falls inside the gap, and neither can be cut there.
 
-**Test:** `test_a_restarted_nodes_copies_become_whole_while_no_snapshot_can_be_finished` in `tests/known_bugs/test_promises.py` shows the cause, and is expected to fail. The stale views need a disk that is saturated for minutes.
+**Test:** `tests/test_missed_ticks.py`. The store's model, `crates/store/src/tests/model.rs`, fetches missed ticks among failed calls, crashes and damage.
+The bad day itself was not run again: it needs 28 idle cores.
+
+**Cost:** When a checkpoint is slow, the log since the last is copied once more for each new copy, with two syncs for each shard and generation.

@@ -26,6 +26,8 @@ use crate::read::ticks;
 /// slow one. It counts from the generation's start, which leaves time for a checkpoint between failures a few seconds apart.
 const MAX_TAKEOVER_WAIT: Duration = Duration::from_secs(1);
 const TAKEOVER_POLL: Duration = Duration::from_millis(50);
+/// Chains are kept shorter for this long after retractions last had to wait.
+const OUTRUN_PERIOD: Duration = Duration::from_secs(10);
 /// A section ends only with a page, so pages are a small part of one.
 const PAGE_BYTES: usize = 256 << 10;
 /// For each worker. It is as much as a checkpoint's increments, and replicas are seldom a whole checkpoint behind.
@@ -125,7 +127,10 @@ fn owned(LocalTopology { topology, me, .. }: &LocalTopology, worker: usize) -> V
 
 fn disks(core: &Replication, local_topology: &LocalTopology) -> Disks {
     let pressure = core.progress.borrow().pressure;
-    Disks::of(pressure, core.disk.lock().is_short(), local_topology.topology.copies, core.workers.count())
+    match Disks::of(pressure, core.disk_usage().is_short(), local_topology.topology.copies, core.workers.count()) {
+        Disks::Ample if core.keeping.lock().outrun_at.is_some_and(|at| at.elapsed() < OUTRUN_PERIOD) => Disks::Outrun,
+        disks => disks,
+    }
 }
 
 /// What a worker would save at a time, or else at its last commit.

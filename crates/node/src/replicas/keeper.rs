@@ -51,6 +51,8 @@ pub struct Keeping {
     pub(super) unsent: UnsentSections,
     pub(super) refusal: Refusal,
     pub(super) churn: Churn,
+    /// When that last held writes back.
+    pub(super) outrun_at: Option<Instant>,
     /// What bases of each worker's shards would have taken when it last wrote snapshots.
     pub(super) saved_live_bytes: BTreeMap<usize, u64>,
 }
@@ -69,6 +71,7 @@ impl Default for Keeping {
             unsent: UnsentSections::default(),
             refusal: Refusal::default(),
             churn: Churn::default(),
+            outrun_at: None,
             saved_live_bytes: BTreeMap::new(),
         }
     }

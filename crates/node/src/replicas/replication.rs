@@ -117,7 +117,11 @@ impl Replication {
     pub fn note_tick(&self, time: repr::Time, tables: &[(SpineId, Batch)]) {
         let chunks = tables.iter().flat_map(|(_, batch)| batch.chunks());
         self.keeping.lock().churn.note_tick(time, chunks.map(|chunk| chunk.summary().retracted_bytes()).sum());
-        if self.backlog() >= Backlog::CallsForCheckpoint {
+        let backlog = self.backlog();
+        if backlog == Backlog::HoldsWritesBack {
+            self.keeping.lock().outrun_at = Some(Instant::now());
+        }
+        if backlog >= Backlog::CallsForCheckpoint {
             let saved = self.progress.borrow().checkpoints.saved;
             self.keeping.lock().vote.wanted_after = Some(saved);
         }

@@ -33,6 +33,7 @@ const SHORT_LOG_BYTES: u64 = 2 << 20;
 /// A checkpoint leaves a worker's chains at most so many times as large as bases would be. Each is then replaced at a
 /// little over twice that size, and each byte is written about twice.
 const MAX_CHAIN_RATIO: f64 = 1.7;
+const MAX_OUTRUN_CHAIN_RATIO: f64 = 1.3;
 const MAX_THRIFTY_CHAIN_RATIO: f64 = 1.05;
 /// This lets a steady churn be kept up with, and data that has shrunk to a third be rewritten at once.
 const CHAIN_BYTES_A_REWRITTEN_BYTE: f64 = 5.0;
@@ -54,6 +55,8 @@ const SCANT_DELETE_BYTES: u64 = 4 << 20;
 #[derive(Clone, Copy, Debug)]
 pub enum Disks {
     Ample,
+    /// It has room, but retractions have lately had to wait for checkpoints, so the log is as long as it may be.
+    Outrun,
     /// It is nearly full.
     Short {
         room_bytes: u64,
@@ -126,16 +129,11 @@ impl OwnedShard {
 fn max_chain_bytes(shards: &[OwnedShard], disks: Disks) -> f64 {
     let ratio = match disks {
         Disks::Ample => MAX_CHAIN_RATIO,
+        Disks::Outrun => MAX_OUTRUN_CHAIN_RATIO,
         Disks::Short { .. } => MAX_THRIFTY_CHAIN_RATIO,
         Disks::Full { .. } => 1.0,
     };
     ratio * shards.iter().map(OwnedShard::base_bytes).sum::<f64>()
-}
-
-/// Increments of over an eighth of the live size say that the next log may be as long, so chains leave it that much more room.
-fn room_for_churn_bytes(shards: &[OwnedShard]) -> u64 {
-    let increment_bytes: u64 = shards.iter().map(|shard| shard.size.increment_bytes).sum();
-    increment_bytes.saturating_sub(live_bytes(shards) / 8).min(live_bytes(shards) / 2)
 }
 
 /// Those of one worker's shards that the next checkpoint saves as bases.
@@ -146,11 +144,8 @@ pub fn choose_bases(shards: &[OwnedShard], disks: Disks) -> Vec<HashRange> {
     let base_bytes: f64 = bases.iter().map(|shard| shard.base_bytes()).sum();
     let extended_bytes: f64 = extended.iter().map(|shard| shard.extended_bytes()).sum();
     let mut excess_bytes = base_bytes + extended_bytes - max_chain_bytes(shards, disks);
-    if matches!(disks, Disks::Ample) {
-        excess_bytes += room_for_churn_bytes(shards) as f64;
-    }
     let max_rewritten_bytes = match disks {
-        Disks::Ample => extended_bytes / CHAIN_BYTES_A_REWRITTEN_BYTE,
+        Disks::Ample | Disks::Outrun => extended_bytes / CHAIN_BYTES_A_REWRITTEN_BYTE,
         // As many as fit, and at least one. A shard whose base does not fit gets no increment either.
         Disks::Short { room_bytes } | Disks::Full { room_bytes } => (room_bytes as f64 - base_bytes).max(1.0),
     };
@@ -183,7 +178,7 @@ pub fn worker_is_due(shards: &[OwnedShard], age: Duration, disks: Disks) -> bool
     let max_unsaved_bytes = (live_bytes(shards) / LIVE_BYTES_AN_UNSAVED_BYTE).clamp(min_bytes, MAX_UNSAVED_BYTES);
     let needs_saving = |shard: &OwnedShard| !shard.is_saved || (shard.has_changed && age >= MAX_UNSAVED_AGE);
     let (factor, min_age) = match disks {
-        Disks::Ample => (WASTEFUL_FACTOR, MIN_BASE_LIFE),
+        Disks::Ample | Disks::Outrun => (WASTEFUL_FACTOR, MIN_BASE_LIFE),
         Disks::Short { .. } => (WASTEFUL_FACTOR, MIN_THRIFTY_BASE_LIFE),
         Disks::Full { .. } => (1.0, Duration::ZERO),
     };

@@ -328,7 +328,9 @@ impl Admission {
             let max_bytes = quota.bytes_for(&write, earlier_bytes + sealed.bytes);
             match max_bytes.and_then(|bytes| Ok((self.may_seal(&write, catalog, writable)?, bytes))) {
                 Ok((true, bytes))
-                    if self.is_slowed(&write, tick.time) || quota.awaits_checkpoint(&write, sealed.bytes) || sealed.replaces_too_much_for(&write, bytes) =>
+                    if self.is_slowed(&write, tick.time)
+                        || quota.awaits_checkpoint(&write, sealed.bytes)
+                        || sealed.replaces_too_much_for(&write, bytes) =>
                 {
                     sealed.backlog |= sealed.replaces_too_much_for(&write, bytes);
                     self.held_producers.extend(write.producer().cloned());
