@@ -24,13 +24,13 @@ Two nodes, debug builds, and a machine with three times as much work as cores, s
 
 | Load | Peak before | After | It took before | After |
 | --- | --- | --- | --- | --- |
-| 60 MiB rewritten four times, by signed rows | 9.0 times | 2.66, 2.66 | 8.6 s | 8.1, 12.4 s |
-| By upserts | 9.2 | 2.66 | 9.1 s | 8.4 s |
-| By a producer that does not wait | 10.9 | 2.45, 2.68 | 3.8 s | 8.6, 12.1 s |
-| 4 MB rewritten 20 times | 29 | 0.13 | 14.1 s | 8.7 s |
-| Back within three times after a `DELETE` of nine tenths | | | 3.9 s | 2.5 s |
+| 60 MiB rewritten four times, by signed rows | 9.0 times | 2.37, 2.36 | 8.6 s | 14.4, 6.4 s |
+| By upserts | 9.2 | 2.51 | 9.1 s | 14.2 s |
+| By a producer that does not wait | 10.9 | 2.52, 2.45 | 3.8 s | 7.0, 6.1 s |
+| 4 MB rewritten 20 times | 29 | 0.53 | 14.1 s | 3.9 s |
+| Back within three times after a `DELETE` of nine tenths | | | 3.9 s | 0.9 s |
 
-**Cost:** Churn at full speed goes only as fast as checkpoints, which here was a third to a half of its rate. A client that holds nothing, and asks for a time of the last 3 s just after a takeover under such churn, gets `OUT_OF_RANGE`.
+**Cost:** Churn at full speed goes only as fast as checkpoints, which here took up to twice as long. A client that holds nothing, and asks for a time of the last 3 s just after a takeover under such churn, gets `OUT_OF_RANGE`.
 Each checkpoint begins one tick later.
 
 **What no fix can cover.** Until a `DELETE` commits, the disk must hold all the rows that it deletes, and at that moment the live size falls. So one write that changes most rows passes the bound until the next checkpoint.
