@@ -47,6 +47,11 @@ def other_zones(tmp_path_factory):
     yield from build(tmp_path_factory, builds.with_other_zone_data)
 
 
+@pytest.fixture
+def other_library(tmp_path_factory):
+    yield from build(tmp_path_factory, builds.with_other_library)
+
+
 def visit(node, ids):
     node.sql(f"INSERT INTO visits SELECT g, 'ann lee', '2050-01-01 00:00Z' FROM generate_series({ids[0]}, {ids[-1]}) g")
 
@@ -327,9 +332,10 @@ def test_other_zone_data_rebuilds_just_the_views_that_use_it(visited, other_zone
     assert built_since(node, before - 1) == {"hours"}
 
 
-def test_a_node_that_evaluates_differently_is_left_out_and_says_why(visited, other_zones):
+@pytest.mark.parametrize("other", ["other_zones", "other_library"])
+def test_a_node_that_evaluates_differently_is_left_out_and_says_why(visited, request, other):
     node, odd = visited[0], visited[2]
-    odd.binary = other_zones
+    odd.binary = request.getfixturevalue(other)
     odd.restart()
     eventually(lambda: (said := odd.status())["ready"] or "evaluate" in (said["waiting"] or ""))
     eventually(lambda: odd.status()["ready"] or node.sql("SELECT count(*) FROM hours"))

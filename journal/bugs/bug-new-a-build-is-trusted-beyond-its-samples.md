@@ -8,6 +8,8 @@
 
 **Still open.** Whether two programs agree on every input can't be decided. The [earlier guard](bug-new-builds-that-evaluate-differently-are-not-told-apart.md), a digest of the sources, took every two builds for different, and so allowed no rolling upgrade. Nothing lies between the two. A guard that runs any finite set of inputs lets in a build that differs on another, and one that looks at the program's bytes must tell this copy from that of `test_a_build_that_does_everything_alike_computes_no_view_again`, which also differs in a string. To add the days' names to what nodes compare would pass this test, and mend nothing.
 
-What can be done is to try real builds. `tests/real_upgrade.py` fills random views with a released program, upgrades a node at a time with a source and a sink under load, changes the rows, and compares each view with a new one. From a4d8d79, two seeds gave 103 views, and none differed.
+The likeliest way to such a build is closed, though: a new release of a library, by `cargo update` or a packager. A build now counts the locked versions of the 22 libraries that evaluate, as it does its Unicode data. With other versions it can't join, uses no saved view, and lets no subscriber resume. a4d8d79 has the same versions, and keeps its name. The cost is that a release which changes one of them needs all nodes stopped. A change in our own code, or in a library outside that list, is still unseen.
 
-**Test:** `tests/known_bugs/test_upgrading.py`.
+What can also be done is to try real builds. `tests/real_upgrade.py` fills random views with a released program, upgrades a node at a time with a source and a sink under load, changes the rows, and compares each view with a new one. From a4d8d79, two seeds gave 103 views, and none differed.
+
+**Test:** `test_a_node_that_evaluates_differently_is_left_out_and_says_why` in `tests/test_upgrades.py`. `tests/known_bugs/test_upgrading.py` has the rest.

@@ -28,6 +28,11 @@ def with_other_zone_data(path: Path) -> Path:
     return patched(path, (release, release[:-1] + b"z"), (end_of_tokyos_rules(9), end_of_tokyos_rules(8)))
 
 
+def with_other_library(path: Path) -> Path:
+    """It says that it was built with another release of a library that prints dates."""
+    return patched(path, (b'name = "chrono"\nversion = "0', b'name = "chrono"\nversion = "9'))
+
+
 def end_of_tokyos_rules(hours: int) -> bytes:
     """In the TZif format: its last offset, its abbreviations, and its rule for the future."""
     return (hours * 3600).to_bytes(4) + b"\0\x08LMT\0JDT\0JST\0\nJST-%d\n" % hours

@@ -88,8 +88,8 @@ pub(crate) enum OtherBuild {
     )]
     Protocol(u32),
     #[error(
-        "its build has other time zone or Unicode data, and may evaluate SQL differently; run the same build on both. To \
-         upgrade to such a build, restart all nodes together"
+        "its build has other time zone or Unicode data, or other libraries, and may evaluate SQL differently; run the \
+         same build on both. To upgrade to such a build, restart all nodes together"
     )]
     Evaluator,
     #[error("its build is too old: it has version {has}, and this node needs {needed}; install a newer release there")]

@@ -1,9 +1,19 @@
 //! Names what a build has only one of, whichever [version](repr::Version) it acts as: its protocol, its compiler's
-//! tables of Unicode, and its time zone data. Builds that differ in these can't be mixed.
+//! tables of Unicode, the libraries that evaluate, and its time zone data. Builds that differ in these can't be mixed.
+
+use std::sync::LazyLock;
 
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::zone_data_version;
+
+/// The libraries that a result can depend on. Samples can't show that another release of one gives the same for every input.
+const LIBRARIES: &str = "arrow arrow-arith arrow-cast arrow-ord arrow-string base64 chrono datafusion \
+    datafusion-functions datafusion-physical-expr jiff lexical-core libm num-bigint regex regex-automata regex-syntax \
+    ryu serde_json sqlparser unicode-segmentation uuid";
+/// The digest of their versions in the last release, which did not count them.
+const RELEASED_LIBRARIES: u64 = 0xac52_af8e_3a63_3b90;
+static OWN_LIBRARIES: LazyLock<u64> = LazyLock::new(libraries);
 
 /// Nodes connect only if they have the same, and no subscriber resumes across a change of it.
 pub fn evaluator_id() -> u64 {
@@ -14,5 +24,22 @@ pub fn evaluator_id() -> u64 {
 /// part of the names of just those arrangements that depend on it.
 pub fn saved_views_id() -> u64 {
     let (major, minor, update) = char::UNICODE_VERSION;
-    xxh3_64(format!("{} {major}.{minor}.{update}", repr::PROTOCOL).as_bytes())
+    xxh3_64(format!("{} {major}.{minor}.{update}", repr::PROTOCOL).as_bytes()) ^ *OWN_LIBRARIES ^ RELEASED_LIBRARIES
+}
+
+fn libraries() -> u64 {
+    let packages = include_str!("../../../Cargo.lock").split("[[package]]").skip(1);
+    // The first two strings of a package are its name and its version.
+    let versions = packages.filter_map(|package| package.split('"').nth(1).zip(package.split('"').nth(3)));
+    let evaluating = versions.filter(|(name, _)| LIBRARIES.split(' ').any(|library| library == *name));
+    xxh3_64(String::from_iter(evaluating.map(|(name, version)| format!("{name} {version}\n"))).as_bytes())
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn the_libraries_that_evaluate_are_those_of_the_last_release() {
+        let cost = "with others, an upgrade stops all nodes and computes every view again";
+        assert_eq!(super::libraries(), super::RELEASED_LIBRARIES, "{cost}");
+    }
 }
