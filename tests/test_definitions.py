@@ -69,6 +69,8 @@ HISTORIES = {
             EXCLUDE (lower(guest) WITH =) NOT ENFORCED)""",
     "an index that is called so": """
         CREATE TABLE orders (id INT); CREATE INDEX "index" ON orders (id); ALTER TABLE orders RENAME TO sales""",
+    "an index with a condition and no name": """
+        CREATE TABLE orders (id INT); CREATE INDEX ON orders (id); CREATE INDEX IF NOT EXISTS ON orders (id)""",
     "only generated columns": """
         CREATE TABLE ones (one INT GENERATED ALWAYS AS (1) STORED) WITH (timezone = 'Asia/Tokyo');
         INSERT INTO ones DEFAULT VALUES""",

@@ -9,6 +9,7 @@ import psycopg
 import pytest
 from harness import BINARY, Producer, deltrie, eventually
 from harness.faults import preload
+from harness.memory import texts
 from harness.upstream import Upstream
 from samples import BACKUPS, SCHEMA, unpack
 
@@ -265,3 +266,18 @@ def test_a_restore_does_not_take_a_table_of_another_edition_for_its_own(lone, tm
     run("backup", tmp_path / "backup", node)
     node.sql(f"DROP TABLE parcels; {create}")
     assert 'has another "parcels"' in refusal("restore", tmp_path / "backup", node)
+
+
+def test_a_table_of_rows_too_large_to_read_back_keeps_nothing_else_from_being_restored(start_cluster, tmp_path):
+    old, new = (start_cluster(name, nodes=1, flags=["--copies", 1, "--memory", "1GiB"])[0] for name in ("old", "new"))
+    old.sql("CREATE TABLE t (id BIGINT PRIMARY KEY, body TEXT); CREATE TABLE later AS SELECT 7 AS n")
+    old.sql("CREATE MATERIALIZED VIEW v AS SELECT count(*) FROM t")
+    with Producer(old, "t") as producer:
+        for row in range(5):
+            producer.write(row + 1, {"id": [row], "body": texts(1, 60_000_000)})
+    run("backup", tmp_path / "backup", old)
+    old.wipe()
+    done = deltrie("restore", tmp_path / "backup", "--at", new.address)
+    assert done.returncode == 0 or "could not be checked" in done.stderr, done.stderr
+    assert new.sql("SELECT * FROM v, later") == [(5, 7)]
+    run("backup", tmp_path / "backup", new)

@@ -300,6 +300,19 @@ def test_a_dump_can_neither_run_other_statements_nor_read_other_files(cluster, t
     assert cluster[0].sql("SELECT name FROM pg_definitions") == [("kept",)]
 
 
+@pytest.mark.parametrize("sql", ["DROP TABLE kept", "DROP TABLE kept; CREATE VIEW v AS SELECT 1", "CREATE SCHEMA v"])
+@pytest.mark.parametrize("noun", [None, "domain"])
+def test_a_statement_that_does_something_else_is_not_run_and_keeps_no_rows_out(cluster, tmp_path, sql, noun):
+    cluster[0].sql("CREATE TABLE kept (a INT)")
+    (tmp_path / "t.csv").write_text("a\n1\n")
+    table = {"name": "t", "is_table": True, "sql": "CREATE TABLE t (a INT)", "files": ["t.csv"]}
+    relations = [{"name": "v", "noun": noun, "is_table": False, "sql": sql}, table]
+    (tmp_path / "dump.json").write_text(json.dumps({"format": 3, "time": 2, "relations": relations}))
+    assert "other than create it" in refusal(cluster[0], "load", tmp_path)
+    assert cluster[0].sql("SELECT name FROM pg_definitions ORDER BY 1") == [("kept",), ("t",)]
+    assert cluster[0].sql("TABLE t") == [(1,)]
+
+
 def test_a_restore_says_where_a_refused_statement_is_and_goes_on_once_that_is_corrected(cluster, tmp_path):
     tables = [
         {"name": name, "is_table": True, "sql": f"CREATE TABLE {name} (a INT, wait {kind})", "files": [f"{name}.csv"]}

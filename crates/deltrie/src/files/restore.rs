@@ -20,7 +20,7 @@ pub use self::numbers::set_numbers;
 use self::numbers::{PRODUCERS_FAILED, check_numbers, hold_back, spelled};
 use self::plan::{Flaw, Step, plan};
 pub use self::source::Source;
-use self::tables::{Changed, Restore, Rows, has_foreign_rows};
+use self::tables::{Changed, Restore, Rows, Unread, has_foreign_rows};
 use self::under_way::{LastBegun, MARK, is_under_way};
 pub use self::under_way::{is_held_back, require_none_abandoned, require_none_under_way};
 use super::flag::Flag;
@@ -192,6 +192,11 @@ pub async fn restore(cluster: &Cluster, contents: Contents<'_>) -> Result<Restor
                     "{} does not hold what the {noun} holds, as it was written to after it was restored",
                     table.name
                 );
+                restored.flawed.push(table.name);
+            }
+            Err(ref error) if let Some(unread) = error.downcast_ref::<Unread>() => {
+                remark!("{}: {unread}. Another run tries again", table.name);
+                read_back.insert(unread.load.clone());
                 restored.flawed.push(table.name);
             }
             Err(error) if error.is::<Stopped>() => {

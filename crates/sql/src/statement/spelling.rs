@@ -55,6 +55,7 @@ pub fn with_name(statement: &str, name: &str) -> String {
     let opening = ["create", "unique", "index", "concurrently"];
     let pass = |at: usize, word| at + usize::from(tokens.get(at).is_some_and(|token| is_word(token, word)));
     let length = opening.into_iter().fold(0, pass);
+    let length = if ["if", "not", "exists"].into_iter().fold(length, pass) == length + 3 { length + 3 } else { length };
     match tokens.split_at(length) {
         (before @ [_, _, ..], after @ [on, ..]) if is_word(on, "on") => {
             format!("{} {} {}", source_text(statement, before), quote_identifier(name), source_text(statement, after))

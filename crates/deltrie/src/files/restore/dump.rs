@@ -32,8 +32,8 @@ pub async fn run(cluster: &Cluster, dir: &Path, label: &str) -> Result<()> {
             path.display()
         );
     }
-    // Whoever made the dump may have fewer rights than whoever restores it.
-    if let Some(Definition { name, .. }) = relations.iter().find(|it| !it.is_set_aside && plan::does_something_else(it))
+    // No such statement is ever run. If there is no other, no restore need begin, and hold up backups.
+    if let Some(Definition { name, .. }) = relations.first().filter(|_| relations.iter().all(plan::does_something_else))
     {
         bail!(
             "nothing was restored, as the definition of {name} in {} does something other than create it",

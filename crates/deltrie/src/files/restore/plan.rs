@@ -147,7 +147,8 @@ fn try_out(definition: &Definition, catalog: &Catalog) -> Result<()> {
     Ok(catalog.recreate(&definition.sql, definition.edition).map(drop)?)
 }
 
-/// Whether its statement can be parsed, and is not just the `CREATE` of what it is said to be.
+/// Whether its statement can be parsed, and is not just the `CREATE` of what it is said to be. Whoever made a dump may
+/// have fewer rights than whoever restores it.
 pub fn does_something_else(definition: &Definition) -> bool {
     let sql = sql::with_name(&definition.sql, &definition.name);
     let Ok(statements) = sql::parse(&format!("EDITION {} {sql}", definition.edition)).or_else(|_| sql::parse(&sql))

@@ -31,6 +31,14 @@ pub struct Restore<'a> {
 #[error("{0}")]
 pub struct Changed(String);
 
+/// Every row of this load has been saved, but the cluster lacks the memory to give them back.
+#[derive(Debug, thiserror::Error)]
+#[error("its rows are loaded, but could not be checked: {why}")]
+pub struct Unread {
+    pub load: String,
+    why: String,
+}
+
 /// How a table's rows are sent.
 pub struct Load {
     /// A new one if the table is empty, and else that of the last attempt.
@@ -111,7 +119,7 @@ impl Restore<'_> {
             tallies.into_iter().reduce(Tally::plus).expect("a table has a stream")
         };
         // The cluster may be retracting some rows already.
-        if table.table()?.expiry.is_none() && tally.digest != Some(self.read_back(&table.name).await?) {
+        if table.table()?.expiry.is_none() && tally.digest != Some(self.read_back(&table.name, &name).await?) {
             bail!(Changed(format!(
                 "it does not hold what the {} holds, as its rows have been changed since they were first loaded; \
                  drop it first",
@@ -125,13 +133,16 @@ impl Restore<'_> {
         Ok(name)
     }
 
-    async fn read_back(&self, table: &str) -> Result<Digest> {
+    async fn read_back(&self, table: &str, load: &str) -> Result<Digest> {
         let mut client = self.cluster.client(0);
         for attempt in 1..=MAX_READS {
             let mut digest = Digest::default();
             match client.query(&format!("SELECT * FROM {}", signed_rows(table)), None, |rows| digest.add(&rows)).await {
                 Ok(()) => return Ok(digest),
                 Err(Failure::Refused(_) | Failure::Broken(_)) if attempt < MAX_READS => client.move_on().await,
+                Err(Failure::Refused(why)) if why.starts_with("RESOURCE_EXHAUSTED") => {
+                    bail!(Unread { load: load.to_owned(), why })
+                }
                 Err(failure) => bail!("its rows are loaded, but cannot be read back: {failure}. Run this again"),
             }
         }
