@@ -555,6 +555,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A `LIMIT` that was computed twice cancelled other rows](bugs/bug-new-a-limit-that-is-computed-twice-cancels-other-rows.md)
 - [A link outlived its task](bugs/bug-new-a-link-outlived-its-task.md)
 - [A load could not be run again if its table had DEFAULT now()](bugs/bug-new-a-load-could-not-be-run-again.md)
+- [A load kept the time of its first run](bugs/bug-new-a-load-kept-the-time-of-its-first-run.md)
 - [A load went on into a new table of the same name](bugs/bug-new-a-load-went-on-into-a-new-table.md)
 - [A lock's queue has no deadline](bugs/bug-new-a-locks-queue-has-no-deadline.md)
 - [A long batch lost its table to an ALTER](bugs/bug-new-a-long-batch-lost-its-table-to-an-alter.md)
@@ -618,6 +619,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [One node's restart stalled all writes while it planned the catalog](bugs/bug-new-a-restart-stalled-writes-while-it-planned.md)
 - [A restore did not hold back a producer that the cluster knew already](bugs/bug-new-a-restore-does-not-hold-back-a-known-producer.md)
 - [A restore lost track of its progress](bugs/bug-new-a-restore-lost-track-of-its-progress.md)
+- [A restore stopped at rows that it could not read back](bugs/bug-new-a-restore-stopped-at-rows-that-it-could-not-read-back.md)
 - [A restore that was given up let producers skip batches](bugs/bug-new-a-restore-that-was-given-up-let-producers-skip.md)
 - [A restore took the wrong backup for the latest](bugs/bug-new-a-restore-took-the-wrong-backup.md)
 - [A restored column owned only one of its sequences](bugs/bug-new-a-restored-column-owned-one-sequence.md)
@@ -830,6 +832,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [`ON CONFLICT` after a `SELECT` without `FROM` was a syntax error](bugs/bug-new-on-conflict-after-a-bare-select-was-a-syntax-error.md)
 - [`ON CONFLICT` returned rows in another order](bugs/bug-new-on-conflict-returned-rows-in-another-order.md)
 - [ON CONFLICT yielded to a row that was gone](bugs/bug-new-on-conflict-yielded-to-a-row-that-was-gone.md)
+- [One odd definition kept a whole dump out](bugs/bug-new-one-odd-definition-kept-a-whole-dump-out.md)
 - [One cluster of a4d8d79 could hide another's backup](bugs/bug-new-one-old-cluster-hid-anothers-backup.md)
 - [`ONLY` was taken for a table](bugs/bug-new-only-was-taken-for-a-table.md)
 - [OWNER TO took nothing from the old owner](bugs/bug-new-owner-to-took-nothing-away.md)

@@ -167,6 +167,17 @@ def test_a_stopped_load_goes_on_after_its_file_and_its_type_have_both_changed(db
         assert numbers(db) == list(range(100_001))
 
 
+@pytest.mark.parametrize("good", [1, 50_000])
+def test_rows_get_the_time_of_the_run_that_loads_them(db, load, tmp_path, good):
+    db.execute("CREATE TABLE t (n INT, loaded TIMESTAMPTZ DEFAULT now())")
+    load(write(tmp_path / "a.csv", "n", *range(good), "oops"), status=1)
+    db.execute("INSERT INTO t VALUES (-1)")
+    [(between,)] = db.execute("SELECT now()")
+    load(write(tmp_path / "a.csv", "n", *range(good + 1)))
+    assert numbers(db) == list(range(-1, good + 1))
+    assert db.execute("SELECT loaded >= %s FROM t WHERE n = %s", [between, good]).fetchall() == [(True,)]
+
+
 def test_versions_of_a_file_that_gives_the_primary_key_replace_each_other(db, load, tmp_path):
     db.execute("CREATE TABLE t (n INT PRIMARY KEY)")
     for count in (99, 100):
@@ -214,6 +225,17 @@ def test_every_value_tells_a_new_file_from_one_that_the_third_format_loaded(clus
     assert "has its first rows" in load(tmp_path / "t.csv", status=1)
     load(write(tmp_path / "new.csv", "n,doc", *[f"1,{new}"] * 199))
     assert numbers(db) == [1] * 200
+
+
+def test_a_file_that_the_third_format_loaded_is_known_though_its_first_row_is_gone(cluster, db, load, tmp_path):
+    table = {"name": "t", "is_table": True, "sql": "CREATE TABLE t (n INT)", "edition": 2}
+    table |= {"files": ["t.csv"], "loaded": ["0" * 32 + ".0"]}
+    write(tmp_path / "t.csv", "n", *range(1, 99))
+    write(tmp_path / "dump.json", json.dumps({"format": 3, "time": 1, "relations": [table]}))
+    deltrie("load", tmp_path, "--at", cluster[0].address).check_returncode()
+    assert "has its first rows" in load(write(tmp_path / "monday.csv", "n", *range(99)), status=1)
+    load(write(tmp_path / "tuesday.csv", "n", 99, 98, *range(100, 200)))
+    assert numbers(db) == sorted([98, *range(1, 200)])
 
 
 def test_a_file_that_has_grown_is_refused_though_a_column_was_renamed(db, load, tmp_path):

@@ -47,7 +47,7 @@ pub struct File {
     /// How many files before it in the run have that and its name. Two files of one run are two loads.
     twins: usize,
     /// The number of its load, if these very bytes have been given one.
-    load: Option<u64>,
+    pub load: Option<u64>,
 }
 
 /// A file's first row.

@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, bail, ensure};
 use arrow::array::{AsArray, RecordBatch};
 use arrow::datatypes::Int64Type;
-use client::Cluster;
+use client::{Cluster, OutOfSequence};
 use connectors::format::position_of;
 
 use super::fit::Fitter;
@@ -155,6 +155,11 @@ async fn load(
             loads.note_stop(file, &first_row, &load, stop.sent).await?;
             has_stopped.set(&mut cluster.client(0), true).await?;
         }
+        Err(error) if file.load.is_some() && error.is::<OutOfSequence>() => bail!(
+            "some of it is in, but can't be compared with it, as \"{}\" has been altered or another version of the file \
+             has been loaded since. Delete its rows, and then give it a --label",
+            table.name
+        ),
         Err(_) => {}
     }
     outcome

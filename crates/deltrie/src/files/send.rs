@@ -13,11 +13,11 @@ use arrow::datatypes::{Schema, SchemaRef};
 use client::{Acknowledgements, Cluster, Failure, OutOfSequence, Producer};
 use indicatif::{HumanCount, ProgressBar};
 use sql::{Relation, Rounding};
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::mpsc;
 
 use super::digest::Digest;
 use super::read::{Part, Parts};
-use super::{Definition, counted, exact, progress_bar};
+use super::{Definition, counted, current_time, exact, progress_bar};
 use crate::output::remark;
 
 /// A progress bar has this many steps.
@@ -105,7 +105,7 @@ pub async fn send(
     let batches = Batches {
         parts: read_ahead(parts),
         table: table.clone(),
-        now: if table.has_default_of_now() { Some(first_time(cluster, load, table).await?) } else { None },
+        now: if table.has_default_of_now() { Some(now(cluster, load, given.is_none()).await?) } else { None },
         rounding,
         converted: VecDeque::new(),
         tally,
@@ -140,16 +140,17 @@ fn read_ahead(parts: Parts) -> Parts {
     Box::new(input.into_iter().chain(failure.flatten()))
 }
 
-/// When the load was first run, so that each run fills in the same `now()`. An empty batch is sent under a name of its
-/// own, and the cluster answers a batch with its first time.
-async fn first_time(cluster: &Cluster, load: &str, table: &Relation) -> Result<node::Time> {
-    let schema = table.signed_schema();
-    let (reply, time) = oneshot::channel();
-    let (output, input) = mpsc::channel(1);
-    output.send((RecordBatch::new_empty(schema.clone()), reply)).await?;
-    drop(output);
-    Producer::new(cluster.client(0), producer_name(load, "time"), &table.name, &schema, Replies).run(input).await?;
-    Ok(node::Time(time.await?))
+/// The time for a `DEFAULT now()`. It is that of this run, unless batches are compared with their defaults. Then it is that of
+/// a mark, which earlier releases set for every load.
+async fn now(cluster: &Cluster, load: &str, compares_defaults: bool) -> Result<node::Time> {
+    let (mut client, mark) = (cluster.client(0), producer_name(load, "time"));
+    if compares_defaults {
+        client.restore_producers(&[(mark.as_str(), 1)].into(), true).await?;
+    }
+    Ok(node::Time(match client.last_batch(&mark).await? {
+        Some((_, time)) => time,
+        None => current_time(&mut client).await?,
+    }))
 }
 
 async fn send_batches(
@@ -282,21 +283,6 @@ fn cut_to_size(rows: RecordBatch) -> Vec<RecordBatch> {
         return vec![rows];
     }
     [rows.slice(0, half), rows.slice(half, rows.num_rows() - half)].into_iter().flat_map(cut_to_size).collect()
-}
-
-/// Passes each batch's time to whoever sent it.
-struct Replies;
-
-impl Acknowledgements for Replies {
-    type Tag = oneshot::Sender<u64>;
-
-    fn acknowledged(&mut self, reply: Self::Tag, time: u64) {
-        _ = reply.send(time);
-    }
-
-    fn interrupted(&mut self, failure: &Failure) {
-        remark!("{failure}; trying another node");
-    }
 }
 
 struct Progress(ProgressBar);

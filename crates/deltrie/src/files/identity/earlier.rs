@@ -25,6 +25,8 @@ use crate::files::{Format, signed_rows};
 const MAX_ADDED_COLUMNS: usize = 16;
 /// So many of a table's rows are tried as the one that a file's first row became.
 const MAX_STORED_ROWS: usize = 10_000;
+/// Fewer later rows than this say nothing without the first.
+const MIN_FOLLOWERS: usize = 3;
 const MAX_HEAD_BYTES: u64 = 1 << 20;
 
 /// The names of a table's loads of format 3, once they have been listed.
@@ -85,17 +87,26 @@ impl Loads<'_> {
                 return Ok(Some(name));
             }
         }
-        if first.gives_key || !self.label.is_empty() || stored.iter().all(|rows| rows.num_rows() == 0) {
+        if first.gives_key || !self.label.is_empty() {
+            return Ok(None);
+        }
+        let has_first = stored.iter().any(|rows| rows.num_rows() > 0);
+        let followers = first.followers.iter().map(|row| first.condition_for(row)).collect::<Result<Vec<_>>>()?;
+        let mut has_any = async |condition: &str| {
+            let query = format!("SELECT 1 FROM {table} WHERE {condition} LIMIT 1");
+            anyhow::Ok(!self.client.execute_anywhere(&query).await?.is_empty())
+        };
+        // The first row may have been changed since. One more scan settles it for most new files.
+        if !has_first && (followers.len() < MIN_FOLLOWERS || !has_any(&followers.join(" OR ")).await?) {
             return Ok(None);
         }
         // The hash may be of another name, of a column or a type that is gone, or of a random value that was not kept.
         let mut found = 0;
-        for row in &first.followers {
-            let query = format!("SELECT 1 FROM {table} WHERE {} LIMIT 1", first.condition_for(row)?);
-            found += usize::from(!self.client.execute_anywhere(&query).await?.is_empty());
+        for condition in &followers {
+            found += usize::from(has_any(condition).await?);
         }
         ensure!(
-            !first.is_partly_random && 3 * found < 2 * first.followers.len(),
+            !(has_first && first.is_partly_random) && 3 * found < 2 * first.followers.len(),
             "the table has its first rows, so it may have been loaded before, by a release that could not record that. \
              To load it even so, give it a --label"
         );
