@@ -11,7 +11,7 @@ use sqlparser::tokenizer::Span;
 
 use super::{Binder, Bound, Site, last_name, refuse};
 use crate::budget::Planning;
-use crate::logical_plan::{Order, Top, Tree};
+use crate::logical_plan::{Join, JoinKind, Order, Top, Tree};
 use crate::scalar::{Column, Evaluator, Op, Scalar, build};
 use crate::statement::Cursor;
 use crate::{Error, Object, Result, Sequence, SqlState, SqlType, WrittenName, ast};
@@ -122,13 +122,60 @@ impl Bound {
         interleave_calls(self.tree.all_scalars())
     }
 
-    /// Fails if a call has been copied to several places of the plan, where it would give different values.
+    /// Fails if a call has been copied to several places of the plan, where it would give different values,
+    /// or if it would set a sequence that PostgreSQL may leave alone.
     pub fn check_effects(&self) -> Result<()> {
         let mut seen = BTreeSet::new();
         let mut is_repeated =
             |part: &Scalar| matches!(part.as_call(), Some((Op::Effect(number, _), _)) if !seen.insert(*number));
         let is_copied = self.tree.all_scalars().any(|scalar| scalar.any(&mut is_repeated));
-        refuse(&[(is_copied, "a sequence's function in a query that is used more than once")])
+        let is_uncertain = sets_a_sequence(&self.tree) && self.tree.operators().into_iter().any(may_skip_setting);
+        refuse(&[
+            (is_copied, "a sequence's function in a query that is used more than once"),
+            (is_uncertain, "setval() in a subquery whose rows may not be needed"),
+        ])
+    }
+}
+
+fn sets_a_sequence(tree: &Tree) -> bool {
+    let mut is_setval = |part: &Scalar| matches!(part.as_call(), Some((Op::Effect(_, it), _)) if it.name() == "setval");
+    tree.all_scalars().any(|scalar| scalar.any(&mut is_setval))
+}
+
+/// Whether `operator` may have no use for an input that sets a sequence. Here every input runs.
+fn may_skip_setting(operator: &Tree) -> bool {
+    match operator {
+        Tree::Filter { input, predicates } => match &**input {
+            // The call is part of the condition.
+            Tree::Map { input: below, .. } if !predicates.iter().any(|it| it.uses_only(&below.columns())) => {
+                sets_a_sequence(below)
+            }
+            _ => sets_a_sequence(input),
+        },
+        Tree::Join(join) => {
+            sets_a_sequence(&join.right) && !has_a_row(&join.left) || sets_a_sequence(&join.left) && !keeps_left(join)
+        }
+        _ => false,
+    }
+}
+
+/// Whether it has one whatever the tables hold.
+fn has_a_row(tree: &Tree) -> bool {
+    match tree {
+        Tree::Rows { rows, .. } => !rows.is_empty(),
+        Tree::Reduce { input, keys, .. } => keys.is_empty() || has_a_row(input),
+        Tree::Map { input, .. } | Tree::Window { input, .. } => has_a_row(input),
+        Tree::Top { input, top } => top.offset == 0 && top.limit != Some(0) && has_a_row(input),
+        Tree::Join(join) => keeps_left(join) && has_a_row(&join.left),
+        _ => false,
+    }
+}
+
+fn keeps_left(join: &Join) -> bool {
+    match join.kind {
+        JoinKind::Left | JoinKind::Full | JoinKind::Mark(_) => true,
+        JoinKind::Inner => join.on.is_empty() && has_a_row(&join.right),
+        JoinKind::Semi | JoinKind::Anti => false,
     }
 }
 
