@@ -101,6 +101,8 @@ def test_citext_networks_and_other_spellings_mean_what_they_do_in_postgresql(clu
         "INSERT INTO t VALUES ('Bo@X', 'bo@x'), ('al@x', 'BO@X'), ('Éa@y', 'Éa@y')", "INSERT INTO t VALUES ('bO@x')",
         "SELECT * FROM v", "SELECT email FROM t WHERE email IN ('BO@x', 'éA@Y') ORDER BY email",
         "SELECT email = plain, email ~ '^b', upper(email), email || email FROM t",
+        "SELECT regexp_matches(email, '(b)(o)') FROM t", "SELECT part FROM t, regexp_split_to_table(email, 'O') part",
+        *(f"SELECT regexp_matches(email, {rest}) FROM t" for rest in ["'[bx]', 'g'", "'b', 'c'", "'b'::text"]),
     ])  # fmt: skip
 
 

@@ -1,6 +1,7 @@
 //! Finds the entry of the table of functions that fits a call, and converts the arguments for it.
 
 use arrow::datatypes::DataType;
+use datafusion::logical_expr::Operator;
 use repr::SqlType;
 
 use super::Binder;
@@ -24,6 +25,26 @@ impl Binder<'_> {
         Ok(self.builtin_column(name, args, 0)?.map(|(call, _)| call))
     }
 
+    /// Adds the flag `i` to a search for rows in a `CITEXT`. Beside a `TEXT`, that is a `TEXT` too.
+    fn with_case_ignored(&mut self, name: &str, mut args: Vec<Scalar>) -> Result<Vec<Scalar>> {
+        let ("regexp_matches" | "regexp_split_to_table", [text, pattern, ..]) = (name, &args[..]) else {
+            return Ok(args);
+        };
+        use SqlType::{Citext, Unknown};
+        if matches!((text.data_type(), pattern.data_type()), (Citext, Citext | Unknown) | (Unknown, Citext))
+            && self.gate.has(repr::Version::SECOND)
+        {
+            match args.get_mut(2) {
+                None => args.push(build::literal("i")),
+                Some(flags) => {
+                    let both = vec![build::literal("i"), self.implicit(flags.clone(), &SqlType::Text)?];
+                    *flags = build::call(Op::Infix(Operator::StringConcat), both, SqlType::Text);
+                }
+            }
+        }
+        Ok(args)
+    }
+
     /// The call, and the type of that `column` of its function. One that returns rows gives a list of such values.
     pub(super) fn builtin_column(
         &mut self,
@@ -38,7 +59,7 @@ impl Binder<'_> {
         let takes_vector = functions.iter().any(|function| function.takes.contains(&Type::Is(&SqlType::Vector)));
         let prepared =
             |arg: &Scalar| vector_in(arg).filter(|_| takes_vector).cloned().unwrap_or_else(|| as_array(arg.clone()));
-        let args = &Vec::from_iter(args.iter().map(prepared));
+        let args = &self.with_case_ignored(name, args.iter().map(prepared).collect())?;
         let with_kernels = functions.iter().filter(|function| function.has_kernel());
         let mut fitting = with_kernels.filter_map(|&function| Some((function, item_type(function, args)?)));
         let Some((function, item)) = fitting.find(|(function, _)| self.gate.has(function.since)) else {
