@@ -41,6 +41,11 @@ def test_groups_have_their_aggregates(node):
     assert answer == [(half, sum(range(1, half + 1)), 0)]
 
 
+def test_distinct_values_are_counted(node):
+    assert node.sql(f"SELECT count(DISTINCT s), count(*), sum(g), max(g) FROM {T} t") == [(ROWS, ROWS, sum(ALL), ROWS)]
+    assert node.sql(f"SELECT count(DISTINCT s) FROM {T} t GROUP BY g % 2") == [(ROWS // 2,)] * 2
+
+
 def test_every_kind_of_join_has_its_rows(node):
     x = f"(SELECT CASE WHEN g % 10 <> 0 THEN s END AS s, g FROM {T} t WHERE g % 3 <> 0) x"
     y = f"(SELECT s, g FROM {T} t WHERE g % 4 <> 0) y"

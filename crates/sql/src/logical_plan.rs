@@ -8,6 +8,7 @@ mod columns;
 mod copies;
 mod decorrelate;
 mod display;
+mod distinct;
 mod domain;
 mod draw;
 mod hoist;

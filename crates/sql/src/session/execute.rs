@@ -230,7 +230,10 @@ impl<'a> Executor<'a> {
                 let mut weighed = Tree::clone(input).reduce(keys.clone(), wanted.clone());
                 return match weighed.weigh_groups(&mut self.ids, self.counts)? {
                     true => self.lower(&weighed, needed),
-                    false => self.reduce(input, keys, &wanted, needed),
+                    false => match input.reduced_by_value(keys, &wanted, &mut self.ids) {
+                        Some(groups) => self.lower(&groups, needed),
+                        None => self.reduce(input, keys, &wanted, needed),
+                    },
                 };
             }
             Tree::Union { columns, branches } => {

@@ -1,0 +1,13 @@
+# `count(DISTINCT)` could not go to disk
+
+**Found by:** a model that tested the core from outside.
+
+**Showed as:** SQLSTATE 53200 for 120 MiB of texts on a node of 320 MiB, though `SELECT DISTINCT` of them worked.
+
+**Cause:** Each group kept its values in one set, and only whole groups are spilled.
+
+**Fix:** Rows are first grouped by the keys and the value (`sql::logical_plan::distinct`). Counts, exact sums and extremes beside it are made up from those groups. With several distinct expressions, or a sum of floats, the set stays in memory.
+
+**Test:** `test_distinct_values_are_counted` in `tests/test_spilling_queries.py`.
+
+**Cost:** A second grouping. Its time was not measured.
