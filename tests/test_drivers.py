@@ -128,6 +128,36 @@ def test_sqlalchemy_reflects_tables_and_views(node):
     engine.dispose()
 
 
+@pytest.fixture
+def alchemy(cluster):
+    """A connection of SQLAlchemy's, whose transaction is rolled back."""
+    with cluster[0].connect(autocommit=False, options="-c unenforced_constraints=accept") as opened:
+        with sqlalchemy.create_engine("postgresql+psycopg://", creator=lambda: opened).connect() as connection:
+            yield connection
+
+
+def test_sqlalchemy_reflects_indexes_that_store_nothing(alchemy):
+    alchemy.exec_driver_sql("CREATE TABLE t (id INT, name TEXT, doc JSONB); CREATE INDEX i ON t USING gin (doc)")
+    alchemy.exec_driver_sql("CREATE INDEX j ON t (lower(name), id) WHERE id > 0")
+    inverted, computed = sqlalchemy.inspect(alchemy).get_indexes("t")
+    assert (inverted["column_names"], computed["column_names"]) == (["doc"], [None, "id"])
+    assert computed["expressions"] == ["lower(name)", "id"]
+    assert computed["dialect_options"]["postgresql_where"] == "id > 0"
+
+
+def test_sqlalchemy_reflects_a_foreign_key_on_the_search_path_without_its_schema(alchemy):
+    alchemy.exec_driver_sql("CREATE SCHEMA app; SET LOCAL search_path = app")
+    alchemy.exec_driver_sql("CREATE TABLE a (id INT PRIMARY KEY); CREATE TABLE b (a INT REFERENCES a (id))")
+    tables = sqlalchemy.MetaData()
+    tables.reflect(alchemy)
+    assert set(tables.tables) == {"a", "b"}
+
+
+def test_sqlalchemy_fetches_the_first_rows(alchemy):
+    number = sqlalchemy.func.generate_series(0, 5).column_valued("n")
+    assert alchemy.execute(sqlalchemy.select(number).order_by(number).offset(1).fetch(2)).all() == [(1,), (2,)]
+
+
 def test_sqlalchemy_creates_and_reflects_enums_arrays_and_json(node):
     engine = sqlalchemy.create_engine(f"postgresql+psycopg://deltrie@{node.address}/deltrie")
     types = {"m": sqlalchemy.Enum("sad", "ok", name="mood"), "a": sqlalchemy.ARRAY(sqlalchemy.Integer), "j": sqlalchemy.JSON}

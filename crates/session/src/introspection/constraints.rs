@@ -131,7 +131,8 @@ fn target(context: &Context, from: &Relation, reference: Reference) -> Option<(T
     };
     let columns = Some(numbers(table, names)).filter(|columns| columns.len() == names.len())?;
     let listed = Vec::from_iter(names.iter().map(|name| spelled(name))).join(", ");
-    let mut printed = format!("{}({listed})", context.spelling().of(&table.qualified));
+    let (_, name) = super::references::relation(context, &oid(table).to_string())?;
+    let mut printed = format!("{name}({listed})");
     let words = format!(" {}", Vec::from_iter(reference.clauses.split_whitespace()).join(" ").to_uppercase());
     let [on_update, on_delete] = ["UPDATE", "DELETE"].map(|event| {
         let actions = [("CASCADE", "c"), ("RESTRICT", "r"), ("SET NULL", "n"), ("SET DEFAULT", "d")];

@@ -302,7 +302,8 @@ fn view_definition(context: &Context, class: &Class) -> Option<String> {
 }
 
 fn key_names(class: &Class) -> Vec<String> {
-    class.fields().iter().map(|field| spelled(field.name())).collect()
+    let columns = &class.on.unwrap_or(class.relation).schema;
+    class.elements().iter().map(|it| it.map_or_else(String::from, |at| spelled(columns.field(at).name()))).collect()
 }
 
 /// The whole definition, or one column's if the second argument numbers one.

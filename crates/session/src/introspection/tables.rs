@@ -81,21 +81,29 @@ impl Class<'_> {
         self.constraint.is_some_and(|constraint| !matches!(constraint.kind, ConstraintKind::Exclude(_)))
     }
 
-    /// The positions of an index's columns.
-    fn key(&self) -> Vec<usize> {
-        match self.constraint {
-            Some(own) => own.columns.iter().filter_map(|name| self.relation.schema.index_of(name).ok()).collect(),
-            None => self.relation.layout.as_ref().map_or_else(Vec::new, |layout| layout.key.to_vec()),
+    /// The position of each of an index's columns, or else its expression.
+    pub fn elements(&self) -> Vec<Result<usize, &str>> {
+        let position = |name: &str| self.on?.schema.index_of(name).ok();
+        let column = |element: &str| match sql::parse_expression(element) {
+            Ok(sql::ast::Expr::Identifier(name)) => position(&sql::identifier(&name)),
+            _ => None,
+        };
+        match (self.constraint, &self.relation.form) {
+            (Some(own), _) => own.columns.iter().filter_map(|name| position(name)).map(Ok).collect(),
+            (None, Form::Index(index)) => index.elements.iter().map(|it| column(it).ok_or(&**it)).collect(),
+            _ => Vec::new(),
         }
+    }
+
+    fn key(&self) -> Vec<usize> {
+        self.elements().into_iter().flatten().collect()
     }
 
     /// An index has only its key's.
     pub fn fields(&self) -> Vec<&FieldRef> {
-        let fields = self.relation.schema.fields();
-        if self.on.is_some() {
-            self.key().iter().map(|&column| &fields[column]).collect()
-        } else {
-            fields.iter().collect()
+        match self.on {
+            Some(on) => self.key().iter().map(|&column| &on.schema.fields()[column]).collect(),
+            None => self.relation.schema.fields().iter().collect(),
         }
     }
 
@@ -460,7 +468,8 @@ fn sequence_list(catalog: &Catalog) -> Vec<Column> {
 
 fn indexes(classes: &[Class]) -> Vec<Column> {
     let rows: Vec<_> = classes.iter().filter(|class| class.on.is_some()).collect();
-    let numbers = |index: &&Class| index.key().iter().map(|column| (column + 1).to_string()).collect::<Vec<_>>();
+    let numbers =
+        |index: &&Class| Vec::from_iter(index.elements().iter().map(|it| it.map_or(0, |at| at + 1).to_string()));
     vec![
         column::<Int32Array, _, _>("oid", &rows, |index| index.oid),
         column::<StringArray, _, _>("name", &rows, |index| index.name.clone()),
@@ -472,7 +481,15 @@ fn indexes(classes: &[Class]) -> Vec<Column> {
         }),
         column::<BooleanArray, _, _>("is_exclusion", &rows, |index| index.constraint.is_some() && !index.is_of_key()),
         column::<StringArray, _, _>("key", &rows, |index| numbers(index).join(" ")),
-        column::<Int16Array, _, _>("key_count", &rows, |index| index.key().len() as i16),
+        column::<Int16Array, _, _>("key_count", &rows, |index| index.elements().len() as i16),
+        column::<StringArray, _, _>("expressions", &rows, |index| {
+            let expressions = Vec::from_iter(index.elements().into_iter().filter_map(Result::err));
+            (!expressions.is_empty()).then(|| expressions.join(", "))
+        }),
+        column::<StringArray, _, _>("predicate", &rows, |index| match &index.relation.form {
+            Form::Index(declared) => declared.predicate.clone(),
+            _ => None,
+        }),
     ]
 }
 

@@ -101,7 +101,7 @@ SELECT oid AS indexrelid, relation AS indrelid, key_count AS indnatts, key_count
     is_unique AS indisunique, false AS indnullsnotdistinct, is_primary AS indisprimary, is_exclusion AS indisexclusion,
     true AS indimmediate, false AS indisclustered, true AS indisvalid, true AS indisready, true AS indislive,
     false AS indisreplident, key::INT2VECTOR AS indkey,
-    zeros AS indclass, zeros AS indoption, zeros AS indcollation, NULL::TEXT AS indexprs, NULL::TEXT AS indpred
+    zeros AS indclass, zeros AS indoption, zeros AS indcollation, expressions AS indexprs, predicate AS indpred
 FROM (SELECT *, rtrim(repeat('0 ', key_count))::INT2VECTOR AS zeros FROM own.indexes);
 
 -- Those that are not enforced are not validated.

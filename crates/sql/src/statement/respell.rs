@@ -28,7 +28,10 @@ pub fn for_standard_parser(mut tokens: Vec<TokenWithSpan>) -> Result<Vec<TokenWi
         }
         // A definition is saved as it is written, and nodes of the last release must parse it too.
         [first, ..] if is_word(first, "create") => {}
-        _ => leave_out_only(&mut tokens),
+        _ => {
+            leave_out_only(&mut tokens);
+            limit_for_fetch(&mut tokens);
+        }
     }
     Ok(tokens)
 }
@@ -44,6 +47,32 @@ fn leave_out_only(tokens: &mut Vec<TokenWithSpan>) {
     };
     let mut needless = Vec::from_iter([false].into_iter().chain(tokens.windows(3).map(is_needless))).into_iter();
     tokens.retain(|_| needless.next() != Some(true));
+}
+
+/// The parser takes only a literal or a parameter in `FETCH FIRST (count) ROWS ONLY`, but anything after `LIMIT`.
+fn limit_for_fetch(tokens: &mut Vec<TokenWithSpan>) {
+    // For each open parenthesis, its position.
+    let (mut open, mut needless) = (Vec::new(), Vec::new());
+    for at in 0..tokens.len() {
+        match tokens[at].token {
+            Token::LParen => open.push(at),
+            Token::RParen
+                if let Some(start) = open.pop()
+                    && let ([.., fetch, first], [_, rows, only, ..]) = (&tokens[..start], &tokens[at..])
+                    && is_word(fetch, "fetch")
+                    && is_any(first, &["first", "next"])
+                    && is_any(rows, &["row", "rows"])
+                    && is_word(only, "only") =>
+            {
+                tokens[start - 2].token = Token::make_keyword("LIMIT");
+                needless.extend([start - 1, at + 1, at + 2]);
+            }
+            _ => {}
+        }
+    }
+    needless.sort_unstable();
+    let mut positions = 0..;
+    tokens.retain(|_| positions.next().is_some_and(|at| needless.binary_search(&at).is_err()));
 }
 
 /// The text of a `CREATE TEMPORARY` without that word. `None` for any other statement.
