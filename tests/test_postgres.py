@@ -424,6 +424,23 @@ def test_a_portal_does_not_see_changes_that_follow_its_bind(cluster, db, isolati
     assert db.execute("SELECT count(*) FROM t").fetchone() == (rows_left,)
 
 
+@pytest.mark.parametrize(
+    "sent, answers",
+    [(["INSERT INTO t VALUES (1, 'new'); SELECT v FROM t", "B"], "EZ"), (["B", "E", "B", "SELECT v FROM t"], "2C2EZ")],
+)
+def test_a_duplicate_key_is_found_before_a_query_though_an_insert_is_bound_behind_it(cluster, db, sent, answers):
+    db.execute("CREATE TABLE t (k INT PRIMARY KEY, v TEXT); INSERT INTO t VALUES (1, 'old')")
+    client = Socket(cluster[0])
+    client.send(b"P", b"add\0INSERT INTO t VALUES (1, 'new')\0\0\0")
+    client.send(b"Q", b"BEGIN\0")
+    assert client.answers() == "1CZ"
+    prepared = {"B": (b"B", b"\0add\0" + bytes(6)), "E": (b"E", bytes(5))}
+    messages = [prepared.get(each, (b"Q", f"{each}\0".encode())) for each in sent]
+    # They must arrive together.
+    client.socket.sendall(b"".join(tag + struct.pack("!I", len(body) + 4) + body for tag, body in messages))
+    assert client.answers() == answers
+
+
 def test_malformed_messages_get_errors_and_an_oversized_one_ends_the_connection(cluster):
     client = Socket(cluster[0])
     for tag, body in [(b"P", b"\0x"), (b"B", b"\0\0\0\0\0\1\x7f\xff\xff\xff"), (b"D", b""), (b"?", b"")]:

@@ -106,3 +106,48 @@ def test_a_timeout_stops_a_statement_that_sets_a_sequence_for_each_row(db):
         db.execute("SET LOCAL statement_timeout = 200")
         db.execute("SELECT setval('s', n) FROM generate_series(1, 4000) n")
     assert db.execute("SELECT last_value < 4000 FROM s").fetchall() == [(True,)]
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "SELECT 1 FROM (SELECT setval('s', 50)) q WHERE EXISTS (SELECT FROM empty)",
+        "SELECT * FROM (SELECT setval('s', 50)) q WHERE now() < '2000-01-01'",
+        "SELECT count(*) FROM (SELECT setval('s', 50)) q HAVING false",
+        "SELECT (SELECT setval('s', 50)) FROM empty",
+        "SELECT * FROM empty LEFT JOIN (SELECT setval('s', 50)) q ON true",
+        "UPDATE empty SET id = (SELECT setval('s', 50))",
+    ],
+)
+def test_a_setval_that_postgresql_would_skip_is_refused(db, statement):
+    db.execute("CREATE SEQUENCE s; CREATE TABLE empty (id INT)")
+    with pytest.raises(errors.FeatureNotSupported, match="setval"):
+        db.execute(statement)
+    assert db.execute("SELECT nextval('s')").fetchall() == [(1,)]
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT setval('s', (SELECT max(id) FROM t)), setval('r', (SELECT max(id) FROM t))",
+        "SELECT (SELECT setval('s', max(id)) FROM t), (SELECT setval('r', max(id)) FROM t)",
+        "WITH a AS (SELECT setval('s', 50)), b AS (SELECT setval('r', max(id)) FROM t) SELECT * FROM a, b",
+        "SELECT setval('s', id) FROM t UNION ALL SELECT setval('r', 50) WHERE EXISTS (SELECT FROM t)",
+        "SELECT setval('s', id) FROM t WHERE setval('r', id) > 0",
+    ],
+)
+def test_one_query_sets_several_sequences(db, query):
+    db.execute("CREATE SEQUENCE s; CREATE SEQUENCE r; CREATE TABLE t AS SELECT 50 AS id")
+    db.execute(query)
+    assert db.execute("SELECT nextval('s'), nextval('r')").fetchall() == [(51, 51)]
+
+
+def test_currval_outlasts_the_transaction_that_created_its_sequence(db):
+    db.execute("BEGIN; CREATE TABLE t (id SERIAL); INSERT INTO t VALUES (DEFAULT), (DEFAULT); COMMIT")
+    assert db.execute("SELECT currval('t_id_seq'), lastval()").fetchall() == [(2, 2)]
+
+
+def test_lastval_is_not_moved_by_a_later_transactions_new_sequence(db):
+    db.execute("BEGIN; CREATE SEQUENCE s; SELECT nextval('s'); COMMIT")
+    db.execute("BEGIN; CREATE SEQUENCE r; SELECT setval('r', 50); COMMIT")
+    assert db.execute("SELECT lastval()").fetchall() == [(1,)]

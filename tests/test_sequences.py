@@ -1,10 +1,11 @@
 """Sequences, `SERIAL`, identity and generated columns. No value is given twice."""
 
 import threading
+from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pytest
-from harness import Producer, deltrie
+from harness import Producer, deltrie, eventually
 from harness.interleaving import Sent
 from psycopg import errors
 
@@ -228,3 +229,25 @@ def test_rows_that_come_one_by_one_are_charged_for_their_size(db, rest):
     db.execute(f"CREATE TABLE t (a INT, {', '.join(f'b{n} BOOLEAN' for n in range(100))})")
     assert db.execute(f"INSERT INTO t (a) SELECT generate_series(1, 45000) {rest}").rowcount == 45000
     assert db.execute("SELECT count(DISTINCT a) FROM t").fetchall() == [(45000,)]
+
+
+def test_a_row_with_a_count_must_give_its_own_key(db):
+    db.execute("CREATE TABLE t (id SERIAL PRIMARY KEY, n INT)")
+    with pytest.raises(errors.FeatureNotSupported, match="_diff"):
+        db.execute("INSERT INTO t (n, _diff) VALUES (7, 2)")
+    with pytest.raises(errors.FeatureNotSupported, match="_diff"), db.cursor().copy("COPY t (n, _diff) FROM STDIN") as copy:
+        copy.write_row([7, -1])
+    db.execute("INSERT INTO t (id, n, _diff) VALUES (1, 7, 2)")
+    assert db.execute("SELECT * FROM t").fetchall() == [(1, 7)]
+
+
+def test_a_scripts_last_write_is_not_run_again_with_a_value_from_before_a_restart(cluster, db):
+    db.execute("CREATE TABLE t (id SERIAL); CREATE SEQUENCE reached")
+    db.execute("BEGIN; TRUNCATE t RESTART IDENTITY")
+    script = "SELECT nextval('t_id_seq'); SELECT nextval('reached'); INSERT INTO t VALUES (currval('t_id_seq'))"
+    with ThreadPoolExecutor() as pool:
+        writing = pool.submit(cluster[1].sql, script)
+        eventually(lambda: cluster[0].sql("SELECT 1 FROM reached WHERE is_called"))
+        db.execute("COMMIT")
+        with pytest.raises(errors.SerializationFailure):
+            writing.result()

@@ -45,6 +45,17 @@ def program(name, version=15):
     return programs(version) / name
 
 
+def test_asyncpg_prepares_a_query_again_after_a_migration(node):
+    async def read_before_and_after():
+        async with asyncpg.create_pool(url(node), min_size=1, max_size=1) as pool:
+            await pool.fetch("SELECT * FROM t")
+            node.sql("ALTER TABLE t ADD b INT DEFAULT 2")
+            return [tuple(row) for row in await pool.fetch("SELECT * FROM t")]
+
+    node.sql("CREATE TABLE t AS SELECT 1 AS a")
+    assert asyncio.run(read_before_and_after()) == [(1, 2)]
+
+
 def test_asyncpg_learns_types_copies_and_pools(node):
     async def use():
         async with asyncpg.create_pool(url(node), min_size=1, max_size=1) as pool:

@@ -69,6 +69,10 @@ impl Block {
 pub struct Drawn(BTreeMap<RelationId, u64>);
 
 impl Drawn {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     /// Fails if one has been restarted since, and so will give the same values again.
     pub fn check(&self, committed: &Catalog) -> Result<()> {
         let is_restarted = |it: &&Arc<Object>| it.sequence().is_some_and(|sequence| sequence.restarts > self.0[&it.id]);
@@ -145,6 +149,19 @@ impl SessionSequences {
         !self.state.lock().own.is_empty()
     }
 
+    /// After a commit. What `currval` knows of the new sequences of `preview` goes to their lasting ids.
+    pub(crate) fn follow_commit(&self, preview: &Catalog, committed: &Catalog) {
+        let state = &mut *self.state.lock();
+        for new in preview.objects().filter(|it| it.id.is_provisional()) {
+            let Some(value) = state.last_of.remove(&new.id) else { continue };
+            let Some(made) = committed.objects().find(|it| it.name == new.name && it.sequence().is_some()) else {
+                continue;
+            };
+            state.last_of.insert(made.id, value);
+            state.last.iter_mut().filter(|(id, _)| *id == new.id).for_each(|(id, _)| *id = made.id);
+        }
+    }
+
     /// A provisional id will stand for another sequence in the next transaction.
     pub(crate) fn end_transaction(&self) {
         let state = &mut *self.state.lock();
@@ -152,6 +169,7 @@ impl SessionSequences {
         if !state.own.is_empty() {
             state.own.clear();
             state.last_of.retain(|id, _| !id.is_provisional());
+            state.last.take_if(|(id, _)| id.is_provisional());
         }
     }
 
@@ -213,13 +231,7 @@ impl SessionSequences {
                 outcome => return outcome.map_err(Error::internal)?,
             }
         };
-        match tokio::task::block_in_place(wait) {
-            // At worst some values are skipped. The statement itself has written nothing.
-            Err(error) if error.sqlstate == SqlState::OUTCOME_UNKNOWN => {
-                Err(Error { sqlstate: node::UNAVAILABLE, ..error })
-            }
-            outcome => outcome,
-        }
+        tokio::task::block_in_place(wait)
     }
 
     fn take_shared(&self, object: &Object, count: usize) -> Result<Vec<i64>> {
@@ -252,8 +264,13 @@ impl SessionSequences {
                         })
                     })
                 };
-                *block = self.commit(object, sql::budget::check_wanted, take).inspect_err(|error| {
+                *block = self.commit(object, sql::budget::check_wanted, take).map_err(|mut error| {
+                    // At worst some values are skipped. The statement itself has written nothing.
+                    if error.sqlstate == SqlState::OUTCOME_UNKNOWN {
+                        error.sqlstate = node::UNAVAILABLE;
+                    }
                     block.failure = (error.sqlstate == node::UNAVAILABLE).then(|| (Instant::now(), error.clone()));
+                    error
                 })?;
             }
             self.state.lock().drawn.0.entry(object.id).or_insert(block.restarts);

@@ -204,6 +204,11 @@ impl Transaction {
         !explicit && mode.is_none() && reading.is_none() && !self.has_changes() && lock.is_none()
     }
 
+    /// Whether its commit depends on values that it has taken from a sequence.
+    pub fn has_drawn(&self) -> bool {
+        !self.sequences.drawn().is_empty()
+    }
+
     pub fn has_changes(&self) -> bool {
         let State { writes, staged, truncated, .. } = &self.state;
         !writes.is_empty() || staged.is_some() || !truncated.is_empty() || self.has_deferred()
@@ -550,13 +555,14 @@ impl Transaction {
         session: &sql::Session,
         now: Option<Time>,
     ) -> Result<()> {
-        let generates_key = table.generates_key(|at| rows.column_by_name(table.schema.field(at).name()).is_some());
+        let has = |name: &str| rows.column_by_name(name).is_some();
+        let needs_new_keys = table.needs_new_keys(|at| has(table.schema.field(at).name()), has(sql::DIFF));
         let rows = &table.with_defaults(rows.clone(), &*self.preview(&self.node.known_catalog())?, session, now)?;
         let converting = self.memory.new_empty();
         converting.try_grow(table.conversion_bytes(rows).min(isize::MAX as usize)).map_err(|_| out_of_memory())?;
         let signed = table.assign(rows, now)?;
         drop(converting);
-        self.keep(table, signed, table.refuses_duplicates && rows.column_by_name(sql::DIFF).is_none() || generates_key)
+        self.keep(table, signed, needs_new_keys)
     }
 
     /// The signed batches that wait for the commit.
@@ -575,6 +581,10 @@ impl Transaction {
         if kept_bytes(&signed) > self.room_bytes() {
             let message = "a transaction may write at most 1 GiB";
             return Err(Error::new(SqlState::LIMIT_EXCEEDED, message).with_hint(WRITE_IN_PARTS));
+        }
+        if needs_new_keys && overlay::diffs(&signed).iter().any(|&count| count != 1) {
+            let refusal = Error::unsupported("a _diff other than 1 for a row whose primary key is made for it");
+            return Err(refusal.with_hint("Give the key."));
         }
         let writes_before = self.state.writes.len();
         if signed.num_rows() > 0 {

@@ -64,6 +64,8 @@ pub struct Connection {
     /// Cursors are portals too.
     pub portals: HashMap<String, Portal>,
     pub recent_lookups: RecentLookups,
+    /// Whether the latest statement is an `INSERT` that leaves the check of its keys to the next.
+    pub is_in_batch: bool,
     pub temporary: Option<TemporarySchema>,
 }
 
@@ -117,6 +119,7 @@ impl Connection {
             statements,
             portals,
             recent_lookups,
+            is_in_batch: false,
             temporary: None,
         }
     }
@@ -135,6 +138,10 @@ impl Connection {
             if std::mem::take(&mut idle) {
                 self.begin_request();
                 frame = self.answer_lookups(frame).await?;
+            }
+            // A pipeline's client sends more without a `Sync`, and may have heard from others meanwhile.
+            if std::mem::take(&mut self.wire.has_received) {
+                self.transaction.begin_request();
             }
             let ends_exchange = matches!(frame.tag, b'Q' | b'S');
             if skipping && !matches!(frame.tag, b'S' | b'X') {
@@ -249,6 +256,7 @@ impl Connection {
 
     async fn simple_query(&mut self, text: &str) -> Result<()> {
         self.entry.begin(text);
+        self.follow_batch(None).await?;
         if let Some(pieces) = long_insert::pieces(text) {
             let rows = Box::pin(self.insert_in_pieces(pieces)).await?;
             return self.complete(format!("INSERT 0 {rows}"), true).await;
@@ -466,6 +474,7 @@ impl Connection {
     async fn execute_portal(&mut self, name: String, row_limit: Option<u64>) -> Result<()> {
         let mut portal = self.portals.remove(&name).ok_or_else(|| no_such_portal(&name))?;
         self.entry.begin(&portal.parsed.listed_text);
+        self.follow_batch(portal.parsed.statement.as_ref()).await?;
         let is_last = self.wire.next_tag() == Some(b'S');
         let outcome = match std::mem::replace(&mut portal.progress, Progress::Finished) {
             _ if portal.parsed.statement.is_none() => {

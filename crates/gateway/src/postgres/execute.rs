@@ -406,7 +406,7 @@ impl Connection {
     }
 
     /// Fails if a key that was just inserted exists. If a commit follows at once, that is left to find it.
-    async fn check_inserts(&mut self, is_last: bool) -> Result<()> {
+    pub async fn check_inserts(&mut self, is_last: bool) -> Result<()> {
         if is_last && !self.transaction.is_explicit() {
             return Ok(());
         }
@@ -421,10 +421,9 @@ impl Connection {
         is_last: bool,
     ) -> Result<(u64, Option<Rows>)> {
         self.begin_change(Need::AnyWrite).await?;
-        if !(is_last && self.transaction.is_blank()) {
+        if !(is_last && self.transaction.is_blank()) || self.transaction.has_drawn() {
             let (rows, answer) = self.write(parsed, subject, parameters, false).await?;
-            // The rows of a driver's batch share one lookup, and fail together.
-            if answer.is_some() || !self.is_insert_next() {
+            if answer.is_some() || !self.is_in_batch {
                 Box::pin(self.check_inserts(is_last && answer.is_none())).await?;
             }
             return Ok((rows, answer));

@@ -51,9 +51,18 @@ impl Connection {
         }
     }
 
-    /// Whether the client's next message binds an `INSERT`, as in a driver's batch.
-    pub fn is_insert_next(&self) -> bool {
+    /// Before each `Execute` of a `statement`, and before each simple query, which gives none.
+    /// The rows of a driver's batch share one lookup of their keys. That is due before anything else runs.
+    pub async fn follow_batch(&mut self, statement: Option<&Statement>) -> Result<()> {
         let next = self.wire.next_bound_statement().and_then(|name| self.statements.get(name)?.statement.as_ref());
-        matches!(next, Some(Statement::Write(Write { verb: Verb::Insert, .. })))
+        let was_in_batch = std::mem::replace(&mut self.is_in_batch, is_insert(statement) && is_insert(next));
+        if was_in_batch && !is_insert(statement) && !self.transaction.has_failed() {
+            Box::pin(self.check_inserts(false)).await?;
+        }
+        Ok(())
     }
+}
+
+fn is_insert(statement: Option<&Statement>) -> bool {
+    matches!(statement, Some(Statement::Write(Write { verb: Verb::Insert, .. })))
 }

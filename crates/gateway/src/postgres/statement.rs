@@ -155,6 +155,6 @@ impl Parsed {
         if self.schema.as_deref().is_some_and(|told| told == now || columns(told) == columns(now)) {
             return Ok(());
         }
-        Err(Error::new(sql::SqlState::FEATURE_NOT_SUPPORTED, "cached plan must not change result type"))
+        Err(Error::new(sql::SqlState::FEATURE_NOT_SUPPORTED, super::wire::RESULT_HAS_CHANGED))
     }
 }

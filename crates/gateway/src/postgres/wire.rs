@@ -22,6 +22,7 @@ const GREETING_LIMIT_BYTES: usize = 10_000;
 const NAME_LIMIT_BYTES: usize = 256;
 /// Output is sent when this much has gathered, and whenever the connection waits for something else.
 const BUFFER_BYTES: usize = 64 << 10;
+pub const RESULT_HAS_CHANGED: &str = "cached plan must not change result type";
 /// A longer message waits for room before it is read.
 const LONG_BYTES: usize = 256 << 10;
 /// How long a client may fall silent in the middle of a message that others may be waiting behind.
@@ -105,6 +106,8 @@ pub struct Frame {
 pub struct Wire {
     socket: Socket,
     input: BytesMut,
+    /// Set whenever `input` grows.
+    pub has_received: bool,
     output: BytesMut,
     limit_bytes: usize,
     lanes: Option<Lanes>,
@@ -122,6 +125,7 @@ impl Wire {
         Self {
             socket,
             input,
+            has_received: false,
             output,
             limit_bytes: GREETING_LIMIT_BYTES,
             lanes: None,
@@ -248,7 +252,9 @@ impl Wire {
 
     async fn read(&mut self) -> Result<()> {
         self.input.reserve(BUFFER_BYTES / 8);
-        match self.socket.read_buf(&mut self.input).await.map_err(broken)? {
+        let bytes = self.socket.read_buf(&mut self.input).await.map_err(broken)?;
+        self.has_received = true;
+        match bytes {
             0 => Err(broken(io::ErrorKind::UnexpectedEof.into())),
             _ => Ok(()),
         }
@@ -354,6 +360,8 @@ fn report(severity: &str, error: &Error) -> Vec<(u8, String)> {
         (b'M', Some(error.message.as_str())),
         (b'D', error.detail.as_deref()),
         (b'H', error.hint.as_deref()),
+        // Drivers know by PostgreSQL's name for this routine that they must prepare the statement again.
+        (b'R', (error.message == RESULT_HAS_CHANGED).then_some("RevalidateCachedQuery")),
     ];
     // A message may quote a long statement, and nothing is charged for output that waits for its client.
     let brief = |text: &str| text[..text.floor_char_boundary(BUFFER_BYTES)].replace('\0', "\\0");

@@ -62,6 +62,7 @@ impl Transaction {
     }
 
     async fn try_commit(&mut self, conditions: &Permission) -> Result<Vec<Arc<Relation>>> {
+        let mut with_own_sequences = None;
         if self.sequences.has_own() {
             // Another's sequence of the same name would give the same values again.
             self.state.deferred.note_write();
@@ -70,6 +71,7 @@ impl Transaction {
             for change in self.sequences.saving_own(&preview) {
                 self.state.deferred.push(&latest, &change)?;
             }
+            with_own_sequences = Some(preview);
         }
         let isolation = self.mode().isolation;
         let has_changes = self.has_changes();
@@ -112,9 +114,11 @@ impl Transaction {
         if state.deferred.is_empty() {
             return self.save(&mut state, writes, owners_check_keys, conditions).await.map(|()| Vec::new());
         }
-        Box::pin(self.save_and_alter(&mut state, writes, conditions))
-            .await
-            .map(|created| created.into_values().collect())
+        let created = Box::pin(self.save_and_alter(&mut state, writes, conditions)).await?;
+        if let Some(preview) = with_own_sequences {
+            self.sequences.follow_commit(&preview, &self.node.known_catalog());
+        }
+        Ok(created.into_values().collect())
     }
 
     async fn save_and_alter(&self, state: &mut State, mut writes: Writes, conditions: &Permission) -> Result<Created> {

@@ -201,16 +201,14 @@ impl Binder<'_> {
         compute_generated(&table, &mut cells);
         let row = names.into_iter().zip(cells).collect();
         let has_no_default = |index: usize| values.iter().flatten().all(|row| !is_default(&row[index]));
-        let generates_key =
-            table.generates_key(|at| targets.iter().position(|&it| it == at).is_some_and(has_no_default));
         let name = alias.map_or_else(|| Ok(table.qualified.name.clone()), alias_name)?;
         let rows = self.present(Selection { tree, outputs: row, order })?;
         let names_diff = targets.contains(&table.schema.fields().len());
         self.effects.privileges = to_insert(&table, names_diff);
         let updates = on_conflict.is_some_and(|clause| clause.action != ast::OnConflictAction::DoNothing);
         self.effects.privileges.extend(updates.then_some(Privilege::Update));
-        self.effects.needs_new_keys =
-            on_conflict.is_none() && (table.refuses_duplicates && !names_diff || generates_key);
+        let has_value = |at| targets.iter().position(|&it| it == at).is_some_and(has_no_default);
+        self.effects.needs_new_keys = on_conflict.is_none() && table.needs_new_keys(has_value, names_diff);
         if let Some(values) = values.as_ref().filter(|_| on_conflict.is_none() && returning.is_empty() && !names_diff) {
             let has_only_parameters = values.iter().flat_map(|row| row.iter()).zip(1..).all(is_parameter);
             self.effects.plain_insert =

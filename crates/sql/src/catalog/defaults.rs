@@ -13,10 +13,11 @@ use crate::scalar::{Evaluator, Scalar, build, schema_of};
 use crate::{Result, Session};
 
 impl Relation {
-    /// Whether a column of the primary key takes a sequence's value, unless it `is_given`.
-    pub fn generates_key(&self, is_given: impl Fn(usize) -> bool) -> bool {
+    /// Whether an `INSERT` or a `COPY` must fail if one of its keys exists. A key from a sequence never replaces a row.
+    pub fn needs_new_keys(&self, is_given: impl Fn(usize) -> bool, names_diff: bool) -> bool {
         let mut key = self.layout.iter().flat_map(|layout| &layout.key).filter(|_| self.kind == Kind::UpsertTable);
-        key.any(|&at| !is_given(at) && self.rules[at].default.as_ref().is_some_and(Scalar::has_effects))
+        let is_drawn = key.any(|&at| !is_given(at) && self.rules[at].default.as_ref().is_some_and(Scalar::has_effects));
+        is_drawn || self.refuses_duplicates && !names_diff
     }
 
     pub fn is_generated(&self, position: usize) -> bool {
