@@ -504,6 +504,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A dump left out the views that were set aside](bugs/bug-new-a-dump-left-out-views-that-were-set-aside.md)
 - [A dump of one table left out negative counts](bugs/bug-new-a-dump-of-one-table-left-out-negative-counts.md)
 - [A dump of one table replaced a pipe](bugs/bug-new-a-dump-replaced-a-pipe.md)
+- [A duplicate key was seen before it was refused](bugs/bug-new-a-duplicate-key-was-seen-before-it-was-refused.md)
 - [A failed ingest left its table](bugs/bug-new-a-failed-ingest-left-its-table.md)
 - [A file that had changed at both ends was loaded whole](bugs/bug-new-a-file-changed-at-both-ends-was-loaded-whole.md)
 - [A file in another partition was passed over](bugs/bug-new-a-file-in-another-partition-was-passed-over.md)
@@ -542,6 +543,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A Kafka source skipped what it could not read](bugs/bug-new-a-kafka-source-skipped-what-it-could-not-read.md)
 - [A Kafka source's questions waited behind its fetches](bugs/bug-new-a-kafka-sources-questions-waited-behind-its-fetches.md)
 - [A kept plan read a retired table](bugs/bug-new-a-kept-plan-read-a-retired-table.md)
+- [A key from a sequence was said to exist](bugs/bug-new-a-key-from-a-sequence-was-said-to-exist.md)
 - [A key's tombstone and its row could overtake each other](bugs/bug-new-a-key-moved-between-partitions.md)
 - [A large catalog caused a loop of evictions](bugs/bug-new-a-large-catalog-caused-a-loop-of-evictions.md)
 - [A large catalog stopped a cold start on slow links](bugs/bug-new-a-large-catalog-stops-a-cold-start-on-slow-links.md)
@@ -588,6 +590,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A parameter could not be a pattern with `ESCAPE`](bugs/bug-new-a-parameter-could-not-be-a-pattern-with-escape.md)
 - [A parameter took the type of a new table](bugs/bug-new-a-parameter-took-the-type-of-a-new-table.md)
 - [A past time led to a table that was hidden then](bugs/bug-new-a-past-time-led-to-a-hidden-table.md)
+- [A pipeline missed a `setval`](bugs/bug-new-a-pipeline-missed-a-setval.md)
 - [A placeholder of pg_dump gave a row](bugs/bug-new-a-placeholder-of-pg-dump-gave-a-row.md)
 - [A portal saw changes that came after its `Bind`](bugs/bug-new-a-portal-saw-changes-after-its-bind.md)
 - [A PostgreSQL sink could not apply some updates](bugs/bug-new-a-postgres-sink-could-not-apply-some-updates.md)
@@ -627,6 +630,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A resumed star took in new columns](bugs/bug-new-a-resumed-star-took-in-new-columns.md)
 - [A retired view failed its subscribers](bugs/bug-new-a-retired-view-failed-its-subscribers.md)
 - [A retraction was given a made-up key](bugs/bug-new-a-retraction-was-given-a-made-up-key.md)
+- [A retried write forgot its script's draws](bugs/bug-new-a-retried-write-forgot-its-scripts-draws.md)
 - [A rewrite hid conflicts](bugs/bug-new-a-rewrite-hid-conflicts.md)
 - [A rewrite is cut by the old rows' size](bugs/bug-new-a-rewrite-is-cut-by-the-old-rows-size.md)
 - [A rewrite merged rows whose generated keys became equal](bugs/bug-new-a-rewrite-merged-generated-keys.md)
@@ -777,8 +781,10 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [COPY TO gives generated columns, which COPY FROM does not take](bugs/bug-new-copy-to-gives-generated-columns.md)
 - [`COPY` took the last of two options](bugs/bug-new-copy-took-the-last-of-two-options.md)
 - [Costly JSON in a view stops all writes](bugs/bug-new-costly-json-in-a-view-stops-all-writes.md)
+- [`count(DISTINCT)` could not go to disk](bugs/bug-new-count-distinct-could-not-go-to-disk.md)
 - [CREATE TABLE AS lost its columns' declared types](bugs/bug-new-create-table-as-lost-declared-types.md)
 - [`current_setting` missed the transaction's mode](bugs/bug-new-current-setting-missed-the-transactions-mode.md)
+- [`currval` forgot a new sequence at the commit](bugs/bug-new-currval-forgot-a-new-sequence-at-the-commit.md)
 - [Debezium's microseconds were read as seconds](bugs/bug-new-debeziums-microseconds-were-read-as-seconds.md)
 - [Debezium's money and bits were stored as base64](bugs/bug-new-debeziums-money-and-bits-were-stored-as-base64.md)
 - [Debezium's NULL erased a long array](bugs/bug-new-debeziums-null-erased-a-long-array.md)
@@ -791,6 +797,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [Deletes stayed refused on a full disk that snapshots could have freed](bugs/bug-new-deletes-stayed-refused-on-a-full-disk.md)
 - [DISCARD ALL kept the last values of sequences](bugs/bug-new-discard-all-kept-the-last-values-of-sequences.md)
 - [`DISCARD ALL` left a transaction open](bugs/bug-new-discard-all-left-a-transaction-open.md)
+- [Drivers did not prepare a query again](bugs/bug-new-drivers-did-not-prepare-a-query-again.md)
 - [DROP did not free a full disk](bugs/bug-new-drop-did-not-free-a-full-disk.md)
 - [Dropping a user opened the views that a REVOKE had closed](bugs/bug-new-dropping-a-user-opened-its-views.md)
 - [Each column copies its enum's labels](bugs/bug-new-each-column-copies-its-enums-labels.md)
@@ -800,6 +807,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [EXPLAIN failed on a condition with now()](bugs/bug-new-explain-failed-on-a-condition-with-now.md)
 - [EXPLAIN of a chain of views could not be stopped](bugs/bug-new-explain-of-a-chain-of-views-could-not-be-stopped.md)
 - [Reads that failed at a start had sound log files deleted](bugs/bug-new-failed-reads-at-a-start-deleted-the-log.md)
+- [`FETCH FIRST` took no expression](bugs/bug-new-fetch-first-took-no-expression.md)
 - [Five windows of months were too complex for a view](bugs/bug-new-five-windows-of-months-were-too-complex.md)
 - [Flight SQL altered in its own way](bugs/bug-new-flight-sql-altered-in-its-own-way.md)
 - [Arrow's own client could not read the answers of Flight SQL](bugs/bug-new-flight-sql-answers-had-no-descriptor.md)
@@ -865,9 +873,11 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [Sequences were called out of order](bugs/bug-new-sequences-were-called-out-of-order.md)
 - [`SET SESSION CHARACTERISTICS` made a local setting last](bugs/bug-new-session-characteristics-made-a-local-setting-last.md)
 - [SET DEFAULT took a default that could not be bound](bugs/bug-new-set-default-took-a-default-that-could-not-be-bound.md)
+- [`setval` said that nothing was written](bugs/bug-new-setval-said-that-nothing-was-written.md)
 - [Shards do not move back in a wave of restarts](bugs/bug-new-shards-do-not-move-back-in-a-wave-of-restarts.md)
 - [Some changes upstream leave a source no trace](bugs/bug-new-some-changes-upstream-leave-no-trace.md)
 - [Some sinks that were down had no outbox](bugs/bug-new-some-sinks-that-were-down-had-no-outbox.md)
+- [SQLAlchemy could not reflect some schemas](bugs/bug-new-sqlalchemy-could-not-reflect-some-schemas.md)
 - [`sslmode` was passed over](bugs/bug-new-sslmode-was-passed-over.md)
 - [`/status` and `/metrics` waited for a busy worker](bugs/bug-new-status-and-metrics-wait-for-a-busy-worker.md)
 - [Tests took ports without looking](bugs/bug-new-tests-took-ports-without-looking.md)
@@ -900,6 +910,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [JDBC could not list user types, nor SQLAlchemy schemas](bugs/bug-new-two-drivers-could-not-list-types-or-schemas.md)
 - [Two dumps at once shared a folder](bugs/bug-new-two-dumps-shared-a-folder.md)
 - [JSON's null and SQL's were one key in a topic](bugs/bug-new-two-nulls-were-one-key.md)
+- [Two searches of a `CITEXT` minded case](bugs/bug-new-two-searches-of-citext-minded-case.md)
 - [Two transaction commands differed from PostgreSQL's](bugs/bug-new-two-transaction-commands-differ-from-postgresql.md)
 - [Rows of RETURNING that nobody read filled memory](bugs/bug-new-unread-returning-rows-filled-memory.md)
 - [`deltrie up` forgot its credentials](bugs/bug-new-up-forgot-its-credentials.md)
