@@ -22,6 +22,7 @@ mod room;
 pub(crate) mod saved;
 mod staged;
 mod statement;
+mod undo_room;
 
 use std::sync::Arc;
 use std::time::Instant;

@@ -24,6 +24,7 @@ use tokio::task::JoinSet;
 use super::locks::LEASE_MS;
 use super::queued::{Author, Condition, Stage};
 use super::statement::refuse_duplicate;
+use super::undo_room::UndoRoom;
 use super::{IfLocked, Lock, LockSet, Permission, parts_of, size_bytes};
 use crate::errors::{OUT_OF_RANGE, UNAVAILABLE, lock_lost, outcome_unknown};
 use crate::{Node, Reading, deadline};
@@ -58,6 +59,7 @@ pub struct StagedWrite {
     /// Set while a claim has been asked for, and is not known to have committed.
     is_claiming: bool,
     permission: Permission,
+    undo_room: UndoRoom,
 }
 
 /// The counts that a retraction cancels.
@@ -86,7 +88,14 @@ impl StagedWrite {
         let mut all = writers.all.lock();
         all.retain(|earlier| earlier.strong_count() > 0);
         all.push(Arc::downgrade(&writer));
-        Self { node: node.clone(), writer, tables: Vec::new(), is_claiming: false, permission }
+        Self {
+            node: node.clone(),
+            writer,
+            tables: Vec::new(),
+            is_claiming: false,
+            permission,
+            undo_room: UndoRoom::default(),
+        }
     }
 
     pub fn tables(&self) -> &[RelationId] {
@@ -255,6 +264,13 @@ impl StagedWrite {
         is_undoing: bool,
     ) -> Result<()> {
         assert!(part.iter().all(|(table, _)| self.tables.contains(&table.id)), "only a claimed table is staged to");
+        if !is_undoing {
+            // A successor that is given up is dropped instead.
+            let catalog = self.node.known_catalog();
+            let lasting =
+                part.iter().filter(|(table, _)| catalog.current(table.lineage).is_some_and(|it| it.id == table.id));
+            self.undo_room.keep_for(&self.node, lasting.map(|(_, rows)| size_bytes(rows.columns())).sum())?;
+        }
         let ingest = &self.node.0.ingest;
         let author = Author::Statement { lock: None, condition };
         let (mut write, outcome) = ingest.prepare(parts_of(part), author, self.while_claimed()).await?;

@@ -1,0 +1,52 @@
+"""A staged write that does not fit on the disks is rolled back."""
+
+import shutil
+
+import psycopg
+import pytest
+from harness import eventually
+from harness.following import Following
+from harness.network import in_namespace, shell
+from harness.upstream import Upstream
+
+DISK_MB = 150
+TABLE = "CREATE TABLE t (id INT PRIMARY KEY, pad TEXT)"
+
+
+def insert(from_mb, to_mb):
+    return f"INSERT INTO t SELECT id, repeat(md5(id::TEXT), 32) FROM generate_series({from_mb}001, {to_mb}000) id"
+
+
+def node_with_small_disks(tmp_path, start_cluster):
+    shell("ip", "link", "set", "lo", "up")
+    for index in range(2):
+        (disk := tmp_path / f"cluster/node-{index}").mkdir(parents=True)
+        shell("mount", "-t", "tmpfs", "-o", f"size={DISK_MB}m", "disk", disk)
+    node = start_cluster(nodes=2, workers=1, flags=["--memory", "512MiB"])[0]
+    node.sql(TABLE)
+    return node
+
+
+@in_namespace
+def test_a_write_that_is_larger_than_the_disks_leaves_them_empty(request, tmp_path, start_cluster):
+    node = node_with_small_disks(tmp_path, start_cluster)
+    with Upstream() as upstream:
+        source = Following(node, upstream).create(TABLE)
+        upstream.sql(insert(0, DISK_MB))
+        eventually(lambda: "disk is full" in (source.state()[1] or ""), 120)
+        node.sql("ALTER SOURCE shop PAUSE")
+    eventually(lambda: shutil.disk_usage(node.dir).used < DISK_MB // 3 << 20, 90, "the rollback")
+    eventually(lambda: node.sql(insert(0, 1)) is None, what="room for a smaller write")
+    assert node.sql("SELECT count(*) FROM shop.t") == [(0,)]
+
+
+@in_namespace
+def test_a_deletion_that_does_not_fit_can_be_done_in_parts(request, tmp_path, start_cluster):
+    node = node_with_small_disks(tmp_path, start_cluster)
+    for first in range(0, 80, 4):
+        node.sql(insert(first, first + 4))
+    with pytest.raises(psycopg.errors.DiskFull):
+        node.sql("DELETE FROM t")
+    for last in range(10_000, 80_000, 10_000):
+        eventually(lambda last=last: node.sql(f"DELETE FROM t WHERE id <= {last}") is None, 90, "room to delete")
+    assert node.sql("SELECT min(id), count(*) FROM t") == [(70_001, 10_000)]
