@@ -599,6 +599,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A producer forgot the names that were newer than it](bugs/bug-new-a-producer-forgot-its-newer-names.md)
 - [A producer forgot its number when its user began to count](bugs/bug-new-a-producer-forgot-its-number-as-a-user.md)
 - [A producer that connects again returns to the table that it had left](bugs/bug-new-a-producer-returns-to-the-table-that-it-left.md)
+- [A producer took its name back from a rival](bugs/bug-new-a-producer-took-its-name-back-from-a-rival.md)
 - [A producer's batch is converted with no budget](bugs/bug-new-a-producers-batch-is-converted-with-no-budget.md)
 - [A producer's values were lost when a column was replaced](bugs/bug-new-a-producers-values-were-lost-when-a-column-was-replaced.md)
 - [A Python producer lost batches in silence](bugs/bug-new-a-python-producer-lost-batches-in-silence.md)
@@ -671,12 +672,14 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A source misses rows of a table that was briefly unlogged](bugs/bug-new-a-source-misses-rows-of-a-briefly-unlogged-table.md)
 - [A source passed DDL that waited for a standby](bugs/bug-new-a-source-passed-ddl-that-waited-for-a-standby.md)
 - [A source retried for ever what could not pass](bugs/bug-new-a-source-retried-for-ever-what-could-not-pass.md)
+- [A source stopped when an upgrade was called off](bugs/bug-new-a-source-stopped-when-an-upgrade-was-called-off.md)
 - [A source took DDL that it did not know for harmless](bugs/bug-new-a-source-took-unknown-ddl-for-harmless.md)
 - [A source's buffers were bounded by counts](bugs/bug-new-a-sources-buffers-were-bounded-by-counts.md)
 - [A source's new column showed before its values](bugs/bug-new-a-sources-new-column-showed-before-its-values.md)
 - [A source's rows expired in UTC](bugs/bug-new-a-sources-rows-expired-in-utc.md)
 - [A source's types differed from the upstream's](bugs/bug-new-a-sources-types-differed-from-the-upstreams.md)
 - [A staged deletion lacks memory on a small node](bugs/bug-new-a-staged-deletion-lacks-memory-on-a-small-node.md)
+- [A staged write left no room for its rollback](bugs/bug-new-a-staged-write-left-no-room-for-its-rollback.md)
 - [A stall set a healthy view aside](bugs/bug-new-a-stall-set-a-healthy-view-aside.md)
 - [A stall that all disks shared evicted one node](bugs/bug-new-a-stall-that-all-disks-shared-evicted-one-node.md)
 - [A stopped load could not go on once its column had another type](bugs/bug-new-a-stopped-load-could-not-go-on-with-another-type.md)

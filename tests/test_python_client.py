@@ -1,6 +1,7 @@
 """The client in `python/`, on real clusters."""
 
 import collections
+import json
 import os
 import subprocess
 import sys
@@ -13,6 +14,7 @@ import pandas as pd
 import pyarrow as pa
 import pytest
 from harness.network import Network, in_namespace
+from pyarrow import flight
 
 
 def connect(cluster, **options):
@@ -84,6 +86,35 @@ def test_a_second_producer_of_one_name_stops_the_first(cluster):
         first.send({"id": [3]})
         first.flush()
     assert client.query("SELECT * FROM t ORDER BY id").to_pydict() == {"id": [1, 2]}
+
+
+def test_so_it_does_if_the_first_has_lived_through_an_outage(start_cluster):
+    cluster = start_cluster(nodes=1, workers=1, flags=["--copies", 1])
+    cluster[0].sql("CREATE TABLE t (id BIGINT)")
+    first = connect(cluster).producer("t", name="twin")
+    cluster[0].kill()
+    first.send({"id": [1]})
+    cluster[0].start()
+    first.flush()
+    with connect(cluster).producer("t", name="twin") as second:
+        second.send({"id": [2]})
+        second.flush()
+        with pytest.raises(deltrie.Superseded):
+            first.send({"id": [3]})
+            first.flush()
+        second.send({"id": [4]})
+    assert cluster[0].sql("SELECT * FROM t ORDER BY id") == [(1,), (2,), (4,)]
+
+
+def test_a_producer_outlasts_a_late_stream_of_its_own(cluster):
+    cluster[0].sql("CREATE TABLE t (id BIGINT)")
+    with connect(cluster).producer("t", name="late") as producer:
+        for id in range(3):
+            producer.send({"id": [id]})
+            producer.flush()
+            descriptor = flight.FlightDescriptor.for_command(json.dumps(producer._command))
+            producer._nodes.client().do_put(descriptor, pa.schema({"id": pa.int64()}))[0].close()
+    assert cluster[0].sql("SELECT count(*) FROM t") == [(3,)]
 
 
 def test_a_producer_does_not_take_an_equal_batch_of_a_rival_for_its_own(cluster):

@@ -4,12 +4,14 @@ Each batch is numbered once, and kept until it is acknowledged. When a stream fa
 the same numbers, so each takes effect exactly once.
 
 It stops when another producer of its name takes over. But a stream that it gave up on can do that too, from a node that
-was only paused. So each stream that was never answered excuses a few such endings.
+was only paused. The cluster knows such a stream by its instance, except at its first version. There each stream that
+was never answered excuses a few such endings.
 """
 
 import collections
 import contextlib
 import json
+import secrets
 import threading
 from typing import Any, Self
 
@@ -43,7 +45,8 @@ class Producer:
         last = nodes.anywhere(lambda client: nodes.act(client, "producer", {"producer": name}))
         self.saved, self.time = last["seq"], last.get("time")
         self._nodes = nodes
-        self._command: dict[str, Any] = {"table": table, "producer": name}
+        self._command: dict[str, Any] = {"table": table, "producer": name, "instance": secrets.randbits(53)}
+        self._is_instance_known = False
         self._changed = threading.Condition()
         self._unanswered: collections.deque[pa.RecordBatch] = collections.deque()
         self._unanswered_bytes = 0
@@ -141,7 +144,7 @@ class Producer:
                     with translated():
                         self._stream(schema)
                 except Superseded as failure:
-                    if excuses == 0:
+                    if excuses == 0 or self._is_instance_known:
                         raise
                     excuses -= 1
                     self._nodes.move_on(failure)
@@ -208,6 +211,7 @@ class Producer:
                     self._stop(Superseded("ABORTED", f"another producer of this name has saved batch {first_new}"))
                     break
                 self._nodes.note_progress()
+                self._is_instance_known = "instance" in acknowledgement
                 # Later streams mean the same columns, whatever is renamed.
                 self._command.setdefault("names_at", acknowledgement.get("names_at", acknowledgement["time"]))
                 self._command.setdefault("later_names", {}).update(acknowledgement.get("later_names", {}))

@@ -4,9 +4,11 @@
 //! batches go to another node under the same numbers, so each takes effect exactly once.
 //!
 //! It stops when another producer of its name takes over. But a stream that it gave up on can do that too, from
-//! a node that was only paused. So each stream that was never answered excuses a few such endings.
+//! a node that was only paused. The cluster knows such a stream by its instance, except at its first version.
+//! There each stream that was never answered excuses a few such endings.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow, ensure};
@@ -50,6 +52,8 @@ struct Answer {
     /// The names that its batch was the first to use, if their columns are newer than the producer.
     #[serde(default)]
     later_names: BTreeMap<String, u64>,
+    /// Set if the cluster tells our streams from a rival's.
+    instance: Option<u64>,
 }
 
 /// How far a stream came with taking the producer's name.
@@ -84,7 +88,7 @@ impl<A: Acknowledgements> Producer<A> {
         let opening = FlightData::from(SchemaAsIpc::new(&schema, &IpcWriteOptions::default()));
         Self {
             client,
-            command: json!({"table": table, "producer": name}),
+            command: json!({"table": table, "producer": name, "instance": RandomState::new().hash_one(0) >> 11}),
             name,
             schema,
             opening,
@@ -115,7 +119,9 @@ impl<A: Acknowledgements> Producer<A> {
             let mut claim = Claim::Unsent;
             let failure = match self.stream(&mut input, &mut claim).await {
                 Ok(()) => return Ok(()),
-                Err(Failure::Fatal(error)) if error.is::<Superseded>() && self.excuses > 0 => {
+                Err(Failure::Fatal(error))
+                    if error.is::<Superseded>() && self.excuses > 0 && self.answered.instance.is_none() =>
+                {
                     self.excuses -= 1;
                     Failure::Broken(error.to_string())
                 }

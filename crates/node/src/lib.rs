@@ -345,7 +345,7 @@ impl Node {
     /// Takes over the producer called `name`, ending its older streams on every node. Afterwards [`Self::known_catalog`] has
     /// every change that was confirmed before the call.
     pub async fn producer(&self, name: &str, permission: Permission) -> Result<Producer> {
-        Producer::claim(self, name, permission).await
+        Producer::claim(self, name, None, permission).await
     }
 
     /// Takes over the position of a source's partition called `name`, fencing its older writers on every node.

@@ -37,6 +37,8 @@ struct Command {
     /// If given, a later table of that name will not do.
     oid: Option<i32>,
     producer: String,
+    /// The same in all streams of one run of a client.
+    instance: Option<u64>,
     /// The time whose names it uses. A producer that opens another stream gives the one that its first acknowledgement
     /// named, or else the time of that.
     names_at: Option<u64>,
@@ -66,14 +68,14 @@ pub fn acknowledgements(
         let mut producer = None;
         let reading = read(&frontend, &caller, first, input, &mut producer, opened, &receipts);
         if let Err(error) = node::request(reading).await {
-            receipts.send((std::future::ready(Err(error)).boxed(), LaterNames::new())).await.ok();
+            receipts.send(((std::future::ready(Err(error)).boxed(), LaterNames::new()), None)).await.ok();
         }
         // The stream keeps its claim until the last receipt has been awaited.
         producer
     }));
     async_stream::try_stream! {
         let _stop = stop;
-        while let Some((receipt, later_names)) = unanswered.recv().await {
+        while let Some(((receipt, later_names), instance)) = unanswered.recv().await {
             let Ack { seq, time, duplicate } = receipt.await?;
             // A duplicate was written with the names of its own time.
             let target = first_target.try_recv().ok().filter(|_| !duplicate);
@@ -81,14 +83,15 @@ pub fn acknowledgements(
             let names_at = names_at.map(|time| format!(r#", "names_at": {}"#, time.0)).unwrap_or_default();
             let later = (!later_names.is_empty()).then(|| format!(r#", "later_names": {}"#, json!(later_names)));
             let later = later.unwrap_or_default();
-            let metadata = format!(r#"{{"seq": {seq}, "time": {}, "duplicate": {duplicate}{names_at}{later}}}"#, time.0);
+            let instance = instance.map(|it| format!(r#", "instance": {it}"#)).unwrap_or_default();
+            let metadata = format!(r#"{{"seq": {seq}, "time": {}, "duplicate": {duplicate}{names_at}{later}{instance}}}"#, time.0);
             yield PutResult { app_metadata: metadata.into() };
         }
         reader.await.map_err(Error::internal)?;
     }
 }
 
-/// `opened` is given the table of a stream that does not say whose names it uses.
+/// `opened` is given the table of a stream that does not say whose names it uses. `receipts` come with its instance.
 async fn read(
     frontend: &Frontend,
     caller: &Caller,
@@ -96,7 +99,7 @@ async fn read(
     mut input: Inbox,
     producer: &mut Option<node::Producer>,
     opened: oneshot::Sender<Target>,
-    receipts: &mpsc::Sender<Queued>,
+    receipts: &mpsc::Sender<(Queued, Option<u64>)>,
 ) -> Result<()> {
     let descriptor = first.flight_descriptor.as_ref().ok_or_else(|| {
         invalid("the stream has no descriptor to name its table, so nothing was done")
@@ -126,7 +129,8 @@ async fn read(
             let batch_bytes = data.data_body.len().max(batch.num_rows() * batch.num_columns());
             drop(data);
             let Ok(place) = receipts.reserve().await else { return Ok(()) };
-            place.send(send(frontend, producer, &mut target, &mut input, seq, batch, batch_bytes).await?);
+            let queued = send(frontend, producer, &mut target, &mut input, seq, batch, batch_bytes).await?;
+            place.send((queued, producer.instance()));
         }
         message = tokio::select! {
             biased;
@@ -157,7 +161,7 @@ async fn take_over(frontend: &Frontend, caller: &Caller, command: &Command) -> R
     };
     let claim = async |need| {
         let name = frontend.access.producer(caller, &command.producer).await?;
-        node.producer(&name, caller.permission(need)).await
+        node::Producer::claim(node, &name, command.instance, caller.permission(need)).await
     };
     // A producer whose node has failed is claimed in the first tick, which also shows whether the catalog was the latest.
     if let Some(Ok((target, need))) = node.catalog_in_recovery(Time::MIN).map(find) {

@@ -499,7 +499,10 @@ impl Admission {
                     // One that is made again does not end itself.
                     if let Some(older) = older.filter(|older| !self.is_newest(older)) {
                         older.end(match purpose {
-                            Purpose::TakeOver => {
+                            Purpose::TakeOverAs(_) if purpose == older.purpose => {
+                                unavailable("another stream of this very producer has taken over")
+                            }
+                            Purpose::TakeOver | Purpose::TakeOverAs(_) => {
                                 Error::new(SUPERSEDED, format!("a newer stream has taken over \"{producer}\""))
                             }
                             Purpose::Trim => unavailable("the stream has long been idle"),

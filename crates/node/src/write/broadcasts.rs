@@ -14,12 +14,14 @@ use super::lock_set::LockSet;
 use super::locks::{Aim, IfLocked};
 
 /// What a claim is for, which decides what the producer's older streams are told.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Purpose {
     /// They must not come back.
     TakeOver,
     /// They may start again at once.
     Trim,
+    /// Only those of the same instance, which is one run of a client, may come back. From the second version on.
+    TakeOverAs(u64),
 }
 
 /// Names something that this node asked for.

@@ -20,6 +20,7 @@ use crate::errors::unavailable;
 
 pub struct Claim {
     pub producer: Arc<str>,
+    pub purpose: Purpose,
     /// Why the stream is over, once it is.
     ended: watch::Sender<Option<Error>>,
     standing: watch::Sender<Standing>,
@@ -34,9 +35,9 @@ enum Standing {
 }
 
 impl Claim {
-    fn new(producer: &str) -> Arc<Self> {
+    fn new(producer: &str, purpose: Purpose) -> Arc<Self> {
         let (ended, standing) = (watch::Sender::new(None), watch::Sender::new(Standing::Requested));
-        Arc::new(Self { producer: producer.into(), ended, standing })
+        Arc::new(Self { producer: producer.into(), purpose, ended, standing })
     }
 
     pub fn check(&self) -> Result<()> {
@@ -104,12 +105,12 @@ impl Ingest {
     /// Ends the older streams of the producer `name`, and gives its record as they left it. By then this node has seen every
     /// commit that came before the call.
     pub(super) async fn claim(self: &Arc<Self>, name: &str, purpose: Purpose) -> Result<(OwnClaim, Vec<Saved>)> {
-        let claim = OwnClaim(Claim::new(name));
-        let stake = self.core.patiently(self.stake(&claim, purpose)).await??;
+        let claim = OwnClaim(Claim::new(name, purpose));
+        let stake = self.core.patiently(self.stake(&claim)).await??;
         claim.standing.send_replace(Standing::Open(stake.generation));
         let (ingest, settling, record) = (self.clone(), claim.clone(), stake.record.clone());
         tokio::spawn(async move {
-            if let Err(why) = ingest.core.patiently(ingest.settle(&settling, purpose, stake)).await.flatten() {
+            if let Err(why) = ingest.core.patiently(ingest.settle(&settling, stake)).await.flatten() {
                 settling.end(why);
             }
         });
@@ -117,7 +118,7 @@ impl Ingest {
     }
 
     /// Asks in each generation, until one puts the claim into a tick.
-    async fn stake(&self, claim: &Arc<Claim>, purpose: Purpose) -> Result<Stake> {
+    async fn stake(&self, claim: &Arc<Claim>) -> Result<Stake> {
         loop {
             // Not until it ticks, so that the claim can be in its first tick.
             self.core.until(|progress| progress.local_topology.is_some()).await;
@@ -126,7 +127,7 @@ impl Ingest {
             let broadcast = |Number { number, .. }| BroadcastCommand::Claim {
                 number,
                 producer: claim.producer.to_string(),
-                purpose,
+                purpose: claim.purpose,
             };
             let asked = Asked::Claim { claim: claim.clone(), opened_after };
             let Some((Number { generation, .. }, committed)) = self.broadcast(asked, broadcast).await else { continue };
@@ -137,9 +138,9 @@ impl Ingest {
         }
     }
 
-    async fn settle(&self, claim: &Arc<Claim>, purpose: Purpose, mut stake: Stake) -> Result<()> {
+    async fn settle(&self, claim: &Arc<Claim>, mut stake: Stake) -> Result<()> {
         while stake.committed.await.is_err() {
-            let again = self.stake(claim, purpose).await?;
+            let again = self.stake(claim).await?;
             if again.record != stake.record {
                 return Err(unavailable("a failure let an older stream of this producer go on"));
             }
@@ -205,7 +206,7 @@ mod tests {
 
     #[test]
     fn a_batch_whose_claim_was_discarded_waits_until_the_record_has_been_read_again() {
-        let (mut admission, claim) = (Admission::new("a"), Claim::new("p"));
+        let (mut admission, claim) = (Admission::new("a"), Claim::new("p", Purpose::TakeOver));
         let (write, mut outcome) = batch_of(&claim);
         admission.enter(Generation(1), ME, false);
         assert!(!seals(&mut admission, 1, Some(&claim)));
