@@ -763,6 +763,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [An upgrade can cut a long answer short](bugs/bug-new-an-upgrade-can-cut-a-long-answer-short.md)
 - [An upgrade changed a table's rules](bugs/bug-new-an-upgrade-changed-a-tables-rules.md)
 - [An upgraded source stopped at the sinks' table](bugs/bug-new-an-upgraded-source-stopped-at-the-sinks-table.md)
+- [An upgraded view read another table's signed rows](bugs/bug-new-an-upgraded-view-read-another-tables-signed-rows.md)
 - [An upstream that was put back just after a snapshot was not noticed](bugs/bug-new-an-upstream-put-back-after-a-snapshot-was-not-noticed.md)
 - [AS OF read a table that its transaction had dropped](bugs/bug-new-as-of-read-a-table-that-its-transaction-had-dropped.md)
 - [Binary keys, and Debezium's units, were misread in Avro](bugs/bug-new-avros-keys-and-debeziums-units-were-misread.md)

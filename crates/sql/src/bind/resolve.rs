@@ -97,6 +97,27 @@ impl Names {
         self.inputs.iter().filter(|input| input.written == *written).find_map(|input| Some((get(input.id)?, input)))
     }
 
+    /// An earlier release saved no input for a quoted name. Its relation is one of the [`Self::unnamed`], unless `FROM` has it too.
+    fn quoted_by_earlier_release<'a>(&self, catalog: &'a Catalog, name: &str) -> Option<&'a Arc<Relation>> {
+        if self.unnamed.is_empty() {
+            return None;
+        }
+        let unnamed = || self.unnamed.iter().filter_map(|id| catalog.by_id(*id));
+        let named = || self.inputs.iter().filter_map(|input| Some((&input.written, catalog.by_id(input.id)?)));
+        let spells = |schema: &str, own: &str| name == format!("{schema}.{own}");
+        let is_as_written =
+            |it: &WrittenName| it.schema.as_ref().map_or(it.name == name, |schema| spells(schema, &it.name));
+        let is_as_written_on_a_path = |(written, it): &(&WrittenName, &Arc<Relation>)| {
+            written.name == name || written.schema.is_none() && spells(&it.qualified.schema, &written.name)
+        };
+        (named().find(|(written, _)| is_as_written(written)).map(|(_, it)| it))
+            .or_else(|| unnamed().find(|it| it.name == name || spells(&it.qualified.schema, &it.qualified.name)))
+            .or_else(|| named().filter(is_as_written_on_a_path).map(|(_, it)| it).find(|it| it.name == name))
+            .or_else(|| unnamed().find(|it| it.qualified.name == name))
+            .or_else(|| named().find(is_as_written_on_a_path).map(|(_, it)| it))
+            .or_else(|| unnamed().next().filter(|_| unnamed().count() == 1))
+    }
+
     /// The one of the [`Self::unnamed`] that `is_called` so. A name that none has any longer stands for the only one there is.
     fn among_unnamed<T>(&self, get: impl Fn(RelationId) -> Option<T>, is_called: impl Fn(&T) -> bool) -> Option<T> {
         let mut all = Vec::from_iter(self.unnamed.iter().filter_map(|id| get(*id)));
@@ -218,9 +239,8 @@ impl<'a> Binder<'a> {
     ) -> Result<Bound> {
         let (catalog, written) = (self.catalog, WrittenName::bare(name));
         let find = |names: &Names| {
-            let is_called = |it: &&Arc<Relation>| it.name == name || it.qualified.name == name;
             let on_path = || catalog.relation_on(&written, &names.path).or_else(|_| catalog.relation(name));
-            names.among_unnamed(|id| catalog.by_id(id), is_called).map_or_else(on_path, Ok)
+            names.quoted_by_earlier_release(catalog, name).map_or_else(on_path, Ok)
         };
         self.rows_of(&written, site, find, read)
     }
@@ -276,6 +296,43 @@ impl<'a> Binder<'a> {
     pub(super) fn note_overqualified(&mut self, parts: &[ast::Ident]) {
         if let [first, .., last] = parts {
             self.names.overqualified.push((first.span.union(&last.span), crate::identifier(last)));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use repr::{Time, Version};
+
+    use super::*;
+
+    #[test]
+    fn a_quoted_name_that_the_last_release_saved_no_input_for_keeps_its_table() {
+        let mut tables = Catalog::empty_at(Version::FIRST).recreate("CREATE SCHEMA shop", 2).unwrap().0;
+        for name in ["shop.orders", "shop.returns", "orders"] {
+            tables = tables.recreate(&format!("CREATE TABLE {name} (id INT)"), 2).unwrap().0;
+        }
+        for (from, quoted) in [
+            ("shop.orders", ["shop.orders", "shop.returns"]),
+            ("orders", ["public.orders", "shop.returns"]),
+            ("public.orders", ["orders", "shop.orders"]),
+            ("shop.returns", ["orders", "shop.orders"]),
+        ] {
+            let [one, other] = quoted;
+            let view =
+                format!("CREATE VIEW v AS SELECT 1 FROM {from}, signed_rows('{one}') a, signed_rows('{other}') b");
+            let (catalog, id) = tables.recreate(&view, 2).unwrap();
+            let (key, saved) = catalog.entries_since(&tables).into_iter().next().unwrap();
+            let mut saved: serde_json::Value = serde_json::from_slice(&saved.unwrap()).unwrap();
+            let mut inputs: Vec<Input> = serde_json::from_value(saved["inputs"].take()).unwrap();
+            inputs.retain(|input| !quoted.map(WrittenName::bare).contains(&input.written));
+            saved["inputs"] = serde_json::json!(inputs);
+            let saved = saved.to_string();
+            let opened = tables.with_entries([(&*key, Some((Time(1), saved.as_bytes())))], |_| false).unwrap();
+            for name in quoted {
+                let found = opened.by_id(id).unwrap().inputs.iter().find(|it| it.written == WrittenName::bare(name));
+                assert_eq!(found.unwrap().id, tables.relation(name).unwrap().id, "{name} in {view}");
+            }
         }
     }
 }
