@@ -782,6 +782,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [COPY dropped lines that end in a carriage return](bugs/bug-new-copy-dropped-lines-that-end-in-a-carriage-return.md)
 - [`COPY` ignored its quote outside CSV](bugs/bug-new-copy-ignored-its-quote-outside-csv.md)
 - [`COPY` kept a backslash at the end of its data](bugs/bug-new-copy-kept-a-last-backslash.md)
+- [`COPY` named the wrong row](bugs/bug-new-copy-named-the-wrong-row.md)
 - [COPY TO gives generated columns, which COPY FROM does not take](bugs/bug-new-copy-to-gives-generated-columns.md)
 - [`COPY` took the last of two options](bugs/bug-new-copy-took-the-last-of-two-options.md)
 - [Costly JSON in a view stops all writes](bugs/bug-new-costly-json-in-a-view-stops-all-writes.md)

@@ -9,6 +9,7 @@ from decimal import Decimal
 
 import adbc_driver_flightsql.dbapi as adbc
 import pandas
+import psycopg
 import pyarrow as pa
 import pytest
 from harness import BINARY, deltrie
@@ -366,3 +367,10 @@ def test_a_table_can_be_loaded_though_a_schema_has_its_name(t):
     t.create("id INT")
     t.load(t.file("a.csv", "id\n1\n"))
     assert t.rows() == [(1,)]
+
+
+@pytest.mark.parametrize("row", [2, 200_000])
+def test_copy_names_the_row_of_a_bad_value_as_a_load_does(db, row):
+    db.execute("CREATE TABLE t (n INT)")
+    with pytest.raises(psycopg.DataError, match=f"row {row} holds oops"), db.cursor().copy("COPY t FROM STDIN") as copy:
+        copy.write("1\n" * (row - 1) + "oops\n")

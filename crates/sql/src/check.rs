@@ -58,14 +58,16 @@ impl Relation {
         now: Option<Time>,
         rounding: Rounding,
     ) -> Result<RecordBatch> {
-        self.signed(batch, Conversion::Exact { now, rounding }).map_err(|error| {
-            let renumbered = || {
-                let (column, rest) = error.message.split_once(", but row ")?;
-                let (row, value) = rest.split_once(' ')?;
-                Some(format!("{column}, but row {} {value}", first_row + row.parse::<u64>().ok()?))
-            };
-            Error { message: renumbered().unwrap_or(error.message), ..error }
-        })
+        self.signed(batch, Conversion::Exact { now, rounding })
+            .map_err(|error| Self::counting_from(first_row, &error).unwrap_or(error))
+    }
+
+    /// If `error` names a batch's row by its index: the same, with the batch's rows counted from `first_row`.
+    pub fn counting_from(first_row: u64, error: &Error) -> Option<Error> {
+        let (column, rest) = error.message.split_once(", but row ")?;
+        let (row, value) = rest.split_once(' ')?;
+        let message = format!("{column}, but row {} {value}", first_row + row.parse::<u64>().ok()?);
+        Some(Error { message, ..error.clone() })
     }
 
     pub fn has_default_of_now(&self) -> bool {

@@ -537,6 +537,7 @@ impl Connection {
                 let batch = table.settle_zone(batch, self.session.zone(), now)?;
                 self.transaction.insert(&table, &batch, &self.session, now).map_err(|error| {
                     match reader.rows() - batch.num_rows() {
+                        before if let Some(counted) = Relation::counting_from(before as u64 + 1, &error) => counted,
                         0 => error,
                         before => {
                             error.with_detail(format!("Rows are counted from after the first {before} of the COPY."))
