@@ -281,6 +281,39 @@ def test_it_is_filled_again_if_one_partition_is_emptied_but_not_if_one_is_added_
     assert delivered(node, server, "id") == [(1,), (2,), (3,)]
 
 
+def test_it_is_filled_again_if_a_rewrite_has_changed_its_values_and_only_then(node, server):
+    node.sql("CREATE TABLE t (id INT PRIMARY KEY, v NUMERIC(9, 2), at TIMESTAMP); INSERT INTO t VALUES (1, 1), (3, 3)")
+    server.sql("CREATE TABLE t (id INT, v NUMERIC(9, 2), at TIMESTAMP, remark TEXT)")
+    create(node, server)
+    wait_delivered(node)
+    node.sql("UPDATE t SET v = 1.25, at = now(); DELETE FROM t WHERE id = 3; INSERT INTO t VALUES (2, 2.25)")
+    rows = delivered(node, server, "id, v")
+    server.sql("UPDATE t SET remark = 'kept'")
+    server.sql("ALTER TABLE t ALTER id TYPE BIGINT, ALTER v TYPE NUMERIC(10, 3), ALTER at TYPE TIMESTAMPTZ")
+    assert delivered(node, server, "remark") == [("kept",)] * 2
+    server.sql("TRUNCATE t; INSERT INTO t VALUES (1, 0), (2, 0)")
+    assert delivered(node, server, "id, v") == rows
+    server.sql("TRUNCATE t; INSERT INTO t VALUES (1, 0), (2, 0), (3, 0)")
+    eventually(lambda: "has not written" in failure(node))
+    assert len(server.sql("DELETE FROM t RETURNING id")) == 3
+    assert delivered(node, server, "id, v") == rows
+    server.sql("ALTER TABLE t ALTER v TYPE NUMERIC(9, 1)")
+    eventually(lambda: "would round" in failure(node))
+
+
+@pytest.mark.parametrize(("root", "leaf"), [("t", "aside.other"), ("aside.other", "t")])
+def test_a_root_and_its_partition_cannot_both_have_a_sink(node, server, root, leaf):
+    node.sql("CREATE TABLE t (id INT PRIMARY KEY)")
+    server.sql(f"CREATE SCHEMA aside; CREATE TABLE {root} (id INT) PARTITION BY LIST (id)")
+    server.sql(f"CREATE TABLE {leaf} PARTITION OF {root} DEFAULT")
+    node.sql(f"CREATE SINK first FROM t INTO POSTGRES (connection = '{server.url}', table = 'aside.other')")
+    wait_delivered(node)
+    with pytest.raises(psycopg.errors.ObjectInUse, match='shares its rows with the table of sink "first"'):
+        create(node, server)
+    node.sql("DROP SINK first")
+    create(node, server)
+
+
 def test_a_view_with_a_sink_keeps_its_columns_in_their_places(node, server):
     node.sql("CREATE TABLE items (id INT PRIMARY KEY, price INT, cost INT); INSERT INTO items VALUES (1, 10, 7)")
     node.sql("CREATE MATERIALIZED VIEW t AS SELECT id, price, cost FROM items")

@@ -16,7 +16,7 @@ use node::Time;
 use sql::{Connector, Error, Result, SqlState, SqlType};
 use tokio_postgres::{Client, CopyInSink, SimpleQueryMessage};
 
-use self::owner::Ownership;
+use self::owner::{Contents, Ownership};
 use self::statements::{KINDS, Kind, Statements, Updating};
 use self::target::{SelfReference, Target};
 use super::pairs::{Pair, Pairs};
@@ -58,10 +58,12 @@ pub async fn check(new: &New) -> Result<Checked> {
     let owner = ownership.owner(client).await?;
     if new.existing.as_ref().zip(owner.as_ref()).is_none_or(|(sink, owner)| sink.id != owner.sink.id) {
         target.check_types(&columns)?;
+        let catalog = new.node.catalog().await?;
+        ownership.check_relatives_free(client, new.existing.as_ref().map(|sink| sink.id), &catalog).await?;
         if new.options.flag(REPLACE_OPTION)? {
             notes.push((Connector::REPLACES_NOTE.into(), target.identity.clone()));
         } else {
-            ownership.check_free(client, owner.as_ref(), &*new.node.catalog().await?).await?;
+            ownership.check_free(client, owner.as_ref(), &catalog).await?;
         }
     }
     Ok(Checked { tasks: 1, notes: notes.into_iter().collect(), ..Checked::default() })
@@ -124,7 +126,6 @@ impl Table {
                     .with_hint("Empty the table yourself, or drop the foreign key until the sink has its snapshot."));
             }
             self.run(&self.statements.clear()).await?;
-            self.ownership.rows = 0;
         }
         let copy = match self.snapshot.take() {
             Some(copy) => copy,
@@ -136,14 +137,13 @@ impl Table {
     /// Until then the connection takes no statement.
     async fn end_snapshot_copy(&mut self) -> Result<()> {
         if let Some(mut copy) = self.snapshot.take() {
-            self.ownership.rows += copy.as_mut().finish().await.map_err(|error| describe(&error))?.cast_signed();
+            copy.as_mut().finish().await.map_err(|error| describe(&error))?;
         }
         Ok(())
     }
 
     async fn apply(&mut self, time: Time, pairs: Pairs) -> Result<()> {
         self.advance(time).await?;
-        let references = self.target.self_references(&self.client).await?;
         let mut copy = self.copy(Statements::COPY_CHANGES).await?;
         let mut expected = [0; KINDS.len()];
         let mut has_null_keys = false;
@@ -166,6 +166,9 @@ impl Table {
         }
         copy.send(lines.into()).await.map_err(|error| describe(&error))?;
         copy.as_mut().finish().await.map_err(|error| describe(&error))?;
+        let measure = self.statements.measure_changes();
+        let (references, added) =
+            futures::try_join!(self.target.self_references(&self.client), Contents::measure(&self.client, &measure))?;
         let passes = &[false, true][..=usize::from(has_null_keys)];
         let changed = if references.is_empty() {
             self.apply_copied(passes, Updating::InPlace).await
@@ -186,7 +189,7 @@ impl Table {
             return Err(Error::new(DIVERGED, "the table does not have the rows that the sink has written")
                 .with_hint("The sink's key must be unique, and nothing else may change the table."));
         }
-        self.ownership.rows += expected[Kind::Inserted as usize] as i64 - expected[Kind::Deleted as usize] as i64;
+        self.ownership.contents.add(added);
         Ok(())
     }
 
@@ -221,16 +224,21 @@ impl Destination for Table {
 
     async fn open(task: &Task, columns: &Columns, sink: Identity) -> Result<(Self, Option<Delivered>)> {
         let mut table = Self::connect(&task.options, columns).await?;
-        let Self { client, target, ownership, .. } = &mut table;
+        let Self { client, target, ownership, statements, .. } = &mut table;
         let owner = ownership.owner(client).await?;
         if let Some(newer) = owner.as_ref().filter(|owner| owner.sink.created > sink.created) {
             return Ok((table, Some(newer.delivered())));
         }
         let replaces = task.connector.notes.get(Connector::REPLACES_NOTE) == Some(&target.identity);
-        if !replaces && owner.as_ref().is_none_or(|owner| owner.sink.id != sink.id) {
-            ownership.check_free(client, owner.as_ref(), &*task.node.catalog().await?).await?;
+        if owner.as_ref().is_none_or(|owner| owner.sink.id != sink.id) {
+            let catalog = task.node.catalog().await?;
+            ownership.check_relatives_free(client, Some(sink.id), &catalog).await?;
+            if !replaces {
+                ownership.check_free(client, owner.as_ref(), &catalog).await?;
+            }
         }
-        let delivered = ownership.take(client, &task.connector.name, sink, owner.as_ref()).await?;
+        let delivered =
+            ownership.take(client, &task.connector.name, sink, owner.as_ref(), &statements.measure()).await?;
         if task.connector.notes.contains_key(Connector::REPLACES_NOTE) {
             let use_up = |_: &mut _, sink: &mut Connector| {
                 let has_been_read = |value: &String| task.connector.notes.get(Connector::REPLACES_NOTE) == Some(value);
@@ -285,7 +293,9 @@ impl Destination for Table {
         if step.is_snapshot {
             pairs.map_or(Ok(()), Pairs::check_unique)?;
             self.snapshot_copy(step.time).await?;
-            return self.end_snapshot_copy().await;
+            self.end_snapshot_copy().await?;
+            self.ownership.contents = Contents::measure(&self.client, &self.statements.measure()).await?;
+            return Ok(());
         }
         match pairs {
             Some(pairs) => self.apply(step.time, pairs).await,

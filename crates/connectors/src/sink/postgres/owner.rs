@@ -2,8 +2,8 @@
 //!
 //! A sink gets a table only if that is empty and nobody's, or if the sink has been told to replace just that table.
 //!
-//! After the writer's name come a digest of the table's files and its number of rows, as of the last commit. So a later writer
-//! tells a `TRUNCATE` of any partition from a `VACUUM FULL` or a new partition. They have no columns of their own, since the
+//! After the writer's name come a digest of the table's files and its [`Contents`], as of the last commit. So a later writer
+//! tells a `TRUNCATE` or an `ALTER` that rounds from a `VACUUM FULL` or a new partition. They have no columns of their own, since the
 //! first release's table lacks those, and only its owner could add them.
 
 use std::time::{Duration, Instant};
@@ -29,18 +29,36 @@ pub struct Ownership {
     /// The condition that it, and each of its partitions, has the file that it had. `TRUNCATE` gives them others.
     has_same_files: String,
     files_digest: String,
-    /// How many the table has, with the open transaction's.
-    pub rows: i64,
+    /// With the open transaction's changes.
+    pub contents: Contents,
     /// Names this connection, and no other.
     writer: String,
+}
+
+#[derive(Clone, Copy, Default, PartialEq)]
+pub struct Contents {
+    rows: i64,
+    /// The sum of their hashes.
+    checksum: i64,
+}
+
+impl Contents {
+    pub async fn measure(client: &Client, query: &str) -> Result<Self> {
+        let found = client.query_typed(query, &[]).await.map_err(|error| describe(&error))?;
+        Ok(found.first().map_or_else(Self::default, |row| Self { rows: row.get(0), checksum: row.get(1) }))
+    }
+
+    pub fn add(&mut self, more: Self) {
+        *self = Self { rows: self.rows.wrapping_add(more.rows), checksum: self.checksum.wrapping_add(more.checksum) };
+    }
 }
 
 pub struct Owner {
     pub sink: Identity,
     name: String,
     writer: String,
-    /// The digest of the files, and the number of rows.
-    contents: Option<(String, i64)>,
+    /// With the digest of the files.
+    contents: Option<(String, Contents)>,
     /// `None` until its snapshot has committed.
     time: Option<Time>,
 }
@@ -71,24 +89,30 @@ impl Ownership {
             destination,
             has_same_files,
             files_digest: now.get(0),
-            rows: 0,
+            contents: Contents::default(),
             writer,
         })
     }
 
     pub async fn owner(&self, client: &Client) -> Result<Option<Owner>> {
-        let Self { progress, destination, .. } = self;
-        let query = format!("SELECT id, created, time, sink, writer FROM {progress} WHERE destination = {destination}");
-        let row = client.query_opt(&query, &[]).await.map_err(|error| describe(&error))?;
+        Ok(Self::owners(client, &self.progress, &self.destination).await?.pop())
+    }
+
+    async fn owners(client: &Client, progress: &str, destinations: &str) -> Result<Vec<Owner>> {
+        let query =
+            format!("SELECT id, created, time, sink, writer FROM {progress} WHERE destination IN ({destinations})");
+        let rows = client.query(&query, &[]).await.map_err(|error| describe(&error))?;
         let read = |row: Row| {
             let number = |column| row.get::<_, Option<i64>>(column).map(i64::cast_unsigned);
             let sink = Identity { id: number(0).unwrap_or_default(), created: Time(number(1).unwrap_or_default()) };
             let mut parts = row.get::<_, &str>(4).split(',').map(str::to_owned);
             let writer = parts.next().unwrap_or_default();
-            let contents = parts.next().zip(parts.next().and_then(|rows| rows.parse().ok()));
+            let (digest, mut numbers) = (parts.next(), parts.filter_map(|it| it.parse().ok()));
+            let contents =
+                digest.zip(numbers.next().zip(numbers.next()).map(|(rows, checksum)| Contents { rows, checksum }));
             Owner { sink, time: number(2).map(Time), name: row.get(3), writer, contents }
         };
-        Ok(row.map(read))
+        Ok(rows.into_iter().map(read).collect())
     }
 
     /// Fails if the table has rows, or if its `owner` still exists.
@@ -101,27 +125,46 @@ impl Ownership {
         if self.has_rows(client).await? {
             return Err(occupied(format!("table {table} has rows, which the sink would delete")));
         }
-        // It may be another cluster's.
-        let Some(owner) = owner else { return Ok(()) };
-        let writer = escape_literal(&owner.writer);
-        let began = Instant::now();
-        while ask(client, &format!("EXISTS (SELECT FROM pg_stat_activity WHERE application_name = {writer})")).await? {
-            if began.elapsed() > DEPARTURE {
-                return Err(taken(owner));
+        match owner {
+            Some(owner) if owner.is_connected(client).await? => Err(taken(owner)),
+            _ => Ok(()),
+        }
+    }
+
+    /// Fails if a table above or below this one, and so with some of the same rows, has a sink other than our `own`.
+    pub async fn check_relatives_free(&self, client: &Client, own: Option<u64>, catalog: &Catalog) -> Result<()> {
+        let Self { table, destination, .. } = self;
+        let by_schema = format!(
+            "WITH RECURSIVE above (id) AS (SELECT {destination}::oid UNION SELECT inhparent FROM above JOIN pg_inherits ON inhrelid = id),
+                below (id) AS (SELECT {destination}::oid UNION SELECT inhrelid FROM below JOIN pg_inherits ON inhparent = id)
+            SELECT progress.oid::regclass::text, string_agg(id || '::oid', ', ')
+            FROM (TABLE above UNION TABLE below) relatives JOIN pg_class c ON c.oid = id JOIN pg_class progress USING (relnamespace)
+            WHERE id <> {destination} AND progress.relname = 'deltrie_sinks'
+                AND has_schema_privilege(relnamespace, 'USAGE') AND has_table_privilege(progress.oid, 'SELECT')
+            GROUP BY 1"
+        );
+        for found in client.query(&by_schema, &[]).await.map_err(|error| describe(&error))? {
+            for owner in Self::owners(client, found.get(0), found.get(1)).await? {
+                if Some(owner.sink.id) != own
+                    && (catalog.connector_by_id(owner.sink.id).is_some() || owner.is_connected(client).await?)
+                {
+                    let message = format!("table {table} shares its rows with the table of sink \"{}\"", owner.name);
+                    return Err(occupied(message).with_hint("Choose another table, or drop that sink."));
+                }
             }
-            tokio::time::sleep(DEPARTURE / 100).await;
         }
         Ok(())
     }
 
     /// Makes this the table's only writer, unless the table has passed from its `owner` to a third sink meanwhile. Gives what
-    /// the table has been given, and still has.
+    /// the table has been given, and still has. `measure` is the query for its contents.
     pub async fn take(
         &mut self,
         client: &Client,
         name: &str,
         sink: Identity,
         owner: Option<&Owner>,
+        measure: &str,
     ) -> Result<Option<Delivered>> {
         let Self { progress, destination, writer, .. } = self;
         if let Some(owner) = owner {
@@ -146,7 +189,7 @@ impl Ownership {
         run(client, &claim).await?;
         Ok(match self.owner(client).await? {
             Some(owner) if owner.sink != sink => Some(owner.delivered()),
-            Some(owner) if owner.time.is_some() && self.finds_all_rows(client, &owner).await? => {
+            Some(owner) if owner.time.is_some() && self.finds_all_rows(client, &owner, measure).await? => {
                 Some(owner.delivered())
             }
             _ => None,
@@ -157,17 +200,19 @@ impl Ownership {
         ask(client, &format!("EXISTS (SELECT FROM {})", self.table)).await
     }
 
-    /// Whether the table has as many as at its `owner`'s last commit. They are counted only if some may be gone.
-    async fn finds_all_rows(&mut self, client: &Client, owner: &Owner) -> Result<bool> {
+    /// Whether the table has those of its `owner`'s last commit. They are read only if they may have been replaced.
+    async fn finds_all_rows(&mut self, client: &Client, owner: &Owner, measure: &str) -> Result<bool> {
         let seems_emptied = self.may_have_been_emptied(client).await?;
-        self.rows = match &owner.contents {
-            Some((digest, rows)) if *digest == self.files_digest && !seems_emptied => *rows,
-            _ => {
-                let counted = client.query_one(&format!("SELECT count(*) FROM {}", self.table), &[]).await;
-                counted.map_err(|error| describe(&error))?.get(0)
-            }
+        self.contents = match &owner.contents {
+            Some((digest, contents)) if *digest == self.files_digest && !seems_emptied => *contents,
+            _ => Contents::measure(client, measure).await?,
         };
-        Ok(owner.contents.as_ref().map_or(!seems_emptied, |(_, rows)| *rows <= self.rows))
+        let Some((_, written)) = owner.contents else { return Ok(!seems_emptied) };
+        if self.contents.rows > written.rows {
+            return Err(occupied(format!("table {} has rows that the sink has not written", self.table))
+                .with_hint("Take those away. If you empty the table, the sink fills it again."));
+        }
+        Ok(self.contents == written)
     }
 
     /// As by `TRUNCATE`, or by a crash, which empties all that is `UNLOGGED`.
@@ -182,9 +227,10 @@ impl Ownership {
 
     /// Changes one row, unless this writer has been replaced, or the table has.
     pub fn advance(&self, time: Time) -> String {
-        let Self { progress, destination, has_same_files, writer, files_digest, rows, .. } = self;
+        let Self { progress, destination, has_same_files, writer, files_digest, .. } = self;
+        let Contents { rows, checksum } = self.contents;
         format!(
-            "UPDATE {progress} SET time = {}, writer = '{writer},{files_digest},{rows}'
+            "UPDATE {progress} SET time = {}, writer = '{writer},{files_digest},{rows},{checksum}'
                 WHERE destination = {destination} AND writer LIKE '{writer}%' AND {has_same_files}",
             time.0
         )
@@ -198,6 +244,18 @@ impl Ownership {
 }
 
 impl Owner {
+    /// Nothing else shows that another cluster's sink still exists.
+    async fn is_connected(&self, client: &Client) -> Result<bool> {
+        let (writer, began) = (escape_literal(&self.writer), Instant::now());
+        while ask(client, &format!("EXISTS (SELECT FROM pg_stat_activity WHERE application_name = {writer})")).await? {
+            if began.elapsed() > DEPARTURE {
+                return Ok(true);
+            }
+            tokio::time::sleep(DEPARTURE / 100).await;
+        }
+        Ok(false)
+    }
+
     pub fn delivered(&self) -> Delivered {
         Delivered { sink: self.sink, time: self.time.unwrap_or(Time::MIN) }
     }

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeSet;
 
+use arrow::datatypes::FieldRef;
 use postgres_protocol::escape::escape_identifier;
 
 use super::target::{SelfReference, Target};
@@ -36,6 +37,8 @@ pub struct Statements {
     /// The table's other columns, but for the generated ones.
     others: Vec<String>,
     key: Vec<usize>,
+    /// Of a row of the table, and of one of the changes.
+    hashes: [String; 2],
 }
 
 impl Statements {
@@ -45,7 +48,16 @@ impl Statements {
 
     pub fn new(target: &Target, columns: &Columns, key: &[usize]) -> Self {
         let others = target.columns.iter().filter(|it| !it.is_generated && columns.schema.index_of(&it.name).is_err());
+        let hash = |name: &dyn Fn(usize, &str) -> String| {
+            let value = |(index, field): (usize, &FieldRef)| {
+                let value = name(index, field.name());
+                target.columns.iter().find(|it| it.name == *field.name()).map(|it| it.widest(&value)).unwrap_or(value)
+            };
+            let values = Vec::from_iter(columns.schema.fields().iter().enumerate().map(value));
+            format!("hashtext(ROW({})::text COLLATE \"C\")", values.join(", "))
+        };
         Self {
+            hashes: [hash(&|_, name| escape_identifier(name)), hash(&|index, _| format!("c{index}"))],
             table: target.table.clone(),
             columns: columns.schema.fields().iter().map(|field| escape_identifier(field.name())).collect(),
             others: others.map(|column| escape_identifier(&column.name)).collect(),
@@ -68,6 +80,20 @@ impl Statements {
     /// Readers go on seeing the old rows, which `TRUNCATE` would not allow.
     pub fn clear(&self) -> String {
         format!("DELETE FROM {}", self.table)
+    }
+
+    /// Gives the table's number of rows, and the sum of their hashes.
+    pub fn measure(&self) -> String {
+        format!("SELECT count(*), coalesce(sum({}), 0) FROM {}", self.hashes[0], self.table)
+    }
+
+    /// Gives what the changes will add to those.
+    pub fn measure_changes(&self) -> String {
+        let sign = format!("CASE WHEN kind <= {} THEN -1 ELSE 1 END", Kind::BeforeUpdate as u8);
+        format!(
+            "SELECT coalesce(sum({sign}), 0), coalesce(sum({sign} * {}::int8), 0)::int8 FROM pg_temp.deltrie_changes",
+            self.hashes[1]
+        )
     }
 
     pub fn copy_rows(&self) -> String {

@@ -132,6 +132,15 @@ impl Target {
 }
 
 impl Column {
+    /// One of its values, in a form that the usual changes to a wider type leave alone.
+    pub fn widest(&self, value: &str) -> String {
+        match self.base.as_ref().filter(|_| !self.is_array) {
+            Some(&Type::NUMERIC) => format!("trim_scale({value})"),
+            Some(&Type::TIMESTAMP) => format!("{value}::timestamptz"),
+            _ => value.to_owned(),
+        }
+    }
+
     fn changes(&self, ours: &SqlType, texts: &StringArray) -> Option<String> {
         let (base, declared) = (self.base.as_ref()?, &self.declared);
         let differs_as = |wider: &str| format!("v::{declared}::{wider} <> v::{wider}");
