@@ -638,6 +638,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A connection that asked for a lesser role kept all its rights](bugs/bug-new-a-role-at-the-start-was-passed-over.md)
 - [A role without LOGIN could sign in](bugs/bug-new-a-role-without-login-could-sign-in.md)
 - [A rollback did not undo settings](bugs/bug-new-a-rollback-did-not-undo-settings.md)
+- [A root and its partition each took a sink](bugs/bug-new-a-root-and-its-partition-each-took-a-sink.md)
 - [A root's replica identity had to match its partitions'](bugs/bug-new-a-roots-replica-identity-had-to-match-its-partitions.md)
 - [A row got a deleted row's large value](bugs/bug-new-a-row-got-a-deleted-rows-large-value.md)
 - [A running source reloads for two harmless migrations](bugs/bug-new-a-running-source-reloads-for-two-harmless-migrations.md)
@@ -656,6 +657,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A sink goes on after an unclean election has cut its topic](bugs/bug-new-a-sink-goes-on-after-an-unclean-election.md)
 - [A sink missed that its table had been emptied](bugs/bug-new-a-sink-missed-that-its-table-was-emptied.md)
 - [A sink missed the emptying of one partition](bugs/bug-new-a-sink-missed-the-emptying-of-one-partition.md)
+- [A sink only counted the rows of a rewritten table](bugs/bug-new-a-sink-only-counted-the-rows-of-a-rewritten-table.md)
 - [A sink went on into a topic that had been created again](bugs/bug-new-a-sink-went-on-into-another-topic.md)
 - [A sink wrote another column](bugs/bug-new-a-sink-wrote-another-column.md)
 - [A sink's second snapshot emptied other tables](bugs/bug-new-a-sinks-snapshot-emptied-other-tables.md)
@@ -762,6 +764,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [An unused call of a sequence was left out](bugs/bug-new-an-unused-call-of-a-sequence-was-left-out.md)
 - [An upgrade can cut a long answer short](bugs/bug-new-an-upgrade-can-cut-a-long-answer-short.md)
 - [An upgrade changed a table's rules](bugs/bug-new-an-upgrade-changed-a-tables-rules.md)
+- [An upgrade stopped a table with a domain over enums](bugs/bug-new-an-upgrade-stopped-a-table-with-a-domain-over-enums.md)
 - [An upgraded source stopped at the sinks' table](bugs/bug-new-an-upgraded-source-stopped-at-the-sinks-table.md)
 - [An upgraded view read another table's signed rows](bugs/bug-new-an-upgraded-view-read-another-tables-signed-rows.md)
 - [An upstream that was put back just after a snapshot was not noticed](bugs/bug-new-an-upstream-put-back-after-a-snapshot-was-not-noticed.md)
@@ -790,6 +793,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [CREATE TABLE AS lost its columns' declared types](bugs/bug-new-create-table-as-lost-declared-types.md)
 - [`current_setting` missed the transaction's mode](bugs/bug-new-current-setting-missed-the-transactions-mode.md)
 - [`currval` forgot a new sequence at the commit](bugs/bug-new-currval-forgot-a-new-sequence-at-the-commit.md)
+- [Debezium's days in Avro were read as microseconds](bugs/bug-new-debeziums-days-in-avro-were-read-as-microseconds.md)
 - [Debezium's microseconds were read as seconds](bugs/bug-new-debeziums-microseconds-were-read-as-seconds.md)
 - [Debezium's money and bits were stored as base64](bugs/bug-new-debeziums-money-and-bits-were-stored-as-base64.md)
 - [Debezium's NULL erased a long array](bugs/bug-new-debeziums-null-erased-a-long-array.md)

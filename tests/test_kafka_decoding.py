@@ -236,6 +236,11 @@ def test_debeziums_avro_schema_gives_the_unit_of_a_time(node, read, registry):
     cases = {
         "at": ("TIMESTAMP", "Timestamp", 1_700_000_000_123, "2023-11-14 22:13:20.123"),
         "never": ("TIMESTAMP", "MicroTimestamp", 2**63 - 1, "infinity"),
+        "midnight": ("TIMESTAMP", "Date", 19782, "2024-02-29 00:00:00"),
+        "day": ("DATE", "Date", 19782, "2024-02-29"),
+        "no_day": ("DATE", "Date", 2_146_033_979, "infinity"),
+        "second_day": ("DATE", "Timestamp", 86_400_000, "1970-01-02"),
+        "since_midnight": ("INTERVAL", "Time", 1000, "00:00:01"),
         "noon": ("TIME", "NanoTime", 12 * 3600 * 10**9, "12:00:00"),
         "id": ("BIGINT PRIMARY KEY", "Timestamp", 5, "5"),
     }

@@ -150,6 +150,23 @@ def test_a_foreign_key_within_its_table_neither_holds_it_up_nor_changes_a_row(no
         assert delivered(node, server) == rows
 
 
+def test_that_holds_beside_values_that_are_checked_exchanged_or_spelled_anew(node, server):
+    columns = "id INT PRIMARY KEY, name VARCHAR(9), code NUMERIC, boss NUMERIC, place INT"
+    keys = "UNIQUE (code), UNIQUE (place), FOREIGN KEY (boss) REFERENCES t (code) ON UPDATE SET NULL"
+    server.sql(f"CREATE TABLE t ({columns}, {keys})")
+    node.sql(f"CREATE TABLE t ({columns})")
+    node.sql("INSERT INTO t SELECT n, 'Ann ', n, nullif(n / 2, 0), n FROM generate_series(1, 20000) n")
+    create(node, server)
+    wait_delivered(node)
+    swap = "UPDATE t SET place = 3 - place WHERE id <= 2"
+    node.sql(f"UPDATE t SET boss = 1 WHERE boss = 3; DELETE FROM t WHERE id = 3; {swap}")
+    rows = node.sql("SELECT * FROM t ORDER BY 1")
+    assert delivered(node, server) == rows
+    node.sql("UPDATE t SET code = 1.0 WHERE id = 1")
+    assert "foreign key" in failure(node)
+    assert server.sql("SELECT * FROM t ORDER BY 1") == rows
+
+
 def test_a_column_that_comes_to_round_gets_no_value(node, server):
     for side in (node, server):
         side.sql("CREATE TABLE t (id INT PRIMARY KEY, v NUMERIC)")

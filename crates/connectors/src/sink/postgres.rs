@@ -34,6 +34,9 @@ const CLASHES: [SqlState; 2] = [SqlState::new(b"23505"), SqlState::new(b"23P01")
 
 pub(crate) struct Table {
     client: Client,
+    options: Options,
+    /// It checks a snapshot's doubtful values. Its rows may refer to each other, and so must all be in one `COPY`.
+    second_client: Option<Client>,
     target: Target,
     ownership: Ownership,
     statements: Statements,
@@ -77,11 +80,13 @@ impl Table {
         let client = connect(options).await?;
         let target = Target::find(&client, name).await?;
         let statements = Statements::new(&target, columns, &key);
-        client.batch_execute(&statements.prepare()).await.map_err(|error| describe(&error))?;
+        let client = Self::prepared(client, &statements).await?;
         let ownership = Ownership::prepare(&client, &target).await?;
         let width = columns.schema.fields().len();
         Ok(Self {
             client,
+            options: options.clone(),
+            second_client: None,
             target,
             ownership,
             statements,
@@ -91,6 +96,11 @@ impl Table {
             pairs: None,
             snapshot: None,
         })
+    }
+
+    async fn prepared(client: Client, statements: &Statements) -> Result<Client> {
+        client.batch_execute(&statements.prepare()).await.map_err(|error| describe(&error))?;
+        Ok(client)
     }
 
     /// How many rows each of some statements has changed.
@@ -170,18 +180,13 @@ impl Table {
         let (references, added) =
             futures::try_join!(self.target.self_references(&self.client), Contents::measure(&self.client, &measure))?;
         let passes = &[false, true][..=usize::from(has_null_keys)];
-        let changed = if references.is_empty() {
-            self.apply_copied(passes, Updating::InPlace).await
-        } else {
-            self.apply_copied_at_once(passes, &references).await
-        };
-        let changed = match changed {
+        let changed = match self.apply_copied(passes, &references, Updating::InPlace).await {
             Err(error) if CLASHES.contains(&error.sqlstate) => {
                 self.run("ROLLBACK TO changes; RELEASE changes").await?;
                 if self.target.cascades(&self.client).await? {
                     return Err(error.with_hint("If rows only exchange their values, make the constraint DEFERRABLE."));
                 }
-                self.apply_copied(passes, Updating::Afresh).await
+                self.apply_copied(passes, &references, Updating::Afresh).await
             }
             outcome => outcome,
         };
@@ -195,7 +200,15 @@ impl Table {
 
     /// Gives how many changes of each kind have found the table as it should be. Each of the `passes` is over the keys
     /// with a NULL, or over the others.
-    async fn apply_copied(&self, passes: &[bool], updating: Updating) -> Result<Vec<u64>> {
+    async fn apply_copied(
+        &self,
+        passes: &[bool],
+        references: &[SelfReference],
+        updating: Updating,
+    ) -> Result<Vec<u64>> {
+        if !references.is_empty() {
+            return self.apply_copied_at_once(&self.statements.apply_at_once(passes, references, updating)).await;
+        }
         let of_kind = |kind| passes.iter().map(move |&with_nulls| self.statements.apply(kind, with_nulls, updating));
         let changes = Vec::from_iter(KINDS.into_iter().flat_map(of_kind)).join("; ");
         let counts =
@@ -204,9 +217,9 @@ impl Table {
     }
 
     /// The same for a table whose rows refer to each other.
-    async fn apply_copied_at_once(&self, passes: &[bool], references: &[SelfReference]) -> Result<Vec<u64>> {
+    async fn apply_copied_at_once(&self, statement: &str) -> Result<Vec<u64>> {
         self.run("SAVEPOINT changes").await?;
-        let outcome = self.client.query_one(&self.statements.apply_at_once(passes, references), &[]).await;
+        let outcome = self.client.query_one(statement, &[]).await;
         let outcome = outcome.map_err(|error| describe(&error))?;
         if outcome.get(KINDS.len()) {
             let message =
@@ -262,8 +275,10 @@ impl Destination for Table {
         let texts = Vec::from_iter(texts.collect::<Result<Vec<_>>>()?.iter().map(|texts| texts.as_string().clone()));
         for (field, texts) in rows.schema_ref().fields().iter().zip(&texts) {
             if self.target.doubt(field, texts).is_some() {
-                self.end_snapshot_copy().await?;
-                self.target.check_values(&self.client, field, texts).await?;
+                if step.is_snapshot && self.second_client.is_none() {
+                    self.second_client = Some(Self::prepared(connect(&self.options).await?, &self.statements).await?);
+                }
+                self.target.check_values(self.second_client.as_ref().unwrap_or(&self.client), field, texts).await?;
             }
         }
         let pairs = self.pairs.get_or_insert_default();
@@ -294,6 +309,7 @@ impl Destination for Table {
             pairs.map_or(Ok(()), Pairs::check_unique)?;
             self.snapshot_copy(step.time).await?;
             self.end_snapshot_copy().await?;
+            self.second_client = None;
             self.ownership.contents = Contents::measure(&self.client, &self.statements.measure()).await?;
             return Ok(());
         }

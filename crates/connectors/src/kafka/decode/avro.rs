@@ -15,7 +15,7 @@ pub use self::registry::Registry;
 use self::schema::{Content, Schema, Type};
 use super::Reason;
 use super::columns::Columns;
-use super::spelling::{INFINITY, MINUS_INFINITY, Unit, decimal};
+use super::spelling::{INFINITE_DAYS, INFINITY, MINUS_INFINITE_DAYS, MINUS_INFINITY, Unit, decimal};
 
 /// A null takes no bytes, so a short message could have an array of any length. Its JSON may be this many times as long,
 const MAX_GROWTH: usize = 1024;
@@ -33,7 +33,7 @@ pub enum Role {
     /// A number of any type but the next.
     Number,
     Double,
-    /// A time, or a timestamp.
+    /// A date, a time, a timestamp or an interval.
     Time,
     Other,
 }
@@ -77,10 +77,13 @@ impl<'a> Translation<'a> {
             }
             Type::String => self.string()?,
             &Type::Bytes(length, content) => self.bytes(length, content)?,
-            Type::Date => {
-                let days = self.integer()?.try_into().map_err(|_| "it has an int of more than 32 bits")?;
-                self.quoted(|json| print::date(json, days));
-            }
+            Type::Date => self.integer().and_then(|days| self.date(days))?,
+            Type::Days => match self.integer()? {
+                days if role != Role::Time => _ = write!(self.json, "{days}"),
+                INFINITE_DAYS => self.put_string("infinity"),
+                MINUS_INFINITE_DAYS => self.put_string("-infinity"),
+                days => self.date(days)?,
+            },
             &Type::Time(unit) => self.integer().map(|count| self.quoted(|json| time(json, count, unit)))?,
             &Type::Timestamp { unit, is_local } => {
                 self.integer().map(|count| self.quoted(|json| timestamp(json, count, unit, is_local)))?;
@@ -116,7 +119,7 @@ impl<'a> Translation<'a> {
         let column = (outer == Role::Row).then(|| self.columns.position(key, index)).flatten();
         let role = match column.map(|column| &self.columns.types[column]).map(|to| to.item().unwrap_or(to)) {
             Some(SqlType::Float64) => Role::Double,
-            Some(SqlType::Time | SqlType::Timestamp(_)) => Role::Time,
+            Some(SqlType::Date | SqlType::Time | SqlType::Timestamp(_) | SqlType::Interval) => Role::Time,
             Some(to) if to.is_numeric() => Role::Number,
             _ if outer == Role::Event && matches!(key, "before" | "after") => Role::Row,
             _ => Role::Other,
@@ -182,6 +185,12 @@ impl<'a> Translation<'a> {
                 });
             }
         }
+        Ok(())
+    }
+
+    fn date(&mut self, days: i64) -> Result<(), Reason> {
+        let days = days.try_into().map_err(|_| "it has an int of more than 32 bits")?;
+        self.quoted(|json| print::date(json, days));
         Ok(())
     }
 

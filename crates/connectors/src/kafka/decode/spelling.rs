@@ -20,8 +20,8 @@ const MAX_EXACT_COUNT: f64 = (1_u64 << f64::MANTISSA_DIGITS) as f64;
 pub const INFINITY: i64 = 9_223_372_036_825_200_000;
 pub const MINUS_INFINITY: i64 = -9_223_372_036_832_400_000;
 /// The same for dates.
-const INFINITE_DAYS: i64 = 2_146_033_979;
-const MINUS_INFINITE_DAYS: i64 = -2_147_472_691;
+pub const INFINITE_DAYS: i64 = 2_146_033_979;
+pub const MINUS_INFINITE_DAYS: i64 = -2_147_472_691;
 
 /// What the strings in a decimal column are, in Debezium's messages that have no schema.
 #[derive(Clone, Copy, PartialEq, Eq)]

@@ -120,6 +120,9 @@ impl Column {
         (self.version, self.missing) = (later.version.clone(), later.missing.clone());
         (self.base, self.outer_base) = (later.base.clone(), later.outer_base.clone());
         self.has_alterable_type = later.has_alterable_type;
+        if self.facts.is_none() && self.enum_type.is_none() {
+            self.enum_type.clone_from(&later.enum_type);
+        }
         self.facts = self.facts.or(later.facts);
         if let (Some(known), Some(later)) = (&mut self.enum_type, &later.enum_type)
             && known.is_untouched_in(later)
@@ -136,5 +139,26 @@ impl Enum {
         self.labels.iter().enumerate().all(|(position, label)| {
             rest.any(|(same, version)| same == label && self.versions.get(position).is_none_or(|it| it == version))
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_domain_over_an_array_of_enums_is_the_same_type_to_both_releases() {
+        let shape = |more: &str| -> Shape {
+            let table = r#""oid": 1, "schema": "s", "name": "t", "is_partitioned": false, "sends_whole_rows": false,
+                "files": [], "version": "", "membership": "", "key": []"#;
+            let column =
+                r#""number": 1, "name": "v", "type_oid": 20002, "modifier": -1, "base_oid": 20001, "version": """#;
+            serde_json::from_str(&format!(r#"{{{table}, "columns": [{{{column}{more}}}]}}"#)).unwrap()
+        };
+        let now = shape(r#", "facts": 1, "enum_type": {"name": "role", "is_array": true, "labels": [[1, "a"]]}"#);
+        assert_eq!(shape("").drift(&now), Drift::Widened);
+        let stored = now.to_json().unwrap();
+        assert!(!stored.contains("enum_type"));
+        assert_eq!(serde_json::from_str::<Shape>(&stored).unwrap(), now);
     }
 }

@@ -84,6 +84,7 @@ pub struct Column {
     /// The same beneath only one, which is all that the first release knows.
     #[serde(flatten)]
     pub outer_base: Base,
+    #[serde(alias = "inner_enum")]
     pub enum_type: Option<Enum>,
     /// Whether its values are printed with the names of tables, roles or the like.
     #[serde(default)]
@@ -124,6 +125,19 @@ impl Shape {
     /// Its name in the upstream's SQL.
     pub fn sql_name(&self) -> String {
         format!("{}.{}", quote_identifier(&self.schema), quote_identifier(&self.name))
+    }
+
+    /// As it is stored. The first release sees no enum deep within a domain, and would take one for a change of type.
+    pub fn to_json(&self) -> serde_json::Result<String> {
+        let mut json = serde_json::to_value(self)?;
+        for (position, column) in self.columns.iter().enumerate() {
+            let seen_base = |it: &Enum| if it.is_array { column.type_oid } else { column.outer_base.oid };
+            if column.enum_type.as_ref().is_some_and(|it| seen_base(it) != column.base().oid) {
+                let stored = &mut json["columns"][position];
+                stored["inner_enum"] = stored.as_object_mut().and_then(|it| it.remove("enum_type")).into();
+            }
+        }
+        Ok(json.to_string())
     }
 
     /// Their positions. It is empty if the table has none, or one that is not all published.
@@ -201,7 +215,7 @@ impl Column {
         self.portable_type() == other.portable_type()
             || self.facts.is_none()
                 && (self.type_oid, self.modifier) == (other.type_oid, other.modifier)
-                && other.enum_type.is_none()
+                && self.enum_type.is_none()
     }
 
     /// All that decides our type for it. The ids of types that are not built in differ between databases.

@@ -103,7 +103,7 @@ impl Statements {
     /// Applies those changes of a `kind` whose key has a NULL, or those whose key has none. It counts each that found the
     /// table as it should be.
     pub fn apply(&self, kind: Kind, with_nulls: bool, updating: Updating) -> String {
-        let (table, columns) = (&self.table, self.columns.join(", "));
+        let table = &self.table;
         let values = self.each(|index, _| format!("c.c{index}"));
         let (is_chosen, has_key) = self.matching(with_nulls);
         let is_chosen = format!("c.kind = {} AND {is_chosen}", kind as u8);
@@ -120,18 +120,27 @@ impl Statements {
                 let assignments = self.each(|index, column| format!("{column} = c.c{index}"));
                 format!("UPDATE {table} t SET {assignments} FROM {changes} WHERE {is_chosen} AND {has_key}")
             }
-            // The count makes every deletion come before the first insertion.
-            (Kind::AfterUpdate, Updating::Afresh) => {
-                let [others, kept] =
-                    [", ", ", t."].map(|start| String::from_iter(self.others.iter().flat_map(|it| [start, it])));
-                format!(
-                    "WITH gone AS (DELETE FROM {table} t USING {changes} WHERE {is_chosen} AND {has_key} RETURNING {values}{kept})
-                     INSERT INTO {table} ({columns}{others}) OVERRIDING SYSTEM VALUE
-                        SELECT * FROM gone WHERE (SELECT count(*) FROM gone) > 0"
-                )
-            }
+            (Kind::AfterUpdate, Updating::Afresh) => format!("WITH {}", self.update_afresh(with_nulls).join(" ")),
             (Kind::Inserted, _) => self.insert(with_nulls, "true"),
         }
+    }
+
+    /// A part of a `WITH` that deletes the rows, and the insertion. Its count makes every deletion come first.
+    fn update_afresh(&self, with_nulls: bool) -> [String; 2] {
+        let (table, columns, kind) = (&self.table, self.columns.join(", "), Kind::AfterUpdate as u8);
+        let ((is_chosen, has_key), values) = (self.matching(with_nulls), self.each(|index, _| format!("c.c{index}")));
+        let [others, kept] =
+            [", ", ", t."].map(|start| String::from_iter(self.others.iter().flat_map(|it| [start, it])));
+        [
+            format!(
+                "gone_{with_nulls} AS (DELETE FROM {table} t USING pg_temp.deltrie_changes c
+                    WHERE c.kind = {kind} AND {is_chosen} AND {has_key} RETURNING {values}{kept})"
+            ),
+            format!(
+                "INSERT INTO {table} AS t ({columns}{others}) OVERRIDING SYSTEM VALUE
+                    SELECT * FROM gone_{with_nulls} WHERE (SELECT count(*) FROM gone_{with_nulls}) > 0"
+            ),
+        ]
     }
 
     /// A row `t` of the table is in the way only if it `stays`.
@@ -147,7 +156,7 @@ impl Statements {
 
     /// Applies all changes in one statement, since PostgreSQL checks the table's `references` at the end of each. It gives a count
     /// for each kind, and then whether a reference is about to act on a row that is to stay as it is.
-    pub fn apply_at_once(&self, passes: &[bool], references: &[SelfReference]) -> String {
+    pub fn apply_at_once(&self, passes: &[bool], references: &[SelfReference], updating: Updating) -> String {
         let key = Vec::from_iter(self.key.iter().map(|&index| self.columns[index].clone()));
         let of =
             |row: &str, columns: &[String]| Vec::from_iter(columns.iter().map(|it| format!("{row}.{it}"))).join(", ");
@@ -161,7 +170,12 @@ impl Statements {
             for &with_nulls in passes {
                 let change = match kind {
                     Kind::Inserted => self.insert(with_nulls, &is_not_in("deleted")),
-                    _ => self.apply(kind, with_nulls, Updating::InPlace),
+                    Kind::AfterUpdate if matches!(updating, Updating::Afresh) => {
+                        let [deletion, insertion] = self.update_afresh(with_nulls);
+                        parts.push(deletion);
+                        insertion
+                    }
+                    _ => self.apply(kind, with_nulls, updating),
                 };
                 parts.push(format!("{name}_{with_nulls} AS ({change} RETURNING t.tableoid, t.ctid, {needed})"));
             }
@@ -171,9 +185,12 @@ impl Statements {
         }
         let would_act = |SelfReference { from, to, .. }: &SelfReference| {
             let named = of("t", &Vec::from_iter(BTreeSet::from_iter(key.iter().chain(to).cloned())));
+            // PostgreSQL acts even on a value that is only spelled anew.
+            let spelled = format!("ROW({})::text AS deltrie_text", of("t", to));
             format!(
                 " OR EXISTS (SELECT FROM
-                    (SELECT {named} FROM deleted t UNION ALL (SELECT {named} FROM replaced t EXCEPT SELECT {named} FROM updated t)) gone,
+                    (SELECT {named} FROM deleted t UNION ALL SELECT {named} FROM
+                        (SELECT {named}, {spelled} FROM replaced t EXCEPT SELECT {named}, {spelled} FROM updated t) t) gone,
                     (SELECT true, t.tableoid, t.ctid, {needed} FROM {} t UNION ALL SELECT false, * FROM updated
                         UNION ALL SELECT false, * FROM inserted) t (deltrie_is_old)
                     WHERE ({}) = ({}) AND (NOT deltrie_is_old OR {} AND {}))",

@@ -33,6 +33,8 @@ pub enum Type {
         unit: Unit,
         is_timestamp: bool,
     },
+    /// The same for a date.
+    Days,
     Enum(Vec<String>),
     Array(usize),
     Map(usize),
@@ -139,7 +141,7 @@ impl Parser {
 fn integer(json: &Value) -> Type {
     let name = json["connect.name"].as_str().and_then(|name| name.strip_prefix("io.debezium.time."));
     let Some((prefix, rest @ ("" | "stamp"))) = name.and_then(|name| name.split_once("Time")) else {
-        return Type::Integer;
+        return if name == Some("Date") { Type::Days } else { Type::Integer };
     };
     let unit = match prefix {
         "" => Unit::Millis,
