@@ -14,7 +14,7 @@ use object_store::{ClientOptions, RetryConfig, path::Path};
 use serde::{Deserialize, Serialize};
 use url::Url;
 
-const MAX_RETRIES: usize = 6;
+pub(crate) const MAX_RETRIES: usize = 6;
 const MAX_RETRY_TIME: Duration = Duration::from_secs(90);
 
 #[derive(Clone, Serialize, Deserialize)]

@@ -15,6 +15,7 @@ use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt};
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::Address;
+use crate::address::MAX_RETRIES;
 
 const MARK: &str = "DELTRIE-BACKUP";
 const MARK_TEXT: &str = "The backups here share their files. Keep or delete them all together.\n";
@@ -101,7 +102,15 @@ impl Location {
                 tokio::task::spawn_blocking(move || write_file(&path, &bytes)).await?.with_context(failed)
             }
             Address::S3(_) => {
-                self.transfers.put(&Path::from(&*name), bytes.into()).await.map(drop).with_context(failed)
+                let put = async || self.transfers.put(&Path::from(&*name), bytes.clone().into()).await.map(drop);
+                for _ in 0..MAX_RETRIES {
+                    match put().await {
+                        // S3 ends an upload that has stalled with the status 400, which the library takes for final.
+                        Err(error) if error.to_string().contains("<Code>RequestTimeout</Code>") => {}
+                        outcome => return outcome.with_context(failed),
+                    }
+                }
+                put().await.with_context(failed)
             }
         }
     }
