@@ -684,6 +684,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A staged write left no room for its rollback](bugs/bug-new-a-staged-write-left-no-room-for-its-rollback.md)
 - [A stall set a healthy view aside](bugs/bug-new-a-stall-set-a-healthy-view-aside.md)
 - [A stall that all disks shared evicted one node](bugs/bug-new-a-stall-that-all-disks-shared-evicted-one-node.md)
+- [A stalled upload ended a backup](bugs/bug-new-a-stalled-upload-ended-a-backup.md)
 - [A stopped load could not go on once its column had another type](bugs/bug-new-a-stopped-load-could-not-go-on-with-another-type.md)
 - [A subquery of two rows gave the greatest](bugs/bug-new-a-subquery-of-two-rows-gave-the-greatest.md)
 - [A subquery's items were joined back by their document](bugs/bug-new-a-subquerys-items-were-joined-back-by-their-document.md)
@@ -707,6 +708,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [In some expressions, a `VARCHAR` beside a `CHAR(n)` kept or lost its last blanks wrongly](bugs/bug-new-a-varchar-beside-a-char-keeps-or-loses-blanks.md)
 - [A very slow disk cost a generation for each tick](bugs/bug-new-a-very-slow-disk-cost-a-generation-for-each-tick.md)
 - [A view that was larger than the disk stopped inserts](bugs/bug-new-a-view-larger-than-the-disk-stopped-inserts.md)
+- [A view that was made during an upgrade evicted its node](bugs/bug-new-a-view-made-during-an-upgrade-evicted-its-node.md)
 - [A view that made huge texts passed the memory limit](bugs/bug-new-a-view-of-huge-texts-passes-the-memory-limit.md)
 - [A view that was read after a write broke ties otherwise](bugs/bug-new-a-view-read-after-a-write-broke-ties-otherwise.md)
 - [A view refused a nested comparison with now()](bugs/bug-new-a-view-refused-a-nested-comparison-with-now.md)

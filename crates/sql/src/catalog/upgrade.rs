@@ -132,6 +132,15 @@ mod tests {
     }
 
     #[test]
+    fn a_call_in_from_that_the_last_release_misprints_waits_for_the_second_version() {
+        for version in [Version::FIRST, Version::SECOND] {
+            let (catalog, _) = Catalog::empty_at(version).recreate("CREATE TABLE t (a INT)", 2).unwrap();
+            let accepts = |arg| catalog.recreate(&format!("CREATE VIEW v AS SELECT x FROM t, abs({arg}) x"), 2).is_ok();
+            assert_eq!(["-(-a)", "- -a"].map(accepts), [true, version == Version::SECOND]);
+        }
+    }
+
+    #[test]
     fn a_view_of_the_first_version_is_saved_for_a_parser_that_knows_top() {
         let (catalog, _) = Catalog::empty_at(Version::FIRST).recreate("CREATE TABLE t (top INT)", 2).unwrap();
         for list in ["top, 1 AS one", "DISTINCT TOP", "DISTINCT ON (top) top"] {
