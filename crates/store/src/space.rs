@@ -35,12 +35,19 @@ pub struct Usage {
     /// Of the file system, or of a quota that is known to be less.
     pub free_bytes: u64,
     pub capacity_bytes: u64,
+    /// What scratch files would grow by if a neighbour were lost.
+    pub takeover_bytes: u64,
 }
 
 impl Usage {
     /// What is free, less the most that it can take to turn the log into snapshots.
     pub fn spare_bytes(&self) -> u64 {
         self.free_bytes.saturating_sub(self.log_bytes - self.baseless_log_bytes)
+    }
+
+    /// The same, less what a takeover may need.
+    pub fn spare_for_inserts_bytes(&self) -> u64 {
+        self.spare_bytes().saturating_sub(self.takeover_bytes)
     }
 
     /// How much of [`Usage::spare_bytes`] to keep for deleting.
@@ -92,7 +99,7 @@ impl Usage {
 
     /// Whether `bytes` more of views would leave the reserve, and half as much again so that inserts are not slowed.
     pub fn fits_views(&self, bytes: u64) -> bool {
-        bytes.saturating_add(self.reserve_bytes() / 2 * 3) <= self.spare_bytes()
+        bytes.saturating_add(self.reserve_bytes() / 2 * 3) <= self.spare_for_inserts_bytes()
     }
 
     /// Whether `bytes` more of scratch files would leave three quarters of the reserve. Inserts stop before that, so a
@@ -109,7 +116,7 @@ impl Usage {
 
     /// Whether to rewrite snapshots for small gains too.
     pub fn is_short(&self) -> bool {
-        self.spare_bytes() < 2 * self.reserve_bytes()
+        self.spare_for_inserts_bytes() < 2 * self.reserve_bytes()
     }
 }
 

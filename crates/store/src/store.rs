@@ -52,6 +52,7 @@ struct Shared {
     promoting: Mutex<()>,
     /// See [`Store::logged_bytes`].
     logged_bytes: AtomicU64,
+    takeover_bytes: AtomicU64,
     /// The number of the file that the scrub is in, and how far. Locked before the tail, and throughout a compaction.
     scrubbed: Mutex<(u64, Position)>,
     quota: Quota,
@@ -154,6 +155,7 @@ impl Store {
             index: Mutex::new(index),
             promoting: Mutex::default(),
             logged_bytes: AtomicU64::new(0),
+            takeover_bytes: AtomicU64::new(0),
             scrubbed: Mutex::default(),
             quota,
         }));
@@ -523,6 +525,11 @@ impl Store {
         std::mem::take(&mut self.0.index.lock().reports)
     }
 
+    /// See [`Usage::takeover_bytes`].
+    pub fn keep_room_for_takeover(&self, bytes: u64) {
+        self.0.takeover_bytes.store(bytes, Relaxed);
+    }
+
     pub fn usage(&self) -> Result<Usage> {
         let mut usage = self.0.quota.narrow(self.usage_of_file_system()?);
         if usage.is_short() {
@@ -554,7 +561,8 @@ impl Store {
         let index = self.0.index.lock();
         let [log_bytes, snapshot_bytes] = [Kind::Segment, Kind::Snapshot].map(|kind| index.bytes(kind));
         let snapshot_bytes = snapshot_bytes + index.pending.values().map(|listing| listing.bytes).sum::<u64>();
-        Ok(Usage { log_bytes, baseless_log_bytes: 0, snapshot_bytes, free_bytes, capacity_bytes })
+        let takeover_bytes = self.0.takeover_bytes.load(Relaxed);
+        Ok(Usage { log_bytes, baseless_log_bytes: 0, snapshot_bytes, free_bytes, capacity_bytes, takeover_bytes })
     }
 
     pub(crate) fn directory(&self) -> &Path {

@@ -71,6 +71,21 @@ pub struct News {
     pub rows: Option<Changed>,
 }
 
+impl News {
+    fn of(answer: (Span, Polled), interest: &mut Arc<Interest>, scan: &Scan) -> Result<Self> {
+        match answer {
+            (span, Polled::Changed(changed)) => Ok(News { span, rows: Some(changed.finish(scan)?) }),
+            (span, Polled::Many) => Ok(News { span, rows: None }),
+            (span, Polled::Spread) => {
+                Arc::make_mut(interest).key_hashes = HashRanges::all();
+                Ok(News { span, rows: None })
+            }
+            (_, Polled::Failed(error)) => Err(error),
+            (_, Polled::Unknown) => Err(Error::internal("an owner did not take the scan that it was sent")),
+        }
+    }
+}
+
 impl Serving {
     /// Waits for a committed time later than `after`, and returns what has changed by then. Once one of the
     /// subscriber's keys is spread, its interest is in every key hash.
@@ -89,16 +104,16 @@ impl Serving {
         let ticket =
             Ticket { interest: interest.clone(), after, began: Wait::begin().began, taken: Instant::now(), reply };
         self.feeds.0.lock().entry(interest.arrangement).or_insert_with(feed).push(ticket);
-        match self.core.patiently(news).await?.map_err(unavailable)? {
-            (span, Polled::Changed(changed)) => Ok(News { span, rows: Some(changed.finish(scan)?) }),
-            (span, Polled::Many) => Ok(News { span, rows: None }),
-            (span, Polled::Spread) => {
-                Arc::make_mut(interest).key_hashes = HashRanges::all();
-                Ok(News { span, rows: None })
-            }
-            (_, Polled::Failed(error)) => Err(error),
-            (_, Polled::Unknown) => Err(Error::internal("an owner did not take the scan that it was sent")),
-        }
+        News::of(self.core.patiently(news).await?.map_err(unavailable)?, interest, scan)
+    }
+
+    /// The same for a committed `span`, by a poll of its own.
+    pub(super) async fn past_news(&self, interest: &mut Arc<Interest>, scan: &Scan, span: Span) -> Result<News> {
+        let (reply, _wanted) = oneshot::channel();
+        let (after, began) = (span.oldest(), Wait::begin().began);
+        let tickets = [Ticket { interest: interest.clone(), after, began, taken: Instant::now(), reply }];
+        let mut answers = self.core.patiently(self.poll_until_answered(&tickets, span.through, &mut None)).await??;
+        News::of((span, answers.pop().expect("its ticket is still wanted")), interest, scan)
     }
 
     /// Serves tickets until there are none.

@@ -26,6 +26,7 @@ mod slices;
 mod snapshots;
 mod stalls;
 mod starts;
+mod stretches;
 mod subscribe;
 pub(crate) mod ticks;
 mod timeline;

@@ -29,7 +29,9 @@ use super::feed::{Interest, News};
 use super::gather::may_be_the_index;
 use super::holds::{Contact, Hold, RESUME_WINDOW};
 use super::protocol::{Pass, ScanDigest, Span};
+use super::relay::FAN_OUT;
 use super::stalls::{must_give_way, pieces, unless_stalled};
+use super::stretches::Stretches;
 use super::timeline::{TimeChanges, Timeline, without_times};
 use super::versions;
 use crate::core::Progress;
@@ -105,6 +107,7 @@ struct Subscription {
 struct Route {
     scan: Arc<Scan>,
     interest: Arc<Interest>,
+    stretches: Stretches,
 }
 
 impl Drop for Subscription {
@@ -214,12 +217,44 @@ impl Route {
             scan: encoded.into(),
             key_hashes,
         };
-        Ok(Self { scan, interest: Arc::new(interest) })
+        Ok(Self { scan, interest: Arc::new(interest), stretches: Stretches::default() })
     }
 
     /// Also gives the scan that the news are of.
     async fn news(&mut self, serving: &Arc<Serving>, after: Time) -> Result<(News, Arc<Scan>)> {
-        Ok((serving.news(&mut self.interest, &self.scan, after).await?, self.scan.clone()))
+        loop {
+            let shown = serving.core.progress.borrow().shown;
+            let missed = if self.stretches.is_behind() { self.ticks(serving, after, shown).await? } else { Vec::new() };
+            let (news, ticks) = match self.stretches.next(&missed) {
+                Some(stretch @ [.., through]) => {
+                    self.stretches.note_fit(stretch.len());
+                    let span = Span::changes(after, *through);
+                    (Box::pin(serving.past_news(&mut self.interest, &self.scan, span)).await?, Some(stretch.len()))
+                }
+                _ => (serving.news(&mut self.interest, &self.scan, after).await?, None),
+            };
+            if news.rows.is_some() {
+                return Ok((news, self.scan.clone()));
+            }
+            let ticks = match ticks {
+                Some(ticks) => ticks,
+                None => self.ticks(serving, after, news.span.through).await?.len(),
+            };
+            if !self.stretches.note_overflow(ticks) {
+                let span = Span::changes(news.span.oldest(), news.span.through.max(shown));
+                return Ok((News { span, rows: None }, self.scan.clone()));
+            }
+        }
+    }
+
+    /// The ticks by which changes are worth cutting. A small cluster's owners are all asked at once in any case, and a
+    /// subscriber that merges has less to be told of a long span than of its parts.
+    async fn ticks(&self, serving: &Arc<Serving>, after: Time, through: Time) -> Result<Vec<Time>> {
+        let members = serving.core.progress.borrow().local_topology.as_ref().map(|it| it.topology.members.len());
+        if members.is_some_and(|members| members <= FAN_OUT) || !self.scan.has_times() || through <= after {
+            return Ok(Vec::new());
+        }
+        serving.ticks_between(after, through).await
     }
 }
 

@@ -1,5 +1,6 @@
 //! The state of replication: the disk, and how far checkpoints have come.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
@@ -17,7 +18,7 @@ use super::churn::Backlog;
 use super::keeper::Keeping;
 use super::tails::Tails;
 use super::throttle::Throttle;
-use crate::core::{Core, Progress, blocking};
+use crate::core::{Core, LocalTopology, Progress, blocking};
 use crate::memory::{Mark, Memory};
 use crate::workers::Workers;
 
@@ -215,6 +216,7 @@ impl Replication {
     async fn watch_disk(self: Arc<Self>) {
         loop {
             self.control.set_held(self.store.key_hashes_with_bases());
+            self.keep_room_for_takeover();
             let replication = self.clone();
             _ = blocking(move || replication.weigh_disk()).await;
             self.report_space();
@@ -242,6 +244,26 @@ impl Replication {
         }
     }
 
+    /// A full disk has no saved views, so an heir computes them, and puts in scratch files what its memory can't take. Neighbours
+    /// are taken to own as much as this node, and to have as many heirs.
+    fn keep_room_for_takeover(&self) {
+        let Progress { local_topology: Some(LocalTopology { topology, me, .. }), catalog, .. } =
+            self.progress.borrow().clone()
+        else {
+            return;
+        };
+        let owned = topology.shards.iter().filter(|shard| shard.owner.node == me);
+        let heirs =
+            BTreeSet::from_iter(owned.flat_map(|shard| &shard.copies).map(|copy| copy.node).filter(|node| *node != me));
+        let has_views = catalog.plan().arrangements().any(|(_, arrangement)| !arrangement.inputs().is_empty());
+        // Of two nodes, neither goes on alone.
+        let may_take_over = has_views && topology.members.len() > 2;
+        let spill = &self.workers.spill;
+        let owned_bytes = spill.scratch.size_bytes() + spill.spillable_bytes();
+        let share_bytes = owned_bytes.checked_div(heirs.len() as u64).filter(|_| may_take_over).unwrap_or(0);
+        self.store.keep_room_for_takeover(share_bytes.saturating_sub(spill.room_bytes()));
+    }
+
     /// Says how much more this node could take over.
     fn report_space(&self) {
         // What the allocator keeps is given back before writes have to wait, and rows go to disk.
@@ -249,7 +271,7 @@ impl Replication {
         let used_bytes = self.memory.used_bytes().saturating_sub(freeable_bytes);
         let memory = Space { used_bytes, spare_bytes: self.memory.bytes_at(Mark::Inserts).saturating_sub(used_bytes) };
         let usage = self.disk_usage();
-        let spare_bytes = usage.spare_bytes().saturating_sub(usage.reserve_bytes());
+        let spare_bytes = usage.spare_for_inserts_bytes().saturating_sub(usage.reserve_bytes());
         let disk = Space { used_bytes: usage.log_bytes + usage.snapshot_bytes, spare_bytes };
         self.control.set_space(memory, disk, self.workers.spill.unspillable_bytes());
     }

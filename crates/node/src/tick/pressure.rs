@@ -31,6 +31,8 @@ const ENOUGH_FOR_INSERTS_PERCENT: u64 = 6;
 const MAX_GROWTH_PERCENT: u64 = 2;
 /// Deletes that have used up what the ballast left them go on once they have this much again.
 const ENOUGH_LAST_ROOM_BYTES: u64 = 256 << 10;
+/// Less than this comes and goes with the empty ticks.
+const MIN_FREED_BYTES: u64 = 64 << 10;
 
 /// Lets one kind of write into one resource.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -97,11 +99,31 @@ impl Valve {
     }
 }
 
+/// Keeps deletes waiting for a disk, and not refused, for as long as room is on its way.
+#[derive(Default)]
+struct Freeing {
+    /// The most that was spare since they began to wait.
+    most_spare_bytes: u64,
+}
+
+impl Freeing {
+    /// Snapshots can't drop deleted rows until `since` has passed them, which takes 19 s after a failure. Then only one or two
+    /// shards' bases may fit at a time.
+    fn extend_wait(&mut self, valve: &mut Valve, now: Instant, since: Time, spare_bytes: u64) {
+        match valve {
+            Valve::Shut(_, time) if since >= *time && spare_bytes < self.most_spare_bytes + MIN_FREED_BYTES => {}
+            Valve::Shut(at, _) => (*at, self.most_spare_bytes) = (now, spare_bytes),
+            _ => self.most_spare_bytes = spare_bytes,
+        }
+    }
+}
+
 #[derive(Default)]
 pub struct Gauge {
     /// For memory, then for the disk.
     inserts: [Valve; 2],
     deletes: [Valve; 2],
+    freeing: Freeing,
     /// The committed `since`.
     pub since: Time,
     /// What `since` was when every worker was last seen idle.
@@ -155,7 +177,8 @@ impl Gauge {
             first.turn(memory, parts.workers.count()).min(second.turn(disk, parts.workers.count()))
         };
         let for_inserts = self.inserts[0].steadied(in_memory(Mark::Inserts, ENOUGH_FOR_INSERTS_PERCENT));
-        let inserts = turn(&mut self.inserts, for_inserts, on_disk(disk.spare_bytes(), disk.reserve_bytes()));
+        let inserts =
+            turn(&mut self.inserts, for_inserts, on_disk(disk.spare_for_inserts_bytes(), disk.reserve_bytes()));
         // A retraction takes room twice before it frees any: in the log, and in a snapshot. The log goes only once every
         // shard has its snapshot, so if they didn't all fit, there would be no room left for the bases that free some.
         let usual = on_disk(disk.spare_bytes() / 2, disk.reserve_for_snapshots_bytes() / 2);
@@ -166,6 +189,7 @@ impl Gauge {
             Some(_) => (disk.spare_bytes(), Level { enough_bytes: ENOUGH_LAST_ROOM_BYTES, ..usual }),
             None => (disk.spare_bytes(), usual),
         };
+        self.freeing.extend_wait(&mut self.deletes[1], now, self.since, disk.spare_bytes());
         let deletes = turn(&mut self.deletes, in_memory(Mark::Deletes, 3), for_deletes);
         let deletes = if parts.replication.is_outrun() { deletes.min(Headroom::AFTER_CHECKPOINT) } else { deletes };
 
@@ -239,6 +263,26 @@ mod tests {
         let mut valve = Valve::Refusing(start);
         let rooms = [start, start + STEADY_REFUSAL].map(|now| valve.turn(valve.steadied(level(now)), 1));
         assert_eq!(rooms, [Headroom::Full(Resource::Memory), Headroom::BytesAWorker(8)]);
+    }
+
+    #[test]
+    fn deletes_wait_for_a_disk_until_history_has_passed_and_snapshots_have_stopped_freeing_room() {
+        let (mut valve, mut freeing, start) = (Valve::default(), Freeing::default(), Instant::now());
+        let refused_at = (0..100u64).find(|&second| {
+            let (now, since) = (start + Duration::from_secs(second), Time(1000 * second));
+            freeing.extend_wait(&mut valve, now, since, second.clamp(25, 40) << 20);
+            let level = Level {
+                resource: Resource::Disk,
+                room_bytes: 0,
+                enough_bytes: 1,
+                spares_small_writes: false,
+                now,
+                committed: Time(since.0 + 19_000),
+                settled: since,
+            };
+            valve.turn(level, 1) == Headroom::Full(Resource::Disk)
+        });
+        assert_eq!(refused_at, Some(50));
     }
 
     #[test]

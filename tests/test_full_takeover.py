@@ -1,4 +1,4 @@
-"""A takeover on full disks has nowhere to put the rows that don't fit in memory."""
+"""Inserts stop while the disks still have room for a lost node's share of the views."""
 
 import contextlib
 import itertools
@@ -6,7 +6,6 @@ import time
 
 import psycopg
 from harness import Producer, expect_status
-from harness.known import KnownIssue, known_issue
 from harness.network import in_namespace, shell
 from test_spilling import DIGEST, TABLE, batch, digest
 
@@ -20,7 +19,6 @@ def answer(node, relation, passing_error):
     return node.sql(DIGEST.format(relation))
 
 
-@known_issue
 @in_namespace
 def test_a_view_outlasts_a_takeover_on_full_disks(start_cluster, request, tmp_path):
     shell("ip", "link", "set", "lo", "up")
@@ -40,16 +38,9 @@ def test_a_view_outlasts_a_takeover_on_full_disks(start_cluster, request, tmp_pa
     for view in views:
         assert node.sql(DIGEST.format(view)) == expected
     cluster[2].kill()
-    emptied = []
     for view in views:
-        try:
-            assert answer(node, view, psycopg.errors.CannotConnectNow) == expected
-        except psycopg.errors.OutOfMemory as error:
-            assert "has outgrown a node's memory" in str(error)
-            emptied.append(view)
+        assert answer(node, view, psycopg.errors.CannotConnectNow) == expected
 
     cluster[2].start()
     for relation in ["t", *views]:
         assert answer(node, relation, psycopg.OperationalError) == expected
-    if emptied:
-        raise KnownIssue(f"{emptied} could not be read until the node was back")
