@@ -688,6 +688,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A stopped load could not go on once its column had another type](bugs/bug-new-a-stopped-load-could-not-go-on-with-another-type.md)
 - [A subquery of two rows gave the greatest](bugs/bug-new-a-subquery-of-two-rows-gave-the-greatest.md)
 - [A subquery's items were joined back by their document](bugs/bug-new-a-subquerys-items-were-joined-back-by-their-document.md)
+- [A subscriber that fell behind among many nodes never caught up](bugs/bug-new-a-subscriber-among-many-nodes-never-caught-up.md)
 - [A subscriber resumed in another cluster](bugs/bug-new-a-subscriber-resumed-in-another-cluster.md)
 - [A subscriber resumed into another relation](bugs/bug-new-a-subscriber-resumed-into-another-relation.md)
 - [A subscriber waited out two outages](bugs/bug-new-a-subscriber-waited-out-two-outages.md)

@@ -5,7 +5,7 @@ from pathlib import Path
 
 from harness import Producer, Subscriber
 
-NODES, TICKS, ROWS = 20, 40, 200
+NODES, TICKS, ROWS = 40, 40, 200
 QUERY = "SELECT id, body FROM t"
 
 
@@ -34,4 +34,4 @@ def test_a_backlog_that_fits_no_poll_comes_whole_without_a_link_to_every_owner(s
         new_links = len(sockets(reader) - before)
     assert heard == sent
     print(f"{new_links} new links")
-    assert new_links < NODES - 1
+    assert new_links < NODES // 4

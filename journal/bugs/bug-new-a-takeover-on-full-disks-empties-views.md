@@ -6,6 +6,9 @@
 
 **Cause:** Inserts stop while a disk still has room for deletes, but not for a lost node's share of the views. The heirs can put that neither in memory nor on disk.
 
-**Fix:** None, and none was tried. Once the node is lost there is no room to find. Inserts would have to stop earlier, by each node's share of all the views of its neighbours, which takes that room from every cluster that loses no node.
+**Fix:** Once the node is lost there is no room to find, so inserts stop earlier. In a cluster of three or more nodes that has a view or an index, each node keeps room for what it would inherit and could not hold in memory.
+It takes its neighbours to own as much as it does. Views stop being saved that much earlier too, so they never take room from inserts. Another program can still take this room.
 
-**Test:** `tests/known_bugs/test_full_takeover.py` is expected to fail. It excuses only that error, and only while the node is away.
+**Test:** `tests/test_full_takeover.py`.
+
+**Cost:** A cluster whose rows exceed its memory holds less. With three nodes, each keeps free about half of what it owns, and with more heirs less. One that fits well within its memory keeps nothing more.

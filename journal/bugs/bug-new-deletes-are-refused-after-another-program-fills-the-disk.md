@@ -35,6 +35,9 @@ is one run, on one node with a disk of 600 MiB:
 The last column is `test_long_text_is_within_3x_too` with 276 MiB live, which then fails. A quarter already breaks that bound on a disk that nothing else uses, and is
 too little: the test below still failed, for both its causes. A file that gave way to the log and to new snapshots would keep the bound, but would be missing when the node is busy.
 
+Since deletes [wait while room is on its way](bug-new-deletes-are-refused-while-a-repair-does-not-fit.md), the test's case of a quota has passed in two runs of two. Its other two cases fail as before: 12 MiB
+can't hold both the deletes and a shard's base. Snapshots in pieces that are replaced one by one would need less, but that is a new format, and was not tried.
+
 **Test:** `crates/store/src/space.rs`; `tests/test_limits.py`, `test_rows_can_be_deleted_after_another_program_has_filled_the_disk` and the next.
 `tests/known_bugs/test_disks.py`, `test_a_large_table_can_be_emptied_on_a_disk_that_filled_without_warning`, is expected to fail.
 

@@ -11,10 +11,12 @@ for its copies. Deleting the batches again was refused with `RESOURCE_EXHAUSTED`
 - A copy that is not whole logs every tick, as the second machine that has it. It has no snapshot to replace those ticks, and all of a node's shards share
   its log segments. So no segment is freed, and the log grows by as much as the snapshots shrink. Room is kept for a second copy of the log, so each delete leaves less.
 
-**Fix:** In part. [Journal 731](../731-how-do-deletes-free-a-disk-while-a-repair-does-not-fit.md) mends both causes, and says what that costs. Deletes now free room, and the repair then ends.
+**Fix:** [Journal 731](../731-how-do-deletes-free-a-disk-while-a-repair-does-not-fit.md) mends both causes, and says what that costs. Runs that stayed stuck had [two further causes](bug-new-deletes-stayed-refused-on-a-full-disk.md).
 
-**Still open.** Deletes have only a quarter of the reserve, and the first bases free little. So a few deletes are still refused, and must be sent again some seconds later.
-Runs that stayed stuck had [two further causes](bug-new-deletes-stayed-refused-on-a-full-disk.md), which are mended.
+Some deletes were still refused after that, since they waited a fixed 10 s. After a failure no snapshot may drop a deleted row for 19 s, and then only one or two bases fit at a time.
+The 10 s now count from when history has passed the deletes, and begin again whenever the disk has gained room (`Freeing` in `tick/pressure.rs`).
+
+**Cost:** A delete that no snapshot can make room for is refused 3 s later, or 19 s after a failure.
 
 **Tried, and undone:** Each figure is one run.
 
@@ -23,7 +25,4 @@ Runs that stayed stuck had [two further causes](bug-new-deletes-stayed-refused-o
 | New copies leave the whole reserve | 20 of 134 | The second cause remains, and repairs that fit today would wait. |
 | That, and room is kept for at most 6 MiB of the log | all 133, in two minutes | The log grew to 97 MiB. On any full disk, nothing would keep room for the snapshots of a longer log, which is how [deletes once jammed one](bug-new-deletes-jammed-a-full-disk.md). |
 
-**Ways out:** After a node with a larger disk was added, every shard had its copies within seconds, and all batches were deleted, with one more refusal. `DROP TABLE` let the repair end too.
-Starting the lost node again, with its full disk, let only 6 more batches through in a minute.
-
-**Test:** `tests/known_bugs/test_disks.py`, `test_a_large_table_can_be_emptied_while_a_lost_nodes_copies_do_not_fit`, is expected to fail.
+**Test:** `tests/test_full_repair.py`, which allows no refusal, and `deletes_wait_for_a_disk_until_history_has_passed_and_snapshots_have_stopped_freeing_room` in `crates/node/src/tick/pressure.rs`.

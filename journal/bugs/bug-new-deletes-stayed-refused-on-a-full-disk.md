@@ -22,7 +22,7 @@ Rules 1 and 2 were not measured apart. The last two rows [stay open](bug-new-del
 
 **Test:** `tests/test_full_repair.py`, with its first assertions and waits, and 900 s for the whole. `a_disk_on_which_only_tiny_deletes_fit_is_full` in `crates/node/src/replicas/schedule/tests.rs`, and two tests in `crates/store/src/tests/cases.rs`, have the three rules.
 
-**Cost:** A disk in that state rewrites its chains and its log more often. That was not measured. Some deletes must [still be sent again](bug-new-deletes-are-refused-while-a-repair-does-not-fit.md).
+**Cost:** A disk in that state rewrites its chains and its log more often. That was not measured. Some deletes still [had to be sent again](bug-new-deletes-are-refused-while-a-repair-does-not-fit.md).
 
 **Partly undone:** At first a base could also take the ballast's room on the strength of the log that it replaces. `test_snapshots_leave_deletes_their_part_of_a_disk_that_another_program_filled`
 then failed in two runs of six. That guard counts only the chain again, and the test passed 18 runs of 18.
