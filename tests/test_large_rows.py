@@ -1,5 +1,6 @@
-"""Rows of megabytes that have gone to disk come back only as often, and as many at once, as need be."""
+"""Large rows on a small node: each is read only a few times, and few are held at once."""
 
+from hashlib import md5
 from pathlib import Path
 
 import pytest
@@ -40,3 +41,53 @@ def test_the_large_rows_of_one_key_are_read_only_a_few_times(lone_node):
         times = (int(counters.read_text().split()[1]) - before) / (rows * ROW_BYTES)
         print(f"{condition}: each row was read {times:.1f} times")
         assert times <= 10
+
+
+def documents(node, rows, row_bytes):
+    """Two of them are the same."""
+    node.sql("CREATE TABLE t (id INT PRIMARY KEY, body TEXT)")
+    at_once = max(1, (4 << 20) // row_bytes)
+    for first in range(0, rows, at_once):
+        ids = f"generate_series({first}, {min(rows, first + at_once) - 1}) id"
+        node.sql(f"INSERT INTO t SELECT id, repeat(md5(greatest(id, 1)::TEXT), {row_bytes // 32}) FROM {ids}")
+
+
+@pytest.mark.parametrize("row_bytes", [2 << 10, 1 << 20])
+def test_long_texts_are_grouped_and_sorted_on_disk(lone_node, row_bytes):
+    node, rows = lone_node(320, workers=2), (160 << 20) // row_bytes
+    documents(node, rows, row_bytes)
+    assert node.sql("SELECT length(body), max(id) FROM t GROUP BY body HAVING count(*) > 1") == [(row_bytes, 1)]
+    in_order = node.sql("SELECT left(body, 32) FROM (SELECT body FROM t ORDER BY body OFFSET 1) rest")
+    assert in_order == sorted((md5(str(max(id, 1)).encode()).hexdigest(),) for id in range(rows))[1:]
+    assert peak_mib(node) <= 320
+
+
+def test_a_large_deletion_may_join_its_rows_to_a_small_table(lone_node):
+    node, rows = lone_node(320, workers=2), 24 << 10
+    documents(node, rows, 4 << 10)
+    node.sql("CREATE TABLE depots (id INT); INSERT INTO depots VALUES (0)")
+    with node.connect() as db:
+        assert db.execute("DELETE FROM t WHERE id % 8 NOT IN (SELECT id FROM depots)").rowcount == rows * 7 // 8
+    assert node.sql("SELECT count(*), max(id % 8) FROM t") == [(rows // 8, 0)]
+
+
+def test_a_table_of_huge_rows_that_fills_memory_is_read_altered_and_deleted(lone_node):
+    node, rows, row_bytes = lone_node(320, workers=2), 15, 8 << 20
+    documents(node, rows, row_bytes)
+    assert sorted((id, len(body)) for id, body in node.sql("SELECT * FROM t")) == [(id, row_bytes) for id in range(rows)]
+    node.sql("ALTER TABLE t ADD COLUMN seen BOOLEAN")
+    with node.connect() as db:
+        assert db.execute("DELETE FROM t WHERE id >= 0").rowcount == rows
+    assert peak_mib(node) <= 320
+
+
+@pytest.mark.parametrize(("row_bytes", "partitions"), [(96 << 10, 1), (2 << 20, 2)])
+def test_a_window_over_large_rows_holds_only_a_few_of_them(lone_node, row_bytes, partitions):
+    node, rows = lone_node(320, workers=2), (160 << 20) // row_bytes
+    documents(node, rows, row_bytes)
+    node.sql(f"""CREATE MATERIALIZED VIEW v AS
+        SELECT id, body, lag(id) OVER (PARTITION BY id % {partitions} ORDER BY id DESC) AS last FROM t""")
+    node.sql("DELETE FROM t WHERE id = 20")
+    gaps = node.sql(f"SELECT id, last FROM v WHERE last - id <> {partitions}")
+    assert (gaps, node.sql("SELECT count(*) FROM v")) == ([(20 - partitions, 20 + partitions)], [(rows - 1,)])
+    assert peak_mib(node) <= 320

@@ -1,5 +1,6 @@
 """Tables and views that are larger than memory: every answer is right, through failures, and no node passes its limit."""
 
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
@@ -92,10 +93,12 @@ def test_upserts_of_rows_on_a_slow_disk_do_not_stop_the_ticks(lone_node):
     slow.touch()
     with ThreadPoolExecutor() as pool:
         upserts = pool.submit(write, node, [batch(0, 1)])
-        while not upserts.done():
+        # All its reads would take minutes. This is well over what a request waits for a tick.
+        end = time.monotonic() + 20
+        while not upserts.done() and time.monotonic() < end:
             node.sql("INSERT INTO other VALUES (1)")
+        slow.unlink()
         upserts.result()
-    slow.unlink()
     assert node.sql(DIGEST.format("t")) == digest(batch(number, int(number == 0)) for number in range(50))
 
 

@@ -104,6 +104,11 @@ impl Reader {
         self.rows.home.probe_one(key, key_hash, time, columns)
     }
 
+    /// See [`Snapshot::widest_row_bytes`].
+    pub fn widest_row_bytes(&self) -> usize {
+        self.rows.spread.iter().chain([&self.rows.home]).map(Snapshot::widest_row_bytes).max().unwrap_or(0)
+    }
+
     /// See [`Snapshot::estimate_probe`]. The keys must not be hot.
     pub fn estimate_probe(&self, key_hashes: &[u64]) -> trace::ProbeEstimate {
         self.rows.home.estimate_probe(key_hashes)

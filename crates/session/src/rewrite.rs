@@ -19,6 +19,7 @@ use sql::{
     Alter, Altered, Carrier, Catalog, Error, Relation, Result, Scan, Session, SignedStream, Source, SqlState,
     StagedPart, Staging,
 };
+use tokio::sync::Semaphore;
 
 pub use self::successors::{Filling, Successors};
 use crate::Frontend;
@@ -212,6 +213,7 @@ impl Copy<'_> {
 
     async fn write(&self, mut rows: SignedStream) -> Result<()> {
         let Self { frontend: Frontend { node, .. }, carrier, permission, .. } = self;
+        let under_way = &Semaphore::new(PARTS_AT_ONCE);
         let parts = async_stream::try_stream! {
             let (mut part, mut part_bytes, mut has_more) = (Vec::new(), 0, true);
             let mut portions = Portions::new(carrier);
@@ -224,22 +226,26 @@ impl Copy<'_> {
                     let mut left = concat_batches(first.schema_ref(), &part)?;
                     (part, part_bytes) = (Vec::new(), 0);
                     while left.num_rows() > 0 {
-                        yield node::in_place(PART_BYTES, || portions.carry_some(&mut left))?;
+                        let carried = node::in_place(PART_BYTES, || portions.carry_some(&mut left))?;
+                        // A row can't be cut, so a large one counts as several parts.
+                        let count = (kept_bytes(&carried) / PART_BYTES).clamp(1, PARTS_AT_ONCE) as u32;
+                        yield (carried, under_way.acquire_many(count).await);
                     }
                 }
             }
         };
-        let write = |carried: RecordBatch| {
+        let write = |(carried, place)| {
             node::part_of_request(async move {
                 let batches = vec![(carrier.new.clone(), carried)];
                 let written = match carrier.needs_new_keys() {
                     true => node.insert(batches, None, permission.clone()).await,
                     false => node.write(batches, None, permission.clone()).await,
                 };
+                drop(place);
                 written.map(drop).map_err(nothing_changed)
             })
         };
-        parts.try_for_each_concurrent(PARTS_AT_ONCE, write).await
+        parts.try_for_each_concurrent(None, write).await
     }
 }
 

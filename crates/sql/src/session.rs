@@ -25,6 +25,7 @@ mod spill;
 mod stage;
 mod summarize;
 mod template;
+mod wide_rows;
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
@@ -298,7 +299,7 @@ fn with_room_to_send(batches: RowStream) -> RowStream {
         DataType::List(_) | DataType::Struct(_) => column.get_buffer_memory_size(),
         _ => text_bytes(column) + column.len() * size_of::<i64>(),
     };
-    let mut memory = Kept::default();
+    let mut memory = Kept::in_transit();
     let mut charged = move |batch: RecordBatch| {
         let bytes: usize = batch.columns().iter().map(bytes).sum();
         memory.resize(2 * bytes).map(|()| batch)

@@ -219,9 +219,11 @@ impl Seeker {
         let outwards = |order: Ordering| if towards == Towards::Start { order.reverse() } else { order };
         let lanes = schema.value_order();
         let mut remainders = std::mem::take(&mut cursor.remainders[towards as usize]);
-        // A run that gives all that it has left does not hold the others back.
+        // A run that gives all that it has left does not hold the others back, unless each could so give a huge row.
         let has_more = |each: &&Remainder| {
-            each.rows.len() > quota || cursor.next_chunk(&runs[each.run], each.chunk_index, towards).is_some()
+            each.rows.len() > quota
+                || each.loaded.ends_with_huge_row()
+                || cursor.next_chunk(&runs[each.run], each.chunk_index, towards).is_some()
         };
         let ends = remainders.iter().filter(has_more);
         let ends = ends.map(|each| (&each.loaded, each.index(quota.clamp(1, each.rows.len()) - 1, towards)));

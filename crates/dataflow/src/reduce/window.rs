@@ -27,6 +27,7 @@ use super::task::Meter;
 use crate::fault::{Fault, Result};
 use crate::part::Part;
 use crate::probed::Probed;
+use crate::sorter::size_bytes;
 use crate::span::Span;
 use crate::window::Window;
 use answers::Answerer;
@@ -38,6 +39,8 @@ use reach::{Margins, Reach, Start};
 const GATHERED_BYTES: usize = 256 << 10;
 /// A stretch moves on by at most so many updates, unless its frames have more.
 const MAX_STRIDE: usize = 4_096;
+/// The same in bytes.
+const STRIDE_BYTES: usize = 2 << 20;
 /// Reading through so many updates costs about as much as jumping over them.
 const JUMP_UPDATES: usize = 32;
 const SEEK_FUEL: usize = 64;
@@ -245,16 +248,21 @@ impl WindowReducer<'_> {
         Ok(stretch)
     }
 
-    /// Adds at least so many `updates`, if the partition has them.
+    /// Adds at least so many `updates`, if the partition has them. Unless that is all of it, fewer will do if they are large.
     async fn grow(&mut self, stretch: &mut Stretch, towards: Towards, updates: usize, meter: &mut Meter) -> Result<()> {
-        let mut added = 0;
+        let held_bytes: usize = stretch.portions.iter().map(size_bytes).sum();
+        let max_bytes = if updates == usize::MAX { usize::MAX } else { held_bytes.max(STRIDE_BYTES) };
+        let (mut added, mut added_bytes) = (0, 0);
         while added < updates
+            && added_bytes < max_bytes
             && let found @ 1.. = extend(&mut self.input, &mut stretch.cursor, towards, updates - added, meter).await
         {
             added += found;
+            let portion = self.input.take_gathered()?;
+            added_bytes += size_bytes(&portion);
             match towards {
-                Towards::Start => stretch.portions.push_front(self.input.take_gathered()?),
-                Towards::End => stretch.portions.push_back(self.input.take_gathered()?),
+                Towards::Start => stretch.portions.push_front(portion),
+                Towards::End => stretch.portions.push_back(portion),
             }
         }
         Ok(())

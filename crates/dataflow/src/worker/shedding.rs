@@ -36,6 +36,8 @@ const MAX_ROWS_A_TABLE_ROW: usize = 2;
 const MAX_ORDINARY_ROW_BYTES: usize = 4 << 10;
 /// A pass is sized by the one before it, so it may come to this many times what was meant.
 const MAX_PASS_FACTOR: usize = 4;
+/// Work is not cut finer than so many of the tables' rows, however large those are.
+const MIN_WORK_ROWS: usize = 12;
 
 /// How short of memory a node is.
 #[derive(Clone, Copy, Debug)]
@@ -72,7 +74,10 @@ pub(super) fn shed<'a>(
 
     let exploded_bytes = (all_bytes / 2).max(3 * table_bytes).max(share_bytes / 8);
     let acute_bytes = share_bytes / 64;
-    let pass_bytes = if can_spill { arrangements.work_bytes().saturating_mul(MAX_PASS_FACTOR) } else { 0 };
+    let table_spines = tables.iter().flat_map(|(id, _)| arrangements[*id].spines());
+    let row_bytes = table_spines.map(|(_, spine)| spine.widest_row_bytes()).max().unwrap_or(0);
+    let work_bytes = arrangements.work_bytes().max(MIN_WORK_ROWS * row_bytes);
+    let pass_bytes = if can_spill { work_bytes.saturating_mul(MAX_PASS_FACTOR) } else { 0 };
     let new_bytes = pass_bytes.max(share_bytes / 16);
     let is_new = |id: ArrangementId| {
         (arrangements[id].frontier.is_none() || arrangements[id].backfills.is_building()) && !rebuilding
@@ -87,9 +92,12 @@ pub(super) fn shed<'a>(
         let is_ordinary = own_rows <= MAX_ROWS_A_TABLE_ROW * table_rows && bytes <= MAX_ORDINARY_ROW_BYTES * own_rows;
         is_ordinary && !is_acute && !is_new(id)
     };
+    // However large a view is, what it has on disk is not what fills the node.
+    let in_memory = |id: ArrangementId| arrangements[id].stats().resident_bytes + unfinished(id);
+    let fills_memory = |bytes: usize| !can_spill || bytes > new_bytes;
     let is_to_blame = |&(id, bytes): &(ArrangementId, usize)| {
         let allowed_bytes = if is_acute { Some(acute_bytes) } else { is_new(id).then_some(new_bytes) };
-        let has_exploded = bytes > exploded_bytes && !grows_with_tables(id, bytes);
+        let has_exploded = bytes > exploded_bytes && fills_memory(in_memory(id)) && !grows_with_tables(id, bytes);
         let is_over = has_exploded || allowed_bytes.is_some_and(|allowed| unfinished(id) > allowed);
         arrangements[id].fault.is_none() && is_over
     };
@@ -105,12 +113,14 @@ pub(super) fn shed<'a>(
         let whole = wholes.entry(view).or_default();
         whole.arrangements.insert(id);
         whole.bytes += bytes;
+        whole.resident_bytes += in_memory(id);
         whole.unfinished_bytes += unfinished(id);
         whole.is_new |= is_new(id);
         whole.has_fault |= arrangements[id].fault.is_some();
     }
     let is_to_blame = |whole: &WholeView| {
-        let has_exploded = whole.bytes > exploded_bytes && (whole.is_new || is_acute);
+        let has_exploded =
+            whole.bytes > exploded_bytes && fills_memory(whole.resident_bytes) && (whole.is_new || is_acute);
         let under_way_bytes = if whole.is_new { whole.bytes } else { whole.unfinished_bytes };
         !whole.has_fault && (has_exploded || is_acute && under_way_bytes > acute_bytes)
     };
@@ -194,6 +204,7 @@ impl Overflow {
 struct WholeView {
     arrangements: BTreeSet<ArrangementId>,
     bytes: usize,
+    resident_bytes: usize,
     unfinished_bytes: usize,
     /// Whether some of them have yet to be built.
     is_new: bool,

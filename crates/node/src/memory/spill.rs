@@ -22,7 +22,7 @@ use tokio::sync::oneshot::{self, error::TryRecvError};
 use trace::{Chunk, ChunkCache, ChunkSource, Movable, Moved, ProbeAids};
 
 use super::io_pool::IoPool;
-use super::{Mark, Memory};
+use super::{Mark, Memory, WAIT_STEP};
 
 /// The arrangements keep the limit divided by this, whatever else fills the node. It is for their hottest runs.
 const MIN_BUDGET_SHARE: u64 = 8;
@@ -37,6 +37,7 @@ const MAX_TO_MIN_MOVE: u64 = 32;
 const BUSY_WEIGHING_PERIOD: Duration = Duration::from_millis(5);
 const CALM_WEIGHING_PERIOD: Duration = Duration::from_millis(500);
 const RETRY_PERIOD: Duration = Duration::from_secs(1);
+const MAX_WAIT_FOR_LOAN: Duration = Duration::from_secs(3);
 
 /// What a node's workers share.
 pub struct Spill {
@@ -50,6 +51,20 @@ pub struct Spill {
     movers: Arc<IoPool>,
     /// One for each worker.
     weights: Box<[Weight]>,
+    /// Of all [`Loan`]s.
+    lent_bytes: AtomicU64,
+}
+
+/// Memory that the arrangements leave to a statement, as far as they can, for as long as this lives.
+pub struct Loan {
+    spill: Arc<Spill>,
+    bytes: u64,
+}
+
+impl Drop for Loan {
+    fn drop(&mut self) {
+        self.spill.lent_bytes.fetch_sub(self.bytes, Relaxed);
+    }
 }
 
 #[derive(Default)]
@@ -73,6 +88,7 @@ impl Spill {
             readers,
             movers,
             weights: (0..workers).map(|_| Weight::default()).collect(),
+            lent_bytes: AtomicU64::new(0),
         })
     }
 
@@ -102,8 +118,28 @@ impl Spill {
     /// What the arrangements may have in memory: all that the rest of the node leaves below the mark.
     fn budget_bytes(&self) -> u64 {
         let other_bytes = self.memory.used_bytes().saturating_sub(heap::warm_bytes() as u64 + self.resident_bytes());
-        let left_bytes = self.memory.bytes_at(Mark::Spill).saturating_sub(other_bytes);
+        let left_bytes = self.memory.bytes_at(Mark::Spill).saturating_sub(other_bytes + self.lent_bytes.load(Relaxed));
         simulated_budget_bytes().unwrap_or(left_bytes.max(self.min_budget_bytes()))
+    }
+
+    /// Whether rows are due to go to disk. Only a worker that is awake sends them.
+    pub fn is_over_budget(&self) -> bool {
+        self.spillable_bytes() > self.budget_bytes()
+    }
+
+    /// Has rows go to disk unless statements could have `bytes` more, and waits a little for that.
+    pub async fn lend(self: &Arc<Self>, bytes: usize, wake_workers: impl Fn()) -> Option<Loan> {
+        let is_spare = || self.memory.spare_bytes(Mark::GreedyStatements) >= bytes;
+        if is_spare() {
+            return None;
+        }
+        self.lent_bytes.fetch_add(bytes as u64, Relaxed);
+        let (loan, began) = (Loan { spill: self.clone(), bytes: bytes as u64 }, Instant::now());
+        while !is_spare() && self.is_over_budget() && began.elapsed() < MAX_WAIT_FOR_LOAN {
+            wake_workers();
+            tokio::time::sleep(WAIT_STEP).await;
+        }
+        Some(loan)
     }
 
     fn min_budget_bytes(&self) -> u64 {

@@ -272,7 +272,7 @@ impl Serving {
             // A row that moves comes from two owners. If there are too many to add up at once, it takes several passes.
             let mut hashes = HashRange::ALL;
             let mut starting = None;
-            let mut in_flight = InFlight::default();
+            let mut in_flight = InFlight { memory: Kept::in_transit(), ..InFlight::default() };
             let members = serving.core.progress.borrow().local_topology.as_ref().map_or(1, |local_topology| local_topology.topology.members.len());
             if scan.keys().is_none() {
                 let memory = &serving.memory;

@@ -30,6 +30,7 @@ use super::stalls::pieces;
 use super::ticks;
 use crate::core::{LocalTopology, blocking};
 use crate::errors::{OUT_OF_RANGE, dropped, from_trace, restore_unfinished, too_old, unavailable};
+use crate::memory::spill::Loan;
 use crate::memory::{LONGEST_WAIT, Mark, WAIT_STEP};
 use crate::write::saved;
 
@@ -39,6 +40,8 @@ const STEP_TIME: Duration = Duration::from_millis(5);
 pub const STEP_BYTES: usize = 512 << 10;
 /// An ordinary step's rows may wait for memory uncharged. Larger ones come of long values, and a crowd would fill the node.
 const MAX_UNCHARGED_BYTES: usize = 2 * STEP_BYTES;
+/// On its way to a client a row is read, unpacked, sent and printed, and the next one follows it.
+const COPIES_OF_A_ROW: usize = 16;
 /// A step that takes longer has a slow expression. Its budget has it take turns with others like it, and not with lookups.
 const SLOW_STEP_TIME: Duration = Duration::from_millis(15);
 /// A scan that is longer than this takes too long to decode on a thread that serves the network.
@@ -324,6 +327,7 @@ impl Serving {
         let is_counted = matches!(way, Way::Counted(_));
         let (sender, mut steps) = mpsc::channel(lanes);
         let produce = tokio::spawn(async move {
+            let _loan = self.make_room_for_rows(&scan, &readers).await;
             let is_shared_out = !matches!(way, Way::Shared(_)) && suits_lanes;
             let shared_out = is_shared_out.then(|| Pieces::new(std::mem::take(&mut readers), span.through));
             let lanes: Vec<Selected> = match (way, &shared_out) {
@@ -362,6 +366,13 @@ impl Serving {
         }
     }
 
+    /// A row can't be cut, and statements get little of a node that is full of rows. So those make way for a scan of huge ones.
+    async fn make_room_for_rows(&self, scan: &Scan, readers: &[(Reader, HashRanges)]) -> Option<Loan> {
+        let widest_bytes = readers.iter().map(|(reader, _)| reader.widest_row_bytes()).max();
+        let row_bytes = widest_bytes.filter(|&bytes| bytes > MAX_UNCHARGED_BYTES && scan.keys().is_none())?;
+        self.workers.spill.lend(COPIES_OF_A_ROW * row_bytes, || self.workers.tell_all(|_| {})).await
+    }
+
     async fn send_steps(
         &self,
         cursor: Selected,
@@ -372,10 +383,13 @@ impl Serving {
         sender: &mpsc::Sender<Option<(Packed, RowCounts)>>,
     ) -> Result<()> {
         let mut remaining = Some(cursor);
-        let mut memory = Kept::default();
+        let mut memory = Kept::in_transit();
         while let Some(mut cursor) = remaining {
             let place = self.wait_for_asker(sender, scan.arrangement(), span.through).await?;
             if scan.keys().is_none() {
+                if self.workers.spill.is_over_budget() {
+                    self.workers.tell_all(|_| {});
+                }
                 self.memory.wait_for(STEP_BYTES, Mark::Full, "this read").await?;
             }
             let budget = budget.clone();

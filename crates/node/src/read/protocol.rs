@@ -199,11 +199,16 @@ pub struct Ask {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Packed(Bytes);
 
+/// More than Arrow's stream adds to a column of a few rows.
+const FRAMING_BYTES: usize = 512;
+
 impl Packed {
     /// `batches` have one schema, and there is at least one.
     pub fn of(batches: &[RecordBatch]) -> Result<Self> {
         let rows = arrow::compute::concat_batches(batches[0].schema_ref(), batches)?;
-        let mut writer = StreamWriter::try_new(Vec::new(), rows.schema_ref())?;
+        // A buffer that grew would end twice as large as a huge row.
+        let bytes = rows.columns().iter().map(|it| it.to_data().get_slice_memory_size().unwrap_or(0) + FRAMING_BYTES);
+        let mut writer = StreamWriter::try_new(Vec::with_capacity(bytes.sum()), rows.schema_ref())?;
         writer.write(&rows)?;
         Ok(Self(writer.into_inner()?.into()))
     }

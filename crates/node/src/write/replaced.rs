@@ -74,7 +74,7 @@ impl Ingest {
             Some(blocking(estimate).await)
         };
         let (bytes, read_times): (Vec<_>, Vec<_>) =
-            join_all(by_worker.into_iter().map(|keys| look(keys))).await.into_iter().flatten().unzip();
+            join_all(by_worker.into_iter().map(look)).await.into_iter().flatten().unzip();
         let local_bytes: usize = bytes.iter().sum();
         let all_bytes = local_bytes * local.topology.members.len();
         Some(Replaced { local_bytes, all_bytes, read_time: read_times.into_iter().max()? })

@@ -308,15 +308,24 @@ impl JoinSetTracer for InheritAccount {
 
 /// Memory that no account counts, such as a plan that is kept for later. It is charged for unless it is little.
 #[derive(Default)]
-pub struct Kept(Option<MemoryReservation>);
+pub struct Kept {
+    charge: Option<MemoryReservation>,
+    is_running_work: bool,
+}
 
 impl Kept {
+    /// For rows on their way to a reader. Each copy of them is charged, so they may have as much as running work.
+    pub fn in_transit() -> Self {
+        Self { charge: None, is_running_work: true }
+    }
+
     pub fn resize(&mut self, bytes: usize) -> Result<()> {
         let Some(resources) = RESOURCES.get().filter(|_| bytes > FREE_KEPT_BYTES) else {
-            self.0 = None;
+            self.charge = None;
             return Ok(());
         };
-        let memory = self.0.get_or_insert_with(|| MemoryConsumer::new("kept").register(&resources.memory));
+        let name = if self.is_running_work { RUNNING_WORK } else { "kept" };
+        let memory = self.charge.get_or_insert_with(|| MemoryConsumer::new(name).register(&resources.memory));
         heap::unlimited(|| memory.try_resize(bytes.min(isize::MAX as usize / 2))).map_err(|_| out_of_memory())
     }
 

@@ -20,7 +20,7 @@ use datafusion::physical_plan::{
 };
 use futures::{StreamExt, stream};
 
-use super::{partitioned_join, spill};
+use super::{partitioned_join, spill, wide_rows};
 use crate::budget::{self, Budget};
 use crate::kernel::text_bytes;
 
@@ -105,7 +105,9 @@ impl ExecutionPlan for Paced {
 
     fn execute(&self, partition: usize, _: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
         let whole = || self.operator.execute(partition, self.context.clone());
-        let mut batches = partitioned_join::execute(&self.operator, &self.context).unwrap_or_else(whole)?;
+        let spilling = partitioned_join::execute(&self.operator, &self.context);
+        let mut batches =
+            spilling.or_else(|| wide_rows::execute(&self.operator, &self.context)).unwrap_or_else(whole)?;
         let mut rows = Box::pin(async_stream::try_stream! {
             while let Some(batch) = batches.next().await.transpose()? {
                 let mut parts = vec![batch];

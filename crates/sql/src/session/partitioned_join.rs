@@ -10,19 +10,20 @@ use std::sync::{Arc, Mutex, PoisonError};
 use arrow::array::{RecordBatch, UInt32Array};
 use arrow::compute::take_record_batch;
 use arrow::datatypes::SchemaRef;
-use datafusion::common::Result;
 use datafusion::common::hash_utils::{QualityRandomState, create_hashes};
 use datafusion::common::utils::memory::get_record_batch_memory_size;
+use datafusion::common::{JoinType, Result};
 use datafusion::execution::memory_pool::MemoryConsumer;
 use datafusion::execution::{SendableRecordBatchStream as Rows, TaskContext};
 use datafusion::physical_expr::PhysicalExpr;
-use datafusion::physical_plan::joins::HashJoinExec;
+use datafusion::physical_plan::joins::{HashJoinExec, NestedLoopJoinExec};
 use datafusion::physical_plan::metrics::{ExecutionPlanMetricsSet, SpillMetrics};
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::streaming::{PartitionStream, StreamingTableExec};
 use datafusion::physical_plan::{ChildrenPropertiesMode, ExecutionPlan, ReplaceChildrenOptions, SpillManager};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 
+use super::wide_rows;
 use crate::budget;
 
 const PARTITIONS: usize = 16;
@@ -32,11 +33,14 @@ const MAX_DEPTH: u64 = 3;
 const COPIES: usize = 2;
 const ENTRY_BYTES: usize = 32;
 
-/// `None` if `operator` is no hash join, or has promised an order.
+/// `None` if `operator` is no join, or has promised an order. One with no keys stays in memory.
 pub fn execute(operator: &Arc<dyn ExecutionPlan>, context: &Arc<TaskContext>) -> Option<Result<Rows>> {
-    let join = operator.downcast_ref::<HashJoinExec>().filter(|it| it.properties().output_ordering().is_none())?;
-    let sides = join.left().execute(0, context.clone()).and_then(|held| {
-        Ok(joined(operator.clone(), held, join.right().execute(0, context.clone())?, 0, context.clone()))
+    let operator = Some(operator).filter(|it| it.properties().output_ordering().is_none())?;
+    let by_hashes = operator.downcast_ref::<HashJoinExec>().map(|join| (join.left(), join.right(), 0));
+    let by_loops = operator.downcast_ref::<NestedLoopJoinExec>().map(|join| (join.left(), join.right(), MAX_DEPTH));
+    let (held, probing, depth) = by_hashes.or(by_loops)?;
+    let sides = held.execute(0, context.clone()).and_then(|held| {
+        Ok(joined(operator.clone(), held, probing.execute(0, context.clone())?, depth, context.clone()))
     });
     Some(sides)
 }
@@ -58,8 +62,12 @@ fn joined(
             fits = memory.try_grow(COPIES * get_record_batch_memory_size(&batch) + ENTRY_BYTES * batch.num_rows()).is_ok();
             batches.push(Ok(batch));
         }
+        let holds_nothing = batches.iter().flatten().all(|batch| batch.num_rows() == 0);
         let batches = stream::iter(batches);
         if fits {
+            // A join that holds nothing may never read its other side.
+            let may_skip = holds_nothing && !keeps_unmatched_probes(&*operator);
+            let (probing, context) = wide_rows::measure(probing, usize::from(!may_skip), &context).await?;
             for await batch in in_memory(operator, with_schema(held.schema(), batches), probing, context)? {
                 yield batch?;
             }
@@ -77,6 +85,12 @@ fn joined(
         }
     };
     with_schema(schema, rows)
+}
+
+fn keeps_unmatched_probes(join: &dyn ExecutionPlan) -> bool {
+    let by_hashes = join.downcast_ref::<HashJoinExec>().map(HashJoinExec::join_type);
+    let kind = by_hashes.or(join.downcast_ref::<NestedLoopJoinExec>().map(NestedLoopJoinExec::join_type));
+    !matches!(kind, Some(JoinType::Inner | JoinType::RightSemi))
 }
 
 fn in_memory(join: Arc<dyn ExecutionPlan>, held: Rows, probing: Rows, context: Arc<TaskContext>) -> Result<Rows> {
@@ -116,11 +130,14 @@ async fn partition(
     Ok(partitions)
 }
 
-fn with_schema(schema: SchemaRef, batches: impl Stream<Item = Result<RecordBatch>> + Send + 'static) -> Rows {
+pub(super) fn with_schema(
+    schema: SchemaRef,
+    batches: impl Stream<Item = Result<RecordBatch>> + Send + 'static,
+) -> Rows {
     Box::pin(RecordBatchStreamAdapter::new(schema, batches))
 }
 
-fn source(rows: Rows) -> Result<Arc<dyn ExecutionPlan>> {
+pub(super) fn source(rows: Rows) -> Result<Arc<dyn ExecutionPlan>> {
     let schema = rows.schema();
     let once = Arc::new(Once { schema: schema.clone(), rows: Mutex::new(Some(rows)) });
     Ok(Arc::new(StreamingTableExec::try_new(schema, vec![once], None, [], false, None)?))
@@ -138,12 +155,12 @@ impl PartitionStream for Once {
     }
 
     fn execute(&self, _: Arc<TaskContext>) -> Rows {
-        self.rows.lock().unwrap_or_else(PoisonError::into_inner).take().expect("a hash join reads each side once")
+        self.rows.lock().unwrap_or_else(PoisonError::into_inner).take().expect("an operator reads each input once")
     }
 }
 
 impl fmt::Debug for Once {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.write_str("one side of a join")
+        formatter.write_str("an operator's input")
     }
 }

@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use arrow::array::{Int64Array, RecordBatch};
+use arrow::array::{Int64Array, RecordBatch, UInt32Array};
+use arrow::compute::take_record_batch;
 use datafusion::common::ScalarValue;
 use futures::{StreamExt, TryFutureExt};
 use repr::Time;
@@ -31,7 +32,11 @@ impl Prepared {
             table.constrained([rows.columns(), &[Arc::new(Int64Array::from_value(-1, rows.num_rows()))]].concat())
         };
         let rows = self.rows(Some(source), parameters);
-        budget::metered_rows(rows.map_ok(|rows| rows.map(move |batch| signed(batch?)).boxed())).await
+        let rows = budget::metered_rows(rows.map_ok(|rows| rows.map(move |batch| signed(batch?)).boxed())).await?;
+        // The plan stays charged for any batch that it does not free itself, and these are kept until their tick has ended.
+        let copy =
+            |rows: RecordBatch| take_record_batch(&rows, &UInt32Array::from_iter_values(0..rows.num_rows() as u32));
+        Ok(rows.map(move |rows| Ok(copy(rows?)?)).boxed())
     }
 
     /// For a `DELETE` or a `TRUNCATE`. `None` unless each row's fate depends on that row alone, and none is returned.

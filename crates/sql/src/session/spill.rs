@@ -23,12 +23,14 @@ use futures::{Stream, StreamExt, stream};
 
 /// A file is written and read so much at a time.
 const BLOCK_BYTES: usize = 512 << 10;
+/// A merge reads one file for so much of the allowance. It holds a block and a few batches of each.
+const MERGED_FILE_BYTES: usize = 4 << 20;
 /// However many operators are large, each may keep their allowance divided by this.
 const MAX_SHARES: usize = 8;
 /// An operator may really take this many times what DataFusion counts, since it copies that to grow it or to sort it.
 const UNCOUNTED_FACTOR: usize = 4;
 /// However little memory is spare, the allowance is no less than its most divided by this.
-const MAX_SHRINKAGE: usize = 4;
+const MAX_SHRINKAGE: usize = 8;
 /// The consumer of a sort's merge. It can't spill, but merges fewer files at once if it is refused.
 const SORT_MERGE: &str = "ExternalSorterMerge";
 
@@ -47,6 +49,7 @@ pub trait SpillSpace: Send + Sync {
 /// One in which the operators that can spill share `allowance_bytes`, by DataFusion's count.
 pub(super) fn runtime(space: Arc<dyn SpillSpace>, allowance_bytes: usize) -> Arc<RuntimeEnv> {
     let disk = DiskManagerBuilder::default().with_temp_file_factory(Arc::new(Files(space.clone())));
+    let disk = disk.with_max_spill_merge_fan_in((allowance_bytes / MERGED_FILE_BYTES).max(2));
     let pool = Allowance { space, allowance_bytes, reserved_bytes: AtomicUsize::new(0), large: Mutex::default() };
     let runtime = RuntimeEnvBuilder::new().with_disk_manager_builder(disk).with_memory_pool(Arc::new(pool));
     runtime.build_arc().expect("it makes no directory, so nothing can fail")
