@@ -638,12 +638,14 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A connection that asked for a lesser role kept all its rights](bugs/bug-new-a-role-at-the-start-was-passed-over.md)
 - [A role without LOGIN could sign in](bugs/bug-new-a-role-without-login-could-sign-in.md)
 - [A rollback did not undo settings](bugs/bug-new-a-rollback-did-not-undo-settings.md)
+- [A rollback was refused the memory of statements](bugs/bug-new-a-rollback-was-refused-the-memory-of-statements.md)
 - [A root and its partition each took a sink](bugs/bug-new-a-root-and-its-partition-each-took-a-sink.md)
 - [A root's replica identity had to match its partitions'](bugs/bug-new-a-roots-replica-identity-had-to-match-its-partitions.md)
 - [A row got a deleted row's large value](bugs/bug-new-a-row-got-a-deleted-rows-large-value.md)
 - [A running source reloads for two harmless migrations](bugs/bug-new-a-running-source-reloads-for-two-harmless-migrations.md)
 - [A saved batch was said to be unapplied](bugs/bug-new-a-saved-batch-was-said-to-be-unapplied.md)
 - [A scalar subquery turned infinity into the largest float](bugs/bug-new-a-scalar-subquery-turned-infinity-into-a-number.md)
+- [A scan of huge rows was refused](bugs/bug-new-a-scan-of-huge-rows-was-refused.md)
 - [A second outage uses up a subscriber's time to resume, as promised](bugs/bug-new-a-second-outage-uses-up-the-time-to-resume.md)
 - [A session misread its own sequences](bugs/bug-new-a-session-misread-its-own-sequences.md)
 - [A shared filter kept a new label out](bugs/bug-new-a-shared-filter-kept-a-label-out.md)
@@ -724,6 +726,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A waiting reader holds up another table's writers](bugs/bug-new-a-waiting-reader-holds-up-another-tables-writers.md)
 - [A wave of restarts outruns a saturated disk](bugs/bug-new-a-wave-of-restarts-outruns-a-saturated-disk.md)
 - [A whole row of a subquery was NULL](bugs/bug-new-a-whole-row-of-a-subquery-was-null.md)
+- [A window held thousands of large rows](bugs/bug-new-a-window-held-thousands-of-large-rows.md)
 - [A window view replays too much at once](bugs/bug-new-a-window-replays-too-much-at-once.md)
 - [A worker that never woke stopped all writes](bugs/bug-new-a-worker-that-never-woke-stopped-all-writes.md)
 - [A write by key found a deleted row](bugs/bug-new-a-write-by-key-found-a-deleted-row.md)
@@ -870,6 +873,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [PostgreSQL's spelling of a view was refused](bugs/bug-new-postgresqls-spelling-of-a-view-was-refused.md)
 - [power and exp gave no error outside their ranges](bugs/bug-new-power-and-exp-gave-no-error.md)
 - [Queries about a large catalog take no turns](bugs/bug-new-queries-about-a-large-catalog-take-no-turns.md)
+- [Queries cut their batches by rows](bugs/bug-new-queries-cut-their-batches-by-rows.md)
 - [Raising the cluster's version planned its views again, in one tick](bugs/bug-new-raising-the-version-planned-views-again.md)
 - [READ ONLY outlived its savepoint](bugs/bug-new-read-only-outlived-its-savepoint.md)
 - [Readers of one past time stopped all compaction, for ever](bugs/bug-new-readers-in-turn-stopped-all-compaction.md)

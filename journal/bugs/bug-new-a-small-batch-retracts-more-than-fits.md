@@ -6,8 +6,12 @@
 
 **Cause:** A write is admitted by its own size, and its tick holds the retractions of all the rows that it replaces. That was read from the code.
 
-**Fix:** None yet. There was no time to try one.
+**Fix:** A node estimates what a write replaces from the chunks' summaries of its own shards (`node::write::replaced`), and only for a table whose rows may be much larger than the write's. If that is over a sixteenth of `--memory` beyond the write's own size, the write is staged in parts. Smaller ones count it against their tick, so that many of them can't do together what one did.
 
-**Test:** `test_a_small_batch_replaces_large_rows_within_memory` in `tests/known_bugs/test_large_rows.py`, which is expected to fail.
+We thought of sending the retractions to disk instead. But a tick is one record of the log, which every copy holds whole, and so does a recovery.
 
-**Cost:** None yet.
+**Test:** `test_small_batches_replace_large_rows_within_memory` in `tests/test_large_rows.py`.
+
+**Cost:** A write to such a table first asks the workers, which was not timed. A staged one waits for the table's locks, and its other writers wait for it.
+
+**Still open:** These are read from the code. A row counts as the average of its chunk, so rows of under 512 KiB among many small ones are underestimated. A node that owns none of the rows sees nothing. A source's one write is not staged for this.

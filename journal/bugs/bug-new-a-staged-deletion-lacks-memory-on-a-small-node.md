@@ -7,6 +7,6 @@ a write of 3 MiB". The `DELETE` itself sometimes gets SQLSTATE 53200 there. At 5
 **Cause:** The program's own pages took 100 MiB of the limit, and wide rows made windows and parts large.
 
 **Fix:** [Journal 631](../631-what-fills-a-small-node.md) mends those three. From 320 MiB on, which is the least that the manual allows, it has not been seen again. At 256 MiB one deletion of three still got 53200, and was rolled back in 1.7 s.
-In one later run of all tests, a rollback's first try was refused memory there too. Six runs of the test alone did not show it, so what had the memory is not known.
+A rollback that was later refused memory there had [another cause](bug-new-a-rollback-was-refused-the-memory-of-statements.md).
 
 **Test:** `tests/test_staged_rollbacks.py`.

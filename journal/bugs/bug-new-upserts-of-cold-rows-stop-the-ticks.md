@@ -6,8 +6,12 @@
 
 **Cause:** A batch takes effect in one tick, and each upsert reads the chunk that has its old row. One such batch made 10,689 reads, of 355 MiB, which was nearly the whole table. Another read 673 MiB and took 12.1 s, on a disk that other programs were saturating. Ticks are sized by bytes and computing, and a request does not wait for one that is slow but moving.
 
-**Fix:** None yet, and none was tried. A request could wait for as long as its tick makes progress, and intake could count reads.
+**Fix:** The [estimate of what a write replaces](bug-new-a-small-batch-retracts-more-than-fits.md) also counts the chunks that it must read, and times a few of those reads. A write that would read for over 3 s is staged, and a tick takes about a second's worth of others. The parts are cut in the order in which rows are stored, since each would otherwise read the whole table again.
 
-**Test:** `test_upserts_of_rows_on_a_slow_disk_do_not_stop_the_ticks` in `tests/known_bugs/test_cold_upserts.py`, which is expected to fail.
+To let requests wait for a slow tick would still have stopped every other table. To stage whatever reads much, on any disk, would have made producers take turns on flash too.
 
-**Cost:** None yet.
+**Test:** `test_upserts_of_rows_on_a_slow_disk_do_not_stop_the_ticks` in `tests/test_spilling.py`. It now writes to another table meanwhile. It passed in 165 s with the disk slow throughout, and the disk is now slow for 20 s.
+
+**Cost:** A write of over 16 rows to a table that is partly on disk first asks the workers, and makes up to eight more reads for each. The table's other writers wait while a write is staged.
+
+**Still open:** Only the disk of the node that takes the write is timed, and only before the write. A source's one write is not staged for this.
