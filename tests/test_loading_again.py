@@ -3,6 +3,7 @@
 import json
 import random
 
+import psycopg
 import pytest
 from harness import deltrie
 
@@ -121,6 +122,12 @@ def test_each_days_file_is_new_though_a_third_of_its_rows_never_change(db, load,
     assert len(numbers(db)) == 5 * 299
 
 
+def test_a_short_file_that_was_sorted_anew_needs_a_label_though_a_row_repeats(db, load, tmp_path):
+    db.execute("CREATE TABLE t (n INT)")
+    load(write(tmp_path / "a.csv", "n", 5, 2, 4, 2, 1, 3))
+    assert "--label" in load(write(tmp_path / "b.csv", "n", 1, 2, 2, 3, 4, 5), status=1)
+
+
 @pytest.mark.parametrize("values", [2, 15, 1_000])
 def test_files_that_draw_their_rows_from_the_same_few_need_no_label(db, load, tmp_path, values):
     db.execute("CREATE TABLE t (n INT)")
@@ -167,15 +174,29 @@ def test_a_stopped_load_goes_on_after_its_file_and_its_type_have_both_changed(db
         assert numbers(db) == list(range(100_001))
 
 
-@pytest.mark.parametrize("good", [1, 50_000])
-def test_rows_get_the_time_of_the_run_that_loads_them(db, load, tmp_path, good):
+@pytest.mark.parametrize(("good", "is_later"), [(2, True), (50_000, False)])
+def test_all_rows_get_the_time_of_the_run_that_loads_the_first(db, load, tmp_path, good, is_later):
     db.execute("CREATE TABLE t (n INT, loaded TIMESTAMPTZ DEFAULT now())")
-    load(write(tmp_path / "a.csv", "n", *range(good), "oops"), status=1)
-    db.execute("INSERT INTO t VALUES (-1)")
+    lines = ["n,_diff", *(f"{n},1" for n in range(good))]
+    load(write(tmp_path / "a.csv", *lines, "oops,1"), status=1)
     [(between,)] = db.execute("SELECT now()")
-    load(write(tmp_path / "a.csv", "n", *range(good + 1)))
-    assert numbers(db) == list(range(-1, good + 1))
-    assert db.execute("SELECT loaded >= %s FROM t WHERE n = %s", [between, good]).fetchall() == [(True,)]
+    load(write(tmp_path / "a.csv", *lines, "0,-1"))
+    assert numbers(db) == list(range(1, good))
+    assert db.execute("SELECT DISTINCT loaded > %s FROM t", [between]).fetchall() == [(is_later,)]
+
+
+@pytest.mark.parametrize("column", ["UUID PRIMARY KEY DEFAULT gen_random_uuid()", "TIMESTAMPTZ DEFAULT now()"])
+def test_no_value_is_made_up_for_a_files_retraction(db, load, tmp_path, column):
+    db.execute("CREATE TABLE t AS SELECT 7 AS n")
+    db.execute(f"ALTER TABLE t ADD later {column}")
+    assert "a retraction needs" in load(write(tmp_path / "a.csv", "n,_diff", "7,-1"), status=1)
+    with (
+        pytest.raises(psycopg.Error, match="a retraction needs"),
+        db.cursor().copy("COPY t (n, _diff) FROM STDIN") as copy,
+    ):
+        copy.write("7\t-1\n")
+    load(write(tmp_path / "b.csv", "n,_diff", "8,1"))
+    assert numbers(db) == [7, 8]
 
 
 def test_versions_of_a_file_that_gives_the_primary_key_replace_each_other(db, load, tmp_path):
@@ -236,6 +257,18 @@ def test_a_file_that_the_third_format_loaded_is_known_though_its_first_row_is_go
     assert "has its first rows" in load(write(tmp_path / "monday.csv", "n", *range(99)), status=1)
     load(write(tmp_path / "tuesday.csv", "n", 99, 98, *range(100, 200)))
     assert numbers(db) == sorted([98, *range(1, 200)])
+    load(write(tmp_path / "corrections.csv", "n,_diff", "200,1", *(f"{n},-1" for n in range(1, 99))))
+    assert numbers(db) == list(range(98, 201))
+
+
+def test_a_value_counts_with_its_column_however_that_is_named_and_placed(db, load, tmp_path):
+    db.execute("CREATE TABLE t (n INT, m INT)")
+    load(write(tmp_path / "out.csv", "n,m", *(f"{n},{n + 500}" for n in range(99))))
+    back = [f"{n + 500},{n}" for n in range(99)[::-1]]
+    db.execute("ALTER TABLE t RENAME m TO other")
+    assert "most of its rows" in load(write(tmp_path / "same.csv", "other,n", *back), status=1)
+    load(write(tmp_path / "back.csv", "n,other", *back))
+    assert len(numbers(db)) == 198
 
 
 def test_a_file_that_has_grown_is_refused_though_a_column_was_renamed(db, load, tmp_path):

@@ -4,10 +4,10 @@
 
 **Showed as:** A run loaded nothing. The corrected file, at any later time, got its `DEFAULT now()`, and so expired too soon.
 
-**Cause:** Every run filled in one time, so that its batches were equal. Defaults no longer count in that comparison.
+**Cause:** The first run fixed the time for all.
 
-**Fix:** Rows get the time of the run that loads them. A load that an earlier release began keeps its own.
+**Fix:** A run takes a new time while its load has no batch. Our first try gave every run its own. A model that attacked it had a file retract one of its own rows after a stop, and the two no longer cancelled.
 
-**Test:** `test_rows_get_the_time_of_the_run_that_loads_them` in `tests/test_loading_again.py`.
+**Test:** `test_all_rows_get_the_time_of_the_run_that_loads_the_first` in `tests/test_loading_again.py`.
 
-**Cost:** The rows of a file that took several runs have several times.
+**Cost:** One more producer for each run that loads nothing.

@@ -10,7 +10,7 @@
 
 A backup now says since when its cluster had relations in the first version. It follows one that names no cluster only if that is earlier, and not if it is empty while that one has rows. That could not tell two old clusters apart, and [was replaced](bug-new-one-old-cluster-hid-anothers-backup.md).
 
-While a table has a load of that release which no file of the run has claimed, an unknown file is looked for in the table itself. It is refused, with `--label` as the way on, if the table has its first row and two thirds of up to nine more. The first row alone would have refused many sound loads. At first we insisted on it, and so doubled a file whose first row had been deleted since. Two thirds of at least three others now do, for one more scan.
+While a table has a load of that release which no file of the run has claimed, an unknown file is looked for in the table itself. It is refused, with `--label` as the way on, if the table has its first row and two thirds of up to nine more. The first row alone would have refused many sound loads. At first we insisted on it, and so doubled a file whose first row had been deleted since. Two thirds of at least three others now do, for one more scan. Retractions don't count, or a new file of corrections would be refused, as it was at first.
 
 **Test:** `test_a_new_cluster_does_not_hide_a_backup_that_names_no_cluster` in `tests/test_restore_runs.py`, and `test_a_file_that_the_third_format_loaded_is_not_doubled_after_an_alter` in `tests/test_loading_again.py`.
 

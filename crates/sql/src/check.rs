@@ -58,6 +58,7 @@ impl Relation {
         now: Option<Time>,
         rounding: Rounding,
     ) -> Result<RecordBatch> {
+        self.require_whole_retractions(batch)?;
         self.signed(batch, Conversion::Exact { now, rounding })
             .map_err(|error| Self::counting_from(first_row, &error).unwrap_or(error))
     }

@@ -177,7 +177,7 @@ fn without_first(mut rows: u64, parts: read::Parts) -> read::Parts {
     }))
 }
 
-fn retracts(rows: &RecordBatch) -> bool {
+pub(super) fn retracts(rows: &RecordBatch) -> bool {
     let counts = position_of(rows.schema_ref(), sql::DIFF)
         .and_then(|at| sql::convert(rows.column(at), &sql::SqlType::Int64).ok());
     counts.is_some_and(|counts| counts.as_primitive::<Int64Type>().iter().flatten().any(|count| count < 0))

@@ -17,7 +17,7 @@ use tokio::sync::mpsc;
 
 use super::digest::Digest;
 use super::read::{Part, Parts};
-use super::{Definition, counted, current_time, exact, progress_bar};
+use super::{Definition, counted, exact, progress_bar};
 use crate::output::remark;
 
 /// A progress bar has this many steps.
@@ -105,7 +105,7 @@ pub async fn send(
     let batches = Batches {
         parts: read_ahead(parts),
         table: table.clone(),
-        now: if table.has_default_of_now() { Some(now(cluster, load, given.is_none()).await?) } else { None },
+        now: if table.has_default_of_now() { Some(now(cluster, load).await?) } else { None },
         rounding,
         converted: VecDeque::new(),
         tally,
@@ -140,17 +140,19 @@ fn read_ahead(parts: Parts) -> Parts {
     Box::new(input.into_iter().chain(failure.flatten()))
 }
 
-/// The time for a `DEFAULT now()`. It is that of this run, unless batches are compared with their defaults. Then it is that of
-/// a mark, which earlier releases set for every load.
-async fn now(cluster: &Cluster, load: &str, compares_defaults: bool) -> Result<node::Time> {
-    let (mut client, mark) = (cluster.client(0), producer_name(load, "time"));
-    if compares_defaults {
-        client.restore_producers(&[(mark.as_str(), 1)].into(), true).await?;
+/// The time for a `DEFAULT now()`: that of the run which saved the load's first batch. All its rows get the same, so that a later
+/// one can retract an earlier. Each run up to that one adds a mark.
+async fn now(cluster: &Cluster, load: &str) -> Result<node::Time> {
+    let mark = |run: u64| producer_name(load, if run == 0 { "time".to_owned() } else { format!("time {run}") });
+    let (mut client, mut runs, mut last) = (cluster.client(0), 0, None);
+    while let Some(found) = client.last_batch(&mark(runs)).await? {
+        (runs, last) = (runs + 1, Some(found));
     }
-    Ok(node::Time(match client.last_batch(&mark).await? {
-        Some((_, time)) => time,
-        None => current_time(&mut client).await?,
-    }))
+    if last.is_none() || !has_begun(cluster, load).await? {
+        client.restore_producers(&[(mark(runs).as_str(), 1)].into(), true).await?;
+        last = client.last_batch(&mark(runs)).await?;
+    }
+    Ok(node::Time(last.context("the load's time has just been dropped")?.1))
 }
 
 async fn send_batches(

@@ -32,6 +32,7 @@ impl Relation {
         session: &Session,
         now: Option<Time>,
     ) -> Result<RecordBatch> {
+        self.require_whole_retractions(&rows)?;
         let mut defaults = Vec::new();
         for (position, (field, rule)) in self.schema.fields().iter().zip(&self.rules).enumerate() {
             if rule.default.as_ref().is_some_and(Scalar::is_volatile) && rows.column_by_name(field.name()).is_none() {
@@ -57,21 +58,36 @@ impl Relation {
         if lacking.is_empty() {
             return Ok((rows, Vec::new()));
         }
-        if let Some(&(first, _)) = lacking.iter().find(|(at, _)| self.tells_rows_apart(*at))
-            && let Some(counts) = rows.column_by_name(crate::DIFF)
-        {
-            let counts = arrow::compute::cast(counts, &arrow::datatypes::DataType::Int64)?;
-            if counts.as_primitive::<Int64Type>().values().iter().any(|count| *count < 0) {
-                let (column, table) = (self.schema.field(first).name(), &self.name);
-                let message = format!(
-                    "a retraction needs the new column \"{column}\" of table \"{table}\", whose default varies"
-                );
-                return Err(crate::Error::new(crate::SqlState::UNDEFINED_COLUMN, message));
-            }
-        }
+        self.require_whole_retractions(&rows)?;
         let at_time = |&(position, default): &(usize, &Scalar)| (position, default.at_time(&build::instant(now)));
         let filled = self.with_columns(rows, Planning::Statement.run(|| Ok(lacking.iter().map(at_time).collect()))?)?;
         Ok((filled, lacking.into_iter().map(|(position, _)| position).collect()))
+    }
+
+    /// Fails if `rows` have a retraction that would miss its row for lack of a column: one whose default differs in each row, or
+    /// one that was added later, and whose default differs in time.
+    pub(crate) fn require_whole_retractions(&self, rows: &RecordBatch) -> Result<()> {
+        let (super::Form::Table(table), Some(counts)) = (&self.form, rows.column_by_name(crate::DIFF)) else {
+            return Ok(());
+        };
+        for (at, column) in table.columns.iter().enumerate().filter(|(_, it)| rows.column_by_name(&it.name).is_none()) {
+            // Sequences have a rule of their own.
+            let varies = |default: &Scalar| {
+                default.is_volatile() && !default.has_effects() || column.is_added && default.uses_now()
+            };
+            if self.rules[at].default.as_ref().is_some_and(varies) && self.tells_rows_apart(at) {
+                let counts = crate::convert(counts, &repr::SqlType::Int64)?;
+                if counts.as_primitive::<Int64Type>().iter().flatten().any(|count| count < 0) {
+                    let (new, name) = (if column.is_added { "new " } else { "" }, &column.name);
+                    let message = format!(
+                        "a retraction needs the {new}column \"{name}\" of table \"{}\", whose default varies",
+                        self.name
+                    );
+                    return Err(crate::Error::new(crate::SqlState::UNDEFINED_COLUMN, message));
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Whether the column at `position` has a part in which row a retraction removes.

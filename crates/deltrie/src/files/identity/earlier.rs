@@ -16,6 +16,7 @@ use sql::{SqlType, quote_identifier, quote_literal};
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::{File, FirstRow, Loads};
+use crate::files::load::retracts;
 use crate::files::read::text_field;
 use crate::files::restore::is_held_back;
 use crate::files::send::load_of;
@@ -90,8 +91,14 @@ impl Loads<'_> {
         if first.gives_key || !self.label.is_empty() {
             return Ok(None);
         }
-        let has_first = stored.iter().any(|rows| rows.num_rows() > 0);
-        let followers = first.followers.iter().map(|row| first.condition_for(row)).collect::<Result<Vec<_>>>()?;
+        // A row that is there does not show that its retraction was loaded.
+        let has_first = !retracts(&first.signed) && stored.iter().any(|rows| rows.num_rows() > 0);
+        let followers = first
+            .followers
+            .iter()
+            .filter(|row| !retracts(row))
+            .map(|row| first.condition_for(row))
+            .collect::<Result<Vec<_>>>()?;
         let mut has_any = async |condition: &str| {
             let query = format!("SELECT 1 FROM {table} WHERE {condition} LIMIT 1");
             anyhow::Ok(!self.client.execute_anywhere(&query).await?.is_empty())

@@ -1,18 +1,19 @@
 //! What two files share if one is a version of the other: renamed, saved again, corrected or added to.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
 use anyhow::Result;
 use arrow::array::RecordBatch;
 use arrow::compute::concat_batches;
 use bytes::BytesMut;
+use connectors::format::position_of;
 use gateway::text::Dialect;
 use sql::Relation;
-use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed, xxh3_128};
 
 use super::shingles::Shingles;
 use super::sketch::Sketch;
-use super::{partition, printable, values};
+use super::{as_printable, partition, values};
 use crate::files::folders::Input;
 use crate::files::options::Options;
 use crate::files::read;
@@ -57,22 +58,22 @@ impl Likenesses {
         let (mut long, mut short) = (Shingles::of_width(SHINGLE_ROWS), Shingles::of_width(SHORT_SHINGLE_ROWS));
         let mut sampled = 0;
         let mut sketch = Sketch::with_seed(xxh3_64(format!("{label:?} {:?}", partition(input)).as_bytes()));
-        let mut first_rows = BTreeSet::new();
+        let mut first_rows = BTreeMap::new();
         for part in read::parts(&input.path, input.format, &input.partitions, table, &options)? {
             // The load will stop there, and say why.
             let Ok(read::Part { rows, .. }) = part else {
                 end = None;
                 break;
             };
-            for hash in row_hashes(&rows, &options)? {
+            for (hash, placed) in row_hashes(&rows, table, &options)? {
                 sampled += 1;
-                sketch.add_row(hash);
+                sketch.add_row(placed);
                 if sampled <= SAMPLED_ROWS {
                     long.add_row(hash);
                 }
                 if sampled <= SHORT_FILE_ROWS {
                     short.add_row(hash);
-                    first_rows.insert(hash);
+                    *first_rows.entry(placed).or_insert(0) += 1;
                 }
             }
             if end.is_none() {
@@ -108,8 +109,8 @@ impl Likenesses {
                 }
             }));
         }
-        // A sketch of so few rows proves little.
-        if sampled >= SHORT_SHINGLE_ROWS && first_rows.len() == sampled {
+        // A sketch of so few rows proves little. So do rows that mostly repeat.
+        if sampled <= SHORT_FILE_ROWS && first_rows.len() >= SHORT_SHINGLE_ROWS.max((3 * sampled).div_ceil(4)) {
             let hash = xxh3_128(format!("{label:?} {:?} {first_rows:?}", partition(input)).as_bytes());
             let complaint = "a file with the same rows was loaded before";
             likenesses.push(Likeness { series: format!("rows {hash:032x}"), complaint, is_marked: true });
@@ -123,16 +124,27 @@ fn lengths(least: usize, most: usize) -> impl Iterator<Item = usize> {
     (least..most.min(SHINGLE_ROWS)).chain([most])
 }
 
-/// A hash of each row's values, whatever the names and the order of the columns.
-fn row_hashes(rows: &RecordBatch, options: &Options) -> Result<Vec<u64>> {
-    let (mut hashes, dialect) = (vec![0u64; rows.num_rows()], Dialect::csv());
-    let (mut scratch, mut text) = (BytesMut::new(), BytesMut::new());
-    for column in printable(rows, |name| !options.ignores(name))? {
-        for (row, hash) in hashes.iter_mut().enumerate() {
+/// Two hashes of each row: of its values alone, and of each with the table's column that it goes to. Neither depends on the
+/// names or the order of the columns.
+fn row_hashes(rows: &RecordBatch, table: &Relation, options: &Options) -> Result<Vec<(u64, u64)>> {
+    let (mut hashes, dialect) = (vec![(0u64, 0u64); rows.num_rows()], Dialect::csv());
+    let (mut scratch, mut text, targets) = (BytesMut::new(), BytesMut::new(), table.signed_schema());
+    let ids = Vec::from_iter(table.columns().into_iter().map(|(id, _)| id));
+    for (field, values) in rows.schema_ref().fields().iter().zip(rows.columns()) {
+        if options.ignores(field.name()) || values.logical_null_count() == values.len() {
+            continue;
+        }
+        let target = position_of(&targets, field.name());
+        let seed = target.map(|at| xxh3_64(format!("{:?}", ids.get(at)).as_bytes()));
+        let column = [as_printable(values)?];
+        for (row, (alone, placed)) in hashes.iter_mut().enumerate() {
             text.clear();
-            dialect.put_row(std::slice::from_ref(&column), row, 0, &mut scratch, &mut text);
+            dialect.put_row(&column, row, 0, &mut scratch, &mut text);
             // A NULL is an empty line. It must not count, since a part may have nothing else in its column.
-            *hash = hash.wrapping_add(if text.len() > 1 { xxh3_64(&text) } else { 0 });
+            if text.len() > 1 {
+                *alone = alone.wrapping_add(xxh3_64(&text));
+                *placed = placed.wrapping_add(seed.map_or(0, |seed| xxh3_64_with_seed(&text, seed)));
+            }
         }
     }
     Ok(hashes)
