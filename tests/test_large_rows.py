@@ -1,5 +1,6 @@
 """Large rows on a small node: each is read only a few times, and few are held at once."""
 
+from concurrent.futures import ThreadPoolExecutor
 from hashlib import md5
 from pathlib import Path
 
@@ -50,6 +51,20 @@ def documents(node, rows, row_bytes):
     for first in range(0, rows, at_once):
         ids = f"generate_series({first}, {min(rows, first + at_once) - 1}) id"
         node.sql(f"INSERT INTO t SELECT id, repeat(md5(greatest(id, 1)::TEXT), {row_bytes // 32}) FROM {ids}")
+
+
+def test_writes_that_replace_large_rows_wait_only_for_their_own_keys(lone_node):
+    node, rows = lone_node(512), 50
+    documents(node, 3 * rows, 800_000)
+    with node.connect() as one, node.connect() as other, Producer(node, "t") as producer, ThreadPoolExecutor() as pool:
+        for db, first in (one, rows), (other, 2 * rows):
+            values = ", ".join(f"({id}, '')" for id in range(first, first + rows))
+            db.execute("BEGIN")
+            db.execute(f"INSERT INTO t VALUES {values} ON CONFLICT (id) DO UPDATE SET body = ''")
+        # If it waited, their locks would expire first.
+        producer.write(1, {"id": list(range(rows)), "body": [""] * rows})
+        list(pool.map(lambda db: db.execute("COMMIT"), [one, other]))
+    assert node.sql("SELECT count(*), sum(length(body)) FROM t") == [(3 * rows, 0)]
 
 
 @pytest.mark.parametrize("row_bytes", [2 << 10, 1 << 20])

@@ -10,8 +10,10 @@
 
 We thought of sending the retractions to disk instead. But a tick is one record of the log, which every copy holds whole, and so does a recovery.
 
-**Test:** `test_small_batches_replace_large_rows_within_memory` in `tests/test_large_rows.py`.
+At first such a write was always staged, which takes its whole table. A model that attacked the fix showed that two commits of different keys then deadlocked. It now goes in one tick, as before, if another transaction has locked some keys.
 
-**Cost:** A write to such a table first asks the workers, which was not timed. A staged one waits for the table's locks, and its other writers wait for it.
+**Test:** `test_small_batches_replace_large_rows_within_memory` and `test_writes_that_replace_large_rows_wait_only_for_their_own_keys` in `tests/test_large_rows.py`.
 
-**Still open:** These are read from the code. A row counts as the average of its chunk, so rows of under 512 KiB among many small ones are underestimated. A node that owns none of the rows sees nothing. A source's one write is not staged for this.
+**Cost:** A write to such a table first asks the workers, which was not timed. The table's other writers wait for a staged one.
+
+**Still open:** Beside such a transaction the bug remains, as `tests/known_bugs/test_held_rows.py` shows. The rest is read from the code. A row counts as the average of its chunk, so rows of under 512 KiB among many small ones are underestimated. A node that owns none of the rows sees nothing. A source's one write is not staged for this.

@@ -12,4 +12,4 @@
 
 **Cost:** A view that explodes may use up its allowance on disk before it is emptied.
 
-**Still open:** A stretch hands on the rows that were its last at any time that it replays. If each tick has appended one row, that is all of them: with rows of 2 MiB its size went 1, 2, 4, 8, 14, 28. A build replays the last seconds, and a recovery those since the checkpoint. A fix must cut a pass by time too, and was not tried. `tests/known_bugs/test_windows_of_large_rows.py` shows it.
+**Still open:** A stretch hands on the rows that were its last at any time that it replays. If each tick has appended one row, that is all of them: with rows of 2 MiB its size went 1, 2, 4, 8, 14, 28. A build replays the last seconds, and a recovery those since the checkpoint. A fix must cut a pass by time too, and was not tried. `tests/known_bugs/test_held_rows.py` shows it.

@@ -14,4 +14,4 @@ To let requests wait for a slow tick would still have stopped every other table.
 
 **Cost:** A write of over 16 rows to a table that is partly on disk first asks the workers, and makes up to eight more reads for each. The table's other writers wait while a write is staged.
 
-**Still open:** Only the disk of the node that takes the write is timed, and only before the write. A source's one write is not staged for this.
+**Still open:** Only the disk of the node that takes the write is timed, and only before the write. A source's one write is not staged for this, nor is any while another transaction has locked some of the table's keys.

@@ -229,6 +229,12 @@ impl Admission {
         self.locks.touches(table, None) || self.locks.claims.contains_key(&table)
     }
 
+    /// Whether a lock other than `own` has only some keys of `table`. A claim would wait for it, though other writes need not.
+    pub fn has_keys_locked(&self, table: RelationId, own: Option<Number>) -> bool {
+        let own = own.and_then(|own| self.ticket_if_held(own).ok());
+        self.locks.is_escalated(table, own) || self.locks.touches(table, own) && !self.locks.closes_table(table, own)
+    }
+
     /// Whether writes to `table` may have to wait while those to other tables go on.
     pub fn holds_back(&self, table: RelationId) -> bool {
         self.is_locked(table) || self.backpressure.slows(ArrangementId(table.0))

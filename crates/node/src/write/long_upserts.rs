@@ -13,7 +13,7 @@ use sql::{Altered, Catalog, Kind, Relation, Result, SqlState};
 
 use super::queued::{Author, Part};
 use super::replaced::Replaced;
-use super::{Permission, StagedWrite, parts_of, size_bytes};
+use super::{Lock, Permission, StagedWrite, parts_of, size_bytes};
 use crate::core::in_place;
 use crate::errors::unavailable;
 use crate::{Mark, Node, deadline};
@@ -34,13 +34,13 @@ const ADDED_VALUES: usize = 4;
 type SignedBatches = [(Arc<Relation>, RecordBatch)];
 
 impl Node {
-    /// Whether one write of `batches` had better be staged.
-    pub async fn is_long_write(&self, batches: &SignedBatches) -> bool {
-        self.is_long(&mut parts_of(batches)).await
+    /// Whether one write of `batches`, whose transaction has `lock`, had better be staged.
+    pub async fn is_long_write(&self, batches: &SignedBatches, lock: Option<&Lock>) -> bool {
+        self.is_long(&mut parts_of(batches), lock).await
     }
 
     /// Staging takes room before it frees any, even for deletes.
-    pub(super) async fn is_long(&self, parts: &mut [Part]) -> bool {
+    pub(super) async fn is_long(&self, parts: &mut [Part], lock: Option<&Lock>) -> bool {
         if parts.iter().map(Part::len).sum::<usize>() <= 1 {
             return false;
         }
@@ -48,7 +48,10 @@ impl Node {
         let upserts = || parts.iter().filter(|part| part.table.kind == Kind::UpsertTable);
         let by_values: f64 = upserts().map(|part| self.length_by_values(part)).sum();
         let by_replaced: f64 = upserts().map(|part| self.length_by_replaced(part)).sum();
-        by_values.max(by_replaced) > 1.0 && self.has_room_for_inserts()
+        // A client can't foresee what its write replaces. So that must not make it wait for other keys' locks, or deadlock.
+        let mut claimed = parts.iter().map(|part| part.table.id).chain(lock.into_iter().flat_map(Lock::tables));
+        let is_shared = |table| self.0.ingest.admission.lock().has_keys_locked(table, lock.map(Lock::number));
+        (by_values > 1.0 || by_replaced > 1.0 && !claimed.any(is_shared)) && self.has_room_for_inserts()
     }
 
     /// Its share of the longest write that is not staged.

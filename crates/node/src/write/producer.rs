@@ -168,7 +168,7 @@ impl Producer {
         let urgency = self.cadence.observe(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default(), unacknowledged + 1);
         let mut parts = super::parts_of(&batches);
         let staged = match &self.node {
-            Some(node) if node.is_long(&mut parts).await => {
+            Some(node) if node.is_long(&mut parts, None).await => {
                 self.stage(node, &batches[0], &sent, (seq, hash), forgets).await?
             }
             _ => None,

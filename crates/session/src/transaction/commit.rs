@@ -125,7 +125,7 @@ impl Transaction {
         // Once this is dropped, the tables that are still staged are swept up.
         let staging = self.frontend.stagings.begin(&self.node);
         let staged = self.stage(state, &mut writes, *staging).await?;
-        if self.node.is_long_write(&writes).await {
+        if self.node.is_long_write(&writes, state.lock.as_ref()).await {
             Box::pin(self.stage_at_commit(state, std::mem::take(&mut writes), &staged, false)).await?;
         }
         let alter = async |state: &State| {
@@ -218,7 +218,7 @@ impl Transaction {
         if writes.is_empty() && state.staged.is_none() {
             return Ok(());
         }
-        if self.node.is_long_write(&writes).await {
+        if self.node.is_long_write(&writes, state.lock.as_ref()).await {
             Box::pin(self.stage_at_commit(state, std::mem::take(&mut writes), &Created::new(), owners_check_keys))
                 .await?;
         }
