@@ -250,6 +250,7 @@ latter, so some that are named here are not in the history.
 - [741](741-what-did-the-build-wait-for.md) What did the build wait for?
 - [775](775-how-do-we-check-interleaved-transactions.md) How do we check interleaved transactions?
 - [780](780-what-did-the-fixes-cost.md) What did the fixes cost?
+- [781](781-how-were-the-contradictions-settled.md) How were the manual's contradictions settled?
 
 ## Bugs
 
