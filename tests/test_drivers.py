@@ -143,6 +143,8 @@ def test_sqlalchemy_reflects_indexes_that_store_nothing(alchemy):
     assert (inverted["column_names"], computed["column_names"]) == (["doc"], [None, "id"])
     assert computed["expressions"] == ["lower(name)", "id"]
     assert computed["dialect_options"]["postgresql_where"] == "id > 0"
+    numbered = "SELECT attnum, attname FROM pg_attribute WHERE attrelid = 'j'::regclass ORDER BY 1"
+    assert alchemy.exec_driver_sql(numbered).all() == [(1, "expr"), (2, "id")]
 
 
 def test_sqlalchemy_reflects_a_foreign_key_on_the_search_path_without_its_schema(alchemy):

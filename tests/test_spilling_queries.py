@@ -46,6 +46,15 @@ def test_distinct_values_are_counted(node):
     assert node.sql(f"SELECT count(DISTINCT s) FROM {T} t GROUP BY g % 2") == [(ROWS // 2,)] * 2
 
 
+def test_aggregates_beside_distinct_values_keep_no_text_or_narrow_sum_for_each(node):
+    node.sql("CREATE TABLE t (id INT, note TEXT)")
+    for number in range(100):
+        node.sql(f"INSERT INTO t VALUES ({number}, repeat(md5('{number}'), 32000))")
+    assert node.sql("SELECT count(DISTINCT id), length(max(note)) FROM t") == [(100, 1_024_000)]
+    rows = f"(SELECT g / 2 AS k, (g / 2 * 2 - 1) * {9 * 10**37}::NUMERIC AS n FROM generate_series(0, 3) g) u"
+    assert node.sql(f"SELECT count(DISTINCT k), sum(n::DECIMAL(38, 0)) FROM {rows}") == [(2, 0)]
+
+
 def test_every_kind_of_join_has_its_rows(node):
     x = f"(SELECT CASE WHEN g % 10 <> 0 THEN s END AS s, g FROM {T} t WHERE g % 3 <> 0) x"
     y = f"(SELECT s, g FROM {T} t WHERE g % 4 <> 0) y"

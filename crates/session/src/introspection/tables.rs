@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::{Arc, LazyLock};
 
 use arrow::array::{ArrayRef, BooleanArray, Int16Array, Int32Array, Int64Array, RecordBatch, StringArray};
-use arrow::datatypes::FieldRef;
+use arrow::datatypes::{DataType, Field, FieldRef};
 use datafusion::catalog::TableProvider;
 use datafusion::datasource::MemTable;
 use pgwire::api::Type;
@@ -101,8 +101,10 @@ impl Class<'_> {
 
     /// An index has only its key's.
     pub fn fields(&self) -> Vec<&FieldRef> {
+        // An index's expressions are never bound, so their types are not known.
+        static EXPRESSION: LazyLock<FieldRef> = LazyLock::new(|| Field::new("expr", DataType::Utf8, true).into());
         match self.on {
-            Some(on) => self.key().iter().map(|&column| &on.schema.fields()[column]).collect(),
+            Some(on) => self.elements().iter().map(|it| it.map_or(&*EXPRESSION, |at| &on.schema.fields()[at])).collect(),
             None => self.relation.schema.fields().iter().collect(),
         }
     }

@@ -4,6 +4,9 @@ use super::{Aggregate, Aggregator, Ids, Tree};
 use crate::SqlType;
 use crate::scalar::{Column, Scalar, build};
 
+/// Each value keeps a part of every other aggregate, so those must be few, and of a fixed size.
+const MAX_PARTS: usize = 6;
+
 impl Tree {
     /// These rows' `aggregates`, by way of a group for each distinct value.
     /// `None` unless all that have `DISTINCT` have it of one value, and the others can be made up from parts.
@@ -21,22 +24,27 @@ impl Tree {
 
         let (mut parts, mut wholes, mut counts) = (Vec::new(), Vec::new(), Vec::new());
         for (column, aggregate) in aggregates {
-            let (part, function) = (ids.copy(column), aggregate.function.clone());
-            let is_exact = matches!(column.data_type, SqlType::Int64 | SqlType::Decimal(..));
-            match function {
+            // A part of a sum may be larger than the whole.
+            let part = match (&aggregate.function, &column.data_type) {
+                (Aggregator::Sum, &SqlType::Decimal(_, scale)) => ids.column("", SqlType::WideDecimal(76, scale)),
+                _ => ids.copy(column),
+            };
+            match aggregate.function.clone() {
                 Aggregator::Pick { .. } | Aggregator::Other(..) => return None,
                 _ if aggregate.distinct && aggregate.args != [value.clone()] => return None,
-                _ if aggregate.distinct => {
+                function if aggregate.distinct => {
                     wholes.push((column.clone(), Aggregate::of(function, vec![each_value.scalar()])));
                     continue;
                 }
-                Aggregator::Sum if !is_exact => return None,
+                _ if parts.len() == MAX_PARTS || !part.data_type.arrow().is_primitive() => return None,
+                // It is to be rounded only once.
+                Aggregator::Sum if column.data_type.is_floating() => return None,
                 Aggregator::Count => {
                     let sum = ids.copy(column);
                     counts.push((column.clone(), build::coalesce(sum.scalar(), build::literal(0_i64))));
                     wholes.push((sum, Aggregate::of(Aggregator::Sum, vec![part.scalar()])));
                 }
-                _ => wholes.push((column.clone(), Aggregate::of(function, vec![part.scalar()]))),
+                function => wholes.push((column.clone(), Aggregate::of(function, vec![part.scalar()]))),
             }
             parts.push((part, aggregate.clone()));
         }
