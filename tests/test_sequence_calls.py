@@ -117,6 +117,7 @@ def test_a_timeout_stops_a_statement_that_sets_a_sequence_for_each_row(db):
         "SELECT (SELECT setval('s', 50)) FROM empty",
         "SELECT * FROM empty LEFT JOIN (SELECT setval('s', 50)) q ON true",
         "UPDATE empty SET id = (SELECT setval('s', 50))",
+        "SELECT * FROM (SELECT setval('s', n) FROM generate_series(1, 3) n) q LIMIT 1",
     ],
 )
 def test_a_setval_that_postgresql_would_skip_is_refused(db, statement):
@@ -134,6 +135,8 @@ def test_a_setval_that_postgresql_would_skip_is_refused(db, statement):
         "WITH a AS (SELECT setval('s', 50)), b AS (SELECT setval('r', max(id)) FROM t) SELECT * FROM a, b",
         "SELECT setval('s', id) FROM t UNION ALL SELECT setval('r', 50) WHERE EXISTS (SELECT FROM t)",
         "SELECT setval('s', id) FROM t WHERE setval('r', id) > 0",
+        "SELECT setval('s', n), setval('r', n) FROM generate_series(1, 50) n ORDER BY n DESC LIMIT 1",
+        "SELECT * FROM (SELECT setval('s', max(id)), setval('r', 50) FROM t) q LIMIT 100",
     ],
 )
 def test_one_query_sets_several_sequences(db, query):

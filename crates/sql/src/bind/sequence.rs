@@ -152,6 +152,7 @@ fn may_skip_setting(operator: &Tree) -> bool {
             }
             _ => sets_a_sequence(input),
         },
+        Tree::Top { input, top } => top.limit.is_some() && !is_single(input) && sets_a_sequence(input),
         Tree::Join(join) => {
             sets_a_sequence(&join.right) && !has_a_row(&join.left) || sets_a_sequence(&join.left) && !keeps_left(join)
         }
@@ -167,6 +168,16 @@ fn has_a_row(tree: &Tree) -> bool {
         Tree::Map { input, .. } | Tree::Window { input, .. } => has_a_row(input),
         Tree::Top { input, top } => top.offset == 0 && top.limit != Some(0) && has_a_row(input),
         Tree::Join(join) => keeps_left(join) && has_a_row(&join.left),
+        _ => false,
+    }
+}
+
+/// Whether it has at most one row.
+fn is_single(tree: &Tree) -> bool {
+    match tree {
+        Tree::Rows { rows, .. } => rows.len() < 2,
+        Tree::Reduce { keys, .. } => keys.is_empty(),
+        Tree::Map { input, .. } => is_single(input),
         _ => false,
     }
 }
