@@ -104,7 +104,9 @@ impl Class<'_> {
         // An index's expressions are never bound, so their types are not known.
         static EXPRESSION: LazyLock<FieldRef> = LazyLock::new(|| Field::new("expr", DataType::Utf8, true).into());
         match self.on {
-            Some(on) => self.elements().iter().map(|it| it.map_or(&*EXPRESSION, |at| &on.schema.fields()[at])).collect(),
+            Some(on) => {
+                self.elements().iter().map(|it| it.map_or(&*EXPRESSION, |at| &on.schema.fields()[at])).collect()
+            }
             None => self.relation.schema.fields().iter().collect(),
         }
     }
