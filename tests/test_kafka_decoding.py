@@ -190,6 +190,13 @@ def test_an_old_row_that_may_be_only_an_index_does_not_vouch_for_a_null(read, is
     assert (read(columns, events, envelope="debezium", decimals="base64") is None) == is_repeat
 
 
+@pytest.mark.parametrize("old", [{"m": 0}, {"name": None, "m": None, "v": None}, {"name": "x" * 2500, "m": 0, "v": None}])
+def test_nor_does_one_that_is_only_a_key_which_has_not_changed(read, old):
+    stored = {"id": 1, "name": "x" * 2500, "m": 3, "v": [0.5] * 999}
+    events = [{"op": "c", "after": stored}, {"op": "u", "before": {"id": 1} | old, "after": stored | {"v": None}}]
+    assert "may stand for" in read("id INT PRIMARY KEY, name TEXT, m INT, v FLOAT8[]", events, envelope="debezium")
+
+
 def test_a_json_string_stays_one_from_a_debezium_sink_to_a_source(node, broker):
     topic, columns = broker.topic(), "(id INT PRIMARY KEY, doc JSONB, raw BYTEA, price NUMERIC, at TIMESTAMP(3))"
     node.sql(f"""CREATE TABLE t {columns}; INSERT INTO t VALUES (1, '"12"', 'ab', 1.50, '2024-02-29 01:02:03.4')""")

@@ -167,6 +167,28 @@ def test_that_holds_beside_values_that_are_checked_exchanged_or_spelled_anew(nod
     assert server.sql("SELECT * FROM t ORDER BY 1") == rows
 
 
+def test_such_a_foreign_key_may_refer_to_the_sinks_own_key(node, server):
+    server.sql('CREATE TABLE t (id INT PRIMARY KEY, "Parent" INT REFERENCES t ON DELETE CASCADE)')
+    node.sql('CREATE TABLE t (id INT PRIMARY KEY, "Parent" INT); INSERT INTO t VALUES (1, NULL), (2, 1), (3, 2)')
+    create(node, server)
+    wait_delivered(node)
+    node.sql("DELETE FROM t WHERE id > 1; INSERT INTO t VALUES (4, 1)")
+    assert delivered(node, server) == [(1, None), (4, 1)]
+    node.sql("DELETE FROM t WHERE id = 1")
+    assert "would change a row" in failure(node)
+
+
+def test_many_rows_may_come_and_go_at_once_beside_such_a_key(node, server):
+    server.sql("CREATE TABLE t (id INT PRIMARY KEY, boss INT REFERENCES t ON DELETE CASCADE); CREATE INDEX ON t (boss)")
+    node.sql("CREATE TABLE t (id INT PRIMARY KEY, boss INT)")
+    node.sql("INSERT INTO t SELECT n, nullif(n / 2, 0) FROM generate_series(1, 200000) n")
+    create(node, server)
+    wait_delivered(node)
+    server.sql("ANALYZE t")
+    node.sql("DELETE FROM t WHERE id > 100000; INSERT INTO t SELECT n, 1 FROM generate_series(300001, 400000) n")
+    assert delivered(node, server, "count(*), max(id)") == [(200_000, 400_000)]
+
+
 def test_a_column_that_comes_to_round_gets_no_value(node, server):
     for side in (node, server):
         side.sql("CREATE TABLE t (id INT PRIMARY KEY, v NUMERIC)")
@@ -307,8 +329,11 @@ def test_it_is_filled_again_if_a_rewrite_has_changed_its_values_and_only_then(no
     rows = delivered(node, server, "id, v")
     server.sql("UPDATE t SET remark = 'kept'")
     server.sql("ALTER TABLE t ALTER id TYPE BIGINT, ALTER v TYPE NUMERIC(10, 3), ALTER at TYPE TIMESTAMPTZ")
+    # Otherwise the sink may have delivered the latest time already.
+    node.sql("CREATE TABLE later (n INT)")
     assert delivered(node, server, "remark") == [("kept",)] * 2
     server.sql("TRUNCATE t; INSERT INTO t VALUES (1, 0), (2, 0)")
+    node.sql("DROP TABLE later")
     assert delivered(node, server, "id, v") == rows
     server.sql("TRUNCATE t; INSERT INTO t VALUES (1, 0), (2, 0), (3, 0)")
     eventually(lambda: "has not written" in failure(node))

@@ -106,11 +106,11 @@ def test_a_full_partition_that_is_attached_and_detached_unseen_is_missing_at_no_
     assert first_row_after_a_brief_attachment(source, unseen(source)) in [("attached", 1), ("detached", None)]
 
 
-def create_beside_an_older_dead_row(source, unseen):
+def create_beside_an_older_dead_row(source, unseen, setup=BESIDE_ROOT, older=f"{ATTACH}; {DETACH}"):
     """Gives the context `unseen`, at whose start that row is removed."""
-    source.publish(BESIDE_ROOT, VIA_ROOT)
+    source.publish(setup, VIA_ROOT)
     source.upstream.sql("SELECT pg_create_logical_replication_slot('other', 'pgoutput')")
-    source.upstream.sql(f"{ATTACH}; {DETACH}")
+    source.upstream.sql(older)
     source.node.sql(source.statement())
     [(now,)] = source.upstream.sql("SELECT pg_current_xact_id()::text::int8")
 
@@ -135,6 +135,16 @@ def create_beside_an_older_dead_row(source, unseen):
 def test_an_older_dead_row_that_goes_while_the_source_is_away_hides_no_new_one(source):
     unseen = create_beside_an_older_dead_row(source, Following.paused)
     assert first_row_after_a_brief_attachment(source, unseen) in [("attached", 1), ("detached", None)]
+
+
+def test_nor_does_it_hide_an_entry_that_the_statistics_have_yet_to_count(source):
+    [(database,)] = source.upstream.sql("SELECT current_database()")
+    source.upstream.sql(f"ALTER DATABASE {database} SET track_counts = on")
+    briefly = "ALTER PUBLICATION p ADD TABLE r; {}; ALTER PUBLICATION p DROP TABLE r".format
+    setup = f"{UNDER_ROOT}; INSERT INTO t VALUES (1)"
+    with create_beside_an_older_dead_row(source, Following.paused, setup, briefly("SELECT")):
+        source.upstream.sql("SET track_counts = off; " + briefly("TRUNCATE r"))
+    source.check_equal()
 
 
 def test_a_source_goes_on_while_a_partition_is_being_attached(source):

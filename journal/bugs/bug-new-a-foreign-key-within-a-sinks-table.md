@@ -8,9 +8,9 @@
 
 **Fix:** For such a table they are parts of one statement. That also looks for rows which still refer to a value that goes, and the sink then rolls back and waits. The keys are looked up for each time, since one may be added at any moment.
 
-A model that attacked this found three gaps. Rows that exchange a unique value still took several statements. A value that was only spelled anew, as `1.0` for `1`, did not count as going, though PostgreSQL acts on it.
+A model that attacked this found five gaps. The search for such rows took minutes after 100,000 deletions, in a nested loop, and is now made of set operations. The commonest key, one to the sink's own, made the statement ambiguous, since we had quoted names in two ways. Rows that exchange a unique value still took several statements. A value that was only spelled anew, as `1.0` for `1`, did not count as going, though PostgreSQL acts on it.
 And [our new checks of texts](bug-new-a-sinks-table-cut-its-texts.md) cut a snapshot into several `COPY`s, which made a tree's fail for ever. A snapshot's values are now checked on a second connection.
 
-**Test:** `test_a_foreign_key_within_its_table_neither_holds_it_up_nor_changes_a_row` and the next, in `tests/test_postgres_sink.py`.
+**Test:** `test_a_foreign_key_within_its_table_neither_holds_it_up_nor_changes_a_row` and the three after it, in `tests/test_postgres_sink.py`.
 
 **Cost:** One more round trip for each time with changes, which was not timed. A key that only one partition has, or that leads back through another table, counts as a trigger does: the sink finds its work when it next changes that row.

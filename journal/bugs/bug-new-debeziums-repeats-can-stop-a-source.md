@@ -8,8 +8,9 @@
 
 **Fix:** An old row with more than the key can't simply be taken as whole. We asked Debezium 3.7.1: under `REPLICA IDENTITY USING INDEX` it gives the index's columns, and makes up a zero or the default for each other one that is `NOT NULL`.
 But such a row comes only if a column of the index has changed, and then has that column's last value, which our table has too. So an update is doubted only if one of its changed columns has, as its old value, the one that we hold. A repeat's old values are older than ours.
+Our first form of this let an old row pass in which nothing had changed, and a model that attacked it lost an array. A key also comes unchanged if it is stored apart, so such a row, or one with a long value, proves nothing.
 
-**Still open:** A repeat still stops the source if such a column has since got its old value back, or is not declared here. Event and table are then just as after an update under an index.
+**Still open:** A repeat still stops the source if such a column has since got its old value back, or is not declared here. So it does if the update only replaced NULLs, or the row has a value of 128 bytes. Event and table are then just as after an update under an index.
 The position in `source` could tell them apart, but it starts again when the upstream is replaced, and a new event that passed for a repeat would store its NULL in silence.
 
 **Test:** `test_debezium_may_send_whole_rows_twice` and the next, in `tests/test_kafka_decoding.py`. What is open is in `tests/known_bugs/test_debezium.py`.

@@ -27,7 +27,8 @@ A row that is being inserted looks dead too. An `ATTACH` may take hours, so a ru
 
 A lifted filter is also seen directly: from each announcement of a table in the log to a later look, its rows are sent back for the server to judge.
 
-**Still open:** Dead rows can be counted, but not told apart. An older one that goes hides a new one. So after any reconnection older ones excuse nothing, unless the statistics are there and have not moved.
+**Still open:** Dead rows can be counted, but not told apart. An older one that goes hides a new one. So after any reconnection older ones excuse nothing.
+We first made an exception if the statistics had not moved, and a model that attacked it hid an entry behind late ones. It now holds only for partitions. Those are dropped daily, and a missed one is wrong only at the times that it was attached.
 A running source can't be so strict, or one dropped partition would have it reload again and again. It misses a partition or an entry that comes and goes between the very two looks between which an older one's row is cleaned up.
 It also learns late of a partition that comes and goes between two looks while another `ATTACH` is open.
 

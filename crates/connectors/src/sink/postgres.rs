@@ -9,7 +9,8 @@ mod owner;
 mod statements;
 mod target;
 
-use arrow::array::{Array, AsArray, RecordBatch, StringArray};
+use arrow::array::{Array, AsArray, BooleanArray, RecordBatch, StringArray};
+use arrow::compute::nullif;
 use bytes::Bytes;
 use futures::SinkExt;
 use node::Time;
@@ -273,7 +274,11 @@ impl Destination for Table {
         }
         let texts = rows.columns()[..self.width].iter().map(|column| sql::convert(column, &SqlType::Text));
         let texts = Vec::from_iter(texts.collect::<Result<Vec<_>>>()?.iter().map(|texts| texts.as_string().clone()));
+        // What the first release has cut must still be able to go.
+        let is_retracted = BooleanArray::from_iter(diffs(&rows).iter().map(|diff| Some(*diff < 0)));
         for (field, texts) in rows.schema_ref().fields().iter().zip(&texts) {
+            let added = nullif(texts, &is_retracted)?;
+            let texts = added.as_string();
             if self.target.doubt(field, texts).is_some() {
                 if step.is_snapshot && self.second_client.is_none() {
                     self.second_client = Some(Self::prepared(connect(&self.options).await?, &self.statements).await?);

@@ -37,7 +37,7 @@ const OWN_SOURCE: &str = r#"{"connector":"deltrie""#;
 const MAX_REMEMBERED_SCHEMAS: usize = 8;
 /// What PostgreSQL leaves in a row of a value that it stores apart.
 const POINTER_BYTES: usize = 18;
-/// A key that is stored apart comes as an old row even if it has not changed.
+/// A replica identity comes as an old row even if it has not changed, if one of its values is stored apart.
 const MIN_LONG_KEY_BYTES: usize = 128;
 
 /// How each column is written.
@@ -64,7 +64,7 @@ pub struct Doubt {
     pub nulls: Vec<usize>,
     /// About the most that each value takes in the upstream's row, whether or not we have its column.
     pub value_bytes: Vec<usize>,
-    /// If it has an old row, and we can compare all of that which has changed: those columns, with their old values unless NULL.
+    /// The changed columns with their old values, unless those are NULL. `None` if they can't show that the old row is whole.
     pub replaced: Option<Vec<(usize, String)>>,
 }
 
@@ -204,16 +204,15 @@ impl Doubt {
         }
         let part = |name| event.get(name).map(|values| object(values.get())).transpose();
         let (before, after) = (part("before")?, part("after")?);
-        let mut replaced = (before.is_some() && after.is_some()).then(Vec::new);
+        let mut replaced =
+            before.as_ref().zip(after.as_ref()).filter(|(old, new)| old.0.len() == new.0.len()).map(|_| Vec::new());
         let old_values = before.iter().flat_map(|it| &it.0).enumerate();
         for (index, (Key(name), old)) in old_values.filter(|(_, (_, old))| old.get() != "null") {
             let column = columns.position(name, index);
             // An update that has a column's old value has its new one too.
             nulls.retain(|&it| Some(it) != column);
             let new = after.as_ref().and_then(|it| it.0.get(index)).filter(|(Key(same), _)| same == name);
-            let is_long_key =
-                old.get().len() >= MIN_LONG_KEY_BYTES && column.is_some_and(|it| columns.primary_key.contains(&it));
-            if is_long_key || new.is_none_or(|(_, new)| new.get() != old.get()) {
+            if old.get().len() >= MIN_LONG_KEY_BYTES || new.is_none_or(|(_, new)| new.get() != old.get()) {
                 let column = column.filter(|&it| !columns.table.is_generated(it));
                 match (&mut replaced, column.and_then(|it| Some((it, spellings[it].text(old).ok()??.into_owned())))) {
                     (Some(all), Some(value)) => all.push(value),
@@ -228,7 +227,7 @@ impl Doubt {
             _ => size_of::<i64>(),
         };
         let value_bytes = after.or(before).iter().flat_map(|it| &it.0).map(|(_, value)| size(value.get())).collect();
-        Ok((!nulls.is_empty()).then_some(Self { nulls, value_bytes, replaced }))
+        Ok((!nulls.is_empty()).then_some(Self { nulls, value_bytes, replaced: replaced.filter(|it| !it.is_empty()) }))
     }
 }
 

@@ -29,17 +29,9 @@ pub struct DeadRows {
 struct Count {
     /// A row that is being inserted counts too.
     rows: u64,
-    /// If there are any: how many deletions the statistics have for all that part of the catalog. A crash resets those.
+    /// If there are any: a number that changes with the deletions which the statistics have for all that part of the catalog, and
+    /// with their reset by a crash. It is zero without statistics.
     deletions: u64,
-}
-
-impl Count {
-    /// Older rows go once no slot needs them, which would hide as many new ones. So after an absence they excuse none, unless the
-    /// statistics show that nothing at all was deleted.
-    fn may_have_gained(self, before: Self, was_away: bool) -> bool {
-        let is_quiet = self.deletions == before.deletions && self.deletions > 0;
-        self.rows > if was_away && !is_quiet { 0 } else { before.rows }
-    }
 }
 
 impl DeadRows {
@@ -92,14 +84,23 @@ impl DeadRows {
     }
 
     /// What may have happened since there were those `before`. `was_away` says that this may be long ago.
+    ///
+    /// Older rows go once no slot needs them, which would hide as many new ones. So after an absence they excuse none. Only those of
+    /// partitions, which are dropped every day, still do if the statistics show no deletion at all.
     pub fn doubt(&self, before: &Self, was_away: bool) -> Option<&'static str> {
+        let is_quiet = self.partitions.deletions == before.partitions.deletions && self.partitions.deletions > 0;
+        let before = match was_away {
+            false => *before,
+            true if is_quiet => Self { partitions: before.partitions, ..Self::default() },
+            true => Self::default(),
+        };
         [
             (self.partitions, before.partitions, "a published root may have had another partition for a while"),
             (self.table_entries, before.table_entries, "a partition may have been published otherwise for a while"),
             (self.schema_entries, before.schema_entries, "a table's schema may have been published for a while"),
         ]
         .into_iter()
-        .find_map(|(now, before, why)| now.may_have_gained(before, was_away).then_some(why))
+        .find_map(|(now, before, why)| (now.rows > before.rows).then_some(why))
     }
 }
 
@@ -114,7 +115,8 @@ async fn least(upstream: &Upstream, table: &str, conditions: &[Option<String>]) 
             "SET LOCAL enable_seqscan = off; SET LOCAL max_parallel_workers_per_gather = 0; \
             SET LOCAL enable_indexscan = on; SET LOCAL enable_bitmapscan = off; {scan}; \
             SET LOCAL enable_indexscan = off; SET LOCAL enable_bitmapscan = on; {scan}; \
-            SELECT pg_stat_get_tuples_deleted('{table}'::regclass) * current_setting('track_counts')::bool::int"
+            SELECT current_setting('track_counts')::bool::int * coalesce(nullif(pg_stat_get_tuples_deleted('{table}'::regclass), 0) \
+                + (1e6 * extract(epoch FROM pg_stat_get_bgwriter_stat_reset_time()))::int8, 0)"
         );
         let answer = in_time(async { upstream.client.simple_query(&statements).await.map_err(|it| describe(&it)) });
         let unexpected =

@@ -162,14 +162,13 @@ impl Statements {
             |row: &str, columns: &[String]| Vec::from_iter(columns.iter().map(|it| format!("{row}.{it}"))).join(", ");
         let needed = references.iter().flat_map(|it| it.from.iter().chain(&it.to)).chain(&key).cloned();
         let needed = of("t", &Vec::from_iter(BTreeSet::from_iter(needed)));
-        // All its parts see the table as it was before.
-        let is_not_in =
-            |part: &str| format!("NOT EXISTS (SELECT FROM {part} p WHERE (p.tableoid, p.ctid) = (t.tableoid, t.ctid))");
+        // All its parts see the table as it was before. With `c` in it, this is asked only of rows that have a change's key.
+        let is_undeleted = "(t.tableoid, t.ctid, c.kind IS NULL) NOT IN (SELECT tableoid, ctid, false FROM deleted)";
         let (mut parts, mut counts) = (Vec::new(), Vec::new());
         for (kind, name) in KINDS.into_iter().zip(["deleted", "replaced", "updated", "inserted"]) {
             for &with_nulls in passes {
                 let change = match kind {
-                    Kind::Inserted => self.insert(with_nulls, &is_not_in("deleted")),
+                    Kind::Inserted => self.insert(with_nulls, is_undeleted),
                     Kind::AfterUpdate if matches!(updating, Updating::Afresh) => {
                         let [deletion, insertion] = self.update_afresh(with_nulls);
                         parts.push(deletion);
@@ -187,18 +186,15 @@ impl Statements {
             let named = of("t", &Vec::from_iter(BTreeSet::from_iter(key.iter().chain(to).cloned())));
             // PostgreSQL acts even on a value that is only spelled anew.
             let spelled = format!("ROW({})::text AS deltrie_text", of("t", to));
+            let (table, from, to) = (&self.table, of("t", from), of("gone", to));
+            // It can't foresee the parts' sizes, and might join two of them in a nested loop. A set operation never has one.
             format!(
-                " OR EXISTS (SELECT FROM
-                    (SELECT {named} FROM deleted t UNION ALL SELECT {named} FROM
-                        (SELECT {named}, {spelled} FROM replaced t EXCEPT SELECT {named}, {spelled} FROM updated t) t) gone,
-                    (SELECT true, t.tableoid, t.ctid, {needed} FROM {} t UNION ALL SELECT false, * FROM updated
-                        UNION ALL SELECT false, * FROM inserted) t (deltrie_is_old)
-                    WHERE ({}) = ({}) AND (NOT deltrie_is_old OR {} AND {}))",
-                self.table,
-                of("t", from),
-                of("gone", to),
-                is_not_in("deleted"),
-                is_not_in("replaced"),
+                " OR EXISTS (WITH gone AS (SELECT {named} FROM deleted t UNION ALL SELECT {named} FROM
+                        (SELECT {named}, {spelled} FROM replaced t EXCEPT SELECT {named}, {spelled} FROM updated t) t)
+                    SELECT WHERE EXISTS (SELECT t.tableoid, t.ctid FROM gone JOIN {table} t ON ({from}) = ({to})
+                        EXCEPT SELECT tableoid, ctid FROM deleted EXCEPT SELECT tableoid, ctid FROM replaced)
+                    OR EXISTS (SELECT {from} FROM (TABLE updated UNION ALL TABLE inserted) t WHERE ROW({from}) IS NOT NULL
+                        INTERSECT SELECT {to} FROM gone))"
             )
         };
         let would_act = String::from_iter(references.iter().filter(|it| it.acts).map(would_act));

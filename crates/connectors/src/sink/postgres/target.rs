@@ -2,6 +2,7 @@
 
 use arrow::array::StringArray;
 use arrow::datatypes::Field;
+use postgres_protocol::escape::escape_identifier;
 use sql::{Error, Result, SqlState, SqlType};
 use tokio_postgres::types::{Oid, Type};
 use tokio_postgres::{Client, Row};
@@ -25,7 +26,7 @@ const FIND_COLUMNS: &str = "
         FROM beneath JOIN pg_type ON oid = type WHERE typtype = 'd' OR typcategory = 'A')
     SELECT DISTINCT ON (attname) * FROM beneath ORDER BY attname, depth DESC";
 const FIND_SELF_REFERENCES: &str = "
-    SELECT array_agg(quote_ident(own.attname) ORDER BY place), array_agg(quote_ident(other.attname) ORDER BY place),
+    SELECT array_agg(own.attname::text ORDER BY place), array_agg(other.attname::text ORDER BY place),
         bool_or(confdeltype IN ('c', 'n', 'd') OR confupdtype IN ('c', 'n', 'd'))
     FROM pg_constraint, unnest(conkey, confkey) WITH ORDINALITY pair (own, other, place), pg_attribute own, pg_attribute other
     WHERE conrelid = to_regclass($1) AND confrelid = conrelid
@@ -93,7 +94,8 @@ impl Target {
     /// As they are now.
     pub async fn self_references(&self, client: &Client) -> Result<Vec<SelfReference>> {
         let found = client.query_typed(FIND_SELF_REFERENCES, &[(&self.table, Type::TEXT)]).await;
-        let reference = |row: Row| SelfReference { from: row.get(0), to: row.get(1), acts: row.get(2) };
+        let quoted = |names: Vec<&str>| names.into_iter().map(escape_identifier).collect();
+        let reference = |row: Row| SelfReference { from: quoted(row.get(0)), to: quoted(row.get(1)), acts: row.get(2) };
         Ok(found.map_err(|error| describe(&error))?.into_iter().map(reference).collect())
     }
 
