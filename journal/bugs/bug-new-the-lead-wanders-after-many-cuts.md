@@ -39,6 +39,18 @@ slow runs. It mended seed 8973, which is now an ordinary test, so the test below
 Its cuts take much longer than its one run showed. With 40 timings of their messages they took 37 to 569 s, and half took over two minutes. After ticks
 were [paced by who waits](../510-who-waits-for-a-tick.md) they took 36 to 347 s. The test now runs those 40.
 
+In the slowest of those, two timers coincide. A set of members that lacks data is given up after 5 s, and so is the lead, so each turn ends just as it tries its second set. We tried other values, and kept none.
+The scan had 2,267 other draws with a hung disk, of which 521 load shards slowly.
+
+| A set's try, and a turn | Worst of the 40 | Scan: 30 s or more | Not within 200 s |
+| --- | --- | --- | --- |
+| 5 s and 5 s, as it is | 347 s | 8 | 2 |
+| 1 s and 5 s | 84 s | 9 | 0 |
+| 1 s and 7 s | 64 s | 16 | 2 |
+
+A second may be too short for a real node to offer its shards, so we built the middle row with 5 s from the second round of sets on. Seed 2193 of `the_lead_does_not_stay_among_voters_that_each_miss_a_needed_node`
+then did not go on within its two minutes. Other timers only move the trouble. A coordinator would have to know what each voter reaches and holds, before it tries.
+
 **Test:** `crates/control/src/simulation/tests/cuts.rs`, `the_lead_soon_comes_to_a_voter_that_can_go_on`, which is expected to fail. Seed 4893 of
 `a_change_of_coordinator_does_not_prolong_the_search_after_many_cuts` shows the wrong leader being avoided.
 

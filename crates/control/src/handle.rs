@@ -284,6 +284,12 @@ impl Control {
         self.shell.meter.idle_percent.load(std::sync::atomic::Ordering::Relaxed)
     }
 
+    /// Comes before the sync of a checkpoint's file, and is kept until after it. It waits only while the disk is very slow.
+    pub async fn turn_to_sync(&self) -> impl Sized + use<'_> {
+        let meter = &self.shell.meter;
+        meter.spare_syncs.turn_for_snapshot(meter.typical_sync()).await
+    }
+
     /// Says which key hashes this node's disk has snapshots of. If it returns to the cluster, it is given those again.
     pub fn set_held(&self, held: repr::HashRanges) {
         self.shell.tell(Event::Held(held));

@@ -34,6 +34,7 @@ mod retention;
 mod shell;
 #[cfg(test)]
 mod simulation;
+mod spare_syncs;
 mod tick;
 mod topology;
 mod transfers;

@@ -16,6 +16,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 
 use crate::measurements::{PERIOD, WINDOW};
+use crate::spare_syncs::SpareSyncs;
 use crate::{Measurements, Space};
 
 /// A pause is seen as a sleep that overruns, so it is measured short by up to this much.
@@ -34,6 +35,7 @@ const HUNG_SYNC: Duration = Duration::from_millis(1500);
 #[derive(Default)]
 pub(crate) struct Meter {
     sync: Mutex<SyncTests>,
+    pub spare_syncs: SpareSyncs,
     /// For memory and for the disk, and the bytes that its workers store, as the node last said.
     pub space: Mutex<(Space, Space, u64)>,
     pub refuses_replicas: AtomicBool,
@@ -80,12 +82,17 @@ impl Meter {
             if last < SUSPICIOUS_SYNC || before >= SUSPICIOUS_SYNC {
                 tokio::time::sleep(DISK_TEST_GAP).await;
             }
+            self.spare_syncs.turn_to_test(self.typical_sync()).await;
             let meter = self.clone();
             let path = scratch.clone();
             if host::spawn_blocking(move || meter.time_sync(&path)).await.is_err() {
                 tokio::time::sleep(DISK_TEST_GAP).await;
             }
         }
+    }
+
+    pub fn typical_sync(&self) -> Duration {
+        self.sync.lock().typical()
     }
 
     fn time_sync(&self, scratch: &Path) {
@@ -161,7 +168,7 @@ impl Meter {
             cores_taken_percent: percent(|times| times.taken_by_others),
             cores_idle_percent: percent(|times| times.idle),
             traffic_mb_per_s: (traffic_bytes as f64 / 1e6 / total(|times| times.elapsed).as_secs_f64()) as u32,
-            sync_ms: self.sync.lock().typical().as_millis() as u32,
+            sync_ms: self.typical_sync().as_millis() as u32,
             round_trip_ms: 0,
             memory,
             disk,

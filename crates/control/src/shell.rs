@@ -344,6 +344,7 @@ impl Shell {
                 }
             }
             membership::Action::Direct(directive) => {
+                self.meter.spare_syncs.follow(&directive);
                 if state.directives.take_if(|directives| directives.try_send(directive).is_err()).is_some() {
                     tracing::warn!("this node no longer follows its directives, so it takes no more part");
                 }

@@ -23,7 +23,7 @@ use crate::{Incarnation, Member, NodeId, Topology};
 /// A link that breaks twice within this time is not going to mend by itself.
 const MEMORY: Duration = Duration::from_secs(60);
 /// In a cluster of up to this many nodes, a break has every one ping every other.
-const MAX_FULL_SURVEY: usize = 32;
+pub(super) const MAX_FULL_SURVEY: usize = 32;
 /// Nearly all the links of such a cluster. A successor finds any further cuts by itself.
 const MAX_INHERITED_CUTS: usize = 480;
 

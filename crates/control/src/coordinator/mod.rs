@@ -105,6 +105,7 @@ pub(crate) struct Coordinator {
     heartbeat: Every,
     read_clocks: Every,
     survey: Every,
+    ask_laggards: Every,
     review_is_timed: bool,
     /// The uptime at the last beat.
     last_beat: Option<Duration>,
@@ -143,6 +144,7 @@ impl Coordinator {
             heartbeat: Every::default(),
             read_clocks: Every::default(),
             survey: Every::default(),
+            ask_laggards: Every::default(),
             review_is_timed: false,
             last_beat: None,
             cut_off: None,
@@ -226,6 +228,7 @@ impl Coordinator {
         self.stragglers.watch(awake, now.uptime, topology, progress);
         if let Phase::Running(run) = &mut self.phase {
             run.report_stragglers(self.stragglers.reported());
+            run.set_slow_disk(self.stragglers.is_any_disk_failing);
         }
     }
 
@@ -241,6 +244,11 @@ impl Coordinator {
                 suspects(&topology, node).for_each(|address| self.roster.probe_silent(awake, address, out));
             }
             self.concerns.stall.watch(awake, run.awaited(), &topology, &mut self.roster, out);
+            let laggards =
+                Vec::from_iter(topology.members.iter().filter(|it| self.concerns.stall.must_ping(&it.address)));
+            if !laggards.is_empty() && self.ask_laggards.due(awake, self.roster.time_limit() / 3) {
+                out.extend(laggards.into_iter().map(|laggard| self.notice_for(awake, laggard)));
+            }
         }
         if let Some(topology) = self.topology_to_survey().cloned() {
             self.concerns.links.survey(awake, &topology, &self.roster);
@@ -414,7 +422,8 @@ impl Coordinator {
         } else {
             notice.reason = "a new generation is being formed".into();
         }
-        if let Some(topology) = self.topology_to_survey().filter(|_| !excluded) {
+        let of_laggard = self.ledger.topology.as_ref().filter(|_| self.concerns.stall.must_ping(&member.address));
+        if let Some(topology) = self.topology_to_survey().or(of_laggard).filter(|_| !excluded) {
             let peers = self.concerns.links.to_survey(topology, member);
             notice.must_reach.extend(peers.into_iter().map(|peer| topology.member(peer).address.clone()));
         }

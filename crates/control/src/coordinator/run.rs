@@ -112,6 +112,10 @@ impl Run {
         self.feed.stragglers = stragglers.to_vec();
     }
 
+    pub fn set_slow_disk(&mut self, has_slow_disk: bool) {
+        self.pace.has_slow_disk = has_slow_disk;
+    }
+
     pub fn silent_children(&self, now: Duration, limit: Duration) -> Vec<NodeId> {
         self.children.silent(now, limit).collect()
     }

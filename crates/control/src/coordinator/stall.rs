@@ -4,6 +4,9 @@
 //! is behind the rest for long, or again and again, it is at fault. Failing that, the work may just be large, and the
 //! generation is started afresh only after a much longer wait, which doubles each time. The wait is short if a few
 //! disks hang, since that is no matter of work. Nodes that finish each step, but slowly, are for [`super::stragglers`].
+//!
+//! The ends of a cut link are behind too, and that takes over 6 s to be reported. So a node's time counts from the roll call
+//! that finds it behind. Only if it shows that it reaches every member does it count from the tick's opening.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -12,6 +15,7 @@ use exchange::Address;
 use repr::{Generation, HashRange, HashRanges, Time};
 
 use super::Action;
+use super::links::MAX_FULL_SURVEY;
 use super::roster::{Offence, Roster};
 use super::run::Awaited;
 use crate::clock::Every;
@@ -43,6 +47,8 @@ pub(super) struct Stall {
     /// The step that was overdue at the last roll call.
     asked_about: Option<Time>,
     laggards: Vec<Address>,
+    /// Those that have been among a few behind at every roll call since then, all about one tick.
+    behind_since: BTreeMap<Address, Duration>,
     /// The share of its limit for which each node has kept the others waiting, in whatever steps and generations.
     blamed: BTreeMap<Address, f64>,
     hopeless: bool,
@@ -117,8 +123,10 @@ impl Stall {
         self.blame(now, limits(recovering).minority, topology, roster);
 
         let Some(overdue) = awaited.filter(|awaited| now >= awaited.since + OVERDUE) else {
+            self.behind_since.clear();
             return (self.hopeless, self.awaits_hung_disk) = (false, false);
         };
+        self.follow_laggards(now, overdue, asked_about == Some(overdue.time) && !recovering, topology, roster);
         self.asked_about = Some(overdue.time);
         topology.members.iter().for_each(|member| roster.probe(now, &member.address, out));
         let doubling = 1 << self.given_up.min(5);
@@ -145,6 +153,35 @@ impl Stall {
             }
         }
         self.blamed.retain(|_, share| (0.0..1.0).contains(share));
+    }
+
+    /// Evicts those that alone have kept a `tick` open for too long, though no link of theirs is cut.
+    fn follow_laggards(
+        &mut self,
+        now: Duration,
+        tick: Awaited,
+        are_its: bool,
+        topology: &Topology,
+        roster: &mut Roster,
+    ) {
+        let members = &topology.members;
+        let are_few = are_its && self.laggards.len() <= members.len() / 2 && members.len() <= MAX_FULL_SURVEY;
+        let since = |laggard: &Address| (laggard.clone(), *self.behind_since.get(laggard).unwrap_or(&now));
+        self.behind_since = self.laggards.iter().filter(|_| are_few).map(since).collect();
+        let limit = limits(false).minority;
+        for (laggard, since) in &self.behind_since {
+            let reaches_all =
+                |it: &Status| members.iter().all(|peer| peer.address == *laggard || it.reached.contains(&peer.address));
+            // After a stall that all have shared, one is always the last.
+            if now >= (tick.since + limit).max(*since + limit / 2) && roster.answer(laggard).is_some_and(reaches_all) {
+                roster.ban(now, laggard, Offence::Stalled);
+            }
+        }
+    }
+
+    /// Whether a member should show whom it reaches.
+    pub fn must_ping(&self, member: &Address) -> bool {
+        self.behind_since.contains_key(member)
     }
 
     /// What the generation is waiting for, and which shards are missing.

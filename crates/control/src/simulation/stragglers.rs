@@ -272,16 +272,13 @@ fn a_disk_that_goes_on_hanging_after_a_stall_that_all_shared_is_evicted() {
     }
 }
 
-/// Known to fail. Its six seconds start only once the tick is overdue, and the members have been asked about it.
 #[test]
-#[should_panic(expected = "it was evicted late")]
 fn a_node_that_leaves_a_tick_unfinished_is_evicted_after_about_six_seconds() {
     let mut world = loaded(shape(3));
     let member = (world.log.leader.unwrap() + 1) % 3;
     world.machine(member).work = ms(100_000);
     let took = world.time_until(|world| !world.is_member(member));
-    assert!(took < ms(10_000), "it stayed for {took:?}");
-    assert!(took < ms(7_000), "it was evicted late, after {took:?}");
+    assert!((ms(5_500)..ms(7_000)).contains(&took), "it was evicted after {took:?}");
 }
 
 #[test]

@@ -215,7 +215,9 @@ async fn save(core: &Arc<Replication>, shard: &Shard, checkpoints: Checkpoints, 
         saving = blocking(move || turns::in_turn(&core.memory, || saving.step(&core)).map(|()| saving)).await?;
     }
     let owner = core.clone();
+    let turn = core.control.turn_to_sync().await;
     blocking(move || saving.finish(&owner)).await?;
+    drop(turn);
     if as_base {
         let needing_bases = &mut core.keeping.lock().needing_bases;
         *needing_bases = needing_bases.difference(&range.into());

@@ -88,7 +88,11 @@ pub async fn fetch(
                 pace(core, shard.range, wanted, section.len()).await;
                 Some(blocking(move || writer.copy(section).map(|()| writer)).await?)
             }
-            (Item::End, Some(writer)) => blocking(move || writer.finish_copy().map(|()| None)).await?,
+            (Item::End, Some(writer)) => {
+                let _turn =
+                    if let Wanted::Pending(_) = wanted { Some(core.control.turn_to_sync().await) } else { None };
+                blocking(move || writer.finish_copy().map(|()| None)).await?
+            }
             _ => bail!("its parts are out of order"),
         };
     }

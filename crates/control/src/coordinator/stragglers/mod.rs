@@ -75,6 +75,8 @@ pub(super) struct Stragglers {
     late_until: Duration,
     are_ticks_late: bool,
     are_ticks_stalled: bool,
+    /// Among the members.
+    pub is_any_disk_failing: bool,
     last_watch: Option<Duration>,
     /// The uptime at which this node's own disk was last failing before it was elected. It has seen no other's until then.
     pub own_disk_failed_at: Option<Duration>,
@@ -185,6 +187,7 @@ impl Stragglers {
         let recent = |member: &Member| self.recent_measurements(now, &member.address);
         let measured = Vec::from_iter(topology.members.iter().map(recent));
         let median = diagnosis::median(&Vec::from_iter(measured.iter().flatten().copied()));
+        self.is_any_disk_failing = measured.iter().flatten().any(Measurements::has_failing_disk);
         // Among a few, a median means nothing.
         let is_known = 2 * measured.iter().flatten().count() > measured.len();
 

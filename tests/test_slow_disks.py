@@ -1,0 +1,31 @@
+"""Writes go on beside a very slow disk that can't be left out."""
+
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+from harness.faults import with_slow_disk_switch
+
+# A checkpoint is due after 30 s, and its files need dozens of syncs.
+LASTS_S = 50
+
+
+def test_writes_go_on_through_a_checkpoint_while_one_of_two_disks_takes_a_second_to_sync(start_cluster):
+    cluster = start_cluster(nodes=2, workers=1)
+    switches = {node.address: with_slow_disk_switch(node) for node in cluster.nodes}
+    cluster.restart_all().wait_settled()[0].sql("CREATE TABLE t (s TEXT)")
+    # A follower's slow answers can cost the leader its term, which is a known issue.
+    switch = switches[cluster[0].status()["coordinator"]]
+    switch.touch()
+    end = time.monotonic() + LASTS_S
+
+    def write(node):
+        acknowledged = 0
+        while time.monotonic() < end:
+            node.sql("INSERT INTO t VALUES ('a')")
+            acknowledged += 1
+        return acknowledged
+
+    with ThreadPoolExecutor() as pool:
+        acknowledged = sum(pool.map(write, cluster.nodes))
+    switch.unlink()
+    assert cluster[0].sql("SELECT count(*) FROM t") == [(acknowledged,)]
