@@ -2,7 +2,7 @@
 
 import contextlib
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import psycopg
 from audit.liveness import DELIVERY_S, WAIT_S
@@ -83,3 +83,36 @@ def test_a_statement_that_has_worked_for_ten_seconds_when_an_outage_begins_is_an
     cluster[1].start()
     cluster[2].start()
     assert cluster.wait_ready()[0].sql("SELECT * FROM v") == [(200_000,)]
+
+
+def test_subscribers_to_a_trailing_view_outlast_a_short_failure(start_cluster):
+    cluster = start_cluster(workers=1).wait_settled()
+    coordinator = cluster[0].status()["coordinator"]
+    node, *others = sorted(cluster.nodes, key=lambda node: node.address != coordinator)
+    node.sql("CREATE TABLE t (n BIGINT)")
+    node.sql("CREATE MATERIALIZED VIEW v AS SELECT count(*) FROM t a, t b WHERE (a.n + b.n) % 7 = 0")
+    heard = set()
+
+    def stream(connection):
+        for _ in connection.cursor().stream("SUBSCRIBE v"):
+            heard.add(stream)
+
+    def fetch(connection):
+        connection.execute("BEGIN; DECLARE c CURSOR FOR SUBSCRIBE v")
+        while connection.execute("FETCH 10 FROM c").fetchall():
+            heard.add(fetch)
+
+    with node.connect() as first, node.connect() as second, ThreadPoolExecutor() as pool:
+        following = [pool.submit(stream, first), pool.submit(fetch, second)]
+        try:
+            eventually(lambda: len(heard) == 2 or any(each.done() for each in following))
+            node.sql("INSERT INTO t SELECT generate_series(1, 200000)")
+            others[0].kill()
+            others[1].pause()
+            time.sleep(2.5)
+            others[1].resume()
+            ended, _ = wait(following, timeout=WAIT_S)
+            assert [each.exception() for each in ended] == []
+        finally:
+            first.cancel()
+            second.cancel()

@@ -27,7 +27,7 @@ Three writers sent single rows for 90 s, once for each row of this table, in a d
 | Each sync | Before, with one writer | Now, with three |
 | --- | --- | --- |
 | 1 s, on all of three nodes | 5 of 10 failed, and the rest took 4 to 7 s | 3 of 60 failed, all at the start. The others mostly took 2 to 6 s. |
-| 2 s | 7 of 8 failed | 2 of 37 failed. The others took 4 to 12 s. |
+| 2 s | 7 of 8 failed | 2 of 38 failed. The others took 4 to 12 s. |
 | 3 s | 6 of 7 failed | 7 of 28 failed |
 
 **Still open.** From 2 s on, two ticks and two other syncs nearly fill the deadline. And as all disks become slow, the leader may lose its term: in 3 of 16 runs at 1 s, after which the election took 6 to 9 s.

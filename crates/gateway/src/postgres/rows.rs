@@ -168,6 +168,10 @@ impl Rows {
     /// Says whether there was one.
     async fn next_batch(&mut self, zone: &Zone) -> Result<bool> {
         self.columns.clear();
+        // Each fetch is a new request, but of an answer that has begun.
+        if self.unsent.end > 0 {
+            node::paced_by_client();
+        }
         let Some(batch) = self.batches.next().await else { return Ok(false) };
         let batch = self.check_rights().and(batch)?;
         if batch.num_rows() > 0 {

@@ -81,7 +81,7 @@ pub fn next_request() {
     set(if clock().arrived.is_some() { Clock::start() } else { Clock::default() });
 }
 
-/// Lets the next part of a staged write wait for as long as a new request would.
+/// Lets the next part of a staged write or of a subscription wait for as long as a new request would.
 pub(crate) fn next_part() {
     set(Clock { arrived: clock().arrived.map(|_| Instant::now()), waited: Duration::ZERO, ..clock() });
 }

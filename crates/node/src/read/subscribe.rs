@@ -268,7 +268,7 @@ impl Subscription {
                     yield change?;
                 }
                 // Not sooner: the wait for the first time counts with the waits to subscribe.
-                deadline::next_request();
+                deadline::next_part();
             }
             loop {
                 let hold = self.hold.clone();
@@ -292,7 +292,7 @@ impl Subscription {
                             yield Change { has_more: change.has_more || position < through, ..change };
                         }
                         hold.pass(position);
-                        deadline::next_request();
+                        deadline::next_part();
                     }
                 }
                 if let Some(time) = switch {
@@ -303,10 +303,10 @@ impl Subscription {
                     while let Some(change) = hold.during(changes.try_next()).await? {
                         yield change;
                     }
-                    deadline::next_request();
+                    deadline::next_part();
                 } else if std::mem::replace(&mut position, through) < through {
                     yield Change { time: through, complete: true, rows: no_rows.clone(), has_more: false };
-                    deadline::next_request();
+                    deadline::next_part();
                 }
             }
         };
