@@ -695,6 +695,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A subscriber resumed in another cluster](bugs/bug-new-a-subscriber-resumed-in-another-cluster.md)
 - [A subscriber resumed into another relation](bugs/bug-new-a-subscriber-resumed-into-another-relation.md)
 - [A subscriber waited out two outages](bugs/bug-new-a-subscriber-waited-out-two-outages.md)
+- [A subscriber was taken for an unanswered statement](bugs/bug-new-a-subscriber-was-taken-for-an-unanswered-statement.md)
 - [A subscription outran its rights](bugs/bug-new-a-subscription-outran-its-rights.md)
 - [A stream that had been superseded named an old number](bugs/bug-new-a-superseded-stream-names-an-old-number.md)
 - [A table made of a query rounded later writes](bugs/bug-new-a-table-made-of-a-query-rounded-later-writes.md)

@@ -128,7 +128,8 @@ impl Node {
         let staged = loop {
             let (table, signed) = &batch;
             let claimed = self.stage(&[table.id], permission.clone()).await;
-            deadline::next_request();
+            deadline::paced_by_client();
+            deadline::next_part();
             // The claim may have waited for a change of the table.
             let catalog = self.known_catalog();
             match (catalog.current(table.lineage).filter(|current| current.must_adopt(table, &sent)), claimed) {
