@@ -13,11 +13,20 @@ current with either input.
 This changes nothing for a real node, whose budget of a million rows already let empty passes grow so. With that budget for catch-ups
 all 16 seeds became current without the fix, and so did three seeds with failures six times as frequent.
 
-**Still open:** If each row costs a whole pass, which is half a second, and failures are three times as frequent, 42 seeds of 45 stay
-stale. A view waits until its inputs have reached the latest time, so a new one on top of those may not get built. Answers are right, and
-the views catch up when the failures stop.
+**A second fix:** A view moved only when its inputs could reach the latest time, so it stood still behind one that was always a little late. From the cluster's second version, a view that is built goes as far as its inputs' rounds do.
+The first row of the table below had been judged only by whether all views became current. By the stalest view's lag at the end of the faster storm, which has 432 ticks, this is a gain:
 
-**Tried** before the fix, with full input and seeds 0 to 3, 9 and 12:
+| Seed | Ticks behind, before | After |
+| --- | --- | --- |
+| 0 | 103 | 28 |
+| 1, with hot keys | 397 | 397 |
+| 2 | 151 | 25 |
+
+**Still open:** If each row costs a whole pass, which is half a second, and failures are three times as frequent, views don't become current. Why seed 1 gains nothing was not found.
+A new view still waits until its inputs have reached the latest time, since its other inputs may lack the history for an earlier one. Answers are right, and
+the views catch up when the failures stop. It is not the input alone that is too much: with the same steps and input and no failures, five seeds of five became current, as they did with those failures and a light input.
+
+**Tried** before the first fix, with full input and seeds 0 to 3, 9 and 12:
 
 | Change | Outcome |
 | --- | --- |
@@ -30,7 +39,7 @@ the views catch up when the failures stop.
 The last two give up the bound on a pass, which is what lets costly work outlast failures, and limits its memory. They succeed only
 because the test's rows take no time. Rows that really cost a pass each would make such a pass outlast the time between failures.
 
-**Test:** `crates/dataflow/tests/recomputation/main.rs`, `under_full_input_views_become_current_in_such_a_storm` and the next two.
+**Test:** `crates/dataflow/tests/recomputation/main.rs`, `under_full_input_views_become_current_in_such_a_storm` and the next three.
 `under_full_input_views_become_current_in_a_storm_three_times_as_fast` is expected to fail.
 
-**Cost:** None that we know of.
+**Cost:** While inputs lag, more rounds compete with builds. That was not measured.

@@ -14,6 +14,7 @@ use repr::{ArrangementId, RoundId, Time};
 
 use crate::fault::Result;
 use crate::linear::Clock;
+use crate::plan::Plan;
 use crate::round::{Links, Progress, Round};
 use crate::shards::{Arrangements, ViewState};
 use crate::tuning::Tuning;
@@ -85,18 +86,20 @@ impl Background {
     }
 
     /// Schedules the rounds that a generation begins with.
-    pub fn rebuild(&mut self, start: Time, tuning: Tuning, arrangements: &mut Arrangements) {
+    pub fn rebuild(&mut self, start: Time, plan: &Plan, tuning: Tuning, arrangements: &mut Arrangements) {
         self.start = start;
-        self.schedule(start, &BTreeSet::new(), tuning, arrangements);
+        self.schedule(start, &BTreeSet::new(), plan, tuning, arrangements);
         self.tasks.iter_mut().for_each(|task| task.round.is_rebuild = true);
     }
 
     /// Schedules a round to `now` for each waiting view whose inputs get there, unless some worker is still `busy` with
-    /// its last. A view that has backfills first has those closed, as far as its other key hashes reach.
+    /// its last. A view that has backfills first has those closed, as far as its other key hashes reach. Those
+    /// that read it go as far too, if they are built: while failures keep setting it back, it may never get to `now`.
     pub fn schedule(
         &mut self,
         now: Time,
         busy: &BTreeSet<ArrangementId>,
+        plan: &Plan,
         tuning: Tuning,
         arrangements: &mut Arrangements,
     ) {
@@ -107,13 +110,14 @@ impl Background {
                 continue;
             }
             let inputs = &shards.program.inputs;
-            let reaches_now = |input: &ArrangementId| {
-                arrangements[*input].view_state == ViewState::Live
-                    || scheduled.get(input).is_some_and(|(_, upper)| *upper == now)
+            let goal = |input: &ArrangementId| match arrangements[*input].view_state {
+                ViewState::Live => Some(now),
+                _ => scheduled.get(input).map(|(_, upper)| *upper),
             };
-            let upper = match shards.frontier {
-                Some(frontier) if !shards.backfills.is_empty() => frontier,
-                _ if inputs.iter().all(reaches_now) => now,
+            let upper = match (shards.frontier, inputs.iter().map(goal).fold(Some(now), Option::min)) {
+                (Some(frontier), _) if !shards.backfills.is_empty() => frontier,
+                (_, Some(goal)) if goal == now => now,
+                (Some(frontier), Some(goal)) if goal > frontier && !plan.awaits_current_inputs => goal,
                 _ => continue,
             };
             let awaited = inputs.iter().filter_map(|input| scheduled.get(input)).map(|(round, _)| *round).collect();

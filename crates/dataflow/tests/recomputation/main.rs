@@ -172,6 +172,13 @@ fn under_full_input_views_become_current_in_the_storm_of_seed_9() {
     assert_eq!(run_storm(9, FULL_INPUT), Outcome::Current);
 }
 
+#[test]
+fn views_follow_inputs_that_a_storm_keeps_behind() {
+    let (storm, mut seen) = (Storm { failures_a_worker: 6, ..FULL_INPUT }, Seen::default());
+    Simulation::run_storm(2, stormy(Tuning::default()), storm, &mut seen);
+    assert!(seen.last_lag_ticks <= 60, "{} of the storm's 432 ticks", seen.last_lag_ticks);
+}
+
 /// Known to fail. Each row takes a pass, and the passes that fit between two failures don't keep up with the input.
 /// The views are checked once the storm is over.
 #[test]

@@ -44,6 +44,8 @@ pub struct Seen {
     pub lagging: usize,
     pub increments: usize,
     pub lost_histories: usize,
+    /// Of the stalest view, when a storm ended.
+    pub last_lag_ticks: usize,
     /// Views that a worker took from snapshots, and brought up to date.
     pub restored_views: u64,
     /// Views that a worker went on building from where an earlier generation had stopped.
