@@ -9,6 +9,7 @@ import numpy as np
 import pyarrow as pa
 import pytest
 from harness import Producer, Subscriber, eventually
+from harness.faults import preload
 from harness.scales import DISK_SLACK, Scales, disk_bytes
 from test_state import assert_shrinks
 
@@ -78,3 +79,19 @@ def test_snapshots_under_such_churn_keep_what_a_subscriber_needs_to_resume(start
             heard += resumed.next().items()
     added = [((id,), 1) for id in range(LOT_ROWS, (steps + 1) * LOT_ROWS, 100)]
     assert sorted(heard) == sorted(added + [((id - LOT_ROWS,), -1) for (id,), _ in added])
+
+
+def test_new_keys_pass_another_tables_churn_that_waits_for_a_checkpoint(start_cluster):
+    cluster = start_cluster(nodes=1, workers=1, flags=["--copies", 1, "--memory", "2GiB"])
+    (stuck := cluster[0].dir.with_suffix(".stuck")).touch()
+    preload(cluster[0], "stuck_snapshots.c", f"STUCK_SNAPSHOTS={stuck}")
+    node = cluster.restart_all()[0]
+    node.sql(f"{TABLES['upserts']}; CREATE TABLE t (k BIGINT PRIMARY KEY, body TEXT)")
+    with Producer(node, "notes") as churning, Producer(node, "t") as inserting:
+        for number in range(4):
+            churning.write(number + 1, replacement("upserts", number * LOTS))
+        churning.send(5, replacement("upserts", 4 * LOTS))
+        for number in range(3):
+            last = inserting.write(number + 1, {"k": np.arange(25) + 25 * number, "body": BODIES[:25]})
+        assert last["time"] < churning.ack()["time"]
+    stuck.unlink()

@@ -20,6 +20,9 @@ With only those, a producer that did not wait for its acknowledgements still rea
 Shortening them whenever increments were large wrote more to bases than to the log under ordinary churn, and was undone.
 A worker that has lost half its live size asks for a checkpoint at once, and not after 10 s.
 
+A model that attacked this fix found that new keys for one table waited 5 s for another's churn, since any upsert may retract. Now only the tables wait that have lately retracted much, as the writer's node sees it in its own shards.
+So a table whose churn all falls on another node's shards is not slowed.
+
 Two nodes, debug builds, and a machine with three times as much work as cores, so the times are rough. The disk was weighed every 50 ms.
 
 | Load | Peak before | After | It took before | After |

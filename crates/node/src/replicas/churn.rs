@@ -5,11 +5,13 @@
 //! has died since the last may take about a third of it. An owner asks for a checkpoint at half of that, and at all of it has
 //! retracting writes wait. Each owner counts its own shards, which bounds every copy of them however uneven the load is.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use repr::Time;
+use repr::{ArrangementId, Time};
 
 const LIVE_BYTES_A_DEAD_BYTE: u64 = 3;
+/// The tables that retract least are not held back, as long as they make up no more than one part in so many.
+const SPARED_SHARE: u64 = 8;
 /// For all the copies on a disk, however little is live. It is part of the 32 MiB that a node may take beyond the bound.
 const SPARE_BYTES: u64 = 12 << 20;
 
@@ -29,16 +31,36 @@ pub struct Churn {
     dead_bytes: u64,
     /// What bases of the shards would take, when they were last weighed.
     live_bytes: u64,
+    /// What each table has retracted. It is halved whenever a checkpoint frees some.
+    by_table: BTreeMap<ArrangementId, u64>,
 }
 
 impl Churn {
-    pub fn note_tick(&mut self, time: Time, retracted_bytes: u64) {
-        self.ticks.extend((retracted_bytes > 0).then_some((time, 2 * retracted_bytes)));
-        self.dead_bytes += 2 * retracted_bytes;
+    pub fn note_tick(&mut self, time: Time, table: ArrangementId, retracted_bytes: u64) {
+        if retracted_bytes > 0 {
+            self.ticks.push_back((time, 2 * retracted_bytes));
+            self.dead_bytes += 2 * retracted_bytes;
+            *self.by_table.entry(table).or_default() += retracted_bytes;
+        }
+    }
+
+    /// Those whose writes are to wait, whichever owner is behind. This node's shards stand for all.
+    pub fn churned_tables(&self) -> BTreeSet<ArrangementId> {
+        let mut tables = BTreeSet::from_iter(self.by_table.iter().map(|(table, bytes)| (*bytes, *table)));
+        let mut spared_bytes = self.by_table.values().sum::<u64>() / SPARED_SHARE;
+        while let Some(left) = tables.first().and_then(|(bytes, _)| spared_bytes.checked_sub(*bytes)) {
+            spared_bytes = left;
+            tables.pop_first();
+        }
+        tables.into_iter().map(|(_, table)| table).collect()
     }
 
     /// This counts even if no snapshot could be written, so writes never wait for more than one checkpoint.
     pub fn note_saved(&mut self, saved: Time) {
+        if self.ticks.front().is_some_and(|(time, _)| *time <= saved) {
+            self.by_table.values_mut().for_each(|bytes| *bytes /= 2);
+            self.by_table.retain(|_, bytes| *bytes > 0);
+        }
         while let Some((_, bytes)) = self.ticks.pop_front_if(|(time, _)| *time <= saved) {
             self.dead_bytes -= bytes;
         }
@@ -66,11 +88,20 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_table_that_retracts_little_does_not_wait_for_the_churn_of_others() {
+        let mut churn = Churn::default();
+        for (table, bytes) in [(16, 0), (17, 100), (18, 1000), (19, 5000)] {
+            churn.note_tick(Time(1), ArrangementId(table), bytes);
+        }
+        assert_eq!(churn.churned_tables(), [18, 19].map(ArrangementId).into());
+    }
+
+    #[test]
     fn writes_wait_until_a_checkpoint_has_passed_enough_of_what_they_retracted() {
         let mut churn = Churn::default();
         churn.note_live(288 << 20);
         let backlogs = [1, 2, 3].map(|time| {
-            churn.note_tick(Time(time), 20 << 20);
+            churn.note_tick(Time(time), ArrangementId(16), 20 << 20);
             churn.backlog(3)
         });
         assert_eq!(backlogs, [Backlog::Small, Backlog::CallsForCheckpoint, Backlog::HoldsWritesBack]);

@@ -116,8 +116,10 @@ impl Replication {
 
     /// Counts what a tick retracts from this node's own shards, and has its vote ask for a checkpoint if that is due.
     pub fn note_tick(&self, time: repr::Time, tables: &[(SpineId, Batch)]) {
-        let chunks = tables.iter().flat_map(|(_, batch)| batch.chunks());
-        self.keeping.lock().churn.note_tick(time, chunks.map(|chunk| chunk.summary().retracted_bytes()).sum());
+        for (spine, batch) in tables {
+            let bytes = batch.chunks().iter().map(|chunk| chunk.summary().retracted_bytes()).sum();
+            self.keeping.lock().churn.note_tick(time, spine.table(), bytes);
+        }
         let backlog = self.backlog();
         if backlog == Backlog::HoldsWritesBack {
             self.keeping.lock().outrun_at = Some(Instant::now());
@@ -131,6 +133,12 @@ impl Replication {
     /// Whether retractions are so far ahead of the checkpoints that they should wait.
     pub fn is_outrun(&self) -> bool {
         self.backlog() == Backlog::HoldsWritesBack
+    }
+
+    /// The tables whose retractions must wait for a checkpoint.
+    pub fn paced_tables(&self) -> BTreeSet<repr::ArrangementId> {
+        let must_wait = self.progress.borrow().pressure.deletes == control::Headroom::AFTER_CHECKPOINT;
+        if must_wait { self.keeping.lock().churn.churned_tables() } else { BTreeSet::new() }
     }
 
     /// The size at which a tick is too full for writes that may retract. Three are sealed before the first can hold any back.
