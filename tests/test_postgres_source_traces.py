@@ -1,6 +1,7 @@
 """Changes upstream that are undone before a source looks, and leave only dead rows in the catalog."""
 
 import contextlib
+import time
 
 import psycopg
 import pytest
@@ -144,6 +145,19 @@ def test_nor_does_it_hide_an_entry_that_the_statistics_have_yet_to_count(source)
     setup = f"{UNDER_ROOT}; INSERT INTO t VALUES (1)"
     with create_beside_an_older_dead_row(source, Following.paused, setup, briefly("SELECT")):
         source.upstream.sql("SET track_counts = off; " + briefly("TRUNCATE r"))
+    source.check_equal()
+
+
+def test_nor_one_that_comes_and_goes_during_the_snapshot_which_it_has_caused(source):
+    earlier = "CREATE TABLE earlier AS SELECT generate_series(1, 1000000) AS n"
+    source.create(f"{UNDER_ROOT}; INSERT INTO t VALUES (1); {earlier}", VIA_ROOT.replace("marks", "earlier, marks"))
+    briefly = "ALTER PUBLICATION p ADD TABLE r WHERE (id > 5); {}; ALTER PUBLICATION p DROP TABLE r".format
+    with source.upstream.connect() as theirs:
+        while_paused(source, briefly("SELECT"), "CHECKPOINT")
+        deadline = time.monotonic() + 10
+        while time.monotonic() < deadline and not theirs.execute("SELECT FROM pg_stat_progress_copy").rowcount:
+            time.sleep(0.005)
+        theirs.execute(briefly("DELETE FROM t"))
     source.check_equal()
 
 

@@ -23,7 +23,7 @@ We had guessed that there was no other trace. But our own slot makes PostgreSQL 
 3. `EXPLAIN ANALYZE` of a bitmap scan gives the entries that it met in the index, and the rows that were alive. The difference counts the dead rows of one root in `pg_inherits`, and the source reloads when that grows.
 4. The same count, of the publication's entries. It also covers a case that the statistics had not been asked about: a partition that gets an entry of its own, with a filter, for a while.
 
-A row that is being inserted looks dead too. An `ATTACH` may take hours, so a running source leaves that count alone while one holds its locks. A snapshot is begun again if the count has grown, since it can't tell whether that was before its own moment.
+A row that is being inserted looks dead too. An `ATTACH` may take hours, so a running source leaves that count alone while one holds its locks. A snapshot is begun again if the count has grown, since it can't tell whether that was before its own moment. It counts again before it moves the slot, which frees the older rows.
 
 A lifted filter is also seen directly: from each announcement of a table in the log to a later look, its rows are sent back for the server to judge.
 

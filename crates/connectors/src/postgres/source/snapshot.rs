@@ -140,6 +140,11 @@ async fn copy_all(
         old.version != new.version || old.facts == new.facts && enums.is_none_or(|(old, new)| old.is_untouched_in(new))
     };
     check_unchanged(&outside, &published, |old, new| old.columns.iter().zip(&new.columns).all(prints_alike)).await?;
+    // To move the slot frees the older dead rows, which would then hide any new ones from the first review.
+    let shapes = Vec::from_iter(published.iter().map(|(shape, _)| shape));
+    if DeadRows::count(&outside, &shapes).await?.doubt(&dead, false).is_some() {
+        dead = DeadRows::default();
+    }
     // After a crash the slot may be back where it is now. Unless we know what lies between, that costs another snapshot.
     let quiet_since = outside.quiet_since(&slot, start).await.ok().flatten().unwrap_or(start);
     outside.advance_slot(&slot, start).await?;
