@@ -7,6 +7,7 @@ from concurrent.futures import ThreadPoolExecutor, wait
 import psycopg
 from audit.liveness import DELIVERY_S, WAIT_S
 from harness import eventually
+from harness.faults import with_slow_disk_switch
 from harness.network import Network, in_namespace
 
 COLUMNS = "SELECT count(*) - 2 FROM information_schema.columns WHERE table_name = '{}'"
@@ -116,3 +117,19 @@ def test_subscribers_to_a_trailing_view_outlast_a_short_failure(start_cluster):
         finally:
             first.cancel()
             second.cancel()
+
+
+def test_a_long_scan_is_not_refused_for_a_long_tick(start_cluster):
+    cluster = start_cluster(nodes=1, workers=1, flags=["--copies", 1])
+    switch = with_slow_disk_switch(cluster[0], seconds=5)
+    node = cluster.restart_all().wait_ready()[0]
+    node.sql("CREATE TABLE notes AS SELECT 'bob' || g AS name, 'call bob' AS body FROM generate_series(1, 500000) g")
+    with node.connect() as connection, ThreadPoolExecutor() as pool:
+        scanning = pool.submit(connection.execute, r"SELECT count(*) FROM notes WHERE body ~ ('\w{0,20}' || name)")
+        time.sleep(10.5)
+        switch.touch()
+        time.sleep(1)
+        switch.unlink()
+        wait([scanning], timeout=5)
+        connection.cancel()
+        assert isinstance(scanning.exception(), psycopg.errors.QueryCanceled)

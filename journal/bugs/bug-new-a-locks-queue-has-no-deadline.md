@@ -47,6 +47,7 @@ That holds in any wait, and through the parts of a staged write. Nobody knows ho
 | All the time for which a node is named as distant or pausing, within a minute of the first time in a generation | Without this, an `ALTER` beside a node 200 ms away passed 17 s in 2 runs of 16: no tick took a second, so none of its time was lost. Without the minute, no long statement could ever run in such a cluster. |
 | Otherwise only a stall that has lasted 3 s and is not over | A cut link takes 7 s to be found. But a long tick of a busy cluster must not end a statement afterwards. |
 | Not even that, once the statement has a write of over 250,000 rows or 32 MiB, or changes over 100 entries of the catalog | The tick may be its own. Such a statement can thus be late by the time that a failure takes to be found. |
+| Nor while it waits for a scan | A scan needs no tick. At first another client's long one got a healthy query refused. A scan can thus be as late. |
 
 **Its cost:** A long statement that loses 2 s to a failure in its first 15 s of work is now refused, or left in doubt, where it used to succeed. A takeover after a crash takes less than that.
 Producers, and answers that have begun, are as patient as before.

@@ -217,13 +217,13 @@ impl Core {
     /// Waits for `event` for as long as the cluster commits ticks, and through a failure for a bounded time.
     pub async fn patiently<T>(&self, event: impl Future<Output = T>) -> Result<T> {
         let wait = self.begin_wait();
-        self.unless_overdue(event, wait.began, |pulse, now| pulse.is_overdue(wait.began, now)).await
+        self.unless_overdue(event, wait.began, true, |pulse, now| pulse.is_overdue(wait.began, now)).await
     }
 
     /// Waits for an `event` that a tick or two will bring. After a failure, the deadline holds even while ticks go on.
     pub async fn in_time<T>(&self, event: impl Future<Output = T>) -> Result<T> {
         let wait = self.begin_wait();
-        self.unless_overdue(event, wait.began, |pulse, now| pulse.is_overdue_for_ticks(wait.began, now)).await
+        self.unless_overdue(event, wait.began, true, |pulse, now| pulse.is_overdue_for_ticks(wait.began, now)).await
     }
 
     pub(crate) fn begin_wait(&self) -> Wait {
@@ -238,7 +238,7 @@ impl Core {
     ) -> Result<T> {
         let wait = self.begin_wait();
         let is_overdue = |pulse: &Pulse, now| pulse.is_overdue_in_queue(wait.began, delay(), now);
-        let outcome = self.unless_overdue(turn, wait.began, is_overdue).await;
+        let outcome = self.unless_overdue(turn, wait.began, true, is_overdue).await;
         // Only other clients can have kept it for so long, and its own ticks are yet to come.
         if outcome.is_ok() && wait.began.elapsed() >= TIME_LIMIT + LAST_TRY {
             drop(wait);
@@ -248,11 +248,13 @@ impl Core {
         outcome.map_err(|outage| if is_ticking() { queued_too_long() } else { outage })
     }
 
-    /// The same for [`Work`], of which only the stalls count against the request's later steps.
-    pub async fn patiently_at_work<T>(&self, outcome: impl Future<Output = T>) -> Result<T> {
+    /// The same for [`Work`], of which only the stalls count against the request's later steps. Unless it `needs_ticks`,
+    /// only a failure that has been found makes it late, and not another client's long tick.
+    pub async fn patiently_at_work<T>(&self, outcome: impl Future<Output = T>, needs_ticks: bool) -> Result<T> {
         let wait = Wait::begin();
         let work = Work::begin(wait.began.elapsed(), &self.pulse.lock(), Instant::now());
-        let outcome = self.unless_overdue(outcome, wait.began, |pulse, now| work.is_overdue(pulse, now)).await;
+        let outcome =
+            self.unless_overdue(outcome, wait.began, needs_ticks, |pulse, now| work.is_overdue(pulse, now)).await;
         wait.end_at_total(work.lost(&self.pulse.lock(), Instant::now()));
         outcome
     }
@@ -261,6 +263,7 @@ impl Core {
         &self,
         event: impl Future<Output = T>,
         began: Instant,
+        needs_ticks: bool,
         is_overdue: impl Fn(&Pulse, Instant) -> bool,
     ) -> Result<T> {
         let (mut event, mut drained) = (pin!(event), self.drained.subscribe());
@@ -274,7 +277,8 @@ impl Core {
                 () = tokio::time::sleep_until(next_look.into()) => {}
             }
             let (pulse, now) = (*self.pulse.lock(), Instant::now());
-            if is_overdue(&pulse, now) || unanswered().is_some_and(|request| pulse.has_made_late(request, now)) {
+            let request = unanswered().map(|it| Unanswered { has_long_ticks: it.has_long_ticks || !needs_ticks, ..it });
+            if is_overdue(&pulse, now) || request.is_some_and(|request| pulse.has_made_late(request, now)) {
                 return Err(unavailable(self.why_waiting()));
             }
         }

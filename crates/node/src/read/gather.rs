@@ -297,7 +297,7 @@ impl Serving {
                     answers = first_rows_held(answers, serving.first_rows_are_due());
                 }
                 // Held rows are let go between two answers, and the wait must end then, as the reader may go away.
-                let mut answers = serving.clone().patiently_each(answers);
+                let mut answers = serving.clone().patiently_each(answers, false);
                 let moves = hot.moves_in(span.oldest(), span.through);
                 let mut moved = moves.then(|| Tally::within(scan.schema(), hashes)).transpose()?;
                 while let Some(answer) = answers.try_next().await? {
@@ -416,16 +416,17 @@ impl Serving {
     }
 
     fn ask_owners(self: Arc<Self>, question: Question, key_hashes: HashRanges) -> BoxStream<'static, Result<Rows>> {
-        self.clone().patiently_each(self.ask_until_answered(question, key_hashes, Uncounted::Hold))
+        self.clone().patiently_each(self.ask_until_answered(question, key_hashes, Uncounted::Hold), true)
     }
 
     /// The wait for each answer is part of the caller's request, however often the question must be put again.
     fn patiently_each(
         self: Arc<Self>,
         mut answers: BoxStream<'static, Result<Rows>>,
+        needs_ticks: bool,
     ) -> BoxStream<'static, Result<Rows>> {
         let answers = async_stream::try_stream! {
-            while let Some(rows) = self.core.patiently_at_work(answers.try_next()).await?? {
+            while let Some(rows) = self.core.patiently_at_work(answers.try_next(), needs_ticks).await?? {
                 yield rows;
             }
         };
