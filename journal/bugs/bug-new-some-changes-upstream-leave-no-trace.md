@@ -30,6 +30,7 @@ A lifted filter is also seen directly: from each announcement of a table in the 
 **Still open:** Dead rows can be counted, but not told apart. An older one that goes hides a new one. So after any reconnection older ones excuse nothing.
 We first made an exception if the statistics had not moved, and a model that attacked it hid an entry behind late ones. It now holds only for partitions. Those are dropped daily, and a missed one is wrong only at the times that it was attached.
 A running source can't be so strict, or one dropped partition would have it reload again and again. It misses a partition or an entry that comes and goes between the very two looks between which an older one's row is cleaned up.
+That is less rare if such changes follow each other within seconds. A model that made them in a loop, among faults, saw 6 of 179 missed. With the snapshot's second count and no trust in statistics for entries, 200 s of that loop still missed one, while the nodes were frozen. We did not isolate its cause.
 It also learns late of a partition that comes and goes between two looks while another `ATTACH` is open.
 
 **Test:** `tests/test_postgres_source_traces.py`, which runs without statistics. What is open is in `tests/known_bugs/test_hidden_traces.py`.
