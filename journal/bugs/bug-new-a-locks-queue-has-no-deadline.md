@@ -52,4 +52,13 @@ That holds in any wait, and through the parts of a staged write. Nobody knows ho
 **Its cost:** A long statement that loses 2 s to a failure in its first 15 s of work is now refused, or left in doubt, where it used to succeed. A takeover after a crash takes less than that.
 Producers, and answers that have begun, are as patient as before.
 
+**Still open:** The three audits do not pass. They ran twice, side by side, on a release build of e1b04181, at a low priority on a shared machine. With five to eight times as much work as cores, 15 requests were late,
+and service was refused with no failure too. With up to six times as much, no `ALTER` or view was late, and only these requests broke a promise. None was traced.
+
+| Seed | Late |
+| --- | --- |
+| 6402 | Two `COMMIT`s of contending transactions were given up by their clients after 20.1 s. No generation ended meanwhile. Each lock request counts its own slow ticks, which may be why the queue's rule missed them. |
+| 7601 | An `INSERT ... ON CONFLICT` was given up after 20.4 s, as the two other nodes came back with empty disks |
+| 7602 | Such a `COMMIT` got 40001 after 17.9 s, also within one generation |
+
 **Test:** `tests/test_lock_queues.py`, `tests/test_deadlines.py` and `crates/node/src/deadline/tests.rs`. At 2bf9115e, a statement that had worked for 10 s when two of three nodes were killed was answered after 20.1 s.
