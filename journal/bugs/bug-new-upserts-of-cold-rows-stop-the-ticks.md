@@ -8,6 +8,8 @@
 
 **Fix:** The [estimate of what a write replaces](bug-new-a-small-batch-retracts-more-than-fits.md) also counts the chunks that it must read, and times a few of those reads. A write that would read for over 3 s is staged, and a tick takes about a second's worth of others. The parts are cut in the order in which rows are stored, since each would otherwise read the whole table again.
 
+At first a part took rows from every shard, and was meant to read for 0.6 s. One then took 3.3 s, and the test failed twice. It now takes neighbouring rows of each worker, for 0.2 s.
+
 To let requests wait for a slow tick would still have stopped every other table. To stage whatever reads much, on any disk, would have made producers take turns on flash too.
 
 **Test:** `test_upserts_of_rows_on_a_slow_disk_do_not_stop_the_ticks` in `tests/test_spilling.py`. It now writes to another table meanwhile. It passed in 165 s with the disk slow throughout, and the disk is now slow for 20 s.

@@ -3,12 +3,14 @@
 //! Upserts can't be sorted beforehand as other writes are, since most of their cost is finding the rows that they replace. So
 //! they go in parts, each in an ordinary tick. A producer's number is saved in the tick that publishes them all.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use arrow::array::{RecordBatch, UInt32Array};
 use arrow::compute::take_record_batch;
-use repr::{HashRange, Time};
+use control::Shard;
+use repr::Time;
 use sql::{Altered, Catalog, Kind, Relation, Result, SqlState};
 
 use super::queued::{Author, Part};
@@ -26,6 +28,8 @@ const MAX_REPLACED_BYTES_A_WORKER: usize = 64 << 20;
 const MEMORY_BYTES_A_REPLACED_BYTE: usize = 16;
 /// Requests take a longer tick for a failure.
 const MAX_READ_TIME: Duration = Duration::from_secs(3);
+/// It is far less, since some parts find more than their share on disk, and merges read too.
+const PART_READ_TIME: Duration = Duration::from_millis(200);
 /// So that a part computes for about a tenth of a second.
 const MIN_PARTS: u32 = 5;
 /// A write also carries its count, its producer and its position.
@@ -67,16 +71,23 @@ impl Node {
         (local_bytes as f64 / max_bytes as f64).max(read_time.div_duration_f64(MAX_READ_TIME))
     }
 
-    /// The rows of `signed`, so that any that follow one another lie close together within each shard. Different parts then read
+    /// The rows of `signed`, so that any that follow one another lie close together on each worker. Different parts then read
     /// different chunks. The writes of one key keep their order.
     fn in_stored_order(&self, signed: &RecordBatch, key_hashes: &[u64]) -> Option<RecordBatch> {
         let local = self.0.core.progress.borrow().local_topology.clone()?;
-        let offset = |key_hash: u64| {
-            let shard = local.topology.shards_in(HashRange::new(key_hash, key_hash)).first()?.range;
-            Some(((u128::from(key_hash - shard.first) << u32::BITS) / shard.width()) as u32)
+        let shards = &local.topology.shards;
+        let mut counts = BTreeMap::new();
+        let rank = |shard: &Shard| {
+            *counts.entry((shard.owner.node, shard.owner.worker)).and_modify(|it| *it += 1).or_insert(0u32)
+        };
+        let ranks = Vec::from_iter(shards.iter().map(rank));
+        let place = |key_hash: u64| {
+            let index = shards.partition_point(|shard| shard.range.last < key_hash);
+            let range = shards.get(index)?.range;
+            Some((ranks[index], ((u128::from(key_hash - range.first) << u32::BITS) / range.width()) as u32))
         };
         let mut order = Vec::from_iter(0..signed.num_rows() as u32);
-        order.sort_by_cached_key(|&row| offset(key_hashes[row as usize]));
+        order.sort_by_cached_key(|&row| place(key_hashes[row as usize]));
         take_record_batch(signed, &UInt32Array::from(order)).ok()
     }
 
@@ -94,12 +105,13 @@ impl Node {
         for ((table, signed), whole) in batches.iter().zip(&wholes).filter(|(_, whole)| whole.len() > 0) {
             let (by_values, by_replaced) = (self.length_by_values(whole), self.length_by_replaced(whole));
             let bytes = size_bytes(signed.columns());
-            let reads_much = whole.replaced.is_some_and(|replaced| replaced.read_time >= MAX_READ_TIME / MIN_PARTS);
+            let by_reads = whole.replaced.unwrap_or_default().read_time.div_duration_f64(PART_READ_TIME);
             let reorder = || in_place(bytes, || self.in_stored_order(signed, whole.key_hashes()?));
-            let may_reorder = reads_much && self.memory().claim(bytes, Mark::Deletes);
+            let may_reorder = by_reads > 1.0 && self.memory().claim(bytes, Mark::Deletes);
             let signed = may_reorder.then(reorder).flatten().unwrap_or_else(|| signed.clone());
             let by_bytes = bytes as f64 / staged.part_bytes() as f64;
-            let row_share = by_bytes.max(f64::from(MIN_PARTS) * by_values.max(by_replaced)) / signed.num_rows() as f64;
+            let row_share = by_bytes.max(by_reads).max(f64::from(MIN_PARTS) * by_values.max(by_replaced))
+                / signed.num_rows() as f64;
             let part_rows = (row_share.recip() as usize).max(1);
             for first in (0..signed.num_rows()).step_by(part_rows) {
                 let slice = signed.slice(first, part_rows.min(signed.num_rows() - first));

@@ -320,7 +320,9 @@ impl StagedWrite {
             });
             match self.write_stream(table, &mut opposite.fuse(), after.is_some()).await? {
                 // A scan that is cut short is begun again, and finds only what is left.
-                Err(error) if has_found_any && [UNAVAILABLE, OUT_OF_RANGE].contains(&error.sqlstate) => {}
+                Err(error)
+                    if has_found_any
+                        && [UNAVAILABLE, OUT_OF_RANGE, sql::SqlState::OUT_OF_MEMORY].contains(&error.sqlstate) => {}
                 Ok(()) if is_incomplete => {}
                 outcome => return outcome.map(|()| removed),
             }
