@@ -248,6 +248,7 @@ def test_debeziums_avro_schema_gives_the_unit_of_a_time(node, read, registry):
         "no_day": ("DATE", "Date", 2_146_033_979, "infinity"),
         "second_day": ("DATE", "Timestamp", 86_400_000, "1970-01-02"),
         "since_midnight": ("INTERVAL", "Time", 1000, "00:00:01"),
+        "owed": ("INTERVAL", "MicroTime", -5400 * 10**6, "-01:30:00"),
         "noon": ("TIME", "NanoTime", 12 * 3600 * 10**9, "12:00:00"),
         "id": ("BIGINT PRIMARY KEY", "Timestamp", 5, "5"),
     }

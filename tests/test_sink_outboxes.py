@@ -121,7 +121,7 @@ def test_a_sink_whose_server_hangs_gets_an_outbox(start_cluster, postgres):  # n
     with psycopg.connect(postgres.url) as locker:
         locker.execute("LOCK v")
         rounds.write()
-        assert node.sql("SELECT state FROM system.sinks") == [("stalled",)]
+        eventually(lambda: node.sql("SELECT state FROM system.sinks") == [("stalled",)])
     wait_delivered(node)
     assert postgres.sql("SELECT * FROM v ORDER BY k") == rounds.rows(rounds.count, True)
 

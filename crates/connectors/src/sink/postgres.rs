@@ -37,6 +37,7 @@ pub(crate) struct Table {
     client: Client,
     options: Options,
     /// It checks a snapshot's doubtful values. Its rows may refer to each other, and so must all be in one `COPY`.
+    /// It must not touch the table, or it could wait behind someone who waits for the first.
     second_client: Option<Client>,
     target: Target,
     ownership: Ownership,
@@ -81,7 +82,7 @@ impl Table {
         let client = connect(options).await?;
         let target = Target::find(&client, name).await?;
         let statements = Statements::new(&target, columns, &key);
-        let client = Self::prepared(client, &statements).await?;
+        let client = Self::prepared(client, &statements.prepare()).await?;
         let ownership = Ownership::prepare(&client, &target).await?;
         let width = columns.schema.fields().len();
         Ok(Self {
@@ -99,8 +100,8 @@ impl Table {
         })
     }
 
-    async fn prepared(client: Client, statements: &Statements) -> Result<Client> {
-        client.batch_execute(&statements.prepare()).await.map_err(|error| describe(&error))?;
+    async fn prepared(client: Client, statements: &str) -> Result<Client> {
+        client.batch_execute(statements).await.map_err(|error| describe(&error))?;
         Ok(client)
     }
 
@@ -281,7 +282,8 @@ impl Destination for Table {
             let texts = added.as_string();
             if self.target.doubt(field, texts).is_some() {
                 if step.is_snapshot && self.second_client.is_none() {
-                    self.second_client = Some(Self::prepared(connect(&self.options).await?, &self.statements).await?);
+                    self.second_client =
+                        Some(Self::prepared(connect(&self.options).await?, statements::SETTINGS).await?);
                 }
                 self.target.check_values(self.second_client.as_ref().unwrap_or(&self.client), field, texts).await?;
             }

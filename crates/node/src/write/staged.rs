@@ -264,16 +264,17 @@ impl StagedWrite {
         is_undoing: bool,
     ) -> Result<()> {
         assert!(part.iter().all(|(table, _)| self.tables.contains(&table.id)), "only a claimed table is staged to");
-        if !is_undoing {
-            // A successor that is given up is dropped instead.
-            let catalog = self.node.known_catalog();
-            let lasting =
-                part.iter().filter(|(table, _)| catalog.current(table.lineage).is_some_and(|it| it.id == table.id));
-            self.undo_room.keep_for(&self.node, lasting.map(|(_, rows)| size_bytes(rows.columns())).sum())?;
-        }
         let ingest = &self.node.0.ingest;
         let author = Author::Statement { lock: None, condition };
         let (mut write, outcome) = ingest.prepare(parts_of(part), author, self.while_claimed()).await?;
+        if !is_undoing {
+            // A successor that is given up is dropped instead.
+            let catalog = self.node.known_catalog();
+            let is_lasting = |table: &Relation| catalog.current(table.lineage).is_some_and(|it| it.id == table.id);
+            let sent = part.iter().filter(|(table, _)| is_lasting(table)).map(|(_, rows)| size_bytes(rows.columns()));
+            let replaced = write.parts.iter().filter(|it| is_lasting(&it.table)).flat_map(|it| &it.replaced);
+            self.undo_room.keep_for(&self.node, sent.chain(replaced.map(|it| it.all_bytes)).sum())?;
+        }
         write.stage = Some(Stage { writer: self.writer.id, publishes: Vec::new() });
         // A staged retraction frees nothing yet. The room that is kept for deletes is left for undoing it.
         write.inserts = !is_undoing;

@@ -17,7 +17,8 @@ use crate::kernel::text_bytes;
 
 /// About how much text a batch should have.
 const BATCH_BYTES: usize = 256 << 10;
-const SAMPLE_BYTES: usize = 2 << 20;
+/// So much that a few long rows at the start don't pass for typical.
+const SAMPLE_BYTES: usize = 12 << 20;
 
 /// `None` unless `operator` is one that reads all its input before it gives a row, and may spill it.
 pub fn execute(operator: &Arc<dyn ExecutionPlan>, context: &Arc<TaskContext>) -> Option<Result<Rows>> {

@@ -250,7 +250,9 @@ impl<'a> Translation<'a> {
 fn time(text: &mut String, count: i64, unit: Unit) -> fmt::Result {
     match unit.micros(count) {
         Ok(micros @ 0..) => print::clock(text, micros.unsigned_abs()),
-        _ => write!(text, "{count} (out of range)"),
+        // MySQL's times are durations.
+        Ok(micros) => write!(text, "-").and_then(|()| print::clock(text, micros.unsigned_abs())),
+        Err(_) => write!(text, "{count} (out of range)"),
     }
 }
 

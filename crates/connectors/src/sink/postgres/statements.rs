@@ -11,6 +11,10 @@ use postgres_protocol::escape::escape_identifier;
 use super::target::{SelfReference, Target};
 use crate::sink::Columns;
 
+pub const SETTINGS: &str =
+    "SET TimeZone = 'UTC'; SET IntervalStyle = 'postgres'; SET jit = off; SET extra_float_digits = 3;
+     SET default_transaction_isolation = 'read committed'; SET idle_in_transaction_session_timeout = '2min'";
+
 /// What a row of the temporary table is. The kinds are applied in this order.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Kind {
@@ -68,9 +72,7 @@ impl Statements {
     /// What a connection needs first. The server ends a writer that has hung, in case its successor may not.
     pub fn prepare(&self) -> String {
         format!(
-            "SET TimeZone = 'UTC'; SET IntervalStyle = 'postgres'; SET jit = off; SET extra_float_digits = 3;
-             SET default_transaction_isolation = 'read committed'; SET idle_in_transaction_session_timeout = '2min';
-             CREATE TEMPORARY TABLE deltrie_changes ON COMMIT DELETE ROWS
+            "{SETTINGS}; CREATE TEMPORARY TABLE deltrie_changes ON COMMIT DELETE ROWS
                 AS SELECT NULL::smallint AS kind, {} FROM {} WITH NO DATA",
             self.each(|index, column| format!("{column} AS c{index}")),
             self.table
