@@ -507,6 +507,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A dump of one table replaced a pipe](bugs/bug-new-a-dump-replaced-a-pipe.md)
 - [A duplicate key was seen before it was refused](bugs/bug-new-a-duplicate-key-was-seen-before-it-was-refused.md)
 - [A failed ingest left its table](bugs/bug-new-a-failed-ingest-left-its-table.md)
+- [A few long rows sized all batches](bugs/bug-new-a-few-long-rows-sized-all-batches.md)
 - [A file that had changed at both ends was loaded whole](bugs/bug-new-a-file-changed-at-both-ends-was-loaded-whole.md)
 - [A file in another partition was passed over](bugs/bug-new-a-file-in-another-partition-was-passed-over.md)
 - [A file of a clone, or a renamed one, was read as the node's own](bugs/bug-new-a-file-of-a-clone-was-read.md)
@@ -560,6 +561,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A load could not be run again if its table had DEFAULT now()](bugs/bug-new-a-load-could-not-be-run-again.md)
 - [A load kept the time of its first run](bugs/bug-new-a-load-kept-the-time-of-its-first-run.md)
 - [A load went on into a new table of the same name](bugs/bug-new-a-load-went-on-into-a-new-table.md)
+- [A load's retractions miss a time that was made up](bugs/bug-new-a-loads-retractions-miss-a-made-up-time.md)
 - [A lock's queue has no deadline](bugs/bug-new-a-locks-queue-has-no-deadline.md)
 - [A long batch lost its table to an ALTER](bugs/bug-new-a-long-batch-lost-its-table-to-an-alter.md)
 - [A long batch of upserts waited twice for a quorum](bugs/bug-new-a-long-batch-waited-twice.md)
@@ -640,6 +642,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A role without LOGIN could sign in](bugs/bug-new-a-role-without-login-could-sign-in.md)
 - [A rollback did not undo settings](bugs/bug-new-a-rollback-did-not-undo-settings.md)
 - [A rollback was refused the memory of statements](bugs/bug-new-a-rollback-was-refused-the-memory-of-statements.md)
+- [A rollback's room left out the replaced rows](bugs/bug-new-a-rollbacks-room-left-out-the-replaced-rows.md)
 - [A root and its partition each took a sink](bugs/bug-new-a-root-and-its-partition-each-took-a-sink.md)
 - [A root's replica identity had to match its partitions'](bugs/bug-new-a-roots-replica-identity-had-to-match-its-partitions.md)
 - [A row got a deleted row's large value](bugs/bug-new-a-row-got-a-deleted-rows-large-value.md)
@@ -661,8 +664,10 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [A sink missed that its table had been emptied](bugs/bug-new-a-sink-missed-that-its-table-was-emptied.md)
 - [A sink missed the emptying of one partition](bugs/bug-new-a-sink-missed-the-emptying-of-one-partition.md)
 - [A sink only counted the rows of a rewritten table](bugs/bug-new-a-sink-only-counted-the-rows-of-a-rewritten-table.md)
+- [A sink waits without need](bugs/bug-new-a-sink-waits-without-need.md)
 - [A sink went on into a topic that had been created again](bugs/bug-new-a-sink-went-on-into-another-topic.md)
 - [A sink wrote another column](bugs/bug-new-a-sink-wrote-another-column.md)
+- [A sink's second connection waited for its first](bugs/bug-new-a-sinks-second-connection-waited-for-its-first.md)
 - [A sink's second snapshot emptied other tables](bugs/bug-new-a-sinks-snapshot-emptied-other-tables.md)
 - [A sink's table cut its texts](bugs/bug-new-a-sinks-table-cut-its-texts.md)
 - [A sink's table rounded its values](bugs/bug-new-a-sinks-table-rounded-its-values.md)
@@ -810,6 +815,7 @@ One file for each: how it showed, its cause, its fix and its test. Those that ar
 - [Backups did not restore, or meant something else, since definitions were patched as text](bugs/bug-new-definitions-were-patched-as-text.md)
 - [Deletes are refused after another program has filled the disk](bugs/bug-new-deletes-are-refused-after-another-program-fills-the-disk.md)
 - [Deletes are refused while a repair does not fit](bugs/bug-new-deletes-are-refused-while-a-repair-does-not-fit.md)
+- [Deletes by key overflow a full disk](bugs/bug-new-deletes-by-key-overflow-a-full-disk.md)
 - [Deletes jammed a full disk](bugs/bug-new-deletes-jammed-a-full-disk.md)
 - [Deletes stayed refused on a full disk that snapshots could have freed](bugs/bug-new-deletes-stayed-refused-on-a-full-disk.md)
 - [DISCARD ALL kept the last values of sequences](bugs/bug-new-discard-all-kept-the-last-values-of-sequences.md)

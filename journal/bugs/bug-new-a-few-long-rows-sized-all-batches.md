@@ -1,0 +1,13 @@
+# A few long rows sized all batches
+
+**Found by:** a model that attacked the fixes of the engine.
+
+**Showed as:** With ten texts of 320 kB before a million short ones, `ORDER BY` got SQLSTATE 53200, and `DISTINCT` took over 15 s and not 0.9.
+
+**Cause:** The fix for long texts sizes an operator's batches by its first 2 MiB. So each short row was a batch.
+
+**Fix:** In part: the sample has 12 MiB. Longer runs of long rows still mislead it. DataFusion takes one batch size for an operator's whole run.
+
+**Test:** `tests/test_mixed_rows.py`.
+
+**Cost:** An operator reads up to 10 MiB more ahead.
