@@ -11,3 +11,5 @@
 **Test:** `tests/test_mixed_rows.py`.
 
 **Cost:** An operator reads up to 10 MiB more ahead.
+
+**Still open:** The fix for long texts does not always hold for those of 1 MiB. Its test failed 3 runs of 8 with the smaller sample, and 1 of 9 with the larger, so that size is an expected failure. The cause was not traced.
