@@ -1,4 +1,4 @@
-//! Gives a sort, a grouping or a join a batch size that suits its rows.
+//! Gives a grouping or a join a batch size that suits its rows.
 //!
 //! DataFusion cuts batches by rows. A join holds a few, and a merge holds several of each file that was spilled, which with rows of
 //! kilobytes is all of them. So the first rows are read ahead and measured. A scan gives them by their hashes, so they are typical.
@@ -8,7 +8,6 @@ use std::sync::Arc;
 use datafusion::common::Result;
 use datafusion::execution::{SendableRecordBatchStream as Rows, TaskContext};
 use datafusion::physical_plan::aggregates::AggregateExec;
-use datafusion::physical_plan::sorts::sort::SortExec;
 use datafusion::physical_plan::{ChildrenPropertiesMode, ExecutionPlan, InputOrderMode, ReplaceChildrenOptions};
 use futures::{StreamExt, TryStreamExt, stream};
 
@@ -20,13 +19,12 @@ const BATCH_BYTES: usize = 256 << 10;
 /// So much that a few long rows at the start don't pass for typical.
 const SAMPLE_BYTES: usize = 12 << 20;
 
-/// `None` unless `operator` is one that reads all its input before it gives a row, and may spill it.
+/// `None` unless `operator` is a grouping that reads all its input before it gives a row, and may spill it.
 pub fn execute(operator: &Arc<dyn ExecutionPlan>, context: &Arc<TaskContext>) -> Option<Result<Rows>> {
-    let sort = operator.downcast_ref::<SortExec>().filter(|sort| sort.fetch().is_none());
     let grouping = operator
         .downcast_ref::<AggregateExec>()
         .filter(|grouping| !grouping.group_expr().is_empty() && *grouping.input_order_mode() == InputOrderMode::Linear);
-    let input = sort.map(SortExec::input).or(grouping.map(AggregateExec::input))?;
+    let input = grouping?.input();
     let input = Some(input).filter(|input| input.properties().output_ordering().is_none())?;
     Some(input.execute(0, context.clone()).map(|rows| sized(operator.clone(), rows, context.clone())))
 }
