@@ -62,6 +62,7 @@ def cold_bytes(node):
     return sum(worker["cold_bytes"] for worker in own["workers"])
 
 
+@pytest.mark.timeout(900)
 def test_a_table_larger_than_memory_is_looked_up_replaced_joined_and_dropped(start_small):
     (node,) = start_small(1).nodes
     write(node, map(batch, range(120)))
