@@ -118,6 +118,7 @@ def test_a_timeout_stops_a_statement_that_sets_a_sequence_for_each_row(db):
         "SELECT * FROM empty LEFT JOIN (SELECT setval('s', 50)) q ON true",
         "UPDATE empty SET id = (SELECT setval('s', 50))",
         "SELECT * FROM (SELECT setval('s', n) FROM generate_series(1, 3) n) q LIMIT 1",
+        "SELECT CASE WHEN random() > 2 THEN (SELECT setval('s', 50)) END",
     ],
 )
 def test_a_setval_that_postgresql_would_skip_is_refused(db, statement):
@@ -125,6 +126,22 @@ def test_a_setval_that_postgresql_would_skip_is_refused(db, statement):
     with pytest.raises(errors.FeatureNotSupported, match="setval"):
         db.execute(statement)
     assert db.execute("SELECT nextval('s')").fetchall() == [(1,)]
+
+
+@pytest.mark.parametrize(
+    ("first", "then"),
+    [
+        ("EXISTS (SELECT FROM t) OR", 1),
+        ("NOT EXISTS (SELECT FROM t) AND", 1),
+        ("(SELECT max(id) FROM t) > 0 OR", 1),
+        ("EXISTS (SELECT FROM t) AND", 51),
+        ("(SELECT max(id) FROM t) > 8 OR", 51),
+    ],
+)
+def test_a_subquery_sets_a_sequence_only_if_an_earlier_operand_leaves_the_answer_open(db, first, then):
+    db.execute("CREATE SEQUENCE s; CREATE TABLE t (id INT); INSERT INTO t VALUES (7), (8)")
+    db.execute(f"SELECT {first} (SELECT setval('s', 50)) > 0")
+    assert db.execute("SELECT nextval('s')").fetchall() == [(then,)]
 
 
 @pytest.mark.parametrize(

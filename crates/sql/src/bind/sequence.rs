@@ -137,7 +137,7 @@ impl Bound {
     }
 }
 
-fn sets_a_sequence(tree: &Tree) -> bool {
+pub(super) fn sets_a_sequence(tree: &Tree) -> bool {
     let mut is_setval = |part: &Scalar| matches!(part.as_call(), Some((Op::Effect(_, it), _)) if it.name() == "setval");
     tree.all_scalars().any(|scalar| scalar.any(&mut is_setval))
 }

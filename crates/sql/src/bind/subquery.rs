@@ -8,7 +8,8 @@ use repr::SqlType;
 
 use super::guard::{self, Reach};
 use super::operator::{comparison, operands};
-use super::{Binder, Bound, check_size, syntax};
+use super::sequence::sets_a_sequence;
+use super::{Binder, Bound, check_size, refuse, syntax};
 use crate::logical_plan::{Aggregate, Aggregator, Branch, Dependent, JoinKind, Tree};
 use crate::scalar::{Column, Columns, Scalar, build};
 use crate::{Error, Result, ast};
@@ -155,9 +156,13 @@ impl Binder<'_> {
                 guards.extend(inner.filter(|guard| !guard.can_fail()));
                 build::and(guards)
             };
-            let guard = guard_with(Some(&given));
+            // A needless error is only a nuisance, but a sequence that is set stays so.
+            let is_exact = sets_a_sequence(&rows.tree);
+            let is_unknowable = is_exact && user.has_branches() && user.is_volatile();
+            refuse(&[(is_unknowable, "setval() in a subquery beside a volatile condition")])?;
+            let guard = guard_with(Some(if is_exact { &for_choices } else { &given }));
             if guard != build::boolean(true) {
-                let only_connectives = guard_with(None) == build::boolean(true);
+                let only_connectives = !is_exact && guard_with(None) == build::boolean(true);
                 let reached = self.ids.column("reached", SqlType::Boolean);
                 guard::apply(&mut rows.tree, &reached.scalar(), only_connectives);
                 if rows.tree.free_columns().contains(&reached) {
