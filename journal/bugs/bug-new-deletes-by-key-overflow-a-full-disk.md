@@ -4,10 +4,13 @@
 
 **Showed as:** On full disks, one batch that deleted 6,000 rows of 10 kB by their keys made every node unfit, generation after generation. Reads of other tables got SQLSTATE 57P03.
 
-**Cause:** Read from the code: the quota goes by the size of the keys, and the log takes the whole rows.
+**Cause:** Admission went by the size of the keys, and the log takes the whole rows. With room for inserts such a batch is staged, but not on a full disk.
 
-**Fix:** None yet: there was no time.
+**Fix:** The rules for a disk go by what a write adds to the log (`Write::logged_bytes`): its own size, and one disk's share of [the rows that it replaces](bug-new-a-small-batch-retracts-more-than-fits.md).
+So a delete by key is let in, kept waiting or refused as the same delete by whole rows would be. A rollback goes by its own size, since the estimate would count the versions that it is about to restore.
 
-**Test:** `tests/known_bugs/test_deletes_by_key.py`, which is expected to fail.
+**Test:** `tests/test_full_deletes_by_key.py`. We also tried one to four nodes, rows of 200 bytes to 1 MB, and up to 60 deletes at once. No generation ended.
 
-**Cost:** None yet.
+**Cost:** Such a batch is refused with `RESOURCE_EXHAUSTED`, and must be sent in smaller ones.
+
+**Still open:** Read from the code: the estimate is too low for large rows among many small ones. It is nothing on a node that owns none of the rows, or whose workers take over 2 s to answer.

@@ -65,7 +65,7 @@ impl Quota {
     /// The bytes at which the tick is too full for `write`. The disks have yet to show the `open_bytes` that this node
     /// has put into open ticks.
     fn bytes_for(&self, write: &Write, open_bytes: u64) -> Result<u64> {
-        let size_bytes = write.size_bytes as u64;
+        let size_bytes = write.logged_bytes as u64;
         let fits = |bytes| match (write.is_small, write.inserts) {
             (true, true) => true,
             // It may be going into a disk's last megabytes.
@@ -308,13 +308,14 @@ impl Admission {
         let mut granted = self.follow(tick, me);
 
         let (mut sealed, mut writes, mut held_back) = (Sealed::default(), Vec::new(), Vec::new());
-        let earlier_bytes: u64 = self.open.iter().flat_map(|tick| &tick.writes).map(|it| it.size_bytes as u64).sum();
+        let mut open_bytes: u64 = self.open.iter().flat_map(|tick| &tick.writes).map(|it| it.logged_bytes as u64).sum();
         if let Some((attachment, write)) = attachment.and_then(|it| self.attached.remove_entry(&it)) {
-            let max_bytes = quota.bytes_for(&write, earlier_bytes);
+            let max_bytes = quota.bytes_for(&write, open_bytes);
             match max_bytes.and_then(|bytes| Ok((self.may_seal(&write, catalog, writable)?, bytes))) {
                 Ok((true, bytes)) => {
                     if bytes > 0 {
                         self.seal(&write, tick.time, &mut sealed);
+                        open_bytes += write.logged_bytes as u64;
                         sealed.has_attachment = true;
                         let published = write.stage.iter().flat_map(|stage| &stage.publishes);
                         sealed.published.extend(published.map(|table| ArrangementId(table.0)));
@@ -335,7 +336,7 @@ impl Admission {
                 write.fail(why);
                 continue;
             }
-            let max_bytes = quota.bytes_for(&write, earlier_bytes + sealed.bytes);
+            let max_bytes = quota.bytes_for(&write, open_bytes);
             match max_bytes.and_then(|bytes| Ok((self.may_seal(&write, catalog, writable)?, bytes))) {
                 Ok((true, bytes))
                     if self.is_slowed(&write, tick.time)
@@ -354,6 +355,7 @@ impl Admission {
                 Ok((true, _)) => {
                     write.id = WriteId((writes.len() as u64) << u32::BITS | me.index() as u64);
                     self.seal(&write, tick.time, &mut sealed);
+                    open_bytes += write.logged_bytes as u64;
                     writes.push(write);
                 }
                 // A holder's wait could be part of a deadlock, which only the queue for locks would show.
@@ -669,7 +671,8 @@ mod tests {
                 parts: Vec::new(),
                 updates: 1,
                 inserts: false,
-                size_bytes: 3 << 20,
+                size_bytes: 100,
+                logged_bytes: 3 << 20,
                 is_small: true,
                 author: Author::Statement { lock: None, condition: None },
                 permission: Arc::new(|_| Ok(())),

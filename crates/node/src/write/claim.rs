@@ -174,6 +174,7 @@ mod tests {
             updates: 0,
             inserts: true,
             size_bytes: 0,
+            logged_bytes: 0,
             is_small: true,
             author: Author::Producer { claim: claim.clone(), batch: Some((1, 7)), forgets: Vec::new() },
             permission: Arc::new(|_| Ok(())),

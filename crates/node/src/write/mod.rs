@@ -195,12 +195,15 @@ impl Ingest {
         };
 
         let (reply, outcome) = oneshot::channel();
-        let is_small = self.budget.is_small(size_bytes);
+        let replaced = parts.iter().filter_map(|part| part.replaced);
+        let logged_bytes = size_bytes + replaced.map(|it| it.disk_bytes).sum::<usize>();
+        let is_small = self.budget.is_small(logged_bytes);
         let write = Write {
             parts,
             updates,
             inserts,
             size_bytes,
+            logged_bytes,
             is_small,
             author,
             permission,

@@ -126,7 +126,9 @@ pub struct Write {
     /// Whether any count is positive.
     pub inserts: bool,
     pub size_bytes: usize,
-    /// Whether it is so small that the disks' reserves allow for it, while they last.
+    /// What it adds to a disk's log, which also takes the retractions of the rows that it replaces.
+    pub logged_bytes: usize,
+    /// Whether that is so little that the disks' reserves allow for it, while they last.
     pub is_small: bool,
     pub author: Author,
     pub permission: Permission,

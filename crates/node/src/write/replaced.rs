@@ -29,6 +29,8 @@ pub struct Replaced {
     /// How much larger they are than its own rows, on this node and on all.
     pub local_bytes: usize,
     pub all_bytes: usize,
+    /// The same for the copies on one disk.
+    pub disk_bytes: usize,
     /// How long a worker would wait for the disk.
     pub read_time: Duration,
 }
@@ -77,6 +79,10 @@ impl Ingest {
             join_all(by_worker.into_iter().map(look)).await.into_iter().flatten().unzip();
         let local_bytes: usize = bytes.iter().sum();
         let all_bytes = local_bytes * local.topology.members.len();
-        Some(Replaced { local_bytes, all_bytes, read_time: read_times.into_iter().max()? })
+        // A few keys that are all this node's say nothing of others' shards.
+        let widest_bytes = self.serving.workers.spill.upsert_table(table).map(|it| it.widest_row_bytes).max();
+        let most_bytes = widest_bytes.map_or(usize::MAX, |bytes| part.len() * bytes.saturating_sub(own_row_bytes));
+        let disk_bytes = all_bytes.min(local_bytes * local.topology.copies as usize).min(most_bytes);
+        Some(Replaced { local_bytes, all_bytes, disk_bytes, read_time: read_times.into_iter().max()? })
     }
 }

@@ -267,7 +267,10 @@ impl StagedWrite {
         let ingest = &self.node.0.ingest;
         let author = Author::Statement { lock: None, condition };
         let (mut write, outcome) = ingest.prepare(parts_of(part), author, self.while_claimed()).await?;
-        if !is_undoing {
+        if is_undoing {
+            // It gives whole rows, so the estimate has only seen versions that were retracted before.
+            (write.logged_bytes, write.is_small) = (write.size_bytes, ingest.budget.is_small(write.size_bytes));
+        } else {
             // A successor that is given up is dropped instead.
             let catalog = self.node.known_catalog();
             let is_lasting = |table: &Relation| catalog.current(table.lineage).is_some_and(|it| it.id == table.id);
