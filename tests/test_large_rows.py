@@ -55,6 +55,14 @@ def documents(node, rows, row_bytes):
         node.sql(f"INSERT INTO t SELECT id, repeat(md5(greatest(id, 1)::TEXT), {row_bytes // 32}) FROM {ids}")
 
 
+def test_large_rows_are_grouped_and_sorted_by_their_short_columns(lone_node):
+    node, rows = lone_node(512), 800
+    documents(node, rows, 320_000)
+    assert node.sql("SELECT length(body), count(DISTINCT id) FROM t GROUP BY 1") == [(320_000, rows)]
+    in_order = node.sql("SELECT id, body FROM t WHERE id > 0 ORDER BY id")
+    assert [key for key, body in in_order if body == md5(b"%d" % key).hexdigest() * 10_000] == list(range(1, rows))
+
+
 def test_writes_that_replace_large_rows_wait_only_for_their_own_keys(lone_node):
     node, rows = lone_node(512), 50
     documents(node, 3 * rows, 800_000)

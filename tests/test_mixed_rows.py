@@ -26,3 +26,10 @@ def test_long_and_short_texts_are_grouped_in_seconds(lone_node):
         db.execute("SET statement_timeout = '15s'")
         answer = db.execute(f"SELECT count(*) FROM (SELECT DISTINCT body FROM ({LONG_FIRST}) a) b").fetchall()
     assert answer == [(DOCUMENTS + NOTES,)]
+
+
+def test_a_sort_is_not_misled_by_many_long_texts_at_its_start(lone_node):
+    node = node_with_texts(lone_node)
+    node.sql("INSERT INTO documents SELECT repeat(md5(g::TEXT), 10000) FROM generate_series(100, 150) g")
+    answer = node.sql(f"SELECT left(body, 32) FROM ({LONG_FIRST} ORDER BY 1 OFFSET {NOTES + 51}) last")
+    assert answer == sorted((md5(str(number).encode()).hexdigest(),) for number in range(NOTES))[-DOCUMENTS:]

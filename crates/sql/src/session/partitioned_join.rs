@@ -14,7 +14,7 @@ use datafusion::common::hash_utils::{QualityRandomState, create_hashes};
 use datafusion::common::utils::memory::get_record_batch_memory_size;
 use datafusion::common::{JoinType, Result};
 use datafusion::execution::memory_pool::MemoryConsumer;
-use datafusion::execution::{SendableRecordBatchStream as Rows, TaskContext};
+use datafusion::execution::{SendableRecordBatchStream as Rows, SpillFile, TaskContext};
 use datafusion::physical_expr::PhysicalExpr;
 use datafusion::physical_plan::joins::{HashJoinExec, NestedLoopJoinExec};
 use datafusion::physical_plan::metrics::{ExecutionPlanMetricsSet, SpillMetrics};
@@ -105,9 +105,7 @@ async fn partition(
     depth: u64,
     context: &TaskContext,
 ) -> Result<Vec<Rows>> {
-    let schema = rows.schema();
-    let metrics = SpillMetrics::new(&ExecutionPlanMetricsSet::new(), 0);
-    let disk = SpillManager::new(context.runtime_env(), metrics, schema.clone());
+    let disk = disk_for(rows.schema(), context);
     let mut files = (0..PARTITIONS).map(|_| disk.create_in_progress_file("join")).collect::<Result<Vec<_>>>()?;
     while let Some(batch) = rows.try_next().await? {
         let columns = keys.iter().map(|key| key.evaluate(&batch)?.into_array(batch.num_rows()));
@@ -121,13 +119,17 @@ async fn partition(
             file.append_batch(&take_record_batch(&batch, &UInt32Array::from(share))?)?;
         }
     }
+    files.into_iter().map(|mut file| read_back(&disk, file.finish()?)).collect()
+}
+
+pub(super) fn disk_for(schema: SchemaRef, context: &TaskContext) -> SpillManager {
+    SpillManager::new(context.runtime_env(), SpillMetrics::new(&ExecutionPlanMetricsSet::new(), 0), schema)
+}
+
+pub(super) fn read_back(disk: &SpillManager, file: Option<Arc<dyn SpillFile>>) -> Result<Rows> {
+    let rows = file.map(|file| disk.read_spill_as_stream_unbuffered(file, None)).transpose()?;
     let checked = |batch| budget::check().map_err(Into::into).and(batch);
-    let mut partitions = Vec::new();
-    for mut file in files {
-        let rows = file.finish()?.map(|file| disk.read_spill_as_stream_unbuffered(file, None)).transpose()?;
-        partitions.push(with_schema(schema.clone(), stream::iter(rows).flatten().map(checked)));
-    }
-    Ok(partitions)
+    Ok(with_schema(disk.schema().clone(), stream::iter(rows).flatten().map(checked)))
 }
 
 pub(super) fn with_schema(
