@@ -88,10 +88,10 @@ def test_long_texts_are_grouped_on_disk(lone_node, row_bytes):
     assert peak_mib(node) <= 320
 
 
-@known_issue
-def test_long_texts_are_sorted_on_disk(lone_node):
-    node, rows = lone_node(320, workers=2), 160
-    documents(node, rows, 1 << 20)
+@pytest.mark.parametrize("row_bytes", [2 << 10, pytest.param(1 << 20, marks=known_issue)])
+def test_long_texts_are_sorted_on_disk(lone_node, row_bytes):
+    node, rows = lone_node(320, workers=2), (160 << 20) // row_bytes
+    documents(node, rows, row_bytes)
     try:
         in_order = node.sql("SELECT left(body, 32) FROM (SELECT body FROM t ORDER BY body OFFSET 1) rest")
     except psycopg.errors.OutOfMemory as error:

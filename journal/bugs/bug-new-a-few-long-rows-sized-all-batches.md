@@ -14,4 +14,4 @@
 
 **Still open:** The fix for long texts does not always hold for those of 1 MiB. Its test failed 3 runs of 8 with the smaller sample, and 1 of 9 with the larger, so that size is an expected failure. The cause was not traced.
 
-That fix also made a sort of 500 rows of 320 kB fail on a node of 512 MiB, which `tests/test_postgres_source_limits.py` showed. It failed even with the usual batch size, if its input was measured first, and we did not find why. So the fix is undone for sorts. One of 160 MiB of 2 KiB texts then took over 35 s, and not 18, so only the larger size's test still sorts.
+That fix also made a sort of 500 rows of 320 kB fail on a node of 512 MiB, so for a while it was undone for sorts. [The cause](bug-new-a-sample-of-short-columns-held-their-long-neighbours.md) is mended, and a sort now measures all its rows. Only groupings can still be misled.

@@ -8,6 +8,7 @@
 //! where no statement can see it. It gets its rows and its name in the tick that makes the rest of the changes.
 
 mod footprint;
+mod granted;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -20,6 +21,7 @@ use super::{Altered, Catalog, Definition, Notice, Object, Relation, Rights, Sear
 use crate::statement::{Command, IfExists};
 use crate::{Alter, Error, Result, SqlState, UserAction, UserChange, budget};
 use footprint::Footprint;
+use granted::Granted;
 
 /// Enough to drop all that a catalog can hold, and create it again.
 const MAX_STEPS: usize = 30_000;
@@ -55,6 +57,7 @@ struct Step {
     /// Its provisional ids.
     ids: Range<RelationId>,
     footprint: Footprint,
+    granted: Granted,
     size_bytes: usize,
 }
 
@@ -211,9 +214,10 @@ impl Deferred {
         check_effort(&after)?;
         let (change, heap_bytes) = budget::measured(|| change.clone());
         let footprint = Footprint::of(committed, &before, &after, created);
+        let granted = Granted::of(&change, committed, &before)?;
         let has_successor = footprint.dropped.iter().any(|id| after.retirement(*id).is_some());
         let ids = first_id..RelationId(after.next_id.0 + if has_successor { SPARE_IDS } else { 1 });
-        let step = Step { change, created, ids, footprint, size_bytes: size_of::<Step>() + heap_bytes };
+        let step = Step { change, created, ids, footprint, granted, size_bytes: size_of::<Step>() + heap_bytes };
         Ok(Tried { notices, committed: committed.clone(), step: Some((step, after)) })
     }
 
@@ -285,7 +289,7 @@ impl Deferred {
             step.footprint.check_covers(&Footprint::of(base, &catalog, &after, altered.created))?;
             ids.extend(step.created.zip(altered.created));
             made.push(&step.change);
-            catalog = after;
+            catalog = step.granted.confine(&step.change, base, &catalog, after)?;
         }
         let created = ids.into_iter().filter_map(|(old, new)| Some((old, catalog.by_id(new)?.clone()))).collect();
         Ok(Applied { catalog, created, made })

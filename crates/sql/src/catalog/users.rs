@@ -192,7 +192,7 @@ impl Catalog {
     }
 
     /// The lineages of `objects`.
-    fn granted_on(&self, objects: &Objects, path: &SearchPath) -> Result<Vec<RelationId>> {
+    pub(super) fn granted_on(&self, objects: &Objects, path: &SearchPath) -> Result<Vec<RelationId>> {
         let is_index = |relation: &Definition| matches!(relation.kind, Kind::Index { .. });
         match objects {
             Objects::AllIn(schema) | Objects::AllSequencesIn(schema) if !self.has_schema(schema) => {
