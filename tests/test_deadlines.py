@@ -86,6 +86,25 @@ def test_a_statement_that_has_worked_for_ten_seconds_when_an_outage_begins_is_an
     assert cluster.wait_ready()[0].sql("SELECT * FROM v") == [(200_000,)]
 
 
+def test_statements_that_are_sent_together_are_answered_in_time_as_a_whole(start_cluster):
+    cluster = start_cluster(workers=1).wait_settled()
+    node = cluster[0]
+    node.sql("CREATE TABLE a (n INT); CREATE TABLE b (n INT)")
+    with contextlib.ExitStack() as stack, ThreadPoolExecutor() as pool:
+        of_a, of_b, writer = (stack.enter_context(contextlib.closing(node.connect())) for _ in range(3))
+        of_a.execute("BEGIN; LOCK TABLE a")
+        of_b.execute("BEGIN; LOCK TABLE b")
+        start = time.monotonic()
+        script = pool.submit(writer.execute, "UPDATE a SET n = 1; UPDATE b SET n = 1")
+        time.sleep(7)
+        of_a.execute("ROLLBACK")
+        time.sleep(1)
+        cluster[1].pause()
+        cluster[2].pause()
+        assert script.exception().sqlstate == "57P03"
+        assert time.monotonic() - start <= WAIT_S + DELIVERY_S
+
+
 def test_subscribers_to_a_trailing_view_outlast_a_short_failure(start_cluster):
     cluster = start_cluster(workers=1).wait_settled()
     coordinator = cluster[0].status()["coordinator"]

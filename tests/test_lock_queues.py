@@ -6,6 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 from audit.liveness import WAIT_S
+from harness import eventually
 from harness.network import Network, in_namespace
 
 TELLERS = 48
@@ -31,3 +32,29 @@ def test_no_statement_waits_long_for_a_lock_beside_a_distant_node(request, tmp_p
     assert set(outcomes) <= {"done", "57P03", "40001", "40003"}
     ((total,),) = cluster[0].sql("SELECT n FROM t")
     assert 0 <= total - outcomes.count("done") <= outcomes.count("40003")
+
+
+def is_awaited(node, table):
+    try:
+        node.sql(f"BEGIN; LOCK TABLE {table} NOWAIT; ROLLBACK")
+    except psycopg.errors.LockNotAvailable:
+        return True
+    return False
+
+
+def test_a_commit_that_writes_two_tables_keeps_its_place_in_the_queue(start_cluster):
+    node = start_cluster(nodes=1, workers=1, flags=["--copies", 1])[0]
+    node.sql(";".join(f"CREATE TABLE {name} AS SELECT 0 AS n" for name in "abc"))
+    with ThreadPoolExecutor() as pool, node.connect() as writer, node.connect() as later, node.connect() as first:
+        writer.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT * FROM a; UPDATE a SET n = 1; UPDATE b SET n = 1")
+        first.execute("BEGIN; LOCK TABLE a")
+        commit = pool.submit(writer.execute, "COMMIT")
+        eventually(lambda: is_awaited(node, "b"))
+        locking = pool.submit(later.execute, "BEGIN; SELECT * FROM a, c FOR UPDATE")
+        eventually(lambda: is_awaited(node, "c"))
+        # A request for tables that it may only read would have left by then.
+        time.sleep(1)
+        first.execute("ROLLBACK")
+        locking.result()
+        assert later.execute("SELECT n FROM a").fetchall() == [(1,)]
+        commit.result()

@@ -21,7 +21,9 @@ use control::{Slowness, Straggler};
 use sql::Result;
 
 pub(crate) use self::clock::{Unanswered, Wait, expect_long_ticks, next_part, unanswered, waited};
-pub use self::clock::{delegated, next_request, paced_by_client, part_of_request, request, streamed_request};
+pub use self::clock::{
+    delegated, next_request, next_statement, paced_by_client, part_of_request, request, streamed_request,
+};
 use crate::core::{Core, LocalTopology};
 use crate::errors::{queued_too_long, unavailable};
 
@@ -39,6 +41,8 @@ const STALL_IN_A_FAILURE: Duration = Duration::from_secs(1);
 const LAST_TRY: Duration = Duration::from_millis(1500);
 /// Between attempts at something that a failure made impossible for now.
 const RETRY_PAUSE: Duration = Duration::from_millis(25);
+/// How often a wait looks at how it is doing.
+const LOOK_PERIOD: Duration = Duration::from_millis(100);
 /// A node that is distant, or that pauses, counts as failing for this long. After that it is how the cluster is, until the next
 /// generation, or no long statement could ever run beside it.
 const UPSET: Duration = Duration::from_secs(60);
@@ -53,6 +57,10 @@ pub(crate) async fn too_late(since: Instant) -> sql::Error {
 
 fn out_of_reach() -> sql::Error {
     unavailable("a node that owns part of the answer can't be reached")
+}
+
+fn is_queue_too_slow(waited: Duration, delay: Duration) -> bool {
+    (SLOW_QUEUE_LIMIT..=2 * delay).contains(&waited)
 }
 
 /// When this node last saw the cluster work, and last saw it fail.
@@ -172,7 +180,7 @@ impl Pulse {
 
     /// For one behind locks, which has lost `delay` to other holders' slow ticks.
     pub fn is_overdue_in_queue(&self, began: Instant, delay: Duration, now: Instant) -> bool {
-        (SLOW_QUEUE_LIMIT..=2 * delay).contains(&(now - began)) || self.is_overdue_after_failure(began, now)
+        is_queue_too_slow(now - began, delay) || self.is_overdue_after_failure(began, now)
     }
 
     /// For one that may be long by nature.
@@ -237,7 +245,22 @@ impl Core {
         delay: impl Fn() -> Duration,
     ) -> Result<T> {
         let wait = self.begin_wait();
-        let is_overdue = |pulse: &Pulse, now| pulse.is_overdue_in_queue(wait.began, delay(), now);
+        let earlier = clock::queued();
+        // A delay is forgotten once its request is granted or withdrawn, so it is noted meanwhile.
+        let turn = async {
+            let mut turn = pin!(turn);
+            loop {
+                match tokio::time::timeout(LOOK_PERIOD, &mut turn).await {
+                    Ok(outcome) => return outcome,
+                    Err(_) => clock::note_queued(earlier + delay()),
+                }
+            }
+        };
+        let is_overdue = |pulse: &Pulse, now| {
+            let delay = clock::queued().max(delay());
+            pulse.is_overdue_in_queue(wait.began, delay, now)
+                || unanswered().is_some_and(|request| is_queue_too_slow(now - request.sent, delay))
+        };
         let outcome = self.unless_overdue(turn, wait.began, true, is_overdue).await;
         // Only other clients can have kept it for so long, and its own ticks are yet to come.
         if outcome.is_ok() && wait.began.elapsed() >= TIME_LIMIT + LAST_TRY {
@@ -269,7 +292,7 @@ impl Core {
         let (mut event, mut drained) = (pin!(event), self.drained.subscribe());
         let began = unanswered().map_or(began, |request| began.min(request.sent));
         loop {
-            let next_look = (began + SLOW_QUEUE_LIMIT).max(Instant::now() + 4 * RETRY_PAUSE);
+            let next_look = (began + SLOW_QUEUE_LIMIT).max(Instant::now() + LOOK_PERIOD);
             tokio::select! {
                 biased;
                 outcome = &mut event => return Ok(outcome),

@@ -36,7 +36,9 @@ use sql::{Altered, Catalog, Changes, KeyedWrite, Relation, Result};
 pub use crate::core::in_place;
 pub use control::{Init, InitStage};
 pub use dataflow::panic_is_contained;
-pub use deadline::{delegated, next_request, paced_by_client, part_of_request, request, streamed_request};
+pub use deadline::{
+    delegated, next_request, next_statement, paced_by_client, part_of_request, request, streamed_request,
+};
 pub use errors::{DEADLOCK, NEEDS_LOCK, OUT_OF_RANGE, OUT_OF_SEQUENCE, SUPERSEDED, UNAVAILABLE};
 pub use exchange::{Address, Tls};
 pub use history::{Event, Sample, Severity};

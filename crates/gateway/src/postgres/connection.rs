@@ -297,7 +297,12 @@ impl Connection {
                     self.fetch(&cursor, &Formats::default(), row_limit).await?
                 }
             };
-            self.complete(tag, is_last).await?;
+            if is_last || self.transaction.is_blank() {
+                self.complete(tag, is_last).await?;
+            } else {
+                node::next_statement();
+                self.wire.put(CommandComplete::new(tag));
+            }
         }
         self.commit_if_implicit().await
     }
@@ -317,7 +322,7 @@ impl Connection {
         if is_last {
             self.commit_if_implicit().await?;
         } else {
-            // Each statement of a script or a pipeline has its own deadline.
+            // A pipeline goes at its client's pace, so each of its statements has its own deadline.
             node::next_request();
         }
         self.wire.put(CommandComplete::new(tag));

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use futures::{Stream, StreamExt, stream};
 
-use super::TIME_LIMIT;
+use super::{PROMISE, TIME_LIMIT};
 
 tokio::task_local! {
     static CLOCK: Cell<Clock>;
@@ -20,7 +20,11 @@ struct Clock {
     /// A stream has none, since its client sets its pace.
     arrived: Option<Instant>,
     waited: Duration,
+    /// What it has lost to slow ticks in all its queues for locks.
+    queued: Duration,
     unanswered: Option<Unanswered>,
+    /// Whether it is part of a script that has outlasted the promise.
+    is_in_long_script: bool,
 }
 
 /// A request whose client has heard nothing yet. It is refused rather than [made late](super::Pulse::has_made_late) by a failure.
@@ -35,7 +39,7 @@ impl Clock {
     fn start() -> Self {
         let sent = Instant::now();
         let unanswered = Some(Unanswered { sent, has_long_ticks: false });
-        Self { arrived: Some(sent), waited: Duration::ZERO, unanswered }
+        Self { arrived: Some(sent), unanswered, ..Self::default() }
     }
 }
 
@@ -81,9 +85,22 @@ pub fn next_request() {
     set(if clock().arrived.is_some() { Clock::start() } else { Clock::default() });
 }
 
+/// Goes on to a statement that was sent with the last, in the same transaction. Their waits don't add up, since a script may have
+/// thousands. But its client has heard nothing yet, so a short one is answered in time as a whole.
+pub fn next_statement() {
+    let Clock { queued, unanswered, is_in_long_script, .. } = clock();
+    let is_in_long_script = is_in_long_script || unanswered.is_some_and(|script| script.sent.elapsed() >= PROMISE);
+    next_request();
+    set(match unanswered {
+        Some(_) if !is_in_long_script => Clock { queued, unanswered, ..clock() },
+        _ => Clock { is_in_long_script, ..clock() },
+    });
+}
+
 /// Lets the next part of a staged write or of a subscription wait for as long as a new request would.
 pub(crate) fn next_part() {
-    set(Clock { arrived: clock().arrived.map(|_| Instant::now()), waited: Duration::ZERO, ..clock() });
+    let arrived = clock().arrived.map(|_| Instant::now());
+    set(Clock { arrived, waited: Duration::ZERO, queued: Duration::ZERO, ..clock() });
 }
 
 /// Says that the request's rows go at its client's pace from now on, so that its age says nothing of how long it has waited.
@@ -102,6 +119,16 @@ pub(crate) fn unanswered() -> Option<Unanswered> {
 /// For how long the caller's request has waited so far.
 pub(crate) fn waited() -> Duration {
     clock().waited
+}
+
+/// What the caller's request has lost to slow ticks in queues for locks.
+pub(super) fn queued() -> Duration {
+    clock().queued
+}
+
+/// Has [`queued`] be at least `total`.
+pub(super) fn note_queued(total: Duration) {
+    set(Clock { queued: queued().max(total), ..clock() });
 }
 
 /// One wait of the caller's request. It is counted when it is dropped.

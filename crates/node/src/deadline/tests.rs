@@ -210,6 +210,21 @@ fn a_long_tick_is_no_failure_if_it_has_ended_or_may_be_the_request_s_own() {
 }
 
 #[tokio::test]
+async fn the_statements_of_a_script_share_its_age_and_its_slow_queues_but_not_their_waits() {
+    request(async {
+        let (sent, lost) = (unanswered().unwrap().sent, Duration::from_secs(5));
+        Wait::begin().end_at_total(lost);
+        clock::note_queued(lost);
+        next_statement();
+        assert_eq!((unanswered().unwrap().sent, clock::queued(), waited()), (sent, lost, Duration::ZERO));
+        paced_by_client();
+        next_statement();
+        assert!(unanswered().is_some() && clock::queued().is_zero());
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn a_request_is_unanswered_through_its_staged_parts_and_until_its_rows_flow() {
     let sent = || unanswered().map(|request| request.sent);
     request(async {

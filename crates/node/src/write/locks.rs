@@ -108,6 +108,8 @@ pub enum Denial {
 struct Held {
     set: LockSet,
     end: Time,
+    /// How many more of its ticks count as a [`Delay`] for a request that comes now.
+    ticks_left: u32,
 }
 
 /// The part of a request's wait that is due to slow ticks of those ahead of it, and not to their clients.
@@ -135,7 +137,7 @@ pub struct Locks {
     by_table: BTreeMap<RelationId, Holders>,
     /// In the order in which they came.
     waiting: Vec<Request>,
-    /// Of the waiting requests that have seen another get some of what they want.
+    /// Of the waiting requests.
     delays: BTreeMap<Ticket, Delay>,
     /// The tables that staged writes have claimed, as the tick's catalog says. No lock on them is granted.
     pub claims: BTreeMap<RelationId, Staging>,
@@ -284,16 +286,22 @@ impl Locks {
 
     fn follow_delays(&mut self, granted: &LockSet) {
         let mut earlier = std::mem::take(&mut self.delays);
-        for Request { ticket, wanted, .. } in &self.waiting {
-            self.delays.extend(earlier.remove_entry(ticket));
-            if wanted.overlaps(granted) {
-                self.delays.entry(*ticket).or_default().ticks_left = TICKS_A_HOLDER;
+        for request in &self.waiting {
+            let mut delay = earlier.remove(&request.ticket).unwrap_or_else(|| {
+                let ticks_left =
+                    self.in_the_way(request).filter_map(|lock| Some(self.held.get(&lock)?.ticks_left)).max();
+                Delay { total: Duration::ZERO, ticks_left: ticks_left.unwrap_or(0) }
+            });
+            if request.wanted.overlaps(granted) {
+                delay.ticks_left = TICKS_A_HOLDER;
             }
+            self.delays.insert(request.ticket, delay);
         }
     }
 
     /// Counts a tick that `took` so long to commit. That differs from node to node, and no grant depends on it.
     pub fn note_commit(&mut self, took: Duration) {
+        self.held.values_mut().for_each(|held| held.ticks_left = held.ticks_left.saturating_sub(1));
         for delay in self.delays.values_mut().filter(|delay| delay.ticks_left > 0) {
             delay.ticks_left -= 1;
             if took >= SLOW_TICK {
@@ -341,7 +349,7 @@ impl Locks {
     }
 
     fn hold(&mut self, lock: Ticket, more: &LockSet, now: Time) {
-        let held = self.held.entry(lock).or_default();
+        let held = self.held.entry(lock).or_insert_with(|| Held { ticks_left: TICKS_A_HOLDER, ..Held::default() });
         if !held.set.has_whole_table() {
             held.end = Time(now.0 + LEASE_MS);
         }
@@ -433,6 +441,7 @@ mod tests {
         let mut locks = Locks::default();
         locks.ask(1, NewLock, keys(&[9])).unwrap();
         locks.granted(1);
+        (0..TICKS_A_HOLDER).for_each(|_| locks.note_commit(SLOW_TICK));
         for (number, key) in [(2, 9), (3, 1), (4, 1), (5, 1), (6, 1)] {
             locks.ask(number, NewLock, keys(&[key])).unwrap();
         }
@@ -445,6 +454,18 @@ mod tests {
         }
         assert_eq!(locks.delay_of(ticket(6)), (TICKS_A_HOLDER + 2) * SLOW_TICK);
         assert_eq!(locks.delay_of(ticket(2)), Duration::ZERO);
+    }
+
+    #[test]
+    fn the_first_ticks_of_a_holder_count_too_if_it_was_there_before_the_request() {
+        let mut locks = Locks::default();
+        for tick in 0..20 {
+            locks.ask(tick, NewLock, keys(&[1])).unwrap();
+            locks.granted(1);
+            locks.note_commit(SLOW_TICK);
+        }
+        let delays = [1, 3, 12].map(|number| locks.delay_of(ticket(number)));
+        assert_eq!(delays, [TICKS_A_HOLDER - 1, TICKS_A_HOLDER - 3, 0].map(|ticks| ticks * SLOW_TICK));
     }
 
     #[test]

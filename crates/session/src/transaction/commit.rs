@@ -181,7 +181,7 @@ impl Transaction {
                 writes.iter().for_each(|(table, signed)| writable.add_rows(table, signed));
                 self.waits.lock(state, writable, IfLocked::Wait).await?;
             }
-            let read_only = checks.lock_set(snapshot.catalog(), |table| !self.may_lock(table));
+            let read_only = checks.lock_set_of_reads(snapshot.catalog(), |table| !self.may_lock(table));
             self.waits.lock_reads(state, wanted, &read_only).await
         };
         match locking.await {

@@ -73,11 +73,17 @@ impl Checks {
 
     /// What must be locked for the outcome to stay true, but for what was read of tables that one may not lock.
     pub fn lock_set(&self, catalog: &Catalog, may_lock: impl Fn(&Arc<Relation>) -> bool) -> LockSet {
-        let mut set = LockSet::default();
-        self.scans.iter().for_each(|scan| add_scan(&mut set, scan, catalog, &may_lock));
+        let mut set = self.lock_set_of_reads(catalog, may_lock);
         for (table, batches) in self.writes.values() {
             batches.iter().for_each(|signed| set.add_rows(table, signed));
         }
+        set
+    }
+
+    /// The same for just what was read, of the tables that are `chosen`.
+    pub fn lock_set_of_reads(&self, catalog: &Catalog, chosen: impl Fn(&Arc<Relation>) -> bool) -> LockSet {
+        let mut set = LockSet::default();
+        self.scans.iter().for_each(|scan| add_scan(&mut set, scan, catalog, &chosen));
         set
     }
 
