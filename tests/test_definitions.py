@@ -260,3 +260,28 @@ def test_pg_dump_keeps_the_meaning_of_the_first_edition(alone, tmp_path):
     original.sql("EDITION 1 CREATE MATERIALIZED VIEW free AS SELECT count(*) FROM rates WHERE rate::numeric = 0")
     copy("pg_dump", original, restored, tmp_path).check_returncode()
     assert restored.sql("SELECT * FROM free") == [(1,)]
+
+
+@pytest.mark.parametrize("way", ["backup", "pg_dump"])
+def test_a_union_keeps_a_column_whose_name_has_gone_to_another(alone, tmp_path, way):
+    original, restored = alone("original"), alone("restored")
+    original.sql("CREATE TABLE t (a INT, b INT); INSERT INTO t VALUES (1, 2)")
+    original.sql("CREATE VIEW twice AS SELECT a FROM t UNION ALL SELECT a FROM t")
+    original.sql("ALTER TABLE t RENAME a TO former; ALTER TABLE t RENAME b TO a")
+    copy(way, original, restored, tmp_path).check_returncode()
+    assert restored.sql("SELECT a FROM twice") == [(1,), (1,)]
+
+
+def test_a_column_is_not_dropped_while_a_domain_draws_from_its_sequence(db):
+    run(db, "CREATE TABLE t (n INT, id SERIAL); CREATE DOMAIN ticket AS INT DEFAULT nextval('t_id_seq')")
+    with pytest.raises(errors.DependentObjectsStillExist, match="ticket"):
+        db.execute("ALTER TABLE t DROP id")
+
+
+def test_pg_dump_restores_a_view_that_groups_by_a_key_through_another(alone, tmp_path):
+    original, restored = alone("original"), alone("restored")
+    original.sql("CREATE TABLE t (id INT PRIMARY KEY, n INT); INSERT INTO t VALUES (1, 2)")
+    original.sql("CREATE VIEW below AS SELECT id, n FROM t GROUP BY id")
+    original.sql("CREATE VIEW above AS SELECT id, n FROM below GROUP BY id")
+    copy("pg_dump", original, restored, tmp_path).check_returncode()
+    assert restored.sql("SELECT * FROM above") == [(1, 2)]

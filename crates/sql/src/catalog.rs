@@ -18,6 +18,7 @@ mod expiry;
 mod explain;
 mod foreign_key;
 mod former_names;
+mod labels;
 mod lifetime;
 mod name;
 mod needs;

@@ -521,6 +521,10 @@ fn dependencies(classes: &[Class], catalog: &Catalog) -> Vec<Column> {
             rows.insert((own, ("pg_class", class.oid), 0, "i"));
             let keyed = class.relation.grouped_by_key.iter().filter_map(|id| catalog.by_id(*id));
             rows.extend(keyed.map(|table| (own, ("pg_constraint", oid(table) + 1), 0, "n")));
+            // Until the keys exist, pg_dump makes such views as stubs, through which no key can be seen.
+            let inputs = class.relation.depends_on.iter().filter_map(|id| catalog.by_id(*id));
+            let stubs = inputs.filter(|input| input.kind == Kind::View && !input.grouped_by_key.is_empty());
+            rows.extend(stubs.map(|view| (own, ("pg_rewrite", oid(view) + 1), 0, "n")));
         }
         // It is not a table that depends on a sequence, but a default, which `views.sql` adds.
         let inputs = class.relation.depends_on.iter().filter_map(end);

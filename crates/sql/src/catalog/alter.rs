@@ -192,11 +192,10 @@ impl Catalog {
         // A former version may still name them.
         for &orphan in &orphans {
             let is_used = |it: &&Arc<Definition>| it.is_visible() && it.depends_on.contains(&orphan);
-            if let Some(user) = catalog.definitions.values().find(is_used) {
-                let message = format!(
-                    "cannot drop sequence {} because {} depends on it",
-                    catalog.objects[&orphan].name, user.name
-                );
+            let domain = catalog.objects().find(|it| it.depends_on.contains(&orphan)).map(|it| &it.name);
+            if let Some(user) = catalog.definitions.values().find(is_used).map(|it| &it.name).or(domain) {
+                let message =
+                    format!("cannot drop sequence {} because {} depends on it", catalog.objects[&orphan].name, user);
                 return Err(Error::new(SqlState::DEPENDENT_OBJECTS, message));
             }
             catalog.remove(orphan);

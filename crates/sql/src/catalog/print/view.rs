@@ -8,7 +8,7 @@ use sqlparser::tokenizer::Span;
 use super::{Spelling, is_on_default_path};
 use crate::bind::{Binder, Mention, Names, RowsCall, Site};
 use crate::budget::Planning;
-use crate::catalog::{ColumnId, Definition, Input};
+use crate::catalog::{ColumnId, Definition, Input, labels};
 use crate::scalar::Column;
 use crate::statement::{Calls, parse_view, printable, query_in, span_of, spliced};
 use crate::{Catalog, DIFF, PUBLIC, Relation, Result, WrittenName, quote_literal, spelled};
@@ -76,9 +76,9 @@ pub(in crate::catalog) fn meaning_to(mut binder: Binder, view: &Relation) -> Res
     let bound = binder.query(&parse_view(&view.sql)?.query)?;
     let used = Vec::from_iter(bound.tree.all_scalars().flat_map(|scalar| scalar.columns()));
     let columns = bound.outputs.iter().map(|(_, column)| column).chain(bound.order.iter().map(|(key, _)| key));
-    let columns = Vec::from_iter(columns.chain(&used).map(|it: &Column| (it.id, it.data_type.to_string())));
+    let types = Vec::from_iter(columns.chain(&used).map(|it: &Column| it.data_type.to_string()));
     let names = Vec::from_iter(bound.outputs.iter().map(|(name, _)| name));
-    Ok((format!("{columns:?} {names:?} {:?}", bound.tree.lines()), binder.names))
+    Ok((format!("{types:?} {names:?} {}", labels::of(&bound)), binder.names))
 }
 
 /// A name that `sql` does not use, for each item of `FROM` that only its schema tells from another.
