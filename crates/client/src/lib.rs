@@ -43,7 +43,7 @@ const GREETING: Duration = Duration::from_secs(20);
 /// How long a node that answers pings may say nothing else.
 const SILENCE: Duration = Duration::from_secs(60);
 /// How long producers and subscribers go on trying other nodes without any progress.
-const TIME_LIMIT: Duration = Duration::from_secs(300);
+pub const TIME_LIMIT: Duration = Duration::from_secs(300);
 /// A client changes nodes no more often than this.
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 const WINDOW_BYTES: u32 = 4 << 20;

@@ -565,6 +565,35 @@ impl Transaction {
         self.keep(table, signed, needs_new_keys)
     }
 
+    /// For the end of a `COPY` or an ingest, which has written the last `rows` of `table`. Fails if one of them is a
+    /// retraction that has got this transaction's time from a default, and whose row is not of this transaction.
+    pub fn require_own_retractions(
+        &self,
+        table: &Relation,
+        rows: usize,
+        is_given: impl Fn(&str) -> bool,
+    ) -> Result<()> {
+        let Some(mut own) = sql::OwnRetractions::of(table, is_given) else { return Ok(()) };
+        let (all, memory, mut seen) = (self.state.writes.batches_of(table.id), self.memory.new_empty(), 0);
+        node::in_place(self.state.writes.size_bytes(), || {
+            for signed in all.iter().rev() {
+                if seen >= rows {
+                    break;
+                }
+                seen += signed.num_rows();
+                let retractions = overlay::diffs(signed).iter().filter(|count| **count < 0).count();
+                if retractions > 0 {
+                    memory.try_grow(retractions * sql::OwnRetractions::ROW_BYTES).map_err(|_| out_of_memory())?;
+                    own.note_retractions(signed)?;
+                }
+            }
+            if own.has_any() {
+                all.iter().try_for_each(|signed| own.count(signed))?;
+            }
+            own.require_matched()
+        })
+    }
+
     /// The signed batches that wait for the commit.
     pub fn written(&self) -> Vec<RecordBatch> {
         self.state.writes.all().into_iter().map(|(_, signed)| signed).collect()

@@ -3,6 +3,7 @@
 //! A batch passes wholly or not at all, and a refusal names the column and the first row at fault, counting from 0.
 
 mod exact;
+mod retractions;
 mod row_size;
 mod size;
 
@@ -20,6 +21,7 @@ use arrow::util::display::array_value_to_string;
 use datafusion::common::ScalarValue;
 pub use exact::{IS_AMBIGUOUS, Rounding, WOULD_ROUND};
 use repr::{SqlType, Time};
+pub use retractions::OwnRetractions;
 pub use row_size::MAX_ROW_BYTES;
 pub use size::{decoding_bytes, spelled_out_bytes};
 use trace::Updates;
@@ -50,7 +52,7 @@ impl Relation {
     }
 
     /// As [`Self::assign`], for the rows of a file or an ingest: a value is stored exactly, or refused. A refusal counts
-    /// rows from `first_row`.
+    /// rows from `first_row`. The whole write must also pass [`OwnRetractions`].
     pub fn import(
         &self,
         batch: &RecordBatch,
@@ -58,13 +60,16 @@ impl Relation {
         now: Option<Time>,
         rounding: Rounding,
     ) -> Result<RecordBatch> {
-        self.require_whole_retractions(batch)?;
+        self.require_whole_retractions(batch, Scalar::is_volatile)?;
         self.signed(batch, Conversion::Exact { now, rounding })
             .map_err(|error| Self::counting_from(first_row, &error).unwrap_or(error))
     }
 
     /// If `error` names a batch's row by its index: the same, with the batch's rows counted from `first_row`.
     pub fn counting_from(first_row: u64, error: &Error) -> Option<Error> {
+        if let Some(row) = error.detail.as_ref().and_then(|it| it.strip_prefix("It is row ")?.strip_suffix('.')) {
+            return Some(error.clone().with_detail(format!("It is row {}.", first_row + row.parse::<u64>().ok()?)));
+        }
         let (column, rest) = error.message.split_once(", but row ")?;
         let (row, value) = rest.split_once(' ')?;
         let message = format!("{column}, but row {} {value}", first_row + row.parse::<u64>().ok()?);

@@ -92,7 +92,7 @@ impl Fitter {
 
     /// Every batch of a file has the same columns, so only the first is remarked on.
     fn remark(&self, what: &str) {
-        if self.fitted_rows == 0 {
+        if self.fitted_rows == 0 && !self.options.is_quiet {
             remark!("{}: {what}", self.path.display());
         }
     }

@@ -9,14 +9,15 @@ use arrow::array::{AsArray, RecordBatch};
 use arrow::datatypes::Int64Type;
 use client::{Cluster, OutOfSequence};
 use connectors::format::position_of;
+use node::Time;
 
 use super::fit::Fitter;
 use super::folders;
 use super::identity::{File, FirstRow, Likenesses, Loads};
 use super::options::Options;
 use super::refills::Refills;
-use super::send::{self, Tally, send, stopped};
-use super::{Definition, Format, Manifest, current_time, definitions, is_empty, read, report_loaded, restore};
+use super::send::{self, Conversion, Tally, send, stopped};
+use super::{Definition, Format, Manifest, current_time, definitions, is_empty, read, report_loaded, restore, time};
 use crate::output::remark;
 use crate::remote::Remote;
 
@@ -119,7 +120,15 @@ async fn load(
     let Some(first) = parts.next().transpose().map_err(stopped)? else { return Ok(Tally::default()) };
     let spelled = first.rows.slice(0, 1);
     let first = fitter.fit(first).map_err(stopped)?;
-    let signed_row = |row| send::signed(&table, &first.rows.slice(row, 1), 0, Some(node::Time(0)), options.rounding());
+    let (mut now, rounding) = (Time(0), options.rounding());
+    if table.has_default_of_now() {
+        now = Time(current_time(&mut cluster.client(0)).await?);
+        // A run that can load nothing must not settle the load's time.
+        send::signed(&table, &first.rows, 0, Some(now), rounding).map_err(stopped)?;
+    }
+    let signed_at = |row, time| send::signed(&table, &first.rows.slice(row, 1), 0, Some(time), rounding);
+    // Earlier releases named a load by its first row at time 0, which a `CHECK` may refuse.
+    let signed_row = |row| signed_at(row, Time(0)).or_else(|_| signed_at(row, now));
     let given = Vec::from_iter(first.rows.schema_ref().fields().iter().map(|field| field.name().clone()));
     let (signed, again) = (signed_row(0).map_err(stopped)?, signed_row(0).map_err(stopped)?);
     let followers = PROBED_ROWS.into_iter().filter(|row| *row < first.rows.num_rows()).flat_map(signed_row).collect();
@@ -137,12 +146,15 @@ async fn load(
              file, its first rows would be doubled. To load all of it even so, give it a --label"
         );
     }
+    let needs_one_time = time::has_retractions(input, &table, options, &first_row.given, now).map_err(stopped)?;
     let likenesses =
         if gives_key { Likenesses::default() } else { Likenesses::of(input, &table, options, loads.label)? };
     loads.begin(file, &load, likenesses, emptied).await?;
     let sent = loads.sent_before_stop(file, &load).await?;
     let parts = without_first(sent.before, Box::new(std::iter::once(Ok(first)).chain(fitter.fit_all(parts))));
-    let outcome = send(cluster, &load.name, definition, parts, Some(&first_row.given), options.rounding(), sent).await;
+    let now = time::of_load(cluster, &load.name, &table, needs_one_time).await?;
+    let conversion = Conversion { given: Some(&first_row.given), now, rounding };
+    let outcome = send(cluster, &load.name, definition, parts, conversion, sent).await;
     match &outcome {
         Ok(tally) => {
             has_stopped.set(&mut cluster.client(0), false).await?;

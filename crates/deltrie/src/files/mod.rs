@@ -17,6 +17,7 @@ mod read;
 mod refills;
 mod restore;
 mod send;
+mod time;
 mod write;
 
 use std::collections::BTreeMap;

@@ -83,33 +83,36 @@ pub fn load_of(producer: &str) -> Option<&str> {
 }
 
 /// It is the same producer for every user, so whoever runs a load again doubles nothing.
-fn producer_name(load: &str, part: impl Display) -> String {
+pub fn producer_name(load: &str, part: impl Display) -> String {
     format!("{}{load} {part}", node::SHARED_PRODUCER_PREFIX)
 }
 
-/// Sends `parts` under the name `load`, after the batches that `tally` has counted. If only some columns are `given`, the
-/// others may get other values in each run, and say nothing of whether two batches are the same.
+/// How a file's rows become its table's.
+#[derive(Clone, Copy)]
+pub struct Conversion<'a> {
+    /// If only some columns are given, the others may get other values in each run, and say nothing of whether two batches
+    /// are the same.
+    pub given: Option<&'a [String]>,
+    /// For a `DEFAULT now()`.
+    pub now: Option<node::Time>,
+    pub rounding: Rounding,
+}
+
+/// Sends `parts` under the name `load`, after the batches that `tally` has counted.
 pub async fn send(
     cluster: &Cluster,
     load: &str,
     definition: &Definition,
     parts: Parts,
-    given: Option<&[String]>,
-    rounding: Rounding,
+    Conversion { given, now, rounding }: Conversion<'_>,
     tally: Tally,
 ) -> Result<Tally> {
     // A load is named after this very table. Rows that it sent to a later one would be sent again by the next run.
     let (table, oid) = (&definition.table()?, definition.oid.parse().context("the cluster gave the table no oid")?);
     let bar = progress_bar("{prefix} {wide_bar} {percent}%  {msg}  {eta} left").with_prefix(table.name.clone());
     bar.set_length(STEPS);
-    let batches = Batches {
-        parts: read_ahead(parts),
-        table: table.clone(),
-        now: if table.has_default_of_now() { Some(now(cluster, load).await?) } else { None },
-        rounding,
-        converted: VecDeque::new(),
-        tally,
-    };
+    let batches =
+        Batches { parts: read_ahead(parts), table: table.clone(), now, rounding, converted: VecDeque::new(), tally };
     let schema = table.signed_schema();
     let fields = schema.fields().iter().map(|field| {
         let mut field = field.as_ref().clone();
@@ -138,21 +141,6 @@ fn read_ahead(parts: Parts) -> Parts {
     // A reader that has panicked must not pass for the end of its file.
     let failure = std::iter::once_with(move || reader.join().is_err().then(|| Err(anyhow!("its reader has failed"))));
     Box::new(input.into_iter().chain(failure.flatten()))
-}
-
-/// The time for a `DEFAULT now()`: that of the run which saved the load's first batch. All its rows get the same, so that a later
-/// one can retract an earlier. Each run up to that one adds a mark.
-async fn now(cluster: &Cluster, load: &str) -> Result<node::Time> {
-    let mark = |run: u64| producer_name(load, if run == 0 { "time".to_owned() } else { format!("time {run}") });
-    let (mut client, mut runs, mut last) = (cluster.client(0), 0, None);
-    while let Some(found) = client.last_batch(&mark(runs)).await? {
-        (runs, last) = (runs + 1, Some(found));
-    }
-    if last.is_none() || !has_begun(cluster, load).await? {
-        client.restore_producers(&[(mark(runs).as_str(), 1)].into(), true).await?;
-        last = client.last_batch(&mark(runs)).await?;
-    }
-    Ok(node::Time(last.context("the load's time has just been dropped")?.1))
 }
 
 async fn send_batches(
@@ -252,6 +240,7 @@ pub fn signed(
     table.import(&decoded, rows_before + 1, now, rounding).map_err(|error| match error.message {
         message if message.ends_with(sql::WOULD_ROUND) => anyhow!("{message}; --round allows that"),
         message if message.ends_with(sql::IS_AMBIGUOUS) => anyhow!("{message}; give --date-order dmy or mdy"),
+        message if let Some(detail) = &error.detail => anyhow!("{message}. {}", detail.trim_end_matches('.')),
         message => anyhow!(message),
     })
 }

@@ -546,6 +546,8 @@ impl Connection {
                 })?;
             }
         }
+        let is_given = |name: &str| fields.iter().any(|field| field.name() == name);
+        self.transaction.require_own_retractions(&table, reader.rows(), is_given)?;
         Ok(format!("COPY {}", reader.rows()))
     }
 }

@@ -107,6 +107,11 @@ impl WriteSet {
         self.tables.values().flat_map(of_table).collect()
     }
 
+    /// The writes to `table`, in order.
+    pub fn batches_of(&self, table: RelationId) -> &[RecordBatch] {
+        self.tables.get(&table).map_or(&[], |writes| &writes.batches)
+    }
+
     /// The writes to `table`, ready to be searched.
     pub fn of(&mut self, table: RelationId) -> Result<Option<Arc<TableWrites>>> {
         let Some(writes) = self.tables.get_mut(&table) else { return Ok(None) };

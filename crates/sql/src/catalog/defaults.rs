@@ -32,7 +32,7 @@ impl Relation {
         session: &Session,
         now: Option<Time>,
     ) -> Result<RecordBatch> {
-        self.require_whole_retractions(&rows)?;
+        self.require_whole_retractions(&rows, Scalar::is_volatile)?;
         let mut defaults = Vec::new();
         for (position, (field, rule)) in self.schema.fields().iter().zip(&self.rules).enumerate() {
             if rule.default.as_ref().is_some_and(Scalar::is_volatile) && rows.column_by_name(field.name()).is_none() {
@@ -58,44 +58,10 @@ impl Relation {
         if lacking.is_empty() {
             return Ok((rows, Vec::new()));
         }
-        self.require_whole_retractions(&rows)?;
+        self.require_whole_retractions(&rows, |default| varies(&default))?;
         let at_time = |&(position, default): &(usize, &Scalar)| (position, default.at_time(&build::instant(now)));
         let filled = self.with_columns(rows, Planning::Statement.run(|| Ok(lacking.iter().map(at_time).collect()))?)?;
         Ok((filled, lacking.into_iter().map(|(position, _)| position).collect()))
-    }
-
-    /// Fails if `rows` have a retraction that would miss its row for lack of a column: one whose default differs in each row, or
-    /// one that was added later, and whose default differs in time.
-    pub(crate) fn require_whole_retractions(&self, rows: &RecordBatch) -> Result<()> {
-        let (super::Form::Table(table), Some(counts)) = (&self.form, rows.column_by_name(crate::DIFF)) else {
-            return Ok(());
-        };
-        for (at, column) in table.columns.iter().enumerate().filter(|(_, it)| rows.column_by_name(&it.name).is_none()) {
-            // Sequences have a rule of their own.
-            let varies = |default: &Scalar| {
-                default.is_volatile() && !default.has_effects() || column.is_added && default.uses_now()
-            };
-            if self.rules[at].default.as_ref().is_some_and(varies) && self.tells_rows_apart(at) {
-                let counts = crate::convert(counts, &repr::SqlType::Int64)?;
-                if counts.as_primitive::<Int64Type>().iter().flatten().any(|count| count < 0) {
-                    let (new, name) = (if column.is_added { "new " } else { "" }, &column.name);
-                    let message = format!(
-                        "a retraction needs the {new}column \"{name}\" of table \"{}\", whose default varies",
-                        self.name
-                    );
-                    return Err(crate::Error::new(crate::SqlState::UNDEFINED_COLUMN, message));
-                }
-            }
-        }
-        Ok(())
-    }
-
-    /// Whether the column at `position` has a part in which row a retraction removes.
-    fn tells_rows_apart(&self, position: usize) -> bool {
-        let is_made_of_it = |value: &Scalar| value.columns().iter().any(|column| column.id == position);
-        let mut key = self.layout.iter().flat_map(|layout| &layout.key);
-        self.kind == Kind::Table
-            || key.any(|&at| at == position || self.rules[at].generated.as_ref().is_some_and(is_made_of_it))
     }
 
     /// `rows`, with values of their own in more columns, which are given by their positions.

@@ -14,7 +14,7 @@ use super::Source;
 use super::numbers::set_numbers;
 use crate::files::digest::Digest;
 use crate::files::options::Options;
-use crate::files::send::{Tally, first_producer, has_begun, send, stopped};
+use crate::files::send::{Conversion, Tally, first_producer, has_begun, send, stopped};
 use crate::files::{Definition, is_empty, report_loaded, signed_rows};
 
 /// Reading a table back starts over if a node fails. After this many tries, running the command again does the same.
@@ -112,7 +112,9 @@ impl Restore<'_> {
             let send = async |(stream, parts)| {
                 let cluster = self.cluster.starting_at(stream);
                 let tally = Tally { digest: Some(Digest::default()), ..Tally::default() };
-                send(&cluster, &stream_name(&name, stream), table, parts, None, rounding, tally).await
+                let load = stream_name(&name, stream);
+                let now = crate::files::time::of_load(&cluster, &load, &*table.table()?, false).await?;
+                send(&cluster, &load, table, parts, Conversion { given: None, now, rounding }, tally).await
             };
             let streams = self.source.streams(table).map_err(stopped)?;
             let tallies = try_join_all(streams.into_iter().enumerate().map(send)).await?;

@@ -94,6 +94,7 @@ impl Call {
         }
         let table = transaction.preview(&catalog)?.table(name)?.clone();
         let now = transaction.time_for(&table).await?;
+        let given = batch.as_ref().map(|first| first.schema());
         while let Some(some) = batch {
             self.frontend
                 .access
@@ -105,6 +106,8 @@ impl Call {
             rows += some.num_rows() as u64;
             batch = batches.try_next().await?;
         }
+        let is_given = |name: &str| given.as_ref().is_some_and(|given| given.index_of(name).is_ok());
+        transaction.require_own_retractions(&table, rows as usize, is_given)?;
         let node = self.frontend.node.clone();
         let finish = async move {
             let written = transaction.written();

@@ -1,0 +1,115 @@
+//! No retraction is taken that would miss its row because a default has stood in for one of its values.
+//!
+//! A default that differs in each row never matches. One that differs only in time matches the rows of the same write, if all
+//! of that has one time, as a transaction or a load does.
+
+use std::collections::HashMap;
+
+use arrow::array::{AsArray, RecordBatch};
+use arrow::datatypes::Int64Type;
+use arrow::row::{RowConverter, SortField};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::catalog::Form;
+use crate::scalar::Scalar;
+use crate::{DIFF, Error, Kind, Relation, Result, SqlState};
+
+impl Relation {
+    /// Fails if `rows` have a retraction that lacks a column which tells rows apart, and whose default `varies`.
+    pub(crate) fn require_whole_retractions(&self, rows: &RecordBatch, varies: impl Fn(&Scalar) -> bool) -> Result<()> {
+        let Some(counts) = rows.column_by_name(DIFF) else { return Ok(()) };
+        // A key from a sequence has a rule of its own.
+        let varies = |default: &Scalar| varies(default) && (self.kind == Kind::Table || !default.has_effects());
+        let Some(column) = self.made_up_column(|name| rows.column_by_name(name).is_some(), varies) else {
+            return Ok(());
+        };
+        let counts = crate::convert(counts, &repr::SqlType::Int64)?;
+        match counts.as_primitive::<Int64Type>().iter().flatten().any(|count| count < 0) {
+            true => Err(self.retraction_needs(column)),
+            false => Ok(()),
+        }
+    }
+
+    fn made_up_column(&self, is_given: impl Fn(&str) -> bool, varies: impl Fn(&Scalar) -> bool) -> Option<usize> {
+        let mut varying = (0..self.rules.len()).filter(|&at| self.rules[at].default.as_ref().is_some_and(&varies));
+        varying.find(|&at| !is_given(self.schema.field(at).name()) && self.tells_rows_apart(at))
+    }
+
+    /// Whether the column at `position` has a part in which row a retraction removes.
+    fn tells_rows_apart(&self, position: usize) -> bool {
+        let is_made_of_it = |value: &Scalar| value.columns().iter().any(|column| column.id == position);
+        let mut key = self.layout.iter().flat_map(|layout| &layout.key);
+        self.kind == Kind::Table
+            || key.any(|&at| at == position || self.rules[at].generated.as_ref().is_some_and(is_made_of_it))
+    }
+
+    fn retraction_needs(&self, position: usize) -> Error {
+        let is_added = matches!(&self.form, Form::Table(table) if table.columns[position].is_added);
+        let (new, name, table) = (if is_added { "new " } else { "" }, self.schema.field(position).name(), &self.name);
+        let message =
+            format!("a retraction needs the {new}column \"{name}\" of table \"{table}\", whose default varies");
+        Error::new(SqlState::UNDEFINED_COLUMN, message)
+    }
+}
+
+/// Checks that a write which leaves a column to a default of `now()` retracts only rows of its own.
+///
+/// It takes the signed batches twice, so that it need keep only the retractions.
+pub struct OwnRetractions<'a> {
+    table: &'a Relation,
+    column: usize,
+    /// By the hash of each retracted row, the sum of its counts. By that of a primary key, its first count.
+    counts: HashMap<u64, i64>,
+}
+
+impl<'a> OwnRetractions<'a> {
+    /// What a retraction takes here, in a map that doubles.
+    pub const ROW_BYTES: usize = 40;
+
+    /// None if there is nothing to check in a write with the given columns.
+    pub fn of(table: &'a Relation, is_given: impl Fn(&str) -> bool) -> Option<Self> {
+        let column = is_given(DIFF).then(|| table.made_up_column(&is_given, Scalar::uses_now))??;
+        Some(Self { table, column, counts: HashMap::new() })
+    }
+
+    /// For the first pass.
+    pub fn note_retractions(&mut self, signed: &RecordBatch) -> Result<()> {
+        let retracted = self.hashes_and_counts(signed)?.into_iter().filter(|(_, count)| *count < 0);
+        self.counts.extend(retracted.map(|(hash, _)| (hash, 0)));
+        Ok(())
+    }
+
+    pub fn has_any(&self) -> bool {
+        !self.counts.is_empty()
+    }
+
+    /// For the second pass, in the order of writing.
+    pub fn count(&mut self, signed: &RecordBatch) -> Result<()> {
+        for (hash, count) in self.hashes_and_counts(signed)? {
+            if let Some(sum) = self.counts.get_mut(&hash).filter(|sum| **sum == 0 || self.table.kind == Kind::Table) {
+                *sum = sum.saturating_add(count);
+            }
+        }
+        Ok(())
+    }
+
+    pub fn require_matched(&self) -> Result<()> {
+        if self.counts.values().all(|count| *count >= 0) {
+            return Ok(());
+        }
+        let error = self.table.retraction_needs(self.column);
+        Err(Error { message: format!("{}, unless its row comes with it", error.message), ..error })
+    }
+
+    fn hashes_and_counts(&self, signed: &RecordBatch) -> Result<Vec<(u64, i64)>> {
+        let (counts, columns) = signed.columns().split_last().expect("a signed batch has counts");
+        let hashes = if self.table.kind == Kind::Table {
+            let fields = columns.iter().map(|column| SortField::new(column.data_type().clone()));
+            let rows = RowConverter::new(fields.collect())?.convert_columns(columns)?;
+            rows.iter().map(|row| xxh3_64(row.as_ref())).collect()
+        } else {
+            self.table.key_hashes(&self.table.keys_of(signed))?
+        };
+        Ok(hashes.into_iter().zip(counts.as_primitive::<Int64Type>().values().iter().copied()).collect())
+    }
+}
