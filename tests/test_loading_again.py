@@ -293,3 +293,60 @@ def test_a_file_that_was_refused_alone_is_loaded_beside_its_namesake(db, load, t
         load(write(tmp_path / f"{last}/a.csv", "n", 0, last), status=last - 1)
     load(tmp_path)
     assert numbers(db) == [0, 0, 1, 2]
+
+
+@pytest.mark.parametrize("change", ["DROP first", "DROP last", "DROP first; ALTER TABLE t RENAME depot TO hub"])
+@pytest.mark.parametrize("count", [10, 2000])
+def test_a_file_that_was_sorted_anew_is_known_after_a_column_was_dropped(db, load, tmp_path, change, count):
+    db.execute("CREATE TABLE t (first INT, n INT, depot TEXT, last INT)")
+    rows = [f"{n},d{n * 7}" for n in range(2 * count)]
+    load(write(tmp_path / "monday.csv", "n,depot", *rows[:count]))
+    db.execute(f"ALTER TABLE t {change}")
+    names = "n,hub" if "hub" in change else "n,depot"
+    again = write(tmp_path / "sorted.csv", names, *random.Random(1).sample(rows[:count], count))
+    load(write(tmp_path / "tuesday.csv", names, *rows[count:]))
+    assert "--label" in load(again, status=1)
+    assert numbers(db) == list(range(2 * count))
+
+
+@pytest.mark.parametrize("count", [10, 2000])
+def test_a_file_is_known_without_its_column_that_was_dropped(db, load, tmp_path, count):
+    db.execute("CREATE TABLE t (gone INT, n INT, day INT)")
+    rows = [f"{n * 7},{n},1" for n in range(count)]
+    load(write(tmp_path / "a.csv", "gone,n,day", *rows))
+    db.execute("ALTER TABLE t DROP gone")
+    assert "--label" in load(write(tmp_path / "b.csv", "gone,n,day", *rows[::-1]), "--ignore", "gone", status=1)
+    for day in (2, 1):
+        load(write(tmp_path / f"{day}.csv", "n,day", *(f"{n},{day}" for n in range(count)[::-1])), status=2 - day)
+    assert len(numbers(db)) == 2 * count
+
+
+@pytest.mark.parametrize("count", [10, 2000])
+def test_the_same_values_in_another_column_are_new(db, load, tmp_path, count):
+    db.execute("CREATE TABLE t (n INT, debit INT, credit INT)")
+    rows = [f"{n},{n * 7}" for n in range(count)]
+    load(write(tmp_path / "a.csv", "n,debit", *rows))
+    db.execute("ALTER TABLE t ADD note TEXT")
+    load(write(tmp_path / "b.csv", "n,credit", *rows[::-1]))
+
+
+@pytest.mark.parametrize("rest", [range(40_000, 150_000), []], ids=["mended", "had been cut short"])
+def test_a_file_that_was_sorted_and_renamed_after_a_malformed_row_needs_a_label(db, load, tmp_path, rest):
+    db.execute("CREATE TABLE t (n INT)")
+    load(write(tmp_path / "a.csv", "n", *range(40_000), "1,2", *rest), status=1)
+    load(write(tmp_path / "other.csv", "n", *range(150_000, 200_000)))
+    assert "--label" in load(write(tmp_path / "b.csv", "n", *range(150_000)[::-1]), status=1)
+    load(write(tmp_path / "a.csv", "n", *range(150_000)))
+    assert "--label" in load(tmp_path / "b.csv", status=1)
+    assert numbers(db) == list(range(200_000))
+
+
+@pytest.mark.parametrize("is_emptied", [False, True])
+def test_a_malformed_file_keeps_no_other_out_once_it_is_finished_or_gone(db, load, tmp_path, is_emptied):
+    db.execute("CREATE TABLE t (n INT)")
+    files = [random.Random(seed).choices(range(15), k=50_000) for seed in range(3)]
+    load(write(tmp_path / "0.csv", "n", *files[0], "1,2"), status=1)
+    if is_emptied:
+        db.execute("TRUNCATE t")
+    for seed in range(is_emptied, 3):
+        load(write(tmp_path / f"{seed}.csv", "n", *files[seed]))

@@ -8,11 +8,11 @@
 
 **Fix:** Each file also gets a MinHash of 120 buckets, each with its least row and how often that occurs. The counts are what keeps unrelated files apart. A new file is refused, with `--label` as the way on, if it agrees with an earlier one far beyond chance. A file of 3 to 24 mostly different rows is compared whole. Dumps and backups carry the sketches.
 
-A model that attacked the fix had a file of return trips refused, since a row's hash did not say which column held which value. It now has each column's id. A restore numbers columns anew, so a table that had lost one may then not know a file that was sorted anew.
+A model that attacked the fix had a file of return trips refused, since a row's hash did not say which column held which value. It now has each column's position.
 
 We rejected three designs on paper. The least hashes alone are equal for any two long files of the same thousand values. A mark for each of 64 hashes takes too many producers, and counts rows that many different files have brought. Bands of eight hashes need few marks, but hardly ever match once a fifth of the rows have changed.
 
-**Still open:** the sketch of a file with a malformed row ends there, since the reader can't go on. If that file is then mended, sorted anew and renamed, the rows that were in are too small a part of it, and are doubled. To find them takes a measure of containment, which was not tried. `tests/known_bugs/test_loading.py` shows it.
+Two holes were closed later: [a dropped column](bug-new-a-file-was-doubled-after-a-column-was-dropped.md), and [a malformed row](bug-new-a-mended-file-was-doubled.md).
 
 **Test:** `test_a_file_with_most_rows_of_a_loaded_one_in_any_order_needs_a_label` and the next three in `tests/test_loading_again.py`, and those in `crates/deltrie/src/files/identity/sketch.rs`.
 

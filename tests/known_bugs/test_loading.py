@@ -4,7 +4,7 @@ import subprocess
 
 import pytest
 from harness import BINARY, deltrie, eventually
-from harness.known import KnownIssue, certain_known_issue, known_issue
+from harness.known import KnownIssue, known_issue
 
 
 @known_issue
@@ -22,15 +22,3 @@ def test_a_load_that_was_killed_goes_on_once_a_column_has_another_type_or_is_gon
     if "Delete its rows" in done.stderr:
         raise KnownIssue(done.stderr)
     assert db.execute("SELECT count(*) FROM t").fetchone() == (1_000_000,)
-
-
-@certain_known_issue
-def test_a_file_that_was_mended_sorted_and_renamed_after_a_malformed_row_needs_a_label(cluster, db, tmp_path):
-    """Cause: the first file's sketch ends where its reader does, and so has too few of the rows."""
-    db.execute("CREATE TABLE t (n INT)")
-    for name, rows in [("a.csv", [*range(40_000), "1,2", *range(40_000, 150_000)]), ("b.csv", range(150_000)[::-1])]:
-        (tmp_path / name).write_text("".join(f"{row}\n" for row in ["n", *rows]))
-        done = deltrie("load", tmp_path / name, "--table", "t", "--at", cluster[0].address)
-    if db.execute("SELECT count(*) FROM t WHERE n = 0").fetchone() == (2,):
-        raise KnownIssue(done.stdout)
-    assert "--label" in done.stderr

@@ -5,10 +5,12 @@
 //! correction further on. One that only resembles an earlier file is refused, since nobody can tell whether it is new.
 //!
 //! All this is kept in *marks*: producers whose numbers are set once. A restore brings each back with the number
-//! [`RESTORED`], but for those of a [`sketch`].
+//! [`RESTORED`], but for those whose names begin with [`SKETCH`].
 
 mod earlier;
+mod fragments;
 mod likeness;
+mod shapes;
 mod shingles;
 mod sketch;
 mod stops;
@@ -121,7 +123,9 @@ impl<'a> Loads<'a> {
 
     pub async fn finish(&mut self, file: &File, load: &Load, rows: u64) -> Result<()> {
         let done = (self.mark_of("done", file), rows + RESTORED + 1);
-        let marks = self.link(file, load).into_iter().chain([done]).collect();
+        let fragments = self.fragments(&file.input).await?.into_iter();
+        let ends = fragments.filter(|fragment| Some(fragment.load) == load.number).map(|fragment| (fragment.end, 1));
+        let marks = self.link(file, load).into_iter().chain([done]).chain(ends).collect();
         set_numbers(&mut self.client, &marks, true).await.map(drop)
     }
 
@@ -153,7 +157,7 @@ impl<'a> Loads<'a> {
         &mut self,
         file: &File,
         load: &Load,
-        Likenesses { exact: likenesses, sketch }: Likenesses,
+        Likenesses { exact: likenesses, sketch, shapes, contents, fragment, contained }: Likenesses,
         emptied: Option<u64>,
     ) -> Result<()> {
         let is_new = self.began_at(&load.name).await?.is_none();
@@ -184,13 +188,32 @@ impl<'a> Loads<'a> {
             }
         }
         if let Some(sketch) = sketch {
-            for number in self.loads_like(&sketch, own, &mut marks).await? {
+            for number in self.loads_like(&sketch, &shapes, own, &mut marks).await? {
                 let other = self.name_of(number);
                 ensure!(
                     !is_new || self.taken.contains(&other) || self.began_at(&other).await? <= emptied,
                     "a file that has most of its rows was loaded before. {MAY_DOUBLE}"
                 );
             }
+        }
+        ensure!(
+            !self.had_in_former_shape(&contents, &shapes, &mut marks).await?
+                || !is_new
+                || file.load.is_some()
+                || emptied.is_some(),
+            "a file with the same values was loaded before a column was dropped or renamed. {MAY_DOUBLE}"
+        );
+        for other in contained.into_iter().filter(|other| is_new && other.load != own) {
+            let loaded_at = self.began_at(&self.name_of(other.load)).await?;
+            ensure!(
+                loaded_at <= emptied,
+                "it has the rows of a file whose load stopped at a malformed row, and which can be finished under its own \
+                 name and in its own order. {MAY_DOUBLE}"
+            );
+            marks.extend(loaded_at.map(|_| (other.end, 1)));
+        }
+        if let Some((sample, number)) = fragment.zip(load.number) {
+            self.note_fragment(&file.input, number, &sample).await?;
         }
         set_numbers(&mut self.client, &marks, true).await.map(drop)
     }
@@ -213,6 +236,11 @@ impl<'a> Loads<'a> {
         let key = format!("{:?} {:032x} {}", file.input.path.file_name(), file.content, file.twins);
         self.table.mark(&format!("{kind} {:032x}", xxh3_128(key.as_bytes())))
     }
+}
+
+/// Files with different seeds are not compared.
+fn seed(label: &str, input: &Input) -> u64 {
+    xxh3_64(format!("{label:?} {:?}", partition(input)).as_bytes())
 }
 
 /// What its folders say of a file's rows.

@@ -147,8 +147,10 @@ async fn load(
         );
     }
     let needs_one_time = time::has_retractions(input, &table, options, &first_row.given, now).map_err(stopped)?;
-    let likenesses =
-        if gives_key { Likenesses::default() } else { Likenesses::of(input, &table, options, loads.label)? };
+    let likenesses = match gives_key {
+        true => Likenesses::default(),
+        false => Likenesses::of(input, &table, options, loads.label, loads.fragments(input).await?)?,
+    };
     loads.begin(file, &load, likenesses, emptied).await?;
     let sent = loads.sent_before_stop(file, &load).await?;
     let parts = without_first(sent.before, Box::new(std::iter::once(Ok(first)).chain(fitter.fit_all(parts))));

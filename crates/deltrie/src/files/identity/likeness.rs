@@ -11,9 +11,11 @@ use gateway::text::Dialect;
 use sql::Relation;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed, xxh3_128};
 
+use super::fragments::{Fragment, Sample};
+use super::shapes::{Contents, Shapes};
 use super::shingles::Shingles;
 use super::sketch::Sketch;
-use super::{as_printable, partition, values};
+use super::{as_printable, partition, seed, values};
 use crate::files::folders::Input;
 use crate::files::options::Options;
 use crate::files::read;
@@ -43,11 +45,23 @@ pub struct Likenesses {
     /// Any one of these shows that two files are related.
     pub(super) exact: Vec<Likeness>,
     pub(super) sketch: Option<Sketch>,
+    pub(super) shapes: Shapes,
+    pub(super) contents: Contents,
+    /// Of the rows that were read, if the file could not be read to its end.
+    pub(super) fragment: Option<Sample>,
+    /// The earlier fragments that the file has.
+    pub(super) contained: Vec<Fragment>,
 }
 
 impl Likenesses {
-    /// It reads the whole file.
-    pub fn of(input: &Input, table: &Relation, options: &Options, label: &str) -> Result<Self> {
+    /// It reads the whole file, and searches it for the `fragments`.
+    pub fn of(
+        input: &Input,
+        table: &Relation,
+        options: &Options,
+        label: &str,
+        mut fragments: Vec<Fragment>,
+    ) -> Result<Self> {
         let options = Options { is_quiet: true, ..options.clone() };
         let hash = |rows: RecordBatch, name: Option<&std::ffi::OsStr>| {
             let columns = values(&rows, |name| !options.ignores(name))?;
@@ -57,17 +71,22 @@ impl Likenesses {
         let mut end: Option<RecordBatch> = None;
         let (mut long, mut short) = (Shingles::of_width(SHINGLE_ROWS), Shingles::of_width(SHORT_SHINGLE_ROWS));
         let mut sampled = 0;
-        let mut sketch = Sketch::with_seed(xxh3_64(format!("{label:?} {:?}", partition(input)).as_bytes()));
-        let mut first_rows = BTreeMap::new();
+        let seed = seed(label, input);
+        let (mut sketch, mut sample, mut is_whole) = (Sketch::with_seed(seed), Sample::default(), true);
+        let (mut first_rows, mut sum_of_rows) = (BTreeMap::new(), 0u64);
+        let mut column_sums = vec![0; table.signed_schema().fields().len()];
         for part in read::parts(&input.path, input.format, &input.partitions, table, &options)? {
             // The load will stop there, and say why.
             let Ok(read::Part { rows, .. }) = part else {
-                end = None;
+                (end, is_whole) = (None, false);
                 break;
             };
-            for (hash, placed) in row_hashes(&rows, table, &options)? {
+            for RowHashes { alone: hash, ordered, placed } in row_hashes(&rows, table, &options, &mut column_sums)? {
                 sampled += 1;
-                sketch.add_row(placed);
+                sketch.add_row(ordered, placed);
+                sample.add_row(ordered);
+                fragments.iter_mut().for_each(|fragment| fragment.see_row(ordered));
+                sum_of_rows = sum_of_rows.wrapping_add(ordered);
                 if sampled <= SAMPLED_ROWS {
                     long.add_row(hash);
                 }
@@ -109,13 +128,25 @@ impl Likenesses {
                 }
             }));
         }
+        let whole = |kind: &str, sum: u64| xxh3_64_with_seed(format!("{kind} {sampled} {sum}").as_bytes(), seed);
+        let columns = column_sums.into_iter().filter(|sum| *sum != 0 && sampled >= SHORT_SHINGLE_ROWS);
+        let mut contents = Contents { rows: None, columns: columns.map(|sum| whole("column", sum)).collect() };
         // A sketch of so few rows proves little. So do rows that mostly repeat.
         if sampled <= SHORT_FILE_ROWS && first_rows.len() >= SHORT_SHINGLE_ROWS.max((3 * sampled).div_ceil(4)) {
             let hash = xxh3_128(format!("{label:?} {:?} {first_rows:?}", partition(input)).as_bytes());
             let complaint = "a file with the same rows was loaded before";
             likenesses.push(Likeness { series: format!("rows {hash:032x}"), complaint, is_marked: true });
+            contents.rows = Some(whole("rows", sum_of_rows));
         }
-        Ok(Self { exact: likenesses, sketch: (sampled >= SHINGLE_ROWS).then_some(sketch) })
+        fragments.retain(Fragment::is_mostly_seen);
+        Ok(Self {
+            exact: likenesses,
+            sketch: (sampled >= SHINGLE_ROWS).then_some(sketch),
+            shapes: Shapes::of(table),
+            contents,
+            fragment: (!is_whole && sampled > 0).then_some(sample),
+            contained: fragments,
+        })
     }
 }
 
@@ -124,26 +155,40 @@ fn lengths(least: usize, most: usize) -> impl Iterator<Item = usize> {
     (least..most.min(SHINGLE_ROWS)).chain([most])
 }
 
-/// Two hashes of each row: of its values alone, and of each with the table's column that it goes to. Neither depends on the
-/// names or the order of the columns.
-fn row_hashes(rows: &RecordBatch, table: &Relation, options: &Options) -> Result<Vec<(u64, u64)>> {
-    let (mut hashes, dialect) = (vec![(0u64, 0u64); rows.num_rows()], Dialect::csv());
+/// None depends on the names or the order of a file's columns.
+#[derive(Clone, Copy, Default)]
+struct RowHashes {
+    /// Of the values alone.
+    alone: u64,
+    /// Of the values in the order of the table's columns.
+    ordered: u64,
+    /// Of each value with its column's position in the table.
+    placed: u64,
+}
+
+/// Also adds the hash of each value to the sum for its column of the table.
+fn row_hashes(rows: &RecordBatch, table: &Relation, options: &Options, sums: &mut [u64]) -> Result<Vec<RowHashes>> {
+    let (mut hashes, dialect) = (vec![RowHashes::default(); rows.num_rows()], Dialect::csv());
     let (mut scratch, mut text, targets) = (BytesMut::new(), BytesMut::new(), table.signed_schema());
-    let ids = Vec::from_iter(table.columns().into_iter().map(|(id, _)| id));
-    for (field, values) in rows.schema_ref().fields().iter().zip(rows.columns()) {
-        if options.ignores(field.name()) || values.logical_null_count() == values.len() {
-            continue;
-        }
-        let target = position_of(&targets, field.name());
-        let seed = target.map(|at| xxh3_64(format!("{:?}", ids.get(at)).as_bytes()));
+    let columns = rows.schema_ref().fields().iter().map(|field| field.name()).zip(rows.columns());
+    let columns = columns.filter(|(name, values)| !options.ignores(name) && values.logical_null_count() < values.len());
+    let mut columns = Vec::from_iter(columns.map(|(name, values)| (position_of(&targets, name), values)));
+    columns.sort_by_key(|(target, _)| *target);
+    for (target, values) in columns {
         let column = [as_printable(values)?];
-        for (row, (alone, placed)) in hashes.iter_mut().enumerate() {
+        for (row, RowHashes { alone, ordered, placed }) in hashes.iter_mut().enumerate() {
             text.clear();
             dialect.put_row(&column, row, 0, &mut scratch, &mut text);
             // A NULL is an empty line. It must not count, since a part may have nothing else in its column.
-            if text.len() > 1 {
-                *alone = alone.wrapping_add(xxh3_64(&text));
-                *placed = placed.wrapping_add(seed.map_or(0, |seed| xxh3_64_with_seed(&text, seed)));
+            if text.len() <= 1 {
+                continue;
+            }
+            let value = xxh3_64(&text);
+            *alone = alone.wrapping_add(value);
+            if let Some(at) = target {
+                *ordered = xxh3_64_with_seed(&value.to_le_bytes(), *ordered);
+                *placed = placed.wrapping_add(xxh3_64_with_seed(&value.to_le_bytes(), at as u64));
+                sums[at] = sums[at].wrapping_add(value);
             }
         }
     }

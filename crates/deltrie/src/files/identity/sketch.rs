@@ -5,6 +5,7 @@
 //! files apart: if both draw their rows by chance from the same few, they agree in at most a sixth of the buckets.
 //!
 //! The cluster keeps four bits of each bucket, in the numbers of marks. A few whole buckets have marks that lead to those.
+//! It keeps them twice: with the positions of the row's columns, and without, for when the table has lost its [shape](super::shapes).
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -12,6 +13,7 @@ use anyhow::Result;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::Loads;
+use super::shapes::Shapes;
 use crate::files::restore::set_numbers;
 
 /// Begins the names of a sketch's marks. A restore keeps their numbers.
@@ -30,8 +32,8 @@ const DEVIATIONS: f64 = 5.5;
 pub struct Sketch {
     /// Files with other seeds are not compared.
     seed: u64,
-    /// The least hash in each bucket, and its count.
-    least: [Option<(u64, u64)>; BUCKETS],
+    /// The least hash in each bucket, its count, and the sum of those rows' hashes with their columns.
+    least: [Option<[u64; 3]>; BUCKETS],
 }
 
 impl Sketch {
@@ -39,22 +41,26 @@ impl Sketch {
         Self { seed, least: [None; BUCKETS] }
     }
 
-    pub fn add_row(&mut self, hash: u64) {
+    /// `hash` is of the row's values in order, and `placed` of each with its column.
+    pub fn add_row(&mut self, hash: u64, placed: u64) {
         match &mut self.least[(hash % BUCKETS as u64) as usize] {
-            Some((least, count)) if *least <= hash => *count += u64::from(*least == hash),
-            bucket => *bucket = Some((hash, 1)),
+            Some([least, ..]) if *least < hash => {}
+            Some([least, count, sum]) if *least == hash => (*count, *sum) = (*count + 1, sum.wrapping_add(placed)),
+            bucket => *bucket = Some([hash, 1, placed]),
         }
     }
 
-    fn buckets(&self) -> [Option<u64>; BUCKETS] {
-        let hash =
-            |(row, count): (u64, u64)| xxh3_64_with_seed([row, count].map(u64::to_le_bytes).as_flattened(), self.seed);
+    fn buckets(&self, is_placed: bool) -> [Option<u64>; BUCKETS] {
+        let hash = |[row, count, placed]: [u64; 3]| {
+            let numbers = [row, count, if is_placed { placed } else { 0 }];
+            xxh3_64_with_seed(numbers.map(u64::to_le_bytes).as_flattened(), self.seed)
+        };
         self.least.map(|bucket| bucket.map(hash))
     }
 
     /// Each begins with a set bit, since no mark has the number 0. Only an empty bucket's bits are all clear.
-    fn words(&self) -> Vec<u64> {
-        let bits = self.buckets().map(|bucket| bucket.map_or(0, |hash| 1 + hash % ((1 << BITS) - 1)));
+    fn words(&self, is_placed: bool) -> Vec<u64> {
+        let bits = self.buckets(is_placed).map(|bucket| bucket.map_or(0, |hash| 1 + hash % ((1 << BITS) - 1)));
         bits.chunks(BUCKETS_A_WORD).map(|some| some.iter().fold(1, |word, bits| word << BITS | bits)).collect()
     }
 }
@@ -73,16 +79,17 @@ impl Loads<'_> {
     pub(super) async fn loads_like(
         &mut self,
         sketch: &Sketch,
+        shapes: &Shapes,
         own: u64,
         marks: &mut BTreeMap<String, u64>,
     ) -> Result<Vec<u64>> {
         let table = self.table;
-        let record_of = |id: u64| (0..=WORDS).map(move |at| table.mark(&format!("{SKETCH}{id:016x} {at}")));
-        let record = [vec![own], sketch.words()].concat();
+        let record_of = |id: u64| (0..2 + 2 * WORDS).map(move |at| table.mark(&format!("{SKETCH}{id:016x} {at}")));
+        let record = [vec![own, shapes.present()], sketch.words(true), sketch.words(false)].concat();
         let own_id = xxh3_64(format!("{record:?}").as_bytes()) >> 1 | 1;
 
         let leads =
-            sketch.buckets().into_iter().flatten().map(|hash| (table.mark(&format!("{SKETCH}of {hash:016x}")), 0));
+            sketch.buckets(false).into_iter().flatten().map(|hash| (table.mark(&format!("{SKETCH}of {hash:016x}")), 0));
         let leads = set_numbers(&mut self.client, &leads.collect(), true).await?;
         let ids = BTreeSet::from_iter(leads.values().map(|(id, _)| *id).filter(|id| *id > 0));
         if !ids.contains(&own_id) {
@@ -95,7 +102,11 @@ impl Loads<'_> {
         let found = set_numbers(&mut self.client, &only_asking, true).await?;
         let number = |mark| found.get(&mark).map_or(0, |(number, _)| *number);
         let others = ids.into_iter().map(|id| Vec::from_iter(record_of(id).map(number)));
-        Ok(others.filter(|other| are_alike(&other[1..], &record[1..])).map(|other| other[0]).collect())
+        let is_alike = |other: &Vec<u64>| {
+            let first = if shapes.is_former(other[1]) { 2 + WORDS } else { 2 };
+            are_alike(&other[first..][..WORDS], &record[first..][..WORDS])
+        };
+        Ok(others.filter(is_alike).map(|other| other[0]).collect())
     }
 }
 
@@ -109,8 +120,8 @@ mod tests {
 
     fn words(rows: impl Iterator<Item = u64>, seed: u64) -> Vec<u64> {
         let mut sketch = Sketch::with_seed(0);
-        rows.for_each(|row| sketch.add_row(hash(row, seed)));
-        sketch.words()
+        rows.for_each(|row| sketch.add_row(hash(row, seed), 0));
+        sketch.words(false)
     }
 
     #[test]
