@@ -76,6 +76,35 @@ def test_a_value_that_would_change_is_refused(cluster, db, kind, values, words):
         writer.send({"v": values})
 
 
+@pytest.mark.parametrize("shape", [np.array, lambda it: list(np.array(it)), lambda it: pd.Series(np.array(it))])
+def test_numpys_bytes_are_not_cut_at_a_zero(cluster, db, shape):
+    digests = [b"\x07\x00\xaa\xbb", b"\x07\x00\xcc\xdd"]
+    db.execute("CREATE TABLE t (v BYTEA PRIMARY KEY, name TEXT)")
+    with producer(cluster) as writer:
+        writer.send({"v": shape(digests), "name": np.ma.array(["a", "b"], mask=[False, True])})
+    assert db.execute("SELECT * FROM t ORDER BY v").fetchall() == list(zip(digests, ["a", None]))
+
+
+MONTHS = pd.DataFrame({"v": pd.period_range("2024-01", periods=2, freq="M")})
+
+
+@pytest.mark.parametrize(
+    ("kind", "rows", "words"),
+    [
+        ("INT", pd.DataFrame({"v": [300, 400]}).to_dict(), "is a dict"),
+        ("TEXT", {"v": "AMS"}, "is a str"),
+        ("INT", {"v": b"AMS"}, "is a bytes"),
+        ("INT", MONTHS, "periods"),
+        ("INT", MONTHS.astype("category"), "periods"),
+        ("INT", pa.table(MONTHS), "periods"),
+    ],
+)
+def test_a_column_that_would_be_read_as_other_values_is_refused(cluster, db, kind, rows, words):
+    db.execute(f"CREATE TABLE t (v {kind})")
+    with pytest.raises(TypeError, match=words), producer(cluster) as writer:
+        writer.send(rows)
+
+
 def test_rows_that_are_changed_after_send_are_saved_as_they_were_sent(cluster, db):
     db.execute("CREATE TABLE t (id BIGINT)")
     frame, array = pd.DataFrame({"id": [0]}), np.array([0])

@@ -38,6 +38,9 @@ def as_batch(rows: Any) -> pa.RecordBatch:
     if not columns:
         raise ValueError("a batch needs at least one column")
     schema = pa.schema(field for field, _ in columns)
+    for field in schema:
+        if "pandas.period" in str(field.type):
+            raise TypeError(f'column "{field.name}" has periods: convert them to timestamps or to text')
     return pa.RecordBatch.from_arrays([_copy(array) for _, array in columns], schema=schema)
 
 
@@ -49,12 +52,18 @@ def _copy(array: pa.Array | pa.ChunkedArray) -> pa.Array:
 def _column(name: str, values: Any) -> tuple[pa.Field, pa.Array | pa.ChunkedArray]:
     if isinstance(values, pa.Array | pa.ChunkedArray):
         return pa.field(name, values.type), values
+    if isinstance(values, str | bytes | bytearray | Mapping):
+        raise TypeError(f'column "{name}" is a {type(values).__name__}: give a list of its values, or a list of rows')
     if hasattr(values, "dtype"):
-        if str(getattr(values.dtype, "categories", values).dtype) != "object":
+        # pyarrow would end each of numpy's strings at its first zero.
+        is_string = getattr(values.dtype, "char", None) in ("S", "U")
+        if not is_string and str(getattr(values.dtype, "categories", values).dtype) != "object":
             return _column(name, pa.array(values))
         if hasattr(values, "isna"):
             pairs = zip(values, values.isna())
             values = [None if is_missing and not isinstance(it, decimal.Decimal) else it for it, is_missing in pairs]
+        elif is_string:
+            values = values.tolist()
     return _column_of_objects(name, list(values))
 
 
