@@ -127,6 +127,24 @@ def test_a_text_may_be_spelled_anew_by_its_column_but_not_cut(node, server):
         node.sql("DROP TABLE t CASCADE")
 
 
+def test_so_may_a_value_of_another_type_that_is_read_as_a_time(node, server):
+    node.sql("CREATE TYPE moment AS ENUM ('2024-01-01', '2024-01-01 12:30')")
+    for ours, theirs, kept, cut in [
+        ("JSONB", "DATE", '"2024-01-01"', '"2024-01-01 12:30"'),
+        ("CITEXT", "TIMESTAMP", "2024-01-01T12:30Z", "2024-01-01 12:30+02"),
+        ("moment", "DATE", "2024-01-01", "2024-01-01 12:30"),
+        ("NUMERIC", "INTERVAL", "1.1234560", "1.1234567"),
+    ]:
+        server.sql(f"DROP TABLE IF EXISTS t; CREATE TABLE t (id INT PRIMARY KEY, v {theirs})")
+        node.sql(f"CREATE TABLE t (id INT PRIMARY KEY, v {ours}); INSERT INTO t VALUES (1, '{kept}')")
+        create(node, server)
+        wait_delivered(node)
+        node.sql(f"INSERT INTO t VALUES (2, '{cut}')")
+        assert f"would round or cut {cut}" in failure(node)
+        assert server.sql("SELECT id FROM t") == [(1,)]
+        node.sql("DROP TABLE t CASCADE")
+
+
 @pytest.mark.parametrize("action", ["", "ON DELETE RESTRICT", "ON DELETE CASCADE", "ON DELETE SET NULL ON UPDATE CASCADE"])
 def test_a_foreign_key_within_its_table_neither_holds_it_up_nor_changes_a_row(node, server, action):
     server.sql(f"CREATE TABLE t (id NUMERIC UNIQUE, code INT UNIQUE, boss INT REFERENCES t (code) {action}, n SERIAL)")
@@ -187,6 +205,112 @@ def test_many_rows_may_come_and_go_at_once_beside_such_a_key(node, server):
     server.sql("ANALYZE t")
     node.sql("DELETE FROM t WHERE id > 100000; INSERT INTO t SELECT n, 1 FROM generate_series(300001, 400000) n")
     assert delivered(node, server, "count(*), max(id)") == [(200_000, 400_000)]
+
+
+@pytest.mark.parametrize(
+    ("action", "change"),
+    [
+        ("ON DELETE CASCADE", "UPDATE t SET name = 'Ann' WHERE id = 1"),
+        ("ON DELETE CASCADE", "UPDATE t SET name = 'former' WHERE id = 1; INSERT INTO t VALUES (3, 'ann', NULL)"),
+        ("ON UPDATE CASCADE", "UPDATE t SET id = 3 WHERE id = 1"),
+    ],
+)
+@pytest.mark.parametrize("acts", [True, False])
+def test_a_key_that_acts_on_one_kind_of_change_does_not_hold_up_the_other(node, server, action, change, acts):
+    server.sql("CREATE EXTENSION citext")
+    boss = f"boss CITEXT REFERENCES t (name) {action if acts else ''} DEFERRABLE INITIALLY DEFERRED"
+    server.sql(f"CREATE TABLE t (id INT PRIMARY KEY, name CITEXT UNIQUE, {boss})")
+    node.sql("CREATE TABLE t (id INT PRIMARY KEY, name CITEXT, boss CITEXT)")
+    node.sql("INSERT INTO t VALUES (1, 'ann', NULL), (2, 'bob', 'ann')")
+    create(node, server)
+    wait_delivered(node)
+    node.sql(change)
+    assert delivered(node, server) == node.sql("SELECT * FROM t ORDER BY 1")
+
+
+PLAIN = "CREATE TABLE t (id INT PRIMARY KEY, boss INT)"
+PARTED = f"{PLAIN} PARTITION BY LIST (id); CREATE TABLE p PARTITION OF t DEFAULT"
+# Each of its rows goes with the row of `t` that has its id.
+BETWEEN = "CREATE TABLE a (id INT PRIMARY KEY REFERENCES t ON DELETE CASCADE){}; INSERT INTO a SELECT id FROM t"
+REFER = "ALTER TABLE {} ADD FOREIGN KEY (boss) REFERENCES {} ON DELETE {}".format
+WAYS_BACK = {
+    "through another": (PLAIN, f"{BETWEEN.format('')}; {REFER('t', 'a', 'CASCADE')}"),
+    "through two": (
+        PLAIN,
+        BETWEEN.format(" PARTITION BY LIST (id); CREATE TABLE a0 PARTITION OF a DEFAULT")
+        + "; CREATE TABLE b (id INT UNIQUE REFERENCES a0 ON DELETE SET NULL); INSERT INTO b TABLE a; "
+        + REFER("t", "b (id)", "NO ACTION ON UPDATE CASCADE"),
+    ),
+    "within a partition": (PARTED, REFER("p", "p", "SET NULL")),
+    "without an action": (PARTED, REFER("p", "p", "NO ACTION")),
+    "from a partition": (PARTED, REFER("p", "t", "CASCADE")),
+    "of its root": (
+        "CREATE TABLE r (id INT PRIMARY KEY, boss INT) PARTITION BY LIST (id); CREATE TABLE t PARTITION OF r DEFAULT",
+        REFER("r", "r", "CASCADE"),
+    ),
+    "without counts": (f"ALTER DATABASE postgres SET track_counts = off; {PARTED}", REFER("p", "p", "SET NULL")),
+}
+
+
+@pytest.mark.parametrize("way", WAYS_BACK)
+def test_a_foreign_key_that_leads_back_in_another_way_neither_holds_it_up_nor_changes_a_row(node, server, way):
+    table, keys = WAYS_BACK[way]
+    server.sql(table)
+    node.sql(f"{PLAIN}; INSERT INTO t VALUES (1, NULL), (2, 1), (3, 2), (4, 2)")
+    create(node, server)
+    wait_delivered(node)
+    server.sql(keys)
+    node.sql("DELETE FROM t WHERE id = 1")
+    assert "foreign key" in failure(node)
+    assert server.sql("SELECT * FROM t ORDER BY 1") == [(1, None), (2, 1), (3, 2), (4, 2)]
+    node.sql("INSERT INTO t VALUES (1, NULL), (5, 1); DELETE FROM t WHERE id IN (2, 4); UPDATE t SET boss = 1 WHERE id = 3")
+    assert delivered(node, server) == [(1, None), (3, 1), (5, 1)]
+
+
+def test_nor_does_one_that_is_added_while_the_sink_waits_for_the_table(node, server):
+    server.sql(PLAIN)
+    node.sql(f"{PLAIN}; INSERT INTO t VALUES (1, NULL), (2, 1)")
+    create(node, server)
+    wait_delivered(node)
+    with server.connect(autocommit=False) as migration:
+        migration.execute(REFER("t", "t", "CASCADE"))
+        node.sql("DELETE FROM t WHERE id = 1")
+        eventually(lambda: server.sql("SELECT pid FROM pg_locks WHERE NOT granted"))
+    assert "would change a row" in failure(node)
+    assert server.sql("SELECT * FROM t ORDER BY 1") == [(1, None), (2, 1)]
+
+
+@pytest.mark.parametrize(
+    "change",
+    [
+        "TRUNCATE t; INSERT INTO t VALUES (1)",
+        "TRUNCATE t; INSERT INTO t VALUES (1), (2), (3)",
+        f"{REFER('t', 't', 'CASCADE')}; INSERT INTO t VALUES (1, 8)",
+    ],
+)
+def test_leave_to_replace_holds_for_the_sinks_own_table(node, server, change):
+    server.sql(PLAIN)
+    node.sql(f"{PLAIN}; INSERT INTO t VALUES (8, NULL), (9, 8)")
+    create(node, server)
+    wait_delivered(node)
+    server.sql(change)
+    node.sql("ALTER SINK s SET (replace = true)")
+    assert delivered(node, server) == [(8, None), (9, 8)]
+
+
+def test_that_leave_outlasts_a_failed_snapshot_but_is_not_kept_for_later(node, server):
+    server.sql("CREATE TABLE t (id INT PRIMARY KEY, arrival SERIAL)")
+    node.sql("CREATE TABLE t (id INT PRIMARY KEY); INSERT INTO t VALUES (9)")
+    create(node, server)
+    wait_delivered(node)
+    node.sql("ALTER SINK s SET (replace = true)")
+    assert delivered(node, server) == [(9, 1)]
+    server.sql("TRUNCATE t; INSERT INTO t VALUES (1), (2); ALTER TABLE t ADD CONSTRAINT small CHECK (id < 9)")
+    eventually(lambda: "has not written" in failure(node))
+    node.sql("ALTER SINK s SET (replace = true)")
+    eventually(lambda: "small" in failure(node))
+    server.sql("ALTER TABLE t DROP CONSTRAINT small")
+    assert delivered(node, server, "id") == [(9,)]
 
 
 def test_a_column_that_comes_to_round_gets_no_value(node, server):

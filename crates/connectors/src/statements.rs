@@ -216,6 +216,8 @@ impl Execution<'_> {
             connector.options.extend(options.clone());
             connector.options.remove(REPLACE_OPTION);
             connector.notes.extend(notes.clone());
+            // Leave to replace a destination is for what that has now, so it must not wait for the next connection.
+            connector.reloads += u32::from(notes.contains_key(Connector::REPLACES_NOTE));
             connector.tasks = tasks.max(1);
         };
         self.edit(set).await.map(|_| notices)

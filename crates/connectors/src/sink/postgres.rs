@@ -6,6 +6,7 @@
 //! Each change must find the row that it replaces. If one doesn't, the table is filled again from a snapshot.
 
 mod owner;
+mod references;
 mod statements;
 mod target;
 
@@ -18,8 +19,9 @@ use sql::{Connector, Error, Result, SqlState, SqlType};
 use tokio_postgres::{Client, CopyInSink, SimpleQueryMessage};
 
 use self::owner::{Contents, Ownership};
+use self::references::References;
 use self::statements::{KINDS, Kind, Statements, Updating};
-use self::target::{SelfReference, Target};
+use self::target::Target;
 use super::pairs::{Pair, Pairs};
 use super::{Columns, DIVERGED, Delivered, Destination, Identity, QUOTA_OPTION, REPLACE_OPTION, Step, diffs, owed};
 use crate::kinds::{Checked, New};
@@ -61,13 +63,13 @@ pub async fn check(new: &New) -> Result<Checked> {
     table.copy(&statements.copy_rows()).await?.as_mut().finish().await.map_err(|error| describe(&error))?;
     table.run("ROLLBACK").await?;
     let owner = ownership.owner(client).await?;
+    let replaces = new.options.flag(REPLACE_OPTION)?;
+    notes.extend(replaces.then(|| (Connector::REPLACES_NOTE.into(), target.identity.clone())));
     if new.existing.as_ref().zip(owner.as_ref()).is_none_or(|(sink, owner)| sink.id != owner.sink.id) {
         target.check_types(&columns)?;
         let catalog = new.node.catalog().await?;
         ownership.check_relatives_free(client, new.existing.as_ref().map(|sink| sink.id), &catalog).await?;
-        if new.options.flag(REPLACE_OPTION)? {
-            notes.push((Connector::REPLACES_NOTE.into(), target.identity.clone()));
-        } else {
+        if !replaces {
             ownership.check_free(client, owner.as_ref(), &catalog).await?;
         }
     }
@@ -132,7 +134,9 @@ impl Table {
     async fn snapshot_copy(&mut self, time: Time) -> Result<&mut std::pin::Pin<Box<CopyInSink<Bytes>>>> {
         if !self.in_transaction {
             self.advance(time).await?;
-            if self.target.cascades(&self.client).await? && self.ownership.has_rows(&self.client).await? {
+            if references::act_on_emptying(&self.client, &self.target.table).await?
+                && self.ownership.has_rows(&self.client).await?
+            {
                 let message = format!("to fill {} again would change other rows, by a foreign key", self.target.table);
                 return Err(Error::new(SqlState::DEPENDENT_OBJECTS, message)
                     .with_hint("Empty the table yourself, or drop the foreign key until the sink has its snapshot."));
@@ -179,13 +183,16 @@ impl Table {
         copy.send(lines.into()).await.map_err(|error| describe(&error))?;
         copy.as_mut().finish().await.map_err(|error| describe(&error))?;
         let measure = self.statements.measure_changes();
-        let (references, added) =
-            futures::try_join!(self.target.self_references(&self.client), Contents::measure(&self.client, &measure))?;
+        let (references, added) = futures::try_join!(
+            References::of(&self.client, &self.target.table),
+            Contents::measure(&self.client, &measure)
+        )?;
+        self.ownership.contents.add(added);
         let passes = &[false, true][..=usize::from(has_null_keys)];
         let changed = match self.apply_copied(passes, &references, Updating::InPlace).await {
             Err(error) if CLASHES.contains(&error.sqlstate) => {
                 self.run("ROLLBACK TO changes; RELEASE changes").await?;
-                if self.target.cascades(&self.client).await? {
+                if references::act_on_deletion(&self.client, &self.target.table).await? {
                     return Err(error.with_hint("If rows only exchange their values, make the constraint DEFERRABLE."));
                 }
                 self.apply_copied(passes, &references, Updating::Afresh).await
@@ -196,20 +203,15 @@ impl Table {
             return Err(Error::new(DIVERGED, "the table does not have the rows that the sink has written")
                 .with_hint("The sink's key must be unique, and nothing else may change the table."));
         }
-        self.ownership.contents.add(added);
         Ok(())
     }
 
     /// Gives how many changes of each kind have found the table as it should be. Each of the `passes` is over the keys
     /// with a NULL, or over the others.
-    async fn apply_copied(
-        &self,
-        passes: &[bool],
-        references: &[SelfReference],
-        updating: Updating,
-    ) -> Result<Vec<u64>> {
+    async fn apply_copied(&self, passes: &[bool], references: &References, updating: Updating) -> Result<Vec<u64>> {
         if !references.is_empty() {
-            return self.apply_copied_at_once(&self.statements.apply_at_once(passes, references, updating)).await;
+            let statement = self.statements.apply_at_once(passes, &references.direct, updating);
+            return self.apply_copied_at_once(&statement, references).await;
         }
         let of_kind = |kind| passes.iter().map(move |&with_nulls| self.statements.apply(kind, with_nulls, updating));
         let changes = Vec::from_iter(KINDS.into_iter().flat_map(of_kind)).join("; ");
@@ -219,18 +221,27 @@ impl Table {
     }
 
     /// The same for a table whose rows refer to each other.
-    async fn apply_copied_at_once(&self, statement: &str) -> Result<Vec<u64>> {
+    async fn apply_copied_at_once(&self, statement: &str, references: &References) -> Result<Vec<u64>> {
         self.run("SAVEPOINT changes").await?;
-        let outcome = self.client.query_one(statement, &[]).await;
-        let outcome = outcome.map_err(|error| describe(&error))?;
-        if outcome.get(KINDS.len()) {
+        let touched_rows = || references::touched_rows(&self.client, &self.target.table);
+        let touched_before = if references.may_act_indirectly() { Some(touched_rows().await?) } else { None };
+        let outcome = self.client.query_one(statement, &[]).await.map_err(|error| describe(&error))?;
+        let changed = |kind: Kind| outcome.get::<_, i64>(kind as usize).cast_unsigned();
+        let mut has_acted: bool = outcome.get(KINDS.len());
+        if let Some(before) = touched_before.filter(|_| !has_acted)
+            && touched_rows().await? != before + changed(Kind::Deleted) + changed(Kind::AfterUpdate)
+        {
+            // There may be no counts, or only a column that is not ours may have changed.
+            has_acted = Contents::measure(&self.client, &self.statements.measure()).await? != self.ownership.contents;
+        }
+        if has_acted {
             let message =
                 format!("a foreign key of {} would change a row that refers to one which goes", self.target.table);
             return Err(Error::new(SqlState::DEPENDENT_OBJECTS, message)
                 .with_hint("Change or delete that row here too, or drop the foreign key."));
         }
         self.run(&format!("{}; RELEASE changes", Statements::FORGET_CHANGES)).await?;
-        Ok((0..KINDS.len()).map(|kind| outcome.get::<_, i64>(kind).cast_unsigned()).collect())
+        Ok(KINDS.map(changed).into())
     }
 }
 
@@ -252,8 +263,8 @@ impl Destination for Table {
                 ownership.check_free(client, owner.as_ref(), &catalog).await?;
             }
         }
-        let delivered =
-            ownership.take(client, &task.connector.name, sink, owner.as_ref(), &statements.measure()).await?;
+        let (name, measure) = (&task.connector.name, statements.measure());
+        let delivered = ownership.take(client, name, sink, owner.as_ref(), &measure, replaces).await?;
         if task.connector.notes.contains_key(Connector::REPLACES_NOTE) {
             let use_up = |_: &mut _, sink: &mut Connector| {
                 let has_been_read = |value: &String| task.connector.notes.get(Connector::REPLACES_NOTE) == Some(value);

@@ -157,7 +157,8 @@ impl Ownership {
     }
 
     /// Makes this the table's only writer, unless the table has passed from its `owner` to a third sink meanwhile. Gives what
-    /// the table has been given, and still has. `measure` is the query for its contents.
+    /// the table has been given, and still has. `measure` is the query for its contents. If the sink `replaces` those,
+    /// rows that it has not written are no error.
     pub async fn take(
         &mut self,
         client: &Client,
@@ -165,6 +166,7 @@ impl Ownership {
         sink: Identity,
         owner: Option<&Owner>,
         measure: &str,
+        replaces: bool,
     ) -> Result<Option<Delivered>> {
         let Self { progress, destination, writer, .. } = self;
         if let Some(owner) = owner {
@@ -189,7 +191,7 @@ impl Ownership {
         run(client, &claim).await?;
         Ok(match self.owner(client).await? {
             Some(owner) if owner.sink != sink => Some(owner.delivered()),
-            Some(owner) if owner.time.is_some() && self.finds_all_rows(client, &owner, measure).await? => {
+            Some(owner) if owner.time.is_some() && self.finds_all_rows(client, &owner, measure, replaces).await? => {
                 Some(owner.delivered())
             }
             _ => None,
@@ -200,17 +202,24 @@ impl Ownership {
         ask(client, &format!("EXISTS (SELECT FROM {})", self.table)).await
     }
 
-    /// Whether the table has those of its `owner`'s last commit. They are read only if they may have been replaced.
-    async fn finds_all_rows(&mut self, client: &Client, owner: &Owner, measure: &str) -> Result<bool> {
+    /// Whether the table has those of its `owner`'s last commit. They are read only if they may have been replaced, or are to be.
+    async fn finds_all_rows(&mut self, client: &Client, owner: &Owner, measure: &str, replaces: bool) -> Result<bool> {
         let seems_emptied = self.may_have_been_emptied(client).await?;
         self.contents = match &owner.contents {
-            Some((digest, contents)) if *digest == self.files_digest && !seems_emptied => *contents,
+            Some((digest, contents)) if *digest == self.files_digest && !seems_emptied && !replaces => *contents,
             _ => Contents::measure(client, measure).await?,
         };
         let Some((_, written)) = owner.contents else { return Ok(!seems_emptied) };
-        if self.contents.rows > written.rows {
+        if replaces && self.contents != written {
+            // The leave is used up before the snapshot commits, which a later writer must still be able to take.
+            let Self { progress, destination, writer, .. } = self;
+            let forget = format!(
+                "UPDATE {progress} SET time = NULL WHERE destination = {destination} AND writer LIKE '{writer}%'"
+            );
+            run(client, &forget).await?;
+        } else if self.contents.rows > written.rows {
             return Err(occupied(format!("table {} has rows that the sink has not written", self.table))
-                .with_hint("Take those away. If you empty the table, the sink fills it again."));
+                .with_hint("Take those away. If you empty the table, or say ALTER SINK ... SET (replace = true), the sink fills it again."));
         }
         Ok(self.contents == written)
     }

@@ -8,7 +8,8 @@ use std::collections::BTreeSet;
 use arrow::datatypes::FieldRef;
 use postgres_protocol::escape::escape_identifier;
 
-use super::target::{SelfReference, Target};
+use super::references::SelfReference;
+use super::target::Target;
 use crate::sink::Columns;
 
 pub const SETTINGS: &str =
@@ -184,22 +185,24 @@ impl Statements {
             parts.push(format!("{name} AS ({})", all.join(" UNION ALL ")));
             counts.push(format!("(SELECT count(*) FROM {name})"));
         }
-        let would_act = |SelfReference { from, to, .. }: &SelfReference| {
+        let would_act = |SelfReference { from, to, acts_on_delete, acts_on_update }: &SelfReference| {
             let named = of("t", &Vec::from_iter(BTreeSet::from_iter(key.iter().chain(to).cloned())));
             // PostgreSQL acts even on a value that is only spelled anew.
             let spelled = format!("ROW({})::text AS deltrie_text", of("t", to));
             let (table, from, to) = (&self.table, of("t", from), of("gone", to));
             // It can't foresee the parts' sizes, and might join two of them in a nested loop. A set operation never has one.
             format!(
-                " OR EXISTS (WITH gone AS (SELECT {named} FROM deleted t UNION ALL SELECT {named} FROM
-                        (SELECT {named}, {spelled} FROM replaced t EXCEPT SELECT {named}, {spelled} FROM updated t) t)
+                " OR EXISTS (WITH gone AS (SELECT {named} FROM deleted t WHERE {acts_on_delete} UNION ALL SELECT {named} FROM
+                        (SELECT {named}, {spelled} FROM replaced t EXCEPT SELECT {named}, {spelled} FROM updated t) t
+                        WHERE {acts_on_update})
                     SELECT WHERE EXISTS (SELECT t.tableoid, t.ctid FROM gone JOIN {table} t ON ({from}) = ({to})
                         EXCEPT SELECT tableoid, ctid FROM deleted EXCEPT SELECT tableoid, ctid FROM replaced)
                     OR EXISTS (SELECT {from} FROM (TABLE updated UNION ALL TABLE inserted) t WHERE ROW({from}) IS NOT NULL
                         INTERSECT SELECT {to} FROM gone))"
             )
         };
-        let would_act = String::from_iter(references.iter().filter(|it| it.acts).map(would_act));
+        let acting = references.iter().filter(|it| it.acts_on_delete || it.acts_on_update);
+        let would_act = String::from_iter(acting.map(would_act));
         format!("WITH {} SELECT {}, false{would_act}", parts.join(", "), counts.join(", "))
     }
 

@@ -2,17 +2,17 @@
 
 use arrow::array::StringArray;
 use arrow::datatypes::Field;
-use postgres_protocol::escape::escape_identifier;
 use sql::{Error, Result, SqlState, SqlType};
+use tokio_postgres::Client;
 use tokio_postgres::types::{Oid, Type};
-use tokio_postgres::{Client, Row};
 
 use crate::postgres::describe;
 use crate::sink::Columns;
 
 const FIND_TABLE: &str = "
     SELECT c.oid, format('%I.%I', nspname, relname), format('%I.deltrie_sinks', nspname),
-        format('%s %s %s.%s', inet_server_addr(), inet_server_port(), current_database(), c.oid)
+        format('%s %s %s.%s', inet_server_addr(), inet_server_port(), current_database(), c.oid),
+        current_setting('server_version_num')::int
     FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE c.oid = to_regclass($1)";
 /// It looks through domains and arrays.
 const FIND_COLUMNS: &str = "
@@ -25,13 +25,7 @@ const FIND_COLUMNS: &str = "
             greatest(modifier, typtypmod), is_array OR typtype <> 'd', depth + 1
         FROM beneath JOIN pg_type ON oid = type WHERE typtype = 'd' OR typcategory = 'A')
     SELECT DISTINCT ON (attname) * FROM beneath ORDER BY attname, depth DESC";
-const FIND_SELF_REFERENCES: &str = "
-    SELECT array_agg(own.attname::text ORDER BY place), array_agg(other.attname::text ORDER BY place),
-        bool_or(confdeltype IN ('c', 'n', 'd') OR confupdtype IN ('c', 'n', 'd'))
-    FROM pg_constraint, unnest(conkey, confkey) WITH ORDINALITY pair (own, other, place), pg_attribute own, pg_attribute other
-    WHERE conrelid = to_regclass($1) AND confrelid = conrelid
-        AND (own.attrelid, own.attnum, other.attrelid, other.attnum) = (conrelid, pair.own, conrelid, pair.other)
-    GROUP BY oid";
+const MIN_VERSION: i32 = 120_000;
 /// The upper half of the modifier of an interval that has all its fields.
 const ALL_FIELDS: i32 = 0x7fff;
 /// The digits of a second that our times have.
@@ -56,14 +50,6 @@ pub struct Column {
     is_array: bool,
 }
 
-/// A foreign key from a table to itself. Its columns are quoted.
-pub struct SelfReference {
-    pub from: Vec<String>,
-    pub to: Vec<String>,
-    /// Whether it changes or deletes the rows that refer to a value which goes.
-    pub acts: bool,
-}
-
 impl Target {
     pub async fn find(client: &Client, name: &str) -> Result<Self> {
         let found = client.query_opt(FIND_TABLE, &[&name]).await.map_err(|error| describe(&error))?;
@@ -72,6 +58,9 @@ impl Target {
                 "Create it there first, with the columns of the sink's relation and a primary key on its key.",
             )
         })?;
+        if found.get::<_, i32>(4) < MIN_VERSION {
+            return Err(Error::unsupported("a sink into PostgreSQL 11 or earlier"));
+        }
         let columns = client.query(FIND_COLUMNS, &[&found.get::<_, Oid>(0)]).await.map_err(|error| describe(&error))?;
         let columns = columns.iter().map(|row| Column {
             name: row.get(0),
@@ -82,21 +71,6 @@ impl Target {
             is_array: row.get(5),
         });
         Ok(Self { table: found.get(1), progress: found.get(2), identity: found.get(3), columns: columns.collect() })
-    }
-
-    /// Whether deleting one of its rows would now change other rows, by a foreign key.
-    pub async fn cascades(&self, client: &Client) -> Result<bool> {
-        let query = "SELECT EXISTS (SELECT FROM pg_constraint WHERE confdeltype IN ('c', 'n', 'd')
-            AND confrelid IN (SELECT to_regclass($1) UNION SELECT relid FROM pg_partition_tree(to_regclass($1))))";
-        Ok(client.query_one(query, &[&self.table]).await.map_err(|error| describe(&error))?.get(0))
-    }
-
-    /// As they are now.
-    pub async fn self_references(&self, client: &Client) -> Result<Vec<SelfReference>> {
-        let found = client.query_typed(FIND_SELF_REFERENCES, &[(&self.table, Type::TEXT)]).await;
-        let quoted = |names: Vec<&str>| names.into_iter().map(escape_identifier).collect();
-        let reference = |row: Row| SelfReference { from: quoted(row.get(0)), to: quoted(row.get(1)), acts: row.get(2) };
-        Ok(found.map_err(|error| describe(&error))?.into_iter().map(reference).collect())
     }
 
     /// Fails if a column would round or cut a value in silence. One that is too small for a value says so by itself.
@@ -137,7 +111,8 @@ impl Column {
     /// One of its values, in a form that the usual changes to a wider type leave alone.
     pub fn widest(&self, value: &str) -> String {
         match self.base.as_ref().filter(|_| !self.is_array) {
-            Some(&Type::NUMERIC) => format!("trim_scale({value})"),
+            // PostgreSQL 12 has no `trim_scale`.
+            Some(&Type::NUMERIC) => format!("rtrim(rtrim(({value} + 0.0)::text, '0'), '.')"),
             Some(&Type::TIMESTAMP) => format!("{value}::timestamptz"),
             _ => value.to_owned(),
         }
@@ -152,14 +127,14 @@ impl Column {
             // Only blanks are cut in silence.
             let has_blanks = texts.iter().flatten().any(|text| self.is_array || text.ends_with(' '));
             return has_blanks.then(|| differs_as(if self.is_array { "text[]" } else { "text" }));
-        } else if !ours.item().unwrap_or(ours).is_text() {
+        } else if is_temporal(ours.item().unwrap_or(ours)) {
             return (!self.keeps(ours, None)).then(|| differs_as(&ours.to_string()));
         }
-        // A text may be spelled anew, but PostgreSQL also passes over the parts of a time that a type has no room for.
+        // Anything else is read as a text is. It may be spelled anew, but PostgreSQL also passes over the parts of a time that a type has no room for.
         let (widest, other_parts) = match *base {
             Type::DATE | Type::TIMESTAMP | Type::TIMESTAMPTZ => ("timestamptz", ""),
             Type::TIME | Type::TIMETZ => ("timetz", "|[0-9][-/][[:alnum:]]+[-/][0-9]"),
-            Type::INTERVAL => ("interval", ""),
+            Type::INTERVAL => ("interval", "|[.][0-9]{6}0*[1-9][0-9]* *([sS,}\"]|$)"),
             _ => return (!self.keeps(ours, None)).then(|| differs_as(&ours.to_string())),
         };
         let differs = differs_as(&format!("{widest}{}", if self.is_array { "[]" } else { "" }));
@@ -185,7 +160,7 @@ impl Column {
             (&Type::MONEY, _) => scale <= 2,
             (&Type::INT2 | &Type::INT4 | &Type::INT8, _) => scale <= 0 || digits == u8::MAX,
             (&Type::DATE | &Type::TIME | &Type::TIMETZ, _) if is_timestamp => false,
-            (&Type::TIME, _) if matches!(ours, SqlType::Opaque(name) if &**name == "timetz") => false,
+            (&Type::TIME, _) if is_timetz(ours) => false,
             (&Type::TIMESTAMP | &Type::TIMESTAMPTZ | &Type::TIME | &Type::TIMETZ, Some(precision)) => {
                 *ours == SqlType::Date || our_modifier.unwrap_or(MAX_PRECISION) <= precision
             }
@@ -196,6 +171,14 @@ impl Column {
             _ => true,
         }
     }
+}
+
+fn is_temporal(ours: &SqlType) -> bool {
+    matches!(ours, SqlType::Date | SqlType::Time | SqlType::Timestamp(_) | SqlType::Interval) || is_timetz(ours)
+}
+
+fn is_timetz(ours: &SqlType) -> bool {
+    matches!(ours, SqlType::Opaque(name) if &**name == "timetz")
 }
 
 /// It is in the lowest eleven bits of a `NUMERIC`'s modifier, with a sign.
