@@ -152,6 +152,24 @@ def test_debeziums_null_is_rejected_for_a_short_array_among_so_many_that_it_may_
     assert "REPLICA IDENTITY FULL" in error if count == 40 else error is None
 
 
+@pytest.mark.parametrize("body", ["x", "0123456789" * 321], ids=["shortened", "long"])
+def test_a_short_array_beside_a_long_value_of_storage_main_is_not_lost(node, read, body):
+    made = {"id": 1, "body": "0123456789" * 320, "v": [0.5, 0.7]}
+    events = [{"op": "c", "after": made}, {"op": "u", "before": None, "after": made | {"body": body, "v": None}}]
+    error = read("id INT PRIMARY KEY, body TEXT, v FLOAT8[]", events, envelope="debezium")
+    assert node.sql("SELECT v FROM s") == [([0.5, 0.7],)]
+    assert "REPLICA IDENTITY FULL" in error
+
+
+def test_an_array_that_cannot_have_been_left_out_may_become_null_beside_a_long_value(node, read):
+    long = "0123456789" * 320
+    rows = [{"id": 1, "body": long, "v": []}, {"id": 2, "body": "x", "v": [0.5]}, {"id": 3, "body": long, "v": [0.5]}]
+    events = [{"op": "c", "after": row} for row in rows]
+    events += [{"op": "u", "before": row if row["id"] == 3 else None, "after": row | {"body": long, "v": None}} for row in rows]
+    assert read("id INT PRIMARY KEY, body TEXT, v FLOAT8[]", events, envelope="debezium") is None
+    assert node.sql("SELECT v FROM s") == [(None,)] * 3
+
+
 @pytest.mark.parametrize(("length", "is_full"), [(999, False), (999, True), (2, False)])
 def test_a_long_array_is_not_lost_when_debezium_gives_its_row_another_key(node, broker, length, is_full):
     topic, array, is_sent = broker.topic(), [0.5] * length, is_full or length == 2
@@ -176,6 +194,25 @@ def test_debezium_may_send_whole_rows_twice(node, read):
     events = [{"op": "c", "after": made}, *updates, *updates]
     assert read("id INT PRIMARY KEY, state TEXT, route INT[]", events, envelope="debezium") is None
     assert node.sql("SELECT * FROM s") == [tuple(routed.values())]
+
+
+def logged_updates(is_full, ts_ms=1_799_411_467_730):
+    """A row's creation and two updates. The second undoes the first, and gives the row a long array."""
+    made = {"id": 1, "state": "new", "route": None}
+    packed, routed = made | {"state": "packed"}, made | {"route": list(range(16))}
+    return [{"op": "c", "after": made}] + [
+        {"op": "u", "before": old if is_full else None, "after": new, "source": {"lsn": lsn, "ts_ms": ts_ms}}
+        for lsn, (old, new) in enumerate([(made, packed), (packed, routed)])
+    ]
+
+
+@pytest.mark.parametrize("is_full", [False, True])
+def test_debezium_may_repeat_an_update_that_has_since_been_undone(node, read, is_full):
+    columns, events = "id INT PRIMARY KEY, state TEXT, route INT[]", logged_updates(is_full)
+    assert read(columns, events + events[1:], envelope="debezium") is None
+    assert node.sql("SELECT * FROM s") == [(1, "new", list(range(16)))]
+    of_another_server = logged_updates(is_full, ts_ms=1_800_000_000_000)[1:]
+    assert "may stand for" in read(columns, events + of_another_server, envelope="debezium")
 
 
 @pytest.mark.parametrize("is_repeat", [False, True])
@@ -258,6 +295,14 @@ def test_debeziums_avro_schema_gives_the_unit_of_a_time(node, read, registry):
     columns = ", ".join(f"{name} {it[0]}" for name, it in cases.items())
     assert read(columns, messages, format="avro", registry=registry.url, envelope="debezium") is None
     assert node.sql(f"SELECT {'::TEXT, '.join(cases)}::TEXT FROM s") == [tuple(it[3] for it in cases.values())]
+
+
+@pytest.mark.parametrize("kind", ["timestamp-millis", "local-timestamp-millis"])
+def test_an_avro_timestamp_fits_a_date_only_at_midnight(node, read, registry, kind):
+    schema = record(day={"type": "long", "logicalType": kind})
+    messages = [registry.encode(schema, {"day": ms}) for ms in (86_400_000, 86_400_001)]
+    assert "time of day would be lost" in read("day DATE", messages, format="avro", registry=registry.url)
+    assert node.sql("SELECT day::TEXT FROM s") == [("1970-01-02",)]
 
 
 def test_an_avro_field_that_no_column_takes_does_not_reject_its_message(node, read, registry):

@@ -11,13 +11,16 @@
 We then asked Debezium 3.7.1 for the cases that this left, and it lost an array in three:
 
 - A change of the primary key comes as a deletion and an insertion, and the insertion has the NULL. The deletion is marked by a header, and is now judged as an update is.
-- Of 40 arrays of five floats in one row, seven came as NULL. PostgreSQL moves a row's largest values out first, so a short array goes only if values no larger than it fill the row. The event has all the row's columns, so that is now estimated.
+- Of 40 arrays of five floats in one row, seven came as NULL. PostgreSQL moves a row's largest values out first, so a short array goes only if values no larger than it fill the row.
 - Beside a long value of `STORAGE MAIN`, an array of two floats was stored apart, and stayed so after that value was shortened.
 
-**Still open:** That last case, and likewise a lowered `toast_tuple_target`, or a wide row that has shrunk. There is no fix short of rejecting every array that becomes NULL, which would stop ordinary tables.
+We first estimated the row's small values from the event, and took the last case for hopeless, since the row may have shrunk. But every update after an array was moved out lacks it, so our table has the very row from which it was moved.
+Any array but an empty one is now doubted if that row had over 1.8 kB. Columns that we don't have count as they are in the event.
+
+**Still open:** The long value is in a column that the source leaves out, and the event no longer has it at that length. Or a table has a lowered `toast_tuple_target`, and its row was short when the array was written. There is no fix short of rejecting every array that becomes NULL, which would stop ordinary tables, or of saving a size with every row.
 `UPDATE ... SET n = 2` and `UPDATE ... SET v = NULL` gave the same `before` and `after`. A table of ordinary storage gives the same insertion, so the earlier events don't tell either.
 Two other limits are in the message itself. Debezium's default turns an interval into microseconds, so `1 day` and `24 hours` are the same bytes. Without a schema, so are 1.00 and 10.0, and only the declared column gives the scale.
 
-**Test:** `test_debeziums_null_is_rejected_only_where_it_may_stand_for_a_long_array` in `tests/test_kafka_decoding.py`, and the two after it. What is open is in `tests/known_bugs/test_debezium.py`.
+**Test:** `test_debeziums_null_is_rejected_only_where_it_may_stand_for_a_long_array` in `tests/test_kafka_decoding.py`, and the four after it. What is open is in `tests/known_bugs/test_debezium.py`.
 
-**Cost:** Without `REPLICA IDENTITY FULL`, an update that really sets a long array to NULL, or a short one in so wide a row, is rejected too. A read that has updates with a NULL array waits for a tick, and looks their keys up. That was not timed.
+**Cost:** Without `REPLICA IDENTITY FULL`, an update that really sets a long array to NULL, or a short one in a row of over 1.8 kB, is rejected too. A read that has updates with a NULL array waits for a tick, and looks their keys up. That was not timed.

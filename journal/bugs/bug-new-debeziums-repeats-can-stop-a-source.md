@@ -10,9 +10,11 @@
 But such a row comes only if a column of the index has changed, and then has that column's last value, which our table has too. So an update is doubted only if one of its changed columns has, as its old value, the one that we hold. A repeat's old values are older than ours.
 Our first form of this let an old row pass in which nothing had changed, and a model that attacked it lost an array. A key also comes unchanged if it is stored apart, so such a row, or one with a long value, proves nothing.
 
-**Still open:** A repeat still stops the source if such a column has since got its old value back, or is not declared here. So it does if the update only replaced NULLs, or the row has a value of 128 bytes. Event and table are then just as after an update under an index.
-The position in `source` could tell them apart, but it starts again when the upstream is replaced, and a new event that passed for a repeat would store its NULL in silence.
+That does not help if such a column has since got its old value back, or is not declared here, if the update only replaced NULLs, if the row has a value of 128 bytes, or if there is no old row.
+So a task also remembers digests of at least the last 100,000 events whose NULLs it has accepted, and accepts them again. A digest has the rows, the place in the upstream's log and the commit's time. We did not compare places, which start again when the upstream is replaced: a new event that passed for a repeat would store its NULL in silence.
 
-**Test:** `test_debezium_may_send_whole_rows_twice` and the next, in `tests/test_kafka_decoding.py`. What is open is in `tests/known_bugs/test_debezium.py`.
+**Still open:** Such a repeat still stops the source if the task has restarted since the original, or has forgotten it. The digests are too many to save with each offset. Reading the topic backwards for the original was not tried.
 
-**Cost:** An update with a NULL array is parsed a second time. That was not timed.
+**Test:** `test_debezium_may_send_whole_rows_twice` and the two after it, in `tests/test_kafka_decoding.py`. What is open is in `tests/known_bugs/test_debezium.py`.
+
+**Cost:** An update with a NULL array is parsed a second time. That was not timed. The digests take up to 2.4 MB a task.

@@ -1,26 +1,37 @@
-"""Events of Debezium's that can mean two things. They are made by hand, after those of version 3.7.1."""
+"""Events of Debezium's that can mean two things. They are written out here, after those of version 3.7.1."""
 
+from harness import eventually
 from harness.known import KnownIssue, certain_known_issue
-from test_kafka_decoding import node, read  # noqa: F401
+from test_kafka_decoding import logged_updates, node, read  # noqa: F401
 
 
 @certain_known_issue
-def test_a_short_array_beside_a_long_value_of_storage_main_is_not_lost(node, read):  # noqa: F811
+def test_a_short_array_beside_an_undeclared_value_of_storage_main_is_not_lost(node, read):  # noqa: F811
     made = {"id": 1, "body": "0123456789" * 320, "v": [0.5, 0.7]}
     events = [{"op": "c", "after": made}, {"op": "u", "before": None, "after": made | {"body": "x", "v": None}}]
-    read("id INT PRIMARY KEY, body TEXT, v FLOAT8[]", events, envelope="debezium")
+    read("id INT PRIMARY KEY, v FLOAT8[]", events, envelope="debezium")
     if node.sql("SELECT v FROM s") == [(None,)]:
         raise KnownIssue
     assert node.sql("SELECT v FROM s") == [([0.5, 0.7],)]
 
 
 @certain_known_issue
-def test_debezium_may_repeat_a_whole_update_that_has_since_been_undone(read):  # noqa: F811
-    made = {"id": 1, "state": "new", "route": None}
-    packed, routed = made | {"state": "packed"}, made | {"route": list(range(16))}
-    updates = [{"op": "u", "before": made, "after": packed}, {"op": "u", "before": packed, "after": routed}]
-    events = [{"op": "c", "after": made}, *updates, *updates]
-    error = read("id INT PRIMARY KEY, state TEXT, route INT[]", events, envelope="debezium")
+def test_debezium_may_repeat_an_update_that_the_source_read_before_it_restarted(start_cluster, broker):
+    cluster = start_cluster(nodes=1, workers=1, flags=["--copies", 1])
+    topic, events = broker.topic(), logged_updates(is_full=True)
+
+    def error_after(messages, offset):
+        topic.send(*messages)
+        done = f"SELECT error FROM system.sources WHERE position = '0:{offset}' OR state = 'stopped'"
+        return eventually(lambda: cluster[0].sql(done))[0][0]
+
+    columns = "id INT PRIMARY KEY, state TEXT, route INT[]"
+    cluster[0].sql(f"CREATE SOURCE s ({columns}) FROM KAFKA ({topic.options}, envelope = 'debezium')")
+    assert error_after(events, 3) is None
+    cluster[0].kill()
+    cluster[0].start()
+    cluster.wait_ready()
+    error = error_after(events[1:], 5)
     if "may stand for" in (error or ""):
         raise KnownIssue(error)
     assert error is None

@@ -19,7 +19,7 @@ use sql::{Error, Relation, Result, Rounding, SqlState, SqlType};
 
 use self::avro::{Registry, Role};
 use self::columns::Columns;
-pub use self::debezium::Doubt;
+pub use self::debezium::{ARRAY_HEADER_BYTES, Doubt};
 use self::rows::{Cell, Row, Rows};
 pub use self::spelling::Decimals;
 use self::spelling::Spelling;

@@ -79,6 +79,7 @@ struct Source<'a> {
     table: Arc<Relation>,
     settings: Settings,
     decoder: Decoder,
+    accepted: long_arrays::Accepted,
     origin: Origin,
     asking: OnThread<Arc<Inquiry>>,
     reader: Reader,
@@ -123,6 +124,7 @@ impl<'a> Source<'a> {
         let noted = Origin::noted(&task.connector.notes);
         noted.check(&origin, &settings.topic.name).map_err(start_over)?;
         let mut source = Self {
+            accepted: long_arrays::Accepted::default(),
             reader: Reader::new(inquiry, origin.clone(), task.node.memory().limit_bytes())?,
             decoder: Decoder::new(table.clone(), settings.rules.clone()),
             partitions: BTreeMap::new(),
@@ -299,7 +301,8 @@ impl<'a> Source<'a> {
         let mut decoded = self.decoder.decode(messages, self.settings.registry.as_mut(), node.known_time()).await?;
         if !decoded.doubtful.is_empty() {
             self.partitions.get_mut(&number).expect("only open partitions are read").flush().await?;
-            long_arrays::reject_doubtful(&mut decoded, &self.table, &*node.read(None).await?).await?;
+            let before = node.read(None).await?;
+            long_arrays::reject_doubtful(&mut decoded, &self.table, &before, &mut self.accepted).await?;
         }
         Ok(decoded)
     }

@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use serde::Deserialize;
 use sql::{Error, Relation, SqlType};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::columns::Columns;
 use super::rows::{Cell, Row};
@@ -37,6 +38,7 @@ const OWN_SOURCE: &str = r#"{"connector":"deltrie""#;
 const MAX_REMEMBERED_SCHEMAS: usize = 8;
 /// What PostgreSQL leaves in a row of a value that it stores apart.
 const POINTER_BYTES: usize = 18;
+pub const ARRAY_HEADER_BYTES: usize = 32;
 /// A replica identity comes as an old row even if it has not changed, if one of its values is stored apart.
 const MIN_LONG_KEY_BYTES: usize = 128;
 
@@ -62,8 +64,10 @@ pub struct Change<'a> {
 pub struct Doubt {
     /// Their columns.
     pub nulls: Vec<usize>,
-    /// About the most that each value takes in the upstream's row, whether or not we have its column.
-    pub value_bytes: Vec<usize>,
+    /// About how much of the upstream's row is in the columns that we don't have.
+    pub undeclared_bytes: usize,
+    /// Only a repeat of the event has the same. `None` if it does not say where in the upstream's log it is.
+    pub digest: Option<u64>,
     /// The changed columns with their old values, unless those are NULL. `None` if they can't show that the old row is whole.
     pub replaced: Option<Vec<(usize, String)>>,
 }
@@ -220,15 +224,33 @@ impl Doubt {
                 }
             }
         }
+        if nulls.is_empty() {
+            return Ok(None);
+        }
         let size = |json: &str| match json.as_bytes().first() {
-            Some(b'[' | b'{') => usize::MAX,
+            Some(b'[' | b'{') => ARRAY_HEADER_BYTES + json.len().max(size_of::<i64>() * json.split(',').count()),
             Some(b'"') => json.len(),
             Some(b'n') => POINTER_BYTES,
             _ => size_of::<i64>(),
         };
-        let value_bytes = after.or(before).iter().flat_map(|it| &it.0).map(|(_, value)| size(value.get())).collect();
-        Ok((!nulls.is_empty()).then_some(Self { nulls, value_bytes, replaced: replaced.filter(|it| !it.is_empty()) }))
+        let row = after.or(before);
+        let values = row.iter().flat_map(|it| &it.0).enumerate();
+        let undeclared = values.filter(|(index, (Key(name), _))| columns.position(name, *index).is_none());
+        Ok(Some(Self {
+            nulls,
+            undeclared_bytes: undeclared.map(|(_, (_, value))| size(value.get())).sum(),
+            digest: digest(event),
+            replaced: replaced.filter(|it| !it.is_empty()),
+        }))
     }
+}
+
+/// A server that replaces the upstream has the same places in its log, but not at the same times.
+fn digest(event: &Object) -> Option<u64> {
+    let source = object(event.get("source")?.get()).ok()?;
+    let place = [source.get("lsn")?, source.get("ts_ms")?];
+    let parts = place.into_iter().chain(["before", "after"].into_iter().filter_map(|part| event.get(part)));
+    Some(parts.fold(0, |digest, part| xxh3_64_with_seed(part.get().as_bytes(), digest)))
 }
 
 fn is_placeholder(json: &str) -> bool {

@@ -1,9 +1,10 @@
 //! Rejects Debezium's updates whose NULL may stand for an array that they left alone.
 //!
 //! For most arrays it has no placeholder, so the message equals that of a true NULL. But only a value that PostgreSQL stores apart
-//! from its row is ever left out, and our table has the one before.
+//! from its row is ever left out, and our table has the one before. It also has the very row from which that was moved out, since
+//! every update after that one lacks the value.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, BooleanArray, RecordBatch, StringArray};
@@ -14,29 +15,44 @@ use node::Reading;
 use sql::{Identity, Relation, Result, Rounding, Scan, Source, SqlType};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::kafka::decode::{Decoded, Doubt};
+use crate::kafka::decode::{ARRAY_HEADER_BYTES, Decoded, Doubt};
 use crate::sink::diffs;
 
 /// One with so many items or characters may be stored apart in any row.
 const MIN_LONG_ITEMS: usize = 16;
 const MIN_LONG_BYTES: usize = 128;
-/// PostgreSQL moves a row's largest values out until 2,032 bytes are left. This allows for its header and its padding.
+/// PostgreSQL moves values out of a row of over 2,032 bytes, and settings that we don't know say which. This allows for its
+/// header and its padding.
 const FULL_ROW_BYTES: usize = 1800;
-const ARRAY_HEADER_BYTES: usize = 32;
 /// Every owner is sent all the keys of a scan, and the rows may be large.
 const KEYS_A_SCAN: usize = 1024;
+/// Twice as many take 2.4 MB.
+const MIN_REMEMBERED_EVENTS: usize = 100_000;
+
+/// The digests of the latest events whose NULLs were true. So are those of a repeat, whatever our table has got since.
+#[derive(Default)]
+pub struct Accepted {
+    newer: HashSet<u64>,
+    older: HashSet<u64>,
+}
 
 /// What we need of a key's last row.
 #[derive(Default)]
 struct Last {
-    /// By column, the most that each array takes upstream. A long one has the largest number.
-    array_bytes: Vec<(usize, usize)>,
-    /// Of each value, if the row has any such array.
+    /// The column of each array that could be stored apart, and whether it is long.
+    arrays: Vec<(usize, bool)>,
+    /// Of each value. This and the next are known only if the row has any such array.
     hashes: Vec<u64>,
+    row_bytes: usize,
 }
 
 /// `before` has all earlier messages of the partition.
-pub async fn reject_doubtful(decoded: &mut Decoded, table: &Arc<Relation>, before: &Reading) -> Result<()> {
+pub async fn reject_doubtful(
+    decoded: &mut Decoded,
+    table: &Arc<Relation>,
+    before: &Reading,
+    accepted: &mut Accepted,
+) -> Result<()> {
     let Decoded { signed, origins, doubtful, rejected } = decoded;
     let identity = Identity::new(table)?;
     let keys = identity.of(signed)?;
@@ -64,14 +80,15 @@ pub async fn reject_doubtful(decoded: &mut Decoded, table: &Arc<Relation>, befor
     for (row, (key, message)) in keys.iter().zip(&*origins).enumerate() {
         let Some(columns) = doubted_columns.get(key.data()) else { continue };
         let last = last.entry(key.data()).or_default();
-        if let Some(column) = doubtful.get(message).and_then(|doubt| last.perhaps_left_alone(doubt, table, signed, row))
-        {
+        let doubt = doubtful.get(message).filter(|doubt| !doubt.digest.is_some_and(|it| accepted.contains(it)));
+        if let Some(column) = doubt.and_then(|doubt| last.perhaps_left_alone(doubt, table, signed, row)) {
             let name = table.schema.field(column).name();
             rejected.insert(
                 *message,
                 format!("its NULL may stand for the long value of \"{name}\"; set REPLICA IDENTITY FULL on the upstream table"),
             );
         } else {
+            doubt.and_then(|doubt| doubt.digest).into_iter().for_each(|digest| accepted.insert(digest));
             *last = if diffs(signed)[row] > 0 { Last::of(signed, row, columns, table)? } else { Last::default() };
         }
     }
@@ -81,24 +98,43 @@ pub async fn reject_doubtful(decoded: &mut Decoded, table: &Arc<Relation>, befor
     Ok(())
 }
 
+impl Accepted {
+    fn contains(&self, digest: u64) -> bool {
+        self.newer.contains(&digest) || self.older.contains(&digest)
+    }
+
+    fn insert(&mut self, digest: u64) {
+        if self.newer.len() == MIN_REMEMBERED_EVENTS {
+            self.older = std::mem::take(&mut self.newer);
+        }
+        self.newer.insert(digest);
+    }
+}
+
 impl Last {
     fn of(rows: &RecordBatch, row: usize, arrays: &[usize], table: &Relation) -> Result<Self> {
-        let size = |&column: &usize| {
-            let text = rows.column(column).as_string::<i32>().value(row);
-            (column, upstream_bytes(text, &SqlType::of_field(table.schema.field(column))))
-        };
-        let array_bytes = Vec::from_iter(arrays.iter().filter(|&&column| rows.column(column).is_valid(row)).map(size));
-        let hashed = if array_bytes.is_empty() { &[] } else { rows.columns() };
-        Ok(Self { hashes: hashed.iter().map(|column| hash(column.slice(row, 1))).collect::<Result<_>>()?, array_bytes })
+        let bytes =
+            |column: usize| upstream_bytes(rows.column(column), row, &SqlType::of_field(table.schema.field(column)));
+        let arrays = arrays.iter().filter(|&&column| rows.column(column).is_valid(row));
+        let arrays = arrays.map(|&column| (column, rows.column(column).as_string::<i32>().value(row)));
+        let is_long = |array: &str| array.len() >= MIN_LONG_BYTES || array.split(',').count() >= MIN_LONG_ITEMS;
+        // An empty one is smaller than a pointer to it would be.
+        let arrays = Vec::from_iter(arrays.filter(|it| it.1 != "{}").map(|(column, array)| (column, is_long(array))));
+        if arrays.is_empty() {
+            return Ok(Self::default());
+        }
+        Ok(Self {
+            arrays,
+            hashes: rows.columns().iter().map(|column| hash(column.slice(row, 1))).collect::<Result<_>>()?,
+            row_bytes: (0..table.schema.fields().len()).map(bytes).sum(),
+        })
     }
 
     /// A column for which the update that made `row` may have NULL in place of the value.
     fn perhaps_left_alone(&self, doubt: &Doubt, table: &Relation, signed: &RecordBatch, row: usize) -> Option<usize> {
-        // All that is larger has been moved out before it.
-        let rest_bytes = |bytes: usize| doubt.value_bytes.iter().map(|it| bytes.min(*it)).sum::<usize>();
-        let may_be_apart = |bytes: usize| bytes == usize::MAX || bytes + rest_bytes(bytes) >= FULL_ROW_BYTES;
+        let is_full = self.row_bytes + doubt.undeclared_bytes >= FULL_ROW_BYTES;
         let (column, _) =
-            self.array_bytes.iter().find(|(column, bytes)| doubt.nulls.contains(column) && may_be_apart(*bytes))?;
+            self.arrays.iter().find(|(column, is_long)| doubt.nulls.contains(column) && (*is_long || is_full))?;
         // Unless it is whole, an old row comes only if a column of the replica identity has changed, and has that one's last value.
         let may_be_last = |(changed, old): &(usize, String)| {
             hash_as_stored(old, *changed, table, &signed.slice(row, 1))
@@ -109,18 +145,24 @@ impl Last {
     }
 }
 
-fn upstream_bytes(array: &str, of_type: &SqlType) -> usize {
+/// About the most that a value takes in the upstream's row.
+fn upstream_bytes(values: &ArrayRef, row: usize, of_type: &SqlType) -> usize {
     use SqlType::{Boolean, Float32, Float64, Int16, Int32, Int64, Time, Timestamp};
-    let items = array.split(',').count();
-    if array.len() >= MIN_LONG_BYTES || items >= MIN_LONG_ITEMS {
-        return usize::MAX;
+    if values.is_null(row) || *of_type == Boolean {
+        return values.is_valid(row).into();
     }
-    ARRAY_HEADER_BYTES
-        + match of_type.item() {
-            Some(Boolean | Int16 | Int32 | Float32) => 4 * items,
-            Some(Int64 | Float64 | Time | Timestamp(_)) => 8 * items,
-            _ => 16 * items + array.len(),
-        }
+    let Some(text) = values.as_string_opt::<i32>().map(|texts| texts.value(row)) else {
+        let bytes = values.as_binary_opt::<i32>().map(|it| it.value(row).len());
+        return bytes.or(values.data_type().primitive_width()).unwrap_or(size_of::<u128>());
+    };
+    let items = || text.split(',').count();
+    match of_type.item() {
+        None if *of_type == SqlType::Jsonb => text.len() + 8 * items(),
+        None => text.len() + 1,
+        Some(Boolean | Int16 | Int32 | Float32) => ARRAY_HEADER_BYTES + 4 * items(),
+        Some(Int64 | Float64 | Time | Timestamp(_)) => ARRAY_HEADER_BYTES + 8 * items(),
+        Some(_) => ARRAY_HEADER_BYTES + 8 * items() + text.len(),
+    }
 }
 
 /// That of the value which `column` of `row` would have, given this `text`.
