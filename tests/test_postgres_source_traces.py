@@ -133,18 +133,22 @@ def create_beside_an_older_dead_row(source, unseen, setup=BESIDE_ROOT, older=f"{
     return without_it()
 
 
-def test_an_older_dead_row_that_goes_while_the_source_is_away_hides_no_new_one(source):
-    unseen = create_beside_an_older_dead_row(source, Following.paused)
+@pytest.mark.parametrize("unseen", [Following.paused, between_two_looks])
+@pytest.mark.parametrize(
+    "older", [f"{ATTACH}; {DETACH}", "CREATE TABLE old PARTITION OF t DEFAULT; DROP TABLE old"], ids=["same", "another"]
+)
+def test_an_older_dead_row_that_goes_unseen_hides_no_new_one(source, unseen, older):
+    unseen = create_beside_an_older_dead_row(source, unseen, older=older)
     assert first_row_after_a_brief_attachment(source, unseen) in [("attached", 1), ("detached", None)]
 
 
-def test_nor_does_it_hide_an_entry_that_the_statistics_have_yet_to_count(source):
-    [(database,)] = source.upstream.sql("SELECT current_database()")
-    source.upstream.sql(f"ALTER DATABASE {database} SET track_counts = on")
-    briefly = "ALTER PUBLICATION p ADD TABLE r; {}; ALTER PUBLICATION p DROP TABLE r".format
+@pytest.mark.parametrize("unseen", [Following.paused, between_two_looks])
+@pytest.mark.parametrize("entry", ["TABLE r", "TABLES IN SCHEMA public"])
+def test_nor_does_it_hide_an_entry(source, unseen, entry):
+    briefly = f"ALTER PUBLICATION p ADD {entry}; {{}}; ALTER PUBLICATION p DROP {entry}".format
     setup = f"{UNDER_ROOT}; INSERT INTO t VALUES (1)"
-    with create_beside_an_older_dead_row(source, Following.paused, setup, briefly("SELECT")):
-        source.upstream.sql("SET track_counts = off; " + briefly("TRUNCATE r"))
+    with create_beside_an_older_dead_row(source, unseen, setup, briefly("SELECT")):
+        source.upstream.sql(briefly("TRUNCATE r"))
     source.check_equal()
 
 
@@ -167,6 +171,52 @@ def test_a_source_goes_on_while_a_partition_is_being_attached(source):
         migration.execute(ATTACH)
         source.check_equal()
     source.check_equal()
+
+
+def test_an_open_attachment_hides_no_brief_one(source):
+    other = "CREATE TABLE u (v int) PARTITION BY LIST (v); CREATE INDEX ON u (v); CREATE TABLE slow (v int)"
+    source.create(f"{BESIDE_ROOT}; {other}", VIA_ROOT.replace("marks", "u, marks"))
+    with source.upstream.connect(autocommit=False) as migration:
+
+        @contextlib.contextmanager
+        def unseen():
+            migration.execute("ALTER TABLE u ATTACH PARTITION slow DEFAULT")
+            source.catch_up()
+            with between_two_looks(source):
+                yield
+            has_passed = "SELECT 1 FROM shop.marks WHERE note = 'detached'"
+            eventually(lambda: source.state()[0] == "snapshotting" or source.node.sql(has_passed))
+            migration.rollback()
+
+        assert first_row_after_a_brief_attachment(source, unseen()) in [("attached", 1), ("detached", None)]
+
+
+def test_everyday_changes_beside_a_partitions_dead_row_cost_no_snapshot(cluster, source):
+    parts = (f"CREATE TABLE {root}{n} PARTITION OF {root} FOR VALUES IN ({n})" for root in "tu" for n in range(3))
+    source.publish(f"{BESIDE_ROOT}; CREATE TABLE u (v int) PARTITION BY LIST (v); {'; '.join(parts)}", VIA_ROOT)
+    with source.upstream.connect() as holder, source.upstream.connect(autocommit=False) as migration:
+        holder.execute("SELECT pg_create_logical_replication_slot('holder', 'pgoutput', temporary => true)")
+        source.upstream.sql("ALTER TABLE t DETACH PARTITION t0")
+        source.node.sql(source.statement())
+        source.catch_up()
+        before = reloads(cluster)
+        for change in [
+            "DROP TABLE t0",
+            "INSERT INTO t VALUES (1)",
+            "ANALYZE t",
+            "CREATE INDEX one ON t (v)",
+            "CREATE INDEX two ON t (v)",
+            "DROP INDEX one",
+            "CREATE TABLE u3 PARTITION OF u DEFAULT",
+            "DROP TABLE u0; GRANT SELECT ON t TO PUBLIC",
+            "ALTER TABLE t ADD more int",
+            "CREATE TABLE new (LIKE t); ALTER TABLE t ATTACH PARTITION new DEFAULT",
+        ]:
+            with between_two_looks(source):
+                migration.commit()
+                migration.execute(change)
+            source.catch_up()
+            assert reloads(cluster) == before, change
 
 
 def test_changes_to_other_things_cost_no_snapshot(cluster, source):

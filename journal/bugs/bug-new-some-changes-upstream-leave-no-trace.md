@@ -23,17 +23,24 @@ We had guessed that there was no other trace. But our own slot makes PostgreSQL 
 3. `EXPLAIN ANALYZE` of a bitmap scan gives the entries that it met in the index, and the rows that were alive. The difference counts the dead rows of one root in `pg_inherits`, and the source reloads when that grows.
 4. The same count, of the publication's entries. It also covers a case that the statistics had not been asked about: a partition that gets an entry of its own, with a filter, for a while.
 
-A row that is being inserted looks dead too. An `ATTACH` may take hours, so a running source leaves that count alone while one holds its locks. A snapshot is begun again if the count has grown, since it can't tell whether that was before its own moment. It counts again before it moves the slot, which frees the older rows.
+A row that is being inserted looks dead too. An `ATTACH` may take hours, so the row of one that holds its locks is left out. A snapshot is begun again if the count has grown, since it can't tell whether that was before its own moment.
 
 A lifted filter is also seen directly: from each announcement of a table in the log to a later look, its rows are sent back for the server to judge.
 
-**Still open:** Dead rows can be counted, but not told apart. An older one that goes hides a new one. So after any reconnection older ones excuse nothing.
-We first made an exception if the statistics had not moved, and a model that attacked it hid an entry behind late ones. It now holds only for partitions. Those are dropped daily, and a missed one is wrong only at the times that it was attached.
-A running source can't be so strict, or one dropped partition would have it reload again and again. It misses a partition or an entry that comes and goes between the very two looks between which an older one's row is cleaned up.
-That is less rare if such changes follow each other within seconds. A model that made them in a loop, among faults, saw 6 of 179 missed. With the snapshot's second count and no trust in statistics for entries, 200 s of that loop still missed one, while the nodes were frozen. We did not isolate its cause.
-It also learns late of a partition that comes and goes between two looks while another `ATTACH` is open.
+A count was not enough: an older dead row that goes hides a new one. A model that made such changes in a loop, among faults, saw 6 of 179 missed. We let older rows excuse nothing after a reconnection, but a running source can't be so strict, or one dropped partition would have it reload again and again.
 
-**Test:** `tests/test_postgres_source_traces.py`, which runs without statistics. What is open is in `tests/known_bugs/test_hidden_traces.py`.
+We had also guessed that dead rows can't be told apart. They can, by counting ranges of another index until each has one key: the partition's id, or the entry's. That does not say whose a row is, so `dead_rows/tally.rs` keeps accounts:
 
-**Cost:** With partitions or filters, each look takes up to five more round trips. While a source catches up, a filter's columns travel back. Neither was timed. A source that connects again beside such dead rows may reload for nothing, and on a standby always does.
+- While some dead rows are ours, every new key must be matched by one more in the count of other tables' rows. Otherwise the source reloads.
+- A partition that is attached again has the same key. So its rows count as new if its `xmin` in `pg_class` has changed.
+- None of this matters if the roots were left alone, as when a detached partition is dropped. PostgreSQL tells us that: a prepared statement which names them is parsed again after any change to one, and its `'now'` then has another value.
+
+This holds however long ago the last look was, so the statistics and the rule for reconnections are gone. Two other ways were only reasoned through. Watching the slots' horizon does not say when an older row goes, on a standby or where an index shares one entry among rows. And a plan can't be relied on to combine both indexes of so small a table.
+
+The accounts could balance by chance, if a crash brings back just as many of others' old index entries as we have new rows, while as many of our older ones go. We have not made that happen.
+
+**Test:** `tests/test_postgres_source_traces.py`, which runs without statistics.
+
+**Cost:** With partitions or filters, each look takes up to five more round trips, and four more while a partition's dead row is there. Finding new keys takes about 17, and they are saved in our catalog. While a source catches up, a filter's columns travel back. None of it was timed.
+A source may reload for nothing if others' rows both come and go between two looks, or if a detached partition is dropped while its root is altered or the source is away.
 A table with a `regclass` can be followed only if the publication leaves that column out.

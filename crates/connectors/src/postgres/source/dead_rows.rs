@@ -1,37 +1,30 @@
 //! Finds DDL that was done and undone between two reviews, and has left no live row in the upstream's catalog.
 //!
 //! PostgreSQL needs the catalog's old rows to decode its log, so the source's slot keeps them until the source has passed their
-//! deletion. That holds through a crash, and on a standby. No query can read such a dead row, but a plan says how many entries it
-//! has met in an index, and `currtid2` leads from a row's old version to its new one.
+//! deletion. That holds through a crash, and on a standby. No query can read such a dead row, but it can be [counted](scan), and
+//! `currtid2` leads from a row's old version to its new one.
+
+mod scan;
+mod tally;
 
 use std::collections::{BTreeSet, HashSet};
 
 use serde::{Deserialize, Serialize};
-use sql::{Connector, Error, Result, SqlState};
-use tokio_postgres::SimpleQueryMessage;
+use sql::{Connector, Error, Result};
 
+use self::tally::{PARTITIONS, Part, SCHEMA_ENTRIES, TABLE_ENTRIES, Tally};
 use super::pgoutput::{Oid, Xid};
 use super::shape::{Links, Shape};
-use super::upstream::{Upstream, in_time, slot_name};
-use crate::postgres::describe;
+use super::upstream::{Upstream, slot_name};
 
 const NOTE: &str = "dead rows";
 
 /// Those of the catalog that once belonged to the [`Links`] of a source's tables.
-#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Default, PartialEq, Serialize, Deserialize)]
 pub struct DeadRows {
-    partitions: Count,
-    table_entries: Count,
-    schema_entries: Count,
-}
-
-#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
-struct Count {
-    /// A row that is being inserted counts too.
-    rows: u64,
-    /// If there are any: a number that changes with the deletions which the statistics have for all that part of the catalog, and
-    /// with their reset by a crash. It is zero without statistics.
-    deletions: u64,
+    partitions: Tally,
+    table_entries: Tally,
+    schema_entries: Tally,
 }
 
 impl DeadRows {
@@ -44,99 +37,54 @@ impl DeadRows {
         Ok(())
     }
 
-    /// `upstream` must be in no transaction.
-    pub async fn count(upstream: &Upstream, shapes: &[&Shape]) -> Result<Self> {
-        let any = |column: &str, ids: fn(&Links) -> &[Oid]| {
+    /// Those that there are now. `upstream` must be in no transaction.
+    pub async fn count_again(&self, upstream: &Upstream, shapes: &[&Shape]) -> Result<Self> {
+        let all = |ids: fn(&Links) -> &[Oid]| {
             let links = shapes.iter().filter_map(|shape| Some(&shape.traces.as_ref()?.links));
-            let ids = Vec::from_iter(BTreeSet::from_iter(links.flat_map(ids)).into_iter().map(Oid::to_string));
-            (!ids.is_empty()).then(|| format!("{column} = ANY ('{{{}}}')", ids.join(",")))
+            BTreeSet::from_iter(links.flat_map(ids).copied())
         };
-        // With both conditions at once, a plan might check only one of them in its index.
-        let table_entries = [any("prrelid", |it| &it.tables), any("prpubid", |it| it.publication.as_slice())];
-        let schema_entries = [any("pnnspid", |it| &it.schemas), any("pnpubid", |it| it.publication.as_slice())];
+        let (parents, publication) = (all(|it| &it.parents), all(|it| it.publication.as_slice()));
+        let (tables, schemas) = (all(|it| &it.tables), all(|it| &it.schemas));
         Ok(Self {
-            partitions: least(upstream, "pg_inherits", &[any("inhparent", |it| &it.parents)]).await?,
-            table_entries: least(upstream, "pg_publication_rel", &table_entries).await?,
-            schema_entries: least(upstream, "pg_publication_namespace", &schema_entries).await?,
+            partitions: Tally::take(upstream, &PARTITIONS, &parents, &self.partitions).await?,
+            table_entries: entries(upstream, &TABLE_ENTRIES, &tables, ("prpubid", &publication), &self.table_entries)
+                .await?,
+            schema_entries: entries(
+                upstream,
+                &SCHEMA_ENTRIES,
+                &schemas,
+                ("pnpubid", &publication),
+                &self.schema_entries,
+            )
+            .await?,
         })
     }
 
-    /// An `ATTACH` may check its rows for hours, while its own row looks like a dead one. So it is judged once it has ended.
-    pub async fn leave_out_open_attachment(
-        &mut self,
-        upstream: &Upstream,
-        before: &Self,
-        shapes: &[&Shape],
-    ) -> Result<()> {
-        if self.partitions.rows <= before.partitions.rows {
-            return Ok(());
-        }
-        let query = "SELECT FROM pg_locks parent JOIN pg_locks child USING (virtualtransaction, database, granted) \
-            JOIN pg_database ON oid = database WHERE datname = current_database() AND granted \
-            AND parent.relation = ANY (string_to_array($1, ',')::oid[]) \
-            AND parent.mode = 'ShareUpdateExclusiveLock' AND child.mode = 'AccessExclusiveLock'";
-        let parents = shapes.iter().flat_map(|shape| &shape.traces).flat_map(|traces| &traces.links.parents);
-        let parents = Vec::from_iter(parents.map(Oid::to_string)).join(",");
-        if !upstream.ask(query, &parents).await?.is_empty() {
-            self.partitions = before.partitions;
-        }
-        Ok(())
-    }
-
-    /// What may have happened since there were those `before`. `was_away` says that this may be long ago.
-    ///
-    /// Older rows go once no slot needs them, which would hide as many new ones. So after an absence they excuse none. Only those of
-    /// partitions, which are dropped every day, still do if the statistics show no deletion at all.
-    pub fn doubt(&self, before: &Self, was_away: bool) -> Option<&'static str> {
-        let is_quiet = self.partitions.deletions == before.partitions.deletions && self.partitions.deletions > 0;
-        let before = match was_away {
-            false => *before,
-            true if is_quiet => Self { partitions: before.partitions, ..Self::default() },
-            true => Self::default(),
-        };
+    /// What may have happened since there were those `before`, however long ago that was.
+    pub fn doubt(&self, before: &Self) -> Option<&'static str> {
         [
-            (self.partitions, before.partitions, "a published root may have had another partition for a while"),
-            (self.table_entries, before.table_entries, "a partition may have been published otherwise for a while"),
-            (self.schema_entries, before.schema_entries, "a table's schema may have been published for a while"),
+            (&self.partitions, &before.partitions, "a published root may have had another partition for a while"),
+            (&self.table_entries, &before.table_entries, "a partition may have been published otherwise for a while"),
+            (&self.schema_entries, &before.schema_entries, "a table's schema may have been published for a while"),
         ]
         .into_iter()
-        .find_map(|(now, before, why)| (now.rows > before.rows).then_some(why))
+        .find_map(|(now, before, why)| now.may_have_grown(before).then_some(why))
     }
 }
 
-/// Counts the dead rows of `table` under each of `conditions`, and gives the least. No row meets one that is `None`.
-async fn least(upstream: &Upstream, table: &str, conditions: &[Option<String>]) -> Result<Count> {
-    let mut least = Count { rows: u64::MAX, deletions: 0 };
-    for condition in conditions {
-        let Some(condition) = condition else { return Ok(Count::default()) };
-        // The first scan marks the entries that no slot needs, which the second then leaves out.
-        let scan = format!("EXPLAIN (ANALYZE, TIMING OFF, FORMAT JSON) SELECT * FROM {table} WHERE {condition}");
-        let statements = format!(
-            "SET LOCAL enable_seqscan = off; SET LOCAL max_parallel_workers_per_gather = 0; \
-            SET LOCAL enable_indexscan = on; SET LOCAL enable_bitmapscan = off; {scan}; \
-            SET LOCAL enable_indexscan = off; SET LOCAL enable_bitmapscan = on; {scan}; \
-            SELECT current_setting('track_counts')::bool::int * coalesce(nullif(pg_stat_get_tuples_deleted('{table}'::regclass), 0) \
-                + (1e6 * extract(epoch FROM pg_stat_get_bgwriter_stat_reset_time()))::int8, 0)"
-        );
-        let answer = in_time(async { upstream.client.simple_query(&statements).await.map_err(|it| describe(&it)) });
-        let unexpected =
-            || Error::new(SqlState::PROTOCOL_VIOLATION, format!("PostgreSQL has used no index of {table}"));
-        let count = read_count(&answer.await?).ok_or_else(unexpected)?;
-        if count.rows == 0 {
-            return Ok(Count::default());
-        }
-        least = Count { rows: count.rows.min(least.rows), ..count };
+/// Those for the `owners` matter only if our publication, which is in that `column`, has any dead entry.
+async fn entries(
+    upstream: &Upstream,
+    part: &Part,
+    owners: &BTreeSet<Oid>,
+    (column, publication): (&str, &BTreeSet<Oid>),
+    before: &Tally,
+) -> Result<Tally> {
+    let is_in_it = format!("{column} = ANY ({})", scan::array(publication.iter().copied()));
+    if owners.is_empty() || scan::count(upstream, part.table, &[is_in_it]).await? == [0] {
+        return Ok(Tally::default());
     }
-    Ok(least)
-}
-
-fn read_count(answer: &[SimpleQueryMessage]) -> Option<Count> {
-    let mut values =
-        answer.iter().rev().filter_map(|it| if let SimpleQueryMessage::Row(row) = it { row.get(0) } else { None });
-    let deletions = values.next()?.parse().ok()?;
-    let explained: serde_json::Value = serde_json::from_str(values.next()?).ok()?;
-    let rows = |node: &str| explained.pointer(&format!("{node}/Actual Rows"))?.as_f64();
-    Some(Count { rows: (rows("/0/Plan/Plans/0")? - rows("/0/Plan")?) as u64, deletions })
+    Tally::take(upstream, part, owners, before).await
 }
 
 /// A label that only the `later` shapes have, and that may have had another name in the log that `source` has yet to pass.

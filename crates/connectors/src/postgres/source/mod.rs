@@ -105,8 +105,7 @@ async fn load_and_follow(task: &Task, writer: &mut PositionWriter) -> Result<Inf
     let Task { node, connector, .. } = task;
     let server = Server::of(&task.options)?;
     tables::drop_copies_of_sinks_table(task).await?;
-    let mut was_away = writer.committed().is_some();
-    if !was_away {
+    if writer.committed().is_none() {
         snapshot::take(task, &server, writer).await?;
     }
     if let Some((_, loaded)) = writer.committed().filter(|_| connector.is_loading) {
@@ -120,7 +119,7 @@ async fn load_and_follow(task: &Task, writer: &mut PositionWriter) -> Result<Inf
         erase_positions(node, connector.id, |reload| reload < connector.reloads).await?;
     }
     loop {
-        stream::follow(task, &server, writer, std::mem::take(&mut was_away)).await?;
+        stream::follow(task, &server, writer).await?;
     }
 }
 

@@ -27,13 +27,11 @@ pub struct Findings {
 
 /// Compares `known` with the upstream's catalog. Fails, and so ends the attempt, if the source is to take a new snapshot.
 /// Any change to a table that has yet to get its new columns counts as another widening.
-/// `was_away` says that the last comparison may be long past.
 pub async fn compare(
     task: &Task,
     upstream: &Upstream,
     writer: &PositionWriter,
     known: &[&Followed],
-    was_away: bool,
 ) -> Result<Findings> {
     let shapes = upstream.shapes(&Vec::from_iter(known.iter().map(|table| table.shape.oid))).await?;
     let shapes: HashMap<_, _> = shapes.into_iter().map(|shape| (shape.oid, shape)).collect();
@@ -59,11 +57,9 @@ pub async fn compare(
     if let Some(label) = dead_rows::renamed_label(upstream, task.connector.id, &earlier, &later).await? {
         return Err(reload(task, writer, &format!("the new label \"{label}\" has had another name")).await);
     }
-    let (noted, mut dead) = (DeadRows::noted(task.current(&catalog)?), DeadRows::count(upstream, &later).await?);
-    if !was_away {
-        dead.leave_out_open_attachment(upstream, &noted, &later).await?;
-    }
-    if let Some(why) = dead.doubt(&noted, was_away) {
+    let noted = DeadRows::noted(task.current(&catalog)?);
+    let dead = noted.count_again(upstream, &later).await?;
+    if let Some(why) = dead.doubt(&noted) {
         return Err(reload(task, writer, why).await);
     }
     if !(harmless.is_empty() && stopped.is_empty() && dead == noted) {

@@ -92,14 +92,15 @@ async fn copy_all(
     task.current(&*task.node.catalog().await?)?;
     let slot = slot_name(task.connector.id);
     keep_log(&outside, &slot).await?;
-    let (mut dead, mut was_away) = (DeadRows::noted(&task.connector), true);
+    let mut dead = DeadRows::noted(&task.connector);
     let (start, history, published) = loop {
         let (start, history) = share_snapshot(server, &connections).await?;
         let published = first.published().await?;
         let shapes = Vec::from_iter(published.iter().map(|(shape, _)| shape));
-        let before = std::mem::replace(&mut dead, DeadRows::count(&outside, &shapes).await?);
+        let now = dead.count_again(&outside, &shapes).await?;
+        let before = std::mem::replace(&mut dead, now);
         // Otherwise they may be of a change that came after the snapshot.
-        if dead.doubt(&before, std::mem::take(&mut was_away)).is_none() {
+        if dead.doubt(&before).is_none() {
             break (start, history, published);
         }
         try_join_all(connections.iter().map(|connection| connection.execute("ROLLBACK"))).await?;
@@ -140,11 +141,10 @@ async fn copy_all(
         old.version != new.version || old.facts == new.facts && enums.is_none_or(|(old, new)| old.is_untouched_in(new))
     };
     check_unchanged(&outside, &published, |old, new| old.columns.iter().zip(&new.columns).all(prints_alike)).await?;
-    // To move the slot frees the older dead rows, which would then hide any new ones from the first review.
+    // Only this connection can tell that the roots were left alone meanwhile. If they weren't, the first review excuses no row.
     let shapes = Vec::from_iter(published.iter().map(|(shape, _)| shape));
-    if DeadRows::count(&outside, &shapes).await?.doubt(&dead, false).is_some() {
-        dead = DeadRows::default();
-    }
+    let now = dead.count_again(&outside, &shapes).await?;
+    let dead = if now.doubt(&dead).is_none() { now } else { DeadRows::default() };
     // After a crash the slot may be back where it is now. Unless we know what lies between, that costs another snapshot.
     let quiet_since = outside.quiet_since(&slot, start).await.ok().flatten().unwrap_or(start);
     outside.advance_slot(&slot, start).await?;

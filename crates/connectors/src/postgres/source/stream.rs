@@ -108,13 +108,13 @@ struct Stream<'a> {
     unreached: Option<(Lsn, SystemTime)>,
 }
 
-/// Returns once a table has gained a column or a label, and is then to be called again. `was_away` is as for a review.
-pub async fn follow(task: &Task, server: &Server, writer: &mut PositionWriter, was_away: bool) -> Result<(), Failure> {
+/// Returns once a table has gained a column or a label, and is then to be called again.
+pub async fn follow(task: &Task, server: &Server, writer: &mut PositionWriter) -> Result<(), Failure> {
     let (position, _) = writer.committed().ok_or_else(|| Error::internal("a source has no position"))?;
     let upstream = Upstream::connect(server, &task.options).await?;
     let reviewed = upstream.check_publication().await?.map_err(Failure::Stop)?;
     let log = resume::open(task, server, &upstream, writer, position).await?;
-    let widening = widen(task, &upstream, writer, was_away).await?;
+    let widening = widen(task, &upstream, writer).await?;
     let widened_by = if widening.is_pending() { upstream.end_of_visible_commits().await? } else { Lsn::ZERO };
     let tables = widening.running(task)?.into_iter().map(|table| (table.shape.oid, TableChanges::new(table)));
     let mut tables = HashMap::from_iter(tables);
@@ -164,9 +164,9 @@ pub async fn follow(task: &Task, server: &Server, writer: &mut PositionWriter, w
     }
 }
 
-async fn widen(task: &Task, upstream: &Upstream, writer: &PositionWriter, was_away: bool) -> Result<Widening> {
+async fn widen(task: &Task, upstream: &Upstream, writer: &PositionWriter) -> Result<Widening> {
     let known = Followed::running(task)?;
-    let widened = review::compare(task, upstream, writer, &Vec::from_iter(&known), was_away).await?.widened;
+    let widened = review::compare(task, upstream, writer, &Vec::from_iter(&known)).await?.widened;
     writer.confirm_claim().await?;
     let with_shape =
         |table: Followed| widened.iter().find(|it| it.oid == table.shape.oid).map(|it| (table, it.clone()));
@@ -461,7 +461,7 @@ impl Stream<'_> {
         self.unreviewed.clear();
         self.filters.values_mut().for_each(|filter| filter.note_review(self.reviewed.log_end));
         let known = Vec::from_iter(self.tables.values().map(|table| &table.table));
-        let findings = review::compare(self.task, &self.upstream, self.writer, &known, false).await?;
+        let findings = review::compare(self.task, &self.upstream, self.writer, &known).await?;
         // A connection that is cut in silence would otherwise pass for an idle one.
         if self.unreached.is_some_and(|(_, seen)| seen.elapsed().is_ok_and(|wait| wait >= REVIEW_SPACING))
             && !self.upstream.slot(&slot_name(self.task.connector.id)).await?.is_some_and(|slot| slot.is_active)

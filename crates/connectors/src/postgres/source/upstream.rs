@@ -3,11 +3,12 @@
 //! A source has one slot, named after its id, for as long as it exists. The slot is never confirmed past our position, so one
 //! that is ahead of it, or gone, means that changes are lost.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use pgwire_replication::Lsn;
 use sql::{Error, Result, SqlState};
-use tokio::sync::OnceCell;
+use tokio::sync::{Mutex, OnceCell};
 use tokio_postgres::types::{ToSql, Type};
 use tokio_postgres::{Client, Row, Statement};
 
@@ -31,6 +32,8 @@ pub struct Upstream {
     pub publication: String,
     /// It takes much longer to plan than to run.
     shapes: OnceCell<Statement>,
+    /// With the tables that it watches.
+    stamp: Mutex<Option<(BTreeSet<Oid>, Statement)>>,
 }
 
 pub struct Slot {
@@ -72,6 +75,7 @@ impl Upstream {
             client: server.connect().await?,
             publication: options.require("publication")?.to_owned(),
             shapes: OnceCell::new(),
+            stamp: Mutex::default(),
         };
         // Row security then refuses a snapshot, instead of hiding rows that the log would show.
         let settings = "SET search_path = pg_catalog; SET row_security = off; SET lock_timeout = 0; SET jit = off; \
@@ -107,6 +111,24 @@ impl Upstream {
     pub async fn ask(&self, query: &str, name: &str) -> Result<Vec<Row>> {
         let parameters: [(&(dyn ToSql + Sync), Type); 1] = [(&name, Type::TEXT)];
         in_time(async { self.client.query_typed(query, &parameters).await.map_err(|error| describe(&error)) }).await
+    }
+
+    /// It stays the same only on one connection, and only while none of the `tables` is altered, or gains or loses a partition.
+    ///
+    /// After any such change, PostgreSQL parses a prepared statement that names the table again, and so gives `'now'` a new value.
+    pub async fn stamp(&self, tables: &BTreeSet<Oid>) -> Result<String> {
+        let mut prepared = self.stamp.lock().await;
+        let ask = async {
+            let statement = match prepared.take().filter(|(watched, _)| watched == tables) {
+                Some((_, statement)) => statement,
+                None => {
+                    let names = Vec::from_iter(tables.iter().map(|id| format!("'{id}'::regclass"))).join(", ");
+                    self.client.prepare(&format!("SELECT 'now'::timestamptz::text, ARRAY[{names}] IS NULL")).await?
+                }
+            };
+            self.client.query_one(&prepared.insert((tables.clone(), statement)).1, &[]).await?.try_get(0)
+        };
+        in_time(async { ask.await.map_err(|error| describe(&error)) }).await
     }
 
     async fn ask_for_one(&self, query: &str, name: &str) -> Result<Row> {
