@@ -353,9 +353,13 @@ impl sql::Sequences for SessionSequences {
         last.ok_or_else(|| Error::new(SqlState::new(b"55000"), "nextval has not yet been called in this session"))
     }
 
-    fn own(&self, object: &Object) -> Option<Sequence> {
-        let state = self.state.lock();
-        Some(object.sequence()?.continuing(state.own.get(&(object.id, *state.starts.get(&object.id)?))?))
+    fn position(&self, object: &Object) -> Option<Sequence> {
+        let (latest, state) = (self.frontend.node.known_catalog(), self.state.lock());
+        let reached = match state.starts.get(&object.id) {
+            Some(&start) => state.own.get(&(object.id, start))?,
+            None => committed(&latest, object).ok()?,
+        };
+        Some(object.sequence()?.continuing(reached))
     }
 }
 

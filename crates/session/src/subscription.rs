@@ -265,13 +265,17 @@ impl Following {
                 }
             })
         };
-        if is_same(Naming::at(time)).await? != Some(false) {
-            return Ok(());
-        }
-        if is_same(Naming { columns_at: self.names_at, ..Naming::at(time) }).await? != Some(true) {
-            return Err(start_over(format!(
-                "from time {time}, the query's names stand for another relation or column"
-            )));
+        match is_same(Naming::at(time)).await? {
+            Some(true) => return Ok(()),
+            Some(false) if is_same(Naming { columns_at: self.names_at, ..Naming::at(time) }).await? != Some(true) => {
+                let why = format!("from time {time}, the query's names stand for another relation or column");
+                return Err(start_over(why));
+            }
+            // After a rename its client may resume by the new names, so new columns still matter.
+            None if is_same(Naming { names_at: self.names_at, ..Naming::at(time) }).await? == Some(true) => {
+                return Ok(());
+            }
+            _ => {}
         }
         frontend.node.alter(|catalog| Ok(catalog.note_narrow_subscriber(&self.meaning.named, time))).await.map(drop)
     }

@@ -88,6 +88,8 @@ pub struct Prepared {
     /// Those of `bound`, in the types that they are converted to at the end.
     columns: SchemaRef,
     uses_now: bool,
+    /// Whether it names a relation, a user's type or a sequence.
+    has_names: bool,
     draws_constants: bool,
     moves_keys: bool,
     effects: Effects,
@@ -256,6 +258,7 @@ impl Session {
         named.extend(unnamed.filter(|it| target.as_ref().is_some_and(|table| table.id == it.id)).cloned());
         Ok(Prepared {
             unenforced: self.unenforced,
+            has_names: !named.is_empty() || !binder.names.mentions.is_empty(),
             unnamed_reads,
             reads,
             named,
@@ -387,6 +390,11 @@ impl Prepared {
     /// The relations that it names itself, which must exist at any time that it reads.
     pub fn named(&self) -> &[Arc<Relation>] {
         &self.named
+    }
+
+    /// Whether it could mean something else in another catalog.
+    pub fn has_names(&self) -> bool {
+        self.has_names
     }
 
     /// Whether it needs a [`Source`]: it scans something, asks for the time, or must know how sequences have been set.

@@ -207,6 +207,11 @@ pub fn can_be_hidden(name: &str) -> bool {
     name == "citext" || SqlType::opaque(name).is_some()
 }
 
+/// The type that is `spelled`, if it is one of the plain texts. A query's constants don't tell those apart.
+pub fn text_type(spelled: &ast::DataType) -> Option<SqlType> {
+    Declared::of(spelled, Edition::CURRENT).ok().map(|it| it.data_type()).filter(SqlType::is_text)
+}
+
 /// The type of a parameter that a client declares so.
 pub fn of_parameter(declared: &SqlType) -> SqlType {
     match *declared {

@@ -293,8 +293,8 @@ impl Connection {
                 (plan, Some(reading as _))
             }
             _ => match self.plan(parsed, subject).await? {
-                // A plain view may scan nothing, and yet have been replaced through another node.
-                plan if plan.needs_source() || !plan.named().is_empty() => {
+                // A plain view or a type needs no scan, and yet may have been replaced through another node.
+                plan if plan.needs_source() || plan.has_names() => {
                     if plan.locks_rows() {
                         self.lock_for_update(parsed, subject, parameters).await?;
                     }

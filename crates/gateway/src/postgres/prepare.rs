@@ -17,9 +17,16 @@ impl Connection {
         self.check_room_for_statement(&name)?;
         let declared =
             self.plan_row(types.iter().map(|data_type| format!("NULL::{data_type}")).collect()).await?.schema();
-        let oids = Vec::from_iter(declared.fields()[1..].iter().map(|it| postgres_type(&SqlType::of_field(it)).oid()));
+        let types = types.iter().zip(&declared.fields()[1..]);
+        let types = Vec::from_iter(types.map(|(it, field)| sql::text_type(it).unwrap_or(SqlType::of_field(field))));
+        let oids = Vec::from_iter(types.iter().map(|it| postgres_type(it).oid()));
         let (statement, syntax_bytes) = sql::budget::measured(|| Statement::to_prepare(body));
         let mut parsed = Parsed::new(Some(statement?), &oids);
+        // It has no number of its own.
+        let is_citext = |it: &SqlType| *it.item().unwrap_or(it) == SqlType::Citext;
+        for (declared, own) in parsed.declared.iter_mut().zip(types).filter(|(_, own)| is_citext(own)) {
+            *declared = Some(own);
+        }
         Box::pin(self.find_types(&mut parsed)).await?;
         parsed.memory = Some(self.frontend.charge(syntax_bytes + parsed.plan_bytes())?);
         self.statements.insert(name, Arc::new(parsed));

@@ -27,8 +27,8 @@ pub trait Sequences: Send + Sync + std::fmt::Debug {
     /// What the session was last given by `sequence`, or by any.
     fn last(&self, sequence: Option<&Object>) -> Result<i64>;
 
-    /// How far `sequence` has come, if only the session's transaction knows that.
-    fn own(&self, sequence: &Object) -> Option<Sequence>;
+    /// How far `sequence` has come, which may be further than a transaction's catalog says.
+    fn position(&self, sequence: &Object) -> Option<Sequence>;
 }
 
 impl Binder<'_> {
@@ -76,7 +76,7 @@ impl Binder<'_> {
         let name = self.session.and(WrittenName::of(name).ok())?;
         self.catalog.relation_on(&name, &self.names.path).err()?;
         let object = self.sequence(&name, site).ok()?;
-        let own = self.sequences.as_ref().and_then(|sequences| sequences.own(object));
+        let own = self.sequences.as_ref().and_then(|sequences| sequences.position(object));
         let (last_value, is_called) = own.as_ref().or(object.sequence())?.state();
         self.effects.uses_sequences = true;
         self.effects.reads_sequence = true;

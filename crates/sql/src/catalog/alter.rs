@@ -458,7 +458,10 @@ impl Draft<'_> {
         let is_in_key = self.table.primary_key().is_some_and(|key| key.columns.contains(name));
         let is_used = matches!(action, ColumnAction::SetType { .. }) && !self.views_of(column.id)?.is_empty();
         let type_has_default = self.has_default_of_its_type(&column);
-        let typed_default = self.typed_default(&column);
+        // A `NULL` that only stands for having no default must not hide that of a new domain.
+        let gains_default = matches!(action, ColumnAction::SetType { data_type, .. }
+            if self.has_default_of_its_type(&TableColumn { data_type: data_type.clone(), ..column.clone() }));
+        let typed_default = self.typed_default(&column).filter(|it| it != "NULL" || type_has_default || !gains_default);
         let new = &mut self.table.columns[position];
         match (action, sequence) {
             (

@@ -337,8 +337,9 @@ impl Catalog {
         changed.sort_by_cached_key(|current| std::cmp::Reverse(self.next_rename(current, names_at)));
         for current in changed {
             let [names, existing] = [names_at, columns_at].map(|time| self.names_at(current.lineage, time));
-            let Some(((name, mut columns), (_, existing))) = names.zip(existing) else { continue };
-            columns.retain(|(id, _)| existing.binary_search_by_key(id, |(id, _)| *id).is_ok());
+            let Some(((name, then), (_, existing))) = names.zip(existing) else { continue };
+            let mut then = BTreeMap::from_iter(then);
+            let columns = existing.into_iter().map(|(id, later)| (id, then.remove(&id).unwrap_or(later))).collect();
             let id = self.version_back_at(current, versions_at).id;
             catalog.ids.insert(name.to_string().into(), id);
             catalog.definitions.entry(id).and_modify(|definition| Arc::make_mut(definition).name = name.clone());
@@ -405,7 +406,8 @@ impl Catalog {
     pub fn note_narrow_subscriber(&self, relations: &[Arc<Relation>], time: Time) -> Altered {
         let mut catalog = None;
         for relation in relations {
-            let is_new = |change: &NameChange| change.time == Some(time) && !change.has_narrow_subscribers;
+            let adds = |change: &NameChange| change.former_columns.iter().any(|(_, former)| former.is_none());
+            let is_new = |it: &NameChange| it.time == Some(time) && adds(it) && !it.has_narrow_subscribers;
             if let Some(position) = self.name_changes(relation.lineage).iter().position(is_new) {
                 let log = catalog.get_or_insert_with(|| self.clone()).name_logs.entry(relation.lineage).or_default();
                 Arc::make_mut(log).changes[position].has_narrow_subscribers = true;

@@ -179,7 +179,9 @@ impl Sequence {
     /// What [`Self::set`] must be given for a sequence to go on as this one would.
     pub fn state(&self) -> (i64, bool) {
         let last = self.next - i128::from(self.increment);
-        if self.next != i128::from(self.start) && self.has(last) {
+        // One that a dump or the last release has left does not say whether it was called.
+        let is_called = self.is_called || self.epoch == 0 && self.next != i128::from(self.start);
+        if is_called && self.has(last) {
             (last as i64, true)
         } else if !self.has(self.next) {
             (if self.increment > 0 { self.max } else { self.min }, true)
