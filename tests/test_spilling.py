@@ -9,6 +9,7 @@ from harness import Producer, Subscriber, eventually
 from harness.faults import preload
 from harness.memory import answer_within, restart
 from harness.scales import MIB
+from test_lock_queues import is_awaited
 
 LIMIT_MIB = 320
 BATCH_ROWS = 50_000
@@ -62,6 +63,7 @@ def cold_bytes(node):
     return sum(worker["cold_bytes"] for worker in own["workers"])
 
 
+# Each of its twelve upserts reads the whole table, which takes up to 45 s on a saturated disk.
 @pytest.mark.timeout(900)
 def test_a_table_larger_than_memory_is_looked_up_replaced_joined_and_dropped(start_small):
     (node,) = start_small(1).nodes
@@ -84,7 +86,8 @@ def test_a_table_larger_than_memory_is_looked_up_replaced_joined_and_dropped(sta
     eventually(lambda: not scratch_files(node))
 
 
-def test_upserts_of_rows_on_a_slow_disk_do_not_stop_the_ticks(lone_node):
+def node_with_slow_reads(lone_node):
+    """Its table is partly on disk, which is slow until the returned file is removed."""
     node = lone_node(LIMIT_MIB)
     slow = node.dir.with_suffix(".slow")
     preload(node, "slow_reads.c", f"SLOW_READS={slow}")
@@ -92,6 +95,11 @@ def test_upserts_of_rows_on_a_slow_disk_do_not_stop_the_ticks(lone_node):
     answer_within(node, f"{TABLE}; CREATE TABLE other (n INT)", 60)
     write(node, map(batch, range(50)))
     slow.touch()
+    return node, slow
+
+
+def test_upserts_of_rows_on_a_slow_disk_do_not_stop_the_ticks(lone_node):
+    node, slow = node_with_slow_reads(lone_node)
     with ThreadPoolExecutor() as pool:
         upserts = pool.submit(write, node, [batch(0, 1)])
         # All its reads would take minutes. This is well over what a request waits for a tick.
@@ -101,6 +109,22 @@ def test_upserts_of_rows_on_a_slow_disk_do_not_stop_the_ticks(lone_node):
         slow.unlink()
         upserts.result()
     assert node.sql(DIGEST.format("t")) == digest(batch(number, int(number == 0)) for number in range(50))
+
+
+def test_upserts_are_not_cut_into_hundreds_of_parts_because_the_disk_was_slow_for_a_moment(lone_node):
+    node, slow = node_with_slow_reads(lone_node)
+
+    def ticks():
+        return node.status()["nodes"][0]["ticks"]
+
+    with ThreadPoolExecutor() as pool:
+        upserts = pool.submit(write, node, [batch(0, 1)])
+        eventually(lambda: is_awaited(node, "t") or upserts.done(), 60)
+        time.sleep(2)
+        slow.unlink()
+        before = ticks()
+        upserts.result()
+    assert ticks() - before < 300
 
 
 def test_a_cluster_with_more_rows_than_memory_outlives_a_machine_and_a_cold_start(start_small):

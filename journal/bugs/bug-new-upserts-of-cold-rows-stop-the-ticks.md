@@ -8,7 +8,7 @@
 
 **Fix:** The [estimate of what a write replaces](bug-new-a-small-batch-retracts-more-than-fits.md) also counts the chunks that it must read, and times a few of those reads. A write that would read for over 3 s is staged, and a tick takes about a second's worth of others. The parts are cut in the order in which rows are stored, since each would otherwise read the whole table again.
 
-At first a part took rows from every shard, and was meant to read for 0.6 s. One then took 3.3 s, and the test failed twice. It now takes neighbouring rows of each worker, for 0.2 s.
+At first a part took rows from every shard, and was meant to read for 0.6 s. One then took 3.3 s, and the test failed twice. It now takes neighbouring rows of each worker, for 0.2 s. That [had a cost](bug-new-one-slow-read-made-hundreds-of-parts.md).
 
 To let requests wait for a slow tick would still have stopped every other table. To stage whatever reads much, on any disk, would have made producers take turns on flash too.
 
@@ -16,6 +16,4 @@ To let requests wait for a slow tick would still have stopped every other table.
 
 **Cost:** A write of over 16 rows to a table that is partly on disk first asks the workers, and makes up to eight more reads for each. The table's other writers wait while a write is staged.
 
-**Still open:** Only the disk of the node that takes the write is timed, and only before the write. A source's one write is not staged for this, nor is any while another transaction has locked some of the table's keys.
-
-`test_a_table_larger_than_memory_is_looked_up_replaced_joined_and_dropped` took 145 s before the parts were cut finer. Afterwards, on a saturated disk, it failed after about 300 s, which was its timeout, and two more runs had not ended after 170 s. Its log showed stopped ticks. We raised that timeout to 900 s, and did not trace the cause.
+**Still open:** Only the disk of the node that takes the write is timed, and a write whose timing is too low is not staged. One such took 11.9 s on a simulated slow disk. A source's one write is not staged for this, nor is any while another transaction has locked some of the table's keys.

@@ -3,7 +3,7 @@
 //! Upserts can't be sorted beforehand as other writes are, since most of their cost is finding the rows that they replace. So
 //! they go in parts, each in an ordinary tick. A producer's number is saved in the tick that publishes them all.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,7 +14,6 @@ use repr::Time;
 use sql::{Altered, Catalog, Kind, Relation, Result, SqlState};
 
 use super::queued::{Author, Part};
-use super::replaced::Replaced;
 use super::{Lock, Permission, StagedWrite, parts_of, size_bytes};
 use crate::core::in_place;
 use crate::errors::unavailable;
@@ -30,6 +29,9 @@ const MEMORY_BYTES_A_REPLACED_BYTE: usize = 16;
 const MAX_READ_TIME: Duration = Duration::from_secs(3);
 /// It is far less, since some parts find more than their share on disk, and merges read too.
 const PART_READ_TIME: Duration = Duration::from_millis(200);
+/// After so many parts the disk is timed again. That can be too low as well, so parts grow only so many times at once.
+const PARTS_A_TIMING: u32 = 8;
+const MAX_PART_GROWTH: f64 = 4.0;
 /// So that a part computes for about a tenth of a second.
 const MIN_PARTS: u32 = 5;
 /// A write also carries its count, its producer and its position.
@@ -51,7 +53,8 @@ impl Node {
         self.0.ingest.estimate_replaced(parts).await;
         let upserts = || parts.iter().filter(|part| part.table.kind == Kind::UpsertTable);
         let by_values: f64 = upserts().map(|part| self.length_by_values(part)).sum();
-        let by_replaced: f64 = upserts().map(|part| self.length_by_replaced(part)).sum();
+        let by_replaced = |part| self.length_by_replaced_bytes(part).max(length_by_reads(part, MAX_READ_TIME));
+        let by_replaced: f64 = upserts().map(by_replaced).sum();
         // A client can't foresee what its write replaces. So that must not make it wait for other keys' locks, or deadlock.
         let mut claimed = parts.iter().map(|part| part.table.id).chain(lock.into_iter().flat_map(Lock::tables));
         let is_shared = |table| self.0.ingest.admission.lock().has_keys_locked(table, lock.map(Lock::number));
@@ -64,11 +67,10 @@ impl Node {
         values as f64 / (MAX_VALUES_A_WORKER * self.0.ingest.workers) as f64
     }
 
-    fn length_by_replaced(&self, part: &Part) -> f64 {
-        let Replaced { local_bytes, read_time, .. } = part.replaced.unwrap_or_default();
+    fn length_by_replaced_bytes(&self, part: &Part) -> f64 {
         let share_bytes = self.memory().limit_bytes() as usize / MEMORY_BYTES_A_REPLACED_BYTE;
         let max_bytes = share_bytes.min(MAX_REPLACED_BYTES_A_WORKER * self.0.ingest.workers);
-        (local_bytes as f64 / max_bytes as f64).max(read_time.div_duration_f64(MAX_READ_TIME))
+        part.replaced.unwrap_or_default().local_bytes as f64 / max_bytes as f64
     }
 
     /// The rows of `signed`, so that any that follow one another lie close together on each worker. Different parts then read
@@ -91,40 +93,26 @@ impl Node {
         take_record_batch(signed, &UInt32Array::from(order)).ok()
     }
 
-    /// Cuts `batches` into the parts of a `staged` write, in their order.
-    pub async fn parts_of_long_write(
-        &self,
-        staged: &StagedWrite,
-        batches: &SignedBatches,
-    ) -> Vec<Vec<(Arc<Relation>, RecordBatch)>> {
+    /// Prepares to cut `batches` into the parts of a `staged` write.
+    pub async fn parts_of_long_write(&self, staged: &StagedWrite, batches: &SignedBatches) -> LongWrite<'_> {
         let mut wholes = parts_of(batches);
         self.0.ingest.estimate_replaced(&mut wholes).await;
-        let mut parts = vec![Vec::new()];
-        // How much of the last part is taken.
-        let mut taken = 0.0;
+        let mut rest = VecDeque::new();
         for ((table, signed), whole) in batches.iter().zip(&wholes).filter(|(_, whole)| whole.len() > 0) {
-            let (by_values, by_replaced) = (self.length_by_values(whole), self.length_by_replaced(whole));
-            let bytes = size_bytes(signed.columns());
-            let by_reads = whole.replaced.unwrap_or_default().read_time.div_duration_f64(PART_READ_TIME);
+            let (by_values, by_replaced) = (self.length_by_values(whole), self.length_by_replaced_bytes(whole));
+            let (bytes, by_reads) = (size_bytes(signed.columns()), length_by_reads(whole, PART_READ_TIME));
             let reorder = || in_place(bytes, || self.in_stored_order(signed, whole.key_hashes()?));
             let may_reorder = by_reads > 1.0 && self.memory().claim(bytes, Mark::Deletes);
-            let signed = may_reorder.then(reorder).flatten().unwrap_or_else(|| signed.clone());
             let by_bytes = bytes as f64 / staged.part_bytes() as f64;
-            let row_share = by_bytes.max(by_reads).max(f64::from(MIN_PARTS) * by_values.max(by_replaced))
-                / signed.num_rows() as f64;
-            let part_rows = (row_share.recip() as usize).max(1);
-            for first in (0..signed.num_rows()).step_by(part_rows) {
-                let slice = signed.slice(first, part_rows.min(signed.num_rows() - first));
-                let share = slice.num_rows() as f64 * row_share;
-                if taken > 0.0 && taken + share > 1.0 {
-                    parts.push(Vec::new());
-                    taken = 0.0;
-                }
-                taken += share;
-                parts.last_mut().expect("there is one from the start").push((table.clone(), slice));
-            }
+            rest.push_back(Uncut {
+                table: table.clone(),
+                signed: may_reorder.then(reorder).flatten().unwrap_or_else(|| signed.clone()),
+                size_share: by_bytes.max(f64::from(MIN_PARTS) * by_values.max(by_replaced)) / whole.len() as f64,
+                read_share: by_reads / whole.len() as f64,
+                parts: 0,
+            });
         }
-        parts
+        LongWrite { node: self, rest }
     }
 
     /// Stages a producer's batch, and gives the time at which it took effect. After `None` nothing has been done, since the table
@@ -156,7 +144,8 @@ impl Node {
             }
         };
         let write = async {
-            for part in self.parts_of_long_write(&staged, std::slice::from_ref(&batch)).await {
+            let mut parts = self.parts_of_long_write(&staged, std::slice::from_ref(&batch)).await;
+            while let Some(part) = parts.next_part().await {
                 staged.write(part).await?;
             }
             let unchanged = |_: &Catalog| Ok(Altered { catalog: None, created: None, notices: Vec::new() });
@@ -166,6 +155,65 @@ impl Node {
             // After a failure another node may have rolled it back. To a producer that is an outage like any other.
             Err(error) if error.sqlstate == SqlState::SERIALIZATION_FAILURE => Err(unavailable(error.message)),
             outcome => outcome.map(|(_, time)| Some(time)),
+        }
+    }
+}
+
+/// How many times it would read for `time`.
+fn length_by_reads(part: &Part, time: Duration) -> f64 {
+    part.replaced.unwrap_or_default().read_time.div_duration_f64(time)
+}
+
+/// What is left of a write that is being staged.
+pub struct LongWrite<'a> {
+    node: &'a Node,
+    rest: VecDeque<Uncut>,
+}
+
+struct Uncut {
+    table: Arc<Relation>,
+    signed: RecordBatch,
+    /// How much of a part one row takes, by its size and by the time to read what it replaces.
+    size_share: f64,
+    read_share: f64,
+    /// How many have been cut from it.
+    parts: u32,
+}
+
+impl LongWrite<'_> {
+    /// The parts keep the order of the batches.
+    pub async fn next_part(&mut self) -> Option<Vec<(Arc<Relation>, RecordBatch)>> {
+        let (mut part, mut taken) = (Vec::new(), 0.0);
+        if let Some(first) = self.rest.front_mut().filter(|it| it.parts > 0 && it.parts % PARTS_A_TIMING == 0) {
+            first.time_again(self.node).await;
+        }
+        while let Some(Uncut { table, signed, size_share, read_share, parts }) = self.rest.front_mut() {
+            let row_share = size_share.max(*read_share);
+            let rows = (row_share.recip() as usize).clamp(1, signed.num_rows());
+            taken += rows as f64 * row_share;
+            if !part.is_empty() && taken > 1.0 {
+                break;
+            }
+            part.push((table.clone(), signed.slice(0, rows)));
+            *signed = signed.slice(rows, signed.num_rows() - rows);
+            *parts += 1;
+            self.rest.pop_front_if(|it| it.signed.num_rows() == 0);
+        }
+        (!part.is_empty()).then_some(part)
+    }
+}
+
+impl Uncut {
+    /// A timing is of so few reads that one hiccup of the disk can make thousands of parts, and each costs a tick.
+    async fn time_again(&mut self, node: &Node) {
+        if self.read_share > self.size_share {
+            let mut rest = parts_of(&[(self.table.clone(), self.signed.clone())]);
+            node.0.ingest.estimate_replaced(&mut rest).await;
+            let read_share = length_by_reads(&rest[0], PART_READ_TIME) / self.signed.num_rows() as f64;
+            // A disk that is too slow to be timed gives nothing.
+            if read_share > 0.0 {
+                self.read_share = read_share.max(self.read_share / MAX_PART_GROWTH);
+            }
         }
     }
 }

@@ -133,9 +133,9 @@ impl Transaction {
         staged.set_permission(permission.clone());
         staged.set_idle(false);
         staged.claim(&tables, &mut state.lock).await?;
-        let parts = self.node.parts_of_long_write(staged, &writes).await;
+        let mut parts = self.node.parts_of_long_write(staged, &writes).await;
         drop(writes);
-        for part in parts {
+        while let Some(part) = parts.next_part().await {
             (self.waits.is_wanted)()?;
             let (unseen, claimed): (Writes, Writes) = part.into_iter().partition(|(table, _)| is_new(table));
             if !unseen.is_empty() {
