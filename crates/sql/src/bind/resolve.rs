@@ -151,6 +151,27 @@ impl<'a> Binder<'a> {
         binder
     }
 
+    /// Those of the definition that is being planned. Fails if nodes of the first version would give it other types.
+    /// They take an enum in `public` before a saved domain, and any type there before a built-in one.
+    pub fn inputs_to_save(&self) -> Result<Vec<Input>> {
+        let (catalog, inputs) = (self.catalog, self.names.found());
+        if self.names.is_settled || catalog.version() >= repr::Version::SECOND {
+            return Ok(inputs);
+        }
+        for rival in catalog.objects().filter(|it| it.is_type()) {
+            let name = &rival.name.name;
+            let namesakes = || inputs.iter().filter(|it| it.written.schema.is_none() && it.written.name == *name);
+            let is_seen = rival.name.schema == crate::PUBLIC || namesakes().any(|it| it.id == rival.id);
+            let means_domain = namesakes().any(|it| catalog.object(it.id).is_some_and(|it| it.domain().is_some()));
+            let means_built_in = self.names.built_in.iter().any(|(_, built_in)| built_in == name);
+            if is_seen && (means_built_in || means_domain && rival.domain().is_none()) {
+                return Err(Error::unsupported(format!("during an upgrade, a type with the name of {}", rival.name))
+                    .with_hint("Finish the upgrade first."));
+            }
+        }
+        Ok(inputs)
+    }
+
     /// Runs `bind` on a part of `domain`, whose names mean what they did to its creator.
     pub fn in_domain<T>(&mut self, domain: &Object, bind: impl FnOnce(&mut Self) -> T) -> T {
         let around = std::mem::replace(&mut self.names, self.catalog.names_of(domain));

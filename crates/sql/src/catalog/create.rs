@@ -141,7 +141,7 @@ impl Catalog {
         if primary.is_some() && options.key.is_some() && primary != options.key {
             return Err(invalid("a table with a PRIMARY KEY can have no other key"));
         }
-        table.inputs = binder.names.found().into();
+        table.inputs = binder.inputs_to_save()?.into();
         table.alike_in = binder.gate.alike;
         if options.replaces.is_some() && primary.is_none() {
             return Err(invalid(ONLY_FOR_PRIMARY_KEYS));
@@ -200,8 +200,8 @@ impl Catalog {
         let bound = binder.plan(&statement.query)?;
         let bound = if statement.materialized { binder.with_fields_before_unnests(bound) } else { bound };
         view.asks_for_zone = binder.asked_for_zone;
-        view.grouped_by_key = binder.grouped_by_key.into_iter().collect();
-        view.inputs = binder.names.found().into();
+        view.grouped_by_key = binder.grouped_by_key.iter().copied().collect();
+        view.inputs = binder.inputs_to_save()?.into();
         view.alike_in = binder.gate.alike;
         view.depends_on = binder.named.into_iter().collect();
         if statement.columns.len() > bound.outputs.len() {
@@ -272,7 +272,7 @@ impl Catalog {
         let mut binder = Binder::for_planning(self, index, path);
         form.elements.iter().chain(&form.predicate).for_each(|sql| survey(&mut binder, sql));
         let table = Input { written: form.on.clone(), id: on.id, columns: Vec::new() };
-        index.inputs = [table].into_iter().chain(binder.names.found()).collect();
+        index.inputs = [table].into_iter().chain(binder.inputs_to_save()?).collect();
         let Some(key) = key else { return Ok(()) };
         if !Layout::needing_sort_keys(&on.schema, &key).is_empty() {
             let rows = Binder::new(self, None).relation(&on)?;

@@ -148,4 +148,25 @@ mod tests {
             Parser::parse_sql(&PostgreSqlDialect {}, &catalog.definitions[&id].sql).unwrap();
         }
     }
+
+    #[test]
+    fn a_type_that_the_first_version_would_take_for_another_must_wait_for_the_second() {
+        let types = "CREATE TYPE status AS ENUM ('1'); CREATE DOMAIN citext AS INT;
+            CREATE SCHEMA shop; CREATE DOMAIN shop.status AS INT; CREATE DOMAIN shop.code AS INT";
+        let run = |catalog: Catalog, script: &str, path: crate::SearchPath| {
+            crate::parse(script).unwrap().into_iter().try_fold(catalog, |catalog, statement| {
+                let crate::Statement::Alter(mut statement) = statement else { panic!("{statement:?} is no change") };
+                statement.path = path.clone();
+                catalog.alter(&statement).map(|altered| altered.catalog.unwrap())
+            })
+        };
+        for version in [Version::FIRST, Version::SECOND] {
+            let catalog = run(Catalog::empty_at(version), types, crate::SearchPath::DEFAULT).unwrap();
+            for name in ["status", "citext", "code"] {
+                let path = crate::SearchPath::parse("shop", "ann");
+                let outcome = run(catalog.clone(), &format!("CREATE TABLE t (s {name})"), path);
+                assert_eq!(outcome.is_ok(), version == Version::SECOND || name == "code", "{name} in {version}");
+            }
+        }
+    }
 }

@@ -23,6 +23,8 @@ pub(super) struct Footprint {
     objects: Vec<Arc<Object>>,
     /// The sequences that it creates or restarts.
     pub started: Vec<RelationId>,
+    /// Those of them that it moves past all values that have been taken.
+    advanced: Vec<RelationId>,
     /// Those whose step or bounds it changes.
     pub altered: Vec<RelationId>,
     pub new_table: Option<Arc<Relation>>,
@@ -84,12 +86,17 @@ impl Footprint {
             started
                 .extend(new.sequence().filter(|it| old.is_none_or(|old| old.restarts != it.restarts)).map(|_| new.id));
         }
+        let is_advanced = |id: &RelationId| {
+            let [old, new] = [before, after].map(|catalog| catalog.object(*id)?.sequence());
+            old.zip(new).is_some_and(|(old, new)| (new.next - old.next).signum() == i128::from(new.increment.signum()))
+        };
+        let advanced = started.iter().copied().filter(is_advanced).collect();
         let gone = before.objects().filter(|old| after.object(old.id).is_none());
         objects.extend(gone.filter_map(|old| committed.object(old.id).cloned()));
         let new_table = created.and_then(|id| after.by_id(id)).filter(|new| new.is_table()).cloned();
         let new_view = created.and_then(|id| after.by_id(id)).filter(|new| new.form == Form::View);
         let new_view = new_view.map(|view| NewView::of(view, committed));
-        Self { relations, renamed, dropped, objects, started, altered, new_table, new_view }
+        Self { relations, renamed, dropped, objects, started, advanced, altered, new_table, new_view }
     }
 
     pub fn tables(&self) -> impl Iterator<Item = &Arc<Relation>> {
@@ -115,6 +122,10 @@ impl Footprint {
         let object = again.objects.iter().find(|it| self.objects.iter().all(|own| own.id != it.id));
         if let Some(name) = relation.or(object.map(|it| it.name.to_string())) {
             return Err(conflict(format!("\"{name}\" is not the one that this transaction changed.")));
+        }
+        let is_overtaken = |it: &&Arc<Object>| self.advanced.contains(&it.id) && !again.advanced.contains(&it.id);
+        if let Some(sequence) = again.objects.iter().find(is_overtaken) {
+            return Err(conflict(format!("Others have drawn from \"{}\" up to its new start.", sequence.name)));
         }
         if let Some((first, now)) = self.new_view.as_ref().zip(again.new_view.as_ref())
             && !first.means_the_same_as(now)
