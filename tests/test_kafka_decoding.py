@@ -47,6 +47,15 @@ def test_a_source_stops_at_a_message_that_it_cannot_read_unless_it_is_told_to_sk
     assert node.sql("SELECT * FROM s") == [(1,)]
 
 
+def test_a_script_that_fails_has_dropped_no_source(node, broker, read):
+    read("n INT", [{"n": 1}])
+    with pytest.raises(psycopg.errors.ActiveSqlTransaction, match="DROP SOURCE"):
+        node.sql(f"DROP SOURCE s CASCADE; CREATE SOURCE s (n BIGINNT) FROM KAFKA ({broker.topic().options})")
+    assert node.sql("SELECT * FROM s") == [(1,)]
+    node.sql("SET search_path = public; DROP SOURCE s;")
+    assert node.sql("SELECT name FROM system.sources") == []
+
+
 def test_a_running_source_takes_a_label_that_was_added_to_its_enum(node, broker):
     topic = broker.topic()
     node.sql("CREATE TYPE status AS ENUM ('new')")

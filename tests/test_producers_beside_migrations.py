@@ -33,6 +33,24 @@ def test_a_batch_that_waits_for_a_migration_is_stored_as_one_after_it(cluster, d
     assert db.execute("SELECT id, a FROM t ORDER BY id").fetchall() == [(1, 7), (2, 7), (3, 7)]
 
 
+TOKEN = "a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11"
+
+
+@pytest.mark.parametrize(
+    "old, new, value", [("NUMERIC", "BIGINT", 7), ("NUMERIC", "NUMERIC(12, 2)", 7), ("UUID", "TEXT", TOKEN)]
+)
+def test_so_is_one_whose_values_fit_both_types_of_a_column(cluster, db, old, new, value):
+    db.execute(f"CREATE TABLE t (v {old})")
+    with Producer(cluster[1], "t") as producer:
+        producer.write(1, {"v": [value]})
+        db.execute(f"BEGIN; ALTER TABLE t ALTER v TYPE {new}")
+        producer.send(2, {"v": [value, None]})
+        time.sleep(1)
+        db.execute("COMMIT")
+        producer.ack()
+    assert db.execute("SELECT v FROM t ORDER BY v").fetchall() == [(value,), (value,), (None,)]
+
+
 @pytest.mark.parametrize("is_idle", [False, True])
 def test_a_stream_follows_a_rename_of_the_column_that_has_replaced_its_own(cluster, db, is_idle):
     db.execute("CREATE TABLE t (id INT PRIMARY KEY, a INT)")

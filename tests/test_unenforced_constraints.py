@@ -3,6 +3,7 @@
 import psycopg
 import pytest
 from adbc_driver_flightsql import dbapi
+from harness import deltrie
 from test_alter import dump_and_restore
 
 CONSTRAINTS = [
@@ -83,3 +84,16 @@ def test_a_dump_that_has_them_is_restored_with_no_setting(cluster, db, tmp_path)
     dump_and_restore(cluster, tmp_path / "dump", "DROP TABLE t, u")
     assert db.execute("SELECT * FROM u").fetchall() == [(1, "x")]
     assert_refused(db, "INSERT INTO u VALUES (1) ON CONFLICT DO NOTHING")
+
+
+def test_a_sources_table_is_held_to_the_same(start_cluster, broker, tmp_path):
+    node, restored = (start_cluster(name, nodes=1, workers=1, flags=["--copies", 1])[0] for name in ("a", "b"))
+    create = f"CREATE SOURCE s (a INT UNIQUE) FROM KAFKA ({broker.topic().options})"
+    with node.connect() as connection:
+        assert_refused(connection, create)
+        connection.execute("SET unenforced_constraints = accept")
+        connection.execute(create)
+    for command, at in [("backup", node), ("restore", restored)]:
+        done = deltrie(command, tmp_path / "backup", "--at", at.address)
+        assert done.returncode == 0, done.stderr
+    assert restored.sql("SELECT name FROM system.sources") == [("s",)]

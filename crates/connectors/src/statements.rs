@@ -12,7 +12,7 @@ use session::Frontend;
 use session::access::Caller;
 use sql::{
     Altered, Catalog, Connector, ConnectorAction, ConnectorChange, ConnectorDefinition, ConnectorObject, Error,
-    OptionValue, Result, Rights, Role, SearchPath, Source, SqlState, Statement, System, WrittenName, Zone,
+    OptionValue, Result, Rights, Role, SearchPath, Source, SqlState, Statement, System, Unenforced, WrittenName, Zone,
     quote_identifier, quote_literal,
 };
 
@@ -39,10 +39,19 @@ pub async fn execute(
     change: ConnectorChange,
     path: SearchPath,
     zone: Zone,
+    unenforced: Unenforced,
 ) -> Result<Vec<String>> {
     let ConnectorChange { object, name, action } = &change;
-    let statement =
-        Execution { frontend: &frontend, caller: &caller, change: &change, object: *object, name, path: &path, zone };
+    let statement = Execution {
+        frontend: &frontend,
+        caller: &caller,
+        change: &change,
+        object: *object,
+        name,
+        path: &path,
+        zone,
+        unenforced,
+    };
     let catalog = frontend.node.catalog().await?;
     match (action, statement.check_exists(&catalog)) {
         (
@@ -82,6 +91,7 @@ struct Execution<'a> {
     name: &'a str,
     path: &'a SearchPath,
     zone: Zone,
+    unenforced: Unenforced,
 }
 
 impl Execution<'_> {
@@ -158,7 +168,9 @@ impl Execution<'_> {
             }
             (None, System::Kafka, Some(columns)) => {
                 let statement = format!("CREATE TABLE {name} {columns}{}", take_table_options(&mut options)?);
-                let table = apply(&mut catalog, &statement)?;
+                let altered = catalog.alter(&parse_change(&statement)?.with_unenforced(self.unenforced))?;
+                let table = altered.created;
+                catalog = altered.catalog.unwrap_or(catalog);
                 apply(&mut catalog, &format!("CREATE SCHEMA IF NOT EXISTS {REJECTED_SCHEMA}"))?;
                 let rejected =
                     apply(&mut catalog, &format!("CREATE TABLE {REJECTED_SCHEMA}.{name} {REJECTED_COLUMNS}"))?;

@@ -278,6 +278,7 @@ impl Connection {
         if statements.len() > 1 && statements.iter().any(|it| matches!(it, sql::Statement::DropProducer(_))) {
             return Err(must_be_alone("DROP PRODUCER"));
         }
+        super::connectors::refuse_early_drop(&statements)?;
         let mut statements = statements.into_iter().peekable();
         if statements.peek().is_none() {
             self.wire.put(EmptyQueryResponse::new());

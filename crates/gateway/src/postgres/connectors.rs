@@ -1,6 +1,7 @@
 //! The statements about sources, sinks and secrets.
 
-use sql::{ConnectorChange, Error, Result, Rights};
+use session::transaction::must_be_alone;
+use sql::{ConnectorAction, ConnectorChange, Error, Result, Rights, Statement};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::connection::Connection;
@@ -16,6 +17,7 @@ impl Connection {
             change.clone(),
             self.session.path().clone(),
             self.session.zone().clone(),
+            self.session.unenforced,
         );
         let execution = AbortOnDropHandle::new(self.frontend.sql_runtime.spawn(execution));
         let outcome = async { execution.await.map_err(Error::internal)? };
@@ -24,4 +26,14 @@ impl Connection {
         }
         Ok(())
     }
+}
+
+/// Of `statements` that were sent together, only the last may drop a connector, since a later failure could not undo that.
+pub fn refuse_early_drop(statements: &[Statement]) -> Result<()> {
+    statements.iter().rev().skip(1).try_for_each(|statement| match statement {
+        Statement::Connector(change) if matches!(change.action, ConnectorAction::Drop { .. }) => {
+            Err(must_be_alone(&change.tag()))
+        }
+        _ => Ok(()),
+    })
 }

@@ -8,6 +8,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
+use control::Urgency;
 use repr::Time;
 use sql::{Altered, Catalog, Error, Relation, Result};
 use tokio::sync::oneshot::{self, error::TryRecvError};
@@ -63,6 +64,17 @@ impl PositionWriter {
         self.take_answers()?;
         let (position, author) = self.author(position)?;
         let outcome = self.ingest.submit(parts_of(batches), author, self.permission.clone()).await?;
+        self.unanswered.push_back((position, outcome));
+        Ok(())
+    }
+
+    /// The same for a small write that frees more than it adds. It counts as a deletion, and so may go into a full cluster.
+    pub async fn send_deletion(&mut self, position: Position, batches: &[(Arc<Relation>, RecordBatch)]) -> Result<()> {
+        self.take_answers()?;
+        let (position, author) = self.author(position)?;
+        let (mut write, outcome) = self.ingest.prepare(parts_of(batches), author, self.permission.clone()).await?;
+        write.inserts = false;
+        self.ingest.queue(write, Urgency::Awaited);
         self.unanswered.push_back((position, outcome));
         Ok(())
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, Int64Array, RecordBatch, UInt32Array};
 use arrow::compute::take_record_batch;
-use arrow::datatypes::Int64Type;
+use arrow::datatypes::{DataType, Field, Int64Type, Schema};
 use repr::Time;
 
 use super::table::Fill;
@@ -13,7 +13,9 @@ use super::{Catalog, Form, Kind, Relation, TableColumn};
 use crate::bind::evaluate_in_order;
 use crate::budget::Planning;
 use crate::scalar::{Scalar, build, schema_of};
-use crate::{Alter, ColumnNames, DIFF, Error, Result, SearchPath, Session, SqlState, Zone, parse_expression};
+use crate::{
+    Alter, ColumnNames, DIFF, Error, Result, SearchPath, Session, SqlState, SqlType, Zone, convert, parse_expression,
+};
 
 /// Each copy of a row gets its own value of a default such as `nextval`. One batch may stand for this many.
 const MAX_COPIES: usize = 10_000_000;
@@ -136,11 +138,18 @@ impl Relation {
             let kept = self.position_of(id);
             let Some(at) = kept.or_else(heir).filter(|at| !self.is_generated(*at)) else { continue };
             if kept.is_some() || !given.contains_key(&at) {
-                given.insert(at, (name, signed.column(from).clone()));
+                given.insert(at, (name, from));
             }
         }
-        let columns = given.iter().map(|(at, (_, values))| (self.schema.field(*at).name().as_str(), values.clone()));
-        let rows = RecordBatch::try_from_iter(columns.chain([(DIFF, signed.column(old.column_ids.len()).clone())]))?;
+        let (mut fields, mut columns) = (Vec::new(), Vec::new());
+        for (&at, &(_, from)) in &given {
+            let (field, values) = as_sent(old.schema.field(from), signed.column(from), self.schema.field(at))?;
+            fields.push(field);
+            columns.push(values);
+        }
+        fields.push(Field::new(DIFF, DataType::Int64, false));
+        columns.push(signed.column(old.column_ids.len()).clone());
+        let rows = RecordBatch::try_new(Arc::new(Schema::new(fields)), columns)?;
         *sent = Some(given.into_iter().map(|(at, (name, _))| (self.column_ids[at], name)).collect());
         self.check(&self.with_added_columns(rows, now)?.0)
     }
@@ -151,6 +160,18 @@ impl Relation {
         let counts: ArrayRef = Arc::new(Int64Array::from(updates.diffs.to_vec()));
         Ok(RecordBatch::try_new(self.signed_schema(), columns.chain([counts]).collect())?)
     }
+}
+
+/// The stored `values` of the column `old`, in a form in which a producer could have sent them both to that and to `new`.
+fn as_sent(old: &Field, values: &ArrayRef, new: &Field) -> Result<(Field, ArrayRef)> {
+    let plain = |values: ArrayRef| (Field::new(new.name(), values.data_type().clone(), true), values);
+    Ok(match (SqlType::of_field(old), SqlType::of_field(new)) {
+        (SqlType::Numeric, to) if to.is_numeric() && to != SqlType::Numeric => {
+            (SqlType::Numeric.field(new.name()).with_nullable(true), values.clone())
+        }
+        (SqlType::Uuid, to) if to.is_text() => plain(convert(values, &SqlType::Text)?),
+        _ => plain(values.clone()),
+    })
 }
 
 /// `signed` with each copy of a row on its own.

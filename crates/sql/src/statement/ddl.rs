@@ -173,7 +173,12 @@ impl Alter {
 
     /// As a client's `session` runs it.
     pub fn in_session(&self, session: &crate::Session) -> Self {
-        Self { unenforced: session.unenforced, ..self.within(session.zone(), session.path()) }
+        self.within(session.zone(), session.path()).with_unenforced(session.unenforced)
+    }
+
+    /// As a client runs it that has this setting.
+    pub fn with_unenforced(self, unenforced: crate::Unenforced) -> Self {
+        Self { unenforced, ..self }
     }
 
     /// As a session in `zone` and with `path` runs it.

@@ -39,6 +39,8 @@ const PIECE_BYTES: usize = 512 << 10;
 const PIECE_AGE: Duration = Duration::from_millis(250);
 /// The most that one tick deletes.
 const TRIMMED_PIECES: i64 = 32;
+/// A deletion logs the rows that it retracts, for which a full disk has little room.
+const TRIMMED_PIECES_WHEN_FULL: i64 = 2;
 
 /// Runs on the sink's node, also while the sink is paused.
 pub async fn keep(node: Node, sink: u64) {
@@ -222,8 +224,9 @@ impl Filler {
     /// The same, while times are being added.
     async fn trim_front(&mut self) -> Result<bool> {
         let delivered = self.delivered()?;
+        let most = if self.outbox.node.has_room_for_inserts() { TRIMMED_PIECES } else { TRIMMED_PIECES_WHEN_FULL };
         let Extent { pieces, stored, after, size_bytes, .. } = &mut self.extent;
-        let candidates = pieces.start..pieces.end.min(stored.start + TRIMMED_PIECES);
+        let candidates = pieces.start..pieces.end.min(stored.start + most);
         if delivered >= self.needed_until && !candidates.is_empty() {
             // Otherwise a piece that an earlier writer left unfinished could be read in place of ours.
             self.writer.flush().await?;
@@ -237,7 +240,7 @@ impl Filler {
                 *size_bytes = size_bytes.saturating_sub(piece.bytes.len() as u64);
             }
         }
-        let deleted = stored.start..pieces.start.min(stored.start + TRIMMED_PIECES);
+        let deleted = stored.start..pieces.start.min(stored.start + most);
         if deleted.is_empty() {
             return Ok(false);
         }
@@ -250,6 +253,7 @@ impl Filler {
     async fn write(&mut self, piece: Option<Piece>, deleted: Range<i64>) -> Result<()> {
         let bytes = serde_json::to_vec(&self.extent).map_err(Error::internal)?;
         let extent = Piece { number: EXTENT_NUMBER, last_time: self.extent.through, bytes };
+        let is_deletion = piece.is_none() && !deleted.is_empty();
         let deletions = deleted.map(|number| (Piece { number, last_time: Time::MIN, bytes: Vec::new() }, -1));
         let rows = Vec::from_iter(piece.into_iter().chain([extent]).map(|row| (row, 1)).chain(deletions));
         let numbers = |of: fn(&(Piece, i64)) -> i64| Arc::new(Int64Array::from_iter_values(rows.iter().map(of)));
@@ -262,7 +266,12 @@ impl Filler {
         let table = self.outbox.table.clone();
         let signed = table.check(&RecordBatch::try_from_iter(columns)?)?;
         self.writes += 1;
-        self.writer.send(Position { offset: self.writes, fingerprint: 0 }, &[(table, signed)]).await?;
+        let (position, batches) = (Position { offset: self.writes, fingerprint: 0 }, [(table, signed)]);
+        if is_deletion {
+            self.writer.send_deletion(position, &batches).await?;
+        } else {
+            self.writer.send(position, &batches).await?;
+        }
         self.in_flight.push_back((self.writes, self.extent.through));
         Ok(())
     }
