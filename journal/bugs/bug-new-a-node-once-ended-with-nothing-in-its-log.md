@@ -11,7 +11,8 @@ We have since gone through every way in which a node can end. The log is not buf
 overflow and a stuck worker each write to it first. SIGPIPE is ignored, no file is mapped, and no node asks for a signal at its parent's death.
 The test's record shows that it had not yet come to wiping this node, whose folder was intact. So a signal from outside is the likeliest.
 That machine had only 32,768 process ids, which threads share, and a signal to any thread's id ends the whole process. So an id that
-another program had kept for too long would do. That is not proved.
+another program had kept for too long would do. That is not proved. A later test saw a paused node end by SIGHUP, with nothing in its log.
+The kernel sends that to a group of processes that loses its parent while one of them is stopped.
 
 **Fix:** None. A node now logs that a signal has stopped it, and the tests report the exit code of one that ends, so a second case would say more.
 

@@ -76,6 +76,7 @@ struct VersionRead {
 struct Meaning {
     scan: Arc<Scan>,
     named: Vec<Arc<Relation>>,
+    columns: usize,
 }
 
 /// A subscription that the node has begun.
@@ -142,7 +143,7 @@ impl Request {
     ) -> Result<(Following, BoxStream<'static, Result<Change>>)> {
         loop {
             let (meaning, names_at) = self.resolve().await?;
-            let Meaning { scan, named } = meaning.clone();
+            let Meaning { scan, named, .. } = meaning.clone();
             let contact = Some(self.contact.clone());
             let request = node::Subscribe { scan, named, start: self.start, merge: self.query.merge, contact };
             rights.versions.lock().clear();
@@ -192,6 +193,13 @@ impl Request {
         let naming = Naming { versions_at: after, ..Naming::at(names_at) };
         let meaning = self.bind(&catalog.named_as(naming));
         let meaning = meaning.or_else(|_| self.bind(catalog).and(Err(sql::other_names_at(names_at))))?;
+        // Its grant may be newer than the drop.
+        if self.frontend.access.require(&self.caller, sql::Rights::Read).is_err() {
+            let left = self.bind(&catalog.named_as(Naming { versions_at: Time::MAX, ..naming }));
+            if !left.is_ok_and(|left| left.columns == meaning.columns) {
+                return Err(start_over(format!("a column that this query used at time {after} has been dropped")));
+            }
+        }
         let additions = meaning.named.iter().flat_map(|relation| catalog.narrow_subscribers(relation.lineage));
         for added in additions.filter(|added| self.origin.is_none() && *added <= after) {
             let narrow = self.bind(&catalog.named_as(Naming { columns_at: Time(added.0 - 1), ..naming }));
@@ -206,7 +214,8 @@ impl Request {
     fn bind(&self, catalog: &Arc<Catalog>) -> Result<Meaning> {
         let plan = self.session.prepare(catalog, &Statement::Subscribe(self.query.clone()), &self.parameter_types)?;
         let plan = if self.is_for_arrow { plan.for_arrow(&self.parameters)? } else { plan };
-        Ok(Meaning { scan: Arc::new(plan.subscription(&self.parameters)?), named: plan.named().to_vec() })
+        let (named, columns) = (plan.named().to_vec(), plan.schema().fields().len());
+        Ok(Meaning { scan: Arc::new(plan.subscription(&self.parameters)?), named, columns })
     }
 }
 
@@ -223,7 +232,7 @@ impl Following {
     /// `error`, with the relations whose values it may quote.
     fn marked(&self, error: Error) -> Error {
         if error.failed_view().is_none() {
-            let Meaning { scan, named } = &self.meaning;
+            let Meaning { scan, named, .. } = &self.meaning;
             let scanned = scan.relation().lineage;
             let is_behind_view = named.iter().all(|relation| relation.lineage != scanned);
             let is_of_names = [SqlState::UNDEFINED_TABLE, SqlState::UNDEFINED_COLUMN, SqlState::SNAPSHOT_TOO_OLD]

@@ -454,7 +454,11 @@ impl Connection {
             }
             Subject::Portal(name) => {
                 self.follow_cursor(&name);
-                let portal = self.portals.get(&name).ok_or_else(|| no_such_portal(&name))?;
+                let portal = self.portals.get_mut(&name).ok_or_else(|| no_such_portal(&name))?;
+                let catalog = || self.frontend.node.known_catalog();
+                if let Some(then) = portal.parsed.at_its_time(&self.session, catalog, &portal.parameters) {
+                    portal.parsed = Arc::new(then);
+                }
                 (portal.parsed.schema.clone(), portal.formats.clone())
             }
         };

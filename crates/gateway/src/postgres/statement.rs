@@ -134,6 +134,34 @@ impl Parsed {
         Ok(plan)
     }
 
+    /// This statement with the columns of the time that `values` give it, if those are others than it was described with.
+    pub fn at_its_time(
+        &self,
+        session: &Session,
+        catalog: impl Fn() -> Arc<Catalog>,
+        values: &[ScalarValue],
+    ) -> Option<Self> {
+        let statement = self.statement.as_ref()?;
+        let (Statement::Query(sql::Query { as_of: Some(moment @ sql::Moment::Parameter(_)), .. })
+        | Statement::Subscribe(sql::Subscribe { after: Some(moment @ sql::Moment::Parameter(_)), .. })) = statement
+        else {
+            return None;
+        };
+        let plan = catalog().prepare_as_of(moment.time(values).ok()?, |it| self.plan(session, it, statement)).ok()?;
+        let schema = match statement {
+            Statement::Subscribe(_) => super::rows::subscription_schema(&plan.schema()),
+            _ => plan.schema(),
+        };
+        (self.schema.as_ref() != Some(&schema)).then(|| Self {
+            schema: Some(schema),
+            parameter_types: self.parameter_types.clone(),
+            declared: self.declared.clone(),
+            described: self.described.clone(),
+            listed_text: self.listed_text.clone(),
+            ..Self::new(Some(statement.clone()), &self.declared_oids)
+        })
+    }
+
     /// Whether its latest plan may be a lookup.
     pub fn was_lookup(&self) -> bool {
         let plan = self.plan.lock().as_ref().map(|(_, plan)| plan.clone());
