@@ -9,8 +9,10 @@
 **Fix:** The rules for a disk go by what a write adds to the log (`Write::logged_bytes`): its own size, and one disk's share of [the rows that it replaces](bug-new-a-small-batch-retracts-more-than-fits.md).
 So a delete by key is let in, kept waiting or refused as the same delete by whole rows would be. A rollback goes by its own size, since the estimate would count the versions that it is about to restore.
 
+At first one insert among the deletes made them need that room again for each copy. A model that attacked the fix showed a source that then retried for good, with half of its disks free.
+
 **Test:** `tests/test_full_deletes_by_key.py`. We also tried one to four nodes, rows of 200 bytes to 1 MB, and up to 60 deletes at once. No generation ended.
 
-**Cost:** Such a batch is refused with `RESOURCE_EXHAUSTED`, and must be sent in smaller ones.
+**Cost:** Such a batch is refused with `RESOURCE_EXHAUSTED`, and must be sent in smaller ones. A source retries it until there is room.
 
 **Still open:** Read from the code: the estimate is too low for large rows among many small ones. It is nothing on a node that owns none of the rows, or whose workers take over 2 s to answer.

@@ -70,7 +70,7 @@ impl Quota {
             (true, true) => true,
             // It may be going into a disk's last megabytes.
             (true, false) => bytes <= self.pressure.spare_disk_bytes,
-            (false, inserts) => self.fits_disks(bytes, inserts),
+            (false, _) => self.fits_disks(bytes, write),
         };
         match if write.inserts { self.pressure.inserts } else { self.pressure.deletes } {
             Headroom::Full(resource) => Err(full(resource, write.inserts)),
@@ -104,10 +104,11 @@ impl Quota {
 
     /// A write takes room twice, in the log and in a snapshot, and may all land on the fullest disk. If every node
     /// inserts as much at once, spread evenly, each disk gets that much for each copy. Deletes are the way out of a
-    /// full disk, and are not held to that.
-    fn fits_disks(&self, bytes: u64, inserts: bool) -> bool {
-        let at_once = if inserts { self.copies.into() } else { 1 };
-        bytes.saturating_mul(2 * at_once) <= self.pressure.spare_disk_bytes
+    /// full disk, and are not held to that. Nor are the rows that `write` replaces, which are part of `bytes`.
+    fn fits_disks(&self, bytes: u64, write: &Write) -> bool {
+        let at_once = if write.inserts { self.copies.into() } else { 1 };
+        let replaced_bytes = (write.logged_bytes - write.size_bytes) as u64;
+        2 * ((bytes - replaced_bytes) * at_once + replaced_bytes) <= self.pressure.spare_disk_bytes
     }
 }
 
@@ -663,35 +664,46 @@ fn record(time: Time, writes: &[Write]) -> Option<Input> {
 mod tests {
     use super::*;
 
+    fn delete(logged_bytes: usize, waited: Duration) -> Write {
+        let arrived = Instant::now() - waited;
+        Write {
+            parts: Vec::new(),
+            updates: 1,
+            inserts: false,
+            size_bytes: 100,
+            logged_bytes,
+            is_small: true,
+            author: Author::Statement { lock: None, condition: None },
+            permission: Arc::new(|_| Ok(())),
+            began: arrived,
+            unanswered: None,
+            arrived,
+            was_passed_over: false,
+            reply: oneshot::channel().0,
+            reservation: None,
+            id: WriteId(0),
+            turn: None,
+            stage: None,
+        }
+    }
+
+    fn bytes_for(write: &Write, spare_disk_bytes: u64) -> Option<u64> {
+        let room = Headroom::BytesAWorker(1 << 20);
+        let pressure = Pressure { inserts: room, deletes: room, spare_disk_bytes };
+        Quota { updates: 1, pressure, workers: 1, copies: 3, retracting_bytes: u64::MAX }.bytes_for(write, 0).ok()
+    }
+
     #[test]
     fn a_small_delete_waits_for_a_disk_to_have_room_before_it_is_refused() {
-        let bytes_for = |waited: Duration, spare_disk_bytes| {
-            let arrived = Instant::now() - waited;
-            let write = Write {
-                parts: Vec::new(),
-                updates: 1,
-                inserts: false,
-                size_bytes: 100,
-                logged_bytes: 3 << 20,
-                is_small: true,
-                author: Author::Statement { lock: None, condition: None },
-                permission: Arc::new(|_| Ok(())),
-                began: arrived,
-                unanswered: None,
-                arrived,
-                was_passed_over: false,
-                reply: oneshot::channel().0,
-                reservation: None,
-                id: WriteId(0),
-                turn: None,
-                stage: None,
-            };
-            let pressure =
-                Pressure { deletes: Headroom::BytesAWorker(1 << 20), spare_disk_bytes, ..Pressure::default() };
-            Quota { updates: 1, pressure, workers: 1, copies: 1, retracting_bytes: u64::MAX }.bytes_for(&write, 0).ok()
-        };
-        assert_eq!(bytes_for(Duration::ZERO, 2 << 20), Some(0));
-        assert_eq!(bytes_for(MAX_WAIT_FOR_DISK, 2 << 20), None);
-        assert!(bytes_for(MAX_WAIT_FOR_DISK, 4 << 20) > Some(0));
+        assert_eq!(bytes_for(&delete(3 << 20, Duration::ZERO), 2 << 20), Some(0));
+        assert_eq!(bytes_for(&delete(3 << 20, MAX_WAIT_FOR_DISK), 2 << 20), None);
+        assert!(bytes_for(&delete(3 << 20, MAX_WAIT_FOR_DISK), 4 << 20) > Some(0));
+    }
+
+    #[test]
+    fn one_insert_among_large_deletes_by_key_needs_hardly_more_room() {
+        let write = Write { inserts: true, is_small: false, ..delete(20 << 20, Duration::ZERO) };
+        assert_eq!(bytes_for(&write, 39 << 20), None);
+        assert!(bytes_for(&write, 41 << 20) > Some(0));
     }
 }
