@@ -1,12 +1,14 @@
 """Lookups, filtered scans, and what owners aggregate and rank, beside a transaction's own writes and negative rows."""
 
 import contextlib
+import time
 
 import duckdb
 import pytest
 from psycopg import errors
 
 ROWS = 120_000
+LEASE_S = 20
 # With these a row takes a kilobyte on its way, so the deletion of two thirds of the table is staged.
 PADDING = ", ".join(f"c{n} BIGINT DEFAULT 7" for n in range(120))
 COLUMNS = "g INTEGER, s SMALLINT, name TEXT"
@@ -61,7 +63,7 @@ def before_the_end(db, statements, end):
     """What a transaction reads after `statements`. If it outlasts its lock, it is run again for the queries that are left."""
     read, fruitless_runs = {}, 0
     while fruitless_runs < 3:
-        answered = len(read)
+        answered, start = len(read), time.monotonic()
         with contextlib.suppress(errors.SerializationFailure):
             db.execute("BEGIN")
             for statement in statements:
@@ -71,8 +73,8 @@ def before_the_end(db, statements, end):
             db.execute(end)
             return read
         db.execute("ROLLBACK")
-        fruitless_runs += len(read) == answered
-    pytest.fail("three times the transaction lost its lock before it had read anything")
+        fruitless_runs += len(read) == answered or time.monotonic() - start < LEASE_S
+    pytest.fail("three times the transaction lost its lock early, or before it had read anything")
 
 
 @pytest.mark.parametrize("key", ["PRIMARY KEY", ""])
