@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use backup::{Location, Manifest, Piece, Progress};
 use exchange::{Address, Network};
@@ -18,8 +19,11 @@ use super::Replication;
 use super::keeper::PERIOD;
 use super::supply::TIMEOUT;
 use super::upload::{UPLOAD, Upload, Uploaded};
-use crate::errors::unavailable;
+use crate::errors::{UNAVAILABLE, unavailable};
 use crate::{Node, POSITION_SUFFIX, Position};
+
+/// An attempt waits at least so long for a time at which no table is claimed.
+const MIN_WAIT_FOR_CLAIMS: Duration = Duration::from_secs(30);
 
 /// An attempt that is under way. Dropping it stops the owners.
 pub struct Backup {
@@ -41,7 +45,7 @@ impl Backup {
         let core = &node.0.core;
         let earlier = last_pieces(&request.address).await.unwrap_or_default();
         core.latest().await?;
-        let (time, catalog) = core.patiently(next_checkpoint(&node.0.replication)).await?;
+        let (time, catalog) = core.patiently(next_checkpoint(&node.0.replication)).await??;
         // At once, since that time stays readable only for seconds.
         let reader = node.clone();
         let producers = tokio::spawn(async move { records(&reader, time).await });
@@ -111,10 +115,15 @@ async fn last_pieces(address: &backup::Address) -> Option<Vec<Piece>> {
 
 /// Asks for checkpoints until one begins whose catalog is known: the same one was seen before and after its time. Chunks
 /// don't say which of their updates are staged, so it also waits until no table is claimed.
-async fn next_checkpoint(core: &Replication) -> (Time, Arc<Catalog>) {
+async fn next_checkpoint(core: &Replication) -> Result<(Time, Arc<Catalog>)> {
     loop {
-        let before =
-            core.until(|it| it.ticking && !it.checkpoints.is_under_way() && it.catalog.claims().count() == 0).await;
+        let may_begin =
+            core.until(|it| it.ticking && !it.checkpoints.is_under_way() && it.catalog.claims().count() == 0);
+        let before = tokio::select! {
+            biased;
+            before = may_begin => before,
+            error = overtaken_by_claims(core) => return Err(error),
+        };
         core.keeping.lock().vote.wanted_after = Some(before.checkpoints.saved);
         core.control.wake();
         // A new generation forgets the wish.
@@ -123,9 +132,20 @@ async fn next_checkpoint(core: &Replication) -> (Time, Arc<Catalog>) {
             && after.committed >= after.checkpoints.target
             && after.catalog.only_advances_sequences(&before.catalog)
         {
-            return (after.checkpoints.target, after.catalog);
+            return Ok((after.checkpoints.target, after.catalog));
         }
     }
+}
+
+/// Completes once the staged writes that are open now have ended, and others are open. That could go on for ever.
+async fn overtaken_by_claims(core: &Replication) -> Error {
+    let first = BTreeSet::from_iter(core.progress.borrow().catalog.claims());
+    tokio::time::sleep(MIN_WAIT_FOR_CLAIMS).await;
+    let are_all_new = |it: &Catalog| it.claims().count() > 0 && it.claims().all(|claim| !first.contains(&claim));
+    let catalog = core.until(|progress| are_all_new(&progress.catalog)).await.catalog;
+    let names = Vec::from_iter(catalog.claims().filter_map(|(table, _)| Some(catalog.by_id(table)?.name.as_str())));
+    let message = format!("a backup can't begin while large writes keep overlapping, as now in {}", names.join(", "));
+    Error::new(UNAVAILABLE, message).with_hint("Leave a few seconds between them.")
 }
 
 fn ask(network: Network, owner: Address, upload: Upload) -> BoxStream<'static, Result<Uploaded>> {
