@@ -1,13 +1,17 @@
 """A staged write that does not fit on the disks is rolled back."""
 
+import itertools
 import shutil
 
 import psycopg
+import pyarrow as pa
 import pytest
-from harness import eventually
+from harness import Producer, eventually
 from harness.following import Following
+from harness.memory import texts
 from harness.network import in_namespace, shell
 from harness.upstream import Upstream
+from test_lock_queues import is_awaited
 
 DISK_MB = 150
 TABLE = "CREATE TABLE t (id INT PRIMARY KEY, pad TEXT)"
@@ -17,11 +21,11 @@ def insert(from_mb, to_mb):
     return f"INSERT INTO t SELECT id, repeat(md5(id::TEXT), 32) FROM generate_series({from_mb}001, {to_mb}000) id"
 
 
-def node_with_small_disks(tmp_path, start_cluster):
+def node_with_small_disks(tmp_path, start_cluster, disk_mb=DISK_MB):
     shell("ip", "link", "set", "lo", "up")
     for index in range(2):
         (disk := tmp_path / f"cluster/node-{index}").mkdir(parents=True)
-        shell("mount", "-t", "tmpfs", "-o", f"size={DISK_MB}m", "disk", disk)
+        shell("mount", "-t", "tmpfs", "-o", f"size={disk_mb}m", "disk", disk)
     node = start_cluster(nodes=2, workers=1, flags=["--memory", "512MiB"])[0]
     node.sql(TABLE)
     return node
@@ -50,3 +54,19 @@ def test_a_deletion_that_does_not_fit_can_be_done_in_parts(request, tmp_path, st
     for last in range(10_000, 80_000, 10_000):
         eventually(lambda last=last: node.sql(f"DELETE FROM t WHERE id <= {last}") is None, 90, "room to delete")
     assert node.sql("SELECT min(id), count(*) FROM t") == [(70_001, 10_000)]
+
+
+@in_namespace
+def test_a_staged_deletion_is_rolled_back_after_others_have_filled_the_disks(request, tmp_path, start_cluster):
+    node = node_with_small_disks(tmp_path, start_cluster, disk_mb=700)
+    node.sql("CREATE TABLE other (pad TEXT)")
+    for first in range(0, 96, 4):
+        node.sql(insert(first, first + 4))
+    with node.connect() as deleter:
+        deleter.execute("BEGIN; DELETE FROM t")
+        with pytest.raises(pa.ArrowException, match="disk|no room"), Producer(node, "other") as producer:
+            for seq in itertools.count(1):
+                producer.write(seq, {"pad": texts(100, 10_000)})
+        deleter.execute("ROLLBACK")
+    eventually(lambda: not is_awaited(node, "t"), 90, "the rollback")
+    assert node.sql("SELECT count(*) FROM t") == [(96_000,)]

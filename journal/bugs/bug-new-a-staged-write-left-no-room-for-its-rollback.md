@@ -9,6 +9,11 @@
 **Fix:** A part is refused unless the fullest disk could still take the rollback. What that needs is the lesser of two upper estimates: a disk's share of the rows before packing, and the room that the disk has lost meanwhile.
 To let a rollback free room as it goes, spines would have to merge times that are later than their `since`.
 
+That bound only the staged write itself. When a producer filled the disks while a `DELETE` of 96 MB was open, its rollback had not ended after 90 s.
+So each node now also counts what its log has taken for claimed tables, and all inserts must leave that much (`node::replicas::undo`). This holds too if the rows are spread unevenly, which was not tried.
+
 **Test:** `tests/test_full_staging.py`
 
-**Cost:** A staged write can take a little under half of the free room, and not all. One whose rows nearly all have one key's owner can be underestimated, and other writers can still take the room that it has left.
+**Cost:** A staged write can take a little under half of the free room, and not all. Other inserts are refused that much sooner while it is open. Its rollback counts too, until that has ended.
+
+**Still open:** Read from the code: a node that restarts, or that gets new copies, does not count what was staged before.

@@ -7,6 +7,7 @@
 //! | --- | --- |
 //! | `checkpoint`, `schedule` | an owner writes the next snapshot of each of its shards, when `schedule` says |
 //! | `churn` | retractions call for a checkpoint, and wait if they are far ahead of it |
+//! | `undo` | the disk keeps room for the rollbacks of staged writes |
 //! | `mirror` | every other replica copies the snapshots that it lacks from the owner's disk |
 //! | `fill` | chooses which of the replicas that are behind do so first |
 //! | `missed` | a replica that was away copies the ticks that it lacks, if no checkpoint soon makes up for them |
@@ -36,6 +37,7 @@ mod schedule;
 mod supply;
 mod tails;
 mod throttle;
+mod undo;
 mod unsent;
 mod unstored;
 mod upload;

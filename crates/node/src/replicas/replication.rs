@@ -18,6 +18,7 @@ use super::churn::Backlog;
 use super::keeper::Keeping;
 use super::tails::Tails;
 use super::throttle::Throttle;
+use super::undo::UndoSizes;
 use crate::core::{Core, LocalTopology, Progress, blocking};
 use crate::memory::{Mark, Memory};
 use crate::workers::Workers;
@@ -54,6 +55,7 @@ pub struct Replication {
     pub(super) disk: Mutex<Usage>,
     pub(super) folder: Folder,
     last_room_bytes: Mutex<Option<u64>>,
+    undo_sizes: Mutex<UndoSizes>,
     last_sync_micros: AtomicU64,
     /// When the last tick was logged.
     last_logged: watch::Sender<Instant>,
@@ -79,6 +81,7 @@ impl Replication {
             throttle: Throttle::new(Instant::now(), workers.count()),
             disk: Mutex::default(),
             last_room_bytes: Mutex::default(),
+            undo_sizes: Mutex::default(),
             last_sync_micros: AtomicU64::new(0),
             last_logged: watch::Sender::new(Instant::now()),
             started: Instant::now(),
@@ -160,6 +163,8 @@ impl Replication {
 
     /// Writes and syncs a tick. It also weighs the disk, for the tick's vote.
     pub async fn append(self: Arc<Self>, record: TickRecord) -> store::Result<()> {
+        let catalog = self.progress.borrow().catalog.clone();
+        self.undo_sizes.lock().note_tick(&record.parts, |table| catalog.claimed_since(table));
         let started = Instant::now();
         let replication = self.clone();
         blocking(move || replication.store.append(&record).and(replication.weigh_disk())).await?;
@@ -195,6 +200,11 @@ impl Replication {
 
     pub fn disk_usage(&self) -> Usage {
         *self.disk.lock()
+    }
+
+    /// What it would take of this disk to roll back all staged writes.
+    pub fn undo_bytes(&self) -> u64 {
+        self.undo_sizes.lock().total_bytes()
     }
 
     /// What the ballast has left for deletes, from when they have no other room until the disk has room to spare again.

@@ -177,8 +177,8 @@ impl Gauge {
             first.turn(memory, parts.workers.count()).min(second.turn(disk, parts.workers.count()))
         };
         let for_inserts = self.inserts[0].steadied(in_memory(Mark::Inserts, ENOUGH_FOR_INSERTS_PERCENT));
-        let inserts =
-            turn(&mut self.inserts, for_inserts, on_disk(disk.spare_for_inserts_bytes(), disk.reserve_bytes()));
+        let unclaimed_bytes = disk.spare_for_inserts_bytes().saturating_sub(parts.replication.undo_bytes());
+        let inserts = turn(&mut self.inserts, for_inserts, on_disk(unclaimed_bytes, disk.reserve_bytes()));
         // A retraction takes room twice before it frees any: in the log, and in a snapshot. The log goes only once every
         // shard has its snapshot, so if they didn't all fit, there would be no room left for the bases that free some.
         let usual = on_disk(disk.spare_bytes() / 2, disk.reserve_for_snapshots_bytes() / 2);
