@@ -228,6 +228,19 @@ def test_a_key_that_acts_on_one_kind_of_change_does_not_hold_up_the_other(node, 
     assert delivered(node, server) == node.sql("SELECT * FROM t ORDER BY 1")
 
 
+def test_a_row_that_moves_to_another_partition_takes_no_other_away(node, server):
+    columns = "id INT, region INT, boss INT, boss_region INT"
+    keys = "PRIMARY KEY (id, region), FOREIGN KEY (boss, boss_region) REFERENCES t ON DELETE CASCADE"
+    server.sql(f"CREATE TABLE t ({columns}, {keys}) PARTITION BY LIST (region)")
+    server.sql("CREATE TABLE t1 PARTITION OF t FOR VALUES IN (1); CREATE TABLE t2 PARTITION OF t DEFAULT")
+    node.sql(f"CREATE TABLE t ({columns}, PRIMARY KEY (id)); INSERT INTO t VALUES (1, 1, NULL, NULL), (2, 1, 1, 1)")
+    create(node, server)
+    rows = delivered(node, server)
+    node.sql("UPDATE t SET region = 2 WHERE id = 1")
+    assert "foreign key" in failure(node)
+    assert server.sql("SELECT * FROM t ORDER BY 1") == rows
+
+
 PLAIN = "CREATE TABLE t (id INT PRIMARY KEY, boss INT)"
 PARTED = f"{PLAIN} PARTITION BY LIST (id); CREATE TABLE p PARTITION OF t DEFAULT"
 # Each of its rows goes with the row of `t` that has its id.

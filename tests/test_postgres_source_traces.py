@@ -219,6 +219,20 @@ def test_everyday_changes_beside_a_partitions_dead_row_cost_no_snapshot(cluster,
             assert reloads(cluster) == before, change
 
 
+def test_nor_do_those_to_the_table_that_was_detached(cluster, source):
+    source.publish(BESIDE_ROOT, VIA_ROOT)
+    with source.upstream.connect() as holder:
+        holder.execute("SELECT pg_create_logical_replication_slot('holder', 'pgoutput', temporary => true)")
+        source.upstream.sql(f"{ATTACH}; {DETACH}")
+        source.node.sql(source.statement())
+        source.catch_up()
+        before = reloads(cluster)
+        grant = "GRANT SELECT ON ALL TABLES IN SCHEMA public TO PUBLIC"
+        while_paused(source, grant, "TRUNCATE part", "ALTER TABLE part RENAME TO archive")
+        source.catch_up()
+        assert reloads(cluster) == before
+
+
 def test_changes_to_other_things_cost_no_snapshot(cluster, source):
     [(database,)] = source.upstream.sql("SELECT current_database()")
     source.upstream.sql(f"ALTER DATABASE {database} SET track_counts = on")

@@ -35,6 +35,7 @@ KEPT = [
     ("TIMESTAMPTZ", (NOON, "2024-01-02 12:30:00+00"), (EVENING, "2024-01-02 00:00:00+00")),
     ("INTERVAL", (3 * pd.DateOffset(months=1), "3 mons"), (-pd.DateOffset(2), "-2 days")),
     ("NUMERIC", (1e23, str(10**23)), (2**53 + 1, str(2**53 + 1))),
+    ("INT[]", (np.ma.array([1, 2], mask=[False, True]), "{1,NULL}"), (np.ma.array([3]), "{3}")),
     ("TEXT", ("a", "a"), (np.str_("b"), "b"), (pd.NA, None)),
 ]
 
@@ -85,6 +86,14 @@ def test_numpys_bytes_are_not_cut_at_a_zero(cluster, db, shape):
     assert db.execute("SELECT * FROM t ORDER BY v").fetchall() == list(zip(digests, ["a", None]))
 
 
+@pytest.mark.parametrize("shape", [np.array, list])
+def test_numpys_times_keep_the_factor_of_their_unit(cluster, db, shape):
+    db.execute("CREATE TABLE t (at TIMESTAMP, span INTERVAL)")
+    with producer(cluster) as writer:
+        writer.send({"at": shape(np.array([3], "datetime64[10s]")), "span": shape(np.array([3], "timedelta64[10s]"))})
+    assert db.execute("SELECT at::TEXT, span::TEXT FROM t").fetchall() == [("1970-01-01 00:00:30", "00:00:30")]
+
+
 MONTHS = pd.DataFrame({"v": pd.period_range("2024-01", periods=2, freq="M")})
 
 
@@ -93,6 +102,7 @@ MONTHS = pd.DataFrame({"v": pd.period_range("2024-01", periods=2, freq="M")})
     [
         ("INT", pd.DataFrame({"v": [300, 400]}).to_dict(), "is a dict"),
         ("TEXT", {"v": "AMS"}, "is a str"),
+        ("TEXT", {"v": np.array("AMS")}, "is a ndarray"),
         ("INT", {"v": b"AMS"}, "is a bytes"),
         ("INT", MONTHS, "periods"),
         ("INT", MONTHS.astype("category"), "periods"),

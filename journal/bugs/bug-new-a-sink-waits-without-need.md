@@ -7,6 +7,7 @@
 **Cause:** One flag stood for both kinds of change. `ALTER SINK` passed over `replace` if the table was already the sink's.
 
 **Fix:** A key has two flags. One within the table also no longer keeps the sink from emptying that.
+A model that attacked this lost a row on PostgreSQL 14, where an update that moves a row to another partition acts as its deletion. There a partitioned table's `ON DELETE` still counts for both. `test_a_row_that_moves_to_another_partition_takes_no_other_away` shows it only if `DELTRIE_TEST_POSTGRES_15` names the programs of 14.
 
 The leave to replace is now always noted, and restarts the sink. Otherwise a running one would keep it until it next connects, and might then delete rows that nobody had meant. The sink compares the table's checksum, and if that differs it forgets its time there. So a snapshot that fails can be tried again, though the leave is used up.
 

@@ -32,7 +32,7 @@ A count was not enough: an older dead row that goes hides a new one. A model tha
 We had also guessed that dead rows can't be told apart. They can, by counting ranges of another index until each has one key: the partition's id, or the entry's. That does not say whose a row is, so `dead_rows/tally.rs` keeps accounts:
 
 - While some dead rows are ours, every new key must be matched by one more in the count of other tables' rows. Otherwise the source reloads.
-- A partition that is attached again has the same key. So its rows count as new if its `xmin` in `pg_class` has changed.
+- A partition that is attached again has the same key. So its rows count as new if its first column's `xmin` has changed. We first took that of `pg_class`, and a model that attacked it got a snapshot for a grant.
 - None of this matters if the roots were left alone, as when a detached partition is dropped. PostgreSQL tells us that: a prepared statement which names them is parsed again after any change to one, and its `'now'` then has another value.
 
 This holds however long ago the last look was, so the statistics and the rule for reconnections are gone. Two other ways were only reasoned through. Watching the slots' horizon does not say when an older row goes, on a standby or where an index shares one entry among rows. And a plan can't be relied on to combine both indexes of so small a table.
@@ -41,6 +41,7 @@ The accounts could balance by chance, if a crash brings back just as many of oth
 
 **Test:** `tests/test_postgres_source_traces.py`, which runs without statistics.
 
-**Cost:** With partitions or filters, each look takes up to five more round trips, and four more while a partition's dead row is there. Finding new keys takes about 17, and they are saved in our catalog. While a source catches up, a filter's columns travel back. None of it was timed.
-A source may reload for nothing if others' rows both come and go between two looks, or if a detached partition is dropped while its root is altered or the source is away.
+**Cost:** With partitions or filters, each look takes up to five more round trips, and four more while a partition's dead row is there. Finding new keys takes about 17, and they are saved in our catalog. While a source catches up, a filter's columns travel back. That was not timed.
+A source may reload for nothing if others' rows both come and go between two looks, or if a detached partition is dropped while a root is altered or the source is away.
+Beside a dead row of ours, and up to 50 other partitions created or dropped a second, that model saw the worst lag go from 0.2 s to 2.4 s in one run.
 A table with a `regclass` can be followed only if the publication leaves that column out.

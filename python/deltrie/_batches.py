@@ -8,6 +8,7 @@ import datetime
 import decimal
 import itertools
 import numbers
+import re
 from collections.abc import Iterable, Mapping, Sequence
 from typing import Any
 
@@ -15,8 +16,8 @@ import pyarrow as pa
 
 # Says that a column's texts are numbers, each with a scale of its own.
 _NUMERIC = {"sql_type": "NUMERIC"}
-# The types of pandas' missing values, by name, since it need not be installed.
-_MISSING = {"NAType", "NaTType"}
+# The types of pandas' and numpy's missing values, by name, since neither need be installed.
+_MISSING = {"NAType", "NaTType", "MaskedConstant"}
 _MAX_DECIMAL_DIGITS = 38
 _DAY_SECONDS = 86_400
 
@@ -52,13 +53,13 @@ def _copy(array: pa.Array | pa.ChunkedArray) -> pa.Array:
 def _column(name: str, values: Any) -> tuple[pa.Field, pa.Array | pa.ChunkedArray]:
     if isinstance(values, pa.Array | pa.ChunkedArray):
         return pa.field(name, values.type), values
-    if isinstance(values, str | bytes | bytearray | Mapping):
+    if isinstance(values, str | bytes | bytearray | Mapping) or getattr(values, "ndim", 1) == 0:
         raise TypeError(f'column "{name}" is a {type(values).__name__}: give a list of its values, or a list of rows')
     if hasattr(values, "dtype"):
         # pyarrow would end each of numpy's strings at its first zero.
         is_string = getattr(values.dtype, "char", None) in ("S", "U")
         if not is_string and str(getattr(values.dtype, "categories", values).dtype) != "object":
-            return _column(name, pa.array(values))
+            return _column(name, pa.array(_in_plain_units(values)))
         if hasattr(values, "isna"):
             pairs = zip(values, values.isna())
             values = [None if is_missing and not isinstance(it, decimal.Decimal) else it for it, is_missing in pairs]
@@ -73,7 +74,7 @@ def _column_of_objects(name: str, values: list[Any]) -> tuple[pa.Field, pa.Array
         values, kinds = [None if type(it) in missing else it for it in values], kinds - missing
     if not kinds:
         return _column(name, pa.nulls(len(values)))
-    if all(issubclass(kind, list | tuple) or kind.__name__ == "ndarray" for kind in kinds):
+    if all(issubclass(kind, list | tuple) or kind.__name__ in ("ndarray", "MaskedArray") for kind in kinds):
         return _column_of_lists(name, values)
     if all(map(_is_number, kinds)):
         array = _plain_numbers(values, kinds)
@@ -88,6 +89,8 @@ def _column_of_objects(name: str, values: list[Any]) -> tuple[pa.Field, pa.Array
         return _column(name, pa.array(map(_as_datetime, values), pa.timestamp("us", _zone(values))))
     if any(kind.__name__ == "DateOffset" for kind in kinds):
         values = [_without_factor(it) if type(it).__name__ == "DateOffset" else it for it in values]
+    if any(kind.__name__ in ("datetime64", "timedelta64") for kind in kinds):
+        values = list(map(_in_plain_units, values))
     if len(kinds) > 1 and len({pa.array([it]).type for it in _one_of_each_kind(values)}) > 1:
         raise TypeError(f'column "{name}" mixes {" and ".join(sorted(kind.__name__ for kind in kinds))}')
     return _column(name, pa.array(values))
@@ -161,6 +164,12 @@ def _zone(moments: list[Any]) -> str | None:
 def _without_factor(offset: Any) -> Any:
     """pyarrow reads only the parts of a `DateOffset`, and not how many times it is taken."""
     return type(offset)(**{part: offset.n * count for part, count in (offset.kwds or {"days": 1}).items()})
+
+
+def _in_plain_units(times: Any) -> Any:
+    """pyarrow takes a unit of numpy's such as `10s` for `s`."""
+    parts = re.fullmatch(r"((?:datetime|timedelta)64\[)\d+(\w+])", str(getattr(times, "dtype", "")))
+    return times.astype(parts[1] + parts[2]) if parts else times
 
 
 def _as_datetime(day: datetime.date | None) -> datetime.datetime | None:

@@ -12,9 +12,11 @@ use crate::postgres::describe;
 /// Every query starts with this: the table, and all that are below it.
 const OWN_TABLES: &str = "WITH RECURSIVE own (id) AS (
     SELECT to_regclass($1)::oid UNION SELECT unnest(ARRAY(SELECT inhrelid FROM pg_inherits WHERE inhparent = id)) FROM own)";
+/// Before PostgreSQL 15, an update that moves a row to another partition acts as its deletion.
 const FIND_DIRECT: &str = "
     SELECT array_agg(a.attname::text ORDER BY place), array_agg(b.attname::text ORDER BY place),
-        bool_or(confdeltype IN ('c', 'n', 'd')), bool_or(confupdtype IN ('c', 'n', 'd'))
+        bool_or(confdeltype IN ('c', 'n', 'd')), bool_or(confupdtype IN ('c', 'n', 'd') OR confdeltype IN ('c', 'n', 'd')
+            AND current_setting('server_version_num')::int < 150000 AND (SELECT count(*) FROM own) > 1)
     FROM pg_constraint, unnest(conkey, confkey) WITH ORDINALITY pair (a, b, place), pg_attribute a, pg_attribute b
     WHERE conrelid = to_regclass($1) AND confrelid = conrelid
         AND (a.attrelid, a.attnum, b.attrelid, b.attnum) = (conrelid, pair.a, conrelid, pair.b)

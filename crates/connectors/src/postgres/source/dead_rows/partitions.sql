@@ -11,7 +11,11 @@ WITH locks AS MATERIALIZED (
     WINDOW age AS (PARTITION BY holder ORDER BY relation)
 )
 SELECT id,
-    coalesce((SELECT xmin::text::int8 FROM pg_class WHERE oid = id), 0) AS version,
+    -- An `ATTACH` alters every column, which a grant or a new name does not.
+    coalesce(
+        (SELECT xmin FROM pg_attribute WHERE attrelid = id AND attnum > 0 AND NOT attisdropped ORDER BY attnum LIMIT 1),
+        (SELECT xmin FROM pg_class WHERE oid = id), '0'
+    )::text::int8 AS version,
     EXISTS (SELECT FROM pg_inherits WHERE inhrelid = id) AS is_attached,
     id IN (SELECT relation FROM locks WHERE relation IS NOT NULL) AS is_locked,
     id IN (SELECT relation FROM arrivals WHERE is_table) AS is_being_attached,
