@@ -1,4 +1,4 @@
-"""Writes go on beside a very slow disk that can't be left out."""
+"""Writes go on beside a very slow disk that can't be left out, and a busy disk is not taken for a failing one."""
 
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -7,6 +7,7 @@ from harness.faults import with_slow_disk_switch
 
 # A checkpoint is due after 30 s, and its files need dozens of syncs.
 LASTS_S = 50
+FAILING_SYNC_MS = 750
 
 
 def test_writes_go_on_through_a_checkpoint_while_one_of_two_disks_takes_a_second_to_sync(start_cluster):
@@ -29,3 +30,19 @@ def test_writes_go_on_through_a_checkpoint_while_one_of_two_disks_takes_a_second
         acknowledged = sum(pool.map(write, cluster.nodes))
     switch.unlink()
     assert cluster[0].sql("SELECT count(*) FROM t") == [(acknowledged,)]
+
+
+def test_the_copying_for_a_join_does_not_make_disks_seem_to_fail(start_cluster):
+    cluster = start_cluster()
+    switches = [with_slow_disk_switch(node, seconds=0.25) for node in cluster.nodes]
+    cluster.restart_all().wait_settled()[0].sql("CREATE TABLE t AS SELECT generate_series(1, 10000) AS n")
+    for switch in switches:
+        switch.touch()
+    cluster.add_node()
+    worst_ms = []
+    for _ in range(120):
+        time.sleep(0.25)
+        worst_ms.append(max(node["measurements"]["sync_ms"] for node in cluster[0].status()["nodes"]))
+    assert max(worst_ms) >= 200
+    # The real disk underneath may stall now and then.
+    assert sum(ms > FAILING_SYNC_MS for ms in worst_ms) < len(worst_ms) / 4, worst_ms

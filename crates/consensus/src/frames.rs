@@ -97,7 +97,7 @@ impl Writer {
         let header = [length.to_le_bytes(), checksum].concat();
         let frame = [&header[..], &seal(self.offset, &header), payload].concat();
         self.file.write_all(&frame)?;
-        self.file.sync_data()?;
+        host::Syncs::count(|| self.file.sync_data())?;
         self.offset += frame.len();
         self.synced = Synced { frames: self.synced.frames + 1, checksum };
         Ok(self)
@@ -107,7 +107,7 @@ impl Writer {
 /// Makes the path's entry in its folder durable.
 pub(crate) fn sync_entry(path: &Path) -> io::Result<()> {
     let parent = path.parent().filter(|parent| !parent.as_os_str().is_empty());
-    File::open(parent.unwrap_or(Path::new(".")))?.sync_all()
+    host::Syncs::count(|| File::open(parent.unwrap_or(Path::new(".")))?.sync_all())
 }
 
 #[cfg(test)]

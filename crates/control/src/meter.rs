@@ -2,7 +2,7 @@
 //!
 //! It has a thread of its own that only sleeps, so a busy runtime is never mistaken for a paused process. Nor is a busy
 //! machine: time spent waiting for a core is taken out of pauses and syncs. That needs Linux's scheduler statistics, and
-//! without them no node is ever seen to wait for cores.
+//! without them no node is ever seen to wait for cores. Nor is a busy disk mistaken for a slow one: see [`without_queue`].
 
 use std::collections::{HashMap, VecDeque};
 use std::ffi::OsString;
@@ -13,9 +13,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::time::{Duration, Instant};
 
+use host::Syncs;
 use parking_lot::Mutex;
 
-use crate::measurements::{PERIOD, WINDOW};
+use crate::measurements::{FAILING_SYNC_MS, PERIOD, WINDOW};
 use crate::spare_syncs::SpareSyncs;
 use crate::{Measurements, Space};
 
@@ -47,18 +48,30 @@ pub(crate) struct Meter {
 struct SyncTests {
     /// The latest first.
     took: [Duration; 2],
-    under_way_since: Option<Instant>,
+    under_way_since: Option<(Instant, Syncs)>,
 }
 
 impl SyncTests {
     /// The quicker of the last two, since a busy disk is slow now and then.
     fn typical(&self) -> Duration {
         let [last, before] = self.took;
-        match self.under_way_since.map_or(Duration::ZERO, |since| since.elapsed()) {
-            under_way if under_way >= HUNG_SYNC => under_way,
-            under_way => last.min(before.max(under_way)),
-        }
+        let Some((began, at_start)) = self.under_way_since else { return last.min(before) };
+        let elapsed = began.elapsed();
+        let under_way = without_queue(elapsed, at_start, Syncs::now());
+        if elapsed >= HUNG_SYNC { under_way } else { last.min(before.max(under_way)) }
     }
+}
+
+/// What a test `took`, less its wait for the node's own syncs that were ahead of it. A node that copies shards has many.
+///
+/// Each of those that has ended is allowed what a sync takes alone. The test is left at least as much, since the disk may have
+/// served them all at once. A disk that would be failing behind just one other sync is allowed nothing, so that it is left out soon.
+fn without_queue(took: Duration, at_start: Syncs, now: Syncs) -> Duration {
+    if 2 * now.took_alone > Duration::from_millis(FAILING_SYNC_MS.into()) {
+        return took;
+    }
+    let ahead = at_start.begun.min(now.ended) - at_start.ended;
+    took.saturating_sub(now.took_alone * ahead as u32).max(now.took_alone.min(took))
 }
 
 /// How one period was spent. `running` and `waiting` are summed over threads.
@@ -97,14 +110,15 @@ impl Meter {
 
     fn time_sync(&self, scratch: &Path) {
         let waited_before = own_wait_for_cores();
-        let began = Instant::now();
-        self.sync.lock().under_way_since = Some(began);
+        let (began, at_start) = (Instant::now(), Syncs::now());
+        self.sync.lock().under_way_since = Some((began, at_start));
         // Only the time matters. The store reports a disk that fails, or is full.
         _ = File::create(scratch).and_then(|mut file| {
             file.write_all(b"This file is synced to time the disk.\n")?;
-            file.sync_data()
+            Syncs::count(|| file.sync_data())
         });
         let took = began.elapsed().saturating_sub(own_wait_for_cores().saturating_sub(waited_before));
+        let took = without_queue(took, at_start, Syncs::now());
         let mut tests = self.sync.lock();
         *tests = SyncTests { took: [took, tests.took[0]], under_way_since: None };
     }
@@ -268,6 +282,28 @@ impl Threads {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// The figure for a test that began behind seven other syncs, while `ended` have ended since.
+    fn figure_ms(took_ms: u64, ended: u64, alone_ms: u64) -> u128 {
+        let at_start = Syncs { begun: 107, ended: 100, took_alone: Duration::from_millis(alone_ms) };
+        let now = Syncs { begun: 200, ended: 100 + ended, ..at_start };
+        without_queue(Duration::from_millis(took_ms), at_start, now).as_millis()
+    }
+
+    #[test]
+    fn a_wait_behind_the_nodes_own_syncs_is_not_held_against_its_disk() {
+        assert_eq!(figure_ms(2000, 8, 250), 250);
+        assert_eq!(figure_ms(1600, 6, 250), 250);
+    }
+
+    #[test]
+    fn a_queue_does_not_hide_a_slow_disk() {
+        assert_eq!(figure_ms(5000, 0, 250), 5000, "it hangs");
+        assert_eq!(figure_ms(300, 8, 300), 300, "it serves all at once");
+        assert_eq!(figure_ms(1000, 8, 1), 993, "it has only just become slow");
+        assert_eq!(figure_ms(3200, 8, 400), 3200, "it is too slow for any queue");
+        assert_eq!(figure_ms(5000, 90, 100), 4300, "later syncs pass the test");
+    }
 
     #[test]
     fn only_the_allowed_cores_count_and_waiting_for_a_disk_is_idle() {

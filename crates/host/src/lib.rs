@@ -6,6 +6,8 @@
 //!
 //! Unless a [`Simulator`] is installed, which `deltrie` never does, each function is just what its name says.
 
+mod syncs;
+
 use std::io;
 use std::sync::{Arc, OnceLock};
 use std::task::{Context, Wake, Waker};
@@ -16,6 +18,8 @@ use futures::future::BoxFuture;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
+
+pub use syncs::Syncs;
 
 /// One end of a simulated connection.
 pub trait Socket: AsyncRead + AsyncWrite + Send + Unpin {}

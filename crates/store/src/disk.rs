@@ -163,7 +163,7 @@ pub(crate) fn write_all(mut file: &File, pieces: &[&[u8]]) -> io::Result<()> {
 /// After a failure the kernel may have dropped the data and still report a second sync as a success.
 /// So a file whose sync failed must never be written or synced again.
 pub(crate) fn sync(file: &File, path: &Path) -> Result<()> {
-    injected_failure().and_then(|()| file.sync_data()).map_err(during("sync", path))
+    injected_failure().and_then(|()| host::Syncs::count(|| file.sync_data())).map_err(during("sync", path))
 }
 
 /// Makes the entry for `path` in its directory durable.
@@ -172,7 +172,7 @@ pub(crate) fn sync_entry(path: &Path) -> Result<()> {
 }
 
 pub(crate) fn sync_directory(path: &Path) -> Result<()> {
-    injected_failure().and_then(|()| File::open(path)?.sync_all()).map_err(during("sync", path))
+    injected_failure().and_then(|()| host::Syncs::count(|| File::open(path)?.sync_all())).map_err(during("sync", path))
 }
 
 /// Durably creates a directory, and any missing above it.

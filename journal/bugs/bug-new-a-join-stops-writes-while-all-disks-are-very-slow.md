@@ -1,0 +1,20 @@
+# A join stops writes while all disks are very slow
+
+**Found by:** A model that tested the core from outside.
+
+**Showed as:** Each of three nodes took 1 s for each sync, one at a time, and writes went on. A fourth with a quick disk joined. No write then succeeded in the 130 s that we waited.
+
+**Cause:** A join changes the generation and the seats, and their syncs queue with the log's. The leader resigns if a change of seats, or a quorum's answer, takes over 1.5 s
+(`CUT_OFF` in `consensus::leader`). The new node then wins election after election, and gives up each term before its first entry is confirmed.
+
+**Fix:** None.
+
+**Tried, and undone:**
+
+- The leader waited longer by four of its own disk's syncs, or 5.5 s in all. Two changes of seats then passed, but it lost its term 6 s after the second, and writes stopped as before.
+- Besides that, the files of new copies took turns to sync, as a checkpoint's do. Two runs went just the same.
+
+The leader's own disk says nothing once the quick node leads. And an answer that takes over 2 s never counts, however long the leader waits. That limit
+[keeps quorums safe against old disks](bug-new-no-write-succeeds-while-all-disks-are-very-slow.md). We did not try to put off changes of seats while most voters' disks are failing.
+
+**Test:** `tests/known_bugs/test_promises.py`, `test_writes_go_on_as_a_node_joins_while_every_sync_takes_a_second`, which is expected to fail.
