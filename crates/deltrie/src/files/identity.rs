@@ -8,6 +8,7 @@
 //! [`RESTORED`], but for those whose names begin with [`SKETCH`].
 
 mod earlier;
+mod former;
 mod fragments;
 mod likeness;
 mod shapes;

@@ -153,9 +153,10 @@ async fn load(
     };
     loads.begin(file, &load, likenesses, emptied).await?;
     let sent = loads.sent_before_stop(file, &load).await?;
-    let parts = without_first(sent.before, Box::new(std::iter::once(Ok(first)).chain(fitter.fit_all(parts))));
+    let sent = loads.sent_before_alter(cluster, file, &first_row, &load, sent).await?;
+    let parts = read::without_first(sent.before, Box::new(std::iter::once(Ok(first)).chain(fitter.fit_all(parts))));
     let now = time::of_load(cluster, &load.name, &table, needs_one_time).await?;
-    let conversion = Conversion { given: Some(&first_row.given), now, rounding };
+    let conversion = Conversion { table: &table, given: Some(&first_row.given), now, rounding, last_batch: None };
     let outcome = send(cluster, &load.name, definition, parts, conversion, sent).await;
     match &outcome {
         Ok(tally) => {
@@ -177,18 +178,6 @@ async fn load(
         Err(_) => {}
     }
     outcome
-}
-
-fn without_first(mut rows: u64, parts: read::Parts) -> read::Parts {
-    Box::new(parts.filter_map(move |part| match part {
-        Ok(read::Part { rows: all, share }) if rows > 0 => {
-            let skipped = all.num_rows().min(rows as usize);
-            rows -= skipped as u64;
-            (skipped < all.num_rows())
-                .then(|| Ok(read::Part { rows: all.slice(skipped, all.num_rows() - skipped), share }))
-        }
-        part => Some(part),
-    }))
 }
 
 pub(super) fn retracts(rows: &RecordBatch) -> bool {

@@ -53,6 +53,17 @@ pub fn parts(
     }
 }
 
+pub fn without_first(mut rows: u64, parts: Parts) -> Parts {
+    Box::new(parts.filter_map(move |part| match part {
+        Ok(Part { rows: all, share }) if rows > 0 => {
+            let skipped = all.num_rows().min(rows as usize);
+            rows -= skipped as u64;
+            (skipped < all.num_rows()).then(|| Ok(Part { rows: all.slice(skipped, all.num_rows() - skipped), share }))
+        }
+        part => Some(part),
+    }))
+}
+
 pub fn require_plain(path: &Path) -> Result<()> {
     ensure!(path.metadata()?.is_file(), "it is not a plain file, which resuming needs; a pipe can go to COPY");
     Ok(())

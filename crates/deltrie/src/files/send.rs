@@ -87,15 +87,18 @@ pub fn producer_name(load: &str, part: impl Display) -> String {
     format!("{}{load} {part}", node::SHARED_PRODUCER_PREFIX)
 }
 
-/// How a file's rows become its table's.
+/// How a file's rows become batches.
 #[derive(Clone, Copy)]
 pub struct Conversion<'a> {
+    pub table: &'a Arc<Relation>,
     /// If only some columns are given, the others may get other values in each run, and say nothing of whether two batches
     /// are the same.
     pub given: Option<&'a [String]>,
     /// For a `DEFAULT now()`.
     pub now: Option<node::Time>,
     pub rounding: Rounding,
+    /// If given, the rest of the file is left.
+    pub last_batch: Option<u64>,
 }
 
 /// Sends `parts` under the name `load`, after the batches that `tally` has counted.
@@ -104,15 +107,20 @@ pub async fn send(
     load: &str,
     definition: &Definition,
     parts: Parts,
-    Conversion { given, now, rounding }: Conversion<'_>,
+    Conversion { table, given, now, rounding, last_batch }: Conversion<'_>,
     tally: Tally,
 ) -> Result<Tally> {
-    // A load is named after this very table. Rows that it sent to a later one would be sent again by the next run.
-    let (table, oid) = (&definition.table()?, definition.oid.parse().context("the cluster gave the table no oid")?);
     let bar = progress_bar("{prefix} {wide_bar} {percent}%  {msg}  {eta} left").with_prefix(table.name.clone());
     bar.set_length(STEPS);
-    let batches =
-        Batches { parts: read_ahead(parts), table: table.clone(), now, rounding, converted: VecDeque::new(), tally };
+    let batches = Batches {
+        parts: read_ahead(parts),
+        table: table.clone(),
+        now,
+        rounding,
+        last_batch,
+        converted: VecDeque::new(),
+        tally,
+    };
     let schema = table.signed_schema();
     let fields = schema.fields().iter().map(|field| {
         let mut field = field.as_ref().clone();
@@ -122,7 +130,7 @@ pub async fn send(
         field
     });
     let schema = Arc::new(Schema::new(Vec::from_iter(fields)));
-    let outcome = send_batches(cluster, load, oid, &schema, batches, &bar).await;
+    let outcome = send_batches(cluster, load, definition, &schema, batches, &bar).await;
     bar.finish_and_clear();
     outcome
 }
@@ -146,16 +154,18 @@ fn read_ahead(parts: Parts) -> Parts {
 async fn send_batches(
     cluster: &Cluster,
     load: &str,
-    oid: i32,
+    definition: &Definition,
     schema: &SchemaRef,
     mut batches: Batches,
     bar: &ProgressBar,
 ) -> Result<Tally> {
+    // A load is named after this very table. Rows that it sent to a later one would be sent again by the next run.
+    let oid = definition.oid.parse().context("the cluster gave the table no oid")?;
     for index in batches.tally.batches / MAX_PRODUCER_BATCHES.. {
         let name = producer_name(load, index);
         let mut client = cluster.client(0).for_bulk();
         let saved = client.last_saved(&name).await?;
-        let producer = Producer::new(client, name, &batches.table.name, schema, Progress(bar.clone()))
+        let producer = Producer::new(client, name, &definition.name, schema, Progress(bar.clone()))
             .after(batches.tally.batches % MAX_PRODUCER_BATCHES);
 
         let (output, input) = mpsc::channel(2);
@@ -181,6 +191,7 @@ struct Batches {
     /// For a `DEFAULT now()`.
     now: Option<node::Time>,
     rounding: Rounding,
+    last_batch: Option<u64>,
     /// What is left of the last part.
     converted: VecDeque<Part>,
     tally: Tally,
@@ -190,7 +201,7 @@ impl Batches {
     /// Passes on one producer's batches, of which the first `saved` are in already. Says how many there were.
     fn feed(&mut self, saved: u64, output: &mpsc::Sender<(RecordBatch, (f64, u64))>) -> Result<u64> {
         let mut sent = self.tally.batches % MAX_PRODUCER_BATCHES;
-        while sent < MAX_PRODUCER_BATCHES {
+        while sent < MAX_PRODUCER_BATCHES && self.last_batch != Some(self.tally.batches) {
             let done = self.tally.before + self.tally.now;
             let Some(Part { rows, share }) = self.next(done).map_err(|error| stopped_after(error, self.tally))? else {
                 break;

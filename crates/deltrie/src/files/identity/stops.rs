@@ -29,8 +29,8 @@ impl Loads<'_> {
     pub async fn note_stop(&mut self, file: &File, first: &FirstRow, load: &Load, sent: Tally) -> Result<()> {
         let rows = sent.before + sent.now;
         let mut marks = vec![(self.mark_of_stop(load, sent.batches, None), rows + RESTORED + 1)];
-        marks
-            .extend(self.hash_of_first(rows, file)?.map(|hash| (self.mark_of_stop(load, sent.batches, Some(hash)), 1)));
+        let hashes = self.hash_of_first(rows, file)?.into_iter().chain([file.content]);
+        marks.extend(hashes.map(|hash| (self.mark_of_stop(load, sent.batches, Some(hash)), 1)));
         marks.extend(Some(self.mark_of_start(file, first)?).zip(load.number));
         set_numbers(&mut self.client, &marks.into_iter().collect(), true).await.map(drop)
     }
@@ -42,15 +42,21 @@ impl Loads<'_> {
         Ok((number > RESTORED && !self.taken.contains(&load.name)).then_some(load))
     }
 
-    /// What need not be sent again, since `load` has nothing but what it had at a stop, and the file begins with that.
+    /// What need not be sent again, since `load` had it at its last stop, and the file begins with that.
     pub async fn sent_before_stop(&mut self, file: &File, load: &Load) -> Result<Tally> {
-        let batches = saved_batches(&mut self.client, &load.name).await?;
-        let mark = self.client.last_saved(&self.mark_of_stop(load, batches, None)).await?;
-        if let Some(before) = mark.checked_sub(RESTORED + 1)
-            && let Some(hash) = self.hash_of_first(before, file)?
-            && self.client.last_saved(&self.mark_of_stop(load, batches, Some(hash))).await? > 0
+        let saved = saved_batches(&mut self.client, &load.name).await?;
+        let stops = Vec::from_iter((1..=saved).map(|batches| (self.mark_of_stop(load, batches, None), batches)));
+        let found =
+            set_numbers(&mut self.client, &stops.iter().map(|(mark, _)| (mark.clone(), 0)).collect(), true).await?;
+        let rows_at = |mark| found.get(mark)?.0.checked_sub(RESTORED + 1);
+        if let Some((before, batches)) = stops.iter().rev().find_map(|(mark, batches)| Some((rows_at(mark)?, *batches)))
         {
-            return Ok(Tally { before, batches, ..Tally::default() });
+            // JSON lines are spelled with the table's columns, so after an `ALTER` only their bytes can tell.
+            let is_same = self.client.last_saved(&self.mark_of_stop(load, batches, Some(file.content))).await? > 0;
+            let hash = if is_same { Some(file.content) } else { self.hash_of_first(before, file)? };
+            if hash.is_some() && self.client.last_saved(&self.mark_of_stop(load, batches, hash)).await? > 0 {
+                return Ok(Tally { before, batches, ..Tally::default() });
+            }
         }
         Ok(Tally::default())
     }

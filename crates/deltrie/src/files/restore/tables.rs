@@ -112,9 +112,10 @@ impl Restore<'_> {
             let send = async |(stream, parts)| {
                 let cluster = self.cluster.starting_at(stream);
                 let tally = Tally { digest: Some(Digest::default()), ..Tally::default() };
-                let load = stream_name(&name, stream);
-                let now = crate::files::time::of_load(&cluster, &load, &*table.table()?, false).await?;
-                send(&cluster, &load, table, parts, Conversion { given: None, now, rounding }, tally).await
+                let (load, relation) = (stream_name(&name, stream), table.table()?);
+                let now = crate::files::time::of_load(&cluster, &load, &relation, false).await?;
+                let conversion = Conversion { table: &relation, given: None, now, rounding, last_batch: None };
+                send(&cluster, &load, table, parts, conversion, tally).await
             };
             let streams = self.source.streams(table).map_err(stopped)?;
             let tallies = try_join_all(streams.into_iter().enumerate().map(send)).await?;

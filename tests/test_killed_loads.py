@@ -1,0 +1,56 @@
+"""A load that was killed goes on after its table has been altered."""
+
+import json
+import subprocess
+
+import pytest
+from harness import BINARY, deltrie, eventually
+
+RETYPE, DROP = ("ALTER n TYPE NUMERIC(12, 2)", []), ("DROP m", ["--ignore", "m"])
+
+
+def count(db):
+    return db.execute("SELECT count(*) FROM t").fetchone()[0]
+
+
+def kill_and_alter(db, words, change):
+    """Runs a load until it has added a row."""
+    before = count(db)
+    with subprocess.Popen([BINARY, *words]) as run:
+        eventually(lambda: run.poll() is not None or count(db) > before)
+        run.kill()
+    assert run.returncode <= 0
+    db.execute(f"ALTER TABLE t {change}")
+
+
+def finish(cluster, db, path, changes, rows):
+    words = ["load", path, "--table", "t", "--at", cluster[0].address]
+    for change, options in changes:
+        kill_and_alter(db, words, change)
+        words += options
+    done = deltrie(*words)
+    assert done.returncode == 0, done.stderr
+    assert db.execute("SELECT count(*), sum(n) FROM t").fetchone() == (rows, sum(range(rows)))
+
+
+@pytest.mark.parametrize("changes", [[RETYPE], [DROP], [RETYPE, DROP]], ids=["type", "drop", "killed twice"])
+def test_a_load_that_was_killed_goes_on_once_a_column_has_another_type_or_is_gone(cluster, db, tmp_path, changes):
+    db.execute("CREATE TABLE t (n INT, m INT)")
+    (tmp_path / "a.csv").write_text("n,m\n" + "".join(f"{n},2\n" for n in range(1_000_000)))
+    finish(cluster, db, tmp_path / "a.csv", changes, 1_000_000)
+
+
+def test_a_load_of_long_texts_goes_on_though_its_batches_now_have_other_sizes(cluster, db, tmp_path):
+    db.execute("CREATE TABLE t (n INT, m TEXT)")
+    (tmp_path / "a.jsonl").write_text("".join(json.dumps({"n": n, "m": "x" * 300}) + "\n" for n in range(400_000)))
+    finish(cluster, db, tmp_path / "a.jsonl", [("ADD note TEXT", []), DROP], 400_000)
+
+
+def test_another_file_does_not_go_on_with_a_killed_load(cluster, db, tmp_path):
+    db.execute("CREATE TABLE t (n INT, m INT)")
+    words = ["load", tmp_path / "a.csv", "--table", "t", "--at", cluster[0].address]
+    (tmp_path / "a.csv").write_text("n\n" + "1\n" * 1_000_000)
+    kill_and_alter(db, words, "DROP m")
+    (tmp_path / "a.csv").write_text("n\n1\n" + "2\n" * 1_000_000)
+    assert "--label" in deltrie(*words).stderr
+    assert db.execute("SELECT DISTINCT n FROM t").fetchall() == [(1,)]
