@@ -6,6 +6,7 @@ Random views are filled by the old program, and changed by the new one. If the t
 retraction would not cancel its row, and the view would differ from one that is made afterwards.
 """
 
+import subprocess
 import sys
 import tempfile
 import threading
@@ -63,6 +64,15 @@ def roll(cluster, upstream, made):
         load.result()
 
 
+def load_by_both(node, old_program, path):
+    """The old command does not double what the new one has loaded, since an upgrade can go back."""
+    node.sql("CREATE TABLE loaded (n INT)")
+    path.write_text("n\n1\n2\n3\n")
+    for program in (BINARY, old_program):
+        subprocess.run([program, "load", path, "--table", "loaded", "--at", node.address], capture_output=True, check=False)
+        assert node.sql("SELECT count(*) FROM loaded") == [(3,)]
+
+
 def upgrade(folder, old_program, seed):
     """How many views there were, and the queries of those that are wrong."""
     made = scenario.make(seed, 60)
@@ -71,6 +81,7 @@ def upgrade(folder, old_program, seed):
     try:
         with Upstream() as upstream:
             assert cluster[0].status()["version"] == 1
+            load_by_both(cluster[0], old_program, Path(folder, "loaded.csv"))
             connect_both_ways(cluster[0], upstream)
             with closing(engines.connect(cluster[0])) as db:
                 for statement in [CREATE_MOOD, *(sql for table in made.tables for sql in table.definitions())]:

@@ -111,3 +111,19 @@ def test_no_serial_number_is_made_up_for_a_retraction(db, refusal_of):
 def test_a_check_counts_a_files_rows_from_one(db, refusal_of, good):
     db.execute("CREATE TABLE t (parcel INT CHECK (parcel > 0))")
     assert f"It is row {good + 1}." in refusal_of([(1, 1)] * good + [(0, 1)])
+
+
+@pytest.mark.parametrize(("added", "is_refused"), [("TIMESTAMPTZ DEFAULT now()", True), ("INT DEFAULT 5", False)])
+def test_a_file_cannot_retract_a_row_that_has_got_a_time_since_its_load_stopped(cluster, db, tmp_path, added, is_refused):
+    def load(*last):
+        path = tmp_path / "changes.csv"
+        path.write_text("\n".join(["parcel,_diff", *(f"{parcel},1" for parcel in range(50_000)), *last]))
+        return deltrie("load", path, "--table", "t", "--at", cluster[0].address)
+
+    db.execute("CREATE TABLE t (parcel INT, loaded TIMESTAMPTZ DEFAULT now())")
+    assert "rows are in" in load("oops,1").stderr
+    db.execute(f"ALTER TABLE t ADD later {added}")
+    assert ("a retraction needs" in load("0,-1").stderr) == is_refused
+    if is_refused:
+        load("49999,-1").check_returncode()
+    assert db.execute("SELECT _diff, count(*) FROM signed_rows('t') GROUP BY 1").fetchall() == [(1, 49_999)]

@@ -323,10 +323,10 @@ def test_a_file_is_known_without_its_column_that_was_dropped(db, load, tmp_path,
 
 @pytest.mark.parametrize("count", [10, 2000])
 def test_the_same_values_in_another_column_are_new(db, load, tmp_path, count):
-    db.execute("CREATE TABLE t (n INT, debit INT, credit INT)")
+    db.execute("CREATE TABLE t (gone INT, n INT, debit INT, credit INT)")
     rows = [f"{n},{n * 7}" for n in range(count)]
     load(write(tmp_path / "a.csv", "n,debit", *rows))
-    db.execute("ALTER TABLE t ADD note TEXT")
+    db.execute("ALTER TABLE t ADD note TEXT, DROP gone")
     load(write(tmp_path / "b.csv", "n,credit", *rows[::-1]))
 
 
@@ -350,3 +350,23 @@ def test_a_malformed_file_keeps_no_other_out_once_it_is_finished_or_gone(db, loa
         db.execute("TRUNCATE t")
     for seed in range(is_emptied, 3):
         load(write(tmp_path / f"{seed}.csv", "n", *files[seed]))
+
+
+def test_a_malformed_file_keeps_no_other_out_once_it_was_loaded_with_a_label(db, load, tmp_path):
+    db.execute("CREATE TABLE t AS SELECT -1 AS n")
+    files = [random.Random(seed).choices(range(15), k=50_000) for seed in range(2)]
+    load(write(tmp_path / "0.csv", "n", *files[0], "1,2"), status=1)
+    db.execute("DELETE FROM t WHERE n >= 0")
+    load(write(tmp_path / "0.csv", "n", *files[0]), "--label", "again")
+    load(write(tmp_path / "1.csv", "n", *files[1]))
+
+
+@pytest.mark.parametrize("count", [10, 2000])
+def test_a_file_that_was_sorted_anew_is_known_after_a_column_has_moved(db, load, tmp_path, count):
+    db.execute("CREATE TABLE t (depot TEXT, n INT)")
+    rows = [f"d{n * 7},{n}" for n in range(count)]
+    load(write(tmp_path / "a.csv", "depot,n", *rows))
+    db.execute("ALTER TABLE t ADD new TEXT")
+    db.execute("UPDATE t SET new = depot")
+    db.execute("ALTER TABLE t DROP depot; ALTER TABLE t RENAME new TO depot")
+    assert "--label" in load(write(tmp_path / "b.csv", "depot,n", *rows[::-1]), status=1)

@@ -144,3 +144,13 @@ def test_an_outer_join_of_a_domain_is_copied_with_its_nulls(db):
     db.execute("CREATE DOMAIN grams AS INT NOT NULL; CREATE TABLE weights (id INT, weight grams)")
     db.execute("CREATE TABLE report AS SELECT * FROM (SELECT 1 AS id) parcels LEFT JOIN weights USING (id)")
     assert db.execute("TABLE report").fetchall() == [(1, None)]
+
+
+def test_a_bit_string_is_named_so_that_postgresql_takes_any_length(db, postgres):
+    db.execute("CREATE TABLE t (flags BIT(3))")
+    named = "SELECT format_type(atttypid, atttypmod) FROM pg_attribute WHERE attrelid = 't'::regclass AND attnum = 1"
+    [(name,)] = db.execute(named)
+    with psycopg.connect(postgres) as other:
+        for target in (other, db):
+            target.execute(f"CREATE TEMPORARY TABLE copied (flags {name}, many {name}[])")
+            assert target.execute("INSERT INTO copied VALUES ('010') RETURNING flags").fetchall() == [("010",)]

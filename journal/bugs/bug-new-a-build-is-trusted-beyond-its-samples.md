@@ -6,7 +6,9 @@
 
 **Cause:** A version is raised by hand, and only frozen samples check that nothing has changed without it.
 
-**Still open.** Whether two programs agree on every input can't be decided. The [earlier guard](bug-new-builds-that-evaluate-differently-are-not-told-apart.md), a digest of the sources, took every two builds for different, and so allowed no rolling upgrade. Nothing lies between the two. A guard that runs any finite set of inputs lets in a build that differs on another, and one that looks at the program's bytes must tell this copy from that of `test_a_build_that_does_everything_alike_computes_no_view_again`, which also differs in a string. To add the days' names to what nodes compare would pass this test, and mend nothing.
+**Still open.** Whether two programs agree on every input can't be decided. The [earlier guard](bug-new-builds-that-evaluate-differently-are-not-told-apart.md), a digest of the sources, took every two builds for different, and so allowed no rolling upgrade. Nothing lies between the two. A guard that runs any finite set of inputs lets in a build that differs on another, and one that looks at the program's bytes must still let in the next release, whose bytes it can't know. To add the days' names to what nodes compare would pass this test, and mend nothing.
+
+We also weighed requiring the same code of any two builds with the same newest version. That would pass the test too. But it refuses a rolling upgrade to a release that only mends a crash, and still lets in the build that matters: a new release with an unintended change. So no fix is possible while [rolling upgrades](../../docs/operations.md#restarts-and-upgrades) are promised.
 
 The likeliest way to such a build is closed, though: a new release of a library, by `cargo update` or a packager. A build now counts the locked versions of the 22 libraries that evaluate, as it does its Unicode data. With other versions it can't join, uses no saved view, and lets no subscriber resume. a4d8d79 has the same versions, and keeps its name. The cost is that a release which changes one of them needs all nodes stopped. A change in our own code, or in a library outside that list, is still unseen.
 

@@ -10,6 +10,8 @@
 
 A run now takes a time only once its first batch has been converted. It shares that of a run which began in the last five minutes, or at any time if its file has such retractions. We also weighed a ballot among the runs. It needs a check after each claim of the producer, which a client can't see until a batch is saved.
 
+A model that attacked the fix added such a column while a load was stopped, and a retraction then missed a row of the first run. A load now records from which row on it has had its present defaults, and earlier rows are not its own.
+
 An `INSERT` that names `_diff` still takes its defaults, as any does. With `DEFAULT current_date` that is a way to retract today's row.
 
 The new tests also showed that a load could not pass `CHECK (seen > '2020-01-01')` on such a column, since its first row was tried at time 0. That is mended.

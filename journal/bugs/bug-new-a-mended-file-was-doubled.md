@@ -6,7 +6,7 @@
 
 **Cause:** A sketch ends where the reader does, and measures likeness. Those rows were too small a part of the mended file.
 
-**Fix:** The cluster keeps 32 rows of such a file, as hashes with their counts. Until its load is finished, each new file is searched for them, and refused if it has over three in four. To read on past the bad line would have been simpler, but does nothing for a file that was cut short.
+**Fix:** The cluster keeps 32 rows of such a file, as hashes with their counts. Until its load is finished, or replaced by one with a label, each new file is searched for them, and refused if it has over three in four. To read on past the bad line would have been simpler, but does nothing for a file that was cut short.
 
 **Test:** `test_a_file_that_was_sorted_and_renamed_after_a_malformed_row_needs_a_label` and the next in `tests/test_loading_again.py`.
 

@@ -11,6 +11,10 @@
 - Clusters never share a time. But a time is documented as a millisecond, and clusters don't know of each other. If each took one of N residues by its id, one pair in N would still share all their times, and every write could wait N ms. A restored copy could avoid its original's residue, which would mend that one pair at the same price. That is what we built.
 - A bare time is refused. `SUBSCRIBE ... AFTER` has no other form, and released clients send no other.
 - Only times are served that this cluster has sent to a subscriber. That needs a durable write for each delivery, and still fails if both clusters have subscribers.
+- A time carries its cluster in more digits. But `current_tick()` is documented as milliseconds, and views compare it with their rows.
+- A subscriber also says what it holds, by a checksum. That is an origin by another name, and the documented `SUBSCRIBE v AFTER 1799050000123` has none.
+
+So every full fix refuses or changes a documented program.
 
 A cluster takes even times with its first backup, and a restore gives its cluster the others than the backup's. The choice is an entry of the catalog, so it outlasts coordinators. We also weighed keeping to a parity only while that costs no wait. But then the bug returns just when both clusters are busiest.
 

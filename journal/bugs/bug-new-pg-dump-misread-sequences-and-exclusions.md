@@ -10,4 +10,4 @@
 
 **Test:** Three histories in `tests/test_definitions.py`, from "a table that owns its domain's sequence" on.
 
-**Cost:** After pg_dump, the sequence of such a loop has no owner.
+**Cost:** After pg_dump, the sequence of such a loop has no owner. So it is with PostgreSQL itself, where we ran the same statements. There pg_dump warns that it "could not resolve dependency loop", and puts `OWNED BY` before the table, where it fails.

@@ -60,7 +60,7 @@ impl Relation {
         now: Option<Time>,
         rounding: Rounding,
     ) -> Result<RecordBatch> {
-        self.require_whole_retractions(batch, Scalar::is_volatile)?;
+        self.require_whole_retractions(batch, Self::default_varies_by_row)?;
         self.signed(batch, Conversion::Exact { now, rounding })
             .map_err(|error| Self::counting_from(first_row, &error).unwrap_or(error))
     }

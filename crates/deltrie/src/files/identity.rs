@@ -79,6 +79,7 @@ pub struct Load {
 /// The loads of one run.
 pub struct Loads<'a> {
     client: Client,
+    version: repr::Version,
     table: &'a Definition,
     pub label: &'a str,
     options: &'a Options,
@@ -91,13 +92,14 @@ impl<'a> Loads<'a> {
     /// Reads every file once, and finds those that the cluster knows.
     pub async fn of(
         cluster: &Cluster,
+        version: repr::Version,
         table: &'a Definition,
         label: &'a str,
         options: &'a Options,
         inputs: Vec<Input>,
     ) -> Result<(Self, Vec<File>)> {
         let (taken, earlier) = Default::default();
-        let mut loads = Self { client: cluster.client(0), table, label, options, taken, earlier };
+        let mut loads = Self { client: cluster.client(0), version, table, label, options, taken, earlier };
         let mut twins = HashMap::<_, Vec<PathBuf>>::new();
         let mut files = Vec::new();
         for input in inputs {
@@ -158,7 +160,7 @@ impl<'a> Loads<'a> {
         &mut self,
         file: &File,
         load: &Load,
-        Likenesses { exact: likenesses, sketch, shapes, contents, fragment, contained }: Likenesses,
+        Likenesses { exact: likenesses, sketch, shape, contents, fragment, fragments }: Likenesses,
         emptied: Option<u64>,
     ) -> Result<()> {
         let is_new = self.began_at(&load.name).await?.is_none();
@@ -189,7 +191,7 @@ impl<'a> Loads<'a> {
             }
         }
         if let Some(sketch) = sketch {
-            for number in self.loads_like(&sketch, &shapes, own, &mut marks).await? {
+            for number in self.loads_like(&sketch, &shape, own, &mut marks).await? {
                 let other = self.name_of(number);
                 ensure!(
                     !is_new || self.taken.contains(&other) || self.began_at(&other).await? <= emptied,
@@ -198,20 +200,23 @@ impl<'a> Loads<'a> {
             }
         }
         ensure!(
-            !self.had_in_former_shape(&contents, &shapes, &mut marks).await?
+            !self.had_in_former_shape(&contents, &shape, &mut marks).await?
                 || !is_new
                 || file.load.is_some()
                 || emptied.is_some(),
             "a file with the same values was loaded before a column was dropped or renamed. {MAY_DOUBLE}"
         );
-        for other in contained.into_iter().filter(|other| is_new && other.load != own) {
-            let loaded_at = self.began_at(&self.name_of(other.load)).await?;
+        for other in fragments.into_iter().filter(|other| is_new && other.load != own) {
+            let Some(loaded_at) = self.began_at(&self.name_of(other.load)).await? else { continue };
+            if Some(loaded_at) <= emptied || other.is_overruled && other.is_mostly_seen() {
+                marks.insert(other.end, 1);
+                continue;
+            }
             ensure!(
-                loaded_at <= emptied,
+                !other.is_mostly_seen(),
                 "it has the rows of a file whose load stopped at a malformed row, and which can be finished under its own \
                  name and in its own order. {MAY_DOUBLE}"
             );
-            marks.extend(loaded_at.map(|_| (other.end, 1)));
         }
         if let Some((sample, number)) = fragment.zip(load.number) {
             self.note_fragment(&file.input, number, &sample).await?;

@@ -56,15 +56,18 @@ pub async fn run(Arguments { paths, table, format, label, options, remote }: Arg
         }
     }
     let cluster = remote.cluster().await?;
+    let known = definitions(&mut cluster.client(0)).await?;
+    // A node that has answered knows its cluster's version.
+    let version = remote.version().await?;
     let Some(name) = table else {
         let [dir] = &paths[..] else { bail!("only one dump can be restored at a time") };
-        return restore::dump::run(&cluster, dir, &label).await;
+        return restore::dump::run(&cluster, version, dir, &label).await;
     };
-    let known = definitions(&mut cluster.client(0)).await?;
     let table = known.iter().find(|it| it.name == name && it.noun.is_none());
     let table = table.with_context(|| format!("there is no table \"{name}\"; create it first"))?;
     ensure!(table.is_table, "\"{name}\" is a view or an index; load the table that it is made from");
-    let (mut loads, files) = Loads::of(&cluster, table, &label, &options, folders::inputs(&paths, format)?).await?;
+    let (mut loads, files) =
+        Loads::of(&cluster, version, table, &label, &options, folders::inputs(&paths, format)?).await?;
     // A table that is slow to read can still be loaded, and rows that are passed over are reported in any case.
     let emptied = time_if_empty(&cluster, &name).await.unwrap_or(None);
     for file in files {
@@ -121,9 +124,9 @@ async fn load(
     let spelled = first.rows.slice(0, 1);
     let first = fitter.fit(first).map_err(stopped)?;
     let (mut now, rounding) = (Time(0), options.rounding());
-    if table.has_default_of_now() {
+    if table.has_default_of_now() || loads.can_go_back() {
         now = Time(current_time(&mut cluster.client(0)).await?);
-        // A run that can load nothing must not settle the load's time.
+        // A run that can load nothing must neither settle the load's time, nor bar the last release.
         send::signed(&table, &first.rows, 0, Some(now), rounding).map_err(stopped)?;
     }
     let signed_at = |row, time| send::signed(&table, &first.rows.slice(row, 1), 0, Some(time), rounding);
@@ -146,7 +149,6 @@ async fn load(
              file, its first rows would be doubled. To load all of it even so, give it a --label"
         );
     }
-    let needs_one_time = time::has_retractions(input, &table, options, &first_row.given, now).map_err(stopped)?;
     let likenesses = match gives_key {
         true => Likenesses::default(),
         false => Likenesses::of(input, &table, options, loads.label, loads.fragments(input).await?)?,
@@ -154,6 +156,10 @@ async fn load(
     loads.begin(file, &load, likenesses, emptied).await?;
     let sent = loads.sent_before_stop(file, &load).await?;
     let sent = loads.sent_before_alter(cluster, file, &first_row, &load, sent).await?;
+    let outdated = time::outdated_rows(&mut cluster.client(0), &load.name, &table, &first_row.given, sent).await?;
+    let needs_one_time =
+        time::has_retractions(input, &table, options, &first_row.given, now, outdated).map_err(stopped)?;
+    loads.bar_last_release(file, &first_row, &load).await?;
     let parts = read::without_first(sent.before, Box::new(std::iter::once(Ok(first)).chain(fitter.fit_all(parts))));
     let now = time::of_load(cluster, &load.name, &table, needs_one_time).await?;
     let conversion = Conversion { table: &table, given: Some(&first_row.given), now, rounding, last_batch: None };

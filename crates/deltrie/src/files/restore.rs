@@ -61,6 +61,17 @@ pub struct Restored {
     flawed: Vec<String>,
 }
 
+/// A cluster would read the definitions of a later version by its own rules.
+pub fn require_version(saved: Option<Version>, own: Version) -> Result<()> {
+    match saved.filter(|saved| *saved > own) {
+        Some(saved) => anyhow::bail!(
+            "it was saved at version {saved}, and this cluster is at version {own}, so nothing was restored. Upgrade \
+             all its nodes first"
+        ),
+        None => Ok(()),
+    }
+}
+
 /// Views and indexes come last, since building one is quicker than keeping it up to date through the load.
 pub async fn restore(cluster: &Cluster, contents: Contents<'_>) -> Result<Restored> {
     let Contents { relations, version, numbers, identity, ref source } = contents;

@@ -47,6 +47,10 @@ impl Remote {
         let others = status.up().map(|node| &node.address).filter(|&address| *address != self.at);
         Cluster::new(&Vec::from_iter([&self.at].into_iter().chain(others).cloned()), login)
     }
+
+    pub async fn version(&self) -> Result<repr::Version> {
+        Ok(repr::Version(Status::fetch(&self.at, self.login()?.as_ref()).await?.version))
+    }
 }
 
 /// The way in of the user that a cluster starts with.

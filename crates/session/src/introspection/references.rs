@@ -203,6 +203,8 @@ pub fn format_type(context: &Context, oid: i32, modifier: Option<i32>) -> Option
                 sql::Spelling::InFull => format!("public.{own}"),
             }
         }
+        // Without the quotes it would be `bit(1)`.
+        (Some(..0), &Type::BIT) => "\"bit\"".to_owned(),
         (Some(_), &Type::BPCHAR) => postgres.name().to_owned(),
         _ => name.to_owned(),
     };

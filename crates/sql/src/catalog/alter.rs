@@ -462,6 +462,7 @@ impl Draft<'_> {
         let gains_default = matches!(action, ColumnAction::SetType { data_type, .. }
             if self.has_default_of_its_type(&TableColumn { data_type: data_type.clone(), ..column.clone() }));
         let typed_default = self.typed_default(&column).filter(|it| it != "NULL" || type_has_default || !gains_default);
+        let former_default = column.default.clone();
         let new = &mut self.table.columns[position];
         match (action, sequence) {
             (
@@ -516,6 +517,10 @@ impl Draft<'_> {
             }
             (ColumnAction::DropIdentity { if_exists: true }, None) => {}
             (_, None) => return wrong("is not an identity column"),
+        }
+        if matches!(action, ColumnAction::SetDefault(_)) && self.catalog.version() >= repr::Version::SECOND {
+            let new = &mut self.table.columns[position];
+            new.had_other_default |= new.default != former_default && (former_default.is_some() || type_has_default);
         }
         Ok(())
     }

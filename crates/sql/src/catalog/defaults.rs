@@ -32,7 +32,7 @@ impl Relation {
         session: &Session,
         now: Option<Time>,
     ) -> Result<RecordBatch> {
-        self.require_whole_retractions(&rows, Scalar::is_volatile)?;
+        self.require_whole_retractions(&rows, Self::default_varies_by_row)?;
         let mut defaults = Vec::new();
         for (position, (field, rule)) in self.schema.fields().iter().zip(&self.rules).enumerate() {
             if rule.default.as_ref().is_some_and(Scalar::is_volatile) && rows.column_by_name(field.name()).is_none() {
@@ -50,6 +50,7 @@ impl Relation {
     /// positions of those. They say nothing of whether two batches are the same.
     pub fn with_added_columns(&self, rows: RecordBatch, now: Time) -> Result<(RecordBatch, Vec<usize>)> {
         let super::Form::Table(table) = &self.form else { return Ok((rows, Vec::new())) };
+        self.require_whole_retractions(&rows, Self::default_varies)?;
         let varies = |default: &&Scalar| (default.uses_now() || default.is_volatile()) && !default.has_effects();
         let lacking =
             table.columns.iter().enumerate().filter(|(_, it)| it.is_added && rows.column_by_name(&it.name).is_none());
@@ -58,7 +59,6 @@ impl Relation {
         if lacking.is_empty() {
             return Ok((rows, Vec::new()));
         }
-        self.require_whole_retractions(&rows, |default| varies(&default))?;
         let at_time = |&(position, default): &(usize, &Scalar)| (position, default.at_time(&build::instant(now)));
         let filled = self.with_columns(rows, Planning::Statement.run(|| Ok(lacking.iter().map(at_time).collect()))?)?;
         Ok((filled, lacking.into_iter().map(|(position, _)| position).collect()))

@@ -33,6 +33,9 @@ pub struct TableColumn {
     /// Whether `ALTER TABLE` has added it, so that older producers don't know it.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_added: bool,
+    /// Whether its default has been altered, so that writers which left it out may have got another.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub had_other_default: bool,
     /// Only in a statement. The catalog has the sequence say which column it goes with.
     #[serde(skip)]
     pub generator: Option<Generator>,
@@ -184,7 +187,12 @@ impl TableColumn {
             _ => String::new(),
         };
         let added = if self.is_added { " ADDED LATER" } else { "" };
-        format!("{} {}{not_null}{default}{generated}{identity}{sequence}{added}", spelled(&self.name), self.data_type)
+        let altered = if self.had_other_default { " HAD OTHER DEFAULT" } else { "" };
+        format!(
+            "{} {}{not_null}{default}{generated}{identity}{sequence}{added}{altered}",
+            spelled(&self.name),
+            self.data_type
+        )
     }
 }
 

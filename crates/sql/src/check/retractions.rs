@@ -1,7 +1,7 @@
 //! No retraction is taken that would miss its row because a default has stood in for one of its values.
 //!
-//! A default that differs in each row never matches. One that differs only in time matches the rows of the same write, if all
-//! of that has one time, as a transaction or a load does.
+//! A default that differs in each row never matches. One that differs only in time, or has been altered, matches the rows of the same
+//! write, if all of that has one time, as a transaction or a load does.
 
 use std::collections::HashMap;
 
@@ -16,10 +16,8 @@ use crate::{DIFF, Error, Kind, Relation, Result, SqlState};
 
 impl Relation {
     /// Fails if `rows` have a retraction that lacks a column which tells rows apart, and whose default `varies`.
-    pub(crate) fn require_whole_retractions(&self, rows: &RecordBatch, varies: impl Fn(&Scalar) -> bool) -> Result<()> {
+    pub(crate) fn require_whole_retractions(&self, rows: &RecordBatch, varies: fn(&Self, usize) -> bool) -> Result<()> {
         let Some(counts) = rows.column_by_name(DIFF) else { return Ok(()) };
-        // A key from a sequence has a rule of its own.
-        let varies = |default: &Scalar| varies(default) && (self.kind == Kind::Table || !default.has_effects());
         let Some(column) = self.made_up_column(|name| rows.column_by_name(name).is_some(), varies) else {
             return Ok(());
         };
@@ -30,8 +28,20 @@ impl Relation {
         }
     }
 
-    fn made_up_column(&self, is_given: impl Fn(&str) -> bool, varies: impl Fn(&Scalar) -> bool) -> Option<usize> {
-        let mut varying = (0..self.rules.len()).filter(|&at| self.rules[at].default.as_ref().is_some_and(&varies));
+    /// A key from a sequence has a rule of its own.
+    pub(crate) fn default_varies_by_row(&self, position: usize) -> bool {
+        let varies = |default: &Scalar| default.is_volatile() && (self.kind == Kind::Table || !default.has_effects());
+        self.rules[position].default.as_ref().is_some_and(varies)
+    }
+
+    pub(crate) fn default_varies(&self, position: usize) -> bool {
+        self.default_varies_by_row(position)
+            || self.rules[position].default.as_ref().is_some_and(Scalar::uses_now)
+            || matches!(&self.form, Form::Table(table) if table.columns[position].had_other_default)
+    }
+
+    fn made_up_column(&self, is_given: impl Fn(&str) -> bool, varies: fn(&Self, usize) -> bool) -> Option<usize> {
+        let mut varying = (0..self.rules.len()).filter(|&at| varies(self, at));
         varying.find(|&at| !is_given(self.schema.field(at).name()) && self.tells_rows_apart(at))
     }
 
@@ -52,7 +62,7 @@ impl Relation {
     }
 }
 
-/// Checks that a write which leaves a column to a default of `now()` retracts only rows of its own.
+/// Checks that a write which leaves a column to a default that varies retracts only rows of its own.
 ///
 /// It takes the signed batches twice, so that it need keep only the retractions.
 pub struct OwnRetractions<'a> {
@@ -68,7 +78,7 @@ impl<'a> OwnRetractions<'a> {
 
     /// None if there is nothing to check in a write with the given columns.
     pub fn of(table: &'a Relation, is_given: impl Fn(&str) -> bool) -> Option<Self> {
-        let column = is_given(DIFF).then(|| table.made_up_column(&is_given, Scalar::uses_now))??;
+        let column = is_given(DIFF).then(|| table.made_up_column(&is_given, Relation::default_varies))??;
         Some(Self { table, column, counts: HashMap::new() })
     }
 

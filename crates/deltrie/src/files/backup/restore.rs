@@ -14,7 +14,7 @@ use super::rows::Tables;
 use crate::files::restore::{Contents, Source, restore, set_numbers};
 use crate::files::{Definition, definitions, progress_bar, separate_loads};
 use crate::output::{remark, say};
-use crate::remote::{Remote, Status};
+use crate::remote::Remote;
 
 const PIECES_CHECKED_AT_ONCE: usize = 16;
 
@@ -42,7 +42,8 @@ pub async fn run(Arguments { location, time, remote }: Arguments) -> Result<()> 
     let cluster = remote.cluster().await?;
     let mut client = cluster.client(0);
     require_administer(&mut client).await?;
-    let own_version = repr::Version(Status::fetch(&remote.at, remote.login()?.as_ref()).await?.version);
+    let own_version = remote.version().await?;
+    crate::files::restore::require_version(version, own_version)?;
     let is_foreign = |present: &Definition| relations.iter().all(|relation| relation.name != present.name);
     if let Some(Definition { name, .. }) = definitions(&mut client).await?.into_iter().find(is_foreign) {
         bail!("the cluster is not empty, as it has \"{name}\", so nothing was restored");

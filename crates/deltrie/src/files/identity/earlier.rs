@@ -15,11 +15,11 @@ use gateway::text::{Column, Dialect, Reader};
 use sql::{SqlType, quote_identifier, quote_literal};
 use xxhash_rust::xxh3::xxh3_128;
 
-use super::{File, FirstRow, Loads};
+use super::{File, FirstRow, Load, Loads, RESTORED};
 use crate::files::load::retracts;
 use crate::files::read::text_field;
 use crate::files::restore::is_held_back;
-use crate::files::send::load_of;
+use crate::files::send::{first_producer, load_of};
 use crate::files::{Format, signed_rows};
 
 /// So many columns may have been added since.
@@ -56,6 +56,23 @@ impl Loads<'_> {
             }
         }
         self.find_by_stored_row(file, first).await.context("cannot tell whether an earlier release has loaded it")
+    }
+
+    /// Whether the cluster may yet go back to format 3. A node that has not joined gives no version.
+    pub fn can_go_back(&self) -> bool {
+        self.version == repr::Version::FIRST
+    }
+
+    /// Has format 3 refuse the file, and not double it. That release finds a load of its own, which it can't compare.
+    pub async fn bar_last_release(&mut self, file: &File, first: &FirstRow, load: &Load) -> Result<()> {
+        if self.can_go_back()
+            && load.number.is_some()
+            && let Some(name) = self.third_name(file, first.signed.columns())
+        {
+            self.client.restore_producers(&[(first_producer(&name).as_str(), RESTORED)].into(), true).await?;
+            self.taken.insert(name);
+        }
+        Ok(())
     }
 
     /// The columns that the file lacks may have got other values then, from an older default. Fails if no load is

@@ -36,8 +36,10 @@ impl Loads<'_> {
         if used.value == Some(own) {
             return Ok(sent);
         }
-        let saved = saved_batches(&mut self.client, &load.name).await?;
-        if saved > sent.batches {
+        // The other run's batches can still arrive until this one has taken over its producer.
+        while let saved = saved_batches(&mut self.client, &load.name).await?
+            && saved > sent.batches
+        {
             let Some(id) = used.value else { return Ok(sent) };
             let Some(former) = self.stored_definition(id).await?.and_then(|it| it.table().ok()) else {
                 return Ok(sent);

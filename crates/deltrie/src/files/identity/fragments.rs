@@ -1,7 +1,7 @@
 //! Tells that a file has the rows of one that could not be read to its end, in whatever order and among however many others.
 //!
-//! What was read of such a file is a *fragment*. The cluster keeps a sample of its rows until its load is finished, and each
-//! new file is searched for those.
+//! What was read of such a file is a *fragment*. The cluster keeps a sample of its rows until its load is finished or a label has
+//! replaced it, and each new file is searched for those.
 
 use std::collections::BTreeMap;
 
@@ -43,6 +43,8 @@ pub struct Fragment {
     pub load: u64,
     /// The mark which says that it no longer counts.
     pub end: String,
+    /// Whether it has no label, and this run has one.
+    pub is_overruled: bool,
     /// What the file that is being searched has not shown yet.
     missing: Sample,
 }
@@ -60,19 +62,27 @@ impl Fragment {
 }
 
 impl Loads<'_> {
-    /// Those that still count, with this label and partition.
+    /// Those that still count in this partition, with this label or none.
     pub async fn fragments(&mut self, input: &Input) -> Result<Vec<Fragment>> {
+        let mut fragments = self.fragments_labelled("", input).await?;
+        if !self.label.is_empty() {
+            fragments.extend(self.fragments_labelled(self.label, input).await?);
+        }
+        Ok(fragments)
+    }
+
+    async fn fragments_labelled(&mut self, label: &str, input: &Input) -> Result<Vec<Fragment>> {
         let mut fragments = Vec::new();
         for index in 0.. {
-            let id @ 1.. = self.client.last_saved(&self.mark_of_fragment(input, index)).await? else { break };
-            let end = self.table.mark(&format!("{SKETCH}fragment {:016x} {index} end", seed(self.label, input)));
+            let id @ 1.. = self.client.last_saved(&self.mark_of_fragment(label, input, index)).await? else { break };
+            let end = self.table.mark(&format!("{SKETCH}fragment {:016x} {index} end", seed(label, input)));
             let only_asking = self.record_of_fragment(id).chain([end.clone()]).map(|mark| (mark, 0)).collect();
             let found = set_numbers(&mut self.client, &only_asking, true).await?;
             let number = |mark: String| found.get(&mark).map(|(number, _)| *number).filter(|number| *number > 0);
             let mut record = self.record_of_fragment(id).filter_map(number);
             if let (None, Some(load)) = (number(end.clone()), record.next()) {
                 let missing = Sample(record.map(|number| (number >> COUNT_BITS, number & MAX_COUNT)).collect());
-                fragments.push(Fragment { load, end, missing });
+                fragments.push(Fragment { load, end, is_overruled: label != self.label, missing });
             }
         }
         Ok(fragments)
@@ -86,7 +96,7 @@ impl Loads<'_> {
         let marks = self.record_of_fragment(id).zip(record).collect();
         set_numbers(&mut self.client, &marks, true).await?;
         for index in 0.. {
-            let mark = self.mark_of_fragment(input, index);
+            let mark = self.mark_of_fragment(self.label, input, index);
             set_numbers(&mut self.client, &[(mark.clone(), id)].into(), true).await?;
             if self.client.last_saved(&mark).await? == id {
                 break;
@@ -95,8 +105,8 @@ impl Loads<'_> {
         Ok(())
     }
 
-    fn mark_of_fragment(&self, input: &Input, index: u64) -> String {
-        self.table.mark(&format!("{SKETCH}fragment {:016x} {index}", seed(self.label, input)))
+    fn mark_of_fragment(&self, label: &str, input: &Input, index: u64) -> String {
+        self.table.mark(&format!("{SKETCH}fragment {:016x} {index}", seed(label, input)))
     }
 
     fn record_of_fragment(&self, id: u64) -> impl Iterator<Item = String> {

@@ -12,7 +12,7 @@ use sql::Relation;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed, xxh3_128};
 
 use super::fragments::{Fragment, Sample};
-use super::shapes::{Contents, Shapes};
+use super::shapes::{Contents, Shape};
 use super::shingles::Shingles;
 use super::sketch::Sketch;
 use super::{as_printable, partition, seed, values};
@@ -45,12 +45,12 @@ pub struct Likenesses {
     /// Any one of these shows that two files are related.
     pub(super) exact: Vec<Likeness>,
     pub(super) sketch: Option<Sketch>,
-    pub(super) shapes: Shapes,
+    pub(super) shape: Shape,
     pub(super) contents: Contents,
     /// Of the rows that were read, if the file could not be read to its end.
     pub(super) fragment: Option<Sample>,
-    /// The earlier fragments that the file has.
-    pub(super) contained: Vec<Fragment>,
+    /// The earlier ones, for which the file has been searched.
+    pub(super) fragments: Vec<Fragment>,
 }
 
 impl Likenesses {
@@ -81,9 +81,9 @@ impl Likenesses {
                 (end, is_whole) = (None, false);
                 break;
             };
-            for RowHashes { alone: hash, ordered, placed } in row_hashes(&rows, table, &options, &mut column_sums)? {
+            for RowHashes { alone: hash, ordered, named } in row_hashes(&rows, table, &options, &mut column_sums)? {
                 sampled += 1;
-                sketch.add_row(ordered, placed);
+                sketch.add_row(hash, named, ordered);
                 sample.add_row(ordered);
                 fragments.iter_mut().for_each(|fragment| fragment.see_row(ordered));
                 sum_of_rows = sum_of_rows.wrapping_add(ordered);
@@ -92,7 +92,7 @@ impl Likenesses {
                 }
                 if sampled <= SHORT_FILE_ROWS {
                     short.add_row(hash);
-                    *first_rows.entry(placed).or_insert(0) += 1;
+                    *first_rows.entry(named).or_insert(0) += 1;
                 }
             }
             if end.is_none() {
@@ -128,6 +128,7 @@ impl Likenesses {
                 }
             }));
         }
+        let shape = Shape::of(table, |at| column_sums[at] != 0);
         let whole = |kind: &str, sum: u64| xxh3_64_with_seed(format!("{kind} {sampled} {sum}").as_bytes(), seed);
         let columns = column_sums.into_iter().filter(|sum| *sum != 0 && sampled >= SHORT_SHINGLE_ROWS);
         let mut contents = Contents { rows: None, columns: columns.map(|sum| whole("column", sum)).collect() };
@@ -138,14 +139,13 @@ impl Likenesses {
             likenesses.push(Likeness { series: format!("rows {hash:032x}"), complaint, is_marked: true });
             contents.rows = Some(whole("rows", sum_of_rows));
         }
-        fragments.retain(Fragment::is_mostly_seen);
         Ok(Self {
             exact: likenesses,
             sketch: (sampled >= SHINGLE_ROWS).then_some(sketch),
-            shapes: Shapes::of(table),
+            shape,
             contents,
             fragment: (!is_whole && sampled > 0).then_some(sample),
-            contained: fragments,
+            fragments,
         })
     }
 }
@@ -162,8 +162,8 @@ struct RowHashes {
     alone: u64,
     /// Of the values in the order of the table's columns.
     ordered: u64,
-    /// Of each value with its column's position in the table.
-    placed: u64,
+    /// Of each value with its column's name in the table.
+    named: u64,
 }
 
 /// Also adds the hash of each value to the sum for its column of the table.
@@ -175,8 +175,9 @@ fn row_hashes(rows: &RecordBatch, table: &Relation, options: &Options, sums: &mu
     let mut columns = Vec::from_iter(columns.map(|(name, values)| (position_of(&targets, name), values)));
     columns.sort_by_key(|(target, _)| *target);
     for (target, values) in columns {
+        let name = target.map_or(0, |at| xxh3_64(targets.field(at).name().as_bytes()));
         let column = [as_printable(values)?];
-        for (row, RowHashes { alone, ordered, placed }) in hashes.iter_mut().enumerate() {
+        for (row, RowHashes { alone, ordered, named }) in hashes.iter_mut().enumerate() {
             text.clear();
             dialect.put_row(&column, row, 0, &mut scratch, &mut text);
             // A NULL is an empty line. It must not count, since a part may have nothing else in its column.
@@ -187,7 +188,7 @@ fn row_hashes(rows: &RecordBatch, table: &Relation, options: &Options, sums: &mu
             *alone = alone.wrapping_add(value);
             if let Some(at) = target {
                 *ordered = xxh3_64_with_seed(&value.to_le_bytes(), *ordered);
-                *placed = placed.wrapping_add(xxh3_64_with_seed(&value.to_le_bytes(), at as u64));
+                *named = named.wrapping_add(xxh3_64_with_seed(&value.to_le_bytes(), name));
                 sums[at] = sums[at].wrapping_add(value);
             }
         }

@@ -1,43 +1,44 @@
 //! Knows a file's rows again after their table has lost a column.
 //!
-//! A table's *shape* is a hash of its columns' names, in order. While that only grows, a value is known by its column's
-//! position. Afterwards only the order of a row's values is left, and the file may have lost a column too.
+//! A file's *shape* is the list of the columns that it fills. While the table has those, in that order, a value is known by its
+//! column's name. Afterwards only the order of a row's values is left, and the file may have lost a column too.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
 use sql::Relation;
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Loads, SKETCH};
 use crate::files::restore::set_numbers;
 
-/// A mark's number has a shape, and in so many lower bits how many columns its file had.
+/// A shape's id is a hash, and in so many lower bits the number of its columns.
 const WIDTH_BITS: u32 = 16;
 /// So many of a file's columns get marks. Half as many are looked up, since some may have been dropped.
 const MARKED_COLUMNS: usize = 64;
 
-/// A table's shape, after those that it had before each of its last columns was added.
+/// Hashes of columns' names, in the table's order.
 #[derive(Default)]
-pub struct Shapes(Vec<u64>);
+pub struct Shape {
+    filled: Vec<u64>,
+    all: Vec<u64>,
+}
 
-impl Shapes {
-    pub fn of(table: &Relation) -> Self {
-        let hashes = table.schema.fields().iter().scan(0, |hash, field| {
-            *hash = xxh3_64_with_seed(field.name().as_bytes(), *hash);
-            Some(*hash >> (WIDTH_BITS + 1) | 1)
-        });
-        Self(hashes.collect())
+impl Shape {
+    pub fn of(table: &Relation, is_filled: impl Fn(usize) -> bool) -> Self {
+        let all =
+            Vec::from_iter(table.signed_schema().fields().iter().map(|it| xxh3_64(it.name().as_bytes()) >> 1 | 1));
+        Self { filled: (0..all.len()).filter(|&at| is_filled(at)).map(|at| all[at]).collect(), all }
     }
 
-    pub fn present(&self) -> u64 {
-        self.0.last().copied().unwrap_or(1)
+    pub fn id(&self) -> u64 {
+        let hash = xxh3_64(format!("{:?}", self.filled).as_bytes()) >> (WIDTH_BITS + 1) | 1;
+        hash << WIDTH_BITS | self.filled.len() as u64
     }
+}
 
-    /// Whether a column has been dropped or renamed since the table had `shape`.
-    pub fn is_former(&self, shape: u64) -> bool {
-        !self.0.contains(&shape)
-    }
+fn width_of(id: u64) -> u64 {
+    id % (1 << WIDTH_BITS)
 }
 
 /// Hashes of a whole file that don't depend on the order of its rows.
@@ -50,24 +51,44 @@ pub struct Contents {
 }
 
 impl Loads<'_> {
-    /// Whether a file with these `contents`, or with more columns beside them, was loaded while the table had a former shape.
-    /// Adds the `marks` by which later files find this one.
+    /// Whether a column of the shape with this `id` has been dropped, renamed or moved.
+    pub(super) async fn is_former(&mut self, id: u64, own: &Shape) -> Result<bool> {
+        if id == own.id() {
+            return Ok(false);
+        }
+        let only_asking = self.marks_of_shape(id).map(|mark| (mark, 0)).collect();
+        let found = set_numbers(&mut self.client, &only_asking, true).await?;
+        let (mut names, mut all) = (self.marks_of_shape(id).filter_map(|mark| found.get(&mark)), own.all.iter());
+        Ok(!names.all(|(name, _)| all.any(|other| other == name)))
+    }
+
+    /// Whether a file of a former shape was loaded with these `contents`, or with more columns beside them. Adds the `marks`
+    /// by which later files find this one.
     pub(super) async fn had_in_former_shape(
         &mut self,
         Contents { rows, columns }: &Contents,
-        shapes: &Shapes,
+        shape: &Shape,
         marks: &mut BTreeMap<String, u64>,
     ) -> Result<bool> {
-        let (table, width) = (self.table, columns.len() as u64);
+        let (table, own_id) = (self.table, shape.id());
         let mark_of = |hash: &u64| table.mark(&format!("{SKETCH}whole {hash:016x}"));
         let own = rows.iter().chain(columns.iter().take(MARKED_COLUMNS)).map(mark_of);
         let found = set_numbers(&mut self.client, &own.clone().map(|mark| (mark, 0)).collect(), true).await?;
-        marks.extend(own.map(|mark| (mark, shapes.present() << WIDTH_BITS | width)));
+        marks.extend(own.map(|mark| (mark, own_id)));
+        marks.extend(self.marks_of_shape(own_id).zip(shape.filled.clone()));
 
-        let number = |hash| found.get(&mark_of(hash)).map(|(number, _)| *number).filter(|number| *number > 0);
-        let is_former = |number: u64| shapes.is_former(number >> WIDTH_BITS);
-        let was_wider = |number: u64| is_former(number) && number % (1 << WIDTH_BITS) > width;
-        let columns: Option<Vec<_>> = columns.iter().take(MARKED_COLUMNS / 2).map(number).collect();
-        Ok(rows.iter().filter_map(number).any(is_former) || columns.is_some_and(|all| all.into_iter().any(was_wider)))
+        let id_of = |hash| found.get(&mark_of(hash)).map(|(id, _)| *id).filter(|id| *id > 0);
+        let of_columns: Option<Vec<_>> = columns.iter().take(MARKED_COLUMNS / 2).map(id_of).collect();
+        let wider = of_columns.into_iter().flatten().filter(|id| width_of(*id) > width_of(own_id));
+        for id in BTreeSet::from_iter(rows.iter().filter_map(id_of).chain(wider)) {
+            if self.is_former(id, shape).await? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    fn marks_of_shape(&self, id: u64) -> impl Iterator<Item = String> {
+        (0..width_of(id)).map(move |at| self.table.mark(&format!("{SKETCH}shape {id:016x} {at}")))
     }
 }

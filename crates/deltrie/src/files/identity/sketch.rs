@@ -5,7 +5,7 @@
 //! files apart: if both draw their rows by chance from the same few, they agree in at most a sixth of the buckets.
 //!
 //! The cluster keeps four bits of each bucket, in the numbers of marks. A few whole buckets have marks that lead to those.
-//! It keeps them twice: with the positions of the row's columns, and without, for when the table has lost its [shape](super::shapes).
+//! It keeps them twice: with the names of the row's columns, and with only their order, for when the table has lost the file's [shape](super::shapes).
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -13,7 +13,7 @@ use anyhow::Result;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::Loads;
-use super::shapes::Shapes;
+use super::shapes::Shape;
 use crate::files::restore::set_numbers;
 
 /// Begins the names of a sketch's marks. A restore keeps their numbers.
@@ -29,11 +29,19 @@ const CHANCE_AGREEMENT: f64 = 0.22;
 /// By so many standard deviations an agreement must exceed that. A long file must then share about three rows in five.
 const DEVIATIONS: f64 = 5.5;
 
+/// What makes two rows the same.
+#[derive(Clone, Copy)]
+enum By {
+    Values,
+    Names,
+    Order,
+}
+
 pub struct Sketch {
     /// Files with other seeds are not compared.
     seed: u64,
-    /// The least hash in each bucket, its count, and the sum of those rows' hashes with their columns.
-    least: [Option<[u64; 3]>; BUCKETS],
+    /// The least hash in each bucket, its count, and the sums of those rows' hashes by name and by order.
+    least: [Option<[u64; 4]>; BUCKETS],
 }
 
 impl Sketch {
@@ -41,26 +49,32 @@ impl Sketch {
         Self { seed, least: [None; BUCKETS] }
     }
 
-    /// `hash` is of the row's values in order, and `placed` of each with its column.
-    pub fn add_row(&mut self, hash: u64, placed: u64) {
+    /// `hash` is of the row's values alone.
+    pub fn add_row(&mut self, hash: u64, named: u64, ordered: u64) {
         match &mut self.least[(hash % BUCKETS as u64) as usize] {
             Some([least, ..]) if *least < hash => {}
-            Some([least, count, sum]) if *least == hash => (*count, *sum) = (*count + 1, sum.wrapping_add(placed)),
-            bucket => *bucket = Some([hash, 1, placed]),
+            Some([least, sums @ ..]) if *least == hash => {
+                sums.iter_mut().zip([1, named, ordered]).for_each(|(sum, more)| *sum = sum.wrapping_add(more));
+            }
+            bucket => *bucket = Some([hash, 1, named, ordered]),
         }
     }
 
-    fn buckets(&self, is_placed: bool) -> [Option<u64>; BUCKETS] {
-        let hash = |[row, count, placed]: [u64; 3]| {
-            let numbers = [row, count, if is_placed { placed } else { 0 }];
-            xxh3_64_with_seed(numbers.map(u64::to_le_bytes).as_flattened(), self.seed)
+    fn buckets(&self, by: By) -> [Option<u64>; BUCKETS] {
+        let hash = |[row, count, named, ordered]: [u64; 4]| {
+            let row = match by {
+                By::Values => row,
+                By::Names => named,
+                By::Order => ordered,
+            };
+            xxh3_64_with_seed([row, count].map(u64::to_le_bytes).as_flattened(), self.seed)
         };
         self.least.map(|bucket| bucket.map(hash))
     }
 
     /// Each begins with a set bit, since no mark has the number 0. Only an empty bucket's bits are all clear.
-    fn words(&self, is_placed: bool) -> Vec<u64> {
-        let bits = self.buckets(is_placed).map(|bucket| bucket.map_or(0, |hash| 1 + hash % ((1 << BITS) - 1)));
+    fn words(&self, by: By) -> Vec<u64> {
+        let bits = self.buckets(by).map(|bucket| bucket.map_or(0, |hash| 1 + hash % ((1 << BITS) - 1)));
         bits.chunks(BUCKETS_A_WORD).map(|some| some.iter().fold(1, |word, bits| word << BITS | bits)).collect()
     }
 }
@@ -79,17 +93,20 @@ impl Loads<'_> {
     pub(super) async fn loads_like(
         &mut self,
         sketch: &Sketch,
-        shapes: &Shapes,
+        shape: &Shape,
         own: u64,
         marks: &mut BTreeMap<String, u64>,
     ) -> Result<Vec<u64>> {
         let table = self.table;
         let record_of = |id: u64| (0..2 + 2 * WORDS).map(move |at| table.mark(&format!("{SKETCH}{id:016x} {at}")));
-        let record = [vec![own, shapes.present()], sketch.words(true), sketch.words(false)].concat();
+        let record = [vec![own, shape.id()], sketch.words(By::Names), sketch.words(By::Order)].concat();
         let own_id = xxh3_64(format!("{record:?}").as_bytes()) >> 1 | 1;
 
-        let leads =
-            sketch.buckets(false).into_iter().flatten().map(|hash| (table.mark(&format!("{SKETCH}of {hash:016x}")), 0));
+        let leads = sketch
+            .buckets(By::Values)
+            .into_iter()
+            .flatten()
+            .map(|hash| (table.mark(&format!("{SKETCH}of {hash:016x}")), 0));
         let leads = set_numbers(&mut self.client, &leads.collect(), true).await?;
         let ids = BTreeSet::from_iter(leads.values().map(|(id, _)| *id).filter(|id| *id > 0));
         if !ids.contains(&own_id) {
@@ -102,11 +119,14 @@ impl Loads<'_> {
         let found = set_numbers(&mut self.client, &only_asking, true).await?;
         let number = |mark| found.get(&mark).map_or(0, |(number, _)| *number);
         let others = ids.into_iter().map(|id| Vec::from_iter(record_of(id).map(number)));
-        let is_alike = |other: &Vec<u64>| {
-            let first = if shapes.is_former(other[1]) { 2 + WORDS } else { 2 };
-            are_alike(&other[first..][..WORDS], &record[first..][..WORDS])
-        };
-        Ok(others.filter(is_alike).map(|other| other[0]).collect())
+        let mut alike = Vec::new();
+        for other in others {
+            let agrees = |first: usize| are_alike(&other[first..][..WORDS], &record[first..][..WORDS]);
+            if agrees(2) || agrees(2 + WORDS) && self.is_former(other[1], shape).await? {
+                alike.push(other[0]);
+            }
+        }
+        Ok(alike)
     }
 }
 
@@ -120,8 +140,8 @@ mod tests {
 
     fn words(rows: impl Iterator<Item = u64>, seed: u64) -> Vec<u64> {
         let mut sketch = Sketch::with_seed(0);
-        rows.for_each(|row| sketch.add_row(hash(row, seed), 0));
-        sketch.words(false)
+        rows.for_each(|row| sketch.add_row(hash(row, seed), 0, 0));
+        sketch.words(By::Values)
     }
 
     #[test]

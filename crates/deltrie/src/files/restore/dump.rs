@@ -13,8 +13,9 @@ use crate::files::{Definition, Manifest};
 use crate::output::{remark, say};
 
 /// Restores the dump in `dir`.
-pub async fn run(cluster: &Cluster, dir: &Path, label: &str) -> Result<()> {
+pub async fn run(cluster: &Cluster, own_version: repr::Version, dir: &Path, label: &str) -> Result<()> {
     let Manifest { relations, time, version, checksums, producers, lacks, .. } = manifest(dir)?;
+    super::require_version(version, own_version)?;
     for file in relations.iter().flat_map(|relation| &relation.files).chain(checksums.keys()) {
         let path = dir.join(file);
         let real = path.canonicalize().with_context(|| format!("cannot read {}", path.display()))?;

@@ -14,7 +14,7 @@ use crate::types::serial_type;
 use crate::{Error, Result, SqlState};
 
 /// The words that start a column's next clause, and so end its `DEFAULT`.
-const COLUMN_CLAUSES: [&str; 13] = [
+const COLUMN_CLAUSES: [&str; 14] = [
     "constraint",
     "not null",
     "null",
@@ -28,6 +28,7 @@ const COLUMN_CLAUSES: [&str; 13] = [
     "owns sequence",
     "owns no sequence",
     "added later",
+    "had other default",
 ];
 const BYTEWISE_COLLATIONS: [&str; 5] = ["C", "POSIX", "default", "ucs_basic", "C.UTF-8"];
 
@@ -181,6 +182,8 @@ pub fn column(cursor: &mut Cursor, table: &mut Table) -> Result<()> {
             column.generator = Some(Generator::Disowned);
         } else if cursor.eat("added later") {
             column.is_added = true;
+        } else if cursor.eat("had other default") {
+            column.had_other_default = true;
         } else if let Some(constraint) = constraint(cursor, name, Some(&column.name), table)? {
             table.constraints.push(constraint);
         } else {

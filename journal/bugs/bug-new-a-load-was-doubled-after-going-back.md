@@ -1,0 +1,13 @@
+# A load was doubled after going back
+
+**Found by:** a model that tested the operator's tools.
+
+**Showed as:** A file was loaded by the new command during an upgrade. After going back, a4d8d79 loaded it again.
+
+**Cause:** The new command left nothing under the name that a4d8d79 looks for.
+
+**Fix:** At the cluster's first version it leaves a mark there. a4d8d79 can't compare that with the file, and refuses it.
+
+**Test:** `tests/real_upgrade.py`. CI does not run that, as it needs the released program.
+
+**Cost:** a4d8d79 can't finish such a load. Later files of that table are checked as after a load of that release, by a scan.

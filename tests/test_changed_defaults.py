@@ -1,0 +1,43 @@
+"""A retraction that lacks a column whose default has been altered is refused, as it could miss its row."""
+
+import pyarrow as pa
+import pytest
+from harness import Producer, deltrie
+from random_ddl.trial import copy
+
+
+@pytest.mark.parametrize(("added", "change"), [("INT DEFAULT 5", "DROP DEFAULT"), ("INT", "SET DEFAULT 5")])
+def test_a_producer_needs_a_column_to_retract_once_its_default_has_changed(cluster, db, added, change):
+    db.execute("CREATE TABLE t (a BIGINT)")
+    with Producer(cluster[1], "t") as producer:
+        producer.write(1, {"a": [1, 2], "_diff": [1, 1]})
+        db.execute(f"ALTER TABLE t ADD c {added}")
+        producer.write(2, {"a": [1], "_diff": [-1]})
+        db.execute(f"ALTER TABLE t ALTER c {change}")
+        producer.write(3, {"a": [3], "_diff": [1]})
+        with pytest.raises(pa.ArrowException, match="a retraction needs"):
+            producer.write(4, {"a": [2], "_diff": [-1]})
+    assert db.execute("SELECT a, _diff FROM signed_rows('t') ORDER BY a").fetchall() == [(2, 1), (3, 1)]
+
+
+@pytest.mark.parametrize(("key", "default"), [("PRIMARY KEY", 6), ("", 5)])
+def test_a_default_that_is_the_same_or_outside_the_key_hinders_no_retraction(cluster, db, key, default):
+    db.execute(f"CREATE TABLE t (a BIGINT {key}, c INT DEFAULT 5)")
+    db.execute("INSERT INTO t VALUES (1)")
+    db.execute(f"ALTER TABLE t ALTER c SET DEFAULT {default}")
+    with Producer(cluster[1], "t") as producer:
+        producer.write(1, {"a": [1], "_diff": [-1]})
+    assert db.execute("SELECT * FROM signed_rows('t')").fetchall() == []
+
+
+@pytest.mark.parametrize("way", ["backup", "dump"])
+def test_a_copy_of_a_cluster_knows_that_a_default_has_changed(start_cluster, tmp_path, way):
+    old, new = (start_cluster(name, nodes=1, workers=1, flags=["--copies", 1])[0] for name in ("old", "new"))
+    old.sql("CREATE TABLE t (a INT, c INT DEFAULT 5); INSERT INTO t VALUES (1)")
+    old.sql("ALTER TABLE t ALTER c SET DEFAULT 6")
+    copy(way, old, new, tmp_path).check_returncode()
+    for first, is_refused in [(2, True), (1, False)]:
+        (tmp_path / "a.csv").write_text(f"a,_diff\n{first},1\n1,-1\n")
+        done = deltrie("load", tmp_path / "a.csv", "--table", "t", "--at", new.address)
+        assert done.returncode == ("a retraction needs" in done.stderr) == is_refused
+    assert new.sql("SELECT * FROM signed_rows('t')") == [(1, 5, 1)]
