@@ -16,8 +16,8 @@ def test_the_time_may_be_a_parameter(db, change):
     assert any(7 in row for row in db.cursor().stream("SUBSCRIBE t AFTER %s", [time]))
 
 
-@pytest.mark.parametrize("name", HIDING)
-def test_a_user_cannot_read_a_column_that_was_gone_before_its_grant(start_cluster, name):
+@pytest.mark.parametrize(("name", "query"), [("t", "t"), ("v", "v"), ("t", "(SELECT to_jsonb(t) FROM t)")])
+def test_a_user_cannot_read_a_column_that_was_gone_before_its_grant(start_cluster, name, query):
     node = start_cluster(nodes=1, workers=1, flags=["--copies", 1])[0]
     node.sql("CREATE USER ann PASSWORD 'p'; CREATE TABLE t (id INT, pay TEXT) WITH (retain = '1 hour')")
     node.sql(VIEW.format("id, pay"))
@@ -26,7 +26,7 @@ def test_a_user_cannot_read_a_column_that_was_gone_before_its_grant(start_cluste
         node.sql("INSERT INTO t VALUES (1, 'secret')")
         node.sql(HIDING[name])
         node.sql(f"GRANT SELECT ON {name} TO ann")
-        statement = f"COPY (SUBSCRIBE {name} AFTER {time}) TO STDOUT"
+        statement = f"COPY (SUBSCRIBE {query} AFTER {time}) TO STDOUT"
         with pytest.raises(psycopg.Error, match="has been dropped"), ann.cursor().copy(statement) as copy:
             for row in copy.rows():
-                assert "secret" not in row
+                assert "secret" not in str(row)

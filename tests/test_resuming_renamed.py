@@ -34,3 +34,26 @@ def test_a_resumed_subscriber_retracts_only_rows_that_it_has(cluster, db, change
             assert not resumed.through(now())
     except pa.ArrowException as error:
         assert "OUT_OF_RANGE" in str(error)
+
+
+@pytest.mark.parametrize("name", ["t", "u"])
+def test_a_subscriber_whose_rows_hold_a_name_retracts_only_rows_that_it_has(cluster, db, name):
+    db.execute("CREATE TABLE t (a INT) WITH (retain = '1 minute'); INSERT INTO t VALUES (1)")
+    query = "SELECT to_jsonb(x)::text FROM {} x".format
+
+    def now():
+        return db.execute("SELECT current_tick()").fetchone()[0]
+
+    try:
+        with Subscriber(cluster[0], query("t")) as first:
+            first.next()
+            if name != "t":
+                db.execute(f"ALTER TABLE t RENAME TO {name}")
+            db.execute(f"ALTER TABLE {name} RENAME a TO b")
+            first.through(now())
+        db.execute(f"DELETE FROM {name}")
+        with Subscriber(cluster[1], query(name), after=first.time) as resumed:
+            resumed.contents = first.contents
+            assert not resumed.through(now())
+    except pa.ArrowException as error:
+        assert "OUT_OF_RANGE" in str(error)

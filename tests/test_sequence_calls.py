@@ -154,6 +154,7 @@ def test_a_subquery_sets_a_sequence_only_if_an_earlier_operand_leaves_the_answer
         "SELECT setval('s', id) FROM t WHERE setval('r', id) > 0",
         "SELECT setval('s', n), setval('r', n) FROM generate_series(1, 50) n ORDER BY n DESC LIMIT 1",
         "SELECT * FROM (SELECT setval('s', max(id)), setval('r', 50) FROM t) q LIMIT 100",
+        "SELECT coalesce((SELECT setval('s', max(id)) FROM t), setval('s', 1, false)), setval('r', 50)",
     ],
 )
 def test_one_query_sets_several_sequences(db, query):

@@ -76,7 +76,6 @@ struct VersionRead {
 struct Meaning {
     scan: Arc<Scan>,
     named: Vec<Arc<Relation>>,
-    columns: usize,
 }
 
 /// A subscription that the node has begun.
@@ -143,7 +142,7 @@ impl Request {
     ) -> Result<(Following, BoxStream<'static, Result<Change>>)> {
         loop {
             let (meaning, names_at) = self.resolve().await?;
-            let Meaning { scan, named, .. } = meaning.clone();
+            let Meaning { scan, named } = meaning.clone();
             let contact = Some(self.contact.clone());
             let request = node::Subscribe { scan, named, start: self.start, merge: self.query.merge, contact };
             rights.versions.lock().clear();
@@ -196,8 +195,10 @@ impl Request {
         // Its grant may be newer than the drop.
         if self.frontend.access.require(&self.caller, sql::Rights::Read).is_err() {
             let left = self.bind(&catalog.named_as(Naming { versions_at: Time::MAX, ..naming }));
-            if !left.is_ok_and(|left| left.columns == meaning.columns) {
-                return Err(start_over(format!("a column that this query used at time {after} has been dropped")));
+            if !left.is_ok_and(|left| meaning.scan.is_same_query(catalog, &left.scan)) {
+                return Err(start_over(format!(
+                    "a column that this query used at time {after} has been dropped or changed"
+                )));
             }
         }
         let additions = meaning.named.iter().flat_map(|relation| catalog.narrow_subscribers(relation.lineage));
@@ -214,8 +215,7 @@ impl Request {
     fn bind(&self, catalog: &Arc<Catalog>) -> Result<Meaning> {
         let plan = self.session.prepare(catalog, &Statement::Subscribe(self.query.clone()), &self.parameter_types)?;
         let plan = if self.is_for_arrow { plan.for_arrow(&self.parameters)? } else { plan };
-        let (named, columns) = (plan.named().to_vec(), plan.schema().fields().len());
-        Ok(Meaning { scan: Arc::new(plan.subscription(&self.parameters)?), named, columns })
+        Ok(Meaning { scan: Arc::new(plan.subscription(&self.parameters)?), named: plan.named().to_vec() })
     }
 }
 
@@ -232,7 +232,7 @@ impl Following {
     /// `error`, with the relations whose values it may quote.
     fn marked(&self, error: Error) -> Error {
         if error.failed_view().is_none() {
-            let Meaning { scan, named, .. } = &self.meaning;
+            let Meaning { scan, named } = &self.meaning;
             let scanned = scan.relation().lineage;
             let is_behind_view = named.iter().all(|relation| relation.lineage != scanned);
             let is_of_names = [SqlState::UNDEFINED_TABLE, SqlState::UNDEFINED_COLUMN, SqlState::SNAPSHOT_TOO_OLD]
@@ -274,14 +274,20 @@ impl Following {
                 }
             })
         };
-        match is_same(Naming::at(time)).await? {
+        let mut naming = Naming::at(time);
+        let mut verdict = is_same(naming).await?;
+        // After a rename its client may resume by the new names, so changes of columns still matter.
+        if verdict.is_none() {
+            naming.relations_at = self.names_at;
+            verdict = is_same(naming).await?;
+        }
+        match verdict {
             Some(true) => return Ok(()),
-            Some(false) if is_same(Naming { columns_at: self.names_at, ..Naming::at(time) }).await? != Some(true) => {
+            Some(false) if is_same(Naming { columns_at: self.names_at, ..naming }).await? != Some(true) => {
                 let why = format!("from time {time}, the query's names stand for another relation or column");
                 return Err(start_over(why));
             }
-            // After a rename its client may resume by the new names, so new columns still matter.
-            None if is_same(Naming { names_at: self.names_at, ..Naming::at(time) }).await? == Some(true) => {
+            None if is_same(Naming { names_at: self.names_at, ..naming }).await? == Some(true) => {
                 return Ok(());
             }
             _ => {}

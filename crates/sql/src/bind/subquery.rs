@@ -158,7 +158,8 @@ impl Binder<'_> {
             };
             // A needless error is only a nuisance, but a sequence that is set stays so.
             let is_exact = sets_a_sequence(&rows.tree);
-            let is_unknowable = is_exact && user.has_branches() && user.is_volatile();
+            let is_unknowable =
+                is_exact && user.has_branches() && user.any(&mut |it| it.is_volatile() && !it.has_effects());
             refuse(&[(is_unknowable, "setval() in a subquery beside a volatile condition")])?;
             let guard = guard_with(Some(if is_exact { &for_choices } else { &given }));
             if guard != build::boolean(true) {

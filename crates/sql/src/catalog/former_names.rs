@@ -59,7 +59,9 @@ struct NameChange {
 /// The times by which a statement's names are resolved.
 #[derive(Clone, Copy)]
 pub struct Naming {
-    /// Relations and columns have the names that they had then.
+    /// Relations have the names that they had then.
+    pub relations_at: Time,
+    /// So have columns.
     pub names_at: Time,
     /// Columns that were added after this are not seen.
     pub columns_at: Time,
@@ -69,7 +71,7 @@ pub struct Naming {
 
 impl Naming {
     pub fn at(time: Time) -> Self {
-        Self { names_at: time, columns_at: time, versions_at: time }
+        Self { relations_at: time, names_at: time, columns_at: time, versions_at: time }
     }
 }
 
@@ -322,8 +324,8 @@ impl Catalog {
 
     /// This catalog with the names of other times. It serves only to bind queries.
     pub fn named_as(self: &Arc<Self>, naming: Naming) -> Arc<Self> {
-        let Naming { names_at, columns_at, versions_at } = naming;
-        let is_later = |change: &NameChange| change.time > Some(names_at.min(columns_at));
+        let Naming { relations_at, names_at, columns_at, versions_at } = naming;
+        let is_later = |change: &NameChange| change.time > Some(relations_at.min(names_at).min(columns_at));
         let renamed = self.name_logs.iter().filter(|(_, log)| log.changes.last().is_some_and(is_later));
         let succeeded = self.retired().filter(|(_, end)| *end > versions_at).map(|(old, _)| old.lineage);
         let lineages = BTreeSet::from_iter(renamed.map(|(lineage, _)| *lineage).chain(succeeded));
@@ -331,13 +333,13 @@ impl Catalog {
         if changed.is_empty() && !self.name_changes(DROPPED).iter().any(is_later) {
             return self.clone();
         }
-        let mut catalog = Self { named_at: Some(names_at), ..Self::clone(self) };
+        let mut catalog = Self { named_at: Some(relations_at), ..Self::clone(self) };
         changed.iter().for_each(|current| _ = catalog.ids.remove(&*current.name));
         // One that was created later may have begun with the same name. The holder is the first to have given it up.
-        changed.sort_by_cached_key(|current| std::cmp::Reverse(self.next_rename(current, names_at)));
+        changed.sort_by_cached_key(|current| std::cmp::Reverse(self.next_rename(current, relations_at)));
         for current in changed {
-            let [names, existing] = [names_at, columns_at].map(|time| self.names_at(current.lineage, time));
-            let Some(((name, then), (_, existing))) = names.zip(existing) else { continue };
+            let names = [relations_at, names_at, columns_at].map(|time| self.names_at(current.lineage, time));
+            let [Some((name, _)), Some((_, then)), Some((_, existing))] = names else { continue };
             let mut then = BTreeMap::from_iter(then);
             let columns = existing.into_iter().map(|(id, later)| (id, then.remove(&id).unwrap_or(later))).collect();
             let id = self.version_back_at(current, versions_at).id;
